@@ -1,6 +1,6 @@
 # A withdrawn revocation of a voter's machine can stop a recovery
 
-Status: open
+Status: fixed
 
 Found by: a tester of the fixes to recovery
 
@@ -10,16 +10,20 @@ the power. The plan refused seat 2 as revoked, and had too few logs without it.
 **Cause.** Only seat 2's log shows that the entry is void, and a plan believes no machine about its own revocation. The same
 two logs arise if seats 1 and 3 committed it, and a thief forged seat 2's.
 
-**Fix.** The rule stays. The plan now says that no log knows the revocation to be committed, and gives the two ways on:
-another seat's log, or, if the operator withdrew the order and trusts the machine, a copy of its files on another seat. No
-data is lost.
+**Fix.** No file can tell those two apart, so the holders decide. `recover plan --revocation-withdrawn SEAT` believes that
+seat's log like any other. The proposal names the machine, a holder's own check refuses it if it does not, and `root sign`
+warns. The flag drops nothing that a log knows to be committed, that the latest term's log has, or that the directory holds.
 
-**Tried.** On paper only: let the receipt of the withdrawal void the entry. The thief of a voter's machine may have the
-cell's secret, and so can sign that receipt. Asking for the signed withdrawal too stops a thief alone, but not one with the
-workstation, against whom the holders check the logged floors. A sound fix would have the holders agree to drop the named
-revocation, which needs a new field in the plan.
+The name is in the proposal and not in the charter. What the holders sign is the charter's floors, and only they check those
+against the logs that were not chosen. So the nodes and the protocol are unchanged.
 
-**Tests.** `a_machines_own_log_does_not_void_its_revocation_but_the_doubt_is_named`, and the expected failure
-`known_issue_a_void_revocation_stops_a_plan_if_its_machine_is_the_only_witness`, in `crates/succession/tests/planning.rs`.
+**Tried.** At first only advice, to copy the seat's files to another machine. That told the holders nothing. On paper: let the
+receipt of the withdrawal void the entry. The thief of a voter's machine may have the cell's secret, and so can sign that
+receipt. Asking for the signed withdrawal too stops a thief alone, but not one with the workstation.
 
-**Cost.** None.
+**Tests.** `the_signers_may_drop_a_revocation_that_only_its_own_machine_shows_to_be_void` in
+`crates/cli/tests/cluster/recovery/spares.rs`, on real processes. The model of the holders has no floors, so
+`a_revocation_is_dropped_only_if_a_later_log_that_is_believed_lacks_it` in `crates/succession/tests/planning.rs` runs the
+planner and the holders' check through 2,304 sets of disks and flags instead.
+
+**Cost.** A flag, and a field that only such a proposal has. Holders who agree wrongly let a thief's log in.

@@ -110,7 +110,8 @@ pub fn redraft_with_more_logs(
         return Ok(None);
     }
     let options = options(mesh, cell, &without, saved.charter.has_waiver())?;
-    let survey = survey(cell, &directory, &old, &PlanOptions { accept_damage, ..options }, timeout);
+    let options = PlanOptions { accept_damage, cleared: saved.cleared.clone(), ..options };
+    let survey = survey(cell, &directory, &old, &options, timeout);
     match &survey.plan {
         Ok(plan) if machines(plan).is_superset(&read) && machines(plan) != read => {
             plan.replace(&cell.proposal_path()).map(|()| Some(survey))
@@ -131,7 +132,7 @@ pub fn options(
         seats,
         without: without.iter().copied().collect(),
         waiver,
-        accept_damage: false,
+        ..PlanOptions::default()
     })
 }
 
@@ -190,8 +191,8 @@ fn advise_on_a_doubted_revocation(seat: SeatId) -> String {
     format!(
         "No log knows that revocation to be committed, and this directory does not have it. Bring \
          in another seat's log, which may show that it is void. Failing that, and only if you \
-         withdrew it and still trust the machine of seat {seat}, copy that seat's files into \
-         another's data directory, start that node again, and plan as before."
+         withdrew it and still trust the machine, plan with --revocation-withdrawn {seat}. That \
+         helps only if the seat's own log went on without the order."
     )
 }
 

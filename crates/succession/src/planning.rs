@@ -12,7 +12,7 @@ use tallyguard_protocol::founding::{
     OperatorRecords, Recovery, VerifiedCharter, check_not_shut_out, choose_log, draft_genesis,
     draft_recovery, floors_in_logs, is_shut_out,
 };
-use tallyguard_protocol::ids::SeatId;
+use tallyguard_protocol::ids::{MachineTag, SeatId};
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::token::EnclaveSigned;
 
@@ -26,6 +26,8 @@ pub struct PlanOptions {
     pub waiver: bool,
     /// Count the first part of a damaged log as the whole.
     pub accept_damage: bool,
+    /// The machines whose revocations the operator withdrew, and still trusts.
+    pub cleared: BTreeSet<MachineTag>,
 }
 
 /// Why an offer is no part of the plan.
@@ -78,7 +80,7 @@ impl CellDirectory {
                 used.push(offer);
             }
         }
-        let (carried, withheld) = self.sort_named(&used, &named);
+        let (carried, withheld) = self.sort_named(&used, &named, options);
         let unused = named.iter().filter(|it| carried.iter().all(|other| other.seat != it.seat));
         set_aside.extend(unused.map(|offer| (offer.seat, SetAside::Named)));
         let never_committed =
@@ -96,7 +98,7 @@ impl CellDirectory {
         };
         let later = |it: &&SeatOffer| Some((it.seat, operator.unknown_successor(it.offer())?));
         let read = [&used[..], &carried].concat();
-        let plan = self.draft(old, &operator, options.waiver, &read).and_then(|mut plan| {
+        let plan = self.draft(old, &operator, options, &read).and_then(|mut plan| {
             check_nothing_is_left_out(&plan, &withheld)?;
             if !options.accept_damage {
                 check_intact_logs_suffice(old, &read)?;
@@ -131,9 +133,10 @@ impl CellDirectory {
         &self,
         used: &[&'a SeatOffer],
         named: &[&'a SeatOffer],
+        options: &PlanOptions,
     ) -> (Vec<&'a SeatOffer>, Vec<&'a SeatOffer>) {
         let is_admitted = |offers: &[&SeatOffer]| {
-            let floors = self.floors_with(&[used, offers].concat());
+            let floors = self.floors_with(&[used, offers].concat(), &options.cleared);
             move |offer: &&SeatOffer| !is_shut_out(&offer.quote, &floors)
         };
         let believed = Vec::from_iter(named.iter().copied().filter(is_admitted(&[])));
@@ -143,9 +146,10 @@ impl CellDirectory {
         })
     }
 
-    fn floors_with(&self, offers: &[&SeatOffer]) -> FloorLevels {
+    fn floors_with(&self, offers: &[&SeatOffer], cleared: &BTreeSet<MachineTag>) -> FloorLevels {
         let mut floors = self.floors.clone();
-        floors.raise_to(&floors_in_logs(&Vec::from_iter(offers.iter().map(|it| it.reported()))));
+        let reported = Vec::from_iter(offers.iter().map(|it| it.reported()));
+        floors.raise_to(&floors_in_logs(&reported, cleared));
         floors
     }
 
@@ -153,22 +157,26 @@ impl CellDirectory {
         &self,
         old: &Charter,
         operator: &OperatorRecords,
-        waiver: bool,
+        options: &PlanOptions,
         used: &[&SeatOffer],
     ) -> Result<Proposal, DraftError> {
         let offers = Vec::from_iter(used.iter().map(|it| it.quote.clone()));
-        let floors = self.floors_with(used);
+        let floors = self.floors_with(used, &options.cleared);
         // Before their logs are weighed, or a forged one would be given as the reason.
         offers.iter().try_for_each(|offer| check_not_shut_out(offer, &floors, Some(operator)))?;
         let generation = self.generation_used().saturating_add(1);
         let charter = draft_recovery(old, operator, &offers, generation)?.with_safeguards(
             floors,
-            waiver,
+            options.waiver,
             Some(old),
             &offers,
         )?;
         check_fits(&charter, operator, &offers)?;
         let mut proposal = Proposal::new(charter, offers, Some(old.clone()));
+        // The signers are asked only for what the plan rests on.
+        let otherwise_revoked = self.floors_with(used, &BTreeSet::new()).revoked;
+        let dropped = &otherwise_revoked - &proposal.charter.floors().revoked;
+        proposal.cleared = &options.cleared & &dropped;
         proposal.reports = used.iter().map(|it| it.report.clone()).collect();
         for (offer, cargo) in proposal.charter.cargoes(&proposal.offers) {
             proposal

@@ -2,11 +2,12 @@
 
 use crate::error::SuccessionError;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::ops::Deref;
 use tallyguard_protocol::founding::{
     Cargo, Charter, LogPart, LogReport, LoggedFloors, Offer, ReportedOffer, floors_in_logs, redraft,
 };
-use tallyguard_protocol::ids::{MemberId, SeatId};
+use tallyguard_protocol::ids::{MachineTag, MemberId, SeatId};
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::status::{CellView, SeatState};
 use tallyguard_protocol::token::EnclaveSigned;
@@ -28,6 +29,9 @@ pub struct Proposal {
     /// The seats that it leaves out, and that offered logs which it could not get.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub withheld: Vec<SeatId>,
+    /// The machines whose own logs are believed, which show that their revocations never committed.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub cleared: BTreeSet<MachineTag>,
     /// What release 0.3 had in place of the reports.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     logged_floors: Vec<Signed<LoggedFloors>>,
@@ -44,8 +48,8 @@ impl Proposal {
         offers: Vec<EnclaveSigned<Offer>>,
         succeeds: Option<Charter>,
     ) -> Self {
-        let (reports, carried, withheld, logged_floors) = Default::default();
-        Self { charter, offers, succeeds, reports, carried, withheld, logged_floors }
+        let (reports, carried, withheld, cleared, logged_floors) = Default::default();
+        Self { charter, offers, succeeds, reports, carried, withheld, cleared, logged_floors }
     }
 
     /// No holder signs such a plan, since the nodes of those releases gave every plan the same key.
@@ -90,7 +94,7 @@ impl Proposal {
             let report = report.verify(offer.token.unverified().key.signing)?;
             reported.push(ReportedOffer { offer, report });
         }
-        match self.charter.floors().cover(&floors_in_logs(&reported)) {
+        match self.charter.floors().cover(&floors_in_logs(&reported, &self.cleared)) {
             true => Ok(()),
             false => Err(SuccessionError::LacksLoggedFloors),
         }

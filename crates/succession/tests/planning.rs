@@ -9,7 +9,7 @@ use tallyguard_protocol::keys::SigningKey;
 use tallyguard_protocol::status::{CellView, SeatState, SeatView};
 use tallyguard_protocol::testbed::Testbed;
 use tallyguard_protocol::token::Credentials;
-use tallyguard_succession::{CellDirectory, PlanOptions, Proposal, SeatOffer};
+use tallyguard_succession::{CellDirectory, PlanOptions, Proposal, SeatOffer, SuccessionError};
 
 const NONCE: Hash = Hash([0; 32]);
 
@@ -29,10 +29,18 @@ struct Disk {
     later: Option<LaterIdentity>,
     /// Its uncommitted end revokes this seat's machine.
     revokes: Option<SeatId>,
+    /// It knows that this seat's machine is revoked.
+    has_revoked: Option<SeatId>,
 }
 
-const PLAIN: Disk =
-    Disk { last: (5, 110), committed: (5, 100), is_damaged: false, later: None, revokes: None };
+const PLAIN: Disk = Disk {
+    last: (5, 110),
+    committed: (5, 100),
+    is_damaged: false,
+    later: None,
+    revokes: None,
+    has_revoked: None,
+};
 
 impl Ruin {
     fn new() -> Self {
@@ -44,6 +52,10 @@ impl Ruin {
         bed.sign_as_roots(&mut charter.certificate);
         let old = charter.into_verified(&rules.origin()).unwrap();
         Self { bed, old, directory: CellDirectory::new(rules) }
+    }
+
+    fn machine(&self, seat: SeatId) -> MachineTag {
+        MachineTag::new(self.old.body.rules.seats[usize::from(seat)].machine)
     }
 
     fn offer(&self, seat: SeatId, disk: Disk) -> SeatOffer {
@@ -67,8 +79,9 @@ impl Ruin {
         };
         let (committed_term, is_damaged) = (disk.committed.0, disk.is_damaged);
         let mut end = LogEnd { committed_term, is_damaged, ..LogEnd::default() };
-        let tag = |seat| MachineTag::new(body.rules.seats[usize::from(seat)].machine);
-        end.tail_floors.revoked.extend(disk.revokes.map(tag));
+        end.tail_floors.revoked.extend(disk.revokes.map(|seat| self.machine(seat)));
+        let mut report = LogReport { logs: vec![end], ..LogReport::default() };
+        report.floors.revoked.extend(disk.has_revoked.map(|seat| self.machine(seat)));
         let node: Credentials =
             self.bed.launch(seat.into(), Testbed::node_manifest(body.rules.origin()));
         let offer = node.sign(Offer {
@@ -77,7 +90,7 @@ impl Ruin {
             later: Vec::from_iter(disk.later),
             ..empty_offer(&self.bed)
         });
-        let report = node.sign(LogReport { logs: vec![end], ..LogReport::default() }).statement;
+        let report = node.sign(report).statement;
         SeatOffer::verify(&self.old, &body.rules.seats[at], NONCE, offer, report).unwrap()
     }
 
@@ -180,7 +193,58 @@ fn a_machines_own_log_does_not_void_its_revocation_but_the_doubt_is_named() {
 }
 
 #[test]
-#[should_panic(expected = "Revoked(1)")]
-fn known_issue_a_void_revocation_stops_a_plan_if_its_machine_is_the_only_witness() {
-    Ruin::new().plan(&[DEPOSED, WENT_ON], without_the_last()).unwrap();
+fn the_signers_may_agree_that_a_revocation_is_void_if_its_machine_is_the_only_witness() {
+    let ruin = Ruin::new();
+    let options = || PlanOptions { cleared: [ruin.machine(1)].into(), ..without_the_last() };
+    let mut plan = ruin.plan(&[DEPOSED, WENT_ON], options()).unwrap();
+    assert_eq!(plan.charter.body.recovery.as_ref().unwrap().chosen.last_term, 6);
+    assert_eq!(plan.cleared, options().cleared);
+    // A workstation cannot keep it from the signers.
+    plan.cleared.clear();
+    assert_eq!(plan.check().err(), Some(SuccessionError::LacksLoggedFloors));
+}
+
+/// Every two or three disks out of these, with every set of cleared machines.
+#[test]
+fn a_revocation_is_dropped_only_if_a_later_log_that_is_believed_lacks_it() {
+    let ruin = Ruin::new();
+    let ends = [PLAIN, WENT_ON].into_iter().flat_map(|disk| {
+        let revoked = [(None, None), (Some(0), None), (Some(1), None), (None, Some(1))];
+        revoked.map(|(revokes, has_revoked)| Disk { revokes, has_revoked, ..disk })
+    });
+    let ends = Vec::from_iter(ends);
+    let (mut plans, mut warned) = (0, 0);
+    for case in 0..8 * 8 * 9 * 4 {
+        let picks = [case % 8, case / 8 % 8, case / 64 % 9];
+        let disks = Vec::from_iter(picks.iter().filter_map(|&pick| ends.get(pick).copied()));
+        let cleared = (0..2).filter(|seat| (case / 576) >> seat & 1 == 1);
+        let options = PlanOptions {
+            without: (disks.len() as SeatId..3).collect(),
+            cleared: cleared.map(|seat| ruin.machine(seat)).collect(),
+            ..PlanOptions::default()
+        };
+        let Ok(plan) = ruin.plan(&disks, options) else { continue };
+        (plans, warned) = (plans + 1, warned + plan.cleared.len());
+        for disk in &disks {
+            assert_eq!(disk.has_revoked, None, "case {case}: a revoked machine takes part");
+            let Some(revoked) = disk.revokes else { continue };
+            let is_believed = |seat| seat != revoked || plan.cleared.contains(&ruin.machine(seat));
+            let voids = |(seat, other): (_, &Disk)| other.last.0 > disk.last.0 && is_believed(seat);
+            assert!((0..).zip(&disks).any(voids), "case {case}");
+        }
+    }
+    assert!(0 < warned && warned < plans);
+}
+
+/// Seat 1's founder died before its first write, so seat 0 has every acked one. Seat 2 is lost.
+#[test]
+#[should_panic(expected = "TooFewLogs([1, 2])")]
+fn known_issue_a_founder_that_never_wrote_counts_as_a_missing_log() {
+    let ruin = Ruin::new();
+    let node = ruin.bed.launch(1, Testbed::node_manifest(ruin.old.body.rules.origin()));
+    let offer = node.sign(Offer { recovering: Some(ruin.old.id()), ..empty_offer(&ruin.bed) });
+    let (seats, report) = (ruin.old.body.rules.seats.clone(), node.sign(LogReport::default()));
+    let empty = SeatOffer::verify(&ruin.old, &seats[1], NONCE, offer, report.statement).unwrap();
+    let options = PlanOptions { seats, ..without_the_last() };
+    ruin.directory.plan(&ruin.old, &options, &[ruin.offer(0, PLAIN), empty]).plan.unwrap();
 }

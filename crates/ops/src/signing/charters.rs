@@ -4,6 +4,7 @@ use tallyguard_protocol::authority::Authority;
 use tallyguard_protocol::cell::RecoveryRule;
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::founding::{Charter, LastOrder, LogPosition, PlanDetail, Recovery};
+use tallyguard_protocol::ids::MachineTag;
 use tallyguard_succession::{ConfirmationRequest, Proposal, assumptions};
 
 pub fn describe_proposal(proposal: &Proposal) -> String {
@@ -54,6 +55,7 @@ pub fn describe_proposal(proposal: &Proposal) -> String {
     lines.extend(describe_floors(&proposal.charter.floors()));
     lines.extend(warn_of_later_identities(proposal));
     lines.extend(warn_of_unread_writes(proposal));
+    lines.extend(proposal.cleared.iter().map(warn_of_a_dropped_revocation));
     lines.extend(describe_assumptions(&proposal.charter));
     lines.join("\n")
 }
@@ -153,6 +155,15 @@ fn warn_of_later_identities(proposal: &Proposal) -> Vec<String> {
         })
     });
     warnings.collect()
+}
+
+fn warn_of_a_dropped_revocation(machine: &MachineTag) -> String {
+    format!(
+        "WARNING: a log REVOKES machine {machine}, and only that machine's own log says that the \
+         order never took effect. The plan believes it, and drops the revocation. Sign only if you \
+         know for yourself that the order was withdrawn, and that the machine's secrets are safe. \
+         A thief of them could forge this, undo acked writes, and get the new cell's secret."
+    )
 }
 
 fn warn_of_unread_writes(proposal: &Proposal) -> Vec<String> {

@@ -4,9 +4,11 @@
 
 use super::{LogSummary, Offer, is_shut_out};
 use crate::floors::FloorLevels;
+use crate::ids::MachineTag;
 use crate::signed::Statement;
 use crate::token::EnclaveSigned;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// What release 0.3 signed in place of a [`LogReport`]. Its proposals hold these.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,12 +61,15 @@ impl<'a> ReportedOffer<'a> {
 ///
 /// A log may hold an acked order without knowing that it is committed, so its tail counts. But the
 /// log of the latest term has all that committed, so what it lacks of an earlier term's tail never
-/// did. Only a node that the tail does not shut out is believed on that.
-pub fn floors_in_logs(offers: &[ReportedOffer]) -> FloorLevels {
+/// did. Only a node that the tail does not shut out is believed on that, or one whose machine the
+/// signers have `cleared` of such a revocation.
+pub fn floors_in_logs(offers: &[ReportedOffer], cleared: &BTreeSet<MachineTag>) -> FloorLevels {
     let mut floors = FloorLevels::default();
     offers.iter().for_each(|it| floors.raise_to(&it.report.floors));
     for (log, end) in offers.iter().flat_map(ReportedOffer::logs) {
-        let believed = offers.iter().filter(|it| !is_shut_out(it.offer, &end.tail_floors));
+        let revoked = &end.tail_floors.revoked - cleared;
+        let bar = FloorLevels { revoked, ..end.tail_floors.clone() };
+        let believed = offers.iter().filter(|it| !is_shut_out(it.offer, &bar));
         let mut others = believed.flat_map(ReportedOffer::logs);
         if !others.any(|(other, _)| other.position.last_term > log.position.last_term) {
             floors.raise_to(&end.tail_floors);

@@ -9,7 +9,7 @@ use tallyguard_ops::cell::Cell;
 use tallyguard_ops::planning::{self, FoundLog, Survey};
 use tallyguard_ops::{MeshDir, latest, signing};
 use tallyguard_protocol::founding::VerifiedCharter;
-use tallyguard_protocol::ids::SeatId;
+use tallyguard_protocol::ids::{MachineTag, SeatId};
 use tallyguard_sdk::Code;
 use tallyguard_serve::logging;
 
@@ -29,6 +29,13 @@ pub struct PlanArgs {
     /// Plan from the first part of a damaged log, though acked writes may be lost. The roots are told.
     #[arg(long)]
     pub accept_damage: bool,
+    // Gains a plan where there would be none; nothing to measure. Off, since a thief of the machine
+    // could forge its log. Turn it on when the plan says to. See
+    // journal/bugs/F62-a-withdrawn-revocation-blocks-a-recovery.md.
+    /// Believe this seat's log, which alone shows that its machine's revocation never took effect.
+    /// The roots are told.
+    #[arg(long, value_name = "SEAT")]
+    pub revocation_withdrawn: Vec<SeatId>,
 }
 
 impl PlanArgs {
@@ -38,6 +45,7 @@ impl PlanArgs {
             without: [self.without, other.without].concat(),
             waiver: self.waiver || other.waiver,
             accept_damage: self.accept_damage || other.accept_damage,
+            revocation_withdrawn: [self.revocation_withdrawn, other.revocation_withdrawn].concat(),
         }
     }
 }
@@ -75,6 +83,9 @@ pub fn draft(
     take_up_source(cell, args, dry_run)?;
     let mut options = planning::options(mesh, cell, &args.without, args.waiver)?;
     options.accept_damage = args.accept_damage;
+    for &seat in &args.revocation_withdrawn {
+        options.cleared.insert(MachineTag::new(mesh.machine(&cell.seat(seat)?.machine)?));
+    }
     let survey = planning::draft(cell, &options, dry_run, timeout)?;
     survey.opened.iter().for_each(|opened| announce_source(cell, opened, dry_run));
     Ok(survey)

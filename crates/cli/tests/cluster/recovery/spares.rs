@@ -8,26 +8,26 @@ use std::time::Duration;
 use tallyguard_adversary::disk::Snapshot;
 use tallyguard_adversary::net::Switchboard;
 use tallyguard_control::admin_client::ask;
+use tallyguard_ops::document::Document;
 use tallyguard_ops::in_parallel;
 use tallyguard_ops::local::CellPlan;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::Hash;
 
-/// Returns copies of the disks, in which a cut-off leader has many entries that will never commit.
-fn depose_leader(mesh: &Local, links: &Switchboard) -> Vec<Snapshot> {
+/// Returns copies of the disks, in which a cut-off leader has entries for `requests` that will never commit.
+fn depose_leader(mesh: &Local, links: &Switchboard, requests: &[AdminRequest]) -> Vec<Snapshot> {
     let (leader, mut disks) = (mesh.leader(), mesh.copy_disks());
     let others = (0..4).filter(|&other| other != leader);
     let _cut = links.cut(others.flat_map(|other| [(leader, other), (other, leader)]));
     let address = mesh.nodes()[leader].addresses.client.to_string();
-    let review = AdminRequest::Review { nonce: Hash::random() };
-    in_parallel(0..60, |_| ask(&address, &review, Duration::from_millis(100)).is_ok());
+    in_parallel(requests, |request| ask(&address, request, Duration::from_millis(100)).is_ok());
     mesh.nodes()[leader].kill();
     disks[leader] = Snapshot::of_dir(&mesh.disk(leader)).unwrap();
     disks
 }
 
-#[test]
-fn a_spares_log_of_a_later_term_is_chosen_over_the_long_tail_of_a_deposed_leader() {
+/// A closed cell in which only the spare's log went on after the leader was deposed.
+fn with_a_later_spare(requests: impl FnOnce(&Local) -> Vec<AdminRequest>) -> Local {
     let links = Arc::new(Switchboard::new(|_, _| Duration::ZERO));
     let mesh = Local::start(|options| {
         let links = links.clone();
@@ -38,7 +38,7 @@ fn a_spares_log_of_a_later_term_is_chosen_over_the_long_tail_of_a_deposed_leader
     mesh.status_when("the spare has joined", |status| status["nodes"][3]["state"] == "spare");
     let boot = || mesh.kv("a", &mesh.scratch("a")).booted();
     let mut owner = boot();
-    let old = depose_leader(&mesh, &links);
+    let old = depose_leader(&mesh, &links, &requests(&mesh));
     owner.put("key", "acked");
     drop(owner);
     // A boot puts its volume's writes in the log, which is all that a spare is sent.
@@ -54,13 +54,39 @@ fn a_spares_log_of_a_later_term_is_chosen_over_the_long_tail_of_a_deposed_leader
     eventually("the spare has the boot", || applied(3).filter(|&index| index >= booted));
     mesh.cut_power();
     mesh.restore_disks(&old, 0..3);
+    mesh
+}
 
+#[track_caller]
+fn assert_has_the_write(mesh: &Local) {
+    assert_eq!(mesh.kv("a", &mesh.scratch("a")).booted().get("key").as_deref(), Some("acked"));
+}
+
+#[test]
+fn a_spares_log_of_a_later_term_is_chosen_over_the_long_tail_of_a_deposed_leader() {
+    let mesh = with_a_later_spare(|_| vec![AdminRequest::Review { nonce: Hash::random() }; 60]);
     let plan = mesh.plan().ok().json();
     let logs = plan["logs"].as_array().unwrap().iter();
     let mut chosen = logs.filter(|log| log["member"] == plan["plan"]["chosen"]["member"]);
     assert_eq!(chosen.next().unwrap()["on_seat"], 3, "{plan:#}");
     mesh.sign_and_apply();
-    assert_eq!(boot().get("key").as_deref(), Some("acked"));
+    assert_has_the_write(&mesh);
+}
+
+#[test]
+fn the_signers_may_drop_a_revocation_that_only_its_own_machine_shows_to_be_void() {
+    let mesh = with_a_later_spare(|mesh| {
+        let sequence = mesh.status()["cells"][0]["view"]["next_order"].clone();
+        let sign = "order revoke-machine main-3 --cell main --yes --out order.json --sequence";
+        mesh.operator(&format!("{sign} {sequence}")).ok();
+        vec![AdminRequest::Order(Box::new(Document::load(&mesh.scratch("order.json")).unwrap()))]
+    });
+    mesh.plan().fails(1, "--revocation-withdrawn 3");
+    mesh.operator("recover plan --revocation-withdrawn 3").ok();
+    assert!(mesh.sign_plan(1).ok().stderr.contains("WARNING: a log REVOKES"));
+    mesh.sign_and_apply();
+    assert_has_the_write(&mesh);
+    assert_eq!(mesh.status()["cells"][0]["view"]["revoked_machines"], serde_json::json!([]));
 }
 
 #[test]
