@@ -114,7 +114,7 @@ impl Merge {
             return Ok(());
         }
         let (name, rules) = (&ours.name, theirs.rules()?);
-        let charter = theirs.is_founded().then(|| theirs.verified_charter()).transpose()?;
+        let charter = theirs.is_founded().then(|| latest_charter(theirs)).transpose()?;
         let receipt = charter.as_ref().map(|it| Receipts::of(theirs).activation(it)).transpose()?;
         let receipt = receipt.flatten();
         if !self.rules(mesh, ours, rules, receipt.is_some())? {
@@ -326,6 +326,18 @@ impl Merge {
         }
         Ok(())
     }
+}
+
+/// An older directory may have been published over the copy, which replaces only its current charter.
+fn latest_charter(copy: &Cell) -> Result<VerifiedCharter> {
+    let current = copy.verified_charter()?;
+    for generation in copy.generations()?.into_iter().filter(|&it| it > current.generation()) {
+        let sent = copy.load_charter(&copy.generation_path(generation))?;
+        if sent.generation() == generation && Receipts::of(copy).has_activation(&sent)? {
+            return Ok(sent);
+        }
+    }
+    Ok(current)
 }
 
 /// The charter that it replaces stays, under the name of its generation.

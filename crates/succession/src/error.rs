@@ -70,7 +70,8 @@ pub enum SuccessionError {
     #[error(
         "identity {identity:.16} is not the cell's latest: this directory shows that {latest:.16}, \
          of generation {generation}, was chosen, and going back on that would lose what it acked. \
-         Use the mesh directory whose charter.json is that identity"
+         Use the mesh directory whose charter.json is that identity. If this is a machine's copy, \
+         give it to `tallyguard config merge` on the workstation, and publish the result"
     )]
     NotLatest { identity: CellId, latest: CellId, generation: u16 },
     #[error("{0}; run `tallyguard root sign` on the cell's proposal.json")]

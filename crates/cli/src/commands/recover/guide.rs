@@ -83,7 +83,9 @@ fn ask_for_nodes(cell: &Cell, absent: &[String]) -> anyhow::Error {
         "the recovery waits for nodes. If a majority of the voters is only paused or out of reach, \
          bring it back and restart no node. Otherwise copy {:?} to the machine of each seat, spares \
          too. There, make sure that the old node is dead, and start `tallyguard node --start \
-         recover`. Then run this command again, with --without for each seat whose machine is gone{}",
+         recover`. Then run this command again, with --without for each seat whose machine is gone. \
+         If a node exits since that charter is not the latest, give its machine's copy of the mesh \
+         directory to `tallyguard config merge` first{}",
         cell.charter_path(),
         absent.iter().map(|line| format!("\n  {line}")).collect::<String>()
     )

@@ -89,6 +89,25 @@ fn a_hosts_copy_gives_the_latest_charter_and_nothing_that_is_unsigned() {
 }
 
 #[test]
+fn a_hosts_copy_gives_the_latest_charter_though_an_old_directory_was_published_over_it() {
+    let mesh = three_nodes();
+    mesh.copy_directory();
+    let written = mesh.cut_power_under(load(&mesh));
+    mesh.plan().ok();
+    mesh.sign_and_apply();
+    let latest = mesh.cell().charter().unwrap().id();
+    mesh.cut_power();
+    mesh.swap_cells_with_copy();
+    fs::copy(mesh.cell().charter_path(), mesh.in_copys_cell("charter.json")).unwrap();
+
+    mesh.merge("").ok();
+    assert_eq!(mesh.cell().charter().unwrap().id(), latest);
+    mesh.plan().ok();
+    mesh.sign_and_apply();
+    assert_kept(&mesh, &written);
+}
+
+#[test]
 fn a_merge_makes_no_abandoned_or_earlier_charter_current_and_loses_no_floor() {
     let mesh = three_nodes();
     let parent = mesh.cell().charter().unwrap();
