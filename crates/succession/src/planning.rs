@@ -106,8 +106,14 @@ impl CellDirectory {
             plan.withheld = seats_with_unread_logs(&withheld, &read);
             Ok(plan)
         });
+        let may_be_superseded = match plan {
+            Err(DraftError::Superseded { .. }) => true,
+            // A successor of release 0.1 deleted its source's logs as soon as it opened.
+            Err(DraftError::NoLogs | DraftError::TooFewLogs(_)) => options.waiver,
+            _ => false,
+        };
         let has_opened = |sent: &&VerifiedCharter| {
-            matches!(plan, Err(DraftError::Superseded { .. }))
+            may_be_superseded
                 && sent.predecessors().contains(&old.id())
                 && self.check_is_latest(sent).is_ok()
                 && most_founders(sent, &used, true)

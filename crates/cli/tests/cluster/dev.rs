@@ -68,6 +68,23 @@ fn a_used_directory_is_never_founded_again_or_recovered_while_it_runs() {
 }
 
 #[test]
+fn a_mesh_is_recovered_without_a_node_whose_machine_was_revoked() {
+    let mut dev = Dev::start(&[]);
+    let boot = |dev: &Dev| dev.kv("a", &dev.scratch("a")).booted();
+    boot(&dev).put("key", "value");
+    run(&mut dev.command(&["order", "revoke-machine", "main-0", "--yes"])).ok();
+    for is_in_the_directory in [false, true] {
+        dev.stop();
+        if !is_in_the_directory {
+            std::fs::remove_dir_all(dev.dir.join("cells/main/floors")).unwrap();
+        }
+        dev.recover();
+        assert_eq!(boot(&dev).get("key").as_deref(), Some("value"));
+        assert!(dev.status()["nodes"][0]["pid"].is_null());
+    }
+}
+
+#[test]
 fn a_mistaken_directory_is_left_alone() {
     let mesh = Mesh::empty();
     run(&mut mesh.dev_command(&["--recover"])).fails(2, "no development mesh");

@@ -12,7 +12,8 @@ use crate::image::ImageSource;
 use crate::mesh_dir::CONFIG;
 use crate::node::{NodeJob, Ports};
 use crate::supervisor::Policy;
-use crate::{Invalid, MeshDir};
+use crate::waiting::retry;
+use crate::{Invalid, MeshDir, unavailable};
 use anyhow::{Context, Result};
 use std::fs::File;
 use std::os::fd::AsRawFd;
@@ -22,6 +23,7 @@ use std::process::Command;
 use std::sync::{Arc, Mutex};
 use tallyguard_control::settings::Addresses;
 use tallyguard_platform::{host_command, tied_command};
+use tallyguard_protocol::status::SeatState;
 
 const HOST: &str = "host";
 
@@ -59,8 +61,21 @@ impl LocalMesh {
             keys,
             charters,
         };
-        mesh.wait_healthy(STARTUP_TIMEOUT)?;
+        // A cell that has lost a voter's machine to a revocation may never be healthy again.
+        match mesh.nodes.iter().all(|node| node.supervisor().is_some()) {
+            true => _ = mesh.wait_healthy(STARTUP_TIMEOUT)?,
+            false => retry(STARTUP_TIMEOUT, || mesh.check_is_open())?,
+        }
         Ok(mesh)
+    }
+
+    fn check_is_open(&self) -> Result<()> {
+        let status = self.status()?;
+        let is_joining = status.nodes.iter().any(|node| node.state == SeatState::Joining);
+        match status.cells.iter().all(|cell| cell.open) && !is_joining {
+            true => Ok(()),
+            false => Err(unavailable!("the mesh has not opened; see `tallyguard status`")),
+        }
     }
 }
 

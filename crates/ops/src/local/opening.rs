@@ -11,8 +11,8 @@ use crate::supervisor::FirstLaunch;
 use crate::waiting::in_parallel;
 use crate::{MeshDir, directory, founding, manifests, planning};
 use anyhow::{Context, Result, anyhow};
-use tallyguard_protocol::founding::Charter;
-use tallyguard_protocol::ids::Hash;
+use tallyguard_protocol::founding::{Charter, DraftError};
+use tallyguard_protocol::ids::{Hash, MachineTag, SeatId};
 use tallyguard_protocol::manifest::SignedManifest;
 
 /// A recovery takes three, and a few more for each one before it that was cut off.
@@ -55,19 +55,32 @@ fn start_all(nodes: &[&LocalNode], purpose: FirstLaunch) -> Result<()> {
     in_parallel(nodes, |node| node.start_to(purpose.clone())).into_iter().collect()
 }
 
+fn revoked_seats(mesh: &MeshDir, cell: &Cell) -> Result<Vec<SeatId>> {
+    let revoked = directory::read_for_drafting(cell)?.floors.revoked;
+    let seats = planning::options(mesh, cell, &[], false)?.seats.into_iter();
+    Ok(seats.filter(|it| revoked.contains(&MachineTag::new(it.machine))).map(|it| it.id).collect())
+}
+
 /// Takes the steps that `recover` asks of an operator, its hosts and its root holders. A mesh of an
 /// earlier release has no holders' records, so its plan has a waiver.
 fn recover(mesh: &MeshDir, cell: &Cell, keys: &Throwaway, nodes: &[&LocalNode]) -> Result<Charter> {
     let (mut step, mut setback) = (NextStep::Plan, anyhow!("its nodes keep stopping"));
+    let mut without = revoked_seats(mesh, cell)?;
     for _ in 0..MAX_STEPS {
         let waiver = !keys.records_cover(&*directory::read_for_drafting(cell)?.source()?)?;
         match step {
             NextStep::Plan | NextStep::Halt(_) => {
                 let (_, source) = planning::take_up_source(cell, waiver, false)?;
-                start_all(nodes, FirstLaunch::Recover(Box::new(Charter::clone(&source))))?;
-                let options = planning::options(mesh, cell, &[], waiver)?;
+                let (named, others): (Vec<&LocalNode>, Vec<_>) =
+                    nodes.iter().partition(|node| without.contains(&node.seat));
+                named.iter().for_each(|node| node.kill());
+                start_all(&others, FirstLaunch::Recover(Box::new(Charter::clone(&source))))?;
+                let options = planning::options(mesh, cell, &without, waiver)?;
                 let survey = planning::draft(cell, &options, false, STARTUP_TIMEOUT)?;
                 if survey.opened.is_some() {
+                    continue;
+                } else if let Err(DraftError::Revoked(seat)) = survey.plan {
+                    without.push(seat);
                     continue;
                 }
                 survey.plan.with_context(|| format!("cell {} cannot be recovered", cell.name))?;
@@ -80,7 +93,7 @@ fn recover(mesh: &MeshDir, cell: &Cell, keys: &Throwaway, nodes: &[&LocalNode]) 
                 return keys.install(mesh, cell, STARTUP_TIMEOUT);
             }
         }
-        step = progress::next_step(cell, &[], waiver)?;
+        step = progress::next_step(cell, &without, waiver)?;
     }
     Err(setback.context(format!("cell {} cannot be recovered", cell.name)))
 }

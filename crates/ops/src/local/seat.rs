@@ -86,7 +86,7 @@ impl LocalNode {
         self.supervisor().iter().for_each(Supervisor::kill);
     }
 
-    fn supervisor(&self) -> MutexGuard<'_, Option<Supervisor>> {
+    pub(super) fn supervisor(&self) -> MutexGuard<'_, Option<Supervisor>> {
         self.supervisor.lock().expect("no holder of the lock panics")
     }
 }

@@ -34,6 +34,15 @@ fn a_mesh_that_lost_power_under_release_0_1_is_recovered_with_everything_in_it()
         .refused("version_too_low", 5);
 }
 
+#[test]
+fn so_is_one_whose_recovery_was_cut_off_before_its_charter_became_current() {
+    let (stored, _machines) = (Stored::unpack("0.1"), take_machines("0.1"));
+    let cell = stored.0.dir.join("cells/main");
+    std::fs::copy(cell.join("charter-0.json"), cell.join("charter.json")).unwrap();
+    let _dev = Process::spawn(&mut stored.0.dev_command(&["--recover"])).expect_ready();
+    stored.assert_key_value_volumes_are_whole("after the swap");
+}
+
 /// One node joined last, so its checkpoint is release 0.1's own result for the others' entries.
 #[test]
 fn entries_replay_to_the_state_that_release_0_1_made_of_them() {
