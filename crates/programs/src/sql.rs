@@ -39,20 +39,28 @@ struct Effects {
     /// Those of its rows.
     bytes: usize,
     is_own_transaction: bool,
+    /// Its write has failed and could not be undone, so the transaction must fail.
+    is_left_open: bool,
 }
 
 pub fn program() -> impl FnMut(&Volume, Request) -> PendingAnswer {
     let mut opened = None;
     move |volume, Request { op: Op::Execute, sql, params }| {
-        let db = match opened.take().map_or_else(|| open(volume), Ok) {
-            Ok(db) => opened.insert(db),
-            Err(error) => return PendingAnswer::ready(Err(as_failure(error))),
+        // A second try could run the rest of a transaction whose `BEGIN` had failed here.
+        let db = match opened.get_or_insert_with(|| open(volume).map_err(as_failure)) {
+            Ok(db) => db,
+            Err(error) => return PendingAnswer::ready(Err(error.clone())),
         };
         // Every answer waits for the mesh, even one from inside an open transaction.
         let mut effects = Effects::default();
         // A request undoes its own failure, which must not fail the client's transaction as well.
-        let run = |db: &Connection| execute(db, &sql, params.unwrap_or_default(), &mut effects);
-        let rows = db.run(|db| Ok::<_, Error>(sql_changes::serving(db, || run(db))));
+        let rows = db.run(|db| {
+            let run = || execute(db, &sql, params.unwrap_or_default(), &mut effects);
+            match sql_changes::serving(db, run) {
+                Err(error) if effects.is_left_open => Err(as_failure(error)),
+                rows => Ok(rows),
+            }
+        });
         let bytes = effects.bytes + rows.committed_bytes();
         let failure = move |error| match as_failure(error) {
             // The client has no transaction to end.
@@ -67,13 +75,19 @@ pub fn program() -> impl FnMut(&Volume, Request) -> PendingAnswer {
 
 fn open(volume: &Volume) -> Result<Pipelined, SqlError> {
     let mut db = Pipelined::open(volume, DATABASE)?;
-    let configured = db.run(|db| {
+    let configure = |db: &Connection| {
         // Without this, `PRAGMA writable_schema` would let a request corrupt the database.
         db.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, true)?;
         sql_changes::install(db)?;
-        db.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_BYTES as i32)
-    });
-    configured.wait().map(|_| db)
+        db.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_BYTES as i32).map(drop)
+    };
+    // This reads nothing, so it need not wait for the mesh, and no outage can fail it.
+    let mut configured = Ok(());
+    drop(db.run(|db| {
+        configured = configure(db);
+        Ok::<_, Error>(())
+    }));
+    Ok(configured.map(|()| db)?)
 }
 
 fn execute(
@@ -96,10 +110,12 @@ fn execute(
     let is_write = !statement.readonly() && is_about_rows(sql);
     let run = || collect(&mut statement, params, &mut effects.bytes);
     let rows = match is_write {
-        true => whole_or_not_at_all(db, || sql_changes::restore(db, sql).map(|()| run())?),
+        true => whole_or_not_at_all(db, &mut effects.is_left_open, || {
+            sql_changes::restore(db, sql).map(|()| run())?
+        }),
         false => run(),
     };
-    effects.is_own_transaction = is_write && !was_in_transaction;
+    effects.is_own_transaction = is_write && !was_in_transaction && db.is_autocommit();
     // Some of SQLite's own errors end the transaction, which then refuses every statement.
     let has_ended = || db.is_autocommit() || db.execute_batch("SELECT 1").is_err();
     rows.map_err(|error| {
@@ -113,6 +129,7 @@ fn execute(
 /// A write keeps its changes if it is abandoned at one of its rows, or meets `ON CONFLICT FAIL`.
 fn whole_or_not_at_all<T>(
     db: &Connection,
+    is_left_open: &mut bool,
     write: impl FnOnce() -> Result<T, SqlError>,
 ) -> Result<T, SqlError> {
     let run = |sql, count| {
@@ -124,9 +141,9 @@ fn whole_or_not_at_all<T>(
     run("SAVEPOINT request", sql_changes::count(db))?;
     let outcome = write().and_then(|rows| Ok(run("RELEASE request", db.changes()).map(|_| rows)?));
     if outcome.is_err() && !db.is_autocommit() {
-        // This is refused only if the whole transaction has failed.
         let undo = "ROLLBACK TO request; RELEASE request";
-        let _ = db.execute_batch(if is_own_transaction { "ROLLBACK" } else { undo });
+        *is_left_open =
+            db.execute_batch(if is_own_transaction { "ROLLBACK" } else { undo }).is_err();
         sql_changes::set_count(db, 0);
     }
     outcome

@@ -67,7 +67,7 @@ pub use os::{
     DirDisk, Directory, DiskThreads, HostSettings, TcpLink, enter, open_in, open_in_enclave,
     setting, verify_in, with_signals_blocked,
 };
-pub use pending::{CallWatch, Pending};
+pub use pending::{CallWatch, Pending, writes_of_this_thread};
 pub use process::check_process;
 pub use scan::{KeyRange, ScanPage};
 pub use transaction::{Committed, Transaction, View};

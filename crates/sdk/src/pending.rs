@@ -4,10 +4,22 @@ use crate::driver::Driver;
 use crate::instance::{CallKind, Ticket};
 use crate::unseen::UnseenRefusal;
 use crate::{Attestation, Error, Proof};
+use std::cell::Cell;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
 use tallyguard_protocol::token::{Credentials, EnclaveSigned};
+
+thread_local! {
+    static WRITES: Cell<u64> = const { Cell::new(0) };
+}
+
+/// For the SQLite adapter, whose error must cover all that a body has done. It counts the writes that
+/// any volume has taken from this thread, other than the adapter's own.
+#[doc(hidden)]
+pub fn writes_of_this_thread() -> u64 {
+    WRITES.get()
+}
 
 /// A call's result, held back until the mesh has vouched for it. Any executor can poll it.
 ///
@@ -49,6 +61,9 @@ impl<T, E: From<Error>> Pending<T, E> {
             Ok((result, _)) => result.is_err() && !is_declined,
             Err(error) => !error.is_fatal(),
         };
+        if taken.as_ref().is_ok_and(|(_, ticket)| ticket.changes_volume()) {
+            WRITES.set(WRITES.get() + 1);
+        }
         let refusal = UnseenRefusal { refused_by: is_refused.then(|| driver.clone()) };
         Self { refusal, ..Self::new(driver, taken, stamp) }
     }

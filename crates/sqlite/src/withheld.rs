@@ -31,20 +31,23 @@ pub fn transact<T, E: Into<Error>>(
     connection: &Connection,
     body: impl FnOnce(&Connection) -> Result<T, E>,
 ) -> Withheld<T> {
-    Withheld::of(|| {
+    let mut is_declined = false;
+    let call = Withheld::of(|| {
         run_marked(connection, "BEGIN IMMEDIATE")?;
         let _unless_committed = RollBack(connection);
-        let value = body(connection).map_err(Into::into)?;
+        let value = body(connection).map_err(Into::into).inspect_err(|_| is_declined = true)?;
         run_marked(connection, "COMMIT")?;
         Ok(value)
-    })
+    });
+    call.with_refusal(is_declined)
 }
 
 fn run_marked(connection: &Connection, sql: &str) -> rusqlite::Result<()> {
     connection.execute_batch(&format!("{sql} {CLOSURE_MARK}"))
 }
 
-/// Ends a closure's transaction if it is still open, even after a panic.
+/// Ends a closure's transaction if it is still open, even after a panic. If an interrupt fails that
+/// too, the VFS fails the transaction.
 struct RollBack<'a>(&'a Connection);
 
 impl Drop for RollBack<'_> {
@@ -102,10 +105,14 @@ impl Pipelined {
             tallyguard_vfs::pipeline_on(&self.volume);
             body(&self.connection).map_err(Into::into)
         })
+        .with_refusal(true)
     }
 }
 
 /// The result of [`transact`] or [`Pipelined::run`]. Any executor can poll it, and dropping it cancels nothing.
+///
+/// Dropping one unseen that the volume has refused, or whose transaction could not be begun or
+/// committed, ends the instance: see [`tallyguard_sdk::Error::DroppedWrite`].
 #[must_use = "a commit is not saved, and a row is not true, until this resolves to Ok"]
 pub struct Withheld<T> {
     result: Option<Result<T, Error>>,
@@ -122,6 +129,18 @@ impl<T> Withheld<T> {
             })
         });
         Self { result: Some(result), confirmation }
+    }
+
+    /// `is_declined` says that an error is the body's own, unless it is the volume's.
+    fn with_refusal(self, is_declined: bool) -> Self {
+        let cause = match &self.result {
+            Some(Err(Error::Volume(cause))) => cause.clone(),
+            Some(Err(error)) if !is_declined => {
+                tallyguard_sdk::Error::BadRequest(error.to_string())
+            }
+            _ => return self,
+        };
+        Self { confirmation: self.confirmation.of_refused_write(cause), ..self }
     }
 
     /// How much the call committed. A caller that keeps calls in flight should bound the sum.

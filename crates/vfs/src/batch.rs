@@ -1,13 +1,13 @@
 //! Calls that run many statements, whose error must cover those before the one that failed.
 
-use crate::blobs;
 use crate::decision::{CommitDecision, OpenTransactions};
 use crate::failure::amend_cause;
+use crate::{blobs, withheld};
 use std::cell::RefCell;
 use std::ffi::c_int;
 use std::ops::Range;
 use std::sync::Arc;
-use tallyguard_sdk::Error;
+use tallyguard_sdk::{Error, writes_of_this_thread};
 
 thread_local! {
     static HISTORY: RefCell<History> = RefCell::default();
@@ -23,6 +23,17 @@ struct History {
     reads: OpenTransactions<u64>,
     /// The batches that have rolled back a transaction from before their start.
     undoing: Range<u64>,
+    /// How many of its writes to keys are in `commit`.
+    key_writes: u64,
+}
+
+impl History {
+    fn note_key_writes(&mut self) {
+        let count = writes_of_this_thread();
+        if std::mem::replace(&mut self.key_writes, count) != count {
+            self.commit = self.batches;
+        }
+    }
 }
 
 /// SQLite may be called while the thread's locals are being destroyed.
@@ -32,6 +43,12 @@ fn note(change: impl FnOnce(&mut History)) {
 
 pub(crate) fn note_commit() {
     note(|history| history.commit = history.batches);
+}
+
+/// For a change that no failure of the call can undo, and that is no commit of a sealed database.
+pub(crate) fn note_lasting() {
+    withheld::note_landed();
+    note_commit();
 }
 
 pub(crate) fn note_write(transaction: &Arc<CommitDecision>) {
@@ -58,6 +75,7 @@ pub(crate) fn note_rollback(transaction: &Arc<CommitDecision>) {
 /// Starts a batch of statements on this thread, and gives its number. A batch needs no end.
 pub fn start_batch() -> u64 {
     HISTORY.with_borrow_mut(|history| {
+        history.note_key_writes();
         history.batches = blobs::next_batch();
         // A write to an open blob calls nothing of ours, so any batch may make one.
         let with_blobs: Vec<_> =
@@ -101,7 +119,8 @@ pub fn error_of_batch(batch: u64, cause: Error) -> Error {
     let mut in_doubt = cause.in_doubt();
     let cause = bare(cause);
     let (rolled_back, mut has_changed) = (Error::RolledBack(cause.clone()), false);
-    HISTORY.with_borrow(|history| {
+    HISTORY.with_borrow_mut(|history| {
+        history.note_key_writes();
         in_doubt |= history.commit >= batch;
         has_changed = history.undoing.contains(&batch);
         // A call in doubt may have taken effect, and an empty transaction that it has begun stays.

@@ -1,5 +1,6 @@
 //! The databases of one volume: which exist, and which are open.
 
+use crate::batch;
 use crate::failure::{SqliteFailure, code};
 use crate::mutex::lock;
 use crate::shared::SharedDatabase;
@@ -53,6 +54,7 @@ impl Namespace {
         }
         let deleted = self.volume.transact_reserved(|tx| DatabaseKeys::new(name).delete_all(tx));
         drop(all);
+        batch::note_lasting();
         deleted.wait().map_err(SqliteFailure::writing)
     }
 }

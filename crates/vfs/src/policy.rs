@@ -61,6 +61,11 @@ pub const TRANSACTION_ENDED: &str =
 pub const OUTDATED_REFUSED: &str = "an unfinished query holds this connection on an old state, which \
     another connection has changed since; step that query to its end, or reset it";
 
+pub const SPOILT_REFUSED: &str = "an unfinished query holds this connection on a transaction that \
+    the volume has failed; reset it";
+
+pub const CLOSURE_LEFT_OPEN: &str = "a closure has failed, and could not end its transaction";
+
 pub const HOOKS_REFUSED: &str = "the connection's trace callback or progress handler was replaced, \
     and a sealed database needs both to confirm each statement; open a new connection";
 

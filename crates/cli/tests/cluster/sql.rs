@@ -1,6 +1,8 @@
 //! The `sql` sample on real processes: its lines, takeovers and power cuts.
 
-use crate::support::{Dev, Mesh, Program, Signal, Slot, copy_files, run, signal, tallyguard};
+use crate::support::{
+    Dev, Mesh, Program, Signal, Slot, copy_files, freeze, run, signal, tallyguard,
+};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
@@ -273,6 +275,47 @@ fn without_a_majority_it_says_what_became_of_the_transaction_and_then_goes_on() 
         assert_eq!(fate(sql.call(request(statement))), rolled_back, "{statement}");
     }
     assert_eq!(rows(&mut sql, "select v from t"), json!([[100]]));
+}
+
+const TRANSFER: [&str; 2] = ["update t set v = v - 90", "update t set v = v + 90"];
+
+#[test]
+fn an_outage_at_its_first_requests_saves_no_half_of_a_transaction() {
+    let mesh = Dev::start(&["--nodes", "3"]);
+    let disk = mesh.scratch("disk");
+    let mut first = launch(&mesh, &disk).booted();
+    rows(&mut first, "create table t as select 100 as v");
+    assert_eq!(first.finish(), Some(0));
+    let mut command = mesh.run_command("sql", "db", &disk);
+    let mut sql = Program::start(command.args(["--timeout", "3"])).booted();
+    let majority = [mesh.node_pid(0), mesh.node_pid(1)];
+    majority.into_iter().for_each(freeze);
+    assert!(sql.send(&request("begin")) && sql.send(&request(TRANSFER[0])));
+    let answers = [(); 2].map(|()| sql.receive().unwrap());
+    majority.iter().for_each(|&node| signal(node, Signal::CONT));
+    mesh.healthy();
+    for statement in [TRANSFER[1], "commit"] {
+        assert_eq!(sql.call(request(statement))["rolled_back"], true, "after {answers:?}");
+    }
+    assert_eq!(rows(&mut sql, "select v from t"), json!([[100]]));
+}
+
+#[test]
+fn nor_does_running_out_of_memory() {
+    let mesh = Dev::start(&["--nodes", "3"]);
+    let mut sql = launch(&mesh, &mesh.scratch("disk")).booted();
+    rows(&mut sql, "create table t as select 100 as v");
+    rows(&mut sql, "pragma hard_heap_limit = 3000000");
+    for large in ["insert into t values (randomblob(9000000))", "select randomblob(9000000) from t"]
+    {
+        rows(&mut sql, "begin");
+        rows(&mut sql, TRANSFER[0]);
+        for statement in [large, TRANSFER[1], "commit"] {
+            let answer = sql.call(request(statement));
+            assert_eq!(answer["rolled_back"], true, "{statement}: {answer}");
+        }
+        assert_eq!(rows(&mut sql, "select v from t"), json!([[100]]));
+    }
 }
 
 fn open_accounts(sql: &mut Program) {

@@ -301,3 +301,82 @@ fn a_blob_of_a_temporary_table_is_not_opened_for_writing_outside_a_transaction()
     launch.db.execute_batch("COMMIT").unwrap();
     assert_eq!(one::<Vec<u8>>(&launch.db, "SELECT v FROM b"), b"x");
 }
+
+#[test]
+fn a_calls_error_is_in_doubt_once_it_has_written_a_key_or_deleted_a_database() {
+    let changes: [fn(&Volume); 2] = [
+        |volume| drop(volume.put("key", "value")),
+        |volume| drop(tallyguard_sqlite::register(volume).unwrap().delete(b"other")),
+    ];
+    for change in changes {
+        let launch = Launch::with_schema(TIMEOUT, "");
+        let mut db = Pipelined::open(&launch.volume, NAME).unwrap();
+        let refusal = || Err::<(), _>(tallyguard_sdk::Error::BadRequest("the body's own".into()));
+        assert!(db.run(|_| (change(&launch.volume), refusal()).1).wait().unwrap_err().in_doubt());
+        assert!(!db.run(|_| refusal()).wait().unwrap_err().in_doubt());
+
+        let _silent = launch.mesh.cell();
+        let query = |db: &Connection| db.execute_batch("SELECT v FROM t");
+        let call = db.run(|db| (change(&launch.volume), query(db)).1);
+        assert!(call.wait().unwrap_err().in_doubt());
+        assert!(!db.run(query).wait().unwrap_err().in_doubt());
+    }
+}
+
+#[test]
+fn a_setting_that_fails_is_in_doubt_since_it_has_taken_effect() {
+    let launch = Launch::with_schema(TIMEOUT, "");
+    let mut db = Pipelined::open(&launch.volume, NAME).unwrap();
+    one::<i64>(&launch.db, "SELECT v FROM t");
+    let silent = launch.mesh.cell();
+    for sql in ["PRAGMA foreign_keys = OFF", "pragma main.busy_timeout(7)"] {
+        assert!(failure(&launch.db, sql).in_doubt(), "{sql}");
+        assert!(db.run(|db| db.execute_batch(sql)).wait().unwrap_err().in_doubt(), "{sql}");
+    }
+    for sql in ["PRAGMA foreign_keys", "PRAGMA main.table_info(t)", "PRAGMA user_version = 1"] {
+        assert!(!failure(&launch.db, sql).in_doubt(), "{sql}");
+    }
+    drop(silent);
+    assert_eq!(one::<i64>(&launch.db, "PRAGMA busy_timeout"), 7);
+}
+
+#[test]
+fn a_closure_that_cannot_roll_back_leaves_a_failed_transaction() {
+    let launch = Launch::new();
+    let db = &launch.db;
+    let mut query = db.prepare("SELECT v FROM t").unwrap();
+    let mut rows = query.raw_query();
+    rows.next().unwrap();
+    // The open query keeps the interrupt in force.
+    let call = transact(db, |db| {
+        db.execute_batch("INSERT INTO t VALUES (2)")?;
+        db.get_interrupt_handle().interrupt();
+        db.execute_batch("SELECT 1")
+    });
+    call.wait().unwrap_err();
+    drop(rows);
+    for sql in ["SELECT sum(v) FROM t", "INSERT INTO t VALUES (3)"] {
+        assert!(failure(db, sql).rolled_back(), "{sql}");
+    }
+    db.execute_batch("ROLLBACK; INSERT INTO t VALUES (4)").unwrap();
+    assert_eq!(one::<i64>(&launch.connect(), "SELECT sum(v) FROM t"), 5);
+}
+
+#[test]
+fn no_call_succeeds_after_a_refused_closure_was_dropped_unseen() {
+    let too_large = |db: &Connection| db.execute_batch(&fill(300, 1 << 20));
+    let write = |db: &Connection| db.execute_batch("DELETE FROM t");
+    for is_busy in [false, true] {
+        let launch = Launch::new();
+        let (db, other) = (&launch.db, launch.connect());
+        db.busy_timeout(Duration::ZERO).unwrap();
+        // Neither the body's own error, nor a refusal that was seen, nor a success ends the instance.
+        drop(transact(db, |db| db.execute_batch("INSERT INTO t VALUES (1)")));
+        drop(transact(db, write));
+        other.execute_batch(if is_busy { "BEGIN IMMEDIATE" } else { "" }).unwrap();
+        transact(db, too_large).wait().unwrap_err();
+        launch.volume.get("key").wait().unwrap();
+        drop(transact(db, too_large));
+        assert_eq!(launch.volume.get("key").wait(), Err(tallyguard_sdk::Error::DroppedWrite));
+    }
+}

@@ -49,3 +49,27 @@ fn a_query_whose_temporary_file_is_too_large_fails_its_transaction_and_says_so()
     }
     assert_eq!(one::<i64>(&launch.db, "SELECT sum(v) FROM t"), 1);
 }
+
+#[test]
+fn what_the_volume_has_refused_is_not_read_back_beside_an_unfinished_query() {
+    for write in [format!("{}; COMMIT", fill(1, MIB * 3 / 2)), fill(20, MIB)] {
+        let launch = Launch::new();
+        let db = &launch.db;
+        for key in 0..255 {
+            launch.volume.put([key], vec![1; MIB]).wait().unwrap();
+        }
+        let mut query = db.prepare("SELECT v FROM t").unwrap();
+        let mut rows = query.raw_query();
+        rows.next().unwrap();
+        let refused = db.execute_batch(&format!("BEGIN; PRAGMA user_version = 2; {write}"));
+        let error = Error::from(refused.unwrap_err());
+        assert!(error.code() == Code::TooLarge && error.rolled_back(), "{error}");
+        let _ = db.execute_batch("ROLLBACK");
+        for sql in ["PRAGMA user_version", "SELECT v FROM t", "BEGIN IMMEDIATE"] {
+            assert_refused(failure(db, sql), "reset it");
+        }
+        drop(rows);
+        assert_eq!(one::<i64>(db, "PRAGMA user_version"), 0);
+        db.execute_batch("DELETE FROM t").unwrap();
+    }
+}
