@@ -4,9 +4,11 @@
 //! the other way. So the age of the newest echo grows whether a link is cut, slow or backed up, in
 //! either direction, and only this node's clock is read. Only progress depends on it.
 
+use crate::failure_detector::HEARTBEAT;
 use crate::newcomers::Opinion;
 use crate::state::Membership;
 use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallyguard_protocol::ids::MemberId;
@@ -19,6 +21,8 @@ const POOR_AFTER: Duration = Duration::from_millis(30);
 const REPORTED_AFTER: Duration = Duration::from_secs(1);
 /// A peer's report stands for this long.
 const REPORT_LIFE: Duration = Duration::from_millis(300);
+/// A link's lag grows by at most this with each echo, so that a stall or a burst hardly shows in it.
+const LAG_GROWTH: Duration = Duration::from_millis(2);
 
 /// What a member says of the others, beside its heartbeat.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -46,6 +50,8 @@ struct LinkState {
     heard: Duration,
     /// Our newest time that has come back, or else when the peer became a member.
     echoed: Duration,
+    /// Its round trip of late, less the heartbeat that an echo may have waited for.
+    lag: Duration,
     looks_poor_since: Option<Duration>,
     /// Since when its reports have called each of these poor.
     blames_since: BTreeMap<MemberId, Duration>,
@@ -58,9 +64,12 @@ pub(crate) struct Links {
 }
 
 impl Links {
-    pub fn hear(&mut self, from: MemberId, report: LinkReport) {
+    pub fn hear(&mut self, from: MemberId, report: LinkReport, now: Duration) {
         if let Some(link) = self.links.get_mut(&from) {
-            link.echoed = link.echoed.max(report.echo);
+            if report.echo > link.echoed {
+                link.echoed = report.echo;
+                link.lag = now.saturating_sub(report.echo + HEARTBEAT).min(link.lag + LAG_GROWTH);
+            }
             link.heard = self.now;
             let since = |it: &MemberId| (*it, *link.blames_since.get(it).unwrap_or(&self.now));
             link.blames_since = report.poor.iter().map(since).collect();
@@ -96,6 +105,15 @@ impl Links {
             let looks_poor = now.saturating_sub(link.echoed) > limit;
             link.looks_poor_since = looks_poor.then(|| link.looks_poor_since.unwrap_or(now));
         }
+    }
+
+    /// The lag within which a majority answers that could replace `leader`.
+    pub fn lag_without(&self, leader: Option<MemberId>, membership: &Membership) -> Duration {
+        let lag = |voter| match self.links.get(&voter) {
+            Some(_) if Some(voter) == leader => None,
+            link => Some(Reverse(link.map_or(Duration::ZERO, |link| link.lag))),
+        };
+        membership.reached_by_majority(lag).unwrap_or_default().0
     }
 
     /// The members that answer far more slowly than a majority does, or not at all.

@@ -65,7 +65,7 @@ impl Consensus {
         };
         index > known
             && raft.raft_log.match_term(index, term)
-            && !self.leads()
+            && !self.holds_term()
             && self.node.snap().is_none()
             && (raft.state == StateRole::Follower || keeps_voters())
             && self.node.raft.raft_log.maybe_commit(index, term)
@@ -74,7 +74,7 @@ impl Consensus {
     /// Gets ready for what the leader of `term` could have sent. False if it must be ignored.
     pub(super) fn follow_term(&mut self, term: u64) -> bool {
         if term < self.term()
-            || (term == self.term() && self.leads())
+            || (term == self.term() && self.holds_term())
             || self.disk_is_backed_up()
             || self.node.snap().is_some()
         {

@@ -22,6 +22,8 @@ const MAX_DOUBLINGS: u32 = 4;
 /// A candidate that has let us down is not heard for this long, unless another wins first. It
 /// doubles each time. The candidate may have the only log that can win, so it is never for ever.
 const PASSED_OVER: Duration = Duration::from_millis(300);
+/// Every wait above grows with the lag between the voters, which a host can add to, up to this.
+const MAX_LAG: Duration = Duration::from_millis(250);
 /// How long a leader that was replaced for being slow goes last.
 const DISTRUST: Duration = Duration::from_secs(60);
 
@@ -31,6 +33,7 @@ pub(super) struct Election {
     distrusted: BTreeMap<MemberId, Duration>,
     /// Differs between members, which keeps their retries apart.
     jitter: u64,
+    lag: Duration,
 }
 
 /// All that is forgotten once there is a leader.
@@ -51,7 +54,11 @@ struct Leaderless {
 impl Election {
     pub fn new(me: MemberId) -> Self {
         let (leaderless, distrusted) = Default::default();
-        Self { leaderless, distrusted, jitter: u64::from_le_bytes(me.0) }
+        Self { leaderless, distrusted, jitter: u64::from_le_bytes(me.0), lag: Duration::ZERO }
+    }
+
+    pub fn note_lag(&mut self, lag: Duration) {
+        self.lag = lag.min(MAX_LAG);
     }
 
     pub fn has_leader(&mut self) {
@@ -89,7 +96,7 @@ impl Election {
             return true;
         }
         let Leaderless { since, voted_for, vote_stands_until, .. } = &self.leaderless;
-        let is_early = since.is_none_or(|since| now - since < PASSED_OVER);
+        let is_early = since.is_none_or(|since| now - since < self.passed_over());
         now >= *vote_stands_until
             && voted_for.get(&candidate).is_none_or(|&(_, heard_from)| now >= heard_from)
             && !(is_early && self.distrusts(candidate, now))
@@ -98,25 +105,27 @@ impl Election {
     /// Gives a candidate that has our pre-vote the time to ask for our vote, but only once.
     pub fn backed(&mut self, candidate: MemberId, now: Duration) {
         if self.leaderless.backed.insert(candidate) || Bug::EveryCandidateIsHeard.is_planted() {
-            self.leaderless.due = self.leaderless.due.max(Some(now + 2 * TURN));
+            self.leaderless.due = self.leaderless.due.max(Some(now + 2 * self.turn()));
         }
     }
 
     /// Gives the candidate, which may be this voter, the time to finish.
     pub fn voted_for(&mut self, candidate: MemberId, now: Duration) {
         let due = now + self.round();
+        let (first_round, passed_over) = (self.first_round(), self.passed_over());
         let leaderless = &mut self.leaderless;
         leaderless.due = leaderless.due.max(Some(due));
-        leaderless.vote_stands_until = now + ROUND;
+        leaderless.vote_stands_until = now + first_round;
         let (votes, heard_from) = leaderless.voted_for.entry(candidate).or_default();
-        *heard_from = now + PASSED_OVER * (1 << (*votes).min(MAX_DOUBLINGS));
+        *heard_from = now + passed_over * (1 << (*votes).min(MAX_DOUBLINGS));
         *votes += 1;
     }
 
     /// Whether to campaign now, given that there is no leader and `rank` voters go before us.
     pub fn is_due(&mut self, now: Duration, rank: u32) -> bool {
         let wait = if self.leaderless.others_know { AFTER_RESET } else { AFTER_SILENCE };
-        if now < *self.leaderless.due.get_or_insert(now + wait + TURN * rank) {
+        let our_turn = now + wait + self.turn() * rank;
+        if now < *self.leaderless.due.get_or_insert(our_turn) {
             return false;
         }
         self.leaderless.due = Some(now + self.round());
@@ -132,9 +141,22 @@ impl Election {
         self.leaderless.due
     }
 
+    fn turn(&self) -> Duration {
+        TURN + self.lag
+    }
+
+    fn first_round(&self) -> Duration {
+        ROUND + 2 * self.lag
+    }
+
+    fn passed_over(&self) -> Duration {
+        PASSED_OVER + 4 * self.lag
+    }
+
     fn round(&mut self) -> Duration {
         self.jitter = self.jitter.rotate_left(7);
-        let round = ROUND * (1 << self.leaderless.attempts.min(MAX_DOUBLINGS));
+        let round =
+            self.first_round() + ROUND * ((1 << self.leaderless.attempts.min(MAX_DOUBLINGS)) - 1);
         round + round * u32::from(self.jitter as u8) / 512
     }
 }

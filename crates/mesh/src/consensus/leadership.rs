@@ -25,12 +25,45 @@ impl Consensus {
             if raft.election_elapsed >= HANDOVER_TICKS {
                 raft.abort_leader_transfer();
             }
+            // The library's own check for a majority would end the term.
+            if self.stall.is_on() && raft.lead_transferee.is_none() {
+                raft.election_elapsed = 0;
+            }
         } else if self.silent_ticks >= SILENCE_TICKS
             || raft.election_elapsed >= LONGEST_SILENCE_TICKS
         {
             // While it names a leader, a follower ignores campaigns. No read relies on that lease.
             raft.leader_id = INVALID_ID;
         }
+    }
+
+    /// Call once a tick. A leader that hears no majority must fall silent, or its heartbeats would
+    /// keep the others from electing anyone. If the network may have stalled, it keeps its term.
+    pub fn note_majority(&mut self, is_heard: bool) {
+        if !self.holds_term() {
+            return;
+        }
+        if is_heard || self.stall.is_on() {
+            let raft = &mut self.node.raft;
+            raft.leader_id = if is_heard { raft.id } else { INVALID_ID };
+        } else {
+            self.step_down();
+        }
+    }
+
+    /// A leader that waits for a stall to end names no leader, and lets any candidate replace it.
+    pub(super) fn rests(&self) -> bool {
+        self.holds_term() && self.leader().is_none()
+    }
+
+    /// Whether the whole network seems to have stalled, which excuses the leader's absence.
+    pub fn waits_out_a_stall(&self) -> bool {
+        self.stall.is_on()
+    }
+
+    /// How long an answer from a majority takes, beyond what it does between zones.
+    pub fn note_lag(&mut self, lag: Duration) {
+        self.election.note_lag(lag);
     }
 
     /// If `member` is our leader, starts an election without waiting for its silence.
@@ -45,7 +78,7 @@ impl Consensus {
     pub fn overrule_leader(&mut self, is_overruled: bool, now: Duration) {
         let Some((leader, _)) = self.last_leader else { return };
         if !std::mem::replace(&mut self.is_overruled, is_overruled) && is_overruled {
-            if self.leads() {
+            if self.holds_term() {
                 self.step_down();
             }
             self.forget_leader(leader);
@@ -69,6 +102,10 @@ impl Consensus {
         // choice. And no entry of our term reaches it, so a leader could cut it off and keep it so.
         let is_voter = self.node.raft.prs().conf().voters().contains(raft_id(from));
         let is_heard = self.election.hears(from, now);
+        // The candidate saw more than a stall, and ours may be the only log that can win.
+        if is_voter && request.term > self.term() {
+            self.stall.end();
+        }
         let must_follow = if self.leader().is_some() { is_voter } else { is_heard };
         if must_follow && request.term > self.term() + 1 {
             self.node.raft.become_follower(request.term - 1, INVALID_ID);
@@ -106,13 +143,17 @@ impl Consensus {
 
     /// Campaigns if there is no leader and it is our turn. `rank` counts the voters before us.
     pub fn campaign_if_due(&mut self, now: Duration, rank: impl FnOnce(&Self) -> u32) {
-        if self.leader().is_none() && self.may_campaign() && self.election.is_due(now, rank(self)) {
+        if self.wants_election() && self.election.is_due(now, rank(self)) {
             self.node.campaign().expect("a campaign is always accepted");
         }
     }
 
     pub fn next_campaign(&self) -> Option<Duration> {
-        self.election.due().filter(|_| self.leader().is_none() && self.may_campaign())
+        self.election.due().filter(|_| self.wants_election())
+    }
+
+    fn wants_election(&self) -> bool {
+        self.leader().is_none() && !self.holds_term() && !self.stall.is_on() && self.may_campaign()
     }
 
     /// The library would let a learner campaign, and panics on a campaign while a snapshot syncs.

@@ -8,11 +8,13 @@ mod ready;
 mod snapshot_messages;
 mod snapshot_source;
 mod snapshots;
+mod stall;
 mod store;
 mod translate;
 mod unsynced;
 
 pub use ready::Retention;
+pub(crate) use stall::Hearing;
 
 use crate::message::RaftMessage;
 use crate::state::{Body, Change, Entry, Membership, State};
@@ -22,6 +24,7 @@ use raft::eraftpb::{Message, MessageType};
 use raft::{RawNode, SnapshotStatus, StateRole};
 use snapshot_source::SnapshotSource;
 use snapshots::{Helped, Incoming, OutgoingSnapshot};
+use stall::NetworkStall;
 use std::collections::BTreeMap;
 use std::sync::Weak;
 use std::time::Duration;
@@ -46,6 +49,7 @@ pub const APPEND_WINDOW: usize = 4 << 20;
 pub(crate) struct Consensus {
     node: RawNode<RaftStorage>,
     election: Election,
+    stall: NetworkStall,
     unsynced: Unsynced,
     outgoing_snapshots: BTreeMap<MemberId, OutgoingSnapshot>,
     /// The members that have asked this one for a snapshot, and been sent it.
@@ -91,6 +95,7 @@ impl Consensus {
             node: RawNode::new(&config, RaftStorage::new(state), &silent)
                 .expect("the configuration is valid"),
             election: Election::new(me),
+            stall: NetworkStall::default(),
             unsynced: Unsynced::default(),
             outgoing_snapshots: BTreeMap::new(),
             helped: BTreeMap::new(),
@@ -121,6 +126,11 @@ impl Consensus {
     }
 
     pub fn leads(&self) -> bool {
+        self.holds_term() && !self.rests()
+    }
+
+    /// Whether it is the leader by Raft's rules, which know nothing of [`Self::rests`].
+    fn holds_term(&self) -> bool {
         self.node.raft.state == StateRole::Leader
     }
 
@@ -178,8 +188,11 @@ impl Consensus {
     }
 
     /// `silence_counts` says whether the leader has no excuse for being silent.
-    pub fn tick(&mut self, silence_counts: bool) {
-        self.node.tick();
+    pub fn tick(&mut self, silence_counts: bool, hearing: Hearing) {
+        self.stall.tick(hearing, self.leader().is_some());
+        if !self.rests() {
+            self.node.tick();
+        }
         self.incoming_snapshot.tick();
         let leads = self.leads();
         self.abandon_snapshots(|_, it| !(leads || it.was_asked_for) || !it.tick());
@@ -244,7 +257,7 @@ impl Consensus {
         self.node
             .apply_conf_change(&conf_change(change, membership))
             .expect("the membership mirrors the configuration");
-        if self.leads() {
+        if self.holds_term() {
             // Until followers hear that a change of voters has ended, they need the old voters to
             // elect anyone.
             self.node.raft.bcast_append();

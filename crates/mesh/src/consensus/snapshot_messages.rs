@@ -17,7 +17,7 @@ impl Consensus {
     /// Only a leader speaks for a term in which nothing has been applied yet.
     pub fn send_snapshot(&mut self, to: MemberId, after: u64, state: &State) {
         if after + 1 < self.node.raft.raft_log.first_index()
-            && (state.term == self.term() || self.leads())
+            && (state.term == self.term() || self.holds_term())
             && state.membership.members.contains_key(&to)
             && !self.helped.get(&to).is_some_and(Helped::is_recent)
         {

@@ -180,6 +180,8 @@ impl<T> Member<T> {
         let membership = &self.state_machine.state().membership;
         if self.has_peer_help() {
             self.links.review(self.me, membership, now);
+            let leader = self.consensus.last_leader().map(|(leader, _)| leader);
+            self.consensus.note_lag(self.links.lag_without(leader, membership));
         }
         let judges = membership.votes(self.me)
             && self.consensus.leader().is_some_and(|leader| leader != self.me)
@@ -234,9 +236,10 @@ impl<T> Member<T> {
         if std::mem::replace(&mut self.watched_term, term) != term {
             self.leader_watch.new_leader();
         }
+        let is_excused = self.consensus.waits_out_a_stall();
         let finds_it_slow = self.leader_watch.doubts(now)
-            || (self.links.is_poor(leader) && !self.leader_watch.is_busy());
-        let doubts = finds_it_slow || self.consensus.leader().is_none();
+            || (self.links.is_poor(leader) && !self.leader_watch.is_busy() && !is_excused);
+        let doubts = finds_it_slow || (self.consensus.leader().is_none() && !is_excused);
         self.doubted_term = doubts.then_some(term);
         let is_outvoted = self.state().membership.has_majority(|voter| match voter == self.me {
             true => doubts,
@@ -285,7 +288,7 @@ impl<T> Member<T> {
             || self.state().membership.has_majority(|voter| self.links.blames(voter, self.me))
     }
 
-    fn other_voters(&self) -> impl Iterator<Item = MemberId> {
+    pub(super) fn other_voters(&self) -> impl Iterator<Item = MemberId> {
         self.state().membership.all_voters().filter(|&voter| voter != self.me)
     }
 }

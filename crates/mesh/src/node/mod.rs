@@ -213,7 +213,7 @@ impl<T> Node<T> {
             if let NodeStage::Member(me) = &mut self.stage
                 && self.failure_detector.is_insider(from)
             {
-                me.links.hear(from, links);
+                me.links.hear(from, links, self.now);
             }
             return;
         }

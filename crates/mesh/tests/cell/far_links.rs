@@ -1,16 +1,19 @@
-//! Elections that slow links cause or prolong. Both are known issues, which cost only time.
+//! Slow links prolong no election, and a stall of them all causes none.
 
 use crate::harness::Cell;
 use std::collections::VecDeque;
-use tallyguard_mesh::PeerMessage;
+use tallyguard_mesh::{LEVEL, PeerMessage};
+use tallyguard_protocol::admin::AdminRequest;
+use tallyguard_protocol::ids::{Hash, MemberId};
+use tallyguard_protocol::record::Command;
 
-/// Holds every message between the three seats for a time.
+/// Holds every message between the seats for a time.
 #[derive(Default)]
 struct SlowLinks(VecDeque<(u64, (u16, u16), PeerMessage)>);
 
 impl SlowLinks {
     fn run(&mut self, cell: &mut Cell, millis: u64, delay: u64) {
-        for link in (0..3).flat_map(|from| (0..3).map(move |to| (from, to))) {
+        for link in (0..5).flat_map(|from| (0..5).map(move |to| (from, to))) {
             cell.held.entry(link).or_default();
         }
         for _ in 0..millis {
@@ -34,25 +37,146 @@ fn term(cell: &Cell) -> u64 {
     cell.nodes.values().map(|running| running.node.status().term).max().unwrap()
 }
 
-#[test]
-#[should_panic(expected = "a stall caused an election")]
-fn known_issue_a_stall_of_every_link_for_two_seconds_causes_an_election() {
-    let (mut cell, mut links) = (Cell::found(3, 0), SlowLinks::default());
-    let before = term(&cell);
-    links.run(&mut cell, 2000, u64::from(u32::MAX));
-    links.run(&mut cell, 2000, 0);
-    assert_eq!(term(&cell), before, "a stall caused an election");
+const STALLED: u64 = u32::MAX as u64;
+
+fn pairs(members: &[MemberId]) -> Vec<(MemberId, MemberId)> {
+    let all = members.iter().flat_map(|&one| members.iter().map(move |&other| (one, other)));
+    all.filter(|(one, other)| one != other).collect()
+}
+
+/// Stalls every link for three seconds. As a real node does, each closes its links after one.
+fn stall_until_links_close(cell: &mut Cell) {
+    let mut links = SlowLinks::default();
+    links.run(cell, 1000, STALLED);
+    for (one, other) in pairs(&cell.members()) {
+        cell.node(one).node.link_down(other);
+    }
+    links.run(cell, 2000, STALLED);
+    cell.held.clear();
+}
+
+fn link(cell: &mut Cell, members: &[MemberId]) {
+    for (one, other) in pairs(members) {
+        let peer = cell.node(other).peer;
+        cell.node(one).node.link_up(peer);
+    }
+}
+
+/// The milliseconds until one of `voters` leads.
+fn time_to_elect(cell: &mut Cell, voters: &[MemberId]) -> u64 {
+    let has_elected = |_: &u64| {
+        cell.run(1);
+        cell.leader().is_some_and(|leader| voters.contains(&leader))
+    };
+    (1..5000).find(has_elected).expect("they elect one")
 }
 
 #[test]
-#[should_panic(expected = "the survivors split their votes")]
-fn known_issue_far_voters_need_several_terms_to_replace_their_leader() {
-    for moment in 0..40 {
-        let (mut cell, mut links) = (Cell::found(3, 0), SlowLinks::default());
-        links.run(&mut cell, 3000 + moment, 45);
-        let before = term(&cell);
-        cell.kill(cell.leader().expect("it leads over slow links"));
-        links.run(&mut cell, 3000, 45);
-        assert_eq!(term(&cell), before + 1, "the survivors split their votes");
+fn a_stall_of_every_link_causes_no_election() {
+    for (voters, level) in [(3, LEVEL), (5, LEVEL), (3, 2)] {
+        let (mut cell, mut links) = (Cell::found_at(level, voters, 0), SlowLinks::default());
+        let before = (term(&cell), cell.leader());
+        for length in [2000, 10_000].into_iter().chain((750..1250).step_by(13)) {
+            links.run(&mut cell, length, STALLED);
+            links.run(&mut cell, 2000, 0);
+            assert_eq!((term(&cell), cell.leader()), before, "after {length} ms");
+        }
+    }
+}
+
+#[test]
+fn a_leader_whose_links_are_the_last_to_come_back_keeps_its_place_and_serves() {
+    for (voters, early) in [(3, 0), (5, 0), (5, 1)] {
+        let mut cell = Cell::found(voters, 0);
+        let (caller, record) = cell.written_volume("a");
+        let (before, leader, followers) = (term(&cell), cell.leader().unwrap(), cell.followers());
+        stall_until_links_close(&mut cell);
+        assert_eq!(cell.leader(), None, "nobody claims to lead without a majority");
+        link(&mut cell, &followers);
+        followers[..early].iter().for_each(|&it| link(&mut cell, &[leader, it]));
+        cell.run(1250);
+        followers[early..].iter().for_each(|&it| link(&mut cell, &[leader, it]));
+        cell.run(2000);
+        assert_eq!((term(&cell), cell.leader()), (before, Some(leader)));
+        assert_eq!(cell.record(caller, Command::Head), record);
+        cell.written_volume("b");
+    }
+}
+
+#[test]
+fn a_leader_that_is_lost_in_a_stall_is_replaced_and_sooner_if_its_machine_is_back() {
+    for (restarts, limit) in [(false, 1600), (true, 200)] {
+        let mut cell = Cell::found(3, 0);
+        let (leader, followers) = (cell.leader().unwrap(), cell.followers());
+        stall_until_links_close(&mut cell);
+        let seat = cell.kill(leader);
+        if restarts {
+            cell.join(seat, 1);
+        }
+        link(&mut cell, &followers);
+        assert!(time_to_elect(&mut cell, &followers) < limit);
+    }
+}
+
+#[test]
+fn a_stall_that_has_passed_shields_no_leader() {
+    let mut cell = Cell::found(3, 0);
+    let (leader, members, followers) = (cell.leader().unwrap(), cell.members(), cell.followers());
+    stall_until_links_close(&mut cell);
+    link(&mut cell, &members);
+    cell.run(200);
+    cell.kill(leader);
+    assert!(time_to_elect(&mut cell, &followers) < 20);
+}
+
+#[test]
+fn a_leader_that_alone_is_cut_off_is_replaced_at_once_and_follows_when_it_is_back() {
+    let mut cell = Cell::found(3, 0);
+    let (before, leader, followers) = (term(&cell), cell.leader().unwrap(), cell.followers());
+    (cell.node(leader).deaf, cell.node(leader).mute) = (true, true);
+    assert!(time_to_elect(&mut cell, &followers) < 160);
+    let next = cell.leader();
+    cell.written_volume("a");
+    cell.run(3000);
+    assert_eq!(cell.node(leader).node.leading_term(), None);
+    (cell.node(leader).deaf, cell.node(leader).mute) = (false, false);
+    cell.run(200);
+    assert_eq!((term(&cell), cell.node(leader).node.status().leader), (before + 1, next));
+}
+
+/// The voter that was away saw a stall. The other saw the leader die, and may lack an entry.
+#[test]
+fn a_voter_that_was_cut_off_holds_up_no_election() {
+    let mut cell = Cell::found(3, 0);
+    let (leader, followers) = (cell.leader().unwrap(), cell.followers());
+    let (away, behind) = (followers[0], followers[1]);
+    cell.node(behind).deaf_to = Some(leader);
+    cell.admin(leader, AdminRequest::Review { nonce: Hash([1; 32]) });
+    (cell.node(away).deaf, cell.node(away).mute) = (true, true);
+    cell.nodes.remove(&leader);
+    cell.node(behind).node.link_down(leader);
+    cell.run(1000);
+    cell.node(away).node.link_down(leader);
+    for (one, other) in pairs(&followers) {
+        cell.node(one).node.link_down(other);
+    }
+    (cell.node(away).deaf, cell.node(away).mute) = (false, false);
+    link(&mut cell, &followers);
+    assert!(time_to_elect(&mut cell, &followers) < 200);
+    assert_eq!(cell.leader(), Some(away));
+}
+
+#[test]
+fn far_voters_replace_their_leader_in_one_term() {
+    for (voters, delay) in [(3, 45), (5, 45), (3, 10), (3, 20), (3, 100)] {
+        for moment in 0..40 {
+            let (mut cell, mut links) = (Cell::found(voters, 0), SlowLinks::default());
+            links.run(&mut cell, 3000 + moment, delay);
+            let before = term(&cell);
+            cell.kill(cell.leader().expect("it leads over slow links"));
+            links.run(&mut cell, 3000, delay);
+            assert_eq!(term(&cell), before + 1, "{voters} voters, {delay} ms apart, at {moment}");
+            assert!(cell.leader().is_some());
+        }
     }
 }

@@ -5,14 +5,19 @@ use crate::harness::Cell;
 use std::time::Duration;
 use tallyguard_protocol::ids::MemberId;
 
-/// The host runs its node's clock fast and holds back what it is sent, until it steps down. It then
-/// delivers all of that in order, and its node is the first to campaign.
+/// The host runs its node's clock fast, resets its links and holds back what it is sent, until it
+/// steps down. It then delivers all of that in order, and its node is the first to campaign.
 fn call_an_election(cell: &mut Cell, hostile: MemberId) {
     let seat = cell.node(hostile).seat;
     let others: Vec<_> = cell.members().into_iter().filter(|&it| it != hostile).collect();
     let ways: Vec<_> = others.iter().map(|&from| ((cell.node(from).seat, seat), from)).collect();
     cell.held.extend(ways.iter().map(|&(way, _)| (way, Default::default())));
     cell.node(hostile).clock_rate = 20;
+    for &other in &others {
+        let peer = cell.node(other).peer;
+        cell.node(hostile).node.link_down(other);
+        cell.node(hostile).node.link_up(peer);
+    }
     for _ in 0..60 {
         if cell.node(hostile).node.leading_term().is_some() {
             cell.run(1);
@@ -67,7 +72,9 @@ fn joiner_gets_its_seat(calls_elections: bool) -> bool {
             cell.run(1);
         }
         if calls_elections && cell.leader() == Some(hostile) {
+            let before = cell.node(hostile).node.leading_term();
             call_an_election(&mut cell, hostile);
+            assert_ne!(cell.node(hostile).node.leading_term(), before, "its term has ended");
         }
     }
     false
