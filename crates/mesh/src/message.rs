@@ -89,9 +89,10 @@ impl Message {
             | Self::SnapshotAck(_)
             | Self::Round(_)
             | Self::Vote(_)
-            | Self::Submit(_)
             | Self::WantTips
             | Self::Tips(_) => 1,
+            Self::Submit(submission) => submission.level(),
+            Self::LateSubmission(submission) => submission.level().max(3),
             Self::HeartbeatAndLinks(_, links) => links.level(),
             Self::WantOutline(_)
             | Self::SnapshotOutline(_)
@@ -100,7 +101,6 @@ impl Message {
             | Self::WantSnapshot { .. }
             | Self::Committed(_)
             | Self::WantCommitted { .. }
-            | Self::LateSubmission(_)
             | Self::AdminRequest { .. }
             | Self::AdminReply { .. } => 3,
         }

@@ -66,7 +66,7 @@ pub enum Output<T> {
         /// The key that ordered the move, and so chose the addresses.
         signer: PublicKey,
     },
-    /// Whether the records that are left are kept for signing keys with no limits.
+    /// Whether only the sessions of signing keys with no limits may create volumes.
     ReserveReached(bool),
     /// How many voters are heard, this node included. They share the boots.
     VotersUp(usize),

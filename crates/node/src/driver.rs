@@ -93,6 +93,7 @@ impl CoreLoop {
     fn take(&mut self, input: Input) {
         match input {
             Input::Request(request, ticket) => self.requests.push_back((request, ticket)),
+            Input::Creation(creation, ticket) => self.node.create_record(*creation, ticket),
             Input::Admin(call) => self.admin_queue.enqueue(call),
             Input::Disk(event) => self.disk.hear(event, &mut self.node),
             Input::RestartObstacle(obstacle) => self.node.set_restart_obstacle(obstacle),

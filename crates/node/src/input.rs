@@ -7,6 +7,7 @@ use tallyguard_enclave::Dir;
 use tallyguard_io::ConnectionId;
 use tallyguard_mesh::TaskResult;
 use tallyguard_protocol::frame::AuthenticatedRequest;
+use tallyguard_protocol::handshake::Creation;
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::order::Receipt;
 use tallyguard_protocol::status::RestartObstacle;
@@ -14,6 +15,7 @@ use tallyguard_protocol::transfer::FromCell;
 
 pub enum Input {
     Request(AuthenticatedRequest, Ticket),
+    Creation(Box<Creation>, Ticket),
     Admin(AdminCall),
     Disk(DiskEvent),
     RestartObstacle(Option<RestartObstacle>),
@@ -29,6 +31,8 @@ pub enum Input {
 pub struct Ticket {
     pub io_thread: u16,
     pub slot: u32,
+    /// The slot holds a welcome, and not a request.
+    pub is_welcome: bool,
 }
 
 /// Where an envelope came from, and so where its response goes.

@@ -166,6 +166,10 @@ impl SessionRoot {
     pub fn open_request(&self, frame: &[u8]) -> Result<(AuthenticatedRequest, ReplyTo), BadFrame> {
         let (body, mac) = split(frame)?;
         let request: Request = wire::FRAME.decode(body)?;
+        // A program could name any key in it.
+        if matches!(request.command, Command::Create { .. }) {
+            return Err(Malformed::Encoding.into());
+        }
         let Session { request_key, reply_key, .. } = self.session(request.caller);
         check(&request_key, body, mac)?;
         let reply_to = ReplyTo { key: reply_key, serial: request.serial, request: mac };

@@ -9,7 +9,7 @@ use crate::activation::{self, NotFollowed, Pin};
 use crate::authority::Authority;
 use crate::cell::{CellCertificate, CellRef};
 use crate::frame::{Caller, Session, SessionRoot};
-use crate::ids::{CellId, Lineage, MachineTag};
+use crate::ids::{CellId, Lineage, MachineTag, PublicKey};
 use crate::keys::{CellSecret, LaunchPublic};
 use crate::keys::{Secret, SigningKey};
 use crate::limits::Reserve;
@@ -104,8 +104,11 @@ fn read<T: for<'a> Deserialize<'a>>(
 
 /// The machine that a hello says that it comes from. Nothing has been checked.
 pub fn stated_machine(hello: &[u8]) -> Option<MachineTag> {
-    let token: Token = wire::HANDSHAKE.decode(hello.get(KEYS_IN_A_HELLO..)?).ok()?;
-    Some(MachineTag::new(token.unverified().machine))
+    Some(MachineTag::new(token_in(hello)?.unverified().machine))
+}
+
+fn token_in(hello: &[u8]) -> Option<Token> {
+    wire::HANDSHAKE.decode(hello.get(KEYS_IN_A_HELLO..)?).ok()
 }
 
 /// A program's side of the handshake.
@@ -222,6 +225,14 @@ pub fn fits_in_a_hello(manifest: SignedManifest) -> bool {
     write(&mut noise, &launch.token).is_ok()
 }
 
+/// A limited key's launch, whose welcome must wait until the log has given its volume a record, or
+/// has refused to. Only the hello names the key, so no later claim could be charged to it.
+#[derive(Debug, Clone, Copy)]
+pub struct Creation {
+    pub caller: Caller,
+    pub key: PublicKey,
+}
+
 /// A node's side of every handshake.
 pub struct Responder {
     key: Zeroizing<[u8; 32]>,
@@ -266,5 +277,16 @@ impl Responder {
             .map(|&caller| self.sessions.session(caller))
             .map_err(Untrusted::to_string);
         Ok((write(&mut noise, &(&self.introduction, session))?, caller))
+    }
+
+    /// What the welcome must wait for, given the `caller` that [`Self::answer`] made of `hello`.
+    pub fn creation(&self, hello: &[u8], mut caller: Caller) -> Option<Creation> {
+        if std::mem::replace(&mut caller.sender.native, true) {
+            return None;
+        }
+        let token = token_in(hello)?;
+        let manifest = &token.unverified().manifest;
+        let is_born_here = manifest.origin.lineage() == self.introduction.certificate.lineage;
+        is_born_here.then(|| Creation { caller, key: token.signing_key() })
     }
 }

@@ -14,7 +14,8 @@ pub fn room_for_limited_keys(volumes: u64, limit: u64) -> u64 {
     (limit - limit.div_ceil(16)).saturating_sub(volumes)
 }
 
-/// Tells a node's handshakes whether its cell has any [`room_for_limited_keys`].
+/// Tells a node's handshakes that no limited key's session may create a volume. From level 4 that is
+/// always so, and before it only once the cell has no [`room_for_limited_keys`].
 #[derive(Debug, Clone, Default)]
 pub struct Reserve(Arc<AtomicBool>);
 

@@ -4,7 +4,7 @@
 //! at some moment after the request arrived, so a duplicate or a late reply says nothing untrue.
 
 use crate::cell::CellRef;
-use crate::ids::{Digest, OwnerId};
+use crate::ids::{Digest, OwnerId, PublicKey};
 use crate::planted::Bug;
 use serde::{Deserialize, Serialize};
 
@@ -92,6 +92,11 @@ pub enum Command {
     Fence {
         epoch: u64,
     },
+    /// Gives a new volume its empty record, which is charged to this limited signing key. No frame
+    /// may hold it: a node makes it of a hello, from level 4.
+    Create {
+        key: PublicKey,
+    },
 }
 
 /// What only a program can see: why its disk could not show the head, or that it was fenced.
@@ -174,6 +179,7 @@ impl VolumeState {
             {
                 *self = Self::Live(Record { owner: None, ..record });
             }
+            Command::Create { .. } => *self = Self::Live(record),
             Command::Destroy if owns => *self = Self::Destroyed,
             _ => {}
         }

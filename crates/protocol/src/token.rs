@@ -97,6 +97,10 @@ impl Token {
         self.launch.unverified().manifest.delegation().limits.is_some()
     }
 
+    pub(crate) fn signing_key(&self) -> PublicKey {
+        self.launch.unverified().manifest.delegation().key
+    }
+
     /// Whether the platform signed a manifest that its host had padded, as release 0.3 would.
     pub(crate) fn has_padded_manifest(&self, authority: &Authority) -> bool {
         let manifest = &self.launch.unverified().manifest;

@@ -353,13 +353,19 @@ fn a_limited_key_leaves_the_last_records_to_other_keys() {
     let (cells, trial_key) = (TwoCells::start(), ["--signing-key", "trial.key"]);
     let [first, second] = &cells.names;
     cells.limit_a_key();
-    run(&mut cells.operator(&format!("order volume-limit 3 --cell {first}"))).ok();
+    let limit_to = |limit: u8| {
+        run(&mut cells.operator(&format!("order volume-limit {limit} --cell {first}"))).ok();
+    };
+    limit_to(3);
     cells.sign(&["trial-1", "trial-2", "trial-3"], &[&["--cell", first][..], &trial_key].concat());
     run(cells.operator("order retire --volumes volumes.txt --yes").args(trial_key))
         .fails(1, "share");
+    limit_to(5);
     for volume in ["trial-1", "trial-2"] {
         Program::start(&mut cells.kv(volume)).booted().put("key", "value");
     }
+    Program::start(&mut cells.kv("trial-3")).refused("cell_full", 5);
+    limit_to(3);
     Program::start(&mut cells.kv("trial-3")).refused("cell_full", 5);
     assert_eq!(Program::start(&mut cells.kv("trial-1")).booted().get("key").unwrap(), "value");
 
@@ -370,8 +376,7 @@ fn a_limited_key_leaves_the_last_records_to_other_keys() {
 }
 
 #[test]
-#[should_panic(expected = "crowded out")]
-fn known_issue_one_limited_keys_boots_use_up_the_records_of_another() {
+fn one_limited_keys_boots_leave_records_for_another() {
     let cells = TwoCells::start();
     let cell = &cells.names[0];
     ["trial", "paid"].into_iter().for_each(|name| cells.limit_a_key_to(name));

@@ -9,8 +9,10 @@ use crate::state::{Row, Submission};
 use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, Inspection};
-use tallyguard_protocol::frame::Request;
+use tallyguard_protocol::frame::{Answer, Request};
+use tallyguard_protocol::handshake::Creation;
 use tallyguard_protocol::ids::MemberId;
+use tallyguard_protocol::record::{Command, VolumeState};
 use tallyguard_protocol::timing::RoundTiming;
 use tallyguard_protocol::transfer::Binding;
 
@@ -26,6 +28,21 @@ impl<T> Member<T> {
             self.coordinate(Waiter::Program(request, ticket));
         } else {
             out.push(Output::Redirect(ticket));
+        }
+    }
+
+    /// The answer says only that the welcome may go. If the log must be asked, it takes a voter.
+    pub fn create_record(&mut self, creation: Creation, ticket: T, out: &mut Vec<Output<T>>) {
+        let Creation { caller, key } = creation;
+        let volume_state = self.state_machine.volume_state(caller.volume);
+        if volume_state == VolumeState::Unknown && self.state().charges_boots() {
+            self.request(
+                Request { caller, serial: 0, command: Command::Create { key } },
+                ticket,
+                out,
+            );
+        } else {
+            out.push(Output::Answer { ticket, answer: Answer::VolumeState(volume_state) });
         }
     }
 

@@ -38,6 +38,7 @@ use tallyguard_protocol::disk::DiskFault;
 use tallyguard_protocol::envelope::RoutingHint;
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::frame::AuthenticatedRequest;
+use tallyguard_protocol::handshake::Creation;
 use tallyguard_protocol::ids::{MemberId, VolumeId};
 use tallyguard_protocol::keys::{CellSecret, Secret};
 use tallyguard_protocol::manifest::Role;
@@ -295,6 +296,14 @@ impl<T> Node<T> {
     pub fn request(&mut self, request: AuthenticatedRequest, ticket: T) {
         match &mut self.stage {
             NodeStage::Member(me) => me.request(*request, ticket, &mut self.out),
+            _ => self.out.push(Output::Redirect(ticket)),
+        }
+    }
+
+    /// Any [`Output::Answer`] for `ticket` lets the launch's welcome go.
+    pub fn create_record(&mut self, creation: Creation, ticket: T) {
+        match &mut self.stage {
+            NodeStage::Member(me) => me.create_record(creation, ticket, &mut self.out),
             _ => self.out.push(Output::Redirect(ticket)),
         }
     }

@@ -10,8 +10,8 @@ use super::floor_shares::TakenByKeys;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use std::collections::BTreeMap;
-use tallyguard_protocol::ids::PublicKey;
+use std::collections::{BTreeMap, VecDeque};
+use tallyguard_protocol::ids::{OwnerId, PublicKey};
 use tallyguard_protocol::wire::Format;
 
 /// Each level's additions are a byte string, so a release can decode a state of a later level far
@@ -32,6 +32,10 @@ pub(crate) struct Level3 {
 pub(crate) struct Level4 {
     pub(super) revocations: TakenByKeys,
     pub(super) program_floors: TakenByKeys,
+    /// How many records each limited key's boots have added.
+    pub(super) records_booted: BTreeMap<PublicKey, u64>,
+    /// The last launches whose key had no share left for their volume, each with that key.
+    pub(super) over_share: VecDeque<(OwnerId, PublicKey)>,
 }
 
 impl State {

@@ -85,7 +85,7 @@ impl StateMachine {
     pub(super) fn begin(&mut self, operation: &Operation) {
         // On a frozen volume it is dropped. Its coordinator submits it again after the thaw.
         if self.state.freezes.contains(operation.volume) || self.plan(operation).is_none() {
-            return;
+            return self.state.note_failure(operation);
         }
         match self.volume_state(operation.volume) {
             VolumeState::Live(record) if record.owner.is_some() => {

@@ -15,8 +15,8 @@ impl Body {
     /// The level that a node must read to understand it. A new kind takes one above the last release's.
     pub fn level(&self) -> u8 {
         match self {
+            Self::Submission(submission) => submission.level(),
             Self::Empty
-            | Self::Submission(_)
             | Self::Change(_)
             | Self::Import(_)
             | Self::Delivered(_)

@@ -4,6 +4,7 @@ use super::{Operation, State, StateMachine, Tip};
 use serde::{Deserialize, Serialize};
 use tallyguard_protocol::event::Event;
 use tallyguard_protocol::ids::{MemberId, VolumeId};
+use tallyguard_protocol::record::Command;
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Submission {
@@ -25,6 +26,14 @@ pub(crate) struct SubmissionProgress {
     pub reported: u64,
     /// It has submitted every tip that it held after it had applied this rules index.
     pub drained: u64,
+}
+
+impl Submission {
+    /// The level that a node must read to decode it.
+    pub fn level(&self) -> u8 {
+        let creates = |it: &Operation| matches!(it.command, Command::Create { .. });
+        if self.operations.iter().any(creates) { 4 } else { 1 }
+    }
 }
 
 impl State {

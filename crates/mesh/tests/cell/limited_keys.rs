@@ -3,8 +3,14 @@
 use crate::harness::Cell;
 use crate::moves::{at, deliver, migration, move_to, offer, two_cells};
 use crate::programs::named;
+use tallyguard_protocol::frame::{Answer, Caller};
+use tallyguard_protocol::handshake::Creation;
+use tallyguard_protocol::ids::{MemberId, PublicKey};
 use tallyguard_protocol::limits::{Limits, OrderKind};
 use tallyguard_protocol::order::{Action, MovingVolume, OrderRefused};
+use tallyguard_protocol::record::{Command, Record, VolumeState};
+
+const ASK_FOR_ROOM: Command = Command::Fence { epoch: u64::MAX };
 
 impl Cell {
     /// Its later orders are signed by a new key that reaches only names with this prefix.
@@ -18,6 +24,29 @@ impl Cell {
 
     fn numbered(&self, prefix: &str, number: usize) -> Vec<MovingVolume> {
         named(self, &[&format!("{prefix}{number}")])
+    }
+
+    /// A launch's hello at `member`. Returns its session's caller, if it is welcomed.
+    fn greet(&mut self, member: MemberId, volume: &str, key: PublicKey) -> Option<Caller> {
+        let mut caller = self.caller(volume);
+        self.answers.clear();
+        self.node(member).node.create_record(Creation { caller, key }, ());
+        self.run(20);
+        caller.sender.native = false;
+        self.answers.pop().map(|_| caller)
+    }
+
+    /// Whether a program that `key` signed boots. If not, it is told that the cell is full.
+    fn boots(&mut self, volume: &str, key: u8) -> bool {
+        let (follower, key) = (self.followers()[0], PublicKey([key; 32]));
+        let caller = self.greet(follower, volume, key).expect("a voter welcomes it");
+        let answer = self.ask(self.followers()[1], caller, ASK_FOR_ROOM).unwrap();
+        if let Answer::VolumeState(VolumeState::Live(Record { epoch, digest, .. })) = answer {
+            let record = self.record(caller, Command::Claim { epoch, digest });
+            return record.owner == Some(caller.sender.owner);
+        }
+        assert_eq!(answer, Answer::CellFull);
+        false
     }
 
     /// How many orders succeed before one meets `refusal`.
@@ -110,4 +139,71 @@ fn a_limited_keys_move_does_not_fill_another_cell() {
     assert_eq!((refusal, b.view().volumes), (OrderRefused::ShareOfRecordsUsed.to_string(), 0));
     b.order(Action::VolumeLimit(10)).unwrap();
     deliver(&mut a, &mut b).unwrap();
+}
+
+#[test]
+fn a_keys_boots_add_no_more_records_than_they_leave_to_other_limited_keys() {
+    let mut cell = Cell::found(3, 0);
+    cell.order(Action::VolumeLimit(32)).unwrap();
+    let added = [1, 2, 3, 4, 5, 6].map(|key| {
+        (0..33).take_while(|number| cell.boots(&format!("{key}-{number}"), key)).count()
+    });
+    assert_eq!((added, cell.view().volumes), ([15, 7, 4, 2, 1, 0], 29));
+    assert!(cell.boots("1-0", 1), "a volume that has a record needs no share");
+    (0..3).for_each(|number| _ = cell.written_volume(&format!("main-{number}")));
+}
+
+#[test]
+fn copies_of_a_hello_are_charged_once_and_a_recovery_forgets_no_charge() {
+    let mut cell = Cell::found(3, 0);
+    cell.order(Action::VolumeLimit(7)).unwrap();
+    let creation = Creation { caller: cell.caller("a"), key: PublicKey([1; 32]) };
+    for member in cell.members().repeat(3) {
+        cell.node(member).node.create_record(creation, ());
+    }
+    cell.run(50);
+    cell.recover(&[0, 1, 2]).unwrap();
+    for volume in ["a", "b", "c", "d"] {
+        cell.greet(cell.members()[0], volume, creation.key).unwrap();
+    }
+    assert_eq!(cell.view().volumes, 3);
+}
+
+#[test]
+fn a_refusal_for_a_keys_share_is_never_out_of_date_and_is_that_launchs_alone() {
+    let mut cell = Cell::found(3, 0);
+    let (voter, key) = (cell.members()[0], PublicKey([1; 32]));
+    cell.order(Action::VolumeLimit(3)).unwrap();
+    cell.greet(voter, "a", key).unwrap();
+    let refused = cell.greet(voter, "b", key).unwrap();
+    let mut other = cell.caller("b");
+    other.sender.native = false;
+    let unknown = Some(Answer::VolumeState(VolumeState::Unknown));
+    assert_eq!(cell.ask(voter, refused, ASK_FOR_ROOM), Some(Answer::CellFull));
+    assert_eq!(cell.ask(voter, other, ASK_FOR_ROOM), unknown);
+    cell.order(Action::VolumeLimit(100)).unwrap();
+    assert_eq!(cell.ask(voter, refused, ASK_FOR_ROOM), unknown, "so it says hello again");
+}
+
+#[test]
+fn only_a_majority_lets_a_new_volumes_welcome_go_but_any_node_an_old_ones() {
+    let mut cell = Cell::found(3, 0);
+    let (cut_off, key) = (cell.followers()[0], PublicKey([1; 32]));
+    cell.written_volume("old");
+    cell.node(cut_off).deaf = true;
+    cell.node(cut_off).mute = true;
+    assert!(cell.greet(cut_off, "new", key).is_none());
+    cell.run(500);
+    assert!(cell.greet(cut_off, "new", key).is_none() && cell.greet(cut_off, "old", key).is_some());
+}
+
+#[test]
+fn a_hello_creates_nothing_below_level_4_or_for_a_retired_program() {
+    let mut old = Cell::found_at(3, 3, 0);
+    let mut retired = Cell::found(3, 0);
+    retired.order(Action::ProgramFloor { program: "test".into(), version: 2 }).unwrap();
+    for cell in [&mut old, &mut retired] {
+        cell.greet(cell.members()[0], "a", PublicKey([1; 32])).unwrap();
+        assert_eq!(cell.view().volumes, 0);
+    }
 }

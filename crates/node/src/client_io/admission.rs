@@ -16,12 +16,14 @@ use std::time::{Duration, Instant};
 use tallyguard_protocol::activation;
 use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
 use tallyguard_protocol::frame::{self, BadFrame};
+use tallyguard_protocol::handshake::Creation;
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::record::{Command, generation_of};
 use tallyguard_protocol::short_reply::ShortReply;
 use tallyguard_protocol::wire;
 
 const MAX_ADMIN_REQUESTS: usize = 16;
+const MAX_HELD_WELCOMES: usize = 1024;
 /// How long after a recovery the earlier identity's programs are expected to go on reading.
 const LEFT_OVER_FRAMES: Duration = Duration::from_secs(300);
 
@@ -46,6 +48,9 @@ pub struct Admission {
     pending: Slots<UnansweredRequest>,
     quotas: Quotas,
     hellos: HelloQueue,
+    /// They wait for the log, which must hold up no place in the handshakes' lanes.
+    held_welcomes: Slots<(ReturnAddress, Vec<u8>)>,
+    welcomes_by_link: Shares,
     admin_by_link: Shares,
 }
 
@@ -69,6 +74,8 @@ impl Admission {
             pending: Slots::new(),
             quotas: Quotas::new(QuotaLimits::default(), Instant::now()).sharing(rates),
             hellos: HelloQueue::new(mailbox),
+            held_welcomes: Slots::new(),
+            welcomes_by_link: Shares::new(MAX_HELD_WELCOMES, LINK_NUMBERS),
             admin_by_link: Shares::new(MAX_ADMIN_REQUESTS, LINK_NUMBERS),
         }
     }
@@ -139,7 +146,8 @@ impl Admission {
             };
         let Admitted { request, is_new, .. } = admitted;
         let slot = self.pending.insert(UnansweredRequest { from, admitted, arrived: now }) as u32;
-        self.admitted.push(Input::Request(request, Ticket { io_thread: self.io_thread, slot }));
+        let ticket = Ticket { io_thread: self.io_thread, slot, is_welcome: false };
+        self.admitted.push(Input::Request(request, ticket));
         is_new
     }
 
@@ -197,6 +205,30 @@ impl Admission {
         if let Some(machine) = done.launched_on {
             self.quotas.rates.charge(machine, RateAccount::Boots, HANDSHAKE_PRICE, now);
         }
+    }
+
+    /// Keeps `welcome` until the core has seen to `creation`. False if there is no room for it.
+    pub fn hold_welcome(
+        &mut self,
+        to: ReturnAddress,
+        welcome: Vec<u8>,
+        creation: Box<Creation>,
+    ) -> bool {
+        if !self.welcomes_by_link.has_room_for(link_number(to.link)) {
+            self.metrics.shed_hellos.inc();
+            return false;
+        }
+        self.welcomes_by_link.take(link_number(to.link));
+        let slot = self.held_welcomes.insert((to, welcome)) as u32;
+        let ticket = Ticket { io_thread: self.io_thread, slot, is_welcome: true };
+        self.admitted.push(Input::Creation(creation, ticket));
+        true
+    }
+
+    pub fn release_welcome(&mut self, ticket: Ticket) -> (ReturnAddress, Vec<u8>) {
+        let (to, welcome) = self.held_welcomes.remove(ticket.slot as usize);
+        self.welcomes_by_link.give_back(link_number(to.link));
+        (to, welcome)
     }
 
     fn take_admin(&mut self, body: &[u8], from: ReturnAddress, out: &mut Vec<u8>) {

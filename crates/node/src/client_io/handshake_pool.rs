@@ -15,7 +15,7 @@ use std::io;
 use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 use tallyguard_io::spawn_pool;
-use tallyguard_protocol::handshake::Responder;
+use tallyguard_protocol::handshake::{Creation, Responder};
 use tallyguard_protocol::ids::{MachineTag, OwnerId};
 use tallyguard_serve::contain;
 
@@ -43,6 +43,8 @@ pub struct HandshakeDone {
     pub to: ReturnAddress,
     /// None if the hello was unreadable.
     pub welcome: Option<Vec<u8>>,
+    /// What the welcome must wait for.
+    pub creation: Option<Box<Creation>>,
     pub lane: HandshakeLane,
     /// The machine of the launch, if that is attested and new.
     pub launched_on: Option<MachineTag>,
@@ -120,10 +122,13 @@ impl PoolState {
             let (welcome, caller) = answered.flatten().unzip();
             self.metrics.count_hello(caller.as_ref().map(Result::is_ok));
             self.metrics.slow_hellos.inc_by((lane == HandshakeLane::Slow).into());
-            let new_launch = caller.and_then(Result::ok).filter(|it| self.is_new(it.sender.owner));
+            let caller = caller.and_then(Result::ok);
+            let creation = caller.and_then(|it| self.responder.wait().creation(&body, it));
+            let new_launch = caller.filter(|it| self.is_new(it.sender.owner));
             io_thread.post(IoMessage::HandshakeDone(HandshakeDone {
                 to: from,
                 welcome,
+                creation: creation.map(Box::new),
                 lane,
                 launched_on: new_launch.map(|caller| caller.machine),
             }));

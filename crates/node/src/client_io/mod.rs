@@ -83,6 +83,8 @@ enum IoMessage {
     Round(RoundTiming),
     Outcome(Ticket, RequestOutcome),
     HandshakeDone(HandshakeDone),
+    /// The outcome for a welcome that was held.
+    Created(Ticket, RequestOutcome),
     AdminReply {
         to: ReturnAddress,
         reply: AdminReply,
@@ -184,6 +186,9 @@ impl IoThreads {
 
     pub fn respond(&mut self, ticket: Ticket, outcome: RequestOutcome) {
         let outbox = &mut self.outboxes[usize::from(ticket.io_thread)];
+        if ticket.is_welcome {
+            return outbox.push(IoMessage::Created(ticket, outcome));
+        }
         if !matches!(outbox.last(), Some(IoMessage::Outcome(..))) {
             outbox.push(IoMessage::Round(self.last_round));
         }

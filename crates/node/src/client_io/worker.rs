@@ -54,6 +54,7 @@ impl IoThread {
             self.inbox.collect(&mut messages);
             self.time_oldest(&messages, now);
             messages.drain(..).for_each(|message| self.open(message, now));
+            self.core.post_all(&mut self.admission.admitted, Urgency::Routine);
             for sender in self.admission.start_handshakes(now) {
                 self.respond(sender, Kind::Busy, &[]);
             }
@@ -137,7 +138,22 @@ impl IoThread {
                     link.state.note_launch(now);
                 }
                 if let Some(welcome) = done.welcome {
-                    self.respond(done.to, Kind::Welcome, &welcome);
+                    match done.creation {
+                        None => self.respond(done.to, Kind::Welcome, &welcome),
+                        Some(creation) => {
+                            if !self.admission.hold_welcome(done.to, welcome, creation) {
+                                self.respond(done.to, Kind::Busy, &[]);
+                            }
+                        }
+                    }
+                }
+            }
+            IoMessage::Created(ticket, outcome) => {
+                let (to, welcome) = self.admission.release_welcome(ticket);
+                match outcome {
+                    RequestOutcome::Answer(_) => self.respond(to, Kind::Welcome, &welcome),
+                    RequestOutcome::Busy => self.respond(to, Kind::Busy, &[]),
+                    RequestOutcome::Redirect => self.respond(to, Kind::Redirect, &[]),
                 }
             }
             IoMessage::FreeAdminPlace(of) => self.admission.finish_admin(of),

@@ -2,7 +2,9 @@ use proptest::prelude::*;
 use tallyguard_protocol::cell::CellRef;
 use tallyguard_protocol::envelope::{Envelope, HEADER_LEN, Kind};
 use tallyguard_protocol::frame::{Answer, BadFrame, Caller, MAX_FRAME, SessionRoot};
-use tallyguard_protocol::ids::{CellId, Digest, MachineTag, OwnerId, ProgramId, Route, VolumeId};
+use tallyguard_protocol::ids::{
+    CellId, Digest, MachineTag, OwnerId, ProgramId, PublicKey, Route, VolumeId,
+};
 use tallyguard_protocol::keys::{CellSecret, Secret};
 use tallyguard_protocol::record::{Command, Record, Sender, VolumeState};
 use tallyguard_protocol::short_reply::ShortReply;
@@ -139,4 +141,11 @@ proptest! {
         prop_assert_eq!(Envelope::read(&mut input), Ok(Some(envelope)));
         prop_assert_eq!(input, [0xff]);
     }
+}
+
+#[test]
+fn no_program_can_have_a_record_charged_to_a_key_of_its_choice() {
+    let (mut request, create) = (Vec::new(), Command::Create { key: PublicKey([1; 32]) });
+    cell(1).session(caller(1)).seal_request(1, create, &mut request);
+    assert_eq!(cell(1).open_request(&request).err(), Some(Malformed::Encoding.into()));
 }

@@ -9,6 +9,9 @@ use tallyguard_node::quotas::{Admitted, Quotas, Rejection};
 use tallyguard_protocol::cell::CellRef;
 use tallyguard_protocol::envelope::{Envelope, Kind};
 use tallyguard_protocol::frame::{Answer, AuthenticatedRequest, ReplyTo};
+use tallyguard_protocol::handshake::Creation;
+use tallyguard_protocol::ids::PublicKey;
+use tallyguard_protocol::record::Command;
 use tallyguard_protocol::wire;
 
 pub struct Ticket {
@@ -29,6 +32,8 @@ pub enum Recipient {
     Program(ProgramId, ReplyTo),
     /// Only the audit wants the answer.
     Nobody,
+    /// It is for a hello, and says nothing of the volume.
+    Welcome,
 }
 
 impl World {
@@ -80,12 +85,23 @@ impl World {
         recipient: Recipient,
     ) {
         let volume = self.volumes.iter().position(|volume| volume.id == request.caller.volume);
-        let asked = self.audit_request(id, volume.expect("its MAC was checked"), *request);
+        let volume = volume.expect("its MAC was checked");
+        // Hellos name no launch here. So a first read stands for a limited key's hello, whose entry
+        // then races the claims, moves and orders for that volume.
+        if volume % 2 == 1 && request.caller.sender.native && request.command == Command::Head {
+            let creation = Creation { caller: request.caller, key: PublicKey([1; 32]) };
+            let asked = self.audit_request(id, volume, *request);
+            let ticket = Ticket { asked, recipient: Recipient::Welcome };
+            self.feed(id, move |core| core.create_record(creation, ticket));
+        }
+        let asked = self.audit_request(id, volume, *request);
         self.feed(id, move |core| core.request(request, Ticket { asked, recipient }));
     }
 
     pub(super) fn answer(&mut self, id: NodeId, ticket: Ticket, answer: Answer) {
-        self.audit_answer(id, &ticket.asked, answer);
+        if !matches!(ticket.recipient, Recipient::Welcome) {
+            self.audit_answer(id, &ticket.asked, answer);
+        }
         let mut frame = Vec::new();
         match ticket.recipient {
             Recipient::Relay(source, admitted) => {
@@ -99,7 +115,7 @@ impl World {
                 reply_to.seal(answer, &mut frame);
                 self.pass_reply(program, None, frame);
             }
-            Recipient::Nobody => {}
+            Recipient::Nobody | Recipient::Welcome => {}
         }
     }
 
