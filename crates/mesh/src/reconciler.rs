@@ -10,7 +10,7 @@ use crate::newcomers::Opinion;
 use crate::state::{Change, Holder, Peer, State};
 use std::collections::BTreeSet;
 use std::time::Duration;
-use tallyguard_protocol::cell::{Seat, survives_a_zone};
+use tallyguard_protocol::cell::{Seat, most_in_a_zone, survives_a_zone};
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::planted::Bug;
 
@@ -40,6 +40,8 @@ pub(crate) struct Reconciler<'a> {
     /// The leader's own.
     pub opinions: &'a [Opinion],
     pub now: Duration,
+    /// Since when a change of voters has been possible. The leader keeps it from tick to tick.
+    pub change_due_since: &'a mut Option<Duration>,
 }
 
 /// Who would vote for a seat, and how little we want that.
@@ -50,8 +52,8 @@ struct Choice<'a> {
     cost: u32,
 }
 
-impl Reconciler<'_> {
-    pub fn next_step(&self) -> Option<ReconcileStep> {
+impl<'a> Reconciler<'a> {
+    pub fn next_step(&mut self) -> Option<ReconcileStep> {
         let membership = &self.state.membership;
         let must_leave = !membership.voters.contains(&self.me);
         if must_leave
@@ -67,6 +69,7 @@ impl Reconciler<'_> {
             return None;
         }
         if membership.is_swapping() {
+            *self.change_due_since = None;
             return self
                 .state
                 .may_leave_joint()
@@ -170,17 +173,25 @@ impl Reconciler<'_> {
         Some(Change::Admit { peer, seat })
     }
 
-    /// Whether a joiner is about to be ready, and none that is ready has waited long.
-    fn is_gathering(&self) -> bool {
+    /// Whether a joiner is about to be ready. A host can supply such joiners without end.
+    fn expects_a_joiner(&self) -> bool {
         let membership = &self.state.membership;
-        let joiners = || membership.learners().filter(|it| membership.voter_of(it.seat).is_some());
+        let mut joiners = membership.learners().filter(|it| membership.voter_of(it.seat).is_some());
         let age = |joiner: &Holder| self.failure_detector.member_for(joiner.peer.member);
-        joiners().any(|joiner| !self.is_ready(joiner) && age(joiner) < GATHER)
-            && joiners().all(|joiner| !self.is_ready(joiner) || age(joiner) < 2 * GATHER)
+        joiners.any(|joiner| !self.is_ready(joiner) && age(joiner) < GATHER)
     }
 
-    fn change_voters(&self) -> Option<ReconcileStep> {
+    fn change_voters(&mut self) -> Option<ReconcileStep> {
+        let step = self.step_to_better_voters();
+        *self.change_due_since = step.as_ref().map(|_| self.change_due_since.unwrap_or(self.now));
+        let is_fresh = self.change_due_since.is_some_and(|since| self.now - since < GATHER);
+        step.filter(|_| !(is_fresh && self.expects_a_joiner()))
+    }
+
+    fn step_to_better_voters(&self) -> Option<ReconcileStep> {
         let membership = &self.state.membership;
+        let seat_of = |voter| membership.seats.get(&membership.members[voter].seat);
+        let present = Vec::from_iter(membership.voters.iter().filter_map(seat_of));
         let mut choices: Vec<Choice> =
             membership.seats.values().filter_map(|seat| self.choice(seat)).collect();
         let stays = |choice: &&Choice| {
@@ -188,7 +199,7 @@ impl Reconciler<'_> {
         };
         let is_whole = membership.voters.len() == usize::from(membership.wanted_voters)
             && membership.voters.len() == choices.iter().filter(stays).count();
-        if is_whole || self.is_gathering() {
+        if is_whole && survives_a_zone(&present) {
             return None;
         }
         // Zones could force the dead into a smaller set, where they might be its majority.
@@ -201,8 +212,11 @@ impl Reconciler<'_> {
         };
         let best = |choices: &[Choice], required| {
             let fitting: Vec<Choice> = choices.iter().copied().filter(fits).collect();
-            cheapest(&fitting, membership.wanted_voters.into(), required)
-                .or_else(|| cheapest(choices, membership.voters.len(), required))
+            // A recovery may have had too few zones. Its voters must still be replaced.
+            let is_no_worse = |seats: &[&Seat]| most_in_a_zone(seats) <= most_in_a_zone(&present);
+            cheapest(&fitting, membership.wanted_voters.into(), required, survives_a_zone)
+                .or_else(|| cheapest(choices, membership.voters.len(), required, survives_a_zone))
+                .or_else(|| cheapest(choices, membership.voters.len(), required, is_no_worse))
         };
         let mut voters = best(&choices, None)?;
         if !voters.contains(&self.me) {
@@ -232,7 +246,7 @@ impl Reconciler<'_> {
         says_so(self.me) && (!self.links.is_poor(voter) || membership.has_majority(agrees))
     }
 
-    fn choice<'a>(&self, seat: &'a Seat) -> Option<Choice<'a>> {
+    fn choice(&self, seat: &'a Seat) -> Option<Choice<'a>> {
         let membership = &self.state.membership;
         let joiner = membership.learner_of(seat.id).filter(|learner| self.is_ready(learner));
         let (holder, cost) = match (membership.voter_of(seat.id), joiner) {
@@ -252,11 +266,12 @@ impl Reconciler<'_> {
     }
 }
 
-/// The best `size` voters of which no zone holds half. Cells are small enough to try every set.
+/// The best `size` voters whose zones will do. Cells are small enough to try every set.
 fn cheapest(
     choices: &[Choice],
     size: usize,
     required: Option<MemberId>,
+    zones_will_do: impl Fn(&[&Seat]) -> bool,
 ) -> Option<BTreeSet<MemberId>> {
     let chosen = |set: u32| {
         (0..).zip(choices).filter(move |(bit, _)| set >> bit & 1 == 1).map(|(_, choice)| choice)
@@ -266,7 +281,7 @@ fn cheapest(
     sets.sort_by_cached_key(|&set| chosen(set).map(|choice| choice.cost).sum::<u32>());
     let is_allowed = |&set: &u32| {
         required.is_none_or(|member| chosen(set).any(|choice| choice.member == member))
-            && survives_a_zone(&chosen(set).map(|choice| choice.seat).collect::<Vec<_>>())
+            && zones_will_do(&chosen(set).map(|choice| choice.seat).collect::<Vec<_>>())
     };
     Some(chosen(sets.into_iter().find(is_allowed)?).map(|choice| choice.member).collect())
 }

@@ -25,8 +25,12 @@ pub struct Seat {
 
 /// Whether these voters keep a majority when any one zone is lost.
 pub fn survives_a_zone(voters: &[&Seat]) -> bool {
+    voters.is_empty() || 2 * most_in_a_zone(voters) < voters.len()
+}
+
+pub fn most_in_a_zone(voters: &[&Seat]) -> usize {
     let in_zone = |zone| voters.iter().filter(|seat| seat.zone == zone).count();
-    voters.iter().all(|seat| 2 * in_zone(seat.zone.as_str()) < voters.len())
+    voters.iter().map(|seat| in_zone(seat.zone.as_str())).max().unwrap_or(0)
 }
 
 /// Why some rules or seats cannot make a cell.

@@ -64,6 +64,35 @@ fn a_spare_takes_over_unless_its_zone_would_hold_half() {
 }
 
 #[test]
+fn a_cell_that_was_recovered_in_one_zone_takes_back_each_node_and_spreads_out_when_it_can() {
+    let mut cell = Cell::found(3, 1);
+    let (caller, record) = cell.written_volume("a");
+    [1, 2].into_iter().for_each(|seat| cell.carry_logs(seat, 0));
+    cell.recover(&[0, 3]).unwrap();
+    let is_vacant = |seat: &u16| cell.view().seats[usize::from(*seat)].member.is_some();
+    let vacant = [1, 2].into_iter().find(is_vacant).unwrap();
+    let comes_back = |cell: &mut Cell, seat| {
+        let joiner = cell.join(seat, 1);
+        cell.run(1000);
+        assert_eq!(cell.node(joiner).node.status().state, SeatState::Voter, "seat {seat}");
+        assert!(cell.view().healthy);
+    };
+    comes_back(&mut cell, vacant);
+    for seat in [0, 3, vacant] {
+        cell.kill(cell.on_seat(seat));
+        comes_back(&mut cell, seat);
+    }
+    comes_back(&mut cell, 3 - vacant);
+    for in_the_first_zone in cell.members() {
+        if cell.node(in_the_first_zone).seat.is_multiple_of(3) {
+            cell.kill(in_the_first_zone);
+        }
+    }
+    cell.run(500);
+    assert_eq!(cell.record(caller, Command::Head).digest, record.digest);
+}
+
+#[test]
 fn a_machine_with_no_seat_gets_no_state() {
     let mut cell = Cell::found(3, 0);
     let unseated = cell.join(9, 1);

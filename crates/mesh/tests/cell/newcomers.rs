@@ -145,6 +145,27 @@ fn a_host_that_launches_nodes_without_end_keeps_no_other_seat_empty() {
     assert!(cell.votes(joiner));
 }
 
+#[test]
+fn a_host_that_launches_nodes_without_end_keeps_no_spare_from_its_dead_voters_vote() {
+    let mut cell = Cell::found(3, 1);
+    let spare = cell.on_seat(3);
+    cell.kill(cell.on_seat(0));
+    cell.run(500);
+    // Each is admitted as soon as the last has been evicted, and never gets ready.
+    let mut launches = VecDeque::new();
+    for _ in 0..35 {
+        while launches.len() < 3 {
+            let launch = cell.join(0, 1);
+            cell.node(launch).deaf = true;
+            launches.push_back(launch);
+        }
+        cell.run(100);
+        launches.make_contiguous().sort();
+        cell.kill(launches.pop_front().unwrap());
+    }
+    assert!(cell.votes(spare));
+}
+
 /// No follower can help, since none has applied an entry of the new term.
 #[test]
 fn a_new_leader_that_needs_a_voter_far_behind_for_its_first_commit_sends_a_snapshot_when_asked() {
