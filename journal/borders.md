@@ -42,8 +42,8 @@ its own threads and its own pace of repeats, and the tools wait for their own vo
 may add no more records than they leave free, which needs no setting and always leaves some for the next key. A claim
 cannot be counted in that way. Its frame names the key's serial and not the key, and released programs echo that frame
 field for field. Spare bits of the serial were considered, and would have let an older node pass a retired key. Instead
-a node that is nearly full gives a limited key's programs a session that cannot create a volume. So launches by one
-limited key can still use up the room of the other limited keys, though never that of an unlimited one.
+a node that is nearly full gives a limited key's programs a session that cannot create a volume. That let one
+limited key's launches use up the room of the others, until [level 4 charged them at the hello](bugs/D17-one-limited-key-uses-up-anothers-records.md).
 
 ## Sizes
 
