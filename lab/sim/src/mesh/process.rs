@@ -58,6 +58,8 @@ pub struct Clock {
     pub reading: Duration,
     pub read_at: Duration,
     pub rate: f64,
+    /// The reading at the node's last poll, which it goes by until the next.
+    pub told: Duration,
 }
 
 impl Clock {
@@ -132,6 +134,7 @@ impl World {
         let (node, mut outputs) = (&mut self.nodes[id], Vec::new());
         let core = node.core.as_mut().expect("it is alive");
         let host_time = node.clock.read(self.now);
+        node.clock.told = host_time;
         // A tenth of a second stands for a second, since a seed lasts only a few.
         core.set_wall_clock((host_time.as_millis() / 100) as u32);
         core.poll(host_time, &mut outputs);

@@ -92,7 +92,9 @@ impl World {
 
     /// The roots sign, and a host withholds their order until they have withdrawn it or forgotten it.
     fn replay_the_roots_halt(&mut self, cell: usize) -> Checked {
-        let clocks = |world: &Self| Vec::from_iter(world.nodes.iter().map(|it| it.clock.reading));
+        let clocks = |world: &Self| {
+            Vec::from_iter(world.nodes.iter().map(|it| it.clock.reading.max(it.clock.told)))
+        };
         let asked_at = clocks(self);
         let challenges = self.halt_challenges(cell, &AdminRequest::RootHaltChallenge)?;
         let answered_at = clocks(self);
