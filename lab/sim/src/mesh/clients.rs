@@ -86,6 +86,7 @@ impl World {
     ) {
         let volume = self.volumes.iter().position(|volume| volume.id == request.caller.volume);
         let volume = volume.expect("its MAC was checked");
+        let asked = self.audit_request(id, volume, *request);
         // Hellos name no launch here. So a first read stands for a limited key's hello, whose entry
         // then races the claims, moves and orders for that volume.
         if volume % 2 == 1 && request.caller.sender.native && request.command == Command::Head {
@@ -94,7 +95,6 @@ impl World {
             let ticket = Ticket { asked, recipient: Recipient::Welcome };
             self.feed(id, move |core| core.create_record(creation, ticket));
         }
-        let asked = self.audit_request(id, volume, *request);
         self.feed(id, move |core| core.request(request, Ticket { asked, recipient }));
     }
 
