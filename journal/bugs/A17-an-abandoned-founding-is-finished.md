@@ -21,7 +21,8 @@ a note in the mesh directory. The tools sign no manifest for a founding, and mov
 there. The quorum is a recovery's, a majority at least, since a threshold of 1 in 3 has no overlap. A holder refuses:
 
 - if it has enrolled with another founding of the lineage;
-- if it has signed another since, which 0.3 may have put to use with no word;
+- if the last that it signed is another, and under 0.3, which may have put that to use with no word;
+- if its record neither began with the key, nor shows that it signed a founding of the cell;
 - if it knows a cell of the mesh that the directory lacks, which is how a twin shows if the cell was defined anew.
 
 Enrolling takes no secret. So `root sign` notes where the signer's record is, and `cell install` enrols those whose records
@@ -37,12 +38,20 @@ threshold is taken for the quorum.
 
 **Cost.** Holders who sign elsewhere must enrol before the first manifest, and their notes must reach the workstation. A cell
 that is scrapped and defined anew needs its `gone-` file before `cell install`. A directory that takes a never-recovered
-cell from a host's copy needs a trusted merge, or the holders, too. There are three new files, and no change to a record
-or to the protocol. `cell install` waits up to a second for a silent seat. If an activation was attempted and the directory
+cell from a host's copy needs a trusted merge, or the holders, too. There are four new files, and no change to a record's
+format or to the protocol. `cell install` waits up to a second for a silent seat. If an activation was attempted and the directory
 that knew of it is lost, the same key founds those rules again only once its memory of them is deleted.
 
-**What it rests on.** Today's tools, since those of 0.3 make no check. And the records: a holder whose record is lost can
-enrol afresh. If all have enrolled, as the manual says, a twin takes a quorum of lost records.
+**What it rests on.** Today's tools, since those of 0.3 make no check. And the records: a holder who has lost its
+record, or starts a second, can sign the twin anew and then enrol. If all have enrolled, a twin takes a quorum of those.
+
+**What the first version got wrong.** A tester found both.
+
+- A missing record passed for an empty one, so the public keys alone enrolled a twin. Every key now notes a founding that it signs,
+  in the field for its last plan. `public_keys_alone_enrol_no_twin_and_a_holder_without_a_record_signs_first` shows it.
+- A holder refused whenever it had last signed another founding, even an earlier one, and a retry with other signers could never
+  get its quorum. That is now so only for a signature under 0.3, and `cell install` keeps the proposal for late signers.
+  `holders_who_signed_only_an_abandoned_founding_enrol_with_the_retry` shows it.
 
 **Rejected.**
 

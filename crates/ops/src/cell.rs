@@ -84,6 +84,11 @@ impl Cell {
         self.dir.join("proposal.json")
     }
 
+    /// Where an installed founding's proposal stays, for holders who must sign it before they enrol.
+    pub fn founding_path(&self) -> PathBuf {
+        self.dir.join("founding.json")
+    }
+
     pub fn confirmation_path(&self) -> PathBuf {
         self.dir.join("confirmation.json")
     }

@@ -92,7 +92,7 @@ impl RootHolder {
         let is_awaited = enrolment::lacking(&mesh.path, cell)? > 0;
         let serving = self.change(|records| {
             if is_awaited {
-                self.check_founding(mesh, records, &charter)?;
+                self.check_founding(mesh, cell, records, &charter)?;
             }
             let answer = Leader::of(cell.clone(), timeout)?.challenge(&charter);
             let serving = answer.context("a record starts only from a cell that serves")?;
@@ -113,11 +113,19 @@ impl RootHolder {
     pub(crate) fn check_founding(
         &self,
         mesh: &MeshDir,
+        cell: &Cell,
         records: &HolderRecords,
         founding: &Charter,
     ) -> Result<()> {
         let witness = format!("holder {:.16}", self.key);
-        records.check_founding(founding).map_err(|why| invalid!("{witness} refuses: {why}"))?;
+        records.check_founding(founding).map_err(|why| {
+            invalid!(
+                "{witness} refuses: {why}. Its records are looked for in {:?}. Once installed, the \
+                 founding can be signed in {:?}",
+                self.path,
+                cell.founding_path()
+            )
+        })?;
         let mut known = gaps::founded_lineages(mesh)?;
         known.insert(founding.body.rules.lineage());
         let cells = records.confirmed().map(|charter| &charter.body.rules);

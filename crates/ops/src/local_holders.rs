@@ -56,7 +56,7 @@ fn find(cell: &Cell) -> Result<Vec<RootHolder>> {
 pub(crate) fn check(mesh: &MeshDir, cell: &Cell, founding: &Charter) -> Result<()> {
     let spare = cell.authority.roots.len() - cell.authority.quorum();
     let answers =
-        find(cell)?.into_iter().map(|it| it.check_founding(mesh, &it.records()?, founding));
+        find(cell)?.into_iter().map(|it| it.check_founding(mesh, cell, &it.records()?, founding));
     answers.filter(Result::is_err).nth(spare).unwrap_or(Ok(()))
 }
 

@@ -55,10 +55,16 @@ pub enum SuccessionError {
     #[error("this holder's record shows that the cell has been founded, and is {0:.16}")]
     AlreadyFounded(CellId),
     #[error(
-        "this holder has signed another founding of the cell since, and enrols only with the last \
-         that it signed; use the mesh directory of that one"
+        "the last founding of the cell that this holder signed is another, which may be in use. \
+         Only if that was never installed, sign this one first"
     )]
     NotLastFounding,
+    #[error(
+        "no record there shows that this key signed a founding of the cell, so it cannot rule out \
+         another. Use the holder's true record. If it has none of this cell, enrol once other \
+         holders have put the cell to use, or have this holder sign the founding first"
+    )]
+    NoFoundingOnRecord,
     #[error(
         "this holder has confirmed {0:.16}, which succeeds the identity that answered; end the \
          old identity's nodes, and use the mesh directory of the new one"

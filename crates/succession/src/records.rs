@@ -35,7 +35,8 @@ pub struct HolderRecord {
     covers: Option<Line>,
     /// A new plan needs a higher one.
     pub generation: u16,
-    /// The one plan that the holder may confirm.
+    /// The one plan that the holder may confirm. Until it has signed any, the last founding that it
+    /// signed, which releases up to 0.3 did not note here.
     last_plan: Option<CellId>,
     /// The last identity that the holder confirmed or started its record from.
     pub confirmed: Option<Charter>,
@@ -93,14 +94,18 @@ impl HolderRecords {
     /// A founding confirms nothing, since its nodes may die. The holder covers only the last that it
     /// signed, or an abandoned one could be recovered in place of the cell that serves.
     ///
-    /// It starts only complete records, or signing it again would turn a lost record into an empty one.
+    /// Only complete records then cover it, or signing it again would turn a lost record into an empty one.
     fn sign_founding(&mut self, founding: &Charter) -> Result<(), SuccessionError> {
         let lineage = founding.body.rules.lineage();
         if let Some(confirmed) = self.get(lineage).and_then(|record| record.confirmed.as_ref()) {
             return Err(SuccessionError::AlreadyFounded(confirmed.id()));
         }
+        let record = self.lineages.entry(lineage).or_default();
         if self.are_complete {
-            self.lineages.entry(lineage).or_default().covers = Some(founding.line());
+            record.covers = Some(founding.line());
+        }
+        if record.generation == 0 {
+            record.last_plan = Some(founding.id());
         }
         Ok(())
     }
@@ -120,7 +125,7 @@ impl HolderRecords {
         let charter = &request.charter;
         let record = self.lineages.get_mut(&charter.body.rules.lineage());
         let record = record.ok_or(SuccessionError::NoRecord)?;
-        if record.last_plan != Some(charter.id()) {
+        if record.last_plan != Some(charter.id()) || charter.body.recovery.is_none() {
             return Err(SuccessionError::NotLastPlan);
         }
         record.confirmed = Some(charter.clone());
@@ -130,15 +135,27 @@ impl HolderRecords {
     /// Refuses to vouch for a `founding` if another may be in use. A holder that passes this and then
     /// starts its record passes it for no other, so only one founding gets a quorum.
     ///
-    /// The last one that it signed counts, since releases up to 0.3 put that to use with no word.
+    /// One that it signed under a release up to 0.3 may be in use with no word. And records that
+    /// know nothing may be missing, or lie elsewhere, unless they are complete.
     pub fn check_founding(&self, founding: &Charter) -> Result<(), SuccessionError> {
-        let Some(record) = self.get(founding.body.rules.lineage()) else { return Ok(()) };
+        let record = self.get(founding.body.rules.lineage()).cloned().unwrap_or_default();
         match &record.confirmed {
             Some(confirmed) if confirmed.id() == founding.id() => Ok(()),
             Some(confirmed) => Err(SuccessionError::AlreadyFounded(confirmed.id())),
-            None if record.covers.is_none_or(|line| line == founding.line()) => Ok(()),
-            None => Err(SuccessionError::NotLastFounding),
+            None if record.generation == 0 && record.last_plan.is_some() => Ok(()),
+            None => match record.covers {
+                Some(line) if line == founding.line() => Ok(()),
+                Some(_) => Err(SuccessionError::NotLastFounding),
+                None if self.are_complete => Ok(()),
+                None => Err(SuccessionError::NoFoundingOnRecord),
+            },
         }
+    }
+
+    /// Whether the holder has signed a charter of this cell, and `founding` is not the last.
+    pub fn has_signed_another(&self, founding: &Charter) -> bool {
+        let record = self.get(founding.body.rules.lineage());
+        record.is_some_and(|it| it.last_plan != Some(founding.id())) && !self.cover(founding)
     }
 
     /// The identity of each cell that the holder has seen open, in any mesh.

@@ -145,7 +145,7 @@ fn print_active(cell: &Cell, charter: &Charter, output: OutputMode) -> anyhow::R
     };
     let holders = match (charter.has_waiver(), &charter.body.recovery) {
         (true, _) => "\nEVERY root holder must now run `tallyguard root enrol`, to end the waiver.",
-        (_, None) => "\nA root holder who did not sign must run `tallyguard root enrol`.",
+        (_, None) => "\nEvery root holder must run `tallyguard root enrol`.",
         _ => "",
     };
     let text = format!(

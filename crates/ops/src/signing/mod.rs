@@ -189,8 +189,7 @@ impl RootDocument {
             (self.describe(), holder.map(RootHolder::records).transpose()?);
         if let Some((founding, records)) = self.charter().zip(records)
             && founding.body.recovery.is_none()
-            && records.get(founding.body.rules.lineage()).is_some()
-            && !records.cover(founding)
+            && records.has_signed_another(founding)
         {
             meaning += "\nWARNING: this holder has signed another charter of this cell. Sign only if \
                 that was never installed, and delete every copy of its proposal.json.";

@@ -167,7 +167,8 @@ fn one_line_serves_and_any_quorum_can_continue_it() {
 
 #[test]
 fn only_one_founding_gets_volumes_whatever_the_threshold() {
-    check_every_order(&[VOUCHED, Bounds { threshold: 1, ..VOUCHED }]);
+    let older_keys = Bounds { keys_are_new: false, ..VOUCHED };
+    check_every_order(&[VOUCHED, Bounds { threshold: 1, ..VOUCHED }, older_keys]);
 }
 
 #[test]

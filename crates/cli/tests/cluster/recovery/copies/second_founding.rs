@@ -79,8 +79,9 @@ fn an_abandoned_founding_gets_no_volume_though_no_record_is_at_hand() {
     let mut operator = abandon_a_founding(SIGN_ELSEWHERE, false);
     operator.shell("cp -r old blank; rm blank/cells/second/proposal.json");
     assert_says(&operator.shell(&format!("{} 2>&1", install(LAPTOP))), &[WAITS]);
-    // Nobody has enrolled with the other founding yet, and tools of 0.3 would use it all the same.
-    fails(&mut operator, &enrol(1, OLD), 2, "enrols only with the last that it signed");
+    // As if 0.3 had signed the other founding, and so may have put it to use with nobody enrolled.
+    operator.shell(r#"sed -i -E 's/("last_plan": )"[0-9a-f]+"/\1null/' offline/root-1.key.record"#);
+    fails(&mut operator, &enrol(1, OLD), 2, "that this holder signed is another");
     operator.shell(&format!("{}; {}; {}", enrol(3, OLD), enrol(1, ""), enrol(2, "")));
     operator.shell(&format!("sign --new --cell second; {PUT}"));
     for holder in [1, 2] {
@@ -115,6 +116,39 @@ fn an_abandoned_founding_gets_no_volume_if_the_cell_was_defined_anew() {
     fails(&mut operator, &install(LAPTOP), 2, "knows of a cell with the lineage");
     operator.shell(&format!("rm old/cells/second/signed-by-*; {}", install(LAPTOP)));
     fails(&mut operator, &enrol(1, OLD), 2, "knows of a cell with the lineage");
+}
+
+#[test]
+fn public_keys_alone_enrol_no_twin_and_a_holder_without_a_record_signs_first() {
+    let mut operator = abandon_a_founding(SIGN_ELSEWHERE, false);
+    operator.shell(&format!("mkdir public; cp offline/root-?.key.pub public; {}", install(LAPTOP)));
+    for holder in 1..=3 {
+        let elsewhere = enrol(holder, OLD).replace("offline", "public");
+        fails(&mut operator, &elsewhere, 2, "Use the holder's true record");
+    }
+    assert!(!operator.path("public/root-1.key.record").exists());
+
+    operator.shell(&format!("rm offline/root-3.key.record; {}", enrol(1, "")));
+    fails(&mut operator, &enrol(3, ""), 2, "founding.json");
+    operator.shell(
+        "tallyguard root sign mesh/cells/second/founding.json --key offline/root-3.key --yes",
+    );
+    operator.shell(&format!("{}; sign --new --cell second", enrol(3, "")));
+}
+
+#[test]
+fn holders_who_signed_only_an_abandoned_founding_enrol_with_the_retry() {
+    let mut operator = set_up();
+    let page = blocks(RUNBOOKS, "Add a cell");
+    operator.shell(SIGN_ELSEWHERE);
+    operator.list_second_cell().shell(page[0].split_once("tallyguard cell install").unwrap().0);
+    operator.shell(&format!(
+        "stop node-12 node; start node-12 node --start found; tallyguard cell propose --cell second
+        {}; roots_sign mesh/cells/second/proposal.json; {}",
+        SIGN_ELSEWHERE.replace("in 1 2", "in 2 3"),
+        install("")
+    ));
+    operator.shell(&format!("{}; {}; sign --new --cell second", enrol(1, ""), enrol(3, "")));
 }
 
 #[test]
