@@ -49,7 +49,8 @@ class Worker:
             case "load":
                 return [timed(partial(self.load, rest, self.rows(rest, count)))]
             case "list":
-                return [timed(partial(self.load, rest, list(self.rows(rest, count))))]
+                load = partial(self.load, rest, list(self.rows(rest, count)))
+                return [timed(partial(tallyguard.withhold, load))]
             case "sql":
                 call = partial(self.step, rest)
             case "put":

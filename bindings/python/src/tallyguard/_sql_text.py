@@ -1,16 +1,23 @@
-"""Splits a script, so that a write with `RETURNING` can be given a transaction of its own."""
+"""Tells writes from queries, and splits a script between its transactions."""
 
 import re
 import sqlite3
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 RETURNING = re.compile(r"\breturning\b", re.IGNORECASE)
 COMMENT = r"--[^\n]*|/\*.*?(?:\*/|\Z)"
 WRITES = ("insert", "update", "delete", "replace")
+_FIRST_WORD = re.compile(rf"(?:\s|([;\ufeff])|{COMMENT})*(\w*)", re.DOTALL)
 _NAME = r"[\w$\x80-\ufefe\uff00-\U0010ffff]+"
 _TOKEN = re.compile(
     rf"""((?:'[^']*')+|(?:"[^"]*")+|(?:`[^`]*`)+|\[[^]]*]|{_NAME})|{COMMENT}|;""", re.S
 )
+
+
+def first_word(sql: str) -> tuple[str, bool]:
+    """Also whether it follows a mark that SQLite skips, and `sqlite3` does not."""
+    start = _FIRST_WORD.match(sql)
+    return (start[2].lower(), start[1] is not None) if start else ("", False)
 
 
 def _words(sql: str) -> list[str]:
@@ -32,6 +39,13 @@ def is_returning_write(sql: str) -> bool:
     return has_returning(sql) and _words(sql)[0] in ("with", *WRITES)
 
 
+def is_query(sql: object) -> bool:
+    if not isinstance(sql, str):
+        return False
+    word = first_word(sql)[0]
+    return word in ("select", "values") or (word == "with" and not {*WRITES} & {*_words(sql)})
+
+
 def statements(script: str) -> Iterator[str]:
     start = 0
     for token in _TOKEN.finditer(script):
@@ -45,11 +59,11 @@ def statements(script: str) -> Iterator[str]:
     yield script[start:]
 
 
-def transactions(script: str) -> Iterator[str]:
-    """Splits a script wherever no transaction is open, if it starts with none and nothing fails."""
+def transactions(script: Iterable[str]) -> Iterator[str]:
+    """Joins the statements of each transaction, if none is open at first and nothing fails."""
     part: list[str] = []
     savepoints: list[str | None] = []
-    for statement in statements(script):
+    for statement in script:
         part.append(statement)
         words = _words(statement) or [";"]
         verb, name = words[0], _unquoted(words[-1])

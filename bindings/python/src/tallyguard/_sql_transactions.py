@@ -11,7 +11,7 @@ from __future__ import annotations
 import os
 from collections.abc import Callable
 from copy import copy
-from threading import Lock, get_ident, main_thread
+from threading import Lock, RLock, get_ident, main_thread
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 from ._errors import Error, Unavailable
@@ -22,8 +22,6 @@ if TYPE_CHECKING:
     import sqlite3
 
 T = TypeVar("T")
-_MARK = "/* tallyguard's closure */"
-"""The VFS lets only a statement with this mark end a transaction that began with it."""
 
 
 class _Call(Generic[T]):
@@ -41,25 +39,21 @@ class _Call(Generic[T]):
         self.wake.acquire()
 
     def run(self, connection: sqlite3.Connection) -> None:
-        try:
-            was_open = connection.in_transaction
+        from ._sql_connection import run_closure
+
+        def step() -> None:
             try:
-                try:
-                    connection.execute(f"BEGIN IMMEDIATE {_MARK}")
-                except connection.Error:
-                    # One that a blob has failed shows only now, and is the program's to end.
-                    was_open = True
-                    raise
                 self.value = self.body(connection)
-                refuse_coroutine(self.value)
-                # `connection.commit()` does nothing if it was opened with `autocommit=True`.
-                connection.execute(f"COMMIT {_MARK}")
-            finally:
-                if connection.in_transaction and not was_open:
-                    connection.execute(f"ROLLBACK {_MARK}")
+            except StopIteration as stop:
+                # It cannot pass through an iterator.
+                self.failure = stop
+                raise
+            refuse_coroutine(self.value)
+
+        try:
+            run_closure(connection, step)
         except BaseException as failure:
-            # Only this thread can learn the cause.
-            self.failure = cause(failure) or failure
+            self.failure = cause(failure) or self.failure or failure
             # The value may be the unfinished write that failed the commit, and would fail the next.
             vars(self).pop("value", None)
 
@@ -82,7 +76,8 @@ def _interrupted() -> Error:
     return error
 
 
-_lock = Lock()
+_lock = RLock()
+"""A signal's handler may start a closure on another connection while this is held."""
 _queues: dict[sqlite3.Connection, list[_Call[Any]]] = {}
 """The calls that wait for each connection. The thread of the first one runs them."""
 _running: set[tuple[int, sqlite3.Connection]] = set()
@@ -91,7 +86,7 @@ _running: set[tuple[int, sqlite3.Connection]] = set()
 def _forget_calls() -> None:
     """A child of `fork` has none of the threads that it would wait for."""
     global _lock
-    _lock = Lock()
+    _lock = RLock()
     _queues.clear()
 
 
@@ -119,11 +114,9 @@ def _run_batch(connection: sqlite3.Connection) -> None:
 
     def run() -> None:
         try:
-            _running.add((get_ident(), connection))
             for call in batch:
                 call.run(connection)
         finally:
-            _running.discard((get_ident(), connection))
             _leave(connection, batch)
 
     try:
@@ -134,7 +127,6 @@ def _run_batch(connection: sqlite3.Connection) -> None:
         for call in batch:
             call.refusal = copy(refusal)
     finally:
-        _running.discard((get_ident(), connection))
         _leave(connection, batch)
         for call in batch[1:]:
             call.wake.release()
@@ -147,10 +139,12 @@ def transact(connection: sqlite3.Connection, body: Callable[[sqlite3.Connection]
     `with connection` and `executescript` do, which is an error. Threads may share a connection that
     is used for nothing else, which is fastest; `body` may then be called on any of those threads.
     """
-    if (get_ident(), connection) in _running:
+    key = get_ident(), connection
+    if key in _running:
         raise Error("a transaction cannot be started inside another on the same connection")
     call = _Call(body)
     try:
+        _running.add(key)
         with _lock:
             queue = _queues.setdefault(connection, [])
             queue.append(call)
@@ -159,9 +153,11 @@ def transact(connection: sqlite3.Connection, body: Callable[[sqlite3.Connection]
             call.wake.acquire()
         if not call.is_taken:
             _run_batch(connection)
+        _running.discard(key)
     except BaseException:
         # If another thread has taken the call, that thread is first in the queue and stays so.
         _leave(connection, [call])
+        _running.discard(key)
         call.failure = None
         raise
     return call.release()

@@ -1,0 +1,162 @@
+"""Transactions that the package must end, as opposed to the program.
+
+A signal's handler can raise anywhere, and an interrupt can fail `ROLLBACK`. So such a transaction
+has a recorded owner, and each call on the connection first rolls back one whose owner has stopped.
+"""
+
+import sqlite3
+import traceback
+from collections.abc import Callable, Generator
+from contextlib import suppress
+from functools import partial
+from operator import call
+from threading import RLock
+from typing import Any, NamedTuple
+
+from ._sqlite import keep_cause, start_batch, stop_batch
+
+Step = Callable[[], Any]
+CLOSURE_MARK = "/* tallyguard's closure */"
+"""The VFS lets only a statement with this mark end a transaction that began with it."""
+_REFUSAL = (
+    "the connection is in the middle of a write outside BEGIN, so this call would not be acked;"
+    " make it later, or put that write between BEGIN and COMMIT"
+)
+
+
+def at_once(*steps: Step) -> list[Any]:
+    """Python runs no signal's handler between two steps, since no bytecode lies between them."""
+    results = list(map(call, steps))
+    if len(results) < len(steps):
+        raise RuntimeError("a callback raised StopIteration")
+    return results
+
+
+def statement(db: sqlite3.Connection, sql: str) -> Step:
+    return partial(sqlite3.Cursor(db).execute, sql)
+
+
+def _check_thread(db: sqlite3.Connection) -> None:
+    """A thread that may not use the connection must not have its transaction rolled back."""
+    sqlite3.Connection.cursor(db)
+
+
+class Owner(NamedTuple):
+    run: Any
+    """A generator, since Python itself records whether one is running."""
+    admits_calls: bool
+
+
+_STOPPED = Owner((_ for _ in ()), admits_calls=False)
+
+
+class Ownership:
+    def __init__(self) -> None:
+        self.turn = RLock()
+        """Keeps other threads out of a transaction that the program has not asked for."""
+        self.owner: Owner | None = None
+        self.writing: Any = None
+        """The generator of `write`."""
+        self.owes_begin = False
+        """With `autocommit=False`, `sqlite3` begins no transaction after a failed commit."""
+
+    def setting(self, name: str, value: object) -> Step:
+        return partial(setattr, self, name, value)
+
+    def abandon(self, db: sqlite3.Connection) -> None:
+        """Has the program's transaction rolled back, unless it is part of one of ours."""
+        _check_thread(db)
+        with self.turn:
+            self.owner = self.owner or _STOPPED
+
+    def end(self, db: sqlite3.Connection, ending: Step, is_final: bool) -> None:
+        """Commits or rolls back the program's transaction. A final failure abandons it."""
+        _check_thread(db)
+        owner = self.owner
+        at_once(
+            self.setting("owes_begin", True),
+            self.setting("owner", owner or (_STOPPED if is_final else None)),
+            ending,
+            self.setting("owner", owner),
+        )
+        self.settle(db)
+
+    def _refuse_inside_write(self, db: sqlite3.Connection) -> None:
+        if self.writing is not None and self.writing.gi_running and not db.in_transaction:
+            raise sqlite3.OperationalError(_REFUSAL)
+
+    def write(self, db: sqlite3.Connection, step: Step) -> Any:
+        """Runs statements that may commit alone, and may call a function of the program's.
+
+        A write from there, as by a signal's handler, would return before that commit.
+        """
+        self._refuse_inside_write(db)
+        outer = self.writing
+
+        def writing() -> Generator[list[Any], None, None]:
+            yield at_once(self.setting("writing", run), step, self.setting("writing", outer))
+
+        run = writing()
+        (results,) = run
+        return results[1]
+
+    def settle(self, db: sqlite3.Connection) -> None:
+        """Finishes what an earlier call has left. If this fails, no statement may run."""
+        if self.owner is None and not self.owes_begin:
+            return
+        with self.turn:
+            owner = self.owner
+            if owner is not None and not owner.run.gi_running:
+                self._roll_back(db)
+            elif owner is not None and not owner.admits_calls:
+                raise sqlite3.OperationalError(_REFUSAL)
+            if self.owes_begin:
+                if getattr(db, "autocommit", None) is False and not db.in_transaction:
+                    statement(db, "BEGIN")()
+                self.owes_begin = False
+
+    def _roll_back(self, db: sqlite3.Connection) -> None:
+        self.owes_begin = True
+        try:
+            # The VFS may hold a failed transaction that `in_transaction` does not show.
+            statement(db, f"ROLLBACK {CLOSURE_MARK}")()
+        except sqlite3.OperationalError as error:
+            if db.in_transaction or error.sqlite_errorcode != sqlite3.SQLITE_ERROR:
+                raise
+        self.owner = None
+
+    def try_settling(self, db: sqlite3.Connection, failure: BaseException) -> bool:
+        """For a call that has failed, and must keep its own error."""
+        keep_cause(failure)
+        with suppress(sqlite3.Error):
+            self.settle(db)
+            return True
+        # An interrupt lasts while any query is open, and the traceback may be all that keeps one.
+        traceback.clear_frames(failure.__traceback__)
+        with suppress(sqlite3.Error):
+            self.settle(db)
+            return True
+        return False
+
+    def transact(self, db: sqlite3.Connection, *steps: Step, is_closure: bool = False) -> list[Any]:
+        """Runs `steps` in a transaction, and gives their results."""
+        self._refuse_inside_write(db)
+        mark = CLOSURE_MARK if is_closure else ""
+        begin = statement(db, f"BEGIN IMMEDIATE {mark}" if is_closure else "BEGIN")
+        commit = statement(db, f"COMMIT {mark}")
+
+        def owning() -> Generator[list[Any], None, None]:
+            # If `BEGIN` fails, whatever is open is the program's, as after a blob's failure.
+            yield at_once(
+                begin, self.setting("owner", owner), *steps, commit, self.setting("owner", None)
+            )
+
+        owner, batch = Owner(owning(), admits_calls=is_closure), start_batch()
+        try:
+            (results,) = owner.run
+        except BaseException as failure:
+            if self.owner is owner and not self.try_settling(db, failure):
+                # The VFS then also refuses a cursor that is not of our class.
+                stop_batch(batch)
+            raise
+        return list(results[2:-2])

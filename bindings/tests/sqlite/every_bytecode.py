@@ -1,0 +1,168 @@
+"""For an enclave: has a signal land before each bytecode of the package in turn."""
+
+import signal
+import sqlite3
+import sys
+from collections.abc import Callable
+from contextlib import suppress
+from itertools import count
+from pathlib import Path
+from typing import Any
+
+import tallyguard
+
+VOLUME = tallyguard.Volume.open()
+SCHEMA = """CREATE TABLE t (v UNIQUE); CREATE TABLE log (v); CREATE TABLE parent (v PRIMARY KEY);
+    CREATE TABLE child (v REFERENCES parent DEFERRABLE INITIALLY DEFERRED);
+    PRAGMA foreign_keys = 1"""
+db = VOLUME.connect("db", isolation_level=None, timeout=0)
+other = VOLUME.connect("db", isolation_level=None, timeout=0)
+db.executescript(SCHEMA)
+db.create_function("same", 1, lambda value: value)
+numbers = count(1)
+
+
+class Signalled(BaseException):
+    pass
+
+
+def pair(db: sqlite3.Connection, ending: Callable[[], object] = tuple) -> None:
+    """Two writes that must be kept or dropped together."""
+    number = next(numbers)
+    db.execute(f"INSERT INTO t VALUES ({number})")
+    db.execute(f"INSERT INTO t VALUES (-{number})")
+    ending()
+
+
+def decline() -> None:
+    db.execute("INSERT INTO t VALUES ('declined')")
+    raise PermissionError
+
+
+def break_commit() -> None:
+    db.execute("INSERT INTO t VALUES ('declined')")
+    db.execute("INSERT INTO child VALUES (1)")
+
+
+def block(ending: Callable[[], object] = tuple) -> None:
+    with db:
+        db.execute("BEGIN")
+        pair(db, ending)
+
+
+def insert(rest: str = "", function: str = "same") -> str:
+    number = next(numbers)
+    return f"INSERT INTO t VALUES ({number}), ({function}(-{number})) {rest}"
+
+
+def script() -> None:
+    db.executescript(f"{insert('RETURNING v')}; BEGIN; {insert(function='')}; END")
+
+
+def many(kind: Callable[[Any], Any]) -> None:
+    db.executemany("INSERT INTO t VALUES (?1), (same(-?1))", kind([[next(numbers)] for _ in "a"]))
+
+
+CALLS: dict[str, Callable[[], object]] = {
+    "execute": lambda: db.execute(insert()),
+    "returning": lambda: db.execute(insert("RETURNING v")).fetchall(),
+    "failed returning": lambda: db.execute("INSERT OR FAIL INTO t VALUES (0), (0) RETURNING v"),
+    "query": lambda: (rows := db.execute("VALUES (1), (2), (3)"), next(rows), rows.fetchmany(5)),
+    "executemany": lambda: many(list),
+    "executemany of an iterator": lambda: many(iter),
+    "executescript": script,
+    "with": block,
+    "failed with": lambda: block(decline),
+    "with and a failed commit": lambda: block(break_commit),
+    "transact": lambda: tallyguard.transact(db, pair),
+    "failed transact": lambda: tallyguard.transact(db, lambda db: pair(db, decline)),
+    "withhold": lambda: tallyguard.withhold(lambda: db.execute(insert())),
+    "commit and rollback": lambda: (db.commit(), db.rollback()),
+    "backup": lambda: db.backup(sqlite3.connect(":memory:")),
+}
+
+
+def run_traced(call: Callable[[], object], at_bytecode: Callable[[], None]) -> object:
+    """Gives what `call` has raised, so that it stays alive as in an `except` block."""
+    package = str(Path(tallyguard.__file__).parent)
+
+    def trace(frame: Any, event: str, _: object) -> Any:
+        file, name = frame.f_code.co_filename, frame.f_code.co_name
+        # It has long loops, and changes nothing.
+        if "_sql_text" in file:
+            return None
+        if not (file.startswith(package) or "contextlib" in file or name == "<lambda>"):
+            return None
+        frame.f_trace_opcodes = True
+        if event == "opcode":
+            at_bytecode()
+        return trace
+
+    # Python 3.12 gives no such events unless some frame has asked for them before.
+    sys._getframe().f_trace_opcodes = True
+    try:
+        sys.settrace(trace)
+        call()
+    except (Signalled, PermissionError, sqlite3.Error, RuntimeError) as error:
+        return error
+    finally:
+        sys.settrace(None)
+    return None
+
+
+def saved(table: str, connection: sqlite3.Connection = other) -> set[Any]:
+    return {value for (value,) in connection.execute(f"SELECT v FROM {table}").fetchall()}
+
+
+def check_whole() -> None:
+    """The lock is free, a write commits, and no call has been saved in part."""
+    other.executescript("BEGIN IMMEDIATE; ROLLBACK")
+    db.execute("DELETE FROM log WHERE 0")
+    assert not db.in_transaction
+    rows = saved("t", db)
+    assert not rows & {0, "declined"} and rows == {-value for value in rows}
+
+
+def raising(name: str) -> None:
+    def count_down() -> None:
+        nonlocal left
+        left -= 1
+        if left == 0:
+            raise Signalled
+
+    for place in count(1):
+        left, before = place, saved("t")
+        raised = run_traced(CALLS[name], count_down)
+        check_whole()
+        if left > 0:
+            break
+        # Python drops an exception that is raised while it discards a generator.
+        assert raised is not None or saved("t") > before
+    assert place > 30
+
+
+def writing(name: str) -> None:
+    """What a handler writes or reads is acked by then, so it does not matter how that ends."""
+    places, written, wrong = count(), set(), list[str]()
+
+    def handler(*_: object) -> None:
+        if db.in_transaction and name.split()[-1] in ("with", "commit", "transact"):
+            return  # The program has asked for this transaction.
+        number = next(numbers)
+        with suppress(sqlite3.OperationalError):
+            db.execute(f"INSERT INTO log VALUES ({number}) {'RETURNING v' * (next(places) % 2)}")
+            written.add(number)
+            if number not in saved("log") or saved("t", db) != saved("t"):
+                wrong.append("uncommitted")
+
+    def withhold(*arguments: Any) -> None:
+        wrong.append("withheld")
+        plain(*arguments)
+
+    plain, tallyguard._sqlite._withhold = tallyguard._sqlite._withhold, withhold
+    signal.signal(signal.SIGTERM, handler)
+    raised = run_traced(CALLS[name], lambda: signal.raise_signal(signal.SIGTERM))
+    assert not wrong, wrong[0]
+    assert len(written) > 30 and written == saved("log")
+    assert (raised is not None) == ("failed" in name), raised
+    check_whole()
