@@ -24,6 +24,13 @@ in `crates/sdk/tests/volume/shedding.rs`. In the first case, writes are now back
 takes over 2 s for every request gets only a few dozen at a time from each link. A program that has been told "busy"
 for some seconds notices the end up to 2 s late, and not 0.1 s. A hash set's insert and removal for each request.
 
+**With only the gateways upgraded,** and nodes, agents and programs of 0.3, the burst no longer ends every write, but it
+heals slowly. On a loaded machine it took 22, 25 and 32 s, and once over 80 s. Before the last fix of G21 it took 29, 45 and
+52 s, and also once over 80 s. Five more runs were stopped at 30 s, not yet healed. With everything upgraded it takes
+10 to 21 s, and with gateways of 0.3 next to nothing is acked. The old agents have no window, so the gateways mute their links, and
+writes are normal once the last of those queues has been read. A gateway could read them faster only by giving up its
+limit on floods, so the remedy is the agents' upgrade.
+
 **What failed.** At first every reply widened the window. Writes were acked again, but each took 2 s for good, since
 resends filled the room that their own replies had earned. So only a reply that has hardly queued earns room. What a
 request takes with no queue is learned by steps, or the first replies after a stall would pass for it. A plain count of
