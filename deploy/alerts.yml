@@ -39,7 +39,7 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: A voter of cell {{ $labels.cell }} is down or behind, or a change of voters is stuck.
+          summary: A voter of cell {{ $labels.cell }} is down or behind, a change of voters is stuck, or the cell awaits its activation.
       - alert: TallyguardNodeDown
         expr: up{job="tallyguard-node"} == 0 or tallyguard_node_state{state="joining"} == 1
         for: 5m

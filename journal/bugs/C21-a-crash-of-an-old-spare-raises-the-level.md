@@ -16,5 +16,5 @@ within a second, so neither the spare nor a voter could come back on 0.2.
 `an_old_joiner_that_races_the_rise_either_holds_it_or_stays_out` left a seat empty, so the rise could no longer win. It
 now upgrades that seat's node, and kills it as the old one arrives.
 
-**Cost.** A machine that is gone holds an upgraded cell at its old level until its seat is removed or replaced. A new cell is not
-affected, since it is founded at the newest level.
+**Cost.** A machine that is gone holds an upgraded cell at its old level until its seat is removed or replaced. For a new cell,
+see [H22](H22-an-empty-seat-held-back-a-new-cell.md).

@@ -11,6 +11,7 @@ use crate::state::{Change, Holder, Peer, State};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tallyguard_protocol::cell::{Seat, most_in_a_zone, survives_a_zone};
+use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::planted::Bug;
 
@@ -33,6 +34,7 @@ pub(crate) enum ReconcileStep {
 
 pub(crate) struct Reconciler<'a> {
     pub me: MemberId,
+    pub charter: &'a Charter,
     pub state: &'a State,
     pub failure_detector: &'a FailureDetector,
     pub consensus: &'a Consensus,
@@ -100,8 +102,13 @@ impl<'a> Reconciler<'a> {
     /// member may come back on the old release, which a rise would shut out.
     fn higher_level(&self) -> Option<ReconcileStep> {
         let membership = &self.state.membership;
+        let founders = || self.charter.real_founders();
+        // A cell that this launch founded has had no older release, except among its founders.
+        let is_new =
+            self.charter.body.recovery.is_none() && founders().any(|it| it.member == self.me);
         let is_awaited = |seat: &Seat| {
             !membership.is_held(seat.id)
+                && (!is_new || founders().any(|it| it.seat == seat.id))
                 && !membership.retired.contains(&seat.id)
                 && !self.state.floors.has_revoked(seat.machine)
         };

@@ -6,7 +6,7 @@ use crate::seat_line::SeatLine;
 use crate::unanswered::OrderHistory;
 use crate::waiting::retry;
 use crate::{status, unavailable};
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 use tallyguard_protocol::activation::{RootConfirmation, SignedActivation};
@@ -164,15 +164,14 @@ impl Leader {
         is_final: impl Fn(&OrderRefused) -> bool,
         patience: Duration,
     ) -> Result<FromCell<Receipt>> {
-        let receipt = self.ask_for(patience, request, |this, reply| match reply {
+        self.ask_for(patience, request, |this, reply| match reply {
             AdminReply::Receipt(signed) => this
                 .believe(signed)
                 .filter(|receipt| receipt.subject == subject)
                 .filter(|receipt| receipt.outcome.as_ref().err().is_none_or(&is_final))
                 .map(|_| this.trimmed(signed)),
             _ => None,
-        });
-        receipt.map_err(|error| unavailable!("{error}"))
+        })
     }
 
     fn trimmed<T: Statement + Clone>(&self, signed: &FromCell<T>) -> FromCell<T> {
@@ -204,12 +203,13 @@ impl Leader {
     ) -> Result<T> {
         let (started, mut answer_timeout) = (Instant::now(), ANSWER_TIMEOUT.min(self.timeout));
         let seats = self.cell.seats.len();
-        retry(patience, || {
+        // The inner error ends the attempts.
+        let outcome = retry(patience, || {
             let (mut replies, mut complaints) = (Vec::new(), Vec::new());
             for _ in 0..seats {
                 let reply = self.lines[self.likely].ask(request, answer_timeout);
                 if let Some(believed) = reply.signed().and_then(|reply| accept(self, reply)) {
-                    return Ok(believed);
+                    return Ok(Ok(believed));
                 }
                 self.silent.extend(reply.is_missing().then_some(self.likely));
                 complaints.push(format!(
@@ -229,8 +229,11 @@ impl Leader {
             let why = format!("cell {} gave no answer ({})", self.cell.name, complaints.join("; "));
             let refused =
                 Hearsay::majority(&replies, seats, |it| matches!(it, AdminReply::Refused(_)));
-            Err(if refused { anyhow!(why) } else { unavailable!("{why}") })
-        })
+            // No refusal here is signed, so it says nothing of an order that was sent.
+            let error = unavailable!("{why}");
+            if refused { Ok(Err(error)) } else { Err(error) }
+        });
+        outcome.flatten()
     }
 
     /// The leader's view, once there is no `objection` to it.

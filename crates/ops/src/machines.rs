@@ -1,11 +1,13 @@
 //! Enrolling a machine.
 
+use crate::cell::Cell;
 use crate::document::{Document, ensure_absent, sync_parent};
-use crate::{MeshDir, invalid};
+use crate::{MeshDir, floor_records, invalid};
 use anyhow::Result;
 use std::path::Path;
 use tallyguard_platform::PlatformRoot;
 use tallyguard_protocol::ids::PublicKey;
+use tallyguard_serve::logging::say;
 
 /// Makes the secrets of a new machine, and records its public key under `name`.
 pub fn enrol(mesh: &MeshDir, root: &PlatformRoot, name: &str, secrets: &Path) -> Result<PublicKey> {
@@ -15,10 +17,23 @@ pub fn enrol(mesh: &MeshDir, root: &PlatformRoot, name: &str, secrets: &Path) ->
     let record = mesh.machine_path(name)?;
     ensure_absent(&record)?;
     ensure_absent(secrets)?;
-    let enrolled = root.enrol(&mesh.authority);
+    let mut enrolled = root.enrol(&mesh.authority);
+    enrolled.signer_floor = signer_floor(mesh)?;
+    if let floor @ 1.. = enrolled.signer_floor {
+        say(format_args!(
+            "note: it will launch nothing that a key with a serial below {floor} signed"
+        ));
+    }
     enrolled.save(secrets)?;
     // Secrets that may not be durable, or that no record names, must not look like an enrolment.
     let recorded = sync_parent(secrets).and_then(|()| enrolled.machine().create(&record));
     recorded.inspect_err(|_| drop(std::fs::remove_file(secrets)))?;
     Ok(enrolled.machine())
+}
+
+/// A key that one cell still takes is still in use.
+fn signer_floor(mesh: &MeshDir) -> Result<u32> {
+    let floor = |cell| Ok(floor_records::recorded(&cell)?.unwrap_or_default().signer);
+    let floors = mesh.cells().into_iter().filter(Cell::is_founded).map(floor);
+    Ok(floors.collect::<Result<Vec<_>>>()?.into_iter().min().unwrap_or(0))
 }

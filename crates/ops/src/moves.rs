@@ -6,14 +6,14 @@ use crate::register::Register;
 use crate::volumes::{Located, follow, in_batches, inspect_each, registered};
 use crate::waiting::retry;
 use crate::{MeshDir, enrolment, floors, invalid, unavailable};
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Mutex;
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest, OpenMove, Review};
 use tallyguard_protocol::authority::Delegation;
 use tallyguard_protocol::floors::FloorLevels;
-use tallyguard_protocol::ids::Hash;
+use tallyguard_protocol::ids::{CellId, Hash};
 use tallyguard_protocol::limits::room_for_limited_keys;
 use tallyguard_protocol::order::{Action, Destination, MovingVolume, in_orders};
 use tallyguard_protocol::record::VolumeState;
@@ -131,12 +131,18 @@ pub(crate) fn check(
     action: &Action,
 ) -> Result<()> {
     let Some((volumes, to)) = action.as_move() else { return Ok(()) };
-    let to = mesh.cell_on(to.certificate.unverified().lineage.route())?;
+    let named = to.certificate.unverified();
+    let to = mesh.cell_on(named.lineage.route())?;
     enrolment::check(&mesh.path, &to)?;
+    // A resend gives up nothing, but a move cannot be called back.
+    let is_move = matches!(action, Action::Move { .. });
+    if is_move {
+        check_serves(&to, named.id(), from.timeout())?;
+    }
     let needed = FloorLevels::from(&from.review()?.view);
     // Only a charter of 0.3 or later shows that the cell can check a key that names its mesh.
     let may_be_too_old = signer.mesh.is_some() && to.charter()?.body.safeguards.is_none();
-    let must_answer = may_be_too_old || needed != FloorLevels::default();
+    let must_answer = is_move || may_be_too_old || needed != FloorLevels::default();
     let timeout = if must_answer { from.timeout() } else { from.timeout().min(BRIEF_TIMEOUT) };
     let view = match Leader::of(to.clone(), timeout)?.review() {
         Ok(review) => review.view,
@@ -161,6 +167,23 @@ pub(crate) fn check(
         return Ok(());
     };
     Err(invalid!("cell {} {objection}", to.name))
+}
+
+/// Programs follow a move to the identity that its order names.
+fn check_serves(to: &Cell, named: CellId, timeout: Duration) -> Result<()> {
+    let charter = to.verified_charter()?;
+    if named != charter.id() {
+        return Err(invalid!(
+            "the order names cell {} as {named:.16}, and this mesh directory has it as {:.16}, so \
+             nothing was moved; sign the move again, with the latest mesh directory",
+            to.name,
+            charter.id()
+        ));
+    }
+    let mut leader = Leader::of(to.clone(), timeout)?;
+    // Only a review's error says what is amiss, and only an active cell answers a challenge.
+    let serving = leader.review().and_then(|_| leader.challenge(&charter));
+    serving.map(drop).context("the new cell cannot be checked, so nothing was moved")
 }
 
 /// The old cell takes a move as a repeat if it once sent the volumes there, wherever they are now.

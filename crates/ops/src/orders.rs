@@ -6,11 +6,13 @@ use crate::leader::Leader;
 use crate::order_checks::{pending_effect, stranded_by};
 use crate::unanswered::{self, Fate};
 use crate::{
-    MeshDir, births, deciding, floor_records, invalid, keys, latest, moves, pending, volumes,
+    MeshDir, births, deciding, floor_records, invalid, keys, latest, moves, pending, unavailable,
+    volumes,
 };
 use anyhow::{Context, Result, anyhow};
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
+use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::limits::OrderKind;
 use tallyguard_protocol::order::{Action, MovingVolume, Order, OrderRefused, SignedOrder};
 use tallyguard_serve::logging::say;
@@ -87,6 +89,19 @@ pub fn submit(mesh: &MeshDir, signed: &SignedOrder, timeout: Duration) -> Result
     let order = signed.verify(&mesh.authority).map_err(|error| invalid!("{error}"))?;
     let cell = addressee(mesh, order)?;
     let mut leader = Leader::of(cell.clone(), timeout)?;
+    if order.cell != leader.id() {
+        return match leader.order_history()?.fate_of(order) {
+            Fate::CarriedOut => await_effect(&mut leader, &order.action)
+                .and_then(|()| moves::check_arrived(mesh, &order.action, timeout)),
+            Fate::Refused(refusal) => Err(refusal.into()),
+            fate @ Fate::Void => Err(invalid!(
+                "the order is for {:.16}, which is no cell's current identity: {}",
+                order.cell,
+                fate.describe(order)
+            )),
+            fate => Err(unavailable!("{}", fate.describe(order))),
+        };
+    }
     let mut is_news = unanswered::of_cell(&cell)?.contains(order);
     let outcome = pending::around(&cell, &order.action, || {
         let view = leader.review()?.view;
@@ -113,7 +128,8 @@ pub fn submit(mesh: &MeshDir, signed: &SignedOrder, timeout: Duration) -> Result
 }
 
 pub fn addressee(mesh: &MeshDir, order: &Order) -> Result<Cell> {
-    let is_addressed = |cell: &Cell| cell.charter().is_ok_and(|charter| charter.id() == order.cell);
+    let is_or_was = |it: Charter| it.id() == order.cell || it.predecessors().contains(&order.cell);
+    let is_addressed = |cell: &Cell| cell.charter().is_ok_and(is_or_was);
     mesh.cells().into_iter().find(is_addressed).ok_or_else(|| {
         invalid!("the order is for {:.16}, which is no cell's current identity", order.cell)
     })

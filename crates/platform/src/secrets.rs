@@ -37,6 +37,7 @@ impl PlatformRoot {
             enrolment: enrolment.sign(authority, &self.key()),
             seed,
             sealing_root: self.0.derive("tallyguard sealing root", nonce),
+            signer_floor: 0,
         }
     }
 
@@ -53,9 +54,14 @@ pub struct MachineSecrets {
     enrolment: Signed<Enrolment>,
     seed: Secret,
     sealing_root: Secret,
+    /// The keys below it were retired before the machine was enrolled.
+    #[serde(skip)]
+    pub signer_floor: u32,
 }
 
 const MAGIC: &[u8] = b"tallyguard machine secrets\n";
+/// The floor comes first. A platform that would not enforce it cannot read the file.
+const MAGIC_WITH_FLOOR: &[u8] = b"tallyguard machine secrets, with a signer floor\n";
 const MAX_FILE: usize = 4096;
 
 impl MachineSecrets {
@@ -76,8 +82,12 @@ impl MachineSecrets {
     /// Writes a new file that only this user can read. It never replaces one.
     pub fn save(&self, path: &Path) -> io::Result<()> {
         let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
+        let head = match self.signer_floor {
+            0 => MAGIC.to_vec(),
+            floor => [MAGIC_WITH_FLOOR, &floor.to_le_bytes()].concat(),
+        };
         let written = file
-            .write_all(MAGIC)
+            .write_all(&head)
             .and_then(|()| file.write_all(&Zeroizing::new(wire::MACHINE_SECRETS.encode(self))))
             .and_then(|()| file.sync_all());
         // After a failed sync the file would read well until the next power cut.
@@ -99,15 +109,17 @@ impl MachineSecrets {
 
     fn decode(bytes: &[u8]) -> io::Result<Self> {
         let invalid = |why: String| io::Error::new(ErrorKind::InvalidData, why);
-        let body = bytes.strip_prefix(MAGIC);
-        let body = body.ok_or_else(|| invalid("this is not a machine's secrets file".into()))?;
+        let with_floor = bytes.strip_prefix(MAGIC_WITH_FLOOR).and_then(<[u8]>::split_first_chunk);
+        let parts = with_floor.or(bytes.strip_prefix(MAGIC).map(|body| (&[0; 4], body)));
+        let (&floor, body) =
+            parts.ok_or_else(|| invalid("this is not a machine's secrets file".into()))?;
         let secrets: Self =
             wire::MACHINE_SECRETS.decode(body).map_err(|why| invalid(why.to_string()))?;
         let enrolled = secrets.enrolment.enrolled_in(&secrets.authority);
         if enrolled != Ok(SigningKey::new(&secrets.seed).public()) {
             return Err(invalid("the machine's key is not the one that was enrolled".into()));
         }
-        Ok(secrets)
+        Ok(Self { signer_floor: u32::from_le_bytes(floor), ..secrets })
     }
 }
 

@@ -69,7 +69,7 @@ impl Server {
             isolation,
             secrets_path,
             authority: secrets.authority.clone(),
-            signer_floor: 0,
+            signer_floor: secrets.signer_floor,
             machine: secrets.into_machine(),
             images: Images::executable(),
             further_files: Images::readable(),
@@ -79,7 +79,7 @@ impl Server {
     /// Launches nothing that a key with a lower serial signed. A cell's floor keeps such a key
     /// from writing, and only this keeps it from the sealing keys.
     pub fn with_signer_floor(self, signer_floor: u32) -> Self {
-        Self { signer_floor, ..self }
+        Self { signer_floor: signer_floor.max(self.signer_floor), ..self }
     }
 
     pub fn machine(&self) -> PublicKey {

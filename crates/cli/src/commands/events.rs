@@ -8,6 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use tallyguard_ops::config::Name;
 use tallyguard_ops::gaps;
 use tallyguard_ops::names::{self, Names};
+use tallyguard_ops::register::Register;
 use tallyguard_ops::{MeshDir, listing};
 use tallyguard_protocol::event::{DetailedEvent, RecordedEvent};
 use tallyguard_protocol::ids::{MachineTag, OwnerId, VolumeId};
@@ -117,9 +118,9 @@ impl Filter {
         if let Some(text) = &self.volume {
             // The volume may have been signed for from another copy of the directory.
             let mut ids = Vec::from_iter(text.parse().ok());
-            for cell in mesh.cells().iter().filter(|cell| cell.is_founded()) {
-                ids.push(VolumeId::new(cell.rules()?.lineage(), text));
-            }
+            let registered = Register::read(&mesh.path)?.get(text)?.map(|it| it.home.born_in);
+            let birthplaces = mesh.birthplaces()?.into_keys().chain(registered);
+            ids.extend(birthplaces.map(|born_in| VolumeId::new(born_in, text)));
             let is_recorded = events.iter().any(|it| ids.contains(&it.recorded.event.volume));
             if !is_recorded && names.find_volume(text)?.is_none() {
                 return Err(unknown("volume", text).into());

@@ -1,9 +1,13 @@
 //! Two cells behind one agent and its gateways: they fail alone, and volumes move between them.
 
+use crate::middleman::Middleman;
+use crate::support::TIMEOUT;
 use crate::support::{BINARY, Load, Local, Program, Signal, Written, run, signal, tallyguard};
 use serde_json::Value;
 use std::process::Command;
+use tallyguard_control::admin_client::ask;
 use tallyguard_ops::local::{CellPlan, LocalNode};
+use tallyguard_protocol::admin::AdminRequest;
 
 struct TwoCells {
     mesh: Local,
@@ -71,21 +75,13 @@ impl TwoCells {
         self.nodes(cell).for_each(|node| signal(node.pid().unwrap(), what));
     }
 
-    /// While `work` runs, the config gives the second cell addresses at which nothing answers.
+    /// While `work` runs, the config has addresses that serve the operator, and never take a volume.
     fn with_wrong_addresses(&self, work: impl FnOnce()) {
-        let config = self.mesh.dir.join("tallyguard.toml");
-        let right = std::fs::read_to_string(&config).unwrap();
-        let mut wrong = right.clone();
-        let mut silent = Vec::new();
-        for address in self.mesh.local.dir().cells()[1].client_addresses() {
-            let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-            let unanswered = listener.local_addr().unwrap();
-            wrong = wrong.replace(&format!("\"{address}\""), &format!("\"{unanswered}\""));
-            silent.push(listener);
-        }
-        std::fs::write(&config, wrong).unwrap();
+        let _middleman = Middleman::intercepting(&self.mesh, |_, node, request| match request {
+            AdminRequest::Import(_) => None,
+            _ => ask(node, request, TIMEOUT).ok(),
+        });
         work();
-        std::fs::write(&config, right).unwrap();
     }
 
     /// Makes `trial.key`, which reaches only the volumes whose names start with `trial-`.
@@ -186,9 +182,9 @@ fn a_manifest_that_pins_the_old_cell_never_starts_the_volume_afresh() {
 
     // With the new cell frozen, the volume stays in transit, through a change of leader too.
     cells.signal(1, Signal::STOP);
-    for _first_and_repeated in 0..2 {
-        run(cells.move_all(1).args(["--timeout", "3"])).fails(3, "not yet confirmed 1 volumes");
-    }
+    let first = cells.mesh.force_move(0, &format!("--volume mover --to {}", cells.names[1]));
+    first.fails(3, "not yet confirmed 1 volumes");
+    run(cells.move_all(1).args(["--timeout", "3"])).fails(3, "not yet confirmed 1 volumes");
     on_an_empty_disk(1).refused("unavailable", 3);
     signal(cells.mesh.node_pid(cells.mesh.leader()), Signal::KILL);
     cells.signal(1, Signal::CONT);

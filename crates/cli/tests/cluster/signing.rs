@@ -195,3 +195,16 @@ fn nodes_below_the_other_cells_floor_cannot_found_a_cell() {
     let printed = operator.shell("tallyguard cell propose --cell second 2>&1 || true");
     assert!(printed.contains("need nodes of security version 2 or later"), "{printed}");
 }
+
+#[test]
+fn a_machine_that_is_enrolled_after_a_keys_retirement_launches_none_of_its_manifests() {
+    let (mut operator, _) = Rehearsal::set_up();
+    operator.shell("cp manifests/account-1.manifest retired.manifest");
+    operator.turn_to("runbooks.md", "Replace the signing key").rest();
+    operator.enrol("host-2");
+    let said = operator.shell(
+        "tallyguard run kv --machine host-2 --manifest retired.manifest --disk host-1/account-1 \
+          2>&1 || true",
+    );
+    assert!(said.contains("this platform's floor is 2"), "{said}");
+}

@@ -101,8 +101,12 @@ impl Gauges {
         for (gauge, (.., read)) in self.of_the_node.iter().zip(OF_THE_NODE) {
             gauge.set(read(status) as i64);
         }
+        // However sound its voters are, such a cell serves nobody.
+        let is_active = status.condition != Condition::AwaitingActivation;
+        let view =
+            status.view.clone().map(|it| CellView { healthy: it.healthy && is_active, ..it });
         for (gauge, (.., read)) in self.of_the_cell.iter().zip(OF_THE_CELL) {
-            gauge.set(status.view.as_ref().map_or(0, read) as i64);
+            gauge.set(view.as_ref().map_or(0, read) as i64);
         }
         self.elections.inc_by(status.elections.saturating_sub(self.elections.get()));
         self.core_stuck.set(0);

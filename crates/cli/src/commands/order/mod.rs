@@ -308,7 +308,10 @@ fn submit(
 ) -> anyhow::Result<()> {
     let order = SignedOrder::load(file)?;
     let (cell, action) = (orders::addressee(mesh, order.unverified())?, &order.unverified().action);
-    ask_if_harmful(mesh, &[(cell, action.clone())], confirm, timeout)?;
+    // An order to a replaced identity is not sent.
+    if cell.charter()?.id() == order.unverified().cell {
+        ask_if_harmful(mesh, &[(cell, action.clone())], confirm, timeout)?;
+    }
     orders::submit(mesh, &order, timeout)?;
     print_done(&[order.unverified().clone()], output)
 }

@@ -1,12 +1,12 @@
 //! An identity that is abandoned has taken no part in a move, on either side.
 
-use crate::support::{BINARY, Local, Program, Signal, run, signal};
+use crate::support::{BINARY, Local, Program, Signal, TIMEOUT, eventually, run, signal};
 use serde_json::json;
 use std::time::Duration;
 use tallyguard_control::admin_client::ask;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::local::CellPlan;
-use tallyguard_protocol::admin::AdminRequest;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::order::SignedOrder;
 
 pub(super) const OTHER: &str = "cell1";
@@ -29,6 +29,22 @@ impl Local {
     pub(super) fn volume(&self) -> Program {
         let words = ["run", "kv", "--manifest=manifests/v.manifest", "--disk=v", "--timeout=60"];
         Program::start(&mut self.command(&words)).booted()
+    }
+
+    /// Gives the cell `from` a move with none of the tools' checks, as if the new cell had stopped
+    /// just after them. Returns what the operator is told.
+    pub fn force_move(&self, from: usize, flags: &str) -> crate::support::Outcome {
+        let operator = |words: &str| run(&mut self.command(&Vec::from_iter(words.split(' '))));
+        let cell = &self.local.dir().cells()[from];
+        let next = operator(&format!("order next --cell {}", cell.name)).ok().stdout;
+        operator(&format!("order move {flags} --out move.json --sequence {}", next.trim())).ok();
+        let order = SignedOrder::load(&self.scratch("move.json")).unwrap();
+        let request = AdminRequest::Order(Box::new(order));
+        eventually("the cell takes the order", || {
+            let replies = cell.client_addresses().into_iter().map(|it| ask(&it, &request, TIMEOUT));
+            replies.flatten().find(|reply| matches!(reply, AdminReply::Receipt(_)))
+        });
+        operator("order submit move.json --timeout 3")
     }
 
     fn move_volume(&self, flags: &str) -> crate::support::Outcome {
@@ -80,7 +96,7 @@ fn an_abandoned_successor_signs_for_no_import() {
     mesh.sign_volume(&["--new", "--cell", OTHER]);
     mesh.volume().put("key", "value");
     mesh.nodes().iter().for_each(|node| signal(node.pid().unwrap(), Signal::STOP));
-    mesh.move_volume("--to main --timeout 2").fails(3, "not yet confirmed");
+    mesh.force_move(1, "--volume v --to main").fails(3, "not yet confirmed");
     mesh.cut_power();
 
     mesh.plan().ok();
@@ -111,9 +127,7 @@ fn a_founding_that_was_never_activated_signs_for_no_import() {
     // Tools of 0.3 make no such check.
     let done = json!({"format": "enrolment", "version": 1, "body": {"done": charter.id()}});
     std::fs::write(mesh.cell().dir.join("enrolment.json"), done.to_string()).unwrap();
-    let sequence = mesh.status()["cells"][1]["view"]["next_order"].clone();
-    mesh.move_volume(&format!("--to main --out move.json --sequence {sequence}")).ok();
-    mesh.operator("order submit move.json --timeout 2").fails(3, "not yet confirmed");
+    mesh.force_move(1, "--volume v --to main").fails(3, "not yet confirmed");
     assert_eq!(mesh.status()["cells"][0]["view"]["volumes"], 0);
     mesh.cut_power();
 

@@ -11,6 +11,7 @@ mod halts;
 mod holders;
 mod links;
 mod logs;
+mod moves;
 mod one_host;
 mod orders;
 mod power_cuts;

@@ -1,12 +1,13 @@
 //! No copy of the mesh directory gives a name a second birthplace, whatever it has missed.
 
 use super::second_cell::{LAPTOP, PUT, add_a_cell, fails, set_up};
-use crate::runbooks::assert_says;
+use crate::runbooks::{RUNBOOKS, assert_says};
 use crate::support::rehearsal::Rehearsal;
 use crate::support::{TIMEOUT, eventually};
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::mpsc;
+use tallyguard_mesh::LEVEL;
 use tallyguard_ops::MeshDir;
 use tallyguard_protocol::admin::AdminRequest;
 use tallyguard_protocol::envelope::Envelope;
@@ -69,6 +70,12 @@ fn what_a_directory_of_one_cell_signs_with_no_network_boots_no_second_volume() {
     add_a_cell(&mut operator);
     operator.shell(&format!("sign --new --cell second; {PUT}; {CUT_OFF}; sign {LAPTOP}"));
     assert_does_not_boot(&mut operator);
+    operator.shell(
+        "tallyguard signer new limited.key --serial 1 --volume-prefix log
+        roots_sign limited.key.delegation; cp -r laptop.key.identities limited.key.identities
+        sign --mesh old --signing-key limited.key",
+    );
+    assert_does_not_boot(&mut operator);
 
     // Nor does any order from there give it a record, once that directory has learnt of the cell.
     operator.shell("cp -r mesh/{tallyguard.toml,cells,machines} old");
@@ -100,6 +107,18 @@ fn a_mesh_whose_second_cell_was_never_founded_still_creates_volumes() {
         rm -r mesh/cells/second; cp alone.toml mesh/tallyguard.toml
         sign --new --volume third; kv host-1 third; {PUT}"
     ));
+}
+
+#[test]
+fn a_seat_whose_node_never_starts_does_not_hold_back_a_new_cell() {
+    let mut operator = set_up();
+    operator.enrol("node-14");
+    operator.list_second_cell().shell("list_seat 14 south");
+    operator.turn_to(RUNBOOKS, "Add a cell").rest();
+    eventually("the new cell raises its level", || {
+        (operator.status()["cells"][1]["view"]["level"] == LEVEL).then_some(())
+    });
+    operator.shell(&format!("sign --new --cell second; {PUT}"));
 }
 
 #[test]

@@ -112,6 +112,7 @@ fn a_volume_outlives_the_cell_that_it_was_created_in() {
         "sign; {PUT}; tallyguard volume verify logins --machine host-1 --disk host-1/logins
         cp -r mesh/gone-* mesh/cells old"
     ));
+    assert_says(&operator.shell("tallyguard events --volume logins"), &["claimed"]);
     fails(&mut operator, &format!("sign {OLD}"), 2, "does not list the volume");
     fails(&mut operator, &format!("sign {OLD} --new"), 2, "a cell that has been given up");
 }

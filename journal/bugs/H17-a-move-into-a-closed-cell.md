@@ -1,0 +1,19 @@
+# A move sent volumes into a closed cell, or to an identity that had been replaced
+
+Status: fixed
+
+Found by: a tester of the operator's tools
+
+**How it showed.** `order move` to a closed cell exported the volume, which no order could bring back. Had that cell forbidden
+recovery, it was lost. And a move that was signed before the new cell's recovery exited 0, and sent programs to the old identity.
+
+**Cause.** With no floor to compare, the tool went on without the new cell's answer. It found that cell by its lineage alone.
+
+**Fix.** Every move needs the identity that it names to be the directory's, and to answer a fresh challenge. A resend gives up
+nothing, and is as it was. A cell that closes after the check still holds the move up until its recovery.
+
+**Tests.** The first two in `crates/cli/tests/cluster/recovery/moves.rs`. Four tests in `cells.rs` made a move stick with addresses at
+which nothing answered. Those addresses now answer the operator, and drop the volumes. Three more began a move into a frozen or inactive
+cell with the tool, and now hand the old cell that order directly.
+
+**Cost.** No move begins while the workstation cannot reach the new cell.
