@@ -172,6 +172,15 @@ def test_a_cascade_goes_on_after_it_was_busy_and_its_next_run_is_confirmed(
         assert old.ask("") == "refused"
 
 
+def test_a_blob_is_confirmed_after_a_cascade_that_was_busy(mesh: Mesh, volume: str) -> None:
+    program = [build_c(HERE / "resume_then_read.c", mesh.folder / "resume_then_read")]
+    for call in ("blob", "serialize"):
+        old = mesh.launch(program, volume + call)
+        assert old.ask("") == "done"
+        assert mesh.launch(program, volume + call).ask(call) == "done"
+        assert old.ask(call) == "refused"
+
+
 def test_no_write_takes_the_lock_past_one_that_was_busy(mesh: Mesh, volume: str) -> None:
     guest = mesh.launch([build_c(HERE / "resume.c", mesh.folder / "resume")], volume)
     assert (guest.ask("BEGIN;"), guest.ask("")) == ("refused", "done")

@@ -56,7 +56,7 @@ impl Guard {
     }
 
     pub(super) fn is_in_write(&self) -> bool {
-        self.running.get().is_some_and(|running| running.writes)
+        self.running().is_some_and(|running| running.writes)
     }
 
     /// `starting` has no page yet.
