@@ -13,4 +13,4 @@ inspect`. After its own cell's recovery, a repeat of any order exited 2.
 
 **Tests.** The last two in `crates/cli/tests/cluster/recovery/moves.rs`.
 
-**Cost.** A command that waits for a cell's view may now wait out its timeout where it failed at once.
+**Cost.** `root enrol` on a cell that awaits its activation exits 3 too, and its test says so. A command that waits for a cell's view may now wait out its timeout where it failed at once.

@@ -55,7 +55,7 @@ fn a_lost_record_is_started_again_only_by_a_cell_that_serves() {
 
     mesh.operator("recover plan --waiver").ok();
     let successor = mesh.install_until(super::cut_off::Step::NotedAsChosen);
-    mesh.start_record("root-1.key").fails(1, "until it is activated");
+    mesh.start_record("root-1.key").fails(3, "until it is activated");
     mesh.apply().ok();
     assert_eq!(mesh.healthy()["mesh_id"], successor.id().to_string());
     mesh.start_record("root-1.key").ok();
