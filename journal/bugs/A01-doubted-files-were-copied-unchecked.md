@@ -36,9 +36,11 @@ after that rested on the boot's second sync alone, whose error another launch co
 it goes round again, as after a lost claim. It compares each file's inode, length and change time (`os/stamps.rs`).
 
 - Two writes in one tick of the kernel's clock can leave one time, so the boot first waits until the newest is 20 ms old, or
-  2 s on a file system without fractions. It then waits for any write that has begun. We know from memory of Linux's source, and did not test,
-  that a seek or a read does that on ext4, Btrfs and XFS.
-- A busy owner replaces its files during that wait, which H31 allows for.
+  2 s on a file system without fractions. It then waits for any write that has begun. In Linux's source, `SEEK_DATA` takes the
+  inode's lock on ext4 and Btrfs, and a buffered read does on XFS. On ext4 we also saw the seek wait out a write of 600 MB.
+- A write through `mmap` moves the time only when it dirties a clean page. The sync comes after the stamp and cleans every page, so
+  it covers the writes that do not show. We saw both on ext4.
+- A busy owner replaces its files during that wait, which H37 allows for.
 - A log that its maker still has locked is left out. It is no copy, and a cut-off owner's appends must not keep successors
   out (F93).
 
@@ -47,8 +49,7 @@ has the copy extend a file or fill it in, with and without a marker. It replaces
 the boot to succeed. `a_copy_that_never_stops_claims_nothing_but_an_owners_appends_keep_no_successor_out` is beside it.
 
 **Cost.** Two more look-ups and one more open for each file, and up to 20 ms if one has just been written. A boot whose files
-change in each of its 16 rounds ends `unavailable`. That includes the successor of a cut-off owner of 0.3, which locks no log, while
-that owner keeps appending.
+change in each of its 16 rounds ends `unavailable`, unless they only grow (H36).
 
 **Rejected.** A hash after the loader, since bytes that came over zeros and were lost again leave the same hash. Running every
 loader twice, which doubles each boot and still fails a loader that picks a newer file the second time. Giving the loader a

@@ -12,7 +12,9 @@ Found by: the review of release 0.3, by reading.
 them all after its handlers (F92), so it waits for running bodies and stops new ones.
 
 That left a body that ran for over 10 s, and the callback that looks up SQLite's functions, which has no gate. So the exit also
-calls `tg_note_exit`. After that, a thread that unwinds out of a callback sleeps for ever at the library's edge.
+calls `tg_note_exit`. After that, a thread that unwinds out of a callback sleeps for ever at the library's edge. It keeps the turn to write, so a
+finalizer's call would hang. If a body was running at `tg_note_exit`, every later call therefore fails
+(`test_a_finalizer_does_not_wait_for_a_body_that_the_exit_gave_up_on`).
 
 **Tests.** `test_an_exit_keeps_its_code_though_a_daemon_thread_is_in_a_body` and `test_an_exit_keeps_its_code_though_a_body_never_ends`,
 in `bindings/tests/test_interruptions.py`.

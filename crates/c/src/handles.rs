@@ -1,6 +1,7 @@
 //! A handle is a number that is never used twice, so that a stale one is an error and not a crash.
 
 use crate::memory::bad_argument;
+use crate::unwinding::check_no_stuck_body;
 use std::any::Any;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -32,6 +33,7 @@ pub(crate) fn issue<T: Object>(value: T) -> *mut T {
 
 pub(crate) fn get<T: Object>(handle: *const T) -> Result<Arc<T>, Error> {
     check_process()?;
+    check_no_stuck_body()?;
     let value = lock(&TABLE).get(&handle.addr()).cloned();
     let value = value.and_then(|value| value.downcast().ok());
     value.ok_or_else(|| {

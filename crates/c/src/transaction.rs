@@ -3,7 +3,7 @@
 use crate::error::{report, tg_code, tg_error};
 use crate::handles;
 use crate::memory::{bad_argument, bytes, give, null, place};
-use crate::unwinding::call_program;
+use crate::unwinding::call_body;
 use crate::volume::tg_volume;
 use std::cell::Cell;
 use std::ffi::c_void;
@@ -42,8 +42,7 @@ pub(crate) unsafe fn start(
     Ok(volume.transact_unlocked(|tx| {
         let handle = handles::new_number();
         RUNNING.set((handle, std::ptr::from_mut(tx).cast()));
-        let keeps_writes =
-            call_program(|| unsafe { body(without_provenance_mut(handle), context) });
+        let keeps_writes = call_body(|| unsafe { body(without_provenance_mut(handle), context) });
         RUNNING.set((0, null_mut()));
         if !keeps_writes {
             tx.drop_writes();

@@ -3,16 +3,34 @@
 //! Python does so with `pthread_exit`, which unwinds, and would abort the process at the library's
 //! guard against panics. Such a thread stops at the edge of the library, and the exit goes on.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
+use tallyguard_sdk::Error;
 
 static IS_EXITING: AtomicBool = AtomicBool::new(false);
+static RUNNING_BODIES: AtomicUsize = AtomicUsize::new(0);
+/// A body that the exit has given up on keeps the turn to write for ever.
+static HAS_STUCK_BODY: AtomicBool = AtomicBool::new(false);
 
 /// For a runtime that ends threads with pthread_exit as the process exits, such as Python. From now
 /// on a thread that unwinds out of a body or a tg_finder sleeps for ever. Until then, that aborts.
+/// If a body is running now, every later call with a handle fails, since it could wait for that body.
 #[unsafe(no_mangle)]
 pub extern "C" fn tg_note_exit() {
     IS_EXITING.store(true, Ordering::SeqCst);
+    HAS_STUCK_BODY.store(RUNNING_BODIES.load(Ordering::SeqCst) > 0, Ordering::SeqCst);
+}
+
+pub(crate) fn check_no_stuck_body() -> Result<(), Error> {
+    if HAS_STUCK_BODY.load(Ordering::SeqCst) { Err(Error::Closed) } else { Ok(()) }
+}
+
+/// Like [`call_program`], for a transaction's body.
+pub(crate) fn call_body<T>(body: impl FnOnce() -> T) -> T {
+    RUNNING_BODIES.fetch_add(1, Ordering::SeqCst);
+    let result = call_program(body);
+    RUNNING_BODIES.fetch_sub(1, Ordering::SeqCst);
+    result
 }
 
 /// Nothing unwinds out of this. `callback` must call a function that is declared to unwind.

@@ -66,6 +66,7 @@ class _Gates:
     """
 
     def __init__(self) -> None:
+        self.after_close: Callable[[], None] = lambda: None
         self.reset()
 
     def reset(self) -> None:
@@ -81,12 +82,19 @@ class _Gates:
                 self._own.gate = gate
         return gate
 
+    def is_in_body(self) -> bool:
+        gate = getattr(self._own, "gate", None)
+        return bool(gate and gate._is_owned())
+
     def close(self) -> None:
-        _note_exit()
         deadline = time.monotonic() + _PATIENCE_S
-        self._joining.acquire()
-        for gate in list(self._all):
-            gate.acquire(timeout=max(deadline - time.monotonic(), 0))
+        try:
+            self._joining.acquire()
+            for gate in list(self._all):
+                gate.acquire(timeout=max(deadline - time.monotonic(), 0))
+        finally:
+            _note_exit()
+            self.after_close()
 
 
 class _LastAtExit:

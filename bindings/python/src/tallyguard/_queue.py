@@ -40,6 +40,7 @@ _take = raw_function(
 )
 _wait = raw_function("tg_queue_wait_in_turn", HANDLE, POINTER(Completion), ERROR, blocks=True)
 _abandon = raw_function("tg_queue_abandon", HANDLE, py_object, ERROR)
+_keep_refusal = raw_function("tg_queue_keep_refusal", HANDLE, py_object, POINTER(HANDLE), ERROR)
 _start_transact = raw_function("tg_start_transact", HANDLE, Body, py_object, ERROR)
 _start_batch = raw_function("tg_start_batch", HANDLE, POINTER(Step), c_size_t, py_object, ERROR)
 _start_get = raw_function("tg_start_get", HANDLE, *DATA, py_object, ERROR)
@@ -53,12 +54,14 @@ GIL waits here first. A write from inside a body passes, and the library refuses
 
 
 def _forget_turn() -> None:
-    """A child of `fork` must reach the library, which refuses it."""
+    """A child of `fork` must reach the library, which refuses it. So must a finalizer, if the exit
+    has given up on a body."""
     global _turn
     _turn = threading.RLock()
 
 
 os.register_at_fork(after_in_child=_forget_turn)
+gates.after_close = _forget_turn
 
 
 class Queue:
@@ -67,7 +70,8 @@ class Queue:
     def __init__(self, volume: c_void_p, room: int) -> None:
         self._handle = HANDLE()
         _new(volume, self._handle)
-        weakref.finalize(self, _free, self._handle).atexit = False
+        self.free = weakref.finalize(self, _free, self._handle)
+        self.free.atexit = False
         self.error = RawError()
         self._array = (Completion * room)()
         self._completions: list[Completion] = self._array[:]
@@ -97,6 +101,12 @@ class Queue:
     def abandon(self, context: object) -> None:
         """If that call is a refused write, which nobody will see, ends the instance and raises."""
         self._check(_abandon(self._handle, context, self.error))
+
+    def keep_refusal(self, context: object) -> c_void_p:
+        """A `tg_refusal`, which is null unless that call is a refused write."""
+        refusal = HANDLE()
+        self._check(_keep_refusal(self._handle, context, refusal, self.error))
+        return refusal
 
     def wait(self) -> None:
         """Blocks until the oldest call has ended, and raises its error if it has one."""

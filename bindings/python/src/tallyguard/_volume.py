@@ -2,25 +2,28 @@
 
 from __future__ import annotations
 
-import copy
 import threading
 from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from ctypes import POINTER, c_char_p, c_size_t, c_uint64, c_void_p
 from typing import TYPE_CHECKING, Any, NamedTuple, Self, TypeVar
 
 from . import _sqlite
 from ._batch import Batch, Step, steps_of
-from ._callbacks import Outcome
+from ._callbacks import Outcome, gates
 from ._errors import Conflict, Error
 from ._library import (
     COUNTER,
     DATA,
+    ERROR,
     HANDLE,
     Bytes,
     Data,
+    RawError,
     as_c_string,
     ending,
     function,
+    raw_function,
     sized,
 )
 from ._queue import Queue
@@ -45,8 +48,8 @@ _batch = function("tg_batch", HANDLE, POINTER(Step), c_size_t, COUNTER, POINTER(
 _attest = function("tg_attest", HANDLE, *DATA, POINTER(Bytes))
 _prove = function("tg_prove", HANDLE, *DATA, POINTER(Bytes))
 _wait_ended = function("tg_wait_ended", HANDLE)
-_close = function("tg_close", HANDLE)
-_destroy = function("tg_destroy", HANDLE)
+_close = raw_function("tg_close", HANDLE, ERROR, blocks=True)
+_destroy = raw_function("tg_destroy", HANDLE, ERROR, blocks=True)
 
 
 def setting(name: str) -> str | None:
@@ -76,8 +79,8 @@ class Volume:
         """Use `Volume.open`."""
         self._handle = handle
         self._closing = threading.RLock()
-        self._is_closed = False
-        self._close_error: Error | None = None
+        self._ends: list[tuple[int, RawError]] = []
+        """How each close or destroy ended. The first has used the handle up."""
         self._idle_queues: list[Queue] = []
 
     @classmethod
@@ -227,26 +230,37 @@ class Volume:
 
         If it fails, the volume is closed all the same, and closing it again raises the same error.
         """
-        with self._closing:
-            if self._close_error is not None:
-                raise copy.copy(self._close_error)
-            if not self._is_closed:
-                self._finish(_close)
+        with self._turn_to_close():
+            is_repeated = bool(self._ends)
+            if not is_repeated:
+                self._use_up(_close)
+        code, details = self._ends[0]
+        if code:
+            error = details.exception()
+            error.fatal |= is_repeated
+            raise error
 
     def destroy(self) -> None:
         """Retires the volume for ever, and removes its files. No copy will boot again."""
-        with self._closing:
-            self._finish(_destroy)
+        with self._turn_to_close():
+            details = self._use_up(_destroy)
+        if details.code:
+            raise details.exception()
 
-    def _finish(self, use_up: Callable[[c_void_p], None]) -> None:
+    @contextmanager
+    def _turn_to_close(self) -> Iterator[None]:
+        if not self._closing.acquire(blocking=not gates.is_in_body()):
+            raise Error("another thread is closing the volume, and waits for this body")
         try:
-            use_up(self._handle)
-        except Error as error:
-            if not self._is_closed and self._close_error is None:
-                self._close_error = copy.copy(error)
-                self._close_error.fatal = True
-            raise
-        self._is_closed = True
+            yield
+        finally:
+            self._closing.release()
+
+    def _use_up(self, call: Callable[..., int]) -> RawError:
+        details = RawError()
+        # This runs no bytecode between the call and its record, so no signal's handler either.
+        self._ends.extend(zip(map(call, [self._handle], [details]), [details], strict=True))
+        return details
 
     def __enter__(self) -> Self:
         return self

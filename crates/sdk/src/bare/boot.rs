@@ -2,11 +2,13 @@
 
 use super::Owner;
 use super::files::StateFiles;
+use super::held::HeldFiles;
 use super::key::{self, Key};
+use super::look::Restless;
 use crate::driver::Driver;
 use crate::format::chain::counter_of;
 use crate::instance::Claimant;
-use crate::{Error, Link, Options, Refusal};
+use crate::{Booted, Error, Link, Options, Refusal};
 use std::fs::File;
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -22,6 +24,11 @@ pub struct Boot {
     dir: Dir,
     /// The last head that was given out.
     head: Option<Head>,
+    /// It is past its first round, so an owner may be busy in this directory.
+    is_contested: bool,
+    /// For the next head.
+    held: HeldFiles,
+    restless: Restless,
 }
 
 /// The mesh's latest state, and the volume's files as they were listed after it was read.
@@ -66,7 +73,9 @@ impl Boot {
         link: impl Link,
         options: Options,
     ) -> Result<Self, Error> {
-        Ok(Self { driver: Driver::start_bare(credentials, link, options)?, dir, head: None })
+        let driver = Driver::start_bare(credentials, link, options)?;
+        let (held, restless) = Default::default();
+        Ok(Self { driver, dir, head: None, is_contested: false, held, restless })
     }
 
     /// Claims the volume on the state that `load` finds, and fences every older instance.
@@ -99,29 +108,30 @@ impl Boot {
     /// Every error ends the boot. It is [`Error::Unavailable`] if the mesh did not answer in time, or
     /// an alarm: the mesh's own, or the one last given to [`Self::claim`] if nothing has changed since.
     pub fn head(&mut self) -> Result<Head, Error> {
-        self.driver.wait_for_boot_step();
+        self.is_contested = self.head.is_some();
+        self.wait_for_mesh();
+        let mut held = std::mem::take(&mut self.held);
         let Some(record) = self.with_claimant(|claimant| Ok(claimant.begin_check()))? else {
             return Ok(self.head.clone().expect("a check has begun"));
         };
-        let listed =
-            StateFiles::list(self.driver.clone(), self.dir.clone(), counter_of(record.digest));
-        let head = self.with_claimant(|claimant| {
-            let files = listed?;
+        let listed = StateFiles::list(
+            self.driver.clone(),
+            self.dir.clone(),
+            counter_of(record.digest),
+            &mut held,
+        );
+        let (head, has_gone_file) = self.with_claimant(|claimant| {
+            let (files, has_gone_file) = listed?;
             for (&(counter, _), entry) in files.entries().iter() {
                 claimant.witness.note_write(counter, entry.acked);
             }
             claimant
                 .note_listing(self.head.as_ref().is_some_and(|it| it.files() == files.keys()))?;
-            if self.head.as_ref().is_some_and(|last| last.files.was_outrun(&files)) {
-                claimant.note_outrun();
-            }
-            Ok(Head {
-                digest: record.digest,
-                has_predecessor: record.epoch > 0,
-                files: Arc::new(files),
-            })
+            claimant.note_disk_is_ahead(files.is_past_its_head());
+            let (digest, has_predecessor) = (record.digest, record.epoch > 0);
+            Ok((Head { digest, has_predecessor, files: Arc::new(files) }, has_gone_file))
         })?;
-        let synced = head.files.sync_through_head();
+        let synced = head.files.sync_through_head(&self.restless, (held, has_gone_file));
         self.with_claimant(|_| synced)?;
         Ok(self.head.insert(head).clone())
     }
@@ -156,9 +166,10 @@ impl Boot {
             Ok((head, claimant.judge(checked)?))
         })?;
         if !is_sound {
+            head.files.drop_look();
             return Ok(None);
         }
-        let synced = head.files.sync_verified();
+        let synced = head.files.sync_verified(&mut self.restless);
         self.with_claimant(|claimant| {
             if !synced? {
                 return claimant.check_again();
@@ -166,11 +177,18 @@ impl Boot {
             claimant.claim();
             Ok(())
         })?;
-        let Some(booted) = self.driver.wait_for_boot_step().transpose()? else { return Ok(None) };
+        let Some(booted) = self.wait_for_mesh().transpose()? else { return Ok(None) };
         if head.has_predecessor {
             head.files.note_claim(counter_of(head.digest) + 1..booted.counter)?;
         }
         Ok(Some(Owner::new(head.files.clone(), head.counter(), booted.counter)))
+    }
+
+    fn wait_for_mesh(&mut self) -> Option<Result<Booted, Error>> {
+        if self.is_contested {
+            self.held.watch(&self.dir, || self.driver.has_boot_step());
+        }
+        self.driver.wait_for_boot_step().inspect(|_| self.held = HeldFiles::default())
     }
 
     /// An error from `input` ends the boot.

@@ -248,10 +248,12 @@ impl Synced {
     fn take(self) -> Result<Ticket, Error> {
         let Self { mut draft, digest, measured } = self;
         let files = &draft.owner.files;
-        files.driver.with_bare(|bare| bare.check_serving())?;
+        let window_end = files
+            .driver
+            .with_bare(|bare| bare.check_serving().map(|()| bare.ownership.window_end()))?;
         let mut progress = draft.while_latest()?;
-        progress.unlisted.extend(files.newly_retired(&draft.retired));
-        let is_listed = files.list_as_retired(&progress.unlisted, draft.counter).is_ok();
+        let retired = files.newly_retired(&draft.retired);
+        files.list_as_retired(&retired, draft.counter..=window_end);
         let ticket = files.driver.with_bare(|bare| {
             bare.check_serving()?;
             bare.ownership.advance(digest);
@@ -262,10 +264,7 @@ impl Synced {
             measured,
             &draft.retired,
         );
-        if is_listed {
-            let listed = std::mem::take(&mut progress.unlisted);
-            progress.retired.push_back((draft.counter, listed));
-        }
+        progress.retired.push_back((draft.counter, retired));
         drop(progress);
         draft.created.clear();
         Ok(ticket)

@@ -3,18 +3,20 @@
 use super::FileKey;
 use super::appendable::{Appendable, WatchedFile};
 use super::gaps::Gaps;
+use super::held::HeldFiles;
 use super::in_use::InUse;
 use super::key::Key;
+use super::look::{Look, Restless};
 use super::retired::RetiredList;
 use crate::Error;
 use crate::driver::Driver;
 use crate::format::bare_name::{self, BareName};
 use crate::limits::{MAX_DIRECTORY, MAX_FILES};
-use crate::os::{BootStamps, InheritedFiles};
+use crate::os::InheritedFiles;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use tallyguard_enclave::{Dir, DirSync, FileId};
 use tallyguard_protocol::keys::Secret;
@@ -42,10 +44,8 @@ impl StateFile {
 
 #[derive(Default)]
 struct SyncHistory {
-    /// From the boot's sync until they are known to be durable.
+    /// From the boot's second sync until they are known to be durable.
     inherited: Option<InheritedFiles>,
-    /// From the boot's first sync until its second.
-    stamps: BootStamps,
     has_failed: bool,
 }
 
@@ -59,6 +59,8 @@ pub(super) struct StateFiles {
     entries: Mutex<BTreeMap<FileKey, StateFile>>,
     appendable: Mutex<Appendable>,
     syncs: Mutex<SyncHistory>,
+    /// From the boot's first sync until its second.
+    look: Mutex<Option<Look>>,
     gaps: Mutex<Gaps>,
     /// The files of this instance's abandoned drafts, until they are known to be gone for good.
     discarded: Mutex<Vec<String>>,
@@ -66,8 +68,6 @@ pub(super) struct StateFiles {
     strays: Vec<String>,
     /// Those of the listing, until the claim.
     lists: Mutex<Vec<RetiredList>>,
-    /// The last file of the listing that could not be opened.
-    missed: Mutex<Option<FileKey>>,
     /// Sets the volume's markers and lists apart.
     tag: String,
     /// Whether the listing had a well-formed name with a wrong tag, as another volume's files have.
@@ -77,8 +77,16 @@ pub(super) struct StateFiles {
 }
 
 impl StateFiles {
-    pub fn list(driver: Arc<Driver>, dir: Dir, head: u64) -> Result<Self, Error> {
-        let listed = dir.check_in_place().and_then(|()| dir.list()).map_err(Error::disk)?;
+    /// The files that are `held` count as listed. Also returns whether any of those has gone.
+    pub fn list(
+        driver: Arc<Driver>,
+        dir: Dir,
+        head: u64,
+        held: &mut HeldFiles,
+    ) -> Result<(Self, bool), Error> {
+        let mut listed = dir.check_in_place().and_then(|()| dir.list()).map_err(Error::disk)?;
+        let gone = held.keep_through(head, &listed);
+        listed.extend(gone.iter().cloned());
         let names = dir.prepare_sync().map_err(Error::disk)?;
         let gaps = Gaps::read(&driver, &dir, &listed)?.into();
         let tag = bare_name::tag(&driver.derive(bare_name::PURPOSE, b"")?);
@@ -91,11 +99,11 @@ impl StateFiles {
             entries: Mutex::default(),
             appendable: Mutex::default(),
             syncs: Mutex::default(),
+            look: Mutex::default(),
             gaps,
             discarded: Mutex::default(),
             strays: Vec::new(),
             lists: Mutex::default(),
-            missed: Mutex::default(),
             tag,
             saw_foreign_file: false,
             other_names: listed.len(),
@@ -113,13 +121,19 @@ impl StateFiles {
                 files.entries().insert(key, StateFile::new(name, acked, true));
             }
         }
-        for (list, state) in lists {
-            if state <= head && !lock(&files.gaps).contains(state) {
+        for (list, proofs) in lists {
+            if proofs.contains(&head) || lock(&files.gaps).heads().any(|it| proofs.contains(&it)) {
                 files.note_acked_list(&list).map_err(Error::disk)?;
             }
             lock(&files.lists).push(list);
         }
-        Ok(files)
+        let is_entry = |name: &String| parse(name).is_some_and(|it| files.has(&it.0, name));
+        let has_gone_file = gone.iter().any(is_entry);
+        Ok((files, has_gone_file))
+    }
+
+    fn has(&self, key: &FileKey, name: &str) -> bool {
+        self.entries().get(key).is_some_and(|entry| entry.name == name)
     }
 
     fn note_acked_list(&self, list: &RetiredList) -> io::Result<()> {
@@ -155,18 +169,18 @@ impl StateFiles {
         let Some(name) = self.entries().get(key).map(|entry| entry.name.clone()) else {
             return Ok(None);
         };
-        let file = self.dir.open_if_regular(&name);
-        let file = file.map_err(|error| Error::io(format_args!("cannot open {name}"), error))?;
-        match &file {
-            Some(file) => self.note_in_use(key, file).map_err(Error::disk)?,
-            None => *lock(&self.missed) = Some(key.clone()),
+        let cannot_open = |error| Error::io(format_args!("cannot open {name}"), error);
+        let file = self.dir.open_if_regular(&name).map_err(cannot_open)?;
+        file.iter().try_for_each(|file| self.note_in_use(key, file)).map_err(Error::disk)?;
+        match &mut *lock(&self.look) {
+            Some(look) => look.stand_in(&name, file).map_err(cannot_open),
+            None => Ok(file),
         }
-        Ok(file)
     }
 
-    /// Whether a file that the loader wanted was removed after this listing, and before the `next`.
-    pub fn was_outrun(&self, next: &Self) -> bool {
-        lock(&self.missed).as_ref().is_some_and(|key| !next.entries().contains_key(key))
+    /// Whether the listing has a file of a later state than the one that it was made for.
+    pub fn is_past_its_head(&self) -> bool {
+        self.entries().last_key_value().is_some_and(|(key, _)| key.0 > self.head)
     }
 
     fn in_use(&self, key: &FileKey) -> Option<InUse> {
@@ -196,17 +210,18 @@ impl StateFiles {
         keys.iter().filter(is_new).cloned().collect()
     }
 
-    /// Call it before the advance to `state`. If it fails, the files' removal could stop a successor.
-    pub fn list_as_retired(&self, keys: &[FileKey], state: u64) -> io::Result<()> {
+    /// Call it before the advance to the first of `proofs`. See [`RetiredList::write`].
+    pub fn list_as_retired(&self, keys: &[FileKey], proofs: RangeInclusive<u64>) {
         let mut entries = self.entries();
         let names: Vec<_> = keys.iter().filter_map(|key| Some(&*entries.get(key)?.name)).collect();
-        if !names.is_empty() {
-            let list = RetiredList::write(&self.dir, &self.tag, state, &names)?;
-            for key in keys {
-                entries.entry(key.clone()).and_modify(|it| it.retired_in.push(list.clone()));
-            }
+        if names.is_empty() {
+            return;
         }
-        Ok(())
+        // On a full disk the files must go all the same, even if that stops a successor.
+        let Ok(list) = RetiredList::write(&self.dir, &self.tag, proofs, &names) else { return };
+        for key in keys {
+            entries.entry(key.clone()).and_modify(|it| it.retired_in.push(list.clone()));
+        }
     }
 
     /// The file with this identity, if a draft may include it.
@@ -277,26 +292,33 @@ impl StateFiles {
 
     /// Syncs every file up to the head, before the program reads them. They may be a copy that
     /// was never synced.
-    pub fn sync_through_head(&self) -> Result<(), Error> {
+    pub fn sync_through_head(
+        &self,
+        restless: &Restless,
+        held: (HeldFiles, bool),
+    ) -> Result<(), Error> {
         let earlier =
             |(key, entry): (&FileKey, &StateFile)| (key.0 <= self.head).then(|| entry.name.clone());
         let names: Vec<_> = self.entries().iter().filter_map(earlier).collect();
-        self.syncs().stamps = BootStamps::take(&self.dir, &names).map_err(Error::disk)?;
-        let synced = InheritedFiles::sync_before_reading(&self.dir, &self.tag, names.into_iter());
-        self.syncs().inherited = Some(synced.map_err(Error::disk)?);
+        let look =
+            Look::begin(&self.dir, &self.tag, &names, restless, held).map_err(Error::disk)?;
+        *lock(&self.look) = Some(look);
         Ok(())
     }
 
     /// Syncs them again, once the program has verified them. Returns false if it may have read bytes
     /// that came after the first sync, on which nothing must rest.
-    pub fn sync_verified(&self) -> Result<bool, Error> {
-        let SyncHistory { inherited, stamps, .. } = &mut *self.syncs();
-        if std::mem::take(stamps).have_changed(&self.dir).map_err(Error::disk)? {
-            return Ok(false);
-        }
-        let synced = inherited.take().map(InheritedFiles::sync_again).transpose();
-        *inherited = synced.map_err(Error::disk)?;
-        Ok(true)
+    pub fn sync_verified(&self, restless: &mut Restless) -> Result<bool, Error> {
+        let Some(look) = lock(&self.look).take() else { return Ok(false) };
+        let inherited = look.end(&self.dir, restless).map_err(Error::disk)?;
+        let is_steady = inherited.is_some();
+        self.syncs().inherited = inherited;
+        Ok(is_steady)
+    }
+
+    /// In place of [`Self::sync_verified`], if the program has refused them.
+    pub fn drop_look(&self) {
+        lock(&self.look).take();
     }
 
     /// Writes the files afresh if they are in doubt, while the cache still has them. If that fails the

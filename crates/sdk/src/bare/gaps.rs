@@ -59,6 +59,11 @@ impl Gaps {
         self.ends.range(..=counter).next_back().is_some_and(|(_, &end)| counter < end)
     }
 
+    /// The counters of the heads on which those claims were made.
+    pub fn heads(&self) -> impl Iterator<Item = u64> {
+        self.ends.keys().map(|start| start.saturating_sub(1))
+    }
+
     /// Adds the gap of this launch's claim.
     pub fn note_claim(&mut self, key: &Key, gap: Range<u64>) {
         let name = format!("unacked-{:016x}{}", gap.end, self.suffix);

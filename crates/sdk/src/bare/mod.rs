@@ -49,8 +49,10 @@ mod boot;
 mod draft;
 mod files;
 mod gaps;
+mod held;
 mod in_use;
 mod key;
+mod look;
 mod owner;
 mod retired;
 

@@ -24,15 +24,12 @@ pub(super) struct DraftProgress {
     pub drafted: u64,
     /// The files to remove once each of these states is acked, oldest first.
     pub retired: VecDeque<(u64, Vec<FileKey>)>,
-    /// Retired files whose list could not be written. They stay until a later state's list has them.
-    pub unlisted: Vec<FileKey>,
 }
 
 impl Owner {
     pub(super) fn new(files: Arc<StateFiles>, inherited: Option<u64>, epoch: u64) -> Self {
         files.repair();
-        let progress =
-            DraftProgress { drafted: epoch, retired: VecDeque::new(), unlisted: Vec::new() };
+        let progress = DraftProgress { drafted: epoch, retired: VecDeque::new() };
         Self { files, progress: Arc::new(Mutex::new(progress)), epoch, inherited }
     }
 

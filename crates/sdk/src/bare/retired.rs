@@ -7,6 +7,7 @@
 use crate::format::bare_name::strip_tagged_suffix;
 use crate::limits::MAX_DIRECTORY;
 use std::io::{self, Read, Write};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use tallyguard_enclave::Dir;
 
@@ -18,17 +19,25 @@ const MAX_BYTES: u64 = MAX_DIRECTORY as u64 * 256;
 pub(super) struct RetiredList(Arc<String>);
 
 impl RetiredList {
-    /// `tag` is the volume's.
-    pub fn write(dir: &Dir, tag: &str, state: u64, names: &[&str]) -> io::Result<Self> {
-        let name = format!("retired-{state:016x}-{tag}.list");
+    /// `tag` is the volume's. `proofs` run from the retiring state to the end of its instance's window.
+    /// No other instance can have one of those counters, so a head among them proves the state's ack.
+    pub fn write(
+        dir: &Dir,
+        tag: &str,
+        proofs: RangeInclusive<u64>,
+        names: &[&str],
+    ) -> io::Result<Self> {
+        let name = format!("retired-{:016x}-{:016x}-{tag}.list", proofs.start(), proofs.end());
         let written = dir.create(&name)?.write_all(names.join("\n").as_bytes());
         written.inspect_err(|_| drop(dir.remove(&name))).map(|()| Self(name.into()))
     }
 
-    /// If `name` is a list's, that list and the counter of its state.
-    pub fn parse(name: &str, tag: &str) -> Option<(Self, u64)> {
-        let state = strip_tagged_suffix(name.strip_prefix("retired-")?, &format!("-{tag}.list"))?;
-        Some((Self(name.to_owned().into()), u64::from_str_radix(state, 16).ok()?))
+    /// If `name` is a list's, that list and its `proofs`.
+    pub fn parse(name: &str, tag: &str) -> Option<(Self, RangeInclusive<u64>)> {
+        let proofs = strip_tagged_suffix(name.strip_prefix("retired-")?, &format!("-{tag}.list"))?;
+        let (first, last) = proofs.split_once('-')?;
+        let counter = |text| u64::from_str_radix(text, 16).ok();
+        Some((Self(name.to_owned().into()), counter(first)?..=counter(last)?))
     }
 
     /// The names, one to a line. If the list has gone, so have they.

@@ -108,6 +108,11 @@ impl Claimant {
         self.takeover.note_outrun();
     }
 
+    /// Whether this listing has a file of a later state than the head.
+    pub fn note_disk_is_ahead(&mut self, is_ahead: bool) {
+        self.takeover.disk_is_ahead = is_ahead;
+    }
+
     /// Ends a check. Returns whether to sync what was checked, and then call [`Self::claim`].
     pub fn judge(&mut self, checked: Result<(), Error>) -> Result<bool, Error> {
         let refused = checked.as_ref().err().map(Error::code);

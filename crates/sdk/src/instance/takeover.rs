@@ -25,6 +25,8 @@ pub(super) struct Takeover {
     /// The last look would have been such a one, had the disk been sound.
     has_unsound_gain: bool,
     looks_without_growth: u32,
+    /// At the last look it had gone past the head.
+    pub disk_is_ahead: bool,
     has_fenced: bool,
 }
 
@@ -51,7 +53,9 @@ impl Takeover {
     pub fn pause(&self) -> Option<u32> {
         let pauses = if self.has_fenced { PAUSES_AFTER_FENCING } else { PAUSES };
         let is_worth_it = self.head_has_moved && self.looks_without_growth < pauses;
-        is_worth_it.then(|| 1 << self.looks_without_growth)
+        // A pause would only let the owner remove the head's files.
+        let keeps_up = self.disk_is_ahead && self.looks_without_growth == 0;
+        is_worth_it.then(|| if keeps_up { 0 } else { 1 << self.looks_without_growth })
     }
 
     /// Call it after an attempt that failed. A boot fences at most once.

@@ -64,6 +64,11 @@ impl InheritedFiles {
         Self::sync(dir, tag, names.map(|name| (name, None)).collect())?.fingerprinted()
     }
 
+    /// The program reads only these bytes of that file, so a copy must have them.
+    pub fn note_read(&mut self, name: &str, read: Fingerprint) {
+        self.files.iter_mut().filter(|file| file.0 == name).for_each(|file| file.1 = Some(read));
+    }
+
     /// Call it once the program has read them, since they may be a copy that was still growing.
     pub fn sync_again(self) -> io::Result<Self> {
         let names = self.files.iter().map(|(name, _)| (name.clone(), None)).collect();
@@ -94,7 +99,7 @@ impl InheritedFiles {
             return Ok(files);
         }
         let earlier = files.list(MARKER)?.len();
-        match (earlier < MAX_MARKERS).then(|| files.create(MARKER)) {
+        match (earlier < MAX_MARKERS).then(|| create(&files.dir, &files.tag, MARKER)) {
             Some(Ok((marker, _))) => files.sync_under(&marker)?,
             _ => files.needs_sync = true,
         }
@@ -130,7 +135,7 @@ impl InheritedFiles {
     pub fn settle(&self, mut found: impl FnMut(&str, &File) -> io::Result<()>) -> io::Result<()> {
         let is_written = self.is_contested && self.resolve_doubt()?;
         if self.needs_sync && !is_written {
-            self.sync_under(&self.create(MARKER)?.0)?;
+            self.sync_under(&create(&self.dir, &self.tag, MARKER)?.0)?;
             // A marker that came after the claim gives no right to replace a file.
             if !self.list(MARKER)?.is_empty() {
                 return Err(io::Error::other("another launch has not finished syncing the files"));
@@ -181,7 +186,7 @@ impl InheritedFiles {
     /// has removed the markers or the copy first.
     fn write_afresh(&self, name: &str, read: Fingerprint) -> io::Result<bool> {
         let Some(original) = self.dir.open_if_regular(name)? else { return Ok(true) };
-        let (temporary, copy) = self.create(COPY)?;
+        let (temporary, copy) = create_copy(&self.dir, &self.tag)?;
         let replace = || {
             check_same(read, Fingerprint::copy(&original, &copy, read.length())?)?;
             copy.sync_data()?;
@@ -196,14 +201,6 @@ impl InheritedFiles {
         replaced.and_then(|replaced| removed.map(|()| replaced))
     }
 
-    fn create(&self, kind: &str) -> io::Result<(String, File)> {
-        let random = Secret::random();
-        let number = u64::from_le_bytes(std::array::from_fn(|at| random.expose()[at]));
-        let name = format!("{number:016x}-{}.{kind}", self.tag);
-        let file = self.dir.create(&name).map_err(about(&name))?;
-        Ok((name, file))
-    }
-
     fn list(&self, kind: &str) -> io::Result<Vec<String>> {
         Ok(self.select(&self.dir.list()?, kind))
     }
@@ -216,6 +213,19 @@ impl InheritedFiles {
     fn remove_all(&self, names: &[String]) -> io::Result<()> {
         names.iter().try_for_each(|name| self.dir.remove_if_present(name).map_err(about(name)))
     }
+}
+
+/// Makes a file that any later claim removes.
+pub(super) fn create_copy(dir: &Dir, tag: &str) -> io::Result<(String, File)> {
+    create(dir, tag, COPY)
+}
+
+fn create(dir: &Dir, tag: &str, kind: &str) -> io::Result<(String, File)> {
+    let random = Secret::random();
+    let number = u64::from_le_bytes(std::array::from_fn(|at| random.expose()[at]));
+    let name = format!("{number:016x}-{tag}.{kind}");
+    let file = dir.create(&name).map_err(about(&name))?;
+    Ok((name, file))
 }
 
 fn check_same(at_boot: Fingerprint, now: Fingerprint) -> io::Result<()> {

@@ -45,7 +45,6 @@ impl FileStamp {
 }
 
 /// The stamps of a boot's files, from before their sync.
-#[derive(Default)]
 pub(crate) struct BootStamps(Vec<(String, Option<FileStamp>)>);
 
 impl BootStamps {
@@ -72,13 +71,14 @@ impl BootStamps {
     }
 
     /// A file that has gone does not count, since an older instance may remove what it has retired.
-    pub fn have_changed(&self, dir: &Dir) -> io::Result<bool> {
-        for (name, before) in &self.0 {
-            if FileStamp::at(dir, name)?.is_some_and(|now| Some(now) != *before) {
-                return Ok(true);
+    pub fn changed(self, dir: &Dir) -> io::Result<Vec<String>> {
+        let mut changed = Vec::new();
+        for (name, before) in self.0 {
+            if FileStamp::at(dir, &name)?.is_some_and(|now| Some(now) != before) {
+                changed.push(name);
             }
         }
-        Ok(false)
+        Ok(changed)
     }
 }
 

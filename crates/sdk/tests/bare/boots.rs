@@ -1,5 +1,7 @@
 use crate::{Site, files, load, save, stage};
 use std::fs;
+use std::path::Path;
+use std::time::{Duration, Instant};
 use tallyguard_protocol::record::VolumeState;
 use tallyguard_sdk::{Code, Error};
 
@@ -90,6 +92,73 @@ fn a_takeover_ends_though_the_owner_replaces_the_heads_file_before_every_load() 
     });
     assert_eq!(opened.unwrap().1, acked.to_string());
     assert_eq!(owner.confirm(), Err(Error::Fenced));
+}
+
+#[test]
+fn a_takeover_ends_though_the_heads_file_goes_before_the_mesh_has_answered() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    save(&owner, "note").unwrap();
+    let dir = site.dir("disk").canonicalize().unwrap();
+    let is_held = |file: &Path| {
+        let mut targets = fs::read_dir("/proc/self/fd").unwrap().flatten();
+        targets.any(|it| it.path().read_link().is_ok_and(|target| target == file))
+    };
+    let mut boot = site.mesh.boot_bare("notes", &dir).unwrap();
+    let mut head = boot.head().unwrap();
+    while save(&owner, "note").is_ok() {
+        let checked = load(&head).map(|it| it.0);
+        let note = files(&dir).remove(0);
+        let aside = site.dir("aside").join("note");
+        let silent_mesh = site.mesh.cell();
+        let has_ended = std::thread::scope(|threads| {
+            let round = threads.spawn(|| boot.claim(checked).and_then(|_| boot.head()));
+            // The boot looks at the directory for a second, in every round but its first.
+            let start = Instant::now();
+            while !is_held(&note) && start.elapsed() < Duration::from_secs(2) {
+                std::thread::yield_now();
+            }
+            fs::rename(&note, &aside).unwrap();
+            drop(silent_mesh);
+            round.join().unwrap()
+        });
+        fs::rename(&aside, &note).unwrap();
+        head = has_ended.unwrap();
+    }
+    assert_eq!(owner.confirm(), Err(Error::Fenced));
+    assert_eq!(boot.open(load).unwrap().1, "note");
+}
+
+#[test]
+fn a_boot_that_finds_damage_behind_a_busy_owners_newest_file_fences_nobody() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    save(&owner, "note").unwrap();
+    let refused = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap().open(|head| {
+        save(&owner, "note").unwrap();
+        load(head).and_then(|_| head.verify(b"damaged")).map(|verified| (verified, ()))
+    });
+    assert!(refused.is_err());
+    owner.confirm().unwrap();
+}
+
+#[test]
+fn no_claim_rests_on_a_file_that_the_boot_held_and_that_was_deleted() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    save(&owner, "first").unwrap();
+    let mut looks = 0;
+    let refused = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap().open(|head| {
+        looks += 1;
+        match looks {
+            1 => drop(save(&owner, "second")),
+            2 => fs::remove_file(&files(&site.dir("disk"))[0])?,
+            _ => {}
+        }
+        load(head)
+    });
+    assert_eq!(refused.unwrap_err().code(), Code::Missing);
+    owner.confirm().unwrap();
 }
 
 #[test]

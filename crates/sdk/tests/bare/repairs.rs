@@ -4,7 +4,7 @@ use crate::{Site, files, load, save};
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::FileExt;
-use tallyguard_sdk::bare::Owner;
+use tallyguard_sdk::bare::{Head, Owner, Verified};
 use tallyguard_sdk::{Code, Error, Stall};
 
 /// An owner, beside the marker of a launch that was killed during its boot.
@@ -87,15 +87,72 @@ fn a_copy_that_never_stops_claims_nothing_but_an_owners_appends_keep_no_successo
         draft.sync(b"").unwrap().advance().unwrap();
         site.copy("disk", "copy");
         let copied = File::create(&files(&site.dir("copy"))[1]).unwrap();
-        let (dir, mut log) = if is_a_copy { ("copy", copied) } else { ("disk", own_log) };
+        let (dir, log) = if is_a_copy { ("copy", copied) } else { ("disk", own_log) };
+        let mut look = 0;
 
         let boot = site.mesh.boot_bare("notes", &site.dir(dir)).unwrap();
-        let opened = boot.open(|head| Ok((head.verify(b"")?, log.write_all(b"more")?)));
+        let opened = boot.open(|head| {
+            look += 1;
+            // The copy fills the log in from its end.
+            let at = if is_a_copy { 100 - look } else { look };
+            Ok((head.verify(b"")?, log.write_all_at(b"x", at)?))
+        });
         if is_a_copy {
             assert_eq!(opened.unwrap_err(), Error::Unavailable(Stall::Contested));
             old.confirm().unwrap();
         } else {
             save(&opened.unwrap().0, "new").unwrap();
         }
+    }
+}
+
+/// An owner whose state is a log of one record. Like one of release 0.3, it has no lock on it.
+fn owner_with_an_unlocked_log(site: &Site) -> (Owner, File) {
+    let (owner, _) = site.open("disk").unwrap();
+    let mut draft = owner.draft().unwrap();
+    let mut log = draft.create("log").unwrap();
+    log.write_all(b"record").unwrap();
+    draft.sync(b"record").unwrap().advance().unwrap();
+    log.unlock().unwrap();
+    (owner, log)
+}
+
+fn load_log(head: &Head) -> Result<(Verified, ()), Error> {
+    let log = std::io::read_to_string(head.open(head.counter().unwrap(), "log")?)?;
+    Ok((head.verify(log.get(..6).unwrap_or_default().as_bytes())?, ()))
+}
+
+#[test]
+fn appends_to_a_log_that_has_no_lock_keep_no_successor_out() {
+    for zeros in [6, 1000] {
+        let site = Site::new();
+        let (old, mut log) = owner_with_an_unlocked_log(&site);
+        log.set_len(zeros).unwrap();
+        let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
+        let opened = boot.open(|head| log.write_all(b"more").map(|()| load_log(head))?);
+        save(&opened.unwrap().0, "new").unwrap();
+        assert_eq!(old.confirm(), Err(Error::Fenced));
+        assert_eq!(files(&site.dir("disk")).len(), 3, "the log, the note and the gaps");
+    }
+}
+
+#[test]
+fn no_claim_rests_on_bytes_that_came_or_went_after_a_changing_file_was_synced() {
+    // Whether the copy has the end of the record before each load, and after it.
+    for steps in [[(true, false), (true, false)], [(true, true), (true, false)]] {
+        let site = Site::new();
+        let (old, log) = owner_with_an_unlocked_log(&site);
+        let set = |is_whole| if is_whole { log.write_all_at(b"ord", 3) } else { log.set_len(3) };
+        let mut steps = steps.into_iter();
+        let opened = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap().open(|head| {
+            let (before, after) = steps.next().unwrap_or_default();
+            set(before)?;
+            let loaded = load_log(head);
+            set(after)?;
+            loaded
+        });
+        assert_eq!(opened.unwrap_err().code(), Code::Corrupt);
+        old.confirm().unwrap();
+        assert_eq!(files(&site.dir("disk")).len(), 1);
     }
 }

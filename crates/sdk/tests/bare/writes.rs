@@ -428,24 +428,17 @@ fn a_state_that_never_lands_does_not_take_the_mark_of_one_that_was_acked() {
 }
 
 #[test]
-fn the_removal_of_a_file_that_has_no_extended_attribute_stops_no_successor() {
-    let site = Site::new();
-    let (old, _) = site.open("disk").unwrap();
-    let retired = save(&old, "retired").unwrap();
-    stage(&old, "acked").unwrap().start_advance().wait().unwrap();
-    // As on a file system with no extended attributes, or on a confined host.
-    let _ = rustix::fs::removexattr(&files(&site.dir("disk"))[0], "user.tallyguard.retired-by");
-    write_after_the_removal_of(&site, retired).unwrap();
-}
-
-#[test]
 fn a_list_of_retired_files_stays_for_every_successor_until_the_last_of_them_has_gone() {
     let site = Site::new();
     let lists = || files(&site.dir("disk")).into_iter().filter(|it| is_a_list(it)).count();
     let (old, _) = site.open("disk").unwrap();
+    let old_key = old.key("note").unwrap();
     let retired = save(&old, "retired").unwrap();
     stage(&old, "acked").unwrap().start_advance().wait().unwrap();
     site.open("disk").unwrap();
+    let mut draft = site.open("disk").unwrap().0.draft().unwrap();
+    draft.create("note").unwrap().write_all(&old_key.seal(b"later")).unwrap();
+    draft.sync(b"later").unwrap().advance().unwrap();
     assert_eq!(lists(), 1);
     write_after_the_removal_of(&site, retired).unwrap();
     site.open("disk").unwrap();
@@ -457,19 +450,51 @@ fn is_a_list(path: &std::path::Path) -> bool {
 }
 
 #[test]
-fn a_file_that_could_not_be_listed_as_retired_stays_until_a_later_state_lists_it() {
+fn a_retired_file_goes_even_if_its_list_cannot_be_written() {
     let site = Site::new();
     let (owner, _) = site.open("disk").unwrap();
     save(&owner, "first").unwrap();
     let second = stage(&owner, "second").unwrap().start_advance().wait().unwrap();
     let list = files(&site.dir("disk")).into_iter().find(|it| is_a_list(it)).unwrap();
+    // Both counters in the next list's name are one higher.
     let name = list.file_name().unwrap().to_str().unwrap();
-    let next = name.replace(&format!("{second:016x}"), &format!("{:016x}", second + 1));
+    let next = [second, second - 1 + WINDOW].iter().fold(name.to_owned(), |name, counter| {
+        name.replace(&format!("{counter:016x}"), &format!("{:016x}", counter + 1))
+    });
     fs::create_dir(list.with_file_name(next)).unwrap();
-    save(&owner, "third").unwrap();
-    assert_eq!(owner.files().len(), 2);
-    owner.draft().unwrap().assume_durable(b"third").unwrap().advance().unwrap();
-    assert_eq!(owner.files(), [(second + 1, "note".into())]);
+    let third = stage(&owner, "third").unwrap().start_advance().wait().unwrap();
+    let lists = files(&site.dir("disk")).into_iter().filter(|it| is_a_list(it) && it.is_file());
+    assert_eq!(lists.count(), 0);
+    drop(owner.draft().unwrap());
+    assert_eq!(owner.files(), [(third, "note".into())]);
+}
+
+#[test]
+fn the_list_of_a_state_that_never_landed_does_not_count_where_no_gap_was_recorded() {
+    let site = Site::new();
+    let (old, _) = site.open("disk").unwrap();
+    let born = save(&old, "needed").unwrap();
+    let open = || {
+        let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
+        boot.open(|head| Ok((head.verify(b"needed")?, head.open(born, "note")?))).unwrap().0
+    };
+    let add = |owner: &Owner| {
+        let mut draft = owner.draft()?;
+        draft.create("other")?;
+        draft.sync(b"needed")?.advance()
+    };
+    let acked = site.mesh.cell().volumes.clone();
+    stage(&old, "lost").unwrap().start_advance().wait().unwrap();
+    site.mesh.cell().volumes = acked;
+    site.copy("disk", "before");
+    add(&open()).unwrap();
+    // Release 0.3 neither removes the list nor records its gap.
+    site.copy("before", "disk");
+    fs::remove_file(files(&site.dir("disk")).pop().unwrap()).unwrap();
+    assert!(is_a_list(files(&site.dir("disk")).last().unwrap()));
+    let owner = open();
+    fs::remove_file(&files(&site.dir("disk"))[0]).unwrap();
+    assert_eq!(add(&owner).unwrap_err().code(), Code::Io);
 }
 
 #[test]

@@ -1,0 +1,69 @@
+"""A close that a signal's handler, or another thread's body, runs into."""
+
+import json
+import time
+
+import pytest
+from evaluated import Launch
+from harness import Mesh
+from test_python import OPEN
+
+
+@pytest.mark.parametrize("handler", ["v.close()", "raise KeyError"])
+def test_a_signal_does_not_turn_a_good_close_into_a_failure(
+    mesh: Mesh, launch: Launch, handler: str
+) -> None:
+    python = launch().run(
+        OPEN,
+        "import contextlib, signal",
+        "from tallyguard._batch import steps_of; from tallyguard._queue import Queue",
+        f"def on_signal(*_): {handler}",
+        "signal.signal(signal.SIGALRM, on_signal)",
+        "queue = Queue(v._handle, room=1)",
+    )
+    with mesh.frozen():
+        python.run("queue.start_batch(None, *steps_of(Batch().put('key', '')))")
+        python.start(
+            "signal.setitimer(signal.ITIMER_REAL, 0.3)",
+            "with contextlib.suppress(KeyError): v.close()",
+            "v.close()",
+        )
+        time.sleep(1)
+    assert "value" in json.loads(python.guest.receive())
+    mesh.wait_until_healthy()
+
+
+def test_a_bodys_close_does_not_wait_for_one_that_waits_for_the_body(launch: Launch) -> None:
+    python = launch().run(
+        OPEN,
+        "import threading, time",
+        "closer, said = threading.Thread(target=v.close, daemon=True), []",
+        "def body(_):",
+        "    closer.start(); time.sleep(0.5)",
+        "    try: v.close()",
+        "    except Error as error: said.append(error.code)",
+        "worker = threading.Thread(target=v.transact, args=[body], daemon=True)",
+    )
+    assert python("worker.start(); worker.join(30)", "said") == ["bad_request"]
+
+
+@pytest.mark.parametrize("call", ["v.put('key', '')", "v.transact(id)", "v.close()"])
+def test_a_finalizer_does_not_wait_for_a_body_that_the_exit_gave_up_on(
+    launch: Launch, call: str
+) -> None:
+    python = launch().run(
+        OPEN,
+        "import sys, threading, time, tallyguard._callbacks",
+        "tallyguard._callbacks._PATIENCE_S, inside = 0.1, threading.Event()",
+        "def body(_):",
+        "    while True: inside.set(); time.sleep(0.001)",
+        "class Late:",
+        f"    def __del__(self, v=v, id=id): {call}",
+        "sys.modules['late'] = Late()",
+        "threading.Thread(target=v.transact, args=[body], daemon=True).start()",
+    )
+    python.guest.send(json.dumps(["inside.wait()", "sys.exit(4)"]))
+    try:
+        assert python.guest.process.wait(30) == 4
+    finally:
+        python.guest.process.terminate()

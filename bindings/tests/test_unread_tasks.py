@@ -1,0 +1,112 @@
+"""In `asyncio`, a refused write ends the instance if, and only if, nobody can get its error."""
+
+import pytest
+from evaluated import Launch
+from test_python import OPEN
+
+PRELUDE = (
+    OPEN,
+    "import asyncio, contextlib, gc, logging; from asyncio import *; from tallyguard import aio",
+    # No rule may rest on the collector of cycles.
+    "gc.disable(); logging.disable()",
+    "a, BIG = aio.Volume(v), bytes(2 << 20)",
+    "def put(): return a.put('key', BIG)",
+    "async def ended(call):",
+    "    await wait([task := create_task(call)])",
+    "    return task",
+    "async def fail(): raise KeyError",
+    "async def raises(kind, awaitable):",
+    "    try: await awaitable",
+    "    except kind: return",
+    "    raise AssertionError",
+    "async def turns():",
+    "    for _ in range(3):",
+    "        await sleep(0)",
+    "        with contextlib.suppress(Error): await a.get('key')",
+    "async def main():",
+    "    await case()",
+    "    try: await a.put('later', '')",
+    "    except Error as error: return 'ended' if error.fatal else error.code",
+    "    return 'succeeded'",
+)
+
+UNREAD = {
+    "dropped": "create_task(put()); await sleep(0)",
+    "dropped-transaction": "create_task(a.transact(lambda tx: tx.put('k', BIG))); await sleep(0)",
+    "dropped-wait_for": "create_task(wait_for(put(), 60)); await turns()",
+    "dropped-by-callback": "held = {t := create_task(put())}; t.add_done_callback(held.discard)\n"
+    "    del t; await sleep(0)",
+    "only-waited-for": "await ended(put())",
+    "cancelled-when-done": "global t; t = await ended(put()); t.cancel()",
+    "cancelled-gather": "global g; g = gather(put(), Future(), return_exceptions=True)\n"
+    "    await turns(); await raises(TimeoutError, wait_for(g, 0.01))",
+    "gather-that-had-failed": "with contextlib.suppress(KeyError): await gather(fail(), put())\n"
+    "    await turns()",
+    "dropped-gather": "gather(put()); await turns()",
+    "dropped-gather-of-errors": "gather(put(), return_exceptions=True); await turns()",
+    "dropped-thread-safe": "run_coroutine_threadsafe(put(), get_running_loop()); await turns()",
+    "cancelled-shield": "shield(put()).cancel(); await turns()",
+}
+READ = {
+    "awaited": "await raises(Error, put())",
+    "task": "await raises(Error, create_task(put()))",
+    "task-that-had-ended": "await raises(Error, await ended(put()))",
+    "exception": "assert (await ended(put())).exception()",
+    "result": "with contextlib.suppress(Error): (await ended(put())).result()",
+    "cancelled-once-read": "await raises(Error, t := create_task(put())); t.cancel()",
+    "still-held": "global t; t = await ended(put())",
+    "gather": "await raises(Error, gather(put(), a.get('key')))",
+    "gather-of-errors": "ends = await gather(put(), put(), return_exceptions=True)\n"
+    "    assert all(isinstance(end, Exception) for end in ends)",
+    "gather-of-wait_for": "await gather(wait_for(put(), 60), return_exceptions=True)",
+    "wait_for": "await raises(Error, wait_for(put(), 60))",
+    "shield": "await raises(Error, shield(put()))",
+    "shield-and-read-later": "shield(t := create_task(put())).cancel(); await turns()\n"
+    "    await raises(Error, t)",
+    "as_completed": "for end in as_completed([put(), put()]): await raises(Error, end)",
+    "group": "with contextlib.suppress(ExceptionGroup):\n"
+    "        async with asyncio.TaskGroup() as group: group.create_task(put())",
+    "from-a-thread": "loop = get_running_loop()\n"
+    "    assert await to_thread(lambda: bool(run_coroutine_threadsafe(put(), loop).exception()))",
+    "other-loop": "await raises(Error, to_thread(run, put()))",
+    "own-coroutine": "async def own(): await put()\n    await ended(own())",
+    "conflict": "await ended(a.apply(Batch().expect('key', 'other').put('key', '')))",
+    "accepted": "create_task(a.put('key', '')); await sleep(0)",
+}
+
+
+@pytest.mark.parametrize("case", UNREAD.values(), ids=UNREAD)
+def test_no_call_succeeds_once_nobody_can_read_a_refusal(launch: Launch, case: str) -> None:
+    python = launch().run(*PRELUDE, f"async def case():\n    {case}")
+    assert python("run(main())") == "ended"
+
+
+@pytest.mark.parametrize("case", READ.values(), ids=READ)
+def test_the_instance_goes_on_if_the_program_gets_the_error(launch: Launch, case: str) -> None:
+    python = launch().run(*PRELUDE, f"async def case():\n    {case}")
+    assert python("run(main())") == "succeeded"
+    assert python("gc.collect()", "v.get('later')") == b""
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue: nothing shows who reads a gather's results")
+def test_no_call_succeeds_after_a_finished_gather_was_dropped_unread(launch: Launch) -> None:
+    case = "kept = gather(put(), return_exceptions=True); await turns(); del kept"
+    python = launch().run(*PRELUDE, f"async def case():\n    {case}")
+    assert python("run(main())") == "ended"
+
+
+@pytest.mark.parametrize("is_taken", [False, True])
+@pytest.mark.parametrize("size", [1, 2 << 20], ids=["accepted", "refused"])
+def test_closing_a_loop_drops_its_calls(launch: Launch, is_taken: bool, size: int) -> None:
+    python = launch().run(
+        *PRELUDE,
+        "loop = new_event_loop()",
+        f"task = loop.create_task(a.put('key', bytes({size})))",
+        "loop.call_soon(loop.stop); loop.run_forever(); v.get('key')",
+        f"if {is_taken}: a._shared.thread.calls._end_calls()",
+        "loop.close()",
+    )
+    if size == 1:
+        assert python("v.get('key')") == bytes(1)
+    else:
+        assert python.failure("v.get('key')")["fatal"]
