@@ -149,19 +149,21 @@ pub enum Refusal {
     Corrupt,
     /// The volume has been retired, for ever.
     Destroyed,
-    /// The cell is not the pinned one, or has never seen the volume whose files are on the disk.
+    /// The pinned cell has been recovered and demands a new manifest, or has never seen the volume
+    /// whose files are on the disk.
     WrongMesh,
-    /// The node does not accept the program's attestation, or the program the node's.
+    /// No platform launched the program, the cell rejects its attestation or signing key, or a new
+    /// volume has not been entered in its cell.
     NotAttested,
     /// A higher security version has claimed the volume, or the operator has raised the floor.
     VersionTooLow,
-    /// The volume has moved to a cell that no longer has the identity that the move named.
+    /// The volume has moved to a cell that has since been recovered, and demands a new manifest.
     Moved,
     /// The disk proves a later ack or claim than the mesh has, so the mesh has lost writes.
     MeshBehind,
     /// The volume belongs to another program.
     WrongProgram,
-    /// The volume is new, and its cell is at its limit on records.
+    /// The volume is new, and its cell is at its limit on records, or its key has used its share.
     CellFull,
     /// The mesh's operator has revoked the machine that the program runs on.
     Revoked,

@@ -19,8 +19,8 @@ use tallyguard_platform::OWN_IMAGE;
 /// It exits 0 only if everything held, and leaves nothing running or on disk.
 #[derive(clap::Args)]
 pub struct Args {
-    /// Your program's executable, with --script. Without: kv, limiter, sql, or one of the two that
-    /// are wrong on purpose, careless-kv and sealed-limiter.
+    /// Your program's executable, with --script. Without: kv, limiter, sql, vault, or one of the two
+    /// that are wrong on purpose, careless-kv and sealed-limiter.
     program: PathBuf,
     /// A TOML file that says how to write to your program, and how to probe its state.
     #[arg(long, value_name = "FILE")]

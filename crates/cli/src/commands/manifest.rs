@@ -9,7 +9,7 @@ use tallyguard_ops::{below_floors, latest, new_names, old_sdk};
 use tallyguard_protocol::ids::CellId;
 use tallyguard_serve::logging;
 
-/// Sign what platforms may launch. Only new volumes in a mesh of several cells need a network.
+/// Sign what platforms may launch. Only `program` asks the cells.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]

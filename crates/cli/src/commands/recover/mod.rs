@@ -39,7 +39,7 @@ pub struct Args {
 enum Verb {
     /// Write an order for the roots to sign, which halts even a cell that still serves.
     ///
-    /// It holds for the nodes that run now, for a day or until the cell takes any other order.
+    /// It holds for the nodes that run now, for a day or until an unlimited key gives the cell an order.
     DraftHalt { file: PathBuf },
     /// Have every running node save its memory and stop.
     ///
