@@ -8,7 +8,7 @@ pub(super) fn describe_halt(RootHalt { cell, challenges }: &RootHalt) -> String 
         0 => "It halts only nodes of releases 0.1 and 0.2, and for those it never expires.".into(),
         nodes => format!(
             "It halts the {nodes} nodes that ran when it was drafted, and expires a day later, \
-             or when the cell takes any other order."
+             or when the cell takes an unlimited key's order."
         ),
     };
     format!(

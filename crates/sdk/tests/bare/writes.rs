@@ -2,6 +2,7 @@ use crate::{Site, files, load, save, stage};
 use std::fs;
 use std::io::Write;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::time::Duration;
 use tallyguard_protocol::record::WINDOW;
 use tallyguard_sdk::bare::{Boot, Draft, Owner};
@@ -295,16 +296,31 @@ fn a_program_may_take_back_an_append_that_it_never_advanced_to() {
 
 #[test]
 fn an_old_instance_that_removes_what_it_had_retired_does_not_stop_its_successor() {
+    write_after_the_old_instance_has_removed_a_file(|_| ());
+}
+
+#[test]
+#[should_panic(expected = "the successor is stopped")]
+fn known_issue_the_removal_of_a_file_that_could_not_be_listed_stops_a_successor() {
+    // A full disk leaves no list either.
+    write_after_the_old_instance_has_removed_a_file(|dir| {
+        let lists = files(dir).into_iter().filter(|it| is_a_list(it));
+        lists.for_each(|list| fs::remove_file(list).unwrap());
+    });
+}
+
+fn write_after_the_old_instance_has_removed_a_file(before_the_boot: impl FnOnce(&Path)) {
     let site = Site::new();
     let (old, _) = site.open("disk").unwrap();
     let retired = save(&old, "retired").unwrap();
     stage(&old, "acked").unwrap().start_advance().wait().unwrap();
+    before_the_boot(&site.dir("disk"));
     let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
     let (new, _) = boot.open(|head| head.open(retired, "note").and_then(|_| load(head))).unwrap();
     assert_eq!(save(&old, "late").unwrap_err().code(), Code::Fenced);
     let mut draft = new.draft().unwrap();
     draft.create("other").unwrap();
-    draft.sync(b"").unwrap().advance().unwrap();
+    draft.sync(b"").expect("the successor is stopped").advance().unwrap();
 }
 
 #[test]
