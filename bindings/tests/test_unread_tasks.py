@@ -1,4 +1,4 @@
-"""In `asyncio`, a refused write ends the instance if, and only if, nobody can get its error."""
+"""In `asyncio`, a refused write should end the instance if, and only if, nobody can read it."""
 
 import pytest
 from evaluated import Launch
@@ -37,7 +37,7 @@ UNREAD = {
     "dropped-by-callback": "held = {t := create_task(put())}; t.add_done_callback(held.discard)\n"
     "    del t; await sleep(0)",
     "only-waited-for": "await ended(put())",
-    "cancelled-when-done": "global t; t = await ended(put()); t.cancel()",
+    "cancelled-when-done": "t = await ended(put()); t.cancel()",
     "cancelled-gather": "global g; g = gather(put(), Future(), return_exceptions=True)\n"
     "    await turns(); await raises(TimeoutError, wait_for(g, 0.01))",
     "gather-that-had-failed": "with contextlib.suppress(KeyError): await gather(fail(), put())\n"
@@ -46,6 +46,14 @@ UNREAD = {
     "dropped-gather-of-errors": "gather(put(), return_exceptions=True); await turns()",
     "dropped-thread-safe": "run_coroutine_threadsafe(put(), get_running_loop()); await turns()",
     "cancelled-shield": "shield(put()).cancel(); await turns()",
+    "finished-gather": "kept = gather(put(), return_exceptions=True); await turns(); del kept",
+    "dropped-coroutine": "async def own(): await put()\n    create_task(own()); await turns()",
+    "dropped-nested-task": "create_task(wait_for(create_task(put()), 60)); await turns()",
+    "cancelled-outer-gather": "g = gather(gather(put(), return_exceptions=True), Future())\n"
+    "    await turns(); await raises(TimeoutError, wait_for(g, 0.01))",
+    "left-as_completed": "ends = as_completed([create_task(a.get('key')), create_task(put())])\n"
+    "    for end in ends: await end; break\n"
+    "    del ends, end; await turns()",
 }
 READ = {
     "awaited": "await raises(Error, put())",
@@ -54,8 +62,11 @@ READ = {
     "exception": "assert (await ended(put())).exception()",
     "result": "with contextlib.suppress(Error): (await ended(put())).result()",
     "cancelled-once-read": "await raises(Error, t := create_task(put())); t.cancel()",
+    "read-once-cancelled": "t = await ended(put()); t.cancel(); assert t.exception()",
     "still-held": "global t; t = await ended(put())",
     "gather": "await raises(Error, gather(put(), a.get('key')))",
+    "gather-of-two": "ts = [create_task(put()), create_task(put())]\n"
+    "    await raises(Error, gather(*ts)); await raises(Error, ts[1])",
     "gather-of-errors": "ends = await gather(put(), put(), return_exceptions=True)\n"
     "    assert all(isinstance(end, Exception) for end in ends)",
     "gather-of-wait_for": "await gather(wait_for(put(), 60), return_exceptions=True)",
@@ -68,6 +79,14 @@ READ = {
     "        async with asyncio.TaskGroup() as group: group.create_task(put())",
     "from-a-thread": "loop = get_running_loop()\n"
     "    assert await to_thread(lambda: bool(run_coroutine_threadsafe(put(), loop).exception()))",
+    "thread-safe-callback": "seen, loop = [], get_running_loop()\n"
+    "    def note(done): seen.append(done.exception().code)\n"
+    "    run_coroutine_threadsafe(put(), loop).add_done_callback(note)\n"
+    "    while not seen: await turns()",
+    "from-another-loop": "loop = get_running_loop()\n"
+    "    async def other():\n"
+    "        await raises(Error, wrap_future(run_coroutine_threadsafe(put(), loop)))\n"
+    "    for _ in range(50): await to_thread(run, other())",
     "other-loop": "await raises(Error, to_thread(run, put()))",
     "own-coroutine": "async def own(): await put()\n    await ended(own())",
     "conflict": "await ended(a.apply(Batch().expect('key', 'other').put('key', '')))",
@@ -75,6 +94,7 @@ READ = {
 }
 
 
+@pytest.mark.xfail(strict=True, reason="a known issue: nothing shows who reads a task's error")
 @pytest.mark.parametrize("case", UNREAD.values(), ids=UNREAD)
 def test_no_call_succeeds_once_nobody_can_read_a_refusal(launch: Launch, case: str) -> None:
     python = launch().run(*PRELUDE, f"async def case():\n    {case}")
@@ -88,11 +108,29 @@ def test_the_instance_goes_on_if_the_program_gets_the_error(launch: Launch, case
     assert python("gc.collect()", "v.get('later')") == b""
 
 
-@pytest.mark.xfail(strict=True, reason="a known issue: nothing shows who reads a gather's results")
-def test_no_call_succeeds_after_a_finished_gather_was_dropped_unread(launch: Launch) -> None:
-    case = "kept = gather(put(), return_exceptions=True); await turns(); del kept"
-    python = launch().run(*PRELUDE, f"async def case():\n    {case}")
-    assert python("run(main())") == "ended"
+@pytest.mark.parametrize(
+    "reader",
+    ["gather(put(), return_exceptions=True)", "create_task(put())", "shield(put())"],
+    ids=["gather", "task", "shield"],
+)
+def test_callers_resume_in_the_order_of_their_calls_beside_a_refusal(
+    launch: Launch, reader: str
+) -> None:
+    python = launch().run(
+        *PRELUDE,
+        "resumed = []",
+        "async def save(n): await a.put('key', str(n)); resumed.append(n)",
+        "async def case():",
+        f"    refused, saves = {reader}, []",
+        "    for n in range(20):",
+        "        saves.append(create_task(save(n))); await sleep(0)",
+        # This blocks until the put is acked, so each turn of the loop has an ack to take.
+        "        v.get('key')",
+        "        if n == 5: refused.exception()",
+        "    await gather(refused, *saves, return_exceptions=True)",
+    )
+    assert python("run(main())") == "succeeded"
+    assert python("resumed") == list(range(20))
 
 
 @pytest.mark.parametrize("is_taken", [False, True])

@@ -1,8 +1,5 @@
 """Errors, grouped by what the caller should do next."""
 
-from collections.abc import Callable
-from typing import ClassVar
-
 
 class Error(Exception):
     """Why a call failed. Unless `in_doubt` is set, the call changed nothing and never will."""
@@ -17,13 +14,6 @@ class Error(Exception):
     """The instance has ended, and every later call will fail too."""
     exit_code: int = 1
     """What to exit with, so that a supervisor knows whether to restart the program."""
-
-    _at_drop: ClassVar[dict[int, Callable[["Error"], None]]] = {}
-    """By `id`. A weak reference's callback could not look at the error, and a field is pickled."""
-
-    def __del__(self) -> None:
-        if at_drop := self._at_drop.pop(id(self), None):
-            at_drop(self)
 
 
 class Unavailable(Error):

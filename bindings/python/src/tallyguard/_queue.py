@@ -40,7 +40,6 @@ _take = raw_function(
 )
 _wait = raw_function("tg_queue_wait_in_turn", HANDLE, POINTER(Completion), ERROR, blocks=True)
 _abandon = raw_function("tg_queue_abandon", HANDLE, py_object, ERROR)
-_keep_refusal = raw_function("tg_queue_keep_refusal", HANDLE, py_object, POINTER(HANDLE), ERROR)
 _start_transact = raw_function("tg_start_transact", HANDLE, Body, py_object, ERROR)
 _start_batch = raw_function("tg_start_batch", HANDLE, POINTER(Step), c_size_t, py_object, ERROR)
 _start_get = raw_function("tg_start_get", HANDLE, *DATA, py_object, ERROR)
@@ -101,12 +100,6 @@ class Queue:
     def abandon(self, context: object) -> None:
         """If that call is a refused write, which nobody will see, ends the instance and raises."""
         self._check(_abandon(self._handle, context, self.error))
-
-    def keep_refusal(self, context: object) -> c_void_p:
-        """A `tg_refusal`, which is null unless that call is a refused write."""
-        refusal = HANDLE()
-        self._check(_keep_refusal(self._handle, context, refusal, self.error))
-        return refusal
 
     def wait(self) -> None:
         """Blocks until the oldest call has ended, and raises its error if it has one."""

@@ -3,7 +3,7 @@
 Calls that wait together share a sync and a round trip, and none makes the event loop wait for the
 disk or the mesh. Cancelling a call does not take back its write, which is then in doubt. If the
 volume has refused that write, the instance ends, since a later success would say that it was acked.
-So it does if a task ends with that refusal, and is cancelled or dropped unread.
+Closing a loop gives up its calls in the same way.
 """
 
 import asyncio
@@ -14,7 +14,7 @@ from collections.abc import AsyncIterator, Callable
 from concurrent.futures import Future
 from ctypes import c_void_p
 from typing import Any, Self, TypeVar
-from weakref import WeakKeyDictionary, WeakSet, ref
+from weakref import WeakKeyDictionary, ref
 
 from . import _volume
 from ._batch import Batch, steps_of
@@ -24,15 +24,11 @@ from ._library import Data, sized
 from ._queue import Completion, Queue
 from ._scan import PAGE_KEYS, Page, page_arguments
 from ._transaction import Transaction
-from ._unread import Refusal
 from ._volume import Usage
 
 __all__ = ["Volume"]
 
 Result = TypeVar("Result")
-
-_TURNS_TO_DROP = 6
-"""Enough turns of the loop for a task's callbacks to let go of it, or to pass its error on."""
 
 
 def _counter(completion: Completion) -> object:
@@ -55,12 +51,10 @@ def _usage(completion: Completion) -> object:
 class _Call(asyncio.Future[Any]):
     """A task that waits for this calls `cancel` as it is cancelled, even once this is done."""
 
-    __slots__ = ("calls", "context", "read", "refused")
+    __slots__ = ("calls", "context", "read")
     calls: "_Calls"
     context: object
     read: Callable[[Completion], object]
-    refused: tuple[Refusal, Error] | None
-    """Until it is raised. As the future's exception, it would be in a cycle with its traceback."""
 
     def cancel(self, msg: object = None) -> bool:
         # If the completion has been taken, the task would have run before the loop's next take.
@@ -76,44 +70,39 @@ class _Calls:
         self.queue = Queue(volume, room=64)
         self._waiting: dict[int, _Call] = {}
         self._dropped_write: Error | None = None
-        self._last_refused: list[_Call] = []
-        self._refusals: WeakSet[Refusal] = WeakSet()
+        self._unresumed: set[_Call] = set()
+        """Calls that have left the queue, and whose callers have yet to run."""
         reader = self._end_calls
         loop.add_reader(self.queue.descriptor(), reader)
         # A loop lets go of its readers when it is closed.
         self._reader = ref(reader, self._give_up)
 
     def _give_up(self, _: object) -> None:
+        while self._unresumed:
+            self.abandon(self._unresumed.pop().context)
         self.queue.free()
-        for call in self._last_refused:
-            call.refused = None
 
     def expect(self, context: object, read: Callable[[Completion], object]) -> _Call:
         """The result of the call that is about to be started with `context`."""
         call = self._waiting[id(context)] = _Call(loop=self.loop)
-        call.calls, call.context, call.read, call.refused = self, context, read, None
+        call.calls, call.context, call.read = self, context, read
         return call
 
     def abandon(self, context: object) -> None:
         try:
             self.queue.abandon(context)
         except Error as error:
-            self._note_end(error)
-
-    def _note_end(self, error: Error) -> None:
-        self._dropped_write = error.with_traceback(None)
+            self._dropped_write = error.with_traceback(None)
 
     async def result(self, call: _Call) -> Any:
+        """It waits for nothing but `call`, so that callers resume in the order of their calls."""
         try:
             result = await call
         except GeneratorExit:
             self.abandon(call.context)
             raise
-        if call.refused:
-            raise self._take_refusal(call, *call.refused)
-        if self._refusals and any(refusal.drop.alive for refusal in self._refusals):
-            for _ in range(_TURNS_TO_DROP):
-                await asyncio.sleep(0)
+        finally:
+            self._unresumed.discard(call)
         # This success may have been taken before the write was dropped.
         if self._dropped_write is not None:
             error = copy.copy(self._dropped_write)
@@ -121,29 +110,16 @@ class _Calls:
             raise error
         return result
 
-    def _take_refusal(self, call: _Call, refusal: Refusal, error: Error) -> Error:
-        call.refused = None
-        if isinstance(call.context, Outcome):
-            call.context.raised = None
-        self._refusals.add(refusal)
-        return refusal.follow(error)
-
     def _end_calls(self) -> None:
-        self._last_refused.clear()
         for completion in self.queue.take():
             call = self._waiting.pop(completion.context)
             # Reading frees the library's memory, so it is done even if nobody waits any more.
             result = call.read(completion)
             if call.done():
                 continue
-            has_failed = completion.error.code
-            error = completion.exception() if has_failed else getattr(call.context, "raised", None)
-            if isinstance(error, Error) and (handle := self.queue.keep_refusal(call.context)):
-                call.refused = Refusal(handle, self._note_end), error
-                self._last_refused.append(call)
-                call.set_result(None)
-            elif has_failed and error:
-                call.set_exception(error)
+            self._unresumed.add(call)
+            if completion.error.code:
+                call.set_exception(completion.exception())
             else:
                 call.set_result(result)
 
