@@ -45,13 +45,16 @@ that knew of it is lost, the same key founds those rules again only once its mem
 **What it rests on.** Today's tools, since those of 0.3 make no check. And the records: a holder who has lost its
 record, or starts a second, can sign the twin anew and then enrol. If all have enrolled, a twin takes a quorum of those.
 
-**What the first version got wrong.** A tester found both.
+**What the first versions got wrong.** Testers found each.
 
 - A missing record passed for an empty one, so the public keys alone enrolled a twin. Every key now notes a founding that it signs,
   in the field for its last plan. `public_keys_alone_enrol_no_twin_and_a_holder_without_a_record_signs_first` shows it.
 - A holder refused whenever it had last signed another founding, even an earlier one, and a retry with other signers could never
   get its quorum. That is now so only for a signature under 0.3, and `cell install` keeps the proposal for late signers.
   `holders_who_signed_only_an_abandoned_founding_enrol_with_the_retry` shows it.
+- A founding that today's tools had noted hid a later one that 0.3 signed, so true records enrolled the abandoned one. The note now
+  counts only if it is of the founding that the record covers. `an_abandoned_founding_gets_no_volume_though_no_record_is_at_hand`
+  shows it. For an outside signer, or a key of 0.2, release 0.3 records nothing, so only an enrolment tells of such a founding.
 
 **Rejected.**
 

@@ -142,7 +142,7 @@ impl HolderRecords {
         match &record.confirmed {
             Some(confirmed) if confirmed.id() == founding.id() => Ok(()),
             Some(confirmed) => Err(SuccessionError::AlreadyFounded(confirmed.id())),
-            None if record.generation == 0 && record.last_plan.is_some() => Ok(()),
+            None if record.has_noted_its_last_founding() => Ok(()),
             None => match record.covers {
                 Some(line) if line == founding.line() => Ok(()),
                 Some(_) => Err(SuccessionError::NotLastFounding),
@@ -189,6 +189,12 @@ impl HolderRecords {
 }
 
 impl HolderRecord {
+    /// Release 0.3 changes only `covers` when it signs one, so the two then differ.
+    fn has_noted_its_last_founding(&self) -> bool {
+        let is_last = |noted| self.covers.is_none_or(|line| line == Line::Founding(noted));
+        self.generation == 0 && self.last_plan.is_some_and(is_last)
+    }
+
     /// A later source need not descend from the confirmed identity, which may never have had a
     /// quorum. That source's own plan was signed by one.
     pub(crate) fn check_plan(

@@ -80,8 +80,13 @@ fn an_abandoned_founding_gets_no_volume_though_no_record_is_at_hand() {
     operator.shell("cp -r old blank; rm blank/cells/second/proposal.json");
     assert_says(&operator.shell(&format!("{} 2>&1", install(LAPTOP))), &[WAITS]);
     // As if 0.3 had signed the other founding, and so may have put it to use with nobody enrolled.
-    operator.shell(r#"sed -i -E 's/("last_plan": )"[0-9a-f]+"/\1null/' offline/root-1.key.record"#);
-    fails(&mut operator, &enrol(1, OLD), 2, "that this holder signed is another");
+    // It leaves the last plan as it was: an earlier founding's, or none.
+    for stale in
+        [r#"s/("last_plan": ")[0-9a-f]{8}/\1abababab/"#, r#"s/("last_plan": )"[0-9a-f]+"/\1null/"#]
+    {
+        operator.shell(&format!("sed -i -E '{stale}' offline/root-1.key.record"));
+        fails(&mut operator, &enrol(1, OLD), 2, "that this holder signed is another");
+    }
     operator.shell(&format!("{}; {}; {}", enrol(3, OLD), enrol(1, ""), enrol(2, "")));
     operator.shell(&format!("sign --new --cell second; {PUT}"));
     for holder in [1, 2] {
