@@ -11,7 +11,7 @@ nothing. Release 0.3 had it too. Inside a transaction, each such row took a roun
 and the guard took it for a second write.
 
 **Fix.** The start of the statement that is already running is an action. SQLite does not trace the end of one that was busy and is
-stepped again, so a transaction whose lock was taken in that way still confirms each action.
+stepped again, so inside a transaction such a statement still confirms each action.
 
 **Tests.** `a_foreign_keys_action_is_part_of_its_statement` in `crates/sqlite/tests/sealed/commits.rs`, and
 `test_a_cascade_goes_on_after_it_was_busy_and_its_next_run_is_confirmed` in `bindings/tests/sqlite/test_steps.py`.

@@ -11,8 +11,8 @@ instance opened a blob that its successor had replaced, and read it. It takes SQ
 running still, and the blob for a call inside it, which needs no confirmation of its own.
 
 **Fix.** A write whose end may have no trace counts as running only while SQLite lists it as unfinished. Every part of the guard asks
-through one function, so backups and `sqlite3_serialize` are covered too.
+through one function, so backups and `sqlite3_serialize` are covered too. The progress handler was not: see H62.
 
 **Test.** `test_a_blob_is_confirmed_after_a_cascade_that_was_busy` in `bindings/tests/sqlite/test_steps.py`.
 
-**Cost.** In a transaction whose lock such a write took, the guard goes through the connection's statements at each use of a page.
+**Cost.** While such a write runs, the guard goes through the connection's statements at each use of a page.

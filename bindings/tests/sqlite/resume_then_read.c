@@ -1,5 +1,5 @@
 /* Steps a cascading delete again after it was busy, inside BEGIN. Each line then names a call that
- * reads the database and is no statement. */
+ * reads the database with no trace of a statement. */
 #include <stdio.h>
 #include <tallyguard_sqlite.h>
 
@@ -8,6 +8,17 @@ static int run(sqlite3 *db, const char *sql) { return sqlite3_exec(db, sql, NULL
 static int open_blob(sqlite3 *db) {
     sqlite3_blob *blob;
     return sqlite3_blob_open(db, "main", "keys", "k", 1, 0, &blob) || sqlite3_blob_close(blob);
+}
+
+static int miss_row(sqlite3 *db) {
+    sqlite3_blob *blob;
+    return sqlite3_blob_open(db, "main", "keys", "k", 99, 1, &blob) != SQLITE_ERROR;
+}
+
+static int step_unhooked(sqlite3 *db, sqlite3_stmt *write) {
+    sqlite3_trace_v2(db, 0, NULL, NULL);
+    sqlite3_progress_handler(db, 0, NULL, NULL);
+    return sqlite3_step(write) != SQLITE_DONE;
 }
 
 static int serialize(sqlite3 *db) {
@@ -34,7 +45,11 @@ int main(void) {
         sqlite3_step(delete) != SQLITE_DONE || sqlite3_reset(delete))
         return 1;
     while (fgets(call, sizeof call, stdin)) {
-        int failed = *call == 'b' ? open_blob(db) : *call == 's' ? serialize(db) : 0;
+        int failed = *call == 'b'   ? open_blob(db)
+                     : *call == 'm' ? miss_row(db)
+                     : *call == 's' ? serialize(db)
+                     : *call == 'u' ? step_unhooked(db, delete)
+                                    : 0;
         puts(failed ? "refused" : "done");
         fflush(stdout);
     }

@@ -174,11 +174,21 @@ def test_a_cascade_goes_on_after_it_was_busy_and_its_next_run_is_confirmed(
 
 def test_a_blob_is_confirmed_after_a_cascade_that_was_busy(mesh: Mesh, volume: str) -> None:
     program = [build_c(HERE / "resume_then_read.c", mesh.folder / "resume_then_read")]
-    for call in ("blob", "serialize"):
+    for call in ("blob", "missing", "serialize"):
         old = mesh.launch(program, volume + call)
         assert old.ask("") == "done"
         assert mesh.launch(program, volume + call).ask(call) == "done"
         assert old.ask(call) == "refused"
+
+
+def test_replacing_both_callbacks_is_noticed_after_a_write_that_was_busy(
+    mesh: Mesh, volume: str
+) -> None:
+    program = [build_c(HERE / "resume_then_read.c", mesh.folder / "resume_then_read")]
+    old = mesh.launch(program, volume)
+    assert old.ask("") == "done"
+    assert mesh.launch(program, volume).ask("") == "done"
+    assert old.ask("unhooked") == "refused"
 
 
 def test_no_write_takes_the_lock_past_one_that_was_busy(mesh: Mesh, volume: str) -> None:

@@ -329,7 +329,11 @@ fn a_setting_that_fails_is_in_doubt_since_it_has_taken_effect() {
     let mut db = Pipelined::open(&launch.volume, NAME).unwrap();
     one::<i64>(&launch.db, "SELECT v FROM t");
     let silent = launch.mesh.cell();
-    for sql in ["PRAGMA foreign_keys = OFF", "pragma main.busy_timeout(7)"] {
+    for sql in [
+        "PRAGMA foreign_keys = OFF",
+        "pragma main.busy_timeout(7)",
+        "PRAGMA default_cache_size = 77",
+    ] {
         assert!(failure(&launch.db, sql).in_doubt(), "{sql}");
         assert!(db.run(|db| db.execute_batch(sql)).wait().unwrap_err().in_doubt(), "{sql}");
     }
@@ -338,6 +342,16 @@ fn a_setting_that_fails_is_in_doubt_since_it_has_taken_effect() {
     }
     drop(silent);
     assert_eq!(one::<i64>(&launch.db, "PRAGMA busy_timeout"), 7);
+}
+
+#[test]
+fn a_setting_that_also_writes_is_in_doubt_when_it_fails() {
+    let launch = Launch::with_schema(TIMEOUT, "");
+    launch.db.execute_batch("PRAGMA auto_vacuum = FULL; VACUUM").unwrap();
+    // Otherwise the pragma fails sooner, as it reads the schema, and sets nothing.
+    one::<i64>(&launch.db, "SELECT v FROM t");
+    let _silent = launch.mesh.cell();
+    assert!(failure(&launch.db, "PRAGMA auto_vacuum = INCREMENTAL").in_doubt());
 }
 
 #[test]
