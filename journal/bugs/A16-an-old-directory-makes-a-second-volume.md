@@ -17,7 +17,7 @@ once, and an old directory with no network. Those checks stay, since they give t
 [The merge](A19-the-merge-believed-a-host.md) became a command.
 
 **Fix.** The cells enforce it. From level 4, a cell that has been told it is one of several makes a record only on the order
-`Enter`. A claim, a move or `set-program` for a volume with no record is refused (`state/births.rs`). So whatever an old
+`Enter`. A claim, a move, a retirement or `set-program` for a volume with no record is refused (`state/births.rs`). So whatever an old
 directory signs, with or without a network, boots nothing. That also covers the names that 0.3 created in later cells.
 
 The tool enters a name only if no cell has it under any birthplace, and order numbers make that atomic (`ops/src/births.rs`).
@@ -28,7 +28,7 @@ operators from sharing one receipt. A loser leaves no record, so exactly one get
 - `cell install` first enters the registered names that have yet to boot, as far as there is room. `--new` does the same if that
   has not been done.
 - A repeat after a crash takes the birthplace of an entry that nothing has claimed.
-- `order move` and `order set-program` enter a volume that lacks a record, with the same search. For a move that needs no room, so
+- `order move`, `retire` and `set-program` enter a volume that lacks a record, with the same search. For a move that needs no room, so
   a full cell can still give away what it refused.
 - A directory that has given a cell up now needs `--new` too. A `dev` mesh enters nothing.
 

@@ -66,7 +66,7 @@ pub(crate) fn enter_for(
 ) -> Result<()> {
     let (volumes, to_leave) = match action {
         Action::Move { volumes, .. } => (volumes, true),
-        Action::SetProgram { volumes, .. } => (volumes, false),
+        Action::SetProgram { volumes, .. } | Action::DestroyNamed(volumes) => (volumes, false),
         _ => return Ok(()),
     };
     if has_throwaway_keys(&mesh.path) || !takes_entered_only(&leader.review()?.view) {
@@ -137,7 +137,7 @@ impl Entering<'_> {
     ) -> Result<Option<HashMap<String, Lineage>>> {
         let mut runs = NumberRun::in_every_cell(mesh, timeout)?;
         if self.needs_entered_only {
-            check_are_ready(&runs)?;
+            check_are_ready(mesh, &runs)?;
         }
         let empty = Vec::from_iter(runs.iter().map(|_| vec![self.order(&[])]));
         if !NumberRun::give_all(&mut runs, signer, empty)? {
@@ -146,7 +146,7 @@ impl Entering<'_> {
         let mut passed_over = HashMap::new();
         for (volume, rival) in self.rivals(mesh, &runs, timeout)? {
             if !(self.may_pass_over)(volume, rival) {
-                return Err(not_new(mesh, &volume.name, rival.born_in));
+                return Err(not_new(mesh, &volume.name, rival));
             }
             if rival.born_in != volume.born_in {
                 passed_over.insert(volume.name.clone(), rival.born_in);
@@ -242,11 +242,23 @@ impl NumberRun {
     }
 }
 
+/// What every cell must have on record, since a volume may move there and outlive all the others.
+pub(crate) fn all_birthplaces(mesh: &MeshDir, runs: &[NumberRun]) -> Result<BTreeSet<Lineage>> {
+    let mut all = gaps::founded_lineages(mesh)?;
+    for lineage in gaps::unlisted_birthplaces(mesh)? {
+        gaps::check_is_gone(mesh, &format!("its {CELLS} folder"), lineage)?;
+        all.insert(lineage);
+    }
+    all.extend(runs.iter().flat_map(|run| gaps::siblings_in(&run.view)));
+    Ok(all)
+}
+
 /// Fails if a cell could still let an older mesh directory create a name that is entered now.
-pub(crate) fn check_are_ready(runs: &[NumberRun]) -> Result<()> {
+pub(crate) fn check_are_ready(mesh: &MeshDir, runs: &[NumberRun]) -> Result<()> {
+    let all = all_birthplaces(mesh, runs)?;
     for NumberRun { leader, lineage, view, .. } in runs {
         let known = HashSet::<_>::from_iter(gaps::siblings_in(view).chain([*lineage]));
-        if !takes_entered_only(view) || runs.iter().any(|it| !known.contains(&it.lineage)) {
+        if !takes_entered_only(view) || all.iter().any(|it| !known.contains(it)) {
             return Err(invalid!(
                 "cell {0} has yet to learn that it is one of these cells; run `tallyguard cell \
                  install --cell {0}` with the main signing key",
@@ -290,11 +302,18 @@ fn records(
     Ok(found)
 }
 
-fn not_new(mesh: &MeshDir, name: &str, born_in: Lineage) -> anyhow::Error {
+fn not_new(mesh: &MeshDir, name: &str, Rival { born_in, is_unused }: Rival) -> anyhow::Error {
     let place = match mesh.cell_on(born_in.route()) {
         Ok(cell) => format!("cell {}", cell.name),
         Err(_) => "a cell that has been given up".into(),
     };
+    if is_unused {
+        return invalid!(
+            "the volume {name:?} is not new: it was created in {place}, by a command that was cut \
+             off or from another mesh directory, and has yet to boot. If {REGISTER} lacks it, sign \
+             it with --new and no --cell"
+        );
+    }
     invalid!(
         "the volume {name:?} is not new: it was created in {place}, and {REGISTER} does not say so, \
          so this mesh directory is out of date. Use the directory that created it. If the register \

@@ -85,12 +85,23 @@ pub(crate) fn check_siblings(
     view: &CellView,
     known: &BTreeSet<Lineage>,
 ) -> Result<()> {
-    for other in siblings_in(view) {
-        if !known.contains(&other) && !exists(&gone_path(mesh, other))? {
-            return Err(lacks_cell(mesh, &format!("cell {}", cell.name), other));
-        }
+    let mut others = siblings_in(view).filter(|other| !known.contains(other));
+    others.try_for_each(|other| check_is_gone(mesh, &format!("cell {}", cell.name), other))
+}
+
+/// Fails unless the operator has given up that cell, of which `witness` knows.
+pub(crate) fn check_is_gone(mesh: &MeshDir, witness: &str, lineage: Lineage) -> Result<()> {
+    if exists(&gone_path(mesh, lineage))? {
+        Ok(())
+    } else {
+        Err(lacks_cell(mesh, witness, lineage))
     }
-    Ok(())
+}
+
+/// The lineages whose rules the directory has, and whose cells its config lacks.
+pub(crate) fn unlisted_birthplaces(mesh: &MeshDir) -> Result<Vec<Lineage>> {
+    let is_unlisted = |lineage: &Lineage| mesh.cell_on(lineage.route()).is_err();
+    Ok(mesh.birthplaces()?.into_keys().filter(is_unlisted).collect())
 }
 
 /// Whether the directory shows that a name could have more than one birthplace.

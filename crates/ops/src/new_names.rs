@@ -1,24 +1,23 @@
 //! Whether the names that the register lacks are really new. In an old register a used name looks
 //! just the same, and a second birthplace would make it a second, empty volume.
 
-use crate::births::{self, Entering, Rival};
-use crate::document::exists;
+use crate::births::{self, Entering, NumberRun, Rival};
+use crate::leader::Leader;
 use crate::mesh_dir::has_throwaway_keys;
 use crate::register::{Register, RegisterEntry};
-use crate::{MeshDir, gaps, key_memory, siblings};
+use crate::{MeshDir, gaps, key_memory, orders, siblings};
 use anyhow::Result;
 use std::collections::{HashMap, HashSet};
 use std::path::Path;
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::ids::Lineage;
+use tallyguard_protocol::limits::room_for_limited_keys;
 use tallyguard_protocol::order::MovingVolume;
 use tallyguard_serve::logging::say;
 
-/// For a cell that has just answered.
+/// For a cell that has just answered, or that has to.
 const TIMEOUT: Duration = Duration::from_secs(30);
-/// For one that has to answer.
-const PATIENCE: Duration = Duration::from_secs(10);
 
 /// Refuses names that the register lacks, if the signing key or a cell knows of a further cell.
 pub fn check(mesh: &MeshDir, signing_key: &Path, names: &[String], are_new: bool) -> Result<()> {
@@ -33,9 +32,7 @@ pub fn check(mesh: &MeshDir, signing_key: &Path, names: &[String], are_new: bool
     let lineages = gaps::founded_lineages(mesh)?;
     if !are_new {
         for &other in key_memory::lineages(signing_key)?.difference(&lineages) {
-            if !exists(&gaps::gone_path(mesh, other))? {
-                return Err(gaps::lacks_cell(mesh, "this signing key", other));
-            }
+            gaps::check_is_gone(mesh, "this signing key", other)?;
         }
     }
     Ok(())
@@ -67,12 +64,20 @@ pub(crate) fn enter(
     // This copy is not saved. It only counts each cell's share.
     let mut register = Register::read(&mesh.path)?;
     let (mut placed, mut listed, mut seen) = (HashMap::new(), Vec::new(), HashSet::new());
-    let mut volumes = Vec::new();
+    let (mut volumes, mut rooms) = (Vec::new(), None);
     for name in names.iter().filter(|&name| seen.insert(name)) {
         if let Some(RegisterEntry { home, .. }) = register.get(name)? {
             listed.push(MovingVolume { born_in: home.born_in, name: name.clone() });
         } else {
-            let home = register.emptiest(cells);
+            let rooms = match &mut rooms {
+                Some(rooms) => rooms,
+                None => rooms.insert(room_in_each(mesh, signer)?),
+            };
+            // With no room anywhere, it is for the cell to refuse: the name may be entered already.
+            let has_room = |cell: &&Lineage| rooms.get(*cell).is_some_and(|&room| room > 0);
+            let open = Vec::from_iter(cells.iter().filter(has_room).copied());
+            let home = register.emptiest(if open.is_empty() { cells } else { &open });
+            rooms.entry(home.born_in).and_modify(|room| *room = room.saturating_sub(1));
             register.set(name, RegisterEntry::new(home))?;
             placed.insert(name.clone(), home.born_in);
             volumes.push(MovingVolume { born_in: home.born_in, name: name.clone() });
@@ -82,7 +87,7 @@ pub(crate) fn enter(
     if volumes.is_empty() {
         return Ok(placed);
     }
-    siblings::prepare_for_entries(mesh, signer, PATIENCE)?;
+    siblings::prepare_for_entries(mesh, signer, TIMEOUT)?;
     let may_pass_over = &|volume: &MovingVolume, rival: Rival| match placed.get(&volume.name) {
         // It is the same volume, if a command that died entered it, or the operator names its cell.
         Some(_) => cells.contains(&rival.born_in) && (rival.is_unused || cells.len() == 1),
@@ -90,9 +95,23 @@ pub(crate) fn enter(
     };
     let entering =
         Entering { volumes: &volumes, to_leave: false, needs_entered_only: true, may_pass_over };
-    let found = births::enter(mesh, signer, &entering, PATIENCE)?;
+    let found = births::enter(mesh, signer, &entering, TIMEOUT)?;
     placed.extend(found);
+    // This has used the number of any entry that an earlier command left unanswered.
+    for cell in mesh.founded_cells(None)? {
+        orders::settle(mesh, &cell, &mut Leader::of(cell.clone(), TIMEOUT)?);
+    }
     Ok(placed)
+}
+
+/// How many more records `signer` can add to each cell.
+fn room_in_each(mesh: &MeshDir, signer: &Signer) -> Result<HashMap<Lineage, u64>> {
+    let room = |NumberRun { lineage, view, .. }| match signer.delegation.unverified().limits {
+        // Its orders must leave as much as they add.
+        Some(_) => (lineage, room_for_limited_keys(view.volumes, view.volume_limit) / 2),
+        None => (lineage, view.volume_limit.saturating_sub(view.volumes)),
+    };
+    Ok(NumberRun::in_every_cell(mesh, TIMEOUT)?.into_iter().map(room).collect())
 }
 
 /// A registered name is signed even if its cell is down.

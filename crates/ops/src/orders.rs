@@ -12,6 +12,7 @@ use crate::{
 use anyhow::{Context, Result, anyhow};
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
+use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::limits::OrderKind;
 use tallyguard_protocol::order::{Action, MovingVolume, Order, OrderRefused, SignedOrder};
@@ -90,6 +91,12 @@ pub fn submit(mesh: &MeshDir, signed: &SignedOrder, timeout: Duration) -> Result
     let cell = addressee(mesh, order)?;
     let mut leader = Leader::of(cell.clone(), timeout)?;
     if order.cell != leader.id() {
+        // A recovery raises the floors that were pending, and lists no order for them.
+        if let Some(floor) = FloorLevels::of(&order.action)
+            && FloorLevels::from(&leader.review()?.view).cover(&floor)
+        {
+            return Ok(());
+        }
         return match leader.order_history()?.fate_of(order) {
             Fate::CarriedOut => await_effect(&mut leader, &order.action)
                 .and_then(|()| moves::check_arrived(mesh, &order.action, timeout)),

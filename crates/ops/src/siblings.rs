@@ -1,4 +1,4 @@
-//! What each cell of several is told: which the others are, so that any copy of the directory learns
+//! What each cell of several is told: which the others are and were, so that any copy of the directory learns
 //! that it is old, and that it is to create only the volumes that are entered in it.
 //!
 //! Each is a program floor of 0. That shuts no program out, and cells of every release since 0.2 keep
@@ -11,8 +11,10 @@ use crate::register::Register;
 use crate::waiting::in_parallel;
 use crate::{MeshDir, deciding, gaps, keys};
 use anyhow::{Context, Result};
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
+use tallyguard_protocol::ids::Lineage;
 use tallyguard_protocol::order::{Action, ENTERED_ONLY};
 use tallyguard_serve::logging::say;
 
@@ -28,8 +30,11 @@ pub fn introduce(
 ) -> Result<Vec<String>> {
     let (cells, timeout) = (mesh.founded_cells(None)?, timeout.min(MAX_WAIT));
     let again = format!("run `tallyguard cell install --cell {}` while all serve", new.name);
-    let untold = in_parallel(cells.iter().filter(|cell| cell.name != new.name), |cell| {
-        let why = tell_of_others(mesh, cell, signer, timeout).err()?;
+    let mut known = gaps::founded_lineages(mesh)?;
+    let is_gone = |&lineage: &Lineage| gaps::gone_path(mesh, lineage).exists();
+    known.extend(gaps::unlisted_birthplaces(mesh)?.into_iter().filter(is_gone));
+    let untold = in_parallel(&cells, |cell| {
+        let why = tell_of_others(cell, &known, signer, timeout).err()?;
         Some(format!(
             "cell {} may have no record of another, so it cannot stop a mesh directory that is older \
              than that; {again} ({why:#})",
@@ -45,8 +50,13 @@ pub fn introduce(
     Ok(untold)
 }
 
-fn tell_of_others(mesh: &MeshDir, cell: &Cell, signer: &Signer, timeout: Duration) -> Result<()> {
-    let mut others = gaps::founded_lineages(mesh)?;
+fn tell_of_others(
+    cell: &Cell,
+    all: &BTreeSet<Lineage>,
+    signer: &Signer,
+    timeout: Duration,
+) -> Result<()> {
+    let mut others = all.clone();
     others.remove(&cell.rules()?.lineage());
     if others.is_empty() {
         return Ok(());
@@ -69,13 +79,14 @@ pub(crate) fn prepare_for_entries(
     timeout: Duration,
 ) -> Result<()> {
     let runs = NumberRun::in_every_cell(mesh, timeout)?;
-    let ready = births::check_are_ready(&runs);
+    let all = births::all_birthplaces(mesh, &runs)?;
+    let ready = births::check_are_ready(mesh, &runs);
     if ready.is_ok() || keys::check_may_sign(signer, "that", |_| false).is_err() {
         return ready;
     }
     for NumberRun { mut leader, view, .. } in runs {
         let cell = leader.cell().clone();
-        tell_of_others(mesh, &cell, signer, timeout)?;
+        tell_of_others(&cell, &all, signer, timeout)?;
         if !births::takes_entered_only(&view) {
             enter_registered(mesh, &cell, signer, timeout)?;
             deciding::order(&mut leader, signer, &note(ENTERED_ONLY.into()))

@@ -179,8 +179,11 @@ fn a_new_cell_starts_with_the_floors_of_the_others_even_of_one_that_is_down() {
     let status = operator.shell("tallyguard status --json || true");
     let status: serde_json::Value = serde_json::from_str(&status).unwrap();
     let floors = ["node_floor", "signer_floor", "program_floors"];
-    let floors = floors.map(|floor| status["cells"][1]["view"][floor].clone());
-    assert_eq!(floors, [json!(1), json!(1), json!([["kv", 1]])]);
+    let mut floors = floors.map(|floor| status["cells"][1]["view"][floor].clone());
+    let main = tallyguard_ops::MeshDir::open(&operator.path("mesh")).unwrap().cell(Some("main"));
+    let record = format!("tallyguard cell {}", main.unwrap().rules().unwrap().lineage());
+    floors[2].as_array_mut().unwrap().sort_by_key(|floor| floor.to_string());
+    assert_eq!(floors, [json!(1), json!(1), json!([["kv", 1], [record, 0]])]);
 }
 
 #[test]

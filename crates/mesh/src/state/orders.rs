@@ -154,9 +154,19 @@ impl StateMachine {
                 self.state.volume_limit = limit;
                 Ok(())
             }
-            Action::Destroy(_) | Action::DestroyNamed(_) => self
-                .plan_destroy(&volumes_ended_by(&order.action))
-                .and_then(|rows| self.set_all(rows)),
+            Action::Destroy(ref volumes) => {
+                self.plan_destroy(volumes).and_then(|rows| self.set_all(rows))
+            }
+            Action::DestroyNamed(ref volumes) => {
+                // The name may be live under another birthplace, which a tombstone here would not end.
+                let native = volumes.iter().filter(|it| it.born_in == self.state.lineage);
+                if let Some(stray) = native.map(MovingVolume::id).find(|&it| self.awaits_entry(it))
+                {
+                    return Err(OrderRefused::NotHere(stray));
+                }
+                self.plan_destroy(&volumes_ended_by(&order.action))
+                    .and_then(|rows| self.set_all(rows))
+            }
             Action::SetProgram { ref volumes, ref program } => {
                 self.plan_set_program(volumes, program).and_then(|rows| self.set_all(rows))
             }

@@ -28,7 +28,9 @@ fn nothing_but_an_entry_creates_a_volume_even_after_a_recovery() {
         let (caller, stray) = (cell.caller("stray"), named(&cell, &["stray"]));
         assert_eq!(ask(&mut cell, caller, claim(Record::UNBORN)), Answer::NotEntered);
         let give = Action::SetProgram { volumes: stray.clone(), program: "test".into() };
-        for action in [give, move_to(elsewhere.charter(), stray)] {
+        for action in
+            [give, Action::DestroyNamed(stray.clone()), move_to(elsewhere.charter(), stray)]
+        {
             assert_eq!(cell.order(action), Err(OrderRefused::NotHere(caller.volume)));
         }
         assert_eq!(cell.view().volumes, 2);

@@ -67,3 +67,15 @@ fn a_repeated_submit_says_what_became_of_an_order_to_a_replaced_identity() {
     mesh.operator("order submit unsent").fails(2, "never took effect");
     assert_eq!(mesh.status()["cells"][0]["view"]["volume_limit"], 50);
 }
+
+#[test]
+fn a_revocation_that_a_recovery_carried_out_is_not_called_void() {
+    let mesh = super::three_nodes();
+    mesh.operator("order revoke-machine host --yes --sequence 1 --out revocation").ok();
+    mesh.cut_power();
+    mesh.operator("order submit revocation --timeout 0.1").fails(3, "only pending");
+    mesh.plan().ok();
+    mesh.sign_and_apply();
+    assert_eq!(mesh.status()["cells"][0]["view"]["revoked_machines"].as_array().unwrap().len(), 1);
+    mesh.operator("order submit revocation").ok();
+}

@@ -9,9 +9,11 @@ use std::net::{TcpListener, TcpStream};
 use std::sync::mpsc;
 use tallyguard_mesh::LEVEL;
 use tallyguard_ops::MeshDir;
+use tallyguard_ops::document::Document;
 use tallyguard_protocol::admin::AdminRequest;
 use tallyguard_protocol::envelope::Envelope;
-use tallyguard_protocol::order::Action;
+use tallyguard_protocol::order::{Action, Order};
+use tallyguard_protocol::signed::Statement;
 use tallyguard_protocol::wire;
 
 /// Makes `old` a directory from which no cell can be reached.
@@ -77,9 +79,13 @@ fn what_a_directory_of_one_cell_signs_with_no_network_boots_no_second_volume() {
     );
     assert_does_not_boot(&mut operator);
 
+    let retire = format!("tallyguard order retire --volume logins --yes {LAPTOP}");
+    operator.shell("sed -i 's/:7409/:7401/' old/tallyguard.toml");
+    fails(&mut operator, &retire, 2, "out of date");
+
     // Nor does any order from there give it a record, once that directory has learnt of the cell.
     operator.shell("cp -r mesh/{tallyguard.toml,cells,machines} old");
-    for order in ["set-program kv --yes", "move --to second"] {
+    for order in ["retire --yes", "set-program kv --yes", "move --to second"] {
         let order = format!("tallyguard order {order} --volume logins {LAPTOP}");
         fails(&mut operator, &order, 2, "created in cell second");
     }
@@ -205,6 +211,15 @@ fn an_entry_that_was_checked_before_another_operators_is_void_when_it_arrives() 
     });
     assert!(!said.contains("signed 1 manifest"), "two birthplaces");
     assert_eq!(records(&mut operator), [before[0], 1]);
+
+    // A command that was killed leaves such a note.
+    let note = "old/cells/main/unanswered";
+    operator.shell(&format!("cp mesh/tallyguard.toml old; mkdir -p {note}"));
+    let cell = MeshDir::open(&operator.path("old")).unwrap().cell(Some("main")).unwrap();
+    let order = Order { cell: cell.charter().unwrap().id(), sequence: 1, action: Action::Skip };
+    order.create(&operator.path(&format!("{note}/order-1-{:.16}.json", order.hash()))).unwrap();
+    operator.shell(&format!("sign {LAPTOP} --new --cell second"));
+    assert_eq!(operator.shell(&format!("ls {note}")), "");
 }
 
 #[test]
@@ -221,6 +236,47 @@ fn of_two_operators_who_race_for_a_name_exactly_one_gets_it() {
         assert_says(&said, &["signed 2 manifests", "is not new"]);
     }
     assert_eq!(records(&mut operator).iter().sum::<u64>(), before[0] + 5);
+}
+
+#[test]
+fn a_cell_learns_of_a_birthplace_that_was_given_up_before_it_was_founded() {
+    let mut operator = set_up();
+    operator.shell("cp mesh/tallyguard.toml alone.toml; cp -r mesh unsigned");
+    add_a_cell(&mut operator);
+    operator.shell(&format!(
+        "sign --new --cell second; {PUT}; tallyguard order move --volume logins --to main
+        for n in 11 12 13; do stop node-$n node; done; cp alone.toml mesh/tallyguard.toml
+        find mesh/cells/second -mindepth 1 ! -name rules.json -delete; mv mesh/cells/{{second,was}}"
+    ));
+    let refusal = operator.shell("tallyguard volume list 2>&1 || true");
+    operator.shell(&format!("touch {}", refusal.split_once("the empty file").unwrap().1));
+    // The next cell has the same name and machines, and other seats.
+    operator.shell(
+        r#"printf '\n[[cell]]\nname = "second"\n' >> mesh/tallyguard.toml
+        list_seat 11 one; list_seat 12 two; list_seat 13 three
+        for n in 11 12 13; do rm -rf node-$n/{data,mesh/cells/second}; done"#,
+    );
+    operator.turn_to(RUNBOOKS, "Add a cell").rest();
+    // This copy has the new cell alone, and no trace of the name or of its birthplace.
+    operator.shell(
+        r#"tallyguard order move --volume logins --to second
+        for n in 1 2 3; do stop node-$n node; done
+        mkdir -p old/cells; cp -r mesh/{authority.json,machines,gone-*} old; cp -r mesh/cells/second old/cells
+        sed -n '/name = "second"/,$p' mesh/tallyguard.toml | sed '1i [[cell]]' > old/tallyguard.toml
+        cp -r unsigned/volumes* old"#,
+    );
+    let refusal = operator.shell(&format!("sign {LAPTOP} --new 2>&1 || true"));
+    operator.shell(&format!("touch {}", refusal.split_once("the empty file").unwrap().1));
+    fails(&mut operator, &format!("sign {LAPTOP} --new"), 2, "a cell that has been given up");
+}
+
+#[test]
+fn a_batch_that_a_full_cell_has_no_room_for_goes_to_the_others() {
+    let mut operator = with_two_cells();
+    let before = records(&mut operator);
+    operator.shell("tallyguard order volume-limit 3 --cell second; seq -f 'user-%g' 11 > names");
+    operator.shell("sign --new --volumes names");
+    assert_eq!(records(&mut operator), [before[0] + 9, 3]);
 }
 
 #[test]
