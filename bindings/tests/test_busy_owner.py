@@ -10,6 +10,9 @@ PAGES = 100
 KNOWN_ISSUE = pytest.mark.xfail(
     strict=True, raises=TimeoutError, reason="a boot cannot hold the oldest files open"
 )
+HOLDS_HALF = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a boot holds half of the free descriptors"
+)
 
 
 @pytest.mark.parametrize("descriptors", [1024, pytest.param(64, marks=KNOWN_ISSUE)])
@@ -44,3 +47,44 @@ def test_it_boots_though_a_file_goes_before_every_load(
     if "error" in answer:
         assert answer["code"] == "unavailable"
         raise TimeoutError(answer["message"])
+
+
+@pytest.mark.parametrize(
+    ("used", "kept", "opener"),
+    [
+        (180, 0, "head.open_file(*page)"),
+        (0, 180, "head.open_file(*page)"),
+        pytest.param(0, 180, "open(os.dup(0))", marks=HOLDS_HALF),
+    ],
+)
+def test_held_files_leave_the_descriptors_that_the_program_needs(
+    mesh: Mesh, launch: Launch, volume: str, used: int, kept: int, opener: str
+) -> None:
+    """The program has `used` descriptors open, and its loader opens `kept` more."""
+    owner = launch().run(
+        "import contextlib, time; from tallyguard.bare import Owner",
+        "owner, _ = Owner.open(lambda head: head.verify_empty())",
+        "def write(pages):",
+        "    draft = owner.draft(); draft.replace('diary').close()",
+        "    for page in range(pages): draft.create(f'page{page}').close()",
+        "    draft.sync(b'').advance()",
+        "for _ in range(4): write(100)",
+    )
+    owner.start("with contextlib.suppress(Fenced):", "    while True: write(0); time.sleep(0.1)")
+    launch().run(
+        "import contextlib, os, pathlib, resource, time; from tallyguard.bare import Owner",
+        "resource.setrlimit(resource.RLIMIT_NOFILE, (256, 256))",
+        f"others, heads = [os.dup(0) for _ in range({used})], []",
+        f"disk = pathlib.Path({str(mesh.folder / volume)!r})",
+        "def load(head):",
+        "    heads.append(head.counter)",
+        "    while len(heads) == 1 and any(disk.glob(f'{head.counter:016x}-*diary*')):",
+        "        time.sleep(0.01)",
+        "    with contextlib.ExitStack() as stack:",
+        f"        for page in [it for it in head.files() if it[1] != 'diary'][:{kept}]:",
+        f"            stack.enter_context({opener})",
+        "        head.open_file(head.counter, 'diary').close(); head.verify(b'')",
+        "Owner.open(load)",
+        "assert len(heads) > 1",
+    )
+    owner.guest.process.terminate()

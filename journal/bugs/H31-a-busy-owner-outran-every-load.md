@@ -1,6 +1,6 @@
 # A successor never booted beside a busy owner
 
-Status: fixed
+Status: partly fixed
 
 Found by: a tester of the clients. On the bare API, the first fix of A01 made it common.
 
@@ -10,16 +10,16 @@ Found by: a tester of the clients. On the bare API, the first fix of A01 made it
 **Cause.** The owner removed a file between the boot's listing and its read. That looked `corrupt`, and a boot fences an owner
 only after two sound looks.
 
-**Fix.** For the key-value store, a look also counts if it failed on a file on a whole way to the head, which its listing had and the
-next listing lacks. A copy that never had the file still fences nobody. The same rule failed on the bare API, which now holds the
-files open instead (H37).
+**Fix.** A bare boot holds the files open (H37).
 
 **Tests.** `a_takeover_ends_though_the_owner_replaces_the_heads_file_before_every_load` and
 `a_copy_that_keeps_up_but_lacks_a_file_that_the_loader_needs_fences_nobody`, in
-`crates/sdk/tests/bare/boots.rs`. `a_claimant_wins_though_the_owner_removes_a_file_under_every_load` in
-`crates/sdk/tests/volume/takeovers.rs`.
+`crates/sdk/tests/bare/boots.rs`.
 
-**Cost.** A key-value copy that follows the owner's writes and removals, outruns the boot twice, and is damaged further on can now fence the
-owner before it is refused. It claims nothing, so the true disk still boots.
+**Still open.** A key-value successor ends `unavailable` if the owner removes a file under nearly every load, as in 0.3.
+`known_issue_a_claimant_wins_though_the_owner_removes_a_file_under_every_load`, in `crates/sdk/tests/volume/takeovers.rs`, is expected to fail.
+
+**What failed.** Counting a look that failed on a file on a whole way to the head, which its listing had and the next listing lacks. A boot on damaged files
+then fenced the owner before it was refused, on the bare API (H37) and in the key-value store (H45).
 
 **Rejected.** Counting any look during which a file went, which lets a copy without checkpoints fence its owner.

@@ -10,17 +10,17 @@ disk, one successor in ten ended `unavailable`, and seven in eight over a link o
 **Cause.** H31 counted a look that had checked nothing. It did not count one whose file had gone before the listing. That was the usual case after a
 first refusal, since the boot then paused between the head and the listing.
 
-**Fix.** A bare boot again fences only after two looks that were sound, and sees to it that they can be. From its second round on it watches the directory while it waits for the
+**Fix.** A bare boot again fences only after two looks that were sound (see also H46), and sees to it that they can be. From its second round on it watches the directory while it waits for the
 mesh, and holds each file open, so the loader can read one that the owner has removed. No claim rests on such a look. A disk that has gone past the head gets no pause.
 
 **Tests.** `a_takeover_ends_though_the_heads_file_goes_before_the_mesh_has_answered` and the two after it, in `crates/sdk/tests/bare/boots.rs`, and
 `bindings/tests/test_busy_owner.py`.
 
-**Cost.** Such a boot uses up to half of its descriptors, and lists the directory every 0.2 ms for up to a second in each wait. The files that it holds keep their
+**Cost.** Such a boot uses up to half of its free descriptors (H47), and lists the directory every 0.2 ms for up to a second in each wait. The files that it holds keep their
 room on the disk until its loader returns. A damaged disk beside a busy owner may end `unavailable` and not `corrupt`, as in 0.3.
 
 **Still open.** A boot ends `unavailable` if, in every round, the owner removes a file that it could not hold: one of the oldest, in a state with more files than half
-its descriptors. `test_it_boots_though_a_file_goes_before_every_load[64]` is expected to fail.
+its free descriptors. `test_it_boots_though_a_file_goes_before_every_load[64]` is expected to fail.
 
 **What failed.** Also counting a look whose file went before the listing. Any look that has not verified the state can hide damage.
 

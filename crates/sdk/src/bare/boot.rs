@@ -160,10 +160,12 @@ impl Boot {
                 }
                 Err(error) => return Err(error),
             };
-            if checked.is_ok() {
+            // `Stale` comes from the names alone, so it says nothing of the files.
+            let is_whole = checked.is_ok();
+            if is_whole {
                 claimant.witness.note_write(counter_of(head.digest), 0);
             }
-            Ok((head, claimant.judge(checked)?))
+            Ok((head, claimant.judge(checked, is_whole)?))
         })?;
         if !is_sound {
             head.files.drop_look();

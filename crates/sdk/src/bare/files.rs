@@ -173,7 +173,7 @@ impl StateFiles {
         let file = self.dir.open_if_regular(&name).map_err(cannot_open)?;
         file.iter().try_for_each(|file| self.note_in_use(key, file)).map_err(Error::disk)?;
         match &mut *lock(&self.look) {
-            Some(look) => look.stand_in(&name, file).map_err(cannot_open),
+            Some(look) => look.stand_in(&self.dir, &name, file).map_err(cannot_open),
             None => Ok(file),
         }
     }

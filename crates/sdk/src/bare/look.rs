@@ -45,8 +45,13 @@ impl Look {
     }
 
     /// What the loader must read, given what has that name now.
-    pub fn stand_in(&mut self, name: &str, found: Option<File>) -> io::Result<Option<File>> {
-        let held = self.held.take(name);
+    pub fn stand_in(
+        &mut self,
+        dir: &Dir,
+        name: &str,
+        found: Option<File>,
+    ) -> io::Result<Option<File>> {
+        let held = self.held.take(dir, name);
         self.has_gone_file |= found.is_none() && held.is_some();
         let snapshot = self.snapshots.get(name).filter(|_| found.is_some());
         Ok(snapshot.map_or(Ok(None), FileSnapshot::open)?.or(found).or(held))

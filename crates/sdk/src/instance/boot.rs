@@ -11,7 +11,7 @@ use crate::disk::{DiskOp, DiskReply, FileName};
 use crate::format::Keys;
 use crate::format::chain::counter_of;
 use crate::limits::MAX_FILES;
-use crate::{Error, Refusal};
+use crate::{Code, Error, Refusal};
 use tallyguard_protocol::record::Record;
 
 /// What the outstanding disk operation is for.
@@ -33,8 +33,6 @@ pub(super) struct DiskCheck {
     stage: CheckStage,
     head: Record,
     files: Vec<FileName>,
-    /// See [`Loader::missed`].
-    missed: Option<FileName>,
 }
 
 /// The next disk operation, if the check needs one.
@@ -51,7 +49,6 @@ impl DiskCheck {
             stage: CheckStage::Listing,
             head: Record::UNBORN,
             files: Vec::new(),
-            missed: None,
         }
     }
 
@@ -77,7 +74,6 @@ impl DiskCheck {
             (CheckStage::Loading(loader), DiskReply::Bytes(bytes)) => {
                 let step = loader.resume(&self.keys, bytes);
                 claimant.witness = loader.witness;
-                self.missed = loader.missed;
                 step
             }
             (CheckStage::Syncing, reply) => {
@@ -97,7 +93,9 @@ impl DiskCheck {
         };
         self.stage = CheckStage::Syncing;
         // The files may be a copy that was never synced, and new writes will rest on it.
-        Ok(claimant.judge(checked)?.then(|| DiskOp::Sync(self.loaded.files())))
+        // The loader says `Stale` only once it has replayed all that the disk holds.
+        let is_whole = matches!(checked.as_ref().map_err(Error::code), Ok(()) | Err(Code::Stale));
+        Ok(claimant.judge(checked, is_whole)?.then(|| DiskOp::Sync(self.loaded.files())))
     }
 
     fn take_files(
@@ -111,9 +109,6 @@ impl DiskCheck {
         }
         files.sort_unstable();
         claimant.note_listing(files == self.files)?;
-        if self.missed.take().is_some_and(|file| !files.contains(&file)) {
-            claimant.note_outrun();
-        }
         let head = counter_of(self.head.digest);
         self.stage = CheckStage::Surveying(FileSurvey::new(files.clone(), head, claimant.witness));
         self.files = files;

@@ -102,21 +102,18 @@ impl Claimant {
         self.refusal.take().filter(|_| self.files_steady).map_or(Ok(()), Err)
     }
 
-    /// The last check needed a file that its listing had, that it could not read, and that this
-    /// listing lacks. So its refusal showed no damage.
-    pub fn note_outrun(&mut self) {
-        self.takeover.note_outrun();
-    }
-
     /// Whether this listing has a file of a later state than the head.
     pub fn note_disk_is_ahead(&mut self, is_ahead: bool) {
         self.takeover.disk_is_ahead = is_ahead;
     }
 
     /// Ends a check. Returns whether to sync what was checked, and then call [`Self::claim`].
-    pub fn judge(&mut self, checked: Result<(), Error>) -> Result<bool, Error> {
+    ///
+    /// `is_whole` says that it verified all of a state, if only an older one than the head. No other
+    /// check may lead to a fence, since the part that it did not read may be damaged.
+    pub fn judge(&mut self, checked: Result<(), Error>, is_whole: bool) -> Result<bool, Error> {
         let refused = checked.as_ref().err().map(Error::code);
-        self.takeover.note_disk(self.witness.sealed, matches!(refused, None | Some(Code::Stale)));
+        self.takeover.note_disk(self.witness.sealed, is_whole);
         // Another history says nothing about what this mesh has acked.
         let ahead = self.witness.check(&self.head).err().filter(|_| refused != Some(Code::Forked));
         if checked.is_ok() && self.purpose == Purpose::Verify {

@@ -46,8 +46,6 @@ enum ReadPurpose {
 pub(super) struct Loader {
     head: Record,
     pub witness: Witness,
-    /// The last file on a whole way to the head that read as empty, as one does once it has gone.
-    pub missed: Option<FileName>,
     /// The files that the walk back has not yet passed, oldest first.
     earlier: Vec<FileName>,
     beyond: Option<FileName>,
@@ -72,7 +70,6 @@ impl Loader {
         let mut loader = Self {
             head,
             witness,
-            missed: None,
             earlier: earlier.to_vec(),
             beyond: later.first().copied(),
             stretches: Vec::new(),
@@ -90,13 +87,7 @@ impl Loader {
     }
 
     pub fn resume(&mut self, keys: &Keys, bytes: Vec<u8>) -> Result<LoadStep, Error> {
-        let reading = self.reading.take().expect("a read is outstanding");
-        if let ReadPurpose::Checkpoint(cursor, _) | ReadPurpose::Log(cursor, _) = &reading
-            && bytes.is_empty()
-        {
-            self.missed = Some(cursor.file);
-        }
-        match reading {
+        match self.reading.take().expect("a read is outstanding") {
             ReadPurpose::Header(file) => self.take_header(keys, file, bytes),
             ReadPurpose::Checkpoint(cursor, hash) => self.restore(keys, cursor, hash, bytes),
             ReadPurpose::Log(cursor, to) => self.replay(keys, cursor, to, bytes),

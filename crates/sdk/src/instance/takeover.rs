@@ -22,8 +22,6 @@ pub(super) struct Takeover {
     sealed: Option<u64>,
     /// Looks that found a sound chain, longer than before and past the first head.
     gains: u32,
-    /// The last look would have been such a one, had the disk been sound.
-    has_unsound_gain: bool,
     looks_without_growth: u32,
     /// At the last look it had gone past the head.
     pub disk_is_ahead: bool,
@@ -38,15 +36,12 @@ impl Takeover {
 
     pub fn note_disk(&mut self, sealed: u64, is_sound: bool) {
         let Some(before) = self.sealed.replace(sealed) else { return };
-        let has_gained = sealed > before && Some(sealed) > self.first_head;
-        self.gains += u32::from(has_gained && is_sound);
-        self.has_unsound_gain = has_gained && !is_sound;
-        self.looks_without_growth = if sealed > before { 0 } else { self.looks_without_growth + 1 };
-    }
-
-    /// The last look failed on a file that was removed under it, as a busy owner does.
-    pub fn note_outrun(&mut self) {
-        self.gains += u32::from(std::mem::take(&mut self.has_unsound_gain));
+        if sealed > before {
+            self.looks_without_growth = 0;
+            self.gains += u32::from(is_sound && Some(sealed) > self.first_head);
+        } else {
+            self.looks_without_growth += 1;
+        }
     }
 
     /// How many ticks a disk that could not show the head gets to catch up, if any.

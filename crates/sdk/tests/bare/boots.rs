@@ -184,6 +184,45 @@ fn a_copy_that_keeps_up_but_lacks_a_file_that_the_loader_needs_fences_nobody() {
 }
 
 #[test]
+fn a_copy_that_lags_and_lacks_a_file_that_the_loader_needs_fences_nobody() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    let mut draft = owner.draft().unwrap();
+    draft.create("page").unwrap();
+    let born = draft.sync(b"").unwrap().advance().unwrap();
+    let follow = || {
+        site.copy("disk", "copy");
+        fs::remove_file(&files(&site.dir("copy"))[0]).unwrap();
+        save(&owner, "note").ok();
+    };
+    (0..2).for_each(|_| follow());
+    let refused = site.mesh.boot_bare("notes", &site.dir("copy")).unwrap().open(|head| {
+        follow();
+        load(head).and_then(|loaded| head.open(born, "page").map(|_| loaded))
+    });
+    assert!(refused.is_err());
+    owner.confirm().unwrap();
+}
+
+/// Expected to fail: it never verifies a state, so it cannot tell this copy from the last test's.
+#[test]
+#[should_panic = "Unavailable(Contested)"]
+fn known_issue_a_takeover_ends_on_a_whole_copy_that_always_lags() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    let follow = || {
+        site.copy("disk", "copy");
+        save(&owner, "note").ok();
+    };
+    (0..2).for_each(|_| follow());
+    let opened = site.mesh.boot_bare("notes", &site.dir("copy")).unwrap().open(|head| {
+        follow();
+        load(head)
+    });
+    assert_eq!(opened.unwrap().1, "note");
+}
+
+#[test]
 fn a_disk_that_proves_a_later_ack_or_claim_shows_that_the_mesh_is_behind() {
     let site = Site::new();
     let mut records = vec![site.mesh.cell().volumes.clone()];
