@@ -67,8 +67,7 @@ def test_a_signal_in_the_main_thread_releases_no_other_threads_transaction(
         "class Deadline(Exception):",
         "    def __init__(self): super().__init__('too long')",
         f"def on_signal(*_): raise {exception}",
-        # With a handler from before the call, the closure would wait for the mesh at its `BEGIN`.
-        "def handle_signal(_): signal.signal(signal.SIGUSR1, on_signal)",
+        "signal.signal(signal.SIGUSR1, on_signal)",
         "def ask(body):",
         "    try: transact(db, body)",
         "    except Exception as error: return type(error).__name__, vars(error).get('in_doubt')",
@@ -81,7 +80,7 @@ def test_a_signal_in_the_main_thread_releases_no_other_threads_transaction(
     with mesh.frozen():
         # The main thread is next in line when the first closure ends, with the worker behind it.
         python.run("start(ask, lambda _: waiting(3))", "waiting(1)", "last = start(worker)")
-        python.run("own = ask(handle_signal)", "last.join()")
+        python.run("own = ask(lambda _: None)", "last.join()")
     mesh.wait_until_healthy()
     assert python("own, said") == ((exception, None), [("Unavailable", True)])
 

@@ -15,8 +15,8 @@ a handler inside a function of the program's that a write outside `BEGIN` calls,
 - `executemany` withholds nothing.
 - No bytecode of ours runs in the hidden transaction (I01). A call from the program's own code there is refused.
 - Inside any other write outside `BEGIN`, the connection takes only queries.
-- `withhold` and `transact` confirm each statement, on the main thread of a program that has a handler of its own. Nothing
-  else tells a handler's statement from the body's.
+- `withhold` and `transact` pause their withholding for a handler. At first they confirmed each statement instead, which
+  brought I07.
 
 A handler that uses a connection whose transaction the program has asked for is part of that, as on a plain file.
 A handler's query inside a function of a write without `RETURNING` sees what the function's own would. A handler that a body sets
@@ -26,9 +26,8 @@ is part of that body.
 that writes and reads before each bytecode.
 
 **Cost.** `executemany` makes a round trip for each row, unless it is in a closure or in `withhold`: about 350 µs
-against 5 µs, on a loaded machine. Those two lose their speed
-on the main thread of a program with a handler, as under `asyncio.run`. A function, converter or row factory can no longer write
+against 5 µs, on a loaded machine.
+A function, converter or row factory can no longer write
 to its connection during a write outside `BEGIN`, or query it during one with `RETURNING`.
 
-**Not built.** Looking for a handler's frame on the stack, which a handler can defeat by dropping its arguments. Swapping the
-handlers for the length of a call, which resets their flags in the kernel.
+**Not built.** Looking for a handler's frame on the stack, which a handler can defeat by dropping its arguments.

@@ -1,5 +1,6 @@
 """For an enclave: has a signal land before each bytecode of the package in turn."""
 
+import dis
 import signal
 import sqlite3
 import sys
@@ -20,6 +21,8 @@ other = VOLUME.connect("db", isolation_level=None, timeout=0)
 db.executescript(SCHEMA)
 db.create_function("same", 1, lambda value: value)
 numbers = count(1)
+UNWINDING = ("PUSH_EXC_INFO", "CALL_INTRINSIC_1", "RERAISE")
+"""Python looks for no signal at these, on the way from a failure to its `except`."""
 
 
 class Signalled(BaseException):
@@ -89,7 +92,7 @@ def run_traced(call: Callable[[], object], at_bytecode: Callable[[], None]) -> o
     def trace(frame: Any, event: str, _: object) -> Any:
         file, name = frame.f_code.co_filename, frame.f_code.co_name
         # It has long loops, and changes nothing.
-        if "_sql_text" in file:
+        if "_sql_text" in file or name.endswith("wrap_handlers"):
             return None
         if not (file.startswith(package) or "contextlib" in file or name == "<lambda>"):
             return None
@@ -155,14 +158,44 @@ def writing(name: str) -> None:
             if number not in saved("log") or saved("t", db) != saved("t"):
                 wrong.append("uncommitted")
 
-    def withhold(*arguments: Any) -> None:
-        wrong.append("withheld")
-        plain(*arguments)
-
-    plain, tallyguard._sqlite._withhold = tallyguard._sqlite._withhold, withhold
     signal.signal(signal.SIGTERM, handler)
     raised = run_traced(CALLS[name], lambda: signal.raise_signal(signal.SIGTERM))
     assert not wrong, wrong[0]
     assert len(written) > 30 and written == saved("log")
     assert (raised is not None) == ("failed" in name), raised
     check_whole()
+
+
+def writing_between_rows() -> None:
+    """The statement calls no function of the program's, so no write may be refused."""
+    rows = iter([[1], [2]])
+    raised = run_traced(
+        lambda: db.executemany("INSERT INTO t VALUES (?)", rows),
+        lambda: db.execute("INSERT INTO log VALUES (1)").close(),
+    )
+    assert raised is None and saved("t") == {1, 2}, raised
+
+
+def failing_after_a_failure() -> None:
+    """A handler's own refusal leaves the cause of the error that is on its way out."""
+    VOLUME.close()
+
+    def count_down() -> None:
+        nonlocal left
+        left -= 1
+        frame = sys._getframe(2)
+        if left == 0 and dis.opname[frame.f_code.co_code[frame.f_lasti]] not in UNWINDING:
+            with suppress(sqlite3.Error):
+                other.execute("INSERT INTO log VALUES (1)")
+
+    def refused() -> str:
+        error = run_traced(lambda: db.execute("INSERT INTO t VALUES (1)"), count_down)
+        assert isinstance(error, sqlite3.Error)
+        return str(tallyguard.cause(error))
+
+    left = 0
+    expected = refused()
+    assert expected != "None"
+    for place in range(1, 1 - left):
+        left = place
+        assert refused() == expected, place

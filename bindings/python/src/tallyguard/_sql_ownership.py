@@ -6,14 +6,15 @@ has a recorded owner, and each call on the connection first rolls back one whose
 
 import sqlite3
 import traceback
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Generator, Iterator
 from contextlib import suppress
 from functools import partial
-from operator import call
-from threading import RLock
+from itertools import repeat
+from operator import call, itemgetter
+from threading import RLock, get_ident
 from typing import Any, NamedTuple
 
-from ._sqlite import keep_cause, start_batch, stop_batch
+from ._sqlite import keep_cause, keep_pending_cause, start_batch, stop_batch
 
 Step = Callable[[], Any]
 CLOSURE_MARK = "/* tallyguard's closure */"
@@ -100,8 +101,36 @@ class Ownership:
         (results,) = run
         return results[1]
 
+    def between_writes(self, db: sqlite3.Connection, rows: Iterator[Any]) -> Iterator[Any]:
+        """For `executemany` in `write`. No write is unfinished while that asks for a row."""
+        held: list[Any] = []
+        hold = map(held.append, map(getattr, repeat(self), repeat("writing")))
+        leave = map(call, repeat(self.setting("writing", None)))
+        resume = map(partial(setattr, self, "writing"), map(call, repeat(held.pop)))
+        # These run no bytecode, so a signal's handler never finds `writing` set between two rows.
+        steps = zip(hold, leave, self._out_of_turn(db, rows), resume, strict=False)
+        return map(itemgetter(2), steps)
+
+    def _out_of_turn(self, db: sqlite3.Connection, rows: Iterator[Any]) -> Iterator[Any]:
+        """A generator may wait for another thread that uses the connection."""
+        turn: Any = self.turn
+        # A signal would end a wait in `acquire`. `threading.Condition` avoids that likewise.
+        ways = partial(turn.acquire, False), partial(turn._acquire_restore, (1, get_ident()))
+        while True:
+            retaking = map(call, ways)
+            try:
+                turn.release()
+                row = next(rows)
+            except StopIteration:
+                return
+            finally:
+                any(retaking)
+            self.settle(db)
+            yield row
+
     def settle(self, db: sqlite3.Connection) -> None:
         """Finishes what an earlier call has left. If this fails, no statement may run."""
+        keep_pending_cause()
         if self.owner is None and not self.owes_begin:
             return
         with self.turn:

@@ -1,0 +1,18 @@
+# A handler's failed statement erased the cause of a commit in doubt
+
+Status: fixed
+
+Found by: a tester of the fixes of I01 to I05
+
+**How it showed.** A signal came while `commit` waited in an outage, and its handler's write failed too. The commit landed, but
+`cause` gave None.
+
+**Cause.** The thread has room for one cause, and the handler ran before the first was moved to its exception.
+
+**Fix.** Each call of a `tallyguard.Connection`, and each closure, first does that move for the exceptions that are being
+handled.
+
+**Tests.** `test_a_handlers_statement_and_the_call_around_it_do_not_disturb_each_other`, in
+`bindings/tests/sqlite/test_signals.py`.
+
+**Cost.** None.
