@@ -25,7 +25,7 @@ that nobody will get the error.
 of its task, gave `gather` and `shield` a copy to see whether they kept it, and ended the instance if the error was freed first or its task
 cancelled. A success waited six turns of the loop while a refusal was unread, so that a task's callbacks could drop it first. That took three functions in C.
 
-It caught 12 of the 17 cases, but not the commonest, a dropped task whose own coroutine awaits the write. And it harmed programs that
+It caught 13 of the 17 cases, but not the commonest, a dropped task whose own coroutine awaits the write. And it harmed programs that
 read every result: their callers resumed out of order (H41), and their instances were ended (H42). Both came from guessing what `asyncio`
 does with an error, and when, so it was removed.
 

@@ -10,7 +10,7 @@ loop. It also ended when a program waited for a task, cancelled it, and then ask
 **Cause.** An error counted as unread if it was freed on the loop's thread outside a task, which is where callbacks run. Cancelling a task
 that had ended counted as dropping its error, which the task still had.
 
-**Fix.** The package no longer follows an error past its task (H35).
+**Fix.** The package no longer follows an error past its task (H35). `tg_refusal` and its three functions are gone from C.
 
 **Tests.** The cases `thread-safe-callback`, `from-another-loop` and `read-once-cancelled` of `test_the_instance_goes_on_if_the_program_gets_the_error`, in
 `bindings/tests/test_unread_tasks.py`. The second showed only by a race, which it does not force.

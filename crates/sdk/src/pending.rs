@@ -104,11 +104,6 @@ impl CallWatch {
         self.call.as_ref().is_none_or(|(driver, it)| driver.poll_call(*it, waker).is_ready())
     }
 
-    /// Another watch on the call, if that is a write which the volume has refused.
-    pub fn refusal(&self) -> Option<Self> {
-        Some(Self { call: None, refused_by: Some(self.refused_by.clone()?) })
-    }
-
     /// Says that the program will never see the result. A refused write then ends the instance.
     ///
     /// # Errors

@@ -8,7 +8,7 @@ use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
-use tallyguard_sdk::{CallWatch, ScanPage};
+use tallyguard_sdk::{CallWatch, Error, ScanPage};
 
 /// What a call that succeeds gives.
 pub(super) enum CallValue {
@@ -91,11 +91,11 @@ impl Calls {
         self.watch_oldest();
     }
 
-    /// The latest call with this context.
-    pub fn find(&self, context: usize) -> Option<&CallWatch> {
+    /// Abandons the latest call with this context.
+    pub fn abandon(&self, context: usize) -> Result<(), Error> {
         let given = self.given.iter().map(|(context, watch)| (*context, watch));
         let mut known = given.chain(self.calls.iter().map(|call| (call.context, &call.watch)));
-        known.rfind(|it| it.0 == context).map(|(_, watch)| watch)
+        known.rfind(|it| it.0 == context).map_or(Ok(()), |(_, watch)| watch.abandon())
     }
 
     /// Has the descriptor become readable once the oldest call has ended, which may be now.

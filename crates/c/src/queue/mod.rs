@@ -1,7 +1,6 @@
 //! Calls that do not block: each starts on a queue, which gives its result back later.
 
 mod calls;
-mod refusal;
 mod start;
 mod turns;
 
@@ -14,7 +13,7 @@ use calls::{CallFuture, CallResult, CallValue, Calls};
 use std::ffi::{c_int, c_void};
 use std::ptr::{null_mut, with_exposed_provenance_mut};
 use std::sync::Mutex;
-use tallyguard_sdk::{CallWatch, Error, Volume};
+use tallyguard_sdk::{Error, Volume};
 
 /// Calls that have started and whose results have not been taken. Give it to tg_queue_free.
 pub struct tg_queue {
@@ -189,12 +188,7 @@ pub unsafe extern "C" fn tg_queue_abandon(
     context: *mut c_void,
     error: *mut tg_error,
 ) -> tg_code {
-    unsafe {
-        report(error, || {
-            let queue = handles::get(queue)?;
-            Ok(lock(&queue.calls).find(context.addr()).map_or(Ok(()), CallWatch::abandon)?)
-        })
-    }
+    unsafe { report(error, || Ok(lock(&handles::get(queue)?.calls).abandon(context.addr())?)) }
 }
 
 /// Frees the queue and its descriptor. Its writes go on, and nothing will say how they ended.
