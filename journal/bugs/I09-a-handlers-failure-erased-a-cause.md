@@ -1,6 +1,6 @@
 # A handler's failed statement erased the cause of a commit in doubt
 
-Status: fixed
+Status: partly fixed
 
 Found by: a tester of the fixes of I01 to I05
 
@@ -16,3 +16,7 @@ handled.
 `bindings/tests/sqlite/test_signals.py`.
 
 **Cost.** None.
+
+**Still open.** A handler that fails on a blob, or on a plain `sqlite3.Connection` or `sqlite3.Cursor`, calls nothing of the
+package, and still replaces the cause. `test_known_issue_a_handlers_plain_cursor_leaves_the_cause_of_a_failure` shows it.
+Not tried: taking the cause in the first call of each `except`, before Python looks for a signal.

@@ -176,7 +176,7 @@ def writing_between_rows() -> None:
     assert raised is None and saved("t") == {1, 2}, raised
 
 
-def failing_after_a_failure() -> None:
+def failing_after_a_failure(cursor: Callable[..., Any] = tallyguard.Connection.cursor) -> None:
     """A handler's own refusal leaves the cause of the error that is on its way out."""
     VOLUME.close()
 
@@ -185,8 +185,10 @@ def failing_after_a_failure() -> None:
         left -= 1
         frame = sys._getframe(2)
         if left == 0 and dis.opname[frame.f_code.co_code[frame.f_lasti]] not in UNWINDING:
-            with suppress(sqlite3.Error):
-                other.execute("INSERT INTO log VALUES (1)")
+            try:
+                cursor(other).execute("INSERT INTO log VALUES (1)")
+            except sqlite3.Error as error:
+                tallyguard.cause(error)
 
     def refused() -> str:
         error = run_traced(lambda: db.execute("INSERT INTO t VALUES (1)"), count_down)

@@ -189,6 +189,12 @@ def test_a_handlers_statement_and_the_call_around_it_do_not_disturb_each_other(
     launch().run(Path(__file__).with_name("every_bytecode.py").read_text(), check)
 
 
+@pytest.mark.xfail(strict=True, reason="a thread has room for one cause")
+def test_known_issue_a_handlers_plain_cursor_leaves_the_cause_of_a_failure(launch: Launch) -> None:
+    source = Path(__file__).with_name("every_bytecode.py").read_text()
+    launch().run(source, "failing_after_a_failure(sqlite3.Cursor)")
+
+
 def test_a_handlers_exception_comes_out_while_executemany_waits_for_its_turn(
     launch: Launch,
 ) -> None:
