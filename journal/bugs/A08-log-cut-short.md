@@ -16,7 +16,7 @@ plan that needs it takes the signers' explicit word.
 
 The review proposed to search the same segment only, because a power cut during a restarting checkpoint also leaves a
 later frame. That misses a damaged last frame of a segment, and a missing segment. So the reader recognises the restart
-instead: one frame, whose number is skipped but whose place is not.
+instead: one frame, whose number is skipped but whose place is not. I20 narrows that to logs without trailers.
 
 **Tests.** `crates/node/src/log/tests/damage.rs`, `a_log_with_a_flipped_bit_counts_only_on_the_signers_word`, and
 `a_log_with_a_file_that_cannot_be_read_is_not_offered_in_part`

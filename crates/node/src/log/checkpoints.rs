@@ -1,7 +1,7 @@
 //! Writes checkpoints in the background, and then clears away what they replace.
 
 use super::Loggable;
-use super::blocks::{RequiredFile, create_file, write_large};
+use super::blocks::{RequiredFile, create_file, sync_names, write_large};
 use super::format::{CheckpointPiece, FileCipher, Frame, FramePosition, LogKeys};
 use super::names::LogFileKind;
 use super::record_files::{PendingRecords, RecordFiles};
@@ -69,6 +69,10 @@ impl<R: Loggable> Checkpointer<R> {
         let mut carry_out = move |CheckpointJob::<R> { number, checkpoint, replaces, awaited }| {
             let written = write(&dir, &keys, number, checkpoint, &mut files, awaited)?;
             dir.remove(&keys.name(LogFileKind::Checkpoint, number - 1).to_string())?;
+            // Or a power cut could bring it back, to pass for the log if this one is damaged.
+            if awaited {
+                sync_names(&dir.prepare_sync()?)?;
+            }
             files.remove_replaced(&dir, &keys, awaited)?;
             replaces.into_iter().try_for_each(|segment| recycler.recycle(segment))?;
             Ok(written)

@@ -6,7 +6,7 @@
 use super::blocks::BLOCK;
 use super::format::{CutShort, FileCipher, FoundFrame, FramePosition, LogKeys, NoFrame};
 use super::names::{LogFileKind, LogFileName};
-use super::segments::{SEGMENT_SIZE, has_room};
+use super::segments::SEGMENT_SIZE;
 use std::fs::File;
 use std::io::ErrorKind;
 use std::ops::RangeInclusive;
@@ -36,25 +36,25 @@ pub fn check_is_end(dir: &Dir, keys: &LogKeys, at: FramePosition) -> Result<(), 
     if !next.is_whole()? && (has_begun(&next)? || has_later) {
         return Err(CutShort::Damaged(next.name));
     }
-    if ends_at_a_restart(&this, &next, at)? {
-        return Ok(());
-    }
+    let vouched_for = match next.has_trailer_after(0, at.frame)? {
+        true => Some(next.name),
+        false => this.has_trailer_after(at.offset, at.frame)?.then_some(this.name),
+    };
+    let excused = if vouched_for.is_none() { early_frame(&this, &next, at)? } else { None };
     // A frame takes at least one block, which bounds the number that each block can hold.
     let mut passed = 0;
     for (segment, start) in [(&this, at.offset), (&next, 0)] {
         for offset in (start..SEGMENT_SIZE).step_by(BLOCK) {
             let numbers = at.frame + 1..=at.frame + passed + MAX_SKIPPED;
-            if segment.find(offset, numbers)?.is_some() {
+            if segment.find(offset, numbers)?.is_some() && excused != Some((segment.name, offset)) {
                 let is_hole_in_next = offset > 0 && segment.name == next.name;
                 return Err(CutShort::Damaged(if is_hole_in_next { next.name } else { this.name }));
             }
             passed += 1;
         }
     }
-    for (segment, start) in [(&next, 0), (&this, at.offset)] {
-        if segment.has_trailer_after(start, at.frame)? {
-            return Err(CutShort::Damaged(segment.name));
-        }
+    if let Some(name) = vouched_for {
+        return Err(CutShort::Damaged(name));
     }
     let Some(later) = files.into_iter().filter(is_later).map(|file| file.number).min() else {
         return Ok(());
@@ -66,19 +66,21 @@ pub fn check_is_end(dir: &Dir, keys: &LogKeys, at: FramePosition) -> Result<(), 
     }
 }
 
-/// A restart writes the rest of its group before its checkpoint, and acks none of it until then.
-/// That frame skips a number but no room.
-fn ends_at_a_restart(
+/// Releases up to 0.3 wrote the rest of a restart's group before its checkpoint, and acked none of it
+/// until then. That frame skips a number but no room. Returns its file and offset.
+fn early_frame(
     this: &SegmentFile,
     next: &SegmentFile,
     at: FramePosition,
-) -> Result<bool, CutShort> {
-    let numbers = || at.frame..=at.frame + MAX_SKIPPED;
-    if let Some(found) = this.find(at.offset, numbers())? {
-        return Ok(found.frame > at.frame && this.is_last(found, at.offset)?);
+) -> Result<Option<(LogFileName, u64)>, CutShort> {
+    let numbers = || at.frame + 1..=at.frame + MAX_SKIPPED;
+    if this.find(at.offset, numbers())?.is_some() {
+        return Ok(Some((this.name, at.offset)));
     }
-    let Some(found) = next.find(0, numbers())? else { return Ok(false) };
-    Ok(found.frame > at.frame && !has_room(at.offset, found.size()) && next.is_last(found, 0)?)
+    // Those releases kept no room for a trailer.
+    let did_not_fit = |found: FoundFrame| at.offset > 0 && at.offset + found.size() > SEGMENT_SIZE;
+    let is_early = next.find(0, numbers())?.is_some_and(did_not_fit) && !this.has_remains_of(at)?;
+    Ok(is_early.then_some((next.name, 0)))
 }
 
 struct SegmentFile {
@@ -108,6 +110,14 @@ impl SegmentFile {
         }
     }
 
+    fn has_remains_of(&self, at: FramePosition) -> Result<bool, CutShort> {
+        let Some(file) = &self.file else { return Ok(false) };
+        match self.cipher.nearly_finds(file, at.offset, at.frame) {
+            Err(NoFrame::Io(why)) => Err(CutShort::Io(self.name, why)),
+            found => Ok(found.unwrap_or(false)),
+        }
+    }
+
     /// Whether a block from `start` on says that `frame` was synced.
     fn has_trailer_after(&self, start: u64, frame: u64) -> Result<bool, CutShort> {
         let Some(file) = &self.file else { return Ok(false) };
@@ -130,9 +140,5 @@ impl SegmentFile {
 
     fn is_whole(&self) -> Result<bool, CutShort> {
         Ok(self.length()? >= SEGMENT_SIZE)
-    }
-
-    fn is_last(&self, found: FoundFrame, offset: u64) -> Result<bool, CutShort> {
-        Ok(self.find(offset + found.size(), found.frame + 1..=found.frame + 1)?.is_none())
     }
 }

@@ -233,6 +233,18 @@ impl FileCipher {
         Ok(FoundFrame { offset, frame, length: length as usize })
     }
 
+    /// Whether the header at `offset` is that of `frame`, but for one byte at most.
+    pub fn nearly_finds(&self, file: &File, offset: u64, frame: u64) -> Result<bool, NoFrame> {
+        let mut header = [0; HEADER_LEN];
+        read_at(file, &mut header, offset)?;
+        let mut repairs = (1..HEADER_LEN).flat_map(|at| (0..=u8::MAX).map(move |byte| (at, byte)));
+        Ok(repairs.any(|(at, byte)| {
+            let mut copy = header;
+            copy[at] = byte;
+            self.open(BlockNumber(frame, LENGTH), &mut copy[1..]).is_ok()
+        }))
+    }
+
     pub fn read_found<T: DeserializeOwned>(
         &self,
         file: &File,

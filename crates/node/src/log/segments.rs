@@ -4,7 +4,7 @@
 //! So a new segment is filled with zeros, and a spent one is renamed and used again: its old frames
 //! do not open under its new name's key.
 
-use super::blocks::{AlignedBuffer, BLOCK, RequiredFile, create_file, sync_names, write_gently};
+use super::blocks::{AlignedBuffer, RequiredFile, create_file, sync_names, write_gently};
 use super::format::{FileCipher, LogKeys};
 use super::names::{LogFileKind, LogFileName};
 use crate::threads::spawn;
@@ -19,11 +19,6 @@ use tallyguard_enclave::Dir;
 /// two checkpoints, and twice that if one is skipped.
 pub const MAX_SPENT: usize = 40;
 const FILL_STEP: usize = 256 << 10;
-
-/// Whether a frame of `size` fits at `offset`, with its trailer.
-pub fn has_room(offset: u64, size: u64) -> bool {
-    offset + size + BLOCK as u64 <= SEGMENT_SIZE
-}
 
 pub struct Segment {
     pub name: LogFileName,

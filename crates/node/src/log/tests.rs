@@ -1,5 +1,6 @@
 mod damage;
 pub mod failed_syncs;
+mod power_cuts;
 mod record_files;
 
 use super::blocks::BLOCK;
@@ -409,10 +410,10 @@ fn a_checkpoint_whose_run_never_started_does_not_run_on_into_the_next() {
     run.commit(vec![LogJob::Append { sequence_number: 6, record: record(6) }]).unwrap();
 
     fs::write(first, kept).unwrap();
-    for (checkpoint, held) in [(0, vec![record(1)]), (1, vec![record(5), record(6)])] {
-        let read = read::<Loggable>(&dir, &keys, &[checkpoint].into(), NODE_LOG);
-        assert_eq!(read.map(Result::unwrap).collect::<Vec<_>>(), held);
-    }
+    let from = |number| read::<Loggable>(&dir, &keys, &[number].into(), NODE_LOG);
+    assert_eq!(from(1).map(Result::unwrap).collect::<Vec<_>>(), [record(5), record(6)]);
+    let held: Vec<_> = from(0).collect();
+    assert!(matches!(&held[..], [Ok((1, _)), Err(CutShort::Damaged(_))]), "{held:?}");
 }
 
 #[test]

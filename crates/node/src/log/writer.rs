@@ -4,12 +4,12 @@
 //! without writing anything. So no file is written again after an error: the next run has its own.
 
 use super::Loggable;
-use super::blocks::{AlignedBuffer, BLOCK, RequiredFile, sync_data};
+use super::blocks::{AlignedBuffer, BLOCK, RequiredFile, sync_data, sync_names};
 use super::checkpoints::{self, CheckpointJob, Checkpointer, NextCheckpoint};
 use super::format::{FileCipher, Frame, FramePosition, LogKeys};
 use super::names::{LogFileKind, LogFileName};
 use super::record_files::{PendingRecords, RecordFiles, RecordSource};
-use super::segments::{MAX_SPENT, SEGMENT_SIZE, Segment, Stock, has_room};
+use super::segments::{MAX_SPENT, SEGMENT_SIZE, Segment, Stock};
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -29,7 +29,8 @@ pub enum LogJob<R> {
     Probe {
         sequence_number: u64,
     },
-    /// Sums up the log so far. Nothing waits for it, and it is skipped if one is being written.
+    /// Sums up the log so far. Nothing waits for it, and it is skipped if one is being written,
+    /// or if its group has a [`Self::Replace`] before it.
     Compact(R),
     /// Goes into a file of records before the next checkpoint that is not skipped.
     StoreRecords(Box<dyn RecordSource<R>>),
@@ -81,8 +82,11 @@ impl Opening {
                 && file.kind != LogFileKind::Owner
                 && ![newest, records].contains(file)
         };
-        for file in LogFileName::list(dir)?.into_iter().filter(is_replaced) {
-            dir.remove(&file.to_string())?;
+        let replaced: Vec<_> = LogFileName::list(dir)?.into_iter().filter(is_replaced).collect();
+        replaced.iter().try_for_each(|file| dir.remove(&file.to_string()))?;
+        // Or a power cut could bring them back, to pass for the log if this checkpoint is damaged.
+        if !replaced.is_empty() {
+            sync_names(&dir.prepare_sync()?)?;
         }
         Ok(Self { name: newest, required: written, files })
     }
@@ -164,7 +168,7 @@ impl<R: Loggable> LogWriter<R> {
                     self.probe()?;
                     last_sequence_number = Some(sequence_number);
                 }
-                LogJob::Compact(_) if busy => {}
+                LogJob::Compact(_) if busy || awaited => {}
                 LogJob::Compact(record) => {
                     self.append(&appended[written..])?;
                     written = appended.len();
@@ -179,7 +183,6 @@ impl<R: Loggable> LogWriter<R> {
                 }
             }
         }
-        self.append(&appended[written..])?;
         if let Some(checkpoint) = checkpoint {
             let resume = checkpoint.resume;
             let spent = self.segments.partition_point(|old| old.name.number < resume.segment);
@@ -191,6 +194,7 @@ impl<R: Loggable> LogWriter<R> {
             self.checkpointer.wait()?;
         }
         // After the checkpoint, or a power cut would leave it beyond the gap of a restart.
+        self.append(&appended[written..])?;
         if (self.next.segment, self.next.offset) != (start.segment, start.offset) {
             self.write_trailer(0, self.next.offset)?;
         }
@@ -261,6 +265,11 @@ impl<R: Loggable> LogWriter<R> {
         file.write_all_at(cipher.seal_trailer(self.next.frame, &mut self.trailer), offset)?;
         sync_data(file)
     }
+}
+
+/// Whether a frame of `size` fits at `offset`, with its trailer.
+fn has_room(offset: u64, size: u64) -> bool {
+    offset + size + BLOCK as u64 <= SEGMENT_SIZE
 }
 
 fn open_segment(segments: &[Segment], back: usize) -> (&File, &FileCipher) {

@@ -10,7 +10,11 @@ const HEADER: u64 = 5;
 const BODY: u64 = 30;
 
 fn flip(log: &Written, segment: u64, offset: u64) {
-    let (file, mut byte) = (log.edit(LogFileKind::Segment, segment), [0]);
+    flip_in(&log.edit(LogFileKind::Segment, segment), offset);
+}
+
+pub fn flip_in(file: &File, offset: u64) {
+    let mut byte = [0];
     file.read_exact_at(&mut byte, offset).unwrap();
     file.write_all_at(&[byte[0] ^ 1], offset).unwrap();
 }
@@ -74,7 +78,7 @@ fn a_long_run_of_zeros_is_damage() {
 }
 
 #[test]
-fn a_power_cut_before_a_restarts_checkpoint_leaves_no_damage() {
+fn a_frame_after_a_restart_without_its_checkpoint_is_damage_unless_no_trailer_follows() {
     for frames in [2, 7] {
         let mut log = Written::honest();
         log.append(frames, LARGE);
@@ -88,6 +92,16 @@ fn a_power_cut_before_a_restarts_checkpoint_leaves_no_damage() {
         assert_eq!(log.read(), [50, 51]);
         fs::rename(backup, log.path(LogFileKind::Checkpoint, 0)).unwrap();
         log.edit(LogFileKind::Checkpoint, 1).set_len(0).unwrap();
+        assert_eq!(log.read_damaged(), numbers(0..=frames));
+
+        // What a power cut before the checkpoint left of a log of release 0.3.
+        let trailers = match frames {
+            2 => vec![(0, 3 * LARGE_FRAME)],
+            _ => vec![(0, 7 * LARGE_FRAME), (1, LARGE_FRAME)],
+        };
+        for (segment, offset) in trailers {
+            log.edit(LogFileKind::Segment, segment).write_all_at(&[0; BLOCK], offset).unwrap();
+        }
         assert_eq!(log.read(), numbers(0..=frames));
     }
 }

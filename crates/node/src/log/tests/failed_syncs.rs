@@ -5,11 +5,13 @@ use std::collections::BTreeMap;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::MetadataExt;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::SystemTime;
 
 /// An inode and its time of birth, since inodes are used again.
 type Inode = (u64, SystemTime);
+
+pub(super) type SyncedFiles = BTreeMap<std::ffi::OsString, Arc<Vec<u8>>>;
 
 /// What a power cut would leave of one directory.
 #[derive(Default)]
@@ -17,15 +19,17 @@ struct Durable {
     directory: PathBuf,
     syncs_before_failure: isize,
     names: BTreeMap<std::ffi::OsString, Inode>,
-    contents: BTreeMap<Inode, Vec<u8>>,
+    contents: BTreeMap<Inode, Arc<Vec<u8>>>,
     /// A later sync of these succeeds, and writes nothing.
     failed: Vec<Inode>,
     /// If there is a list, it gets what a power cut before each sync would leave.
     cuts: Option<Vec<tempfile::TempDir>>,
+    /// The same, if no removal reaches the disk before its directory is synced.
+    history: Option<Vec<SyncedFiles>>,
 }
 
 static WATCHED: Mutex<Option<Durable>> = Mutex::new(None);
-static ONE_TEST_AT_A_TIME: Mutex<()> = Mutex::new(());
+pub(super) static ONE_TEST_AT_A_TIME: Mutex<()> = Mutex::new(());
 
 fn inode(metadata: fs::Metadata) -> Inode {
     (metadata.ino(), metadata.created().unwrap())
@@ -42,6 +46,8 @@ pub fn intercept(file: impl AsFd) -> io::Result<()> {
         let left = disk.cut_power();
         disk.cuts.get_or_insert_default().push(left);
     }
+    let synced_files = disk.synced_files();
+    disk.history.iter_mut().for_each(|history| history.push(synced_files.clone()));
     disk.syncs_before_failure -= 1;
     if disk.syncs_before_failure == -1 {
         disk.failed.push(synced);
@@ -50,7 +56,7 @@ pub fn intercept(file: impl AsFd) -> io::Result<()> {
     if path == disk.directory {
         disk.names = disk.list();
     } else if !disk.failed.contains(&synced) {
-        disk.contents.insert(synced, fs::read(link)?);
+        disk.contents.insert(synced, fs::read(link)?.into());
     }
     Ok(())
 }
@@ -61,11 +67,16 @@ impl Durable {
         fs::read_dir(&self.directory).unwrap().flatten().filter_map(named).collect()
     }
 
+    fn synced_files(&self) -> SyncedFiles {
+        let contents = |file| self.contents.get(file).cloned().unwrap_or_default();
+        self.names.iter().map(|(name, file)| (name.clone(), contents(file))).collect()
+    }
+
     /// Every removal has reached the disk, and no name or byte that was not synced.
     fn cut_power(&self) -> tempfile::TempDir {
         let (left, present) = (tempfile::tempdir().unwrap(), self.list());
         for (name, file) in self.names.iter().filter(|(name, _)| present.contains_key(*name)) {
-            let contents = self.contents.get(file).map_or(&[][..], Vec::as_slice);
+            let contents = self.contents.get(file).map_or(&[][..], |it| it.as_slice());
             fs::write(left.path().join(name), contents).unwrap();
         }
         left
@@ -98,9 +109,23 @@ fn watch(written: &Written, syncs_before_failure: isize, cuts: Option<Vec<tempfi
     let mut watched = WATCHED.lock().unwrap();
     disk.names = disk.list();
     for (name, file) in &disk.names {
-        disk.contents.insert(*file, fs::read(disk.directory.join(name)).unwrap());
+        disk.contents.insert(*file, fs::read(disk.directory.join(name)).unwrap().into());
     }
     *watched = Some(disk);
+}
+
+pub(super) fn record_history(written: &Written) {
+    watch(written, isize::MAX, None);
+    WATCHED.lock().unwrap().as_mut().unwrap().history = Some(Vec::new());
+}
+
+/// What was on the disk before each sync since the last call, and then what is now.
+pub(super) fn take_history() -> Vec<SyncedFiles> {
+    let mut watched = WATCHED.lock().unwrap();
+    let disk = watched.as_mut().unwrap();
+    let mut history = disk.history.replace(Vec::new()).unwrap();
+    history.push(disk.synced_files());
+    history
 }
 
 #[test]
