@@ -45,3 +45,10 @@ pub fn old_kv(operator: &Rehearsal, release: &Path, volume: &str) -> Command {
 pub fn assert_says(printed: &str, words: &str, times: usize) {
     assert_eq!(printed.matches(words).count(), times, "{words:?} in:\n{printed}");
 }
+
+#[test]
+fn todays_binary_gives_another_version_than_release_0_3() {
+    let Some(release) = binary_of("0.3") else { return };
+    let version = |binary: &Path| Command::new(binary).arg("--version").output().unwrap().stdout;
+    assert_ne!(version(&release), version(Path::new(BINARY)));
+}
