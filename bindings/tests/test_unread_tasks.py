@@ -94,11 +94,18 @@ READ = {
 }
 
 
-@pytest.mark.xfail(strict=True, reason="a known issue: nothing shows who reads a task's error")
+class WentOn(Exception):
+    """The known issue, as opposed to any other failure of the test."""
+
+
+@pytest.mark.xfail(strict=True, raises=WentOn, reason="nothing shows who reads a task's error")
 @pytest.mark.parametrize("case", UNREAD.values(), ids=UNREAD)
 def test_no_call_succeeds_once_nobody_can_read_a_refusal(launch: Launch, case: str) -> None:
     python = launch().run(*PRELUDE, f"async def case():\n    {case}")
-    assert python("run(main())") == "ended"
+    outcome = python("run(main())")
+    if outcome == "succeeded":
+        raise WentOn
+    assert outcome == "ended"
 
 
 @pytest.mark.parametrize("case", READ.values(), ids=READ)

@@ -249,3 +249,102 @@ def test_a_block_on_the_wrong_thread_leaves_the_transaction_alone(launch: Launch
     )
     assert python.failure("ThreadPoolExecutor().submit(block).result()")
     assert python("hasattr(db, '__exit__')", "db.commit()", STORED) == [1]
+
+
+def test_a_kept_exit_ends_every_block(launch: Launch) -> None:
+    python = launch().run(
+        *CONNECT,
+        "db.executescript('PRAGMA foreign_keys = ON; CREATE TABLE parent (id PRIMARY KEY);'",
+        "    'CREATE TABLE child (id REFERENCES parent DEFERRABLE INITIALLY DEFERRED)')",
+        "class Kept: __enter__, __exit__ = db.__enter__, staticmethod(db.__exit__)",
+    )
+    for n in range(3):
+        block = f"with Kept(): db.execute('BEGIN'); db.execute('INSERT INTO t VALUES ({n})')"
+        assert python.failure(f"{block}; db.execute('INSERT INTO child VALUES (1)')")
+        assert python.failure(f"{block}; 1 / 0")["error"] == "ZeroDivisionError"
+        assert python(block, f"db.in_transaction, {STORED}") == (False, [*range(n + 1)])
+
+
+@pytest.mark.parametrize("block", ["with ExitStack() as it: it.enter_context(db);", "with db:"])
+def test_a_failed_block_is_not_committed_if_its_exit_is_looked_up_late(
+    launch: Launch, block: str
+) -> None:
+    python = launch().run(
+        *CONNECT,
+        "from contextlib import ExitStack",
+        "class Own(sqlite3.Connection):",
+        "    def __exit__(self, *outcome): return super().__exit__(*outcome)",
+        "db = v.connect('db', factory=Own)",
+        OPEN_QUERY,
+    )
+    python.failure(f"{block} {INSERT}; db.interrupt(); 1 / 0")
+    assert python.failure("rows.close(); sqlite3.Cursor(db).execute('COMMIT')")
+    assert python(STORED) == []
+
+
+def test_a_closure_needs_no_import(launch: Launch) -> None:
+    python = launch().run(
+        *CONNECT,
+        "import sys; from unittest.mock import patch",
+        # This is what a finalizer finds as Python exits.
+        "with patch.object(sys, 'meta_path', None), patch.dict(sys.modules):",
+        "    del sys.modules['tallyguard._sql_connection']",
+        f"    transact(db, lambda db: {INSERT}.rowcount)",
+    )
+    assert python(STORED) == [1]
+
+
+def test_a_rollback_leaves_the_cause_of_a_wrapped_error(mesh: Mesh, launch: Launch) -> None:
+    python = launch(timeout=2).run(
+        *CONNECT,
+        "def load():",
+        "    try: sqlite3.Cursor(db).execute('SELECT * FROM t')",
+        "    except sqlite3.Error as error: raise sqlite3.DatabaseError from error",
+        "def why():",
+        "    try: load()",
+        "    except sqlite3.Error as error: db.rollback(); return type(cause(error)).__name__",
+    )
+    with mesh.frozen():
+        found = python("why()")
+    mesh.wait_until_healthy()
+    assert found == "Unavailable"
+
+
+def test_a_handlers_reset_holds_while_a_body_swaps_handlers(launch: Launch) -> None:
+    python = launch().run(
+        "import ctypes, signal; from tallyguard import _sql_intruders as intruders",
+        "signal.signal(signal.SIGUSR1, lambda number, _: signal.signal(number, signal.SIG_DFL))",
+        "plain, action = intruders._sigaction, (ctypes.c_uint64 * 64)()",
+        "def cut_into(number, new, old):",
+        "    if new and number == signal.SIGUSR1: signal.raise_signal(number)",
+        "    plain(number, new, old)",
+        "intruders._sigaction = cut_into; withhold(int)",
+        "ctypes.CDLL(None).sigaction(signal.SIGUSR1, None, action)",
+    )
+    assert python("action[0], int(signal.getsignal(signal.SIGUSR1))") == (0, 0)
+
+
+class FinalizerRefused(Exception):
+    """The known issue, as opposed to any other failure of the test."""
+
+
+@pytest.mark.xfail(
+    strict=False, raises=FinalizerRefused, reason="Python 3.11 collects inside sqlite3's calls"
+)
+def test_known_issue_a_finalizer_may_write_wherever_the_collector_starts(launch: Launch) -> None:
+    python = launch().run(
+        *CONNECT,
+        "import gc; refusals = []",
+        "class Session:",
+        "    def __init__(self): self.me = self",
+        "    def __del__(self):",
+        "        try: db.execute('INSERT INTO t SELECT count(*) FROM t')",
+        "        except sqlite3.Error as error: refusals.append(str(error))",
+        "for allocations in range(1, 60):",
+        "    gc.set_threshold(10_000); gc.collect(0); Session(); gc.set_threshold(allocations)",
+        "    db.execute(f'DELETE FROM t WHERE v = -{allocations}')",
+        "gc.collect()",
+    )
+    if any("in the middle of a write" in it for it in python("refusals")):
+        raise FinalizerRefused
+    assert python(STORED) == list(range(59))

@@ -64,6 +64,9 @@ def _replace(number: int, old: object, new: object) -> None:
     finally:
         if _signal.getsignal(number) is new:
             _sigaction(number, action, None)
+            if (latest := _signal.getsignal(number)) is not new:
+                # A handler has just set that, perhaps before the kernel got the old action back.
+                _signal.signal(number, latest)
     if found is not old:
         # A handler has just set that.
         _signal.signal(number, found)

@@ -8,6 +8,7 @@ import sqlite3
 import traceback
 from collections.abc import Callable, Generator, Iterator
 from contextlib import suppress
+from ctypes import c_uint64
 from functools import partial
 from itertools import repeat
 from operator import call, itemgetter
@@ -58,6 +59,8 @@ class Ownership:
         self.owner: Owner | None = None
         self.writing: Any = None
         """The generator of `write`."""
+        self.block: c_uint64 | None = None
+        """The batch of the latest `with`, whose `__exit__` may be looked up only as it ends."""
         self.owes_begin = False
         """With `autocommit=False`, `sqlite3` begins no transaction after a failed commit."""
 

@@ -15,7 +15,7 @@ from threading import Lock, RLock, get_ident, main_thread
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 from ._errors import Error, Unavailable
-from ._sqlite import cause, withhold
+from ._sqlite import cause, closure_runner, withhold
 from ._transaction import refuse_coroutine
 
 if TYPE_CHECKING:
@@ -39,8 +39,6 @@ class _Call(Generic[T]):
         self.wake.acquire()
 
     def run(self, connection: sqlite3.Connection) -> None:
-        from ._sql_connection import run_closure
-
         def step() -> None:
             try:
                 self.value = self.body(connection)
@@ -51,7 +49,7 @@ class _Call(Generic[T]):
             refuse_coroutine(self.value)
 
         try:
-            run_closure(connection, step)
+            closure_runner()(connection, step)
         except BaseException as failure:
             self.failure = cause(failure) or self.failure or failure
             # The value may be the unfinished write that failed the commit, and would fail the next.
