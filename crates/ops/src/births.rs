@@ -245,7 +245,7 @@ impl NumberRun {
 /// What every cell must have on record, since a volume may move there and outlive all the others.
 pub(crate) fn all_birthplaces(mesh: &MeshDir, runs: &[NumberRun]) -> Result<BTreeSet<Lineage>> {
     let mut all = gaps::founded_lineages(mesh)?;
-    for lineage in gaps::unlisted_birthplaces(mesh)? {
+    for lineage in gaps::former_birthplaces(mesh)? {
         gaps::check_is_gone(mesh, &format!("its {CELLS} folder"), lineage)?;
         all.insert(lineage);
     }
@@ -270,7 +270,7 @@ pub(crate) fn check_are_ready(mesh: &MeshDir, runs: &[NumberRun]) -> Result<()> 
 }
 
 /// Those of `volumes` that `cell` has a record of, each with whether that is [`Rival::is_unused`].
-fn records(
+pub(crate) fn records(
     cell: &Cell,
     volumes: &[MovingVolume],
     timeout: Duration,

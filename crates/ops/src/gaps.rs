@@ -8,6 +8,7 @@ use crate::latest::{self, ANSWER_TIMEOUT};
 use crate::leader::Leader;
 use crate::mesh_dir::{CELLS, CONFIG};
 use crate::recovery::Statuses;
+use crate::register::Register;
 use crate::waiting::in_parallel;
 use crate::{MeshDir, invalid};
 use anyhow::Result;
@@ -98,10 +99,22 @@ pub(crate) fn check_is_gone(mesh: &MeshDir, witness: &str, lineage: Lineage) -> 
     }
 }
 
-/// The lineages whose rules the directory has, and whose cells its config lacks.
-pub(crate) fn unlisted_birthplaces(mesh: &MeshDir) -> Result<Vec<Lineage>> {
-    let is_unlisted = |lineage: &Lineage| mesh.cell_on(lineage.route()).is_err();
-    Ok(mesh.birthplaces()?.into_keys().filter(is_unlisted).collect())
+/// The lineages whose rules the directory has, and whose cells are neither founded here nor drafts.
+pub(crate) fn former_birthplaces(mesh: &MeshDir) -> Result<Vec<Lineage>> {
+    let mut former = Vec::new();
+    for lineage in mesh.birthplaces()?.into_keys() {
+        let is_former = match mesh.cell_on(lineage.route()) {
+            Err(_) => true,
+            Ok(cell) if cell.is_founded() => false,
+            // A given-up cell that the config still lists looks like a draft, but for these.
+            Ok(_) => {
+                exists(&gone_path(mesh, lineage))?
+                    || Register::read(&mesh.path)?.count(|it| it.home.born_in == lineage)? > 0
+            }
+        };
+        former.extend(is_former.then_some(lineage));
+    }
+    Ok(former)
 }
 
 /// Whether the directory shows that a name could have more than one birthplace.

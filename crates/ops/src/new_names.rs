@@ -64,20 +64,29 @@ pub(crate) fn enter(
     // This copy is not saved. It only counts each cell's share.
     let mut register = Register::read(&mesh.path)?;
     let (mut placed, mut listed, mut seen) = (HashMap::new(), Vec::new(), HashSet::new());
-    let (mut volumes, mut rooms) = (Vec::new(), None);
+    let (mut volumes, mut unlisted) = (Vec::new(), Vec::new());
     for name in names.iter().filter(|&name| seen.insert(name)) {
-        if let Some(RegisterEntry { home, .. }) = register.get(name)? {
-            listed.push(MovingVolume { born_in: home.born_in, name: name.clone() });
-        } else {
-            let rooms = match &mut rooms {
-                Some(rooms) => rooms,
-                None => rooms.insert(room_in_each(mesh, signer)?),
+        match register.get(name)? {
+            Some(RegisterEntry { home, .. }) => {
+                listed.push(MovingVolume { born_in: home.born_in, name: name.clone() })
+            }
+            None => unlisted.push(name),
+        }
+    }
+    if !unlisted.is_empty() {
+        let mut rooms = room_in_each(mesh, signer)?;
+        let entered = entered_already(mesh, &unlisted, cells)?;
+        for name in unlisted {
+            let home = if let Some(&cell) = entered.get(name) {
+                register.emptiest(&[cell])
+            } else {
+                // With no room anywhere, it is for the cell to refuse.
+                let has_room = |cell: &&Lineage| rooms.get(*cell).is_some_and(|&room| room > 0);
+                let open = Vec::from_iter(cells.iter().filter(has_room).copied());
+                let home = register.emptiest(if open.is_empty() { cells } else { &open });
+                rooms.entry(home.born_in).and_modify(|room| *room = room.saturating_sub(1));
+                home
             };
-            // With no room anywhere, it is for the cell to refuse: the name may be entered already.
-            let has_room = |cell: &&Lineage| rooms.get(*cell).is_some_and(|&room| room > 0);
-            let open = Vec::from_iter(cells.iter().filter(has_room).copied());
-            let home = register.emptiest(if open.is_empty() { cells } else { &open });
-            rooms.entry(home.born_in).and_modify(|room| *room = room.saturating_sub(1));
             register.set(name, RegisterEntry::new(home))?;
             placed.insert(name.clone(), home.born_in);
             volumes.push(MovingVolume { born_in: home.born_in, name: name.clone() });
@@ -102,6 +111,27 @@ pub(crate) fn enter(
         orders::settle(mesh, &cell, &mut Leader::of(cell.clone(), TIMEOUT)?);
     }
     Ok(placed)
+}
+
+/// Which of `cells` has a record of each name, and needs no more room for it. This only guides the
+/// placing: [`births::enter`] decides whether a name is new.
+fn entered_already(
+    mesh: &MeshDir,
+    names: &[&String],
+    cells: &[Lineage],
+) -> Result<HashMap<String, Lineage>> {
+    let mut entered = HashMap::new();
+    for cell in mesh.founded_cells(None)? {
+        let born_in = cell.rules()?.lineage();
+        if cells.len() > 1 && cells.contains(&born_in) {
+            let volume = |&name: &&String| MovingVolume { born_in, name: name.clone() };
+            let mut volumes = Vec::from_iter(names.iter().map(volume));
+            let recorded = births::records(&cell, &volumes, TIMEOUT)?;
+            volumes.retain(|volume| recorded.contains_key(&volume.id()));
+            entered.extend(volumes.into_iter().map(|volume| (volume.name, born_in)));
+        }
+    }
+    Ok(entered)
 }
 
 /// How many more records `signer` can add to each cell.

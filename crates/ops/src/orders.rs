@@ -85,22 +85,32 @@ fn describe_accepted(accepted: &[Order], count: usize) -> String {
     )
 }
 
-/// Gives a cell an order that was signed elsewhere, and waits for its effect.
-pub fn submit(mesh: &MeshDir, signed: &SignedOrder, timeout: Duration) -> Result<()> {
+/// Gives a cell an order that was signed elsewhere, and waits for its effect. Returns it, unless
+/// the effect came about in another way.
+pub fn submit(mesh: &MeshDir, signed: &SignedOrder, timeout: Duration) -> Result<Option<Order>> {
     let order = signed.verify(&mesh.authority).map_err(|error| invalid!("{error}"))?;
     let cell = addressee(mesh, order)?;
     let mut leader = Leader::of(cell.clone(), timeout)?;
     if order.cell != leader.id() {
-        // A recovery raises the floors that were pending, and lists no order for them.
-        if let Some(floor) = FloorLevels::of(&order.action)
-            && FloorLevels::from(&leader.review()?.view).cover(&floor)
-        {
-            return Ok(());
-        }
-        return match leader.order_history()?.fate_of(order) {
+        let (history, floors) =
+            (leader.order_history()?, FloorLevels::from(&leader.review()?.view));
+        let is_in_force = FloorLevels::of(&order.action).is_some_and(|floor| floors.cover(&floor));
+        let withdrawal = Order { action: Action::Skip, ..*order };
+        return match history.fate_of(order) {
             Fate::CarriedOut => await_effect(&mut leader, &order.action)
-                .and_then(|()| moves::check_arrived(mesh, &order.action, timeout)),
+                .and_then(|()| moves::check_arrived(mesh, &order.action, timeout))
+                .map(|()| Some(order.clone())),
             Fate::Refused(refusal) => Err(refusal.into()),
+            _ if is_in_force && history.fate_of(&withdrawal) == Fate::CarriedOut => Err(invalid!(
+                "order {} was withdrawn, though cell {} now enforces at least as much",
+                order.sequence,
+                cell.name
+            )),
+            // A recovery raises the floors that were pending, and lists no order for them.
+            _ if is_in_force => {
+                say(format_args!("cell {} already enforces what the order asks for", cell.name));
+                Ok(None)
+            }
             fate @ Fate::Void => Err(invalid!(
                 "the order is for {:.16}, which is no cell's current identity: {}",
                 order.cell,
@@ -131,7 +141,7 @@ pub fn submit(mesh: &MeshDir, signed: &SignedOrder, timeout: Duration) -> Result
     // A repeat of an old order must not undo what later ones have put in the register.
     volumes::record(mesh, is_news.then_some(&order.action).into_iter())?;
     await_effect(&mut leader, &order.action)?;
-    moves::check_arrived(mesh, &order.action, timeout)
+    moves::check_arrived(mesh, &order.action, timeout).map(|()| Some(order.clone()))
 }
 
 pub fn addressee(mesh: &MeshDir, order: &Order) -> Result<Cell> {

@@ -32,7 +32,7 @@ pub fn introduce(
     let again = format!("run `tallyguard cell install --cell {}` while all serve", new.name);
     let mut known = gaps::founded_lineages(mesh)?;
     let is_gone = |&lineage: &Lineage| gaps::gone_path(mesh, lineage).exists();
-    known.extend(gaps::unlisted_birthplaces(mesh)?.into_iter().filter(is_gone));
+    known.extend(gaps::former_birthplaces(mesh)?.into_iter().filter(is_gone));
     let untold = in_parallel(&cells, |cell| {
         let why = tell_of_others(cell, &known, signer, timeout).err()?;
         Some(format!(

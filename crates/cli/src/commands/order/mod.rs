@@ -312,8 +312,7 @@ fn submit(
     if cell.charter()?.id() == order.unverified().cell {
         ask_if_harmful(mesh, &[(cell, action.clone())], confirm, timeout)?;
     }
-    orders::submit(mesh, &order, timeout)?;
-    print_done(&[order.unverified().clone()], output)
+    print_done(orders::submit(mesh, &order, timeout)?.as_slice(), output)
 }
 
 fn print_done(done: &[Order], output: OutputMode) -> anyhow::Result<()> {

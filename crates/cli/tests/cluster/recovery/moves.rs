@@ -79,3 +79,23 @@ fn a_revocation_that_a_recovery_carried_out_is_not_called_void() {
     assert_eq!(mesh.status()["cells"][0]["view"]["revoked_machines"].as_array().unwrap().len(), 1);
     mesh.operator("order submit revocation").ok();
 }
+
+#[test]
+fn a_higher_floor_does_not_make_a_refused_or_withdrawn_order_carried_out() {
+    let mesh = super::three_nodes();
+    let release = "manifest program --name kv --security-version 5 --volume v --out next";
+    mesh.operator(&format!("{release} --image {}", crate::support::BINARY)).ok();
+    mesh.operator("order program-floor kv 3 --yes").ok();
+    mesh.operator("order program-floor kv 2 --yes --sequence 2 --out refused").ok();
+    mesh.operator("order submit refused --yes").fails(1, "floor");
+    mesh.operator("order program-floor kv 4 --yes --sequence 3 --out withdrawn").ok();
+    mesh.operator("order withdraw").ok();
+    mesh.operator("order program-floor kv 5 --yes").ok();
+    mesh.operator("order program-floor kv 5 --yes --sequence 5 --out unsent").ok();
+    mesh.cut_power();
+    mesh.plan().ok();
+    mesh.sign_and_apply();
+    mesh.operator("order submit refused").fails(1, "floor");
+    mesh.operator("order submit withdrawn").fails(2, "was withdrawn");
+    assert_eq!(mesh.operator("order submit unsent").ok().stdout.trim(), "there was nothing to do");
+}

@@ -10,6 +10,7 @@ use std::sync::mpsc;
 use tallyguard_mesh::LEVEL;
 use tallyguard_ops::MeshDir;
 use tallyguard_ops::document::Document;
+use tallyguard_ops::register::{Home, Register, RegisterEntry};
 use tallyguard_protocol::admin::AdminRequest;
 use tallyguard_protocol::envelope::Envelope;
 use tallyguard_protocol::order::{Action, Order};
@@ -268,6 +269,40 @@ fn a_cell_learns_of_a_birthplace_that_was_given_up_before_it_was_founded() {
     let refusal = operator.shell(&format!("sign {LAPTOP} --new 2>&1 || true"));
     operator.shell(&format!("touch {}", refusal.split_once("the empty file").unwrap().1));
     fails(&mut operator, &format!("sign {LAPTOP} --new"), 2, "a cell that has been given up");
+}
+
+#[test]
+fn a_cell_learns_of_a_given_up_birthplace_that_the_config_still_lists() {
+    let mut operator = set_up();
+    operator.shell("cp -r mesh old");
+    operator.list_second_cell().shell("tallyguard cell define --cell second --voters 3");
+    // A mere draft holds nothing up.
+    operator.shell("sign --new");
+
+    // This is all that release 0.3 leaves of a cell whose volume has moved away.
+    let mesh = MeshDir::open(&operator.path("mesh")).unwrap();
+    let lineage = |name| mesh.cell(Some(name)).unwrap().rules().unwrap().lineage();
+    let entry = RegisterEntry::new(Home { born_in: lineage("second"), kept_by: lineage("main") });
+    Register::update(&mesh.path, |register| register.set("moved", entry)).unwrap();
+    let warning = operator.shell("tallyguard cell install --cell main 2>&1");
+    assert_says(&warning, &["can still create a used name again", "the empty file"]);
+    operator.shell(&format!("touch mesh/gone-{:.16}", lineage("second")));
+    operator.shell("tallyguard cell install --cell main");
+    fails(&mut operator, &format!("sign {LAPTOP} --new --volume moved"), 2, "main knows of a cell");
+}
+
+#[test]
+fn a_batch_that_was_partly_entered_fits_once_there_is_room_for_the_rest() {
+    let mut operator = with_two_cells();
+    let before = records(&mut operator);
+    operator.shell(&format!(
+        "tallyguard order volume-limit {} --cell main; tallyguard order volume-limit 3 --cell second
+        seq -f 'user-%g' 9 > names",
+        before[0] + 5
+    ));
+    fails(&mut operator, "sign --new --volumes names", 1, "at its limit");
+    operator.shell("tallyguard order volume-limit 5 --cell second; sign --new --volumes names");
+    assert_eq!(records(&mut operator), [before[0] + 5, 5]);
 }
 
 #[test]
