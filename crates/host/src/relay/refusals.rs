@@ -23,6 +23,8 @@ impl Relay {
             return;
         }
         let entry = self.table.entry(slot);
+        // While the other links have no room, the backlog gives a request back to its refuser.
+        let is_repeat = entry.refusals.iter().any(|attempt| attempt.link == from);
         entry.refusals.extend(latest);
         let PendingRequest { kind, route, client, .. } = *entry;
         // A copy that is shed must not fail an envelope that its first link may yet answer.
@@ -38,7 +40,7 @@ impl Relay {
         let refusers = Vec::from_iter(entry.refusals.iter().map(|attempt| attempt.link));
         let has_another = self.routes.has_other_than(&refusers, kind, route);
         if refusal == Kind::Redirect {
-            if has_another {
+            if has_another && !is_repeat {
                 self.dispatch(slot, &refusers, now, out);
             } else {
                 // Some hint is out of date, and an echo would only spin.

@@ -4,11 +4,11 @@
 use crate::hedging::NODE;
 use crate::rig::{Owned, Rig};
 use crate::{NORTH, SOUTH, leads};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 use tallyguard_host::relay::{LIFETIME, UpstreamRole};
 use tallyguard_protocol::envelope::Envelope;
-use tallyguard_protocol::envelope::Kind::{Busy, Reply, Request};
+use tallyguard_protocol::envelope::Kind::{Busy, Redirect, Reply, Request};
 
 const GATEWAY: UpstreamRole = UpstreamRole::Gateway;
 /// Each link answers one request in a step, so 100 a second.
@@ -262,4 +262,28 @@ fn room_after_refusals(is_refused: impl Fn(usize) -> bool) -> usize {
 fn a_refusal_makes_room_for_its_own_copy_and_no_other() {
     assert_eq!(room_after_refusals(|_| true), 100);
     assert_eq!(room_after_refusals(|at| at >= 8), 8);
+}
+
+/// Both links fall behind. Then the first redirects all that it gets, though its hint stands.
+#[test]
+fn a_redirected_request_does_not_spin_while_the_other_link_is_full() {
+    let mut rig = relay(NODE, 2);
+    for step in 0..250 {
+        (0..4).for_each(|program| rig.send(program, Request, NORTH, step));
+        let redirects = step >= 110;
+        for link in usize::from(redirects)..2 {
+            if !rig.far(link).inbox.is_empty() {
+                let oldest = rig.far(link).inbox.remove(0);
+                reply(&mut rig, link, &oldest);
+            }
+        }
+        let mut copies = BTreeMap::<u64, usize>::new();
+        for _ in (0..50).filter(|_| redirects) {
+            rig.far(0).inbox.iter().for_each(|it| *copies.entry(it.tag).or_default() += 1);
+            rig.respond(0, |_| Redirect);
+        }
+        let most = copies.into_values().max().unwrap_or(0);
+        assert!(most <= 5, "one was sent {most} times in an instant, at step {step}");
+        rig.wait(STEP_MS);
+    }
 }
