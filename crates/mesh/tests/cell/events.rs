@@ -19,7 +19,7 @@ fn events_on(cell: &mut Cell, member: MemberId) -> Vec<Event> {
 }
 
 /// What every member has on record, which must be the same.
-fn events(cell: &mut Cell) -> Vec<Event> {
+pub fn events(cell: &mut Cell) -> Vec<Event> {
     cell.run(100);
     let mut records: Vec<_> = cell.members().into_iter().map(|it| events_on(cell, it)).collect();
     records.dedup();

@@ -1,11 +1,16 @@
-//! Slow links prolong no election, and a stall of them all causes none.
+//! Slow or uneven links prolong no election and stop no voter, and a stall causes no election.
 
 use crate::harness::Cell;
-use std::collections::VecDeque;
+use crate::programs::claim;
+use std::collections::{BTreeMap, VecDeque};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use tallyguard_mesh::{LEVEL, PeerMessage};
 use tallyguard_protocol::admin::AdminRequest;
+use tallyguard_protocol::frame::Request;
 use tallyguard_protocol::ids::{Hash, MemberId};
-use tallyguard_protocol::record::Command;
+use tallyguard_protocol::record::{Command, Record};
+use tallyguard_protocol::status::{Condition, NodeStatus};
+use tallyguard_protocol::testbed::authenticated;
 
 /// Holds every message between the seats for a time.
 #[derive(Default)]
@@ -31,6 +36,55 @@ impl SlowLinks {
             }
         }
     }
+}
+
+/// Keeps each link's messages in order, and holds each for `delay` and up to `jitter` more.
+struct UnevenLinks {
+    delay: u64,
+    jitter: u64,
+    queues: BTreeMap<(u16, u16), VecDeque<(u64, PeerMessage)>>,
+}
+
+impl UnevenLinks {
+    fn new(cell: &mut Cell, delay: u64, jitter: u64) -> Self {
+        cell.held
+            .extend((0..5).flat_map(|from| (0..5).map(move |to| ((from, to), <_>::default()))));
+        Self { delay, jitter, queues: BTreeMap::new() }
+    }
+
+    fn run(&mut self, cell: &mut Cell, millis: u64) {
+        for _ in 0..millis {
+            cell.run(1);
+            let now = cell.now.as_millis() as u64;
+            for (&link, sent) in &mut cell.held {
+                let dice = BuildHasherDefault::<DefaultHasher>::new().hash_one((link, now));
+                let due = now + self.delay + dice % (self.jitter + 1);
+                self.queues.entry(link).or_default().extend(sent.drain(..).map(|it| (due, it)));
+            }
+            for (&(from, to), queue) in &mut self.queues {
+                while let Some((_, message)) = queue.pop_front_if(|it| it.0 <= now) {
+                    let (from, to) = (cell.on_seat(from), cell.on_seat(to));
+                    cell.node(to).node.receive(from, message);
+                }
+            }
+        }
+    }
+
+    fn confirmed_status(&mut self, cell: &mut Cell, member: MemberId) -> NodeStatus {
+        let roll_call = cell.node(member).node.call_roll();
+        loop {
+            match cell.node(member).node.confirmed_status(roll_call) {
+                Some(status) => return status,
+                None => self.run(cell, 1),
+            }
+        }
+    }
+}
+
+fn with_followers_down(voters: u8, down: usize) -> Cell {
+    let mut cell = Cell::found(voters, 0);
+    cell.followers()[..down].iter().for_each(|&follower| _ = cell.kill(follower));
+    cell
 }
 
 fn term(cell: &Cell) -> u64 {
@@ -179,4 +233,56 @@ fn far_voters_replace_their_leader_in_one_term() {
             assert!(cell.leader().is_some());
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "2 of 5 down, 40 ms and up to 40 more")]
+fn known_issue_uneven_links_hardly_turn_a_request_away_and_cause_no_election() {
+    for (voters, down) in [(5, 2), (5, 1), (5, 0), (3, 1), (3, 0)] {
+        for (delay, jitter) in [(40, 40), (5, 50), (0, 25), (20, 80), (100, 100)] {
+            let case = format!("{down} of {voters} down, {delay} ms and up to {jitter} more");
+            let mut cell = with_followers_down(voters, down);
+            let mut links = UnevenLinks::new(&mut cell, delay, jitter);
+            links.run(&mut cell, 3000);
+            let (before, members) = (term(&cell), cell.members());
+            for (number, &member) in members.iter().cycle().take(40).enumerate() {
+                let (caller, command) = (cell.caller(&format!("v{number}")), claim(Record::UNBORN));
+                let request = authenticated(Request { caller, serial: 0, command });
+                cell.node(member).node.request(request, ());
+                links.run(&mut cell, 250);
+            }
+            links.run(&mut cell, 3000);
+            // A rare heartbeat is later than any before it, and a relay then asks again.
+            assert!(cell.answers.len() >= 39, "{case}: {} answers", cell.answers.len());
+            assert_eq!(term(&cell), before, "{case}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "left: NoMajority")]
+fn known_issue_a_majority_that_answers_a_roll_call_late_is_not_called_lost_and_gives_no_margin() {
+    for (voters, down) in [(5, 2), (3, 0)] {
+        let mut cell = with_followers_down(voters, down);
+        let mut links = UnevenLinks::new(&mut cell, 0, 0);
+        for delay in [100, 200, 300] {
+            links.delay = delay;
+            links.run(&mut cell, 3000);
+        }
+        for member in cell.members() {
+            let status = links.confirmed_status(&mut cell, member);
+            assert_eq!(status.condition, Condition::Open);
+            assert_eq!(status.view.unwrap().failures_tolerated, 0);
+        }
+    }
+}
+
+#[test]
+fn a_bare_majority_is_called_lost_if_one_of_it_is_not_heard() {
+    let mut cell = with_followers_down(3, 1);
+    let mut links = UnevenLinks::new(&mut cell, 5, 0);
+    links.run(&mut cell, 1000);
+    let mute = cell.followers()[0];
+    cell.node(mute).mute = true;
+    assert_eq!(links.confirmed_status(&mut cell, mute).condition, Condition::NoMajority);
 }

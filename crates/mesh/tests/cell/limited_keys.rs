@@ -1,5 +1,6 @@
 //! What a limited signing key does to its own volumes must cost no other volume anything.
 
+use crate::events::events;
 use crate::harness::Cell;
 use crate::moves::{at, deliver, migration, move_to, offer, two_cells};
 use crate::programs::named;
@@ -151,6 +152,22 @@ fn a_keys_boots_add_no_more_records_than_they_leave_to_other_limited_keys() {
     assert_eq!((added, cell.view().volumes), ([15, 7, 4, 2, 1, 0], 29));
     assert!(cell.boots("1-0", 1), "a volume that has a record needs no share");
     (0..3).for_each(|number| _ = cell.written_volume(&format!("main-{number}")));
+}
+
+/// A program of 0.3 gives up once it is welcomed, and never asks for room.
+#[test]
+#[should_panic(expected = "left: []")]
+fn known_issue_a_hello_that_is_over_its_keys_share_leaves_one_event() {
+    let mut cell = Cell::found(3, 0);
+    cell.order(Action::VolumeLimit(7)).unwrap();
+    let (voter, key) = (cell.members()[0], PublicKey([1; 32]));
+    let callers = ["a", "b", "c", "d"].map(|volume| cell.greet(voter, volume, key).unwrap());
+    let refusals = |cell: &mut Cell| {
+        Vec::from_iter(events(cell).iter().filter_map(|it| Some((it.volume, it.kind.reason()?))))
+    };
+    assert_eq!(refusals(&mut cell), [(callers[3].volume, "cell_full")]);
+    assert_eq!(cell.ask(voter, callers[3], ASK_FOR_ROOM), Some(Answer::CellFull));
+    assert_eq!(refusals(&mut cell).len(), 1);
 }
 
 #[test]
