@@ -18,6 +18,9 @@ pub const PROGRAM_FLOOR_BYTES: usize = 16 << 10;
 /// From level 4, a cell that has a program floor of this name creates volumes only by
 /// [`Action::Enter`]. A floor of 0 is kept for good, is in every review, and follows no move.
 pub const ENTERED_ONLY: &str = "tallyguard entered volumes only";
+/// The program of the benchmark's volumes. Its claim needs no entry, since that binds the record to
+/// it, and so no real program can boot there.
+pub const BENCHMARK_PROGRAM: &str = "tallyguard benchmark";
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

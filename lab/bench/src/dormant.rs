@@ -13,7 +13,9 @@ use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::ids::{Digest, Hash, Lineage, OwnerId, ProgramId};
 use tallyguard_protocol::keys::{Secret, SigningKey};
-use tallyguard_protocol::order::{Action, Destination, MAX_ORDER_VOLUMES, MovingVolume, Order};
+use tallyguard_protocol::order::{
+    Action, BENCHMARK_PROGRAM, Destination, MAX_ORDER_VOLUMES, MovingVolume, Order,
+};
 use tallyguard_protocol::record::Record;
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::transfer::{Binding, Export, FromCell, MigrationBatch, MoveOrder};
@@ -118,5 +120,8 @@ fn well_used() -> Export {
         security_version: 1,
         moves: 1,
     };
-    Export::Live(record, Binding { program: Some(ProgramId::new("bench")), ..Binding::default() })
+    Export::Live(
+        record,
+        Binding { program: Some(ProgramId::new(BENCHMARK_PROGRAM)), ..Binding::default() },
+    )
 }

@@ -13,6 +13,7 @@ use tallyguard_protocol::cell::{CellCertificate, CellRef, Origin};
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::keys::{Secret, SigningKey};
 use tallyguard_protocol::manifest::SignedManifest;
+use tallyguard_protocol::order::BENCHMARK_PROGRAM;
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::status::NodeStatus;
 use tallyguard_protocol::token::{Credentials, Machine};
@@ -62,7 +63,7 @@ impl Site {
         let upstreams = Upstreams::new(&direct.collect::<Vec<_>>(), &gateways)
             .context("the mesh's config has no usable addresses")?;
         // These programs live in this process, so there is no image to measure.
-        let (program, image) = ("bench".into(), Hash::of_image(b"bench"));
+        let (program, image) = (BENCHMARK_PROGRAM.into(), Hash::of_image(b"bench"));
         let release =
             Release { program, image, args: Vec::new(), files: Vec::new(), security_version: 1 };
         Ok(Self {

@@ -6,8 +6,8 @@
 use super::orders::check_count;
 use super::{Outcome, Row, StateMachine};
 use tallyguard_protocol::ids::{ProgramId, VolumeId};
-use tallyguard_protocol::order::{ENTERED_ONLY, MovingVolume, OrderRefused};
-use tallyguard_protocol::record::{Record, VolumeState};
+use tallyguard_protocol::order::{BENCHMARK_PROGRAM, ENTERED_ONLY, MovingVolume, OrderRefused};
+use tallyguard_protocol::record::{Command, Record, VolumeState};
 use tallyguard_protocol::transfer::Binding;
 
 impl StateMachine {
@@ -16,6 +16,19 @@ impl StateMachine {
         self.state.level >= 4
             && self.state.rows.get(volume).is_none()
             && self.state.floors.programs.contains_key(&ProgramId::new(ENTERED_ONLY))
+    }
+
+    /// Whether `program`'s `command` must fail for want of an entry.
+    pub(super) fn lacks_entry(
+        &self,
+        volume: VolumeId,
+        program: ProgramId,
+        command: &Command,
+    ) -> bool {
+        let is_benchmarks = || {
+            matches!(command, Command::Claim { .. }) && program == ProgramId::new(BENCHMARK_PROGRAM)
+        };
+        self.awaits_entry(volume) && !is_benchmarks()
     }
 
     pub(super) fn enter(&mut self, volumes: &[MovingVolume], to_leave: bool) -> Outcome {

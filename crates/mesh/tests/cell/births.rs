@@ -3,10 +3,12 @@
 use crate::harness::Cell;
 use crate::moves::move_to;
 use crate::programs::{ask, claim, named};
-use tallyguard_protocol::frame::Answer;
-use tallyguard_protocol::ids::Hash;
+use tallyguard_protocol::frame::{Answer, Caller};
+use tallyguard_protocol::ids::{Hash, ProgramId};
 use tallyguard_protocol::limits::{Limits, OrderKind};
-use tallyguard_protocol::order::{Action, ENTERED_ONLY, MovingVolume, OrderRefused};
+use tallyguard_protocol::order::{
+    Action, BENCHMARK_PROGRAM, ENTERED_ONLY, MovingVolume, OrderRefused,
+};
 use tallyguard_protocol::record::{Command, Record};
 
 fn entered_only() -> Action {
@@ -37,6 +39,17 @@ fn nothing_but_an_entry_creates_a_volume_even_after_a_recovery() {
         cell.recover(&[0, 1, 2]).unwrap();
     }
     cell.written_volume("new");
+}
+
+#[test]
+fn the_benchmark_needs_no_entry_and_no_other_program_boots_on_its_volume() {
+    let mut cell = Cell::found(3, 0);
+    cell.order(entered_only()).unwrap();
+    let real = cell.caller("scratch");
+    let benchmark = Caller { program: ProgramId::new(BENCHMARK_PROGRAM), ..cell.caller("scratch") };
+    let claimed = cell.record(benchmark, claim(Record::UNBORN));
+    assert_eq!(claimed.owner, Some(benchmark.sender.owner));
+    assert_eq!(ask(&mut cell, real, claim(claimed)), Answer::WrongProgram);
 }
 
 #[test]
