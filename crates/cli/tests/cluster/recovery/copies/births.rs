@@ -294,15 +294,16 @@ fn a_cell_learns_of_a_given_up_birthplace_that_the_config_still_lists() {
 #[test]
 fn a_batch_that_was_partly_entered_fits_once_there_is_room_for_the_rest() {
     let mut operator = with_two_cells();
-    let before = records(&mut operator);
+    let before = records(&mut operator)[0];
+    // As a command that was cut off leaves it: the first names fill one cell, and are not registered.
     operator.shell(&format!(
-        "tallyguard order volume-limit {} --cell main; tallyguard order volume-limit 3 --cell second
-        seq -f 'user-%g' 9 > names",
-        before[0] + 5
+        "seq -f 'user-%g' 4 > first; sign {LAPTOP} --new --cell second --volumes first
+        tallyguard order volume-limit 5 --cell second
+        tallyguard order volume-limit {} --cell main",
+        before + 5
     ));
-    fails(&mut operator, "sign --new --volumes names", 1, "at its limit");
-    operator.shell("tallyguard order volume-limit 5 --cell second; sign --new --volumes names");
-    assert_eq!(records(&mut operator), [before[0] + 5, 5]);
+    operator.shell("seq -f 'user-%g' 9 > names; sign --new --volumes names");
+    assert_eq!(records(&mut operator), [before + 5, 5]);
 }
 
 #[test]
