@@ -22,6 +22,12 @@ room on the disk until its loader returns. A damaged disk beside a busy owner ma
 **Still open.** A boot ends `unavailable` if, in every round, the owner removes a file that it could not hold: one of the oldest, in a state with more files than half
 its free descriptors. `test_it_boots_though_a_file_goes_before_every_load[64]` is expected to fail.
 
+That open part is a regression from 0.3. With 600 files, a limit of 1024 descriptors and an owner that retires the oldest file with each write, 0.3 booted
+9 times of 9, and this release failed 4 of 4, on a loaded machine. The cause, by reading: `Boot::head` now syncs every file (`sync_through_head`) between the listing
+and the loader, so the oldest has gone before the loader's first open. `HeldFiles` keeps the newest, which such an owner never removes.
+
+**Not tried.** Holding files from both ends, or those that an earlier look found gone and their neighbours.
+
 **What failed.** Also counting a look whose file went before the listing. Any look that has not verified the state can hide damage.
 
 **Rejected.** Having the owner put off its removals while a boot holds a lock. An owner of 0.3 would not, and a stuck boot would fill the disk.

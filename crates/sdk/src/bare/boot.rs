@@ -165,7 +165,8 @@ impl Boot {
             if is_whole {
                 claimant.witness.note_write(counter_of(head.digest), 0);
             }
-            Ok((head, claimant.judge(checked, is_whole)?))
+            let whole_to = is_whole.then_some(claimant.witness.sealed);
+            Ok((head, claimant.judge(checked, whole_to)?))
         })?;
         if !is_sound {
             head.files.drop_look();

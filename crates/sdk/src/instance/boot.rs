@@ -91,11 +91,15 @@ impl DiskCheck {
             }
             Err(refusal) => Err(self.findings.explain(refusal)),
         };
+        let whole_to = match (checked.as_ref().map_err(Error::code), &self.stage) {
+            (Ok(()), _) => Some(claimant.witness.sealed),
+            // The loader says `Stale` only once it has replayed every log on the way to the head.
+            (Err(Code::Stale), CheckStage::Loading(loader)) => Some(loader.reached()),
+            _ => None,
+        };
         self.stage = CheckStage::Syncing;
         // The files may be a copy that was never synced, and new writes will rest on it.
-        // The loader says `Stale` only once it has replayed all that the disk holds.
-        let is_whole = matches!(checked.as_ref().map_err(Error::code), Ok(()) | Err(Code::Stale));
-        Ok(claimant.judge(checked, is_whole)?.then(|| DiskOp::Sync(self.loaded.files())))
+        Ok(claimant.judge(checked, whole_to)?.then(|| DiskOp::Sync(self.loaded.files())))
     }
 
     fn take_files(

@@ -109,11 +109,15 @@ impl Claimant {
 
     /// Ends a check. Returns whether to sync what was checked, and then call [`Self::claim`].
     ///
-    /// `is_whole` says that it verified all of a state, if only an older one than the head. No other
+    /// `whole_to` is the write up to which it verified a whole state, if only an old one. No other
     /// check may lead to a fence, since the part that it did not read may be damaged.
-    pub fn judge(&mut self, checked: Result<(), Error>, is_whole: bool) -> Result<bool, Error> {
+    pub fn judge(
+        &mut self,
+        checked: Result<(), Error>,
+        whole_to: Option<u64>,
+    ) -> Result<bool, Error> {
         let refused = checked.as_ref().err().map(Error::code);
-        self.takeover.note_disk(self.witness.sealed, is_whole);
+        self.takeover.note_disk(self.witness.sealed, whole_to);
         // Another history says nothing about what this mesh has acked.
         let ahead = self.witness.check(&self.head).err().filter(|_| refused != Some(Code::Forked));
         if checked.is_ok() && self.purpose == Purpose::Verify {
@@ -210,6 +214,9 @@ impl Claimant {
     }
 
     fn start_again(&mut self, refusal: Option<Error>) -> Result<(), Error> {
+        if self.takeover.is_catching_up(&self.head) {
+            self.attempts = self.attempts.min(MAX_ATTEMPTS / 2);
+        }
         if self.attempts == MAX_ATTEMPTS {
             return Err(Error::Unavailable(Stall::Contested));
         }

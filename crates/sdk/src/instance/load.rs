@@ -109,6 +109,11 @@ impl Loader {
         }
     }
 
+    /// The last write that has been replayed, unless the load is done.
+    pub fn reached(&self) -> u64 {
+        counter_of(self.replay.reached)
+    }
+
     fn read(&mut self, reading: ReadPurpose) -> Result<LoadStep, Error> {
         let read = match &reading {
             &ReadPurpose::Header(file) | &ReadPurpose::Beyond(file) => {

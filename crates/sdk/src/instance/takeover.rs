@@ -20,6 +20,8 @@ pub(super) struct Takeover {
     head_has_moved: bool,
     /// The last write that the disk held at the previous look.
     sealed: Option<u64>,
+    /// How far that look verified. A checkpoint without its log raises only `sealed`.
+    reached: u64,
     /// Looks that found a sound chain, longer than before and past the first head.
     gains: u32,
     looks_without_growth: u32,
@@ -34,11 +36,12 @@ impl Takeover {
         self.head_has_moved |= *self.first_head.get_or_insert(last_write) != last_write;
     }
 
-    pub fn note_disk(&mut self, sealed: u64, is_sound: bool) {
+    pub fn note_disk(&mut self, sealed: u64, whole_to: Option<u64>) {
+        let reached = std::mem::replace(&mut self.reached, whole_to.unwrap_or(sealed));
         let Some(before) = self.sealed.replace(sealed) else { return };
         if sealed > before {
             self.looks_without_growth = 0;
-            self.gains += u32::from(is_sound && Some(sealed) > self.first_head);
+            self.gains += u32::from(whole_to > Some(reached) && whole_to > self.first_head);
         } else {
             self.looks_without_growth += 1;
         }
@@ -51,6 +54,11 @@ impl Takeover {
         // A pause would only let the owner remove the head's files.
         let keeps_up = self.disk_is_ahead && self.looks_without_growth == 0;
         is_worth_it.then(|| if keeps_up { 0 } else { 1 << self.looks_without_growth })
+    }
+
+    /// Whether the disk still gains on a head that this boot has stopped, which must come to an end.
+    pub fn is_catching_up(&self, head: &Record) -> bool {
+        self.has_fenced && head.owner.is_none() && self.looks_without_growth == 0
     }
 
     /// Call it after an attempt that failed. A boot fences at most once.

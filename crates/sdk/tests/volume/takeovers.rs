@@ -11,15 +11,29 @@ use tallyguard_sdk::{Code, DiskOp, FileKind};
 /// The owner has a write acked between any two steps of the claimant, so every plain claim loses.
 /// `copy` sees the owner's files after each, and keeps the claimant's directory up to date.
 /// Returns how the claimant's boot ended, and whether the owner was fenced.
-fn race(seed: u64, mut copy: impl FnMut(Files, &mut Files)) -> (Result<(), Code>, bool) {
+fn race(seed: u64, copy: impl FnMut(Files, &mut Files)) -> (Result<(), Code>, bool) {
     let mut rig = Rig::new(seed);
     rig.options.checkpoint_after = rig.rng.random_range(2000..20_000);
+    race_in(rig, 0, copy)
+}
+
+/// `copy` also sees `head_start` writes before the claimant is launched.
+fn race_in(
+    mut rig: Rig,
+    head_start: usize,
+    mut copy: impl FnMut(Files, &mut Files),
+) -> (Result<(), Code>, bool) {
     let owner = rig.boot(0).unwrap();
     let mut acked = String::new();
     (0..300).for_each(|_| assert!(rig.put(owner, "key", &"0".repeat(100)).is_ok()));
     rig.put(owner, "key", &acked).unwrap();
     rig.settle();
     let disk = rig.copy_disk(0);
+    for _ in 0..head_start {
+        rig.put(owner, "key", &acked).unwrap();
+        rig.settle();
+        copy(rig.files(0), &mut rig.disks[disk].visible);
+    }
     let claimant = rig.launch(disk, Purpose::Serve);
     for value in (0..).map(|number: u32| number.to_string()) {
         if rig.instance(claimant).booted().is_some() {
@@ -125,6 +139,42 @@ fn a_claimant_on_a_copy_that_keeps_up_with_a_lag_wins() {
             }
         };
         assert_eq!(race(seed, lagging), (Ok(()), true), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_claimant_that_fences_waits_for_its_copy_however_far_that_lags() {
+    let mut outcomes = BTreeSet::new();
+    for lag in (25..400).step_by(5) {
+        let mut in_transit = VecDeque::new();
+        let mut rig = Rig::new(lag as u64);
+        rig.options.checkpoint_after = 20_000;
+        let (booted, fenced) = race_in(rig, lag, |owners, own| {
+            in_transit.push_back(owners);
+            if in_transit.len() > lag {
+                *own = in_transit.pop_front().unwrap();
+            }
+        });
+        assert_eq!(booted.is_ok(), fenced, "lag {lag}: {booted:?}");
+        outcomes.insert(fenced);
+    }
+    assert_eq!(outcomes.len(), 2, "the lags must reach past the longest that can fence");
+}
+
+#[test]
+fn a_copy_that_gets_new_checkpoints_and_no_new_logs_fences_nobody() {
+    for seed in 0..30 {
+        let (mut first, mut in_transit) = (None, VecDeque::new());
+        let (booted, fenced) = race_in(Rig::new(seed), 0, |mut owners, own| {
+            owners.0.retain(|file, _| file.kind == FileKind::Checkpoint);
+            in_transit.push_back(owners);
+            let first = first.get_or_insert_with(|| own.clone());
+            if in_transit.len() > seed as usize {
+                *own = in_transit.pop_front().unwrap();
+                own.0.extend(first.0.clone());
+            }
+        });
+        assert!(booted.is_err() && !fenced, "seed {seed}: {booted:?}");
     }
 }
 
