@@ -8,7 +8,7 @@ use tallyguard_protocol::ids::{Hash, MemberId};
 
 /// Every node sends each linked peer a [`Heartbeat`] this often.
 pub(crate) const HEARTBEAT: Duration = Duration::from_millis(20);
-const SILENT: Duration = Duration::from_millis(300);
+pub(crate) const SILENT: Duration = Duration::from_millis(300);
 /// A healthy member has applied what we had applied at least this long ago.
 const BEHIND: Duration = Duration::from_millis(500);
 /// A change of voters waits this long for a voter that says that it syncs, and yet lacks the change.
@@ -181,13 +181,11 @@ impl FailureDetector {
         self.heard().all(|(peer, it)| it.report.answers >= roll_call || left_out(peer.member))
     }
 
-    /// What we know without the peers that have not answered the roll call, or are `left_out`.
-    pub fn confirmed_by(&self, roll_call: u64, left_out: impl Fn(MemberId) -> bool) -> Self {
-        let mut confirmed = self.clone();
-        confirmed.contacts.retain(|&member, _| {
-            self.last_report(member).answers >= roll_call && !left_out(member)
-        });
-        confirmed
+    /// What we know from the peers that `count`.
+    pub fn only(&self, counts: impl Fn(MemberId) -> bool) -> Self {
+        let mut known = self.clone();
+        known.contacts.retain(|&member, _| counts(member));
+        known
     }
 
     /// Brings every judgement up to `now`.
@@ -226,13 +224,22 @@ impl FailureDetector {
 
     /// Whether `member` is this node, or has been heard within `time`.
     pub fn has_heard(&self, member: MemberId, time: Duration) -> bool {
-        let heartbeat = self.contacts.get(&member).and_then(|contact| contact.heartbeat);
-        member == self.me || heartbeat.is_some_and(|(_, heard)| self.now - heard < time)
+        self.silence_of(member) < time
     }
 
-    pub fn hears_majority(&self, membership: &Membership, within: Duration) -> bool {
-        let heard = membership.voters.iter().filter(|&&voter| self.has_heard(voter, within));
-        2 * heard.count() > membership.voters.len()
+    fn silence_of(&self, member: MemberId) -> Duration {
+        match self.contacts.get(&member).and_then(|contact| contact.heartbeat) {
+            _ if member == self.me => Duration::ZERO,
+            Some((_, heard)) => self.now - heard,
+            None => Duration::MAX,
+        }
+    }
+
+    /// The time within which a majority of the voters has been heard.
+    pub fn silence_of_majority(&self, membership: &Membership) -> Duration {
+        let mut silences = Vec::from_iter(membership.voters.iter().map(|&it| self.silence_of(it)));
+        silences.sort_unstable();
+        silences.get(silences.len() / 2).copied().unwrap_or(Duration::MAX)
     }
 
     /// The linked nodes that have been heard lately.

@@ -50,6 +50,8 @@ struct LinkState {
     heard: Duration,
     /// Our newest time that has come back, or else when the peer became a member.
     echoed: Duration,
+    /// When that came back.
+    echo_came: Option<Duration>,
     /// Its round trip of late, less the heartbeat that an echo may have waited for.
     lag: Duration,
     looks_poor_since: Option<Duration>,
@@ -67,7 +69,7 @@ impl Links {
     pub fn hear(&mut self, from: MemberId, report: LinkReport, now: Duration) {
         if let Some(link) = self.links.get_mut(&from) {
             if report.echo > link.echoed {
-                link.echoed = report.echo;
+                (link.echoed, link.echo_came) = (report.echo, Some(now));
                 link.lag = now.saturating_sub(report.echo + HEARTBEAT).min(link.lag + LAG_GROWTH);
             }
             link.heard = self.now;
@@ -114,6 +116,12 @@ impl Links {
             link => Some(Reverse(link.map_or(Duration::ZERO, |link| link.lag))),
         };
         membership.reached_by_majority(lag).unwrap_or_default().0
+    }
+
+    /// Whether the link to `member` works both ways, however slowly.
+    pub fn still_echoes(&self, member: MemberId) -> bool {
+        let came = self.links.get(&member).and_then(|link| link.echo_came);
+        came.is_some_and(|came| self.now < came + REPORT_LIFE)
     }
 
     /// The members that answer far more slowly than a majority does, or not at all.

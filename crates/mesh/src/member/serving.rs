@@ -16,12 +16,6 @@ use tallyguard_protocol::record::{Command, VolumeState};
 use tallyguard_protocol::timing::RoundTiming;
 use tallyguard_protocol::transfer::Binding;
 
-/// A voter that has heard no majority for this long sends its requests elsewhere.
-const OUT_OF_TOUCH: Duration = Duration::from_millis(100);
-/// Or for this long, if it has just heard a minority. The network has then split and not stalled,
-/// and a relay's hedge may have gone to the other voter on this side.
-const SPLIT_OFF: Duration = Duration::from_millis(40);
-
 impl<T> Member<T> {
     pub fn request(&mut self, request: Request, ticket: T, out: &mut Vec<Output<T>>) {
         if self.serves {
@@ -87,13 +81,12 @@ impl<T> Member<T> {
     /// Takes requests only while it could get them answered, so that relays go elsewhere otherwise.
     pub(super) fn review_service(&mut self, now: Duration, failure_detector: &FailureDetector) {
         let state = self.state_machine.state();
-        let hears_another = (state.membership.voters.iter())
-            .any(|&voter| voter != self.me && failure_detector.has_heard(voter, SPLIT_OFF));
-        let within = if hears_another { SPLIT_OFF } else { OUT_OF_TOUCH };
+        self.touch.review(&state.membership, failure_detector);
+        let others = state.membership.voters.iter().copied().filter(|&voter| voter != self.me);
         let serves = !self.halted
             && state.is_active()
             && state.membership.votes(self.me)
-            && failure_detector.hears_majority(&state.membership, within)
+            && self.touch.holds(others, failure_detector)
             && !self.is_lagging(now, failure_detector)
             && !self.consensus.disk_is_backed_up();
         if std::mem::replace(&mut self.serves, serves) && !serves {

@@ -79,10 +79,26 @@ impl<T> Node<T> {
     /// The status that `roll_call` confirms, once it is over.
     pub fn confirmed_status(&self, roll_call: RollCall) -> Option<NodeStatus> {
         let RollCall { number, deadline } = roll_call;
-        let is_poor =
-            |peer| matches!(&self.stage, NodeStage::Member(me) if me.links.is_lastingly_poor(peer));
-        (self.now >= deadline || self.failure_detector.all_answered(number, is_poor))
-            .then(|| self.status_given(&self.failure_detector.confirmed_by(number, is_poor)))
+        let links = match &self.stage {
+            NodeStage::Member(me) => Some(&me.links),
+            _ => None,
+        };
+        let is_poor = |peer| links.is_some_and(|it| it.is_lastingly_poor(peer));
+        let is_over = self.now >= deadline;
+        if !is_over && !self.failure_detector.all_answered(number, is_poor) {
+            return None;
+        }
+        let has_answered =
+            |peer| self.failure_detector.has_answered(peer, number) && !is_poor(peer);
+        let mut status = self.status_given(&self.failure_detector.only(has_answered));
+        // A voter that is only slow adds to no margin. But people close a cell that has no majority.
+        if is_over
+            && matches!(status.condition, Condition::NoMajority | Condition::MajorityRestarted)
+        {
+            let runs = |peer| has_answered(peer) || links.is_some_and(|it| it.still_echoes(peer));
+            status.condition = self.status_given(&self.failure_detector.only(runs)).condition;
+        }
+        Some(status)
     }
 
     pub(super) fn heartbeat_soon(&mut self) {

@@ -236,8 +236,7 @@ fn far_voters_replace_their_leader_in_one_term() {
 }
 
 #[test]
-#[should_panic(expected = "2 of 5 down, 40 ms and up to 40 more")]
-fn known_issue_uneven_links_hardly_turn_a_request_away_and_cause_no_election() {
+fn uneven_links_hardly_turn_a_request_away_and_cause_no_election() {
     for (voters, down) in [(5, 2), (5, 1), (5, 0), (3, 1), (3, 0)] {
         for (delay, jitter) in [(40, 40), (5, 50), (0, 25), (20, 80), (100, 100)] {
             let case = format!("{down} of {voters} down, {delay} ms and up to {jitter} more");
@@ -260,8 +259,7 @@ fn known_issue_uneven_links_hardly_turn_a_request_away_and_cause_no_election() {
 }
 
 #[test]
-#[should_panic(expected = "left: NoMajority")]
-fn known_issue_a_majority_that_answers_a_roll_call_late_is_not_called_lost_and_gives_no_margin() {
+fn a_majority_that_answers_a_roll_call_late_is_not_called_lost_and_gives_no_margin() {
     for (voters, down) in [(5, 2), (3, 0)] {
         let mut cell = with_followers_down(voters, down);
         let mut links = UnevenLinks::new(&mut cell, 0, 0);

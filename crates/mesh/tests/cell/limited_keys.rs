@@ -156,8 +156,7 @@ fn a_keys_boots_add_no_more_records_than_they_leave_to_other_limited_keys() {
 
 /// A program of 0.3 gives up once it is welcomed, and never asks for room.
 #[test]
-#[should_panic(expected = "left: []")]
-fn known_issue_a_hello_that_is_over_its_keys_share_leaves_one_event() {
+fn a_hello_that_is_over_its_keys_share_leaves_one_event() {
     let mut cell = Cell::found(3, 0);
     cell.order(Action::VolumeLimit(7)).unwrap();
     let (voter, key) = (cell.members()[0], PublicKey([1; 32]));
