@@ -167,3 +167,25 @@ fn an_owner_that_follows_a_move_greets_again_after_a_welcome_that_does_not_decod
     mesh.cell().volumes = live;
     write.wait().unwrap();
 }
+
+#[test]
+#[should_panic(expected = "the majority is blamed")]
+fn known_issue_a_boot_that_keeps_losing_in_a_far_cell_blames_the_majority() {
+    let mut rig = Rig::new(0);
+    let owner = rig.boot(0).unwrap();
+    rig.options.timeout = std::time::Duration::from_secs(1);
+    let claimant = rig.launch(0, Purpose::Serve);
+    while rig.instance(claimant).booted().is_none() {
+        rig.programs[claimant].paused = true;
+        let _fenced_or_acked = rig.put(owner, "key", "value");
+        rig.settle();
+        rig.programs[claimant].paused = false;
+        // Every request is answered, well within the timeout.
+        if !rig.step_where(Event::is_disk) {
+            (0..2).for_each(|_| rig.instance(claimant).tick());
+            rig.step();
+        }
+    }
+    let blamed = Some(Err(Error::Unavailable(Stall::Timeout)));
+    assert_ne!(rig.instance(claimant).booted(), blamed, "the majority is blamed");
+}
