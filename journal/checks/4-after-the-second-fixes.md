@@ -81,3 +81,8 @@ Those of F26, F62 and F63 are out of date, and corrected ones of the first two p
 ## Not run
 
 The known bugs' patches, the simulator, `chaos.py` as an ordinary user, long outages, the soak, and lost TCP packets.
+
+## After find 2 was fixed
+
+Both decks of `chaos.py` ran again at d602d81, with their background load and an overload (seeds 8506101 and 8506102). They recorded 742,503 calls
+through 1,663 faults and 9 recoveries, with no violation, and each caught its 19 planted forgeries.
