@@ -265,6 +265,61 @@ def test_a_kept_exit_ends_every_block(launch: Launch) -> None:
         assert python(block, f"db.in_transaction, {STORED}") == (False, [*range(n + 1)])
 
 
+@pytest.mark.parametrize("kept", ["partial(db.__exit__)", "copy(db.__exit__)", "Kept().leave"])
+def test_a_wrapped_exit_commits_each_time(launch: Launch, kept: str) -> None:
+    python = launch().run(
+        *CONNECT,
+        "from copy import copy; from functools import partial",
+        "class Kept: leave = db.__exit__",
+        f"leave = {kept}",
+    )
+    for n in range(3):
+        write = f"db.execute('BEGIN'); db.execute('INSERT INTO t VALUES ({n})')"
+        ending = "leave(None, None, None)"
+        assert python(write, ending, f"db.in_transaction, {STORED}") == (False, [*range(n + 1)])
+
+
+class WrongBlock(Exception):
+    """The known issue, as opposed to any other failure of the test."""
+
+
+@pytest.mark.xfail(strict=True, raises=WrongBlock, reason="an inner block hides the outer one")
+def test_known_issue_a_failed_block_with_another_inside_is_not_committed(launch: Launch) -> None:
+    python = launch().run(
+        *CONNECT,
+        "db = v.connect('db')",
+        "from contextlib import ExitStack",
+        "def block():",
+        "    with ExitStack() as it:",
+        f"        it.enter_context(db); {INSERT}",
+        "        with db: db.interrupt(); 1 / 0",
+        OPEN_QUERY,
+    )
+    assert python.failure("block()")
+    python.run("from contextlib import suppress; rows.close()")
+    python.run("with suppress(sqlite3.Error): sqlite3.Cursor(db).execute('COMMIT')")
+    if python(STORED):
+        raise WrongBlock
+
+
+@pytest.mark.xfail(strict=True, raises=WrongBlock, reason="a block counts from its look-up")
+def test_known_issue_a_kept_exit_leaves_another_database_alone(launch: Launch) -> None:
+    python = launch().run(
+        *CONNECT,
+        "from contextlib import suppress",
+        "db = v.connect('db')",
+        "other = v.connect('other'); other.execute('CREATE TABLE t (v)')",
+        "def interrupted():",
+        "    leave = db.__exit__; other.execute('INSERT INTO t VALUES (1)')",
+        f"    {OPEN_QUERY}; db.__enter__(); {INSERT}; db.interrupt()",
+        "    with suppress(sqlite3.Error): leave(ValueError, ValueError(), None)",
+        "interrupted()",
+        "with suppress(sqlite3.Error): other.commit()",
+    )
+    if python("v.connect('other').execute('SELECT count(*) FROM t').fetchone()[0]") == 0:
+        raise WrongBlock
+
+
 @pytest.mark.parametrize("block", ["with ExitStack() as it: it.enter_context(db);", "with db:"])
 def test_a_failed_block_is_not_committed_if_its_exit_is_looked_up_late(
     launch: Launch, block: str

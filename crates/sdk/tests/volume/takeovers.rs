@@ -246,3 +246,20 @@ fn a_fence_that_a_rival_has_overtaken_raises_no_alarm() {
     }
     assert!(overtaken > 0);
 }
+
+#[test]
+#[should_panic(expected = "no instance is left")]
+fn known_issue_a_copy_that_takes_each_file_once_fences_the_owner_and_is_refused() {
+    for seed in 0..30 {
+        let mut in_transit = VecDeque::new();
+        let (booted, fenced) = race_in(Rig::new(seed), 0, |owners, own| {
+            in_transit.push_back(owners);
+            if in_transit.len() > seed as usize {
+                for (file, bytes) in in_transit.pop_front().unwrap().0 {
+                    own.0.entry(file).or_insert(bytes);
+                }
+            }
+        });
+        assert!(booted.is_ok() || !fenced, "no instance is left");
+    }
+}
