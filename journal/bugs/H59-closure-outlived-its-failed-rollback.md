@@ -12,6 +12,9 @@ rows, writes succeeded and could never be saved, and `ROLLBACK` was refused.
 **Fix.** The note lasts only as long as the withheld call. At the next statement the transaction becomes an ordinary failed one, in
 every language.
 
-**Tests.** `a_closure_that_cannot_roll_back_leaves_a_failed_transaction`, in `crates/sqlite/tests/sealed/failures.rs`.
+**Later.** That kept the write lock until the next statement. Since I19 an interrupt cannot fail the rollback, and the rule above is left for a closure that
+has no memory for it.
 
-**Cost.** The write lock is held until that statement.
+**Tests.** `an_interrupted_closure_is_rolled_back_beside_an_open_query`, in `crates/sqlite/tests/sealed/failures.rs`.
+
+**Cost.** None.

@@ -21,3 +21,5 @@ Each call on the connection first rolls back a transaction whose owner has stopp
 **Not built.** Dropping the hidden transaction, and letting the VFS admit a marked write. Converters and row factories run
 while such a write is unfinished. A write from there would be refused, SQLite would roll back both, and the first would still
 report success. And a converter's error would commit the write by a reset, which drops the commit's error.
+
+**Later.** Since I19 an interrupt cannot fail the rollback. What was built for that case is deleted, and its cost is gone.

@@ -18,3 +18,5 @@ be all that keeps a query open, and it is tried again. `transact` is refused in 
 **Tests.** `bindings/tests/sqlite/test_signals.py`.
 
 **Cost.** After such an interrupt, the traceback has no local variables.
+
+**Later.** Since I19 an interrupt cannot fail the rollback. What was built for that case is deleted, and its cost is gone.

@@ -12,7 +12,7 @@ commit saved what the block had left.
 **Fix.** `__exit__` resumes a generator that already waits inside its `try`. Its commit or rollback is recorded first, so the
 next call rolls back what a failure has left (I01). The new transaction that `autocommit=False` needs is recorded likewise.
 
-**Tests.** `test_a_signal_at_any_bytecode_loses_nothing` and `test_a_rollback_that_an_interrupt_has_failed_is_made_later`, in
+**Tests.** `test_a_signal_at_any_bytecode_loses_nothing` and `test_an_interrupt_does_not_fail_a_rollback`, in
 `bindings/tests/sqlite/test_signals.py`.
 
 **Cost.** None.

@@ -11,8 +11,10 @@ or a plain cursor's `COMMIT`, then saved half of it.
 
 **Fix.** The setters make it first. And the VFS is told to refuse what the block has changed, as for a closure.
 
-**Tests.** `test_a_setter_does_not_commit_a_failed_block` and `test_a_rollback_that_an_interrupt_has_failed_is_made_later`, in
+**Tests.** `test_a_setter_does_not_commit_a_failed_block` and `test_an_interrupt_does_not_fail_a_rollback`, in
 `bindings/tests/sqlite/test_signals.py`.
 
 **Cost.** When a block's rollback fails, another connection's open transaction that the thread has changed during the block is
 `rolled_back` too.
+
+**Later.** Since I19 an interrupt cannot fail the rollback. What was built for that case is deleted, and its cost is gone.

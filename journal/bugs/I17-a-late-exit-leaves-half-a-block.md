@@ -14,3 +14,5 @@ for that.
 **Test.** `test_a_failed_block_is_not_committed_if_its_exit_is_looked_up_late`, in `bindings/tests/sqlite/test_signals.py`.
 
 **Cost.** One more call of the library for each block.
+
+**Later.** Since I19 an interrupt cannot fail the rollback. What was built for that case is deleted, and its cost is gone.

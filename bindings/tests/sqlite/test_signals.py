@@ -26,6 +26,7 @@ CALLS = [
 ]
 INSERT = "db.execute('INSERT INTO t VALUES (1)')"
 HANDLER = "import signal; signal.signal(signal.SIGTERM, print)"
+TAKE_LOCK = "v.connect('db', timeout=0).executescript('BEGIN IMMEDIATE; ROLLBACK')"
 OPEN_QUERY = "rows = db.execute('VALUES (1), (2), (3) UNION ALL SELECT v FROM t')"
 
 
@@ -57,7 +58,7 @@ def test_a_converters_error_leaves_no_unfinished_write(launch: Launch) -> None:
         "with db: db.execute('BEGIN'); interrupted(db)",
     ],
 )
-def test_a_rollback_that_an_interrupt_has_failed_is_made_later(launch: Launch, call: str) -> None:
+def test_an_interrupt_does_not_fail_a_rollback(launch: Launch, call: str) -> None:
     python = launch().run(
         *CONNECT,
         "class Interrupting:",
@@ -66,9 +67,24 @@ def test_a_rollback_that_an_interrupt_has_failed_is_made_later(launch: Launch, c
         OPEN_QUERY,
     )
     python.failure(call)
+    assert not python(TAKE_LOCK, "db.in_transaction")
     assert python.failure(INSERT)["message"] == "interrupted"
     python.run("rows.close()")
-    assert python.failure("sqlite3.Cursor(db).execute('DELETE FROM t')")["rolled_back"]
+    assert "no transaction" in python.failure("sqlite3.Cursor(db).execute('COMMIT')")["message"]
+    assert python(INSERT, STORED) == [1]
+
+
+@pytest.mark.parametrize("call", ["transact(db, fail)", "with db: db.execute('BEGIN'); fail(db)"])
+def test_an_authorizer_does_not_fail_a_rollback(launch: Launch, call: str) -> None:
+    python = launch().run(
+        *CONNECT,
+        "def fail(db):",
+        "    db.execute('INSERT INTO t VALUES (2)')",
+        "    db.set_authorizer(lambda _, name, *rest: name == 'ROLLBACK'); 1 / 0",
+    )
+    python.failure(call)
+    python.run(TAKE_LOCK)
+    assert python.failure("sqlite3.Cursor(db).execute('COMMIT')")
     assert python(INSERT, STORED) == [1]
 
 
@@ -279,12 +295,7 @@ def test_a_wrapped_exit_commits_each_time(launch: Launch, kept: str) -> None:
         assert python(write, ending, f"db.in_transaction, {STORED}") == (False, [*range(n + 1)])
 
 
-class WrongBlock(Exception):
-    """The known issue, as opposed to any other failure of the test."""
-
-
-@pytest.mark.xfail(strict=True, raises=WrongBlock, reason="an inner block hides the outer one")
-def test_known_issue_a_failed_block_with_another_inside_is_not_committed(launch: Launch) -> None:
+def test_a_failed_block_with_another_inside_is_not_committed(launch: Launch) -> None:
     python = launch().run(
         *CONNECT,
         "db = v.connect('db')",
@@ -298,12 +309,10 @@ def test_known_issue_a_failed_block_with_another_inside_is_not_committed(launch:
     assert python.failure("block()")
     python.run("from contextlib import suppress; rows.close()")
     python.run("with suppress(sqlite3.Error): sqlite3.Cursor(db).execute('COMMIT')")
-    if python(STORED):
-        raise WrongBlock
+    assert python(STORED) == []
 
 
-@pytest.mark.xfail(strict=True, raises=WrongBlock, reason="a block counts from its look-up")
-def test_known_issue_a_kept_exit_leaves_another_database_alone(launch: Launch) -> None:
+def test_a_kept_exit_leaves_another_database_alone(launch: Launch) -> None:
     python = launch().run(
         *CONNECT,
         "from contextlib import suppress",
@@ -316,8 +325,8 @@ def test_known_issue_a_kept_exit_leaves_another_database_alone(launch: Launch) -
         "interrupted()",
         "with suppress(sqlite3.Error): other.commit()",
     )
-    if python("v.connect('other').execute('SELECT count(*) FROM t').fetchone()[0]") == 0:
-        raise WrongBlock
+    assert python("v.connect('other').execute('SELECT count(*) FROM t').fetchone()[0]") == 1
+    assert python("db.commit()", STORED) == []
 
 
 @pytest.mark.parametrize("block", ["with ExitStack() as it: it.enter_context(db);", "with db:"])

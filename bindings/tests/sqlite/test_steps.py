@@ -201,6 +201,11 @@ def test_legacy_statements_fill_virtual_tables(mesh: Mesh, volume: str) -> None:
     assert guest.receive() == "400"
 
 
+def test_an_interrupted_closure_frees_the_lock(mesh: Mesh, volume: str) -> None:
+    guest = mesh.launch([build_c(HERE / "interrupted.c", mesh.folder / "interrupted")], volume)
+    assert guest.receive() == "5"
+
+
 def test_a_closure_cannot_end_its_own_transaction(language: Language, volume: str) -> None:
     guest = language.run_until(volume, 0)
     for ending in ("COMMIT", "ROLLBACK"):

@@ -68,8 +68,11 @@ static inline void tg_sqlite_run_transaction(void *transaction) {
     if (it->result == SQLITE_OK) it->result = it->work(it->db, it->context);
     if (it->result == SQLITE_OK) it->result = sqlite3_exec(it->db, TG_OWN("COMMIT"), NULL, NULL, NULL);
     it->cause.code = tg_sqlite_cause(it->result, &it->cause);
-    if (begun == SQLITE_OK && !sqlite3_get_autocommit(it->db))
-        sqlite3_exec(it->db, TG_OWN("ROLLBACK"), NULL, NULL, NULL);
+    if (begun != SQLITE_OK || sqlite3_get_autocommit(it->db)) return;
+    /* An interrupt fails ROLLBACK, but rolls back when it stops a write. This one changes nothing,
+     * and has no space at which the parser would notice the interrupt first. */
+    if (sqlite3_exec(it->db, TG_OWN("ROLLBACK"), NULL, NULL, NULL) != SQLITE_OK)
+        sqlite3_exec(it->db, "VACUUM\"main\"INTO(NULL);", NULL, NULL, NULL);
 }
 #undef TG_OWN
 

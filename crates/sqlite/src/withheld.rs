@@ -5,7 +5,9 @@ use rusqlite::Connection;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use tallyguard_sdk::Volume;
-use tallyguard_vfs::{CLOSURE_MARK, Confirmation, error_of_batch, start_batch, withhold};
+use tallyguard_vfs::{
+    CLOSURE_MARK, Confirmation, FORCED_ROLLBACK, error_of_batch, start_batch, withhold,
+};
 
 /// Runs `body` now as one transaction, which is committed if it returns `Ok`. If anything ends that
 /// transaction sooner, such as a `COMMIT` in `body`, the call fails and nothing is written.
@@ -46,14 +48,13 @@ fn run_marked(connection: &Connection, sql: &str) -> rusqlite::Result<()> {
     connection.execute_batch(&format!("{sql} {CLOSURE_MARK}"))
 }
 
-/// Ends a closure's transaction if it is still open, even after a panic. If an interrupt fails that
-/// too, the VFS fails the transaction.
+/// Ends a closure's transaction if it is still open, even after a panic.
 struct RollBack<'a>(&'a Connection);
 
 impl Drop for RollBack<'_> {
     fn drop(&mut self) {
-        if !self.0.is_autocommit() {
-            let _ = run_marked(self.0, "ROLLBACK");
+        if !self.0.is_autocommit() && run_marked(self.0, "ROLLBACK").is_err() {
+            let _ = self.0.execute_batch(FORCED_ROLLBACK);
         }
     }
 }

@@ -1,25 +1,26 @@
 """Transactions that the package must end, as opposed to the program.
 
-A signal's handler can raise anywhere, and an interrupt can fail `ROLLBACK`. So such a transaction
-has a recorded owner, and each call on the connection first rolls back one whose owner has stopped.
+A signal's handler can raise anywhere. So such a transaction has a recorded owner, and each call on
+the connection first rolls back one whose owner has stopped.
 """
 
 import sqlite3
-import traceback
 from collections.abc import Callable, Generator, Iterator
 from contextlib import suppress
-from ctypes import c_uint64
 from functools import partial
 from itertools import repeat
 from operator import call, itemgetter
 from threading import RLock, get_ident
 from typing import Any, NamedTuple
 
-from ._sqlite import keep_cause, keep_pending_cause, start_batch, stop_batch
+from ._sqlite import code_of, keep_cause, keep_pending_cause
 
 Step = Callable[[], Any]
 CLOSURE_MARK = "/* tallyguard's closure */"
 """The VFS lets only a statement with this mark end a transaction that began with it."""
+_FORCED_ROLLBACK = 'VACUUM"main"INTO(NULL);'
+"""An interrupt fails `ROLLBACK`, but rolls back when it stops a write. This one changes nothing,
+and has no space at which the parser would notice the interrupt first."""
 _REFUSAL = (
     "the connection is in the middle of a write outside BEGIN, so this call would not be acked;"
     " make it later, or put that write between BEGIN and COMMIT"
@@ -43,6 +44,14 @@ def _check_thread(db: sqlite3.Connection) -> None:
     sqlite3.Connection.cursor(db)
 
 
+def _force_rollback(db: sqlite3.Connection) -> None:
+    try:
+        statement(db, _FORCED_ROLLBACK)()
+    except sqlite3.Error as error:
+        # It always fails, and its cause must not pass for a later error's.
+        keep_cause(error)
+
+
 class Owner(NamedTuple):
     run: Any
     """A generator, since Python itself records whether one is running."""
@@ -59,8 +68,6 @@ class Ownership:
         self.owner: Owner | None = None
         self.writing: Any = None
         """The generator of `write`."""
-        self.block: c_uint64 | None = None
-        """The batch of the latest `with`, whose `__exit__` may be looked up only as it ends."""
         self.owes_begin = False
         """With `autocommit=False`, `sqlite3` begins no transaction after a failed commit."""
 
@@ -152,23 +159,19 @@ class Ownership:
         try:
             # The VFS may hold a failed transaction that `in_transaction` does not show.
             statement(db, f"ROLLBACK {CLOSURE_MARK}")()
-        except sqlite3.OperationalError as error:
-            if db.in_transaction or error.sqlite_errorcode != sqlite3.SQLITE_ERROR:
+        except sqlite3.Error as error:
+            if db.in_transaction or code_of(error) != sqlite3.SQLITE_ERROR:
+                keep_cause(error)
+                _force_rollback(db)
+            if db.in_transaction:
                 raise
         self.owner = None
 
-    def try_settling(self, db: sqlite3.Connection, failure: BaseException) -> bool:
+    def try_settling(self, db: sqlite3.Connection, failure: BaseException) -> None:
         """For a call that has failed, and must keep its own error."""
         keep_cause(failure)
         with suppress(sqlite3.Error):
             self.settle(db)
-            return True
-        # An interrupt lasts while any query is open, and the traceback may be all that keeps one.
-        traceback.clear_frames(failure.__traceback__)
-        with suppress(sqlite3.Error):
-            self.settle(db)
-            return True
-        return False
 
     def transact(self, db: sqlite3.Connection, *steps: Step, is_closure: bool = False) -> list[Any]:
         """Runs `steps` in a transaction, and gives their results."""
@@ -183,12 +186,11 @@ class Ownership:
                 begin, self.setting("owner", owner), *steps, commit, self.setting("owner", None)
             )
 
-        owner, batch = Owner(owning(), admits_calls=is_closure), start_batch()
+        owner = Owner(owning(), admits_calls=is_closure)
         try:
             (results,) = owner.run
         except BaseException as failure:
-            if self.owner is owner and not self.try_settling(db, failure):
-                # The VFS then also refuses a cursor that is not of our class.
-                stop_batch(batch)
+            if self.owner is owner:
+                self.try_settling(db, failure)
             raise
         return list(results[2:-2])

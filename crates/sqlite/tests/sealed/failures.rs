@@ -355,7 +355,7 @@ fn a_setting_that_also_writes_is_in_doubt_when_it_fails() {
 }
 
 #[test]
-fn a_closure_that_cannot_roll_back_leaves_a_failed_transaction() {
+fn an_interrupted_closure_is_rolled_back_beside_an_open_query() {
     let launch = Launch::new();
     let db = &launch.db;
     let mut query = db.prepare("SELECT v FROM t").unwrap();
@@ -368,11 +368,11 @@ fn a_closure_that_cannot_roll_back_leaves_a_failed_transaction() {
         db.execute_batch("SELECT 1")
     });
     call.wait().unwrap_err();
+    assert!(db.is_autocommit());
+    launch.connect().execute_batch("BEGIN IMMEDIATE; ROLLBACK").unwrap();
     drop(rows);
-    for sql in ["SELECT sum(v) FROM t", "INSERT INTO t VALUES (3)"] {
-        assert!(failure(db, sql).rolled_back(), "{sql}");
-    }
-    db.execute_batch("ROLLBACK; INSERT INTO t VALUES (4)").unwrap();
+    assert_eq!(one::<i64>(db, "SELECT sum(v) FROM t"), 1);
+    db.execute_batch("INSERT INTO t VALUES (4)").unwrap();
     assert_eq!(one::<i64>(&launch.connect(), "SELECT sum(v) FROM t"), 5);
 }
 
