@@ -59,5 +59,5 @@ holds an entry back while another operator takes the name.
 - The protocol has a new order and a new answer. A program built with 0.3 cannot read that answer, and ends `unavailable`.
 - A cell that is given up needs a `gone-` file.
 
-A name goes with its cell's records. So it is new again if a recovery accepts their loss, or if
-[the cell is given up](H10-a-name-that-was-lost-with-its-cell.md).
+A name goes with its cell's records. So it is new again if a recovery accepts their loss. A cell that is given up is
+[H10](H10-a-name-that-was-lost-with-its-cell.md).

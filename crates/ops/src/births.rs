@@ -14,7 +14,7 @@ use crate::mesh_dir::{CELLS, has_throwaway_keys};
 use crate::register::REGISTER;
 use crate::volumes::inspect_each;
 use crate::waiting::in_parallel;
-use crate::{MeshDir, deciding, gaps, invalid, keys, unavailable};
+use crate::{MeshDir, deciding, gaps, invalid, keys, lost_names, unavailable};
 use anyhow::{Context, Result};
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs::File;
@@ -143,14 +143,20 @@ impl Entering<'_> {
         if !NumberRun::give_all(&mut runs, signer, empty)? {
             return Ok(None);
         }
-        let mut passed_over = HashMap::new();
+        let (mut passed_over, mut recorded) = (HashMap::new(), HashSet::new());
         for (volume, rival) in self.rivals(mesh, &runs, timeout)? {
+            recorded.insert(&volume.name);
             if !(self.may_pass_over)(volume, rival) {
                 return Err(not_new(mesh, &volume.name, rival));
             }
             if rival.born_in != volume.born_in {
                 passed_over.insert(volume.name.clone(), rival.born_in);
             }
+        }
+        if self.needs_entered_only {
+            let gone = gone_cells(mesh, &runs)?;
+            let mut new = self.volumes.iter().filter(|it| !recorded.contains(&it.name));
+            new.try_for_each(|volume| lost_names::check_was_not_lost(&volume.name, &gone))?;
         }
         let orders_for = |run: &NumberRun| {
             let is_due = |it: &&MovingVolume| {
@@ -250,7 +256,19 @@ pub(crate) fn all_birthplaces(mesh: &MeshDir, runs: &[NumberRun]) -> Result<BTre
         all.insert(lineage);
     }
     all.extend(runs.iter().flat_map(|run| gaps::siblings_in(&run.view)));
+    for gone in gaps::in_gone_files(mesh)? {
+        if all.iter().all(|&known| gaps::short(known) != gaps::short(gone)) {
+            all.insert(gone);
+        }
+    }
     Ok(all)
+}
+
+/// The birthplaces that cannot be asked for a name, as their `gone-` files name them.
+fn gone_cells(mesh: &MeshDir, runs: &[NumberRun]) -> Result<BTreeSet<String>> {
+    let mut gone = BTreeSet::from_iter(all_birthplaces(mesh, runs)?.into_iter().map(gaps::short));
+    runs.iter().for_each(|run| _ = gone.remove(&gaps::short(run.lineage)));
+    Ok(gone)
 }
 
 /// Fails if a cell could still let an older mesh directory create a name that is entered now.

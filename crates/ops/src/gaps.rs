@@ -119,10 +119,22 @@ pub(crate) fn former_birthplaces(mesh: &MeshDir) -> Result<Vec<Lineage>> {
 
 /// Whether the directory shows that a name could have more than one birthplace.
 pub(crate) fn has_had_several_cells(mesh: &MeshDir) -> Result<bool> {
-    let is_gone = |path: &PathBuf| {
-        path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(GONE.as_bytes()))
+    Ok(mesh.birthplaces()?.len() > 1 || !in_gone_files(mesh)?.is_empty())
+}
+
+/// A file's name may be all that is left of a cell, so zeros stand for the digits that it lacks.
+pub(crate) fn in_gone_files(mesh: &MeshDir) -> Result<Vec<Lineage>> {
+    let named = |path: PathBuf| {
+        let digits = path.file_name()?.to_str()?.strip_prefix(GONE)?;
+        let lineage = format!("{digits:0<64}").parse().ok()?;
+        (short(lineage) == digits).then_some(lineage)
     };
-    Ok(mesh.birthplaces()?.len() > 1 || list(&mesh.path)?.iter().any(is_gone))
+    Ok(list(&mesh.path)?.into_iter().filter_map(named).collect())
+}
+
+/// As much of a lineage as a `gone-` file's name has.
+pub(crate) fn short(lineage: Lineage) -> String {
+    format!("{lineage:.16}")
 }
 
 fn check_config_lacks_no_cell(mesh: &MeshDir) -> Result<()> {
@@ -145,14 +157,14 @@ pub(crate) fn founded_lineages(mesh: &MeshDir) -> Result<BTreeSet<Lineage>> {
 
 /// The operator makes this file to say that the cell of that lineage will never serve again.
 pub(crate) fn gone_path(mesh: &MeshDir, lineage: Lineage) -> PathBuf {
-    mesh.path.join(format!("{GONE}{lineage:.16}"))
+    mesh.path.join(format!("{GONE}{}", short(lineage)))
 }
 
 pub(crate) fn lacks_cell(mesh: &MeshDir, witness: &str, lineage: Lineage) -> anyhow::Error {
     invalid!(
         "this mesh directory is out of date: {witness} knows of a cell with the lineage \
-         {lineage:.16}, which it lacks. {HOW_TO_MERGE}. If that cell is gone for good, create \
-         the empty file {:?}",
+         {lineage:.16}, which it lacks. {HOW_TO_MERGE}. If that cell is gone for good, which \
+         restricts the names of new volumes from then on, create the empty file {:?}",
         gone_path(mesh, lineage)
     )
 }

@@ -35,6 +35,7 @@ pub mod leader;
 pub mod listing;
 pub mod local;
 mod local_holders;
+mod lost_names;
 pub mod machines;
 mod main_key;
 pub mod manifests;

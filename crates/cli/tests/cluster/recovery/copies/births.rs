@@ -2,7 +2,7 @@
 
 use super::second_cell::{LAPTOP, PUT, add_a_cell, fails, set_up};
 use crate::runbooks::{RUNBOOKS, assert_says};
-use crate::support::rehearsal::Rehearsal;
+use crate::support::rehearsal::{Rehearsal, blocks};
 use crate::support::{TIMEOUT, eventually};
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -249,8 +249,7 @@ fn a_cell_learns_of_a_birthplace_that_was_given_up_before_it_was_founded() {
         for n in 11 12 13; do stop node-$n node; done; cp alone.toml mesh/tallyguard.toml
         find mesh/cells/second -mindepth 1 ! -name rules.json -delete; mv mesh/cells/{{second,was}}"
     ));
-    let refusal = operator.shell("tallyguard volume list 2>&1 || true");
-    operator.shell(&format!("touch {}", refusal.split_once("the empty file").unwrap().1));
+    give_up(&mut operator, "tallyguard volume list");
     // The next cell has the same name and machines, and other seats.
     operator.shell(
         r#"printf '\n[[cell]]\nname = "second"\n' >> mesh/tallyguard.toml
@@ -266,8 +265,7 @@ fn a_cell_learns_of_a_birthplace_that_was_given_up_before_it_was_founded() {
         sed -n '/name = "second"/,$p' mesh/tallyguard.toml | sed '1i [[cell]]' > old/tallyguard.toml
         cp -r unsigned/volumes* old"#,
     );
-    let refusal = operator.shell(&format!("sign {LAPTOP} --new 2>&1 || true"));
-    operator.shell(&format!("touch {}", refusal.split_once("the empty file").unwrap().1));
+    give_up(&mut operator, &format!("sign {LAPTOP} --new"));
     fails(&mut operator, &format!("sign {LAPTOP} --new"), 2, "a cell that has been given up");
 }
 
@@ -315,16 +313,93 @@ fn a_batch_that_a_full_cell_has_no_room_for_goes_to_the_others() {
     assert_eq!(records(&mut operator), [before[0] + 9, 3]);
 }
 
-#[test]
-#[should_panic(expected = "a second life")]
-fn known_issue_a_name_that_was_lost_with_its_cell_is_new_to_an_old_register() {
-    let mut operator = set_up();
-    operator.shell("cp -r mesh old");
-    add_a_cell(&mut operator);
-    operator.shell(&format!("sign --new --cell second; {PUT}"));
-    operator.shell("for n in 11 12 13; do stop node-$n node; done");
-    let refusal = operator.shell(&format!("sign {LAPTOP} --new 2>&1 || true"));
+const MAY_BE_LOST: &str = "may have been lost with a cell";
+
+/// Creates the `gone-` file that `command` asks for.
+fn give_up(operator: &mut Rehearsal, command: &str) {
+    let refusal = operator.shell(&format!("{command} 2>&1 || true"));
     operator.shell(&format!("touch {}", refusal.split_once("the empty file").unwrap().1));
+}
+
+/// What a new name must end with, in the directory that `flags` name.
+fn mark(operator: &mut Rehearsal, flags: &str) -> String {
+    let refusal = operator.shell(&format!("sign_only other {flags} --new 2>&1 || true"));
+    refusal.split_once("must now end with").expect(&refusal).1.trim().into()
+}
+
+const SIGN_ONLY: &str = r#"sign_only() {
+  tallyguard manifest program --name kv --image "$(command -v tallyguard)" \
+    --security-version 1 --out manifests --volume "$@" -- enclave kv
+}"#;
+
+#[test]
+fn a_name_that_was_lost_with_its_cell_is_not_new_to_an_old_register() {
+    let mut operator = set_up();
+    operator.shell(&format!("{SIGN_ONLY}; cp -r mesh old; cp -r mesh apart; sign --mesh apart"));
+    add_a_cell(&mut operator);
+    operator.shell(&format!("sign --new --cell second; {PUT}; sign_only kept --new --cell main"));
+    fails(&mut operator, "sign_only early.after-loss-0 --new", 2, "is kept for the names");
+    operator.shell("for n in 11 12 13; do stop node-$n node; done");
+    give_up(&mut operator, &format!("sign {LAPTOP} --new"));
     let said = operator.shell(&format!("sign {LAPTOP} --new 2>&1 || true"));
     assert!(!said.contains("signed 1 manifest"), "a second life");
+    assert_says(&said, &[MAY_BE_LOST]);
+
+    // This register has the name, under a birthplace where it was never entered.
+    operator.shell("cp old/gone-* apart; sign --mesh apart");
+    for command in ["sign --new", "tallyguard order set-program kv --volume logins --yes"] {
+        fails(&mut operator, &format!("{command} --mesh apart"), 2, MAY_BE_LOST);
+    }
+    assert_does_not_boot(&mut operator);
+
+    let mark = mark(&mut operator, LAPTOP);
+    fails(&mut operator, &format!("sign_only x.after-loss-0 {LAPTOP} --new"), 2, MAY_BE_LOST);
+    for name in ["kept".into(), format!("fresh{mark}")] {
+        operator.shell(&format!("sign_only {name} {LAPTOP} --new; kv host-1 {name}"));
+    }
+}
+
+#[test]
+fn a_cell_that_is_defined_anew_under_its_old_name_creates_no_lost_name() {
+    let mut operator = with_two_cells();
+    operator.shell(&format!("{SIGN_ONLY}; sign --new --cell second; {PUT}"));
+    let mut marks = Vec::new();
+    for _each_loss in 0..2 {
+        let second = MeshDir::open(&operator.path("mesh")).unwrap().cell(Some("second")).unwrap();
+        operator.shell(&format!(
+            "for n in 11 12 13; do stop node-$n node; rm -rf node-$n/{{data,mesh/cells/second}}; done
+            rm -r mesh/cells/second; touch mesh/gone-{:.16}",
+            second.rules().unwrap().lineage()
+        ));
+        operator.turn_to(RUNBOOKS, "Add a cell").rest();
+        fails(&mut operator, "sign --new --cell second", 2, "in which the volume was created");
+        operator.shell(
+            "rm -r copy || true; cp -r mesh copy; rm -r copy/volumes*; cp -r old/volumes* copy",
+        );
+        for name in marks.iter().map(|mark| format!("fresh{mark}")).chain(["logins".into()]) {
+            fails(&mut operator, &format!("sign_only {name} --mesh copy --new"), 2, MAY_BE_LOST);
+        }
+        let mark = mark(&mut operator, "");
+        operator
+            .shell(&format!("sign_only fresh{mark} --new --cell second; kv host-1 fresh{mark}"));
+        marks.push(mark);
+    }
+}
+
+#[test]
+fn the_only_cell_is_remembered_by_the_one_that_is_defined_in_its_place() {
+    let mut operator = set_up();
+    let main = MeshDir::open(&operator.path("mesh")).unwrap().cell(None).unwrap();
+    operator.shell(&format!(
+        r#"cp -r mesh old; sign; {PUT}; for n in 1 2 3; do stop node-$n node; done
+        rm -r mesh/{{cells/main,volumes*}}; cp -r old/volumes* mesh; touch mesh/gone-{:.16}"#,
+        main.rules().unwrap().lineage()
+    ));
+    operator.shell("rm -r node-{1,2,3}/{data,mesh/cells/main}");
+    let founding = blocks(RUNBOOKS, "Add a cell")[0].replace("second", "main");
+    operator.shell(&founding.replace("node-11 node-12 node-13", "node-1 node-2 node-3"));
+    fails(&mut operator, "sign --new", 2, MAY_BE_LOST);
+    operator.shell("rm mesh/gone-*");
+    give_up(&mut operator, "sign --new --signing-key laptop.key");
+    fails(&mut operator, "sign --new", 2, MAY_BE_LOST);
 }
