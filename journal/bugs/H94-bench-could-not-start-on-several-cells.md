@@ -19,5 +19,5 @@ program, so a real manifest from an old directory still cannot boot there. A lim
 **Rejected.** Entering the names. That needs every cell to answer and to be in the directory, while a run is meant to start under faults, on many machines
 at once, and against one cell. It would also use up order numbers.
 
-**What it brought.** A key that is limited to the program `bench` no longer reaches the benchmark, which then panics in `Site::credentials` where it
-should give an error. A tester found that. It is open, and has no test yet.
+**What it brought.** A key that is limited to the program `bench` no longer reaches the benchmark, which then
+[panicked](J41-bench-panicked-with-a-limited-key.md).

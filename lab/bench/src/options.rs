@@ -14,9 +14,10 @@ use std::sync::atomic::AtomicBool;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use tallyguard_ops::config::Name;
 use tallyguard_ops::document::Document;
-use tallyguard_ops::keys::RootKey;
+use tallyguard_ops::keys::{RootKey, check_may_sign};
 use tallyguard_ops::{Invalid, MeshDir};
 use tallyguard_platform::PlatformRoot;
+use tallyguard_protocol::order::BENCHMARK_PROGRAM;
 use tallyguard_sdk::DiskThreads;
 use tempfile::TempDir;
 
@@ -258,7 +259,11 @@ impl Options {
 impl Running {
     pub(crate) fn site(&self) -> Result<Site> {
         let mesh = MeshDir::open(&self.mesh)?;
+        ensure!(!mesh.config.cells.is_empty(), Invalid("the mesh's config lists no cell".into()));
         let signer = mesh.signer(self.signing_key.clone())?;
+        let prefix = format!("{}-", self.name);
+        let what = format_args!("the program {BENCHMARK_PROGRAM:?} for the volumes {prefix}*");
+        check_may_sign(&signer, what, |limits| limits.allow_launch(BENCHMARK_PROGRAM, &prefix))?;
         let mut site = Site::new(&mesh, signer, PlatformRoot::load(&self.platform_root)?)?;
         for path in &self.root_keys {
             site.roots.push(RootKey::load(path)?.key());

@@ -86,7 +86,7 @@ impl Site {
     /// What `machine`'s platform would hand to a new launch for `volume`, in cell number `cell`.
     pub fn credentials(&self, machine: &Machine, volume: &str, cell: usize) -> Credentials {
         let issued = machine.issue(self.manifest(volume, cell), Secret::random());
-        issued.expect("the signer and the platform root are the mesh's own")
+        issued.expect("the keys were checked against the mesh and the run's names")
     }
 
     pub fn manifest(&self, volume: &str, cell: usize) -> SignedManifest {

@@ -1,7 +1,7 @@
 //! Fleets in parts, against a mesh that is running already.
 
 use super::{ARRIVALS, Bench, Report, SMALL, with_faults};
-use crate::support::{Dev, Mesh, Outcome, Process, eventually, run};
+use crate::support::{Dev, Mesh, Outcome, Process, eventually, run, tallyguard};
 use std::fs;
 use std::process::Command;
 use tallyguard_adversary::disk::Snapshot;
@@ -67,6 +67,33 @@ fn runs_share_a_filled_cell_and_can_be_told_their_start_once_they_have_booted() 
         String::from_utf8_lossy(&told.stdout).contains("not ready by the common start"),
         "{told:?}"
     );
+}
+
+#[test]
+fn a_limited_key_is_refused_unless_it_reaches_the_runs_program_and_volumes() {
+    let (dev, bench) = (Dev::start(&[]), Bench::new(SMALL));
+    let play = |key: &str, prefix, program| {
+        let limits = ["--serial=1", "--volume-prefix", prefix, "--program", program];
+        run(dev.command(&["signer", "new", key]).args(limits)).ok();
+        for holder in 1..=2 {
+            let root = dev.dir.join(format!("throwaway/root-{holder}.key"));
+            let delegation = dev.scratch(&format!("{key}.delegation"));
+            run(tallyguard().args(["root", "sign", "--yes", "--key"]).args([root, delegation]))
+                .ok();
+        }
+        run(against(&dev, &bench, &[]).arg("--signing-key").arg(dev.scratch(key)))
+    };
+    play("a.key", "trial", "bench").fails(2, "cannot sign the program \"tallyguard benchmark\"");
+    play("b.key", "trial-1", "tallyguard benchmark").fails(2, "for the volumes trial-*");
+    play("c.key", "trial-", "tallyguard benchmark").ok();
+}
+
+#[test]
+fn a_config_that_lists_no_cell_is_refused() {
+    let (dev, bench) = (Dev::start(&[]), Bench::new(SMALL));
+    let config = "signing_key = 'throwaway/signing.key'\ngateways = ['127.0.0.1:1']";
+    fs::write(dev.dir.join("tallyguard.toml"), config).unwrap();
+    run(&mut against(&dev, &bench, &[])).fails(2, "lists no cell");
 }
 
 #[test]
