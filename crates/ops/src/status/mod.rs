@@ -154,19 +154,33 @@ pub(crate) fn of_identity(cell: &Cell, id: CellId) -> CellStatus {
     survey(cell, Some(id))
 }
 
-/// An election takes a moment and stops no running program, so it is waited out.
 fn survey(cell: &Cell, id: Option<CellId>) -> CellStatus {
     let mut lines: Vec<SeatLine> = cell.seats.iter().map(SeatLine::open).collect();
-    let mut first_answered = None;
+    survey_by(cell, id, || in_parallel(&mut lines, probe))
+}
+
+/// An election takes a moment and stops no running program, so it is waited out.
+fn survey_by(
+    cell: &Cell,
+    id: Option<CellId>,
+    mut probe_all: impl FnMut() -> Vec<Result<NodeStatus, NoAnswer>>,
+) -> CellStatus {
+    let (mut first_answered, mut has_doubted) = (None, false);
     loop {
-        let probes = in_parallel(&mut lines, probe);
+        let probes = probe_all();
         let silent = probes.iter().filter(|probe| matches!(probe, Err(NoAnswer::Silent))).count();
         let answers: Vec<_> = probes.into_iter().map(Result::ok).collect();
         let status = summarise(cell, id, &answers, silent);
         let voters = answers.iter().flatten().filter(|node| node.state == SeatState::Voter);
         let wanted = voters.clone().filter_map(|node| Some(node.view.as_ref()?.voters)).max();
-        let may_elect = matches!(status.condition, Condition::Open | Condition::NoMajority)
-            && wanted.is_some_and(|wanted| 2 * voters.count() > wanted.into());
+        let is_majority = wanted.is_some_and(|wanted| 2 * voters.count() > wanted.into());
+        // Over slow links, these few may have counted what the silent ones sent before they stopped.
+        if status.open && !is_majority && silent > 0 && !has_doubted {
+            has_doubted = true;
+            continue;
+        }
+        let may_elect =
+            matches!(status.condition, Condition::Open | Condition::NoMajority) && is_majority;
         if status.has_leader()
             || !may_elect
             || first_answered.get_or_insert_with(Instant::now).elapsed() >= ELECTION_TIMEOUT

@@ -50,6 +50,10 @@ fn summary_of(answers: [Option<NodeStatus>; 3]) -> CellStatus {
 }
 
 fn summary_with_silent(answers: [Option<NodeStatus>; 3], silent: usize) -> CellStatus {
+    summarise(&cell_of_three(), ID, &answers, silent)
+}
+
+fn cell_of_three() -> Cell {
     let seat = |id| {
         format!(
             "[[cell.seat]]\nid={id}\nmachine='n{id}'\nzone='z{id}'\nclient='n{id}:1'\npeer='n{id}:2'\n"
@@ -58,8 +62,18 @@ fn summary_with_silent(answers: [Option<NodeStatus>; 3], silent: usize) -> CellS
     let config: Config =
         toml::from_str(&format!("[[cell]]\nname='main'\n{}", [0, 1, 2].map(seat).concat()))
             .unwrap();
-    let cell = Cell::new("".as_ref(), &Testbed::new(1).authority, &config.cells[0]);
-    summarise(&cell, ID, &answers, silent)
+    Cell::new("".as_ref(), &Testbed::new(1).authority, &config.cells[0])
+}
+
+#[test]
+fn a_minority_that_still_hears_paused_voters_is_asked_again() {
+    let hears = answer(0, [SeatState::Voter; 3]).unwrap();
+    let alone = NodeStatus { condition: Condition::NoMajority, ..hears.clone() };
+    for (later, verdict) in [(&alone, CellVerdict::OutOfReach), (&hears, CellVerdict::Degraded)] {
+        let mut said = [&hears, later].into_iter().cloned();
+        let ask = || vec![Ok(said.next().unwrap()), Err(NoAnswer::Silent), Err(NoAnswer::Silent)];
+        assert_eq!(survey_by(&cell_of_three(), ID, ask).verdict, verdict);
+    }
 }
 
 /// After a recovery, no voter is established until the slowest has fetched the state.
