@@ -196,6 +196,15 @@ fn verify_raises_no_alarm_over_the_true_disk_of_a_program_that_keeps_its_own_fil
 }
 
 #[test]
+#[should_panic(expected = "no verdict")]
+fn known_issue_verify_does_not_judge_the_disk_of_a_program_that_keeps_its_own_files() {
+    let file = SealedFile::new();
+    file.write(0, b"kept", "never");
+    let outcome = run(file.mesh.command(&["volume", "verify", "file", "--disk"]).arg(&file.disk));
+    assert_eq!(outcome.code, Some(0), "no verdict");
+}
+
+#[test]
 fn a_server_takes_its_address_from_its_host_and_frees_it_when_fenced_while_idle() {
     let (image, mesh) = (example("visit_counter"), Dev::start(&["--nodes", "3"]));
     let command = |settings: &[&str]| {
