@@ -158,6 +158,19 @@ def test_asyncio_keeps_no_thread_or_descriptor_for_a_request(launch: Launch) -> 
     assert python("len(asyncio.run(main()))") == 1
 
 
+def test_asyncio_loops_that_take_turns_keep_no_more_descriptors(launch: Launch) -> None:
+    python = launch().run(
+        OPEN,
+        "import asyncio, os; from tallyguard import aio",
+        "loops = asyncio.new_event_loop(), asyncio.new_event_loop()",
+        "def turn():",
+        "    for loop in loops: loop.run_until_complete(aio.Volume(v).get('key'))",
+        "    os.close(lowest_free := os.dup(1))",
+        "    return lowest_free",
+    )
+    assert python("len({turn() for _ in range(50)})") == 1
+
+
 def test_asyncio_makes_its_calls_in_the_order_in_which_they_start(launch: Launch) -> None:
     python = launch().run(
         OPEN,

@@ -19,8 +19,7 @@ a handler inside a function of the program's that a write outside `BEGIN` calls,
   brought I07.
 
 A handler that uses a connection whose transaction the program has asked for is part of that, as on a plain file.
-A handler's query inside a function of a write without `RETURNING` sees what the function's own would. A handler that a body sets
-is part of that body.
+A handler's query inside a function of a write without `RETURNING` sees what the function's own would. For a handler that a body sets, see J01.
 
 **Tests.** `test_a_signal_at_any_bytecode_loses_nothing`, in `bindings/tests/sqlite/test_signals.py`, which runs a handler
 that writes and reads before each bytecode.

@@ -21,4 +21,4 @@ and the body's do not. The kernel's `sigaction` is copied and put back at each s
 **Cost.** Six system calls for each handler, in each call on the main thread. Bodies there have their speed back. Inside a body,
 `signal.getsignal` gives the wrapper.
 
-**Limits.** A handler that the body itself sets is part of that body, as before.
+**Limits.** A handler that the body itself sets is part of that body, as before. J01 fixed that, and ended the swapping and its cost.

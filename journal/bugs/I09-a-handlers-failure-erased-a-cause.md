@@ -1,6 +1,6 @@
 # A handler's failed statement erased the cause of a commit in doubt
 
-Status: partly fixed
+Status: fixed
 
 Found by: a tester of the fixes of I01 to I05
 
@@ -9,14 +9,17 @@ Found by: a tester of the fixes of I01 to I05
 
 **Cause.** The thread has room for one cause, and the handler ran before the first was moved to its exception.
 
-**Fix.** Each call of a `tallyguard.Connection`, and each closure, first does that move for the exceptions that are being
-handled.
+**Fix.** Code that cuts into a thread has a cause of its own. `tg_sqlite_pause_withholding` sets the thread's cause aside, and brings it back at the
+pause's end. Each collection and each handler (J01) runs inside such a pause. An error that leaves a handler takes its cause along. It holds for blobs
+and plain cursors, on either side.
 
-**Tests.** `test_a_handlers_statement_and_the_call_around_it_do_not_disturb_each_other`, in
-`bindings/tests/sqlite/test_signals.py`.
+**Tests.** `test_a_handlers_failure_leaves_the_cause_of_another`, `test_code_that_cuts_in_leaves_a_commit_in_doubt` and
+`test_an_error_that_leaves_a_handler_has_its_own_cause`, in `bindings/tests/sqlite/test_signals.py`. The last passes on the old code too, and guards the fix.
 
-**Cost.** None.
+**Cost.** See J01.
 
-**Still open.** A handler that fails on a blob, or on a plain `sqlite3.Connection` or `sqlite3.Cursor`, calls nothing of the
-package, and still replaces the cause. `test_known_issue_a_handlers_plain_cursor_leaves_the_cause_of_a_failure` shows it.
-Not tried: taking the cause in the first call of each `except`, before Python looks for a signal.
+**What failed.** At first each call of a `tallyguard.Connection` moved the cause to the exceptions that were being handled. A blob or a plain cursor calls
+nothing of the package, so it still replaced the cause, and that fix brought I15. It is deleted.
+
+**Not built.** A cause for each connection, which a handler's blob on the same one would replace. Never letting a lesser cause replace one in doubt: the
+handler would take that for its own.

@@ -9,9 +9,9 @@ was right.
 
 **Cause.** It ran just before the kernel's old action was put back.
 
-**Fix.** The swap looks again afterwards, and sets anew what a handler has set. A handler that raises during the swap can still
-leave wrappers in place until the next body. They call the program's handlers as usual.
+**Fix.** The swap looks again afterwards, and sets anew what a handler has set. A handler that raised during the swap could
+still leave wrappers in sight. Since J01 there is only one swap, at the import, and no wrapper shows.
 
-**Test.** `test_a_handlers_reset_holds_while_a_body_swaps_handlers`, in `bindings/tests/sqlite/test_signals.py`.
+**Test.** `test_a_handlers_reset_holds_while_it_is_being_wrapped`, in `bindings/tests/sqlite/test_signals.py`.
 
 **Cost.** One more `getsignal` for each swap.

@@ -1,6 +1,6 @@
 # On Python 3.11, a finalizer's write can be refused
 
-Status: open
+Status: partly fixed
 
 Found by: a tester of the fixes of I08 to I11
 
@@ -10,8 +10,16 @@ BEGIN". Python only prints a finalizer's error, so its rows were missing. Releas
 **Cause.** Python 3.11 collects at any allocation, so also inside `sqlite3`'s `execute`, where the connection is marked as
 writing. The mark does not say whether the statement has started.
 
-**Why it is open.** Two fixes were weighed, and neither was built. Turning the collector off for each write affects every thread,
-and overlapping writes would keep it off. A `SAVEPOINT` would show whether a write is unfinished, but if its `RELEASE` failed, the
-outer write would return unacked. A sound fix needs the library to say whether the connection has an unfinished write.
+**Fix.** While the mark is set, the package asks the VFS whether a write is unfinished, and refuses only then. It asks with a pragma whose answer is an
+error message, so that no statement runs.
 
-**Test.** `test_known_issue_a_finalizer_may_write_wherever_the_collector_starts`, in `bindings/tests/sqlite/test_signals.py`.
+**Test.** `test_a_finalizer_may_write_wherever_the_collector_starts`, in `bindings/tests/sqlite/test_signals.py`. It can fail only on 3.11.
+
+**Cost.** None outside such a nested call.
+
+**Still open.** On 3.11 the collector can run while a write with `RETURNING` outside `BEGIN` gives its rows. That write really is unfinished, so the
+finalizer's would return before its ack, as it did in release 0.3 (I02). It is refused. The test's last case shows it, and is expected to fail. Only keeping
+the collector from running would help, and Python has no way to do that for one thread.
+
+**Not built.** Turning the collector off for each write. That affects every thread, overlapping writes would keep it off, and turning it on again could
+undo the program's own `gc.disable`. A `SAVEPOINT` would show whether a write is unfinished, but if its `RELEASE` failed, the outer write would return unacked.

@@ -21,8 +21,6 @@ other = VOLUME.connect("db", isolation_level=None, timeout=0)
 db.executescript(SCHEMA)
 db.create_function("same", 1, lambda value: value)
 numbers = count(1)
-UNWINDING = ("PUSH_EXC_INFO", "CALL_INTRINSIC_1", "RERAISE")
-"""Python looks for no signal at these, on the way from a failure to its `except`."""
 
 
 class Signalled(BaseException):
@@ -92,12 +90,13 @@ def run_traced(call: Callable[[], object], at_bytecode: Callable[[], None]) -> o
     def trace(frame: Any, event: str, _: object) -> Any:
         file, name = frame.f_code.co_filename, frame.f_code.co_name
         # It has long loops, and changes nothing.
-        if "_sql_text" in file or name.endswith("wrap_handlers"):
+        if "_sql_text" in file:
             return None
         if not (file.startswith(package) or "contextlib" in file or name == "<lambda>"):
             return None
         frame.f_trace_opcodes = True
-        if event == "opcode":
+        # Python 3.14 leaves this marker outside any `try`, and looks for no signal at it.
+        if event == "opcode" and dis.opname[frame.f_code.co_code[frame.f_lasti]] != "NOT_TAKEN":
             at_bytecode()
         return trace
 
@@ -176,28 +175,43 @@ def writing_between_rows() -> None:
     assert raised is None and saved("t") == {1, 2}, raised
 
 
-def failing_after_a_failure(cursor: Callable[..., Any] = tallyguard.Connection.cursor) -> None:
+def failing_after_a_failure(
+    cursor: Callable[[], sqlite3.Cursor] = db.cursor,
+    fail: Callable[[], object] = lambda: other.execute("INSERT INTO log VALUES (1)"),
+) -> None:
     """A handler's own refusal leaves the cause of the error that is on its way out."""
     VOLUME.close()
+    causes = []
+
+    def handler(*_: object) -> None:
+        try:
+            fail()
+        except sqlite3.Error as error:
+            causes.append(tallyguard.cause(error))
 
     def count_down() -> None:
         nonlocal left
         left -= 1
-        frame = sys._getframe(2)
-        if left == 0 and dis.opname[frame.f_code.co_code[frame.f_lasti]] not in UNWINDING:
-            try:
-                cursor(other).execute("INSERT INTO log VALUES (1)")
-            except sqlite3.Error as error:
-                tallyguard.cause(error)
+        if left == 0:
+            signal.raise_signal(signal.SIGTERM)
+
+    def write() -> None:
+        try:
+            cursor().execute("INSERT INTO t VALUES (1)")
+        finally:
+            # A plain cursor's call has no bytecode of the package's after it.
+            count_down()
 
     def refused() -> str:
-        error = run_traced(lambda: db.execute("INSERT INTO t VALUES (1)"), count_down)
+        error = run_traced(write, count_down)
         assert isinstance(error, sqlite3.Error)
         return str(tallyguard.cause(error))
 
+    signal.signal(signal.SIGTERM, handler)
     left = 0
     expected = refused()
     assert expected != "None"
     for place in range(1, 1 - left):
         left = place
         assert refused() == expected, place
+    assert any(causes)

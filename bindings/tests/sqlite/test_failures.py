@@ -356,3 +356,17 @@ def test_an_empty_side_database_survives_a_transaction_that_writes_nothing(
         [("ok",)],
         [0, 1, 2],
     )
+
+
+class OldSchema(Exception):
+    """The known issue, as opposed to any other failure of the test."""
+
+
+@pytest.mark.xfail(strict=True, raises=OldSchema, reason="SQLite prepares with no call to the VFS")
+def test_known_issue_a_fenced_instance_tells_nothing_of_its_schema(launch: Launch) -> None:
+    old = launch().run(*CONNECT, "db.execute('BEGIN')", "db.execute('SELECT * FROM t').fetchall()")
+    launch().run(*CONNECT, "db.execute('CREATE TABLE later (v)')")
+    failure = old.failure("db.execute('SELECT * FROM later')")
+    if failure["message"] == "no such table: later":
+        raise OldSchema
+    assert failure["error"] == "Fenced"

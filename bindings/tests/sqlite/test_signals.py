@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 from evaluated import Launch
-from harness import Mesh
+from harness import Mesh, build_python
 from test_failures import CONNECT, PAUSE, STORED, fail_after_pause
 
 CALLS = [
@@ -155,6 +155,7 @@ def test_with_a_handler_a_plain_connection_goes_on_after_an_interrupt(launch: La
     [
         "signal.raise_signal(signal.SIGUSR1)",
         "gc.collect()",
+        "signal.signal(signal.SIGALRM, save); signal.raise_signal(signal.SIGALRM)",
         "withhold(lambda: signal.raise_signal(signal.SIGUSR1))",
         "signal.raise_signal(signal.SIGUSR2); signal.raise_signal(signal.SIGUSR2)",
     ],
@@ -198,6 +199,21 @@ def test_a_body_leaves_a_handlers_flags_as_they_were(launch: Launch) -> None:
     assert python("default != asked == withhold(flags) == flags()")
 
 
+def test_the_program_sees_only_its_own_handlers(launch: Launch) -> None:
+    python = launch().run(
+        HANDLER, "def look(): return signal.getsignal(15), signal.signal(15, print)"
+    )
+    assert python("withhold(look) == look() == (print, print)")
+
+
+def test_a_handler_from_before_the_import_is_wrapped_with_its_flags(
+    mesh: Mesh, volume: str
+) -> None:
+    script = Path(__file__).with_name("early_handler.py")
+    guest = mesh.launch(build_python(script, mesh.folder / "early_handler.pyz"), volume)
+    assert guest.receive() == "has a cause: True, same handler: True, same flags: True"
+
+
 @pytest.mark.parametrize("check", ["writing_between_rows()", "failing_after_a_failure()"])
 def test_a_handlers_statement_and_the_call_around_it_do_not_disturb_each_other(
     launch: Launch, check: str
@@ -205,10 +221,57 @@ def test_a_handlers_statement_and_the_call_around_it_do_not_disturb_each_other(
     launch().run(Path(__file__).with_name("every_bytecode.py").read_text(), check)
 
 
-@pytest.mark.xfail(strict=True, reason="a thread has room for one cause")
-def test_known_issue_a_handlers_plain_cursor_leaves_the_cause_of_a_failure(launch: Launch) -> None:
+@pytest.mark.parametrize("ours", ["db.cursor()", "sqlite3.Cursor(db)"])
+@pytest.mark.parametrize(
+    "theirs",
+    [
+        "sqlite3.Cursor(other).execute('INSERT INTO log VALUES (1)')",
+        "sqlite3.Connection.blobopen(db, 'log', 'v', 1, readonly=True)",
+    ],
+)
+def test_a_handlers_failure_leaves_the_cause_of_another(
+    launch: Launch, ours: str, theirs: str
+) -> None:
     source = Path(__file__).with_name("every_bytecode.py").read_text()
-    launch().run(source, "failing_after_a_failure(sqlite3.Cursor)")
+    launch().run(source, f"failing_after_a_failure(lambda: {ours}, lambda: {theirs})")
+
+
+@pytest.mark.parametrize("intrusion", ["signal.raise_signal(signal.SIGUSR1)", "gc.collect()"])
+def test_code_that_cuts_in_leaves_a_commit_in_doubt(
+    mesh: Mesh, launch: Launch, intrusion: str
+) -> None:
+    python = launch(timeout=3).run(
+        *CONNECT,
+        "import gc, signal, weakref; gc.disable(); said = []",
+        "log = v.connect('log', isolation_level=None); log.execute('CREATE TABLE t (v)')",
+        "def save(*_):",
+        "    try: sqlite3.Cursor(log).execute('INSERT INTO t VALUES (1)')",
+        "    except sqlite3.Error: said.append('failed')",
+        "signal.signal(signal.SIGUSR1, save)",
+        "class Cycle: pass",
+        "it = Cycle(); it.it = it; weakref.finalize(it, save); del it",
+        "def commit():",
+        "    try: sqlite3.Cursor(db).execute('COMMIT')",
+        f"    finally: {intrusion}",
+        f"db.execute('BEGIN'); {INSERT}",
+    )
+    with mesh.frozen():
+        failure = python.failure("commit()")
+    mesh.wait_until_healthy()
+    assert failure["in_doubt"]
+    assert python(f"said, {STORED}") == (["failed"], [1])
+
+
+def test_an_error_that_leaves_a_handler_has_its_own_cause(launch: Launch) -> None:
+    python = launch().run(
+        *CONNECT,
+        "import signal",
+        "def load(*_):",
+        "    try: sqlite3.Cursor(db).execute('INSERT INTO t VALUES (1) RETURNING v')",
+        "    except sqlite3.Error as error: raise RuntimeError from error",
+        "signal.signal(signal.SIGUSR1, load)",
+    )
+    assert python.failure("signal.raise_signal(signal.SIGUSR1)")["code"] == "bad_request"
 
 
 def test_a_handlers_exception_comes_out_while_executemany_waits_for_its_turn(
@@ -374,15 +437,17 @@ def test_a_rollback_leaves_the_cause_of_a_wrapped_error(mesh: Mesh, launch: Laun
     assert found == "Unavailable"
 
 
-def test_a_handlers_reset_holds_while_a_body_swaps_handlers(launch: Launch) -> None:
+def test_a_handlers_reset_holds_while_it_is_being_wrapped(launch: Launch) -> None:
     python = launch().run(
         "import ctypes, signal; from tallyguard import _sql_intruders as intruders",
-        "signal.signal(signal.SIGUSR1, lambda number, _: signal.signal(number, signal.SIG_DFL))",
+        "def reset(number, _): signal.signal(number, signal.SIG_DFL)",
+        "intruders._set_handler(signal.SIGUSR1, reset)",
         "plain, action = intruders._sigaction, (ctypes.c_uint64 * 64)()",
         "def cut_into(number, new, old):",
         "    if new and number == signal.SIGUSR1: signal.raise_signal(number)",
         "    plain(number, new, old)",
-        "intruders._sigaction = cut_into; withhold(int)",
+        "intruders._sigaction = cut_into; intruders._wrap_earlier_handlers.cache_clear()",
+        "withhold(int)",
         "ctypes.CDLL(None).sigaction(signal.SIGUSR1, None, action)",
     )
     assert python("action[0], int(signal.getsignal(signal.SIGUSR1))") == (0, 0)
@@ -392,23 +457,38 @@ class FinalizerRefused(Exception):
     """The known issue, as opposed to any other failure of the test."""
 
 
-@pytest.mark.xfail(
-    strict=False, raises=FinalizerRefused, reason="Python 3.11 collects inside sqlite3's calls"
+IN_HIDDEN_TRANSACTION = pytest.mark.xfail(
+    strict=False, raises=FinalizerRefused, reason="Python 3.11 collects while RETURNING gives rows"
 )
-def test_known_issue_a_finalizer_may_write_wherever_the_collector_starts(launch: Launch) -> None:
+
+
+@pytest.mark.parametrize(
+    "write",
+    [
+        "db.execute(sql)",
+        "db.executemany(sql, [(), ()])",
+        "db.executescript(f'{sql}; {sql}')",
+        pytest.param("db.execute(f'{sql} RETURNING v')", marks=IN_HIDDEN_TRANSACTION),
+    ],
+)
+def test_a_finalizer_may_write_wherever_the_collector_starts(launch: Launch, write: str) -> None:
     python = launch().run(
         *CONNECT,
-        "import gc; refusals = []",
+        "import gc; refusals, unacked, other = [], [], v.connect('db')",
+        "def count(db): return db.execute('SELECT count(*) FROM t').fetchall()",
         "class Session:",
         "    def __init__(self): self.me = self",
         "    def __del__(self):",
         "        try: db.execute('INSERT INTO t SELECT count(*) FROM t')",
-        "        except sqlite3.Error as error: refusals.append(str(error))",
+        "        except sqlite3.Error as error: return refusals.append(str(error))",
+        "        if count(db) != count(other): unacked.append(count(db))",
         "for allocations in range(1, 60):",
+        "    sql = f'DELETE FROM t WHERE v = -{allocations}'",
         "    gc.set_threshold(10_000); gc.collect(0); Session(); gc.set_threshold(allocations)",
-        "    db.execute(f'DELETE FROM t WHERE v = -{allocations}')",
+        f"    {write}",
         "gc.collect()",
     )
+    assert python("unacked") == []
     if any("in the middle of a write" in it for it in python("refusals")):
         raise FinalizerRefused
     assert python(STORED) == list(range(59))

@@ -201,6 +201,19 @@ def test_legacy_statements_fill_virtual_tables(mesh: Mesh, volume: str) -> None:
     assert guest.receive() == "400"
 
 
+class Expired(Exception):
+    """The known issue, as opposed to any other failure of the test."""
+
+
+@pytest.mark.xfail(strict=False, raises=Expired, reason="SQLite traces no start of a resumed write")
+def test_known_issue_a_legacy_statement_that_was_busy_runs_again(mesh: Mesh, volume: str) -> None:
+    program = build_c(HERE / "legacy_resumed.c", mesh.folder / "legacy_resumed")
+    results = mesh.launch([program], volume).receive()
+    if results == "0 17 17 ":
+        raise Expired
+    assert results == "0 0 0 "
+
+
 def test_an_interrupted_closure_frees_the_lock(mesh: Mesh, volume: str) -> None:
     guest = mesh.launch([build_c(HERE / "interrupted.c", mesh.folder / "interrupted")], volume)
     assert guest.receive() == "5"

@@ -27,9 +27,13 @@ pub mod code {
     pub const IOERR_COMMIT_ATOMIC: c_int = IOERR | 30 << 8;
 }
 
+/// The codes that SQLite may report a failure with, and its cause.
+type CodedCause = ([c_int; 3], Error);
+
 thread_local! {
-    /// The codes that SQLite may report the last failure with, and its cause.
-    static LAST: RefCell<Option<([c_int; 3], Error)>> = const { RefCell::new(None) };
+    static LAST: RefCell<Option<CodedCause>> = const { RefCell::new(None) };
+    /// That of each piece of code which another has cut into, the innermost last.
+    static SET_ASIDE: RefCell<Vec<Option<CodedCause>>> = const { RefCell::new(Vec::new()) };
 }
 
 /// A result code for SQLite.
@@ -77,11 +81,24 @@ pub fn end_process(call: &str, cause: &Error) -> ! {
     std::process::exit(cause.code().exit_code().into())
 }
 
+/// Sets the last failure aside, or brings it back, so that the code in between cannot take or replace it.
+pub fn set_cause_aside(starts: bool) {
+    let _ = SET_ASIDE.try_with(|aside| {
+        LAST.try_with(|last| {
+            if starts {
+                aside.borrow_mut().push(last.take());
+            } else if let Some(kept) = aside.borrow_mut().pop() {
+                last.replace(kept);
+            }
+        })
+    });
+}
+
 /// Runs work of our own between a call's failure and its return, which must keep its cause.
 pub fn keeping_cause(body: impl FnOnce()) {
-    let kept = LAST.try_with(RefCell::take).ok().flatten();
+    set_cause_aside(true);
     body();
-    let _ = LAST.try_with(|last| last.replace(kept));
+    set_cause_aside(false);
 }
 
 /// Whether `cause` says more than that the call did nothing.

@@ -1,7 +1,8 @@
-"""Code that runs on a withheld body's thread, though the body has not called it.
+"""Code that runs on a thread, though that thread's own code has not called it.
 
-That is a signal's handler, or a finalizer that the collector runs. It would take its statements
-for acked, so the withholding is paused for it.
+That is a signal's handler, or a finalizer that the collector runs. In a withheld body it would take
+its statements for acked, and after a failure it would replace the cause. So the library is told
+when each starts and ends. Every handler is wrapped for that, which `signal` does not show.
 """
 
 import ctypes
@@ -9,23 +10,22 @@ import gc
 import signal
 from collections.abc import Callable
 from ctypes import c_bool, c_char_p, c_int
-from functools import partial
+from functools import cache, partial, wraps
 from importlib import import_module
 from itertools import repeat
 from threading import get_ident, main_thread
 from typing import Any
 
 from ._library import raw_function
+from ._sql_causes import keep_cause
 
 _pause = raw_function("tg_sqlite_pause_withholding", c_bool)
 _sigaction = ctypes.PYFUNCTYPE(c_int, c_int, c_char_p, c_char_p)(("sigaction", ctypes.CDLL(None)))
 _SIGACTION_ROOM = 512
 """More than a `struct sigaction` takes. It is only copied."""
-_SIGNALS = tuple(map(int, signal.valid_signals()))
-_signal = import_module("_signal")
-"""`signal` makes an enum of each answer, which would cost more than a small closure."""
-
-_is_main_thread_in_body = False
+_signal: Any = import_module("_signal")
+"""`signal` looks its functions up here at each call, even for one that was imported earlier."""
+_set_handler, _get_handler = _signal.signal, _signal.getsignal
 
 
 class _Collection:
@@ -35,9 +35,6 @@ class _Collection:
     stop = property(partial(next, map(_pause, repeat(False))))
 
 
-gc.callbacks.append(partial(getattr, _Collection()))
-
-
 class _Pausing:
     def __init__(self, handler: Callable[..., object]) -> None:
         self.handler = handler
@@ -45,14 +42,32 @@ class _Pausing:
     def __call__(self, *arguments: object) -> None:
         try:
             _pause(True)
-            try:
-                self.handler(*arguments)
-            finally:
-                # It may have set a handler.
-                if _is_main_thread_in_body:
-                    _wrap_handlers()
+            self.handler(*arguments)
+        except BaseException as failure:
+            keep_cause(failure)
+            raise
         finally:
             _pause(False)
+
+
+def _wrapped(handler: Any) -> Any:
+    # Python's own only raises.
+    is_plain = not callable(handler) or handler is signal.default_int_handler
+    return handler if is_plain or type(handler) is _Pausing else _Pausing(handler)
+
+
+def _bare(handler: Any) -> Any:
+    return handler.handler if type(handler) is _Pausing else handler
+
+
+@wraps(_set_handler)
+def _set_wrapped(number: int, handler: object, /) -> Any:
+    return _bare(_set_handler(number, _wrapped(handler)))
+
+
+@wraps(_get_handler)
+def _get_bare(number: int, /) -> Any:
+    return _bare(_get_handler(number))
 
 
 def _replace(number: int, old: object, new: object) -> None:
@@ -60,43 +75,32 @@ def _replace(number: int, old: object, new: object) -> None:
     action = ctypes.create_string_buffer(_SIGACTION_ROOM)
     _sigaction(number, None, action)
     try:
-        found = _signal.signal(number, new)
+        found = _set_handler(number, new)
     finally:
-        if _signal.getsignal(number) is new:
+        if _get_handler(number) is new:
             _sigaction(number, action, None)
-            if (latest := _signal.getsignal(number)) is not new:
+            if (latest := _get_handler(number)) is not new:
                 # A handler has just set that, perhaps before the kernel got the old action back.
-                _signal.signal(number, latest)
+                _set_handler(number, latest)
     if found is not old:
         # A handler has just set that.
-        _signal.signal(number, found)
+        _set_handler(number, found)
 
 
-def _wrap_handlers() -> None:
-    for number in _SIGNALS:
-        while callable(handler := _signal.getsignal(number)):
-            # Python's own only raises.
-            if type(handler) is _Pausing or handler is signal.default_int_handler:
-                break
-            _replace(number, handler, _Pausing(handler))
+@cache
+def _wrap_earlier_handlers() -> None:
+    for number in signal.valid_signals():
+        handler = _get_handler(number)
+        if (wrapper := _wrapped(handler)) is not handler:
+            _replace(number, handler, wrapper)
 
 
-def _unwrap_handlers() -> None:
-    for number in _SIGNALS:
-        if type(wrapper := _signal.getsignal(number)) is _Pausing:
-            _replace(number, wrapper, wrapper.handler)
+def wrap_handlers() -> None:
+    """For those from before the import. Only the main thread may, and another may have imported."""
+    if get_ident() == main_thread().ident:
+        _wrap_earlier_handlers()
 
 
-def pausing_for_handlers(call: Callable[..., None], *arguments: Any) -> None:
-    global _is_main_thread_in_body
-    if get_ident() != main_thread().ident:
-        return call(*arguments)
-    was_in_body = _is_main_thread_in_body
-    try:
-        _is_main_thread_in_body = True
-        _wrap_handlers()
-        call(*arguments)
-    finally:
-        _is_main_thread_in_body = was_in_body
-        if not was_in_body:
-            _unwrap_handlers()
+gc.callbacks.append(partial(getattr, _Collection()))
+_signal.signal, _signal.getsignal = _set_wrapped, _get_bare
+wrap_handlers()

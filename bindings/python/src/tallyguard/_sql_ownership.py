@@ -13,7 +13,7 @@ from operator import call, itemgetter
 from threading import RLock, get_ident
 from typing import Any, NamedTuple
 
-from ._sqlite import code_of, keep_cause, keep_pending_cause
+from ._sql_causes import code_of, keep_cause
 
 Step = Callable[[], Any]
 CLOSURE_MARK = "/* tallyguard's closure */"
@@ -50,6 +50,14 @@ def _force_rollback(db: sqlite3.Connection) -> None:
     except sqlite3.Error as error:
         # It always fails, and its cause must not pass for a later error's.
         keep_cause(error)
+
+
+def _may_have_unfinished_write(db: sqlite3.Connection) -> bool:
+    try:
+        statement(db, "PRAGMA tallyguard_unfinished_write")()
+    except sqlite3.Error as answer:
+        return str(answer) != "no write is unfinished"
+    return True
 
 
 class Owner(NamedTuple):
@@ -93,7 +101,9 @@ class Ownership:
         self.settle(db)
 
     def _refuse_inside_write(self, db: sqlite3.Connection) -> None:
-        if self.writing is not None and self.writing.gi_running and not db.in_transaction:
+        is_in_call = self.writing is not None and self.writing.gi_running
+        # Python 3.11 can run a finalizer in that call before its write starts, or after it ends.
+        if is_in_call and not db.in_transaction and _may_have_unfinished_write(db):
             raise sqlite3.OperationalError(_REFUSAL)
 
     def write(self, db: sqlite3.Connection, step: Step) -> Any:
@@ -140,7 +150,6 @@ class Ownership:
 
     def settle(self, db: sqlite3.Connection) -> None:
         """Finishes what an earlier call has left. If this fails, no statement may run."""
-        keep_pending_cause()
         if self.owner is None and not self.owes_begin:
             return
         with self.turn:

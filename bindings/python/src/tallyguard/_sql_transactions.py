@@ -15,7 +15,8 @@ from threading import Lock, RLock, get_ident, main_thread
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 from ._errors import Error, Unavailable
-from ._sqlite import cause, closure_runner, withhold
+from ._sql_causes import cause
+from ._sqlite import closure_runner, withhold
 from ._transaction import refuse_coroutine
 
 if TYPE_CHECKING:

@@ -14,7 +14,7 @@ from collections.abc import AsyncIterator, Callable
 from concurrent.futures import Future
 from ctypes import c_void_p
 from typing import Any, Self, TypeVar
-from weakref import WeakKeyDictionary, ref
+from weakref import WeakKeyDictionary, WeakValueDictionary, ref
 
 from . import _volume
 from ._batch import Batch, steps_of
@@ -129,6 +129,8 @@ class _Shared:
 
     def __init__(self) -> None:
         self.thread = threading.local()
+        self.by_loop: WeakValueDictionary[int, _Calls] = WeakValueDictionary()
+        """By the loop's `id`, since it must keep no loop alive."""
         self.is_closing = False
         self._lock = threading.Lock()
         self._watcher: threading.Thread | None = None
@@ -279,7 +281,8 @@ class Volume:
         loop = asyncio.get_running_loop()
         calls: _Calls | None = getattr(self._shared.thread, "calls", None)
         if calls is None or calls.loop is not loop:
-            calls = self._shared.thread.calls = _Calls(self.blocking._handle, loop)
+            calls = self._shared.by_loop.get(id(loop)) or _Calls(self.blocking._handle, loop)
+            self._shared.thread.calls = self._shared.by_loop[id(loop)] = calls
         return calls
 
     async def _start(
