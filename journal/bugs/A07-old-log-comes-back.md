@@ -17,7 +17,7 @@ old logs, and the volume's true disk was then refused with `mesh_behind` (write 
 - The old disk may be read-only, or the node may have been restarted on the new one. So the supervisor records the
   directories that the seat has left, by inode and birth time, and `--start recover` refuses them.
 
-If the change was a mount and neither the record nor the deletion works, the node acks nothing until one does.
+If the change was a mount and neither the record nor the deletion works, the node acks nothing until one does. J60 extends that to links.
 
 **Tests.** In `crates/cli/tests/cluster`: `a_log_that_a_node_has_moved_from_is_void_when_its_directory_comes_back`,
 `a_directory_that_a_node_has_left_is_offered_to_no_recovery_though_its_log_is_whole` and

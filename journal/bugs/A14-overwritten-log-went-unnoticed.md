@@ -22,3 +22,5 @@ checkpoint that the boot found unfinished excuses a lost file.
 
 **What failed.** Opening the files at each append. A server that had run out of descriptors then lost its instance at its next
 write, which `test_a_write_needs_no_free_descriptor` in `bindings/tests/test_interruptions.py` now covers.
+
+**Seen to fail.** Each of the three tests, with the inherited length and tag, the check for a whole checkpoint, or the loss of a vanished file taken out.

@@ -14,3 +14,5 @@ fit is `bad_request`.
 **Test.** `a_number_is_stored_as_it_was_sent_or_is_refused` in `crates/cli/tests/cluster/sql.rs`.
 
 **Cost.** A client that sends a large double with no point or exponent, as JavaScript does below 1e21, is now refused.
+
+**Seen to fail.** With numbers parsed by `serde_json` again.

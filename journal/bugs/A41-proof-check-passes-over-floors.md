@@ -18,3 +18,5 @@ remains only in `dev`, and in the search for a node's image.
 `a_link_to_nowhere_is_never_taken_for_an_empty_directory`.
 
 **Cost.** One sync for each manifest. An exported `TALLYGUARD_MESH` that names no mesh directory now fails the check.
+
+**Seen to fail.** Both tests with `Path::exists` put back, and the first with the check of a named directory taken out.

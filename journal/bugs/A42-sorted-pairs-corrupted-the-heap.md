@@ -10,6 +10,8 @@ Found by: the review of release 0.3, by reading.
 
 **Fix.** A hidden item before the array holds the text's address and length, and the true count.
 
-**Test.** `bad_arguments` in `bindings/tests/checks.c` reorders and shortens the array before freeing it.
+**Test.** `fencing` in `bindings/tests/checks.c` reorders and shortens the array before freeing it.
 
 **Cost.** 32 bytes for each scan.
+
+**Seen to fail.** With the fix undone, for the static and the shared library.

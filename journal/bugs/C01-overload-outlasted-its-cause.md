@@ -1,6 +1,6 @@
 # An overload outlasted its cause
 
-Status: fixed
+Status: partly fixed (fixed once the agents are upgraded)
 
 Found by: the review of release 0.3, by reading
 
@@ -30,6 +30,8 @@ heals slowly. On a loaded machine it took 22, 25 and 32 s, and once over 80 s. B
 10 to 21 s, and with gateways of 0.3 next to nothing is acked. The old agents have no window, so the gateways mute their links, and
 writes are normal once the last of those queues has been read. A gateway could read them faster only by giving up its
 limit on floods, so the remedy is the agents' upgrade.
+`known_issue_a_request_waits_for_all_that_an_agent_of_0_3_has_queued_in_vain`, in `crates/host/tests/relay/sockets.rs`, plays such an
+agent and is expected to fail.
 
 **What failed.** At first every reply widened the window. Writes were acked again, but each took 2 s for good, since
 resends filled the room that their own replies had earned. So only a reply that has hardly queued earns room. What a

@@ -15,3 +15,5 @@ the two that a removed page leaves side by side, and the ends of a split. Withou
 **Test.** `memory_follows_the_live_data_as_values_are_shortened_and_keys_deleted` in `crates/sdk/src/store/mod.rs`.
 
 **Cost.** A page that shrinks is copied more often.
+
+**Seen to fail.** With the old spare room, and again with a sparse page joined only to the next.

@@ -15,3 +15,5 @@ error gives 1. Its first list lacked a loop of links, which an existing test cau
 `a_read_that_fails_says_nothing_of_the_file`.
 
 **Cost.** A program whose disk keeps failing is restarted again and again.
+
+**Seen to fail.** Both tests, with every failed read counted as bad input.

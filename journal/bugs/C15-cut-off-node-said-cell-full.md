@@ -24,3 +24,5 @@ until the cell is upgraded such a boot can end `unavailable`, with the reason in
 releases still believe the handshake.
 
 **Not built.** Judging the reserve at the claim. That needs a new field in every frame, which earlier programs lack.
+
+**Seen to fail.** The first with the handshake believed again, and the second with the cell's answer to that fence taken out.

@@ -16,3 +16,5 @@ new host deletes nothing, since a slip there could destroy the only true disk.
 **Tests.** `two_programs_change_hosts_from_one_shell`, and `with_no_gateways_a_program_follows_its_volume_to_a_new_cell`.
 
 **Cost.** None.
+
+**Seen to fail.** The second with the agents' restart taken out. The first passed on the old runbook, since both volumes had one log of the same name. One now has two, and it fails with `corrupt`.

@@ -23,3 +23,5 @@ The three first cases pass.
 **Cost.** A program that really has the wrong mesh, other root keys, or a newer key than the activation's now waits for
 its timeout and exits 3, so its supervisor restarts it again and again. It makes about a hundred handshakes in 10 s. The
 message no longer has the two cells' ids. The tests that expected the alarm now expect that message.
+
+**Seen to fail.** The first with another cell's welcome believed, and the second with one record for forgeries and refusals.

@@ -1,6 +1,6 @@
 # Smaller faults of the mesh and the tools, which had only been read
 
-Status: those that were shown are fixed; three leads are left
+Status: fixed, but for two leads that break no promise
 
 Found by: the review of release 0.3, by reading.
 
@@ -11,7 +11,7 @@ Found by: the review of release 0.3, by reading.
 | `status --json` gives a replaced identity as `id`, which the manual says to pass to `--identity` | **Shown, and fixed.** It is null for a superseded cell. `an_old_copy_of_the_directory_pins_nothing_to_the_replaced_identity` |
 | One forged challenge makes a halt order that no node of 0.2 obeys | **Shown, and fixed.** The order has the form that more of the seats ask for. `one_host_does_not_choose_the_form_of_a_halt_order` |
 | A running program takes a retired key's word for a recovery, and exits 3 | **Shown, and fixed.** It believes no older key than signed its manifest, as at a boot. If such a key activates a true successor, the program's calls time out until a newer one has activated it again. `a_running_program_takes_no_older_keys_word_for_a_recovery` |
-| `order move` goes on though the new cell did not answer, and a move cannot be called back | **True, and left.** It goes on only if there is nothing to check, and a repeat mends wrong addresses. No check helps against a cell that dies a moment later. Calling a move back would fork the volume if it had arrived, and the manual says so |
+| `order move` goes on though the new cell did not answer, and a move cannot be called back | **True, and fixed as H17.** A cell that closes just after that check holds the move up until its recovery. Calling a move back would fork the volume if it had arrived, and the manual says so |
 | The tips of a recovery may not fit one peer message of 1 GiB | **Not a stop.** A tip takes about 65 bytes, and is folded once its volume is idle, so that takes 16 million volumes that are all being written. A plan that names the seat with `--without` carries its tips in parts, with no limit (A05). By reading only |
 | The node's thread for its host's instructions ends at one bad message | **True, and harmless.** Only that node's own supervisor writes there, and it could as well stop the node. By reading only |
 | A swapped certificate makes `latest::check` say "out of date" | Needs two charters with one key, which A04 ended |

@@ -13,3 +13,5 @@ Found by: a tester of the operator tools
 **Test.** `a_volume_that_the_register_lacks_is_inspected_by_its_id`.
 
 **Cost.** None.
+
+**Seen to fail.** With no cell asked about the id.

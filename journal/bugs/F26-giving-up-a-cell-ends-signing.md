@@ -15,3 +15,5 @@ left it served on, but `manifest program` and `volume verify` exited 2 for them.
 **Test.** `a_volume_outlives_the_cell_that_it_was_created_in`.
 
 **Cost.** None.
+
+**Seen to fail.** With the rules looked for only among the config's cells.

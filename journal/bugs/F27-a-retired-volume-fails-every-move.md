@@ -14,3 +14,5 @@ redirect when it is sent the tombstone, and the check took any redirect for a fa
 **Test.** `a_move_may_name_a_volume_that_was_retired_two_cells_further_on`.
 
 **Cost.** None.
+
+**Seen to fail.** With every redirect taken for a failure.

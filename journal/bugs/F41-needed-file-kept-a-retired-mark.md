@@ -18,3 +18,5 @@ attribute at first, and is now a list for each state (F07).
 
 **Rejected.** The counter in the time of change: after a recovery it has too many bits, and a coarse clock would round it down
 to a state that was acked.
+
+**Seen to fail.** With every list believed, whether or not its state was acked.

@@ -8,3 +8,5 @@ Found by: a tester of the fixes to recovery
 
 **Tried.** Exiting 0 once most voters of a signed review had halted. That caused G11: halts do not land at once, so a silent spare
 can take a vote in between. The silent seats really could be a majority, and exit 3 is the true answer.
+
+**Read again.** The manual gives exit 3 for exactly this, and G11's test holds it.

@@ -14,3 +14,5 @@ own cause.
 **Tests.** `test_an_exception_that_is_its_own_cause_comes_out`, in `bindings/tests/sqlite/test_failures.py`.
 
 **Cost.** None.
+
+**Seen to fail.** With the check taken out, the test's first call never returns.

@@ -1,6 +1,6 @@
 # Requests that no node answers starved a host's sound programs
 
-Status: fixed
+Status: partly fixed (fixed once the nodes are upgraded)
 
 Found by: a tester of the fixes to relays
 
@@ -41,3 +41,7 @@ reply did already. Until its nodes are upgraded, a cell that was never recovered
 **What failed.** Passes alone. A gateway cannot tell one host's programs apart, so its own window still held their requests
 back, and a pass that was spent on a link that closed was gone for 2 s or more. A quicker trickle was not built: it would
 fill a stalled node's queue as in C1.
+
+**Still open, before nodes of 0.3.** Their silence about a host's damaged frames fills a new gateway's window, and that host's sound
+requests wait. Other hosts go on (`junk_that_fills_a_gateways_window_holds_up_no_other_host`). The manual's order, nodes first, avoids it.
+`known_issue_a_request_waits_behind_its_hosts_damaged_ones_before_a_node_of_0_3` is expected to fail.

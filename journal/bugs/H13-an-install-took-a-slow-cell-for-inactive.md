@@ -12,3 +12,5 @@ challenge 2 s, and took silence for an identity that was not active.
 **Test.** `an_install_with_no_receipt_takes_no_slow_or_silent_cell_for_an_inactive_one`, in `recovery/orders.rs`.
 
 **Cost.** A founding or recovery that has a floor to raise needs the statuses of most voters.
+
+**Seen to fail.** With a failed challenge taken for an inactive identity.

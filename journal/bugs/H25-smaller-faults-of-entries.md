@@ -10,6 +10,9 @@ Found by: a tester of the fixes to names and orders
   `an_entry_that_was_checked_before_another_operators_is_void_when_it_arrives`.
 - **A revocation that a recovery had carried out "never took effect"**, since H18 read only the list of orders. It reads the floors too.
   Test: `a_revocation_that_a_recovery_carried_out_is_not_called_void`.
-- By reading, and with no test: H13 counted spares as voters, and `--new` gave a slow cell only 10 s.
+- **H13 counted spares as voters.** Test: `an_install_with_no_receipt_takes_no_spares_word_that_the_cell_is_inactive`.
+- **`--new` gave a slow cell only 10 s.** Test: `a_new_name_waits_half_a_minute_for_a_cell_that_may_be_slow`.
 
 **Cost.** `--new` waits 30 s for a cell that is down.
+
+**Seen to fail.** Each of the five tests, with its own part taken out.

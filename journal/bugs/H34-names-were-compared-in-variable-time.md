@@ -11,6 +11,8 @@ host that timed the comparison might. A forged name could make a boot report `me
 
 **Fix.** Every tag is compared in `format/bare_name.rs`, in constant time.
 
-**Test.** That fuzz target. No test asserts a time.
+**Test.** That fuzz target, and `crates/sdk/tests/tag_timing.rs`, which has its own `memcmp` and sees that no true tag reaches it in a boot.
 
 **Cost.** None that we know of.
+
+**Seen to fail.** With `==` put back for names, and again for suffixes.

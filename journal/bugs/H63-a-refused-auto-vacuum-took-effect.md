@@ -13,6 +13,8 @@ Found by: a tester of the fix of H60
 again at its lock, so a setting that fails there is in doubt too.
 
 **Tests.** `a_setting_that_also_writes_is_in_doubt_when_it_fails` and `a_setting_that_fails_is_in_doubt_since_it_has_taken_effect`,
-in `crates/sqlite/tests/sealed/failures.rs`. Neither forces a failure at the lock.
+in `crates/sqlite/tests/sealed/failures.rs`. And `a_setting_that_fails_only_at_its_lock_is_in_doubt`, in `connections.rs`.
 
 **Cost.** None.
+
+**Seen to fail.** The first two with writing pragmas left out again, and the third with only the doubt at the lock taken out.

@@ -14,4 +14,5 @@ handed to a running node is ever pending.
 
 **Test.** `a_return_to_an_earlier_disk_is_recorded_once_the_record_can_be_written`, in `crates/ops/src/data_dir.rs`.
 
-**Cost.** None. A record that stays unwritable until the power fails stays wrong: the manual requires a writable parent.
+**Cost.** None. A record that stays unwritable until the power fails stays wrong. It can then refuse the true disk, but no
+acked write is lost ([J60](J60-an-unrecorded-old-log-came-back.md)).

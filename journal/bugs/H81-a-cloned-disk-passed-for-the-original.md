@@ -17,7 +17,7 @@ than the record's. A crash between the two steps leaves the number higher, which
 `crates/cli/tests/cluster/recovery/disks.rs`. Both first cases pass, on loop devices.
 
 **Cost.** An attribute, a new field in the record, and three syncs at each launch. A file system without such attributes
-gets a warning and no guard against clones. A snapshot from the node's last launch still passes for its disk, since
+gets a warning, and loses nothing by it ([J60](J60-an-unrecorded-old-log-came-back.md)). A snapshot from the node's last launch still passes for its disk, since
 the node never left it.
 
 **Not built.** Recording the log's name. An operator who copies an older log into the same directory, for a recovery

@@ -132,9 +132,13 @@ impl GivenDir {
     /// Returns whether this directory is sure not to pass for the node's own after a reboot.
     pub fn leave_for(&self, next: &Self, has_seat: bool) -> io::Result<bool> {
         let is_synced = sync_path(&self.path)?;
-        let is_by_a_mount = next.place == self.place && next.mount != self.mount;
-        let is_recorded = match (&self.history, &next.history) {
-            (Some(old), Some(new)) if has_seat => {
+        if !has_seat {
+            let is_by_a_mount = next.place == self.place && next.mount != self.mount;
+            return Ok(is_synced && !is_by_a_mount);
+        }
+        // A synced link is not enough for a log with acked writes, since it may be pointed back.
+        Ok(match (&self.history, &next.history) {
+            (Some(old), Some(new)) => {
                 let record = |file: &HistoryFile| {
                     file.record_move(&old.beside, &new.beside).inspect_err(warn_unrecorded).is_ok()
                 };
@@ -142,8 +146,7 @@ impl GivenDir {
                 record(old) & record(new)
             }
             _ => false,
-        };
-        Ok(is_recorded || (is_synced && !is_by_a_mount))
+        })
     }
 }
 

@@ -74,3 +74,22 @@ impl Hearsay {
         self.0.as_ref()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::io::ErrorKind;
+
+    #[test]
+    fn a_connection_that_is_not_made_in_time_is_late_and_a_refused_one_is_not() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        // Once its backlog is full, the kernel answers no further attempt.
+        rustix::net::listen(&listener, 0).unwrap();
+        let address = [listener.local_addr().unwrap()];
+        let ask = |_| Hearsay::ask_at(&address, &AdminRequest::Status, Duration::from_millis(50));
+        let unconnected =
+            (0..100).map(ask).find(|it| matches!(it.0, Err(AdminError::Unreachable(_))));
+        assert!(unconnected.unwrap().timed_out());
+        assert!(!Hearsay::unreachable(ErrorKind::ConnectionRefused.into()).timed_out());
+    }
+}

@@ -47,30 +47,33 @@ pub fn program() -> impl FnMut(&Volume, Request) -> PendingAnswer {
     let mut opened = None;
     move |volume, Request { op: Op::Execute, sql, params }| {
         // A second try could run the rest of a transaction whose `BEGIN` had failed here.
-        let db = match opened.get_or_insert_with(|| open(volume).map_err(as_failure)) {
-            Ok(db) => db,
-            Err(error) => return PendingAnswer::ready(Err(error.clone())),
-        };
-        // Every answer waits for the mesh, even one from inside an open transaction.
-        let mut effects = Effects::default();
-        // A request undoes its own failure, which must not fail the client's transaction as well.
-        let rows = db.run(|db| {
-            let run = || execute(db, &sql, params.unwrap_or_default(), &mut effects);
-            match sql_changes::serving(db, run) {
-                Err(error) if effects.is_left_open => Err(as_failure(error)),
-                rows => Ok(rows),
-            }
-        });
-        let bytes = effects.bytes + rows.committed_bytes();
-        let failure = move |error| match as_failure(error) {
-            // The client has no transaction to end.
-            Error::RolledBack(cause) if effects.is_own_transaction => *cause,
-            error => error,
-        };
-        let fields = |rows| Ok(Value::from_iter([("rows", rows)]));
-        PendingAnswer::after(async move { rows.await.flatten().map_err(failure) }, fields)
-            .holding(bytes)
+        match opened.get_or_insert_with(|| open(volume).map_err(as_failure)) {
+            Ok(db) => answer(db, &sql, params.unwrap_or_default()),
+            Err(error) => PendingAnswer::ready(Err(error.clone())),
+        }
     }
+}
+
+fn answer(db: &mut Pipelined, sql: &str, params: Vec<Box<RawValue>>) -> PendingAnswer {
+    // Every answer waits for the mesh, even one from inside an open transaction.
+    let mut effects = Effects::default();
+    // A request undoes its own failure, which must not fail the client's transaction as well.
+    let rows = db.run(|db| {
+        let run = || execute(db, sql, params, &mut effects);
+        match sql_changes::serving(db, run) {
+            Err(error) if effects.is_left_open => Err(as_failure(error)),
+            rows => Ok(rows),
+        }
+    });
+    let bytes = effects.bytes + rows.committed_bytes();
+    let failure = move |error| match as_failure(error) {
+        // The client has no transaction to end.
+        Error::RolledBack(cause) if effects.is_own_transaction => *cause,
+        error => error,
+    };
+    let fields = |rows| Ok(Value::from_iter([("rows", rows)]));
+    PendingAnswer::after(async move { rows.await.flatten().map_err(failure) }, fields)
+        .holding(bytes)
 }
 
 fn open(volume: &Volume) -> Result<Pipelined, SqlError> {
@@ -207,5 +210,27 @@ fn as_failure(error: SqlError) -> Error {
         SqlError::Volume(error) => error,
         // SQLite quotes the statement, however long that is.
         error => Error::BadRequest(format!("{:.500}", error.to_string())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
+
+    #[test]
+    fn a_failed_write_that_cannot_be_undone_fails_its_transaction() {
+        let volume = MemoryMesh::new(1).open("v", &MemoryDisk::default()).unwrap();
+        let mut db = open(volume.pipelined()).unwrap();
+        db.run(|db| db.execute_batch("CREATE TABLE t (v UNIQUE)")).wait().unwrap();
+        db.run(|db| db.execute_batch("BEGIN")).wait().unwrap();
+        // The text of the undoing is longer, so it fails as if there were no memory left for it.
+        let write = "INSERT OR FAIL INTO t VALUES(1),(1)";
+        db.run(|db| db.set_limit(Limit::SQLITE_LIMIT_SQL_LENGTH, write.len() as i32))
+            .wait()
+            .unwrap();
+        let _failed = answer(&mut db, write, Vec::new());
+        let commit = db.run(|db| db.execute_batch("COMMIT")).wait();
+        assert!(commit.is_err_and(|error| error.rolled_back()), "half of the write is saved");
     }
 }

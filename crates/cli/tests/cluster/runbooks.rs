@@ -191,7 +191,11 @@ fn a_program_changes_hosts() {
 fn two_programs_change_hosts_from_one_shell() {
     let (mut operator, _) = Rehearsal::set_up();
     operator.enrol("host-2");
-    operator.shell(r#"echo '{"op": "put", "key": "a", "value": "1"}' | kv host-1 account-2"#);
+    // Each launch names a log. One that both volumes had would only be overwritten.
+    for volume in ["account-1", "account-2"] {
+        let put = r#"echo '{"op": "put", "key": "a", "value": "1"}'"#;
+        operator.shell(&format!("{put} | kv host-1 {volume}"));
+    }
     let runbook = &blocks(RUNBOOKS, "Move a program to another host")[0];
     for volume in ["account-1", "account-2"] {
         assert_says(&operator.shell(&runbook.replace("account-1", volume)), &[r#""ok":true"#]);

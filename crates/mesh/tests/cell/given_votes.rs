@@ -91,9 +91,8 @@ fn a_leader_and_a_spare_cannot_close_a_cell_whose_other_voters_are_well() {
 
 /// As above, but the link never looks poor. The leader's clock runs fast for a fifth of a second, in
 /// which it hears nothing from the victim, and hears the others 90 ms late.
-#[test]
-fn a_leader_with_a_fast_clock_cannot_give_a_sound_voters_vote_to_a_spare() {
-    let (mut cell, leader, victim) = cell_with_a_victim(LEVEL);
+fn check_fast_clock(level: u8) {
+    let (mut cell, leader, victim) = cell_with_a_victim(level);
     let seat = cell.node(leader).seat;
     let others: Vec<_> = cell.members().into_iter().filter(|&it| it != leader).collect();
     let mut ways: Vec<_> =
@@ -126,6 +125,18 @@ fn a_leader_with_a_fast_clock_cannot_give_a_sound_voters_vote_to_a_spare() {
     }
     cell.run(2000);
     assert!(still_votes(&cell, victim), "the spare has its vote");
+}
+
+#[test]
+fn a_leader_with_a_fast_clock_cannot_give_a_sound_voters_vote_to_a_spare() {
+    check_fast_clock(LEVEL);
+}
+
+/// Nodes of release 0.3 have no way to say that a voter fails, so the leader's word must do.
+#[test]
+#[should_panic(expected = "the spare has its vote")]
+fn known_issue_below_level_4_a_leader_with_a_fast_clock_gives_a_sound_voters_vote_away() {
+    check_fast_clock(3);
 }
 
 /// The leader's link to both voters of another zone is cut. The spare is in that zone too.

@@ -249,6 +249,72 @@ fn a_disk_that_a_node_has_left_for_its_clone_is_offered_to_no_recovery() {
     node.start_to(FirstLaunch::Recover(charter)).unwrap();
 }
 
+/// As if the parent could not be written, or its file system had no birth times or attributes.
+fn spoil_history(data_dir: &Path) {
+    let history = history_of(data_dir);
+    eventually("the disk is on record", || recorded(&history));
+    fs::remove_file(&history).unwrap();
+    fs::create_dir(&history).unwrap();
+}
+
+#[test]
+fn a_node_that_can_neither_delete_its_old_log_nor_record_it_takes_no_write_behind_a_link() {
+    let mesh = three_nodes();
+    let (node, old, new) = (&mesh.nodes()[0], mesh.scratch("old"), mesh.scratch("new"));
+    let has = |dir: &Path, suffix: &str| {
+        let mut files = fs::read_dir(dir).unwrap().flatten();
+        files.any(|file| file.path().extension().is_some_and(|it| it == suffix))
+    };
+    let fault = || Some(node.status(Duration::from_secs(1)).ok()?.disk);
+    spoil_history(&node.data_dir);
+    fs::rename(&node.data_dir, &old).unwrap();
+    set_mode(&old, 0o555);
+    eventually("it misses its directory", || fault().flatten());
+    fs::create_dir(&new).unwrap();
+    std::os::unix::fs::symlink(&new, &node.data_dir).unwrap();
+    eventually("it has written its state there", || has(&new, "checkpoint").then_some(()));
+    eventually("it takes no write", || {
+        assert!(!has(&new, "log"), "it goes on, and the old log can pass for its own");
+        fault()?.filter(|&it| it == DiskFault::Failing)
+    });
+
+    set_mode(&old, 0o755);
+    eventually("it takes writes again", || fault()?.is_none().then_some(()));
+    assert!(!has(&old, "checkpoint"));
+}
+
+/// A restarted node is a new member, and the old logs themselves show that it was admitted.
+#[test]
+fn disks_that_nodes_left_by_a_restart_make_no_plan_even_with_no_record() {
+    let mesh = three_nodes();
+    let scratch = |name: &str, seat| mesh.scratch(&format!("{name}-{seat}"));
+    for (seat, node) in mesh.nodes().iter().enumerate() {
+        spoil_history(&node.data_dir);
+        node.kill();
+        fs::rename(&node.data_dir, scratch("old", seat)).unwrap();
+        node.start().unwrap();
+        let member = node.status(Duration::from_secs(60)).unwrap().member.to_string();
+        mesh.status_when("the new member votes", |status| {
+            status["healthy"] == true && status["nodes"][seat]["member"] == member
+        });
+    }
+    let written = mesh.cut_power_under(load(&mesh));
+    let swap = |seat, goes, comes| {
+        fs::rename(mesh.disk(seat), scratch(goes, seat)).unwrap();
+        fs::rename(scratch(comes, seat), mesh.disk(seat)).unwrap();
+    };
+    for seat in 0..3 {
+        fs::remove_dir(history_of(&mesh.disk(seat))).unwrap();
+        swap(seat, "new", "old");
+    }
+    mesh.plan().fails(1, "too few logs");
+    mesh.cut_power();
+    (0..3).for_each(|seat| swap(seat, "old", "new"));
+    mesh.plan().ok();
+    mesh.sign_and_apply();
+    assert_kept(&mesh, &written);
+}
+
 fn history_of(data_dir: &Path) -> PathBuf {
     data_dir.with_file_name(".data.disks.json")
 }

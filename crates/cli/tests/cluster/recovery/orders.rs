@@ -12,8 +12,9 @@ use tallyguard_adversary::test_node;
 use tallyguard_control::admin_client::ask;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::local::CellPlan;
-use tallyguard_protocol::admin::AdminRequest;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::order::{Action, Order, SignedOrder};
+use tallyguard_protocol::status::{Condition, SeatState};
 
 const SYNC_MS: u64 = 200;
 
@@ -305,14 +306,36 @@ fn a_slow_successor_still_shows_that_the_directory_is_out_of_date() {
     mesh.in_copy(&sign).fails(2, "out of date");
 }
 
-#[test]
-fn an_install_with_no_receipt_takes_no_slow_or_silent_cell_for_an_inactive_one() {
-    let mesh = three_nodes();
-    let middleman = Middleman::intercepting(&mesh, |_, _, _| None);
+fn withdraw_a_revocation_and_lose_the_receipts(mesh: &Local) {
+    let middleman = Middleman::intercepting(mesh, |_, _, _| None);
     mesh.operator("order revoke-machine host --yes --timeout 0.1").fails(3, "only pending");
     drop(middleman);
     mesh.operator("order withdraw").ok();
     std::fs::remove_dir_all(mesh.cell().dir.join("receipts")).unwrap();
+}
+
+#[test]
+fn an_install_with_no_receipt_takes_no_spares_word_that_the_cell_is_inactive() {
+    let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 2)]);
+    withdraw_a_revocation_and_lose_the_receipts(&mesh);
+    // Whichever seats have the votes by now, only the others lie.
+    let middleman = Middleman::new(&mesh, |seat, _, mut reply| {
+        if let AdminReply::Status(status) = &mut reply
+            && status.view.as_ref().is_some_and(|it| it.seats[seat].state == SeatState::Spare)
+        {
+            status.condition = Condition::AwaitingActivation;
+        }
+        reply
+    });
+    assert!(mesh.operator("cell install --timeout 120").ok().stderr.contains("still pending"));
+    drop(middleman);
+    mesh.kv("v", &mesh.scratch("v")).booted();
+}
+
+#[test]
+fn an_install_with_no_receipt_takes_no_slow_or_silent_cell_for_an_inactive_one() {
+    let mesh = three_nodes();
+    withdraw_a_revocation_and_lose_the_receipts(&mesh);
     let is_challenge = |request: &AdminRequest| matches!(request, AdminRequest::Inspect { .. });
 
     let middleman = Middleman::intercepting(&mesh, move |_, node, request| {

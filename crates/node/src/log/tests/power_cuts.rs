@@ -316,3 +316,19 @@ fn known_issue_an_old_log_with_two_frames_before_a_restarts_checkpoint_counts_as
     fs::write(writer.log.path(LogFileKind::Checkpoint, 0), first).unwrap();
     writer.log.read();
 }
+
+/// Those releases did not sync the first checkpoint's deletion. The files are then those of a power
+/// cut that tore the second.
+#[test]
+#[should_panic(expected = "None")]
+fn known_issue_an_old_log_whose_replaced_checkpoint_came_back_hides_damage_to_its_last() {
+    let mut writer = OldWriter::start();
+    writer.carry_out(&[Add(1)]);
+    let first = fs::read(writer.log.path(LogFileKind::Checkpoint, 0)).unwrap();
+    writer.carry_out(&[Restart]);
+    fs::write(writer.log.path(LogFileKind::Checkpoint, 0), first).unwrap();
+    assert_eq!(writer.log.read(), [2]);
+    super::damage::flip_in(&writer.log.edit(LogFileKind::Checkpoint, 1), 30);
+    assert_eq!(writer.log.read(), [0, 1]);
+    writer.log.read_damaged();
+}

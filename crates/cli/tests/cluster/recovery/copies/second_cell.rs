@@ -139,3 +139,13 @@ fn a_revocation_passes_over_no_cell() {
     let revoked = [0, 1].map(|cell| &status["cells"][cell]["view"]["revoked_machines"]);
     assert_eq!(revoked.map(|machines| machines.as_array().unwrap().len()), [3, 2]);
 }
+
+#[test]
+fn a_new_name_waits_half_a_minute_for_a_cell_that_may_be_slow() {
+    let mut operator = set_up();
+    add_a_cell(&mut operator);
+    operator.shell("for n in 11 12 13; do stop node-$n node; done");
+    let start = std::time::Instant::now();
+    fails(&mut operator, "sign --new --cell main", 3, "every cell must answer");
+    assert!(start.elapsed().as_secs() >= 25, "it gave up after {:?}", start.elapsed());
+}
