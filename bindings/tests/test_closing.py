@@ -67,3 +67,16 @@ def test_a_finalizer_does_not_wait_for_a_body_that_the_exit_gave_up_on(
         assert python.guest.process.wait(30) == 4
     finally:
         python.guest.process.terminate()
+
+
+def test_an_exit_handler_may_use_a_bare_volumes_handles(launch: Launch) -> None:
+    python = launch().run(
+        "import atexit; from tallyguard.bare import Owner",
+        "def save():",
+        "    draft.replace('state').write(key.seal(b'last words'))",
+        "    print(draft.sync(b'last words').advance() > 0, flush=True)",
+        "atexit.register(save)",
+        "owner, _ = Owner.open(lambda head: head.verify_empty())",
+        "key, draft = owner.key('state'), owner.draft()",
+    )
+    assert python.guest.process.communicate()[0] == "True\n"

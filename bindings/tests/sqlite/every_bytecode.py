@@ -13,7 +13,8 @@ from typing import Any
 import tallyguard
 
 VOLUME = tallyguard.Volume.open()
-SCHEMA = """CREATE TABLE t (v UNIQUE); CREATE TABLE log (v); CREATE TABLE parent (v PRIMARY KEY);
+SCHEMA = """CREATE TABLE t (v UNIQUE NOT NULL); CREATE TABLE log (v);
+    CREATE TABLE parent (v PRIMARY KEY);
     CREATE TABLE child (v REFERENCES parent DEFERRABLE INITIALLY DEFERRED);
     PRAGMA foreign_keys = 1"""
 db = VOLUME.connect("db", isolation_level=None, timeout=0)
@@ -51,9 +52,9 @@ def block(ending: Callable[[], object] = tuple) -> None:
         pair(db, ending)
 
 
-def insert(rest: str = "", function: str = "same") -> str:
+def insert(rest: str = "", function: str = "same", on_conflict: str = "ABORT") -> str:
     number = next(numbers)
-    return f"INSERT INTO t VALUES ({number}), ({function}(-{number})) {rest}"
+    return f"INSERT OR {on_conflict} INTO t VALUES ({number}), ({function}(-{number})) {rest}"
 
 
 def script() -> None:
@@ -67,7 +68,8 @@ def many(kind: Callable[[Any], Any]) -> None:
 CALLS: dict[str, Callable[[], object]] = {
     "execute": lambda: db.execute(insert()),
     "returning": lambda: db.execute(insert("RETURNING v")).fetchall(),
-    "failed returning": lambda: db.execute("INSERT OR FAIL INTO t VALUES (0), (0) RETURNING v"),
+    "failed returning": lambda: db.execute("INSERT INTO t VALUES (0), (0) RETURNING v"),
+    "failed returning that keeps": lambda: db.execute(insert(", (NULL) RETURNING v", "", "FAIL")),
     "query": lambda: (rows := db.execute("VALUES (1), (2), (3)"), next(rows), rows.fetchmany(5)),
     "executemany": lambda: many(list),
     "executemany of an iterator": lambda: many(iter),

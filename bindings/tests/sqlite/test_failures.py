@@ -358,6 +358,67 @@ def test_an_empty_side_database_survives_a_transaction_that_writes_nothing(
     )
 
 
+FILL = "for n in range(255): v.put(f'other/{n}', bytes(1 << 20))"
+
+
+def test_a_write_that_is_refused_at_its_first_row_says_so(launch: Launch) -> None:
+    python = launch().run(
+        *CONNECT,
+        "db.execute('CREATE TABLE scans (id INTEGER PRIMARY KEY, name TEXT UNIQUE, image)')",
+        FILL,
+        "import os; db.execute('BEGIN')",
+        "sql = 'REPLACE INTO scans (name, image) VALUES (?, ?) RETURNING id, length(image)'",
+    )
+    failure = python.failure("for n in range(20): [*db.execute(sql, [n, os.urandom(300_000)])]")
+    assert (failure["code"], failure["rolled_back"]) == ("too_large", True)
+    assert python("db.rollback()", "db.execute('SELECT * FROM scans').fetchall()") == []
+
+
+def test_a_failed_closure_is_in_doubt_if_it_has_written_elsewhere(launch: Launch) -> None:
+    python = launch().run(
+        *CONNECT,
+        "audit = v.connect('audit', isolation_level=None); audit.execute('CREATE TABLE t (v)')",
+        FILL,
+    )
+    for refused in ("db.execute('INSERT INTO t VALUES (randomblob(1500000))')", "v.put(*big)"):
+        for first in ("v.put('key', '')", "audit.execute('INSERT INTO t VALUES (1)')", "None"):
+            call = f"transact(db, lambda db: ({first}, {refused}))"
+            failure = python.failure("big = 'big', bytes(1 << 20)", call)
+            assert (failure["code"], failure["in_doubt"]) == ("too_large", first != "None"), call
+
+
+@pytest.mark.parametrize("call", ["execute", "executescript"])
+def test_a_failed_write_with_returning_leaves_what_it_does_on_a_plain_file(
+    launch: Launch, call: str
+) -> None:
+    schema = """PRAGMA foreign_keys = ON; CREATE TABLE parent (id PRIMARY KEY);
+        CREATE TABLE u (v INT UNIQUE NOT NULL CHECK (v != 9), near ANY REFERENCES parent,
+            far ANY REFERENCES parent DEFERRABLE INITIALLY DEFERRED) STRICT;
+        CREATE TRIGGER g AFTER INSERT ON u WHEN new.v = 8 BEGIN SELECT RAISE(FAIL, 'no'); END;
+        CREATE TABLE bare (v INT) STRICT; CREATE VIRTUAL TABLE r USING rtree (v, a, b)"""
+    rows = [f"u (v) VALUES (1), ({bad}), (2)" for bad in ("1", "NULL", "8", "9", "'text'")]
+    rows += [
+        f"u (v, {key}) VALUES (1, 5){end}" for key in ("near", "far") for end in ("", ", (1, 5)")
+    ]
+    rows += ["bare VALUES (1), ('text')", "r VALUES (1, 1, 2), (2, 2, 1)"]
+    python = launch().run(
+        "v = Volume.open()",
+        "sealed = v.connect('db', isolation_level=None)",
+        "plain = sqlite3.connect('', isolation_level=None)",
+        f"for db in sealed, plain: db.executescript({schema!r})",
+        "def outcome(db, sql):",
+        "    db.executescript('DELETE FROM u; DELETE FROM bare; DELETE FROM r')",
+        f"    try: db.{call}(sql).fetchall()",
+        "    except sqlite3.IntegrityError as error: message = str(error)",
+        "    left = db.execute('SELECT v FROM u UNION SELECT v FROM bare UNION SELECT v FROM r')",
+        "    return message, db.in_transaction, left.fetchall()",
+    )
+    for mode in ("FAIL", "ABORT", "ROLLBACK"):
+        for values in rows:
+            sql = f"INSERT OR {mode} INTO {values} RETURNING v"
+            assert python(f"outcome(sealed, {sql!r})") == python(f"outcome(plain, {sql!r})"), sql
+
+
 class OldSchema(Exception):
     """The known issue, as opposed to any other failure of the test."""
 

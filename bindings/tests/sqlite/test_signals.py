@@ -11,6 +11,7 @@ CALLS = [
     "execute",
     "returning",
     "failed returning",
+    "failed returning that keeps",
     "query",
     "executemany",
     "executemany of an iterator",

@@ -214,6 +214,11 @@ def test_known_issue_a_legacy_statement_that_was_busy_runs_again(mesh: Mesh, vol
     assert results == "0 0 0 "
 
 
+def test_a_refused_closure_is_in_doubt_if_it_has_written_a_key(mesh: Mesh, volume: str) -> None:
+    guest = mesh.launch([build_c(HERE / "charge.c", mesh.folder / "charge")], volume)
+    assert guest.receive() == "1 0"
+
+
 def test_an_interrupted_closure_frees_the_lock(mesh: Mesh, volume: str) -> None:
     guest = mesh.launch([build_c(HERE / "interrupted.c", mesh.folder / "interrupted")], volume)
     assert guest.receive() == "5"

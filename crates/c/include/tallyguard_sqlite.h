@@ -64,15 +64,20 @@ struct tg_sqlite_transaction {
 #define TG_OWN(sql) sql " /* tallyguard's closure */"
 static inline void tg_sqlite_run_transaction(void *transaction) {
     struct tg_sqlite_transaction *it = (struct tg_sqlite_transaction *)transaction;
+    uint64_t batch;
+    tg_sqlite_start_batch(&batch);
     int begun = it->result = sqlite3_exec(it->db, TG_OWN("BEGIN IMMEDIATE"), NULL, NULL, NULL);
     if (it->result == SQLITE_OK) it->result = it->work(it->db, it->context);
     if (it->result == SQLITE_OK) it->result = sqlite3_exec(it->db, TG_OWN("COMMIT"), NULL, NULL, NULL);
     it->cause.code = tg_sqlite_cause(it->result, &it->cause);
-    if (begun != SQLITE_OK || sqlite3_get_autocommit(it->db)) return;
     /* An interrupt fails ROLLBACK, but rolls back when it stops a write. This one changes nothing,
      * and has no space at which the parser would notice the interrupt first. */
-    if (sqlite3_exec(it->db, TG_OWN("ROLLBACK"), NULL, NULL, NULL) != SQLITE_OK)
+    if (begun == SQLITE_OK && !sqlite3_get_autocommit(it->db) &&
+        sqlite3_exec(it->db, TG_OWN("ROLLBACK"), NULL, NULL, NULL) != SQLITE_OK)
         sqlite3_exec(it->db, "VACUUM\"main\"INTO(NULL);", NULL, NULL, NULL);
+    /* `work` may have written keys, or to other databases. */
+    if (it->cause.code != TG_OK)
+        tg_sqlite_stop_batch(batch, &it->cause.in_doubt, &it->cause.rolled_back);
 }
 #undef TG_OWN
 

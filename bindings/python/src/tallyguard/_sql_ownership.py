@@ -21,6 +21,17 @@ CLOSURE_MARK = "/* tallyguard's closure */"
 _FORCED_ROLLBACK = 'VACUUM"main"INTO(NULL);'
 """An interrupt fails `ROLLBACK`, but rolls back when it stops a write. This one changes nothing,
 and has no space at which the parser would notice the interrupt first."""
+_CODES_OF_FAIL = (
+    sqlite3.SQLITE_CONSTRAINT,
+    sqlite3.SQLITE_CONSTRAINT_CHECK,
+    sqlite3.SQLITE_CONSTRAINT_NOTNULL,
+    sqlite3.SQLITE_CONSTRAINT_PRIMARYKEY,
+    sqlite3.SQLITE_CONSTRAINT_ROWID,
+    sqlite3.SQLITE_CONSTRAINT_TRIGGER,
+    sqlite3.SQLITE_CONSTRAINT_UNIQUE,
+)
+"""After these, a write has left only what `FAIL` keeps, which a plain file would commit. After
+another, such as a `STRICT` table's, it may have left rows that a plain file would roll back."""
 _REFUSAL = (
     "the connection is in the middle of a write outside BEGIN, so this call would not be acked;"
     " make it later, or put that write between BEGIN and COMMIT"
@@ -182,18 +193,29 @@ class Ownership:
         with suppress(sqlite3.Error):
             self.settle(db)
 
-    def transact(self, db: sqlite3.Connection, *steps: Step, is_closure: bool = False) -> list[Any]:
-        """Runs `steps` in a transaction, and gives their results."""
+    def transact(
+        self, db: sqlite3.Connection, work: Step, *later: Step, is_closure: bool = False
+    ) -> list[Any]:
+        """Runs `work` and `later` in a transaction, and gives the results of `later`."""
         self._refuse_inside_write(db)
         mark = CLOSURE_MARK if is_closure else ""
         begin = statement(db, f"BEGIN IMMEDIATE {mark}" if is_closure else "BEGIN")
-        commit = statement(db, f"COMMIT {mark}")
+        ending = statement(db, f"COMMIT {mark}"), self.setting("owner", None)
+        # Only `work` is SQLite's: a later error may be a converter's.
+        keeping = set() if is_closure else set(_CODES_OF_FAIL)
+        keep = map(call, ending)
 
         def owning() -> Generator[list[Any], None, None]:
-            # If `BEGIN` fails, whatever is open is the program's, as after a blob's failure.
-            yield at_once(
-                begin, self.setting("owner", owner), *steps, commit, self.setting("owner", None)
-            )
+            try:
+                # If `BEGIN` fails, whatever is open is the program's, as after a blob's failure.
+                own = self.setting("owner", owner)
+                yield at_once(begin, own, work, keeping.clear, *later, *ending)
+            except sqlite3.IntegrityError as error:
+                # This has no call, after which a signal's handler would run and be refused.
+                has_code = "sqlite_errorcode" in error.__dict__
+                if has_code and error.sqlite_errorcode in keeping and db.in_transaction:
+                    _ = [*keep]
+                raise
 
         owner = Owner(owning(), admits_calls=is_closure)
         try:
@@ -202,4 +224,4 @@ class Ownership:
             if self.owner is owner:
                 self.try_settling(db, failure)
             raise
-        return list(results[2:-2])
+        return list(results[4:-2])

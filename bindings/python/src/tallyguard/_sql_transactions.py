@@ -15,7 +15,7 @@ from threading import Lock, RLock, get_ident, main_thread
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 from ._errors import Error, Unavailable
-from ._sql_causes import cause
+from ._sql_causes import as_one_call, cause
 from ._sqlite import closure_runner, withhold
 from ._transaction import refuse_coroutine
 
@@ -50,7 +50,8 @@ class _Call(Generic[T]):
             refuse_coroutine(self.value)
 
         try:
-            closure_runner()(connection, step)
+            with as_one_call():
+                closure_runner()(connection, step)
         except BaseException as failure:
             self.failure = cause(failure) or self.failure or failure
             # The value may be the unfinished write that failed the commit, and would fail the next.

@@ -34,6 +34,11 @@ __all__ = ["Draft", "Head", "Key", "Owner", "Synced"]
 State = TypeVar("State")
 
 
+def _free_with(holder: object, release: str, handle: c_void_p) -> None:
+    # An exit handler of the program's may still need it.
+    weakref.finalize(holder, releaser(release), handle).atexit = False
+
+
 class _File(ctypes.Structure):
     _fields_ = (("counter", c_uint64), ("label", c_char * 65))
 
@@ -81,7 +86,7 @@ class Key:
 
     def __init__(self, handle: c_void_p) -> None:
         self._handle = handle
-        weakref.finalize(self, releaser("tg_key_free"), handle)
+        _free_with(self, "tg_key_free", handle)
 
     def seal(self, plaintext: Data) -> bytes:
         """Encrypts and authenticates `plaintext`. It needs no nonce."""
@@ -159,7 +164,7 @@ class Synced:
 
     def __init__(self, handle: c_void_p) -> None:
         self._handle = handle
-        weakref.finalize(self, releaser("tg_synced_free"), handle)
+        _free_with(self, "tg_synced_free", handle)
 
     def advance(self) -> int:
         """Makes this state the head, and returns its counter once it is acked."""
@@ -176,7 +181,7 @@ class Draft:
         self._files: list[BinaryIO] = []
         self.counter = counter
         """No other state of the volume ever has it."""
-        weakref.finalize(self, releaser("tg_draft_free"), handle)
+        _free_with(self, "tg_draft_free", handle)
 
     def create(self, label: str) -> BinaryIO:
         """Makes an empty file for this state. The host can read it, so seal what goes in."""

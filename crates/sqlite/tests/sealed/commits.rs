@@ -103,8 +103,8 @@ fn a_load_that_times_out_halfway_is_rolled_back_and_cannot_go_on() {
     assert!(Error::from(error).rolled_back());
     drop(silent);
     assert!(failure(&launch.db, insert).rolled_back() && !launch.db.is_autocommit());
-    // Beginning again shows that the program knows, as `ROLLBACK` does.
-    launch.db.execute_batch("BEGIN; INSERT INTO t VALUES (2); COMMIT").unwrap();
+    assert!(failure(&launch.db, "BEGIN").rolled_back());
+    launch.db.execute_batch("ROLLBACK; BEGIN; INSERT INTO t VALUES (2); COMMIT").unwrap();
     let sums = "SELECT sum(v) + (SELECT count(*) FROM b) FROM t";
     assert_eq!(one::<i64>(&launch.take_over(), sums), 3);
 }

@@ -73,3 +73,25 @@ fn what_the_volume_has_refused_is_not_read_back_beside_an_unfinished_query() {
         db.execute_batch("DELETE FROM t").unwrap();
     }
 }
+
+#[test]
+fn begin_does_not_hide_that_a_transaction_was_refused_after_its_last_statement() {
+    for begin in ["BEGIN", "BEGIN IMMEDIATE"] {
+        let launch = Launch::new();
+        let db = &launch.db;
+        for key in 0..255 {
+            launch.volume.put([key], vec![1; MIB]).wait().unwrap();
+        }
+        db.execute_batch("CREATE TABLE scans (image); BEGIN; DELETE FROM t").unwrap();
+        // The seventh fills what is sent ahead, and that happens once it has ended.
+        for _ in 0..7 {
+            db.execute_batch("INSERT INTO scans (image) VALUES (randomblob(300000))").unwrap();
+        }
+        for sql in [begin, "INSERT INTO t VALUES (2)", "COMMIT"] {
+            let error = failure(db, sql);
+            assert!(error.code() == Code::TooLarge && error.rolled_back(), "{sql}: {error}");
+        }
+        db.execute_batch("BEGIN; INSERT INTO t VALUES (4); COMMIT").unwrap();
+        assert_eq!(one::<i64>(&launch.connect(), "SELECT sum(v) FROM t"), 5);
+    }
+}

@@ -9,6 +9,7 @@ use crate::api::{Connection, SqlStatement};
 use crate::failure::keeping_cause;
 use crate::withheld;
 use std::ffi::c_int;
+use tallyguard_sdk::Error;
 
 /// What the cache may hold, beside each database's first page.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -91,13 +92,17 @@ impl Guard {
     }
 
     /// A query of a virtual table may have written before its first row.
-    pub(super) fn empty_cache_at_row(&self) {
+    pub(super) fn empty_cache_at_row(&self) -> Result<(), Error> {
+        let was_spoilt = self.is_cache_spoilt.get();
         if self.cache.get() > CacheUse::Empty && self.may_write_unseen() {
             // The query may hold any of those pages.
             self.note_cache(CacheUse::Pinned);
             self.empty_cache();
         }
         self.empty_size.set(EmptySize::Unknown);
+        // If the volume has refused the changed pages, a later step would fail with no cause.
+        let is_refused = self.is_cache_spoilt.get() && !was_spoilt;
+        self.transaction.borrow().failure().filter(|_| is_refused).cloned().map_or(Ok(()), Err)
     }
 
     pub(super) fn empty_cache(&self) {
