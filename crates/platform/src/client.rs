@@ -48,21 +48,22 @@ pub struct LaunchSpec<'a> {
 /// Asks the platform of `machine`, which must be running here, to start an enclave.
 pub fn launch(machine: PublicKey, launch: LaunchSpec) -> Result<Running, LaunchError> {
     let cannot_open = |path: &Path, why| LaunchError::Io(format!("cannot open {path:?}: {why}"));
-    let image = File::open(launch.image).map_err(|why| cannot_open(launch.image, why))?;
     let dir = Dir::at(launch.dir).map_err(|why| cannot_open(launch.dir, why))?;
     let (named, given) = (launch.manifest.unverified().files().len(), launch.files.len());
     if named != given || named > MAX_FILES {
         let why = format!("the manifest names {named} further files, and {given} were given");
         return Err(LaunchError::Io(format!("{why}; a launch takes at most {MAX_FILES}")));
     }
-    let open = |path: &PathBuf| File::open(path).map_err(|why| cannot_open(path, why));
-    let further = launch.files.iter().map(open).collect::<Result<Vec<_>, _>>()?;
+    let open = |path: &Path| File::open(path).map_err(|why| cannot_open(path, why));
     let request =
         LaunchRequest { manifest: launch.manifest.clone(), settings: launch.settings.to_vec() };
     let [stdin, stdout, stderr] = launch.stdio;
-    let files = [image.as_fd(), dir.as_fd(), stdin, stdout, stderr];
     let deadline = Instant::now() + launch.timeout.min(LONGEST_TIMEOUT);
     loop {
+        // A platform that has hung up shared each file's offset, and may still be moving it.
+        let image = open(launch.image)?;
+        let further = launch.files.iter().map(|it| open(it)).collect::<Result<Vec<_>, _>>()?;
+        let files = [image.as_fd(), dir.as_fd(), stdin, stdout, stderr];
         match ask(machine, &request, &files, &further, deadline) {
             Ok(outcome) => return outcome,
             // A platform hangs up when it is crowded, and when it stops.
@@ -198,5 +199,47 @@ impl Drop for Running {
         if let Err(error) = self.kill().and_then(|()| self.has_exited(None)) {
             tracing::warn!(%error, pid = self.pid, "leaving an enclave for its shim to kill");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::os::linux::net::SocketAddrExt;
+    use std::os::unix::net::{SocketAddr, UnixListener};
+    use tallyguard_protocol::ids::Hash;
+    use tallyguard_protocol::testbed::Testbed;
+
+    #[test]
+    fn a_platform_that_takes_over_gets_the_whole_image_that_another_had_read() {
+        let (machine, scratch) = (PublicKey(Hash::random().0), tempfile::tempdir().unwrap());
+        let name = SocketAddr::from_abstract_name(address(machine)).unwrap();
+        let listener = UnixListener::bind_addr(&name).unwrap();
+        // The first hangs up, and the second refuses with what it has read.
+        let platforms = std::thread::spawn(move || {
+            for is_first in [true, false] {
+                let _knock = listener.accept().map(drop);
+                let (host, _) = listener.accept().unwrap();
+                let (LaunchRequest { .. }, [image, _, _, _, _]) = channel::receive(&host).unwrap();
+                let read = io::read_to_string(File::from(image)).unwrap();
+                if !is_first {
+                    channel::send(&host, &LaunchReply::Err(LaunchError::Io(read)), &[]).unwrap();
+                }
+            }
+        });
+        let (operator, image, stream) =
+            (Testbed::new(1), scratch.path().join("image"), io::stderr());
+        std::fs::write(&image, "genuine").unwrap();
+        let spec = LaunchSpec {
+            manifest: &operator.signer.sign(Testbed::node_manifest(operator.rules(3, 0).origin())),
+            image: &image,
+            files: &[],
+            dir: scratch.path(),
+            settings: &[],
+            stdio: [stream.as_fd(); 3],
+            timeout: Duration::from_secs(60),
+        };
+        assert_eq!(launch(machine, spec).unwrap_err(), LaunchError::Io("genuine".into()));
+        platforms.join().unwrap();
     }
 }

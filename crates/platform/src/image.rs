@@ -44,11 +44,13 @@ fn hash(bytes: impl Read) -> io::Result<Hash> {
     Ok(Hash(blake3::Hasher::new().update_reader(bytes)?.finalize().into()))
 }
 
-fn contents(image: &File) -> io::Result<impl Read> {
+fn contents(mut image: &File) -> io::Result<impl Read> {
     let metadata = image.metadata()?;
     if !metadata.is_file() || metadata.len() > MAX_IMAGE {
         return Err(io::Error::other("an image must be a regular file of at most 1 GiB"));
     }
+    // Up to release 0.3, a host sends again what a platform that stopped had read in part.
+    image.rewind()?;
     Ok(image.take(metadata.len()))
 }
 
@@ -163,6 +165,13 @@ mod tests {
         let mut kept = [0; 32];
         let length = sealed.read_at(&mut kept, 0).unwrap();
         assert_eq!(&kept[..length], b"genuine");
+    }
+
+    #[test]
+    fn an_image_is_measured_from_its_start_wherever_its_offset_is() {
+        let mut source = tempfile::tempfile().unwrap();
+        io::Write::write_all(&mut source, b"genuine").unwrap();
+        Images::readable().admit(&source, Hash::of_image(b"genuine"), || Ok(())).unwrap();
     }
 
     #[test]

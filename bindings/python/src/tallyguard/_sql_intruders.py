@@ -3,11 +3,15 @@
 That is a signal's handler, or a finalizer that the collector runs. In a withheld body it would take
 its statements for acked, and after a failure it would replace the cause. So the library is told
 when each starts and ends. Every handler is wrapped for that, which `signal` does not show.
+
+Another greenlet is such code too. It need not end before the body goes on, so there the body stops
+withholding for good.
 """
 
 import ctypes
 import gc
 import signal
+import sys
 from collections.abc import Callable
 from ctypes import c_bool, c_char_p, c_int
 from functools import cache, partial, wraps
@@ -20,6 +24,7 @@ from ._library import raw_function
 from ._sql_causes import keep_cause
 
 _pause = raw_function("tg_sqlite_pause_withholding", c_bool)
+_stop = raw_function("tg_sqlite_stop_withholding")
 _sigaction = ctypes.PYFUNCTYPE(c_int, c_int, c_char_p, c_char_p)(("sigaction", ctypes.CDLL(None)))
 _SIGACTION_ROOM = 512
 """More than a `struct sigaction` takes. It is only copied."""
@@ -99,6 +104,23 @@ def wrap_handlers() -> None:
     """For those from before the import. Only the main thread may, and another may have imported."""
     if get_ident() == main_thread().ident:
         _wrap_earlier_handlers()
+
+
+class _Switching:
+    def __init__(self, earlier: Callable[..., object] | None) -> None:
+        self.earlier = earlier
+
+    def __call__(self, *arguments: object) -> None:
+        _stop()
+        if self.earlier:
+            self.earlier(*arguments)
+
+
+def watch_greenlets() -> None:
+    """Each thread has a tracer of its own, which the program may have replaced."""
+    greenlet = sys.modules.get("greenlet")
+    if greenlet and type(tracer := greenlet.gettrace()) is not _Switching:
+        greenlet.settrace(_Switching(tracer))
 
 
 gc.callbacks.append(partial(getattr, _Collection()))
