@@ -7,15 +7,9 @@ from evaluated import Launch
 from harness import Mesh
 
 PAGES = 100
-KNOWN_ISSUE = pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="a boot cannot hold the oldest files open"
-)
-HOLDS_HALF = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a boot holds half of the free descriptors"
-)
 
 
-@pytest.mark.parametrize("descriptors", [1024, pytest.param(64, marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("descriptors", [1024, 64])
 def test_it_boots_though_a_file_goes_before_every_load(
     mesh: Mesh, launch: Launch, volume: str, descriptors: int
 ) -> None:
@@ -54,7 +48,7 @@ def test_it_boots_though_a_file_goes_before_every_load(
     [
         (180, 0, "head.open_file(*page)"),
         (0, 180, "head.open_file(*page)"),
-        pytest.param(0, 180, "open(os.dup(0))", marks=HOLDS_HALF),
+        (0, 180, "open(os.dup(0))"),
     ],
 )
 def test_held_files_leave_the_descriptors_that_the_program_needs(

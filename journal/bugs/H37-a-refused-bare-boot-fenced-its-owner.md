@@ -1,6 +1,6 @@
 # A refused bare boot fenced its owner, and a sound one still lost to it
 
-Status: partly fixed
+Status: fixed
 
 Found by: two testers of the fixes to the SDK. The fence came from H31, and was never released. Release 0.3 also lost over a slow link.
 
@@ -16,17 +16,19 @@ mesh, and holds each file open, so the loader can read one that the owner has re
 **Tests.** `a_takeover_ends_though_the_heads_file_goes_before_the_mesh_has_answered` and the two after it, in `crates/sdk/tests/bare/boots.rs`, and
 `bindings/tests/test_busy_owner.py`.
 
-**Cost.** Such a boot uses up to half of its free descriptors (H47), and lists the directory every 0.2 ms for up to a second in each wait. The files that it holds keep their
+Each of those three fails with its part of the fix taken out. `only_a_disk_that_may_lack_the_next_head_gets_a_pause` covers the pause.
+
+**Cost.** Such a boot uses some descriptors (H47), and lists the directory every 0.2 ms for up to a second in each wait. The files that it holds keep their
 room on the disk until its loader returns. A damaged disk beside a busy owner may end `unavailable` and not `corrupt`, as in 0.3.
 
-**Still open.** A boot ends `unavailable` if, in every round, the owner removes a file that it could not hold: one of the oldest, in a state with more files than half
-its free descriptors. `test_it_boots_though_a_file_goes_before_every_load[64]` is expected to fail.
+**A regression from 0.3, also fixed.** With 600 files, a limit of 1024 descriptors and an owner that retires the oldest file with each write, 0.3 booted
+9 times of 9, and the first fix failed 4 of 4. It held only the newest files, and synced every file between the listing and the loader.
+A boot now holds files from both ends. Once the owner has written in two rounds in a row it also skips the sync, so the loader runs as soon as in 0.3. Such a
+look can earn a fence, and no claim rests on it. The tests are `test_it_boots_though_a_file_goes_before_every_load[64]` and
+`no_claim_rests_on_a_load_that_went_without_its_sync_to_keep_up`. It can cost one more run of the loader.
 
-That open part is a regression from 0.3. With 600 files, a limit of 1024 descriptors and an owner that retires the oldest file with each write, 0.3 booted
-9 times of 9, and this release failed 4 of 4, on a loaded machine. The cause, by reading: `Boot::head` now syncs every file (`sync_through_head`) between the listing
-and the loader, so the oldest has gone before the loader's first open. `HeldFiles` keeps the newest, which such an owner never removes.
-
-**Not tried.** Holding files from both ends, or those that an earlier look found gone and their neighbours.
+As in 0.3, a loader loses if the owner removes a file from the middle before it is opened, in every round. It now also takes a state with more files than
+half the free descriptors.
 
 **What failed.** Also counting a look whose file went before the listing. Any look that has not verified the state can hide damage.
 

@@ -1,6 +1,6 @@
 # A bare boot on a lagging, incomplete copy fenced its owner
 
-Status: fixed, at the cost of a lesser bug that is open
+Status: fixed, but for a lesser bug that is partly open
 
 Found by: a tester of the fixes to the SDK.
 
@@ -14,9 +14,23 @@ for a disk that has just been ahead.
 
 **Test.** `a_copy_that_lags_and_lacks_a_file_that_the_loader_needs_fences_nobody`, in `crates/sdk/tests/bare/boots.rs`.
 
-**Cost, and still open.** A bare boot on a whole copy that stays more than about 100 ms behind a busy owner ends `unavailable`. Release 0.3 fenced the owner
-and booted. `known_issue_a_takeover_ends_on_a_whole_copy_that_always_lags` is expected to fail.
+## A whole copy that lags
 
-**Rejected.** Bringing the pause back, which leaves the fence at any longer lag.
+That fix made a bare boot end `unavailable` on a whole copy that stayed more than about 100 ms behind. Each look was against a head newer than the copy.
+Release 0.3 fenced the owner unverified, and booted.
 
-**Not tried.** Pausing for longer after each `stale` look, until the copy has reached the head that was read.
+**Fix.** On both APIs, a boot keeps the heads that it reads. While the disk is behind and growing, it checks the oldest head that the disk has not passed. Such
+looks cost no attempt, for up to the timeout. With a lag of 2 s, 4 boots of 4 succeeded, and none of 4 with 0.3.
+
+**Tests.** `a_takeover_ends_on_a_whole_copy_that_always_lags` and the one after it, and `a_claimant_waits_for_its_copy_though_that_lags_far`.
+
+**Cost.** A copy that lags, grows and never verifies is refused only after the timeout, where it took under 2 s.
+
+**Still open.** A bare state can be verified only against a head, and a boot reads ten a second. A mirror that takes snapshots of a much faster owner may
+have none of them. With a snapshot every 0.3 s and up to a thousand writes a second, 3 boots of 8 succeeded, and 2 of 8 with 0.3. With one every 50 ms, 16 of 16
+did, and 7 of 16. `known_issue_a_takeover_ends_on_a_copy_that_skips_every_head_that_the_boot_reads` is expected to fail.
+
+**What failed.** Keeping only one head until the copy had passed it. Each miss then cost a whole lag, and 1 boot of 4 succeeded where 0.3 had 3. Syncing for a claim on a head that was known to
+be old: `cp -u` rewrote the log meanwhile, and 2 key-value boots of 10 ended `io`.
+
+**Rejected.** Bringing the pause back, which leaves the fence at any longer lag. Reading heads without a pause, each of which is an entry in the cell's log.

@@ -1,6 +1,6 @@
 # A bare boot's held files used up the descriptors
 
-Status: partly fixed
+Status: fixed
 
 Found by: a tester of the fixes to the SDK. It came from the fix of H37, and was never released.
 
@@ -13,10 +13,11 @@ oldest until 16 are free again.
 
 **Test.** `test_held_files_leave_the_descriptors_that_the_program_needs`, in `bindings/tests/test_busy_owner.py`.
 
-**Cost.** Two system calls for each descriptor that is counted, only after a boot's first round. A program with many descriptors open holds fewer files, so
-it meets what is open of H37 sooner.
+That left a loader that opens more than half of the free descriptors by other means than its `Head`. So a boot now holds 8 files, and doubles that only
+when its loader fails on a disk that is not stale. That test's last case shows it.
 
-**Still open.** A loader that opens more than half of the free descriptors by other means than its `Head` can run out. That test's last case is expected to fail.
+**Cost.** Two system calls for each descriptor that is counted, only after a boot's first round. A state that needs 500 files held takes six more rounds. A loader
+that needs nearly every descriptor can still run out, after it has lost to the owner several times.
 
 **Rejected.** Holding no files, which keeps every successor out beside an owner that writes ten times a second (H31). Opening files until that fails, which
 leaves the program's other threads with none for a moment.

@@ -14,6 +14,6 @@ has claimed, since the head then moves again.
 
 **Test.** `a_claimant_that_fences_waits_for_its_copy_however_far_that_lags`, in `crates/sdk/tests/volume/takeovers.rs`.
 
-**Cost.** Such a boot lasts as long as its copy takes to catch up. A copy that stops for about three seconds after the fence still fails the boot, as before.
+**Cost.** Such a boot lasts as long as its copy takes to catch up.
 
 **Rejected.** Starting the count again at the fence. A copy that slows down after the fence would still run it out.

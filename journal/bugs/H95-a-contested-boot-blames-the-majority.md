@@ -1,6 +1,6 @@
 # A boot that keeps losing its claim says that no majority answered
 
-Status: open
+Status: fixed
 
 Found by: the fourth check of the promises. It is in release 0.3.
 
@@ -9,6 +9,12 @@ majority answered in time, while the winner's writes are acked. Nothing is lost.
 
 **Cause.** `Claimant::tick` adds up idle ticks over all attempts. In a far cell the timeout comes before the last attempt, which alone says "contested".
 
-**Test.** `known_issue_a_boot_that_keeps_losing_in_a_far_cell_blames_the_majority` in `crates/sdk/tests/volume/handshakes.rs` is expected to fail.
+**Fix.** At its timeout, a boot says "contested" if it has seen a rival at work, and the mesh has answered in the last half of that time.
 
-**The fix to try.** Say "contested" at the timeout if an attempt has been lost, and the cell has answered lately. Nothing has been tried yet.
+**Tests.** `a_boot_that_keeps_losing_in_a_far_cell_blames_its_rival` and the one after it, in `crates/sdk/tests/volume/handshakes.rs`.
+
+**Cost.** A contested boot whose majority goes in the last half of its timeout names the rival.
+
+**What failed.** Going by the longest wait, which counts the handshake and the first request as one.
+
+**Rejected.** A timeout for each attempt, with which a boot could last 16 times as long.

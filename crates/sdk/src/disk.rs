@@ -9,6 +9,8 @@ use std::{fmt, io};
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum DiskOp {
     /// Answered with [`DiskReply::Files`]: every name that [`FileName::parse`] accepts.
+    /// Until a boot's next listing or its sync, a disk may go on reading out a file that has been removed
+    /// since. Otherwise a boot must load faster than a live owner replaces its checkpoint.
     List,
     /// Answered with [`DiskReply::Bytes`]: short at the end of a file, empty if there is none.
     Read {

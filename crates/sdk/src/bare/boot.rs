@@ -1,20 +1,23 @@
 //! Reading the head, verifying a state against it, and claiming.
 
 use super::Owner;
-use super::files::StateFiles;
-use super::held::HeldFiles;
+use super::files::{StateFiles, is_through};
 use super::key::{self, Key};
 use super::look::Restless;
 use crate::driver::Driver;
 use crate::format::chain::counter_of;
 use crate::instance::Claimant;
-use crate::{Booted, Error, Link, Options, Refusal};
+use crate::os::HeldFiles;
+use crate::{Booted, Code, Error, Link, Options, Refusal};
 use std::fs::File;
 use std::io::ErrorKind;
 use std::sync::Arc;
 use tallyguard_enclave::{Dir, Enclave};
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::token::Credentials;
+
+/// The loader may need nearly all the descriptors, so a boot holds few files until those prove too few.
+const LEAST_HELD: usize = 8;
 
 /// A launch that has not claimed its volume yet.
 ///
@@ -28,6 +31,8 @@ pub struct Boot {
     is_contested: bool,
     /// For the next head.
     held: HeldFiles,
+    /// Checks that failed though the disk had reached their head. Each doubles how many files are held.
+    misses: u32,
     restless: Restless,
 }
 
@@ -74,8 +79,8 @@ impl Boot {
         options: Options,
     ) -> Result<Self, Error> {
         let driver = Driver::start_bare(credentials, link, options)?;
-        let (held, restless) = Default::default();
-        Ok(Self { driver, dir, head: None, is_contested: false, held, restless })
+        let (held, misses, restless) = Default::default();
+        Ok(Self { driver, dir, head: None, is_contested: false, held, misses, restless })
     }
 
     /// Claims the volume on the state that `load` finds, and fences every older instance.
@@ -101,8 +106,8 @@ impl Boot {
         }
     }
 
-    /// Reads the head from a majority of the mesh, and lists and syncs the files. It disturbs no
-    /// owner.
+    /// Reads the head from a majority of the mesh, and lists the files, and syncs them if a claim may
+    /// follow. It disturbs no owner.
     ///
     /// # Errors
     /// Every error ends the boot. It is [`Error::Unavailable`] if the mesh did not answer in time, or
@@ -120,18 +125,18 @@ impl Boot {
             counter_of(record.digest),
             &mut held,
         );
-        let (head, has_gone_file) = self.with_claimant(|claimant| {
+        let (head, is_trial) = self.with_claimant(|claimant| {
             let (files, has_gone_file) = listed?;
             for (&(counter, _), entry) in files.entries().iter() {
                 claimant.witness.note_write(counter, entry.acked);
             }
             claimant
                 .note_listing(self.head.as_ref().is_some_and(|it| it.files() == files.keys()))?;
-            claimant.note_disk_is_ahead(files.is_past_its_head());
+            let is_trial = has_gone_file || claimant.is_outrun();
             let (digest, has_predecessor) = (record.digest, record.epoch > 0);
-            Ok((Head { digest, has_predecessor, files: Arc::new(files) }, has_gone_file))
+            Ok((Head { digest, has_predecessor, files: Arc::new(files) }, is_trial))
         })?;
-        let synced = head.files.sync_through_head(&self.restless, (held, has_gone_file));
+        let synced = head.files.sync_through_head(&self.restless, (held, is_trial));
         self.with_claimant(|_| synced)?;
         Ok(self.head.insert(head).clone())
     }
@@ -146,6 +151,7 @@ impl Boot {
     /// Every error ends the boot. It is `checked`'s own if that is no alarm, [`Error::Unavailable`] if
     /// no claim was won, and [`Error::BadRequest`] if `checked` is not about the last head.
     pub fn claim(&mut self, checked: Result<Verified, Error>) -> Result<Option<Owner>, Error> {
+        self.misses += u32::from(checked.as_ref().is_err_and(|it| it.code() != Code::Stale));
         let out_of_turn =
             || Error::BadRequest("a claim must follow a check of the last head".into());
         let (head, is_sound) = self.with_claimant(|claimant| {
@@ -189,7 +195,9 @@ impl Boot {
 
     fn wait_for_mesh(&mut self) -> Option<Result<Booted, Error>> {
         if self.is_contested {
-            self.held.watch(&self.dir, || self.driver.has_boot_step());
+            let is_wanted = |name: &str| is_through(u64::MAX, name);
+            let most = LEAST_HELD << self.misses.min(20);
+            self.held.watch(&self.dir, most, is_wanted, || self.driver.has_boot_step());
         }
         self.driver.wait_for_boot_step().inspect(|_| self.held = HeldFiles::default())
     }

@@ -3,7 +3,6 @@
 use super::FileKey;
 use super::appendable::{Appendable, WatchedFile};
 use super::gaps::Gaps;
-use super::held::HeldFiles;
 use super::in_use::InUse;
 use super::key::Key;
 use super::look::{Look, Restless};
@@ -12,7 +11,7 @@ use crate::Error;
 use crate::driver::Driver;
 use crate::format::bare_name::{self, BareName};
 use crate::limits::{MAX_DIRECTORY, MAX_FILES};
-use crate::os::InheritedFiles;
+use crate::os::{HeldFiles, InheritedFiles};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
@@ -85,7 +84,7 @@ impl StateFiles {
         held: &mut HeldFiles,
     ) -> Result<(Self, bool), Error> {
         let mut listed = dir.check_in_place().and_then(|()| dir.list()).map_err(Error::disk)?;
-        let gone = held.keep_through(head, &listed);
+        let gone = held.keep(|name| is_through(head, name), &listed);
         listed.extend(gone.iter().cloned());
         let names = dir.prepare_sync().map_err(Error::disk)?;
         let gaps = Gaps::read(&driver, &dir, &listed)?.into();
@@ -176,11 +175,6 @@ impl StateFiles {
             Some(look) => look.stand_in(&self.dir, &name, file).map_err(cannot_open),
             None => Ok(file),
         }
-    }
-
-    /// Whether the listing has a file of a later state than the one that it was made for.
-    pub fn is_past_its_head(&self) -> bool {
-        self.entries().last_key_value().is_some_and(|(key, _)| key.0 > self.head)
     }
 
     fn in_use(&self, key: &FileKey) -> Option<InUse> {
@@ -419,6 +413,11 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 fn parse(name: &str) -> Option<(FileKey, u64)> {
     BareName::parse(name).map(|name| ((name.counter, name.label.into()), name.acked))
+}
+
+/// Whether `name` may be that of a file of state `counter`, or of an earlier one.
+pub(super) fn is_through(counter: u64, name: &str) -> bool {
+    BareName::parse(name).is_some_and(|name| name.counter <= counter)
 }
 
 pub(super) fn absent(counter: u64, label: &str) -> Error {

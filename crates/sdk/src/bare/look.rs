@@ -3,8 +3,7 @@
 //! The loader must read only what has been synced. So each file must stand still from before the first
 //! sync until the loader has returned, or else the loader reads a snapshot of it in the next round.
 
-use super::held::HeldFiles;
-use crate::os::{BootStamps, FileSnapshot, FileSnapshots, InheritedFiles};
+use crate::os::{BootStamps, FileSnapshot, FileSnapshots, HeldFiles, InheritedFiles};
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
@@ -18,19 +17,22 @@ pub(super) struct Look {
     snapshots: FileSnapshots,
     inherited: InheritedFiles,
     held: HeldFiles,
-    /// The loader was shown a file that has gone. That may prove an owner busy, but no claim rests on it.
-    has_gone_file: bool,
+    /// The loader was shown a file that has gone or was not synced. That may earn a fence, but no
+    /// claim rests on it.
+    is_trial: bool,
 }
 
 impl Look {
-    /// Syncs the files. `tag` is the volume's.
+    /// Syncs the files, unless it is a trial. `tag` is the volume's.
     pub fn begin(
         dir: &Dir,
         tag: &str,
         names: &[String],
         restless: &Restless,
-        (held, has_gone_file): (HeldFiles, bool),
+        (held, is_trial): (HeldFiles, bool),
     ) -> io::Result<Self> {
+        // A sync would only give the owner time to remove more files.
+        let names = if is_trial { &[] } else { names };
         // Without the room for its snapshot, a file must stand still like any other.
         let snapshot =
             |name: &String| Some((name.clone(), FileSnapshot::take(dir, tag, name).ok()?));
@@ -41,7 +43,7 @@ impl Look {
         let stamps = BootStamps::take(dir, &others)?;
         let mut inherited = InheritedFiles::sync_before_reading(dir, tag, names.iter().cloned())?;
         snapshots.iter().for_each(|(name, snapshot)| inherited.note_read(name, snapshot.data));
-        Ok(Self { stamps, snapshots, inherited, held, has_gone_file })
+        Ok(Self { stamps, snapshots, inherited, held, is_trial })
     }
 
     /// What the loader must read, given what has that name now.
@@ -52,7 +54,7 @@ impl Look {
         found: Option<File>,
     ) -> io::Result<Option<File>> {
         let held = self.held.take(dir, name);
-        self.has_gone_file |= found.is_none() && held.is_some();
+        self.is_trial |= found.is_none() && held.is_some();
         let snapshot = self.snapshots.get(name).filter(|_| found.is_some());
         Ok(snapshot.map_or(Ok(None), FileSnapshot::open)?.or(found).or(held))
     }
@@ -60,7 +62,7 @@ impl Look {
     /// Syncs the files again. None if the loader may have read bytes that no sync vouches for.
     pub fn end(self, dir: &Dir, restless: &mut Restless) -> io::Result<Option<InheritedFiles>> {
         let changed = self.stamps.changed(dir)?;
-        if self.has_gone_file || !changed.is_empty() {
+        if self.is_trial || !changed.is_empty() {
             restless.extend(changed);
             return Ok(None);
         }

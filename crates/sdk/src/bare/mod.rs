@@ -49,7 +49,6 @@ mod boot;
 mod draft;
 mod files;
 mod gaps;
-mod held;
 mod in_use;
 mod key;
 mod look;

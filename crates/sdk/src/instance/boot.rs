@@ -4,10 +4,11 @@
 
 use super::Purpose;
 use super::claimant::Claimant;
+use super::growth::LogGrowth;
 use super::load::{LoadStep, Loader};
 use super::replay::Loaded;
 use super::survey::{FileSurvey, Findings};
-use crate::disk::{DiskOp, DiskReply, FileName};
+use crate::disk::{DiskOp, DiskReply, FileKind, FileName};
 use crate::format::Keys;
 use crate::format::chain::counter_of;
 use crate::limits::MAX_FILES;
@@ -33,6 +34,7 @@ pub(super) struct DiskCheck {
     stage: CheckStage,
     head: Record,
     files: Vec<FileName>,
+    growth: LogGrowth,
 }
 
 /// The next disk operation, if the check needs one.
@@ -49,6 +51,7 @@ impl DiskCheck {
             stage: CheckStage::Listing,
             head: Record::UNBORN,
             files: Vec::new(),
+            growth: LogGrowth::default(),
         }
     }
 
@@ -113,8 +116,11 @@ impl DiskCheck {
         }
         files.sort_unstable();
         claimant.note_listing(files == self.files)?;
-        let head = counter_of(self.head.digest);
-        self.stage = CheckStage::Surveying(FileSurvey::new(files.clone(), head, claimant.witness));
+        // The last listing's two newest logs are read through too, to see what has become of them.
+        let watched = self.files.iter().rev().filter(|it| it.kind == FileKind::Log).take(2);
+        let starts = watched.map(|log| log.counter.saturating_sub(1));
+        let after = starts.fold(counter_of(self.head.digest), u64::min);
+        self.stage = CheckStage::Surveying(FileSurvey::new(files.clone(), after, claimant.witness));
         self.files = files;
         Ok(())
     }
@@ -126,6 +132,8 @@ impl DiskCheck {
             }
             self.findings = std::mem::take(&mut survey.findings);
             claimant.witness = self.findings.witness;
+            self.growth.note(&self.findings.logs);
+            claimant.distrust(self.growth.may_take_each_file_once());
         }
         if self.head == Record::UNBORN && !self.files.is_empty() {
             return Err(Refusal::WrongMesh.because(

@@ -12,7 +12,8 @@
 //! | `Verified` | Nothing | The verification has ended. |
 //!
 //! To start again is to ask for the head, or to send `Fence` if a busy owner keeps outrunning the
-//! boot. A refusal is final once another attempt finds the same files or the same head.
+//! boot. A refusal is final once another attempt finds the same files or the same head. A disk
+//! that lags is checked against an earlier head, as [`Takeover`] chooses.
 
 use super::channel::{Heard, MeshChannel, too_low};
 use super::takeover::Takeover;
@@ -23,6 +24,8 @@ use tallyguard_protocol::record::{Command, Record};
 
 /// How often a boot starts again because another instance changed the volume under it.
 const MAX_ATTEMPTS: u32 = 16;
+/// A copy that lags is waited for as long as the timeout, and at least for this many ticks.
+const LEAST_PATIENCE: u64 = 32;
 
 enum ClaimStage {
     /// Only an answer to request `since`, or a later one, will do. None until it is asked.
@@ -48,6 +51,11 @@ pub(crate) struct Claimant {
     attempts: u32,
     /// Ticks in which the storage did nothing. A large volume on a slow disk must still boot.
     idle_ticks: u64,
+    /// How many of those have passed since the mesh last answered.
+    silent_ticks: u64,
+    timeout_ticks: u64,
+    /// It has lost a claim, or found its storage past the head.
+    has_lost: bool,
     storage_worked: bool,
     /// The listing was the same before the head was asked for as after.
     files_steady: bool,
@@ -59,15 +67,20 @@ pub(crate) struct Claimant {
 }
 
 impl Claimant {
-    pub(super) fn new(purpose: Purpose) -> Self {
+    pub(super) fn new(purpose: Purpose, timeout_ticks: u64) -> Self {
+        let patience =
+            if purpose == Purpose::Serve { timeout_ticks.max(LEAST_PATIENCE) } else { 0 };
         Self {
             purpose,
             stage: ClaimStage::Asking { command: Command::Head, since: None },
             head: Record::UNBORN,
             witness: Witness::default(),
-            takeover: Takeover::default(),
+            takeover: Takeover::new(patience),
             attempts: 1,
             idle_ticks: 0,
+            silent_ticks: 0,
+            timeout_ticks,
+            has_lost: false,
             storage_worked: false,
             files_steady: false,
             refusal: None,
@@ -102,9 +115,14 @@ impl Claimant {
         self.refusal.take().filter(|_| self.files_steady).map_or(Ok(()), Err)
     }
 
-    /// Whether this listing has a file of a later state than the head.
-    pub fn note_disk_is_ahead(&mut self, is_ahead: bool) {
-        self.takeover.disk_is_ahead = is_ahead;
+    /// Whether the storage may never get the last head, so that the owner must not be fenced.
+    pub fn distrust(&mut self, is_distrusted: bool) {
+        self.takeover.is_distrusted = is_distrusted;
+    }
+
+    /// Whether a claim on this head is all but sure to lose, so that its check can only earn a fence.
+    pub fn is_outrun(&self) -> bool {
+        self.takeover.is_outrun(&self.head)
     }
 
     /// Ends a check. Returns whether to sync what was checked, and then call [`Self::claim`].
@@ -117,15 +135,17 @@ impl Claimant {
         whole_to: Option<u64>,
     ) -> Result<bool, Error> {
         let refused = checked.as_ref().err().map(Error::code);
-        self.takeover.note_disk(self.witness.sealed, whole_to);
+        self.takeover.note_disk(&self.head, self.witness.sealed, whole_to);
         // Another history says nothing about what this mesh has acked.
         let ahead = self.witness.check(&self.head).err().filter(|_| refused != Some(Code::Forked));
+        self.has_lost |= ahead.is_some();
         if checked.is_ok() && self.purpose == Purpose::Verify {
             self.provisional = Some(self.head);
         }
         match (ahead.or(checked.err()), self.purpose) {
             (Some(refusal), _) => self.start_again(Some(refusal))?,
             (None, Purpose::Verify) => self.stage = ClaimStage::Verified,
+            (None, Purpose::Serve) if self.is_outrun() => self.start_again(None)?,
             (None, Purpose::Serve) => return Ok(true),
         }
         Ok(false)
@@ -153,13 +173,22 @@ impl Claimant {
         }
     }
 
-    pub(super) fn tick(&mut self, timeout_ticks: u64, stall: Stall) -> Result<(), Error> {
+    pub(super) fn tick(&mut self, stall: Stall) -> Result<(), Error> {
         if let ClaimStage::Pausing { ticks } = &mut self.stage {
             *ticks = ticks.saturating_sub(1);
             return Ok(());
         }
-        self.idle_ticks += u64::from(!std::mem::take(&mut self.storage_worked));
-        if self.idle_ticks < timeout_ticks.max(1) { Ok(()) } else { Err(Error::Unavailable(stall)) }
+        let idle = u64::from(!std::mem::take(&mut self.storage_worked));
+        self.idle_ticks += idle;
+        self.silent_ticks += idle;
+        if self.idle_ticks < self.timeout_ticks.max(1) {
+            return Ok(());
+        }
+        // The time went on rounds that the mesh answered.
+        let is_contested = (self.has_lost || self.takeover.head_has_moved)
+            && stall == Stall::Timeout
+            && self.silent_ticks <= self.idle_ticks / 2;
+        Err(Error::Unavailable(if is_contested { Stall::Contested } else { stall }))
     }
 
     /// Returns the record once it shows that this launch has won its claim.
@@ -173,12 +202,14 @@ impl Claimant {
             _ => return Ok(None),
         };
         let record = heard.record?;
+        self.silent_ticks = 0;
         if matches!(command, Command::Fence { .. }) && record.owner.is_some() {
             // A rival has claimed first. Its acked writes need not be in the answer to a fence.
             self.stage = ClaimStage::Asking { command: Command::Head, since: None };
         } else if !matches!(command, Command::Claim { .. }) {
             self.take_head(record, channel)?;
         } else if !channel.owns(&record) {
+            self.has_lost = true;
             self.start_again(None)?;
         } else if (record.digest, record.counter) == (self.head.digest, record.epoch) {
             return Ok(Some(record));
@@ -200,7 +231,7 @@ impl Claimant {
             self.witness.check(&head)?;
         }
         self.takeover.note_head(&head);
-        let pause = self.refusal.as_ref().and_then(|_| self.takeover.pause());
+        let (head, pause) = self.takeover.next_check(head, self.refusal.is_some());
         let moved = (head.digest, head.epoch == 0) != (self.head.digest, self.head.epoch == 0);
         if pause.is_some() || moved && !self.files_steady {
             self.refusal = None;
@@ -214,19 +245,19 @@ impl Claimant {
     }
 
     fn start_again(&mut self, refusal: Option<Error>) -> Result<(), Error> {
-        if self.takeover.is_catching_up(&self.head) {
+        let fences = self.purpose == Purpose::Serve && self.takeover.decide_to_fence();
+        let is_waiting = self.takeover.waits_for_disk();
+        if fences || is_waiting && self.takeover.has_stopped_the_head() {
+            // Having stopped the owner, this boot must not give up for what that has cost it.
             self.attempts = self.attempts.min(MAX_ATTEMPTS / 2);
+            self.idle_ticks = 0;
         }
-        if self.attempts == MAX_ATTEMPTS {
+        if !is_waiting && self.attempts == MAX_ATTEMPTS {
             return Err(Error::Unavailable(Stall::Contested));
         }
-        self.attempts += 1;
-        let mut command = Command::Head;
-        if self.purpose == Purpose::Serve && self.takeover.decide_to_fence(&self.head) {
-            command = Command::Fence { epoch: self.head.epoch };
-            // Having stopped the owner, this boot must not give up for the attempts that it cost.
-            self.attempts = self.attempts.min(MAX_ATTEMPTS / 2);
-        }
+        self.attempts += u32::from(!is_waiting);
+        let command =
+            if fences { Command::Fence { epoch: self.head.epoch } } else { Command::Head };
         self.stage = ClaimStage::Asking { command, since: None };
         self.refusal = refusal;
         Ok(())

@@ -18,6 +18,7 @@ mod boot;
 mod budget;
 mod checkpoint;
 mod cursor;
+mod growth;
 mod load;
 mod log;
 mod owner;

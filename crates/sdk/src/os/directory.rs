@@ -1,5 +1,6 @@
 //! A volume's disk operations, as system calls on a real directory.
 
+use super::held::HeldFiles;
 use super::inherited::{InheritedFiles, about};
 use super::needed::NeededFiles;
 use crate::{BootFiles, DiskOp, DiskReply, DiskResult, FileKind, FileName};
@@ -13,6 +14,8 @@ use tallyguard_enclave::Dir;
 /// extent to record, and takes half as long.
 const LEAST_AHEAD: u64 = 48 << 10;
 const MOST_AHEAD: u64 = 1 << 20;
+/// A busy owner has a few checkpoints and logs at a time, and earlier launches may have left some logs.
+const MOST_HELD: usize = 32;
 
 /// Carries out one volume's disk operations, blocking, for a [`crate::Disk`] with threads of its own.
 pub struct Directory {
@@ -20,6 +23,8 @@ pub struct Directory {
     log: Mutex<Option<Growing>>,
     checkpoint: Mutex<Option<Growing>>,
     needed: Mutex<NeededFiles>,
+    /// From a boot's listing until its sync. None before the first listing, which most boots do not repeat.
+    held: Mutex<Option<HeldFiles>>,
     /// From the boot's sync until the files are known to be durable.
     inherited: Mutex<Option<InheritedFiles>>,
 }
@@ -35,8 +40,8 @@ struct Growing {
 impl Directory {
     /// Takes the directory of one instance of one volume.
     pub fn new(dir: Dir) -> Self {
-        let (log, checkpoint, needed, inherited) = Default::default();
-        Self { dir, log, checkpoint, needed, inherited }
+        let (log, checkpoint, needed, held, inherited) = Default::default();
+        Self { dir, log, checkpoint, needed, held, inherited }
     }
 
     /// Carries out `op`, and returns once it is done.
@@ -49,8 +54,9 @@ impl Directory {
             DiskOp::List => {
                 self.dir.check_in_place()?;
                 let names = self.dir.list()?;
-                let files = names.iter().filter_map(|name| FileName::parse(name));
-                return Ok(DiskReply::Files(files.collect()));
+                let files: Vec<_> = names.iter().filter_map(|name| FileName::parse(name)).collect();
+                self.hold(&files);
+                return Ok(DiskReply::Files(files));
             }
             DiskOp::Read { file, offset, length } => {
                 return self.read(file, offset, length).map(DiskReply::Bytes).map_err(about(file));
@@ -89,9 +95,24 @@ impl Directory {
         self.needed.lock().expect("no disk operation panics")
     }
 
+    fn held(&self) -> MutexGuard<'_, Option<HeldFiles>> {
+        self.held.lock().expect("no disk operation panics")
+    }
+
+    fn hold(&self, listed: &[FileName]) {
+        let is_booting = self.slot(FileKind::Log).is_none();
+        let mut held = self.held();
+        let is_contested = held.is_some();
+        let held = held.insert(HeldFiles::default());
+        if is_booting && is_contested {
+            held.hold(&self.dir, MOST_HELD, listed.iter().map(FileName::to_string));
+        }
+    }
+
     fn read(&self, name: FileName, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        let mut bytes = Vec::with_capacity(length);
-        if let Some(mut file) = self.dir.open_if_regular(&name.to_string())? {
+        let (name, mut bytes) = (name.to_string(), Vec::with_capacity(length));
+        let (found, held) = (self.dir.open_if_regular(&name)?, self.held());
+        if let Some(mut file) = found.as_ref().or_else(|| held.as_ref()?.get(&name)) {
             file.seek(SeekFrom::Start(offset))?;
             file.take(length as u64).read_to_end(&mut bytes)?;
         }
@@ -127,6 +148,7 @@ impl Directory {
     }
 
     fn sync(&self, boot: BootFiles) -> DiskResult {
+        *self.held() = Some(HeldFiles::default());
         let read = boot.verified.iter().map(|(file, read)| (file.to_string(), *read));
         let synced = InheritedFiles::sync_after_reading(&self.dir, "store", read)?;
         *self.needed() = NeededFiles::inherit(&self.dir, boot)?;

@@ -2,6 +2,7 @@
 
 mod dir_disk;
 mod directory;
+mod held;
 mod inherited;
 mod needed;
 mod padding;
@@ -13,6 +14,7 @@ mod tcp_link;
 
 pub use dir_disk::{DirDisk, DiskThreads};
 pub use directory::Directory;
+pub(crate) use held::HeldFiles;
 pub(crate) use inherited::InheritedFiles;
 pub(crate) use padding::{end_of_data, uncache_room};
 pub use settings::{HostSettings, setting};

@@ -204,10 +204,8 @@ fn a_copy_that_lags_and_lacks_a_file_that_the_loader_needs_fences_nobody() {
     owner.confirm().unwrap();
 }
 
-/// Expected to fail: it never verifies a state, so it cannot tell this copy from the last test's.
 #[test]
-#[should_panic = "Unavailable(Contested)"]
-fn known_issue_a_takeover_ends_on_a_whole_copy_that_always_lags() {
+fn a_takeover_ends_on_a_whole_copy_that_always_lags() {
     let site = Site::new();
     let (owner, _) = site.open("disk").unwrap();
     let follow = || {
@@ -220,6 +218,62 @@ fn known_issue_a_takeover_ends_on_a_whole_copy_that_always_lags() {
         load(head)
     });
     assert_eq!(opened.unwrap().1, "note");
+}
+
+/// After each load, the owner saves `writes` notes. The copy has just the files of `lag` loads ago.
+fn take_over_on_a_mirror(lag: usize, writes: usize) -> Result<(), Error> {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    let mut passes = 0_usize;
+    let mut follow = || {
+        (0..writes).for_each(|_| drop(save(&owner, "note")));
+        site.copy("disk", &passes.to_string());
+        let due = passes.saturating_sub(lag).to_string();
+        if !site.dir("copy").join(files(&site.dir(&due))[0].file_name().unwrap()).exists() {
+            files(&site.dir("copy")).iter().for_each(|file| fs::remove_file(file).unwrap());
+            site.copy(&due, "copy");
+        }
+        passes += 1;
+        // The next head is not one of the copy's states.
+        (1..writes).for_each(|_| drop(save(&owner, "note")));
+    };
+    (0..=lag).for_each(|_| follow());
+    let opened = site.mesh.boot_bare("notes", &site.dir("copy")).unwrap().open(|head| {
+        let loaded = load(head);
+        follow();
+        loaded
+    });
+    assert_eq!(owner.confirm().is_err(), opened.is_ok());
+    opened.map(drop)
+}
+
+#[test]
+fn a_takeover_ends_on_a_copy_that_lags_by_more_looks_than_a_boot_has_attempts() {
+    take_over_on_a_mirror(18, 1).unwrap();
+}
+
+/// Expected to fail: it has no state to verify, so it cannot tell this copy from a damaged one.
+#[test]
+#[should_panic = "Unavailable(Contested)"]
+fn known_issue_a_takeover_ends_on_a_copy_that_skips_every_head_that_the_boot_reads() {
+    take_over_on_a_mirror(0, 2).unwrap();
+}
+
+#[test]
+fn no_claim_rests_on_a_load_that_went_without_its_sync_to_keep_up() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    save(&owner, "note").unwrap();
+    let mut looks = 0;
+    let opened = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap().open(|head| {
+        looks += 1;
+        if looks <= 2 {
+            save(&owner, "note").unwrap();
+            return head.verify(b"outrun").map(|verified| (verified, String::new()));
+        }
+        load(head)
+    });
+    assert_eq!((opened.unwrap().1.as_str(), looks), ("note", 4));
 }
 
 #[test]

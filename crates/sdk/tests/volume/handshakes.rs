@@ -168,12 +168,11 @@ fn an_owner_that_follows_a_move_greets_again_after_a_welcome_that_does_not_decod
     write.wait().unwrap();
 }
 
-#[test]
-#[should_panic(expected = "the majority is blamed")]
-fn known_issue_a_boot_that_keeps_losing_in_a_far_cell_blames_the_majority() {
+/// Why a boot gives up that loses every claim, if the cell carries only so many of its messages.
+fn stall_in_a_far_cell(timeout_s: u64, mut messages: usize) -> Option<Error> {
     let mut rig = Rig::new(0);
     let owner = rig.boot(0).unwrap();
-    rig.options.timeout = std::time::Duration::from_secs(1);
+    rig.options.timeout = std::time::Duration::from_secs(timeout_s);
     let claimant = rig.launch(0, Purpose::Serve);
     while rig.instance(claimant).booted().is_none() {
         rig.programs[claimant].paused = true;
@@ -183,9 +182,18 @@ fn known_issue_a_boot_that_keeps_losing_in_a_far_cell_blames_the_majority() {
         // Every request is answered, well within the timeout.
         if !rig.step_where(Event::is_disk) {
             (0..2).for_each(|_| rig.instance(claimant).tick());
-            rig.step();
+            messages -= usize::from(messages > 0 && rig.step());
         }
     }
-    let blamed = Some(Err(Error::Unavailable(Stall::Timeout)));
-    assert_ne!(rig.instance(claimant).booted(), blamed, "the majority is blamed");
+    rig.instance(claimant).booted()?.err()
+}
+
+#[test]
+fn a_boot_that_keeps_losing_in_a_far_cell_blames_its_rival() {
+    assert_eq!(stall_in_a_far_cell(1, usize::MAX), Some(Error::Unavailable(Stall::Contested)));
+}
+
+#[test]
+fn a_boot_that_has_lost_to_a_rival_still_blames_a_majority_that_goes_silent() {
+    assert_eq!(stall_in_a_far_cell(4, 7), Some(Error::Unavailable(Stall::Timeout)));
 }

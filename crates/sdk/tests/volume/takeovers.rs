@@ -1,12 +1,16 @@
 //! A takeover from a current copy ends however fast the owner writes. No other copy disturbs it.
 
-use crate::rig::{Event, Rig, VOLUME, content};
+use crate::rig::{Event, OPTIONS, Rig, VOLUME, content};
 use rand::Rng;
 use std::collections::{BTreeSet, VecDeque};
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::Path;
 use tallyguard_protocol::record::{Command, VolumeState};
+use tallyguard_sdk::enclave::Dir;
 use tallyguard_sdk::instance::Purpose;
 use tallyguard_sdk::testbed::Files;
-use tallyguard_sdk::{Code, DiskOp, FileKind};
+use tallyguard_sdk::{Code, Directory, DiskOp, FileKind, FileName, Options, TICK};
 
 /// The owner has a write acked between any two steps of the claimant, so every plain claim loses.
 /// `copy` sees the owner's files after each, and keeps the claimant's directory up to date.
@@ -62,8 +66,24 @@ fn a_claimant_in_the_owners_directory_wins() {
     }
 }
 
+/// Makes `dir` hold just these files.
+fn store(files: &Files, dir: &Path) {
+    for entry in dir.read_dir().unwrap().map(Result::unwrap) {
+        if !files.0.contains_key(&FileName::parse(entry.file_name().to_str().unwrap()).unwrap()) {
+            fs::remove_file(entry.path()).unwrap();
+        }
+    }
+    for (file, bytes) in &files.0 {
+        let mut options = File::options();
+        let stored =
+            options.write(true).create(true).truncate(false).open(dir.join(file.to_string()));
+        stored.unwrap().write_all(bytes).unwrap();
+    }
+}
+
 /// The owner writes until each file of `kind` that the claimant starts to load has gone. `spoil` may
-/// change their directory after each write. Returns what [`race`] does.
+/// change their directory after each write. The claimant lists and reads it through the real
+/// [`Directory`]. Returns what [`race`] does.
 fn outrun(
     seed: u64,
     kind: FileKind,
@@ -82,6 +102,8 @@ fn outrun(
     };
     (0..50).for_each(|_| assert!(write(&mut rig)));
     let claimant = rig.launch(0, Purpose::Serve);
+    let scratch = tempfile::tempdir().unwrap();
+    let real = Directory::new(Dir::at(scratch.path()).unwrap());
     while rig.instance(claimant).booted().is_none() {
         rig.step_where(|_| false);
         let being_loaded = rig.programs[claimant].events.iter().find_map(|event| match event {
@@ -94,7 +116,16 @@ fn outrun(
             removals += 1;
             rig.programs[claimant].paused = false;
         }
-        rig.step_or_tick();
+        let looks = |event: &mut Event| {
+            matches!(event, Event::Write(_, DiskOp::List | DiskOp::Read { .. }))
+        };
+        let look = rig.programs[claimant].events.extract_if(.., looks).next();
+        if let Some(Event::Write(lane, op)) = look {
+            store(&rig.files(0), scratch.path());
+            rig.instance(claimant).disk_done(lane, real.perform(op));
+        } else {
+            rig.step_or_tick();
+        }
     }
     let booted = rig.finish_boot(claimant).map(drop).map_err(|error| error.code());
     assert!(removals > 2, "seed {seed}");
@@ -104,10 +135,8 @@ fn outrun(
     (booted, rig.instance(owner).ended().is_some() || rig.content(owner).is_err())
 }
 
-/// Expected to fail: no load ends, so the claimant cannot tell this disk from the next test's.
 #[test]
-#[should_panic = "(Err(Unavailable), false)"]
-fn known_issue_a_claimant_wins_though_the_owner_removes_a_file_under_every_load() {
+fn a_claimant_wins_though_the_owner_removes_a_file_under_every_load() {
     for (seed, kind) in (0..10).flat_map(|it| [(it, FileKind::Checkpoint), (it, FileKind::Log)]) {
         assert_eq!(outrun(seed, kind, |_| ()), (Ok(()), true), "seed {seed}");
     }
@@ -143,12 +172,28 @@ fn a_claimant_on_a_copy_that_keeps_up_with_a_lag_wins() {
 }
 
 #[test]
-fn a_claimant_that_fences_waits_for_its_copy_however_far_that_lags() {
-    let mut outcomes = BTreeSet::new();
+fn a_claimant_waits_for_its_copy_though_that_lags_far() {
     for lag in (25..400).step_by(5) {
         let mut in_transit = VecDeque::new();
         let mut rig = Rig::new(lag as u64);
         rig.options.checkpoint_after = 20_000;
+        let outcome = race_in(rig, lag, |owners, own| {
+            in_transit.push_back(owners);
+            if in_transit.len() > lag {
+                *own = in_transit.pop_front().unwrap();
+            }
+        });
+        assert_eq!(outcome, (Ok(()), true), "lag {lag}");
+    }
+}
+
+#[test]
+fn a_claimant_that_fences_waits_for_its_copy_however_far_that_lags() {
+    let mut outcomes = BTreeSet::new();
+    for lag in (25..1200).step_by(50) {
+        let mut in_transit = VecDeque::new();
+        let mut rig = Rig::new(lag as u64);
+        rig.options = Options { timeout: TICK * 20, checkpoint_after: 20_000 };
         let (booted, fenced) = race_in(rig, lag, |owners, own| {
             in_transit.push_back(owners);
             if in_transit.len() > lag {
@@ -247,19 +292,110 @@ fn a_fence_that_a_rival_has_overtaken_raises_no_alarm() {
     assert!(overtaken > 0);
 }
 
+/// A mirror that is `lag` steps behind. Every `interval` steps, `pass` updates it.
+fn mirror(
+    seed: u64,
+    lag: usize,
+    interval: usize,
+    checkpoint_after: usize,
+    pass: fn(Files, &mut Files),
+) -> (Result<(), Code>, bool) {
+    let (mut in_transit, mut steps, mut rig) = (VecDeque::new(), 0, Rig::new(seed));
+    rig.options.checkpoint_after = checkpoint_after;
+    race_in(rig, 0, |owners, own| {
+        in_transit.push_back(owners);
+        steps += 1;
+        let due = (in_transit.len() > lag).then(|| in_transit.pop_front().unwrap());
+        due.into_iter().filter(|_| steps % interval == 0).for_each(|files| pass(files, own));
+    })
+}
+
+fn add_new_files(owners: Files, own: &mut Files) {
+    for (file, bytes) in owners.0 {
+        own.0.entry(file).or_insert(bytes);
+    }
+}
+
 #[test]
-#[should_panic(expected = "no instance is left")]
-fn known_issue_a_copy_that_takes_each_file_once_fences_the_owner_and_is_refused() {
-    for seed in 0..30 {
-        let mut in_transit = VecDeque::new();
-        let (booted, fenced) = race_in(Rig::new(seed), 0, |owners, own| {
-            in_transit.push_back(owners);
-            if in_transit.len() > seed as usize {
-                for (file, bytes) in in_transit.pop_front().unwrap().0 {
-                    own.0.entry(file).or_insert(bytes);
-                }
-            }
+fn a_copy_that_takes_each_file_once_boots_or_fences_nobody() {
+    for (seed, log) in (0..30).flat_map(|it| [(it, OPTIONS.checkpoint_after), (it, 2000)]) {
+        let (booted, fenced) = mirror(seed, seed as usize, 1, log, add_new_files);
+        assert!(booted.is_ok() || !fenced, "seed {seed}: no instance is left");
+    }
+}
+
+/// Expected to fail: each log has gone before a second look could find it short.
+#[test]
+#[should_panic = "no instance is left"]
+fn known_issue_a_copy_that_takes_each_file_once_and_deletes_the_old_boots_or_fences_nobody() {
+    for (seed, log) in (0..30).flat_map(|it| [(it, 200), (it, 600), (it, 1200)]) {
+        let (booted, fenced) = mirror(seed, seed as usize, 3, log, |owners, own| {
+            own.0.retain(|file, _| owners.0.contains_key(file));
+            add_new_files(owners, own);
         });
         assert!(booted.is_ok() || !fenced, "no instance is left");
     }
+}
+
+#[test]
+fn a_copy_that_updates_its_files_and_misses_the_ends_of_logs_wins() {
+    for seed in 0..30 {
+        let updated = mirror(seed, seed as usize, 10, 4000, |owners, own| own.0.extend(owners.0));
+        assert_eq!(updated, (Ok(()), true), "seed {seed}");
+    }
+}
+
+/// Expected to fail: until the fence, it gets just what a copy that takes each file once would.
+#[test]
+#[should_panic = "(Err(Unavailable), false)"]
+fn known_issue_a_copy_that_updates_its_files_less_often_than_logs_start_wins() {
+    for seed in 0..30 {
+        let updated =
+            mirror(seed, 20 + seed as usize, 40, 200, |owners, own| own.0.extend(owners.0));
+        assert_eq!(updated, (Ok(()), true), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_claimant_that_has_fenced_waits_out_its_timeout_for_a_copy_that_stalls() {
+    for seed in 0..10 {
+        let mut rig = Rig::new(seed);
+        rig.options.checkpoint_after = 20_000;
+        let owner = rig.boot(0).unwrap();
+        let disk = rig.copy_disk(0);
+        let claimant = rig.launch(disk, Purpose::Serve);
+        while rig.head().owner.is_some() {
+            rig.programs[claimant].paused = true;
+            rig.disks[disk].visible = rig.files(0);
+            rig.put(owner, "key", "value").unwrap();
+            rig.settle();
+            rig.programs[claimant].paused = false;
+            rig.step_or_tick();
+        }
+        for _ in 0..OPTIONS.timeout.div_duration_f32(TICK) as usize - 20 {
+            rig.settle();
+            rig.instance(claimant).tick();
+        }
+        assert_eq!(rig.instance(claimant).booted(), None, "seed {seed}");
+        rig.disks[disk].visible = rig.files(0);
+        rig.finish_boot(claimant).unwrap();
+    }
+}
+
+/// Expected to fail: a boot cannot tell this from a cache that has lost the file's pages.
+#[test]
+#[should_panic = "no longer holds what the boot read"]
+fn known_issue_a_boot_looks_again_if_its_copy_starts_a_log_afresh_before_the_sync() {
+    let mut rig = Rig::new(0);
+    let owner = rig.boot(0).unwrap();
+    rig.put(owner, "key", "value").unwrap();
+    let claimant = rig.launch(0, Purpose::Serve);
+    while rig.step_where(|event| !matches!(event, Event::Write(_, DiskOp::Sync(_)))) {}
+    let Some(Event::Write(lane, sync)) = rig.programs[claimant].events.pop() else { panic!() };
+    let (mut cut, scratch) = (rig.files(0), tempfile::tempdir().unwrap());
+    cut.0.values_mut().for_each(Vec::clear);
+    store(&cut, scratch.path());
+    let synced = Directory::new(Dir::at(scratch.path()).unwrap()).perform(sync);
+    rig.instance(claimant).disk_done(lane, synced);
+    rig.finish_boot(claimant).map_err(|error| error.to_string()).unwrap();
 }

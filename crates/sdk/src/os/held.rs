@@ -1,9 +1,8 @@
 //! Files that a boot holds open, so that a busy owner cannot remove them before the loader has run.
 //!
 //! A boot may fence an owner only once it has verified what that owner writes. A head's files can come
-//! and go within one round trip to the mesh, so the boot watches the directory meanwhile.
+//! and go within one round trip to the mesh, so a bare boot watches the directory meanwhile.
 
-use crate::format::bare_name::BareName;
 use rustix::io::fcntl_dupfd_cloexec;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -20,17 +19,24 @@ const SPARE: usize = 16;
 
 /// By name, and so oldest first. A file that cannot be held only makes the round more likely to fail.
 #[derive(Default)]
-pub(super) struct HeldFiles {
+pub(crate) struct HeldFiles {
     files: BTreeMap<String, File>,
     tried: BTreeSet<String>,
 }
 
 impl HeldFiles {
-    /// Holds every file that appears until `is_over`.
-    pub fn watch(&mut self, dir: &Dir, is_over: impl Fn() -> bool) {
+    /// Like [`Self::hold`], for every wanted file that appears until `is_over`.
+    pub fn watch(
+        &mut self,
+        dir: &Dir,
+        most: usize,
+        is_wanted: impl Fn(&str) -> bool,
+        is_over: impl Fn() -> bool,
+    ) {
         let start = Instant::now();
         loop {
-            self.hold(dir, &dir.list().unwrap_or_default());
+            let listed = dir.list().unwrap_or_default();
+            self.hold(dir, most, listed.into_iter().filter(|name| is_wanted(name)));
             if is_over() || start.elapsed() > MAX_WATCH {
                 return;
             }
@@ -38,39 +44,48 @@ impl HeldFiles {
         }
     }
 
-    /// Keeps the newest, in half of the descriptors that the program leaves free.
-    fn hold(&mut self, dir: &Dir, listed: &[String]) {
-        let is_new =
-            |name: &&String| BareName::parse(name).is_some() && !self.tried.contains(*name);
-        let new: BTreeSet<_> = listed.iter().filter(is_new).cloned().collect();
+    /// Keeps the oldest and the newest, which owners are likeliest to remove. It takes at most `most`
+    /// descriptors, and at most half of those that the program leaves free.
+    pub fn hold(&mut self, dir: &Dir, most: usize, names: impl Iterator<Item = String>) {
+        let new: BTreeSet<_> = names.filter(|name| !self.tried.contains(name)).collect();
         if new.is_empty() {
             return;
         }
-        let free = free_descriptors(dir, SPARE + self.files.len() + 2 * new.len());
-        let room = (free + self.files.len()).saturating_sub(SPARE) / 2;
-        for name in new.iter().rev().take(room) {
+        let free = free_descriptors(dir, SPARE + self.files.len() + 2 * most.min(new.len()));
+        let room = most.min((free + self.files.len()).saturating_sub(SPARE) / 2);
+        let ends = new.iter().take(room / 2).chain(new.iter().rev().take(room - room / 2));
+        for name in BTreeSet::from_iter(ends) {
             if let Ok(Some(file)) = dir.open_if_regular(name) {
                 self.files.insert(name.clone(), file);
             }
             while self.files.len() > room {
-                self.files.pop_first();
+                self.drop_the_middle();
             }
         }
         self.tried.extend(new);
     }
 
-    /// Lets go of those past `head`. Returns the names of the others that `listed` lacks.
-    pub fn keep_through(&mut self, head: u64, listed: &[String]) -> Vec<String> {
-        self.files.retain(|name, _| BareName::parse(name).is_some_and(|it| it.counter <= head));
+    fn drop_the_middle(&mut self) {
+        let middle = self.files.keys().nth(self.files.len() / 2).cloned();
+        middle.and_then(|name| self.files.remove(&name));
+    }
+
+    /// Lets go of those that are not wanted. Returns the names of the others that `listed` lacks.
+    pub fn keep(&mut self, is_wanted: impl Fn(&str) -> bool, listed: &[String]) -> Vec<String> {
+        self.files.retain(|name, _| is_wanted(name));
         let listed = BTreeSet::from_iter(listed);
         self.files.keys().filter(|name| !listed.contains(name)).cloned().collect()
     }
 
-    /// Also lets go of the oldest, if the loader's own files have left too few descriptors.
+    pub fn get(&self, name: &str) -> Option<&File> {
+        self.files.get(name)
+    }
+
+    /// Also lets go of others, if the loader's own files have left too few descriptors.
     pub fn take(&mut self, dir: &Dir, name: &str) -> Option<File> {
         let file = self.files.remove(name);
         while !self.files.is_empty() && free_descriptors(dir, SPARE) < SPARE {
-            self.files.pop_first();
+            self.drop_the_middle();
         }
         file
     }
