@@ -105,7 +105,14 @@ pub(crate) fn submit(leader: &mut Leader, signed: &SignedOrder, view: &CellView)
             return Err(unavailable!("{why}"));
         }
     }
-    match decide(leader, signed, view, leader.timeout())? {
+    let mut fate = decide(leader, signed, view, leader.timeout())?;
+    // A floor never falls, so one that the cell lacks was not raised by this order.
+    if let (Fate::Forgotten, Some(floor)) = (&fate, FloorLevels::of(&order.action))
+        && !FloorLevels::from(&leader.review()?.view).cover(&floor)
+    {
+        fate = Fate::Void;
+    }
+    match fate {
         Fate::CarriedOut => Ok(()),
         Fate::Refused(refusal) => Err(refusal.into()),
         Fate::Void => {

@@ -2,15 +2,17 @@
 //! has them however the command ends.
 
 use crate::cell::Cell;
-use crate::document::{Document, create_dir, exists, sync_parent};
+use crate::document::{Document, create_dir, exists, parent, replace_file, sync_parent};
 use crate::file_lock::FileLock;
 use crate::floor_records;
 use crate::order_checks::NotSent;
+use crate::receipts::Receipts;
 use anyhow::{Context, Result};
 use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use tallyguard_protocol::order::{Action, OrderRefused};
+use tallyguard_protocol::ids::Hash;
+use tallyguard_protocol::order::{Action, OrderRefused, SignedOrder};
 
 /// Runs `give`, which gives `cell` the order. If that is a floor, only a refusal takes it out of the
 /// mesh directory again.
@@ -23,6 +25,37 @@ pub(crate) fn around<T>(
         Some(pending) => give().map_err(|error| pending.settle(error)),
         None => give(),
     }
+}
+
+/// The same for an order that was signed elsewhere. One that is known here to be past taking effect
+/// makes nothing pending, since it may have been withdrawn.
+pub(crate) fn around_signed<T>(
+    cell: &Cell,
+    signed: &SignedOrder,
+    give: impl FnOnce() -> Result<T>,
+) -> Result<T> {
+    let order = signed.unverified();
+    let Some((_, path)) = floor_records::file_for(cell, &order.action) else { return give() };
+    // Named after the signature too, since another key may get the same order through.
+    let refusal =
+        format!("{}-{:.32}", order.sequence, Hash::of("tallyguard refused order", signed));
+    let refusal = cell.dir.join("refused").join(refusal);
+    let is_spent = exists(&refusal)? || Receipts::of(cell).show_as_used(order)?;
+    let outcome = match is_spent && !exists(&path)? {
+        true => give().context(
+            "the order's number is used or it has been refused, so it is NOT pending in this \
+             directory. If you still want its effect, give a new order",
+        ),
+        false => around(cell, &order.action, give),
+    };
+    let is_for_good = |why: &OrderRefused| {
+        *why == OrderRefused::SignerRetired || why.is_final_for(order.sequence)
+    };
+    if outcome.as_ref().is_err_and(|error| error.downcast_ref().is_some_and(is_for_good)) {
+        create_dir(parent(&refusal))?;
+        replace_file(&refusal, &[], false)?;
+    }
+    outcome
 }
 
 struct PendingFloor {

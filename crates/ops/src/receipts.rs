@@ -70,6 +70,18 @@ impl<'a> Receipts<'a> {
         Ok(Some(LastOrder { sequence, hash, is_carried_out: true }))
     }
 
+    /// Whether `order`'s own identity has given a receipt for its number, or for a later one. A file
+    /// that is damaged shows nothing.
+    pub fn show_as_used(&self, order: &Order) -> Result<bool> {
+        let Some((_, path)) = self.last_order_file()? else { return Ok(false) };
+        let kept = OrderReceipt::load(&path).ok();
+        Ok(kept.is_some_and(|OrderReceipt { sequence, receipt }| {
+            sequence >= order.sequence
+                && self.verify(&receipt, &path).is_ok()
+                && receipt.certificate.unverified().id() == order.cell
+        }))
+    }
+
     pub fn last_order_file(&self) -> Result<Option<(u64, PathBuf)>> {
         Ok(self.orders()?.into_iter().max())
     }

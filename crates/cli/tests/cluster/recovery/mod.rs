@@ -18,6 +18,7 @@ mod power_cuts;
 mod seats;
 mod signatures;
 mod spares;
+mod spent_orders;
 mod witness;
 
 use crate::support::{Load, Local, Mesh, Outcome, Signal, Written, run, signal};

@@ -1,0 +1,74 @@
+//! An order that was signed offline becomes pending only while it could still take effect.
+
+use super::three_nodes;
+use crate::support::{Local, TIMEOUT, eventually};
+use tallyguard_control::admin_client::ask;
+use tallyguard_ops::floor_records::highest_in_any_cell;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::order::{Action, LISTED_ORDERS, Order};
+
+impl Local {
+    fn sign_a_revocation(&self, sequence: u64) {
+        let order = "order revoke-machine host --yes";
+        self.operator(&format!("{order} --sequence {sequence} --out {sequence}.order")).ok();
+    }
+
+    /// As another workstation would, so this directory gets no receipt.
+    fn use_numbers_elsewhere(&self, last: u64) {
+        let (cell, addresses) =
+            (self.cell().charter().unwrap().id(), self.cell().client_addresses());
+        for sequence in 1..=last {
+            let skip = self.local.signer().sign(Order { cell, sequence, action: Action::Skip });
+            let request = AdminRequest::Order(Box::new(skip));
+            eventually("the cell takes the order", || {
+                let replies = addresses.iter().map(|it| ask(it, &request, TIMEOUT));
+                replies.flatten().find(|reply| matches!(reply, AdminReply::Receipt(_)))
+            });
+        }
+    }
+
+    fn revocations_on_file(&self) -> usize {
+        highest_in_any_cell(&self.dir).unwrap().revoked.len()
+    }
+}
+
+#[test]
+fn a_withdrawn_revocation_is_not_made_pending_in_an_outage_but_the_next_one_is() {
+    let mesh = three_nodes();
+    (1..=3).for_each(|sequence| mesh.sign_a_revocation(sequence));
+    (1..=2).for_each(|_| drop(mesh.operator("order withdraw").ok()));
+    mesh.cut_power();
+    for withdrawn in 1..=2 {
+        let submitted = mesh.operator(&format!("order submit {withdrawn}.order --timeout 0.1"));
+        assert_eq!(mesh.revocations_on_file(), 0);
+        submitted.fails(3, "NOT pending");
+    }
+    mesh.operator("order submit 3.order --timeout 0.1").fails(3, "only pending");
+    mesh.operator("order submit 1.order --timeout 0.1").fails(3, "only pending");
+    assert_eq!(mesh.revocations_on_file(), 1);
+}
+
+#[test]
+fn nor_is_one_that_the_cell_has_refused_unless_it_was_only_early() {
+    let mesh = three_nodes();
+    [1, 3].into_iter().for_each(|sequence| mesh.sign_a_revocation(sequence));
+    mesh.use_numbers_elsewhere(1);
+    mesh.operator("order submit 1.order").fails(1, "out of sequence");
+    mesh.operator("order submit 3.order").fails(1, "out of sequence");
+    mesh.cut_power();
+    let submitted = mesh.operator("order submit 1.order --timeout 0.1");
+    assert_eq!(mesh.revocations_on_file(), 0);
+    submitted.fails(3, "NOT pending");
+    mesh.operator("order submit 3.order --timeout 0.1").fails(3, "only pending");
+    assert_eq!(mesh.revocations_on_file(), 1);
+}
+
+#[test]
+fn nor_one_whose_number_a_serving_cell_has_forgotten() {
+    let mesh = three_nodes();
+    mesh.sign_a_revocation(1);
+    mesh.use_numbers_elsewhere(LISTED_ORDERS as u64 + 1);
+    let submitted = mesh.operator("order submit 1.order");
+    assert_eq!(mesh.revocations_on_file(), 0);
+    submitted.fails(1, "out of sequence");
+}
