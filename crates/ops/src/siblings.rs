@@ -9,7 +9,7 @@ use crate::cell::Cell;
 use crate::leader::Leader;
 use crate::register::Register;
 use crate::waiting::in_parallel;
-use crate::{MeshDir, deciding, gaps, keys};
+use crate::{MeshDir, deciding, elders, gaps, keys, unavailable};
 use anyhow::{Context, Result};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -20,6 +20,7 @@ use tallyguard_serve::logging::say;
 
 /// A cell that is down must not hold up the founding of another for long.
 const MAX_WAIT: Duration = Duration::from_secs(5);
+const ATTEMPTS: u32 = 12;
 
 /// Tells the cells that `new` has been founded. Returns a line for each that was not told.
 pub fn introduce(
@@ -34,7 +35,7 @@ pub fn introduce(
     let is_gone = |&lineage: &Lineage| gaps::gone_path(mesh, lineage).exists();
     known.extend(gaps::former_birthplaces(mesh)?.into_iter().filter(is_gone));
     let untold = in_parallel(&cells, |cell| {
-        let why = tell_of_others(cell, &known, signer, timeout).err()?;
+        let why = tell_of_others(mesh, cell, &known, signer, timeout).err()?;
         Some(format!(
             "cell {} may have no record of another, so it cannot stop a mesh directory that is older \
              than that; {again} ({why:#})",
@@ -51,6 +52,7 @@ pub fn introduce(
 }
 
 fn tell_of_others(
+    mesh: &MeshDir,
     cell: &Cell,
     all: &BTreeSet<Lineage>,
     signer: &Signer,
@@ -63,9 +65,28 @@ fn tell_of_others(
     }
     let mut leader = Leader::of(cell.clone(), timeout)?;
     gaps::siblings_in(&leader.review()?.view).for_each(|known| _ = others.remove(&known));
-    others.iter().try_for_each(|other| {
-        deciding::order(&mut leader, signer, &note(format!("{}{other}", gaps::SIBLING))).map(drop)
-    })
+    let tell = |&other: &Lineage| {
+        let record = note(format!("{}{other}", gaps::SIBLING));
+        match elders::younger(mesh, cell, other)? {
+            Some(new) => tell_of_younger(&mut leader, &new, &record, signer),
+            None => deciding::order(&mut leader, signer, &record).map(drop),
+        }
+    };
+    // A younger cell that is down keeps no other off the record.
+    Vec::from_iter(others.iter().map(tell)).into_iter().collect()
+}
+
+/// The record takes the number that follows the floors which were passed on, so none comes between.
+fn tell_of_younger(elder: &mut Leader, new: &Cell, record: &Action, signer: &Signer) -> Result<()> {
+    for _ in 0..ATTEMPTS {
+        let view = elder.review()?.view;
+        elders::pass_on_floors(&view, new, signer, elder.timeout())?;
+        if deciding::order_numbered(elder, signer, (view.next_order, record.clone()), &view)? {
+            return Ok(());
+        }
+        elder.turn_to_next_seat();
+    }
+    Err(unavailable!("other orders keep taking the next number"))
 }
 
 fn note(program: String) -> Action {
@@ -86,7 +107,7 @@ pub(crate) fn prepare_for_entries(
     }
     for NumberRun { mut leader, view, .. } in runs {
         let cell = leader.cell().clone();
-        tell_of_others(&cell, &all, signer, timeout)?;
+        tell_of_others(mesh, &cell, &all, signer, timeout)?;
         if !births::takes_entered_only(&view) {
             enter_registered(mesh, &cell, signer, timeout)?;
             deciding::order(&mut leader, signer, &note(ENTERED_ONLY.into()))

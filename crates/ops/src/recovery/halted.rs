@@ -1,9 +1,11 @@
 //! What came of a halt order, and whether the cell can still run.
 
 use super::Statuses;
+use crate::cell::Cell;
 use crate::config::SeatConfig;
 use crate::hearsay::Hearsay;
 use crate::unavailable;
+use crate::unlisted::UnlistedSeats;
 use anyhow::{Result, bail};
 use std::fmt;
 use std::io::ErrorKind;
@@ -12,6 +14,8 @@ use tallyguard_protocol::admin::AdminReply;
 use tallyguard_protocol::disk::DiskFault;
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::SeatId;
+
+pub(super) const UNLISTED: &str = "the config lacks it";
 
 /// What a seat says of a halt order. Its host can fake any of it.
 pub enum Halting {
@@ -48,10 +52,12 @@ impl fmt::Display for Halting {
 pub struct Halted {
     pub seats: Vec<(SeatId, Halting)>,
     voters: usize,
+    unlisted: UnlistedSeats,
 }
 
 impl Halted {
     pub(super) fn new(
+        cell: &Cell,
         charter: &Charter,
         before: &Statuses,
         replies: Vec<(&SeatConfig, Hearsay)>,
@@ -74,7 +80,9 @@ impl Halted {
             (seat.id, halting)
         };
         let voters = before.fewest_voters().map_or(charter.body.founders.len(), usize::from);
-        Self { seats: replies.into_iter().map(outcome).collect(), voters }
+        let unlisted = before.unlisted(cell, charter.id());
+        let unasked = unlisted.seats.iter().map(|&seat| (seat, Halting::Silent(UNLISTED.into())));
+        Self { seats: replies.into_iter().map(outcome).chain(unasked).collect(), voters, unlisted }
     }
 
     fn those(&self, test: impl Fn(&Halting) -> bool) -> Vec<SeatId> {
@@ -132,6 +140,8 @@ impl Halted {
                 "seats {silent:?} did not answer, and could be a majority that serves or will \
                  resume. Go on to a recovery only once you know that their nodes are dead"
             ))
+        } else if self.unlisted.is_led_elsewhere {
+            Err(unavailable!("{}", self.unlisted.describe().unwrap_or_default()))
         } else {
             Ok(())
         }

@@ -56,11 +56,13 @@ pub fn draft_halt(cell: &Cell, timeout: Duration) -> Result<(ForRoots<RootHalt>,
     };
     let left_out = replies.iter().filter(|(_, reply)| !will_obey(reply));
     let left_out = left_out.map(|(seat, reply)| format!("seat {}: {}", seat.id, reply.note()));
-    let left_out = Vec::from_iter(left_out);
+    let mut left_out = Vec::from_iter(left_out);
     if left_out.len() == replies.len() {
         let why = left_out.join("; ");
         return Err(unavailable!("a halt order names running nodes, and none answered ({why})"));
     }
+    let unlisted = Statuses::ask(cell).unlisted(cell, id).seats;
+    left_out.extend(unlisted.iter().map(|seat| format!("seat {seat}: {}", halted::UNLISTED)));
     let statement = Signed::draft(RootHalt { cell: id, challenges });
     Ok((ForRoots { authority: cell.authority.clone(), statement }, left_out))
 }
@@ -90,7 +92,7 @@ pub fn halt(cell: &Cell, order: Signed<RootHalt>, timeout: Duration) -> Result<H
     }
     let request = order.as_bare().map_or(AdminRequest::RootHalt(order), AdminRequest::Halt);
     let before = Statuses::ask(cell);
-    Ok(Halted::new(&charter, &before, cell.ask_all(&request, timeout)))
+    Ok(Halted::new(cell, &charter, &before, cell.ask_all(&request, timeout)))
 }
 
 /// Halts the survivors of a cell that has lost its majority. This needs no root key.
@@ -114,7 +116,7 @@ pub fn halt_survivors(cell: &Cell, signer: &Signer, timeout: Duration) -> Result
         let challenges = replies.iter().filter_map(|(_, reply)| challenge_in(reply)).collect();
         let order = signer.sign(SurvivorHalt { halt: Halt { cell: charter.id() }, challenges });
         let replies = cell.ask_all(&AdminRequest::HaltIfClosed(Box::new(order)), timeout);
-        Halted::new(&charter, &before, replies)
+        Halted::new(cell, &charter, &before, replies)
     };
     let mut halted = give();
     // A node drops its challenge whenever it doubts its outage, as when a restarted peer links to it.

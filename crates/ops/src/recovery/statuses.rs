@@ -4,6 +4,7 @@ use crate::cell::Cell;
 use crate::config::SeatConfig;
 use crate::hearsay::Hearsay;
 use crate::latest;
+use crate::unlisted::UnlistedSeats;
 use anyhow::{Result, bail};
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
@@ -65,6 +66,10 @@ impl Statuses {
             node.view.is_some()
                 && matches!(node.condition, Open | DisksStalled | AwaitingActivation)
         })
+    }
+
+    pub(super) fn unlisted(&self, cell: &Cell, identity: CellId) -> UnlistedSeats {
+        UnlistedSeats::shown_by(cell, Some(identity), self.0.iter().map(|(_, node)| node))
     }
 
     pub(super) fn fewest_voters(&self) -> Option<u8> {

@@ -8,6 +8,7 @@ mod tests;
 use crate::cell::Cell;
 use crate::config::{Address, Name, SeatConfig};
 use crate::seat_line::SeatLine;
+use crate::unlisted::UnlistedSeats;
 use crate::waiting::{in_parallel, retry};
 use crate::{MeshDir, unanswered, unavailable};
 use anyhow::Result;
@@ -215,7 +216,9 @@ fn summarise(
     answers: &[Option<NodeStatus>],
     silent: usize,
 ) -> CellStatus {
-    let views = NodeViews::new(cell, id, answers);
+    let unlisted = UnlistedSeats::shown_by(cell, id, answers.iter().flatten());
+    let unasked = if unlisted.is_led_elsewhere { LEAST_MAJORITY } else { unlisted.seats.len() };
+    let (views, silent) = (NodeViews::new(cell, id, answers, unasked), silent + unasked);
     let report = |(seat, answer): (_, &Option<_>)| report(cell, seat, id, answer.as_ref(), &views);
     let nodes: Vec<NodeReport> = cell.seats.iter().zip(answers).map(report).collect();
     let witness = views.witness();
@@ -268,6 +271,8 @@ fn summarise(
             "{condition}. Some nodes run another identity, so a recovery is under way, or this \
              mesh directory is out of date; see `tallyguard recover`"
         )
+    } else if let Some(doubt) = unlisted.describe().filter(|_| verdict == CellVerdict::OutOfReach) {
+        doubt
     } else {
         condition.to_string()
     };

@@ -23,7 +23,13 @@ pub(super) struct NodeViews<'a> {
 }
 
 impl<'a> NodeViews<'a> {
-    pub fn new(cell: &Cell, id: Option<CellId>, answers: &'a [Option<NodeStatus>]) -> Self {
+    /// So many more seats than the config lists are `unasked`.
+    pub fn new(
+        cell: &Cell,
+        id: Option<CellId>,
+        answers: &'a [Option<NodeStatus>],
+        unasked: usize,
+    ) -> Self {
         let member = |(seat, answer): (&SeatConfig, &'a Option<NodeStatus>)| {
             let node = answer.as_ref().filter(|node| id.is_some() && node.cell == id)?;
             Some((seat.id, (node, node.view.as_ref()?)))
@@ -45,7 +51,7 @@ impl<'a> NodeViews<'a> {
             node.cell == id && matches!(node.condition, NoMajority | MajorityRestarted | Halted)
         };
         let denials = answers.iter().flatten().filter(says_closed).count();
-        let is_outvoted = denials > 0 && answers.len() - denials < LEAST_MAJORITY;
+        let is_outvoted = denials > 0 && answers.len() + unasked - denials < LEAST_MAJORITY;
         let faults = LinkFaults::find(&unreached.collect(), &voting, voters);
         Self { faults, members, voters, is_outvoted }
     }

@@ -207,3 +207,36 @@ fn most_seats_with_no_state_beside_stopped_ones_have_restarted_whatever_they_kno
     assert_eq!(summary_of([None, unsure(1), unsure(2)]).condition, Condition::MajorityRestarted);
     assert_eq!(summary_of([None, None, unsure(2)]).condition, Condition::NoMajority);
 }
+
+#[test]
+fn a_cell_is_not_closed_while_the_nodes_of_its_removed_seats_hear_of_a_leader() {
+    let removed = |seat| blank(seat, Condition::Open);
+    for answers in [[0, 1, 2].map(removed), [None, None, removed(2)]] {
+        let cell = summary_of(answers);
+        assert_eq!(cell.verdict, CellVerdict::OutOfReach);
+        assert!(cell.reason.contains("config may be out of date"), "{cell:?}");
+    }
+}
+
+#[test]
+fn seats_that_the_config_lacks_may_be_a_majority_unless_they_are_on_their_way_out() {
+    let beside = |ids: &[SeatId], retired, condition| {
+        let mut node = answer(0, [SeatState::Voter; 3]).unwrap();
+        let seats = &mut node.view.as_mut().unwrap().seats;
+        for &id in ids {
+            let (seat, state) = (Testbed::new(1).seat(id), SeatState::Spare);
+            seats.push(SeatView { seat, retired, state, ..seats[0].clone() });
+        }
+        let restarted = |seat| blank(seat, Condition::MajorityRestarted);
+        summary_of([Some(NodeStatus { condition, ..node }), restarted(1), restarted(2)])
+    };
+    let cut_off = beside(&[3, 4], false, Condition::NoMajority);
+    assert_eq!(
+        (cut_off.verdict, cut_off.condition),
+        (CellVerdict::OutOfReach, Condition::NoMajority)
+    );
+    assert!(cut_off.reason.contains("lacks the seats [3, 4]"), "{cut_off:?}");
+    assert!(beside(&[3], false, Condition::Open).open);
+    assert_eq!(beside(&[3], false, Condition::NoMajority).verdict, CellVerdict::Closed);
+    assert_eq!(beside(&[3, 4], true, Condition::NoMajority).verdict, CellVerdict::Closed);
+}

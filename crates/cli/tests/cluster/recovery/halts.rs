@@ -148,3 +148,39 @@ fn a_survivor_that_doubts_its_outage_for_a_moment_is_halted_by_the_same_command(
     let said = mesh.operator("recover halt").stdout;
     assert!(said.contains("seat 2 says that it has halted"), "{said}");
 }
+
+#[test]
+fn seats_that_the_config_lacks_count_as_silent() {
+    let mesh = Local::start(|it| it.cells = vec![CellPlan::new(3, 2)]);
+    mesh.healthy();
+    // The nodes' hosts read this config too, and restart no node for it.
+    let path = mesh.dir.join("tallyguard.toml");
+    let config = fs::read_to_string(&path).unwrap();
+    let (first_spare, _) = config.match_indices("[[cell.seat]]").nth(3).unwrap();
+    fs::write(&path, &config[..first_spare]).unwrap();
+
+    let drafted = mesh.operator("recover draft-halt halt.json").ok().stderr;
+    mesh.local.keys().sign_file(&mesh.scratch("halt.json")).unwrap();
+    mesh.operator("recover halt halt.json").fails(3, "seats [3, 4] did not answer");
+    assert!(drafted.contains("will not halt seat 4: the config lacks it"), "{drafted}");
+}
+
+#[test]
+fn nodes_with_no_state_that_hear_of_a_leader_do_not_show_that_the_cell_has_stopped() {
+    let mesh = three_nodes();
+    mesh.sign_a_halt();
+    // So nodes answer whose seats have all been replaced.
+    let _middleman = Middleman::intercepting(&mesh, |_, node, request| {
+        let Ok(AdminReply::Status(mut status)) = ask(node, &AdminRequest::Status, TIMEOUT) else {
+            return None;
+        };
+        (status.view, status.condition) = (None, Condition::Open);
+        Some(match request {
+            AdminRequest::Status => AdminReply::Status(status),
+            _ => AdminReply::Refused("the node has not joined".into()),
+        })
+    });
+    for command in ["recover halt halt.json", "recover halt"] {
+        mesh.operator(command).fails(3, "hear of a leader");
+    }
+}

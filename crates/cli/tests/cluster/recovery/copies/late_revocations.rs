@@ -1,0 +1,62 @@
+//! A colleague revokes a machine while the first cell has yet to learn of a second.
+
+use super::second_cell::{LAPTOP, OLD, PUT, fails, set_up};
+use crate::runbooks::{RUNBOOKS, assert_says};
+use crate::support::eventually;
+use crate::support::rehearsal::{Rehearsal, blocks};
+
+/// Leaves the second cell active and unknown to the first, which has revoked `host-2` since.
+fn revoke_before_the_introduction() -> Rehearsal {
+    let mut operator = set_up();
+    operator.enrol("host-2");
+    operator.shell("cp -r mesh old");
+    operator.list_second_cell();
+    let page = blocks(RUNBOOKS, "Add a cell");
+    let (start, finish) = page[0].split_at(page[0].find("tallyguard cell install").unwrap());
+    let said = operator.shell(&format!(
+        r#"{start}
+        cp mesh/tallyguard.toml true.toml
+        sed -i -E 's/^(client = "127.0.0.[123]):[0-9]+"/\1:1"/' mesh/tallyguard.toml
+        mkdir -p mesh/cells/main/floors
+        tallyguard cell install --cell second 2>&1
+        cp true.toml mesh/tallyguard.toml
+        {}
+        tallyguard order revoke-machine host-2 --yes {LAPTOP}
+        tallyguard order node-floor 1 --yes {LAPTOP}"#,
+        finish.split_once('\n').unwrap().1
+    ));
+    assert_says(&said, &["cell main may have no record of another"]);
+    operator
+}
+
+/// How many machines the second cell has revoked, and its node floor.
+fn floors_of_second(operator: &mut Rehearsal) -> (usize, u64) {
+    let view = &operator.status()["cells"][1]["view"];
+    (view["revoked_machines"].as_array().unwrap().len(), view["node_floor"].as_u64().unwrap())
+}
+
+#[test]
+fn a_repeated_install_gives_the_new_cell_what_it_has_missed_and_nothing_later() {
+    let mut operator = revoke_before_the_introduction();
+    // It gives each cell five seconds, and then says to run it again.
+    eventually("every cell is told", || {
+        let said = operator.shell("tallyguard cell install --cell second 2>&1");
+        (!said.contains("while all serve")).then_some(())
+    });
+    assert_eq!(floors_of_second(&mut operator), (1, 1));
+
+    operator.enrol("host-3");
+    fails(&mut operator, &format!("tallyguard events {OLD}"), 2, "out of date");
+    operator.shell(
+        "tallyguard order revoke-machine host-3 --yes --cell main
+        tallyguard cell install --cell second",
+    );
+    assert_eq!(floors_of_second(&mut operator), (1, 1));
+}
+
+#[test]
+fn so_does_the_first_new_name() {
+    let mut operator = revoke_before_the_introduction();
+    operator.shell(&format!("sign --new --cell second; {PUT}"));
+    assert_eq!(floors_of_second(&mut operator), (1, 1));
+}

@@ -1,0 +1,21 @@
+# `recover halt` and `status` counted only the config's seats
+
+Status: fixed
+Found by: a tester of the operator's tools
+
+**How it showed.** From a directory that lacked two voters, `recover halt` exited 0 while the cell acked writes. From one whose seats had all
+been replaced, and whose old nodes ran again, `status` called a healthy cell closed.
+
+**Cause.** Both took the config's seats for all that there are.
+
+**Fix.** `unlisted.rs` gathers the two signs of others: a seat in any node's view, and a node with no state that hears of a leader while no node
+with state answers. Such seats count as silent, for a halt and for `status`. `draft-halt` names them.
+
+The other counts of the config's seats only end a wait, or say to stop no node. A plan has its own check, from the logs.
+
+**Tests.** `seats_that_the_config_lacks_count_as_silent` and the test after it, in `crates/cli/tests/cluster/recovery/halts.rs`, and the last two
+in `crates/ops/src/status/tests.rs`.
+
+**Cost.** One host that makes up seats turns `CLOSED` into `OUT OF REACH`, and a halt's exit 0 into 3. Neither stops a recovery.
+
+**What no tool can see.** If the removed machines have the old config too, their nodes reach no member, and answer just as after a power cut.
