@@ -14,3 +14,5 @@ those in `rerun-if-env-changed`, so it and all that depends on it were built aga
 It reads which variables the build scripts watch. Comparing the files' times would fail wherever the inner build has real work.
 
 **Cost.** None.
+
+**Seen to fail.** With no variable removed.

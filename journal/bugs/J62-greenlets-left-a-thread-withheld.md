@@ -13,8 +13,8 @@ and one was lost in an outage. While one body waited, other greenlets' commits d
 Every body in progress then goes on as plain code, and still confirms what it had done. If a call ends under a later one that was not
 stopped, it fails in doubt and stops them all.
 
-**Tests.** `bindings/tests/sqlite/test_greenlets.py`, and those in `crates/vfs/src/withheld.rs`. They fail without the tracer, and without
-the check of the order.
+**Tests.** `bindings/tests/sqlite/test_greenlets.py`, and those in `crates/vfs/src/withheld.rs`. The first two fail without the
+tracer. Those in Rust fail without the check of the order, and if only the innermost body is stopped.
 
 **Cost.** A body shares no more syncs once it has switched, and is in doubt if it then fails. Each switch on a thread that has used
 `withhold` makes one call into the library. A C program with coroutines must call the new function, as the header says: the library cannot
