@@ -186,7 +186,7 @@ impl Entering<'_> {
             }
         }
         let cells = Vec::from_iter(runs.iter().map(|run| run.leader.cell()));
-        let found = in_parallel(cells, |cell| records(cell, &others, timeout));
+        let found = in_parallel(cells, |cell| records_and_use(cell, &others, timeout));
         let found = found.into_iter().collect::<Result<Vec<_>>>()?;
         let mut rivals = Vec::new();
         for (volume, other) in wanted.into_iter().zip(&others) {
@@ -288,6 +288,24 @@ pub(crate) fn check_are_ready(mesh: &MeshDir, runs: &[NumberRun]) -> Result<()> 
 }
 
 /// Those of `volumes` that `cell` has a record of, each with whether that is [`Rival::is_unused`].
+fn records_and_use(
+    cell: &Cell,
+    volumes: &[MovingVolume],
+    timeout: Duration,
+) -> Result<HashMap<VolumeId, bool>> {
+    let found = records(cell, volumes, timeout)?;
+    // Only the counter tells: `order set-program` clears the machine, and release 0.1 kept none.
+    let doubtful = volumes.iter().filter(|volume| found.get(&volume.id()) == Some(&true));
+    let (doubtful, found) = (Vec::from_iter(doubtful.cloned()), Mutex::new(found));
+    inspect_each(cell, &doubtful, timeout, |volume, seen| {
+        let is_unused = matches!(seen.volume_state, VolumeState::Live(it) if it.counter == 0);
+        found.lock().expect("no check panics").insert(volume.id(), is_unused);
+        Ok(())
+    })?;
+    Ok(found.into_inner().expect("no check panics"))
+}
+
+/// Those of `volumes` that `cell` has a record of, each with whether that is live on no machine.
 pub(crate) fn records(
     cell: &Cell,
     volumes: &[MovingVolume],

@@ -16,7 +16,7 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 use tallyguard_protocol::admin::Review;
-use tallyguard_protocol::ids::Lineage;
+use tallyguard_protocol::ids::{Lineage, Route};
 use tallyguard_protocol::status::CellView;
 
 /// A cell's record of another is a program floor of 0, named with this and that cell's lineage.
@@ -130,6 +130,12 @@ pub(crate) fn in_gone_files(mesh: &MeshDir) -> Result<Vec<Lineage>> {
         (short(lineage) == digits).then_some(lineage)
     };
     Ok(list(&mesh.path)?.into_iter().filter_map(named).collect())
+}
+
+/// The cells that have a `gone-` file, and are not in use here in spite of it.
+pub(crate) fn given_up(mesh: &MeshDir) -> Result<Vec<Route>> {
+    let routes = in_gone_files(mesh)?.into_iter().map(|lineage| lineage.route());
+    Ok(routes.filter(|&route| !mesh.cell_on(route).is_ok_and(|cell| cell.is_founded())).collect())
 }
 
 /// As much of a lineage as a `gone-` file's name has.

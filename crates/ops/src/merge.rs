@@ -16,7 +16,7 @@ use crate::mesh_dir::{AUTHORITY, CELLS, CONFIG, MACHINES};
 use crate::names::Names;
 use crate::receipts::Receipts;
 use crate::register::Register;
-use crate::{Invalid, MeshDir, directory, floor_records, floors, invalid, main_key};
+use crate::{Invalid, MeshDir, directory, floor_records, floors, gaps, invalid, main_key};
 use anyhow::{Context, Result};
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -40,6 +40,8 @@ pub struct Merge {
     pub unsigned_floors: Vec<String>,
     steps: Vec<Box<dyn FnOnce() -> Result<()>>>,
     is_trusted: bool,
+    /// What the copy calls the cells that have been given up here.
+    given_up: Vec<Name>,
 }
 
 /// Works out what `copy` adds. It `is_trusted` if no host can have written to it.
@@ -117,6 +119,9 @@ impl Merge {
         let charter = theirs.is_founded().then(|| latest_charter(theirs)).transpose()?;
         let receipt = charter.as_ref().map(|it| Receipts::of(theirs).activation(it)).transpose()?;
         let receipt = receipt.flatten();
+        if gaps::given_up(mesh)?.contains(&rules.lineage().route()) {
+            return self.given_up_cell(mesh, ours, rules, receipt.is_some());
+        }
         if !self.rules(mesh, ours, rules, receipt.is_some())? {
             return Ok(());
         }
@@ -152,6 +157,25 @@ impl Merge {
             self.take(what, move || make_current(&cell, own.as_ref(), &charter, receipt.as_ref()));
         }
         self.unsigned_files(ours, theirs)
+    }
+
+    /// Takes only its rules, which the manifests of the volumes that were created there need.
+    fn given_up_cell(
+        &mut self,
+        mesh: &MeshDir,
+        ours: &Cell,
+        rules: GenesisRules,
+        was_activated: bool,
+    ) -> Result<()> {
+        self.given_up.push(ours.name.clone());
+        self.left_out.push(format!("the copy's cell {}, which has been given up", ours.name));
+        let has_rules = mesh.birthplaces()?.contains_key(&rules.lineage());
+        // Another cell may have its name by now.
+        let is_taken = exists(&ours.rules_path())? || mesh.cell(Some(&ours.name)).is_ok();
+        if !has_rules && !is_taken {
+            self.rules(mesh, ours, rules, was_activated)?;
+        }
+        Ok(())
     }
 
     /// For the founding `id`, which is the copy's current charter, and is not in use here.
@@ -280,6 +304,7 @@ impl Merge {
         let mut added = Vec::new();
         for cell in Config::load(&copy.join(CONFIG))?.cells {
             match mesh.config.cells.iter().find(|own| own.name == cell.name) {
+                _ if self.given_up.contains(&cell.name) => {}
                 Some(own) if *own == cell => {}
                 Some(own) => self.left_out.push(format!(
                     "the seats of cell {}, which differ; correct {CONFIG} yourself",

@@ -106,8 +106,10 @@ impl MeshDir {
 
     /// The cell whose lineage starts with `route`.
     pub fn cell_on(&self, route: Route) -> Result<Cell> {
-        let mut problem =
-            invalid!("no cell in {CONFIG} has the lineage {route}; put its [[cell]] back");
+        let mut problem = invalid!(
+            "no cell in {CONFIG} has the lineage {route}; put its [[cell]] back, or if the cell is \
+             gone for good, create its gone- file"
+        );
         for cell in self.cells() {
             match cell.rules() {
                 Ok(rules) if rules.lineage().route() == route => return Ok(cell),

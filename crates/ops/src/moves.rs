@@ -2,8 +2,7 @@
 
 use crate::cell::Cell;
 use crate::leader::Leader;
-use crate::register::Register;
-use crate::volumes::{Located, follow, in_batches, inspect_each, registered};
+use crate::volumes::{correct_register, in_batches, inspect_each, registered};
 use crate::waiting::retry;
 use crate::{MeshDir, enrolment, floors, invalid, unavailable};
 use anyhow::{Context, Result, bail};
@@ -212,26 +211,14 @@ pub(crate) fn check_all_held(
                 missing(volume.name.clone())
             ),
             VolumeState::Moved { .. } => {
-                let found = follow(mesh, volume.id(), lineage, timeout)?;
-                sent_on.lock().expect("no holder panics").push((volume.name.clone(), found));
+                sent_on.lock().expect("no holder panics").push((volume.clone(), lineage));
             }
             _ => {}
         }
         Ok(())
     })?;
     let sent_on = sent_on.into_inner().expect("no holder panics");
-    if sent_on.is_empty() {
-        return Ok(());
-    }
-    Register::update(&mesh.path, |register| {
-        for (name, Located { cell, sender, .. }) in &sent_on {
-            let Some(mut entry) = register.get(name)? else { continue };
-            entry.home.kept_by = cell.rules()?.lineage();
-            entry.came_from = sender.as_ref().map(Cell::rules).transpose()?.map(|it| it.lineage());
-            register.set(name, entry)?;
-        }
-        Ok(())
-    })?;
+    let sent_on = correct_register(mesh, &sent_on, timeout)?;
     // A cell keeps its redirect for a volume that was retired further on.
     let astray = sent_on.iter().find(|(_, it)| it.volume_state != VolumeState::Destroyed);
     let Some((name, found)) = astray else { return Ok(()) };
@@ -239,7 +226,7 @@ pub(crate) fn check_all_held(
         "{}, and has sent it to cell {}, perhaps through others. The register now says so. Finish \
          that with `order move --to {1}`, and then move it on. If that cell has lost it, see \
          `tallyguard order resend --help`",
-        missing(name.clone()),
+        missing(name.to_string()),
         found.cell.name
     )
 }

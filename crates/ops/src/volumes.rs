@@ -1,13 +1,16 @@
 //! Finding volumes by name, and the orders that retire them or change their program.
 
+mod heirs;
+
 use crate::cell::Cell;
 use crate::keys::check_name;
 use crate::leader::Leader;
 use crate::register::{Home, Register, RegisterEntry};
 use crate::waiting::in_parallel;
 use crate::{MeshDir, gaps, invalid, unavailable};
-use anyhow::Result;
+use anyhow::{Context, Result};
 use std::collections::BTreeMap;
+use std::sync::Mutex;
 use std::time::Duration;
 use tallyguard_protocol::admin::Inspection;
 use tallyguard_protocol::ids::{Lineage, VolumeId};
@@ -17,6 +20,8 @@ use tallyguard_protocol::transfer::FromCell;
 
 /// Only a volume that moves as fast as it is followed takes more.
 const MAX_HOPS: usize = 64;
+/// For commands that otherwise ask no cell where a volume is.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Located {
     pub id: VolumeId,
@@ -48,6 +53,14 @@ pub fn locate(mesh: &MeshDir, name: &str, timeout: Duration) -> Result<Located> 
     if found.is_unheard_of() && home.kept_by != home.born_in {
         // A volume in transit is known only to its old cell.
         found = follow(mesh, id, home.born_in, timeout)?;
+    }
+    if found.is_unheard_of() {
+        // Under another birthplace the name has another id, about which nothing was asked.
+        let view = Leader::of(found.cell.clone(), timeout)?.review()?.view;
+        gaps::check_siblings(mesh, &found.cell, &view, &gaps::founded_lineages(mesh)?)?;
+        if gaps::has_had_several_cells(mesh)? && Register::read(&mesh.path)?.get(name)?.is_none() {
+            return Err(unregistered(name));
+        }
     }
     found.unless_in_transit(name)
 }
@@ -83,20 +96,21 @@ impl Located {
 }
 
 /// Ends at the cell that has the volume, or that it is on its way to.
-pub(crate) fn follow(
-    mesh: &MeshDir,
-    id: VolumeId,
-    from: Lineage,
-    timeout: Duration,
-) -> Result<Located> {
-    let (mut cell, mut sender, mut moves_seen) = (mesh.cell_on(from.route())?, None, 0);
+fn follow(mesh: &MeshDir, id: VolumeId, from: Lineage, timeout: Duration) -> Result<Located> {
+    let given_up = gaps::given_up(mesh)?;
+    let (mut next, mut sender, mut moves_seen) = (from.route(), None, 0);
     for _ in 0..MAX_HOPS {
+        let cell = if given_up.contains(&next) {
+            (sender, moves_seen) = (None, 0);
+            heirs::find(mesh, id, timeout)?
+        } else {
+            mesh.cell_on(next)?
+        };
         let signed = Leader::of(cell.clone(), timeout)?.inspect(id)?;
         match signed.statement.unverified().volume_state {
             // A cell that a volume is returning to still shows its earlier move.
             VolumeState::Moved { to, moves } if moves > moves_seen => {
-                sender = Some(std::mem::replace(&mut cell, mesh.cell_on(to.route)?));
-                moves_seen = moves;
+                (next, sender, moves_seen) = (to.route, Some(cell), moves);
             }
             volume_state => return Ok(Located { id, cell, sender, volume_state, signed }),
         }
@@ -106,6 +120,70 @@ pub(crate) fn follow(
     ))
 }
 
+/// Corrects the register for those of `names` that it has in a given-up cell, or fails if one was
+/// lost there. It asks no cell about any other.
+pub(crate) fn find_stranded(mesh: &MeshDir, names: &[String]) -> Result<()> {
+    let given_up = gaps::given_up(mesh)?;
+    if given_up.is_empty() {
+        return Ok(());
+    }
+    let (mut register, mut stranded) = (Register::read(&mesh.path)?, Vec::new());
+    for name in names {
+        let home = register.get(name)?.map(|entry| entry.home);
+        let home = home.filter(|home| given_up.contains(&home.kept_by.route()));
+        stranded.extend(
+            home.map(|it| (MovingVolume { born_in: it.born_in, name: name.clone() }, it.kept_by)),
+        );
+    }
+    correct_register(mesh, &stranded, SEARCH_TIMEOUT).map(drop)
+}
+
+/// Corrects the register for those of `names` that their registered cell has sent to a given-up one.
+pub fn find_sent_to_given_up(mesh: &MeshDir, names: &[String], timeout: Duration) -> Result<()> {
+    let (given_up, sent) = (gaps::given_up(mesh)?, Mutex::new(Vec::new()));
+    if given_up.is_empty() {
+        return Ok(());
+    }
+    for (lineage, volumes) in by_keeper(mesh, names)? {
+        inspect_each(&mesh.cell_on(lineage.route())?, &volumes, timeout, |volume, seen| {
+            if matches!(seen.volume_state, VolumeState::Moved { to, .. } if given_up.contains(&to.route))
+            {
+                sent.lock().expect("no holder panics").push((volume.clone(), lineage));
+            }
+            Ok(())
+        })?;
+    }
+    correct_register(mesh, &sent.into_inner().expect("no holder panics"), timeout).map(drop)
+}
+
+/// Follows each volume from the cell beside it, and notes in the register where that ends.
+pub(crate) fn correct_register<'a>(
+    mesh: &MeshDir,
+    volumes: &'a [(MovingVolume, Lineage)],
+    timeout: Duration,
+) -> Result<Vec<(&'a String, Located)>> {
+    if volumes.is_empty() {
+        return Ok(Vec::new());
+    }
+    let find = |(volume, from): &'a (MovingVolume, Lineage)| {
+        let found = follow(mesh, volume.id(), *from, timeout);
+        Ok((&volume.name, found.with_context(|| format!("cannot find {:?}", volume.name))?))
+    };
+    let found = in_parallel(shares(volumes), |it| it.iter().map(find).collect::<Result<Vec<_>>>());
+    let found =
+        Vec::from_iter(found.into_iter().collect::<Result<Vec<_>>>()?.into_iter().flatten());
+    Register::update(&mesh.path, |register| {
+        for (name, Located { cell, sender, .. }) in &found {
+            let Some(mut entry) = register.get(name)? else { continue };
+            entry.home.kept_by = cell.rules()?.lineage();
+            entry.came_from = sender.as_ref().map(Cell::rules).transpose()?.map(|it| it.lineage());
+            register.set(name, entry)?;
+        }
+        Ok(())
+    })?;
+    Ok(found)
+}
+
 /// Asks `cell` about each of `volumes`, several at a time, and fails if any `check` does.
 pub(crate) fn inspect_each(
     cell: &Cell,
@@ -113,13 +191,16 @@ pub(crate) fn inspect_each(
     timeout: Duration,
     check: impl Fn(&MovingVolume, &Inspection) -> Result<()> + Sync,
 ) -> Result<()> {
-    const INSPECTIONS_AT_ONCE: usize = 16;
     let check_share = |share: &[MovingVolume]| {
         let mut leader = Leader::of(cell.clone(), timeout)?;
         share.iter().try_for_each(|it| check(it, leader.inspect(it.id())?.statement.unverified()))
     };
-    let shares = volumes.chunks(volumes.len().div_ceil(INSPECTIONS_AT_ONCE).max(1));
-    in_parallel(shares, check_share).into_iter().collect()
+    in_parallel(shares(volumes), check_share).into_iter().collect()
+}
+
+fn shares<T>(volumes: &[T]) -> impl Iterator<Item = &[T]> {
+    const INSPECTIONS_AT_ONCE: usize = 16;
+    volumes.chunks(volumes.len().div_ceil(INSPECTIONS_AT_ONCE).max(1))
 }
 
 /// The orders that destroy these volumes for ever, each with the cell that it is for.
@@ -199,16 +280,21 @@ pub(crate) fn in_batches(
     except: Option<Lineage>,
     action: impl Fn(&[MovingVolume]) -> Action,
 ) -> Result<Vec<(Cell, Action)>> {
-    let mut kept = BTreeMap::<Lineage, Vec<MovingVolume>>::new();
-    for (volume, entry) in registered(mesh, names)? {
-        kept.entry(entry.home.kept_by).or_default().push(volume);
-    }
-    let mut orders = Vec::new();
+    let (kept, mut orders) = (by_keeper(mesh, names)?, Vec::new());
     for (lineage, volumes) in kept.into_iter().filter(|&(lineage, _)| Some(lineage) != except) {
         let cell = mesh.cell_on(lineage.route())?;
         orders.extend(in_orders(&volumes).map(|batch| (cell.clone(), action(batch))));
     }
     Ok(orders)
+}
+
+fn by_keeper(mesh: &MeshDir, names: &[String]) -> Result<BTreeMap<Lineage, Vec<MovingVolume>>> {
+    find_stranded(mesh, names)?;
+    let mut kept = BTreeMap::<Lineage, Vec<MovingVolume>>::new();
+    for (volume, entry) in registered(mesh, names)? {
+        kept.entry(entry.home.kept_by).or_default().push(volume);
+    }
+    Ok(kept)
 }
 
 fn unregistered(name: &str) -> anyhow::Error {

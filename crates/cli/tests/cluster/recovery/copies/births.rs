@@ -1,5 +1,7 @@
 //! No copy of the mesh directory gives a name a second birthplace, whatever it has missed.
 
+mod given_up;
+
 use super::second_cell::{LAPTOP, PUT, add_a_cell, fails, set_up};
 use crate::runbooks::{RUNBOOKS, assert_says};
 use crate::support::rehearsal::{Rehearsal, blocks};
@@ -44,6 +46,33 @@ fn a_name_that_has_not_booted_is_not_taken_for_new_from_an_old_register() {
     fails(&mut operator, &format!("sign {LAPTOP} --new --cell main"), 2, "created in cell second");
     operator
         .shell(&format!("sign {LAPTOP} --new --cell second; cmp manifests/logins.manifest true"));
+}
+
+#[test]
+fn a_name_with_data_is_not_new_while_it_waits_for_its_next_program() {
+    let mut operator = with_two_cells();
+    operator.shell(&format!("sign --new --cell second; {PUT}"));
+    operator.shell("tallyguard order set-program kv-next --volume logins --yes");
+    fails(&mut operator, &format!("sign {LAPTOP} --new"), 2, "does not say so");
+}
+
+#[test]
+fn a_true_disk_raises_no_alarm_in_a_directory_that_lacks_its_birthplace() {
+    let mut operator = set_up();
+    operator.shell("cp -r mesh old; cp -r mesh apart; sign --mesh apart");
+    add_a_cell(&mut operator);
+    operator.shell(&format!("sign --new --cell second; {PUT}"));
+    let verify = "tallyguard volume verify logins --machine host-1 --disk host-1/logins";
+    for command in [verify, "tallyguard volume inspect logins"] {
+        for directory in ["old", "apart"] {
+            fails(&mut operator, &format!("{command} --mesh {directory}"), 2, "out of date");
+        }
+    }
+    operator.shell("tallyguard order move --volume logins --to main");
+    operator.shell("for n in 11 12 13; do stop node-$n node; done");
+    give_up(&mut operator, "tallyguard volume list --mesh old");
+    fails(&mut operator, &format!("{verify} --mesh old"), 2, "no manifest for a volume");
+    operator.shell(verify);
 }
 
 #[test]
@@ -372,7 +401,7 @@ fn a_cell_that_is_defined_anew_under_its_old_name_creates_no_lost_name() {
             second.rules().unwrap().lineage()
         ));
         operator.turn_to(RUNBOOKS, "Add a cell").rest();
-        fails(&mut operator, "sign --new --cell second", 2, "in which the volume was created");
+        fails(&mut operator, "sign --new --cell second", 2, "was lost with a cell");
         operator.shell(
             "rm -r copy || true; cp -r mesh copy; rm -r copy/volumes*; cp -r old/volumes* copy",
         );

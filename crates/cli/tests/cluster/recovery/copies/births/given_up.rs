@@ -1,0 +1,98 @@
+//! What is left when a cell is given up, by a directory that has missed some of its last days.
+
+use super::super::second_cell::{PUT, fails};
+use super::{SIGN_ONLY, give_up, with_two_cells};
+use crate::runbooks::{RUNBOOKS, assert_says};
+use crate::support::rehearsal::{Rehearsal, blocks};
+
+const GET: &str = r#"echo '{"op": "get", "key": "attempts"}' | kv host-1 logins"#;
+const LOST: &str = "was lost with a cell";
+
+/// Gives up the cell `second` in the directory `mesh`, and keeps any that was added after it.
+fn give_up_second(operator: &mut Rehearsal) {
+    operator.shell(
+        r#"for n in 11 12 13; do stop node-$n node; done
+        sed -zi -E 's/\[\[cell\]\]\nname = "second"([^[]|\[\[cell\.)*//' mesh/tallyguard.toml
+        find mesh/cells/second -mindepth 1 ! -name rules.json -delete"#,
+    );
+    give_up(operator, "tallyguard volume list");
+}
+
+/// Gives these orders from another copy of the directory.
+fn elsewhere(operator: &mut Rehearsal, orders: &[&str]) {
+    operator.shell("cp -r mesh other");
+    for order in orders {
+        operator.shell(&format!("tallyguard order {order} --mesh other"));
+    }
+}
+
+#[test]
+fn a_volume_whose_move_the_register_missed_outlives_the_cell_that_it_left() {
+    let mut operator = with_two_cells();
+    operator.shell(&format!(
+        "{SIGN_ONLY}; sign --new --cell second; {PUT}
+        for name in stayed retired given ordered; do sign_only $name --new --cell second; done
+        sign_only left --new --cell main; tallyguard order move --volume left --to second"
+    ));
+    let moved = "move --to main --volume logins --volume retired --volume given --volume ordered";
+    elsewhere(&mut operator, &[moved, "retire --yes --volume retired"]);
+    give_up_second(&mut operator);
+
+    assert_says(&operator.shell("tallyguard volume inspect logins"), &["is live in cell main"]);
+    assert_says(&operator.shell("tallyguard volume inspect retired"), &["is destroyed"]);
+    operator.shell("tallyguard volume verify logins --machine host-1 --disk host-1/logins; sign");
+    assert_says(&operator.shell(GET), &[r#""value":"0""#]);
+    operator.shell(
+        "tallyguard order set-program kv-next --volume given --yes
+        tallyguard order move --volume ordered --to main",
+    );
+    // The cell that `left` came from still has its last record, which must not serve again.
+    for name in ["stayed", "left"] {
+        for command in [
+            "sign_only NAME",
+            "sign_only NAME --new --cell main",
+            "tallyguard volume inspect NAME",
+            "tallyguard order move --volume NAME --to main",
+        ] {
+            fails(&mut operator, &command.replace("NAME", name), 2, LOST);
+        }
+    }
+}
+
+#[test]
+fn a_volume_is_found_beyond_a_given_up_cell_that_the_register_never_saw_it_in() {
+    let mut operator = with_two_cells();
+    ["node-21", "node-22", "node-23"].into_iter().for_each(|machine| operator.enrol(machine));
+    operator.shell(
+        r#"printf '\n[[cell]]\nname = "third"\n' >> mesh/tallyguard.toml
+        list_seat 21 east; list_seat 22 west; list_seat 23 north"#,
+    );
+    let founding = blocks(RUNBOOKS, "Add a cell")[0].replace("second", "third");
+    operator.shell(&founding.replace("node-11 node-12 node-13", "node-21 node-22 node-23"));
+    operator.shell(&format!("sign --new --cell main; {PUT}"));
+    let moves = ["move --volume logins --to second", "move --volume logins --to third"];
+    elsewhere(&mut operator, &moves);
+    give_up_second(&mut operator);
+
+    assert_says(&operator.shell("tallyguard volume inspect logins"), &["is live in cell third"]);
+    operator.shell("tallyguard order move --volume logins --to third; sign");
+    assert_says(&operator.shell(GET), &[r#""value":"0""#]);
+}
+
+#[test]
+fn a_merge_takes_the_names_and_rules_of_a_given_up_cell_and_does_not_bring_it_back() {
+    let mut operator = with_two_cells();
+    operator.shell(&format!(
+        "sign --new --cell second --mesh old; {PUT}
+        tallyguard order move --volume logins --to main --mesh old"
+    ));
+    give_up_second(&mut operator);
+    operator.shell("rm -r mesh/cells/second; cp mesh/tallyguard.toml alone.toml");
+    for copy in ["node-1/mesh", "old --trust"] {
+        let said = operator.shell(&format!("tallyguard config merge --yes {copy} 2>&1"));
+        assert_eq!(operator.shell("ls mesh/cells/second").trim(), "rules.json");
+        assert_says(&said, &["cell second, which has been given up"]);
+        operator.shell("cmp mesh/tallyguard.toml alone.toml; tallyguard volume list");
+    }
+    assert_says(&operator.shell(&format!("sign; {GET}")), &[r#""value":"0""#]);
+}
