@@ -10,7 +10,7 @@ view. `status --wait` exited 0 and granted two more failures.
 
 **Fix.** Health and the margin are at most what a majority grants. A term counts only if most nodes have reached it. One
 node's claim that the cell is open, or superseded, does not stand against all the others. The alerts also look at the
-median of the nodes, and the manual no longer paces a rollout by one node's answer.
+median of the nodes, and the manual says that a host can forge its own node's answer.
 
 **Tests.** `one_host_makes_no_cell_look_healthy` and `one_host_makes_no_closed_cell_look_open_or_superseded` in
 `crates/ops/src/status/tests.rs`, and the test of the alerts that B3 names.
