@@ -33,7 +33,7 @@ pub(crate) struct LinkReport {
     poor: Vec<MemberId>,
     /// The term whose leader it would replace.
     doubted_term: Option<u64>,
-    /// Only the leader is sent these.
+    /// Only the leader is sent those on other nodes.
     opinions: Vec<Opinion>,
 }
 
@@ -163,6 +163,15 @@ impl Links {
 
     pub fn opinions_of(&self, peer: MemberId) -> &[Opinion] {
         self.report_of(peer).map_or(&[], |report| &report.opinions)
+    }
+
+    /// Zero unless `peer` says that its syncs are slow.
+    pub fn sync_time_of(&self, peer: MemberId) -> Duration {
+        let time = |opinion: &Opinion| match *opinion {
+            Opinion::SyncsIn(time) => Some(time),
+            _ => None,
+        };
+        self.opinions_of(peer).iter().find_map(time).unwrap_or_default()
     }
 
     fn report_of(&self, peer: MemberId) -> Option<&LinkReport> {

@@ -33,6 +33,8 @@ pub(crate) enum Opinion {
     IsUseless(Holder),
     /// A voter that should give its vote to a spare.
     Fails(MemberId),
+    /// The sender's own syncs are slow, and take this long. Every member is told.
+    SyncsIn(Duration),
 }
 
 impl Opinion {
@@ -44,6 +46,7 @@ impl Opinion {
         match self {
             Self::Asks { .. } | Self::IsReady(_) | Self::IsUseless(_) => 3,
             Self::Fails(_) => Self::FAILS_LEVEL,
+            Self::SyncsIn(_) => 4,
         }
     }
 }

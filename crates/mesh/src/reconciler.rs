@@ -8,6 +8,7 @@ use crate::failure_detector::{ClientTraffic, FailureDetector};
 use crate::links::Links;
 use crate::newcomers::Opinion;
 use crate::state::{Change, Holder, Peer, State};
+use crate::sync_probe::{ProbeVerdict, SyncProbe};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tallyguard_protocol::cell::{Seat, most_in_a_zone, survives_a_zone};
@@ -30,6 +31,8 @@ pub(crate) enum ReconcileStep {
     Change(Change),
     HandOver(MemberId),
     RaiseLevel(u8),
+    /// See [`SyncProbe`].
+    Probe,
 }
 
 pub(crate) struct Reconciler<'a> {
@@ -44,6 +47,7 @@ pub(crate) struct Reconciler<'a> {
     pub now: Duration,
     /// Since when a change of voters has been possible. The leader keeps it from tick to tick.
     pub change_due_since: &'a mut Option<Duration>,
+    pub sync_probe: &'a mut SyncProbe,
 }
 
 /// Who would vote for a seat, and how little we want that.
@@ -192,7 +196,30 @@ impl<'a> Reconciler<'a> {
         let step = self.step_to_better_voters();
         *self.change_due_since = step.as_ref().map(|_| self.change_due_since.unwrap_or(self.now));
         let is_fresh = self.change_due_since.is_some_and(|since| self.now - since < GATHER);
-        step.filter(|_| !(is_fresh && self.expects_a_joiner()))
+        match step.filter(|_| !(is_fresh && self.expects_a_joiner())) {
+            Some(ReconcileStep::Change(change)) => self.once_probed(change),
+            other => {
+                // Our host can make opinions lapse between heartbeats, but only as it silences voters.
+                let is_heard = |voter| self.failure_detector.heartbeat(voter).is_some();
+                if self.state.membership.has_majority(is_heard) {
+                    self.sync_probe.forget();
+                }
+                other
+            }
+        }
+    }
+
+    fn once_probed(&mut self, change: Change) -> Option<ReconcileStep> {
+        let syncs = |voter| self.failure_detector.last_said_it_syncs(voter);
+        let majority_syncs = self.state.membership.has_majority(syncs);
+        match self.sync_probe.verdict(self.consensus.term(), self.state.index, majority_syncs) {
+            ProbeVerdict::Propose => Some(ReconcileStep::Probe),
+            ProbeVerdict::Wait => None,
+            ProbeVerdict::Passed => {
+                self.sync_probe.forget();
+                Some(ReconcileStep::Change(change))
+            }
+        }
     }
 
     fn step_to_better_voters(&self) -> Option<ReconcileStep> {

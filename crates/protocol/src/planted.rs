@@ -47,6 +47,8 @@ pub enum Bug {
     EveryCandidateIsHeard,
     LeaderAloneJudgesVoters,
     LeaderIsTakenAtItsWord,
+    VotersChangeUnprobed,
+    ElectionIgnoresDisks,
     OnlyWorkstationsKeepRecords,
     FloorsFollowOpening,
     LocalFileCountsAsRecorded,

@@ -24,6 +24,8 @@ const MAX_DOUBLINGS: u32 = 4;
 const PASSED_OVER: Duration = Duration::from_millis(300);
 /// Every wait above grows with the lag between the voters, which a host can add to, up to this.
 const MAX_LAG: Duration = Duration::from_millis(250);
+/// They also grow with the time of a sync, up to this. A slower disk counts as stalled under load.
+const MAX_SYNC_TIME: Duration = Duration::from_millis(500);
 /// How long a leader that was replaced for being slow goes last.
 const DISTRUST: Duration = Duration::from_secs(60);
 
@@ -33,7 +35,8 @@ pub(super) struct Election {
     distrusted: BTreeMap<MemberId, Duration>,
     /// Differs between members, which keeps their retries apart.
     jitter: u64,
-    lag: Duration,
+    link_lag: Duration,
+    disk_lag: Duration,
 }
 
 /// All that is forgotten once there is a leader.
@@ -53,12 +56,20 @@ struct Leaderless {
 
 impl Election {
     pub fn new(me: MemberId) -> Self {
-        let (leaderless, distrusted) = Default::default();
-        Self { leaderless, distrusted, jitter: u64::from_le_bytes(me.0), lag: Duration::ZERO }
+        let (leaderless, distrusted, link_lag, disk_lag) = Default::default();
+        Self { leaderless, distrusted, jitter: u64::from_le_bytes(me.0), link_lag, disk_lag }
     }
 
     pub fn note_lag(&mut self, lag: Duration) {
-        self.lag = lag.min(MAX_LAG);
+        self.link_lag = lag.min(MAX_LAG);
+    }
+
+    /// A ballot waits for the sync that is under way and for the next. As much again allows for
+    /// their spread.
+    pub fn note_sync_time(&mut self, time: Duration) {
+        if !Bug::ElectionIgnoresDisks.is_planted() {
+            self.disk_lag = 4 * time.min(MAX_SYNC_TIME);
+        }
     }
 
     pub fn has_leader(&mut self) {
@@ -141,16 +152,20 @@ impl Election {
         self.leaderless.due
     }
 
+    fn lag(&self) -> Duration {
+        self.link_lag + self.disk_lag
+    }
+
     fn turn(&self) -> Duration {
-        TURN + self.lag
+        TURN + self.lag()
     }
 
     fn first_round(&self) -> Duration {
-        ROUND + 2 * self.lag
+        ROUND + 2 * self.lag()
     }
 
     fn passed_over(&self) -> Duration {
-        PASSED_OVER + 4 * self.lag
+        PASSED_OVER + 4 * self.lag()
     }
 
     fn round(&mut self) -> Duration {

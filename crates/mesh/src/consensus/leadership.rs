@@ -66,6 +66,11 @@ impl Consensus {
         self.election.note_lag(lag);
     }
 
+    /// How long the syncs take that hold up an election's ballots.
+    pub fn note_sync_time(&mut self, time: Duration) {
+        self.election.note_sync_time(time);
+    }
+
     /// If `member` is our leader, starts an election without waiting for its silence.
     pub fn forget_leader(&mut self, member: MemberId) {
         if self.leader() == Some(member) {

@@ -12,6 +12,8 @@ const MAX_WEIGHT: usize = 32 << 20;
 const MAX_WAITING: usize = 1 << 16;
 /// A disk that takes longer than this makes its member unhealthy.
 const STALLED: Duration = Duration::from_secs(1);
+/// The usual waits of an election have room for syncs that take up to this.
+const QUICK: Duration = Duration::from_millis(5);
 
 /// What becomes true once a write is synced.
 #[derive(Default)]
@@ -37,6 +39,10 @@ pub(super) struct Unsynced {
     weight: usize,
     issued: u64,
     synced: u64,
+    /// The last sync that was timed, and when it ended.
+    timed: (u64, Duration),
+    /// How long it and the one before took.
+    sync_times: [Duration; 2],
 }
 
 impl Unsynced {
@@ -72,10 +78,20 @@ impl Unsynced {
         (self.issued, self.synced)
     }
 
-    pub fn next_release(&mut self) -> Option<AfterWrite> {
+    pub fn next_release(&mut self, now: Duration) -> Option<AfterWrite> {
         let write = self.writes.pop_front_if(|write| write.sequence_number <= self.synced)?;
         self.weight -= write.weight;
+        if write.sequence_number > self.timed.0 {
+            self.sync_times = [now - write.since.max(self.timed.1), self.sync_times[0]];
+            self.timed = (self.synced, now);
+        }
         Some(write.release)
+    }
+
+    /// How long a sync takes of late, if the disk is slow. A single stall does not show.
+    pub fn slow_sync_time(&self) -> Option<Duration> {
+        let time = self.sync_times[0].min(self.sync_times[1]);
+        (time > QUICK).then_some(time)
     }
 
     pub fn is_empty(&self) -> bool {

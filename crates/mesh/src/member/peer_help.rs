@@ -10,6 +10,7 @@ use crate::message::{CommittedEntries, Message};
 use crate::newcomers::Opinion;
 use crate::output::Output;
 use crate::state::{Holder, State, Submission};
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_protocol::ids::MemberId;
@@ -31,8 +32,9 @@ impl<T> Member<T> {
 
     pub fn link_report(&self, to: MemberId, now: Duration) -> Option<LinkReport> {
         let is_heeded = self.consensus.leader() == Some(to) && self.takes_peer_help();
-        let is_sent = |it: &Opinion| is_heeded && it.level() <= self.state().level;
-        let opinions = self.opinions.iter().copied().filter(is_sent).collect();
+        let on_others = self.opinions.iter().copied().filter(|_| is_heeded);
+        let opinions = on_others.chain(self.consensus.slow_sync_time().map(Opinion::SyncsIn));
+        let opinions = opinions.filter(|it| it.level() <= self.state().level).collect();
         self.links.report_for(to, self.doubted_term, opinions, now).filter(|_| !self.halted)
     }
 
@@ -177,6 +179,7 @@ impl<T> Member<T> {
         now: Duration,
         failure_detector: &FailureDetector,
     ) {
+        self.review_sync_times(failure_detector);
         let membership = &self.state_machine.state().membership;
         if self.has_peer_help() {
             self.links.review(self.me, membership, now);
@@ -209,6 +212,21 @@ impl<T> Member<T> {
         }
     }
 
+    /// An election waits for the disks of the quickest majority that is still heard. So a minority
+    /// that calls itself slow delays nothing.
+    pub(super) fn review_sync_times(&mut self, failure_detector: &FailureDetector) {
+        let time_of = |voter| {
+            let time = match voter == self.me {
+                true => self.consensus.slow_sync_time().unwrap_or_default(),
+                false => self.links.sync_time_of(voter),
+            };
+            failure_detector.has_heard(voter, 4 * HEARTBEAT).then_some(Reverse(time))
+        };
+        let Reverse(time) =
+            self.state().membership.reached_by_majority(time_of).unwrap_or_default();
+        self.consensus.note_sync_time(time);
+    }
+
     /// Whether we wait for an entry that no submission stands for.
     fn is_owed_an_entry(&self) -> bool {
         let membership = &self.state().membership;
@@ -219,6 +237,7 @@ impl<T> Member<T> {
                 !is_spare(learner) || membership.voters.len() < membership.wanted_voters.into()
             }
             Opinion::Fails(_) => membership.learners().any(is_spare),
+            Opinion::SyncsIn(_) => false,
         };
         self.has_peer_help()
             && !Bug::LeaderIsTakenAtItsWord.is_planted()

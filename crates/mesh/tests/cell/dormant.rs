@@ -62,6 +62,8 @@ fn a_leader_of_the_last_release_is_sent_no_hints() {
     cell.level = LEVEL;
     rejoin(&mut cell, cache);
     assert_eq!(cell.view().level, 2);
+    // The leader learns from the joiner's next heartbeat that its change is complete.
+    cell.run(20);
     assert!(cell.view().healthy);
 }
 

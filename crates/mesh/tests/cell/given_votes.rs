@@ -92,13 +92,17 @@ fn a_leader_and_a_spare_cannot_close_a_cell_whose_other_voters_are_well() {
 /// As above, but the link never looks poor. The leader's clock runs fast for a fifth of a second, in
 /// which it hears nothing from the victim, and hears the others 90 ms late.
 fn check_fast_clock(level: u8) {
+    [390, 400, 410].into_iter().for_each(|end| hurry_until(end, level));
+}
+
+fn hurry_until(end: u64, level: u8) {
     let (mut cell, leader, victim) = cell_with_a_victim(level);
     let seat = cell.node(leader).seat;
     let others: Vec<_> = cell.members().into_iter().filter(|&it| it != leader).collect();
     let mut ways: Vec<_> =
         others.iter().map(|&from| ((cell.node(from).seat, seat), from, VecDeque::new())).collect();
     cell.held.extend(ways.iter().map(|it| (it.0, VecDeque::new())));
-    for millis in 0..400 {
+    for millis in 0..end {
         let is_hurried = millis >= 200;
         cell.node(leader).clock_rate = if is_hurried { 20 } else { 1 };
         cell.run(1);
@@ -117,7 +121,10 @@ fn check_fast_clock(level: u8) {
         }
     }
     cell.node(leader).clock_rate = 1;
+    ways.sort_by_key(|it| it.1 == victim);
     for (way, from, delayed) in ways {
+        // The others are heard first, so that the leader's probe commits.
+        cell.run(if from == victim { 20 } else { 0 });
         let held = cell.held.remove(&way).unwrap();
         for message in delayed.into_iter().map(|it| it.1).chain(held) {
             cell.node(leader).node.receive(from, message);

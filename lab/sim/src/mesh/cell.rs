@@ -28,6 +28,8 @@ pub struct Machine {
     pub down_until: Duration,
     pub stalled_until: Duration,
     pub full_until: Duration,
+    /// About how long its syncs take, in place of the plan's time.
+    pub slow_sync: Option<Duration>,
     /// Until this, its node gets nothing of the log from any peer but the leader.
     pub unhelped_until: Duration,
     /// What its host adds to the time that a message takes to each other machine, and from it.

@@ -154,7 +154,8 @@ impl World {
             return;
         }
         let start = self.machine(self.nodes[id].place).stalled_until.max(self.now);
-        let end = start + self.rng.about(self.plan.sync);
+        let sync = self.machine(self.nodes[id].place).slow_sync.unwrap_or(self.plan.sync);
+        let end = start + self.rng.about(sync);
         self.at(end, move |world| {
             world.on_node(id, move |world| {
                 let sequence_number = world.make_durable(id, covered);

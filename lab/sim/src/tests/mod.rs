@@ -2,6 +2,8 @@
 
 // Planted bugs need debug assertions.
 #[cfg(debug_assertions)]
+mod bad_disks;
+#[cfg(debug_assertions)]
 mod planted;
 mod progress;
 pub(crate) mod scenarios;

@@ -18,13 +18,22 @@ fn quiet_world(seed: u64, traffic: Duration) -> Checked<World> {
     quiet_world_of(5, seed, traffic)
 }
 
-/// One cell and two busy volumes, where nothing goes wrong by itself.
 pub(crate) fn quiet_world_of(voters: u8, seed: u64, traffic: Duration) -> Checked<World> {
+    quiet_world_with_spares(voters, 0, seed, traffic)
+}
+
+/// One cell and two busy volumes, where nothing goes wrong by itself.
+pub(super) fn quiet_world_with_spares(
+    voters: u8,
+    spares: u8,
+    seed: u64,
+    traffic: Duration,
+) -> Checked<World> {
     let mut rng = SeededRng::new(seed);
     let plan = Plan {
         cells: 1,
         voters,
-        spares: 0,
+        spares,
         volumes: 2,
         hop: ms(1),
         sync: ms(1),
@@ -48,7 +57,7 @@ pub(crate) fn quiet_world_of(voters: u8, seed: u64, traffic: Duration) -> Checke
     Ok(world)
 }
 
-fn leader(world: &World) -> NodeId {
+pub(super) fn leader(world: &World) -> NodeId {
     world.leader(0).expect("the cell has a leader")
 }
 
@@ -56,7 +65,7 @@ fn followers(world: &World) -> Vec<NodeId> {
     world.live_ids(0).into_iter().filter(|&id| id != leader(world)).collect()
 }
 
-fn votes(world: &World, id: NodeId) -> bool {
+pub(super) fn votes(world: &World, id: NodeId) -> bool {
     world.nodes[id].status().is_some_and(|status| status.state == SeatState::Voter)
 }
 

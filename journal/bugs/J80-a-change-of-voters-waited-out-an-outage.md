@@ -1,0 +1,44 @@
+# A change of voters waited out an outage, and closed the cell at its end
+
+Status: fixed
+Found by: a tester of the core, with real processes
+
+**How it showed.** Of three voters, two could not sync, or one could not and one had stopped. A spare restarted meanwhile. When the disks
+were mended the cell closed, though a majority of its voters had never stopped. If two spares' machines were lost instead, a recovery
+refused for too few logs, with every voter's memory in hand. Release 0.3 does the same.
+
+**Cause.** A node with a failed disk still sends heartbeats and opinions. So after 3 s the leader proposed `EnterJoint` with the spares,
+and that entry waited in the log for the whole outage. It then gave votes to launches that had long ended.
+
+**Fix.** The leader first commits an empty entry, and then chooses the voters afresh (`sync_probe.rs`). In an outage only that entry
+waits. A voter may have synced it long before it commits, and failed since, so the leader also wants a majority's last word to be that
+they sync. Without that word it takes three probes in a row. None of this reads a clock.
+
+**Tests.** `spares_that_restart_while_a_majority_cannot_sync_do_not_close_the_cell` in `lab/sim/src/tests/bad_disks.rs`, for 32
+pairs of faults and gaps. With the old rule planted, the cell closes. Another test there has spares take over from a majority that is very slow.
+
+Two tests in `crates/mesh/tests/cell` changed. `a_leader_of_the_last_release_is_sent_no_hints` asked the leader for the cell's health before
+the joiner's next heartbeat. Started 15 ms later, it failed on the old rule too. The fast clock in `given_votes.rs` now lets the probe
+commit, and ends at three moments, so it still shows the known issue below level 4. The simulator's fast clock ends too soon for the probe, so the
+planted leader that alone judges the voters makes none, as in release 0.3.
+
+**Cost.** Each change of voters, a restart's too, takes one more commit, rounded up to a tick of 10 ms. No format changes. A leader of
+an older release still has the old rule.
+
+**What is left.** A majority that fails within a tick and a commit of the probe still leaves the change waiting. Some such window is
+in any change of members.
+
+**Rejected, on paper.**
+
+- Heartbeats alone. A hung disk shows in them after 1 to 2 s, and a change could be proposed in that time. And disks that take over a
+  second always say that they do not sync, so no spare would ever have relieved them.
+- Asking that a majority keeps up. That reads the leader's clock, so its host could have kept a seat empty.
+
+**A recovery without the new voters' logs** was tried in the model, and not built. No other log can prove that a new voter never voted: it
+may have had the entry, and acked writes. But that need not be proved. Until `LeaveJoint` commits, every ack and commit takes a majority of the old
+voters, and so does that entry. So if the best log ends before it, a majority of the old voters' logs is enough. `log_choice_model` agreed
+within its usual bounds, where one voter is swapped, lying hosts included.
+
+However, an offer lists the same two sets for such a log as for one whose tail holds `LeaveJoint`, and there the new voters' logs are
+needed. Telling them apart takes a new field in the signed offers, and a laxer rule for every founder and signer. With the probe, it would help
+only if the disks of a majority of the new voters are lost during the change itself.

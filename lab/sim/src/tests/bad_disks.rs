@@ -1,0 +1,129 @@
+//! Changes of voters and elections while a majority's disks are broken or slow.
+
+use super::scenarios::{leader, quiet_world_with_spares, votes};
+use crate::calm::CALM_TIMEOUT;
+use crate::faults::NodeFault::{self, FillDisk, Kill, Pause, StallDisk};
+use crate::mesh::{Death, NodeId};
+use crate::rng::ms;
+use crate::world::{Checked, World};
+use std::time::Duration;
+use tallyguard_protocol::order::Action;
+use tallyguard_protocol::planted::Bug;
+
+fn voting_followers(world: &World) -> Vec<NodeId> {
+    let follows = |&id: &NodeId| id != leader(world) && votes(world, id);
+    world.live_ids(0).into_iter().filter(follows).collect()
+}
+
+fn slow_down(world: &mut World, nodes: &[NodeId], sync: Option<Duration>) {
+    for &id in nodes {
+        world.machine(world.nodes[id].place).slow_sync = sync;
+    }
+}
+
+/// Of three voters, one loses its disk, and `gap` later another meets `second`. Every spare restarts
+/// during the outage. The cell must then come back by itself.
+fn restart_spares_in_an_outage(first: NodeFault, gap: Duration, second: NodeFault) -> Checked {
+    let mut world = quiet_world_with_spares(3, 3, 0, ms(9000))?;
+    let followers = voting_followers(&world);
+    let end = world.now + ms(8500);
+    // Or the restarts of the founding would have a careful run spare the voter.
+    world.cells[0].wounded.clear();
+    world.strike_node(followers[0], first, end);
+    let began = world.now;
+    // Only a write finds the fault.
+    if !gap.is_zero() {
+        world.order(0, Action::CancelPermit)?;
+    }
+    world.run_for((began + gap).saturating_sub(world.now))?;
+    world.strike_node(followers[1], second, end);
+    world.run_for(ms(7500) - gap)?;
+    let spares = world.live_ids(0).into_iter().filter(|id| !followers.contains(id));
+    for id in Vec::from_iter(spares.filter(|&id| !votes(&world, id))) {
+        world.end_node(id, Death::Kill);
+    }
+    world.run_for(ms(2000))?;
+    world.await_whole(0)?;
+    world.finish()
+}
+
+#[test]
+fn spares_that_restart_while_a_majority_cannot_sync_do_not_close_the_cell() -> Checked {
+    for first in [FillDisk, StallDisk] {
+        for second in [FillDisk, StallDisk, Kill, Pause] {
+            // With the longer gaps, the change falls due before the second fault shows.
+            for gap in [0, 1500, 2900, 3900].map(ms) {
+                restart_spares_in_an_outage(first, gap, second)
+                    .map_err(|error| format!("{first:?}, {second:?} after {gap:?}: {error}"))?;
+            }
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_change_of_voters_that_waits_out_an_outage_is_caught() {
+    for (gap, second) in [(0, StallDisk), (1500, Kill), (3900, Kill)] {
+        let play = || restart_spares_in_an_outage(StallDisk, ms(gap), second);
+        let error = Bug::VotersChangeUnprobed.plant(play).expect_err("the cell closes");
+        assert!(error.contains("of calm"), "{second:?} after {gap} ms: {error}");
+    }
+}
+
+#[test]
+fn spares_take_over_from_a_majority_that_is_too_slow_to_say_that_it_syncs() -> Checked {
+    let mut world = quiet_world_with_spares(3, 3, 0, 2 * CALM_TIMEOUT)?;
+    let followers = voting_followers(&world);
+    slow_down(&mut world, &followers, Some(ms(2500)));
+    let is_replaced = |world: &World| followers.iter().any(|&id| !votes(world, id));
+    assert!(world.run_until(2 * CALM_TIMEOUT, is_replaced)?);
+    Ok(())
+}
+
+/// How long the voters take to replace a killed leader under load, if `slow` followers' syncs take
+/// about `sync`. With an even seed the leader's do too.
+fn election(voters: u8, slow: usize, sync: Duration, seed: u64) -> Checked<Duration> {
+    let mut world = quiet_world_with_spares(voters, 0, seed, 2 * CALM_TIMEOUT)?;
+    let (old, followers) = (leader(&world), voting_followers(&world));
+    slow_down(&mut world, &followers[..slow], Some(sync));
+    slow_down(&mut world, &[old], seed.is_multiple_of(2).then_some(sync));
+    let warm_up = ms(3000) + world.rng.up_to(sync);
+    world.run_for(warm_up)?;
+    world.run_until(CALM_TIMEOUT, |world| world.leader(0).is_some())?;
+    let (old, began) = (leader(&world), world.now);
+    world.strike_node(old, Kill, began + 2 * CALM_TIMEOUT);
+    while world.leader(0).is_none() && world.now - began < CALM_TIMEOUT {
+        world.run_for(ms(10))?;
+    }
+    Ok(world.now - began)
+}
+
+/// The voters, how many followers are slow, and the syncs that one attempt may take. That is two for
+/// each message in a row that a slow voter sends.
+const SLOW_MAJORITIES: [(u8, usize, u32); 3] = [(3, 1, 4), (3, 2, 8), (5, 4, 8)];
+
+/// Whether three in four elections take no longer than one attempt. The rest may split their votes.
+fn mostly_takes_one_attempt((voters, slow, syncs): (u8, usize, u32)) -> Checked<bool> {
+    let sync = ms(200);
+    let times = (0..16).map(|seed| election(voters, slow, sync, seed));
+    let mut times = times.collect::<Checked<Vec<_>>>()?;
+    times.sort();
+    println!("{slow} slow followers among {voters} voters: {times:?}");
+    Ok(times[11] <= sync * syncs + sync)
+}
+
+#[test]
+fn an_election_on_slow_disks_mostly_takes_one_attempt() -> Checked {
+    for cell in SLOW_MAJORITIES {
+        assert!(mostly_takes_one_attempt(cell)?);
+    }
+    Ok(())
+}
+
+#[test]
+fn timers_that_ignore_the_disks_are_caught() -> Checked {
+    for cell in SLOW_MAJORITIES {
+        assert!(!Bug::ElectionIgnoresDisks.plant(|| mostly_takes_one_attempt(cell))?);
+    }
+    Ok(())
+}
