@@ -20,5 +20,5 @@ only once all are told: a cell that is down would block a founding.
 
 **Tests.** `crates/cli/tests/cluster/recovery/copies/late_revocations.rs`.
 
-**Cost.** One new file. A revocation with `--cell` that is given before the introduction reaches the new cell too. If the new cell's nodes
+**Cost.** One new file, which a merge takes with `--trust`. Whoever copies a cell's directory by hand must take it too. A revocation with `--cell` that is given before the introduction reaches the new cell too. If the new cell's nodes
 are below a floor that rose meanwhile, no new name is signed until they are upgraded.

@@ -101,7 +101,8 @@ pub(crate) fn submit(leader: &mut Leader, signed: &SignedOrder, view: &CellView)
     // With its number used it can change nothing, and only its fate is asked for.
     if order.sequence == view.next_order {
         order_checks::check(&order.action, signed.delegation(), view)?;
-        if let Some(why) = order_checks::permit_in_the_way(&order.action, view) {
+        let swap = order_checks::swap_in_the_way(&order.action, view);
+        if let Some(why) = swap.or_else(|| order_checks::permit_in_the_way(&order.action, view)) {
             return Err(unavailable!("{why}"));
         }
     }

@@ -8,7 +8,7 @@
 use crate::cell::Cell;
 use crate::config::{CellConfig, Config, Name};
 use crate::document::{Document, create_dir, exists, is_directory, list, parent, read_text};
-use crate::document::{create_file, replace_file};
+use crate::document::{create_file, replace_file, version_of};
 use crate::enrolment::{self, EnrolledHolder, HoldersWord};
 use crate::error::unreadable;
 use crate::file_lock::FileLock;
@@ -16,7 +16,7 @@ use crate::mesh_dir::{AUTHORITY, CELLS, CONFIG, MACHINES};
 use crate::names::Names;
 use crate::receipts::Receipts;
 use crate::register::Register;
-use crate::{Invalid, MeshDir, directory, floor_records, floors, gaps, invalid, main_key};
+use crate::{Invalid, MeshDir, directory, elders, floor_records, floors, gaps, invalid, main_key};
 use anyhow::{Context, Result};
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -139,7 +139,8 @@ impl Merge {
             let sent = theirs.load_charter(&theirs.generation_path(generation))?;
             if sent.generation() == generation && !exists(&path)? {
                 let what = format!("the charter of generation {generation} of cell {name}");
-                self.take(what, move || sent.create(&path));
+                let text = self.text_of(&sent, &theirs.generation_path(generation))?;
+                self.take(what, move || create_file(&path, text.as_bytes(), false));
             }
         }
         if let Some(founding) = successor.as_ref().filter(|it| it.body.recovery.is_none()) {
@@ -154,9 +155,20 @@ impl Merge {
         }
         if let Some(charter) = successor {
             let (cell, what) = (ours.clone(), format!("cell {name} as {:.16}", charter.id()));
-            self.take(what, move || make_current(&cell, own.as_ref(), &charter, receipt.as_ref()));
+            let text = self.text_of(&charter, &theirs.charter_path())?;
+            self.take(what, move || {
+                make_current(&cell, own.as_ref(), (&charter, &text), receipt.as_ref())
+            });
         }
         self.unsigned_files(ours, theirs)
+    }
+
+    /// What to write for `charter`. Release 0.1 reads only its own files, so one of those at `path`
+    /// is kept as it is. The tools also know such a cell by its file, so a host must not choose that.
+    fn text_of(&self, charter: &Charter, path: &Path) -> Result<String> {
+        let is_kept =
+            self.is_trusted && version_of(path)? == 1 && Charter::load(path)?.id() == charter.id();
+        Ok(if is_kept { read_text(path)? } else { charter.to_text() }.to_string())
     }
 
     /// Takes only its rules, which the manifests of the volumes that were created there need.
@@ -282,6 +294,8 @@ impl Merge {
         let (name, manifest) = (&ours.name, theirs.node_manifest_path());
         let what = format!("the node manifest of cell {name}");
         self.take_file(what, &manifest, ours.node_manifest_path())?;
+        let what = format!("the list of the cells that came before cell {name}");
+        self.take_file(what, &elders::path(theirs), elders::path(ours))?;
         // A receipt's signature does not cover its order's number.
         let last = |cell| Receipts::of(cell).last_order_file();
         if let Some((number, path)) = last(theirs)?
@@ -369,7 +383,7 @@ fn latest_charter(copy: &Cell) -> Result<VerifiedCharter> {
 fn make_current(
     cell: &Cell,
     own: Option<&VerifiedCharter>,
-    charter: &VerifiedCharter,
+    (charter, text): (&VerifiedCharter, &str),
     receipt: Option<&FromCell<Receipt>>,
 ) -> Result<()> {
     let lock = File::open(&cell.dir).and_then(|dir| dir.lock().map(|()| FileLock(dir)));
@@ -386,7 +400,7 @@ fn make_current(
         directory::write(cell, DirectoryChange::Activated(charter, receipt))?;
         directory::write(cell, DirectoryChange::Chosen(charter))?;
     }
-    directory::write(cell, DirectoryChange::Current(charter))
+    replace_file(&cell.charter_path(), text.as_bytes(), false)
 }
 
 /// A link could lead to any file of the workstation's, and a pipe or a device may never end.

@@ -4,7 +4,7 @@ use crate::cell::Cell;
 use crate::leader::Leader;
 use crate::volumes::{correct_register, in_batches, inspect_each, registered};
 use crate::waiting::retry;
-use crate::{MeshDir, enrolment, floors, invalid, unavailable};
+use crate::{MeshDir, enrolment, floors, gaps, invalid, unavailable};
 use anyhow::{Context, Result, bail};
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Mutex;
@@ -16,6 +16,7 @@ use tallyguard_protocol::ids::{CellId, Hash};
 use tallyguard_protocol::limits::room_for_limited_keys;
 use tallyguard_protocol::order::{Action, Destination, MovingVolume, in_orders};
 use tallyguard_protocol::record::VolumeState;
+use tallyguard_serve::logging::say;
 
 /// How long a new cell is given to answer, where a move can do without that.
 pub(crate) const BRIEF_TIMEOUT: Duration = Duration::from_secs(2);
@@ -55,8 +56,16 @@ pub fn resends_of_all(
     })?;
     let mut by_destination = BTreeMap::<_, Vec<MovingVolume>>::new();
     open.into_iter().for_each(|it| by_destination.entry(it.to).or_default().extend(it.volumes));
-    let mut orders = Vec::new();
+    let (mut orders, given_up) = (Vec::new(), gaps::given_up(mesh)?);
     for (to, volumes) in by_destination {
+        if given_up.contains(&to.route()) {
+            say(format_args!(
+                "warning: {} volumes were on their way to a cell that has been given up, and are \
+                 not sent again",
+                volumes.len()
+            ));
+            continue;
+        }
         orders.extend(resends_of(from, &volumes, &mesh.cell_on(to.route())?, false)?);
     }
     Ok(orders)

@@ -66,6 +66,12 @@ pub(crate) fn reason_to_wait(action: &Action, view: &CellView) -> Option<String>
         .or_else(|| permit_in_the_way(action, view))
 }
 
+/// Below level 4, a cell would tell an outgoing voter that it can stop without a permit.
+pub(crate) fn swap_in_the_way(action: &Action, view: &CellView) -> Option<String> {
+    (matches!(action, Action::Permit(_)) && view.swap_is_open)
+        .then(|| "a change of voters is open, so no voter may stop; submit it again later".into())
+}
+
 /// A leader of an earlier release revokes a voter's machine though the rest then depend on a voter
 /// that may stop. Later ones hold the order back themselves.
 pub(crate) fn permit_in_the_way(action: &Action, view: &CellView) -> Option<String> {
@@ -137,6 +143,15 @@ mod tests {
             for action in [Action::SetVoters(3), Action::RemoveSeat(4)] {
                 assert_eq!(pending_effect(&action, &review).is_some(), swap_is_open);
             }
+        }
+    }
+
+    #[test]
+    fn no_permit_is_sent_during_a_change_of_voters() {
+        for swap_is_open in [true, false] {
+            let view = CellView { swap_is_open, ..view_of(3) };
+            assert_eq!(swap_in_the_way(&Action::Permit(4), &view).is_some(), swap_is_open);
+            assert_eq!(swap_in_the_way(&Action::CancelPermit, &view), None);
         }
     }
 

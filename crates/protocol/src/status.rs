@@ -75,6 +75,7 @@ pub enum RestartObstacle {
     MeshDirectory,
     Manifest,
     Platform,
+    SeatRemoved,
 }
 
 impl std::fmt::Display for RestartObstacle {
@@ -85,6 +86,7 @@ impl std::fmt::Display for RestartObstacle {
                 "its manifest does not match its binary or its cell, or is too old for it"
             }
             Self::Platform => "its platform does not answer",
+            Self::SeatRemoved => "its seat has been removed, and votes only until a spare runs",
         };
         write!(f, "could not restart: {why}")
     }

@@ -265,6 +265,30 @@ fn a_stuck_move_fails_no_other_and_is_cleared_without_its_name() {
 }
 
 #[test]
+fn a_move_to_a_cell_that_was_given_up_keeps_no_other_from_being_sent_again() {
+    let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 0); 3]);
+    let cells = TwoCells { mesh, names: ["main", "cell1"].map(String::from) };
+    cells.sign(&["stuck", "lost"], &["--cell=main"]);
+    cells.with_wrong_addresses(|| {
+        cells.mesh.force_move(0, "--volume stuck --to cell1").fails(3, "");
+        std::fs::remove_file(cells.mesh.scratch("move.json")).unwrap();
+        cells.mesh.force_move(0, "--volume lost --to cell2").fails(3, "");
+    });
+    cells.nodes(2).for_each(|node| node.kill());
+    let gone = cells.mesh.local.dir().cells().remove(2);
+    let lineage = gone.rules().unwrap().lineage();
+    std::fs::remove_file(gone.charter_path()).unwrap();
+    std::fs::write(cells.mesh.dir.join(format!("gone-{lineage:.16}")), "").unwrap();
+
+    let said = run(&mut cells.operator("order resend-all --cell main")).ok().stderr;
+    assert!(
+        said.contains("1 volumes were on their way to a cell that has been given up"),
+        "{said}"
+    );
+    cells.assert_live("stuck", 1);
+}
+
+#[test]
 fn a_volume_in_a_stuck_move_is_not_called_unknown() {
     let cells = TwoCells::start();
     cells.sign(&["stuck"], &["--cell", &cells.names[0]]);

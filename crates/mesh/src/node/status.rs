@@ -157,6 +157,13 @@ impl<T> Node<T> {
         {
             status.restart_obstacle.get_or_insert(RestartObstacle::Manifest);
         }
+        // A removed seat admits nobody. Earlier releases cannot read this obstacle.
+        if state.level >= 4
+            && state.membership.votes(self.me.member)
+            && status.seat.is_some_and(|seat| state.membership.retired.contains(&seat))
+        {
+            status.restart_obstacle = Some(RestartObstacle::SeatRemoved);
+        }
         status.applied = state.index;
         status.view = (!state.is_blank()).then(|| view::cell_view(state, failure_detector));
         if let NodeStage::Member(me) = &self.stage {

@@ -123,6 +123,12 @@ impl Membership {
         self.voters.iter().map(|member| &self.members[member]).find(|holder| holder.seat == seat)
     }
 
+    /// Whether the seat's only vote is among the old voters of an open change.
+    pub fn is_outgoing(&self, seat: SeatId) -> bool {
+        self.voter_of(seat).is_none()
+            && self.outgoing.iter().any(|it| self.members[it].seat == seat)
+    }
+
     pub fn learner_of(&self, seat: SeatId) -> Option<&Holder> {
         self.learners().find(|holder| holder.seat == seat)
     }

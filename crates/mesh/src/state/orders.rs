@@ -131,6 +131,10 @@ impl StateMachine {
             Action::AddSeat(ref seat) => membership.add_seat(seat),
             Action::RemoveSeat(seat) => membership.retire_seat(seat),
             Action::SetVoters(voters) => membership.want_voters(voters),
+            // It would be told that it can stop without one, though the cell still needs it.
+            Action::Permit(seat) if self.state.level >= 4 && membership.is_outgoing(seat) => {
+                Err(OrderRefused::Unhealthy)
+            }
             Action::Permit(seat) => membership.permit_stop(seat, *healthy),
             Action::CancelPermit => {
                 membership.permit = None;

@@ -116,3 +116,36 @@ fn a_revocation_waits_until_the_cell_no_longer_depends_on_a_permitted_voter() {
         cell.written_volume("a");
     }
 }
+
+#[test]
+fn an_outgoing_voter_is_told_that_it_needs_no_permit_only_once_the_change_has_ended() {
+    let mut cell = Cell::found(3, 1);
+    // The spare is in that seat's zone.
+    let seat = 0;
+    cell.give(Action::RemoveSeat(seat));
+    let has_begun = (0..2000).any(|_| {
+        cell.run(1);
+        cell.leader().is_some() && cell.view().swap_is_open
+    });
+    assert!(has_begun);
+    assert_eq!(cell.order(Action::Permit(seat)), Err(OrderRefused::Unhealthy));
+    cell.run(1000);
+    assert_eq!(cell.order(Action::Permit(seat)), Err(OrderRefused::NotAVoter(seat)));
+}
+
+#[test]
+fn a_voter_whose_removal_is_pending_says_that_it_would_not_come_back() {
+    let mut cell = Cell::found(3, 1);
+    cell.kill(cell.on_seat(3));
+    let (seat, leaving) = (0, cell.on_seat(0));
+    cell.order(Action::RemoveSeat(seat)).unwrap();
+    cell.run(100);
+    for member in cell.members() {
+        assert_eq!(cell.node(member).node.status().restart_obstacle.is_some(), member == leaving);
+    }
+
+    cell.kill(leaving);
+    let restarted = cell.join(seat, 1);
+    cell.run(1000);
+    assert!(cell.node(restarted).node.status().view.is_none());
+}

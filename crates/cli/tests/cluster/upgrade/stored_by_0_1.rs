@@ -97,3 +97,16 @@ fn the_signed_files_of_release_0_1_still_verify() {
     let manifest = SignedManifest::load(&path("manifests/floored.manifest")).unwrap();
     assert_eq!(manifest.verify(authority).unwrap().program().unwrap().cell.id, recovered);
 }
+
+/// Machines that have yet to be upgraded read the merged directory too.
+#[test]
+fn a_merge_leaves_the_charters_of_release_0_1_as_that_release_reads_them() {
+    let stored = Stored::unpack("0.1");
+    let (cell, copy) = (stored.0.dir.join("cells/main"), stored.0.scratch("copy"));
+    run(std::process::Command::new("cp").arg("-r").arg(&stored.0.dir).arg(&copy)).ok();
+    std::fs::rename(cell.join("charter-0.json"), cell.join("charter.json")).unwrap();
+    std::fs::remove_file(cell.join("charter-1.json")).unwrap();
+    run(&mut stored.operator("config merge copy --trust --yes")).ok();
+    let read = |dir: &std::path::Path| std::fs::read_to_string(dir.join("charter.json")).unwrap();
+    assert_eq!(read(&cell), read(&copy.join("cells/main")));
+}

@@ -60,3 +60,12 @@ fn so_does_the_first_new_name() {
     operator.shell(&format!("sign --new --cell second; {PUT}"));
     assert_eq!(floors_of_second(&mut operator), (1, 1));
 }
+
+#[test]
+fn and_so_it_does_from_a_merged_directory() {
+    let mut operator = revoke_before_the_introduction();
+    operator.shell(&format!(
+        "tallyguard config merge mesh --trust --yes {OLD}; sign --new --cell second {LAPTOP}; {PUT}"
+    ));
+    assert_eq!(floors_of_second(&mut operator), (1, 1));
+}

@@ -1,0 +1,17 @@
+# An outgoing voter was told that it could stop without a permit
+
+Status: fixed
+Found by: a tester of the operator's tools, by reading
+
+**How it showed.** A permit that arrived during a change of voters was refused with "holds no voter, so it can stop without a permit",
+while the cell still needed a majority of the old voters.
+
+**Cause.** The rule looked only at the new voters. The online command waits for a healthy cell, but `order submit` did not.
+
+**Fix.** At level 4 such a seat gets the refusal that the other voters get. For lower levels, `order submit` sends no permit while a change is
+open, and exits 3.
+
+**Tests.** `an_outgoing_voter_is_told_that_it_needs_no_permit_only_once_the_change_has_ended` in `crates/mesh/tests/cell/voter_stops.rs`, and
+`no_permit_is_sent_during_a_change_of_voters`.
+
+**Cost.** A rule of level 4. It changes only which refusal is signed. Below that level, a change can still begin between the tool's look and the order.
