@@ -4,7 +4,7 @@ use super::records::{Rank, Shown};
 use crate::mesh::NodeId;
 use crate::world::{Checked, World};
 use std::collections::{BTreeMap, BTreeSet};
-use tallyguard_mesh::LogRecord;
+use tallyguard_mesh::{LogRecord, ReplayedLog};
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::{CellId, MemberId, VolumeId};
 use tallyguard_protocol::record::VolumeState;
@@ -75,12 +75,15 @@ impl World {
     ) -> Checked {
         let (node, volume, rank) = (&self.nodes[id], self.volumes[volume].id, Rank::of(acked));
         let is_accepted = |voters| self.majority_holds(voters, volume, rank);
-        let is_logged = || {
-            node.log
-                .in_memory()
-                .is_some_and(|log| Rank::of(log.logged_volume_state(volume)) >= rank)
-        };
-        if node.running().voter_sets().all(is_accepted) || is_logged() {
+        let has_entry = |log: ReplayedLog| Rank::of(log.logged_volume_state(volume)) >= rank;
+        let is_logged = || node.log.in_memory().is_some_and(has_entry);
+        // A node whose disk is full applies entries that only the other voters' logs show.
+        let is_logged_by_others =
+            |voters| is_majority(voters, |member| self.logs_of(member).any(has_entry));
+        if node.running().voter_sets().all(is_accepted)
+            || is_logged()
+            || node.log.has_lost_writes() && node.running().voter_sets().any(is_logged_by_others)
+        {
             return Ok(());
         }
         Err(format!("an ack of {rank:?} before a majority of each set of voters had synced it"))
@@ -101,11 +104,16 @@ impl World {
         let has_tip = |member| tips.get(&(member, volume)).is_some_and(|&held| held >= rank);
         // What is in an entry or a checkpoint takes a replay to find.
         let holds = |member| {
-            let launches = self.nodes.iter().filter(|node| node.peer.member == member);
-            let mut logs = launches.filter_map(|node| node.log.on_disk());
+            let mut logs = self.logs_of(member);
             has_tip(member) || logs.any(|log| Rank::of(log.volume_state(volume)) >= rank)
         };
         is_majority(voters, has_tip) || is_majority(voters, holds)
+    }
+
+    /// What the member has synced.
+    fn logs_of(&self, member: MemberId) -> impl Iterator<Item = ReplayedLog> {
+        let launches = self.nodes.iter().filter(move |node| node.peer.member == member);
+        launches.filter_map(|node| node.log.on_disk())
     }
 
     fn latest_voter_sets(&self, id: NodeId) -> impl Iterator<Item = &Voters> {

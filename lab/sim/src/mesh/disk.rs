@@ -64,6 +64,10 @@ impl Log {
         (self.synced.len(), self.unsynced.len(), self.is_deleted())
     }
 
+    pub fn has_lost_writes(&self) -> bool {
+        self.has_lost_writes
+    }
+
     pub fn is_deleted(&self) -> bool {
         self.deleted_at.is_some()
     }
