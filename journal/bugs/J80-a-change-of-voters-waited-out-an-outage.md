@@ -15,7 +15,8 @@ waits. A voter may have synced it long before it commits, and failed since, so t
 they sync. Without that word it takes three probes in a row. None of this reads a clock.
 
 **Tests.** `spares_that_restart_while_a_majority_cannot_sync_do_not_close_the_cell` in `lab/sim/src/tests/bad_disks.rs`, for 32
-pairs of faults and gaps. With the old rule planted, the cell closes. Another test there has spares take over from a majority that is very slow.
+pairs of faults and gaps. With the old rule planted, the cell closes. Other tests there have spares take over from a majority that is very slow,
+and find no spare among the voters in any log after a power cut during the outage.
 
 Two tests in `crates/mesh/tests/cell` changed. `a_leader_of_the_last_release_is_sent_no_hints` asked the leader for the cell's health before
 the joiner's next heartbeat. Started 15 ms later, it failed on the old rule too. The fast clock in `given_votes.rs` now lets the probe

@@ -18,6 +18,10 @@ use tallyguard_protocol::planted::Bug;
 
 /// A change of voters waits this long for other joiners, so that they go in together.
 const GATHER: Duration = Duration::from_millis(250);
+/// A voter whose syncs take this long would soon hand the lead on again. So a leader whose disk
+/// stalls passes it over, until a write has waited for [`WORSE_THAN_SLOW`].
+const STALLS_AT_TIMES: Duration = Duration::from_millis(200);
+const WORSE_THAN_SLOW: Duration = Duration::from_secs(3);
 
 /// What a seat adds to a set of voters. Each outweighs a whole cell of the one before.
 mod cost {
@@ -61,12 +65,17 @@ struct Choice<'a> {
 impl<'a> Reconciler<'a> {
     pub fn next_step(&mut self) -> Option<ReconcileStep> {
         let membership = &self.state.membership;
-        let must_leave = !membership.voters.contains(&self.me);
-        if must_leave
-            || membership.permit == Some(self.me)
-            || !self.failure_detector.own_heartbeat().syncing
-        {
-            let handover = self.hand_over(&membership.voters);
+        let must_leave =
+            !membership.voters.contains(&self.me) || membership.permit == Some(self.me);
+        if must_leave || !self.failure_detector.own_heartbeat().syncing {
+            let will_do = |&voter: &MemberId| {
+                must_leave
+                    || self.consensus.longest_wait_for_disk(self.now) > WORSE_THAN_SLOW
+                    || self.links.sync_time_of(voter) < STALLS_AT_TIMES
+                    || Bug::HandoverIgnoresDisks.is_planted()
+            };
+            let handover =
+                self.hand_over(&membership.voters.iter().copied().filter(will_do).collect());
             if handover.is_some() {
                 return handover;
             }

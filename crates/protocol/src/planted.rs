@@ -49,6 +49,7 @@ pub enum Bug {
     LeaderIsTakenAtItsWord,
     VotersChangeUnprobed,
     ElectionIgnoresDisks,
+    HandoverIgnoresDisks,
     OnlyWorkstationsKeepRecords,
     FloorsFollowOpening,
     LocalFileCountsAsRecorded,

@@ -108,6 +108,10 @@ impl Unsynced {
     }
 
     pub fn is_stalled(&self, now: Duration) -> bool {
-        self.is_full() || self.writes.front().is_some_and(|write| now - write.since > STALLED)
+        self.is_full() || self.longest_wait(now) > STALLED
+    }
+
+    pub fn longest_wait(&self, now: Duration) -> Duration {
+        self.writes.front().map_or(Duration::ZERO, |write| now - write.since)
     }
 }

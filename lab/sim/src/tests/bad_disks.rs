@@ -127,3 +127,60 @@ fn timers_that_ignore_the_disks_are_caught() -> Checked {
     }
     Ok(())
 }
+
+#[test]
+fn a_power_cut_during_an_outage_needs_no_spares_log() -> Checked {
+    let play = || -> Checked<usize> {
+        let mut world = quiet_world_with_spares(3, 3, 0, ms(9000))?;
+        for id in voting_followers(&world) {
+            world.strike_node(id, StallDisk, world.now + ms(8500));
+        }
+        world.run_for(ms(7500))?;
+        world.blackout(0);
+        let logs = world.nodes.iter().filter_map(|node| node.log.on_disk());
+        Ok(logs.map(|log| log.summary().voter_sets.len()).max().expect("there are logs"))
+    };
+    assert_eq!(play()?, 1, "no log names other voters");
+    assert_eq!(Bug::VotersChangeUnprobed.plant(play)?, 2);
+    Ok(())
+}
+
+/// Three voters, each of whose syncs take about `sync`.
+fn slow_cell(sync: Duration, seed: u64) -> Checked<World> {
+    let mut world = quiet_world_with_spares(3, 0, seed, 2 * CALM_TIMEOUT)?;
+    let all = world.live_ids(0);
+    slow_down(&mut world, &all, Some(sync));
+    world.run_for(ms(3000))?;
+    Ok(world)
+}
+
+#[test]
+fn a_leader_keeps_its_place_among_disks_that_all_stall_at_times() -> Checked {
+    let elections = |seed| -> Checked<u64> {
+        let mut world = slow_cell(ms(450), seed)?;
+        let term = |world: &World| world.nodes[0].status().expect("it runs").term;
+        let before = term(&world);
+        world.run_for(CALM_TIMEOUT)?;
+        Ok(term(&world) - before)
+    };
+    for seed in 0..4 {
+        assert!(elections(seed)? <= 1, "seed {seed}");
+        assert!(Bug::HandoverIgnoresDisks.plant(|| elections(seed))? > 1, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_still_makes_way_for_a_slow_voter() -> Checked {
+    let mut replaced = 0;
+    for seed in 0..6 {
+        let mut world = slow_cell(ms(600), seed)?;
+        assert!(world.run_until(CALM_TIMEOUT, |world| world.leader(0).is_some())?);
+        let old = leader(&world);
+        world.strike_node(old, StallDisk, world.now + 4 * CALM_TIMEOUT);
+        let is_replaced = |world: &World| world.leader(0).is_some_and(|it| it != old);
+        replaced += u32::from(world.run_until(CALM_TIMEOUT, is_replaced)?);
+    }
+    assert!(replaced >= 4, "only {replaced} times in 6");
+    Ok(())
+}
