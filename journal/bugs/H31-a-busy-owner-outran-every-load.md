@@ -11,7 +11,7 @@ Found by: a tester of the clients. On the bare API, the first fix of A01 made it
 only after two sound looks.
 
 **Fix.** A boot holds the files open from its second round on, with one `HeldFiles` for both APIs (H37). For the key-value store, `Directory`
-holds up to 32 from each listing until the sync, and a disk that is past the head gets no pause.
+holds up to 32 from each listing until the sync, and a disk that is past the head gets no pause. For a boot whose replies are slow, see J23.
 
 **Tests.** `a_takeover_ends_though_the_owner_replaces_the_heads_file_before_every_load` and
 `a_copy_that_keeps_up_but_lacks_a_file_that_the_loader_needs_fences_nobody`, in

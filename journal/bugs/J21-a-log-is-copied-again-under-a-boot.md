@@ -13,3 +13,5 @@ Found by: the control of H96's script. By reading, it came with the fix of A01.
 **Tried.** A boot no longer syncs for a claim that is sure to lose (H46), which leaves fewer chances.
 
 **Not tried.** Going round again after that error. A custom `Disk` would then see a second sync from a launch whose first had failed, which it has been told cannot happen.
+A new reply from `Directory` alone would avoid that. It was rejected too: such a mirror goes on emptying the log after the claim, so the boot would end the owner and could
+then fail its first write, where now it fails with the owner unharmed.

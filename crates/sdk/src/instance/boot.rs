@@ -4,13 +4,12 @@
 
 use super::Purpose;
 use super::claimant::Claimant;
-use super::growth::LogGrowth;
 use super::load::{LoadStep, Loader};
 use super::replay::Loaded;
 use super::survey::{FileSurvey, Findings};
-use crate::disk::{DiskOp, DiskReply, FileKind, FileName};
+use crate::disk::{DiskOp, DiskReply, FileName};
 use crate::format::Keys;
-use crate::format::chain::counter_of;
+use crate::format::chain::{counter_of, labelled};
 use crate::limits::MAX_FILES;
 use crate::{Code, Error, Refusal};
 use tallyguard_protocol::record::Record;
@@ -34,7 +33,8 @@ pub(super) struct DiskCheck {
     stage: CheckStage,
     head: Record,
     files: Vec<FileName>,
-    growth: LogGrowth,
+    /// Why the head was not found, while the disk is replayed to its own end instead.
+    passed_head: Option<Error>,
 }
 
 /// The next disk operation, if the check needs one.
@@ -51,7 +51,7 @@ impl DiskCheck {
             stage: CheckStage::Listing,
             head: Record::UNBORN,
             files: Vec::new(),
-            growth: LogGrowth::default(),
+            passed_head: None,
         }
     }
 
@@ -86,6 +86,14 @@ impl DiskCheck {
             }
             _ => return Err(Error::wrong_disk_reply()),
         };
+        self.take_step(step, claimant)
+    }
+
+    fn take_step(
+        &mut self,
+        step: Result<LoadStep, Error>,
+        claimant: &mut Claimant,
+    ) -> CheckProgress {
         let checked = match step {
             Ok(LoadStep::Read(read)) => return Ok(Some(read)),
             Ok(LoadStep::Done(loaded)) => {
@@ -100,9 +108,29 @@ impl DiskCheck {
             (Err(Code::Stale), CheckStage::Loading(loader)) => Some(loader.reached()),
             _ => None,
         };
+        if let Err(refusal) = &checked
+            && self.may_have_passed_the_head(refusal, claimant)
+        {
+            self.passed_head = Some(refusal.clone());
+            // No disk has this head, so the load ends `Stale` if the files are sound.
+            let beyond_all = Record { digest: labelled(u64::MAX, blake3::hash(b"")), ..self.head };
+            let step = self.start_load(beyond_all, claimant);
+            return self.take_step(step, claimant);
+        }
+        let checked = self.passed_head.take().map_or(checked, Err);
         self.stage = CheckStage::Syncing;
         // The files may be a copy that was never synced, and new writes will rest on it.
         Ok(claimant.judge(checked, whole_to)?.then(|| DiskOp::Sync(self.loaded.files())))
+    }
+
+    /// A busy owner can remove a head's files before a far boot hears of that head. The later ones can
+    /// still earn a fence.
+    fn may_have_passed_the_head(&self, refusal: &Error, claimant: &Claimant) -> bool {
+        self.purpose == Purpose::Serve
+            && self.passed_head.is_none()
+            && matches!(self.stage, CheckStage::Loading(_))
+            && refusal.code() == Code::Corrupt
+            && claimant.witness.check(&self.head).is_err()
     }
 
     fn take_files(
@@ -116,11 +144,8 @@ impl DiskCheck {
         }
         files.sort_unstable();
         claimant.note_listing(files == self.files)?;
-        // The last listing's two newest logs are read through too, to see what has become of them.
-        let watched = self.files.iter().rev().filter(|it| it.kind == FileKind::Log).take(2);
-        let starts = watched.map(|log| log.counter.saturating_sub(1));
-        let after = starts.fold(counter_of(self.head.digest), u64::min);
-        self.stage = CheckStage::Surveying(FileSurvey::new(files.clone(), after, claimant.witness));
+        let head = counter_of(self.head.digest);
+        self.stage = CheckStage::Surveying(FileSurvey::new(files.clone(), head, claimant.witness));
         self.files = files;
         Ok(())
     }
@@ -132,8 +157,6 @@ impl DiskCheck {
             }
             self.findings = std::mem::take(&mut survey.findings);
             claimant.witness = self.findings.witness;
-            self.growth.note(&self.findings.logs);
-            claimant.distrust(self.growth.may_take_each_file_once());
         }
         if self.head == Record::UNBORN && !self.files.is_empty() {
             return Err(Refusal::WrongMesh.because(
@@ -145,7 +168,11 @@ impl DiskCheck {
             return Err(Refusal::Missing.because("neither the mesh nor the disk has this volume"));
         }
         self.findings.check_unshared()?;
-        let (loader, step) = Loader::start(&self.keys, self.head, &self.files, claimant.witness);
+        self.start_load(self.head, claimant)
+    }
+
+    fn start_load(&mut self, head: Record, claimant: &Claimant) -> Result<LoadStep, Error> {
+        let (loader, step) = Loader::start(&self.keys, head, &self.files, claimant.witness);
         self.stage = CheckStage::Loading(Box::new(loader));
         step
     }

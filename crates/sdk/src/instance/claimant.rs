@@ -115,11 +115,6 @@ impl Claimant {
         self.refusal.take().filter(|_| self.files_steady).map_or(Ok(()), Err)
     }
 
-    /// Whether the storage may never get the last head, so that the owner must not be fenced.
-    pub fn distrust(&mut self, is_distrusted: bool) {
-        self.takeover.is_distrusted = is_distrusted;
-    }
-
     /// Whether a claim on this head is all but sure to lose, so that its check can only earn a fence.
     pub fn is_outrun(&self) -> bool {
         self.takeover.is_outrun(&self.head)
@@ -177,6 +172,9 @@ impl Claimant {
         if let ClaimStage::Pausing { ticks } = &mut self.stage {
             *ticks = ticks.saturating_sub(1);
             return Ok(());
+        }
+        if self.is_checking() {
+            self.takeover.note_tick_of_a_check();
         }
         let idle = u64::from(!std::mem::take(&mut self.storage_worked));
         self.idle_ticks += idle;

@@ -10,20 +10,12 @@ pub(super) struct Cursor {
     pub reader: Reader,
     /// The last read was not cut short by the end of the file.
     pub may_have_more: bool,
-    /// Of a log that a witness has read through, unless it ends within a record.
-    pub last_write: Option<u64>,
     offset: u64,
 }
 
 impl Cursor {
     pub fn new(file: FileName, reader: Reader) -> Box<Self> {
-        Box::new(Self {
-            file,
-            reader,
-            may_have_more: true,
-            last_write: None,
-            offset: HEADER_LEN as u64,
-        })
+        Box::new(Self { file, reader, may_have_more: true, offset: HEADER_LEN as u64 })
     }
 
     pub fn next_read(&self) -> DiskOp {

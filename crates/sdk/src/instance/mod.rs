@@ -18,7 +18,6 @@ mod boot;
 mod budget;
 mod checkpoint;
 mod cursor;
-mod growth;
 mod load;
 mod log;
 mod owner;

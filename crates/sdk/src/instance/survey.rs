@@ -2,11 +2,9 @@
 //! from the same number: only a header that opens with this volume's key does.
 
 use super::cursor::Cursor;
-use super::growth::LogSpan;
 use super::witness::Witness;
 use crate::disk::{DiskOp, FileKind, FileName};
 use crate::format::Keys;
-use crate::format::chain::counter_of;
 use crate::format::file::{Damage, Reader, WHOLE_HEADER_PROOF_LEN, has_whole_header};
 use crate::{Error, Refusal};
 
@@ -19,8 +17,6 @@ pub(super) struct Findings {
     /// A file with no header at all. A crash while it was created can leave one.
     headless: Option<FileName>,
     pub witness: Witness,
-    /// Those that were read through, in order.
-    pub logs: Vec<LogSpan>,
 }
 
 impl Findings {
@@ -47,27 +43,26 @@ impl Findings {
 
 enum Reading {
     Header(FileName),
-    /// With the write that the log follows.
-    Records(Box<Cursor>, u64),
+    Records(Box<Cursor>),
 }
 
 pub(super) struct FileSurvey {
     unread: std::vec::IntoIter<FileName>,
     /// The logs that start after this counter are read through, for what their records prove.
-    after: u64,
+    head: u64,
     reading: Option<Reading>,
     pub findings: Findings,
 }
 
 impl FileSurvey {
-    pub fn new(files: Vec<FileName>, after: u64, witness: Witness) -> Box<Self> {
+    pub fn new(files: Vec<FileName>, head: u64, witness: Witness) -> Box<Self> {
         let findings = Findings { witness, ..Findings::default() };
-        Box::new(Self { unread: files.into_iter(), after, reading: None, findings })
+        Box::new(Self { unread: files.into_iter(), head, reading: None, findings })
     }
 
     /// What to read for [`Self::take`]. None once the findings are complete.
     pub fn next_read(&mut self) -> Option<DiskOp> {
-        if let Some(Reading::Records(cursor, _)) = &self.reading {
+        if let Some(Reading::Records(cursor)) = &self.reading {
             return Some(cursor.next_read());
         }
         let file = self.unread.next()?;
@@ -78,16 +73,10 @@ impl FileSurvey {
     pub fn take(&mut self, keys: &Keys, bytes: Vec<u8>) {
         match self.reading.take().expect("a read is outstanding") {
             Reading::Header(file) => self.take_header(keys, file, &bytes),
-            Reading::Records(mut cursor, from) => {
+            Reading::Records(mut cursor) => {
                 cursor.feed(bytes);
                 if self.findings.witness.note_records(&mut cursor) {
-                    self.reading = Some(Reading::Records(cursor, from));
-                } else {
-                    self.findings.logs.push(LogSpan {
-                        file: cursor.file,
-                        from,
-                        to: cursor.last_write,
-                    });
+                    self.reading = Some(Reading::Records(cursor));
                 }
             }
         }
@@ -98,9 +87,8 @@ impl FileSurvey {
             Ok(Some((reader, from))) => {
                 self.findings.own.push(file);
                 self.findings.witness.note_file(file, from);
-                if file.kind == FileKind::Log && file.counter > self.after {
-                    self.reading =
-                        Some(Reading::Records(Cursor::new(file, reader), counter_of(from)));
+                if file.kind == FileKind::Log && file.counter > self.head {
+                    self.reading = Some(Reading::Records(Cursor::new(file, reader)));
                 }
             }
             Err(damage) if has_whole_header(start) => self.findings.foreign = Some((file, damage)),

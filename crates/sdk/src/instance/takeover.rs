@@ -20,7 +20,7 @@ const PAUSES_AFTER_FENCING: u32 = 5;
 pub(super) struct Takeover {
     /// For how many ticks a disk that lags is waited for.
     patience: u64,
-    /// The pauses since a head was last verified, or since the disk last grew after the fence.
+    /// The ticks since a head was last verified, or since the disk last grew after the fence.
     waited: u64,
     /// The mesh's last write when the boot began.
     first_head: Option<u64>,
@@ -42,8 +42,6 @@ pub(super) struct Takeover {
     /// Looks that found a sound chain, longer than before and past the first head.
     gains: u32,
     looks_without_growth: u32,
-    /// The disk may never get the last head, however well it has followed.
-    pub is_distrusted: bool,
     has_fenced: bool,
 }
 
@@ -79,6 +77,11 @@ impl Takeover {
         }
     }
 
+    /// After the fence only pauses count, or one slow load could leave the volume with no owner.
+    pub fn note_tick_of_a_check(&mut self) {
+        self.waited += u64::from(!self.has_fenced);
+    }
+
     /// The volume has had no owner since this boot's fence.
     pub fn has_stopped_the_head(&self) -> bool {
         self.has_fenced && self.latest.is_some_and(|it| it.owner.is_none())
@@ -90,8 +93,7 @@ impl Takeover {
     }
 
     fn is_catching_up(&self) -> bool {
-        let follows =
-            self.lead == Some(Ordering::Less) && self.has_pauses_left() && !self.is_distrusted;
+        let follows = self.lead == Some(Ordering::Less) && self.has_pauses_left();
         self.waited < self.patience && (follows || self.has_stopped_the_head() && !self.is_verified)
     }
 
@@ -116,7 +118,7 @@ impl Takeover {
     }
 
     fn may_fence(&self) -> bool {
-        !self.has_fenced && !self.is_distrusted && self.latest.is_some_and(|it| it.owner.is_some())
+        !self.has_fenced && self.latest.is_some_and(|it| it.owner.is_some())
     }
 
     /// Whether `head` is already old, or an owner that may yet be fenced wrote in both of the last rounds.

@@ -6,7 +6,6 @@
 use super::cursor::Cursor;
 use crate::disk::{FileKind, FileName};
 use crate::format::chain::{Trailer, counter_of};
-use crate::format::file::Damage;
 use crate::{Error, Refusal};
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::record::{Record, WINDOW};
@@ -36,11 +35,9 @@ impl Witness {
         self.note_sealed(counter_of(from));
     }
 
-    /// Returns the record's counter.
-    pub fn note_record(&mut self, record: &[u8]) -> Option<u64> {
-        let (_, trailer) = Trailer::split_off(record)?;
+    pub fn note_record(&mut self, record: &[u8]) {
+        let Some((_, trailer)) = Trailer::split_off(record) else { return };
         self.note_write(trailer.counter, trailer.acked.unwrap_or(0));
-        Some(trailer.counter)
     }
 
     /// Takes write `counter`, which was sealed after write `acked` had been acked.
@@ -52,17 +49,11 @@ impl Witness {
     /// Takes every record that `log` has been fed. Returns whether to read on.
     pub(super) fn note_records(&mut self, log: &mut Cursor) -> bool {
         loop {
-            let is_torn = match log.reader.next_block() {
-                Ok(Some(record)) => {
-                    log.last_write = self.note_record(record);
-                    continue;
-                }
-                Ok(None) if log.may_have_more => return true,
-                Ok(None) => log.has_unopened_bytes(),
-                Err(damage) => damage != Damage::Zeros,
-            };
-            log.last_write.take_if(|_| is_torn);
-            return false;
+            match log.reader.next_block() {
+                Ok(Some(record)) => self.note_record(record),
+                Ok(None) => return log.may_have_more,
+                Err(_) => return false,
+            }
         }
     }
 

@@ -149,9 +149,11 @@ impl Directory {
 
     fn sync(&self, boot: BootFiles) -> DiskResult {
         *self.held() = Some(HeldFiles::default());
-        let read = boot.verified.iter().map(|(file, read)| (file.to_string(), *read));
-        let synced = InheritedFiles::sync_after_reading(&self.dir, "store", read)?;
+        let read =
+            Vec::from_iter(boot.verified.iter().map(|(file, read)| (file.to_string(), *read)));
+        // This comes first, so that a file which the sync has missed cannot come back and count.
         *self.needed() = NeededFiles::inherit(&self.dir, boot)?;
+        let synced = InheritedFiles::sync_after_reading(&self.dir, "store", read.into_iter())?;
         let reply = if synced.is_settled() { DiskReply::Done } else { DiskReply::Doubted };
         *self.inherited() = Some(synced);
         Ok(reply)
