@@ -8,10 +8,11 @@ use crate::driver::Driver;
 use crate::format::chain::counter_of;
 use crate::instance::Claimant;
 use crate::os::HeldFiles;
-use crate::{Booted, Code, Error, Link, Options, Refusal};
+use crate::{Booted, Code, Error, Link, Options, Refusal, TICK};
 use std::fs::File;
 use std::io::ErrorKind;
 use std::sync::Arc;
+use std::time::Instant;
 use tallyguard_enclave::{Dir, Enclave};
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::token::Credentials;
@@ -27,6 +28,7 @@ pub struct Boot {
     dir: Dir,
     /// The last head that was given out.
     head: Option<Head>,
+    check_began: Instant,
     /// It is past its first round, so an owner may be busy in this directory.
     is_contested: bool,
     /// For the next head.
@@ -80,7 +82,17 @@ impl Boot {
     ) -> Result<Self, Error> {
         let driver = Driver::start_bare(credentials, link, options)?;
         let (held, misses, restless) = Default::default();
-        Ok(Self { driver, dir, head: None, is_contested: false, held, misses, restless })
+        let check_began = Instant::now();
+        Ok(Self {
+            driver,
+            dir,
+            head: None,
+            check_began,
+            is_contested: false,
+            held,
+            misses,
+            restless,
+        })
     }
 
     /// Claims the volume on the state that `load` finds, and fences every older instance.
@@ -119,6 +131,7 @@ impl Boot {
         let Some(record) = self.with_claimant(|claimant| Ok(claimant.begin_check()))? else {
             return Ok(self.head.clone().expect("a check has begun"));
         };
+        self.check_began = Instant::now();
         let listed = StateFiles::list(
             self.driver.clone(),
             self.dir.clone(),
@@ -171,6 +184,7 @@ impl Boot {
             if is_whole {
                 claimant.witness.note_write(counter_of(head.digest), 0);
             }
+            claimant.note_check_time(self.check_began.elapsed().div_duration_f64(TICK) as u64);
             let whole_to = is_whole.then_some(claimant.witness.sealed);
             Ok((head, claimant.judge(checked, whole_to)?))
         })?;

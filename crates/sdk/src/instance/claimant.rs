@@ -109,6 +109,11 @@ impl Claimant {
         self.storage_worked = true;
     }
 
+    /// For a caller that gives no ticks while it checks.
+    pub fn note_check_time(&mut self, ticks: u64) {
+        self.takeover.note_check_time(ticks);
+    }
+
     /// Fails with the last attempt's refusal if the storage lists the same files as it did then.
     pub fn note_listing(&mut self, is_unchanged: bool) -> Result<(), Error> {
         self.files_steady = self.attempts > 1 && is_unchanged;
@@ -174,7 +179,7 @@ impl Claimant {
             return Ok(());
         }
         if self.is_checking() {
-            self.takeover.note_tick_of_a_check();
+            self.note_check_time(1);
         }
         let idle = u64::from(!std::mem::take(&mut self.storage_worked));
         self.idle_ticks += idle;

@@ -78,8 +78,8 @@ impl Takeover {
     }
 
     /// After the fence only pauses count, or one slow load could leave the volume with no owner.
-    pub fn note_tick_of_a_check(&mut self) {
-        self.waited += u64::from(!self.has_fenced);
+    pub fn note_check_time(&mut self, ticks: u64) {
+        self.waited += if self.has_fenced { 0 } else { ticks };
     }
 
     /// The volume has had no owner since this boot's fence.

@@ -3,7 +3,9 @@ use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant};
 use tallyguard_protocol::record::VolumeState;
-use tallyguard_sdk::{Code, Error};
+use tallyguard_sdk::bare::Boot;
+use tallyguard_sdk::enclave::Dir;
+use tallyguard_sdk::{Code, Error, Options};
 
 #[test]
 fn a_wrong_disk_is_refused_with_its_reason_and_the_owner_goes_on() {
@@ -202,6 +204,29 @@ fn a_copy_that_lags_and_lacks_a_file_that_the_loader_needs_fences_nobody() {
     });
     assert!(refused.is_err());
     owner.confirm().unwrap();
+}
+
+#[test]
+fn the_loaders_time_counts_towards_the_wait_for_a_copy_that_lags() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    let follow = || {
+        site.copy("disk", "copy");
+        save(&owner, "note").unwrap();
+    };
+    (0..2).for_each(|_| follow());
+    let options = Options { timeout: Duration::from_secs(4), ..Options::default() };
+    let (dir, mut loads) = (Dir::at(site.dir("copy")).unwrap(), 0);
+    let boot = Boot::new(site.mesh.launch("notes"), dir, site.mesh.link(), options).unwrap();
+    let refused = boot.open(|head| {
+        loads += 1;
+        if loads == 1 {
+            std::thread::sleep(options.timeout);
+        }
+        follow();
+        Ok((head.verify(b"damaged")?, ()))
+    });
+    assert!(refused.is_err() && loads <= 16, "{loads} loads, in 16 attempts");
 }
 
 #[test]

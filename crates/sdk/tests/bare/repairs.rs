@@ -34,6 +34,52 @@ fn a_predecessors_append_over_zeros_stops_no_successor_but_lost_data_does() {
     }
 }
 
+#[test]
+fn a_predecessor_may_take_back_what_the_head_lacks_but_none_of_what_it_has() {
+    type Change = fn(&File) -> std::io::Result<()>;
+    let changes: [(Change, _); 4] = [
+        (|log| log.set_len(10), Ok(())),
+        (|log| log.write_all_at(b"other", 10), Ok(())),
+        (|log| log.set_len(9), Err(Code::Io)),
+        (|log| log.write_all_at(b"x", 9), Err(Code::Io)),
+    ];
+    for (case, (change, outcome)) in (0..8).flat_map(|case| changes.map(|it| (case, it))) {
+        let [has_marker, changes_in_the_boot, has_advanced] = [1, 2, 4].map(|bit| case & bit != 0);
+        let site = Site::new();
+        let old =
+            if has_marker { owner_beside_a_marker(&site) } else { site.open("disk").unwrap().0 };
+        let mut draft = old.draft().unwrap();
+        let mut log = draft.create("log").unwrap();
+        log.write_all(b"first").unwrap();
+        let born = draft.sync(b"").unwrap().advance().unwrap();
+        let mut append = |record| {
+            let mut draft = old.draft().unwrap();
+            log.write_all(record).unwrap();
+            draft.include(&log).unwrap();
+            draft.sync(b"").unwrap()
+        };
+        append(b"acked").advance().unwrap();
+        let acked = site.mesh.cell().volumes.clone();
+        let unacked = append(b"never");
+        if has_advanced {
+            // As if the advance were still on its way, and lost to the claim.
+            unacked.advance().unwrap();
+            site.mesh.cell().volumes = acked;
+        }
+
+        let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
+        let opened = boot.open(|head| {
+            head.open(born, "log")?;
+            Ok((head.verify(b"")?, changes_in_the_boot.then(|| change(&log)).transpose()?))
+        });
+        let (new, _) = opened.unwrap();
+        change(&log).unwrap();
+        // A boot beside a marker has replaced the log, which the predecessor then cannot reach.
+        let outcome = if has_marker && !changes_in_the_boot { Ok(()) } else { outcome };
+        assert_eq!(save(&new, "new").map(drop).map_err(|it| it.code()), outcome, "case {case}");
+    }
+}
+
 /// Boots while a copy brings the rest of the note, which the loader reads. If `is_lost`, the cache then
 /// drops some of the new bytes, before the 16 that a sync compares. Returns how the first write ends.
 fn write_on_a_growing_copy(site: &Site, is_sized: bool, is_lost: bool) -> Result<u64, Error> {

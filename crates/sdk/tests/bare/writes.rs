@@ -295,6 +295,25 @@ fn a_program_may_take_back_an_append_that_it_never_advanced_to() {
 }
 
 #[test]
+fn a_draft_may_read_a_file_that_it_has_not_finished() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    let mut draft = owner.draft().unwrap();
+    let file = draft.create("index").unwrap();
+    file.write_all_at(b"first try", 0).unwrap();
+    owner.open(draft.counter(), "index").unwrap();
+    file.set_len(0).unwrap();
+    file.write_all_at(b"other", 0).unwrap();
+    draft.sync(b"").unwrap().advance().unwrap();
+    file.write_all_at(b"x", 4).unwrap();
+    assert_eq!(
+        save(&owner, "lost").unwrap_err().code(),
+        Code::Io,
+        "it is checked from its sync on"
+    );
+}
+
+#[test]
 fn an_old_instance_that_removes_what_it_had_retired_does_not_stop_its_successor() {
     write_after_the_old_instance_has_removed_a_file(|_| ());
 }
