@@ -1,6 +1,6 @@
 # A change of voters waited out an outage, and closed the cell at its end
 
-Status: fixed
+Status: partly fixed (a recovery during a change still needs the new voters' logs)
 Found by: a tester of the core, with real processes
 
 **How it showed.** Of three voters, two could not sync, or one could not and one had stopped. A spare restarted meanwhile. When the disks
@@ -42,4 +42,5 @@ within its usual bounds, where one voter is swapped, lying hosts included.
 
 However, an offer lists the same two sets for such a log as for one whose tail holds `LeaveJoint`, and there the new voters' logs are
 needed. Telling them apart takes a new field in the signed offers, and a laxer rule for every founder and signer. With the probe, it would help
-only if the disks of a majority of the new voters are lost during the change itself.
+only if the disks of a majority of the new voters are lost during the change itself. The manual states that limit, and the plan is refused, so no
+wrong state opens. The test is `known_issue_a_recovery_during_a_change_of_voters_needs_most_of_the_new_voters_logs_too` in `crates/mesh/tests/cell/voter_stops.rs`.

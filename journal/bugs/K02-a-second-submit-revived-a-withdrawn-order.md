@@ -18,4 +18,4 @@ through. A file that is pending already stays. And if the order was carried out 
 **Tests.** `crates/cli/tests/cluster/recovery/spent_orders.rs`.
 
 **Cost.** An empty file for each such refusal. A directory that never saw the withdrawal or the refusal cannot know of it while the cell is closed,
-and makes the order pending, as it must for a valid one.
+and makes the order pending, as it must for a valid one. The recovery then finds it out: see [K08](K08-a-recovery-carried-out-an-order-withdrawn-elsewhere.md).

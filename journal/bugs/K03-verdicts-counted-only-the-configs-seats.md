@@ -1,6 +1,6 @@
 # `recover halt` and `status` counted only the config's seats
 
-Status: fixed
+Status: partly fixed
 Found by: a tester of the operator's tools
 
 **How it showed.** From a directory that lacked two voters, `recover halt` exited 0 while the cell acked writes. From one whose seats had all
@@ -19,3 +19,6 @@ in `crates/ops/src/status/tests.rs`.
 **Cost.** One host that makes up seats turns `CLOSED` into `OUT OF REACH`, and a halt's exit 0 into 3. Neither stops a recovery.
 
 **What no tool can see.** If the removed machines have the old config too, their nodes reach no member, and answer just as after a power cut.
+`status` then calls a serving cell closed. No fix is possible from those answers, since it must say so after a real power cut. Nor may their disks decide, which can be old.
+It takes a config with none of the cell's seats, and removed nodes that were started again. The test is
+`known_issue_a_config_with_only_removed_seats_whose_nodes_run_shows_a_serving_cell_as_closed`, in the same `halts.rs`.

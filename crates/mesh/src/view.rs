@@ -8,7 +8,7 @@ use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::status::{CellView, Condition, SeatState, SeatView};
 
 /// What a live member is to its seat. A new voter is still joining until its change of voters is
-/// complete, since the cell may need the old voters' majority until then.
+/// complete, since the cell may need the old voters' majority until then. So an old one is no spare yet.
 pub(crate) fn role(
     member: MemberId,
     membership: &Membership,
@@ -20,6 +20,10 @@ pub(crate) fn role(
         {
             SeatState::Voter
         }
+        Some(holder) if membership.is_outgoing(holder.seat) => match membership.votes(member) {
+            true => SeatState::Voter,
+            false => SeatState::Joining,
+        },
         Some(holder) if membership.voter_of(holder.seat).is_none() => SeatState::Spare,
         _ => SeatState::Joining,
     }

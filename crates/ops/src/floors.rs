@@ -8,7 +8,7 @@ use crate::leader::Leader;
 use crate::names::Names;
 use crate::register::{Register, RegisterEntry};
 use crate::waiting::retry;
-use crate::{MeshDir, gaps, invalid};
+use crate::{MeshDir, gaps, invalid, submitted};
 use anyhow::{Context, Result};
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
@@ -110,6 +110,9 @@ pub(crate) fn of_other_cells(
             Some(_) => gaps::review_unless_down(other, timeout)?,
             None => Some(retry(timeout, ask).context("a new cell needs every cell's floors")?),
         };
+        if let Some(review) = &review {
+            submitted::check_view(other, &review.view)?;
+        }
         fleet.raise_to(&recorded.unwrap_or_default());
         fleet.raise_to(&review.map(|review| FloorLevels::from(&review.view)).unwrap_or_default());
     }

@@ -62,6 +62,7 @@ mod seat_line;
 pub mod siblings;
 pub mod signing;
 pub mod status;
+mod submitted;
 pub mod supervisor;
 pub mod toml_text;
 pub mod unanswered;

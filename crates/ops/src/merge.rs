@@ -16,7 +16,9 @@ use crate::mesh_dir::{AUTHORITY, CELLS, CONFIG, MACHINES};
 use crate::names::Names;
 use crate::receipts::Receipts;
 use crate::register::Register;
-use crate::{Invalid, MeshDir, directory, elders, floor_records, floors, gaps, invalid, main_key};
+use crate::{
+    Invalid, MeshDir, directory, elders, floor_records, floors, gaps, invalid, main_key, submitted,
+};
 use anyhow::{Context, Result};
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -284,8 +286,15 @@ impl Merge {
         self.unsigned_floors.extend(commands.iter().map(|it| floors::command(it, ours, &names)));
         if let count @ 1.. = own.orders_to_reach(&all).len() {
             let what = format!("{count} floors and revocations of cell {}", ours.name);
-            let cell = ours.clone();
-            self.take(what, move || floor_records::record(&cell, &all));
+            let (cell, notes) = (ours.clone(), submitted::of_cell(theirs)?);
+            self.take(what, move || {
+                for (_, order) in &notes {
+                    if let Some((_, file)) = floor_records::file_for(&cell, &order.action) {
+                        submitted::note(&cell, &file, order)?;
+                    }
+                }
+                floor_records::record(&cell, &all)
+            });
         }
         Ok(())
     }

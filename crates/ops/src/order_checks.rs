@@ -57,7 +57,7 @@ pub(crate) fn reason_to_wait(action: &Action, view: &CellView) -> Option<String>
         .then(|| {
             let trouble = match seats_that(view, |seen| seen.state == SeatState::Down) {
                 down if down.is_empty() => {
-                    "one is joining or falling behind, or has a cut link".into()
+                    "one is joining or falling behind, or has a slow disk or a cut link".into()
                 }
                 down => format!("seats {down:?} are down"),
             };

@@ -4,15 +4,15 @@
 use crate::cell::Cell;
 use crate::document::{Document, create_dir, exists, parent, replace_file, sync_parent};
 use crate::file_lock::FileLock;
-use crate::floor_records;
 use crate::order_checks::NotSent;
 use crate::receipts::Receipts;
+use crate::{floor_records, submitted};
 use anyhow::{Context, Result};
 use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use tallyguard_protocol::ids::Hash;
-use tallyguard_protocol::order::{Action, OrderRefused, SignedOrder};
+use tallyguard_protocol::order::{Action, Order, OrderRefused, SignedOrder};
 
 /// Runs `give`, which gives `cell` the order. If that is a floor, only a refusal takes it out of the
 /// mesh directory again.
@@ -21,7 +21,11 @@ pub(crate) fn around<T>(
     action: &Action,
     give: impl FnOnce() -> Result<T>,
 ) -> Result<T> {
-    match PendingFloor::write(cell, action)? {
+    while_pending(PendingFloor::write(cell, action, None)?, give)
+}
+
+fn while_pending<T>(pending: Option<PendingFloor>, give: impl FnOnce() -> Result<T>) -> Result<T> {
+    match pending {
         Some(pending) => give().map_err(|error| pending.settle(error)),
         None => give(),
     }
@@ -46,7 +50,7 @@ pub(crate) fn around_signed<T>(
             "the order's number is used or it has been refused, so it is NOT pending in this \
              directory. If you still want its effect, give a new order",
         ),
-        false => around(cell, &order.action, give),
+        false => while_pending(PendingFloor::write(cell, &order.action, Some(order))?, give),
     };
     let is_for_good = |why: &OrderRefused| {
         *why == OrderRefused::SignerRetired || why.is_final_for(order.sequence)
@@ -66,10 +70,19 @@ struct PendingFloor {
 }
 
 impl PendingFloor {
-    fn write(cell: &Cell, action: &Action) -> Result<Option<Self>> {
+    fn write(
+        cell: &Cell,
+        action: &Action,
+        signed_elsewhere: Option<&Order>,
+    ) -> Result<Option<Self>> {
         let Some((floor, path)) = floor_records::file_for(cell, action) else { return Ok(None) };
         let _lock = lock_dir_of(&path)?;
         let is_new = !exists(&path)?;
+        match signed_elsewhere {
+            Some(order) => submitted::note(cell, &path, order)?,
+            None if is_new => submitted::forget(cell, &path)?,
+            None => {}
+        }
         floor_records::record(cell, &floor)?;
         floor.replace(&path)?;
         let created = is_new.then(|| File::open(&path)).transpose();

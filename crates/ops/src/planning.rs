@@ -5,7 +5,7 @@ use crate::document::Document;
 use crate::founding::enrolled_seat;
 use crate::hearsay::Hearsay;
 use crate::waiting::{in_parallel, retry};
-use crate::{MeshDir, directory, floor_records, latest, unavailable};
+use crate::{MeshDir, directory, floor_records, latest, submitted, unavailable};
 use anyhow::Result;
 use serde::Serialize;
 use std::collections::BTreeSet;
@@ -73,6 +73,9 @@ pub fn draft(
 ) -> Result<Survey> {
     let (directory, source) = take_up_source(cell, options.waiver, dry_run)?;
     let survey = survey(cell, &directory, &source, options, timeout);
+    if let Ok(plan) = &survey.plan {
+        submitted::check_plan(cell, plan)?;
+    }
     match &survey.plan {
         _ if dry_run && source.id() != cell.charter()?.id() => {}
         Ok(_) if dry_run => {}
@@ -114,6 +117,7 @@ pub fn redraft_with_more_logs(
     let survey = survey(cell, &directory, &old, &options, timeout);
     match &survey.plan {
         Ok(plan) if machines(plan).is_superset(&read) && machines(plan) != read => {
+            submitted::check_plan(cell, plan)?;
             plan.replace(&cell.proposal_path()).map(|()| Some(survey))
         }
         Err(DraftError::LaterLogLeftOut(_)) => Ok(Some(survey)),

@@ -4,6 +4,7 @@ use crate::error::SuccessionError;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::ops::Deref;
+use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::founding::{
     Cargo, Charter, LogPart, LogReport, LoggedFloors, Offer, ReportedOffer, floors_in_logs, redraft,
 };
@@ -87,14 +88,19 @@ impl Proposal {
         Ok(CheckedProposal(self))
     }
 
-    fn check_logged_floors(&self) -> Result<(), SuccessionError> {
+    /// The floors that a plan has from its logs, whatever the mesh directory added.
+    pub fn floors_in_logs(&self) -> Result<FloorLevels, SuccessionError> {
         let mut reported = Vec::new();
         for (at, offer) in self.offers.iter().enumerate() {
             let report = self.reports.get(at).ok_or(SuccessionError::LacksLoggedFloors)?;
             let report = report.verify(offer.token.unverified().key.signing)?;
             reported.push(ReportedOffer { offer, report });
         }
-        match self.charter.floors().cover(&floors_in_logs(&reported, &self.cleared)) {
+        Ok(floors_in_logs(&reported, &self.cleared))
+    }
+
+    fn check_logged_floors(&self) -> Result<(), SuccessionError> {
+        match self.charter.floors().cover(&self.floors_in_logs()?) {
             true => Ok(()),
             false => Err(SuccessionError::LacksLoggedFloors),
         }

@@ -4,6 +4,7 @@ use crate::harness::Cell;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::{MachineTag, MemberId};
 use tallyguard_protocol::order::{Action, Order, OrderRefused};
+use tallyguard_protocol::status::SeatState;
 
 fn revoke(cell: &mut Cell, member: MemberId) -> Action {
     Action::RevokeMachine(MachineTag::new(cell.node(member).peer.machine))
@@ -119,7 +120,17 @@ fn a_revocation_waits_until_the_cell_no_longer_depends_on_a_permitted_voter() {
 
 #[test]
 fn an_outgoing_voter_is_told_that_it_needs_no_permit_only_once_the_change_has_ended() {
-    let mut cell = Cell::found(3, 1);
+    ask_for_an_outgoing_voters_permit(Cell::found(3, 1));
+}
+
+/// Every member must sign the same refusal, and those of release 0.3 know only that one.
+#[test]
+#[should_panic(expected = "left: Err(NotAVoter(0))")]
+fn known_issue_below_level_4_an_outgoing_voter_is_told_that_it_needs_no_permit() {
+    ask_for_an_outgoing_voters_permit(Cell::found_at(3, 3, 1));
+}
+
+fn ask_for_an_outgoing_voters_permit(mut cell: Cell) {
     // The spare is in that seat's zone.
     let seat = 0;
     cell.give(Action::RemoveSeat(seat));
@@ -148,4 +159,41 @@ fn a_voter_whose_removal_is_pending_says_that_it_would_not_come_back() {
     let restarted = cell.join(seat, 1);
     cell.run(1000);
     assert!(cell.node(restarted).node.status().view.is_none());
+}
+
+#[test]
+fn no_node_calls_an_outgoing_voter_a_spare() {
+    let mut cell = Cell::found(3, 1);
+    let (seat, leaving) = (0, cell.on_seat(0));
+    cell.give(Action::RemoveSeat(seat));
+    let mut own_states = Vec::new();
+    for _ in 0..500 {
+        cell.run(1);
+        for member in cell.members() {
+            let status = cell.node(member).node.status();
+            let Some(view) = status.view.filter(|view| view.swap_is_open) else { continue };
+            assert_ne!(view.seats[usize::from(seat)].state, SeatState::Spare);
+            own_states.extend((member == leaving).then_some(status.state));
+        }
+    }
+    own_states.dedup();
+    assert_eq!(own_states, [SeatState::Voter]);
+}
+
+/// The change has only just reached a log, so the old voters have acked everything so far.
+#[test]
+#[should_panic(expected = "TooFewLogs")]
+fn known_issue_a_recovery_during_a_change_of_voters_needs_most_of_the_new_voters_logs_too() {
+    let mut cell = Cell::found(3, 2);
+    cell.written_volume("a");
+    let members = [0, 1, 2, 3, 4].map(|seat| cell.on_seat(seat));
+    cell.give(Action::SetVoters(5));
+    let has_begun = (0..2000).any(|_| {
+        cell.run(1);
+        let is_joint = |&it| cell.log_of(it).unwrap().unwrap().summary().voter_sets.len() > 1;
+        members[..2].iter().any(is_joint)
+    });
+    assert!(has_begun);
+    members[2..].iter().for_each(|&lost| cell.disk_of(lost).clear());
+    cell.recover(&[0, 1, 2, 3, 4]).unwrap();
 }

@@ -216,6 +216,7 @@ fn summarise(
     answers: &[Option<NodeStatus>],
     silent: usize,
 ) -> CellStatus {
+    let answers = &with_slow_disks_as_open(id, answers);
     let unlisted = UnlistedSeats::shown_by(cell, id, answers.iter().flatten());
     let unasked = if unlisted.is_led_elsewhere { LEAST_MAJORITY } else { unlisted.seats.len() };
     let (views, silent) = (NodeViews::new(cell, id, answers, unasked), silent + unasked);
@@ -290,6 +291,27 @@ fn summarise(
         view,
         nodes,
     }
+}
+
+/// A node finds the disks stalled once writes wait a second, which a queue on a slow disk does too.
+/// But while most voters report no fault, their disks keep finishing writes, and the cell serves.
+fn with_slow_disks_as_open(
+    id: Option<CellId>,
+    answers: &[Option<NodeStatus>],
+) -> Vec<Option<NodeStatus>> {
+    let takes_writes = |node: &&NodeStatus| {
+        (node.cell, node.state, node.disk) == (id, SeatState::Voter, None)
+            && matches!(node.condition, Condition::Open | Condition::DisksStalled)
+    };
+    let writing = answers.iter().flatten().filter(takes_writes).count();
+    let is_enough = |view: &CellView| !view.swap_is_open && 2 * writing > view.voters.into();
+    let mut answers = answers.to_vec();
+    for node in answers.iter_mut().flatten() {
+        if node.condition == Condition::DisksStalled && node.view.as_ref().is_some_and(is_enough) {
+            node.condition = Condition::Open;
+        }
+    }
+    answers
 }
 
 fn why_closed(id: Option<CellId>, answers: &[Option<NodeStatus>], silent: usize) -> Condition {
@@ -435,11 +457,9 @@ impl CellStatus {
         ];
         match troubles.into_iter().find(|(seats, _)| !seats.is_empty()) {
             Some((seats, trouble)) => format!("seats {seats:?} {trouble}"),
-            None => {
-                "a voter is behind or does not answer here, the voters are changing, or the config \
-                 lacks a voter's seat"
-                    .into()
-            }
+            None => "a voter is behind, has a slow disk or does not answer here, the voters are \
+                 changing, or the config lacks a voter's seat"
+                .into(),
         }
     }
 

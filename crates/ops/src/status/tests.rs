@@ -240,3 +240,22 @@ fn seats_that_the_config_lacks_may_be_a_majority_unless_they_are_on_their_way_ou
     assert_eq!(beside(&[3], false, Condition::NoMajority).verdict, CellVerdict::Closed);
     assert_eq!(beside(&[3, 4], true, Condition::NoMajority).verdict, CellVerdict::Closed);
 }
+
+/// Under load a write waits for several syncs, so disks that all take writes can seem to stall.
+#[test]
+fn a_cell_whose_disks_are_only_slow_is_not_called_closed() {
+    use CellVerdict::{Closed, Degraded};
+    for (hung, verdict) in [(0, Degraded), (1, Degraded), (2, Closed), (3, Closed)] {
+        let cell = summary_of([0, 1, 2].map(|seat| {
+            let mut node = answer(seat, [SeatState::Voter; 3])?;
+            (node.condition, node.disk) =
+                (Condition::DisksStalled, (seat < hung).then_some(DiskFault::Hung));
+            let view = node.view.as_mut()?;
+            (view.healthy, view.failures_tolerated) = (false, 0);
+            Some(node)
+        }));
+        assert_eq!((cell.verdict, cell.open), (verdict, verdict == Degraded), "{hung}");
+        assert_eq!((cell.healthy, cell.failures_tolerated), (false, 0));
+        assert!(cell.trouble().contains("disk"), "{}", cell.trouble());
+    }
+}

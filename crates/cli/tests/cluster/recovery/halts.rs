@@ -184,3 +184,40 @@ fn nodes_with_no_state_that_hear_of_a_leader_do_not_show_that_the_cell_has_stopp
         mesh.operator(command).fails(3, "hear of a leader");
     }
 }
+
+/// Their nodes reach no member, so they answer just as after a power cut.
+#[test]
+#[should_panic(expected = "called closed")]
+fn known_issue_a_config_with_only_removed_seats_whose_nodes_run_shows_a_serving_cell_as_closed() {
+    let mesh = Local::start(|it| {
+        it.cells = vec![CellPlan::new(3, 3)];
+        // The new seats do not dial the old ones, as once those have left their configs.
+        it.detour = Some(std::sync::Arc::new(|from, to, peer| match from >= 3 && to < 3 {
+            true => ([127, 0, 0, 1], 1).into(),
+            false => peer,
+        }));
+    });
+    mesh.healthy();
+    for seat in 0..3 {
+        mesh.operator(&format!("order remove-seat {seat} --timeout 120")).ok();
+        mesh.nodes()[seat].kill();
+    }
+    let path = mesh.dir.join("tallyguard.toml");
+    let config = fs::read_to_string(&path).unwrap();
+    let (first_new, _) = config.match_indices("[[cell.seat]]").nth(3).unwrap();
+    fs::write(&path, &config[..first_new]).unwrap();
+    mesh.local.nodes()[..3].iter().for_each(|node| node.start().unwrap());
+    eventually("the removed nodes hear each other", || {
+        let has_restarted = |node: &tallyguard_ops::local::LocalNode| {
+            node.status(TIMEOUT).is_ok_and(|it| it.condition == Condition::MajorityRestarted)
+        };
+        mesh.local.nodes()[..3].iter().all(has_restarted).then_some(())
+    });
+    eventually("the cell serves", || {
+        mesh.local.nodes()[3].status(TIMEOUT).ok().filter(|it| it.condition == Condition::Open)
+    });
+    let verdict = eventually("the nodes answer", || {
+        Some(mesh.status()["cells"][0]["verdict"].clone()).filter(|it| it != "out_of_reach")
+    });
+    assert_ne!(verdict, "closed", "a serving cell is called closed");
+}

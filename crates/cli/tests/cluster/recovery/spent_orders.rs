@@ -72,3 +72,68 @@ fn nor_one_whose_number_a_serving_cell_has_forgotten() {
     assert_eq!(mesh.revocations_on_file(), 0);
     submitted.fails(1, "out of sequence");
 }
+
+/// Order 1 is withdrawn from elsewhere, and the cell loses its power.
+fn withdrawn_unseen() -> Local {
+    let mesh = three_nodes();
+    (1..=2).for_each(|sequence| mesh.sign_a_revocation(sequence));
+    mesh.use_numbers_elsewhere(1);
+    mesh.cut_power();
+    mesh
+}
+
+impl Local {
+    fn submit_in_an_outage(&self, sequence: u64) {
+        let submit = format!("order submit {sequence}.order --timeout 0.1");
+        self.operator(&submit).fails(3, "only pending");
+    }
+
+    /// Deletes the file that `refusal` names after the words `choice`.
+    fn choose(&self, refusal: &str, choice: &str) {
+        let (_, rest) = refusal.split_once(&format!("{choice}, delete \"")).unwrap();
+        std::fs::remove_file(rest.split_once('"').unwrap().0).unwrap();
+    }
+
+    fn revocations_in_force(&self) -> usize {
+        self.status()["cells"][0]["view"]["revoked_machines"].as_array().unwrap().len()
+    }
+}
+
+#[test]
+fn a_recovery_carries_out_an_order_that_was_withdrawn_elsewhere_only_if_told_to() {
+    for (choice, revoked) in [("leave it out", 0), ("all the same", 1)] {
+        let mesh = withdrawn_unseen();
+        mesh.submit_in_an_outage(1);
+        let refusal = mesh.plan().fails(2, "has used its number").stderr;
+        assert_eq!(mesh.revocations_on_file(), 1);
+        mesh.choose(&refusal, choice);
+        mesh.operator("recover plan").ok();
+        mesh.sign_and_apply();
+        assert_eq!(mesh.revocations_in_force(), revoked);
+    }
+}
+
+#[test]
+fn nor_does_it_carry_out_one_that_is_submitted_after_the_confirmation() {
+    let mesh = withdrawn_unseen();
+    mesh.plan().ok();
+    [1, 3].into_iter().for_each(|root| drop(mesh.sign_plan(root).ok()));
+    assert_eq!(mesh.apply().code, Some(6));
+    [1, 3].into_iter().for_each(|root| drop(mesh.confirm(root).ok()));
+    mesh.submit_in_an_outage(1);
+    let refusal = mesh.apply().fails(2, "has used its number").stderr;
+    mesh.choose(&refusal, "leave it out");
+    mesh.apply().ok();
+    assert_eq!(mesh.revocations_in_force(), 0);
+}
+
+#[test]
+fn a_valid_order_for_the_same_revocation_is_carried_out_with_no_question() {
+    for sequences in [[1, 2], [2, 1]] {
+        let mesh = withdrawn_unseen();
+        sequences.into_iter().for_each(|sequence| mesh.submit_in_an_outage(sequence));
+        mesh.plan().ok();
+        mesh.sign_and_apply();
+        assert_eq!(mesh.revocations_in_force(), 1);
+    }
+}

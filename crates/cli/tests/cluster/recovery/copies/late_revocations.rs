@@ -69,3 +69,23 @@ fn and_so_it_does_from_a_merged_directory() {
     ));
     assert_eq!(floors_of_second(&mut operator), (1, 1));
 }
+
+#[test]
+fn a_new_cell_does_not_take_a_withdrawn_revocation_unasked_even_from_a_merged_directory() {
+    let mut operator = set_up();
+    operator.enrol("host-2");
+    operator.shell(
+        r#"cp -r mesh old
+        tallyguard order revoke-machine host-2 --yes --sequence "$(tallyguard order next)" --out void
+        tallyguard order withdraw
+        sed -i -E 's/^(client = "127.0.0.[123]):[0-9]+"/\1:1"/' old/tallyguard.toml"#,
+    );
+    let submit = format!("tallyguard order submit void --timeout 0.1 {LAPTOP}");
+    fails(&mut operator, &submit, 3, "only pending");
+    operator.shell("cp mesh/tallyguard.toml old; tallyguard config merge old --trust --yes");
+    operator.list_second_cell();
+    let page = blocks(RUNBOOKS, "Add a cell");
+    operator.shell(page[0].split_once("tallyguard cell propose").unwrap().0);
+    fails(&mut operator, "tallyguard cell propose --cell second", 2, "has used its number");
+    operator.shell("rm mesh/cells/main/floors/revoke*; tallyguard cell propose --cell second");
+}
