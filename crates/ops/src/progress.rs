@@ -6,8 +6,8 @@ use crate::recovery::Statuses;
 use crate::{directory, unavailable};
 use anyhow::Result;
 use std::time::Duration;
-use tallyguard_protocol::founding::Charter;
-use tallyguard_protocol::ids::{CellId, SeatId};
+use tallyguard_protocol::founding::{Charter, OperatorRecords};
+use tallyguard_protocol::ids::{CellId, MemberId, SeatId};
 use tallyguard_succession::{CellDirectory, Proposal, SuccessionError};
 
 /// How long a cell is given to show that it serves.
@@ -28,13 +28,22 @@ pub enum NextStep {
 /// A plan on file is kept only if it leaves out the seats in `without`, and has any `waiver` asked for.
 pub fn next_step(cell: &Cell, without: &[SeatId], waiver: bool) -> Result<NextStep> {
     let (directory, current) = (directory::read(cell)?, cell.verified_charter()?);
-    let nodes = Statuses::ask(cell);
+    let mut nodes = Statuses::ask(cell);
     let proposal = directory.proposal.as_ref();
-    if let Some(proposal) = proposal.filter(|it| is_as_asked(&it.charter, without, waiver))
-        && (has_its_launches(proposal, &nodes) || has_opened(cell, &proposal.charter, &nodes))
+    if let Some(proposal) = proposal.filter(|it| is_as_asked(cell, it, without, waiver))
         && let Some(step) = step_for(&directory, proposal)
     {
-        return Ok(step);
+        let can_go_on = |nodes: &Statuses| {
+            has_its_launches(proposal, |member| nodes.runs(member))
+                || has_opened(cell, &proposal.charter, nodes)
+        };
+        if can_go_on(&nodes) {
+            return Ok(step);
+        }
+        nodes = Statuses::ask_patiently(cell);
+        if can_go_on(&nodes) {
+            return Ok(step);
+        }
     }
     let mut members = nodes.members_of(current.id());
     if members.is_empty() {
@@ -63,23 +72,52 @@ pub fn next_step(cell: &Cell, without: &[SeatId], waiver: bool) -> Result<NextSt
     Ok(if members.is_empty() { NextStep::Plan } else { NextStep::Halt(members) })
 }
 
-fn is_as_asked(charter: &Charter, without: &[SeatId], waiver: bool) -> bool {
-    let Some(plan) = charter.body.recovery.as_ref().and_then(|plan| plan.detail.as_ref()) else {
-        return false;
+/// The step for the plan on file, if that will do in place of `fresh`. Its nodes may have given no
+/// status, and have made offers since.
+pub fn step_instead_of(cell: &Cell, fresh: &Proposal) -> Result<Option<NextStep>> {
+    let directory = directory::read(cell)?;
+    let without = Vec::from_iter(records_in(fresh).iter().flat_map(|it| &it.without).copied());
+    let has_offered =
+        |member| fresh.offers.iter().any(|it| it.token.unverified().key.member_id() == member);
+    let will_do = |saved: &&Proposal| {
+        is_as_asked(cell, saved, &without, fresh.charter.has_waiver())
+            && has_its_launches(saved, has_offered)
     };
-    without.iter().all(|seat| plan.operator.without.contains(seat))
-        && (charter.has_waiver() || !waiver)
+    Ok(directory.proposal.as_ref().filter(will_do).and_then(|saved| step_for(&directory, saved)))
+}
+
+/// How many roots have signed the plan on file, if there is one.
+pub fn signatures_on_file(cell: &Cell) -> Result<Option<usize>> {
+    let count = |it: Proposal| it.charter.certificate.count_signers(&cell.authority.roots);
+    Ok(directory::read(cell)?.proposal.map(count))
+}
+
+fn records_in(proposal: &Proposal) -> Option<&OperatorRecords> {
+    Some(&proposal.charter.body.recovery.as_ref()?.detail.as_ref()?.operator)
+}
+
+fn is_as_asked(cell: &Cell, proposal: &Proposal, without: &[SeatId], waiver: bool) -> bool {
+    let Some(records) = records_in(proposal) else { return false };
+    let logs = || proposal.offers.iter().flat_map(|offer| &offer.statement.unverified().logs);
+    // A plan does not list a seat that had been removed, since it has no part anyway.
+    let was_removed = |id: SeatId| {
+        logs().flat_map(|log| &log.detail).any(|log| log.retired.contains(&id))
+            && records.seats.iter().all(|seat| seat.id != id)
+            && cell.seat(id).is_err()
+    };
+    without.iter().all(|&seat| records.without.contains(&seat) || was_removed(seat))
+        && (proposal.charter.has_waiver() || !waiver)
 }
 
 /// Whether the launches that a plan needs still run: all that it reads tips from, and a majority.
-fn has_its_launches(proposal: &Proposal, nodes: &Statuses) -> bool {
+fn has_its_launches(proposal: &Proposal, runs: impl Fn(MemberId) -> bool) -> bool {
     let body = &proposal.charter.body;
     let plan = body.recovery.iter().flat_map(|plan| &plan.detail);
     let readers = plan.flat_map(|plan| &plan.tips).map(|&(reader, _)| reader);
     let mut needed =
         readers.filter(|&it| !proposal.carries_logs_of(it)).chain([body.bootstrap_node]);
-    let founders = body.founders.iter().filter(|founder| nodes.runs(founder.member)).count();
-    2 * founders > body.founders.len() && needed.all(|member| nodes.runs(member))
+    let founders = body.founders.iter().filter(|founder| runs(founder.member)).count();
+    2 * founders > body.founders.len() && needed.all(runs)
 }
 
 fn has_opened(cell: &Cell, plan: &Charter, nodes: &Statuses) -> bool {

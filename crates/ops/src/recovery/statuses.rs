@@ -21,6 +21,11 @@ impl Statuses {
         Self::of(cell.ask_all(&AdminRequest::Status, ANSWER_TIMEOUT))
     }
 
+    /// For a caller that must not take even one slow node for one that has gone.
+    pub fn ask_patiently(cell: &Cell) -> Self {
+        Self::of(cell.ask_all(&AdminRequest::Status, latest::SLOW_LINK))
+    }
+
     /// For a caller that must not take a slow cell for one that is down.
     pub fn ask_even_if_slow(cell: &Cell) -> Self {
         Self::of(latest::ask_even_if_slow(cell, &AdminRequest::Status, |_| false))

@@ -15,13 +15,24 @@ use tallyguard_protocol::founding::{Charter, DraftError};
 use tallyguard_serve::logging;
 
 pub fn run(args: &Args, mesh: &MeshDir, cell: &Cell, output: OutputMode) -> Result<()> {
-    let timeout = args.timeout.timeout;
     let step = progress::next_step(cell, &args.plan.without, args.plan.waiver)?;
+    take(step, args, mesh, cell, output)
+}
+
+fn take(
+    step: NextStep,
+    args: &Args,
+    mesh: &MeshDir,
+    cell: &Cell,
+    output: OutputMode,
+) -> Result<()> {
+    let (timeout, on_file) = (args.timeout.timeout, progress::signatures_on_file(cell)?);
     if matches!(step, NextStep::SignPlan(_) | NextStep::Apply)
         && let Some(survey) =
             planning::redraft_with_more_logs(mesh, cell, args.plan.accept_damage, timeout)?
     {
         logging::say(format_args!("The saved plan lacks the logs of a seat that now offers them."));
+        announce_void_signatures(on_file, &survey);
         return present(cell, &survey, output);
     }
     match step {
@@ -53,13 +64,34 @@ pub fn run(args: &Args, mesh: &MeshDir, cell: &Cell, output: OutputMode) -> Resu
             if plan::take_up_source(cell, &args.plan, false)? {
                 return run(args, mesh, cell, output);
             }
-            present(cell, &plan::draft(mesh, cell, &args.plan, false, timeout)?, output)
+            if on_file.is_some() {
+                let trial = plan::draft(mesh, cell, &args.plan, true, timeout)?;
+                match &trial.plan {
+                    Ok(fresh) if let Some(step) = progress::step_instead_of(cell, fresh)? => {
+                        return take(step, args, mesh, cell, output);
+                    }
+                    Err(_) if trial.opened.is_none() => return present(cell, &trial, output),
+                    _ => {}
+                }
+            }
+            let survey = plan::draft(mesh, cell, &args.plan, false, timeout)?;
+            announce_void_signatures(on_file, &survey);
+            present(cell, &survey, output)
         }
         NextStep::SignPlan(charter) => ask_for_signatures(cell, &charter, output),
         NextStep::Apply => {
             let installed = install::install(mesh, cell, &args.signer.path(mesh)?, timeout)?;
             print_installed(cell, &installed, output)
         }
+    }
+}
+
+fn announce_void_signatures(on_file: Option<usize>, survey: &Survey) {
+    if on_file > Some(0) && survey.plan.is_ok() {
+        logging::say(format_args!(
+            "The saved plan no longer fits the flags, the nodes that run or the mesh directory. It \
+             has been replaced, and its signatures are void."
+        ));
     }
 }
 

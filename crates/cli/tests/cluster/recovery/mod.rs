@@ -9,6 +9,7 @@ mod floors;
 mod following;
 mod halts;
 mod holders;
+mod kept_plans;
 mod links;
 mod logs;
 mod moves;
