@@ -16,6 +16,14 @@ impl<T> Node<T> {
         self.stage.cell().map_or((0, 0), |(_, state)| (state.term, state.index))
     }
 
+    /// The voters, spares and joiners as of that entry.
+    pub fn members(&self) -> impl Iterator<Item = MemberId> {
+        self.stage
+            .cell()
+            .into_iter()
+            .flat_map(|(_, state)| state.membership.members.keys().copied())
+    }
+
     /// The voters as of that entry, and during a change of voters the outgoing voters too.
     pub fn voter_sets(&self) -> impl Iterator<Item = &BTreeSet<MemberId>> {
         self.stage.cell().into_iter().flat_map(|(_, state)| state.membership.voter_sets())

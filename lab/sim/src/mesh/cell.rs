@@ -158,6 +158,13 @@ impl World {
             && matches!(&self.voter_sets(cell, |_| true)[..], [voters] if voters.iter().all(|voter| self.is_alive(cell, voter.member)))
     }
 
+    /// A view hides a joiner on a voter's seat. One that has just died may still be given the vote.
+    pub fn has_a_dead_member(&self, cell: usize) -> bool {
+        let mut members =
+            self.leader(cell).into_iter().flat_map(|id| self.nodes[id].running().members());
+        members.any(|member| !self.is_alive(cell, member))
+    }
+
     /// Whether half of some set of voters is dead or revoked. Only then may a cell stay closed.
     /// A learner may know that a set no longer counts, but it cannot tell the voters so.
     pub fn has_lost_majority(&self, cell: usize) -> bool {
