@@ -1,6 +1,6 @@
 # A fenced instance is told of its old schema by SQLite's errors
 
-Status: open
+Status: partly fixed
 
 Found by: a tester of the clients
 
@@ -11,10 +11,15 @@ nothing is written. It breaks P65.
 
 **Cause.** SQLite prepares from its copy of the schema. It checks that against the file for only some errors, and takes no lock for that if it has one.
 
-**Why it is open.** The VFS cannot fix it. For such an error SQLite need call neither the file, nor the trace, the progress handler or the authorizer, and a C
-program reads the message straight from SQLite.
+**Fix.** After a `SQLITE_ERROR` with no cause, `tallyguard.Connection` and its cursors run `SELECT 1`. If the volume refuses that, they raise the refusal in its place.
+That happens inside the batch of a script, so it tells of earlier commits. Closures, `Pipelined` and so the sample `sql` already held back every error until
+their confirmation.
 
-**Not built.** Confirming after each such error in `tallyguard.Connection`, which would cover one class of one language. Python cannot tell an error of
-preparing from one of running, so the cause would say "nothing was done" of a statement that had failed halfway.
+**Tests.** `test_a_fenced_instance_tells_nothing_of_its_schema` and `test_an_error_that_cannot_be_confirmed_tells_of_the_calls_earlier_commits`, in
+`bindings/tests/sqlite/test_failures.py`.
 
-**Test.** `test_known_issue_a_fenced_instance_tells_nothing_of_its_schema`, in `bindings/tests/sqlite/test_failures.py`.
+**Cost.** A round trip for each such error. Python cannot tell an error of preparing from one of running, so in an outage both give way to `unavailable`.
+
+**Still open.** A plain statement in C, on a `rusqlite::Connection`, or on a Python connection of another class. No fix is possible there. For such an error SQLite need call
+neither the file, nor the trace, the progress handler or the authorizer, and the program gets the message straight from SQLite or `rusqlite`. The conversion to
+`tallyguard_sqlite::Error` is given no connection. `test_known_issue_nor_does_it_through_a_plain_connection` shows it, and is expected to fail.

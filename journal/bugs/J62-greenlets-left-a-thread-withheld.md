@@ -9,16 +9,14 @@ and one was lost in an outage. While one body waited, other greenlets' commits d
 
 **Cause.** The work of a withheld call is kept for each thread, and each call put back what it had found, as if calls always nested.
 
-**Fix.** A call takes out its own work, wherever that is. At each switch of greenlets, Python calls the new `tg_sqlite_stop_withholding`.
-Every body in progress then goes on as plain code, and still confirms what it had done. If a call ends under a later one that was not
-stopped, it fails in doubt and stops them all.
+**Fix.** A call takes out its own work, wherever that is. A process with coroutines calls the new `tg_sqlite_stop_withholding`, as Python does when
+greenlet is loaded. If a call ends under a later one without that, it fails in doubt and stops all withholding.
 
-**Tests.** `bindings/tests/sqlite/test_greenlets.py`, and those in `crates/vfs/src/withheld.rs`. The first two fail without the
-tracer. Those in Rust fail without the check of the order, and if only the innermost body is stopped.
+**Tests.** `bindings/tests/sqlite/test_greenlets.py`, and the one in `crates/vfs/src/withheld.rs`.
 
-**Cost.** A body shares no more syncs once it has switched, and is in doubt if it then fails. Each switch on a thread that has used
-`withhold` makes one call into the library. A C program with coroutines must call the new function, as the header says: the library cannot
-see a switch that ends before the body does.
+**Cost.** See J15. A C program with coroutines must call the new function, as the header says: the library cannot see a switch that ends before the body does.
+
+**What failed.** Stopping the bodies in progress at each switch, from greenlet's tracer (J15).
 
 **Rejected.** Telling coroutines apart by the address of the stack. Greenlets share one. And `tg_sqlite_pause_withholding` at each switch,
 which needs calls that nest.

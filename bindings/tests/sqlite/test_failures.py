@@ -419,13 +419,90 @@ def test_a_failed_write_with_returning_leaves_what_it_does_on_a_plain_file(
             assert python(f"outcome(sealed, {sql!r})") == python(f"outcome(plain, {sql!r})"), sql
 
 
+@pytest.mark.parametrize(
+    "call", ["with db: fill()", "try: fill()\nfinally: db.rollback()", "withhold(charge)"]
+)
+def test_the_end_of_a_transaction_keeps_the_cause_of_a_blobs_error(
+    launch: Launch, call: str
+) -> None:
+    python = launch().run(
+        *CONNECT,
+        "db.execute('CREATE TABLE b AS SELECT zeroblob(70000000) v')",
+        "def fill():",
+        "    db.execute('BEGIN')",
+        "    with db.blobopen('b', 'v', 1) as blob: blob.write(b'x' * len(blob))",
+        "def charge():",
+        "    v.put('charged', '')",
+        "    with db: fill()",
+    )
+    failure = python.failure(call)
+    assert (failure.get("code"), failure.get("in_doubt")) == ("too_large", "withhold" in call)
+
+
+def test_closing_a_blob_keeps_the_cause_of_its_error(launch: Launch) -> None:
+    old = launch().run(
+        *CONNECT,
+        "db.execute('CREATE TABLE b AS SELECT zeroblob(1000000) v')",
+        "db.executescript('BEGIN; INSERT INTO t VALUES (1)')",
+        "blob = db.blobopen('b', 'v', 1)",
+    )
+    launch().run(*CONNECT)
+    old.run("v.wait_ended()")
+    assert old.failure("with blob: blob.read()")["error"] == "Fenced"
+
+
+def test_an_exception_that_takes_no_attributes_comes_out(launch: Launch) -> None:
+    python = launch().run(
+        *CONNECT,
+        "import dataclasses",
+        "@dataclasses.dataclass(frozen=True)",
+        "class Declined(Exception): pass",
+        "def fail(*_): raise Declined",
+    )
+    many = "db.executemany('INSERT INTO t VALUES (?)', map(fail, [1]))"
+    for call in ("withhold(fail)", "transact(db, fail)", "v.transact(fail)", many):
+        assert python.failure(call)["error"] == "Declined", call
+
+
+ON_OLD_SCHEMA = [
+    "db.execute('SELECT * FROM later')",
+    "db.execute('ALTER TABLE t ADD v')",
+    "db.executemany('INSERT INTO t VALUES (?, ?)', [(1, 2)])",
+    "db.executescript('CREATE TABLE t (v)')",
+    "db.blobopen('t', 'later', 1, readonly=True)",
+]
+
+
+@pytest.mark.parametrize(
+    "start", ["None", "db.executescript('BEGIN; SELECT * FROM t')", "rows = db.execute(query)"]
+)
+@pytest.mark.parametrize("call", ON_OLD_SCHEMA)
+def test_a_fenced_instance_tells_nothing_of_its_schema(
+    launch: Launch, start: str, call: str
+) -> None:
+    old = launch().run(*CONNECT, "query = 'SELECT * FROM sqlite_schema'")
+    assert old.failure(call)["error"] == "OperationalError"
+    old.run(start)
+    launch().run(*CONNECT, "db.executescript('DROP TABLE t; CREATE TABLE later (v)')")
+    assert old.failure(call)["error"] == "Fenced"
+
+
+def test_an_error_that_cannot_be_confirmed_tells_of_the_calls_earlier_commits(
+    mesh: Mesh, launch: Launch
+) -> None:
+    python = launch(timeout=3).run(*CONNECT, PAUSE, "db.create_function('pause', 0, pause)")
+    script = "INSERT INTO t VALUES (1); SELECT pause(); ALTER TABLE t ADD v"
+    assert fail_after_pause(mesh, python, f"db.executescript({script!r})") == (True, False)
+
+
 class OldSchema(Exception):
     """The known issue, as opposed to any other failure of the test."""
 
 
 @pytest.mark.xfail(strict=True, raises=OldSchema, reason="SQLite prepares with no call to the VFS")
-def test_known_issue_a_fenced_instance_tells_nothing_of_its_schema(launch: Launch) -> None:
-    old = launch().run(*CONNECT, "db.execute('BEGIN')", "db.execute('SELECT * FROM t').fetchall()")
+def test_known_issue_nor_does_it_through_a_plain_connection(launch: Launch) -> None:
+    old = launch().run(*CONNECT, "db = sqlite3.Connection(v.uri('db'), uri=True)")
+    old.run("db.execute('BEGIN')", "db.execute('SELECT * FROM t').fetchall()")
     launch().run(*CONNECT, "db.execute('CREATE TABLE later (v)')")
     failure = old.failure("db.execute('SELECT * FROM later')")
     if failure["message"] == "no such table: later":

@@ -8,13 +8,22 @@ from pathlib import Path
 import pytest
 from evaluated import Launch, Python
 from harness import BUILT, Mesh
+from test_failures import PAUSE, fail_after_pause
 
 PAY = "db.execute('INSERT INTO t VALUES (0)')"
 COUNT = "v.connect('db').execute('SELECT count(*) FROM t WHERE v > 0').fetchone()[0]"
+IMPORT = "from greenlet import getcurrent, greenlet, settrace"
 
 
 @pytest.fixture
-def python(launch: Launch) -> Iterator[Python]:
+def python(before_import: Python) -> Python:
+    return before_import.run(
+        IMPORT, "a, b = (greenlet(lambda n: withhold(lambda: body(n))) for _ in range(2))"
+    )
+
+
+@pytest.fixture
+def before_import(launch: Launch) -> Iterator[Python]:
     with tempfile.TemporaryDirectory() as folder:
         Path(folder).chmod(0o755)
         shutil.copytree(BUILT / "greenlet/greenlet", Path(folder, "greenlet"))
@@ -22,7 +31,6 @@ def python(launch: Launch) -> Iterator[Python]:
         first.guest.finish()
         yield launch(timeout=5).run(
             f"import sys; sys.path.insert(0, {folder!r})",
-            "from greenlet import getcurrent, greenlet",
             "v = Volume.open()",
             "db, own = (v.connect('db', isolation_level=None) for _ in range(2))",
             "def body(n):",
@@ -30,7 +38,6 @@ def python(launch: Launch) -> Iterator[Python]:
             "    getcurrent().parent.switch()",
             "    own.execute('INSERT INTO t VALUES (?)', [n])",
             "    return n",
-            "a, b = (greenlet(lambda n: withhold(lambda: body(n))) for _ in range(2))",
         )
 
 
@@ -50,3 +57,65 @@ def test_a_body_that_has_waited_is_in_doubt_in_an_outage(mesh: Mesh, python: Pyt
     python.run("a.switch(1)")
     with mesh.frozen():
         assert python.failure("a.switch()")["in_doubt"]
+
+
+@pytest.mark.parametrize("earlier", ["pass", IMPORT])
+def test_a_body_that_imports_greenlet_or_sets_a_tracer_withholds_no_others_commit(
+    mesh: Mesh, before_import: Python, earlier: str
+) -> None:
+    python = before_import.run(
+        earlier,
+        "def pay():",
+        f"    try: {PAY}",
+        "    except sqlite3.Error: outcomes.append('refused')",
+        "    else: outcomes.append('paid')",
+        "def first():",
+        f"    {IMPORT}",
+        "    settrace(None); greenlet(pay).switch()",
+        "outcomes = []",
+    )
+    with mesh.frozen():
+        assert python.failure("withhold(first)")["code"] == "unavailable"
+    assert python("outcomes") == ["refused"]
+
+
+def test_a_failed_call_rolls_back_what_it_changed_after_a_switch(
+    mesh: Mesh, python: Python
+) -> None:
+    python.run(
+        PAUSE,
+        "def pay():",
+        "    db.execute('SELECT 1'); greenlet(int).switch()",
+        "    db.execute('BEGIN'); db.execute('INSERT INTO t VALUES (1)'); pause()",
+    )
+    assert fail_after_pause(mesh, python, "withhold(pay)") == (False, True)
+    assert python.failure("db.commit()")["rolled_back"]
+    assert python(COUNT) == 0
+
+
+def fail_beside_another_greenlets_write(python: Python) -> bool:
+    """The call reads in `own`, and the other writes in `db`. Gives its error's `rolled_back`."""
+    python.run(
+        "own.execute('BEGIN'); db.execute('BEGIN')",
+        f"other = greenlet(lambda: {PAY})",
+        "def read(): other.switch(); own.execute('SELECT 1'); v.put(b'k' * 100_000, b'')",
+    )
+    rolled_back: bool = python.failure("withhold(read)")["rolled_back"]
+    return rolled_back
+
+
+def test_a_call_that_says_rolled_back_has_rolled_back_its_own_transaction(python: Python) -> None:
+    assert fail_beside_another_greenlets_write(python)
+    for name in ("own", "db"):
+        assert python.failure(f"{name}.commit()")["rolled_back"], name
+
+
+class StrangerRolledBack(Exception):
+    """The known issue, as opposed to any other failure of the test."""
+
+
+@pytest.mark.xfail(strict=True, raises=StrangerRolledBack, reason="the VFS sees only threads")
+def test_known_issue_a_failed_call_spares_another_greenlets_transaction(python: Python) -> None:
+    if fail_beside_another_greenlets_write(python):
+        raise StrangerRolledBack
+    python.run("db.commit()")

@@ -493,3 +493,34 @@ def test_a_finalizer_may_write_wherever_the_collector_starts(launch: Launch, wri
     if any("in the middle of a write" in it for it in python("refusals")):
         raise FinalizerRefused
     assert python(STORED) == list(range(59))
+
+
+@pytest.mark.parametrize("start", ["None", "db.execute('BEGIN')"])
+@pytest.mark.parametrize("call", ["db.execute(sql, row)", "db.executemany(sql, [row])"])
+def test_the_same_sql_from_inside_an_adapter_leaves_the_outer_parameters_alone(
+    launch: Launch, start: str, call: str
+) -> None:
+    python = launch().run(
+        *CONNECT,
+        "sql = 'INSERT INTO t VALUES (? || ?)'",
+        "def write(*row):",
+        f"    {call}",
+        "class Late:",
+        "    def __conform__(self, _): write('inner', ' row'); return ' row'",
+    )
+    python.run(start, "write('outer', Late())", "db.commit()")
+    assert python(STORED) == ["inner row", "outer row"]
+
+
+def test_a_block_that_never_began_swallows_no_handlers_exception(launch: Launch) -> None:
+    python = launch().run(
+        *CONNECT,
+        "import ctypes, functools, gc, operator, signal",
+        "def expire(*_): raise TimeoutError",
+        "signal.signal(signal.SIGUSR1, expire)",
+        "send = functools.partial(ctypes.CDLL(None)['raise'], int(signal.SIGUSR1))",
+        "def collect():",
+        "    gc.disable(); gc.collect(); db.__exit__",
+        "    list(map(operator.call, [send, gc.collect]))",
+    )
+    assert python.failure("collect()")["error"] == "TimeoutError"

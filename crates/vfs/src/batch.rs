@@ -132,6 +132,12 @@ pub fn error_of_batch(batch: u64, cause: Error) -> Error {
             }
             has_changed = true;
         }
+        // The change may be another coroutine's, and the caller takes the error for news of its own.
+        if withheld::is_stopped() && !in_doubt && (was_rolled_back || has_changed) {
+            for (transaction, _) in history.reads.iter().filter(|(_, at)| *at >= batch) {
+                transaction.forbid(&rolled_back);
+            }
+        }
     });
     match (in_doubt, was_rolled_back || has_changed) {
         (true, _) => Error::InDoubt(cause),

@@ -1,6 +1,7 @@
 //! SQLite passes on only a result code, so the volume's error waits here for the caller to ask.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::ffi::c_int;
 use tallyguard_sdk::Error;
 
@@ -28,7 +29,7 @@ pub mod code {
 }
 
 /// The codes that SQLite may report a failure with, and its cause.
-type CodedCause = ([c_int; 3], Error);
+type CodedCause = (BTreeSet<c_int>, Error);
 
 thread_local! {
     static LAST: RefCell<Option<CodedCause>> = const { RefCell::new(None) };
@@ -49,7 +50,13 @@ impl SqliteFailure {
     /// For a failure that SQLite may drop, and report `other` in its place.
     pub fn also_as(code: c_int, other: c_int, cause: Error) -> Self {
         // SQLite may be called while the thread's locals are being destroyed.
-        let _ = LAST.try_with(|last| last.replace(Some(([code, code & 0xff, other], cause))));
+        let _ = LAST.try_with(|last| {
+            // The rollback after a failure may meet it again, under a code that nobody is given.
+            let same = last.take().filter(|(_, earlier)| *earlier == cause && cause.rolled_back());
+            let mut codes = same.map(|(codes, _)| codes).unwrap_or_default();
+            codes.extend([code, code & 0xff, other]);
+            last.replace(Some((codes, cause)));
+        });
         Self(code)
     }
 

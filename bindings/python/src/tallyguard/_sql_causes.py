@@ -1,13 +1,15 @@
 """The volume's error behind one of `sqlite3`, which carries only a result code."""
 
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 from copy import copy
 from ctypes import POINTER, c_bool, c_int, c_uint64
+from typing import ParamSpec, TypeVar
 
 from ._errors import Error
 from ._library import function, raw_function
 
+P = ParamSpec("P")
+T = TypeVar("T")
 _REFUSALS = (9, 10)
 """SQLITE_INTERRUPT and SQLITE_IOERR."""
 _KEPT = "_tallyguard_cause"
@@ -69,18 +71,22 @@ def _stop(batch: c_uint64, error: Error) -> None:
     error.in_doubt, error.rolled_back = in_doubt.value, rolled_back.value
 
 
-@contextmanager
-def as_one_call() -> Iterator[None]:
+def as_one_call(work: Callable[P, T]) -> Callable[P, T]:
     """Makes a volume's error, or a statement's cause, tell of the statements before it too."""
-    _start_batch(batch := c_uint64())
-    try:
-        yield
-    except Error as error:
-        _stop(batch, error)
-        raise
-    except Exception as error:
-        if not hasattr(_unwrapped(error), _KEPT):
-            _fail_batch(batch, code_of(error))
-        if kept := getattr(_unwrapped(error), _KEPT, None):
-            _stop(batch, kept)
-        raise
+
+    # `contextmanager` would assign to the program's exception, which may be frozen.
+    def call(*arguments: P.args, **options: P.kwargs) -> T:
+        _start_batch(batch := c_uint64())
+        try:
+            return work(*arguments, **options)
+        except Error as error:
+            _stop(batch, error)
+            raise
+        except Exception as error:
+            if not hasattr(_unwrapped(error), _KEPT):
+                _fail_batch(batch, code_of(error))
+            if kept := getattr(_unwrapped(error), _KEPT, None):
+                _stop(batch, kept)
+            raise
+
+    return call

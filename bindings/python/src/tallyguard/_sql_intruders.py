@@ -4,8 +4,8 @@ That is a signal's handler, or a finalizer that the collector runs. In a withhel
 its statements for acked, and after a failure it would replace the cause. So the library is told
 when each starts and ends. Every handler is wrapped for that, which `signal` does not show.
 
-Another greenlet is such code too. It need not end before the body goes on, so there the body stops
-withholding for good.
+Another greenlet is such code too, and nothing shows for certain when one runs. So a process that
+has loaded greenlet withholds nothing.
 """
 
 import ctypes
@@ -23,8 +23,10 @@ from typing import Any
 from ._library import raw_function
 from ._sql_causes import keep_cause
 
-_pause = raw_function("tg_sqlite_pause_withholding", c_bool)
+pause = raw_function("tg_sqlite_pause_withholding", c_bool)
 _stop = raw_function("tg_sqlite_stop_withholding")
+_GREENLET = "greenlet._greenlet"
+"""Programs try to import the package itself even where it is not installed."""
 _sigaction = ctypes.PYFUNCTYPE(c_int, c_int, c_char_p, c_char_p)(("sigaction", ctypes.CDLL(None)))
 _SIGACTION_ROOM = 512
 """More than a `struct sigaction` takes. It is only copied."""
@@ -36,8 +38,8 @@ _set_handler, _get_handler = _signal.signal, _signal.getsignal
 class _Collection:
     """Has the collector's phases. They run no bytecode, in which a signal's exception is lost."""
 
-    start = property(partial(next, map(_pause, repeat(True))))
-    stop = property(partial(next, map(_pause, repeat(False))))
+    start = property(partial(next, map(pause, repeat(True))))
+    stop = property(partial(next, map(pause, repeat(False))))
 
 
 class _Pausing:
@@ -46,13 +48,13 @@ class _Pausing:
 
     def __call__(self, *arguments: object) -> None:
         try:
-            _pause(True)
+            pause(True)
             self.handler(*arguments)
         except BaseException as failure:
             keep_cause(failure)
             raise
         finally:
-            _pause(False)
+            pause(False)
 
 
 def _wrapped(handler: Any) -> Any:
@@ -106,23 +108,17 @@ def wrap_handlers() -> None:
         _wrap_earlier_handlers()
 
 
-class _Switching:
-    def __init__(self, earlier: Callable[..., object] | None) -> None:
-        self.earlier = earlier
+class _GreenletFinder:
+    """Finds nothing. A body may be the first to import greenlet, and so may any other thread."""
 
-    def __call__(self, *arguments: object) -> None:
-        _stop()
-        if self.earlier:
-            self.earlier(*arguments)
+    def find_spec(self, name: str, path: object = None, target: object = None) -> None:
+        if name == _GREENLET:
+            _stop()
 
 
-def watch_greenlets() -> None:
-    """Each thread has a tracer of its own, which the program may have replaced."""
-    greenlet = sys.modules.get("greenlet")
-    if greenlet and type(tracer := greenlet.gettrace()) is not _Switching:
-        greenlet.settrace(_Switching(tracer))
-
-
+sys.meta_path.insert(0, _GreenletFinder())
+if _GREENLET in sys.modules:
+    _stop()
 gc.callbacks.append(partial(getattr, _Collection()))
 _signal.signal, _signal.getsignal = _set_wrapped, _get_bare
 wrap_handlers()

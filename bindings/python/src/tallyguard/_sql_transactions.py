@@ -50,8 +50,7 @@ class _Call(Generic[T]):
             refuse_coroutine(self.value)
 
         try:
-            with as_one_call():
-                closure_runner()(connection, step)
+            as_one_call(closure_runner())(connection, step)
         except BaseException as failure:
             self.failure = cause(failure) or self.failure or failure
             # The value may be the unfinished write that failed the commit, and would fail the next.

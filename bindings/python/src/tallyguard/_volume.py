@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
 from ctypes import POINTER, c_char_p, c_size_t, c_uint64, c_void_p
 from typing import TYPE_CHECKING, Any, NamedTuple, Self, TypeVar
 
@@ -230,10 +229,7 @@ class Volume:
 
         If it fails, the volume is closed all the same, and closing it again raises the same error.
         """
-        with self._turn_to_close():
-            is_repeated = bool(self._ends)
-            if not is_repeated:
-                self._use_up(_close)
+        is_repeated = self._in_turn_to_close(self._close_once)
         code, details = self._ends[0]
         if code:
             error = details.exception()
@@ -242,19 +238,24 @@ class Volume:
 
     def destroy(self) -> None:
         """Retires the volume for ever, and removes its files. No copy will boot again."""
-        with self._turn_to_close():
-            details = self._use_up(_destroy)
+        details = self._in_turn_to_close(lambda: self._use_up(_destroy))
         if details.code:
             raise details.exception()
 
-    @contextmanager
-    def _turn_to_close(self) -> Iterator[None]:
+    def _in_turn_to_close(self, step: Callable[[], Result]) -> Result:
         if not self._closing.acquire(blocking=not gates.is_in_body()):
             raise Error("another thread is closing the volume, and waits for this body")
         try:
-            yield
+            return step()
         finally:
             self._closing.release()
+
+    def _close_once(self) -> bool:
+        """Gives whether the volume was closed already."""
+        is_repeated = bool(self._ends)
+        if not is_repeated:
+            self._use_up(_close)
+        return is_repeated
 
     def _use_up(self, call: Callable[..., int]) -> RawError:
         details = RawError()

@@ -394,3 +394,26 @@ fn no_call_succeeds_after_a_refused_closure_was_dropped_unseen() {
         assert_eq!(launch.volume.get("key").wait(), Err(tallyguard_sdk::Error::DroppedWrite));
     }
 }
+
+#[test]
+fn a_closure_that_cannot_roll_back_leaves_a_failed_transaction() {
+    use rusqlite::limits::Limit::SQLITE_LIMIT_SQL_LENGTH;
+    let launch = Launch::new();
+    let db = &launch.db;
+    let call = tallyguard_sqlite::transact(db, |db| {
+        db.execute_batch("INSERT INTO t VALUES (2)")?;
+        // Both of the closure's ways to roll back are longer, as if no memory were left for them.
+        db.set_limit(SQLITE_LIMIT_SQL_LENGTH, 10)?;
+        db.execute_batch("nonsense")
+    });
+    call.wait().unwrap_err();
+    assert!(!db.is_autocommit());
+    db.set_limit(SQLITE_LIMIT_SQL_LENGTH, 1000).unwrap();
+    for sql in ["SELECT sum(v) FROM t", "INSERT INTO t VALUES (3)"] {
+        let error = failure(db, sql);
+        assert!(error.rolled_back(), "{sql}: {error}");
+        assert_refused(error, "could not end its transaction");
+    }
+    db.execute_batch("ROLLBACK; INSERT INTO t VALUES (4)").unwrap();
+    assert_eq!(one::<i64>(&launch.connect(), "SELECT sum(v) FROM t"), 5);
+}

@@ -95,3 +95,47 @@ fn begin_does_not_hide_that_a_transaction_was_refused_after_its_last_statement()
         assert_eq!(one::<i64>(&launch.connect(), "SELECT sum(v) FROM t"), 5);
     }
 }
+
+#[test]
+fn nor_does_a_blob_a_backup_or_a_missing_table() {
+    fn blob(db: &Connection, table: &str, row: i64) -> rusqlite::Result<()> {
+        db.blob_open("main", table, "image", row, true).map(drop)
+    }
+    let calls: [fn(&Connection) -> rusqlite::Result<()>; 5] = [
+        |db| blob(db, "scans", 1),
+        |db| blob(db, "scans", 8),
+        |db| blob(db, "fresh", 1),
+        |db| db.execute_batch("SELECT * FROM fresh"),
+        |db| {
+            let mut copy = Connection::open_in_memory()?;
+            rusqlite::backup::Backup::new(db, &mut copy)?.step(-1).map(drop)
+        },
+    ];
+    let launch = Launch::new();
+    let db = &launch.db;
+    for key in 0..255 {
+        launch.volume.put([key], vec![1; MIB]).wait().unwrap();
+    }
+    db.execute_batch("CREATE TABLE scans AS SELECT 'old' AS image").unwrap();
+    for beside_query in [false, true] {
+        // Beside a query, SQLite reports a missing table with no call to the VFS.
+        for (at, call) in calls.iter().enumerate().filter(|it| !beside_query || it.0 < 2) {
+            let mut query = db.prepare("SELECT v FROM t").unwrap();
+            let mut rows = query.raw_query();
+            db.execute_batch("BEGIN; UPDATE scans SET image = 'new'").unwrap();
+            if beside_query {
+                rows.next().unwrap();
+            } else {
+                db.execute_batch("CREATE TABLE fresh AS SELECT 'new' AS image").unwrap();
+            }
+            for _ in 0..7 {
+                db.execute_batch("INSERT INTO scans VALUES (randomblob(300000))").unwrap();
+            }
+            let error = Error::from(call(db).expect_err(&format!("call {at}")));
+            assert!(error.code() == Code::TooLarge && error.rolled_back(), "call {at}: {error}");
+            drop(rows);
+            db.execute_batch("ROLLBACK").unwrap();
+            blob(db, "scans", 1).unwrap();
+        }
+    }
+}
