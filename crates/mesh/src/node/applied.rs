@@ -2,7 +2,8 @@
 
 use super::{Node, NodeStage};
 use std::collections::BTreeSet;
-use tallyguard_protocol::ids::MemberId;
+use tallyguard_protocol::ids::{MemberId, VolumeId};
+use tallyguard_protocol::record::VolumeState;
 
 impl<T> Node<T> {
     /// The term in which this node believes that it leads, and so takes orders.
@@ -22,6 +23,11 @@ impl<T> Node<T> {
             .cell()
             .into_iter()
             .flat_map(|(_, state)| state.membership.members.keys().copied())
+    }
+
+    /// What the entries up to that one make of `volume`.
+    pub fn applied_volume_state(&self, volume: VolumeId) -> Option<VolumeState> {
+        Some(self.stage.cell()?.1.rows.get(volume)?.volume_state)
     }
 
     /// The voters as of that entry, and during a change of voters the outgoing voters too.

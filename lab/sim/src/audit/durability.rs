@@ -78,12 +78,16 @@ impl World {
         let has_entry = |log: ReplayedLog| Rank::of(log.logged_volume_state(volume)) >= rank;
         let is_logged = || node.log.in_memory().is_some_and(has_entry);
         // A node whose disk is full applies entries that only the other voters' logs show.
-        let is_logged_by_others =
-            |voters| is_majority(voters, |member| self.logs_of(member).any(has_entry));
-        if node.running().voter_sets().all(is_accepted)
-            || is_logged()
-            || node.log.has_lost_writes() && node.running().voter_sets().any(is_logged_by_others)
-        {
+        let is_logged_by_others = || {
+            let synced = |voters| is_majority(voters, |member| self.logs_of(member).any(has_entry));
+            node.log.has_lost_writes()
+                && node
+                    .running()
+                    .applied_volume_state(volume)
+                    .is_some_and(|it| Rank::of(it) >= rank)
+                && node.running().voter_sets().any(synced)
+        };
+        if node.running().voter_sets().all(is_accepted) || is_logged() || is_logged_by_others() {
             return Ok(());
         }
         Err(format!("an ack of {rank:?} before a majority of each set of voters had synced it"))
