@@ -16,8 +16,9 @@ majority of the old voters, so any majority of the old logs shows that some of t
 **Tests.** In `crates/cli/tests/cluster/recovery/disks.rs`. `a_node_that_can_neither_delete_its_old_log_nor_record_it_takes_no_write_behind_a_link`
 fails without the fix. `disks_that_nodes_left_by_a_restart_make_no_plan_even_with_no_record` shows the other half, and needed none.
 
-**Cost.** A node whose old disk is read-only, and whose record cannot be kept, stays `failing` until it is restarted or that disk can be
+**Cost.** A node whose old disk is read-only, and whose record cannot be kept, reports `old_log` until it is restarted or that disk can be
 written. That includes a link above the data directory, since the old parent is then on the old disk. If a majority is in that state and
-the old disks stay read-only, it takes a halt and a recovery, which lose nothing.
+the old disks stay read-only, it takes a halt and a recovery, which lose nothing ([J64](J64-a-halt-beside-an-old-log-never-ended.md)).
+[J63](J63-a-successors-old-log-came-back.md) extends the rule to nodes with no seat yet.
 
 **Rejected.** Refusing to launch a node where the record cannot be kept. It would stop nodes that never change disks.

@@ -41,6 +41,11 @@ impl LogRecord {
         matches!(self.0, Content::Checkpoint { .. })
     }
 
+    /// Whether it is the checkpoint of a halted member, which acks nothing more.
+    pub fn is_halted(&self) -> bool {
+        matches!(self.0, Content::Checkpoint { halted: true, .. })
+    }
+
     /// How many volumes it holds, if it is a checkpoint.
     pub fn checkpoint_volumes(&self) -> Option<u64> {
         let Content::Checkpoint { state, .. } = &self.0 else { return None };

@@ -3,7 +3,6 @@
 use crate::disk_history::HistoryFile;
 use crate::document::parent;
 use anyhow::{Context, Result};
-use rustix::fs::{AtFlags, StatxFlags, statx};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -42,8 +41,8 @@ pub fn wait_for_room(path: &Path) {
 }
 
 /// Makes the directory's name durable, and each symbolic link on the way to it, or a power cut could
-/// lead `path` back to an earlier directory. False if one of them cannot be synced by this process.
-pub(crate) fn sync_path(path: &Path) -> io::Result<bool> {
+/// lead `path` back to an earlier directory. Those that this process cannot sync are passed over.
+pub(crate) fn sync_path(path: &Path) -> io::Result<()> {
     let sync_parent = |path: &Path| match File::open(parent(path)).and_then(|it| it.sync_all()) {
         // EINVAL is the answer of a file system that has no sync.
         Err(why)
@@ -54,15 +53,12 @@ pub(crate) fn sync_path(path: &Path) -> io::Result<bool> {
                     | ErrorKind::ReadOnlyFilesystem
             ) =>
         {
-            Ok(false)
+            Ok(())
         }
-        synced => synced.map(|()| true),
+        synced => synced,
     };
-    let mut is_durable = sync_parent(Dir::at(path)?.path())?;
-    for link in links_on(path)? {
-        is_durable &= sync_parent(&link)?;
-    }
-    Ok(is_durable)
+    sync_parent(Dir::at(path)?.path())?;
+    links_on(path)?.iter().try_for_each(|link| sync_parent(link))
 }
 
 /// The symbolic links that opening `path` follows. It must open, so that they make no circle.
@@ -86,23 +82,17 @@ pub(crate) struct GivenDir {
     id: FileId,
     is_use_recorded: bool,
     has_warned_of_use: bool,
-    /// Where `path` led, with its links followed.
-    place: PathBuf,
-    mount: (u32, u32, u64),
     history: Option<HistoryFile>,
 }
 
 impl GivenDir {
     pub fn new(path: &Path, dir: &Dir) -> io::Result<Self> {
-        let found = statx(dir, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID)?;
         Ok(Self {
             path: path.into(),
             dir: dir.clone(),
             id: FileId::of(dir)?,
             is_use_recorded: false,
             has_warned_of_use: false,
-            place: dir.path().into(),
-            mount: (found.stx_dev_major, found.stx_dev_minor, found.stx_mnt_id),
             history: HistoryFile::beside(path, dir).inspect_err(warn_unrecorded).ok(),
         })
     }
@@ -130,15 +120,11 @@ impl GivenDir {
     }
 
     /// Returns whether this directory is sure not to pass for the node's own after a reboot.
-    pub fn leave_for(&self, next: &Self, has_seat: bool) -> io::Result<bool> {
-        let is_synced = sync_path(&self.path)?;
-        if !has_seat {
-            let is_by_a_mount = next.place == self.place && next.mount != self.mount;
-            return Ok(is_synced && !is_by_a_mount);
-        }
-        // A synced link is not enough for a log with acked writes, since it may be pointed back.
+    pub fn leave_for(&self, next: &Self, may_record: bool) -> io::Result<bool> {
+        // This is not enough, since a link may be pointed back.
+        sync_path(&self.path)?;
         Ok(match (&self.history, &next.history) {
-            (Some(old), Some(new)) => {
+            (Some(old), Some(new)) if may_record => {
                 let record = |file: &HistoryFile| {
                     file.record_move(&old.beside, &new.beside).inspect_err(warn_unrecorded).is_ok()
                 };
@@ -184,6 +170,29 @@ mod tests {
         check_is_not_left(&at("data"), &second).unwrap_err();
     }
 
+    /// The node's use of the second directory is never recorded: it had no room for a segment there.
+    #[test]
+    fn a_directory_that_was_left_with_only_a_checkpoint_is_refused() {
+        for was_handed_over in [true, false] {
+            let scratch = tempfile::tempdir().unwrap();
+            let at = |name: &str| scratch.path().join(name);
+            let data = at("data");
+            let dirs = ["first", "second", "third"].map(|name| open(&at(name)).unwrap());
+            symlink("third", &data).unwrap();
+            let mut given = dirs.each_ref().map(|dir| GivenDir::new(&data, dir).unwrap());
+            dirs[0].create("1.log").unwrap();
+            given[0].record_any_use();
+            assert_eq!(given[0].leave_for(&given[1], was_handed_over).unwrap(), was_handed_over);
+            dirs[1].create("2.checkpoint").unwrap();
+            assert!(given[1].leave_for(&given[2], true).unwrap());
+            dirs[2].create("3.log").unwrap();
+
+            check_is_not_left(&data, &dirs[1]).unwrap_err();
+            check_is_not_left(&data, &dirs[2]).unwrap();
+            check_is_not_left(&data, &dirs[1]).unwrap_err();
+        }
+    }
+
     #[test]
     fn every_link_on_the_way_to_the_directory_is_found() {
         let scratch = tempfile::tempdir().unwrap();
@@ -196,6 +205,6 @@ mod tests {
         symlink("new", at("disks/current")).unwrap();
         let expected = ["state/data", "disks/current", "state"].map(at);
         assert_eq!(links_on(&at("state/data/")).unwrap(), expected);
-        assert!(sync_path(&at("state/data/")).unwrap());
+        sync_path(&at("state/data/")).unwrap();
     }
 }

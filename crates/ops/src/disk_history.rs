@@ -79,6 +79,10 @@ impl HandedDir {
         Ok(!Self::new(dir)?.checkpoints.is_disjoint(&self.checkpoints))
     }
 
+    fn has_new_checkpoint(&self, dir: &Dir) -> io::Result<bool> {
+        Ok(!Self::new(dir)?.checkpoints.is_subset(&self.checkpoints))
+    }
+
     /// A node makes a segment after its whole state is durable there, and before it acks anything.
     pub fn is_written(&self, dir: &Dir) -> io::Result<bool> {
         Ok(!Self::new(dir)?.segments.is_subset(&self.segments))
@@ -111,6 +115,11 @@ impl DiskHistory {
             new.replace(path)?;
         }
         Ok(())
+    }
+
+    /// Whether it is the current directory, or one that has been handed over since.
+    fn names(&self, id: LastingId) -> bool {
+        self.current == Some(id) || self.handed.iter().any(|it| it.id == id)
     }
 
     /// The node has written in `id`, and so is done with all that came before the `later` ones.
@@ -159,6 +168,10 @@ impl HistoryFile {
         anyhow::ensure!(old.id != new.id, "nothing tells the two directories apart");
         self.record(|history| {
             history.current.get_or_insert(old.id);
+            // The node may have come there before it had its seat.
+            if !history.names(old.id) {
+                history.handed.push(old.clone());
+            }
             if history.handed.last() != Some(new) {
                 history.handed.push(new.clone());
             }
@@ -191,6 +204,9 @@ pub(crate) fn check_is_not_left(data_dir: &Path, dir: &Dir) -> Result<()> {
     while let Some(at) = history.handed.iter().rposition(|it| it.id == id) {
         if history.handed[at].is_written(dir)? {
             history.settle_on(id, history.handed.len() - at - 1);
+        } else if at + 1 < history.handed.len() && history.handed[at].has_new_checkpoint(dir)? {
+            // That is a whole log, and only the later directories show whether it is the last.
+            break;
         } else {
             let is_stale = history.handed.remove(at).has_stale_log(dir)?;
             history.left.retain(|&it| it != id);
@@ -211,7 +227,7 @@ pub(crate) fn check_is_not_left(data_dir: &Path, dir: &Dir) -> Result<()> {
              log there is out of date. Mount or link that other disk. If it is lost, put an empty \
              directory here. Only if you have copied its files here, delete {path:?}"
         ))
-    } else if history.current == Some(id) && !history.handed.is_empty() {
+    } else if history.names(id) && !history.handed.is_empty() {
         Err(invalid!(
             "the node was being given another directory than the one now at {data_dir:?}, and may \
              have written there. Mount or link that disk, and start it so. If it has no later log, \

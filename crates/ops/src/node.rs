@@ -234,7 +234,9 @@ impl NodeProcess {
             given.record_any_use();
         }
         let Some((dir, next)) = given.successor()? else { return Ok(()) };
-        let instruction = match given.leave_for(&next, joined)? {
+        // Until the node has its seat, a recovery may need its predecessor's log in the old
+        // directory, which a record would refuse. So the node deletes its own, if its release can.
+        let instruction = match given.leave_for(&next, joined || !self.voids_old_logs)? {
             false if self.voids_old_logs => Instruction::ChangeDirectoryIfOldLogGoes,
             _ => Instruction::ChangeDirectory,
         };

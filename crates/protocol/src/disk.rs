@@ -10,10 +10,12 @@ pub enum DiskFault {
     Failing,
     /// The directory, or a file of the log, is no longer where a recovery would look for it.
     Lost,
+    /// The node has moved to another directory, and its log in the old one could pass for its own.
+    OldLog,
 }
 
 impl DiskFault {
-    pub const ALL: [Self; 4] = [Self::Hung, Self::Full, Self::Failing, Self::Lost];
+    pub const ALL: [Self; 5] = [Self::Hung, Self::Full, Self::Failing, Self::Lost, Self::OldLog];
 
     pub fn as_str(self) -> &'static str {
         match self {
@@ -21,6 +23,7 @@ impl DiskFault {
             Self::Full => "full",
             Self::Failing => "failing",
             Self::Lost => "lost",
+            Self::OldLog => "old_log",
         }
     }
 
@@ -33,6 +36,11 @@ impl DiskFault {
             Self::Full => "its disk is full",
             Self::Failing => "its disk refuses writes",
             Self::Lost => "its data directory, or a log file in it, was deleted or replaced",
+            Self::OldLog => {
+                "it cannot delete its log from its old data directory (make that writable; if you \
+                 cannot, restart the node once the cell can take a failure, or halt and recover \
+                 a cell that stays closed)"
+            }
         }
     }
 }

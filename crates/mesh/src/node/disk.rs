@@ -26,7 +26,9 @@ impl<T> Node<T> {
     /// Tells those who wait for a halt why this node's memory is not on its disk.
     pub(super) fn explain_unfinished_halt(&mut self) {
         let Some((fault, since)) = self.disk_fault else { return };
-        if fault == DiskFault::Hung && self.now - since < HALT_TIMEOUT {
+        let is_only_slow = fault == DiskFault::Hung && self.now - since < HALT_TIMEOUT;
+        // An old log holds up acks, but not a halt's checkpoint.
+        if is_only_slow || fault == DiskFault::OldLog {
             return;
         }
         let reply = |ticket| Output::Admin { ticket, reply: AdminReply::HaltedInMemory(fault) };

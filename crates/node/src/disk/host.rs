@@ -41,7 +41,7 @@ fn follow(chores: &Sender<Chore>, core: &Mailbox<Input>) -> io::Result<Infallibl
     }
 }
 
-/// Tells a supervisor that this launch did not fail. Only its pace depends on that.
+/// Tells a supervisor that this launch did not fail, and that its log now stands for the seat.
 pub fn report_joined() {
     rustix::net::send(io::stdin(), JOINED, SendFlags::DONTWAIT | SendFlags::NOSIGNAL).ok();
 }

@@ -7,7 +7,7 @@ mod room;
 pub use caretaker::lock;
 
 use crate::input::{DiskEvent, Input};
-use crate::log::{CellLabel, LogEvent, LogHandle, LogJob, LogKeys, SeatMarker};
+use crate::log::{CellLabel, LogEvent, LogHandle, LogJob, LogKeys, OldLogStays, SeatMarker};
 use crate::mailbox::Mailbox;
 use crate::monitor::Metrics;
 use caretaker::{Caretaker, Chore};
@@ -234,6 +234,9 @@ impl NodeDisk {
         let (dir, error) =
             (self.dir.path().display(), self.failure.as_ref().map(tracing::field::display));
         match fault {
+            Some(fault @ DiskFault::OldLog) => {
+                tracing::error!(%dir, error, "the node acks nothing, because {fault}")
+            }
             Some(fault) => tracing::error!(
                 %dir,
                 error,
@@ -251,6 +254,7 @@ fn fault_of(error: &io::Error) -> DiskFault {
             DiskFault::Full
         }
         ErrorKind::NotFound => DiskFault::Lost,
+        _ if error.get_ref().is_some_and(|it| it.is::<OldLogStays>()) => DiskFault::OldLog,
         _ => DiskFault::Failing,
     }
 }

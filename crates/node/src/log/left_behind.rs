@@ -4,7 +4,9 @@
 use super::blocks::sync_names;
 use super::names::{LogFileKind, LogFileName};
 use crate::threads::spawn;
+use std::fmt;
 use std::io::{self, ErrorKind};
+use std::path::PathBuf;
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 use tallyguard_enclave::Dir;
@@ -19,6 +21,24 @@ pub enum OldDirectory {
     /// The log then counts no sync until the old one is void.
     MayReturn,
 }
+
+#[derive(Debug)]
+pub struct OldLogStays {
+    dir: PathBuf,
+    why: io::Error,
+}
+
+impl fmt::Display for OldLogStays {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { dir, why } = self;
+        write!(
+            f,
+            "the old log in {dir:?} cannot be deleted ({why}), and a reboot could bring it back"
+        )
+    }
+}
+
+impl std::error::Error for OldLogStays {}
 
 pub struct LeftLog {
     dir: Dir,
@@ -44,12 +64,7 @@ impl LeftLog {
             self.attempt = Some(attempt);
             Err(ErrorKind::TimedOut.into())
         });
-        outcome.map_err(|why| {
-            io::Error::other(format!(
-                "the old log in {:?} cannot be deleted ({why}), and a reboot could bring it back",
-                self.dir.path()
-            ))
-        })
+        outcome.map_err(|why| io::Error::other(OldLogStays { dir: self.dir.path().into(), why }))
     }
 
     fn start(&self, newest: LogFileName) -> io::Result<Receiver<io::Result<()>>> {

@@ -20,7 +20,7 @@ mod thread;
 mod writer;
 
 pub use format::{CutShort, LogKeys};
-pub use left_behind::OldDirectory;
+pub use left_behind::{OldDirectory, OldLogStays};
 pub use markers::SeatMarker;
 pub use names::{CellLabel, LogFileKind, LogFileName};
 pub use reader::{members, read};
@@ -38,6 +38,11 @@ pub trait Loggable: serde::Serialize + Sized + Send + 'static {
     fn take_records(&mut self) -> Option<Box<dyn RecordSource<Self>>> {
         None
     }
+
+    /// Whether its sync ends the node, and so lets nothing be acked.
+    fn is_final(&self) -> bool {
+        false
+    }
 }
 
 /// For tests of the format.
@@ -46,6 +51,10 @@ impl Loggable for u64 {}
 impl Loggable for LogRecord {
     fn take_records(&mut self) -> Option<Box<dyn RecordSource<Self>>> {
         Some(Box::new(self.take_records()?))
+    }
+
+    fn is_final(&self) -> bool {
+        self.is_halted()
     }
 }
 

@@ -7,6 +7,7 @@ use super::blocks::BLOCK;
 use super::format::LogKeys;
 use super::left_behind::{LeftLog, OldDirectory};
 use super::markers::SeatMarker;
+use super::names::LogFileName;
 use super::writer::{LogJob, LogWriter, Opening, Unused};
 use crate::threads::spawn;
 use std::io;
@@ -140,19 +141,29 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
     ) -> io::Result<()> {
         self.dir.check_in_place()?;
         self.marker.claim(&self.dir, self.keys.cell(), self.keys.member())?;
+        let is_final = checkpoint.is_final();
         let opening = Opening::write(&self.dir, &self.keys, &mut self.unused, checkpoint)?;
-        while let Some(left) = self.left.last_mut() {
-            left.void(opening.name)?;
-            self.left.pop();
+        let voided = self.void_left_logs(opening.name);
+        // An old log lacks no ack as long as none follows it.
+        if voided.is_ok() || is_final {
+            // A halt needs no more than this, though there may be no room to go on.
+            (self.tell)(LogEvent::Synced { sequence_number, started, appended: &[] });
         }
-        // A halt needs no more than this, though there may be no room to go on.
-        (self.tell)(LogEvent::Synced { sequence_number, started, appended: &[] });
+        voided?;
 
         let writer =
             LogWriter::start(self.dir.clone(), self.keys.clone(), opening, &mut self.unused)?;
         self.writer.insert(writer).take_segment()?;
         self.due = Some(Instant::now() + CHECK_PERIOD);
         (self.tell)(LogEvent::Working);
+        Ok(())
+    }
+
+    fn void_left_logs(&mut self, newest: LogFileName) -> io::Result<()> {
+        while let Some(left) = self.left.last_mut() {
+            left.void(newest)?;
+            self.left.pop();
+        }
         Ok(())
     }
 

@@ -277,7 +277,7 @@ fn a_disk_mounted_over_a_log_that_can_be_neither_deleted_nor_recorded_as_old_tak
     fs::set_permissions(&old, Permissions::from_mode(0o555)).unwrap();
     assert!(supervisor.write_line("mount it"));
     eventually("it has written its state there", || (checkpoints(&new) > 0).then_some(()));
-    eventually("it takes no write", || fault(node).filter(|&it| it == DiskFault::Failing));
+    eventually("it takes no write", || fault(node).filter(|&it| it == DiskFault::OldLog));
     assert!(log_files(&new).iter().all(|file| file.kind != LogFileKind::Segment));
 
     fs::set_permissions(&old, Permissions::from_mode(0o755)).unwrap();

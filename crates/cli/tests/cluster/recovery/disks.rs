@@ -7,7 +7,10 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
-use tallyguard_ops::local::CellPlan;
+use tallyguard_enclave::Dir;
+use tallyguard_node::log::LogFileKind::{self, Checkpoint, Segment};
+use tallyguard_node::log::LogFileName;
+use tallyguard_ops::local::{CellPlan, LocalNode};
 use tallyguard_ops::supervisor::FirstLaunch;
 use tallyguard_protocol::disk::DiskFault;
 
@@ -257,30 +260,82 @@ fn spoil_history(data_dir: &Path) {
     fs::create_dir(&history).unwrap();
 }
 
-#[test]
-fn a_node_that_can_neither_delete_its_old_log_nor_record_it_takes_no_write_behind_a_link() {
-    let mesh = three_nodes();
-    let (node, old, new) = (&mesh.nodes()[0], mesh.scratch("old"), mesh.scratch("new"));
-    let has = |dir: &Path, suffix: &str| {
-        let mut files = fs::read_dir(dir).unwrap().flatten();
-        files.any(|file| file.path().extension().is_some_and(|it| it == suffix))
-    };
-    let fault = || Some(node.status(Duration::from_secs(1)).ok()?.disk);
+/// Whether `dir` has such a file of the node's present launch.
+fn has_file(node: &LocalNode, dir: &Path, kind: LogFileKind) -> bool {
+    let member = eventually("it answers", || node.status(Duration::from_secs(1)).ok()).member;
+    let files = LogFileName::list(&Dir::at(dir).unwrap()).unwrap();
+    files.iter().any(|file| (file.member, file.kind) == (member, kind))
+}
+
+fn fault_of(node: &LocalNode) -> Option<Option<DiskFault>> {
+    Some(node.status(Duration::from_secs(1)).ok()?.disk)
+}
+
+/// Moves the node away from a log that can be neither deleted nor recorded, and returns its place.
+fn move_from_a_lasting_log(mesh: &Local, seat: usize) -> PathBuf {
+    let node = &mesh.nodes()[seat];
+    let [old, new] = ["old", "new"].map(|name| mesh.scratch(&format!("{name}-{seat}")));
+    eventually("it has a log", || has_file(node, &node.data_dir, Segment).then_some(()));
     spoil_history(&node.data_dir);
     fs::rename(&node.data_dir, &old).unwrap();
     set_mode(&old, 0o555);
-    eventually("it misses its directory", || fault().flatten());
+    eventually("it misses its directory", || fault_of(node)?.filter(|&it| it != DiskFault::Hung));
     fs::create_dir(&new).unwrap();
     std::os::unix::fs::symlink(&new, &node.data_dir).unwrap();
-    eventually("it has written its state there", || has(&new, "checkpoint").then_some(()));
+    eventually("it has written its state there", || has_file(node, &new, Checkpoint).then_some(()));
     eventually("it takes no write", || {
-        assert!(!has(&new, "log"), "it goes on, and the old log can pass for its own");
-        fault()?.filter(|&it| it == DiskFault::Failing)
+        assert!(!has_file(node, &new, Segment), "it goes on, and the old log can pass for its own");
+        fault_of(node)?.filter(|&it| it == DiskFault::OldLog)
     });
+    old
+}
 
+fn assert_waits_for_its_old_log_to_go(mesh: &Local) {
+    let (node, old) = (&mesh.nodes()[0], move_from_a_lasting_log(mesh, 0));
     set_mode(&old, 0o755);
-    eventually("it takes writes again", || fault()?.is_none().then_some(()));
-    assert!(!has(&old, "checkpoint"));
+    eventually("it takes writes again", || fault_of(node)?.is_none().then_some(()));
+    assert!(!has_file(node, &old, Checkpoint));
+}
+
+#[test]
+fn a_node_that_can_neither_delete_its_old_log_nor_record_it_takes_no_write_behind_a_link() {
+    assert_waits_for_its_old_log_to_go(&three_nodes());
+}
+
+#[test]
+fn a_successor_that_moves_before_its_activation_takes_no_write_beside_its_old_log() {
+    let mesh = three_nodes();
+    let written = mesh.cut_power_under(load(&mesh));
+    mesh.plan().ok();
+    mesh.open_inactive();
+    assert_waits_for_its_old_log_to_go(&mesh);
+    mesh.finish([1, 2]);
+    assert_kept(&mesh, &written);
+}
+
+#[test]
+fn nodes_that_wait_for_their_old_logs_to_go_halt_and_are_recovered() {
+    let mesh = three_nodes();
+    let written = load(&mesh).stop_unharmed();
+    let old = [0, 1].map(|seat| move_from_a_lasting_log(&mesh, seat));
+    mesh.status_when("it names the cause", |status| {
+        status["nodes"][0]["note"].as_str().is_some_and(|it| it.contains("old data directory"))
+    });
+    mesh.operator("recover draft-halt halt.json").ok();
+    [1, 2].into_iter().for_each(|root| drop(mesh.sign(root, &mesh.scratch("halt.json")).ok()));
+    let halt = mesh.operator("recover halt halt.json --timeout 60");
+    // A busy machine may make a disk slow, and its node then ends later.
+    assert!(halt.code == Some(0) || halt.stdout.contains("hung or slow"), "{}", halt.stdout);
+    for node in mesh.nodes() {
+        eventually("it exits", || node.pid().is_none().then_some(()));
+    }
+
+    (0..2).for_each(|seat| fs::remove_dir(history_of(&mesh.disk(seat))).unwrap());
+    let plan = mesh.plan().ok().json();
+    assert!((0..3).all(|seat| logs_on(seat, &plan)[0]["halted"] == true), "{plan:#}");
+    mesh.sign_and_apply();
+    assert_kept(&mesh, &written);
+    old.iter().for_each(|dir| set_mode(dir, 0o755));
 }
 
 /// A restarted node is a new member, and the old logs themselves show that it was admitted.
