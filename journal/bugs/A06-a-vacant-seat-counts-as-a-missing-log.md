@@ -1,6 +1,6 @@
 # A vacant seat counted as a missing log
 
-Status: fixed
+Status: partly fixed (a founder that never wrote still counts as a missing log)
 
 Found by: the review of release 0.3, by reading
 

@@ -1,6 +1,6 @@
 # A read error or a flipped bit ended a log early
 
-Status: fixed
+Status: partly fixed (a log that has lost its last frame and the trailer passes for whole)
 Found by: the review of release 0.3, by reading
 
 **How it showed.** Two nodes of three acked writes, and one of them was lost in the power cut. The other's recovery node

@@ -1,6 +1,6 @@
 # A limited key took every order number, and voided the roots' halt order
 
-Status: fixed
+Status: partly fixed (open under a leader whose clock runs fast, with no test)
 
 Found by: the review of release 0.3, by reading
 

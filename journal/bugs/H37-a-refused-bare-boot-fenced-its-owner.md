@@ -1,6 +1,6 @@
 # A refused bare boot fenced its owner, and a sound one still lost to it
 
-Status: fixed
+Status: partly fixed (open for a state with more files than half the free descriptors, with no test)
 
 Found by: two testers of the fixes to the SDK. The fence came from H31, and was never released. Release 0.3 also lost over a slow link.
 

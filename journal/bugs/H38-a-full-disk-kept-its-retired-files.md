@@ -1,6 +1,6 @@
 # A full disk kept its retired files
 
-Status: fixed
+Status: partly fixed (on a full disk, a retired file can still end a successor)
 
 Found by: a tester of the fixes to the SDK. It came from the lists of F07, and was never released.
 

@@ -13,6 +13,6 @@ Found by: a tester of the fixes to the SDK. It came from the fix of H31, and was
 
 **Test.** `a_claimant_that_is_outrun_before_it_reaches_the_damage_fences_nobody`, in `crates/sdk/tests/volume/takeovers.rs`.
 
-**Cost.** H31 is open again for the key-value store: a successor that never finishes a load ends `unavailable`, as in 0.3.
+**Cost.** It opened H31 again for the key-value store, until that got held files too.
 
 **Rejected.** A narrower rule. Any look that stops early can hide damage in the rest.

@@ -1,6 +1,6 @@
 # A bare boot's held files used up the descriptors
 
-Status: fixed
+Status: partly fixed (open for a loader that needs nearly every descriptor, with no test)
 
 Found by: a tester of the fixes to the SDK. It came from the fix of H37, and was never released.
 

@@ -1,6 +1,6 @@
 # An old bare instance that took back an append ended its successor
 
-Status: fixed
+Status: partly fixed (open where the old instance holds no locks, with no test)
 
 Found by: a tester of recoveries.
 

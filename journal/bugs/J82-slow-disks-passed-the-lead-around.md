@@ -1,6 +1,6 @@
 # Slow disks passed the lead around without end
 
-Status: fixed
+Status: partly fixed (a hung leader is still replaced slowly among syncs of 500 ms or more, with no test)
 Found by: a developer, in the simulator, following a tester's guess that voters and spares would keep swapping (they did not)
 
 **How it showed.** With every sync at 400 ms or more and programs writing, three voters held 3 to 12 elections in 33 s. No data was at risk.

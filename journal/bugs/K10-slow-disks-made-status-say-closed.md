@@ -1,6 +1,6 @@
 # `status` called a cell with slow disks closed, while it served
 
-Status: fixed
+Status: partly fixed (open for syncs of 500 ms or more, with no test)
 Found by: a developer, on real processes, asking why the simulator's permits failed on slow disks
 
 **How it showed.** Three voters took 400 ms for each `fdatasync`, and four programs wrote. No write failed, but `status` said `CLOSED` 129 times of 133.
