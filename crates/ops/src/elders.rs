@@ -6,7 +6,9 @@
 use crate::cell::Cell;
 use crate::document::Document;
 use crate::leader::Leader;
-use crate::{MeshDir, deciding, floor_records, floors, gaps};
+use crate::mesh_dir::has_throwaway_keys;
+use crate::names::Names;
+use crate::{MeshDir, deciding, floor_records, floors, gaps, invalid};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -15,6 +17,7 @@ use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::ids::Lineage;
+use tallyguard_protocol::order::Action;
 use tallyguard_protocol::status::CellView;
 
 #[derive(Serialize, Deserialize)]
@@ -35,16 +38,75 @@ pub(crate) fn note(mesh: &MeshDir, new: &Cell, timeout: Duration) -> Result<()> 
     if elders.is_empty() { Ok(()) } else { Elders(elders).replace(&path(new)) }
 }
 
-/// The founded cell of that `lineage`, if it came after `elder`.
-pub(crate) fn younger(mesh: &MeshDir, elder: &Cell, lineage: Lineage) -> Result<Option<Cell>> {
-    let elder = elder.rules()?.lineage();
+/// How another cell stands to one that has no record of it yet.
+pub(crate) enum Seniority {
+    Younger(Cell),
+    /// An earlier release founded them, or a merge has left the file out.
+    Unknown(Cell),
+    /// It came first, or has been given up.
+    OwesNothing,
+}
+
+pub(crate) fn seniority(mesh: &MeshDir, to: &Cell, lineage: Lineage) -> Result<Seniority> {
+    let lists = |cell: &Cell, elder| {
+        anyhow::Ok(Elders::load_if_there(&path(cell))?.map(|it| it.0.contains(&elder)))
+    };
     for cell in mesh.cells().into_iter().filter(Cell::is_founded) {
         if cell.rules()?.lineage() == lineage {
-            let elders = Elders::load_if_there(&path(&cell))?;
-            return Ok(elders.is_some_and(|it| it.0.contains(&elder)).then_some(cell));
+            return Ok(match (lists(&cell, to.rules()?.lineage())?, lists(to, lineage)?) {
+                (Some(true), _) => Seniority::Younger(cell),
+                (Some(false), _) | (None, Some(true)) => Seniority::OwesNothing,
+                (None, _) => Seniority::Unknown(cell),
+            });
         }
     }
-    Ok(None)
+    Ok(Seniority::OwesNothing)
+}
+
+/// Refuses a move from a cell that has yet to be told of `to`. Each comes with its signed view.
+pub(crate) fn check_move(
+    mesh: &MeshDir,
+    (from, here): (&Cell, &CellView),
+    (to, there): (&Cell, &CellView),
+) -> Result<()> {
+    let (old, new) = (from.rules()?.lineage(), to.rules()?.lineage());
+    let knows = |view, other| gaps::siblings_in(view).any(|it| it == other);
+    // Cells of an earlier release, or of `dev`, have not begun to keep such records.
+    let is_due = knows(there, old) || matches!(seniority(mesh, from, new)?, Seniority::Younger(_));
+    if is_due && !knows(here, new) && !has_throwaway_keys(&mesh.path) {
+        return Err(invalid!(
+            "cell {} has no record of cell {1}, so a revocation could miss that, and nothing was \
+             moved; run `tallyguard cell install --cell {1}` with the main signing key",
+            from.name,
+            to.name
+        ));
+    }
+    Ok(())
+}
+
+/// For an `other` cell that may be new: fails if it is empty, and lacks a revocation in `view`. That
+/// is not passed on unasked, since it may have been meant for one cell.
+pub(crate) fn check_has_revocations(
+    mesh: &MeshDir,
+    view: &CellView,
+    other: &Cell,
+    timeout: Duration,
+) -> Result<()> {
+    if view.revoked_machines.is_empty() {
+        return Ok(());
+    }
+    let there = Leader::of(other.clone(), timeout)?.review()?.view;
+    let lacking = view.revoked_machines.difference(&there.revoked_machines);
+    let (names, lacking) = (Names::read(mesh)?, lacking.copied().map(Action::RevokeMachine));
+    let commands = Vec::from_iter(lacking.map(|it| floors::command(&it, other, &names)));
+    if there.volumes > 0 || commands.is_empty() {
+        return Ok(());
+    }
+    Err(invalid!(
+        "cell {} may be new, and LACKS revocations that another cell has; first run:\n  {}",
+        other.name,
+        commands.join("\n  ")
+    ))
 }
 
 /// Has `new` enforce what an elder's `view` shows.

@@ -4,7 +4,7 @@ use crate::cell::Cell;
 use crate::leader::Leader;
 use crate::volumes::{correct_register, in_batches, inspect_each, registered};
 use crate::waiting::retry;
-use crate::{MeshDir, enrolment, floors, gaps, invalid, unavailable};
+use crate::{MeshDir, elders, enrolment, floors, gaps, invalid, unavailable};
 use anyhow::{Context, Result, bail};
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Mutex;
@@ -147,7 +147,8 @@ pub(crate) fn check(
     if is_move {
         check_serves(&to, named.id(), from.timeout())?;
     }
-    let needed = FloorLevels::from(&from.review()?.view);
+    let here = from.review()?.view;
+    let needed = FloorLevels::from(&here);
     // Only a charter of 0.3 or later shows that the cell can check a key that names its mesh.
     let may_be_too_old = signer.mesh.is_some() && to.charter()?.body.safeguards.is_none();
     let must_answer = is_move || may_be_too_old || needed != FloorLevels::default();
@@ -161,6 +162,9 @@ pub(crate) fn check(
         }
     };
     floors::check_move(mesh, &needed, &to, &view)?;
+    if is_move {
+        elders::check_move(mesh, (from.cell(), &here), (&to, &view))?;
+    }
     let objection = if may_be_too_old && view.level < 3 {
         "still has nodes of release 0.2, which cannot check this signing key, so nothing was moved; \
          upgrade them, or use a key that 0.2 made"

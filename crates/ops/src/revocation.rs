@@ -6,7 +6,7 @@ use crate::leader::Leader;
 use crate::mesh_dir::CONFIG;
 use crate::waiting::in_parallel;
 use crate::{MeshDir, Unavailable, deciding, keys, pending};
-use crate::{founding, unavailable};
+use crate::{founding, invalid, unavailable};
 use anyhow::{Result, anyhow};
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
@@ -60,6 +60,30 @@ pub fn carry_out(
         report if may_pass => Err(Unavailable(report).into()),
         report => Err(anyhow!(report)),
     }
+}
+
+/// An order that was signed offline reaches only the cell `done`. Fails unless all the others have one too.
+pub fn check_others_have_it(
+    mesh: &MeshDir,
+    machine: MachineTag,
+    done: &Cell,
+    timeout: Duration,
+) -> Result<()> {
+    let mut others = mesh.founded_cells(None)?;
+    others.retain(|cell| cell.name != done.name);
+    let views = in_parallel(&others, |cell| Leader::of(cell.clone(), timeout)?.review());
+    let mut serving = Vec::new();
+    for (cell, review) in others.iter().zip(views) {
+        serving.extend((!review?.view.revoked_machines.contains(&machine)).then_some(&*cell.name));
+    }
+    if !serving.is_empty() {
+        return Err(invalid!(
+            "the cells {serving:?} STILL SERVE the machine. Sign and submit an order for each, or \
+             if it was meant for one cell, submit this with --cell {}",
+            done.name
+        ));
+    }
+    check_no_cell_was_missed(mesh, timeout)
 }
 
 /// Fails if a cell may not have had the order. A cell with no charter here is taken for

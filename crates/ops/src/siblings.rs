@@ -6,6 +6,7 @@
 
 use crate::births::{self, Entering, NumberRun};
 use crate::cell::Cell;
+use crate::elders::Seniority;
 use crate::leader::Leader;
 use crate::register::Register;
 use crate::waiting::in_parallel;
@@ -16,6 +17,7 @@ use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::ids::Lineage;
 use tallyguard_protocol::order::{Action, ENTERED_ONLY};
+use tallyguard_protocol::status::CellView;
 use tallyguard_serve::logging::say;
 
 /// A cell that is down must not hold up the founding of another for long.
@@ -67,20 +69,30 @@ fn tell_of_others(
     gaps::siblings_in(&leader.review()?.view).for_each(|known| _ = others.remove(&known));
     let tell = |&other: &Lineage| {
         let record = note(format!("{}{other}", gaps::SIBLING));
-        match elders::younger(mesh, cell, other)? {
-            Some(new) => tell_of_younger(&mut leader, &new, &record, signer),
-            None => deciding::order(&mut leader, signer, &record).map(drop),
+        match elders::seniority(mesh, cell, other)? {
+            Seniority::Younger(new) => tell_after(&mut leader, &record, signer, |view| {
+                elders::pass_on_floors(view, &new, signer, timeout)
+            }),
+            Seniority::Unknown(other) => tell_after(&mut leader, &record, signer, |view| {
+                elders::check_has_revocations(mesh, view, &other, timeout)
+            }),
+            Seniority::OwesNothing => deciding::order(&mut leader, signer, &record).map(drop),
         }
     };
     // A younger cell that is down keeps no other off the record.
     Vec::from_iter(others.iter().map(tell)).into_iter().collect()
 }
 
-/// The record takes the number that follows the floors which were passed on, so none comes between.
-fn tell_of_younger(elder: &mut Leader, new: &Cell, record: &Action, signer: &Signer) -> Result<()> {
+/// The record takes the number that follows the view which `settle` was given, so no floor comes between.
+fn tell_after(
+    elder: &mut Leader,
+    record: &Action,
+    signer: &Signer,
+    settle: impl Fn(&CellView) -> Result<()>,
+) -> Result<()> {
     for _ in 0..ATTEMPTS {
         let view = elder.review()?.view;
-        elders::pass_on_floors(&view, new, signer, elder.timeout())?;
+        settle(&view)?;
         if deciding::order_numbered(elder, signer, (view.next_order, record.clone()), &view)? {
             return Ok(());
         }

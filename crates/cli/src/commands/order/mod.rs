@@ -123,7 +123,7 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         if args.out.is_some() {
             return Err(Failure::usage("`submit` sends an order, so it takes no --out").into());
         }
-        return submit(&mesh, file, &args.confirm, timeout, output);
+        return submit(&mesh, file, args.cell.flag.as_deref(), &args.confirm, timeout, output);
     }
     if let Verb::Next = args.verb {
         let mut leader = Leader::of(mesh.cell(args.cell.name().as_deref())?, timeout)?;
@@ -303,6 +303,7 @@ fn sign_offline(
 fn submit(
     mesh: &MeshDir,
     file: &Path,
+    only: Option<&str>,
     confirm: &Confirm,
     timeout: Duration,
     output: OutputMode,
@@ -311,9 +312,17 @@ fn submit(
     let (cell, action) = (orders::addressee(mesh, order.unverified())?, &order.unverified().action);
     // An order to a replaced identity is not sent.
     if cell.charter()?.id() == order.unverified().cell {
-        ask_if_harmful(mesh, &[(cell, action.clone())], confirm, timeout)?;
+        ask_if_harmful(mesh, &[(cell.clone(), action.clone())], confirm, timeout)?;
     }
-    print_done(orders::submit(mesh, &order, timeout)?.as_slice(), output)
+    let done = orders::submit(mesh, &order, timeout)?;
+    if let Action::RevokeMachine(machine) = *action
+        && only != Some(&*cell.name)
+    {
+        revocation::check_others_have_it(mesh, machine, &cell, timeout).with_context(|| {
+            format!("cell {} has revoked it, but another MAY STILL SERVE it", cell.name)
+        })?;
+    }
+    print_done(done.as_slice(), output)
 }
 
 fn print_done(done: &[Order], output: OutputMode) -> anyhow::Result<()> {

@@ -1,12 +1,12 @@
 //! A colleague revokes a machine while the first cell has yet to learn of a second.
 
-use super::second_cell::{LAPTOP, OLD, PUT, fails, set_up};
+use super::second_cell::{LAPTOP, OLD, PUT, add_a_cell, fails, set_up};
 use crate::runbooks::{RUNBOOKS, assert_says};
 use crate::support::eventually;
 use crate::support::rehearsal::{Rehearsal, blocks};
 
-/// Leaves the second cell active and unknown to the first, which has revoked `host-2` since.
-fn revoke_before_the_introduction() -> Rehearsal {
+/// Leaves the second cell active and unknown to the first.
+fn introduce_too_late() -> Rehearsal {
     let mut operator = set_up();
     operator.enrol("host-2");
     operator.shell("cp -r mesh old");
@@ -20,13 +20,29 @@ fn revoke_before_the_introduction() -> Rehearsal {
         mkdir -p mesh/cells/main/floors
         tallyguard cell install --cell second 2>&1
         cp true.toml mesh/tallyguard.toml
-        {}
-        tallyguard order revoke-machine host-2 --yes {LAPTOP}
-        tallyguard order node-floor 1 --yes {LAPTOP}"#,
+        {}"#,
         finish.split_once('\n').unwrap().1
     ));
     assert_says(&said, &["cell main may have no record of another"]);
     operator
+}
+
+/// The same, and the first has revoked `host-2` since.
+fn revoke_before_the_introduction() -> Rehearsal {
+    let mut operator = introduce_too_late();
+    operator.shell(&format!(
+        "tallyguard order revoke-machine host-2 --yes {LAPTOP}
+        tallyguard order node-floor 1 --yes {LAPTOP}"
+    ));
+    operator
+}
+
+fn finish_the_install(operator: &mut Rehearsal) {
+    // It gives each cell five seconds, and then says to run it again.
+    eventually("every cell is told", || {
+        let said = operator.shell("tallyguard cell install --cell second 2>&1");
+        (!said.contains("while all serve")).then_some(())
+    });
 }
 
 /// How many machines the second cell has revoked, and its node floor.
@@ -38,11 +54,7 @@ fn floors_of_second(operator: &mut Rehearsal) -> (usize, u64) {
 #[test]
 fn a_repeated_install_gives_the_new_cell_what_it_has_missed_and_nothing_later() {
     let mut operator = revoke_before_the_introduction();
-    // It gives each cell five seconds, and then says to run it again.
-    eventually("every cell is told", || {
-        let said = operator.shell("tallyguard cell install --cell second 2>&1");
-        (!said.contains("while all serve")).then_some(())
-    });
+    finish_the_install(&mut operator);
     assert_eq!(floors_of_second(&mut operator), (1, 1));
 
     operator.enrol("host-3");
@@ -88,4 +100,44 @@ fn a_new_cell_does_not_take_a_withdrawn_revocation_unasked_even_from_a_merged_di
     operator.shell(page[0].split_once("tallyguard cell propose").unwrap().0);
     fails(&mut operator, "tallyguard cell propose --cell second", 2, "has used its number");
     operator.shell("rm mesh/cells/main/floors/revoke*; tallyguard cell propose --cell second");
+}
+
+#[test]
+fn no_volume_moves_to_a_cell_that_its_own_has_no_record_of() {
+    let mut operator = introduce_too_late();
+    let order = "tallyguard order move --to second --volume account-1";
+    fails(&mut operator, order, 2, "has no record of cell second");
+    operator.shell("rm mesh/cells/second/elders.json");
+    fails(&mut operator, order, 2, "has no record of cell second");
+    finish_the_install(&mut operator);
+    operator.shell(order);
+}
+
+#[test]
+fn a_directory_that_does_not_know_the_elder_introduces_no_empty_cell_that_lacks_a_revocation() {
+    let mut operator = revoke_before_the_introduction();
+    // A merge without --trust leaves it out.
+    operator.shell("rm mesh/cells/second/elders.json");
+    fails(&mut operator, "sign --new --cell second", 2, "revoke-machine host-2 --cell second");
+    assert_eq!(floors_of_second(&mut operator).0, 0);
+    operator.shell(&format!(
+        "tallyguard order revoke-machine host-2 --cell second --yes; sign --new --cell second; {PUT}"
+    ));
+}
+
+#[test]
+fn a_submitted_revocation_succeeds_only_once_every_cell_has_it() {
+    let mut operator = set_up();
+    operator.enrol("host-2");
+    operator.shell("cp -r mesh old");
+    add_a_cell(&mut operator);
+    operator.shell(&format!(
+        r#"revoke="tallyguard order revoke-machine host-2 --yes --sequence"
+        $revoke "$(tallyguard order next --cell main)" --out first {LAPTOP}
+        $revoke "$(tallyguard order next --cell second)" --out other --cell second"#
+    ));
+    fails(&mut operator, &format!("tallyguard order submit first {OLD}"), 2, "MAY STILL SERVE");
+    fails(&mut operator, "tallyguard order submit first", 2, r#"["second"] STILL SERVE"#);
+    operator.shell("tallyguard order submit first --cell main; tallyguard order submit other");
+    assert_eq!(floors_of_second(&mut operator).0, 1);
 }
