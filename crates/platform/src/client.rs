@@ -1,8 +1,8 @@
 //! The host's side: asking for a launch, and steering the process that results.
 
 use crate::messages::{
-    Exited, FurtherFile, LaunchError, LaunchReply, LaunchRequest, ProcessHandle, SignerFloor,
-    address,
+    Exited, FurtherFile, LaunchError, LaunchReply, LaunchRequest, NoHandover, ProcessHandle,
+    SignerFloor, address,
 };
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
@@ -114,7 +114,7 @@ fn ask(
     };
     let (ProcessHandle, [handle]) = channel::receive(&platform)?;
     platform.set_read_timeout(Some(EXIT_STATUS_TIMEOUT))?;
-    Ok(Ok(Running { pid, handle, platform, status: OnceLock::new() }))
+    Ok(Ok(Running { pid, handle, platform, end: OnceLock::new() }))
 }
 
 /// Past the deadline, this and each use of the socket fail with [`ErrorKind::WouldBlock`].
@@ -145,7 +145,13 @@ pub struct Running {
     pid: u32,
     handle: OwnedFd,
     platform: UnixStream,
-    status: OnceLock<ExitStatus>,
+    end: OnceLock<EnclaveEnd>,
+}
+
+#[derive(Debug, Clone, Copy)]
+struct EnclaveEnd {
+    status: ExitStatus,
+    was_cut_short: bool,
 }
 
 impl Running {
@@ -155,11 +161,26 @@ impl Running {
 
     /// Any number of threads may wait at once.
     pub fn wait(&self) -> io::Result<ExitStatus> {
+        Ok(self.end()?.status)
+    }
+
+    /// Waits, and says whether it is known to have been killed before it had its credentials, its
+    /// directory and its input. A platform that stops during a launch causes that.
+    pub fn was_cut_short(&self) -> io::Result<bool> {
+        Ok(self.end()?.was_cut_short)
+    }
+
+    fn end(&self) -> io::Result<EnclaveEnd> {
         self.has_exited(None)?;
-        Ok(*self.status.get_or_init(|| match channel::receive(&self.platform) {
-            Ok((Exited(status), [])) => ExitStatus::from_raw(status),
+        let killed = Signal::KILL.as_raw();
+        Ok(*self.end.get_or_init(|| match channel::receive(&self.platform) {
+            Ok((Exited(status), [])) => EnclaveEnd {
+                status: ExitStatus::from_raw(status),
+                was_cut_short: status == killed
+                    && matches!(channel::receive(&self.platform), Ok((NoHandover, []))),
+            },
             // Its shim died and took the enclave with it, or is stopped and cannot say.
-            Err(_) => ExitStatus::from_raw(Signal::KILL.as_raw()),
+            Err(_) => EnclaveEnd { status: ExitStatus::from_raw(killed), was_cut_short: false },
         }))
     }
 

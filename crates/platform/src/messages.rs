@@ -53,6 +53,10 @@ pub struct ProcessHandle;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Exited(pub i32);
 
+/// Follows [`Exited`] if the enclave never got its credentials. Shims up to release 0.3 only hang up.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NoHandover;
+
 /// Why no enclave was started.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum LaunchError {

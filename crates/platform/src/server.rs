@@ -230,6 +230,7 @@ impl Approved {
         shim.start(&self.job, files, &self.further)?;
         drop((host, its_end, stdout, stderr));
         let (Shielded, []) = channel::receive(&enclave)?;
+        shim.announce_handover()?;
         channel::send(&enclave, &self.handover, &[dir.as_fd(), stdin.as_fd()])
     }
 }

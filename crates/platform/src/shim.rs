@@ -4,7 +4,7 @@
 //! duties outside the platform, the platform can crash, stop or be upgraded while enclaves run on.
 
 use crate::isolation::Isolation;
-use crate::messages::{Exited, FurtherFile, LaunchReply, ProcessHandle};
+use crate::messages::{Exited, FurtherFile, LaunchReply, NoHandover, ProcessHandle};
 use crate::sys::{self, PreExecStep};
 use crate::{OWN_IMAGE, ignore_stray_signals};
 use rustix::event::{PollFd, PollFlags, poll};
@@ -49,6 +49,10 @@ type ShimFiles<T> = [T; 6];
 /// The enclave runs, and its host knows.
 #[derive(Serialize, Deserialize)]
 struct Started;
+
+/// The enclave is about to get its credentials.
+#[derive(Serialize, Deserialize)]
+struct HandingOver;
 
 /// The platform's handle on a shim.
 pub(crate) struct Shim {
@@ -97,6 +101,11 @@ impl Shim {
         channel::receive(&self.socket).map(|(Started, [])| ())
     }
 
+    /// Call before the enclave is given anything.
+    pub fn announce_handover(&self) -> io::Result<()> {
+        channel::send(&self.socket, &HandingOver, &[])
+    }
+
     pub fn wait(mut self) -> io::Result<()> {
         drop(self.socket);
         self.process.wait().map(drop)
@@ -127,7 +136,12 @@ fn run() -> io::Result<()> {
     drop(tie);
     let status = enclave.wait()?;
     watched?;
-    channel::send(&host, &Exited(status.into_raw()), &[])
+    channel::send(&host, &Exited(status.into_raw()), &[])?;
+    // Only `HandingOver` can be waiting. A read could block on a platform that is stopped.
+    if rustix::io::ioctl_fionread(io::stdin())? == 0 {
+        channel::send(&host, &NoHandover, &[])?;
+    }
+    Ok(())
 }
 
 fn spawn(
@@ -161,7 +175,8 @@ fn watch(enclave: &Child, host: &UnixStream) -> io::Result<()> {
     let handle = pidfd_open(Pid::from_child(enclave), PidfdFlags::empty())?;
     channel::send(host, &LaunchReply::Ok(enclave.id()), &[])?;
     channel::send(host, &ProcessHandle, &[handle.as_fd()])?;
-    channel::send(io::stdin(), &Started, &[])?;
+    // If the platform has gone, the enclave finds that out, and the host must hear of its end.
+    channel::send(io::stdin(), &Started, &[]).ok();
     let mut either = [PollFd::new(host, PollFlags::IN), PollFd::new(&handle, PollFlags::IN)];
     Ok(rustix::io::retry_on_intr(|| poll(&mut either, None)).map(drop)?)
 }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::local::{Throwaway, sample_release};
 use tallyguard_ops::manifests::{self, Release};
+use tallyguard_ops::unavailable;
 use tallyguard_ops::{MeshDir, old_sdk};
 use tallyguard_platform::{OWN_IMAGE, Running};
 use tallyguard_protocol::manifest::SignedManifest;
@@ -64,8 +65,15 @@ enum ProgramArg {
 
 pub fn run(args: Args, _: OutputMode) -> Result<()> {
     // Whoever reads the program's lines also learns, in the same form, why there are none.
-    let (enclave, files) =
-        launch(&args).map_err(|error| Exit(failure::report(&error, OutputMode::new(true))))?;
+    let report = |error| Exit(failure::report(&error, OutputMode::new(true)));
+    let (enclave, files) = launch(&args).map_err(report)?;
+    if enclave.was_cut_short()? {
+        let why = unavailable!(
+            "the enclave was killed before it had its credentials, as when its platform restarts. \
+             It has read no request, so try again"
+        );
+        return Err(report(why).into());
+    }
     let status = enclave.wait()?;
     match status.code() {
         Some(0) => Ok(()),

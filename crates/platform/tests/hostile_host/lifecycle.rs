@@ -91,6 +91,21 @@ pub fn enclaves_die_with_their_host_alone() {
     assert_eq!(guest.running.wait().unwrap().code(), Some(7));
 }
 
+pub fn a_launch_that_its_platform_left_says_so() {
+    let mut rig = Rig::new();
+    let mut entered = rig.launch(&rig.signed(), &rig.path("host"));
+    assert_eq!(entered.ask("key"), rig.sealing_key());
+    rig.manifest.args = vec!["play".into(), "latecomer".into()];
+    let late = rig.launch(&rig.signed(), &rig.path("host"));
+    rig.platform.kill().unwrap();
+    rig.platform.wait().unwrap();
+    assert!(late.running.was_cut_short().unwrap(), "{:?}", late.running.wait());
+
+    entered.running.kill().unwrap();
+    assert!(!entered.running.was_cut_short().unwrap());
+    assert_eq!(entered.running.wait().unwrap(), late.running.wait().unwrap());
+}
+
 pub fn nothing_of_an_enclave_outlives_its_shim() {
     let mut rig = Rig::new();
     rig.manifest.args = vec!["play".into(), "loiterer".into()];

@@ -50,6 +50,7 @@ const SCENARIOS: &[(&str, fn())] = &[
     ("the_disk_stays_the_callers", lifecycle::the_disk_stays_the_callers),
     ("a_host_steers_its_enclave", lifecycle::a_host_steers_its_enclave),
     ("enclaves_die_with_their_host_alone", lifecycle::enclaves_die_with_their_host_alone),
+    ("a_launch_that_its_platform_left_says_so", lifecycle::a_launch_that_its_platform_left_says_so),
     ("nothing_of_an_enclave_outlives_its_shim", lifecycle::nothing_of_an_enclave_outlives_its_shim),
 ];
 

@@ -2,6 +2,7 @@
 
 use crate::rig::Guest;
 use crate::{crowding, escapes, theft, trickery};
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::{Signal, getpid};
 use std::io::{self, Write};
 use std::path::Path;
@@ -23,6 +24,12 @@ pub fn play(role: &[&str]) {
             let entered = StandIn.enter().unwrap();
             assert!(matches!(StandIn.enter(), Err(tallyguard_enclave::NotAttested::EnteredBefore)));
             enclave(entered)
+        }
+        // An enclave that is still starting when its platform goes.
+        ["latecomer"] => {
+            let stdin = io::stdin();
+            poll(&mut [PollFd::new(&stdin, PollFlags::IN)], None).unwrap();
+            enclave(StandIn.enter().unwrap())
         }
         // An enclave in the moment after exec, before it has shielded itself.
         ["newborn"] => loop {
