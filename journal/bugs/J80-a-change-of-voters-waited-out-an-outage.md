@@ -20,14 +20,14 @@ and find no spare among the voters in any log after a power cut during the outag
 
 Two tests in `crates/mesh/tests/cell` changed. `a_leader_of_the_last_release_is_sent_no_hints` asked the leader for the cell's health before
 the joiner's next heartbeat. Started 15 ms later, it failed on the old rule too. The fast clock in `given_votes.rs` now lets the probe
-commit, and ends at three moments, so it still shows the known issue below level 4. The simulator's fast clock ends too soon for the probe, so the
-planted leader that alone judges the voters makes none, as in release 0.3.
+commit, and ends at three moments, so it still shows the known issue below level 4. The simulator's fast clock ended too soon for the probe, so a
+second ploy holds the victim back until it commits, and catches the planted leader that alone judges the voters.
 
 **Cost.** Each change of voters, a restart's too, takes one more commit, rounded up to a tick of 10 ms. No format changes. A leader of
 an older release still has the old rule.
 
 **What is left.** A majority that fails within a tick and a commit of the probe still leaves the change waiting. Some such window is
-in any change of members.
+in any change of members. J84 has the case of very slow disks, and J83 a bug that the probe brought.
 
 **Rejected, on paper.**
 

@@ -82,6 +82,7 @@ pub(crate) struct FailureDetector {
     contacts: BTreeMap<MemberId, Contact>,
     unhealthy_since: BTreeMap<MemberId, Duration>,
     member_since: BTreeMap<MemberId, Duration>,
+    last_kept_up: BTreeMap<MemberId, Duration>,
     /// Since when each of these voters has not been heard to have the last change on its disk.
     unsettled_since: BTreeMap<MemberId, Duration>,
     /// What healthy members must have applied, what they must have next, and from when.
@@ -101,6 +102,7 @@ impl FailureDetector {
             contacts,
             unhealthy_since,
             member_since,
+            last_kept_up: BTreeMap::new(),
             unsettled_since,
             bar: (0, 0, Duration::ZERO),
         }
@@ -209,6 +211,11 @@ impl FailureDetector {
         let unhealthy = members().filter(|&&member| own.leader.is_some() && !is_well(member));
         self.unhealthy_since = unhealthy.map(|it| since(&self.unhealthy_since, it)).collect();
         self.member_since = members().map(|it| since(&self.member_since, it)).collect();
+        let kept_up = |&it| match self.keeps_up(it) {
+            true => Some((it, now)),
+            false => Some((it, *self.last_kept_up.get(&it)?)),
+        };
+        self.last_kept_up = members().filter_map(kept_up).collect();
         let unsettled = membership.voters.iter().filter(|&&it| !self.has_settled(it, membership));
         self.unsettled_since = unsettled.map(|it| since(&self.unsettled_since, it)).collect();
     }
@@ -257,6 +264,10 @@ impl FailureDetector {
 
     pub fn keeps_up(&self, member: MemberId) -> bool {
         self.heartbeat(member).is_some_and(|it| it.syncing && it.applied >= self.bar.0.max(1))
+    }
+
+    pub fn has_kept_up_within(&self, member: MemberId, time: Duration) -> bool {
+        self.last_kept_up.get(&member).is_some_and(|&last| self.now - last <= time)
     }
 
     pub fn is_healthy(&self, member: MemberId) -> bool {

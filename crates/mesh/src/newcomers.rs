@@ -10,6 +10,7 @@ use crate::state::{Holder, Peer, State};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tallyguard_protocol::ids::MemberId;
+use tallyguard_protocol::planted::Bug;
 
 /// A linked voter that is unhealthy for this long gives way to a newcomer on its machine.
 const NEWCOMER_AFTER: Duration = Duration::from_millis(500);
@@ -17,6 +18,9 @@ const NEWCOMER_AFTER: Duration = Duration::from_millis(500);
 /// write to its disk. That allows for 4 MB a second.
 const LEARNER_TIMEOUT: Duration = Duration::from_secs(10);
 const TIMEOUT_PER_VOLUME: Duration = Duration::from_micros(30);
+/// A learner that has kept up stays ready for this long, if it is heard. It must be ready from the
+/// leader's probe to that entry's commit, and on a slow disk the probe itself sets it back.
+const STAYS_READY: Duration = Duration::from_secs(3);
 
 /// A learner is named with its admission, so that an old opinion cannot bear on a later one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,7 +32,7 @@ pub(crate) enum Opinion {
         /// The seat's voter, so that the opinion lapses once another node has won the seat.
         displaces: Option<MemberId>,
     },
-    /// It has caught up, and its seat has no healthy voter.
+    /// It has lately kept up, and its seat has no healthy voter.
     IsReady(Holder),
     IsUseless(Holder),
     /// A voter that should give its vote to a spare.
@@ -93,8 +97,15 @@ impl Newcomers<'_> {
     /// It must know of this admission, or a dismissal from an earlier one could still end it.
     fn is_ready(&self, learner: &Holder) -> bool {
         let member = learner.peer.member;
+        let is_gone = |voter| !self.failure_detector.is_linked(voter);
+        let lapse = match self.state.voter_on(learner.seat).is_some_and(is_gone) {
+            _ if Bug::ReadinessLapsesAtOnce.is_planted() => Duration::ZERO,
+            // However slow, it does better than a voter that has stopped.
+            true => LEARNER_TIMEOUT,
+            false => STAYS_READY,
+        };
         self.has_room(learner.seat)
-            && self.failure_detector.keeps_up(member)
+            && self.failure_detector.has_kept_up_within(member, lapse)
             && self.failure_detector.heartbeat(member).is_some_and(|heartbeat| {
                 heartbeat.admitted == learner.admitted && heartbeat.settled >= learner.admitted
             })

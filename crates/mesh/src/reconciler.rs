@@ -60,6 +60,17 @@ struct Choice<'a> {
     seat: &'a Seat,
     member: MemberId,
     cost: u32,
+    tenure: Tenure,
+}
+
+/// What a choice is to the present voters.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Tenure {
+    Sound,
+    /// It is lost, but we hear it. Its disk may be only slow.
+    Ailing,
+    /// A newcomer, or a lost voter that is silent or may not stay.
+    None,
 }
 
 impl<'a> Reconciler<'a> {
@@ -305,7 +316,14 @@ impl<'a> Reconciler<'a> {
                 _ => (voter, cost::FOLLOWER),
             },
         };
-        Some(Choice { seat, member: holder.peer.member, cost })
+        let member = holder.peer.member;
+        let tenure = match self.failure_detector.heartbeat(member) {
+            _ if joiner.is_some() || !self.state.is_admissible(holder) => Tenure::None,
+            _ if cost < cost::LOST => Tenure::Sound,
+            Some(_) => Tenure::Ailing,
+            None => Tenure::None,
+        };
+        Some(Choice { seat, member, cost, tenure })
     }
 }
 
@@ -322,8 +340,16 @@ fn cheapest(
     let mut sets: Vec<u32> =
         (0..1u32 << choices.len()).filter(|set| set.count_ones() as usize == size).collect();
     sets.sort_by_cached_key(|&set| chosen(set).map(|choice| choice.cost).sum::<u32>());
+    // A change that needs an ailing voter's disk waits long in the log, and its newcomers may end
+    // meanwhile. So such a voter goes only if the running voters that stay are a majority without them.
+    let outlasts_newcomers = |set: u32| {
+        chosen(!set).all(|choice| choice.tenure != Tenure::Ailing)
+            || 2 * chosen(set).filter(|choice| choice.tenure != Tenure::None).count() > size
+            || Bug::SlowVotersGoTogether.is_planted()
+    };
     let is_allowed = |&set: &u32| {
         required.is_none_or(|member| chosen(set).any(|choice| choice.member == member))
+            && outlasts_newcomers(set)
             && zones_will_do(&chosen(set).map(|choice| choice.seat).collect::<Vec<_>>())
     };
     Some(chosen(sets.into_iter().find(is_allowed)?).map(|choice| choice.member).collect())

@@ -38,10 +38,8 @@ impl SyncProbe {
     }
 
     pub fn verdict(&self, term: u64, applied: u64, majority_syncs: bool) -> ProbeVerdict {
-        // The leader that alone judged the voters made no probe either.
-        let old_rules = [Bug::VotersChangeUnprobed, Bug::LeaderAloneJudgesVoters];
         match self.term == term {
-            _ if old_rules.into_iter().any(Bug::is_planted) => ProbeVerdict::Passed,
+            _ if Bug::VotersChangeUnprobed.is_planted() => ProbeVerdict::Passed,
             true if applied < self.index => ProbeVerdict::Wait,
             true if majority_syncs || self.in_a_row >= IN_A_ROW => ProbeVerdict::Passed,
             _ => ProbeVerdict::Propose,

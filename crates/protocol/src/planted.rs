@@ -48,6 +48,8 @@ pub enum Bug {
     LeaderAloneJudgesVoters,
     LeaderIsTakenAtItsWord,
     VotersChangeUnprobed,
+    ReadinessLapsesAtOnce,
+    SlowVotersGoTogether,
     ElectionIgnoresDisks,
     HandoverIgnoresDisks,
     OnlyWorkstationsKeepRecords,

@@ -63,7 +63,7 @@ fn spares_that_restart_while_a_majority_cannot_sync_do_not_close_the_cell() -> C
 
 #[test]
 fn a_change_of_voters_that_waits_out_an_outage_is_caught() {
-    for (gap, second) in [(0, StallDisk), (1500, Kill), (3900, Kill)] {
+    for (gap, second) in [(1500, Kill), (2900, Kill), (3900, Kill)] {
         let play = || restart_spares_in_an_outage(StallDisk, ms(gap), second);
         let error = Bug::VotersChangeUnprobed.plant(play).expect_err("the cell closes");
         assert!(error.contains("of calm"), "{second:?} after {gap} ms: {error}");
@@ -77,6 +77,96 @@ fn spares_take_over_from_a_majority_that_is_too_slow_to_say_that_it_syncs() -> C
     slow_down(&mut world, &followers, Some(ms(2500)));
     let is_replaced = |world: &World| followers.iter().any(|&id| !votes(world, id));
     assert!(world.run_until(2 * CALM_TIMEOUT, is_replaced)?);
+    Ok(())
+}
+
+/// Whether the leader's log holds a change of voters that has not ended.
+fn is_changing_voters(world: &World) -> bool {
+    let log = world.leader(0).and_then(|id| world.nodes[id].log.on_disk());
+    log.is_some_and(|log| log.summary().voter_sets.len() > 1)
+}
+
+/// Kills the spares and `voter` once a change of voters is in the log, and then mends the disks.
+fn restart_spares_in_a_change(mut world: World, voter: Option<NodeId>) -> Checked {
+    let all = world.live_ids(0);
+    let spares = Vec::from_iter(all.iter().copied().filter(|&id| !votes(&world, id)));
+    let end = world.now + ms(40_000);
+    while !is_changing_voters(&world) && world.now < end {
+        world.run_for(ms(50))?;
+    }
+    for id in spares.into_iter().chain(voter) {
+        world.end_node(id, Death::Kill);
+    }
+    slow_down(&mut world, &all, None);
+    world.run_for(end.saturating_sub(world.now) + ms(5000))?;
+    world.await_whole(0)?;
+    world.finish()
+}
+
+/// Both followers are very slow, or one is and the other has stopped.
+fn restart_spares_beside_slow_voters(spares: u8, stopped: Option<usize>, seed: u64) -> Checked {
+    let mut world = quiet_world_with_spares(3, spares, seed, ms(45_000))?;
+    let followers = voting_followers(&world);
+    slow_down(&mut world, &followers, Some(ms(2500)));
+    if let Some(stopped) = stopped {
+        slow_down(&mut world, &[followers[stopped]], None);
+        world.cells[0].wounded.clear();
+        world.strike_node(followers[stopped], Kill, world.now + ms(42_000));
+    }
+    restart_spares_in_a_change(world, None)
+}
+
+#[test]
+fn spares_that_restart_as_they_relieve_slow_voters_do_not_close_the_cell() -> Checked {
+    // Of two spares, only one is in a follower's zone.
+    for (spares, stopped) in [(3, &[None][..]), (3, &[Some(0)]), (2, &[Some(0), Some(1)])] {
+        let mut closed = 0;
+        for (seed, &stopped) in (0..2).flat_map(|seed| stopped.iter().map(move |it| (seed, it))) {
+            let play = || restart_spares_beside_slow_voters(spares, stopped, seed);
+            play().map_err(|error| format!("{spares} spares, {stopped:?}, {seed}: {error}"))?;
+            let old = Bug::SlowVotersGoTogether.plant(play);
+            closed += u32::from(old.is_err_and(|error| error.contains("of calm")));
+        }
+        assert!(closed > 0, "the old rule held with {spares} spares and {stopped:?}");
+    }
+    Ok(())
+}
+
+/// Only one of the three voters stops, but the change counts on it and on the spare.
+#[test]
+#[should_panic(expected = "of calm")]
+fn known_issue_a_voter_and_a_spare_that_stop_during_a_change_of_voters_close_the_cell() {
+    let mut world = quiet_world_with_spares(3, 3, 0, ms(45_000)).unwrap();
+    let followers = voting_followers(&world);
+    slow_down(&mut world, &followers[..1], Some(ms(2500)));
+    slow_down(&mut world, &followers[1..], Some(ms(100)));
+    restart_spares_in_a_change(world, Some(followers[1])).unwrap();
+}
+
+/// How long a follower takes to vote again, if it restarts on a disk slower than the others'.
+fn rejoin(voters: Duration, joiner: Duration, seed: u64) -> Checked<Duration> {
+    let mut world = quiet_world_with_spares(3, 0, seed, ms(0))?;
+    let (old, began, all) = (voting_followers(&world)[0], world.now, world.live_ids(0));
+    slow_down(&mut world, &all, Some(voters));
+    slow_down(&mut world, &[old], Some(joiner));
+    world.end_node(old, Death::Kill);
+    let voting =
+        |world: &World| world.live_ids(0).into_iter().filter(|&id| votes(world, id)).count();
+    while voting(&world) < 3 && world.now - began < ms(40_000) {
+        world.run_for(ms(50))?;
+    }
+    Ok(world.now - began)
+}
+
+#[test]
+fn the_probe_does_not_keep_a_joiner_with_a_slow_disk_from_its_vote() -> Checked {
+    for (voters, joiner) in [(ms(400), ms(800)), (ms(1000), ms(1000))] {
+        let total = || (0..6).map(|seed| rejoin(voters, joiner, seed)).sum::<Checked<Duration>>();
+        // The probes' own commits take the rest.
+        let limit = Bug::VotersChangeUnprobed.plant(total)? * 8 / 5;
+        assert!(total()? < limit, "syncs of {voters:?} and {joiner:?}");
+        assert!(Bug::ReadinessLapsesAtOnce.plant(total)? > limit);
+    }
     Ok(())
 }
 

@@ -191,9 +191,12 @@ mod planted {
 
     #[test]
     fn a_leader_that_alone_judges_the_voters_is_caught() {
-        for ploy in [ploys::mend_a_link_by_half, ploys::hurry_the_clock] {
-            is_shown(Bug::LeaderAloneJudgesVoters, ploy, |harm| harm.well_voters_replaced > 0);
-        }
+        let (bug, shows) = (Bug::LeaderAloneJudgesVoters, |it: Harm| it.well_voters_replaced > 0);
+        is_shown(bug, ploys::mend_a_link_by_half, shows);
+        // The probe must commit before the victim's link looks poor, as it does one time in ten.
+        let hurry = |seed| ploys::hurry_the_clock_and_probe(seed).unwrap();
+        let seed = (0..200).find(|&seed| shows(bug.plant(|| hurry(seed)))).expect("it is caught");
+        assert!(hurry(seed).is_allowed(), "case {seed} fails without the bug too");
     }
 
     #[test]

@@ -58,15 +58,27 @@ fn hold_once_linked(world: &mut World, leader: NodeId, victim: usize) {
 /// The leader hears everyone late, so that no link looks poor. Then its clock races for a moment,
 /// in which it hears nothing from the victim.
 pub fn hurry_the_clock(seed: u64) -> Checked<Harm> {
+    hurry_and_hold(seed, ms(0))
+}
+
+/// As above, and the victim stays unheard while the leader's probe commits.
+pub fn hurry_the_clock_and_probe(seed: u64) -> Checked<Harm> {
+    hurry_and_hold(seed, ms(30))
+}
+
+fn hurry_and_hold(seed: u64, held: Duration) -> Checked<Harm> {
     let Ambush { mut trial, leader, victim } = Ambush::new(seed)?;
     let world = &mut trial.world;
     let (place, rate) = (world.nodes[leader].place, world.rng.one_of(&[15.0, 20.0, 30.0]));
     let (begins, lasts) = (ms(200), ms(150) + world.rng.up_to(ms(150)));
     let late = ms(world.rng.one_of(&[70, 90, 110]));
     for other in (0..world.cells[0].machines.len()).filter(|&other| other != place.machine) {
-        let (from, by) = if other == victim { (begins, lasts) } else { (begins - late, late) };
+        let (from, by) =
+            if other == victim { (begins, lasts + held) } else { (begins - late, late) };
         delay_from(world, from, place, other, [ms(0), by]);
-        delay_from(world, begins + lasts, place, other, [ms(0); 2]);
+        // A link keeps its order, so it is prompt again only that much after its delay ends.
+        let early = if other == victim || held.is_zero() { ms(0) } else { late };
+        delay_from(world, begins + lasts - early, place, other, [ms(0); 2]);
     }
     for (time, rate) in [(begins, rate), (begins + lasts, 1.0)] {
         world.after(time, move |world| {
@@ -92,7 +104,7 @@ pub fn hide_a_commit(seed: u64) -> Checked<Harm> {
 }
 
 fn assert_ploys_harmless(seeds: u64) {
-    for ploy in [mend_a_link_by_half, hurry_the_clock, hide_a_commit] {
+    for ploy in [mend_a_link_by_half, hurry_the_clock, hurry_the_clock_and_probe, hide_a_commit] {
         assert_harmless(0..seeds, |seed| ploy(seed).map(|harm| (seed, harm)));
     }
 }
