@@ -183,16 +183,28 @@ fn a_move_that_takes_over_an_open_one_finds_room_in_a_full_cell_only_from_level_
 #[test]
 fn an_overtaken_tombstone_is_signed_for_only_from_level_3() {
     for (level, outcome) in [(2, Err(OrderRefused::OrderUsed.to_string())), (3, Ok(()))] {
-        let (mut a, mut b) = (Cell::found_at(level, 3, 0), Cell::found_at(2, 3, 1));
-        let (owner, _) = a.written_volume("v");
-        b.order(Action::Destroy(vec![owner.volume])).unwrap();
-        b.order(move_to(a.charter(), named(&a, &["v"]))).unwrap();
-        let tombstone = migration(&mut b).1;
-        offer(&mut a, tombstone.clone()).unwrap();
-        a.order(move_to(b.charter(), named(&a, &["v"]))).unwrap();
-        deliver(&mut a, &mut b).unwrap();
-        assert_eq!(offer(&mut a, tombstone).map(drop), outcome, "at level {level}");
+        assert_eq!(offer_an_overtaken_tombstone(level), outcome, "at level {level}");
     }
+}
+
+/// Every member must sign the same, and those of release 0.2 refuse it.
+#[test]
+#[should_panic(expected = "has already used the order")]
+fn known_issue_at_level_2_the_move_of_an_overtaken_tombstone_stays_open() {
+    offer_an_overtaken_tombstone(2).unwrap();
+}
+
+/// Its receipt was lost, and the live volume has since gone the other way.
+fn offer_an_overtaken_tombstone(level: u8) -> Result<(), String> {
+    let (mut a, mut b) = (Cell::found_at(level, 3, 0), Cell::found_at(2, 3, 1));
+    let (owner, _) = a.written_volume("v");
+    b.order(Action::Destroy(vec![owner.volume])).unwrap();
+    b.order(move_to(a.charter(), named(&a, &["v"]))).unwrap();
+    let tombstone = migration(&mut b).1;
+    offer(&mut a, tombstone.clone()).unwrap();
+    a.order(move_to(b.charter(), named(&a, &["v"]))).unwrap();
+    deliver(&mut a, &mut b).unwrap();
+    offer(&mut a, tombstone).map(drop)
 }
 
 #[test]
