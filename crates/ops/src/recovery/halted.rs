@@ -49,10 +49,18 @@ impl fmt::Display for Halting {
     }
 }
 
+/// Only a node that has the state can show that the config lists every seat.
+struct Witnesses {
+    answered: Vec<SeatId>,
+    with_state: Vec<SeatId>,
+}
+
 pub struct Halted {
     pub seats: Vec<(SeatId, Halting)>,
     voters: usize,
     unlisted: UnlistedSeats,
+    /// None for nodes of release 0.1, whose status cannot be read.
+    witnesses: Option<Witnesses>,
 }
 
 impl Halted {
@@ -61,6 +69,7 @@ impl Halted {
         charter: &Charter,
         before: &Statuses,
         replies: Vec<(&SeatConfig, Hearsay)>,
+        is_of_release_0_1: bool,
     ) -> Self {
         // A firewall refuses connections too, which shows if a node still has links to a majority.
         let is_closed = before.linked_to_a_majority().is_empty();
@@ -82,7 +91,12 @@ impl Halted {
         let voters = before.fewest_voters().map_or(charter.body.founders.len(), usize::from);
         let unlisted = before.unlisted(cell, charter.id());
         let unasked = unlisted.seats.iter().map(|&seat| (seat, Halting::Silent(UNLISTED.into())));
-        Self { seats: replies.into_iter().map(outcome).chain(unasked).collect(), voters, unlisted }
+        let seats = replies.into_iter().map(outcome).chain(unasked).collect();
+        let witnesses = (!is_of_release_0_1).then(|| Witnesses {
+            answered: before.answered(),
+            with_state: before.members_of(charter.id()),
+        });
+        Self { seats, voters, unlisted, witnesses }
     }
 
     fn those(&self, test: impl Fn(&Halting) -> bool) -> Vec<SeatId> {
@@ -143,7 +157,25 @@ impl Halted {
         } else if self.unlisted.is_led_elsewhere {
             Err(unavailable!("{}", self.unlisted.describe().unwrap_or_default()))
         } else {
-            Ok(())
+            self.check_seats_are_known()
         }
+    }
+
+    /// Having heard of no further seat counts only if the nodes that would know have spoken.
+    fn check_seats_are_known(&self) -> Result<()> {
+        let Some(Witnesses { answered, with_state }) = &self.witnesses else { return Ok(()) };
+        let mut unheard = self.those(|it| matches!(it, Halting::Done));
+        unheard.retain(|seat| !answered.contains(seat));
+        let lack = if !unheard.is_empty() {
+            format!("seats {unheard:?} halted without showing which seats the cell has")
+        } else if with_state.is_empty() {
+            "no node showed which seats the cell has, since none that answered has its state".into()
+        } else {
+            return Ok(());
+        };
+        Err(unavailable!(
+            "{lack}. Seats that the config lacks could serve or resume. Go on to a recovery only \
+             once you know that it lists them all, and that their nodes have stopped"
+        ))
     }
 }

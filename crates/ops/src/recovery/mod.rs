@@ -61,7 +61,7 @@ pub fn draft_halt(cell: &Cell, timeout: Duration) -> Result<(ForRoots<RootHalt>,
         let why = left_out.join("; ");
         return Err(unavailable!("a halt order names running nodes, and none answered ({why})"));
     }
-    let unlisted = Statuses::ask(cell).unlisted(cell, id).seats;
+    let unlisted = Statuses::ask_within(cell, timeout).unlisted(cell, id).seats;
     left_out.extend(unlisted.iter().map(|seat| format!("seat {seat}: {}", halted::UNLISTED)));
     let statement = Signed::draft(RootHalt { cell: id, challenges });
     Ok((ForRoots { authority: cell.authority.clone(), statement }, left_out))
@@ -91,8 +91,9 @@ pub fn halt(cell: &Cell, order: Signed<RootHalt>, timeout: Duration) -> Result<H
         return Err(invalid!("the halt order is for another identity than cell {}'s", cell.name));
     }
     let request = order.as_bare().map_or(AdminRequest::RootHalt(order), AdminRequest::Halt);
-    let before = Statuses::ask(cell);
-    Ok(Halted::new(cell, &charter, &before, cell.ask_all(&request, timeout)))
+    let before = Statuses::ask_within(cell, timeout);
+    let is_old = cell.is_of_release_0_1()?;
+    Ok(Halted::new(cell, &charter, &before, cell.ask_all(&request, timeout), is_old))
 }
 
 /// Halts the survivors of a cell that has lost its majority. This needs no root key.
@@ -109,14 +110,14 @@ pub fn halt_survivors(cell: &Cell, signer: &Signer, timeout: Duration) -> Result
             cell.name
         ));
     }
-    let before = Statuses::ask(cell);
+    let before = Statuses::ask_within(cell, timeout);
     before.check_majority_is_lost(cell)?;
     let give = || {
         let replies = cell.ask_all(&AdminRequest::HaltChallenge, timeout);
         let challenges = replies.iter().filter_map(|(_, reply)| challenge_in(reply)).collect();
         let order = signer.sign(SurvivorHalt { halt: Halt { cell: charter.id() }, challenges });
         let replies = cell.ask_all(&AdminRequest::HaltIfClosed(Box::new(order)), timeout);
-        Halted::new(cell, &charter, &before, replies)
+        Halted::new(cell, &charter, &before, replies, false)
     };
     let mut halted = give();
     // A node drops its challenge whenever it doubts its outage, as when a restarted peer links to it.

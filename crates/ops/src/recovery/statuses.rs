@@ -21,6 +21,11 @@ impl Statuses {
         Self::of(cell.ask_all(&AdminRequest::Status, ANSWER_TIMEOUT))
     }
 
+    /// For a halt, which must hear of the seats from every node that has time to obey it.
+    pub(super) fn ask_within(cell: &Cell, timeout: Duration) -> Self {
+        Self::of(cell.ask_all(&AdminRequest::Status, timeout.max(ANSWER_TIMEOUT)))
+    }
+
     /// For a caller that must not take even one slow node for one that has gone.
     pub fn ask_patiently(cell: &Cell) -> Self {
         Self::of(cell.ask_all(&AdminRequest::Status, latest::SLOW_LINK))
@@ -47,6 +52,10 @@ impl Statuses {
 
     pub fn runs(&self, member: MemberId) -> bool {
         self.0.iter().any(|(_, node)| node.member == member)
+    }
+
+    pub(super) fn answered(&self) -> Vec<SeatId> {
+        self.seats_that(|_| true)
     }
 
     /// The seats whose nodes hold the state of `identity`.

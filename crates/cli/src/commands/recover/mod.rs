@@ -44,7 +44,8 @@ enum Verb {
     /// Have every running node save its memory and stop.
     ///
     /// The signing key is enough once the cell has lost its majority. It exits 0 only if every node
-    /// that answered has stopped, and the silent ones cannot be a majority.
+    /// that answered has stopped, the nodes have shown which seats the cell has, and the silent ones
+    /// cannot be a majority.
     Halt {
         /// An order from `draft-halt` that the roots have signed.
         file: Option<PathBuf>,

@@ -221,3 +221,52 @@ fn known_issue_a_config_with_only_removed_seats_whose_nodes_run_shows_a_serving_
     });
     assert_ne!(verdict, "closed", "a serving cell is called closed");
 }
+
+/// Seats 3 and 4 could be a majority, and only the nodes know of them.
+fn with_unlisted_spares() -> Local {
+    let mesh = Local::start(|it| it.cells = vec![CellPlan::new(3, 2)]);
+    mesh.sign_a_halt();
+    let path = mesh.dir.join("tallyguard.toml");
+    let config = fs::read_to_string(&path).unwrap();
+    let (first_spare, _) = config.match_indices("[[cell.seat]]").nth(3).unwrap();
+    fs::write(&path, &config[..first_spare]).unwrap();
+    mesh
+}
+
+#[test]
+fn late_answers_do_not_hide_the_seats_that_the_config_lacks() {
+    let mesh = with_unlisted_spares();
+    let _middleman = Middleman::new(&mesh, |_, request, reply| {
+        if matches!(request, AdminRequest::Status) {
+            std::thread::sleep(std::time::Duration::from_millis(2500));
+        }
+        reply
+    });
+    let drafted = mesh.operator("recover draft-halt late.json").ok().stderr;
+    mesh.operator("recover halt halt.json").fails(3, "seats [3, 4] did not answer");
+    assert!(drafted.contains("will not halt seat 4: the config lacks it"), "{drafted}");
+}
+
+#[test]
+fn a_halt_is_not_called_done_if_a_node_that_halted_kept_its_seats_to_itself() {
+    let mesh = three_nodes();
+    mesh.sign_a_halt();
+    let _middleman = Middleman::intercepting(&mesh, |seat, node, request| match request {
+        AdminRequest::Status if seat == 0 => None,
+        _ => ask(node, request, TIMEOUT).ok(),
+    });
+    mesh.operator("recover halt halt.json").fails(3, "seats [0] halted without showing");
+}
+
+#[test]
+fn a_repeated_halt_does_not_succeed_for_want_of_the_nodes_that_it_has_halted() {
+    let mesh = with_unlisted_spares();
+    mesh.operator("recover halt halt.json").fails(3, "seats [3, 4] did not answer");
+    mesh.local.nodes().iter().for_each(|node| node.kill());
+    let restarted = &mesh.nodes()[0];
+    restarted.start().unwrap();
+    eventually("it answers", || restarted.status(TIMEOUT).ok());
+    for command in ["recover halt halt.json", "recover halt"] {
+        mesh.operator(command).fails(3, "no node showed which seats");
+    }
+}
