@@ -197,7 +197,7 @@ fn register(
         births::need_entries(mesh)? || (hints.new && new_names::some_cell_awaits_entries(mesh)?);
     let may_be_placed = !needs_entries && (hints.new || mesh.config.cells.len() == 1);
     let entered = match needs_entries && hints.new {
-        true => new_names::enter(mesh, signer, volumes, &lineages)?,
+        true => new_names::enter(mesh, signer, volumes, &lineages, hints.cell.is_some())?,
         false => HashMap::new(),
     };
     let enter = |register: &mut Register, volume: &String| {

@@ -54,12 +54,14 @@ pub(crate) fn some_cell_awaits_entries(mesh: &MeshDir) -> Result<bool> {
 }
 
 /// Enters each name that has no record: in its registered birthplace, or else in one of `cells`.
-/// Returns the birthplaces of those that the register lacks.
+/// Returns the birthplaces of those that the register lacks. If the operator has named the cell, a
+/// name may be in use there.
 pub(crate) fn enter(
     mesh: &MeshDir,
     signer: &Signer,
     names: &[String],
     cells: &[Lineage],
+    is_cell_named: bool,
 ) -> Result<HashMap<String, Lineage>> {
     // This copy is not saved. It only counts each cell's share.
     let mut register = Register::read(&mesh.path)?;
@@ -99,7 +101,7 @@ pub(crate) fn enter(
     siblings::prepare_for_entries(mesh, signer, TIMEOUT)?;
     let may_pass_over = &|volume: &MovingVolume, rival: Rival| match placed.get(&volume.name) {
         // It is the same volume, if a command that died entered it, or the operator names its cell.
-        Some(_) => cells.contains(&rival.born_in) && (rival.is_unused || cells.len() == 1),
+        Some(_) => cells.contains(&rival.born_in) && (rival.is_unused || is_cell_named),
         None => rival.born_in == volume.born_in,
     };
     let entering =
