@@ -14,4 +14,4 @@ says that it has left the cell out.
 
 **Test.** `a_merge_takes_the_names_and_rules_of_a_given_up_cell_and_does_not_bring_it_back`, in `recovery/copies/births/given_up.rs`.
 
-**Cost.** That cell's floors are not merged. Giving a cell up deletes them too.
+**Cost.** That cell's floors were not merged, until [K30](K30-giving-up-a-cell-forgot-its-revocations.md).

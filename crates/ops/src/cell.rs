@@ -47,6 +47,10 @@ impl Cell {
         Self { name, seats, authority: authority.clone(), dir }
     }
 
+    pub(crate) fn mesh_path(&self) -> &Path {
+        self.dir.ancestors().nth(2).expect("`new` puts it two levels down")
+    }
+
     pub fn rules_path(&self) -> PathBuf {
         self.dir.join(RULES)
     }

@@ -167,6 +167,7 @@ fn decide(
     };
     if let (Fate::CarriedOut, Some(raised)) = (&fate, FloorLevels::of(&order.action)) {
         floor_records::record(&cell, &raised)?;
+        floor_records::record_for_later_cells(cell.mesh_path(), &raised)?;
     }
     let kept = Receipts::of(&cell).keep_order(order, &receipt);
     kept.context("the cell has decided the order, but its receipt could not be kept")?;

@@ -2,10 +2,13 @@
 //!
 //! Each has a file of its own, named after its content and never changed. So neither commands that
 //! run at once nor a copy of the directory laid over this one can take one away.
+//!
+//! A cell's directory may be deleted with the cell, so the mesh directory's own `floors` has them too.
 
 use crate::cell::Cell;
 use crate::document::{Document, create_dir, exists, is_directory, list, list_documents, sync_dir};
 use crate::invalid;
+use crate::mesh_dir::CELLS;
 use anyhow::Result;
 use std::path::{Path, PathBuf};
 use tallyguard_protocol::admin::Review;
@@ -15,7 +18,7 @@ use tallyguard_protocol::limits::OrderKind;
 use tallyguard_protocol::order::Action;
 use tallyguard_serve::logging::say;
 
-const DIR: &str = "floors";
+pub(crate) const DIR: &str = "floors";
 /// Of its content's hash, in a file's name.
 const DIGITS: usize = 32;
 /// Release 0.2 kept them all in this one file.
@@ -27,11 +30,21 @@ impl Document for FloorLevels {
 
 /// Adds `floors` to those that the mesh directory holds for `cell`.
 pub(crate) fn record(cell: &Cell, floors: &FloorLevels) -> Result<()> {
-    let (dir, mut floors) = (cell.dir.join(DIR), floors.clone());
+    let mut floors = floors.clone();
     floors.raise_to(&in_single_file(&cell.dir)?.unwrap_or_default());
+    write_in(&cell.dir, &floors)
+}
+
+/// Adds `floors` to those that every later cell starts with, whatever becomes of the present ones.
+pub(crate) fn record_for_later_cells(mesh: &Path, floors: &FloorLevels) -> Result<()> {
+    write_in(mesh, floors)
+}
+
+fn write_in(parent: &Path, floors: &FloorLevels) -> Result<()> {
+    let dir = parent.join(DIR);
     create_dir(&dir)?;
-    for order in FloorLevels::default().orders_to_reach(&floors) {
-        let (floor, path) = file_for(cell, &order).expect("each of those orders sets a floor");
+    for order in FloorLevels::default().orders_to_reach(floors) {
+        let (floor, path) = file_in(parent, &order).expect("each of those orders sets a floor");
         if !exists(&path)? {
             floor.replace(&path)?;
         }
@@ -52,8 +65,12 @@ pub(crate) fn split_single_file(cell: &Cell) -> Result<()> {
 
 /// None if `order` sets no floor.
 pub(crate) fn file_for(cell: &Cell, order: &Action) -> Option<(FloorLevels, PathBuf)> {
+    file_in(&cell.dir, order)
+}
+
+fn file_in(parent: &Path, order: &Action) -> Option<(FloorLevels, PathBuf)> {
     let (floor, kind) = (FloorLevels::of(order)?, OrderKind::of(order)?.as_str());
-    let path = cell.dir.join(DIR).join(format!("{kind}-{}.json", digest(&floor)));
+    let path = parent.join(DIR).join(format!("{kind}-{}.json", digest(&floor)));
     Some((floor, path))
 }
 
@@ -97,27 +114,33 @@ pub(crate) fn warn_if_still_pending(
 /// None if the directory knows nothing of the cell's floors, not even that it has none.
 pub(crate) fn recorded(cell: &Cell) -> Result<Option<FloorLevels>> {
     let is_known = exists(&cell.dir.join(DIR))?;
-    let floors = in_cell_dir(&cell.dir)?;
+    let floors = in_dir(&cell.dir)?;
     Ok(floors.or(is_known.then(FloorLevels::default)))
 }
 
-/// The highest floors, and all the revocations, that the mesh directory at `mesh` holds.
+/// The highest floors, and all the revocations, that the mesh directory at `mesh` holds, also for
+/// cells that have been given up.
 pub fn highest_in_any_cell(mesh: &Path) -> Result<FloorLevels> {
-    let mut highest = FloorLevels::default();
-    for dir in list(&mesh.join("cells"))? {
+    for dir in list(&mesh.join(CELLS))? {
+        if is_directory(&dir)? && list(&dir)?.is_empty() {
+            return Err(invalid!("{dir:?} is empty; mount it, or remove it if it is no cell's"));
+        }
+    }
+    all_on_file(mesh)
+}
+
+/// The same, of a directory that need not be whole.
+pub(crate) fn all_on_file(mesh: &Path) -> Result<FloorLevels> {
+    let mut highest = in_dir(mesh)?.unwrap_or_default();
+    for dir in list(&mesh.join(CELLS))? {
         if is_directory(&dir)? {
-            if list(&dir)?.is_empty() {
-                return Err(invalid!(
-                    "{dir:?} is empty; mount it, or remove it if it is no cell's"
-                ));
-            }
-            highest.raise_to(&in_cell_dir(&dir)?.unwrap_or_default());
+            highest.raise_to(&in_dir(&dir)?.unwrap_or_default());
         }
     }
     Ok(highest)
 }
 
-fn in_cell_dir(dir: &Path) -> Result<Option<FloorLevels>> {
+fn in_dir(dir: &Path) -> Result<Option<FloorLevels>> {
     let mut highest = in_single_file(dir)?;
     for path in list_documents(&dir.join(DIR))? {
         highest.get_or_insert_default().raise_to(&load(&path)?);

@@ -3,7 +3,7 @@
 //! A floor never falls, so one that is raised too early or by a slip cannot be taken back.
 
 use crate::cell::Cell;
-use crate::floor_records::recorded;
+use crate::floor_records::{highest_in_any_cell, recorded};
 use crate::leader::Leader;
 use crate::names::Names;
 use crate::register::{Register, RegisterEntry};
@@ -85,6 +85,10 @@ pub(crate) fn check_move(
 
 /// The command that gives `cell` this `floor`.
 pub(crate) fn command(floor: &Action, cell: &Cell, names: &Names) -> String {
+    format!("{} --cell {}", command_for_any_cell(floor, names), cell.name)
+}
+
+pub(crate) fn command_for_any_cell(floor: &Action, names: &Names) -> String {
     let words = match floor {
         Action::NodeFloor(version) => format!("node-floor {version}"),
         Action::SignerFloor(serial) => format!("signer-floor {serial}"),
@@ -92,28 +96,26 @@ pub(crate) fn command(floor: &Action, cell: &Cell, names: &Names) -> String {
         Action::RevokeMachine(machine) => format!("revoke-machine {}", names.machine(*machine)),
         _ => unreachable!("the caller passes a floor"),
     };
-    format!("tallyguard order {words} --cell {}", cell.name)
+    format!("tallyguard order {words}")
 }
 
-/// The highest floors of the other cells, which a new one starts with.
+/// The highest floors of the other cells, given-up ones too, which a new one starts with.
 pub(crate) fn of_other_cells(
     mesh: &MeshDir,
     cell: &Cell,
     timeout: Duration,
 ) -> Result<FloorLevels> {
     gaps::check_lacks_no_cell_but(mesh, cell, timeout)?;
-    let mut fleet = FloorLevels::default();
+    let mut fleet = highest_in_any_cell(&mesh.path)?;
     for other in mesh.cells().iter().filter(|it| it.name != cell.name && it.is_founded()) {
-        let recorded = recorded(other)?;
         let ask = || Leader::of(other.clone(), timeout)?.review();
-        let review = match recorded {
+        let review = match recorded(other)? {
             Some(_) => gaps::review_unless_down(other, timeout)?,
             None => Some(retry(timeout, ask).context("a new cell needs every cell's floors")?),
         };
         if let Some(review) = &review {
             submitted::check_view(other, &review.view)?;
         }
-        fleet.raise_to(&recorded.unwrap_or_default());
         fleet.raise_to(&review.map(|review| FloorLevels::from(&review.view)).unwrap_or_default());
     }
     Ok(fleet)

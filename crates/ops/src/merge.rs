@@ -44,11 +44,15 @@ pub struct Merge {
     is_trusted: bool,
     /// What the copy calls the cells that have been given up here.
     given_up: Vec<Name>,
+    /// The floors that it has gone through cell by cell.
+    floors_of_cells: FloorLevels,
 }
 
 /// Works out what `copy` adds. It `is_trusted` if no host can have written to it.
 pub fn plan(mesh: &MeshDir, copy: &Path, is_trusted: bool) -> Result<Merge> {
-    for part in [CONFIG, AUTHORITY, MACHINES, CELLS].into_iter().chain(Register::PARTS) {
+    for part in
+        [CONFIG, AUTHORITY, MACHINES, CELLS, floor_records::DIR].into_iter().chain(Register::PARTS)
+    {
         check_is_plain(&copy.join(part))?;
     }
     if Authority::load(&copy.join(AUTHORITY))? != mesh.authority {
@@ -65,6 +69,7 @@ pub fn plan(mesh: &MeshDir, copy: &Path, is_trusted: bool) -> Result<Merge> {
             merge.cell(mesh, copy, &ours, &theirs)?;
         }
     }
+    merge.floors_of_former_cells(mesh, copy)?;
     merge.config(mesh, copy)?;
     merge.register(mesh, copy)?;
     Ok(merge)
@@ -284,6 +289,7 @@ impl Merge {
         let names = Names::read(mesh)?;
         let commands = signed.orders_to_reach(&all);
         self.unsigned_floors.extend(commands.iter().map(|it| floors::command(it, ours, &names)));
+        self.floors_of_cells.raise_to(&all);
         if let count @ 1.. = own.orders_to_reach(&all).len() {
             let what = format!("{count} floors and revocations of cell {}", ours.name);
             let (cell, notes) = (ours.clone(), submitted::of_cell(theirs)?);
@@ -295,6 +301,21 @@ impl Merge {
                 }
                 floor_records::record(&cell, &all)
             });
+        }
+        Ok(())
+    }
+
+    /// Takes the copy's remaining floors, such as those of a cell that has been given up.
+    fn floors_of_former_cells(&mut self, mesh: &MeshDir, copy: &Path) -> Result<()> {
+        let mut known = floor_records::all_on_file(&mesh.path)?;
+        known.raise_to(&self.floors_of_cells);
+        let names = Names::read(mesh)?;
+        for order in known.orders_to_reach(&floor_records::all_on_file(copy)?) {
+            let command = floors::command_for_any_cell(&order, &names);
+            let what = format!("`{command}` for later cells; give it to the present ones yourself");
+            let (path, floor) = (mesh.path.clone(), FloorLevels::of(&order).unwrap_or_default());
+            self.take(what, move || floor_records::record_for_later_cells(&path, &floor));
+            self.unsigned_floors.push(command);
         }
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! The mesh directory: the config and the public documents, which every machine has a copy of.
 //!
 //! ```text
-//! tallyguard.toml   authority.json   volumes.json   volumes/XX.json   machines/NAME.pub
+//! tallyguard.toml   authority.json   volumes.json   volumes/XX.json   machines/NAME.pub   floors/
 //! cells/NAME/       rules.json  node.manifest  proposal.json  charter.json  charter-N.json
 //!                   confirmation.json  refusal-KEY.json  floors/  receipts/  succession/
 //!                   enrolment.json  enrolled-KEY.json  signed-by-KEY.json

@@ -1,9 +1,10 @@
 //! What is left when a cell is given up, by a directory that has missed some of its last days.
 
-use super::super::second_cell::{PUT, fails};
-use super::{SIGN_ONLY, give_up, with_two_cells};
+use super::super::second_cell::{LAPTOP, PUT, fails, set_up};
+use super::{SIGN_ONLY, give_up, mark, with_two_cells};
 use crate::runbooks::{RUNBOOKS, assert_says};
 use crate::support::rehearsal::{Rehearsal, blocks};
+use tallyguard_ops::MeshDir;
 
 const GET: &str = r#"echo '{"op": "get", "key": "attempts"}' | kv host-1 logins"#;
 const LOST: &str = "was lost with a cell";
@@ -95,4 +96,78 @@ fn a_merge_takes_the_names_and_rules_of_a_given_up_cell_and_does_not_bring_it_ba
         operator.shell("cmp mesh/tallyguard.toml alone.toml; tallyguard volume list");
     }
     assert_says(&operator.shell(&format!("sign; {GET}")), &[r#""value":"0""#]);
+}
+
+#[test]
+fn a_name_with_data_is_not_new_when_one_cell_is_left() {
+    let mut operator = with_two_cells();
+    operator.shell(&format!("{SIGN_ONLY}; sign --new --cell main; {PUT}"));
+    give_up_second(&mut operator);
+    operator.shell("mv old before; cp -r mesh old; rm -r old/volumes*; cp -r before/volumes* old");
+    fails(&mut operator, &format!("sign {LAPTOP} --new"), 2, "is not new");
+    operator.shell(&format!("sign {LAPTOP} --new --cell main"));
+
+    // A command that was cut off is still finished by running it again.
+    let name = format!("fresh{}", mark(&mut operator, ""));
+    operator.shell(&format!("sign_only {name} --new; sign_only {name} {LAPTOP} --new"));
+}
+
+#[test]
+fn a_volume_that_has_left_a_given_up_cell_still_needs_its_rules() {
+    let mut operator = with_two_cells();
+    operator.shell(&format!(
+        "sign --new --cell second; {PUT}; tallyguard order move --volume logins --to main"
+    ));
+    give_up_second(&mut operator);
+    operator.shell("mv mesh/cells/second aside");
+    fails(&mut operator, "sign", 2, "put that file back");
+    assert_says(&operator.shell(&format!("mv aside mesh/cells/second; sign; {GET}")), &[r#""0""#]);
+}
+
+const SHUT_OUT: &str = "tallyguard order revoke-machine host-2 --yes
+    tallyguard order node-floor 1 --yes; tallyguard order signer-floor 1 --yes
+    tallyguard order program-floor kv 1 --yes";
+const LOSE_MAIN: &str = "for n in 1 2 3; do stop node-$n node; done";
+
+/// Runs `steps`, which lose the only cell. Asserts that one in its place has all of [`SHUT_OUT`].
+fn assert_next_cell_inherits(steps: &str) {
+    let mut operator = set_up();
+    operator.enrol("host-2");
+    let main = MeshDir::open(&operator.path("mesh")).unwrap().cell(None).unwrap();
+    let gone = format!("touch mesh/gone-{:.16}", main.rules().unwrap().lineage());
+    operator.shell(&steps.replace("GONE", &gone));
+    operator.shell("rm -r node-{1,2,3}/{data,mesh/cells/main}");
+    let founding = blocks(RUNBOOKS, "Add a cell")[0].replace("second", "main");
+    operator.shell(&founding.replace("node-11 node-12 node-13", "node-1 node-2 node-3"));
+
+    let view = &operator.status()["cells"][0]["view"];
+    assert_eq!(view["revoked_machines"].as_array().unwrap().len(), 1);
+    assert_eq!([&view["node_floor"], &view["signer_floor"]], [1, 1]);
+    assert!(view["program_floors"].as_array().unwrap().contains(&serde_json::json!(["kv", 1])));
+}
+
+#[test]
+fn what_the_only_cell_enforced_outlives_its_directory() {
+    assert_next_cell_inherits(&format!("{SHUT_OUT}; {LOSE_MAIN}; GONE; rm -r mesh/cells/main"));
+}
+
+#[test]
+fn what_was_pending_for_a_given_up_cell_reaches_the_next() {
+    let pending = SHUT_OUT.replace("--yes", "--yes --timeout 0.1 || test $? = 3");
+    assert_next_cell_inherits(&format!(
+        "{LOSE_MAIN}; {pending}; GONE; mv mesh/cells/{{main,lost}}
+        find mesh/cells/lost -mindepth 1 ! -name rules.json ! -path '*/floors*' -delete"
+    ));
+}
+
+#[test]
+fn a_merge_brings_the_floors_of_a_given_up_cell_to_the_next() {
+    let elsewhere = SHUT_OUT.replace("--yes", "--yes --mesh other");
+    // Release 0.3 kept them only in the cell's directory.
+    assert_next_cell_inherits(&format!(
+        "cp -r mesh other; {elsewhere}; rm -rf other/floors; {LOSE_MAIN}; GONE
+        rm -r mesh/cells/main
+        tallyguard config merge other && false || test $? = 2
+        tallyguard config merge other --yes; tallyguard config merge other"
+    ));
 }

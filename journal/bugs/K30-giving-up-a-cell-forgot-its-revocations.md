@@ -1,0 +1,26 @@
+# Giving up the only cell forgot its revocations and retired keys
+
+Status: fixed
+Found by: a tester of the operator's tools
+
+**How it showed.** The only cell had revoked a machine and retired a signing key. It was given up, and another was founded. There the
+machine claimed and wrote a volume, and the key destroyed one.
+
+**Cause.** A new cell took its floors only from the founded cells in the config. The runbook had the given-up cell's `floors/` deleted, and
+a merge left them out.
+
+**Fix.** A new cell starts with every floor that is on file anywhere in the mesh directory. The runbook keeps `floors/`, which has the
+pending ones and those from earlier releases. A cell's whole directory is easily deleted, above all to use its name again, so each floor
+that a cell takes is also written to the mesh directory's own `floors/`. A merge puts there, after its usual question, the copy's floors
+that belong to no present cell.
+
+**Rejected, on paper.** Writing pending floors to both places: taking a mistaken one back would need two deletions. Refusing to found a cell
+while a given-up one's floors are unknown: the last copy may be gone, and an empty `floors/` does not survive version control.
+
+**Tests.** The last three in `crates/cli/tests/cluster/recovery/copies/births/given_up.rs`.
+
+**Cost.** One new folder, and one more file for each floor. The next cell's node manifest and signing key must meet the lost cell's floors.
+`cell propose` and `cell install` refuse an empty folder in `cells/`, as `proof` does.
+
+**Limits.** A floor that was given from another directory is known only after a merge. If that comes after the founding, the merge prints
+the order to give.
