@@ -8,7 +8,6 @@
 use crate::cell::Cell;
 use crate::document::{Document, create_dir, exists, is_directory, list, list_documents, sync_dir};
 use crate::invalid;
-use crate::mesh_dir::CELLS;
 use anyhow::Result;
 use std::path::{Path, PathBuf};
 use tallyguard_protocol::admin::Review;
@@ -121,7 +120,7 @@ pub(crate) fn recorded(cell: &Cell) -> Result<Option<FloorLevels>> {
 /// The highest floors, and all the revocations, that the mesh directory at `mesh` holds, also for
 /// cells that have been given up.
 pub fn highest_in_any_cell(mesh: &Path) -> Result<FloorLevels> {
-    for dir in list(&mesh.join(CELLS))? {
+    for dir in list(&mesh.join("cells"))? {
         if is_directory(&dir)? && list(&dir)?.is_empty() {
             return Err(invalid!("{dir:?} is empty; mount it, or remove it if it is no cell's"));
         }
@@ -132,7 +131,7 @@ pub fn highest_in_any_cell(mesh: &Path) -> Result<FloorLevels> {
 /// The same, of a directory that need not be whole.
 pub(crate) fn all_on_file(mesh: &Path) -> Result<FloorLevels> {
     let mut highest = in_dir(mesh)?.unwrap_or_default();
-    for dir in list(&mesh.join(CELLS))? {
+    for dir in list(&mesh.join("cells"))? {
         if is_directory(&dir)? {
             highest.raise_to(&in_dir(&dir)?.unwrap_or_default());
         }
