@@ -142,6 +142,9 @@ pub(crate) fn check(
     let named = to.certificate.unverified();
     let to = mesh.cell_on(named.lineage.route())?;
     enrolment::check(&mesh.path, &to)?;
+    if matches!(action, Action::Resend { delivered_too: true, .. }) {
+        check_were_sent(from, volumes, &to)?;
+    }
     // A resend gives up nothing, but a move cannot be called back.
     let is_move = matches!(action, Action::Move { .. });
     if is_move {
@@ -179,6 +182,22 @@ pub(crate) fn check(
         return Ok(());
     };
     Err(invalid!("cell {} {objection}", to.name))
+}
+
+/// The cell would carry out the order, and pass over such a volume in silence.
+fn check_were_sent(from: &Leader, volumes: &[MovingVolume], to: &Cell) -> Result<()> {
+    let route = to.rules()?.lineage().route();
+    inspect_each(from.cell(), volumes, from.timeout(), |volume, seen| match seen.volume_state {
+        VolumeState::Moved { to: went, .. } if went.route == route => Ok(()),
+        VolumeState::Destroyed => Ok(()),
+        _ => Err(invalid!(
+            "cell {} did not send volume {:?} to cell {}, or has had it back since, so it cannot \
+             restore it there; name the two cells of its last move",
+            from.cell().name,
+            volume.name,
+            to.name
+        )),
+    })
 }
 
 /// Programs follow a move to the identity that its order names.

@@ -237,6 +237,21 @@ fn repeating_a_move_corrects_its_addresses() {
 }
 
 #[test]
+fn a_restore_is_refused_by_a_cell_that_did_not_send_the_volume_there() {
+    let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 0); 3]);
+    let [a, b, c] = [0, 1, 2].map(|cell| mesh.local.dir().cells()[cell].name.to_string());
+    let operator = |words: &str| run(&mut mesh.command(&words.split(' ').collect::<Vec<_>>()));
+    let sign = "manifest program --name kv --security-version 1 --volume v --out manifests --new";
+    operator(&format!("{sign} --cell {a} --image {BINARY}")).ok();
+    operator(&format!("order move --volume v --to {b}")).ok();
+    let restore = "order resend --delivered --yes --volume v";
+    for (from, to) in [(&a, &c), (&c, &b), (&b, &c)] {
+        operator(&format!("{restore} --cell {from} --to {to}")).fails(2, "did not send");
+    }
+    operator(&format!("{restore} --cell {a} --to {b}")).ok();
+}
+
+#[test]
 fn a_retired_volume_that_a_move_names_is_destroyed_in_both_cells() {
     let cells = TwoCells::start();
     cells.sign(&["gone"], &["--cell", &cells.names[0]]);
