@@ -11,8 +11,8 @@ Found by: a tester of the fix of H96, which caused it. No release has it.
 **Fix.** The rule is gone. All 6 boots succeed.
 
 **Tests.** `a_log_that_a_fenced_instance_has_left_keeps_no_claimant_out` and `a_copy_that_updates_its_files_less_often_than_logs_start_wins`, in
-`crates/sdk/tests/volume/takeovers.rs`. The second was expected to fail, and never got past its first seed. Its lags now stay below 40 steps: at 40 the copy
-stands still for so long at the start that it is refused as `stale`, with the owner unharmed.
+`crates/sdk/tests/volume/takeovers.rs`. The second was expected to fail, and never got past its first seed. Its lags now stay below 40 steps: from 40 on the copy
+stands still for so long at the start that it is refused as `stale`, with the owner unharmed. Those lags have the tests of [J32](J32-a-lagging-mirror-is-called-stale.md).
 
 **Cost.** H96 is open again, as in release 0.3.
 

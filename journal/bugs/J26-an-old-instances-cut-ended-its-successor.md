@@ -1,25 +1,24 @@
-# An old bare instance that took back an append ended its successor
+# An old bare instance that takes back an append ends its successor
 
-Status: partly fixed (open where the old instance holds no locks, with no test)
+Status: open
 
 Found by: a tester of recoveries.
 
-**How it showed.** A program appended to a log, was paused, and then cut the append off, which no advance had covered. A successor had booted in
-between. Its next sync ended `io`. Nothing was lost. Writing over the append did the same, and so did either during a boot beside a marker.
+**How it shows.** A program appends to a log, is paused, and then cuts the append off, which no advance has covered. A successor has booted in
+between. Its next sync ends `io`. Nothing is lost, and the next boot succeeds. Writing over the append does the same, and so does either during a boot
+beside a marker.
 
-**Cause.** The successor took all of the log's data for part of its state, both in the check before each ack and in the fingerprint.
+**Cause.** The successor takes all of the log's data for part of its state, both in the check before each ack and in the fingerprint. Only the program
+knows how much of it the head covers.
 
-**Fix.** Before each advance an instance says how much of each log is covered, by `fcntl` locks far past the log's end (`crates/sdk/src/os/covered.rs`).
-A successor holds the log to that much, so the loss of one covered byte at its end still stops it. The end at the advance before is given
-too, since the last advance may be the one that lost to the claim.
+**Test.** `known_issue_a_predecessor_may_take_back_what_the_head_lacks`, in `crates/sdk/tests/bare/repairs.rs`, is expected to fail.
 
-**Test.** `a_predecessor_may_take_back_what_the_head_lacks_but_none_of_what_it_has`, in `crates/sdk/tests/bare/repairs.rs`.
+**What failed.** Before each advance, an instance told any successor how much of each log was covered, by the lengths of three `fcntl` read locks far
+past the log's end. The successor held the log only to that much. That passed the test, and caused two worse bugs, so it was taken out whole:
 
-**Cost.** Three `fcntl` calls for each written file at each advance. This was not timed. No stored format changes. A program cannot take a `lockf`
-lock on the whole of a file that it has advanced to and keeps open.
+- The successor acked a state that no boot accepts ([J29](J29-a-successor-acked-on-a-cut-log.md)).
+- A program that took `lockf` on its log hung for ever ([J30](J30-a-lockf-on-a-log-hung.md)).
 
-**Limits.** With no locks, a successor takes all the data as before: if the old instance is of release 0.3, has let go of its `Owner`, has retired
-the log, or took a `lockf` lock first. Bytes that were appended without `include` are not checked, as their own instance never checked them either.
-
-**Rejected.** Not checking a log whose maker still runs, which acks a write after a backup has been copied over it. An extended attribute, which a
-confined program cannot set. A file of lengths, which needs room just when the disk is full. Replacing the log by a copy, which may be of a terabyte.
+**Rejected.** Releasing the locks of a log that has grown without `include`, which is a further guard and leaves the hang. Not checking a log whose
+maker still runs, which acks a write after a backup has been copied over it. An extended attribute, which a confined program cannot set. A file of
+lengths, which needs room just when the disk is full. Replacing the log by a copy, which may be of a terabyte.

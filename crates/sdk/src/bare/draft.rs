@@ -90,7 +90,7 @@ impl Draft {
     /// Makes an empty file that belongs to this state. Later states may go on using it.
     ///
     /// The host can read it, so [seal](super::Key::seal) what goes in. Flush any buffer before [`Self::sync`].
-    /// The file holds an advisory lock, which must stay if a later draft is to include it. Take no other lock on it.
+    /// The file holds an advisory lock, which must stay if a later draft is to include it.
     ///
     /// # Errors
     /// [`Error::BadRequest`] unless `label` is new to this draft and has 1 to 64 ASCII letters, digits,
@@ -128,7 +128,8 @@ impl Draft {
 
     /// Has [`Self::sync`] sync `file` too: a log that an earlier state of this instance created, and
     /// that this one has appended to. Never change or cut off what an earlier advance covered, other
-    /// than the zeros at its end.
+    /// than the zeros at its end. To take back an append that no advance has covered, cut it off or
+    /// zero all of it. A successor that has read it then ends with [`Error::Io`], and loses nothing.
     ///
     /// # Errors
     /// [`Error::BadRequest`] unless the last state that was advanced to has `file`, and the program
@@ -208,7 +209,7 @@ impl Draft {
         self.included.iter().try_for_each(|(_, file)| file.sync_data())?;
         for (key, file) in &self.created {
             file.sync_data()?;
-            files.note_in_use(key, || InUse::of(file, None))?;
+            files.note_in_use(key, file)?;
         }
         files.sync_names(!self.created.is_empty())?;
         let written = self.created.iter().chain(&self.included);
@@ -254,16 +255,16 @@ impl Synced {
         let mut progress = draft.while_latest()?;
         let retired = files.newly_retired(&draft.retired);
         files.list_as_retired(&retired, draft.counter..=window_end);
-        let written = [&draft.created[..], &draft.included].concat();
-        for (file, (_, measured)) in written.iter().zip(&measured) {
-            files.announce(draft.counter, file, measured);
-        }
         let ticket = files.driver.with_bare(|bare| {
             bare.check_serving()?;
             bare.ownership.advance(digest);
             bare.take_call(CallKind::Write)
         })?;
-        files.note_advance(written, measured, &draft.retired);
+        files.note_advance(
+            [&draft.created[..], &draft.included].concat(),
+            measured,
+            &draft.retired,
+        );
         progress.retired.push_back((draft.counter, retired));
         drop(progress);
         draft.created.clear();

@@ -172,7 +172,7 @@ impl StateFiles {
         let file = self.dir.open_if_regular(&name).map_err(cannot_open)?;
         // A later file may be unfinished, and its own sync notes it.
         if let Some(file) = file.as_ref().filter(|_| key.0 <= self.head) {
-            self.note_in_use(key, || InUse::of_inherited(file, self.head)).map_err(Error::disk)?;
+            self.note_in_use(key, file).map_err(Error::disk)?;
         }
         match &mut *lock(&self.look) {
             Some(look) => look.stand_in(&self.dir, &name, file).map_err(cannot_open),
@@ -185,13 +185,9 @@ impl StateFiles {
     }
 
     /// A loader may open a file that its state does not need, and that a predecessor will remove.
-    pub fn note_in_use(
-        &self,
-        key: &FileKey,
-        measure: impl FnOnce() -> io::Result<InUse>,
-    ) -> io::Result<()> {
+    pub fn note_in_use(&self, key: &FileKey, file: &File) -> io::Result<()> {
         if self.entries().get(key).is_some_and(|it| it.in_use.is_none() && !it.was_retired) {
-            let found = measure()?;
+            let found = InUse::of(file, None)?;
             self.entries()
                 .entry(key.clone())
                 .and_modify(|it| it.in_use = it.in_use.or(Some(found)));
@@ -202,11 +198,6 @@ impl StateFiles {
     /// What `file` must go on holding, if the state that is being synced is advanced to.
     pub fn measure(&self, (key, file): &WatchedFile) -> io::Result<(FileKey, InUse)> {
         Ok((key.clone(), InUse::of(file, self.in_use(key))?))
-    }
-
-    /// Call it before the advance to state `counter`, with each file that it wrote and its measure.
-    pub fn announce(&self, counter: u64, (key, file): &WatchedFile, measured: &InUse) {
-        measured.announce(file, counter, self.in_use(key));
     }
 
     /// Those of `keys` that no earlier state of this instance has retired.
@@ -306,8 +297,8 @@ impl StateFiles {
         let earlier =
             |(key, entry): (&FileKey, &StateFile)| (key.0 <= self.head).then(|| entry.name.clone());
         let names: Vec<_> = self.entries().iter().filter_map(earlier).collect();
-        let look = Look::begin(&self.dir, &self.tag, &names, self.head, restless, held)
-            .map_err(Error::disk)?;
+        let look =
+            Look::begin(&self.dir, &self.tag, &names, restless, held).map_err(Error::disk)?;
         *lock(&self.look) = Some(look);
         Ok(())
     }

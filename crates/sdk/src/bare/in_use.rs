@@ -4,9 +4,7 @@
 //! that it was filled with, may give it its length too. So the end of its data is compared as well.
 
 use crate::fingerprint::Tail;
-use crate::os::{
-    announce_covered, end_of_covered, end_of_data, is_held_by_its_maker, uncache_room,
-};
+use crate::os::{end_of_data, is_held_by_its_maker, uncache_room};
 use rustix::fs::{AtFlags, StatxFlags, statx};
 use rustix::io::Errno;
 use std::fs::File;
@@ -19,7 +17,7 @@ use tallyguard_enclave::{Dir, FileId};
 pub(super) struct InUse {
     pub id: FileId,
     least_length: u64,
-    /// Where the data of its last state ends. The program may write over what follows.
+    /// Where its data ends. Only zeros follow, which the program may write over.
     end: u64,
     tail: Tail,
     /// From before the tail was last seen.
@@ -31,31 +29,15 @@ pub(super) struct InUse {
 impl InUse {
     /// `earlier` is what the file held before the program appended to it.
     pub fn of(file: &File, earlier: Option<Self>) -> io::Result<Self> {
-        let mut found = Self::up_to(file, || end_of_data(file, earlier.map_or(0, |it| it.end)))?;
-        if let Some(earlier) = earlier {
-            found.written_zeros = uncache_room(file, found.end, earlier.written_zeros)?;
-        }
-        Ok(found)
-    }
-
-    /// Of a file that a boot on state `head` has found.
-    pub fn of_inherited(file: &File, head: u64) -> io::Result<Self> {
-        Self::up_to(file, || end_of_covered(file, head))
-    }
-
-    fn up_to(file: &File, find_end: impl FnOnce() -> io::Result<u64>) -> io::Result<Self> {
         // Its maker may yet cut the zeros off.
         let length = if is_held_by_its_maker(file) { 0 } else { file.metadata()?.len() };
         let modified = modified(file, "")?;
-        let end = find_end()?;
+        let end = end_of_data(file, earlier.map_or(0, |it| it.end))?;
+        let written_zeros =
+            earlier.map_or(Ok(0), |it| uncache_room(file, end, it.written_zeros))?;
         let least_length = length.max(end);
         let (id, tail) = (FileId::of(file)?, tail_before(file, end)?);
-        Ok(Self { id, least_length, end, tail, modified, written_zeros: 0 })
-    }
-
-    /// Tells any successor that state `counter` needs this much of `file`, and those before it `earlier`.
-    pub fn announce(&self, file: &File, counter: u64, earlier: Option<Self>) {
-        announce_covered(file, counter, earlier.unwrap_or(*self).end, self.end);
+        Ok(Self { id, least_length, end, tail, modified, written_zeros })
     }
 
     /// `copy` holds the same, and has taken the file's name.

@@ -17,8 +17,6 @@ pub(super) struct Look {
     snapshots: FileSnapshots,
     inherited: InheritedFiles,
     held: HeldFiles,
-    /// The counter of the state that it looks for.
-    head: u64,
     /// The loader was shown a file that has gone or was not synced. That may earn a fence, but no
     /// claim rests on it.
     is_trial: bool,
@@ -30,7 +28,6 @@ impl Look {
         dir: &Dir,
         tag: &str,
         names: &[String],
-        head: u64,
         restless: &Restless,
         (held, is_trial): (HeldFiles, bool),
     ) -> io::Result<Self> {
@@ -44,10 +41,9 @@ impl Look {
         let others: Vec<_> =
             names.iter().filter(|it| !snapshots.contains_key(*it)).cloned().collect();
         let stamps = BootStamps::take(dir, &others)?;
-        let mut inherited =
-            InheritedFiles::sync_before_reading(dir, tag, names.iter().cloned(), head)?;
+        let mut inherited = InheritedFiles::sync_before_reading(dir, tag, names.iter().cloned())?;
         snapshots.iter().for_each(|(name, snapshot)| inherited.note_read(name, snapshot.data));
-        Ok(Self { stamps, snapshots, inherited, held, head, is_trial })
+        Ok(Self { stamps, snapshots, inherited, held, is_trial })
     }
 
     /// What the loader must read, given what has that name now.
@@ -70,7 +66,7 @@ impl Look {
             restless.extend(changed);
             return Ok(None);
         }
-        let inherited = self.inherited.sync_again(self.head)?;
+        let inherited = self.inherited.sync_again()?;
         for (name, snapshot) in &self.snapshots {
             if !snapshot.is_true_of(name)? {
                 return Ok(None);

@@ -15,7 +15,7 @@
 //! the claim is then still there. The successor lists those markers too. It removes them, and then
 //! every copy, so whichever step the old launch has reached, its rename cannot happen any more.
 
-use super::end_of_covered;
+use super::end_of_data;
 use crate::Fingerprint;
 use crate::format::bare_name::strip_tagged_suffix;
 use std::fs::File;
@@ -60,9 +60,8 @@ impl InheritedFiles {
         dir: &Dir,
         tag: &str,
         names: impl Iterator<Item = String>,
-        head: u64,
     ) -> io::Result<Self> {
-        Self::sync(dir, tag, names.map(|name| (name, None)).collect())?.fingerprinted(head)
+        Self::sync(dir, tag, names.map(|name| (name, None)).collect())?.fingerprinted()
     }
 
     /// The program reads only these bytes of that file, so a copy must have them.
@@ -71,20 +70,20 @@ impl InheritedFiles {
     }
 
     /// Call it once the program has read them, since they may be a copy that was still growing.
-    pub fn sync_again(self, head: u64) -> io::Result<Self> {
+    pub fn sync_again(self) -> io::Result<Self> {
         let names = self.files.iter().map(|(name, _)| (name.clone(), None)).collect();
         let mut again = Self::sync(&self.dir, &self.tag, names)?;
         again.is_contested |= self.is_contested;
-        Self { files: self.files, ..again }.fingerprinted(head)
+        Self { files: self.files, ..again }.fingerprinted()
     }
 
     /// Gives each file that lacks one its fingerprint, if they may have to be read again. It leaves
-    /// out the end that state `head` does not cover, which an older instance may still change.
-    fn fingerprinted(mut self, head: u64) -> io::Result<Self> {
+    /// out the zeros at the end, over which an older instance may still append.
+    fn fingerprinted(mut self) -> io::Result<Self> {
         if !self.is_settled() {
             let mut files = Vec::new();
             self.for_each_file(|name, read, file| {
-                let data = || Fingerprint::of(file.take(end_of_covered(file, head)?));
+                let data = || Fingerprint::of(file.take(end_of_data(file, 0)?));
                 files.push((name.to_owned(), Some(read.map_or_else(data, Ok)?)));
                 Ok(())
             })?;

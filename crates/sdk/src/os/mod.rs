@@ -1,6 +1,5 @@
 //! The real disk and link, and how a program in an enclave comes by them.
 
-mod covered;
 mod dir_disk;
 mod directory;
 mod held;
@@ -13,7 +12,6 @@ mod snapshots;
 mod stamps;
 mod tcp_link;
 
-pub(crate) use covered::{announce_covered, end_of_covered};
 pub use dir_disk::{DirDisk, DiskThreads};
 pub use directory::Directory;
 pub(crate) use held::HeldFiles;

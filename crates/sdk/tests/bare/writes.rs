@@ -1,4 +1,5 @@
 use crate::{Site, files, load, save, stage};
+use rustix::fs::{FlockOperation, fcntl_lock};
 use std::fs;
 use std::io::Write;
 use std::os::unix::fs::FileExt;
@@ -254,6 +255,25 @@ fn no_state_is_acked_once_a_backup_has_overwritten_its_log() {
 }
 
 #[test]
+fn no_successor_acks_once_a_backup_has_overwritten_a_log_that_no_draft_included() {
+    let site = Site::new();
+    let (old, _) = site.open("disk").unwrap();
+    let mut first = old.draft().unwrap();
+    let mut log = first.create("log").unwrap();
+    log.write_all(b"the first record").unwrap();
+    let born = first.sync(b"").unwrap().advance().unwrap();
+    site.copy("disk", "backup");
+    log.write_all(b"a record that the program syncs").unwrap();
+    log.sync_data().unwrap();
+    save(&old, "an index of both").unwrap();
+
+    let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
+    let (new, _) = boot.open(|head| head.open(born, "log").and_then(|_| load(head))).unwrap();
+    site.copy("backup", "disk");
+    assert_eq!(save(&new, "new").map_err(|it| it.code()), Err(Code::Io));
+}
+
+#[test]
 fn a_program_may_cut_the_zeros_off_its_log_but_nobody_may_off_a_file_that_it_has_closed() {
     for (is_open, is_included, has_successor) in
         [(true, true, false), (true, false, false), (true, false, true), (false, false, false)]
@@ -292,6 +312,48 @@ fn a_program_may_take_back_an_append_that_it_never_advanced_to() {
     drop(abandoned.sync(b"").unwrap());
     log.set_len(4).unwrap();
     save(&owner, "goes on").unwrap();
+}
+
+#[test]
+fn short_records_may_follow_a_long_one_that_was_cut_off_or_zeroed() {
+    write_short_records_after(|log| log.set_len(4));
+    write_short_records_after(|log| log.write_all_at(&[0; 40], 4));
+}
+
+/// Expected to fail: the next advance takes the rest of the long record for data.
+#[test]
+#[should_panic = "has been overwritten"]
+fn known_issue_short_records_may_be_written_over_a_long_one_that_was_never_advanced_to() {
+    write_short_records_after(|_| Ok(()));
+}
+
+/// `take_back` gets a log with 4 acked bytes, and 40 that no advance has covered.
+fn write_short_records_after(take_back: fn(&fs::File) -> std::io::Result<()>) {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    let mut first = owner.draft().unwrap();
+    let mut log = first.create("log").unwrap();
+    log.write_all(b"kept").unwrap();
+    first.sync(b"").unwrap().advance().unwrap();
+    log.write_all(&[1; 40]).unwrap();
+    take_back(&log).unwrap();
+    for at in (4..54).step_by(5) {
+        let mut draft = owner.draft().unwrap();
+        log.write_all_at(b"short", at).unwrap();
+        draft.include(&log).unwrap();
+        draft.sync(b"").map_err(|error| error.to_string()).unwrap().advance().unwrap();
+    }
+}
+
+#[test]
+fn a_program_may_take_a_record_lock_on_the_whole_of_its_log() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    let mut draft = owner.draft().unwrap();
+    let mut log = draft.create("log").unwrap();
+    log.write_all(b"record").unwrap();
+    draft.sync(b"").unwrap().advance().unwrap();
+    fcntl_lock(&log, FlockOperation::NonBlockingLockExclusive).unwrap();
 }
 
 #[test]

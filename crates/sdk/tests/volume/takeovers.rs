@@ -427,12 +427,32 @@ fn a_copy_that_updates_its_files_and_misses_the_ends_of_logs_wins() {
     }
 }
 
+/// With a lag of 40 or more, the first pass comes after 80 steps, and not after 40.
+fn seldom_updated(seed: u64, lag: usize) -> (Result<(), Code>, bool) {
+    mirror(seed, lag, 40, 200, |owners, own| own.0.extend(owners.0))
+}
+
 #[test]
 fn a_copy_that_updates_its_files_less_often_than_logs_start_wins() {
     for seed in 0..30 {
-        let updated =
-            mirror(seed, 20 + seed as usize % 20, 40, 200, |owners, own| own.0.extend(owners.0));
-        assert_eq!(updated, (Ok(()), true), "seed {seed}");
+        assert_eq!(seldom_updated(seed, 20 + seed as usize % 20), (Ok(()), true), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_copy_that_stands_still_through_a_boots_first_looks_is_stale_and_fences_nobody() {
+    for seed in 20..30 {
+        let outcome = seldom_updated(seed, 20 + seed as usize);
+        assert_eq!(outcome, (Err(Code::Stale), false), "seed {seed}");
+    }
+}
+
+/// Expected to fail: until its next pass, it looks like a copy that has stopped for good.
+#[test]
+#[should_panic = "left: (Err(Stale), false)"]
+fn known_issue_a_boot_waits_for_the_next_pass_of_a_sound_copy_that_lags() {
+    for seed in 20..30 {
+        assert_eq!(seldom_updated(seed, 20 + seed as usize), (Ok(()), true), "seed {seed}");
     }
 }
 
