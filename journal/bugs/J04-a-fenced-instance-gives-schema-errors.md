@@ -18,7 +18,7 @@ their confirmation.
 **Tests.** `test_a_fenced_instance_tells_nothing_of_its_schema` and `test_an_error_that_cannot_be_confirmed_tells_of_the_calls_earlier_commits`, in
 `bindings/tests/sqlite/test_failures.py`.
 
-**Cost.** A round trip for each such error. Python cannot tell an error of preparing from one of running, so in an outage both give way to `unavailable`.
+**Cost.** A round trip for each such error. Python cannot tell an error of preparing from one of running, so in an outage both give way to `unavailable`, which fails an open transaction (J90).
 
 **Still open.** A plain statement in C, on a `rusqlite::Connection`, or on a Python connection of another class. No fix is possible there. For such an error SQLite need call
 neither the file, nor the trace, the progress handler or the authorizer, and the program gets the message straight from SQLite or `rusqlite`. The conversion to

@@ -495,6 +495,50 @@ def test_an_error_that_cannot_be_confirmed_tells_of_the_calls_earlier_commits(
     assert fail_after_pause(mesh, python, f"db.executescript({script!r})") == (True, False)
 
 
+def test_an_error_that_cannot_be_confirmed_leaves_none_of_its_rows(
+    mesh: Mesh, launch: Launch
+) -> None:
+    python = launch(timeout=3).run(*CONNECT, PAUSE, "db.create_function('pause', 0, pause)")
+    python.run("db.execute('BEGIN')", "db.execute('CREATE TABLE items (v)')")
+    write = "INSERT INTO items VALUES (1), (pause()), (json('['))"
+    assert fail_after_pause(mesh, python, f"db.execute({write!r})") == (False, True)
+    assert python.failure("db.commit()")["rolled_back"]
+
+
+class NoCause(Exception):
+    """The known issue, as opposed to any other failure of the test."""
+
+
+@pytest.mark.parametrize(
+    ("opening", "use"),
+    [
+        ("db.execute('SELECT image FROM scans WHERE rowid < 5')", "it.fetchall()"),
+        pytest.param(
+            "db.blobopen('scans', 'image', 1, readonly=True)",
+            "it.read()",
+            marks=pytest.mark.xfail(strict=True, raises=NoCause, reason="it calls nothing of ours"),
+        ),
+    ],
+    ids=["query", "known_issue_blob"],
+)
+def test_what_is_open_during_a_silent_rollback_fails_with_its_cause(
+    launch: Launch, opening: str, use: str
+) -> None:
+    python = launch().run(
+        *CONNECT,
+        "for key in range(255): v.put(bytes([key]), bytes(1 << 20))",
+        "db.execute('CREATE TABLE scans (image)')",
+        "db.executemany('INSERT INTO scans VALUES (?)', [['old']] * 4)",
+        "db.execute('BEGIN'); db.execute('UPDATE scans SET image = ?', ['new'])",
+        f"it = {opening}",
+        "for _ in range(7): db.execute('INSERT INTO scans VALUES (randomblob(300000))')",
+    )
+    failure = python.failure(use)
+    if failure["code"] is None:
+        raise NoCause
+    assert (failure["code"], failure["rolled_back"]) == ("too_large", True)
+
+
 class OldSchema(Exception):
     """The known issue, as opposed to any other failure of the test."""
 

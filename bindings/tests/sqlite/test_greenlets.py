@@ -93,6 +93,99 @@ def test_a_failed_call_rolls_back_what_it_changed_after_a_switch(
     assert python(COUNT) == 0
 
 
+@pytest.mark.parametrize(
+    "ending",
+    ["db.commit()", "db.close()", "db.rollback(); db.execute('BEGIN'); withhold(db.rollback)"],
+    ids=["commit", "close", "two_rollbacks"],
+)
+def test_a_call_says_rolled_back_however_its_body_ends_the_failed_transaction(
+    mesh: Mesh, python: Python, ending: str
+) -> None:
+    python.run(
+        "db.execute('BEGIN'); db.execute('INSERT INTO t VALUES (1)')",
+        "def credit():",
+        "    try: db.execute('INSERT INTO t VALUES (2)')",
+        f"    finally: {ending}",
+    )
+    with mesh.frozen():
+        failure = python.failure("withhold(credit)")
+    mesh.wait_until_healthy()
+    assert (failure["in_doubt"], failure["rolled_back"]) == (False, True)
+    assert python(COUNT) == 0
+
+
+@pytest.mark.parametrize(
+    ("call", "sql", "flags"),
+    [
+        ("withhold(careless)", "SELECT * FROM t", (False, False)),
+        ("withhold(careless)", "INSERT INTO t VALUES (pause())", (True, False)),
+        ("transact(db, careless)", "SELECT * FROM t", (False, True)),
+    ],
+    ids=["query", "commit", "closure"],
+)
+def test_a_body_cannot_swallow_an_outage(
+    mesh: Mesh, python: Python, call: str, sql: str, flags: tuple[bool, bool]
+) -> None:
+    python.run(
+        PAUSE,
+        "db.create_function('pause', 0, pause)",
+        "def careless(*_):",
+        "    pass" if "pause" in sql else "    pause()",
+        f"    try: db.execute({sql!r})",
+        "    except sqlite3.OperationalError: pause()",
+    )
+    python.start(call)
+    assert python.guest.receive() == ""
+    with mesh.frozen():
+        python.guest.send("")
+        assert python.guest.receive() == ""
+    mesh.wait_until_healthy()
+    python.guest.send("")
+    failure = python.failure()
+    assert (failure["code"], failure["in_doubt"], failure["rolled_back"]) == ("unavailable", *flags)
+
+
+class Unacked(Exception):
+    """The known issue, as opposed to any other failure of the test."""
+
+
+@pytest.mark.parametrize(
+    ("earlier", "connection"),
+    [
+        ("load()", "plain"),
+        ("pass", "db"),
+        pytest.param(
+            "pass",
+            "plain",
+            marks=pytest.mark.xfail(strict=True, raises=Unacked, reason="nothing of ours runs"),
+        ),
+    ],
+    ids=["before_the_call", "in_the_body", "known_issue_in_the_body_of_a_plain_connection"],
+)
+def test_greenlet_from_a_programs_own_loader_is_seen(
+    mesh: Mesh, before_import: Python, earlier: str, connection: str
+) -> None:
+    python = before_import.run(
+        "from importlib.machinery import PathFinder",
+        "sys.meta_path.insert(0, PathFinder)",
+        "plain = sqlite3.Connection(v.uri('db'), uri=True, isolation_level=None)",
+        "plain.execute('SELECT * FROM t').fetchall()",
+        "def load(): return __import__('greenlet').greenlet",
+        earlier,
+        "def pay():",
+        f"    try: {connection}.execute('INSERT INTO t VALUES (0)')",
+        "    except sqlite3.Error: outcomes.append('refused')",
+        "    else: outcomes.append('paid')",
+        "outcomes = []",
+    )
+    with mesh.frozen():
+        assert python.failure("withhold(lambda: load()(pay).switch())")["code"] == "unavailable"
+    mesh.wait_until_healthy()
+    if python("outcomes") == ["paid"]:
+        raise Unacked
+    assert python("outcomes") == ["refused"]
+
+
 def fail_beside_another_greenlets_write(python: Python) -> bool:
     """The call reads in `own`, and the other writes in `db`. Gives its error's `rolled_back`."""
     python.run(

@@ -5,7 +5,6 @@ use crate::failure::amend_cause;
 use crate::{blobs, withheld};
 use std::cell::RefCell;
 use std::ffi::c_int;
-use std::ops::Range;
 use std::sync::Arc;
 use tallyguard_sdk::{Error, writes_of_this_thread};
 
@@ -21,8 +20,8 @@ struct History {
     writes: OpenTransactions<u64>,
     begun: OpenTransactions<u64>,
     reads: OpenTransactions<u64>,
-    /// The batches that have rolled back a transaction from before their start.
-    undoing: Range<u64>,
+    /// A rollback of a transaction from before that batch. The batches round it count it too.
+    undoing: u64,
     /// How many of its writes to keys are in `commit`.
     key_writes: u64,
 }
@@ -65,9 +64,8 @@ pub(crate) fn note_begun(transaction: &Arc<CommitDecision>) {
 
 pub(crate) fn note_rollback(transaction: &Arc<CommitDecision>) {
     note(|history| {
-        let later = history.begun.note_of(transaction).map_or(0, |at| at + 1)..history.batches + 1;
-        if !later.is_empty() {
-            history.undoing = later;
+        if history.begun.note_of(transaction).is_none_or(|at| at < history.batches) {
+            history.undoing = history.batches;
         }
     });
 }
@@ -122,7 +120,7 @@ pub fn error_of_batch(batch: u64, cause: Error) -> Error {
     HISTORY.with_borrow_mut(|history| {
         history.note_key_writes();
         in_doubt |= history.commit >= batch;
-        has_changed = history.undoing.contains(&batch);
+        has_changed = history.undoing >= batch;
         // A call in doubt may have taken effect, and an empty transaction that it has begun stays.
         let begun = history.begun.iter().filter(|_| !in_doubt);
         for (transaction, _) in history.writes.iter().chain(begun).filter(|(_, at)| *at >= batch) {

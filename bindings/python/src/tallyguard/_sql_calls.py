@@ -5,7 +5,8 @@ from collections.abc import Callable
 from functools import wraps
 from typing import Any
 
-from ._sql_causes import as_one_call, cause, keep_cause
+from ._sql_causes import as_one_call, cause, code_of, keep_cause
+from ._sql_intruders import look_for_greenlet
 from ._sql_ownership import statement
 
 
@@ -15,6 +16,7 @@ def in_turn(method: Callable[..., Any]) -> Any:
     @wraps(method)
     def call(self: Any, *arguments: Any, **options: Any) -> Any:
         db = getattr(self, "connection", self)
+        look_for_greenlet()
         with db.ownership.turn:
             try:
                 db.ownership.settle(db)
@@ -47,6 +49,23 @@ def confirming(method: Callable[..., Any]) -> Any:
     return call
 
 
+def fetching(method: Callable[..., Any]) -> Any:
+    """After a rollback that no call has reported, SQLite fails an open query by itself."""
+
+    @wraps(method)
+    def call(self: Any, *arguments: Any, **options: Any) -> Any:
+        try:
+            return method(self, *arguments, **options)
+        except sqlite3.OperationalError as error:
+            keep_cause(error)
+            is_bare = code_of(error) == sqlite3.SQLITE_FULL and not cause(error)
+            if is_bare and self.connection.in_transaction:
+                _confirm(self.connection)
+            raise
+
+    return call
+
+
 def _confirm(db: sqlite3.Connection) -> None:
     try:
         statement(db, "SELECT 1")().close()
@@ -54,7 +73,19 @@ def _confirm(db: sqlite3.Connection) -> None:
         keep_cause(refusal)
         # Otherwise the program's own authorizer or interrupt has stopped it.
         if cause(refusal):
-            raise refusal from None
+            _refuse(db, refusal)
+
+
+@as_one_call
+def _refuse(db: sqlite3.Connection, refusal: sqlite3.Error) -> None:
+    """SQLite's error may have left rows, so the refusal that hides it fails the transaction."""
+    if db.in_transaction:
+        # This changes nothing, but counts as the batch's change.
+        try:
+            statement(db, "ROLLBACK TO nothing_at_all")()
+        except sqlite3.Error as error:
+            keep_cause(error)
+    raise refusal from None
 
 
 class _Uncached(str):

@@ -116,9 +116,14 @@ class _GreenletFinder:
             _stop()
 
 
+def look_for_greenlet() -> None:
+    """A program's own loader, as for a native module in its archive, need not ask the finder."""
+    if _GREENLET in sys.modules:
+        _stop()
+
+
 sys.meta_path.insert(0, _GreenletFinder())
-if _GREENLET in sys.modules:
-    _stop()
+look_for_greenlet()
 gc.callbacks.append(partial(getattr, _Collection()))
 _signal.signal, _signal.getsignal = _set_wrapped, _get_bare
 wrap_handlers()

@@ -1,0 +1,20 @@
+# Greenlet from a program's own loader went unseen, and a commit was lost
+
+Status: partly fixed
+
+Found by: a tester of the fix of J15. Release 0.3 loses that commit too, by J62.
+
+**How it showed.** A program loaded greenlet from its measured archive. While a body waited, another greenlet's plain commit returned in an outage, and was lost.
+
+**Cause.** After its import, the package relied on its finder being asked first.
+
+**Fix.** Each `withhold`, closure and call of a `tallyguard.Connection` or its cursors looks at `sys.modules` too.
+
+**Test.** `test_greenlet_from_a_programs_own_loader_is_seen`, in `bindings/tests/sqlite/test_greenlets.py`.
+
+**Cost.** One lookup for each call.
+
+**Still open.** Such a loader first runs while a body is in progress, and another greenlet then commits through a connection of another class, or by a backup,
+before any of those calls. The test's last case shows it, and is expected to fail.
+
+**Not built.** An audit hook for `import`. It would run bytecode at every audited event of the process, and so a signal's handler where the package relies on none running.
