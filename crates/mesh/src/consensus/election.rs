@@ -107,7 +107,7 @@ impl Election {
             return true;
         }
         let Leaderless { since, voted_for, vote_stands_until, .. } = &self.leaderless;
-        let is_early = since.is_none_or(|since| now - since < self.passed_over());
+        let is_early = since.is_none_or(|since| now - since < self.passed_over(0));
         now >= *vote_stands_until
             && voted_for.get(&candidate).is_none_or(|&(_, heard_from)| now >= heard_from)
             && !(is_early && self.distrusts(candidate, now))
@@ -123,13 +123,12 @@ impl Election {
     /// Gives the candidate, which may be this voter, the time to finish.
     pub fn voted_for(&mut self, candidate: MemberId, now: Duration) {
         let due = now + self.round();
-        let (first_round, passed_over) = (self.first_round(), self.passed_over());
+        let votes = self.leaderless.voted_for.get(&candidate).map_or(0, |&(votes, _)| votes);
+        let (first_round, passed_over) = (self.first_round(), self.passed_over(votes));
         let leaderless = &mut self.leaderless;
         leaderless.due = leaderless.due.max(Some(due));
         leaderless.vote_stands_until = now + first_round;
-        let (votes, heard_from) = leaderless.voted_for.entry(candidate).or_default();
-        *heard_from = now + passed_over * (1 << (*votes).min(MAX_DOUBLINGS));
-        *votes += 1;
+        leaderless.voted_for.insert(candidate, (votes + 1, now + passed_over));
     }
 
     /// Whether to campaign now, given that there is no leader and `rank` voters go before us.
@@ -164,8 +163,10 @@ impl Election {
         ROUND + 2 * self.lag()
     }
 
-    fn passed_over(&self) -> Duration {
-        PASSED_OVER + 4 * self.lag()
+    /// The disks' part does not double, or the only candidate that can win could wait for minutes.
+    fn passed_over(&self, earlier_votes: u32) -> Duration {
+        let doubled = 1 << earlier_votes.min(MAX_DOUBLINGS);
+        (PASSED_OVER + 4 * self.link_lag) * doubled + 4 * self.disk_lag
     }
 
     fn round(&mut self) -> Duration {
@@ -173,5 +174,23 @@ impl Election {
         let round =
             self.first_round() + ROUND * ((1 << self.leaderless.attempts.min(MAX_DOUBLINGS)) - 1);
         round + round * u32::from(self.jitter as u8) / 512
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A stall or a fast clock can leave a time that no later sync corrects while there is no leader.
+    #[test]
+    fn slow_syncs_add_the_same_to_each_time_that_a_candidate_is_passed_over() {
+        let (mut election, candidate) = (Election::new(MemberId([1; 8])), MemberId([2; 8]));
+        election.note_sync_time(MAX_SYNC_TIME);
+        for votes in 0..=MAX_DOUBLINGS {
+            election.voted_for(candidate, Duration::ZERO);
+            let due = PASSED_OVER * (1 << votes) + 16 * MAX_SYNC_TIME;
+            assert!(!election.hears(candidate, due - Duration::from_millis(1)), "after {votes}");
+            assert!(election.hears(candidate, due), "after {votes}");
+        }
     }
 }
