@@ -12,4 +12,4 @@ and the machine claimed that volume.
 
 **Test.** `no_volume_moves_to_a_cell_that_its_own_has_no_record_of` in `crates/cli/tests/cluster/recovery/copies/late_revocations.rs`.
 
-**Cost.** Such a move needs `cell install` first. Cells of an earlier release that have no such records move volumes as before, with that release's risk, until it is run.
+**Cost.** Such a move needs `cell install` first. The exception for cells with no such records left a gap, which K14 closed.

@@ -63,17 +63,11 @@ pub(crate) fn seniority(mesh: &MeshDir, to: &Cell, lineage: Lineage) -> Result<S
     Ok(Seniority::OwesNothing)
 }
 
-/// Refuses a move from a cell that has yet to be told of `to`. Each comes with its signed view.
-pub(crate) fn check_move(
-    mesh: &MeshDir,
-    (from, here): (&Cell, &CellView),
-    (to, there): (&Cell, &CellView),
-) -> Result<()> {
-    let (old, new) = (from.rules()?.lineage(), to.rules()?.lineage());
-    let knows = |view, other| gaps::siblings_in(view).any(|it| it == other);
-    // Cells of an earlier release, or of `dev`, have not begun to keep such records.
-    let is_due = knows(there, old) || matches!(seniority(mesh, from, new)?, Seniority::Younger(_));
-    if is_due && !knows(here, new) && !has_throwaway_keys(&mesh.path) {
+/// Refuses a move from a cell whose signed view, `here`, shows that it has yet to be told of `to`.
+pub(crate) fn check_move(mesh: &MeshDir, from: &Cell, here: &CellView, to: &Cell) -> Result<()> {
+    let new = to.rules()?.lineage();
+    // Cells of `dev` keep no such records.
+    if !gaps::siblings_in(here).any(|it| it == new) && !has_throwaway_keys(&mesh.path) {
         return Err(invalid!(
             "cell {} has no record of cell {1}, so a revocation could miss that, and nothing was \
              moved; run `tallyguard cell install --cell {1}` with the main signing key",

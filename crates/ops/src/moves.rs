@@ -166,7 +166,7 @@ pub(crate) fn check(
     };
     floors::check_move(mesh, &needed, &to, &view)?;
     if is_move {
-        elders::check_move(mesh, (from.cell(), &here), (&to, &view))?;
+        elders::check_move(mesh, from.cell(), &here, &to)?;
     }
     let objection = if may_be_too_old && view.level < 3 {
         "still has nodes of release 0.2, which cannot check this signing key, so nothing was moved; \

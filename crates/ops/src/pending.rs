@@ -21,7 +21,19 @@ pub(crate) fn around<T>(
     action: &Action,
     give: impl FnOnce() -> Result<T>,
 ) -> Result<T> {
-    while_pending(PendingFloor::write(cell, action, None)?, give)
+    let outcome = while_pending(PendingFloor::write(cell, action, None)?, give);
+    // The floor now rests on this order too, whatever became of one that was submitted.
+    if outcome.as_ref().is_err_and(may_yet_hold)
+        && let Some((_, path)) = floor_records::file_for(cell, action)
+    {
+        let _lock = lock_dir_of(&path)?;
+        submitted::forget(cell, &path)?;
+    }
+    outcome
+}
+
+fn may_yet_hold(error: &anyhow::Error) -> bool {
+    !error.is::<OrderRefused>() && !error.is::<NotSent>()
 }
 
 fn while_pending<T>(pending: Option<PendingFloor>, give: impl FnOnce() -> Result<T>) -> Result<T> {
@@ -93,7 +105,7 @@ impl PendingFloor {
     /// Adds to the order's `error` what is left of it.
     fn settle(self, error: anyhow::Error) -> anyhow::Error {
         let path = &self.path;
-        if !error.is::<OrderRefused>() && !error.is::<NotSent>() {
+        if may_yet_hold(&error) {
             return error.context(format!(
                 "the order is only pending in this directory, in {path:?}. It holds once this \
                  command succeeds, or a recovery that was planned here is confirmed"

@@ -38,7 +38,7 @@ impl DiskFault {
             Self::Lost => "its data directory, or a log file in it, was deleted or replaced",
             Self::OldLog => {
                 "it cannot delete its log from its old data directory (make that writable; if you \
-                 cannot, restart the node once the cell can take a failure, or halt and recover \
+                 cannot, restart the node once the other voters are healthy, or halt and recover \
                  a cell that stays closed)"
             }
         }

@@ -314,6 +314,19 @@ fn a_successor_that_moves_before_its_activation_takes_no_write_beside_its_old_lo
 }
 
 #[test]
+fn the_advice_on_an_old_log_needs_no_margin_that_the_fault_itself_has_taken() {
+    let mesh = three_nodes();
+    let old = move_from_a_lasting_log(&mesh, 0);
+    let names_it = |it: &str| it.contains("old data directory");
+    let status = mesh.status_when("it names the cause", |status| {
+        status["nodes"][0]["note"].as_str().is_some_and(names_it)
+    });
+    set_mode(&old, 0o755);
+    let advice = status["nodes"][0]["note"].as_str().unwrap();
+    assert!(advice.contains("restart the node once the other voters are healthy"), "{advice}");
+}
+
+#[test]
 fn nodes_that_wait_for_their_old_logs_to_go_halt_and_are_recovered() {
     let mesh = three_nodes();
     let written = load(&mesh).stop_unharmed();

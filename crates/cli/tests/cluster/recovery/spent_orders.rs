@@ -114,6 +114,17 @@ fn a_recovery_carries_out_an_order_that_was_withdrawn_elsewhere_only_if_told_to(
 }
 
 #[test]
+fn giving_the_revocation_again_in_the_outage_tells_it_to() {
+    let mesh = withdrawn_unseen();
+    mesh.submit_in_an_outage(1);
+    mesh.operator("order revoke-machine host --yes --timeout 0.1").fails(3, "only pending");
+    mesh.submit_in_an_outage(1);
+    mesh.plan().ok();
+    mesh.sign_and_apply();
+    assert_eq!(mesh.revocations_in_force(), 1);
+}
+
+#[test]
 fn nor_does_it_carry_out_one_that_is_submitted_after_the_confirmation() {
     let mesh = withdrawn_unseen();
     mesh.plan().ok();

@@ -48,6 +48,29 @@ fn a_founding_that_0_3_only_signed_needs_the_holders_and_one_that_it_finished_do
     operator.shell(&format!("{}; {}", move_to("second"), move_to("main")));
 }
 
+/// These cells look as two do whose `cell install` was cut off, after a merge without `--trust`.
+#[test]
+fn cells_that_know_nothing_of_each_other_move_volumes_once_told_even_in_their_upgrade() {
+    let commands = include_str!("release-0.3/set-up.sh");
+    let Some(mut operator) = set_up("0.3", commands, "tallyguard-node") else { return };
+    let upgrade = blocks("upgrading.md", "Upgrade the nodes");
+    operator.shell(&format!("{}{}", upgrade[0], upgrade[1]));
+    let move_to = |cell| format!("tallyguard order move --volume account-1 --to {cell}");
+    be_refused_and_introduce(&mut operator, &move_to("second"));
+    operator.shell(&format!("{}; {}", move_to("second"), move_to("main")));
+}
+
+fn be_refused_and_introduce(operator: &mut Rehearsal, order: &str) {
+    let install = "tallyguard cell install --cell second";
+    let refusal = operator.shell(&format!("{order} 2>&1 || true"));
+    assert_says(&refusal, &format!("nothing was moved; run `{install}`"), 1);
+    // It gives each cell five seconds, and then says to run it again.
+    eventually("every cell is told", || {
+        let said = operator.shell(&format!("{install} 2>&1"));
+        (!said.contains("may have no record")).then_some(())
+    });
+}
+
 #[test]
 fn a_cell_of_0_2_says_that_it_lists_no_orders_and_is_sent_no_move_that_it_cannot_check() {
     let commands = include_str!("release-0.2/set-up.sh");
@@ -57,6 +80,7 @@ fn a_cell_of_0_2_says_that_it_lists_no_orders_and_is_sent_no_move_that_it_cannot
 
     let upgrade = blocks("upgrading.md", "Upgrade the nodes");
     operator.shell(&format!("{}{}", upgrade[0], upgrade[1]));
+    be_refused_and_introduce(&mut operator, "tallyguard order move --to second --volume account-1");
     let refusal = operator.shell(
         "tallyguard signer new mover.key --serial 1; roots_sign mover.key.delegation
         tallyguard order move --to second --volume account-1 --signing-key mover.key --timeout 10 2>&1 || true",
