@@ -1,6 +1,7 @@
 """A bare successor in the directory of an owner that keeps replacing the oldest of its files."""
 
 import json
+from pathlib import Path
 
 import pytest
 from evaluated import Launch
@@ -82,3 +83,70 @@ def test_held_files_leave_the_descriptors_that_the_program_needs(
         "assert len(heads) > 1",
     )
     owner.guest.process.terminate()
+
+
+class Lost(Exception):
+    """The boot ended with an error, though the disk is sound."""
+
+
+def boot_beside_a_rolling_owner(launch: Launch, disk: Path, lasting: int, *loader: str) -> None:
+    """The owner keeps its first `lasting` pages, and replaces the oldest of the rest.
+
+    Each load begins once the owner has removed that page, and runs the lines `loader`.
+    """
+    owner = launch().run(
+        "import contextlib; from tallyguard.bare import Owner",
+        "owner, _ = Owner.open(lambda head: head.verify_empty())",
+        "counters = []",
+        "def write():",
+        "    draft = owner.draft(); draft.create('page').close()",
+        "    counters.append(draft.counter)",
+        f"    if len(counters) > {lasting + PAGES}:",
+        f"        draft.retire(draft.counter - {PAGES}, 'page')",
+        "    draft.sync(b'').advance()",
+        f"for _ in range({lasting + PAGES}): write()",
+    )
+    owner.start("with contextlib.suppress(Fenced):", "    while True: write()")
+    successor = launch().run(
+        "import contextlib, os, pathlib, resource, time; from tallyguard.bare import Owner",
+        "resource.setrlimit(resource.RLIMIT_NOFILE, (64, 64))",
+        f"disk, needs = pathlib.Path({str(disk)!r}), []",
+        "def load(head):",
+        f"    oldest, deadline = head.counter - {PAGES - 1}, time.time() + 2",
+        "    while any(disk.glob(f'{oldest:016x}-*')) and time.time() < deadline: time.sleep(0.01)",
+        *(f"    {line}" for line in loader),
+        "    head.open_file(oldest, 'page').close(); head.verify(b'')",
+    )
+    successor.start("Owner.open(load)")
+    answer = json.loads(successor.guest.receive())
+    owner.guest.process.terminate()
+    if "error" in answer:
+        raise Lost(answer)
+
+
+@pytest.mark.xfail(strict=False, raises=Lost, reason="a boot holds only the files at both ends")
+def test_known_issue_it_boots_though_a_file_goes_from_the_middle_of_too_many(
+    mesh: Mesh, launch: Launch, volume: str
+) -> None:
+    boot_beside_a_rolling_owner(launch, mesh.folder / volume, PAGES)
+
+
+@pytest.mark.xfail(strict=False, raises=Lost, reason="the held files take what it needs")
+def test_known_issue_it_boots_though_its_loader_needs_nearly_every_descriptor(
+    mesh: Mesh, launch: Launch, volume: str
+) -> None:
+    """The loader always needs four fewer than were free in its first run."""
+    boot_beside_a_rolling_owner(
+        launch,
+        mesh.folder / volume,
+        0,
+        "taken = []",
+        "if not needs:",
+        "    with contextlib.suppress(OSError):",
+        "        while True: taken.append(os.dup(0))",
+        "    needs.append(len(taken) - 4)",
+        "try:",
+        "    while len(taken) < needs[0]: taken.append(os.dup(0))",
+        "finally:",
+        "    for it in taken: os.close(it)",
+    )

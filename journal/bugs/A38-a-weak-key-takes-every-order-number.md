@@ -1,6 +1,6 @@
 # A limited key took every order number, and voided the roots' halt order
 
-Status: partly fixed (open under a leader whose clock runs fast, with no test)
+Status: partly fixed (open under a leader whose clock runs fast)
 
 Found by: the review of release 0.3, by reading
 
@@ -29,3 +29,5 @@ offline has 10 s to be signed again. An unlimited key can still void a halt orde
 **What failed.** Counting only the orders that used a number. A limited key could give `withdraw` first, and the operator's
 identical order then got a good receipt and left the halt order alive. Floors that ignore the number were not built: a
 host could deliver a withdrawn revocation later.
+
+**Expected to fail.** `known_issue_a_leader_with_a_fast_clock_lets_a_limited_key_take_every_number`, in `order_turns.rs`.

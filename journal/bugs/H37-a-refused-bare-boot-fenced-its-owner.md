@@ -1,6 +1,6 @@
 # A refused bare boot fenced its owner, and a sound one still lost to it
 
-Status: partly fixed (open for a state with more files than half the free descriptors, with no test)
+Status: partly fixed (open for a state with more files than half the free descriptors)
 
 Found by: two testers of the fixes to the SDK. The fence came from H31, and was never released. Release 0.3 also lost over a slow link.
 
@@ -33,3 +33,5 @@ half the free descriptors.
 **What failed.** Also counting a look whose file went before the listing. Any look that has not verified the state can hide damage.
 
 **Rejected.** Having the owner put off its removals while a boot holds a lock. An owner of 0.3 would not, and a stuck boot would fill the disk.
+
+**Expected to fail.** `test_known_issue_it_boots_though_a_file_goes_from_the_middle_of_too_many`, in `test_busy_owner.py`.

@@ -1,6 +1,6 @@
 # A log that a node left before it held its seat came back, and a recovery lost acked writes
 
-Status: fixed
+Status: partly fixed (open for a node of 0.3 whose move cannot be recorded)
 
 Found by: a tester of the fix of J60. Release 0.3 has it too.
 
@@ -20,7 +20,7 @@ too, and a recovery refuses one with a new checkpoint until it has seen the late
 
 **Tests.** `a_successor_that_moves_before_its_activation_takes_no_write_beside_its_old_log`, in
 `crates/cli/tests/cluster/recovery/disks.rs`, and `a_directory_that_was_left_with_only_a_checkpoint_is_refused`, in
-`crates/ops/src/data_dir.rs`. Both fail without the fix. No test moves a founder, a joining node or a node of 0.3.
+`crates/ops/src/data_dir.rs`. Both fail without the fix. No test moves a founder or a joining node.
 
 **Cost.** A node that moves before it holds its seat, from a disk that stays read-only, reports `old_log` until it is restarted. If a node
 of 0.3 moves at that stage, a recovery refuses the old directory, with its predecessor's log, until the record is deleted.
@@ -28,3 +28,6 @@ of 0.3 moves at that stage, a recovery refuses the old directory, with its prede
 **Rejected.** Recording every move. A successor that is never activated, or a joining node that never votes, would then have the seat's
 only true log refused. Keeping a new directory from a node of 0.3 whose move cannot be recorded: if its old one is gone, it could
 never save its memory. So such a node still goes on as it did in 0.3.
+
+**Expected to fail.** `known_issue_a_node_of_0_3_whose_move_cannot_be_recorded_takes_no_write_beside_its_old_log`, in
+`crates/cli/tests/cluster/upgrade/rolling.rs`. It stops at the old log that stays, and plays no recovery.

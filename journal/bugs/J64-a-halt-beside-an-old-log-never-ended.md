@@ -1,6 +1,6 @@
 # A node that waited to delete its old log never confirmed a halt, and blamed a sound disk
 
-Status: fixed
+Status: partly fixed (a majority whose old disks stay read-only still needs a recovery)
 
 Found by: a tester of the fix of J60. It is in no release.
 
@@ -17,3 +17,8 @@ a halt's checkpoint waits for the old log.
 
 **Cost.** One more value of `fault`, in a node's status and metrics. Tools of 0.3 cannot read the status of a node while it has that fault.
 If such a node's new disk hangs during a halt, `recover halt` reports no answer, and not the disk.
+
+**What is left.** If a majority is in `old_log` and its old disks stay read-only, sound new disks do not open the cell, against P24. It takes a halt
+and a recovery, which lose nothing. Acking beside the old log is what lost writes in J60 and J63.
+
+**Expected to fail.** `known_issue_a_majority_goes_on_with_new_disks_though_the_old_ones_stay_read_only`, in the same file.

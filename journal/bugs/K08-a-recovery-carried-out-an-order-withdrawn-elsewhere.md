@@ -21,3 +21,5 @@ in `copies/late_revocations.rs`.
 
 **What is left.** A cell that is founded while the order's own cell is down has no evidence, and takes the floor, as it must a valid one. A floor that was left pending by
 an online command, or by release 0.3, has no note. It stays pending after a withdrawal, as the runbook says.
+
+**Expected to fail.** `known_issue_a_cell_founded_while_another_is_down_takes_no_withdrawn_revocation`, in `copies/late_revocations.rs`.

@@ -1,6 +1,6 @@
 # `status` called a cell with slow disks closed, while it served
 
-Status: partly fixed (open for syncs of 500 ms or more, with no test)
+Status: partly fixed (open for syncs of 500 ms or more)
 Found by: a developer, on real processes, asking why the simulator's permits failed on slow disks
 
 **How it showed.** Three voters took 400 ms for each `fdatasync`, and four programs wrote. No write failed, but `status` said `CLOSED` 129 times of 133.
@@ -19,3 +19,6 @@ margin that the nodes give. The same runs now show no `CLOSED`. During a change 
 
 **Cost.** One host that hides its fault can turn `CLOSED` into `DEGRADED`. A node's own log and metrics still say `disks_stalled`. Syncs of 500 ms
 or more count as hung, so the cell is still called closed at times between its writes (29 of 161 at 600 ms).
+
+**Expected to fail.** `known_issue_a_disk_that_syncs_every_600_ms_is_not_called_hung`, in `crates/node/src/disk/mod.rs`. It shows the node's
+half, on a clock of its own. The test above shows that two such answers make `CLOSED`. No test slows a real disk.

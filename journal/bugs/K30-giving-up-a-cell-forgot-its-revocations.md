@@ -24,3 +24,4 @@ while a given-up one's floors are unknown: the last copy may be gone, and an emp
 
 **Limits.** A floor that was given from another directory is known only after a merge. If that comes after the founding, the merge prints
 the order to give.
+That is no known issue, since the runbook says to merge first, and promises nothing of a copy that was not merged.

@@ -93,3 +93,19 @@ fn neither_replays_nor_a_retired_key_keep_other_keys_waiting() {
         assert!(take_next(&mut cell, &limited));
     }
 }
+
+/// The stronger key tries again after 600 ms, which the leader takes for more than a turn's 10 s.
+#[test]
+#[should_panic(expected = "lost every number")]
+fn known_issue_a_leader_with_a_fast_clock_lets_a_limited_key_take_every_number() {
+    let mut cell = Cell::found(3, 0);
+    let (main, limited) = (cell.keys.signer.clone(), provisioning_key(&cell, 3));
+    let leader = cell.leader().unwrap();
+    cell.node(leader).clock_rate = 20;
+    let has_a_number = (0..5).any(|_| {
+        cell.run(600);
+        assert_eq!(cell.leader(), Some(leader));
+        race(&mut cell, &main, Action::NodeFloor(1), &limited)
+    });
+    assert!(has_a_number, "the stronger key has lost every number");
+}

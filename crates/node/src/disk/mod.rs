@@ -258,3 +258,49 @@ fn fault_of(error: &io::Error) -> DiskFault {
         _ => DiskFault::Failing,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::mailbox::MailboxReceiver;
+    use tallyguard_mesh::Start;
+    use tallyguard_protocol::testbed::Testbed;
+
+    /// The log reports a group only after both its syncs. If most voters say `hung`, `status` says
+    /// that the cell is closed.
+    #[test]
+    #[should_panic(expected = "called hung")]
+    fn known_issue_a_disk_that_syncs_every_600_ms_is_not_called_hung() {
+        let (keys, scratch) = (Testbed::new(1), tempfile::tempdir().unwrap());
+        let credentials =
+            Arc::new(keys.launch(0, Testbed::node_manifest(keys.rules(3, 0).origin())));
+        let (me, mut now) = (credentials.identity(), Instant::now());
+        // `start` would listen to a supervisor on standard input.
+        let mut disk = NodeDisk {
+            dir: Dir::at(scratch.path()).unwrap(),
+            marker: SeatMarker::new(&credentials.sealing_key, me.machine),
+            member: me.key.member_id(),
+            after_sync: None,
+            core: MailboxReceiver::new().unwrap().mailbox,
+            metrics: Arc::new(Metrics::new(&mut Default::default())),
+            chores: std::sync::mpsc::channel().0,
+            log: None,
+            batch: Vec::new(),
+            issued: 1,
+            synced: 0,
+            checkpoint: (0, Duration::ZERO),
+            waited: Duration::ZERO,
+            next_probe: Some(now),
+            last_turn: now,
+            next_sizing: now,
+            failure: None,
+            shown: None,
+        };
+        let mut node = Node::<()>::new(credentials.clone(), Start::Found, keys.secret()).unwrap();
+        for _ in 0..2 * 600 {
+            now += Duration::from_millis(1);
+            disk.review(now, &mut node);
+        }
+        assert_eq!(disk.shown, None, "a disk that takes every write is called hung");
+    }
+}

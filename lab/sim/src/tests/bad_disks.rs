@@ -274,3 +274,35 @@ fn a_leader_whose_disk_hangs_still_makes_way_for_a_slow_voter() -> Checked {
     assert!(replaced >= 4, "only {replaced} times in 6");
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "still leads")]
+fn known_issue_a_hung_leader_among_very_slow_voters_is_replaced_within_20_s() {
+    for seed in 0..32 {
+        let mut world = slow_cell(ms(600), seed).unwrap();
+        assert!(world.run_until(CALM_TIMEOUT, |world| world.leader(0).is_some()).unwrap());
+        let old = leader(&world);
+        world.strike_node(old, StallDisk, world.now + 4 * CALM_TIMEOUT);
+        let is_replaced = |world: &World| world.leader(0).is_some_and(|it| it != old);
+        let replaced = world.run_until(ms(20_000), is_replaced).unwrap();
+        assert!(replaced, "with seed {seed}, it still leads, or nobody does");
+    }
+}
+
+/// Seats 0, 3 and 6 share a zone, and so a vote. The voter on 0 and the spare on `slow` turn slow.
+/// Returns whether the spare on `sound` gets the vote.
+fn sound_spare_gets_the_vote(slow: usize, sound: usize, seed: u64) -> Checked<bool> {
+    let mut world = quiet_world_with_spares(3, 4, seed, 2 * CALM_TIMEOUT)?;
+    let all = world.live_ids(0);
+    slow_down(&mut world, &[all[0], all[slow]], Some(ms(1300)));
+    world.run_until(CALM_TIMEOUT, |world| votes(world, all[sound]))
+}
+
+#[test]
+#[should_panic(expected = "trade the vote")]
+fn known_issue_a_sound_spare_gets_the_vote_that_two_slow_nodes_cannot_keep() {
+    assert!(sound_spare_gets_the_vote(6, 3, 0).unwrap(), "it gets none even on the lower seat");
+    for seed in 0..8 {
+        assert!(sound_spare_gets_the_vote(3, 6, seed).unwrap(), "they trade the vote: {seed}");
+    }
+}

@@ -426,3 +426,15 @@ fn a_log_with_a_flipped_bit_counts_only_on_the_signers_word() {
     mesh.sign_and_apply();
     assert_kept(&mesh, &written);
 }
+
+/// Every node has a sound disk again, and its whole state there.
+#[test]
+#[should_panic(expected = "still wait for their old disks")]
+fn known_issue_a_majority_goes_on_with_new_disks_though_the_old_ones_stay_read_only() {
+    let mesh = three_nodes();
+    let old = [0, 1].map(|seat| move_from_a_lasting_log(&mesh, seat));
+    std::thread::sleep(Duration::from_secs(3));
+    let faults = [0, 1].map(|seat| eventually("it answers", || fault_of(&mesh.nodes()[seat])));
+    old.iter().for_each(|dir| set_mode(dir, 0o755));
+    assert!(faults.contains(&None), "both still wait for their old disks: {faults:?}");
+}

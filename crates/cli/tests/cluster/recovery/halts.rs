@@ -270,3 +270,25 @@ fn a_repeated_halt_does_not_succeed_for_want_of_the_nodes_that_it_has_halted() {
         mesh.operator(command).fails(3, "no node showed which seats");
     }
 }
+
+/// The relays answer for nodes that were cut off before seats 3 and 4 were added, and now halt.
+#[test]
+#[should_panic(expected = "called done")]
+fn known_issue_a_halt_is_not_called_done_by_nodes_that_never_heard_of_the_other_seats() {
+    let mesh = with_unlisted_spares();
+    let _middleman = Middleman::intercepting(&mesh, |_, node, request| {
+        if matches!(request, AdminRequest::RootHalt(_)) {
+            return Some(AdminReply::Done);
+        }
+        let mut reply = ask(node, request, TIMEOUT).ok()?;
+        if let AdminReply::Status(status) = &mut reply {
+            status.view.iter_mut().for_each(|view| view.seats.truncate(3));
+        }
+        Some(reply)
+    });
+    // On a busy machine, one run may fail for want of an answer.
+    for _ in 0..5 {
+        let code = mesh.operator("recover halt halt.json --timeout 60").code;
+        assert_ne!(code, Some(0), "the halt is called done, though seats 3 and 4 could serve");
+    }
+}

@@ -131,3 +131,20 @@ fn until_the_plan_is_applied_the_old_release_can_take_the_cell_back() {
     );
     assert_says(&printed, r#""value":"100""#, 1);
 }
+
+/// Today's tools cannot read these nodes' statuses, which would show the other two seats.
+#[test]
+#[should_panic(expected = "is called done")]
+fn known_issue_a_halt_of_release_0_1_counts_the_seats_that_the_config_lacks() {
+    let release = RELEASE.as_deref().expect("skipped: no telling if the halt is called done");
+    let mut operator = set_up(release);
+    operator.turn_to(PAGE, "Prepare").rest();
+    operator.shell("tallyguard recover draft-halt halt.json; roots_sign halt.json");
+    let path = operator.path("mesh/tallyguard.toml");
+    let config = std::fs::read_to_string(&path).unwrap();
+    let (second_seat, _) = config.match_indices("[[cell.seat]]").nth(1).unwrap();
+    std::fs::write(&path, &config[..second_seat]).unwrap();
+    let said =
+        operator.shell("new/tallyguard recover halt halt.json --timeout 60 && echo ok || true");
+    assert!(!said.ends_with("ok\n"), "two of three run, and the halt is called done:\n{said}");
+}

@@ -141,3 +141,27 @@ fn a_submitted_revocation_succeeds_only_once_every_cell_has_it() {
     operator.shell("tallyguard order submit first --cell main; tallyguard order submit other");
     assert_eq!(floors_of_second(&mut operator).0, 1);
 }
+
+/// As in the test of a merged directory above, but the first cell is not there to be asked.
+#[test]
+#[should_panic(expected = "the withdrawn revocation")]
+fn known_issue_a_cell_founded_while_another_is_down_takes_no_withdrawn_revocation() {
+    let mut operator = set_up();
+    operator.enrol("host-2");
+    operator.shell(
+        r#"cp -r mesh old
+        tallyguard order revoke-machine host-2 --yes --sequence "$(tallyguard order next)" --out void
+        tallyguard order withdraw
+        for n in 1 2 3; do stop node-$n node; done"#,
+    );
+    let submit = format!("tallyguard order submit void --timeout 0.1 {LAPTOP}");
+    fails(&mut operator, &submit, 3, "only pending");
+    operator.shell("tallyguard config merge old --trust --yes");
+    operator.list_second_cell();
+    let page = blocks(RUNBOOKS, "Add a cell");
+    operator.shell(page[0].split_once("for machine in $(basename").unwrap().0);
+    let revoked = eventually("the new cell shows its state", || {
+        operator.status()["cells"][1]["view"]["revoked_machines"].as_array().map(Vec::len)
+    });
+    assert_eq!(revoked, 0, "it has taken the withdrawn revocation");
+}
