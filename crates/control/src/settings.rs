@@ -9,7 +9,7 @@ use tallyguard_protocol::status::RestartObstacle;
 
 /// The node's exit code after the cell has dropped or replaced it. Start it again to join afresh.
 pub const EXIT_REPLACED: u8 = 75;
-/// The node's exit code after the root keys halted it. Leave it stopped until the recovery.
+/// The node's exit code after an order halted it. Leave it stopped until the recovery.
 pub const EXIT_HALTED: u8 = 76;
 
 /// The JSON in a node's launch request.

@@ -83,7 +83,7 @@ pub enum Output<T> {
 pub enum ExitReason {
     /// A member says that this one's seat has passed on. A new launch can join afresh.
     Replaced,
-    /// The root keys halted the cell, and this node's memory is on its disk.
+    /// An order halted the cell, and this node's memory is on its disk.
     Halted,
 }
 

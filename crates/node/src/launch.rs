@@ -82,7 +82,7 @@ pub fn main_with_hook(
             ExitCode::from(EXIT_REPLACED)
         }
         Ok(ExitReason::Halted) => {
-            tracing::warn!("the root keys halted this node, and its log is ready for a recovery");
+            tracing::warn!("an order halted this node, and its log is ready for a recovery");
             ExitCode::from(EXIT_HALTED)
         }
         Err(error) => {

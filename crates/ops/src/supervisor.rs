@@ -207,7 +207,7 @@ impl Watch {
         match exit.as_ref().ok().and_then(|exit| u8::try_from(exit.code()?).ok()) {
             _ if state.stopping => return false,
             Some(EXIT_HALTED) => {
-                tracing::info!("the root keys halted the node; it stays down for the recovery");
+                tracing::info!("an order halted the node; it stays down for the recovery");
                 return false;
             }
             Some(EXIT_REPLACED) => tracing::info!("the cell dropped or replaced the node"),
