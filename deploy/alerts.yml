@@ -79,7 +79,7 @@ groups:
         for: 30s
         labels: { severity: page }
         annotations:
-          summary: The disk of {{ $labels.instance }} is {{ $labels.fault }}. Mend it; do not restart the node.
+          summary: The disk of {{ $labels.instance }} is {{ $labels.fault }}. Mend it. Restart the node only if it stays hung or old_log, once the other voters are healthy.
       - alert: TallyguardDiskTooSmall
         expr: tallyguard_disk_free_bytes + tallyguard_disk_used_bytes < tallyguard_disk_needed_bytes
         for: 5m
@@ -103,7 +103,7 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} makes no progress. Restart it only if its cell can take a failure."
+          summary: "{{ $labels.instance }} makes no progress. Restart it only once the other voters are healthy."
       - alert: TallyguardPermitLeftOpen
         expr: max by (cell) (tallyguard_permit_open) == 1
         for: 1h

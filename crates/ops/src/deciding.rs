@@ -166,8 +166,7 @@ fn decide(
         Err(refusal) => Fate::Refused(refusal),
     };
     if let (Fate::CarriedOut, Some(raised)) = (&fate, FloorLevels::of(&order.action)) {
-        floor_records::record(&cell, &raised)?;
-        floor_records::record_for_later_cells(cell.mesh_path(), &raised)?;
+        floor_records::record_enforced(&cell, &raised)?;
     }
     let kept = Receipts::of(&cell).keep_order(order, &receipt);
     kept.context("the cell has decided the order, but its receipt could not be kept")?;

@@ -99,7 +99,7 @@ pub fn write(cell: &Cell, change: DirectoryChange) -> Result<()> {
             create_dir(&chosen_dir(cell))?;
             Activation::of(charter).replace(&path)
         }
-        DirectoryChange::Floors(floors) => floor_records::record(cell, floors),
+        DirectoryChange::Floors(floors) => floor_records::record_enforced(cell, floors),
         DirectoryChange::Activated(charter, receipt) => {
             Receipts::of(cell).keep_activation(charter, receipt)
         }

@@ -34,6 +34,17 @@ pub(crate) fn record(cell: &Cell, floors: &FloorLevels) -> Result<()> {
     write_in(&cell.dir, &floors)
 }
 
+/// The same for floors that `cell` enforces, which must outlive its directory.
+pub(crate) fn record_enforced(cell: &Cell, floors: &FloorLevels) -> Result<()> {
+    record(cell, floors)?;
+    record_for_later_cells(cell.mesh_path(), floors)
+}
+
+/// Those in the mesh directory's own `floors`.
+pub(crate) fn for_later_cells(mesh: &Path) -> Result<FloorLevels> {
+    Ok(in_dir(mesh)?.unwrap_or_default())
+}
+
 /// Adds `floors` to those that every later cell starts with, whatever becomes of the present ones.
 pub(crate) fn record_for_later_cells(mesh: &Path, floors: &FloorLevels) -> Result<()> {
     write_in(mesh, floors)
@@ -130,7 +141,7 @@ pub fn highest_in_any_cell(mesh: &Path) -> Result<FloorLevels> {
 
 /// The same, of a directory that need not be whole.
 pub(crate) fn all_on_file(mesh: &Path) -> Result<FloorLevels> {
-    let mut highest = in_dir(mesh)?.unwrap_or_default();
+    let mut highest = for_later_cells(mesh)?;
     for dir in list(&mesh.join("cells"))? {
         if is_directory(&dir)? {
             highest.raise_to(&in_dir(&dir)?.unwrap_or_default());

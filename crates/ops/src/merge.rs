@@ -317,6 +317,13 @@ impl Merge {
             self.take(what, move || floor_records::record_for_later_cells(&path, &floor));
             self.unsigned_floors.push(command);
         }
+        // The rest are on file or asked about already, but perhaps only in a cell's directory.
+        let own = floor_records::for_later_cells(&mesh.path)?;
+        let orders = own.orders_to_reach(&floor_records::for_later_cells(copy)?);
+        for floor in orders.iter().filter_map(FloorLevels::of).filter(|it| known.cover(it)) {
+            let (what, path) = ("a floor or revocation for later cells".into(), mesh.path.clone());
+            self.take(what, move || floor_records::record_for_later_cells(&path, &floor));
+        }
         Ok(())
     }
 

@@ -164,3 +164,15 @@ fn a_key_that_was_retired_while_the_cell_was_closed_starts_no_successor() {
         .fails(3, "only pending in this directory");
     mesh.plan().fails(1, "is below the cell's floors");
 }
+
+#[test]
+fn a_revocation_that_a_recovery_carried_out_outlives_the_cells_directory() {
+    let mesh = three_nodes();
+    mesh.kv("v", &mesh.scratch("v")).booted().put("key", "value");
+    mesh.cut_power();
+    mesh.revoke_while_closed("host");
+    mesh.plan().ok();
+    mesh.sign_and_apply();
+    fs::remove_dir_all(mesh.cell().dir.join("floors")).unwrap();
+    assert_eq!(highest_in_any_cell(&mesh.dir).unwrap().revoked.len(), 1);
+}

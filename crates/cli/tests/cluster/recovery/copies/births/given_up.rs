@@ -171,3 +171,12 @@ fn a_merge_brings_the_floors_of_a_given_up_cell_to_the_next() {
         tallyguard config merge other --yes; tallyguard config merge other"
     ));
 }
+
+#[test]
+fn merged_floors_outlive_the_directory_of_the_cell_that_enforced_them() {
+    let elsewhere = SHUT_OUT.replace("--yes", "--yes --mesh other");
+    assert_next_cell_inherits(&format!(
+        "cp -r mesh other; {elsewhere}; tallyguard config merge other --yes --trust
+        {LOSE_MAIN}; GONE; rm -r mesh/cells/main"
+    ));
+}
