@@ -505,6 +505,22 @@ def test_an_error_that_cannot_be_confirmed_leaves_none_of_its_rows(
     assert python.failure("db.commit()")["rolled_back"]
 
 
+class NoFlag(Exception):
+    """The known issue, as opposed to any other failure of the test."""
+
+
+@pytest.mark.xfail(strict=True, raises=NoFlag, reason="a savepoint statement fails the transaction")
+def test_known_issue_nor_does_it_if_savepoints_are_denied(mesh: Mesh, launch: Launch) -> None:
+    python = launch(timeout=3).run(*CONNECT, PAUSE, "db.create_function('pause', 0, pause)")
+    python.run("db.execute('BEGIN')", "db.execute('CREATE TABLE items (v)')")
+    python.run("db.set_authorizer(lambda action, *_: int(action == sqlite3.SQLITE_SAVEPOINT))")
+    write = "INSERT INTO items VALUES (1), (pause()), (json('['))"
+    flags = fail_after_pause(mesh, python, f"db.execute({write!r})")
+    if flags == (False, False):
+        raise NoFlag
+    assert flags == (False, True)
+
+
 class NoCause(Exception):
     """The known issue, as opposed to any other failure of the test."""
 
@@ -514,12 +530,17 @@ class NoCause(Exception):
     [
         ("db.execute('SELECT image FROM scans WHERE rowid < 5')", "it.fetchall()"),
         pytest.param(
+            "db.execute('CREATE TABLE more (v)').execute('SELECT * FROM scans WHERE rowid < 5')",
+            "it.fetchall()",
+            marks=pytest.mark.xfail(strict=True, raises=NoCause, reason="SQLite's code differs"),
+        ),
+        pytest.param(
             "db.blobopen('scans', 'image', 1, readonly=True)",
             "it.read()",
             marks=pytest.mark.xfail(strict=True, raises=NoCause, reason="it calls nothing of ours"),
         ),
     ],
-    ids=["query", "known_issue_blob"],
+    ids=["query", "known_issue_new_schema", "known_issue_blob"],
 )
 def test_what_is_open_during_a_silent_rollback_fails_with_its_cause(
     launch: Launch, opening: str, use: str

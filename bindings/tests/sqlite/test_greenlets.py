@@ -145,6 +145,51 @@ def test_a_body_cannot_swallow_an_outage(
     assert (failure["code"], failure["in_doubt"], failure["rolled_back"]) == ("unavailable", *flags)
 
 
+class Stored(Exception):
+    """The known issue, as opposed to any other failure of the test."""
+
+
+@pytest.mark.parametrize(
+    ("call", "write"),
+    [
+        ("transact(db, careless)", "db.execute('INSERT INTO t VALUES (1)')"),
+        ("withhold(careless)", "db.execute('INSERT INTO t VALUES (1)')"),
+        ("withhold(after_a_write)", "db.commit()"),
+        pytest.param(
+            "withhold(careless)",
+            "v.put(b'used', b'1')",
+            marks=pytest.mark.xfail(strict=True, raises=Stored, reason="keys bypass the VFS"),
+        ),
+    ],
+    ids=["closure", "withheld", "commit", "known_issue_key"],
+)
+def test_a_body_stores_nothing_after_it_has_swallowed_an_outage(
+    mesh: Mesh, python: Python, call: str, write: str
+) -> None:
+    python.run(
+        PAUSE,
+        "def careless(*_):",
+        "    pause()",
+        "    try: db.execute('SELECT * FROM t')",
+        "    except sqlite3.OperationalError: pause()",
+        f"    {write}",
+        "def after_a_write():",
+        "    db.execute('BEGIN'); db.execute('INSERT INTO t VALUES (1)'); careless()",
+    )
+    python.start(call)
+    assert python.guest.receive() == ""
+    with mesh.frozen():
+        python.guest.send("")
+        assert python.guest.receive() == ""
+    mesh.wait_until_healthy()
+    python.guest.send("")
+    assert python.failure()["code"] == "unavailable"
+    python.run("db.rollback()")
+    assert python(COUNT) == 0
+    if python("v.get(b'used') is not None"):
+        raise Stored
+
+
 class Unacked(Exception):
     """The known issue, as opposed to any other failure of the test."""
 

@@ -1,10 +1,10 @@
 //! The databases of one volume: which exist, and which are open.
 
-use crate::batch;
 use crate::failure::{SqliteFailure, code};
 use crate::mutex::lock;
 use crate::shared::SharedDatabase;
 use crate::stored::{DatabaseKeys, with_uncommitted_blocks};
+use crate::{batch, withheld};
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, Weak};
 use tallyguard_sdk::{Error, Volume};
@@ -43,11 +43,12 @@ impl Namespace {
 
     pub fn exists(&self, name: &[u8]) -> Result<bool, SqliteFailure> {
         let header = self.volume.read(|view| DatabaseKeys::new(name).header(view)).wait().flatten();
-        Ok(header.map_err(SqliteFailure::reading)?.length > 0)
+        Ok(header.inspect_err(withheld::note_outage).map_err(SqliteFailure::reading)?.length > 0)
     }
 
     /// Removes a database, unless some connection has it open.
     pub fn delete(&self, name: &[u8]) -> Result<(), SqliteFailure> {
+        withheld::check_refusal().map_err(SqliteFailure::writing)?;
         let all = lock(&self.open);
         if all.get(name).is_some_and(|shared| shared.strong_count() > 0) {
             return Err(SqliteFailure::refusal(code::BUSY, "a connection has the database open"));
@@ -55,6 +56,6 @@ impl Namespace {
         let deleted = self.volume.transact_reserved(|tx| DatabaseKeys::new(name).delete_all(tx));
         drop(all);
         batch::note_lasting();
-        deleted.wait().map_err(SqliteFailure::writing)
+        deleted.wait().inspect_err(withheld::note_outage).map_err(SqliteFailure::writing)
     }
 }
