@@ -190,6 +190,36 @@ def test_a_body_stores_nothing_after_it_has_swallowed_an_outage(
         raise Stored
 
 
+class Inherited(Exception):
+    """The known issue, as opposed to any other failure of the test."""
+
+
+@pytest.mark.xfail(strict=True, raises=Inherited, reason="a refusal is noted in every waiting body")
+def test_known_issue_a_body_that_began_after_an_outage_outlives_its_refusal(
+    mesh: Mesh, python: Python
+) -> None:
+    python.run(
+        "def body(n):",
+        "    try: n == 1 and db.execute('SELECT * FROM t')",
+        "    except sqlite3.OperationalError: pass",
+        "    getcurrent().parent.switch()",
+        "    own.execute('INSERT INTO t VALUES (?)', [n])",
+        "    return n",
+        "def finish(it):",
+        "    try: return it.switch()",
+        "    except Error as error: return str(error.code)",
+    )
+    with mesh.frozen():
+        python.run("a.switch(1)")
+    mesh.wait_until_healthy()
+    python.run("b.switch(2)")
+    assert python("finish(a)") == "unavailable"
+    outcome = python("finish(b)")
+    if outcome == "unavailable":
+        raise Inherited
+    assert outcome == 2
+
+
 class Unacked(Exception):
     """The known issue, as opposed to any other failure of the test."""
 
