@@ -1,6 +1,6 @@
 # `status` called a cell with slow disks closed, while it served
 
-Status: partly fixed (open for syncs of 500 ms or more)
+Status: partly fixed (open during a change of voters, and for syncs of about 3 s or more)
 Found by: a developer, on real processes, asking why the simulator's permits failed on slow disks
 
 **How it showed.** Three voters took 400 ms for each `fdatasync`, and four programs wrote. No write failed, but `status` said `CLOSED` 129 times of 133.
@@ -17,8 +17,25 @@ margin that the nodes give. The same runs now show no `CLOSED`. During a change 
 
 **Test.** `a_cell_whose_disks_are_only_slow_is_not_called_closed` in `crates/ops/src/status/tests.rs`.
 
-**Cost.** One host that hides its fault can turn `CLOSED` into `DEGRADED`. A node's own log and metrics still say `disks_stalled`. Syncs of 500 ms
-or more count as hung, so the cell is still called closed at times between its writes (29 of 161 at 600 ms).
+**Cost.** One host that hides its fault can turn `CLOSED` into `DEGRADED`. A node's own log and metrics still say `disks_stalled`.
 
-**Expected to fail.** `known_issue_a_disk_that_syncs_every_600_ms_is_not_called_hung`, in `crates/node/src/disk/mod.rs`. It shows the node's
-half, on a clock of its own. The test above shows that two such answers make `CLOSED`. No test slows a real disk.
+## Syncs of 500 ms or more
+
+A node then says `hung` between its writes, so the cell was still called closed at times (29 of 161 at 600 ms).
+
+**Fix.** One answer cannot tell a slow disk from a hung one. So before the tool calls a cell closed for `hung` disks, it asks again for up to
+5 s. A node that reports no fault at any time in those counts as writing. Nodes are unchanged, so this holds for those of 0.3 too.
+
+**Tests.** `a_cell_is_not_called_closed_if_most_disks_finish_a_write_while_it_is_watched` fails without the fix, and the test after it keeps hung disks
+`CLOSED`. On three real nodes under load, with each group of writes held for 2 s, `CLOSED` fell from 65 answers of 125 to none of 66. With
+disks that hung, every answer was still `CLOSED`.
+
+**Cost.** Where most disks hang, `status` takes 5 s longer, and so does the error of a command that asks why the cell did not answer.
+
+**Rejected, on paper.** Having the node count each sync as progress, which the earlier expected-to-fail test asked for. That only moves the limit to syncs of
+1 s. The node's `hung` means what the manual says, that no write has finished for a second, so that test is gone.
+
+**What is left.** A disk that finishes no write in about 6 s counts as hung. Any wait has such a limit, since until a sync ends the two look the same. Under load a
+write takes two such turns, which is more than a program's default 10 s. During a change of voters no view says which seats are in which set.
+
+**Expected to fail.** `known_issue_slow_disks_do_not_close_a_cell_during_a_change_of_voters`, in `crates/ops/src/status/tests.rs`.

@@ -14,13 +14,14 @@ use crate::{MeshDir, unanswered, unavailable};
 use anyhow::Result;
 use node_views::{LEAST_MAJORITY, NodeViews};
 use serde::Serialize;
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 use tallyguard_control::admin_client::AdminError;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
-use tallyguard_protocol::disk::DiskFault;
+use tallyguard_protocol::disk::DiskFault::{self, Hung};
 use tallyguard_protocol::ids::{CellId, MachineTag, MemberId, SeatId};
 use tallyguard_protocol::status::{
     CellView, Condition, NodeStatus, RestartObstacle, SeatState, SeatView,
@@ -31,6 +32,10 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// While a majority answers and none of it leads, the nodes are asked again for this long.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(3);
 const ELECTION_PAUSE: Duration = Duration::from_millis(25);
+/// One answer cannot tell a hung disk from a slow one, so they get this long to finish a write.
+const HUNG_TIMEOUT: Duration = Duration::from_secs(5);
+/// A node reports no fault for a second after each write.
+const HUNG_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Clone, Serialize)]
 pub struct MeshStatus {
@@ -160,18 +165,33 @@ fn survey(cell: &Cell, id: Option<CellId>) -> CellStatus {
     survey_by(cell, id, || in_parallel(&mut lines, probe))
 }
 
-/// An election takes a moment and stops no running program, so it is waited out.
+/// An election takes a moment and stops no running program, so it is waited out. So is a slow sync.
 fn survey_by(
     cell: &Cell,
     id: Option<CellId>,
     mut probe_all: impl FnMut() -> Vec<Result<NodeStatus, NoAnswer>>,
 ) -> CellStatus {
     let (mut first_answered, mut has_doubted) = (None, false);
+    let (mut first_hung, mut writers) = (None, BTreeSet::new());
     loop {
         let probes = probe_all();
         let silent = probes.iter().filter(|probe| matches!(probe, Err(NoAnswer::Silent))).count();
-        let answers: Vec<_> = probes.into_iter().map(Result::ok).collect();
+        let mut answers: Vec<_> = probes.into_iter().map(Result::ok).collect();
+        for (seat, node) in answers.iter_mut().enumerate() {
+            match node {
+                Some(NodeStatus { disk: None, .. }) => _ = writers.insert(seat),
+                Some(node) if writers.contains(&seat) => _ = node.disk.take_if(|it| *it == Hung),
+                _ => {}
+            }
+        }
         let status = summarise(cell, id, &answers, silent);
+        if status.condition == Condition::DisksStalled
+            && answers.iter().flatten().any(|node| node.disk == Some(Hung))
+            && first_hung.get_or_insert_with(Instant::now).elapsed() < HUNG_TIMEOUT
+        {
+            std::thread::sleep(HUNG_PAUSE);
+            continue;
+        }
         let voters = answers.iter().flatten().filter(|node| node.state == SeatState::Voter);
         let wanted = voters.clone().filter_map(|node| Some(node.view.as_ref()?.voters)).max();
         let is_majority = wanted.is_some_and(|wanted| 2 * voters.count() > wanted.into());

@@ -259,3 +259,45 @@ fn a_cell_whose_disks_are_only_slow_is_not_called_closed() {
         assert!(cell.trouble().contains("disk"), "{}", cell.trouble());
     }
 }
+
+/// The verdict on stalled voters that say `hung`, except when `has_written(seat, round)`.
+fn watch_disks(swap_is_open: bool, has_written: fn(SeatId, u16) -> bool) -> CellStatus {
+    let mut rounds = 0..;
+    survey_by(&cell_of_three(), ID, || {
+        let round = rounds.next().unwrap();
+        let stalled = |seat| {
+            let mut node = answer(seat, [SeatState::Voter; 3]).unwrap();
+            node.condition = Condition::DisksStalled;
+            node.disk = (!has_written(seat, round)).then_some(DiskFault::Hung);
+            let view = node.view.as_mut().unwrap();
+            (view.healthy, view.failures_tolerated, view.swap_is_open) = (false, 0, swap_is_open);
+            Ok(node)
+        };
+        (0..3).map(stalled).collect()
+    })
+}
+
+/// Between two slow syncs a node says `hung`, and no two of these finish one together.
+#[test]
+fn a_cell_is_not_called_closed_if_most_disks_finish_a_write_while_it_is_watched() {
+    let cell = watch_disks(false, |seat, round| seat == round);
+    assert_eq!((cell.verdict, cell.failures_tolerated), (CellVerdict::Degraded, 0));
+    assert_eq!(cell.nodes[2].disk, Some(DiskFault::Hung));
+}
+
+#[test]
+fn a_cell_is_called_closed_if_most_disks_stay_hung() {
+    let cell = watch_disks(false, |seat, round| seat == 0 && round % 2 == 0);
+    assert_eq!((cell.verdict, cell.condition), (CellVerdict::Closed, Condition::DisksStalled));
+    assert!(cell.nodes[1..].iter().all(|node| node.disk == Some(DiskFault::Hung)));
+}
+
+/// No view says which seats are in which set of voters.
+#[test]
+#[should_panic(expected = "called closed")]
+fn known_issue_slow_disks_do_not_close_a_cell_during_a_change_of_voters() {
+    assert!(
+        watch_disks(true, |_, _| true).open,
+        "every disk takes writes, and it is called closed"
+    );
+}
