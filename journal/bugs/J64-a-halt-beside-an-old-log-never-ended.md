@@ -22,3 +22,4 @@ If such a node's new disk hangs during a halt, `recover halt` reports no answer,
 and a recovery, which lose nothing. Acking beside the old log is what lost writes in J60 and J63.
 
 **Expected to fail.** `known_issue_a_majority_goes_on_with_new_disks_though_the_old_ones_stay_read_only`, in the same file.
+It asks the cell to carry out an order, and passes if the nodes do not wait for their old logs.

@@ -119,6 +119,13 @@ impl GivenDir {
         }
     }
 
+    /// Whether only a move would make a log stale. If `next` holds a copy, staying does so too.
+    pub fn would_leave_a_stale_log(&self, next: &Self) -> bool {
+        let is_deleted = rustix::fs::fstat(&self.dir).is_ok_and(|it| it.st_nlink == 0);
+        let is_checkpoint = |name: &String| name.ends_with(".checkpoint");
+        !is_deleted && !next.dir.list().is_ok_and(|names| names.iter().any(is_checkpoint))
+    }
+
     /// Returns whether this directory is sure not to pass for the node's own after a reboot.
     pub fn leave_for(&self, next: &Self, may_record: bool) -> io::Result<bool> {
         // This is not enough, since a link may be pointed back.

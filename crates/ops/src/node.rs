@@ -17,7 +17,7 @@ use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::process::ExitStatus;
 use std::sync::{Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tallyguard_control::admin_client::ask;
 use tallyguard_control::settings::{
     Addresses, Instruction, JOINED, Listening, Settings, StartMode,
@@ -27,12 +27,14 @@ use tallyguard_platform::{LaunchError, LaunchSpec, Measurer, Running};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::{CellId, SeatId};
 use tallyguard_protocol::manifest::SignedManifest;
-use tallyguard_protocol::status::{NodeStatus, RestartObstacle};
+use tallyguard_protocol::status::{Condition, NodeStatus, RestartObstacle};
 
 /// A machine that boots starts its platform and its node together.
 const PLATFORM_TIMEOUT: Duration = Duration::from_secs(5);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 const DIRECTORY_CHECK_PERIOD: Duration = Duration::from_millis(250);
+/// Each attempt at a move that is held back logs why.
+const HELD_MOVE_PERIOD: Duration = Duration::from_secs(2);
 
 /// How to launch the node of one seat. The files that it names are read again at each launch.
 #[derive(Debug, Clone)]
@@ -195,6 +197,10 @@ impl NodeProcess {
         }
     }
 
+    fn is_halted(&self) -> bool {
+        self.status().is_some_and(|status| status.condition == Condition::Halted)
+    }
+
     fn send(&self, instruction: Instruction) -> io::Result<()> {
         let _sending = self.given();
         channel::send(&self.stdin, &instruction, &[])
@@ -209,6 +215,7 @@ impl NodeProcess {
     ) -> LaunchEnd {
         let mut joined = false;
         let mut reported = None;
+        let mut next_move = Instant::now();
         loop {
             match (&self.stdin).read(&mut [0; JOINED.len()]) {
                 Ok(1..) => {
@@ -217,7 +224,7 @@ impl NodeProcess {
                 }
                 Err(_) if matches!(self.enclave.try_wait(), Ok(None)) => {
                     // It is tried again, and meanwhile the node says what it lacks.
-                    self.follow_data_dir(joined).ok();
+                    self.follow_data_dir(joined, &mut next_move).ok();
                     let obstacle = find_obstacle(joined);
                     if obstacle != reported && self.send(Instruction::Report(obstacle)).is_ok() {
                         reported = obstacle;
@@ -228,16 +235,29 @@ impl NodeProcess {
         }
     }
 
-    fn follow_data_dir(&self, joined: bool) -> io::Result<()> {
+    fn follow_data_dir(&self, joined: bool, next_move: &mut Instant) -> io::Result<()> {
         let mut given = self.given();
         if joined {
             given.record_any_use();
+        }
+        if Instant::now() < *next_move {
+            return Ok(());
         }
         let Some((dir, next)) = given.successor()? else { return Ok(()) };
         // Until the node has its seat, a recovery may need its predecessor's log in the old
         // directory, which a record would refuse. So the node deletes its own, if its release can.
         let instruction = match given.leave_for(&next, joined || !self.voids_old_logs)? {
             false if self.voids_old_logs => Instruction::ChangeDirectoryIfOldLogGoes,
+            // A halted node acks nothing more, and must be able to save its memory.
+            false if given.would_leave_a_stale_log(&next) && !self.is_halted() => {
+                tracing::error!(
+                    "the node is not given its new data directory, since the move cannot be \
+                     recorded and its release cannot delete its old log; mend the record, or \
+                     restart the node once the other voters are healthy"
+                );
+                *next_move = Instant::now() + HELD_MOVE_PERIOD;
+                return Ok(());
+            }
             _ => Instruction::ChangeDirectory,
         };
         channel::send(&self.stdin, &instruction, &[])?;

@@ -1,5 +1,6 @@
 //! Recoveries after the nodes' disks have failed them, or have filled with old logs.
 
+use super::cut_off::Step;
 use super::{assert_kept, load};
 use crate::support::{Local, copy_files, eventually, freeze, run, tallyguard};
 use serde_json::Value;
@@ -271,8 +272,8 @@ fn fault_of(node: &LocalNode) -> Option<Option<DiskFault>> {
     Some(node.status(Duration::from_secs(1)).ok()?.disk)
 }
 
-/// Moves the node away from a log that can be neither deleted nor recorded, and returns its place.
-fn move_from_a_lasting_log(mesh: &Local, seat: usize) -> PathBuf {
+/// Moves the node away from a log that can be neither deleted nor recorded, and returns both places.
+fn leave_a_lasting_log(mesh: &Local, seat: usize) -> [PathBuf; 2] {
     let node = &mesh.nodes()[seat];
     let [old, new] = ["old", "new"].map(|name| mesh.scratch(&format!("{name}-{seat}")));
     eventually("it has a log", || has_file(node, &node.data_dir, Segment).then_some(()));
@@ -283,6 +284,12 @@ fn move_from_a_lasting_log(mesh: &Local, seat: usize) -> PathBuf {
     fs::create_dir(&new).unwrap();
     std::os::unix::fs::symlink(&new, &node.data_dir).unwrap();
     eventually("it has written its state there", || has_file(node, &new, Checkpoint).then_some(()));
+    [old, new]
+}
+
+/// Returns the old log's place, once the node waits for that log to go.
+fn move_from_a_lasting_log(mesh: &Local, seat: usize) -> PathBuf {
+    let (node, [old, new]) = (&mesh.nodes()[seat], leave_a_lasting_log(mesh, seat));
     eventually("it takes no write", || {
         assert!(!has_file(node, &new, Segment), "it goes on, and the old log can pass for its own");
         fault_of(node)?.filter(|&it| it == DiskFault::OldLog)
@@ -311,6 +318,30 @@ fn a_successor_that_moves_before_its_activation_takes_no_write_beside_its_old_lo
     assert_waits_for_its_old_log_to_go(&mesh);
     mesh.finish([1, 2]);
     assert_kept(&mesh, &written);
+}
+
+#[test]
+fn a_founder_that_moves_before_its_activation_takes_no_write_beside_its_old_log() {
+    let mesh = three_nodes();
+    mesh.define_anew();
+    mesh.open_inactive();
+    assert_waits_for_its_old_log_to_go(&mesh);
+    mesh.finish([1, 2]);
+    mesh.healthy();
+}
+
+/// No member holds its seat before the activation, so the joiner cannot get there first.
+#[test]
+fn a_node_that_moves_while_it_joins_takes_no_write_beside_its_old_log() {
+    let mesh = three_nodes();
+    mesh.define_anew();
+    let (charter, node) = (mesh.install_until(Step::MadeCurrent), &mesh.nodes()[0]);
+    node.start().unwrap();
+    let member = eventually("it answers", || node.status(Duration::from_secs(1)).ok()).member;
+    assert!(charter.body.founders.iter().all(|founder| founder.member != member));
+    assert_waits_for_its_old_log_to_go(&mesh);
+    mesh.finish([1, 2]);
+    mesh.healthy();
 }
 
 #[test]
@@ -432,9 +463,9 @@ fn a_log_with_a_flipped_bit_counts_only_on_the_signers_word() {
 #[should_panic(expected = "still wait for their old disks")]
 fn known_issue_a_majority_goes_on_with_new_disks_though_the_old_ones_stay_read_only() {
     let mesh = three_nodes();
-    let old = [0, 1].map(|seat| move_from_a_lasting_log(&mesh, seat));
-    std::thread::sleep(Duration::from_secs(3));
-    let faults = [0, 1].map(|seat| eventually("it answers", || fault_of(&mesh.nodes()[seat])));
+    let old = [0, 1].map(|seat| leave_a_lasting_log(&mesh, seat)).map(|[old, _]| old);
+    // Only the cell's majority can commit an order.
+    let order = mesh.operator("order cancel-permit --timeout 10");
     old.iter().for_each(|dir| set_mode(dir, 0o755));
-    assert!(faults.contains(&None), "both still wait for their old disks: {faults:?}");
+    assert_eq!(order.code, Some(0), "both still wait for their old disks: {}", order.stderr);
 }

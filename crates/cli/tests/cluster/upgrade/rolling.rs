@@ -10,7 +10,7 @@ use tallyguard_mesh::LEVEL;
 const PAGE: &str = "upgrading.md";
 
 const SET_UP_0_2: &str = include_str!("release-0.2/set-up.sh");
-const SET_UP_0_3: &str = include_str!("release-0.3/set-up.sh");
+pub(super) const SET_UP_0_3: &str = include_str!("release-0.3/set-up.sh");
 
 fn set_up(release: &Path, commands: &str) -> (Rehearsal, Load) {
     let operator = rehearse(release, commands);
@@ -197,27 +197,4 @@ fn status_names_an_empty_seat_that_holds_the_level_back() {
         "enrol node-9; list_seat 9 south; tallyguard order add-seat 9; new/tallyguard status",
     );
     assert_says(&said, "seats [9] have no node, and hold it at level 3", 1);
-}
-
-/// Such a node cannot delete its old log, so only the record could keep that out of a recovery.
-#[test]
-#[should_panic(expected = "old log passes for its last")]
-fn known_issue_a_node_of_0_3_whose_move_cannot_be_recorded_takes_no_write_beside_its_old_log() {
-    let release = binary_of("0.3").expect("skipped: no telling if its old log passes for its last");
-    let mut operator = rehearse(&release, SET_UP_0_3);
-    operator.shell(
-        "stop node-1 node; install new/tallyguard node-1; mkdir node-1/.data.disks.json
-        start node-1 node",
-    );
-    let has = |dir: &Path, kind: &str| {
-        let mut files = std::fs::read_dir(dir).unwrap().map(|file| file.unwrap().path());
-        files.any(|file| file.extension().is_some_and(|it| it == kind))
-    };
-    let [old, new] = ["old", "new"].map(|it| operator.path("node-1").join(it));
-    eventually("it has its vote again", || {
-        (operator.status()["nodes"][0]["state"] == "voter").then_some(())
-    });
-    operator.shell("mv node-1/{data,old}; mkdir node-1/new; ln -s new node-1/data");
-    eventually("it logs writes there", || has(&new, "log").then_some(()));
-    assert!(!has(&old, "checkpoint"), "if the link goes back, its old log passes for its last");
 }
