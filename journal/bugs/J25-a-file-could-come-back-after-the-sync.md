@@ -12,6 +12,7 @@ synced nor compared with what the boot had read. It has not been seen to happen.
 
 **Fix.** They are opened before the sync.
 
-**Test.** None. Both steps are within one call, and nothing lets a test stop between them.
+**Test.** `no_append_rests_on_a_file_that_came_back_just_after_the_boots_sync`, in `crates/sdk/src/os/directory.rs`, fails without the fix. Both steps
+are within one call, so it uses a hook that only unit tests compile.
 
 **Cost.** A file that a mirror replaces during the sync now ends the instance at its first write, as one that is replaced just after it always did.

@@ -14,6 +14,7 @@ The check lets off what the log has, but looked only in the answering node's log
 A second reader replayed the seed and agreed, but showed that a first version, without "applied", would have let an uncommitted entry pass.
 
 **Test.** At 6e06c27 the seed fails without this change, and passes with it. Later changes to the SDK give that seed another course, so it is not a test of the
-project. The planted bugs are still caught.
+project. The planted bugs are still caught. `a_full_disk_excuses_only_an_ack_that_is_applied_and_in_a_majoritys_logs`, in
+`lab/sim/src/audit/durability.rs`, deals out logs to make the case. It fails with the old check, and with the first version.
 
 **Cost.** None.

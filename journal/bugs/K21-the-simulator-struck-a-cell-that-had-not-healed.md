@@ -13,5 +13,6 @@ launch, whose death its peers had not yet reported. So two hosts of three had fa
 **Fix.** A cell has healed only once its leader has no dead member, joiners included. That asks more of the cell than before, within the same time.
 
 **Test.** At a8361b0 the seed fails without this change, and passes with it. It is not a test of the project, since any change gives it another course.
+`a_cell_has_not_healed_until_a_dead_joiner_on_a_voters_seat_is_gone`, in `lab/sim/src/calm.rs`, forces the case, and fails with the old check.
 
 **Cost.** None.

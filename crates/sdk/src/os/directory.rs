@@ -202,3 +202,25 @@ impl Growing {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Fingerprint;
+    use crate::os::inherited::AFTER_SYNC;
+
+    #[test]
+    fn no_append_rests_on_a_file_that_came_back_just_after_the_boots_sync() {
+        let scratch = tempfile::tempdir().unwrap();
+        let directory = Directory::new(Dir::at(scratch.path()).unwrap());
+        let [old, file] = [1, 2].map(|counter| FileName { counter, kind: FileKind::Log });
+        let (path, read) = (scratch.path().join(old.to_string()), [1; 64]);
+        let verified = vec![(old, Fingerprint::of(&read[..]).unwrap())];
+        let put_back = path.clone();
+        AFTER_SYNC.set(Some(Box::new(move || std::fs::write(put_back, read).unwrap())));
+        directory.perform(DiskOp::Sync(BootFiles { verified, unfinished: Vec::new() })).unwrap();
+        assert!(path.exists());
+        let appended = directory.perform(DiskOp::Append { file, offset: 0, bytes: vec![2; 64] });
+        assert!(appended.unwrap_err().to_string().contains("has been deleted"));
+    }
+}

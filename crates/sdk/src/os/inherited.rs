@@ -29,6 +29,11 @@ const COPY: &str = "copying";
 /// One marker is as good as many, so launches that keep failing stop adding theirs.
 const MAX_MARKERS: usize = 8;
 
+#[cfg(test)]
+thread_local! {
+    pub static AFTER_SYNC: std::cell::Cell<Option<Box<dyn FnOnce()>>> = Default::default();
+}
+
 /// The files of one boot.
 pub(crate) struct InheritedFiles {
     dir: Dir,
@@ -103,6 +108,8 @@ impl InheritedFiles {
             Some(Ok((marker, _))) => files.sync_under(&marker)?,
             _ => files.needs_sync = true,
         }
+        #[cfg(test)]
+        AFTER_SYNC.take().into_iter().for_each(|hook| hook());
         let listed = files.dir.list()?;
         files.markers = files.select(&listed, MARKER);
         files.is_contested =

@@ -129,3 +129,52 @@ impl World {
 fn is_majority(voters: &Voters, agrees: impl Fn(MemberId) -> bool) -> bool {
     voters.iter().filter(|&&voter| agrees(voter)).nth(voters.len() / 2).is_some()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::calm::CALM_TIMEOUT;
+    use crate::mesh::{Death, Log};
+    use crate::rng::ms;
+    use crate::tests::scenarios::quiet_world_of;
+
+    fn take_log(world: &mut World, id: NodeId) -> Log {
+        let empty = Log::new(world.nodes[id].peer.member, Vec::new());
+        std::mem::replace(&mut world.nodes[id].log, empty)
+    }
+
+    /// A voter stops in a change of voters, and the rest log a claim. The logs are then dealt out
+    /// so that three of the old voters have every entry, and two of the new.
+    #[test]
+    fn a_full_disk_excuses_only_an_ack_that_is_applied_and_in_a_majoritys_logs() -> Checked {
+        let mut world = quiet_world_of(5, 0, ms(0))?;
+        let (leader, volume) = (world.leader(0).unwrap(), world.volumes[0].id);
+        let followers = Vec::from_iter(world.live_ids(0).into_iter().filter(|&id| id != leader));
+        let [full, outgoing, behind, sound] = followers[..] else { panic!() };
+        world.end_node(outgoing, Death::Kill);
+        let limit = world.now + CALM_TIMEOUT;
+        while world.nodes[full].running().voter_sets().count() == 1 {
+            assert!(world.step(limit)?, "the voters do not change");
+        }
+        world.pause_node(full);
+        let id = world.launch_on_true_disk(0);
+        assert!(world.run_until(CALM_TIMEOUT, |world| world.programs[id].has_booted)?);
+        world.run_for(ms(100))?;
+        let applied_by = |id: NodeId| world.nodes[id].running().applied_volume_state(volume);
+        let [applied, unapplied] = [full, leader].map(|id| applied_by(id).unwrap());
+        assert!(Rank::of(applied) < Rank::of(unapplied));
+
+        let incoming = world.nodes.len() - 1;
+        world.nodes[outgoing].log = take_log(&mut world, incoming);
+        [full, behind].into_iter().for_each(|id| drop(take_log(&mut world, id)));
+        world.audit.syncs.tips.clear();
+        assert!(world.check_acceptances(full, 0, applied).is_err(), "its own log should show it");
+
+        world.nodes[full].log.lose_writes();
+        world.check_acceptances(full, 0, applied)?;
+        assert!(world.check_acceptances(full, 0, unapplied).is_err(), "it may be uncommitted");
+        take_log(&mut world, sound);
+        assert!(world.check_acceptances(full, 0, applied).is_err(), "no majority has synced it");
+        Ok(())
+    }
+}

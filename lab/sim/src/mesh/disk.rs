@@ -64,6 +64,11 @@ impl Log {
         (self.synced.len(), self.unsynced.len(), self.is_deleted())
     }
 
+    #[cfg(test)]
+    pub fn lose_writes(&mut self) {
+        self.has_lost_writes = true;
+    }
+
     pub fn has_lost_writes(&self) -> bool {
         self.has_lost_writes
     }

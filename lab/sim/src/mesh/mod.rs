@@ -13,6 +13,8 @@ mod upgrade;
 pub use admin::AdminCaller;
 pub use cell::{Cell, Place};
 pub use clients::{Recipient, Ticket};
+#[cfg(test)]
+pub use disk::Log;
 pub use forgery::Forgery;
 pub use launch::Death;
 pub use links::{Cut, HiddenCommit};
