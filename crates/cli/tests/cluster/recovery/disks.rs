@@ -320,10 +320,17 @@ fn a_successor_that_moves_before_its_activation_takes_no_write_beside_its_old_lo
     assert_kept(&mesh, &written);
 }
 
+/// Its first seat's disk is on record from an earlier cell.
+fn proposed_cell() -> Local {
+    let mesh = three_nodes();
+    eventually("the disk is on record", || recorded(&history_of(&mesh.disk(0))));
+    mesh.define_anew();
+    mesh
+}
+
 #[test]
 fn a_founder_that_moves_before_its_activation_takes_no_write_beside_its_old_log() {
-    let mesh = three_nodes();
-    mesh.define_anew();
+    let mesh = proposed_cell();
     mesh.open_inactive();
     assert_waits_for_its_old_log_to_go(&mesh);
     mesh.finish([1, 2]);
@@ -333,9 +340,11 @@ fn a_founder_that_moves_before_its_activation_takes_no_write_beside_its_old_log(
 /// No member holds its seat before the activation, so the joiner cannot get there first.
 #[test]
 fn a_node_that_moves_while_it_joins_takes_no_write_beside_its_old_log() {
-    let mesh = three_nodes();
-    mesh.define_anew();
+    let mesh = proposed_cell();
     let (charter, node) = (mesh.install_until(Step::MadeCurrent), &mesh.nodes()[0]);
+    for founder in mesh.nodes() {
+        eventually("it has a log", || has_file(founder, &founder.data_dir, Segment).then_some(()));
+    }
     node.start().unwrap();
     let member = eventually("it answers", || node.status(Duration::from_secs(1)).ok()).member;
     assert!(charter.body.founders.iter().all(|founder| founder.member != member));
