@@ -1,6 +1,6 @@
 # A missed switch of greenlets lost a commit, and a seen one hid a call's changes
 
-Status: fixed
+Status: partly fixed
 
 Found by: a tester of the fix of J62
 
@@ -17,6 +17,8 @@ still ends with a confirmation. J17 and J18 mended what its failure says.
 
 **Cost.** In a process that has loaded greenlet, as SQLAlchemy does if it is installed, `withhold` and `transact` are no faster than plain statements. Each
 statement costs a round trip, and a closure holds the write lock meanwhile. In an outage the body sees its statement fail.
+
+**Still open.** A switch can be missed in C (L01), and if greenlet is loaded past `importlib` (J19).
 
 **Rejected.** Naming the current greenlet at each call of `tallyguard.Connection`. An adapter or a function may switch in the middle of that call, and a plain
 connection would name none. Asking Python from the VFS, which would take the interpreter's lock under SQLite's.

@@ -8,13 +8,15 @@ Found by: a tester of the fix of J15. Release 0.3 loses that commit too, by J62.
 
 **Cause.** After its import, the package relied on its finder being asked first.
 
-**Fix.** Each `withhold`, closure and call of a `tallyguard.Connection` or its cursors looks at `sys.modules` too.
+**Fix.** The package wraps `_imp.create_dynamic`, through which `importlib` loads every native module, whatever found it. Each `withhold`, closure and call of a
+`tallyguard.Connection` or its cursors looks at `sys.modules` too.
 
 **Test.** `test_greenlet_from_a_programs_own_loader_is_seen`, in `bindings/tests/sqlite/test_greenlets.py`.
 
-**Cost.** One lookup for each call.
+**Cost.** One lookup for each call, and one more frame while a native module loads.
 
-**Still open.** Such a loader first runs while a body is in progress, and another greenlet then commits through a connection of another class, or by a backup,
-before any of those calls. The test's last case shows it, and is expected to fail.
+**Still open.** A loader goes round `importlib`: it took that private function before the package was imported, or calls the module's `PyInit` itself. It first runs while a body
+is in progress, and another greenlet then commits through a connection of another class, or by a backup, before any of those calls. No code of the package runs in between.
+The test's last case shows it, and is expected to fail.
 
 **Not built.** An audit hook for `import`. It would run bytecode at every audited event of the process, and so a signal's handler where the package relies on none running.

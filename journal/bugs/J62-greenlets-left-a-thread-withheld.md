@@ -1,6 +1,6 @@
 # Greenlets left a thread withheld, and a commit returned with no ack
 
-Status: fixed
+Status: partly fixed
 
 Found by: a tester of the clients. It is in release 0.3.
 
@@ -14,7 +14,9 @@ greenlet is loaded. If a call ends under a later one without that, it fails in d
 
 **Tests.** `bindings/tests/sqlite/test_greenlets.py`, and the one in `crates/vfs/src/withheld.rs`.
 
-**Cost.** See J15. A C program with coroutines must call the new function, as the header says: the library cannot see a switch that ends before the body does.
+**Cost.** See J15.
+
+**Still open.** In C, some coroutines go unseen unless the program calls the new function (L01).
 
 **What failed.** Stopping the bodies in progress at each switch, from greenlet's tracer (J15).
 

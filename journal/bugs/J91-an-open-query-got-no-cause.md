@@ -17,5 +17,7 @@ Found by: a tester of the fix of J10
 
 **Still open.** Blobs, and queries in C, in Rust or on a Python connection of another class. The test's blob case is expected to fail.
 
+**Tried for blobs.** Python lets `sqlite3.Blob` be neither subclassed nor patched: both are a `TypeError`. A proxy would not be a `Blob`, which programs may check.
+
 **Not built.** Leaving the cause on the thread at the rollback. It must outlast the transaction (J11), so it would pass for a later error of SQLite's
 own with the same code, and call a whole transaction rolled back.

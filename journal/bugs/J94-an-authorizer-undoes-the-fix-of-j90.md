@@ -1,13 +1,18 @@
-# An authorizer that denies savepoints brings J90 back
+# An authorizer that denies savepoints brought J90 back
 
-Status: open
+Status: fixed
 
-Found by: a tester of the fix of J90. It is in no release.
+Found by: a tester of the fix of J90. The first case is in no release.
 
-**How it shows.** As in J90: the error is `unavailable` with neither flag, but the transaction holds rows of the failed insert.
+**How it showed.** As in J90: the error was `unavailable` with neither flag, but the transaction held rows of the failed insert.
+And after a blob's failure had rolled a transaction back, `commit` returned with no error, and `rollback` did not end it.
 
-**Cause.** `_refuse` marks the transaction with `ROLLBACK TO nothing_at_all`, which the authorizer denies as it is prepared. `_show_failed_transaction` uses the same statement.
+**Cause.** `_refuse` and `_show_failed_transaction` reached the VFS with `ROLLBACK TO nothing_at_all`, which the authorizer denied as it was prepared.
 
-**Test.** `test_known_issue_nor_does_it_if_savepoints_are_denied`, in `bindings/tests/sqlite/test_failures.py`, is expected to fail.
+**Fix.** They run `VACUUM temp INTO nothing_at_all`, for which SQLite does nothing and asks no authorizer. The VFS takes that exact text for the old statement.
 
-No fix was tried.
+**Tests.** `test_nor_does_it_if_savepoints_are_denied` and `test_a_transaction_that_a_blob_has_failed_is_ended_like_any_other`, in `bindings/tests/sqlite/test_failures.py`.
+
+**Cost.** None.
+
+**Rejected.** `BEGIN`, which an authorizer can deny too.

@@ -12,6 +12,7 @@ CONNECT = (
 STORED = "[v for (v,) in v.connect('db').execute('SELECT v FROM t ORDER BY rowid')]"
 BLOB = "v.connect('db').execute('SELECT hex(v) FROM b').fetchone()[0]"
 PAUSE = "def pause(): import sys; print(flush=True); sys.stdin.readline()"
+DENY_SAVEPOINTS = "db.set_authorizer(lambda action, *_: int(action == sqlite3.SQLITE_SAVEPOINT))"
 
 
 def fail_after_pause(mesh: Mesh, python: Python, call: str) -> tuple[bool, bool]:
@@ -68,11 +69,12 @@ def test_a_refusal_outlasts_the_statements_whose_errors_fts5_drops(
     mesh.wait_until_healthy()
 
 
+@pytest.mark.parametrize("policy", ["pass", DENY_SAVEPOINTS], ids=["any", "no_savepoints"])
 @pytest.mark.parametrize("ending", ["commit", "rollback"])
 def test_a_transaction_that_a_blob_has_failed_is_ended_like_any_other(
-    mesh: Mesh, launch: Launch, ending: str
+    mesh: Mesh, launch: Launch, ending: str, policy: str
 ) -> None:
-    python = launch(timeout=3).run(*CONNECT, "db.isolation_level = 'DEFERRED'")
+    python = launch(timeout=3).run(*CONNECT, "db.isolation_level = 'DEFERRED'", policy)
     python.run("db.execute('CREATE TABLE b AS SELECT zeroblob(4) AS v')")
     python.run("db.execute('INSERT INTO t VALUES (2)')")
     with mesh.frozen():
@@ -505,20 +507,12 @@ def test_an_error_that_cannot_be_confirmed_leaves_none_of_its_rows(
     assert python.failure("db.commit()")["rolled_back"]
 
 
-class NoFlag(Exception):
-    """The known issue, as opposed to any other failure of the test."""
-
-
-@pytest.mark.xfail(strict=True, raises=NoFlag, reason="a savepoint statement fails the transaction")
-def test_known_issue_nor_does_it_if_savepoints_are_denied(mesh: Mesh, launch: Launch) -> None:
+def test_nor_does_it_if_savepoints_are_denied(mesh: Mesh, launch: Launch) -> None:
     python = launch(timeout=3).run(*CONNECT, PAUSE, "db.create_function('pause', 0, pause)")
-    python.run("db.execute('BEGIN')", "db.execute('CREATE TABLE items (v)')")
-    python.run("db.set_authorizer(lambda action, *_: int(action == sqlite3.SQLITE_SAVEPOINT))")
+    python.run("db.execute('BEGIN')", "db.execute('CREATE TABLE items (v)')", DENY_SAVEPOINTS)
     write = "INSERT INTO items VALUES (1), (pause()), (json('['))"
-    flags = fail_after_pause(mesh, python, f"db.execute({write!r})")
-    if flags == (False, False):
-        raise NoFlag
-    assert flags == (False, True)
+    assert fail_after_pause(mesh, python, f"db.execute({write!r})") == (False, True)
+    assert python.failure("db.commit()")["rolled_back"]
 
 
 class NoCause(Exception):
@@ -529,10 +523,9 @@ class NoCause(Exception):
     ("opening", "use"),
     [
         ("db.execute('SELECT image FROM scans WHERE rowid < 5')", "it.fetchall()"),
-        pytest.param(
+        (
             "db.execute('CREATE TABLE more (v)').execute('SELECT * FROM scans WHERE rowid < 5')",
             "it.fetchall()",
-            marks=pytest.mark.xfail(strict=True, raises=NoCause, reason="SQLite's code differs"),
         ),
         pytest.param(
             "db.blobopen('scans', 'image', 1, readonly=True)",
@@ -540,7 +533,7 @@ class NoCause(Exception):
             marks=pytest.mark.xfail(strict=True, raises=NoCause, reason="it calls nothing of ours"),
         ),
     ],
-    ids=["query", "known_issue_new_schema", "known_issue_blob"],
+    ids=["query", "new_schema", "known_issue_blob"],
 )
 def test_what_is_open_during_a_silent_rollback_fails_with_its_cause(
     launch: Launch, opening: str, use: str

@@ -145,29 +145,25 @@ def test_a_body_cannot_swallow_an_outage(
     assert (failure["code"], failure["in_doubt"], failure["rolled_back"]) == ("unavailable", *flags)
 
 
-class Stored(Exception):
-    """The known issue, as opposed to any other failure of the test."""
-
-
 @pytest.mark.parametrize(
     ("call", "write"),
     [
         ("transact(db, careless)", "db.execute('INSERT INTO t VALUES (1)')"),
         ("withhold(careless)", "db.execute('INSERT INTO t VALUES (1)')"),
         ("withhold(after_a_write)", "db.commit()"),
-        pytest.param(
-            "withhold(careless)",
-            "v.put(b'used', b'1')",
-            marks=pytest.mark.xfail(strict=True, raises=Stored, reason="keys bypass the VFS"),
-        ),
+        ("withhold(careless)", "v.put(b'used', b'1')"),
+        ("withhold(careless)", "v.delete(b'kept')"),
+        ("withhold(careless)", "v.apply(Batch().put(b'used', b'1'))"),
+        ("transact(db, careless)", "v.transact(lambda tx: tx.put(b'used', b'1'))"),
     ],
-    ids=["closure", "withheld", "commit", "known_issue_key"],
+    ids=["closure", "withheld", "commit", "put", "delete", "batch", "transaction"],
 )
 def test_a_body_stores_nothing_after_it_has_swallowed_an_outage(
     mesh: Mesh, python: Python, call: str, write: str
 ) -> None:
     python.run(
         PAUSE,
+        "v.put(b'kept', b'1')",
         "def careless(*_):",
         "    pause()",
         "    try: db.execute('SELECT * FROM t')",
@@ -186,18 +182,11 @@ def test_a_body_stores_nothing_after_it_has_swallowed_an_outage(
     assert python.failure()["code"] == "unavailable"
     python.run("db.rollback()")
     assert python(COUNT) == 0
-    if python("v.get(b'used') is not None"):
-        raise Stored
+    assert python("v.get(b'used'), v.get(b'kept')") == (None, b"1")
 
 
-class Inherited(Exception):
-    """The known issue, as opposed to any other failure of the test."""
-
-
-@pytest.mark.xfail(strict=True, raises=Inherited, reason="a refusal is noted in every waiting body")
-def test_known_issue_a_body_that_began_after_an_outage_outlives_its_refusal(
-    mesh: Mesh, python: Python
-) -> None:
+def swallow_an_outage(mesh: Mesh, python: Python) -> None:
+    """Leaves `a` waiting in a body that has caught an outage's error, on a healthy mesh."""
     python.run(
         "def body(n):",
         "    try: n == 1 and db.execute('SELECT * FROM t')",
@@ -205,37 +194,63 @@ def test_known_issue_a_body_that_began_after_an_outage_outlives_its_refusal(
         "    getcurrent().parent.switch()",
         "    own.execute('INSERT INTO t VALUES (?)', [n])",
         "    return n",
-        "def finish(it):",
-        "    try: return it.switch()",
+        "def resume(it, *arguments):",
+        "    try: return it.switch(*arguments)",
         "    except Error as error: return str(error.code)",
     )
     with mesh.frozen():
         python.run("a.switch(1)")
     mesh.wait_until_healthy()
-    python.run("b.switch(2)")
-    assert python("finish(a)") == "unavailable"
-    outcome = python("finish(b)")
-    if outcome == "unavailable":
-        raise Inherited
-    assert outcome == 2
+
+
+def test_overlapping_bodies_pass_no_outage_on(mesh: Mesh, python: Python) -> None:
+    """Each starts while the one before it waits."""
+    swallow_an_outage(mesh, python)
+    python.run("c, d = (greenlet(lambda n: withhold(lambda: body(n))) for _ in range(2))")
+    python.run("resume(b, 2)")
+    assert python("resume(a)") == "unavailable"
+    python.run("resume(c, 3); b and resume(b); resume(d, 4)")
+    assert python("resume(c), resume(d)") == (3, 4)
+    assert python("db.execute('SELECT v FROM t WHERE v != 2').fetchall()") == [(3,), (4,)]
+
+
+class Starved(Exception):
+    """The known issue, as opposed to any other failure of the test."""
+
+
+@pytest.mark.xfail(strict=True, raises=Starved, reason="the VFS sees only threads")
+def test_known_issue_a_loop_that_lets_no_greenlet_run_outlives_an_outage(
+    mesh: Mesh, python: Python
+) -> None:
+    swallow_an_outage(mesh, python)
+    python.run(f"def pay(): withhold(lambda: {PAY})")
+    outcomes = python("{resume(greenlet(pay)) for _ in range(20)}")
+    if outcomes == {"unavailable"}:
+        raise Starved
+    assert None in outcomes
 
 
 class Unacked(Exception):
     """The known issue, as opposed to any other failure of the test."""
 
 
+# As in a loader that took the function before the package was imported.
+PRIVATELY = "import _imp, inspect; _imp.create_dynamic = inspect.unwrap(_imp.create_dynamic)"
+
+
 @pytest.mark.parametrize(
     ("earlier", "connection"),
     [
-        ("load()", "plain"),
-        ("pass", "db"),
+        ("pass", "plain"),
+        (f"{PRIVATELY}; load()", "plain"),
+        (PRIVATELY, "db"),
         pytest.param(
-            "pass",
+            PRIVATELY,
             "plain",
             marks=pytest.mark.xfail(strict=True, raises=Unacked, reason="nothing of ours runs"),
         ),
     ],
-    ids=["before_the_call", "in_the_body", "known_issue_in_the_body_of_a_plain_connection"],
+    ids=["by_importlib", "before_the_call", "in_the_body", "known_issue_past_importlib"],
 )
 def test_greenlet_from_a_programs_own_loader_is_seen(
     mesh: Mesh, before_import: Python, earlier: str, connection: str

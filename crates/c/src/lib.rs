@@ -13,6 +13,7 @@ mod memory;
 mod queue;
 mod scan;
 mod sqlite;
+mod stack;
 mod transaction;
 mod unwinding;
 mod volume;

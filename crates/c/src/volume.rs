@@ -9,7 +9,7 @@ use std::ptr::null_mut;
 use std::sync::OnceLock;
 use tallyguard_sdk::blocking::Volume;
 use tallyguard_sdk::limits::MAX_LIVE;
-use tallyguard_vfs::Vfs;
+use tallyguard_vfs::{Vfs, check_refusal};
 
 /// A sorted key-value store in the enclave's memory, sealed on its host's disk.
 pub struct tg_volume {
@@ -70,6 +70,7 @@ pub unsafe extern "C" fn tg_put(
         report(error, || {
             let (key, value) =
                 (bytes("key", key, key_length)?, bytes("value", value, value_length)?);
+            check_refusal()?;
             give(counter, handles::get(volume)?.volume.put(key, value)?);
             Ok(())
         })
@@ -88,6 +89,7 @@ pub unsafe extern "C" fn tg_delete(
 ) -> tg_code {
     unsafe {
         report(error, || {
+            check_refusal()?;
             give(counter, handles::get(volume)?.volume.delete(bytes("key", key, key_length)?)?);
             Ok(())
         })

@@ -7,7 +7,9 @@ from typing import Any
 
 from ._sql_causes import as_one_call, cause, code_of, keep_cause
 from ._sql_intruders import look_for_greenlet
-from ._sql_ownership import statement
+from ._sql_ownership import EMPTY_CHANGE, statement
+
+_AFTER_ROLLBACK = sqlite3.SQLITE_FULL, sqlite3.SQLITE_ABORT_ROLLBACK
 
 
 def in_turn(method: Callable[..., Any]) -> Any:
@@ -58,7 +60,7 @@ def fetching(method: Callable[..., Any]) -> Any:
             return method(self, *arguments, **options)
         except sqlite3.OperationalError as error:
             keep_cause(error)
-            is_bare = code_of(error) == sqlite3.SQLITE_FULL and not cause(error)
+            is_bare = code_of(error) in _AFTER_ROLLBACK and not cause(error)
             if is_bare and self.connection.in_transaction:
                 _confirm(self.connection)
             raise
@@ -82,7 +84,7 @@ def _refuse(db: sqlite3.Connection, refusal: sqlite3.Error) -> None:
     if db.in_transaction:
         # This changes nothing, but counts as the batch's change.
         try:
-            statement(db, "ROLLBACK TO nothing_at_all")()
+            statement(db, EMPTY_CHANGE)()
         except sqlite3.Error as error:
             keep_cause(error)
     raise refusal from None

@@ -33,6 +33,9 @@ _SIGACTION_ROOM = 512
 _signal: Any = import_module("_signal")
 """`signal` looks its functions up here at each call, even for one that was imported earlier."""
 _set_handler, _get_handler = _signal.signal, _signal.getsignal
+_imp: Any = import_module("_imp")
+"""`importlib` looks its functions up here at each call."""
+_load_native = _imp.create_dynamic
 
 
 class _Collection:
@@ -116,13 +119,22 @@ class _GreenletFinder:
             _stop()
 
 
-def look_for_greenlet() -> None:
+@wraps(_load_native)
+def _load_watched(spec: Any, /, *file: object) -> Any:
     """A program's own loader, as for a native module in its archive, need not ask the finder."""
+    if spec.name == _GREENLET:
+        _stop()
+    return _load_native(spec, *file)
+
+
+def look_for_greenlet() -> None:
+    """It may have been loaded before this package, or without `importlib`."""
     if _GREENLET in sys.modules:
         _stop()
 
 
 sys.meta_path.insert(0, _GreenletFinder())
+_imp.create_dynamic = _load_watched
 look_for_greenlet()
 gc.callbacks.append(partial(getattr, _Collection()))
 _signal.signal, _signal.getsignal = _set_wrapped, _get_bare

@@ -36,8 +36,8 @@ fn counter(committed: Committed<()>) -> CallValue {
 /// thread's body.
 ///
 /// Here and in the other tg_start functions, TG_OK says only that the queue will give one completion
-/// with this `context`. Any other code says that an argument was bad, and that none will come. No
-/// other argument is used after the function returns.
+/// with this `context`. Any other code says that the call was not made, as for a bad argument, and
+/// that none will come. No other argument is used after the function returns.
 #[must_use]
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn tg_start_transact(

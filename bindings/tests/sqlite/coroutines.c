@@ -1,0 +1,54 @@
+/* A withheld body switches to another coroutine, which commits. With "stop", withholding is stopped.
+ * With "inside", the coroutines' stacks are parts of the thread's own.
+ * With "overlap", two bodies first wait in turn, and the commit comes after both have returned. */
+#include <stdio.h>
+#include <stdlib.h>
+#include <tallyguard_sqlite.h>
+#include <ucontext.h>
+
+enum { STACK = 1 << 20 };
+
+static sqlite3 *db;
+static char *stacks;
+static ucontext_t hub, coroutines[2], *running;
+
+static void resume(int which) { swapcontext(&hub, running = &coroutines[which]); }
+
+static void body(void *unused) {
+    (void)unused;
+    swapcontext(running, &hub);
+}
+
+static void call(void) {
+    tg_error error;
+    puts(tg_sqlite_withhold(body, NULL, &error) ? error.name : "confirmed");
+}
+
+static void start(int which) {
+    ucontext_t *it = &coroutines[which];
+    getcontext(it);
+    it->uc_stack.ss_sp = stacks + which * STACK, it->uc_stack.ss_size = STACK, it->uc_link = &hub;
+    makecontext(it, call, 0);
+    resume(which);
+}
+
+int main(void) {
+    tg_volume *volume;
+    char line[40], inside[2 * STACK];
+    if (tg_open(&volume, NULL) || tg_sqlite_register(volume, tg_linked_sqlite, true, NULL, NULL) ||
+        sqlite3_open("db", &db) ||
+        sqlite3_exec(db, "CREATE TABLE IF NOT EXISTS t (v); SELECT * FROM t", NULL, NULL, NULL))
+        return 1;
+    setlinebuf(stdout);
+    if (!fgets(line, sizeof line, stdin)) return 0;
+    if (strstr(line, "stop")) tg_sqlite_stop_withholding();
+    stacks = strstr(line, "inside") ? inside : malloc(sizeof inside);
+    start(0);
+    if (strstr(line, "overlap")) start(1), resume(0), resume(1);
+    puts("waiting");
+    getchar();
+    int result = sqlite3_exec(db, "INSERT INTO t VALUES (1)", NULL, NULL, NULL);
+    tg_error error;
+    puts(tg_sqlite_cause(result, &error) ? error.name : result ? "failed" : "committed");
+    return 0;
+}
