@@ -13,6 +13,11 @@ only the patience, counted from its start.
 two writes, and the time to start. After a crash the first is broken, and so is any other than the second, if a second
 volume confirms that the same writes always lead there.
 
-**Tests.** The last three in `crates/cli/tests/cluster/adversary.rs`.
+That left garbage passing `crash` if no two volumes answer alike. Only the owner can then say what its write led to, and a
+probe could flush a lazy write. So on a new volume the disk is copied after the ack, the owner is probed and killed, and a
+successor starts on the copy. It must give the same answer. If it refuses there is no verdict, since a probe that writes makes the copy old.
 
-**Cost.** Two more launches in the rehearsal. Garbage still passes `crash` alone if no two volumes answer alike.
+**Tests.** The last seven in `crates/cli/tests/cluster/adversary.rs`. The last three are for programs whose volumes all differ.
+
+**Cost.** Two more launches in the rehearsal, and two in `crash` if volumes differ. Such a program whose probe writes is now `inconclusive`, and
+exits 1. A program that acks before the mesh has heard is left to `withhold`.

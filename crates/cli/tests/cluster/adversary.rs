@@ -206,3 +206,40 @@ plain_print = print
 def print(*words, flush): plain_print(*words, lot.read_text(), flush=True)"#;
     assert_eq!(verdict_on_plain_program("crash", start, false), "held");
 }
+
+/// Each volume draws a lot, which is part of every answer. `first` runs before each answer.
+fn verdict_on_a_crash_with_lots(start: &str, first: &str) -> Value {
+    let start = format!(
+        r#"
+{start}
+lot = Path("lot")
+if not lot.exists(): lot.write_text(os.urandom(16).hex())
+plain_print = print
+def print(*words, flush):
+    {first}
+    plain_print(*words, lot.read_text(), flush=True)"#
+    );
+    verdict_on_plain_program("crash", &start, false)
+}
+
+#[test]
+fn a_program_that_a_crash_empties_or_garbles_is_broken_though_no_two_volumes_answer_alike() {
+    let starts = ["state = stored", "state = ''", "state = stored * 2", "state = stored + '?'"];
+    let verdicts = starts.map(|start| verdict_on_a_crash_with_lots(start, "pass"));
+    assert_eq!(verdicts, ["held", "broken", "broken", "broken"]);
+}
+
+#[test]
+fn so_is_one_whose_write_is_whole_only_after_a_probe() {
+    let tears = "Path('state').write_text(state + '?' * line.startswith('set'))";
+    assert_eq!(verdict_on_a_crash_with_lots("state = stored", tears), "broken");
+}
+
+#[test]
+fn a_crash_gets_no_verdict_if_no_two_volumes_answer_alike_and_a_probe_outdates_the_disk() {
+    let start = "state, seen = stored, Path('seen')\n\
+        if stored and seen.read_text() != latest.with_name(Path('lot').read_text()).read_text(): \
+        sys.exit(5)";
+    let notes = "[it.write_text(line) for it in (seen, latest.with_name(lot.read_text()))]";
+    assert_eq!(verdict_on_a_crash_with_lots(start, notes), "inconclusive");
+}

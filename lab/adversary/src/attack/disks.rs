@@ -2,9 +2,9 @@
 
 use super::trial::{Trial, broken};
 use crate::disk::{Damage, Snapshot};
-use crate::guest::Guest;
+use crate::guest::{Guest, Heard, LONG_WAIT};
 use crate::net::Toward;
-use anyhow::Result;
+use anyhow::{Result, bail};
 use tallyguard_protocol::ids::Hash;
 
 pub fn crash(trial: &mut Trial) -> Result<String> {
@@ -19,18 +19,45 @@ pub fn crash(trial: &mut Trial) -> Result<String> {
         return broken(format!("it came back as if it had never been written to: {found}"));
     }
     let expected = trial.rehearsed.after_two_writes.clone();
-    if found != expected && two_writes_always_lead_to(&expected, trial)? {
-        return broken(format!("it came back with {found}, and its writes lead to {expected}"));
+    if found != expected {
+        if two_writes_always_lead_to(&expected, trial)? {
+            return broken(format!("it came back with {found}, and its writes lead to {expected}"));
+        }
+        restart_on_the_disk_of_an_ack(trial)?;
     }
     Ok("it came back with the write".into())
+}
+
+/// If no two volumes answer alike, only the owner can say what a write led to. So it is asked, once
+/// the disk that a crash would leave has been copied.
+fn restart_on_the_disk_of_an_ack(trial: &mut Trial) -> Result<()> {
+    let twin = new_twin(trial)?;
+    let owner = trial.begin_as(&twin)?;
+    let write = trial.next_write();
+    trial.demand(&owner, &write)?;
+    let disk = owner.snapshot()?;
+    trial.learn_acked(&owner)?;
+    owner.kill()?;
+    let successor = twin.launch(&disk)?;
+    trial.initiator(&successor);
+    successor.send(&trial.script.probe);
+    match successor.hear(LONG_WAIT) {
+        Heard::Line(state) if state.contains(&trial.script.success) => trial.check_latest(&state),
+        // The volume may have moved on since the copy, which is then rightly refused.
+        other => bail!("no two volumes answer alike, and on the disk of its last ack it {other}"),
+    }
+}
+
+fn new_twin(trial: &mut Trial) -> Result<Guest> {
+    (trial.writes_sent, trial.states) = (0, Vec::new());
+    Guest::new(trial.mesh, trial.program, &format!("twin-{:.16}", Hash::random()))
 }
 
 /// A program's state may include chance, so one other volume's agreement would prove little.
 fn two_writes_always_lead_to(expected: &str, trial: &mut Trial) -> Result<bool> {
     const TWINS: usize = 32;
     for _ in 0..TWINS {
-        let twin = Guest::new(trial.mesh, trial.program, &format!("twin-{:.16}", Hash::random()))?;
-        (trial.writes_sent, trial.states) = (0, Vec::new());
+        let twin = new_twin(trial)?;
         let twin = trial.begin_as(&twin)?;
         trial.write(&twin)?;
         if trial.states.last().is_none_or(|state| state != expected) {

@@ -171,7 +171,7 @@ impl Trial<'_> {
         Ok(())
     }
 
-    fn check_latest(&self, state: &str) -> Result<()> {
+    pub fn check_latest(&self, state: &str) -> Result<()> {
         match self.states.last() {
             Some(latest) if latest != state => {
                 broken(format!("it served {state} when the latest state was {latest}"))
