@@ -1,7 +1,9 @@
 """A bare successor in the directory of an owner that keeps replacing the oldest of its files."""
 
 import json
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import pytest
 from evaluated import Launch
@@ -86,13 +88,16 @@ def test_held_files_leave_the_descriptors_that_the_program_needs(
 
 
 class Lost(Exception):
-    """The boot ended with an error, though the disk is sound."""
+    """The boot ended with the known error, though the disk is sound."""
 
 
-def boot_beside_a_rolling_owner(launch: Launch, disk: Path, lasting: int, *loader: str) -> None:
+def boot_beside_a_rolling_owner(
+    launch: Launch, disk: Path, lasting: int, known: Callable[[dict[str, Any]], bool], *loader: str
+) -> None:
     """The owner keeps its first `lasting` pages, and replaces the oldest of the rest.
 
     Each load begins once the owner has removed that page, and runs the lines `loader`.
+    An error that is not `known` fails the test.
     """
     owner = launch().run(
         "import contextlib; from tallyguard.bare import Owner",
@@ -121,6 +126,7 @@ def boot_beside_a_rolling_owner(launch: Launch, disk: Path, lasting: int, *loade
     answer = json.loads(successor.guest.receive())
     owner.guest.process.terminate()
     if "error" in answer:
+        assert known(answer), answer
         raise Lost(answer)
 
 
@@ -128,7 +134,9 @@ def boot_beside_a_rolling_owner(launch: Launch, disk: Path, lasting: int, *loade
 def test_known_issue_it_boots_though_a_file_goes_from_the_middle_of_too_many(
     mesh: Mesh, launch: Launch, volume: str
 ) -> None:
-    boot_beside_a_rolling_owner(launch, mesh.folder / volume, PAGES)
+    boot_beside_a_rolling_owner(
+        launch, mesh.folder / volume, PAGES, lambda error: error["code"] == "unavailable"
+    )
 
 
 @pytest.mark.xfail(strict=False, raises=Lost, reason="the held files take what it needs")
@@ -140,6 +148,8 @@ def test_known_issue_it_boots_though_its_loader_needs_nearly_every_descriptor(
         launch,
         mesh.folder / volume,
         0,
+        # It is the loader's own `OSError`, unless the SDK runs out first.
+        lambda error: error["code"] in (None, "io") and "Too many open files" in error["message"],
         "taken = []",
         "if not needs:",
         "    with contextlib.suppress(OSError):",

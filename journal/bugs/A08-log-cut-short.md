@@ -47,4 +47,5 @@ That costs a second sync for each group of writes. Three alternating runs, on on
 **What cannot be told.** Files that are exactly what a power cut could have left earlier. That is so if the last frame and its
 trailer are both lost, or if a run's only segments are gone and its first checkpoint remains. No reader can refuse those and
 take the true ones, so the signers vouch for them, as for any old copy. A log that 0.3 wrote has no trailer. The expected failure
-is `known_issue_a_log_that_lost_its_last_frame_and_the_trailer_passes_for_whole`. F24 has a missing or cut segment.
+is `known_issue_a_log_that_lost_its_last_frame_and_the_trailer_passes_for_whole`, and
+`known_issue_a_log_that_lost_every_segment_after_its_first_checkpoint_passes_for_whole` for the second case. F24 has a missing or cut segment.

@@ -19,4 +19,5 @@ stops at the first failure.
 **Cost.** Scripts that call `root attach` for a charter must add `--key`, and each holder attaches its own signature.
 
 **What no fix reaches.** A holder who has its device sign bytes on purpose, and edits them into the file. An imported key
-has no record until `root enrol`, so until then nothing refuses it a second founding.
+has no record until `root enrol`, so until then nothing refuses it a second founding. That breaks no promise by itself: a signed founding gets no volume
+until a quorum has enrolled, which starts the records. A17 has what is left of that rule.

@@ -1,6 +1,6 @@
 # A leaked key used up every place for a revocation, for good
 
-Status: fixed
+Status: partly fixed (a new cell can be born with no room for a revocation)
 
 Found by: the review of release 0.3, by reading
 
@@ -19,7 +19,9 @@ floors follow the same rule. The tool believes this refusal only if the cell lis
 **Cost.** A review or a move can carry 72 KiB of revocations, twice as much as before. Limited keys can revoke 3,072.
 
 **What remains.** The thief's revocations stand, as its floors do. A new cell inherits those of all cells, so it is full if
-two were filled with different machines, and volumes move only to a cell that has their old cell's.
+two were filled with different machines, and volumes move only to a cell that has their old cell's. That breaks the manual's word that
+a new key always has room. `known_issue_a_new_key_can_revoke_machines_in_a_cell_that_inherited_from_two_filled_ones`, in the same file, founds a cell
+with such a list. The order is refused, so no wrong answer is given.
 
 **Not built.** Letting a recovery drop the revocations of machines that the mesh directory does not know. An old directory
 would then drop true ones.

@@ -1,6 +1,6 @@
 # One host stopped boots, recoveries, orders and moves by padding a list of signatures
 
-Status: fixed
+Status: partly fixed (a padded import that 0.3 stored stops moves until level 4)
 
 Found by: the review of release 0.3, by reading, and then on real processes.
 
@@ -27,10 +27,12 @@ of logs and the replies that the tools store. Nothing inside a signed body is to
 four scripts that first showed it now pass.
 
 **Cost.** One more check of each signature of an order, which the cache mostly answers. A cell that has stored a padded
-import can move volumes out only once it is at level 4.
+import can move volumes out only once it is at level 4, which breaks P39 until then.
+`known_issue_below_level_4_a_stored_padded_import_stops_no_move_out_of_the_cell` shows it.
 
 **What remains.** With 16 seats, the longest zone names and the fullest floors, a plan has room for about two logs on
-each disk, and not for the 16 that a node may offer. The operator must then move old logs away. An order whose number is
+each disk, and not for the 16 that a node may offer. The operator must then move old logs away. That breaks no promise:
+the plan is refused before anybody signs, and the error gives the seat and the remedy. An order whose number is
 still ahead is logged again at each replay; only a signing key can make one.
 
 **Not built.** A limit in the decoder, or in `count_signers`: what 0.3 has stored would no longer verify. Cutting an

@@ -1,6 +1,6 @@
 # One follower unseated every sound leader
 
-Status: fixed
+Status: partly fixed (a node of an older release can still do it)
 
 Found by: the review of release 0.3, by reading, and the long search of hostile hosts, at seed 49
 
@@ -15,4 +15,8 @@ with nobody's consent, the others took that term up, and gave it the pre-votes f
 **Tests.** `crates/mesh/tests/cell/old_pre_votes.rs`, and `two_hostile_hosts_unseat_a_well_leader_once_at_most`, which is
 the plot that seed 49 found.
 
-**Cost.** None. The check is the candidate's own, so a node of an older release can still do this until it is upgraded.
+**Cost.** None. The check is the candidate's own, so a node of an older release can still do this until it is upgraded. That breaks P36
+during an upgrade, and level 4 admits no such node. `known_issue_nor_can_a_follower_of_release_0_3` shows it, with today's node made to count as the old one does.
+
+**A test that had gone blind.** Once a node that hears no voter stopped campaigning, the first test passed with the fix taken out. Its host now lets the peers'
+heartbeats through, and the test fails without the fix again.

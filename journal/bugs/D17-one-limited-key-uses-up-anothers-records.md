@@ -1,6 +1,6 @@
 # One limited key's boots used up every other limited key's records
 
-Status: fixed
+Status: partly fixed (open below level 4)
 
 Found by: the review of release 0.3, by reading
 
@@ -23,7 +23,8 @@ refused, so that it can tell them `cell_full` from its log. Programs need no cha
 **Cost.** A new command in submissions, and two fields of the state, all at level 4. A limited key's first boot of a volume takes one
 more commit, at a voter. A lone limited key can boot half of the room, 7,500,000 volumes by default, where it had all. Its record is
 made at the hello, so a boot that then fails, or a `verify`, leaves an empty one. Records from before level 4 are charged to nobody,
-and a session that a node gave out below that level can still create its one volume.
+and a session that a node gave out below that level can still create its one volume. So P60 holds only from level 4, since older nodes could not apply
+the entry. `known_issue_below_level_4_a_keys_boots_leave_records_to_other_limited_keys` shows it. `order volume-limit` makes room again.
 
 **Ruled out, on paper.** Charging by serial or program name: keys share the first, and a thief picks the second. Counting
 hellos at each node: hedged and replayed ones would be charged to honest keys many times, and a node that is cut off

@@ -1,6 +1,6 @@
 # A name that was lost with its cell was new to an old register
 
-Status: fixed
+Status: partly fixed (open until the upgrade's `cell install` has run in the newest directory)
 
 Found by: a developer, while closing A16
 
@@ -26,6 +26,8 @@ been emptied first. A registered name with no record can then not be entered, mo
 
 **What it rests on.** The cells that remain take only entered volumes. Until the upgrade's `cell install` has run, they boot whatever
 any directory signs, and that command enters its own register's names with no mark. So it must run in the newest directory, as for H23.
+Until then a used name can boot empty in another cell, which breaks P10. `known_issue_it_is_safe_before_the_upgrades_cell_install_too`, in
+`upgrade/two_cells.rs`, shows it. No cell can do better: it sees the same launch for a name that 0.3 signed and that has yet to boot, which must work.
 
 **Weighed and not built.** Each would let an up-to-date directory keep plain names. None helps with a cell that was lost under 0.3, or
 with its witnesses, so each would still need the mark as its way out.

@@ -34,4 +34,4 @@ half the free descriptors.
 
 **Rejected.** Having the owner put off its removals while a boot holds a lock. An owner of 0.3 would not, and a stuck boot would fill the disk.
 
-**Expected to fail.** `test_known_issue_it_boots_though_a_file_goes_from_the_middle_of_too_many`, in `test_busy_owner.py`.
+**Expected to fail.** `test_known_issue_it_boots_though_a_file_goes_from_the_middle_of_too_many`, in `test_busy_owner.py`. It accepts only `unavailable`.

@@ -22,4 +22,4 @@ that needs nearly every descriptor can still run out, after it has lost to the o
 **Rejected.** Holding no files, which keeps every successor out beside an owner that writes ten times a second (H31). Opening files until that fails, which
 leaves the program's other threads with none for a moment.
 
-**Expected to fail.** `test_known_issue_it_boots_though_its_loader_needs_nearly_every_descriptor`, in the same file.
+**Expected to fail.** `test_known_issue_it_boots_though_its_loader_needs_nearly_every_descriptor`, in the same file. It accepts only "Too many open files".

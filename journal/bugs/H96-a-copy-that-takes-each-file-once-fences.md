@@ -10,7 +10,8 @@ ended `stale`, and 3 of 10 with 0.3. With `cp -u` all booted. Nothing is lost.
 **Cause.** Each new checkpoint replays further, which counts as a gain, though the rest of a log never comes.
 
 **Tests.** `known_issue_a_copy_that_takes_each_file_once_boots_or_fences_nobody` and the one after it, in `crates/sdk/tests/volume/takeovers.rs`, are expected to fail.
-A bare boot cannot tell either, if its owner appends and the copy has the head by luck twice.
+A bare boot cannot tell either, if its owner appends and the copy has the head by luck twice. A test with the first one's name, in
+`crates/sdk/tests/bare/boots.rs`, shows that.
 
 **What failed.** From its second look on, a boot also read through the two newest logs of the look before. If one had stayed short of the next log, and none had ever been
 extended, it did not fence. That mended `cp -n`, unless the mirror also deleted old files. But a mirror that updates its files less often than logs start gets, until the fence,

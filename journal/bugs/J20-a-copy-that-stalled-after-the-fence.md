@@ -12,4 +12,6 @@ Found by: the fix of H48, by reading. Release 0.3 has it.
 
 **Test.** `a_claimant_that_has_fenced_waits_out_its_timeout_for_a_copy_that_stalls`, in `crates/sdk/tests/volume/takeovers.rs`.
 
+`known_issue_a_copy_that_stops_for_good_at_the_fence_boots_or_fences_nobody`, in the same file, shows what is left.
+
 **Cost.** A boot whose copy stops for good after the fence takes its timeout to say so. No rule can spare that owner, since until the fence such a copy is like any other.

@@ -13,4 +13,12 @@ Between two passes, a sound mirror looks like a copy that has stopped for good.
 **Test.** `known_issue_a_boot_waits_for_the_next_pass_of_a_sound_copy_that_lags`, in `crates/sdk/tests/volume/takeovers.rs`, is expected to fail.
 `a_copy_that_stands_still_through_a_boots_first_looks_is_stale_and_fences_nobody` shows that the owner goes on.
 
-**Rejected.** No fix was built. Waiting out the timeout would hold back the refusal of every rolled-back disk beside a busy owner for as long.
+**Built, and taken out.** `has_pauses_left` in `takeover.rs` also held while `waited < patience`, so a boot whose head had moved waited out its timeout.
+The test above then passed, as did the simulator's suite, 17 tests of clones and takeovers on real processes, and the SDK's, but for the one that expects `stale` there.
+
+It failed on two counts. Every rolled-back disk beside a busy owner was refused only after the timeout, so `clones_on_an_old_copy_leave_a_busy_owner_alone`
+took over a minute in place of 3 s. And it only moves the limit: passes that are more than a timeout apart still end `stale`. It also changes a rule that the
+simulator runs, so it needs the long runs again before a release.
+
+**Why no wait ends it.** Until its next pass, the mirror holds the same bytes as a copy that has stopped for good, and the mesh gives the same answers. So a boot
+that ever refuses the one refuses the other if its pass comes later. `stale` is true of the disk at that moment: it lacks an acked write.

@@ -27,7 +27,8 @@ second ploy holds the victim back until it commits, and catches the planted lead
 an older release still has the old rule.
 
 **What is left.** A majority that fails within a tick and a commit of the probe still leaves the change waiting. Some such window is
-in any change of members. J84 has the case of very slow disks, and J83 a bug that the probe brought.
+in any change of members. Since J84 the voters that stay are a majority of the new set, so the wait alone breaks no promise:
+`nor_do_they_if_a_majority_cannot_sync_from_just_after_the_probe` restarts the spares during it, and the cell comes back. J84 has the case of very slow disks, and J83 a bug that the probe brought.
 
 **Rejected, on paper.**
 

@@ -5,6 +5,7 @@ use crate::order_turns::provisioning_key;
 use tallyguard_mesh::LEVEL;
 use tallyguard_protocol::admin::AdminRequest;
 use tallyguard_protocol::envelope::MAX_ADMIN;
+use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::ids::{Hash, MachineTag};
 use tallyguard_protocol::order::{Action, MAX_REVOKED, Order, OrderRefused};
 use tallyguard_protocol::wire;
@@ -69,6 +70,17 @@ fn a_new_key_can_revoke_machines_though_a_leaked_one_filled_the_list_at_any_leve
         }
         cell.order(revoke(0)).unwrap();
     }
+}
+
+/// Expected to fail: a leaked key took its half of the room in each of two cells, with other machines.
+#[test]
+#[should_panic = "left: Err(TooManyRevoked)"]
+fn known_issue_a_new_key_can_revoke_machines_in_a_cell_that_inherited_from_two_filled_ones() {
+    let mut cell = Cell::found(3, 0);
+    let invented = (1..=2 * MAX_REVOKED as u64).map(|number| MachineTag(number.to_le_bytes()));
+    cell.keys.signer = cell.keys.signer(2);
+    cell.found_anew(FloorLevels { revoked: invented.collect(), ..FloorLevels::default() });
+    assert_eq!(cell.order(revoke(0)), Ok(()));
 }
 
 /// The other half of a message is for the offers that travel with a charter.

@@ -91,3 +91,19 @@ impl Gaps {
         self.records.drain(..).for_each(|name| drop(dir.remove(&name)));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Expected to fail: the instance that the first of these claims fenced may still be paused.
+    #[test]
+    #[should_panic = "the oldest is forgotten"]
+    fn known_issue_a_gap_is_kept_however_many_launches_follow() {
+        let (ends, records, suffix, unwritten) = Default::default();
+        let mut gaps = Gaps { ends, records, suffix, unwritten };
+        (0..=MAX_GAPS as u64).for_each(|launch| gaps.add(10 * launch..10 * launch + 5));
+        assert!(gaps.contains(10));
+        assert!(gaps.contains(0), "the oldest is forgotten");
+    }
+}

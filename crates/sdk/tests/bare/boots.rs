@@ -1,5 +1,6 @@
 use crate::{Site, files, load, save, stage};
 use std::fs;
+use std::io::Write;
 use std::path::Path;
 use std::time::{Duration, Instant};
 use tallyguard_protocol::record::VolumeState;
@@ -282,6 +283,40 @@ fn a_takeover_ends_on_a_copy_that_lags_by_more_looks_than_a_boot_has_attempts() 
 #[should_panic = "Unavailable(Contested)"]
 fn known_issue_a_takeover_ends_on_a_copy_that_skips_every_head_that_the_boot_reads() {
     take_over_on_a_mirror(0, 2).unwrap();
+}
+
+/// Expected to fail: each look finds a whole head, since the copy took each log before any append.
+#[test]
+#[should_panic = "no instance is left"]
+fn known_issue_a_copy_that_takes_each_file_once_boots_or_fences_nobody() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    let write = || {
+        let mut first = owner.draft()?;
+        let mut log = first.replace("log")?;
+        first.sync(b"")?.advance()?;
+        // The log is the only new file.
+        let new = files(&site.dir("disk")).pop().unwrap();
+        fs::copy(&new, site.dir("copy").join(new.file_name().unwrap()))?;
+        log.write_all(b"entry")?;
+        Ok::<_, Error>(log)
+    };
+    let (mut log, mut loads) = (write().unwrap(), 0);
+    let opened = site.mesh.boot_bare("notes", &site.dir("copy")).unwrap().open(|head| {
+        let newest = head.files().into_iter().rfind(|it| Some(it.0) <= head.counter()).unwrap();
+        let text = std::io::read_to_string(head.open(newest.0, "log")?)?;
+        loads += 1;
+        if loads <= 3 {
+            let mut append = owner.draft()?;
+            append.include(&log)?;
+            append.sync(b"entry")?.advance()?;
+        }
+        if loads < 3 {
+            log = write()?;
+        }
+        Ok((head.verify(text.as_bytes())?, ()))
+    });
+    assert!(opened.is_ok() || owner.confirm().is_ok(), "no instance is left");
 }
 
 #[test]

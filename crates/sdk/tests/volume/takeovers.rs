@@ -456,22 +456,39 @@ fn known_issue_a_boot_waits_for_the_next_pass_of_a_sound_copy_that_lags() {
     }
 }
 
+/// The copy stays one write behind, until the claimant on it has fenced the owner or ended its boot.
+/// Returns the owner, the copy and the claimant.
+fn follow_until_the_fence(rig: &mut Rig) -> (usize, usize, usize) {
+    rig.options.checkpoint_after = 20_000;
+    let owner = rig.boot(0).unwrap();
+    let disk = rig.copy_disk(0);
+    let claimant = rig.launch(disk, Purpose::Serve);
+    while rig.head().owner.is_some() && rig.instance(claimant).booted().is_none() {
+        rig.programs[claimant].paused = true;
+        rig.disks[disk].visible = rig.files(0);
+        rig.put(owner, "key", "value").unwrap();
+        rig.settle();
+        rig.programs[claimant].paused = false;
+        rig.step_or_tick();
+    }
+    (owner, disk, claimant)
+}
+
+/// Expected to fail: until the fence, it is like any other copy.
+#[test]
+#[should_panic = "no instance is left: Err(Stale)"]
+fn known_issue_a_copy_that_stops_for_good_at_the_fence_boots_or_fences_nobody() {
+    let mut rig = Rig::new(0);
+    let (owner, _, claimant) = follow_until_the_fence(&mut rig);
+    let booted = rig.finish_boot(claimant).map(drop).map_err(|error| error.code());
+    assert!(booted.is_ok() || rig.content(owner).is_ok(), "no instance is left: {booted:?}");
+}
+
 #[test]
 fn a_claimant_that_has_fenced_waits_out_its_timeout_for_a_copy_that_stalls() {
     for seed in 0..10 {
         let mut rig = Rig::new(seed);
-        rig.options.checkpoint_after = 20_000;
-        let owner = rig.boot(0).unwrap();
-        let disk = rig.copy_disk(0);
-        let claimant = rig.launch(disk, Purpose::Serve);
-        while rig.head().owner.is_some() {
-            rig.programs[claimant].paused = true;
-            rig.disks[disk].visible = rig.files(0);
-            rig.put(owner, "key", "value").unwrap();
-            rig.settle();
-            rig.programs[claimant].paused = false;
-            rig.step_or_tick();
-        }
+        let (_, disk, claimant) = follow_until_the_fence(&mut rig);
         for _ in 0..OPTIONS.timeout.div_duration_f32(TICK) as usize - 20 {
             rig.settle();
             rig.instance(claimant).tick();

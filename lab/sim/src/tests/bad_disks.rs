@@ -132,6 +132,22 @@ fn spares_that_restart_as_they_relieve_slow_voters_do_not_close_the_cell() -> Ch
     Ok(())
 }
 
+/// The second disk hangs too late for the probe, so the change waits out the outage.
+#[test]
+fn nor_do_they_if_a_majority_cannot_sync_from_just_after_the_probe() -> Checked {
+    let mut world = quiet_world_with_spares(3, 3, 0, ms(45_000))?;
+    let followers = voting_followers(&world);
+    slow_down(&mut world, &followers[..1], Some(ms(20_000)));
+    slow_down(&mut world, &followers[1..], Some(ms(100)));
+    world.order(0, Action::CancelPermit)?;
+    assert!(world.run_until(ms(15_000), is_changing_voters)?);
+    world.cells[0].wounded.clear();
+    world.strike_node(followers[1], StallDisk, world.now + ms(8000));
+    world.run_for(ms(4000))?;
+    assert!(is_changing_voters(&world));
+    restart_spares_in_a_change(world, None)
+}
+
 /// Only one of the three voters stops, but the change counts on it and on the spare.
 #[test]
 #[should_panic(expected = "of calm")]

@@ -121,8 +121,23 @@ fn volumes_of_both_cells_boot_once_the_first_has_been_upgraded_from_0_1() {
 
 #[test]
 fn a_name_that_0_3_created_in_the_second_cell_is_safe_once_both_are_upgraded() {
+    let Some(said) = boot_a_used_name_on_an_empty_disk("tallyguard cell install") else { return };
+    assert_says(&said, "may be in use in another", 1);
+}
+
+/// Expected to fail: the cells take any signed name until they are told which names exist.
+#[test]
+#[should_panic = "a second life"]
+fn known_issue_it_is_safe_before_the_upgrades_cell_install_too() {
+    let said = boot_a_used_name_on_an_empty_disk("").expect("skipped: a second life");
+    assert!(!said.contains(r#""ok":true"#), "a second life");
+}
+
+/// Release 0.3 creates a volume in the second cell. Both cells are upgraded, `last_step` is run, and
+/// an old directory signs that name for the first cell. Returns what its launch says.
+fn boot_a_used_name_on_an_empty_disk(last_step: &str) -> Option<String> {
     let commands = include_str!("release-0.3/set-up.sh");
-    let Some(mut operator) = set_up("0.3", commands, "tallyguard-node") else { return };
+    let mut operator = set_up("0.3", commands, "tallyguard-node")?;
     let sign =
         "manifest program --name kv --image new/tallyguard --security-version 1 --out manifests";
     let put = r#"echo '{"op": "put", "key": "a", "value": "1"}' | new/tallyguard run kv \
@@ -143,10 +158,9 @@ fn a_name_that_0_3_created_in_the_second_cell_is_safe_once_both_are_upgraded() {
         let cells = operator.status()["cells"].clone();
         (cells[0]["view"]["level"] == 4 && cells[1]["view"]["level"] == 4).then_some(())
     });
-    let said = operator.shell(&format!(
-        "tallyguard cell install
+    Some(operator.shell(&format!(
+        "{last_step}
         $old {sign} --mesh old --volume logins --new --cell main -- enclave kv
         rm -r host-1/logins; {put} || true"
-    ));
-    assert_says(&said, "may be in use in another", 1);
+    )))
 }

@@ -156,3 +156,17 @@ fn known_issue_a_log_that_lost_its_last_frame_and_the_trailer_passes_for_whole()
     log.edit(LogFileKind::Segment, 0).write_all_at(&[0; 2 * BLOCK], 2 * BLOCK as u64).unwrap();
     log.read_damaged();
 }
+
+#[test]
+#[should_panic(expected = "None")]
+fn known_issue_a_log_that_lost_every_segment_after_its_first_checkpoint_passes_for_whole() {
+    let mut log = Written::honest();
+    log.append(9, LARGE);
+    while !log.path(LogFileKind::Segment, 2).exists() {
+        std::thread::yield_now();
+    }
+    for segment in [2, 1, 0] {
+        fs::remove_file(log.path(LogFileKind::Segment, segment)).unwrap();
+    }
+    log.read_damaged();
+}
