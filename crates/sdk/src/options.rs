@@ -9,7 +9,7 @@ pub const TICK: Duration = Duration::from_millis(100);
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Options {
     /// How long the boot, and each call, waits before it fails as unavailable.
-    /// The time in which a boot reads its disk does not count.
+    /// The time in which a boot reads its disk does not count, as long as each operation ends within it.
     pub timeout: Duration,
     /// A checkpoint is made once the log outgrows both the live data and this many bytes.
     /// A volume with large batches lets its log grow further, up to 256 times this.

@@ -53,6 +53,8 @@ pub(crate) struct Claimant {
     idle_ticks: u64,
     /// How many of those have passed since the mesh last answered.
     silent_ticks: u64,
+    /// How many have passed since the storage last answered a check. Its next answer excuses them.
+    storage_ticks: u64,
     timeout_ticks: u64,
     /// It has lost a claim, or found its storage past the head.
     has_lost: bool,
@@ -79,6 +81,7 @@ impl Claimant {
             attempts: 1,
             idle_ticks: 0,
             silent_ticks: 0,
+            storage_ticks: 0,
             timeout_ticks,
             has_lost: false,
             storage_worked: false,
@@ -107,6 +110,9 @@ impl Claimant {
 
     pub fn note_progress(&mut self) {
         self.storage_worked = true;
+        let excused = std::mem::take(&mut self.storage_ticks);
+        self.idle_ticks = self.idle_ticks.saturating_sub(excused);
+        self.silent_ticks = self.silent_ticks.saturating_sub(excused);
     }
 
     /// For a caller that gives no ticks while it checks.
@@ -178,10 +184,11 @@ impl Claimant {
             *ticks = ticks.saturating_sub(1);
             return Ok(());
         }
+        let idle = u64::from(!std::mem::take(&mut self.storage_worked));
         if self.is_checking() {
             self.note_check_time(1);
+            self.storage_ticks += idle;
         }
-        let idle = u64::from(!std::mem::take(&mut self.storage_worked));
         self.idle_ticks += idle;
         self.silent_ticks += idle;
         if self.idle_ticks < self.timeout_ticks.max(1) {

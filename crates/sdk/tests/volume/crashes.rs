@@ -195,6 +195,27 @@ fn a_boot_times_out_on_a_stalled_disk_but_not_on_a_slow_one() {
 }
 
 #[test]
+fn a_disk_that_takes_several_ticks_for_each_answer_does_not_time_a_boot_out() {
+    let mut rig = Rig::new(0);
+    let first = rig.boot(0).unwrap();
+    (0..4).for_each(|key| assert!(rig.put(first, &key.to_string(), &"x".repeat(1 << 20)).is_ok()));
+    rig.settle();
+    rig.options.timeout = 5 * TICK;
+    let slow = rig.launch(0, Purpose::Serve);
+    let mut ticks = 0;
+    while rig.step() {
+        if rig.programs[slow].events.is_empty()
+            && rig.step_where(|it| matches!(it, Event::Write(..)))
+        {
+            (0..3).for_each(|_| rig.instance(slow).tick());
+            ticks += 3;
+        }
+    }
+    assert_eq!(rig.finish_boot(slow).map(drop), Ok(()));
+    assert!(ticks > 15, "{ticks}");
+}
+
+#[test]
 fn writes_past_the_window_wait_unsealed_and_each_gets_its_own_counter() {
     let mut rig = Rig::new(0);
     rig.options.checkpoint_after = 1 << 30;
