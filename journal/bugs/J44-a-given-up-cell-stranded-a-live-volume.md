@@ -15,11 +15,14 @@ the highest move number counts. If that is a redirect to a given-up cell, the vo
 nothing. Nor does a record that has never moved. Two live records are refused. No cell's state is changed: signing and orders only correct
 the register, so the cells decide every boot as before.
 
+At first, signing asked nothing about a volume that the register had in a remaining cell. If that had gone on through the given-up one, its
+new manifest never booted. Now signing and `order move` ask the registered cell, and follow every redirect.
+
 **Tests.** In `recovery/copies/births/given_up.rs`: `a_volume_whose_move_the_register_missed_outlives_the_cell_that_it_left` and
 `a_volume_is_found_beyond_a_given_up_cell_that_the_register_never_saw_it_in`. `only_the_latest_move_stands_for_a_volume` has the stale records.
+`signing_again_is_enough_however_many_moves_the_register_missed` has trails of two and three moves.
 
 **Cost.** Every cell must answer, once, for each such volume, also for an order that is signed offline. Once a cell is given up, `order move`
-inspects each volume first. `manifest program` asks nothing about a volume that the register has in a remaining cell, so one that has gone
-on through the given-up cell needs `order move` before it.
+and `manifest program` inspect each volume first. They pass over a cell that is down, after a wait, so signing still needs no cell.
 
 **Not built.** Recording a move as soon as it is accepted. It narrows the window, and does nothing for another copy of the directory.

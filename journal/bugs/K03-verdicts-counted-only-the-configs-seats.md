@@ -1,6 +1,6 @@
 # `recover halt` and `status` counted only the config's seats
 
-Status: partly fixed
+Status: partly fixed (no fix exists for what is left)
 Found by: a tester of the operator's tools
 
 **How it showed.** From a directory that lacked two voters, `recover halt` exited 0 while the cell acked writes. From one whose seats had all
@@ -22,3 +22,12 @@ in `crates/ops/src/status/tests.rs`.
 `status` then calls a serving cell closed. No fix is possible from those answers, since it must say so after a real power cut. Nor may their disks decide, which can be old.
 It takes a config with none of the cell's seats, and removed nodes that were started again. The test is
 `known_issue_a_config_with_only_removed_seats_whose_nodes_run_shows_a_serving_cell_as_closed`, in the same `halts.rs`.
+
+**Built, and taken out.** Two verdicts that claim less, both in `unlisted.rs`.
+
+- `OUT OF REACH` whenever no node that answers has the state. The test's cell was no longer called closed, and the rehearsals passed. But `status`
+  then said neither `CLOSED` nor that a majority has restarted after a real power cut, which P80 promises and the checklist starts from. Four of
+  its unit tests failed, F81's among them. Nor is it enough: one survivor that was cut off before the seats changed has the state, and gives the
+  same false `CLOSED` ([K31](K31-a-halt-took-no-news-for-good-news.md) has the two worlds).
+- The same whenever no such node has links to a majority, which covers that survivor. Then no cell that has lost its majority is ever called closed,
+  and the rehearsals of the recovery page and of the checklist failed.

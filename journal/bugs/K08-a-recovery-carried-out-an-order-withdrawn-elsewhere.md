@@ -1,6 +1,6 @@
 # A recovery carried out an order that was withdrawn from another directory
 
-Status: partly fixed (a new cell, while the order's own cell is down, still takes it)
+Status: fixed
 Found by: a developer, as what K02 left
 
 **How it showed.** A revocation was signed offline, and withdrawn. A directory that had seen none of that submitted it in an outage. It became
@@ -12,14 +12,18 @@ pending, and the recovery revoked the machine.
 The error names a file to delete for either choice. The same check runs on the signed view before an activation, and when a new cell takes its floors.
 A merge takes the notes along.
 
+A cell that is down or given up shows nothing, and a new cell at first took its noted floors unasked. Now any noted floor with no receipt
+stops the founding with the same choice. The runbook keeps a given-up cell's notes, since deleting one means "have it all the same".
+
+An online order that was sent and got no receipt has a note already, in `unanswered/`, also from release 0.3. The same checks now read those.
+
 **Rejected, on paper.** Leaving the order out unasked. A thief can forge the log that says so, and an order that another only overtook is still wanted.
 
-**Tests.** The last three in `crates/cli/tests/cluster/recovery/spent_orders.rs`, of which the last shows that a valid order raises no question. And the last
-in `copies/late_revocations.rs`.
+**Tests.** The last five in `crates/cli/tests/cluster/recovery/spent_orders.rs`, of which the last shows that a valid order raises no question. In
+`copies/late_revocations.rs`, `a_cell_founded_while_another_is_down_takes_no_withdrawn_revocation_unasked`, which tries both choices, and the two after it.
 
-**Cost.** One new kind of file, and one more step in such a recovery. A forged log can cause that step, but drops nothing.
+**Cost.** One new kind of file, and one more step in such a recovery. A forged log can cause that step, but drops nothing. A valid order
+that is pending in an outage can cost that step too, if a cell is founded before it has a receipt.
 
-**What is left.** A cell that is founded while the order's own cell is down has no evidence, and takes the floor, as it must a valid one. A floor that was left pending by
-an online command, or by release 0.3, has no note. It stays pending after a withdrawal, as the runbook says.
-
-**Expected to fail.** `known_issue_a_cell_founded_while_another_is_down_takes_no_withdrawn_revocation`, in `copies/late_revocations.rs`.
+**What stays pending by design.** A floor whose online command sent no order has no number, so nothing can withdraw it. And once a later command here
+has found an online order void, it says that the floor is still pending, and names the file to delete (B06).

@@ -8,6 +8,7 @@ Found by: the sixth check of the promises
 
 **Cause.** The words were older than halts by a signing key.
 
-**Fix.** Both say that an order halted it. Only the words changed, and no test reads them.
+**Fix.** Both say that an order halted it.
+So do a halted node's status and the comment in its unit. Only the words changed, and no test reads them.
 
 **Cost.** None.

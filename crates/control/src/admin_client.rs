@@ -2,6 +2,7 @@
 //!
 //! The channel is not authenticated. Verify the signatures in a reply before relying on it.
 
+use crate::status_of_0_1::StatusReplyOf01;
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
 use std::time::{Duration, Instant};
@@ -65,12 +66,25 @@ pub fn ask_at(
     }
 }
 
-fn ask_in(
+/// Asks for a status, also of a node of release 0.1, whose view then has only its seats and voters.
+pub fn ask_for_seats(address: &str, timeout: Duration) -> Result<AdminReply, AdminError> {
+    let addresses: Vec<_> = address.to_socket_addrs().map_err(AdminError::Unreachable)?.collect();
+    match ask_at(&addresses, &AdminRequest::Status, timeout) {
+        Err(AdminError::Malformed(Malformed::Version { found: 1, expected: wire::ADMIN })) => {
+            let old: StatusReplyOf01 =
+                ask_in(wire::ADMIN.at(1), &addresses, &AdminRequest::Status, timeout)?;
+            Ok(AdminReply::Status(Box::new(old.into_status())))
+        }
+        reply => reply,
+    }
+}
+
+fn ask_in<Reply: serde::de::DeserializeOwned>(
     format: Format,
     addresses: &[SocketAddr],
     request: &AdminRequest,
     timeout: Duration,
-) -> Result<AdminReply, AdminError> {
+) -> Result<Reply, AdminError> {
     let body = format.encode(request);
     if body.len() > MAX_ADMIN {
         return Err(Malformed::TooLarge { found: body.len(), limit: MAX_ADMIN }.into());

@@ -7,3 +7,4 @@
 pub mod admin_client;
 pub mod data_dir;
 pub mod settings;
+mod status_of_0_1;

@@ -107,7 +107,16 @@ pub(crate) fn of_other_cells(
 ) -> Result<FloorLevels> {
     gaps::check_lacks_no_cell_but(mesh, cell, timeout)?;
     let mut fleet = highest_in_any_cell(&mesh.path)?;
+    let mut unasked = mesh.cells_on_file()?;
+    unasked.retain(|it| it.name != cell.name);
     for other in mesh.cells().iter().filter(|it| it.name != cell.name && it.is_founded()) {
+        // It shows these tools no floors, and its own recorded none.
+        if other.is_of_release_0_1()? {
+            return Err(invalid!(
+                "a new cell needs every cell's floors, so upgrade cell {} from release 0.1 first",
+                other.name
+            ));
+        }
         let ask = || Leader::of(other.clone(), timeout)?.review();
         let review = match recorded(other)? {
             Some(_) => gaps::review_unless_down(other, timeout)?,
@@ -115,8 +124,10 @@ pub(crate) fn of_other_cells(
         };
         if let Some(review) = &review {
             submitted::check_view(other, &review.view)?;
+            unasked.retain(|it| it.name != other.name);
         }
         fleet.raise_to(&review.map(|review| FloorLevels::from(&review.view)).unwrap_or_default());
     }
+    unasked.iter().try_for_each(submitted::check_unasked)?;
     Ok(fleet)
 }

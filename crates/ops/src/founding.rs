@@ -26,7 +26,11 @@ pub fn define(
     recovery: RecoveryRule,
 ) -> Result<GenesisRules> {
     if exists(&cell.rules_path())? {
-        return Err(invalid!("cell {} is already defined, and its rules never change", cell.name));
+        return Err(invalid!(
+            "cell {} is already defined, and its rules never change. If it was given up, the new \
+             cell needs another name",
+            cell.name
+        ));
     }
     let rules = GenesisRules {
         authority: mesh.authority.clone(),

@@ -149,7 +149,8 @@ fn check_config_lacks_no_cell(mesh: &MeshDir) -> Result<()> {
         if !listed.contains(&dir) && is_directory(&dir)? && Cell::is_founded_in(&dir) {
             return Err(invalid!(
                 "{dir:?} holds the charter of a cell that {CONFIG} lacks; add its [[cell]], or \
-                 if the cell is gone for good, delete all there but its rules.json and floors"
+                 if the cell is gone for good, delete all there but its rules.json, floors, \
+                 submitted and unanswered"
             ));
         }
     }

@@ -20,6 +20,10 @@ impl Hearsay {
         Self(admin_client::ask_at(addresses, request, timeout))
     }
 
+    pub fn ask_for_seats(address: &str, timeout: Duration) -> Self {
+        Self(admin_client::ask_for_seats(address, timeout))
+    }
+
     pub fn unreachable(why: std::io::Error) -> Self {
         Self(Err(AdminError::Unreachable(why)))
     }

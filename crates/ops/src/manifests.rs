@@ -6,7 +6,7 @@ use crate::error::unreadable;
 use crate::image::check_executable;
 use crate::keys::{check_may_sign, check_name, version_to_hold};
 use crate::register::{Home, REGISTER, Register, RegisterEntry};
-use crate::volumes::find_stranded;
+use crate::volumes::{SEARCH_TIMEOUT, find_missed_moves};
 use crate::waiting::in_parallel;
 use crate::{MeshDir, births, enrolment, first_program, invalid, main_key, new_names};
 use anyhow::{Context, Result};
@@ -135,7 +135,7 @@ pub fn sign_programs(
         check_may_sign(signer, what, |limits| limits.allow_launch(&release.program, volume))?;
     }
     check_size(mesh, signer, release, volumes)?;
-    find_stranded(mesh, volumes)?;
+    find_missed_moves(mesh, volumes, SEARCH_TIMEOUT)?;
     let mut put_off = HashSet::new();
     if claims(release, hints) {
         let unassigned = without_program(mesh, release, volumes, hints)?;

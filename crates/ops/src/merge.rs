@@ -307,7 +307,8 @@ impl Merge {
 
     /// Takes the copy's remaining floors, such as those of a cell that has been given up.
     fn floors_of_former_cells(&mut self, mesh: &MeshDir, copy: &Path) -> Result<()> {
-        let mut known = floor_records::all_on_file(&mesh.path)?;
+        let here = floor_records::all_on_file(&mesh.path)?;
+        let mut known = here.clone();
         known.raise_to(&self.floors_of_cells);
         let names = Names::read(mesh)?;
         for order in known.orders_to_reach(&floor_records::all_on_file(copy)?) {
@@ -322,7 +323,10 @@ impl Merge {
         let orders = own.orders_to_reach(&floor_records::for_later_cells(copy)?);
         for floor in orders.iter().filter_map(FloorLevels::of).filter(|it| known.cover(it)) {
             let (what, path) = ("a floor or revocation for later cells".into(), mesh.path.clone());
-            self.take(what, move || floor_records::record_for_later_cells(&path, &floor));
+            // Nobody is asked about one that is here already, and it may be only pending.
+            let may_be_pending = here.cover(&floor);
+            let step = move || floor_records::record_for_later_cells(&path, &floor);
+            if may_be_pending { self.take_if_trusted(what, step) } else { self.take(what, step) }
         }
         Ok(())
     }

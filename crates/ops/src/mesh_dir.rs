@@ -8,7 +8,7 @@
 //! ```
 
 use crate::cell::{Cell, RULES};
-use crate::config::{Config, Name};
+use crate::config::{CellConfig, Config, Name};
 use crate::document::{
     Document, create_dir, create_file, ensure_absent, exists, is_directory, list,
 };
@@ -82,6 +82,20 @@ impl MeshDir {
     pub fn cells(&self) -> Vec<Cell> {
         let cell = |config| Cell::new(&self.path, &self.authority, config);
         self.config.cells.iter().map(cell).collect()
+    }
+
+    /// Every cell that has a directory, given-up ones too, without their seats.
+    pub(crate) fn cells_on_file(&self) -> Result<Vec<Cell>> {
+        let mut cells = Vec::new();
+        for dir in list(&self.path.join(CELLS))? {
+            if is_directory(&dir)?
+                && let Some(name) = dir.file_name().and_then(|it| it.to_str()?.parse().ok())
+            {
+                let config = CellConfig { name, seats: Vec::new() };
+                cells.push(Cell::new(&self.path, &self.authority, &config));
+            }
+        }
+        Ok(cells)
     }
 
     /// The cell of that name, or the only one.

@@ -6,7 +6,7 @@ use crate::volumes::{correct_register, in_batches, inspect_each, registered};
 use crate::waiting::retry;
 use crate::{MeshDir, elders, enrolment, floors, gaps, invalid, unavailable};
 use anyhow::{Context, Result, bail};
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Mutex;
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest, OpenMove, Review};
@@ -143,7 +143,7 @@ pub(crate) fn check(
     let to = mesh.cell_on(named.lineage.route())?;
     enrolment::check(&mesh.path, &to)?;
     if matches!(action, Action::Resend { delivered_too: true, .. }) {
-        check_were_sent(from, volumes, &to)?;
+        check_were_last_sent(mesh, from, volumes, &to)?;
     }
     // A resend gives up nothing, but a move cannot be called back.
     let is_move = matches!(action, Action::Move { .. });
@@ -184,11 +184,20 @@ pub(crate) fn check(
     Err(invalid!("cell {} {objection}", to.name))
 }
 
-/// The cell would carry out the order, and pass over such a volume in silence.
-fn check_were_sent(from: &Leader, volumes: &[MovingVolume], to: &Cell) -> Result<()> {
-    let route = to.rules()?.lineage().route();
+/// The cell would pass over in silence a volume that it did not send to `to`. And if `to` has lost a
+/// later move too, it would take the old record for the latest.
+fn check_were_last_sent(
+    mesh: &MeshDir,
+    from: &Leader,
+    volumes: &[MovingVolume],
+    to: &Cell,
+) -> Result<()> {
+    let (route, sent) = (to.rules()?.lineage().route(), Mutex::new(HashMap::new()));
     inspect_each(from.cell(), volumes, from.timeout(), |volume, seen| match seen.volume_state {
-        VolumeState::Moved { to: went, .. } if went.route == route => Ok(()),
+        VolumeState::Moved { to: went, moves } if went.route == route => {
+            sent.lock().expect("no holder panics").insert(volume.id(), moves);
+            Ok(())
+        }
         VolumeState::Destroyed => Ok(()),
         _ => Err(invalid!(
             "cell {} did not send volume {:?} to cell {}, or has had it back since, so it cannot \
@@ -197,7 +206,31 @@ fn check_were_sent(from: &Leader, volumes: &[MovingVolume], to: &Cell) -> Result
             volume.name,
             to.name
         )),
-    })
+    })?;
+    let sent = sent.into_inner().expect("no holder panics");
+    let mut others = mesh.founded_cells(None)?;
+    others.retain(|it| it.name != from.cell().name && it.name != to.name);
+    for other in &others {
+        inspect_each(other, volumes, from.timeout(), |volume, seen| {
+            let is_later = |&number: &_| match seen.volume_state {
+                VolumeState::Live(record) => record.moves > number,
+                VolumeState::Moved { moves, .. } => moves > number,
+                VolumeState::Destroyed => true,
+                VolumeState::Unknown => false,
+            };
+            if sent.get(&volume.id()).is_some_and(is_later) {
+                return Err(invalid!(
+                    "volume {:?} has been in cell {} since that move, so restoring it could roll \
+                     it back; name the two cells of its last move",
+                    volume.name,
+                    other.name
+                ));
+            }
+            Ok(())
+        })?;
+    }
+    let view = Leader::of(from.cell().clone(), from.timeout())?.review()?.view;
+    gaps::check_siblings(mesh, from.cell(), &view, &gaps::founded_lineages(mesh)?)
 }
 
 /// Programs follow a move to the identity that its order names.

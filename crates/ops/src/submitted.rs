@@ -5,7 +5,7 @@
 
 use crate::cell::Cell;
 use crate::document::{Document, create_dir, exists, list_documents, parent, sync_parent};
-use crate::{floor_records, invalid};
+use crate::{floor_records, invalid, unanswered};
 use anyhow::{Context, Result};
 use std::path::{Path, PathBuf};
 use tallyguard_protocol::floors::FloorLevels;
@@ -47,16 +47,29 @@ pub(crate) fn check_view(cell: &Cell, view: &CellView) -> Result<()> {
     check(cell, view.next_order.saturating_sub(1), &FloorLevels::from(view))
 }
 
+/// For a cell that is down or given up. Any order with no receipt may have been withdrawn there.
+pub(crate) fn check_unasked(cell: &Cell) -> Result<()> {
+    let enforced = floor_records::for_later_cells(cell.mesh_path())?;
+    refuse(cell, u64::MAX, &enforced, "cannot be asked whether it was withdrawn")
+}
+
 fn check(cell: &Cell, last_used: u64, enforced: &FloorLevels) -> Result<()> {
-    for (note, order) in of_cell(cell)? {
+    let why = "has used its number without carrying it out, so it was withdrawn, refused or \
+               overtaken";
+    refuse(cell, last_used, enforced, why)
+}
+
+fn refuse(cell: &Cell, last_used: u64, enforced: &FloorLevels, why: &str) -> Result<()> {
+    // Any order that was sent from here, and got no receipt, may have been withdrawn as well.
+    let sent = unanswered::of_cell(cell)?.into_iter().map(|it| (unanswered::path(cell, &it), it));
+    for (note, order) in of_cell(cell)?.into_iter().chain(sent) {
         if let Some((floor, file)) = floor_records::file_for(cell, &order.action)
             && order.sequence <= last_used
             && !enforced.cover(&floor)
             && exists(&file)?
         {
             return Err(invalid!(
-                "order {} ({}) is pending here, but cell {} has used its number without carrying \
-                 it out, so it was withdrawn, refused or overtaken. To leave it out, delete \
+                "order {} ({}) is pending here, but cell {} {why}. To leave it out, delete \
                  {file:?}. To have it all the same, delete {note:?}. Then run this again",
                 order.sequence,
                 OrderKind::name(OrderKind::of(&order.action)),

@@ -21,7 +21,7 @@ use tallyguard_protocol::transfer::FromCell;
 /// Only a volume that moves as fast as it is followed takes more.
 const MAX_HOPS: usize = 64;
 /// For commands that otherwise ask no cell where a volume is.
-const SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Located {
     pub id: VolumeId,
@@ -122,7 +122,7 @@ fn follow(mesh: &MeshDir, id: VolumeId, from: Lineage, timeout: Duration) -> Res
 
 /// Corrects the register for those of `names` that it has in a given-up cell, or fails if one was
 /// lost there. It asks no cell about any other.
-pub(crate) fn find_stranded(mesh: &MeshDir, names: &[String]) -> Result<()> {
+fn find_stranded(mesh: &MeshDir, names: &[String]) -> Result<()> {
     let given_up = gaps::given_up(mesh)?;
     if given_up.is_empty() {
         return Ok(());
@@ -138,16 +138,24 @@ pub(crate) fn find_stranded(mesh: &MeshDir, names: &[String]) -> Result<()> {
     correct_register(mesh, &stranded, SEARCH_TIMEOUT).map(drop)
 }
 
-/// Corrects the register for those of `names` that their registered cell has sent to a given-up one.
-pub fn find_sent_to_given_up(mesh: &MeshDir, names: &[String], timeout: Duration) -> Result<()> {
-    let (given_up, sent) = (gaps::given_up(mesh)?, Mutex::new(Vec::new()));
-    if given_up.is_empty() {
+/// Once a cell has been given up, a trail may break there. So this corrects the register for those of
+/// `names` that have left their registered cell, unless that is down.
+pub fn find_missed_moves(mesh: &MeshDir, names: &[String], timeout: Duration) -> Result<()> {
+    if gaps::given_up(mesh)?.is_empty() {
         return Ok(());
     }
-    for (lineage, volumes) in by_keeper(mesh, names)? {
-        inspect_each(&mesh.cell_on(lineage.route())?, &volumes, timeout, |volume, seen| {
-            if matches!(seen.volume_state, VolumeState::Moved { to, .. } if given_up.contains(&to.route))
-            {
+    let (mut register, mut listed) = (Register::read(&mesh.path)?, Vec::new());
+    for name in names {
+        listed.extend(register.get(name)?.map(|_| name.clone()));
+    }
+    let sent = Mutex::new(Vec::new());
+    for (lineage, volumes) in by_keeper(mesh, &listed)? {
+        let cell = mesh.cell_on(lineage.route())?;
+        if gaps::review_unless_down(&cell, timeout)?.is_none() {
+            continue;
+        }
+        inspect_each(&cell, &volumes, timeout, |volume, seen| {
+            if matches!(seen.volume_state, VolumeState::Moved { .. }) {
                 sent.lock().expect("no holder panics").push((volume.clone(), lineage));
             }
             Ok(())

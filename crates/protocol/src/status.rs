@@ -126,7 +126,7 @@ impl std::fmt::Display for Condition {
                 "too few voters have a disk that takes writes; mend the disks and restart no node, \
                  and the cell resumes"
             }
-            Self::Halted => "the node was halted by the root keys, for a recovery",
+            Self::Halted => "the node was halted by an order, for a recovery",
             Self::AwaitingActivation => {
                 "the cell serves nobody until it is activated, for which most nodes must first copy \
                  its state; restart no node, and if `tallyguard cell install` or `tallyguard \

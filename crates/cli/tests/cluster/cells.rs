@@ -251,6 +251,29 @@ fn a_restore_is_refused_by_a_cell_that_did_not_send_the_volume_there() {
     operator(&format!("{restore} --cell {a} --to {b}")).ok();
 }
 
+/// Had the second cell lost both moves, the volume would be live there again, at its old counter.
+#[test]
+fn a_restore_is_refused_for_a_volume_that_has_gone_on_to_a_third_cell() {
+    let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 0); 3]);
+    let [a, b, c] = [0, 1, 2].map(|cell| mesh.local.dir().cells()[cell].name.to_string());
+    let operator = |words: &str| run(&mut mesh.command(&words.split(' ').collect::<Vec<_>>()));
+    let sign = "manifest program --name kv --security-version 1 --volume v --out manifests --new";
+    operator(&format!("{sign} --cell {a} --image {BINARY}")).ok();
+    let move_to = |to| drop(operator(&format!("order move --volume v --to {to}")).ok());
+    let restore = |from, to| {
+        operator(&format!("order resend --delivered --yes --volume v --cell {from} --to {to}"))
+    };
+    [&b, &c].into_iter().for_each(move_to);
+    restore(&a, &b).fails(2, "has been in cell");
+    restore(&b, &c).ok();
+    move_to(&b);
+    restore(&a, &b).fails(2, "has been in cell");
+    restore(&c, &b).ok();
+    move_to(&c);
+    operator("order retire --volume v --yes").ok();
+    restore(&a, &b).fails(2, "has been in cell");
+}
+
 #[test]
 fn a_retired_volume_that_a_move_names_is_destroyed_in_both_cells() {
     let cells = TwoCells::start();

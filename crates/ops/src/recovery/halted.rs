@@ -59,8 +59,7 @@ pub struct Halted {
     pub seats: Vec<(SeatId, Halting)>,
     voters: usize,
     unlisted: UnlistedSeats,
-    /// None for nodes of release 0.1, whose status cannot be read.
-    witnesses: Option<Witnesses>,
+    witnesses: Witnesses,
 }
 
 impl Halted {
@@ -69,7 +68,6 @@ impl Halted {
         charter: &Charter,
         before: &Statuses,
         replies: Vec<(&SeatConfig, Hearsay)>,
-        is_of_release_0_1: bool,
     ) -> Self {
         // A firewall refuses connections too, which shows if a node still has links to a majority.
         let is_closed = before.linked_to_a_majority().is_empty();
@@ -92,10 +90,8 @@ impl Halted {
         let unlisted = before.unlisted(cell, charter.id());
         let unasked = unlisted.seats.iter().map(|&seat| (seat, Halting::Silent(UNLISTED.into())));
         let seats = replies.into_iter().map(outcome).chain(unasked).collect();
-        let witnesses = (!is_of_release_0_1).then(|| Witnesses {
-            answered: before.answered(),
-            with_state: before.members_of(charter.id()),
-        });
+        let witnesses =
+            Witnesses { answered: before.answered(), with_state: before.members_of(charter.id()) };
         Self { seats, voters, unlisted, witnesses }
     }
 
@@ -163,7 +159,7 @@ impl Halted {
 
     /// Having heard of no further seat counts only if the nodes that would know have spoken.
     fn check_seats_are_known(&self) -> Result<()> {
-        let Some(Witnesses { answered, with_state }) = &self.witnesses else { return Ok(()) };
+        let Witnesses { answered, with_state } = &self.witnesses;
         let mut unheard = self.those(|it| matches!(it, Halting::Done));
         unheard.retain(|seat| !answered.contains(seat));
         let lack = if !unheard.is_empty() {

@@ -92,8 +92,7 @@ pub fn halt(cell: &Cell, order: Signed<RootHalt>, timeout: Duration) -> Result<H
     }
     let request = order.as_bare().map_or(AdminRequest::RootHalt(order), AdminRequest::Halt);
     let before = Statuses::ask_within(cell, timeout);
-    let is_old = cell.is_of_release_0_1()?;
-    Ok(Halted::new(cell, &charter, &before, cell.ask_all(&request, timeout), is_old))
+    Ok(Halted::new(cell, &charter, &before, cell.ask_all(&request, timeout)))
 }
 
 /// Halts the survivors of a cell that has lost its majority. This needs no root key.
@@ -117,7 +116,7 @@ pub fn halt_survivors(cell: &Cell, signer: &Signer, timeout: Duration) -> Result
         let challenges = replies.iter().filter_map(|(_, reply)| challenge_in(reply)).collect();
         let order = signer.sign(SurvivorHalt { halt: Halt { cell: charter.id() }, challenges });
         let replies = cell.ask_all(&AdminRequest::HaltIfClosed(Box::new(order)), timeout);
-        Halted::new(cell, &charter, &before, replies, false)
+        Halted::new(cell, &charter, &before, replies)
     };
     let mut halted = give();
     // A node drops its challenge whenever it doubts its outage, as when a restarted peer links to it.

@@ -5,6 +5,7 @@ use crate::config::SeatConfig;
 use crate::hearsay::Hearsay;
 use crate::latest;
 use crate::unlisted::UnlistedSeats;
+use crate::waiting::in_parallel;
 use anyhow::{Result, bail};
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
@@ -23,7 +24,8 @@ impl Statuses {
 
     /// For a halt, which must hear of the seats from every node that has time to obey it.
     pub(super) fn ask_within(cell: &Cell, timeout: Duration) -> Self {
-        Self::of(cell.ask_all(&AdminRequest::Status, timeout.max(ANSWER_TIMEOUT)))
+        let timeout = timeout.max(ANSWER_TIMEOUT);
+        Self::of(in_parallel(&cell.seats, |it| (it, Hearsay::ask_for_seats(&it.client, timeout))))
     }
 
     /// For a caller that must not take even one slow node for one that has gone.

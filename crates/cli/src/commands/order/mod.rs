@@ -141,7 +141,7 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         }
         (Verb::Move { volumes, to }, None) => {
             let (names, to) = (volumes.read()?, mesh.cell(Some(&to))?);
-            volumes::find_sent_to_given_up(&mesh, &names, timeout)?;
+            volumes::find_missed_moves(&mesh, &names, timeout)?;
             ask_if_harmful(&mesh, &moves::drafts(&mesh, &names, &to)?, &args.confirm, timeout)?;
             return print_done(
                 &orders::move_volumes(&mesh, &signer, &names, &to, timeout)?,

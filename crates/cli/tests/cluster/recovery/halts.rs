@@ -271,20 +271,24 @@ fn a_repeated_halt_does_not_succeed_for_want_of_the_nodes_that_it_has_halted() {
     }
 }
 
-/// The relays answer for nodes that were cut off before seats 3 and 4 were added, and now halt.
+/// Seat 0 answers as if it had been cut off before seats 3 and 4 were added, and the other two as
+/// removed nodes that run again. Nothing else reaches a node, since the real ones know all five.
 #[test]
 #[should_panic(expected = "called done")]
 fn known_issue_a_halt_is_not_called_done_by_nodes_that_never_heard_of_the_other_seats() {
     let mesh = with_unlisted_spares();
-    let _middleman = Middleman::intercepting(&mesh, |_, node, request| {
-        if matches!(request, AdminRequest::RootHalt(_)) {
-            return Some(AdminReply::Done);
-        }
-        let mut reply = ask(node, request, TIMEOUT).ok()?;
-        if let AdminReply::Status(status) = &mut reply {
+    let _middleman = Middleman::intercepting(&mesh, |seat, node, request| match request {
+        AdminRequest::Status => {
+            let AdminReply::Status(mut status) = ask(node, request, TIMEOUT).ok()? else {
+                return None;
+            };
+            (status.condition, status.leader) = (Condition::NoMajority, None);
+            status.view.take_if(|_| seat != 0);
             status.view.iter_mut().for_each(|view| view.seats.truncate(3));
+            Some(AdminReply::Status(status))
         }
-        Some(reply)
+        AdminRequest::RootHalt(_) if seat == 0 => Some(AdminReply::Done),
+        _ => Some(AdminReply::Refused("the node has no majority".into())),
     });
     // On a busy machine, one run may fail for want of an answer.
     for _ in 0..5 {

@@ -6,7 +6,7 @@ use crate::support::{Local, TIMEOUT, copy_files, eventually};
 use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_adversary::disk::Snapshot;
-use tallyguard_adversary::net::Switchboard;
+use tallyguard_adversary::net::{LinkFault, Switchboard};
 use tallyguard_control::admin_client::ask;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::in_parallel;
@@ -15,15 +15,20 @@ use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::Hash;
 
 /// Returns copies of the disks, in which a cut-off leader has entries for `requests` that will never commit.
-fn depose_leader(mesh: &Local, links: &Switchboard, requests: &[AdminRequest]) -> Vec<Snapshot> {
+/// The cut must last until another leads, since its links deliver those entries when they heal.
+fn depose_leader(
+    mesh: &Local,
+    links: &Switchboard,
+    requests: &[AdminRequest],
+) -> (Vec<Snapshot>, LinkFault) {
     let (leader, mut disks) = (mesh.leader(), mesh.copy_disks());
     let others = (0..4).filter(|&other| other != leader);
-    let _cut = links.cut(others.flat_map(|other| [(leader, other), (other, leader)]));
+    let cut = links.cut(others.flat_map(|other| [(leader, other), (other, leader)]));
     let address = mesh.nodes()[leader].addresses.client.to_string();
     in_parallel(requests, |request| ask(&address, request, Duration::from_millis(100)).is_ok());
     mesh.nodes()[leader].kill();
     disks[leader] = Snapshot::of_dir(&mesh.disk(leader)).unwrap();
-    disks
+    (disks, cut)
 }
 
 /// A closed cell in which only the spare's log went on after the leader was deposed.
@@ -38,7 +43,7 @@ fn with_a_later_spare(requests: impl FnOnce(&Local) -> Vec<AdminRequest>) -> Loc
     mesh.status_when("the spare has joined", |status| status["nodes"][3]["state"] == "spare");
     let boot = || mesh.kv("a", &mesh.scratch("a")).booted();
     let mut owner = boot();
-    let old = depose_leader(&mesh, &links, &requests(&mesh));
+    let (old, cut) = depose_leader(&mesh, &links, &requests(&mesh));
     owner.put("key", "acked");
     drop(owner);
     // A boot puts its volume's writes in the log, which is all that a spare is sent.
@@ -53,6 +58,7 @@ fn with_a_later_spare(requests: impl FnOnce(&Local) -> Vec<AdminRequest>) -> Loc
     let booted = (0..3).filter_map(applied).max().unwrap();
     eventually("the spare has the boot", || applied(3).filter(|&index| index >= booted));
     mesh.cut_power();
+    drop(cut);
     mesh.restore_disks(&old, 0..3);
     mesh
 }

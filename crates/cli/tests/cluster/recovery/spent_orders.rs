@@ -1,9 +1,11 @@
 //! An order that was signed offline becomes pending only while it could still take effect.
 
 use super::three_nodes;
+use crate::middleman::Middleman;
 use crate::support::{Local, TIMEOUT, eventually};
 use tallyguard_control::admin_client::ask;
 use tallyguard_ops::floor_records::highest_in_any_cell;
+use tallyguard_ops::unanswered;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::order::{Action, LISTED_ORDERS, Order};
 
@@ -106,6 +108,29 @@ fn a_recovery_carries_out_an_order_that_was_withdrawn_elsewhere_only_if_told_to(
         mesh.submit_in_an_outage(1);
         let refusal = mesh.plan().fails(2, "has used its number").stderr;
         assert_eq!(mesh.revocations_on_file(), 1);
+        mesh.choose(&refusal, choice);
+        mesh.operator("recover plan").ok();
+        mesh.sign_and_apply();
+        assert_eq!(mesh.revocations_in_force(), revoked);
+    }
+}
+
+#[test]
+fn so_it_is_with_one_that_was_given_here_and_got_no_receipt() {
+    for (choice, revoked) in [("leave it out", 0), ("all the same", 1)] {
+        let mesh = three_nodes();
+        let hosts = Middleman::intercepting(&mesh, |_, node, request| match request {
+            AdminRequest::Order(_) => None,
+            _ => ask(node, request, TIMEOUT).ok(),
+        });
+        eventually("the order is sent", || {
+            assert_ne!(mesh.operator("order revoke-machine host --yes --timeout 2").code, Some(0));
+            (!unanswered::of_cell(&mesh.cell()).unwrap().is_empty()).then_some(())
+        });
+        drop(hosts);
+        mesh.use_numbers_elsewhere(1);
+        mesh.cut_power();
+        let refusal = mesh.plan().fails(2, "has used its number").stderr;
         mesh.choose(&refusal, choice);
         mesh.operator("recover plan").ok();
         mesh.sign_and_apply();

@@ -132,11 +132,9 @@ fn until_the_plan_is_applied_the_old_release_can_take_the_cell_back() {
     assert_says(&printed, r#""value":"100""#, 1);
 }
 
-/// Today's tools cannot read these nodes' statuses, which would show the other two seats.
 #[test]
-#[should_panic(expected = "is called done")]
-fn known_issue_a_halt_of_release_0_1_counts_the_seats_that_the_config_lacks() {
-    let release = RELEASE.as_deref().expect("skipped: no telling if the halt is called done");
+fn a_halt_of_release_0_1_counts_the_seats_that_the_config_lacks() {
+    let Some(release) = RELEASE.as_deref() else { return };
     let mut operator = set_up(release);
     operator.turn_to(PAGE, "Prepare").rest();
     operator.shell("tallyguard recover draft-halt halt.json; roots_sign halt.json");
@@ -145,6 +143,26 @@ fn known_issue_a_halt_of_release_0_1_counts_the_seats_that_the_config_lacks() {
     let (second_seat, _) = config.match_indices("[[cell.seat]]").nth(1).unwrap();
     std::fs::write(&path, &config[..second_seat]).unwrap();
     let said =
-        operator.shell("new/tallyguard recover halt halt.json --timeout 60 && echo ok || true");
-    assert!(!said.ends_with("ok\n"), "two of three run, and the halt is called done:\n{said}");
+        operator.shell("new/tallyguard recover halt halt.json --timeout 60 2>&1 || echo exit $?");
+    assert!(said.ends_with("exit 3\n"), "two of three run, and the halt is called done:\n{said}");
+    assert_says(&said, "seats [2, 3] did not answer", 1);
+}
+
+#[test]
+fn no_cell_is_founded_without_the_floors_of_one_of_release_0_1() {
+    let Some(release) = RELEASE.as_deref() else { return };
+    let mut operator = set_up(release);
+    operator.turn_to(PAGE, "Prepare").rest();
+    // The pending floor is then all that the directory has on file for that cell.
+    let said = operator.shell(
+        r#"tallyguard order node-floor 1 --yes --timeout 0.1 || test $? = 3
+        printf '\n[[cell]]\nname = "second"\n' >> mesh/tallyguard.toml
+        for n in 1 2 3; do
+          printf '[[cell.seat]]\nid = %s\nmachine = "node-%s"\nzone = "z%s"\n' $n $n $n
+          grep -E '^(client|peer)' mesh/tallyguard.toml | sed -n "$((2*n-1)),$((2*n))s/:74/:75/p"
+        done > seats; cat seats >> mesh/tallyguard.toml
+        tallyguard cell define --cell second --voters 3
+        tallyguard cell propose --cell second --timeout 1 2>&1 || true"#,
+    );
+    assert_says(&said, "upgrade cell main from release 0.1 first", 1);
 }

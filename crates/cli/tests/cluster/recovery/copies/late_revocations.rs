@@ -142,11 +142,9 @@ fn a_submitted_revocation_succeeds_only_once_every_cell_has_it() {
     assert_eq!(floors_of_second(&mut operator).0, 1);
 }
 
-/// As in the test of a merged directory above, but the first cell is not there to be asked.
-#[test]
-#[should_panic(expected = "the withdrawn revocation")]
-fn known_issue_a_cell_founded_while_another_is_down_takes_no_withdrawn_revocation() {
-    let mut operator = set_up();
+/// Leaves pending in `mesh` a revocation that was withdrawn. The first cell is down, and the nodes
+/// of a second wait to found it. Returns the rest of the founding.
+fn submit_a_withdrawn_order_in_an_outage(operator: &mut Rehearsal) -> String {
     operator.enrol("host-2");
     operator.shell(
         r#"cp -r mesh old
@@ -155,13 +153,73 @@ fn known_issue_a_cell_founded_while_another_is_down_takes_no_withdrawn_revocatio
         for n in 1 2 3; do stop node-$n node; done"#,
     );
     let submit = format!("tallyguard order submit void --timeout 0.1 {LAPTOP}");
-    fails(&mut operator, &submit, 3, "only pending");
+    fails(operator, &submit, 3, "only pending");
     operator.shell("tallyguard config merge old --trust --yes");
+    start_to_found_a_second_cell(operator)
+}
+
+fn start_to_found_a_second_cell(operator: &mut Rehearsal) -> String {
     operator.list_second_cell();
     let page = blocks(RUNBOOKS, "Add a cell");
-    operator.shell(page[0].split_once("for machine in $(basename").unwrap().0);
-    let revoked = eventually("the new cell shows its state", || {
+    let founding = page[0].split_once("for machine in $(basename").unwrap().0;
+    let (start, rest) = founding.split_at(founding.find("tallyguard cell propose").unwrap());
+    operator.shell(start);
+    rest.into()
+}
+
+fn revoked_in_second(operator: &mut Rehearsal) -> usize {
+    eventually("the new cell shows its state", || {
         operator.status()["cells"][1]["view"]["revoked_machines"].as_array().map(Vec::len)
-    });
-    assert_eq!(revoked, 0, "it has taken the withdrawn revocation");
+    })
+}
+
+#[test]
+fn a_cell_founded_while_another_is_down_takes_no_withdrawn_revocation_unasked() {
+    for (choice, revoked) in [("floors/revoke*", 0), ("submitted/revoke*", 1)] {
+        let mut operator = set_up();
+        let founding = submit_a_withdrawn_order_in_an_outage(&mut operator);
+        fails(&mut operator, "tallyguard cell propose --cell second", 2, "cannot be asked");
+        operator.shell(&format!("rm mesh/cells/main/{choice}; {founding}"));
+        assert_eq!(revoked_in_second(&mut operator), revoked);
+    }
+}
+
+#[test]
+fn nor_does_one_that_is_founded_after_the_other_was_given_up() {
+    let mut operator = set_up();
+    submit_a_withdrawn_order_in_an_outage(&mut operator);
+    operator.shell(
+        r#"sed -zi -E 's/\[\[cell\]\]\nname = "main"([^[]|\[\[cell\.)*//' mesh/tallyguard.toml
+        find mesh/cells/main -mindepth 1 -maxdepth 1 ! -name rules.json ! -name floors \
+          ! -name submitted -exec rm -r {} +"#,
+    );
+    fails(&mut operator, "tallyguard cell propose --cell second", 2, "cannot be asked");
+}
+
+#[test]
+fn a_submitted_revocation_with_a_receipt_raises_no_question_while_its_cell_is_down() {
+    let mut operator = set_up();
+    operator.enrol("host-2");
+    operator.shell(
+        r#"tallyguard order revoke-machine host-2 --yes --sequence "$(tallyguard order next)" --out it
+        tallyguard order submit it
+        for n in 1 2 3; do stop node-$n node; done"#,
+    );
+    let founding = start_to_found_a_second_cell(&mut operator);
+    operator.shell(&founding);
+    assert_eq!(revoked_in_second(&mut operator), 1);
+}
+
+#[test]
+fn a_host_cannot_make_a_pending_revocation_outlast_its_file() {
+    let mut operator = set_up();
+    operator.enrol("host-2");
+    operator.shell("for n in 1 2 3; do stop node-$n node; done");
+    let revoke = "tallyguard order revoke-machine host-2 --yes --timeout 0.1";
+    fails(&mut operator, revoke, 3, "only pending");
+    operator.shell(
+        "cp -r mesh hosts; mkdir -p hosts/floors; cp mesh/cells/main/floors/revoke* hosts/floors
+        tallyguard config merge hosts; rm mesh/cells/main/floors/revoke*",
+    );
+    assert_eq!(operator.shell("find mesh -name 'revoke*'").trim(), "");
 }

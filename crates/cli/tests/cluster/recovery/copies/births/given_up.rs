@@ -60,8 +60,8 @@ fn a_volume_whose_move_the_register_missed_outlives_the_cell_that_it_left() {
     }
 }
 
-#[test]
-fn a_volume_is_found_beyond_a_given_up_cell_that_the_register_never_saw_it_in() {
+/// Moves `logins` from `main` by way of these cells, unseen by the register, and gives up `second`.
+fn move_unseen_through(cells: &[&str]) -> Rehearsal {
     let mut operator = with_two_cells();
     ["node-21", "node-22", "node-23"].into_iter().for_each(|machine| operator.enrol(machine));
     operator.shell(
@@ -71,10 +71,26 @@ fn a_volume_is_found_beyond_a_given_up_cell_that_the_register_never_saw_it_in() 
     let founding = blocks(RUNBOOKS, "Add a cell")[0].replace("second", "third");
     operator.shell(&founding.replace("node-11 node-12 node-13", "node-21 node-22 node-23"));
     operator.shell(&format!("sign --new --cell main; {PUT}"));
-    let moves = ["move --volume logins --to second", "move --volume logins --to third"];
-    elsewhere(&mut operator, &moves);
+    let moves = Vec::from_iter(cells.iter().map(|to| format!("move --volume logins --to {to}")));
+    elsewhere(&mut operator, &Vec::from_iter(moves.iter().map(String::as_str)));
     give_up_second(&mut operator);
+    operator
+}
 
+#[test]
+fn signing_again_is_enough_however_many_moves_the_register_missed() {
+    for cells in [&["second", "third"][..], &["third", "second", "third"]] {
+        let mut operator = move_unseen_through(cells);
+        operator.shell("sign; for n in 1 2 3; do stop node-$n node; done");
+        assert_says(&operator.shell(GET), &[r#""value":"0""#]);
+        // A registered name is still signed while its cell is down.
+        operator.shell("for n in 21 22 23; do stop node-$n node; done; sign");
+    }
+}
+
+#[test]
+fn a_volume_is_found_beyond_a_given_up_cell_that_the_register_never_saw_it_in() {
+    let mut operator = move_unseen_through(&["second", "third"]);
     assert_says(&operator.shell("tallyguard volume inspect logins"), &["is live in cell third"]);
     operator.shell("tallyguard order move --volume logins --to third; sign");
     assert_says(&operator.shell(GET), &[r#""value":"0""#]);
@@ -141,7 +157,8 @@ fn assert_next_cell_inherits(steps: &str) {
     operator.shell(&founding.replace("node-11 node-12 node-13", "node-1 node-2 node-3"));
 
     let view = &operator.status()["cells"][0]["view"];
-    assert_eq!(view["revoked_machines"].as_array().unwrap().len(), 1);
+    let revoked = view["revoked_machines"].as_array().unwrap();
+    assert_eq!(revoked.len(), 1, "the next cell lacks the revocation");
     assert_eq!([&view["node_floor"], &view["signer_floor"]], [1, 1]);
     assert!(view["program_floors"].as_array().unwrap().contains(&serde_json::json!(["kv", 1])));
 }
@@ -179,4 +196,23 @@ fn merged_floors_outlive_the_directory_of_the_cell_that_enforced_them() {
         "cp -r mesh other; {elsewhere}; tallyguard config merge other --yes --trust
         {LOSE_MAIN}; GONE; rm -r mesh/cells/main"
     ));
+}
+
+/// The directory and the lost cell look the same whether or not `other` gave these orders.
+#[test]
+#[should_panic(expected = "the next cell lacks the revocation")]
+fn known_issue_the_next_cell_inherits_what_only_an_unmerged_copy_knows() {
+    let elsewhere = SHUT_OUT.replace("--yes", "--yes --mesh other");
+    assert_next_cell_inherits(&format!(
+        "cp -r mesh other; {elsewhere}; {LOSE_MAIN}; GONE; rm -r mesh/cells/main"
+    ));
+}
+
+#[test]
+fn a_given_up_cells_name_is_refused_for_a_later_one() {
+    let mut operator = with_two_cells();
+    operator.shell("sign --new --cell second");
+    give_up_second(&mut operator);
+    operator.shell("cp old/tallyguard.toml mesh");
+    fails(&mut operator, "tallyguard cell define --cell second --voters 3", 2, "another name");
 }
