@@ -1,7 +1,7 @@
 # A host's copy made a pending floor outlast its file
 
 Status: fixed
-Found by: a developer, from a lead on the fix of [K17](K17-merged-and-recovered-floors-had-no-second-copy.md)
+Found by: a developer, a tester and the seventh check, from a lead on the fix of [K17](K17-merged-and-recovered-floors-had-no-second-copy.md)
 
 **How it showed.** A revocation was pending. A host put it in the top `floors/` of its copy, and a merge without `--trust` took that with no question.
 The operator then deleted the pending file, as the tools say to for a mistake. The revocation was still on file for every later cell.

@@ -42,7 +42,8 @@ pub fn give(
             let outcome =
                 pending::around(&cell, &action, || deciding::order(&mut leader, signer, &action));
             accepted.extend(outcome.as_ref().ok().cloned());
-            let order = settle_after(mesh, &cell, &mut leader, outcome)?;
+            let order = settle_after(mesh, &cell, &mut leader, outcome)
+                .map_err(|error| volumes::after_refusal(mesh, (&cell, &action), error, timeout))?;
             keep_behind_unsettled(&cell, &order)?;
             // One resend that is stuck must not keep the others from correcting their addresses.
             match action {

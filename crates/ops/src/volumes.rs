@@ -14,7 +14,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 use tallyguard_protocol::admin::Inspection;
 use tallyguard_protocol::ids::{Lineage, VolumeId};
-use tallyguard_protocol::order::{Action, MovingVolume, in_orders};
+use tallyguard_protocol::order::{Action, MovingVolume, OrderRefused, in_orders};
 use tallyguard_protocol::record::VolumeState;
 use tallyguard_protocol::transfer::FromCell;
 
@@ -148,20 +148,58 @@ pub fn find_missed_moves(mesh: &MeshDir, names: &[String], timeout: Duration) ->
     for name in names {
         listed.extend(register.get(name)?.map(|_| name.clone()));
     }
-    let sent = Mutex::new(Vec::new());
     for (lineage, volumes) in by_keeper(mesh, &listed)? {
         let cell = mesh.cell_on(lineage.route())?;
-        if gaps::review_unless_down(&cell, timeout)?.is_none() {
-            continue;
+        if gaps::review_unless_down(&cell, timeout)?.is_some() {
+            follow_those_that_left(mesh, &cell, &volumes, timeout)?;
         }
-        inspect_each(&cell, &volumes, timeout, |volume, seen| {
-            if matches!(seen.volume_state, VolumeState::Moved { .. }) {
-                sent.lock().expect("no holder panics").push((volume.clone(), lineage));
-            }
-            Ok(())
-        })?;
     }
-    correct_register(mesh, &sent.into_inner().expect("no holder panics"), timeout).map(drop)
+    Ok(())
+}
+
+/// Corrects the register for those of `volumes` that `cell` has sent on, and counts them.
+fn follow_those_that_left(
+    mesh: &MeshDir,
+    cell: &Cell,
+    volumes: &[MovingVolume],
+    timeout: Duration,
+) -> Result<usize> {
+    let (lineage, sent) = (cell.rules()?.lineage(), Mutex::new(Vec::new()));
+    inspect_each(cell, volumes, timeout, |volume, seen| {
+        if matches!(seen.volume_state, VolumeState::Moved { .. }) {
+            sent.lock().expect("no holder panics").push((volume.clone(), lineage));
+        }
+        Ok(())
+    })?;
+    let sent = sent.into_inner().expect("no holder panics");
+    correct_register(mesh, &sent, timeout).map(|found| found.len())
+}
+
+/// If `cell` refused `action` since a volume has left it, corrects the register and says so.
+pub(crate) fn after_refusal(
+    mesh: &MeshDir,
+    (cell, action): (&Cell, &Action),
+    error: anyhow::Error,
+    timeout: Duration,
+) -> anyhow::Error {
+    let (
+        Some(OrderRefused::NotHere(_)),
+        Action::Move { volumes, .. }
+        | Action::SetProgram { volumes, .. }
+        | Action::DestroyNamed(volumes),
+    ) = (error.downcast_ref(), action)
+    else {
+        return error;
+    };
+    match follow_those_that_left(mesh, cell, volumes, timeout) {
+        Ok(0) => error,
+        Ok(count) => error.context(format!(
+            "{count} volumes had left cell {}. The register now has them where they are, so run \
+             this again",
+            cell.name
+        )),
+        Err(why) => error.context(format!("the register could not be corrected ({why:#})")),
+    }
 }
 
 /// Follows each volume from the cell beside it, and notes in the register where that ends.

@@ -2,11 +2,14 @@
 
 use crate::middleman::Middleman;
 use crate::support::TIMEOUT;
-use crate::support::{BINARY, Load, Local, Program, Signal, Written, run, signal, tallyguard};
+use crate::support::{
+    BINARY, Load, Local, Outcome, Program, Signal, Written, run, signal, tallyguard,
+};
 use serde_json::Value;
 use std::process::Command;
 use tallyguard_control::admin_client::ask;
 use tallyguard_ops::local::{CellPlan, LocalNode};
+use tallyguard_ops::register::Register;
 use tallyguard_protocol::admin::AdminRequest;
 
 struct TwoCells {
@@ -272,6 +275,49 @@ fn a_restore_is_refused_for_a_volume_that_has_gone_on_to_a_third_cell() {
     move_to(&c);
     operator("order retire --volume v --yes").ok();
     restore(&a, &b).fails(2, "has been in cell");
+}
+
+/// Three cells with the volume `v` in the first, and a copy of the directory, `other`.
+fn with_another_directory() -> (Local, [String; 3]) {
+    let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 0); 3]);
+    let names = [0, 1, 2].map(|cell| mesh.local.dir().cells()[cell].name.to_string());
+    let sign = "manifest program --name kv --security-version 1 --volume v --out manifests --new";
+    in_directory(&mesh, "mesh", &format!("{sign} --cell {} --image {BINARY}", names[0])).ok();
+    run(Command::new("cp").arg("-r").arg(&mesh.dir).arg(mesh.scratch("other"))).ok();
+    (mesh, names)
+}
+
+fn in_directory(mesh: &Local, dir: &str, words: &str) -> Outcome {
+    run(tallyguard().args(words.split(' ')).args(["--mesh", dir]).current_dir(mesh.scratch("")))
+}
+
+#[test]
+fn an_order_for_a_volume_that_has_left_corrects_the_register() {
+    for order in ["move --to LAST", "retire --yes", "set-program kv-next --yes"] {
+        let (mesh, [_, next, last]) = with_another_directory();
+        for to in [&next, &last] {
+            in_directory(&mesh, "other", &format!("order move --volume v --to {to}")).ok();
+        }
+        let order = format!("order {} --volume v", order.replace("LAST", &last));
+        in_directory(&mesh, "mesh", &order).fails(1, "run this again");
+        in_directory(&mesh, "mesh", &order).ok();
+    }
+}
+
+#[test]
+#[should_panic(expected = "signs for the old cell")]
+fn known_issue_an_offline_directory_learns_of_its_move_from_a_merge() {
+    let (mesh, [from, to, _]) = with_another_directory();
+    let next = in_directory(&mesh, "mesh", &format!("order next --cell {from}")).ok().stdout;
+    let offline = format!("--yes --sequence {} --out move.order", next.trim());
+    in_directory(&mesh, "other", &format!("order move --volume v --to {to} {offline}")).ok();
+    in_directory(&mesh, "mesh", "order submit move.order").ok();
+    in_directory(&mesh, "other", "config merge mesh --trust --yes").ok();
+    let keeper = |dir: &str| {
+        let mut register = Register::read(&mesh.scratch(dir)).unwrap();
+        register.get("v").unwrap().unwrap().home.kept_by
+    };
+    assert_eq!(keeper("other"), keeper("mesh"), "the offline directory signs for the old cell");
 }
 
 #[test]

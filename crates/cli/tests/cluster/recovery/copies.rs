@@ -34,6 +34,22 @@ impl Local {
 }
 
 #[test]
+fn a_plan_that_a_merge_has_overtaken_is_named_for_deletion() {
+    let mesh = three_nodes();
+    mesh.cut_power_under(load(&mesh));
+    mesh.plan().ok();
+    mesh.copy_directory();
+    mesh.operator("recover plan").ok();
+    mesh.sign_and_apply();
+    mesh.in_copy("config merge mesh --trust --yes").ok();
+    for command in ["recover apply", "cell install"] {
+        mesh.in_copy(command).fails(2, "proposal.json\" has been overtaken");
+    }
+    fs::remove_file(mesh.scratch("copy/cells/main/proposal.json")).unwrap();
+    mesh.in_copy("recover apply").ok();
+}
+
+#[test]
 fn an_old_copy_of_the_directory_cannot_activate_a_second_successor() {
     let mesh = three_nodes();
     mesh.cut_power_under(load(&mesh));
