@@ -13,6 +13,7 @@ mod events;
 mod examples;
 mod further_files;
 mod growth;
+mod host_moves;
 mod keys;
 mod launches;
 mod listing;

@@ -302,6 +302,25 @@ fn a_cell_is_added_and_volumes_move_to_it() {
     });
 }
 
+/// Only the old cell can tell an instance of a move, and it does so only in answer to a call.
+#[test]
+#[should_panic(expected = "the idle program is stranded")]
+fn known_issue_a_program_that_is_idle_during_a_move_outlives_the_old_cell() {
+    let (mut operator, _) = Rehearsal::set_up();
+    operator.list_second_cell().turn_to(RUNBOOKS, "Add a cell").rest();
+    operator.shell(
+        r#"mkfifo requests answers; kv host-1 account-1 < requests > answers &
+        exec 7> requests 8< answers; read -r <&8; grep -q '"ok":true' <<< "$REPLY""#,
+    );
+    operator.turn_to(RUNBOOKS, "Move volumes between cells").rest();
+    let answer = operator.shell(
+        r#"for n in 1 2 3; do stop node-$n node; done
+        echo '{"op": "get", "key": "balance"}' >&7; head -n 1 <&8"#,
+    );
+    assert_says(&operator.shell(&format!("publish; {BALANCE}")), &[r#""value":"100""#]);
+    assert!(!answer.contains(r#""error":"unavailable""#), "the idle program is stranded");
+}
+
 #[test]
 fn a_lost_majority_is_recovered() {
     let (mut operator, _) = Rehearsal::set_up();
@@ -409,6 +428,24 @@ fn a_cell_is_recovered_without_a_machine() {
     assert_says(&plan, &["LEFT OUT", "one such copy can lose acked writes"]);
     operator.sign_and_apply("mesh");
     operator.assert_kept(&written);
+}
+
+#[test]
+fn programs_come_back_after_a_recovery_on_new_machines() {
+    let (mut operator, _) = Rehearsal::set_up();
+    ["node-4", "node-5", "node-6"].into_iter().for_each(|machine| operator.enrol(machine));
+    operator.shell(
+        "for n in 1 2 3; do stop node-$n node; done
+        list_seat 4 east; list_seat 5 west; list_seat 6 north; publish
+        for n in 4 5 6; do
+          cp -r node-$((n - 3))/data node.manifest node-$n; start node-$n node --start recover
+        done
+        tallyguard recover plan --without 1 --without 2 --without 3",
+    );
+    operator.sign_and_apply("mesh");
+    operator.shell("publish; tallyguard status --wait");
+    operator.turn_to(RECOVERY, "If the plan has new seats").rest();
+    assert_says(&operator.shell(BALANCE), &[r#""value":"100""#]);
 }
 
 #[test]
