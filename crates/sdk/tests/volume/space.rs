@@ -173,3 +173,82 @@ fn one_transaction_that_deletes_everything_gives_the_room_back_too() {
     rig.settle();
     assert!(stored_bytes(&rig) <= 4096, "{}", stored_bytes(&rig));
 }
+
+fn is_removal(event: &Event) -> bool {
+    matches!(event, Event::Write(_, DiskOp::Remove(_)))
+}
+
+/// Has transactions overwrite these numbers of values, with `at_once` of them waiting for acks, and
+/// returns the most that the files held. Removals are prompt, and checkpoints as slow as they can be.
+fn peak_bytes(rig: &mut Rig, program: usize, sizes: &[usize], at_once: usize) -> usize {
+    let value = "y".repeat(VALUE_BYTES);
+    let (mut tickets, mut sizes, mut peak) = (VecDeque::new(), sizes.iter(), 0);
+    loop {
+        while let Some(outcome) = tickets.front().and_then(|it| rig.instance(program).outcome(it)) {
+            outcome.unwrap();
+            tickets.pop_front();
+        }
+        for &size in sizes.by_ref().take(at_once - tickets.len()) {
+            let update =
+                |tx: &mut Transaction| (0..size).try_for_each(|it| tx.put(it.to_string(), &value));
+            tickets.push_back(rig.instance(program).transact(update).unwrap().1);
+        }
+        peak = peak.max(stored_bytes(rig));
+        if !(rig.step_where(is_removal)
+            || rig.step_where(|event| !is_checkpoint_write(event))
+            || rig.step())
+        {
+            assert!(tickets.is_empty());
+            return peak;
+        }
+    }
+}
+
+#[test]
+fn the_files_pass_their_room_by_at_most_twice_what_waits_for_acks() {
+    for (size, at_once, transactions) in [(KEYS, 1, 3), (KEYS / 2, 2, 6), (4, 32, 80)] {
+        let (mut rig, program) = filled();
+        let sizes = [vec![1; 3 * KEYS / 4], vec![size; transactions], vec![1]].concat();
+        let peak = peak_bytes(&mut rig, program, &sizes, at_once);
+        assert!(peak <= 3 * LIVE_BYTES + 2 * at_once * size * VALUE_BYTES, "{size}: {peak}");
+    }
+}
+
+/// Expected to fail: the transaction goes into the old log, and the next write waits for a checkpoint.
+#[test]
+#[should_panic = "no room for a small write"]
+fn known_issue_a_large_transaction_leaves_room_for_the_next_checkpoint() {
+    let (mut rig, program) = filled();
+    let sizes = [vec![1; KEYS / 3], vec![3 * KEYS / 4]].concat();
+    assert!(peak_bytes(&mut rig, program, &sizes, 1) <= 3 * LIVE_BYTES);
+    rig.programs.clear();
+    let program = rig.boot(0).unwrap();
+    assert!(peak_bytes(&mut rig, program, &[1], 1) <= 3 * LIVE_BYTES, "no room for a small write");
+}
+
+/// Expected to fail: no snapshot is taken between writes that queue up behind a checkpoint.
+#[test]
+#[should_panic = "past their room"]
+fn known_issue_a_long_backlog_stays_within_the_room() {
+    let (mut rig, program) = filled();
+    let peak = peak_bytes(&mut rig, program, &[4; 80], 32);
+    assert!(peak <= 3 * LIVE_BYTES, "the files are past their room");
+}
+
+/// Expected to fail: the files that a boot keeps behind a small checkpoint are not counted.
+#[test]
+#[should_panic = "past their room"]
+fn known_issue_a_small_volume_stays_within_its_room_after_a_crash_before_a_removal() {
+    let mut rig = Rig::new(0);
+    rig.options = Options::default();
+    let (program, value) = (rig.boot(0).unwrap(), "x".repeat(VALUE_BYTES));
+    let room = 2 * 4 * VALUE_BYTES + (20 << 20);
+    for write in 0..40 {
+        rig.start_put(program, &(write % 4).to_string(), &value);
+        while rig.step_where(|event| !is_removal(event)) {}
+    }
+    assert!(stored_bytes(&rig) <= room);
+    rig.programs.clear();
+    let program = rig.boot(0).unwrap();
+    assert!(peak_bytes(&mut rig, program, &[1; 64], 1) <= room, "the files are past their room");
+}

@@ -1,0 +1,15 @@
+# The files that a boot keeps behind a small checkpoint are not counted
+
+Status: open
+
+Found by: random stories in the SDK's rig, while the bound of [L80](L80-a-large-transaction-wedges-a-full-volume.md) was measured. It breaks P74, and loses nothing.
+
+**How it shows.** A volume of 1 MiB, whose room is 22 MiB, had 27 to 34 MiB of files in 4 of 291 stories. Each had crashes, and checkpoints that the rig held back for as long as writes
+could go on. It has not been seen on a real disk.
+
+**Cause.** Release 0.2 may not have synced a checkpoint under 1.5 MiB, so a boot keeps the files that such a checkpoint replaced until its own is acked. `DiskBudget` counts only the files that
+the boot read. It takes a crash between a checkpoint's ack and its removal, and then several MiB of writes during a checkpoint of two or three syncs.
+
+**Why it is open.** No fix was tried. Writes could wait for the first checkpoint whenever such files are kept. That changes the order of events in the simulator's stories, which were frozen.
+
+**Tests.** `known_issue_a_small_volume_stays_within_its_room_after_a_crash_before_a_removal`, in `crates/sdk/tests/volume/space.rs`, is expected to fail.
