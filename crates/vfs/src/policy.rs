@@ -64,6 +64,8 @@ pub const OUTDATED_REFUSED: &str = "an unfinished query holds this connection on
 pub const SPOILT_REFUSED: &str = "an unfinished query holds this connection on a transaction that \
     the volume has failed; reset it";
 
+pub const SNAPSHOT_LOST: &str = "SQLite has ended this call's snapshot halfway; repeat the call";
+
 pub const CLOSURE_LEFT_OPEN: &str = "a closure has failed, and could not end its transaction";
 
 pub const HOOKS_REFUSED: &str = "the connection's trace callback or progress handler was replaced, \

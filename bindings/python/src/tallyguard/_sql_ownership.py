@@ -18,7 +18,7 @@ from ._sql_causes import code_of, keep_cause
 Step = Callable[[], Any]
 CLOSURE_MARK = "/* tallyguard's closure */"
 """The VFS lets only a statement with this mark end a transaction that began with it."""
-EMPTY_CHANGE = "VACUUM temp INTO nothing_at_all"
+EMPTY_CHANGE = "VACUUM temp /* tallyguard's nothing */"
 """It does nothing, and no authorizer can deny it. The VFS takes it for a change to a savepoint."""
 _FORCED_ROLLBACK = 'VACUUM"main"INTO(NULL);'
 """An interrupt fails `ROLLBACK`, but rolls back when it stops a write. This one changes nothing,

@@ -3,33 +3,22 @@
 use crate::unfinished::leave_unfinished;
 use crate::*;
 use rusqlite::functions::{Context, FunctionFlags};
-use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
-use std::sync::mpsc;
 use tallyguard_sqlite::{Pipelined, transact};
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 
 #[test]
 fn a_write_that_the_program_interrupts_is_never_said_to_have_left_its_transaction() {
-    let mut launch = Launch::waiting(TIMEOUT);
+    let launch = Launch::waiting(TIMEOUT);
     let interrupt = launch.db.get_interrupt_handle();
-    // The guard's probe is the last thing that it runs before it waits for the mesh.
-    let (probing, probed) = mpsc::channel();
-    let note = move |context: AuthContext| {
-        if context.action == AuthAction::Select {
-            let _ = probing.send(());
-        }
-        Authorization::Allow
-    };
     launch.db.execute_batch("BEGIN; INSERT INTO t VALUES (2)").unwrap();
-    launch.db.authorizer(Some(note)).unwrap();
+    let mut delete = launch.db.prepare("DELETE FROM t").unwrap();
     let _silent = launch.mesh.cell();
     let deadline = std::thread::spawn(move || {
-        probed.recv().unwrap();
         std::thread::sleep(TIMEOUT / 4);
         interrupt.interrupt();
     });
-    assert!(failure(&launch.db, "DELETE FROM t").rolled_back());
+    assert!(Error::from(delete.raw_execute().unwrap_err()).rolled_back());
     deadline.join().unwrap();
 }
 

@@ -237,3 +237,22 @@ fn an_old_disk_is_refused() {
     launch.db.execute_batch("DELETE FROM t").unwrap();
     assert_eq!(launch.mesh.open("v", &old).unwrap_err().code(), Code::Stale);
 }
+
+#[test]
+fn an_instance_that_ends_during_an_integrity_check_reports_no_damage() {
+    for rest in ["", "WHERE integrity_check = 'ok'"] {
+        let launch = Launch::new();
+        let (mesh, disk, volume) =
+            (launch.mesh.clone(), launch.disk.clone(), launch.volume.clone());
+        let take_over = move |_: &mut rusqlite::functions::Context| {
+            mesh.open("v", &disk.snapshot()).unwrap();
+            volume.get("key").wait().unwrap_err();
+            Ok(1)
+        };
+        launch.db.create_scalar_function("take_over", 0, Default::default(), take_over).unwrap();
+        assert_fenced(
+            &launch.db,
+            &format!("SELECT * FROM pragma_integrity_check(take_over()) {rest}"),
+        );
+    }
+}

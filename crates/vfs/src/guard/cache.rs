@@ -140,7 +140,7 @@ impl Guard {
     pub(super) fn expire_statements(&self) {
         if self.cache.get() > CacheUse::Empty
             && self.may_write_unseen()
-            && self.probe().is_some_and(|seen| seen.authorizer)
+            && self.run_own(Connection::ask_authorizer).1.authorizer
         {
             (self.ffi_calls.renew_authorizer)(self.connection(), self);
         }
