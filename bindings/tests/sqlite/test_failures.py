@@ -553,6 +553,29 @@ def test_what_is_open_during_a_silent_rollback_fails_with_its_cause(
     assert (failure["code"], failure["rolled_back"]) == ("too_large", True)
 
 
+@pytest.mark.xfail(strict=True, raises=NoCause, reason="SQLite repeats its failed commit's error")
+def test_known_issue_a_query_outlives_an_outage_of_a_write_that_changes_nothing(
+    mesh: Mesh, launch: Launch
+) -> None:
+    launch().run(
+        *CONNECT,
+        "db.execute('INSERT INTO t VALUES (1)'); db.execute('CREATE TABLE scans (image)')",
+        "db.executemany('INSERT INTO scans VALUES (?)', [[bytes(3000)]] * 9)",
+    ).guest.finish()
+    python = launch(timeout=5).run(*CONNECT, PAUSE, "db.create_function('pause', 0, pause)")
+    python.run("rows = db.execute('SELECT image FROM scans')")
+    write = "db.execute('UPDATE t SET v = 2 WHERE pause()')"
+    assert fail_after_pause(mesh, python, write) == (False, False)
+    outcome = python(
+        "try: outcome = len(rows.fetchall())",
+        "except sqlite3.OperationalError as error: outcome = cause(error) and 'refused'",
+        "outcome",
+    )
+    if outcome is None:
+        raise NoCause
+    assert outcome in (9, "refused")
+
+
 class OldSchema(Exception):
     """The known issue, as opposed to any other failure of the test."""
 
