@@ -200,6 +200,36 @@ mod tests {
         }
     }
 
+    /// With no room for a segment, a node acks on one checkpoint after another.
+    #[test]
+    fn a_checkpoint_alone_in_the_new_directory_keeps_the_old_one_refused() {
+        for held_a_copy in [false, true] {
+            let scratch = tempfile::tempdir().unwrap();
+            let at = |name: &str| scratch.path().join(name);
+            let (data, [old, new]) = (at("data"), ["old", "new"].map(|it| open(&at(it)).unwrap()));
+            symlink("new", &data).unwrap();
+            if held_a_copy {
+                new.create("1.checkpoint").unwrap();
+            }
+            let given = [&old, &new].map(|dir| GivenDir::new(&data, dir).unwrap());
+            assert!(given[0].leave_for(&given[1], true).unwrap());
+            new.create("2.checkpoint").unwrap();
+
+            let refusal = |dir| check_is_not_left(&data, dir).err().map(|why| why.to_string());
+            assert_eq!(refusal(&new).is_some(), held_a_copy);
+            assert!(refusal(&old).is_some(), "the old log passes for the seat's own");
+            if held_a_copy {
+                assert!(refusal(&new).unwrap().contains("1.checkpoint"));
+                new.remove("1.checkpoint").unwrap();
+                assert_eq!(refusal(&new), None);
+            }
+
+            // As the operator does if that checkpoint turns out to be torn.
+            new.remove("2.checkpoint").unwrap();
+            assert_eq!([refusal(&new), refusal(&old)], [None, None]);
+        }
+    }
+
     #[test]
     fn every_link_on_the_way_to_the_directory_is_found() {
         let scratch = tempfile::tempdir().unwrap();

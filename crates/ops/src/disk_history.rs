@@ -79,11 +79,23 @@ impl HandedDir {
         Ok(!Self::new(dir)?.checkpoints.is_disjoint(&self.checkpoints))
     }
 
+    /// If the new checkpoint is torn, a recovery would fall back on such a log.
+    fn check_has_no_stale_log(&self, data_dir: &Path, dir: &Dir) -> Result<()> {
+        if self.has_stale_log(dir)? {
+            return Err(invalid!(
+                "{data_dir:?} has checkpoints from before the node was given it, which are out of \
+                 date. Move these out of it, and start again: {:?}",
+                self.checkpoints
+            ));
+        }
+        Ok(())
+    }
+
     fn has_new_checkpoint(&self, dir: &Dir) -> io::Result<bool> {
         Ok(!Self::new(dir)?.checkpoints.is_subset(&self.checkpoints))
     }
 
-    /// A node makes a segment after its whole state is durable there, and before it acks anything.
+    /// A node makes a segment only after its whole state is durable there. It may ack before that.
     pub fn is_written(&self, dir: &Dir) -> io::Result<bool> {
         Ok(!Self::new(dir)?.segments.is_subset(&self.segments))
     }
@@ -204,8 +216,12 @@ pub(crate) fn check_is_not_left(data_dir: &Path, dir: &Dir) -> Result<()> {
     while let Some(at) = history.handed.iter().rposition(|it| it.id == id) {
         if history.handed[at].is_written(dir)? {
             history.settle_on(id, history.handed.len() - at - 1);
-        } else if at + 1 < history.handed.len() && history.handed[at].has_new_checkpoint(dir)? {
-            // That is a whole log, and only the later directories show whether it is the last.
+        } else if history.handed[at].has_new_checkpoint(dir)? {
+            // It may be torn, or hold acked writes. So the record stays, to refuse earlier logs.
+            if at + 1 == history.handed.len() {
+                return history.handed[at].check_has_no_stale_log(data_dir, dir);
+            }
+            // Only the later directories show whether this log is the last.
             break;
         } else {
             let is_stale = history.handed.remove(at).has_stale_log(dir)?;
