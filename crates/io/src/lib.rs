@@ -2,6 +2,7 @@
 #![forbid(unsafe_code)]
 
 mod clients;
+mod dial;
 mod rate_limit;
 mod socket;
 mod stream;
@@ -10,6 +11,7 @@ mod tests;
 mod threads;
 
 pub use clients::{Client, ClientTable, ConnectionId, MAX_UNSENT};
+pub use dial::refuse_self_connection;
 pub use rate_limit::RateLimit;
 pub use socket::Socket;
 pub use stream::{Envelopes, ReadBuffer, ReadError, Stream};

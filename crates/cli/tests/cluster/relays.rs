@@ -4,13 +4,16 @@ use crate::support::{
     BINARY, Local, Process, Program, Signal, eventually, run, signal, tallyguard,
 };
 use serde_json::json;
-use std::io::Read;
-use std::net::TcpStream;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
 use std::process::Command;
+use std::time::Duration;
 use tallyguard_adversary::net::Forger;
 use tallyguard_ops::local::{CellPlan, Reserved};
+use tallyguard_platform::tied_command;
 use tallyguard_protocol::envelope::{HEADER_LEN, Kind};
 use tallyguard_protocol::ids::Route;
+use tallyguard_sdk::TcpLink;
 
 fn small_mesh(gateways: usize) -> Local {
     Local::start(|options| {
@@ -172,4 +175,72 @@ fn a_program_whose_agent_serves_another_mesh_is_told_so() {
 fn a_bad_address_is_named() {
     let args = ["gateway", "--listen", "127.0.0.1:0", "--cell", "127.0.0.1:7400,node-2"];
     run(tallyguard().args(args)).fails(2, "\"node-2\" is not an address");
+}
+
+/// Runs the test again, in a network of its own. Returns whether this is that run.
+fn has_own_network(test: &str) -> bool {
+    const INSIDE: &str = "TEST_HAS_OWN_NETWORK";
+    if std::env::var_os(INSIDE).is_some() {
+        return true;
+    }
+    let isolated = || {
+        let mut unshare = tied_command("unshare");
+        let script = format!(r#"ip link set lo up && echo 40000 40000 > {PORTS} && exec "$@""#);
+        unshare.args(["-Urn", "sh", "-c", &script, "sh"]).env(INSIDE, "yes");
+        unshare
+    };
+    if isolated().arg("true").status().is_ok_and(|it| it.success()) {
+        let mut again = isolated();
+        let ran = again.arg(std::env::current_exe().unwrap()).args(["--exact", test]).output();
+        let said = String::from_utf8(ran.unwrap().stdout).unwrap();
+        assert!(said.contains("ok. 1 passed"), "{said}");
+    } else {
+        let warning = "SKIPPED a test of ports: `unshare -Urn` cannot set up a network here\n";
+        std::io::stderr().write_all(warning.as_bytes()).unwrap();
+    }
+    false
+}
+
+/// Those that the kernel gives to outgoing connections.
+const PORTS: &str = "/proc/sys/net/ipv4/ip_local_port_range";
+
+/// How many TCP connections this network has begun.
+fn dials() -> String {
+    let counters = std::fs::read_to_string("/proc/net/snmp").unwrap();
+    let rows: Vec<_> = counters.lines().filter(|row| row.starts_with("Tcp:")).collect();
+    let mut columns = rows[0].split(' ').zip(rows[1].split(' '));
+    columns.find(|(name, _)| *name == "ActiveOpens").unwrap().1.into()
+}
+
+/// Has `dial` call a closed port from that same port, and then starts a server there.
+#[track_caller]
+fn assert_leaves_the_port_free<T>(port: u16, dial: impl FnOnce(SocketAddr) -> T) {
+    std::fs::write(PORTS, format!("{port} {port}")).unwrap();
+    let (address, before) = (SocketAddr::from(([127, 0, 0, 1], port)), dials());
+    let _caller = dial(address);
+    eventually("it has dialled", || (dials() != before).then_some(()));
+    // This is well short of the minute for which a closed connection keeps its port.
+    assert!((0..15).any(|_| tallyguard_serve::bind(address).is_ok()), "port {port} is taken");
+}
+
+#[test]
+fn no_caller_keeps_a_servers_port_by_connecting_to_itself() {
+    if !has_own_network("relays::no_caller_keeps_a_servers_port_by_connecting_to_itself") {
+        return;
+    }
+    assert_leaves_the_port_free(40002, |agent| TcpLink::connect(agent).unwrap());
+    assert_leaves_the_port_free(40004, |node| {
+        let mut agent = tallyguard();
+        start_relay(agent.args([
+            "agent",
+            "--listen",
+            "127.0.0.1:7400",
+            "--cell",
+            &node.to_string(),
+        ]))
+    });
+    for (port, ip) in [(40006, "127.0.0.1"), (40008, "0.0.0.0")] {
+        let dial = |_| tallyguard_serve::connect((ip, port), Duration::from_secs(60));
+        assert_leaves_the_port_free(port, dial);
+    }
 }

@@ -15,7 +15,7 @@ use rustix::io::Errno;
 use std::io;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
-use tallyguard_io::{ReadBuffer, Stream};
+use tallyguard_io::{ReadBuffer, Stream, refuse_self_connection};
 use tallyguard_protocol::envelope::{DATAGRAMS_WANTED, Envelope, Kind, RoutingHint};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::short_reply::{SHORT_REPLIES_WANTED, ShortReply};
@@ -65,8 +65,8 @@ impl Sockets {
     fn connect(&mut self, id: LinkId, registry: &Registry) -> io::Result<()> {
         let link = &mut self.links[id];
         link.attempts = link.attempts.wrapping_add(1);
-        let socket =
-            TcpStream::connect(*link.dialled.insert(link.address.resolve(link.attempts)?))?;
+        let address = *link.dialled.insert(link.address.resolve(link.attempts)?);
+        let socket = refuse_self_connection(TcpStream::connect(address)?, address)?;
         let socket = register(socket, registry, Token(self.first_token + id))?;
         let stream = link.stream.insert(Box::new(Stream::new(socket)));
         if let Some(route) = link.wanted {

@@ -4,17 +4,21 @@ use super::signals::with_signals_blocked;
 use crate::{Inbox, Link, TICK};
 use mio::net::TcpStream;
 use mio::{Events, Poll, Token, Waker};
+use rustix::net::sockopt::set_tcp_user_timeout;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
-use tallyguard_io::{ReadBuffer, ReadError, Socket, Stream};
+use tallyguard_io::{ReadBuffer, ReadError, Socket, Stream, refuse_self_connection};
 use tallyguard_protocol::envelope::Envelope;
 use tallyguard_protocol::handshake::MAX_HANDSHAKE;
 
 const SOCKET: Token = Token(0);
 const WAKE: Token = Token(1);
 const RECONNECT_AFTER: Duration = Duration::from_millis(50);
+/// The link is made again once the agent's machine has taken no byte for this long. TCP doubles its
+/// pause between attempts, so by itself it would sleep on long after an outage.
+const SILENCE_LIMIT_MS: u32 = 5000;
 /// Envelopes are dropped while this much waits for an agent that does not read.
 const MAX_UNSENT: usize = 64 << 10;
 const READ_SIZE: usize = 4 << 10;
@@ -145,8 +149,9 @@ impl Pump {
 
     /// The socket's first event says that it has connected, and sends what was held.
     fn connect(&self) -> io::Result<()> {
-        let stream = TcpStream::connect(self.agent)?;
+        let stream = refuse_self_connection(TcpStream::connect(self.agent)?, self.agent)?;
         stream.set_nodelay(true)?;
+        set_tcp_user_timeout(&stream, SILENCE_LIMIT_MS)?;
         let mut socket = Socket::new(stream, self.poll.registry(), SOCKET)?;
         let mut wire = self.shared.wire();
         socket.unsent = std::mem::take(&mut wire.held);

@@ -4,12 +4,14 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 use tallyguard_protocol::envelope::Envelope;
 use tallyguard_sdk::blocking::{self, Volume};
 use tallyguard_sdk::enclave::{Dir, Enclave};
 use tallyguard_sdk::testbed::MemoryMesh;
 use tallyguard_sdk::{
-    BootFiles, Code, Directory, DiskOp, FileKind, FileName, Fingerprint, HostSettings,
+    BootFiles, Code, Directory, DiskOp, FileKind, FileName, Fingerprint, HostSettings, Link,
+    TcpLink,
 };
 
 /// Answers `quota` envelopes on each connection, and then sends half of an envelope and hangs up.
@@ -266,5 +268,20 @@ fn nothing_rests_on_a_file_that_changed_between_the_boots_read_and_its_sync() {
         let (_old, new, sync) = two_instances(dir.path(), &[]);
         mishap(&dir.path().join(log(10).to_string()));
         assert!(new.perform(sync).and_then(|_| new.perform(append(log(30), 0))).is_err());
+    }
+}
+
+/// To the sender's kernel, a full window is as good as a network that drops everything.
+#[test]
+fn a_link_dials_again_when_its_bytes_are_not_taken() {
+    let agent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let link = TcpLink::connect(agent.local_addr().unwrap()).unwrap();
+    let (_unread, began) = (agent.accept().unwrap(), Instant::now());
+    agent.set_nonblocking(true).unwrap();
+    while agent.accept().is_err() {
+        assert!(began.elapsed() < Duration::from_secs(120), "it keeps to the silent connection");
+        (0..64)
+            .for_each(|tag| link.send(Envelope { body: &[0; 4096], ..Envelope::complaint(tag) }));
+        std::thread::sleep(Duration::from_millis(10));
     }
 }
