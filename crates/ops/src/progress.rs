@@ -12,6 +12,8 @@ use tallyguard_succession::{CellDirectory, Proposal, SuccessionError};
 
 /// How long a cell is given to show that it serves.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same for one that has shown its majority, and in which no node awaits an activation.
+const SLOW_ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
 /// No seat's word shows how many voters there are, and there are at least three.
 const SMALLEST_MAJORITY: usize = 2;
 
@@ -53,7 +55,9 @@ pub fn next_step(cell: &Cell, without: &[SeatId], waiver: bool) -> Result<NextSt
     if leader.challenge(&current).is_ok() {
         return Ok(NextStep::Nothing(current.id()));
     } else if leader.review().is_ok() {
-        return Ok(NextStep::Apply);
+        let serves = nodes.awaiting_activation(current.id()).is_empty()
+            && Leader::of(cell.clone(), SLOW_ANSWER_TIMEOUT)?.challenge(&current).is_ok();
+        return Ok(if serves { NextStep::Nothing(current.id()) } else { NextStep::Apply });
     }
     nodes.check_majority_is_lost(cell)?;
     // A host can say for ever that its node still runs.

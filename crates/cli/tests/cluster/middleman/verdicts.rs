@@ -1,8 +1,9 @@
 //! What a command says of an order is true, and a floor is on disk before any host sees it.
 
 use super::{Middleman, command, deliver, three_nodes, withhold};
-use crate::support::{Local, TIMEOUT, run, tallyguard};
+use crate::support::{Local, TIMEOUT, eventually, run, tallyguard};
 use serde_json::json;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::mpsc;
 use std::sync::{Arc, Mutex};
 use tallyguard_control::admin_client::ask;
@@ -254,4 +255,20 @@ fn a_repeat_of_an_old_order_that_gets_no_answer_leaves_the_register_alone() {
     let entry = Register::read(&mesh.dir).unwrap().get("ledger").unwrap().unwrap();
     assert_eq!(entry.program.as_deref(), Some("new"));
     repeat.fails(3, "can no longer take effect");
+}
+
+/// As on slow disks, the challenge gets no answer until after the cell has shown its majority.
+#[test]
+fn recover_announces_no_activation_of_a_cell_that_is_only_slow_to_answer() {
+    let mesh = three_nodes();
+    let outcome = eventually("the cell shows its majority in time", || {
+        let is_reviewed = AtomicBool::new(false);
+        let _middleman = Middleman::intercepting(&mesh, move |_, node, request| {
+            is_reviewed.fetch_or(matches!(request, AdminRequest::Review { .. }), SeqCst);
+            let is_challenge = matches!(request, AdminRequest::Inspect { .. });
+            (!is_challenge || is_reviewed.load(SeqCst)).then(|| ask(node, request, TIMEOUT).ok())?
+        });
+        Some(command(&mesh, "recover")).filter(|it| it.code == Some(0))
+    });
+    assert!(outcome.stdout.contains("needs no recovery"), "{}", outcome.stdout);
 }
