@@ -130,16 +130,17 @@ impl GivenDir {
     pub fn leave_for(&self, next: &Self, may_record: bool) -> io::Result<bool> {
         // This is not enough, since a link may be pointed back.
         sync_path(&self.path)?;
-        Ok(match (&self.history, &next.history) {
-            (Some(old), Some(new)) if may_record => {
-                let record = |file: &HistoryFile| {
-                    file.record_move(&old.beside, &new.beside).inspect_err(warn_unrecorded).is_ok()
-                };
-                // The two files are one, unless the new disk is mounted above the directory.
-                record(old) & record(new)
-            }
-            _ => false,
-        })
+        // The two files are one, unless the new disk is mounted above the directory.
+        Ok(may_record && (self.record_move(next, self) & self.record_move(next, next)))
+    }
+
+    /// Records the move to `next` in the file beside one of the two, and returns whether that worked.
+    pub fn record_move(&self, next: &Self, beside: &Self) -> bool {
+        let (Some(old), Some(new), Some(file)) = (&self.history, &next.history, &beside.history)
+        else {
+            return false;
+        };
+        file.record_move(&old.beside, &new.beside).inspect_err(warn_unrecorded).is_ok()
     }
 }
 

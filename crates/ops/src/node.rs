@@ -244,12 +244,20 @@ impl NodeProcess {
             return Ok(());
         }
         let Some((dir, next)) = given.successor()? else { return Ok(()) };
-        // Until the node has its seat, a recovery may need its predecessor's log in the old
-        // directory, which a record would refuse. So the node deletes its own, if its release can.
-        let instruction = match given.leave_for(&next, joined || !self.voids_old_logs)? {
+        // A halted node acks nothing more, and must be able to save its memory.
+        let needs_record =
+            !self.voids_old_logs && given.would_leave_a_stale_log(&next) && !self.is_halted();
+        let may_record = if needs_record {
+            // If the node is held back, a record on the old disk alone would refuse its only log.
+            given.record_move(&next, &next)
+        } else {
+            // Until the node has its seat, a recovery may need its predecessor's log in the old
+            // directory, which a record would refuse. So the node deletes its own, if its release can.
+            joined || !self.voids_old_logs
+        };
+        let instruction = match given.leave_for(&next, may_record)? {
             false if self.voids_old_logs => Instruction::ChangeDirectoryIfOldLogGoes,
-            // A halted node acks nothing more, and must be able to save its memory.
-            false if given.would_leave_a_stale_log(&next) && !self.is_halted() => {
+            false if needs_record => {
                 tracing::error!(
                     "the node is not given its new data directory, since the move cannot be \
                      recorded and its release cannot delete its old log; mend the record, or \

@@ -63,6 +63,30 @@ fn a_node_of_0_3_that_is_held_back_saves_its_memory_in_a_halt() {
     assert_moves_only_after(halt, "checkpoint");
 }
 
+/// Each disk has a record of its own, and only the old one's can be written.
+#[test]
+fn a_move_that_was_held_back_leaves_no_record_against_the_nodes_only_log() {
+    let Some(release) = binary_of("0.3") else { return };
+    let mut operator = rehearse(&release, SET_UP_0_3);
+    operator.shell(
+        "stop node-1 node; install new/tallyguard node-1
+        mkdir -p node-1/{old,new/data,new/.data.disks.json}; mv node-1/data node-1/old
+        ln -s old node-1/disk; start node-1 node --data-dir node-1/disk/data",
+    );
+    eventually("its use of the old disk is on record", || {
+        operator.path("node-1/old/.data.disks.json").exists().then_some(())
+    });
+    operator.shell("ln -sfn new node-1/disk");
+    eventually("it is held back", || {
+        let said = fs::read_to_string(operator.path("node-1/node.log")).unwrap();
+        said.contains("is not given its new data directory").then_some(())
+    });
+    operator.shell(
+        "stop node-1 node; ln -sfn old node-1/disk
+        start node-1 node --data-dir node-1/disk/data --start recover",
+    );
+}
+
 /// Expected to fail, but `should_panic` could not be skipped. To hold the node back would leave
 /// the stale copy at the path.
 #[test]
