@@ -9,6 +9,7 @@ from pathlib import Path
 
 from harness import CHECKOUT, Program, build_c, build_python
 
+SOURCE = CHECKOUT / "bindings/callers/many_connections"
 STYLES = ("statement", "closure", "begin")
 FRAMEWORK_STYLES = ("SQLAlchemy", "SQLAlchemy-autocommit", "Django", "Django-atomic")
 SET_UP = """
@@ -27,14 +28,16 @@ SET_UP = """
 """
 
 
+def build_in_c(out: Path, *flags: str) -> Program:
+    return [build_c(SOURCE.with_suffix(".c"), out, "-Wall", "-Wextra", "-Werror", *flags), "--"]
+
+
 def build(folder: Path, examples: Path) -> dict[str, Program]:
     """By language. Each still needs its last argument, from `set_up`."""
-    source = CHECKOUT / "bindings/callers/many_connections"
-    warnings = ("-Wall", "-Wextra", "-Werror")
     return {
         "Rust": [examples / "many_connections", "--"],
-        "C": [build_c(source.with_suffix(".c"), folder / "many_connections", *warnings), "--"],
-        "Python": build_python(source.with_suffix(".py"), folder / "many_connections.pyz"),
+        "C": build_in_c(folder / "many_connections"),
+        "Python": build_python(SOURCE.with_suffix(".py"), folder / "many_connections.pyz"),
     }
 
 

@@ -103,6 +103,9 @@ int main(int argc, char **argv) {
     char kind[8];
     int count;
     long long ms;
+#ifndef UNDECLARED
+    if (!tg_sqlite_declare_no_coroutines()) return 1;
+#endif
     if (tg_open(&volume, NULL) || tg_sqlite_register(volume, tg_linked_sqlite, true, NULL, NULL)) return 1;
     for (int at = 0; at < CONNECTIONS; at++) {
         callers[at].random = (at + 1) * 7919;

@@ -1,6 +1,6 @@
 # Greenlets left a thread withheld, and a commit returned with no ack
 
-Status: partly fixed
+Status: fixed
 
 Found by: a tester of the clients. It is in release 0.3.
 
@@ -14,9 +14,9 @@ greenlet is loaded. If a call ends under a later one without that, it fails in d
 
 **Tests.** `bindings/tests/sqlite/test_greenlets.py`, and the one in `crates/vfs/src/withheld.rs`.
 
-**Cost.** See J15.
+**Cost.** See J15, and L01 for C.
 
-**Still open.** In C, some coroutines go unseen unless the program calls the new function (L01).
+**Later.** In C, that was unsafe unless the program made the call, so L01 made it the default. What Python can still miss is in J19.
 
 **What failed.** Stopping the bodies in progress at each switch, from greenlet's tracer (J15).
 

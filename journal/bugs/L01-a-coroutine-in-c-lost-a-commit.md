@@ -1,6 +1,6 @@
 # In C, another coroutine's commit returned with no ack
 
-Status: partly fixed
+Status: fixed
 
 Found by: a test of the rule that J62 gave to C programs. Release 0.3 has no such rule, and the same cause.
 
@@ -9,16 +9,25 @@ After `tg_sqlite_stop_withholding` it was `unavailable`, so the rule works, but 
 
 **Cause.** As in J62: the VFS knows only the thread.
 
-**Fix.** `tg_sqlite_withhold` stops withholding if it is called on a stack outside the thread's own, such as one from `malloc`.
+**Fix.** `tg_sqlite_withhold` stops withholding unless the program has called the new `tg_sqlite_declare_no_coroutines`. A stop is for good, since a body that
+began under it may be waiting on any thread. So a declaration after the first body has no effect, and returns false. The Python package declares at its import,
+and still stops when greenlet is loaded. A program that declares and then switches breaks its own declaration, as one does that lets a result out of a body.
 
-**Test.** `bindings/tests/sqlite/test_coroutines.py`.
+**Tests.** `bindings/tests/sqlite/test_coroutines.py`, whose case `inside` was expected to fail. The `undeclared` cases of `test_steps.py` and `test_many_callers.py`
+run ordinary programs without the call.
 
-**Cost.** Such a process shares no syncs, even if none of its bodies switches. The C library now depends on `libc` directly.
+**Cost.** Until a C program makes the call, its bodies share no syncs, each statement takes a round trip, and a closure holds the write lock meanwhile, so others
+reach their busy timeout sooner. It also gets the refusals and the wider rollbacks of J16, J92 and J95. These are closures a second on one row, from three alternate
+runs of `many_connections.c`, with three nodes of a debug build on a busy machine:
 
-**Still open.** A body runs on the thread's own stack and switches from there, as when a coroutine's stack is an array in `main`, or when the body resumes a coroutine.
-So it is if the thread's stack cannot be found, which for the main thread takes `/proc`. The test's last case is expected to fail.
+| Connections | With the call | Without |
+|---|---|---|
+| 1 | 159 to 204 | 121 to 133 |
+| 64 | 4,839 to 6,272 | 122 to 192 |
 
-**Why addresses cannot close it.** A lower part of the thread's stack may be a deeper call of the body, or another coroutine's array, and coroutines that copy their stacks use the same addresses.
+**What failed.** The first fix only stopped withholding if a body began on a stack outside the thread's own. It missed a coroutine whose stack is an array in `main`,
+a body that resumes a coroutine, and all of them if the thread's stack cannot be found, which for the main thread takes `/proc`. Addresses cannot do better: a lower
+part of the stack may be a deeper call of the body or another coroutine's array, and coroutines that copy their stacks use the same addresses.
 
-**What failed.** Never withholding in C. With that, 64 connections made 124 to 178 closures a second, against 3,163 to 4,129 (three alternate runs on a busy machine).
-That removes what `tg_sqlite_transact` is for, and gives every C program the refusals of J16 and J95, though few have coroutines.
+**Why that check stays.** Python declares for its program, and a host that embeds the interpreter may run it on coroutines that are not greenlets. The check sees those
+whose stacks are on the heap. It costs a direct dependency on `libc`, and a program that declares but starts a body on such a stack shares no syncs.

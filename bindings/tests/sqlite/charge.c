@@ -13,6 +13,9 @@ int main(void) {
     sqlite3 *db;
     tg_error with_key, without;
     int result;
+#ifndef UNDECLARED
+    if (!tg_sqlite_declare_no_coroutines()) return 1;
+#endif
     if (tg_open(&volume, NULL) || tg_sqlite_register(volume, tg_linked_sqlite, true, NULL, NULL) ||
         sqlite3_open("db", &db) || sqlite3_exec(db, "CREATE TABLE t (v)", NULL, NULL, NULL))
         return 1;

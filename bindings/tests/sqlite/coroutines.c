@@ -1,5 +1,7 @@
-/* A withheld body switches to another coroutine, which commits. With "stop", withholding is stopped.
+/* A withheld body switches to another coroutine, which commits.
  * With "inside", the coroutines' stacks are parts of the thread's own.
+ * With "false", the program declares that it has no coroutines, and with "stop" it takes that back.
+ * With "late", a body has run before that declaration.
  * With "overlap", two bodies first wait in turn, and the commit comes after both have returned. */
 #include <stdio.h>
 #include <stdlib.h>
@@ -18,6 +20,8 @@ static void body(void *unused) {
     (void)unused;
     swapcontext(running, &hub);
 }
+
+static void nothing(void *unused) { (void)unused; }
 
 static void call(void) {
     tg_error error;
@@ -41,6 +45,8 @@ int main(void) {
         return 1;
     setlinebuf(stdout);
     if (!fgets(line, sizeof line, stdin)) return 0;
+    if (strstr(line, "late") && tg_sqlite_withhold(nothing, NULL, NULL)) return 1;
+    if (strstr(line, "false")) puts(tg_sqlite_declare_no_coroutines() ? "declared" : "too late");
     if (strstr(line, "stop")) tg_sqlite_stop_withholding();
     stacks = strstr(line, "inside") ? inside : malloc(sizeof inside);
     start(0);

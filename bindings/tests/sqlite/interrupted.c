@@ -15,6 +15,9 @@ int main(void) {
     sqlite3 *db, *other;
     sqlite3_stmt *query;
     int result;
+#ifndef UNDECLARED
+    if (!tg_sqlite_declare_no_coroutines()) return 1;
+#endif
     if (tg_open(&volume, NULL) || tg_sqlite_register(volume, tg_linked_sqlite, true, NULL, NULL) ||
         sqlite3_open("db", &db) || sqlite3_open("db", &other) ||
         run(db, "CREATE TABLE t AS SELECT 1 AS v") ||

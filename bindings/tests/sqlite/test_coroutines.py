@@ -6,25 +6,32 @@ import pytest
 from harness import Mesh, build_c
 
 
-class Unacked(Exception):
-    """The known issue, as opposed to any other failure of the test."""
-
-
 @pytest.mark.parametrize(
     ("form", "outcomes"),
     [
         ("heap", []),
         ("heap overlap", ["confirmed", "confirmed"]),
-        ("inside stop", []),
-        ("inside stop overlap", ["confirmed", "confirmed"]),
-        ("inside overlap", ["bad_request", "confirmed"]),
-        pytest.param(
-            "inside",
-            [],
-            marks=pytest.mark.xfail(strict=True, raises=Unacked, reason="nothing shows a switch"),
-        ),
+        ("inside", []),
+        ("inside overlap", ["confirmed", "confirmed"]),
+        ("heap false", ["declared"]),
+        ("heap false overlap", ["declared", "confirmed", "confirmed"]),
+        ("inside false late", ["too late"]),
+        ("inside false stop", ["declared"]),
+        ("inside false stop overlap", ["declared", "confirmed", "confirmed"]),
+        ("inside false overlap", ["declared", "bad_request", "confirmed"]),
     ],
-    ids=["heap", "heap_overlap", "stopped", "stopped_overlap", "overlap", "known_issue_unseen"],
+    ids=[
+        "heap",
+        "heap_overlap",
+        "inside",
+        "inside_overlap",
+        "declared_heap",
+        "declared_heap_overlap",
+        "declared_late",
+        "stopped",
+        "stopped_overlap",
+        "declared_overlap",
+    ],
 )
 def test_another_coroutines_commit_waits_for_the_mesh(
     mesh: Mesh, volume: str, tmp_path: Path, form: str, outcomes: list[str]
@@ -38,6 +45,4 @@ def test_another_coroutines_commit_waits_for_the_mesh(
     with mesh.frozen():
         outcome = guest.ask("")
     mesh.wait_until_healthy()
-    if outcome == "committed":
-        raise Unacked
     assert outcome == "unavailable"

@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import TypeVar
 
 import pytest
-from harness import Guest, Mesh, Program, build_c, build_python
+from harness import UNDECLARED, Guest, Mesh, Program, build_c, build_python
 
 T = TypeVar("T")
 HERE = Path(__file__).parent
@@ -71,6 +71,7 @@ def language(request: pytest.FixtureRequest, mesh: Mesh) -> Language:
     builds: dict[str, Callable[[], Program]] = {
         "rust": lambda: [mesh.tallyguard.parent / "examples/step_worker"],
         "c": lambda: [build_c(HERE / "worker.c", mesh.folder / "steps", "-Wall", "-Werror")],
+        "undeclared": lambda: [build_c(HERE / "worker.c", mesh.folder / "undeclared", UNDECLARED)],
         "python": lambda: build_python(HERE / "worker.py", mesh.folder / "steps.pyz"),
     }
     language = Language(mesh, builds[request.param](), [])
@@ -214,21 +215,48 @@ def test_known_issue_a_legacy_statement_that_was_busy_runs_again(mesh: Mesh, vol
     assert results == "0 0 0 "
 
 
-def test_a_refused_closure_is_in_doubt_if_it_has_written_a_key(mesh: Mesh, volume: str) -> None:
-    guest = mesh.launch([build_c(HERE / "charge.c", mesh.folder / "charge")], volume)
+both_ways = pytest.mark.parametrize("flags", [[], [UNDECLARED]], ids=["declared", "undeclared"])
+
+
+@both_ways
+def test_a_refused_closure_is_in_doubt_if_it_has_written_a_key(
+    mesh: Mesh, volume: str, flags: list[str]
+) -> None:
+    program = build_c(HERE / "charge.c", mesh.folder / f"charge{len(flags)}", *flags)
+    guest = mesh.launch([program], volume)
     assert guest.receive() == "1 0"
 
 
-def test_an_interrupted_closure_frees_the_lock(mesh: Mesh, volume: str) -> None:
-    guest = mesh.launch([build_c(HERE / "interrupted.c", mesh.folder / "interrupted")], volume)
+@both_ways
+def test_an_interrupted_closure_frees_the_lock(mesh: Mesh, volume: str, flags: list[str]) -> None:
+    program = build_c(HERE / "interrupted.c", mesh.folder / f"interrupted{len(flags)}", *flags)
+    guest = mesh.launch([program], volume)
     assert guest.receive() == "5"
 
 
+@pytest.mark.parametrize("language", ["rust", "c", "undeclared", "python"], indirect=True)
 def test_a_closure_cannot_end_its_own_transaction(language: Language, volume: str) -> None:
     guest = language.run_until(volume, 0)
     for ending in ("COMMIT", "ROLLBACK"):
         assert guest.ask(f"transact {ending}") == "0 bad_request rolled_back"
     language.check(guest, range(len(STEPS)))
+
+
+@pytest.mark.parametrize("language", ["undeclared"], indirect=True)
+def test_an_undeclared_closure_outlives_an_outage_and_tells_nothing_once_replaced(
+    language: Language, volume: str
+) -> None:
+    pay = "transact UPDATE accounts SET balance = spy(balance) - 10 WHERE name = 'a'"
+    look = "transact SELECT spy(balance) FROM accounts WHERE name = 'a'"
+    assert language.run_until(volume, 0).finish() == 0
+    old = language.launch(volume, timeout=10)
+    assert old.ask(pay) == "1 ok 1"
+    with language.mesh.frozen():
+        assert old.ask(pay) in ("0 unavailable untouched", "0 unavailable rolled_back")
+    language.mesh.wait_until_healthy()
+    assert old.ask(pay) == "1 ok 1"
+    assert language.launch(volume).ask(look) == "1 ok 80"
+    assert old.ask(look).startswith("0 fenced")
 
 
 def test_a_timeout_says_what_it_left_of_the_transaction(language: Language, volume: str) -> None:

@@ -90,6 +90,9 @@ int main(void) {
     tg_volume *volume;
     tg_bytes sealed;
     char line[1024];
+#ifndef UNDECLARED
+    if (!tg_sqlite_declare_no_coroutines()) return 1;
+#endif
     if (tg_open(&volume, &error) || tg_sqlite_register(volume, tg_linked_sqlite, false, NULL, &error) ||
         tg_sqlite_uri(volume, "db", &sealed, &error) || !fgets(line, sizeof line, stdin))
         return 1;

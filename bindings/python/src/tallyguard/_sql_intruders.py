@@ -5,7 +5,7 @@ its statements for acked, and after a failure it would replace the cause. So the
 when each starts and ends. Every handler is wrapped for that, which `signal` does not show.
 
 Another greenlet is such code too, and nothing shows for certain when one runs. So a process that
-has loaded greenlet withholds nothing.
+has loaded greenlet withholds nothing. Any other declares that its bodies switch no coroutines.
 """
 
 import ctypes
@@ -24,6 +24,7 @@ from ._library import raw_function
 from ._sql_causes import keep_cause
 
 pause = raw_function("tg_sqlite_pause_withholding", c_bool)
+_declare_no_coroutines = raw_function("tg_sqlite_declare_no_coroutines")
 _stop = raw_function("tg_sqlite_stop_withholding")
 _GREENLET = "greenlet._greenlet"
 """Programs try to import the package itself even where it is not installed."""
@@ -136,6 +137,7 @@ def look_for_greenlet() -> None:
 sys.meta_path.insert(0, _GreenletFinder())
 _imp.create_dynamic = _load_watched
 look_for_greenlet()
+_declare_no_coroutines()
 gc.callbacks.append(partial(getattr, _Collection()))
 _signal.signal, _signal.getsignal = _set_wrapped, _get_bare
 wrap_handlers()
