@@ -85,6 +85,31 @@ def test_a_signal_in_the_main_thread_releases_no_other_threads_transaction(
     assert python("own, said") == ((exception, None), [("Unavailable", True)])
 
 
+def test_a_closure_that_waited_for_its_turn_counts_for_the_body_that_called_it(
+    mesh: Mesh, launch: Launch
+) -> None:
+    python = launch(timeout=5).run(*SHARED, "db.execute('CREATE TABLE t (v)')")
+    python.run(
+        "own = v.connect('app.db', isolation_level=None)",
+        "def waiting(count): until(lambda: len(_queues.get(db, ())) == count)",
+        # When the first of these ends, the second is next, with the body's closure behind it.
+        "start(transact, db, lambda _: waiting(3)); waiting(1)",
+        "start(transact, db, lambda _: None); waiting(2)",
+        "def request():",
+        "    own.execute('SELECT * FROM t').fetchall()",
+        "    transact(db, lambda db: db.execute('INSERT INTO t VALUES (1)').close())",
+        "    print(flush=True); sys.stdin.readline()",
+    )
+    python.start("withhold(request)")
+    assert python.guest.receive() == ""
+    with mesh.frozen():
+        python.guest.send("")
+        failure = python.failure()
+    mesh.wait_until_healthy()
+    assert python("own.execute('SELECT v FROM t').fetchall()") == [(1,)]
+    assert (failure["code"], failure["in_doubt"]) == ("unavailable", True)
+
+
 @pytest.mark.parametrize("call", ["v.transact({})", "withhold({})"])
 def test_what_a_handler_raises_on_the_way_into_a_body_comes_out_as_itself(
     launch: Launch, call: str

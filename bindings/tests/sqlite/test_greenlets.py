@@ -207,11 +207,10 @@ def test_overlapping_bodies_pass_no_outage_on(mesh: Mesh, python: Python) -> Non
     """Each starts while the one before it waits."""
     swallow_an_outage(mesh, python)
     python.run("c, d = (greenlet(lambda n: withhold(lambda: body(n))) for _ in range(2))")
-    python.run("resume(b, 2)")
-    assert python("resume(a)") == "unavailable"
-    python.run("resume(c, 3); b and resume(b); resume(d, 4)")
+    assert python("resume(b, 2), resume(a)") == ("unavailable", "unavailable")
+    python.run("resume(c, 3); resume(d, 4)")
     assert python("resume(c), resume(d)") == (3, 4)
-    assert python("db.execute('SELECT v FROM t WHERE v != 2').fetchall()") == [(3,), (4,)]
+    assert python("db.execute('SELECT v FROM t').fetchall()") == [(3,), (4,)]
 
 
 class Starved(Exception):

@@ -1,9 +1,7 @@
 """Closures as SQL transactions.
 
-`sqlite3` gives up the interpreter's lock a dozen times in a small transaction, and every thread
-that wants that lock then delays the holder of the database's. So threads that share a connection
-do not each run their own closure: one of them runs all that are waiting, and waits once for them.
-The main thread runs only its own, since a signal's handler can raise anywhere in that thread.
+Threads that share a connection take turns, and each runs its own closure. The VFS knows calls by
+their thread, so a closure that ran on another would be hidden from the call round it.
 """
 
 from __future__ import annotations
@@ -11,10 +9,10 @@ from __future__ import annotations
 import os
 from collections.abc import Callable
 from copy import copy
-from threading import Lock, RLock, get_ident, main_thread
+from threading import Lock, RLock, get_ident
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
-from ._errors import Error, Unavailable
+from ._errors import Error
 from ._sql_causes import as_one_call, cause
 from ._sqlite import closure_runner, withhold
 from ._transaction import refuse_coroutine
@@ -31,12 +29,8 @@ class _Call(Generic[T]):
     def __init__(self, body: Callable[[sqlite3.Connection], T]) -> None:
         self.body = body
         self.failure: BaseException | None = None
-        self.is_confirmed = False
-        self.refusal: Error | None = None
-        """Why the mesh did not confirm the batch."""
-        self.is_taken = False
         self.wake = Lock()
-        """Released when the call has ended, or when its thread is to run the next batch."""
+        """Released when the call's turn has come."""
         self.wake.acquire()
 
     def run(self, connection: sqlite3.Connection) -> None:
@@ -58,27 +52,19 @@ class _Call(Generic[T]):
 
     def release(self) -> T:
         try:
-            if not self.is_confirmed:
-                raise self.refusal or _interrupted()
             if self.failure is not None:
                 raise self.failure
             return self.value
         finally:
             # The failure's traceback holds the call. A cycle would keep the body's cursors open,
             # and the connection on their old snapshot.
-            self.failure = self.refusal = None
-
-
-def _interrupted() -> Error:
-    error = Unavailable("the thread that ran this transaction was interrupted, so it is in doubt")
-    error.code, error.exit_code, error.in_doubt = "unavailable", 3, True
-    return error
+            self.failure = None
 
 
 _lock = RLock()
 """A signal's handler may start a closure on another connection while this is held."""
 _queues: dict[sqlite3.Connection, list[_Call[Any]]] = {}
-"""The calls that wait for each connection. The thread of the first one runs them."""
+"""The calls that wait for each connection. The first one has the turn."""
 _running: set[tuple[int, sqlite3.Connection]] = set()
 
 
@@ -92,11 +78,11 @@ def _forget_calls() -> None:
 os.register_at_fork(after_in_child=_forget_calls)
 
 
-def _leave(connection: sqlite3.Connection, calls: list[_Call[Any]]) -> None:
-    """Takes `calls` out of the queue. If they were first, the thread that is next takes over."""
+def _leave(connection: sqlite3.Connection, call: _Call[Any]) -> None:
+    """Takes `call` out of the queue. If it was first, the next one has its turn."""
     with _lock:
         queue = _queues.get(connection, [])
-        rest = [call for call in queue if call not in calls]
+        rest = [other for other in queue if other is not call]
         if not rest:
             _queues.pop(connection, None)
             return
@@ -105,30 +91,21 @@ def _leave(connection: sqlite3.Connection, calls: list[_Call[Any]]) -> None:
             rest[0].wake.release()
 
 
-def _run_batch(connection: sqlite3.Connection) -> None:
-    with _lock:
-        batch = _queues[connection][: 1 if get_ident() == main_thread().ident else None]
-        for call in batch:
-            call.is_taken = True
+def _take_turn(connection: sqlite3.Connection, call: _Call[Any]) -> None:
+    """The turn ends before the wait for the mesh, so that the next closures share it."""
 
     def run() -> None:
         try:
-            for call in batch:
-                call.run(connection)
+            call.run(connection)
         finally:
-            _leave(connection, batch)
+            _leave(connection, call)
 
     try:
         withhold(run)
-        for call in batch:
-            call.is_confirmed = True
     except Error as refusal:
-        for call in batch:
-            call.refusal = copy(refusal)
+        call.failure = copy(refusal)
     finally:
-        _leave(connection, batch)
-        for call in batch[1:]:
-            call.wake.release()
+        _leave(connection, call)
 
 
 def transact(connection: sqlite3.Connection, body: Callable[[sqlite3.Connection], T]) -> T:
@@ -136,7 +113,7 @@ def transact(connection: sqlite3.Connection, body: Callable[[sqlite3.Connection]
 
     If `body` raises, nothing is written. Nor is it if `body` tries to end the transaction, as
     `with connection` and `executescript` do, which is an error. Threads may share a connection that
-    is used for nothing else, which is fastest; `body` may then be called on any of those threads.
+    is used for nothing else.
     """
     key = get_ident(), connection
     if key in _running:
@@ -150,12 +127,10 @@ def transact(connection: sqlite3.Connection, body: Callable[[sqlite3.Connection]
             is_first = len(queue) == 1
         if not is_first:
             call.wake.acquire()
-        if not call.is_taken:
-            _run_batch(connection)
+        _take_turn(connection, call)
         _running.discard(key)
     except BaseException:
-        # If another thread has taken the call, that thread is first in the queue and stays so.
-        _leave(connection, [call])
+        _leave(connection, call)
         _running.discard(key)
         call.failure = None
         raise
