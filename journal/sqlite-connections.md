@@ -54,6 +54,7 @@ Spinning gains a quarter on a large machine and loses half on a small one, so it
 Closures on a connection each stayed near five times one connection's rate. The `sqlite3` module releases the interpreter's lock around every call into SQLite, and the threads that an ack has just woken compete for it with the one that holds the database.
 So threads may share a connection, and one of them then runs every closure that is waiting. That took the program's CPU time from about 200 to 110 microseconds a transaction.
 On the quiet machine it raised the rate from about 3,000 to 4,800 a second, which is seven times one connection's, and still misses the target of ten.
+[That was later deleted](bugs/L76-a-closure-on-another-thread-escaped-its-body.md), since it made errors untrue.
 
 Three more tries changed little. Waking a batch's threads one after another, and keeping them from waking while a batch runs, both gave 4,650 a second against 4,760. Confining the program to one core gave 5,900 against 5,200, and 3,300 against 3,200 with a connection each.
 

@@ -185,6 +185,26 @@ def test_a_body_stores_nothing_after_it_has_swallowed_an_outage(
     assert python("v.get(b'used'), v.get(b'kept')") == (None, b"1")
 
 
+def test_nor_does_it_destroy_the_volume(mesh: Mesh, launch: Launch, python: Python) -> None:
+    python.run(
+        PAUSE,
+        "v.put(b'kept', b'1')",
+        "def careless():",
+        "    pause()",
+        "    try: db.execute('SELECT * FROM t')",
+        "    except sqlite3.OperationalError: pause(); v.destroy()",
+    )
+    python.start("withhold(careless)")
+    assert python.guest.receive() == ""
+    with mesh.frozen():
+        python.guest.send("")
+        assert python.guest.receive() == ""
+    mesh.wait_until_healthy()
+    python.guest.send("")
+    python.failure()
+    assert launch()("Volume.open().get(b'kept')") == b"1"
+
+
 def swallow_an_outage(mesh: Mesh, python: Python) -> None:
     """Leaves `a` waiting in a body that has caught an outage's error, on a healthy mesh."""
     python.run(

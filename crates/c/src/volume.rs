@@ -209,5 +209,11 @@ pub unsafe extern "C" fn tg_close(volume: *mut tg_volume, error: *mut tg_error) 
 #[must_use]
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn tg_destroy(volume: *mut tg_volume, error: *mut tg_error) -> tg_code {
-    unsafe { report(error, || Ok(handles::take(volume)?.volume.clone().destroy()?)) }
+    unsafe {
+        report(error, || {
+            let handle = handles::take(volume)?;
+            check_refusal()?;
+            Ok(handle.volume.clone().destroy()?)
+        })
+    }
 }
