@@ -20,3 +20,6 @@ is in progress, and another greenlet then commits through a connection of anothe
 The test's last case shows it, and is expected to fail.
 
 **Not built.** An audit hook for `import`. It would run bytecode at every audited event of the process, and so a signal's handler where the package relies on none running.
+
+**What would close it.** Never sharing syncs in Python until the program declares that it has no greenlets, as [C now does](L01-a-coroutine-in-c-lost-a-commit.md). That was not done. It would slow every
+Python program's closures many times over, for a case that needs a loader which goes round `importlib`, and no such loader is known.

@@ -7,4 +7,4 @@
 pub mod admin_client;
 pub mod data_dir;
 pub mod settings;
-mod status_of_0_1;
+pub mod status_of_0_1;

@@ -7,12 +7,12 @@ use tallyguard_protocol::status::{CellView, Condition, NodeStatus, SeatState, Se
 
 /// Only the first kind of reply.
 #[derive(Deserialize)]
-pub(crate) enum StatusReplyOf01 {
+pub enum StatusReplyOf01 {
     Status(NodeStatusOf01),
 }
 
 #[derive(Deserialize)]
-pub(crate) struct NodeStatusOf01 {
+pub struct NodeStatusOf01 {
     lineage: Lineage,
     cell: Option<CellId>,
     member: MemberId,
