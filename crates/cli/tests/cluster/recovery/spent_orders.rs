@@ -115,21 +115,27 @@ fn a_recovery_carries_out_an_order_that_was_withdrawn_elsewhere_only_if_told_to(
     }
 }
 
+/// The revocation gets no receipt, another directory uses its number, and the power fails.
+fn overtaken_unseen() -> Local {
+    let mesh = three_nodes();
+    let hosts = Middleman::intercepting(&mesh, |_, node, request| match request {
+        AdminRequest::Order(_) => None,
+        _ => ask(node, request, TIMEOUT).ok(),
+    });
+    eventually("the order is sent", || {
+        assert_ne!(mesh.operator("order revoke-machine host --yes --timeout 2").code, Some(0));
+        (!unanswered::of_cell(&mesh.cell()).unwrap().is_empty()).then_some(())
+    });
+    drop(hosts);
+    mesh.use_numbers_elsewhere(1);
+    mesh.cut_power();
+    mesh
+}
+
 #[test]
 fn so_it_is_with_one_that_was_given_here_and_got_no_receipt() {
     for (choice, revoked) in [("leave it out", 0), ("all the same", 1)] {
-        let mesh = three_nodes();
-        let hosts = Middleman::intercepting(&mesh, |_, node, request| match request {
-            AdminRequest::Order(_) => None,
-            _ => ask(node, request, TIMEOUT).ok(),
-        });
-        eventually("the order is sent", || {
-            assert_ne!(mesh.operator("order revoke-machine host --yes --timeout 2").code, Some(0));
-            (!unanswered::of_cell(&mesh.cell()).unwrap().is_empty()).then_some(())
-        });
-        drop(hosts);
-        mesh.use_numbers_elsewhere(1);
-        mesh.cut_power();
+        let mesh = overtaken_unseen();
         let refusal = mesh.plan().fails(2, "has used its number").stderr;
         mesh.choose(&refusal, choice);
         mesh.operator("recover plan").ok();
@@ -147,6 +153,16 @@ fn giving_the_revocation_again_in_the_outage_tells_it_to() {
     mesh.plan().ok();
     mesh.sign_and_apply();
     assert_eq!(mesh.revocations_in_force(), 1);
+}
+
+#[test]
+#[should_panic(expected = "it asks all the same")]
+fn known_issue_giving_it_again_tells_it_to_after_an_order_with_no_receipt_too() {
+    let mesh = overtaken_unseen();
+    mesh.operator("order revoke-machine host --yes --timeout 0.1").fails(3, "only pending");
+    let plan = mesh.plan();
+    assert!(!plan.stderr.contains("has used its number"), "it asks all the same");
+    plan.ok();
 }
 
 #[test]

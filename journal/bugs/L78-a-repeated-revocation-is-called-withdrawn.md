@@ -1,0 +1,14 @@
+# A revocation that is given again in an outage is still called withdrawn
+
+Status: open
+
+Found by: a tester of the last fix of [K08](K08-a-recovery-carried-out-an-order-withdrawn-elsewhere.md), which brought it. It is in no release.
+
+**How it shows.** A revocation gets no receipt, another directory uses its number, and the cell closes. The operator gives it again. `recover` still stops, and has the operator choose whether to have it.
+Nothing is lost, and nothing is dropped unasked.
+
+**Cause.** Giving a floor again deletes its note in `submitted/`, but the check now reads `unanswered/` too.
+
+**Not built.** Deleting that note too. It is also how `status` knows that a host may still deliver the first order. K08's fix stays, since carrying out a withdrawn revocation is worse than one more question.
+
+**Test.** `known_issue_giving_it_again_tells_it_to_after_an_order_with_no_receipt_too`, in `crates/cli/tests/cluster/recovery/spent_orders.rs`, is expected to fail.
