@@ -130,3 +130,14 @@ In seed 598414 an order was carried out, and a repeat of it was then refused for
 In the other six a stolen signing key halted one node: 314721, 327603, 558775, 702815, 871387 and 925084. [That was mended later](bugs/A39-a-signing-key-halts-a-linked-node.md). We read four of them, and in each the node had no vote and an old view.
 One was a lagging spare, whose voters had been replaced. Three had not joined, and the last heartbeats that they had from most peers showed no state. Each therefore took the cell's majority for restarted.
 Counting silent peers as members would mend only two of the four. The next thing to try is a roll call before the node obeys.
+
+## The runs for release 0.4
+
+| Seeds | Code | Failed |
+|---|---|---|
+| 1,000,000 from 40,000,000, and 40,000 shrunk | Six commits from 6e06c27 to ff6f9486 | Four: two false alarms ([K20](bugs/K20-the-simulator-doubted-a-logged-ack.md), [K21](bugs/K21-the-simulator-struck-a-cell-that-had-not-healed.md)), a fault of a fix (J85), and one of release 0.2's rules (K22) |
+| 220,000 from 60,000,000, and 8,800 shrunk | 468fedda | None |
+| 1,030,000 from 60,220,000, and 41,200 shrunk | f09f300b and e623328c, whose simulated rules are the release's | None |
+
+K22 is open, so about one seed in 500,000 may still fail with "a move never finished". All 25 large models of quorum writes passed at 468fedda, whose rules of the mesh are the release's too.
+The ten long tests of progress passed at e623328c.

@@ -110,6 +110,23 @@ def test_a_closure_that_waited_for_its_turn_counts_for_the_body_that_called_it(
     assert (failure["code"], failure["in_doubt"]) == ("unavailable", True)
 
 
+def test_a_handler_may_wait_for_its_turn_at_any_line_of_another_closures(launch: Launch) -> None:
+    python = launch().run(
+        *SHARED,
+        "shared, lines = v.connect('log.db', check_same_thread=False), []",
+        "def waiting(count): until(lambda: len(_queues.get(shared, ())) == count)",
+        # A tracer stands in for a signal's handler. Another thread has the turn each time.
+        "def tracer(frame, event, _):",
+        "    if frame.f_code.co_name not in ('transact', '_leave'): return None",
+        "    ahead = start(transact, shared, lambda _: waiting(2)); waiting(1)",
+        "    transact(shared, lambda _: lines.append(frame.f_lineno)); ahead.join()",
+        "    return tracer",
+        "start(lambda: (time.sleep(120), os._exit(1)))",
+    )
+    python.run("sys.settrace(tracer); transact(db, lambda _: None); sys.settrace(None)")
+    assert python("len(set(lines))") > 10
+
+
 @pytest.mark.parametrize("call", ["v.transact({})", "withhold({})"])
 def test_what_a_handler_raises_on_the_way_into_a_body_comes_out_as_itself(
     launch: Launch, call: str

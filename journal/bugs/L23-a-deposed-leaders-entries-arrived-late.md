@@ -10,4 +10,7 @@ moved to a new term then took the revocation, which rightly shut the spare out. 
 
 **Fix.** The cut lasts until the power is cut. No limit or assertion changed.
 
+**A second race.** It failed once more, since the plan succeeded. The plan's list of logs showed why: the node that was cut off had just lost the lead, and never logged the revocation.
+The test now builds its cell again, up to five times, if that node's log ends at what it had applied. A plan that passes over a logged revocation still fails it.
+
 **Cost.** None.

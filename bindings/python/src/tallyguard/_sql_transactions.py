@@ -61,8 +61,9 @@ class _Call(Generic[T]):
             self.failure = None
 
 
-_lock = RLock()
-"""A signal's handler may start a closure on another connection while this is held."""
+_locks: dict[int, RLock] = {}
+"""One for each connection's queue, since a signal's handler may wait for its turn on another
+connection while one is held. They go by address, and so keep no connection alive."""
 _queues: dict[sqlite3.Connection, list[_Call[Any]]] = {}
 """The calls that wait for each connection. The first one has the turn."""
 _running: set[tuple[int, sqlite3.Connection]] = set()
@@ -70,17 +71,20 @@ _running: set[tuple[int, sqlite3.Connection]] = set()
 
 def _forget_calls() -> None:
     """A child of `fork` has none of the threads that it would wait for."""
-    global _lock
-    _lock = RLock()
+    _locks.clear()
     _queues.clear()
 
 
 os.register_at_fork(after_in_child=_forget_calls)
 
 
+def _lock_of(connection: sqlite3.Connection) -> RLock:
+    return _locks.setdefault(id(connection), RLock())
+
+
 def _leave(connection: sqlite3.Connection, call: _Call[Any]) -> None:
     """Takes `call` out of the queue. If it was first, the next one has its turn."""
-    with _lock:
+    with _lock_of(connection):
         queue = _queues.get(connection, [])
         rest = [other for other in queue if other is not call]
         if not rest:
@@ -121,7 +125,7 @@ def transact(connection: sqlite3.Connection, body: Callable[[sqlite3.Connection]
     call = _Call(body)
     try:
         _running.add(key)
-        with _lock:
+        with _lock_of(connection):
             queue = _queues.setdefault(connection, [])
             queue.append(call)
             is_first = len(queue) == 1

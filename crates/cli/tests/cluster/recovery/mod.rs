@@ -18,6 +18,7 @@ mod orders;
 mod power_cuts;
 mod seats;
 mod signatures;
+mod slow_disks;
 mod spares;
 mod spent_orders;
 mod witness;

@@ -14,25 +14,49 @@ use tallyguard_ops::local::CellPlan;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::Hash;
 
+fn applied(mesh: &Local, seat: usize) -> Option<u64> {
+    let address = mesh.nodes()[seat].addresses.client.to_string();
+    match ask(&address, &AdminRequest::Status, TIMEOUT) {
+        Ok(AdminReply::Status(status)) => Some(status.applied),
+        _ => None,
+    }
+}
+
+/// The leader that was cut off, and what it had applied by then.
+struct Deposed {
+    seat: usize,
+    applied: u64,
+}
+
+impl Deposed {
+    /// On a busy machine it may have lost the lead first, or been killed before it wrote.
+    fn has_logged_nothing_more(&self, plan: &serde_json::Value) -> bool {
+        let mut logs = plan["logs"].as_array().unwrap().iter();
+        logs.find(|log| log["on_seat"] == self.seat).unwrap()["last_index"].as_u64().unwrap()
+            <= self.applied
+    }
+}
+
 /// Returns copies of the disks, in which a cut-off leader has entries for `requests` that will never commit.
 /// The cut must last until another leads, since its links deliver those entries when they heal.
 fn depose_leader(
     mesh: &Local,
     links: &Switchboard,
     requests: &[AdminRequest],
-) -> (Vec<Snapshot>, LinkFault) {
+) -> (Vec<Snapshot>, LinkFault, Deposed) {
     let (leader, mut disks) = (mesh.leader(), mesh.copy_disks());
     let others = (0..4).filter(|&other| other != leader);
     let cut = links.cut(others.flat_map(|other| [(leader, other), (other, leader)]));
     let address = mesh.nodes()[leader].addresses.client.to_string();
     in_parallel(requests, |request| ask(&address, request, Duration::from_millis(100)).is_ok());
+    let deposed = Deposed { seat: leader, applied: applied(mesh, leader).unwrap() };
     mesh.nodes()[leader].kill();
     disks[leader] = Snapshot::of_dir(&mesh.disk(leader)).unwrap();
-    (disks, cut)
+    (disks, cut, deposed)
 }
 
 /// A closed cell in which only the spare's log went on after the leader was deposed.
-fn with_a_later_spare(requests: impl FnOnce(&Local) -> Vec<AdminRequest>) -> Local {
+fn with_a_later_spare(requests: impl FnOnce(&Local) -> Vec<AdminRequest>) -> (Local, Deposed) {
     let links = Arc::new(Switchboard::new(|_, _| Duration::ZERO));
     let mesh = Local::start(|options| {
         let links = links.clone();
@@ -43,24 +67,18 @@ fn with_a_later_spare(requests: impl FnOnce(&Local) -> Vec<AdminRequest>) -> Loc
     mesh.status_when("the spare has joined", |status| status["nodes"][3]["state"] == "spare");
     let boot = || mesh.kv("a", &mesh.scratch("a")).booted();
     let mut owner = boot();
-    let (old, cut) = depose_leader(&mesh, &links, &requests(&mesh));
+    let (old, cut, deposed) = depose_leader(&mesh, &links, &requests(&mesh));
     owner.put("key", "acked");
     drop(owner);
     // A boot puts its volume's writes in the log, which is all that a spare is sent.
     drop(boot());
-    let applied = |seat: usize| {
-        let address = mesh.nodes()[seat].addresses.client.to_string();
-        match ask(&address, &AdminRequest::Status, TIMEOUT) {
-            Ok(AdminReply::Status(status)) => Some(status.applied),
-            _ => None,
-        }
-    };
+    let applied = |seat| applied(&mesh, seat);
     let booted = (0..3).filter_map(applied).max().unwrap();
     eventually("the spare has the boot", || applied(3).filter(|&index| index >= booted));
     mesh.cut_power();
     drop(cut);
     mesh.restore_disks(&old, 0..3);
-    mesh
+    (mesh, deposed)
 }
 
 #[track_caller]
@@ -70,7 +88,8 @@ fn assert_has_the_write(mesh: &Local) {
 
 #[test]
 fn a_spares_log_of_a_later_term_is_chosen_over_the_long_tail_of_a_deposed_leader() {
-    let mesh = with_a_later_spare(|_| vec![AdminRequest::Review { nonce: Hash::random() }; 60]);
+    let (mesh, _) =
+        with_a_later_spare(|_| vec![AdminRequest::Review { nonce: Hash::random() }; 60]);
     let plan = mesh.plan().ok().json();
     let logs = plan["logs"].as_array().unwrap().iter();
     let mut chosen = logs.filter(|log| log["member"] == plan["plan"]["chosen"]["member"]);
@@ -81,13 +100,20 @@ fn a_spares_log_of_a_later_term_is_chosen_over_the_long_tail_of_a_deposed_leader
 
 #[test]
 fn the_signers_may_drop_a_revocation_that_only_its_own_machine_shows_to_be_void() {
-    let mesh = with_a_later_spare(|mesh| {
+    let revocation = |mesh: &Local| {
         let sequence = mesh.status()["cells"][0]["view"]["next_order"].clone();
         let sign = "order revoke-machine main-3 --cell main --yes --out order.json --sequence";
         mesh.operator(&format!("{sign} {sequence}")).ok();
         vec![AdminRequest::Order(Box::new(Document::load(&mesh.scratch("order.json")).unwrap()))]
-    });
-    mesh.plan().fails(1, "--revocation-withdrawn 3");
+    };
+    let set_up = |_| {
+        let (mesh, deposed) = with_a_later_spare(revocation);
+        let plan = mesh.plan();
+        let is_in_no_log = plan.code == Some(0) && deposed.has_logged_nothing_more(&plan.json());
+        (!is_in_no_log).then_some((mesh, plan))
+    };
+    let (mesh, plan) = (0..5).find_map(set_up).expect("the deposed leader logs the revocation");
+    plan.fails(1, "--revocation-withdrawn 3");
     mesh.operator("recover plan --revocation-withdrawn 3").ok();
     assert!(mesh.sign_plan(1).ok().stderr.contains("WARNING: a log REVOKES"));
     mesh.sign_and_apply();
