@@ -38,6 +38,12 @@ def test_a_child_of_fork_gets_an_error(launch: Launch, call: str) -> None:
     assert python(f"in_child(lambda: {call}), v.get('key')") == (7, b"kept")
 
 
+def test_a_child_of_fork_runs_no_body(launch: Launch) -> None:
+    """SQLite's mutexes may be held there by threads that the child lacks."""
+    python = launch().run(*SHARED, *IN_CHILD)
+    assert python("in_child(lambda: withhold(lambda: os._exit(3)))") == 7
+
+
 @pytest.mark.parametrize("call", TRANSACTIONS)
 def test_a_childs_transaction_is_refused_even_while_its_parent_is_in_one(
     launch: Launch, call: str

@@ -8,7 +8,7 @@ Found by: a tester of the last fix of [J92](J92-a-body-commits-on-a-swallowed-ou
 
 **Cause.** `tg_destroy` did not ask for the body's refusal.
 
-**Fix.** It does. As after its other failures, the handle is used up.
+**Fix.** It does. As after its other failures, the handle is used up, and [the volume is closed](L05-three-gaps-beside-the-safe-default-in-c.md).
 
 **Test.** `test_nor_does_it_destroy_the_volume`, in `bindings/tests/sqlite/test_greenlets.py`, fails without the fix.
 

@@ -1,8 +1,10 @@
 /* A withheld body switches to another coroutine, which commits.
  * With "inside", the coroutines' stacks are parts of the thread's own.
  * With "false", the program declares that it has no coroutines, and with "stop" it takes that back.
- * With "late", a body has run before that declaration.
+ * With "late", a body has run before that declaration, and with "batch", a batch.
+ * With "moved", another thread resumes the body.
  * With "overlap", two bodies first wait in turn, and the commit comes after both have returned. */
+#include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <tallyguard_sqlite.h>
@@ -20,6 +22,8 @@ static void body(void *unused) {
     (void)unused;
     swapcontext(running, &hub);
 }
+
+static void *resume_elsewhere(void *result) { return resume(0), result; }
 
 static void nothing(void *unused) { (void)unused; }
 
@@ -46,11 +50,16 @@ int main(void) {
     setlinebuf(stdout);
     if (!fgets(line, sizeof line, stdin)) return 0;
     if (strstr(line, "late") && tg_sqlite_withhold(nothing, NULL, NULL)) return 1;
+    if (strstr(line, "batch")) tg_sqlite_start_batch(&(uint64_t){0});
     if (strstr(line, "false")) puts(tg_sqlite_declare_no_coroutines() ? "declared" : "too late");
     if (strstr(line, "stop")) tg_sqlite_stop_withholding();
     stacks = strstr(line, "inside") ? inside : malloc(sizeof inside);
     start(0);
     if (strstr(line, "overlap")) start(1), resume(0), resume(1);
+    if (strstr(line, "moved")) {
+        pthread_t other;
+        if (pthread_create(&other, NULL, resume_elsewhere, NULL) || pthread_join(other, NULL)) return 1;
+    }
     puts("waiting");
     getchar();
     int result = sqlite3_exec(db, "INSERT INTO t VALUES (1)", NULL, NULL, NULL);

@@ -19,6 +19,12 @@ from harness import Mesh, build_c
         ("inside false stop", ["declared"]),
         ("inside false stop overlap", ["declared", "confirmed", "confirmed"]),
         ("inside false overlap", ["declared", "bad_request", "confirmed"]),
+        ("inside false batch", ["too late"]),
+        pytest.param(
+            "heap moved",
+            ["confirmed"],
+            marks=pytest.mark.xfail(raises=AssertionError, reason="a body belongs to its thread"),
+        ),
     ],
     ids=[
         "heap",
@@ -31,6 +37,8 @@ from harness import Mesh, build_c
         "stopped",
         "stopped_overlap",
         "declared_overlap",
+        "declared_after_a_batch",
+        "known_issue_moved",
     ],
 )
 def test_another_coroutines_commit_waits_for_the_mesh(

@@ -201,7 +201,8 @@ def test_nor_does_it_destroy_the_volume(mesh: Mesh, launch: Launch, python: Pyth
         assert python.guest.receive() == ""
     mesh.wait_until_healthy()
     python.guest.send("")
-    python.failure()
+    assert python.failure()["code"] == "unavailable"
+    assert "closed" in python.failure(PAY)["message"]
     assert launch()("Volume.open().get(b'kept')") == b"1"
 
 
@@ -247,6 +248,35 @@ def test_known_issue_a_loop_that_lets_no_greenlet_run_outlives_an_outage(
     if outcomes == {"unavailable"}:
         raise Starved
     assert None in outcomes
+
+
+@pytest.mark.xfail(strict=True, raises=Starved, reason="a repeat looks like a careless next step")
+def test_known_issue_a_body_that_repeats_its_statement_outlives_an_outage(
+    mesh: Mesh, python: Python
+) -> None:
+    """An undeclared C program works in the same way."""
+    python.run(
+        PAUSE,
+        "stuck = []",
+        "def patient():",
+        "    pause()",
+        "    for attempt in range(20):",
+        "        try: return db.execute('SELECT * FROM t').fetchall()",
+        "        except sqlite3.OperationalError as error:",
+        "            if attempt == 0: pause()",
+        "            elif cause(error).code != 'unavailable': raise",
+        "    stuck.append(attempt)",
+    )
+    python.start("withhold(patient)")
+    assert python.guest.receive() == ""
+    with mesh.frozen():
+        python.guest.send("")
+        assert python.guest.receive() == ""
+    mesh.wait_until_healthy()
+    python.guest.send("")
+    python.failure()
+    if python("stuck"):
+        raise Starved
 
 
 class Unacked(Exception):

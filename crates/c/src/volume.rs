@@ -212,7 +212,8 @@ pub unsafe extern "C" fn tg_destroy(volume: *mut tg_volume, error: *mut tg_error
     unsafe {
         report(error, || {
             let handle = handles::take(volume)?;
-            check_refusal()?;
+            // Nothing could end the instance afterwards. The refusal says more than a failed close.
+            check_refusal().inspect_err(|_| _ = handle.volume.clone().close())?;
             Ok(handle.volume.clone().destroy()?)
         })
     }

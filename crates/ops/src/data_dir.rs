@@ -231,6 +231,41 @@ mod tests {
         }
     }
 
+    /// The directories `old` and `new`, as a node at `data` is given them. It has written in the first.
+    fn two_disks(scratch: &Path) -> (PathBuf, [Dir; 2], [GivenDir; 2]) {
+        let (data, dirs) =
+            (scratch.join("data"), ["old", "new"].map(|it| open(&scratch.join(it)).unwrap()));
+        symlink("new", &data).unwrap();
+        dirs[0].create("1.checkpoint").unwrap();
+        let given = dirs.each_ref().map(|dir| GivenDir::new(&data, dir).unwrap());
+        assert!(given[0].leave_for(&given[1], true).unwrap());
+        (data, dirs, given)
+    }
+
+    #[test]
+    fn a_start_beside_a_running_node_leaves_its_move_on_record() {
+        let scratch = tempfile::tempdir().unwrap();
+        let (data, [old, new], _) = two_disks(scratch.path());
+        let running = new.lock().unwrap();
+        check_is_not_left(&data, &new).unwrap();
+        new.create("2.checkpoint").unwrap();
+        drop(running);
+        assert!(check_is_not_left(&data, &old).is_err(), "the old log passes for the seat's own");
+    }
+
+    #[test]
+    fn after_a_move_and_back_the_old_log_is_taken_once_the_other_disk_shows_none() {
+        let scratch = tempfile::tempdir().unwrap();
+        let (data, [old, new], [_, given]) = two_disks(scratch.path());
+        assert!(given.leave_for(&GivenDir::new(&data, &old).unwrap(), true).unwrap());
+        old.create("2.checkpoint").unwrap();
+
+        let refusal = check_is_not_left(&data, &old).unwrap_err().to_string();
+        assert!(refusal.contains("Mount or link that disk"), "{refusal}");
+        check_is_not_left(&data, &new).ok();
+        check_is_not_left(&data, &old).unwrap();
+    }
+
     #[test]
     fn every_link_on_the_way_to_the_directory_is_found() {
         let scratch = tempfile::tempdir().unwrap();

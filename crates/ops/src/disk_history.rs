@@ -4,6 +4,7 @@
 //! of date. The node cannot delete that log if the old disk is read-only or gone.
 
 use crate::document::{Document, parent};
+use crate::file_lock::FileLock;
 use crate::invalid;
 use anyhow::{Context, Result};
 use rustix::fs::{XattrFlags, fgetxattr, fsetxattr};
@@ -210,27 +211,37 @@ fn name_for(data_dir: &Path) -> String {
 /// Refuses to offer the logs of a directory if the seat's node may have written in a later one.
 pub(crate) fn check_is_not_left(data_dir: &Path, dir: &Dir) -> Result<()> {
     let path = parent(data_dir).join(name_for(data_dir));
+    // A node that still has the directory may yet write there, so the record must then stay as it is.
+    let lock = File::open(dir.path()).ok().filter(|it| it.try_lock().is_ok()).map(FileLock);
     let Some(old) = DiskHistory::load_if_there(&path)? else { return Ok(()) };
     let id = LastingId::of(dir)?;
     let mut history = old.clone();
     while let Some(at) = history.handed.iter().rposition(|it| it.id == id) {
+        // The node came back here. Its earlier log is the true one, unless it wrote elsewhere.
+        let is_back = history.current == Some(id);
         if history.handed[at].is_written(dir)? {
             history.settle_on(id, history.handed.len() - at - 1);
-        } else if history.handed[at].has_new_checkpoint(dir)? {
+        } else if history.handed[at].has_new_checkpoint(dir)?
+            && !(is_back && history.handed.len() == 1)
+        {
             // It may be torn, or hold acked writes. So the record stays, to refuse earlier logs.
-            if at + 1 == history.handed.len() {
+            if at + 1 == history.handed.len()
+                && !(is_back && history.handed[at].has_stale_log(dir)?)
+            {
                 return history.handed[at].check_has_no_stale_log(data_dir, dir);
             }
-            // Only the later directories show whether this log is the last.
+            // Only the other directories show whether this log is the last.
             break;
         } else {
             let is_stale = history.handed.remove(at).has_stale_log(dir)?;
             history.left.retain(|&it| it != id);
-            history.left.splice(..0, (is_stale && history.current != Some(id)).then_some(id));
+            history.left.splice(..0, (is_stale && !is_back).then_some(id));
         }
     }
     // The verdict is the same without the save, and an unsettled record only refuses more.
-    if let Err(why) = history.save_over(&old, &path) {
+    if lock.is_some()
+        && let Err(why) = history.save_over(&old, &path)
+    {
         tracing::warn!("{why:#}, so this seat's earlier directory stays refused");
     }
     let is_an_old_clone = history.current == Some(id)
@@ -247,8 +258,9 @@ pub(crate) fn check_is_not_left(data_dir: &Path, dir: &Dir) -> Result<()> {
         Err(invalid!(
             "the node was being given another directory than the one now at {data_dir:?}, and may \
              have written there. Mount or link that disk, and start it so. If it has no later log, \
-             this one will then be taken. If it is lost, put an empty directory here, or delete {path:?} \
-             if you know that the node never wrote there"
+             this one will then be taken, or if each disk has its own record, once you delete {path:?}. \
+             If it is lost, put an empty directory here, or delete that file if you know that the \
+             node never wrote there"
         ))
     } else {
         Ok(())
