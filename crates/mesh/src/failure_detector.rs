@@ -53,7 +53,7 @@ impl Heartbeat {
 pub(crate) struct HealthReport {
     /// Equal at two nodes that have applied the same sets of voters.
     configuration: u64,
-    /// The change of voters that made it a voter is complete.
+    /// The change of voters that made it a voter has settled.
     is_established: bool,
     /// The sender's latest roll call.
     asks: u64,
@@ -196,7 +196,7 @@ impl FailureDetector {
         self.own = Heartbeat { report: self.own.report, level: self.level, ..own };
         self.own.report.configuration = configuration(membership);
         self.own.report.is_established |=
-            membership.voters.contains(&self.me) && self.voter_change_is_complete(membership);
+            membership.voters.contains(&self.me) && self.voter_change_is_settled(membership);
         if now >= self.bar.2 {
             self.bar = (self.bar.1, own.applied, now + BEHIND);
         }
@@ -283,21 +283,31 @@ impl FailureDetector {
     }
 
     fn has_settled(&self, voter: MemberId, membership: &Membership) -> bool {
-        self.heartbeat(voter).is_some_and(|it| it.settled >= membership.changed)
+        self.heartbeat(voter)
+            .is_some_and(|it| it.membership_proof.is_some() && it.settled >= membership.changed)
     }
 
-    /// Whether no change of voters is open and the last one's end is on the disk of every working
-    /// voter, and so of a majority. One that has long lacked it does not work, whatever it says.
-    pub fn voter_change_is_complete(&self, membership: &Membership) -> bool {
-        let syncs = |&voter: &MemberId| self.heartbeat(voter).is_some_and(|it| it.syncing);
-        let syncing = || membership.voters.iter().copied().filter(syncs);
-        let has_settled = |&voter: &MemberId| self.has_settled(voter, membership);
-        let is_overdue = |voter: &MemberId| {
-            self.unsettled_since.get(voter).is_some_and(|&since| self.now - since >= UNSETTLED)
+    fn syncs(&self, voter: MemberId) -> bool {
+        self.heartbeat(voter).is_some_and(|it| it.syncing)
+    }
+
+    /// Whether no change of voters is open, and the last one's end has reached the disk of a majority
+    /// and of every working voter. One that has long lacked it does not work, whatever it says.
+    pub fn voter_change_is_settled(&self, membership: &Membership) -> bool {
+        let has_settled = |voter| self.has_settled(voter, membership);
+        let is_overdue = |voter| {
+            self.unsettled_since.get(&voter).is_some_and(|&since| self.now - since >= UNSETTLED)
         };
+        let is_awaited = |voter| self.syncs(voter) && !has_settled(voter) && !is_overdue(voter);
         !membership.is_swapping()
-            && 2 * syncing().filter(has_settled).count() > membership.voters.len()
-            && syncing().all(|voter| has_settled(&voter) || is_overdue(&voter))
+            && membership.has_majority(has_settled)
+            && !membership.voters.iter().copied().any(is_awaited)
+    }
+
+    /// Whether it has settled on a majority of disks that still work. Only then may old logs go.
+    pub fn voter_change_is_complete(&self, membership: &Membership) -> bool {
+        self.voter_change_is_settled(membership)
+            && membership.has_majority(|it| self.syncs(it) && self.has_settled(it, membership))
     }
 
     pub fn cell_is_healthy(&self, membership: &Membership) -> bool {

@@ -14,7 +14,7 @@ use tallyguard_protocol::planted::Bug;
 
 /// A linked voter that is unhealthy for this long gives way to a newcomer on its machine.
 const NEWCOMER_AFTER: Duration = Duration::from_millis(500);
-/// A linked learner gets this long to catch up, and longer for each volume that it must fetch and
+/// A learner gets this long to link and catch up, and longer for each volume that it must fetch and
 /// write to its disk. That allows for 4 MB a second.
 const LEARNER_TIMEOUT: Duration = Duration::from_secs(10);
 const TIMEOUT_PER_VOLUME: Duration = Duration::from_micros(30);
@@ -121,7 +121,10 @@ impl Newcomers<'_> {
         } else {
             LEARNER_TIMEOUT + TIMEOUT_PER_VOLUME * self.state.volumes() as u32
         };
-        !self.failure_detector.is_linked(member)
+        // One link gets a node admitted, so its others may be still to come.
+        let is_gone = !self.failure_detector.is_linked(member)
+            && (is_in_the_way || self.failure_detector.member_for(member) >= LEARNER_TIMEOUT);
+        is_gone
             || self.failure_detector.unhealthy_for(member) >= timeout
             || self.state.membership.voter_of(learner.seat).is_some_and(|voter| {
                 self.failure_detector.is_healthy(voter.peer.member) && !self.may_be_displaced(voter)

@@ -7,8 +7,8 @@ use tallyguard_protocol::cell::{Seat, VOTER_COUNTS};
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::status::{CellView, Condition, SeatState, SeatView};
 
-/// What a live member is to its seat. A new voter is still joining until its change of voters is
-/// complete, since the cell may need the old voters' majority until then. So an old one is no spare yet.
+/// What a live member is to its seat. A new voter is still joining until its change of voters has
+/// settled, since the cell may need the old voters' majority until then. So an old one is no spare yet.
 pub(crate) fn role(
     member: MemberId,
     membership: &Membership,

@@ -77,3 +77,20 @@ fn the_joiner_then_the_leader_dies_throughout_a_swap() {
     });
     assert!(mesh.nodes().iter().all(|node| node.crashes() == 0));
 }
+
+/// On a busy machine, a node can be admitted on its first link before it has made the others.
+#[test]
+fn a_joiner_whose_other_links_come_late_takes_its_seat_in_one_launch() {
+    let scene = Scene::new();
+    let (mesh, leader) = (&scene.mesh, scene.mesh.leader().unwrap());
+    let (joiner, late) = ((leader + 1) % 5, [0, 2, 3].map(|step| (leader + step) % 5));
+    scene.under_load(|| {
+        mesh.kill(joiner);
+        let ways = late.into_iter().flat_map(|voter| [(joiner, voter), (voter, joiner)]);
+        let cut = mesh.switchboard().unwrap().cut(ways);
+        mesh.restart(joiner, NodeDisk::Kept).unwrap();
+        std::thread::sleep(VIGIL);
+        drop(cut);
+        assert_eq!(mesh.wait_healthy(TIMEOUT).unwrap().failures_tolerated, 2);
+    });
+}
