@@ -553,6 +553,33 @@ def test_what_is_open_during_a_silent_rollback_fails_with_its_cause(
     assert (failure["code"], failure["rolled_back"]) == ("too_large", True)
 
 
+@pytest.mark.parametrize("begin", ["BEGIN", "SAVEPOINT s"])
+@pytest.mark.parametrize(
+    ("opening", "use"),
+    [
+        ("db.execute('SELECT image FROM scans')", "it.fetchall()"),
+        ("db.blobopen('scans', 'image', 1, readonly=True)", "with it: it.read()"),
+    ],
+    ids=["query", "blob"],
+)
+def test_what_was_open_during_a_refused_write_ends_no_later_transaction_unseen(
+    launch: Launch, begin: str, opening: str, use: str
+) -> None:
+    python = launch().run(
+        *CONNECT,
+        "db.execute('CREATE TABLE scans (image)')",
+        "db.executemany('INSERT INTO scans VALUES (?)', [[b'x' * 9000]] * 4)",
+        "for key in range(255): v.put(bytes([key]), bytes(1 << 20))",
+        f"it = {opening}",
+    )
+    refused = python.failure("db.execute('INSERT INTO scans VALUES (randomblob(1500000))')")
+    assert refused["code"] == "too_large"
+    python.run(f"db.execute({begin!r})").failure(use)
+    assert python.failure("db.execute('INSERT INTO t VALUES (1)')")["rolled_back"]
+    python.run("db.rollback()", "with db: db.execute('BEGIN').execute('INSERT INTO t VALUES (2)')")
+    assert python(STORED) == [2]
+
+
 @pytest.mark.xfail(strict=True, raises=NoCause, reason="SQLite repeats its failed commit's error")
 def test_known_issue_a_query_outlives_an_outage_of_a_write_that_changes_nothing(
     mesh: Mesh, launch: Launch
