@@ -152,6 +152,44 @@ def test_what_a_handler_raises_on_the_way_into_a_body_comes_out_as_itself(
     assert python("{at_each_step(step) for step in range(40)}") == {"TimeoutError", "done"}
 
 
+@pytest.mark.parametrize(
+    "call",
+    [
+        "transact(db, lambda db: db.execute('SELECT 1').fetchall())",
+        "db.execute('SELECT 1').fetchall()",
+        "db.rollback()",
+        "v.transact(id)",
+        "v.close()",
+    ],
+)
+def test_a_signals_exception_leaves_no_lock_held(launch: Launch, call: str) -> None:
+    """Each version of Python looks for signals at other places. Only `close` shows it on 3.11."""
+    python = launch().run(
+        *SHARED,
+        "import _signal, _thread, gc, itertools",
+        "def handler(*_):",
+        "    global left",
+        "    left -= 1",
+        "    if left == 0: raise TimeoutError",
+        # No call follows this, so the handler runs again at the next place in its caller.
+        "    if left > 0: _ = [*map(_thread.interrupt_main, [signal.SIGUSR1])]",
+        "_signal.signal.__wrapped__(signal.SIGUSR1, handler)",
+        "def is_interrupted(place):",
+        "    global left",
+        "    left = place",
+        f"    try: _thread.interrupt_main(signal.SIGUSR1); {call}",
+        "    except Exception: assert left == 0",
+        "    finally: is_reached, left = left == 0, 0",
+        "    return is_reached",
+        "def locks(): return [it for it in gc.get_objects() if type(it) in kinds]",
+        "kinds = _thread.RLock, *_thread.RLock.__subclasses__()",
+        f"{call}; known, leaks = locks(), []",
+        "for place in itertools.takewhile(is_interrupted, itertools.count(1)):",
+        "    if any(lock._is_owned() for lock in known): leaks.append(place)",
+    )
+    assert python("v._closing in known, place > 5, leaks[:1]") == (True, True, [])
+
+
 @pytest.mark.parametrize("call", TRANSACTIONS)
 def test_an_exit_keeps_its_code_though_a_daemon_thread_is_in_a_body(
     launch: Launch, call: str

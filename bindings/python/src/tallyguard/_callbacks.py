@@ -9,6 +9,7 @@ from typing import Any
 from weakref import WeakSet
 
 from ._library import raw_function
+from ._lock import ReentrantLock
 
 _note_exit = raw_function("tg_note_exit")
 
@@ -71,14 +72,14 @@ class _Gates:
 
     def reset(self) -> None:
         self._own = threading.local()
-        self._all: WeakSet[threading.RLock] = WeakSet()
-        self._joining = threading.RLock()
+        self._all: WeakSet[ReentrantLock] = WeakSet()
+        self._joining = ReentrantLock()
 
-    def own(self) -> "threading.RLock":
-        gate: threading.RLock | None = getattr(self._own, "gate", None)
+    def own(self) -> ReentrantLock:
+        gate: ReentrantLock | None = getattr(self._own, "gate", None)
         if gate is None:
             with self._joining:
-                self._all.add(gate := threading.RLock())
+                self._all.add(gate := ReentrantLock())
                 self._own.gate = gate
         return gate
 

@@ -2,7 +2,6 @@
 
 import ctypes
 import os
-import threading
 import weakref
 from collections.abc import Callable
 from ctypes import POINTER, c_int, c_size_t, c_uint64, c_void_p, py_object
@@ -11,6 +10,7 @@ from ._batch import Step
 from ._callbacks import Outcome, gates
 from ._errors import Conflict, Error
 from ._library import DATA, ERROR, HANDLE, Bytes, RawError, function, raw_function, releaser
+from ._lock import ReentrantLock
 from ._scan import Pairs, Range
 from ._transaction import Body, Transaction, as_body
 
@@ -47,7 +47,7 @@ _start_scan = raw_function("tg_start_scan", HANDLE, *DATA, py_object, ERROR)
 _start_usage = raw_function("tg_start_get_usage", HANDLE, py_object, ERROR)
 _start_page = raw_function("tg_start_scan_page", HANDLE, POINTER(Range), c_size_t, py_object, ERROR)
 
-_turn = threading.RLock()
+_turn = ReentrantLock()
 """The library has a write wait for a running body, which needs the GIL. So a write that keeps the
 GIL waits here first. A write from inside a body passes, and the library refuses it."""
 
@@ -56,7 +56,7 @@ def _forget_turn() -> None:
     """A child of `fork` must reach the library, which refuses it. So must a finalizer, if the exit
     has given up on a body."""
     global _turn
-    _turn = threading.RLock()
+    _turn = ReentrantLock()
 
 
 os.register_at_fork(after_in_child=_forget_turn)

@@ -10,9 +10,10 @@ from contextlib import suppress
 from functools import partial
 from itertools import repeat
 from operator import call, itemgetter
-from threading import RLock, get_ident
+from threading import get_ident
 from typing import Any, NamedTuple
 
+from ._lock import ReentrantLock
 from ._sql_causes import code_of, keep_cause
 
 Step = Callable[[], Any]
@@ -84,7 +85,7 @@ _STOPPED = Owner((_ for _ in ()), admits_calls=False)
 
 class Ownership:
     def __init__(self) -> None:
-        self.turn = RLock()
+        self.turn = ReentrantLock()
         """Keeps other threads out of a transaction that the program has not asked for."""
         self.owner: Owner | None = None
         self.writing: Any = None

@@ -9,10 +9,11 @@ from __future__ import annotations
 import os
 from collections.abc import Callable
 from copy import copy
-from threading import Lock, RLock, get_ident
+from threading import Lock, get_ident
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 from ._errors import Error
+from ._lock import ReentrantLock
 from ._sql_causes import as_one_call, cause
 from ._sqlite import closure_runner, withhold
 from ._transaction import refuse_coroutine
@@ -61,7 +62,7 @@ class _Call(Generic[T]):
             self.failure = None
 
 
-_locks: dict[int, RLock] = {}
+_locks: dict[int, ReentrantLock] = {}
 """One for each connection's queue, since a signal's handler may wait for its turn on another
 connection while one is held. They go by address, and so keep no connection alive."""
 _queues: dict[sqlite3.Connection, list[_Call[Any]]] = {}
@@ -78,15 +79,15 @@ def _forget_calls() -> None:
 os.register_at_fork(after_in_child=_forget_calls)
 
 
-def _lock_of(connection: sqlite3.Connection) -> RLock:
-    return _locks.setdefault(id(connection), RLock())
+def _lock_of(connection: sqlite3.Connection) -> ReentrantLock:
+    return _locks.setdefault(id(connection), ReentrantLock())
 
 
 def _leave(connection: sqlite3.Connection, call: _Call[Any]) -> None:
     """Takes `call` out of the queue. If it was first, the next one has its turn."""
     with _lock_of(connection):
         queue = _queues.get(connection, [])
-        rest = [other for other in queue if other is not call]
+        rest = list(filter(lambda other: other is not call, queue))
         if not rest:
             _queues.pop(connection, None)
             return

@@ -243,7 +243,9 @@ class Volume:
             raise details.exception()
 
     def _in_turn_to_close(self, step: Callable[[], Result]) -> Result:
-        if not self._closing.acquire(blocking=not gates.is_in_body()):
+        # A signal's handler would run after a plain call, and leave the lock held.
+        (is_held,) = map(self._closing.acquire, [not gates.is_in_body()])
+        if not is_held:
             raise Error("another thread is closing the volume, and waits for this body")
         try:
             return step()

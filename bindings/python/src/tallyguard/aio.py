@@ -21,6 +21,7 @@ from ._batch import Batch, steps_of
 from ._callbacks import Outcome
 from ._errors import Error
 from ._library import Data, sized
+from ._lock import ReentrantLock
 from ._queue import Completion, Queue
 from ._scan import PAGE_KEYS, Page, page_arguments
 from ._transaction import Transaction
@@ -132,7 +133,7 @@ class _Shared:
         self.by_loop: WeakValueDictionary[int, _Calls] = WeakValueDictionary()
         """By the loop's `id`, since it must keep no loop alive."""
         self.is_closing = False
-        self._lock = threading.Lock()
+        self._lock = ReentrantLock()
         self._watcher: threading.Thread | None = None
         self._waiters: set[Future[Error]] = set()
 
