@@ -47,6 +47,18 @@ def test_a_bodys_close_does_not_wait_for_one_that_waits_for_the_body(launch: Lau
     assert python("worker.start(); worker.join(30)", "said") == ["bad_request"]
 
 
+@pytest.mark.parametrize("inside", ["close", "destroy"])
+@pytest.mark.parametrize("outside", ["close", "destroy"])
+def test_a_close_that_is_refused_in_a_body_changes_nothing(
+    launch: Launch, inside: str, outside: str
+) -> None:
+    python = launch().run(OPEN, "db = v.connect('db', isolation_level=None)")
+    refusal = python.failure(f"v.transact(lambda _: v.{inside}())")
+    assert (refusal["code"], refusal["fatal"]) == ("bad_request", False)
+    python.run("v.put('key', '')", f"v.{outside}()", "v.close()")
+    assert python.failure("db.execute('CREATE TABLE t (v)')")["fatal"]
+
+
 @pytest.mark.parametrize("call", ["v.put('key', '')", "v.transact(id)", "v.close()"])
 def test_a_finalizer_does_not_wait_for_a_body_that_the_exit_gave_up_on(
     launch: Launch, call: str

@@ -3,6 +3,7 @@
 //! Python does so with `pthread_exit`, which unwinds, and would abort the process at the library's
 //! guard against panics. Such a thread stops at the edge of the library, and the exit goes on.
 
+use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 use tallyguard_sdk::Error;
@@ -11,6 +12,8 @@ static IS_EXITING: AtomicBool = AtomicBool::new(false);
 static RUNNING_BODIES: AtomicUsize = AtomicUsize::new(0);
 /// A body that the exit has given up on keeps the turn to write for ever.
 static HAS_STUCK_BODY: AtomicBool = AtomicBool::new(false);
+
+thread_local!(static IS_IN_BODY: Cell<bool> = const { Cell::new(false) });
 
 /// For a runtime that ends threads with pthread_exit as the process exits, such as Python. From now
 /// on a thread that unwinds out of a body or a tg_finder sleeps for ever. Until then, that aborts.
@@ -28,9 +31,15 @@ pub(crate) fn check_no_stuck_body() -> Result<(), Error> {
 /// Like [`call_program`], for a transaction's body.
 pub(crate) fn call_body<T>(body: impl FnOnce() -> T) -> T {
     RUNNING_BODIES.fetch_add(1, Ordering::SeqCst);
+    IS_IN_BODY.set(true);
     let result = call_program(body);
+    IS_IN_BODY.set(false);
     RUNNING_BODIES.fetch_sub(1, Ordering::SeqCst);
     result
+}
+
+pub(crate) fn is_in_body() -> bool {
+    IS_IN_BODY.get()
 }
 
 /// Nothing unwinds out of this. `callback` must call a function that is declared to unwind.

@@ -3,10 +3,12 @@
 use crate::error::{report, tg_code, tg_error};
 use crate::handles::{self, Object};
 use crate::launch::take_enclave;
-use crate::memory::{bytes, give, place, tg_bytes};
+use crate::memory::{bad_argument, bytes, give, place, tg_bytes};
+use crate::unwinding::is_in_body;
 use std::ffi::c_void;
 use std::ptr::null_mut;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
+use tallyguard_sdk::Error;
 use tallyguard_sdk::blocking::Volume;
 use tallyguard_sdk::limits::MAX_LIVE;
 use tallyguard_vfs::{Vfs, check_refusal};
@@ -197,21 +199,29 @@ pub unsafe extern "C" fn tg_wait_ended(volume: *mut tg_volume, error: *mut tg_er
     unsafe { report(error, || Err(handles::get(volume)?.volume.ended().into())) }
 }
 
+/// A body cannot end the instance, and without the handle nothing could afterwards.
+fn use_up(volume: *mut tg_volume) -> Result<Arc<tg_volume>, Error> {
+    if is_in_body() {
+        return Err(bad_argument("a transaction's body cannot close or destroy its volume"));
+    }
+    handles::take(volume)
+}
+
 /// Waits for the calls in flight, then erases the keys and the state. Nothing acked depends on it.
-/// The handle is used up, even if this fails.
+/// The handle is used up, even if this fails. Inside a tg_body it is refused, and changes nothing.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn tg_close(volume: *mut tg_volume, error: *mut tg_error) -> tg_code {
-    unsafe { report(error, || Ok(handles::take(volume)?.volume.clone().close()?)) }
+    unsafe { report(error, || Ok(use_up(volume)?.volume.clone().close()?)) }
 }
 
 /// Retires the volume for ever, and removes its files. No copy of them will boot again.
-/// The handle is used up, even if this fails.
+/// The handle is used up, even if this fails. Inside a tg_body it is refused, and changes nothing.
 #[must_use]
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn tg_destroy(volume: *mut tg_volume, error: *mut tg_error) -> tg_code {
     unsafe {
         report(error, || {
-            let handle = handles::take(volume)?;
+            let handle = use_up(volume)?;
             // Nothing could end the instance afterwards. The refusal says more than a failed close.
             check_refusal().inspect_err(|_| _ = handle.volume.clone().close())?;
             Ok(handle.volume.clone().destroy()?)

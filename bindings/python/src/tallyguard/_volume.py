@@ -79,7 +79,7 @@ class Volume:
         self._handle = handle
         self._closing = threading.RLock()
         self._ends: list[tuple[int, RawError]] = []
-        """How each close or destroy ended. The first has used the handle up."""
+        """How each close or destroy ended. The first that was not refused used the handle up."""
         self._idle_queues: list[Queue] = []
 
     @classmethod
@@ -228,10 +228,10 @@ class Volume:
         """Waits for the calls in flight, then erases the library's keys and state.
 
         If it fails, the volume is closed all the same, and closing it again raises the same error.
+        Inside `Volume.transact` it is refused, and changes nothing.
         """
-        is_repeated = self._in_turn_to_close(self._close_once)
-        code, details = self._ends[0]
-        if code:
+        details, is_repeated = self._in_turn_to_close(self._close_once)
+        if details.code:
             error = details.exception()
             error.fatal |= is_repeated
             raise error
@@ -252,12 +252,12 @@ class Volume:
         finally:
             self._closing.release()
 
-    def _close_once(self) -> bool:
-        """Gives whether the volume was closed already."""
-        is_repeated = bool(self._ends)
-        if not is_repeated:
-            self._use_up(_close)
-        return is_repeated
+    def _close_once(self) -> tuple[RawError, bool]:
+        """Gives how the close ended, and whether that was an earlier one."""
+        for _, details in self._ends:
+            if details.name != b"bad_request" or details.fatal:
+                return details, True
+        return self._use_up(_close), False
 
     def _use_up(self, call: Callable[..., int]) -> RawError:
         details = RawError()
