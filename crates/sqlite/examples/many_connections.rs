@@ -65,6 +65,8 @@ impl Work<'_> {
                 Err(error) => {
                     println!("{}", error.code());
                     if !matches!(&error, Error::Volume(error) if !error.is_fatal()) {
+                        // `exit` stops the buffering, and would then cut another thread's line short.
+                        let _output = std::io::stdout().lock();
                         std::process::exit(error.code().exit_code().into());
                     }
                 }
