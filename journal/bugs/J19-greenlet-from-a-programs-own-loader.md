@@ -17,7 +17,7 @@ Found by: a tester of the fix of J15. Release 0.3 loses that commit too, by J62.
 
 **Still open.** A loader goes round `importlib`: it took that private function before the package was imported, or calls the module's `PyInit` itself. It first runs while a body
 is in progress, and another greenlet then commits through a connection of another class, or by a backup, before any of those calls. No code of the package runs in between.
-The test's last case shows it, and is expected to fail.
+The test's last case shows it, and is expected to fail. Since [M10](M10-a-stolen-jobs-commit-returned-with-no-ack.md) it takes `withhold`, for a closure withholds only its own connection.
 
 **Not built.** An audit hook for `import`. It would run bytecode at every audited event of the process, and so a signal's handler where the package relies on none running.
 

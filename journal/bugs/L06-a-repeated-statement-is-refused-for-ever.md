@@ -10,6 +10,6 @@ Found by: a tester of the fix of [L01](L01-a-coroutine-in-c-lost-a-commit.md), w
 
 **Why the fixes stay.** Without L01's a commit can be lost, and without J92's a limiter can be wound back.
 
-**Not built.** Another code for the later refusals. Under gevent they also reach other greenlets, for which "try again" is true. No attempt was made, for want of time.
+**Not built.** Another code for the later refusals. Under gevent they also reach other greenlets, for which "try again" is true. A draft turned the refusal into `bad_request` after ten tries and 10 s. It was never built or run.
 
 **Test.** `test_known_issue_a_body_that_repeats_its_statement_outlives_an_outage`, in `bindings/tests/sqlite/test_greenlets.py`, is expected to fail.

@@ -12,6 +12,6 @@ expected to fail. All reviews and tests were done by models.
 | C | Crashes, hangs and lasting stops, with nobody hostile |
 | D | One host, a minority or a local user does more harm than by stopping |
 | E | Checks that miss what they should catch |
-| F to L | Whatever testers found while those were being fixed, of any kind |
+| F to M | Whatever testers found while those were being fixed, of any kind |
 
 P1 to P90 are [the promises](../checks/promises.md), and [`checks`](../checks) has each check's verdicts on them.

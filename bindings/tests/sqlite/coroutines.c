@@ -3,8 +3,10 @@
  * With "false", the program declares that it has no coroutines, and with "stop" it takes that back.
  * With "late", a body has run before that declaration, and with "batch", a batch.
  * With "moved", another thread resumes the body.
+ * With "jump", a closure on another connection is left by longjmp, and with "leap", a plain body.
  * With "overlap", two bodies first wait in turn, and the commit comes after both have returned. */
 #include <pthread.h>
+#include <setjmp.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <tallyguard_sqlite.h>
@@ -26,6 +28,21 @@ static void body(void *unused) {
 static void *resume_elsewhere(void *result) { return resume(0), result; }
 
 static void nothing(void *unused) { (void)unused; }
+
+static jmp_buf outside;
+
+static void leap(void *unused) { (void)unused, longjmp(outside, 1); }
+
+static int jump(sqlite3 *own, void *unused) { return (void)own, leap(unused), 0; }
+
+static void leave_by_longjmp(bool is_closure) {
+    static sqlite3 *own;
+    static int result;
+    if (sqlite3_open("own", &own)) exit(1);
+    if (setjmp(outside)) return;
+    exit(1 + (is_closure ? tg_sqlite_transact(own, jump, NULL, &result, NULL)
+                         : tg_sqlite_withhold(leap, NULL, NULL)));
+}
 
 static void call(void) {
     tg_error error;
@@ -54,7 +71,8 @@ int main(void) {
     if (strstr(line, "false")) puts(tg_sqlite_declare_no_coroutines() ? "declared" : "too late");
     if (strstr(line, "stop")) tg_sqlite_stop_withholding();
     stacks = strstr(line, "inside") ? inside : malloc(sizeof inside);
-    start(0);
+    if (strstr(line, "jump") || strstr(line, "leap")) leave_by_longjmp(strstr(line, "jump"));
+    else start(0);
     if (strstr(line, "overlap")) start(1), resume(0), resume(1);
     if (strstr(line, "moved")) {
         pthread_t other;

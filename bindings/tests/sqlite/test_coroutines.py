@@ -20,6 +20,12 @@ from harness import Mesh, build_c
         ("inside false stop overlap", ["declared", "confirmed", "confirmed"]),
         ("inside false overlap", ["declared", "bad_request", "confirmed"]),
         ("inside false batch", ["too late"]),
+        ("false jump", ["declared"]),
+        pytest.param(
+            "false leap",
+            ["declared"],
+            marks=pytest.mark.xfail(raises=AssertionError, reason="nothing shows a longjmp"),
+        ),
         pytest.param(
             "heap moved",
             ["confirmed"],
@@ -38,6 +44,8 @@ from harness import Mesh, build_c
         "stopped_overlap",
         "declared_overlap",
         "declared_after_a_batch",
+        "closure_left_by_longjmp",
+        "known_issue_body_left_by_longjmp",
         "known_issue_moved",
     ],
 )

@@ -82,7 +82,7 @@ static inline void tg_sqlite_run_transaction(void *transaction) {
 #undef TG_OWN
 
 /* Runs `work` as one transaction, inside tg_sqlite_withhold. After tg_sqlite_declare_no_coroutines,
- * many connections' calls share their syncs.
+ * many connections' calls share their syncs. Statements on any connection but `db` wait for the mesh.
  * If it returns TG_OK, what `work` found may be used, and `result` is SQLITE_OK if the
  * transaction was committed. Otherwise `result` is what `work` or SQLite failed with. */
 TG_MUST_USE static inline tg_code tg_sqlite_transact(sqlite3 *db, tg_sqlite_work work,

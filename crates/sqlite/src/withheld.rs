@@ -6,7 +6,8 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use tallyguard_sdk::Volume;
 use tallyguard_vfs::{
-    CLOSURE_MARK, Confirmation, FORCED_ROLLBACK, error_of_batch, start_batch, withhold,
+    CLOSURE_MARK, Confirmation, ConnectionId, FORCED_ROLLBACK, error_of_batch, start_batch,
+    withhold,
 };
 
 /// Runs `body` now as one transaction, which is committed if it returns `Ok`. If anything ends that
@@ -15,6 +16,7 @@ use tallyguard_vfs::{
 /// Either result is released only once the mesh has confirmed that this instance owns the volume,
 /// and has acked every commit that `body` made or saw. So `body` must let nothing out by another
 /// way. In return its statements wait for nothing, and many connections' calls share their syncs.
+/// Those on any other connection do wait. If the mesh fails one, this call fails too.
 ///
 /// ```
 /// # use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
@@ -79,13 +81,15 @@ impl Drop for RollBack<'_> {
 /// ```
 pub struct Pipelined {
     connection: Connection,
+    id: ConnectionId,
     volume: Volume,
 }
 
 impl Pipelined {
     /// See [`crate::open`].
     pub fn open(volume: &Volume, name: &str) -> Result<Self, Error> {
-        Ok(Self { connection: crate::open(volume, name)?, volume: volume.clone() })
+        let connection = crate::open(volume, name)?;
+        Ok(Self { connection, id: ConnectionId::last_opened(), volume: volume.clone() })
     }
 
     /// Runs `body` now. Its result, even an `Err`, is released only once the mesh has confirmed
@@ -96,14 +100,14 @@ impl Pipelined {
     /// [rolled back](Error::rolled_back), unless a later call has already sent its commit.
     /// A volume's error from `body` is [in doubt](Error::in_doubt) if `body` has committed anything.
     /// A transaction that SQLite rolls back by itself, as for `ON CONFLICT ROLLBACK`, then refuses every
-    /// statement until it is ended too.
+    /// statement until it is ended too. Other connections wait for the mesh, as in [`transact`].
     pub fn run<T, E: Into<Error>>(
         &mut self,
         body: impl FnOnce(&Connection) -> Result<T, E>,
     ) -> Withheld<T> {
         Withheld::of(|| {
             // Even a body that runs no statement can tell of the schema.
-            tallyguard_vfs::pipeline_on(&self.volume);
+            tallyguard_vfs::pipeline_on(&self.volume, self.id);
             body(&self.connection).map_err(Into::into)
         })
         .with_refusal(true)

@@ -6,7 +6,7 @@ from functools import wraps
 from typing import Any
 
 from ._sql_causes import as_one_call, cause, code_of, keep_cause
-from ._sql_intruders import look_for_greenlet
+from ._sql_intruders import look_for_coroutines
 from ._sql_ownership import EMPTY_CHANGE, statement
 
 _AFTER_ROLLBACK = sqlite3.SQLITE_FULL, sqlite3.SQLITE_ABORT_ROLLBACK
@@ -18,7 +18,7 @@ def in_turn(method: Callable[..., Any]) -> Any:
     @wraps(method)
     def call(self: Any, *arguments: Any, **options: Any) -> Any:
         db = getattr(self, "connection", self)
-        look_for_greenlet()
+        look_for_coroutines()
         with db.ownership.turn:
             try:
                 db.ownership.settle(db)

@@ -5,7 +5,8 @@ its statements for acked, and after a failure it would replace the cause. So the
 when each starts and ends. Every handler is wrapped for that, which `signal` does not show.
 
 Another greenlet is such code too, and nothing shows for certain when one runs. So a process that
-has loaded greenlet withholds nothing. Any other declares that its bodies switch no coroutines.
+has loaded greenlet withholds nothing. Nor does one that has used a database from a loop of asyncio
+which a body runs, since any task may do that. Any other declares that it switches no coroutines.
 """
 
 import ctypes
@@ -17,7 +18,7 @@ from ctypes import c_bool, c_char_p, c_int
 from functools import cache, partial, wraps
 from importlib import import_module
 from itertools import repeat
-from threading import get_ident, main_thread
+from threading import get_ident, local, main_thread
 from typing import Any
 
 from ._library import raw_function
@@ -128,15 +129,28 @@ def _load_watched(spec: Any, /, *file: object) -> Any:
     return _load_native(spec, *file)
 
 
-def look_for_greenlet() -> None:
-    """It may have been loaded before this package, or without `importlib`."""
-    if _GREENLET in sys.modules:
+class _Bodies(local):
+    began_outside_a_loop = False
+
+
+bodies = _Bodies()
+"""Those in progress on this thread."""
+
+
+def is_in_a_loop() -> bool:
+    asyncio = sys.modules.get("_asyncio")
+    return asyncio is not None and asyncio._get_running_loop() is not None
+
+
+def look_for_coroutines() -> None:
+    """Greenlet may have been loaded before this package, or without `importlib`."""
+    if _GREENLET in sys.modules or (bodies.began_outside_a_loop and is_in_a_loop()):
         _stop()
 
 
 sys.meta_path.insert(0, _GreenletFinder())
 _imp.create_dynamic = _load_watched
-look_for_greenlet()
+look_for_coroutines()
 _declare_no_coroutines()
 gc.callbacks.append(partial(getattr, _Collection()))
 _signal.signal, _signal.getsignal = _set_wrapped, _get_bare

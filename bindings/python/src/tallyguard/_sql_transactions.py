@@ -118,7 +118,7 @@ def transact(connection: sqlite3.Connection, body: Callable[[sqlite3.Connection]
 
     If `body` raises, nothing is written. Nor is it if `body` tries to end the transaction, as
     `with connection` and `executescript` do, which is an error. Threads may share a connection that
-    is used for nothing else.
+    is used for nothing else. Statements on any other connection wait for the mesh.
     """
     key = get_ident(), connection
     if key in _running:

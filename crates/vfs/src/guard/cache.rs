@@ -160,6 +160,6 @@ impl Guard {
 
     /// Whether the next statement is withheld too, and so is confirmed whatever its callbacks are.
     fn stays_withheld(&self) -> bool {
-        withheld::is_active() && (self.is_in_closure() || withheld::is_pipelined())
+        self.database.borrow().is_withheld() && (self.is_in_closure() || withheld::is_pipelined())
     }
 }
