@@ -1,6 +1,8 @@
 """A lock that a signal's exception cannot leave held."""
 
 import _thread
+import threading
+from typing import Any
 
 
 class ReentrantLock(_thread.RLock):  # type: ignore[misc]
@@ -10,6 +12,11 @@ class ReentrantLock(_thread.RLock):  # type: ignore[misc]
     """
 
     __slots__ = ()
+
+    def __new__(cls) -> Any:
+        # Under gevent `threading` makes locks that a greenlet owns. A native one would admit all.
+        lock = threading.RLock()
+        return super().__new__(cls) if type(lock) is _thread.RLock else lock
 
     def __enter__(self) -> bool:  # type: ignore[override]
         # A handler would run after a plain call.
