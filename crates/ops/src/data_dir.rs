@@ -194,6 +194,7 @@ mod tests {
             dirs[1].create("2.checkpoint").unwrap();
             assert!(given[1].leave_for(&given[2], true).unwrap());
             dirs[2].create("3.log").unwrap();
+            drop(given);
 
             check_is_not_left(&data, &dirs[1]).unwrap_err();
             check_is_not_left(&data, &dirs[2]).unwrap();
@@ -215,6 +216,7 @@ mod tests {
             let given = [&old, &new].map(|dir| GivenDir::new(&data, dir).unwrap());
             assert!(given[0].leave_for(&given[1], true).unwrap());
             new.create("2.checkpoint").unwrap();
+            drop(given);
 
             let refusal = |dir| check_is_not_left(&data, dir).err().map(|why| why.to_string());
             assert_eq!(refusal(&new).is_some(), held_a_copy);
@@ -245,7 +247,8 @@ mod tests {
     #[test]
     fn a_start_beside_a_running_node_leaves_its_move_on_record() {
         let scratch = tempfile::tempdir().unwrap();
-        let (data, [old, new], _) = two_disks(scratch.path());
+        let (data, [old, new], given) = two_disks(scratch.path());
+        drop(given);
         let running = new.lock().unwrap();
         check_is_not_left(&data, &new).unwrap();
         new.create("2.checkpoint").unwrap();
@@ -256,13 +259,59 @@ mod tests {
     #[test]
     fn after_a_move_and_back_the_old_log_is_taken_once_the_other_disk_shows_none() {
         let scratch = tempfile::tempdir().unwrap();
-        let (data, [old, new], [_, given]) = two_disks(scratch.path());
-        assert!(given.leave_for(&GivenDir::new(&data, &old).unwrap(), true).unwrap());
+        let (data, [old, new], [left, given]) = two_disks(scratch.path());
+        drop((left, hand_over(given, &old)));
         old.create("2.checkpoint").unwrap();
 
         let refusal = check_is_not_left(&data, &old).unwrap_err().to_string();
-        assert!(refusal.contains("Mount or link that disk"), "{refusal}");
+        assert!(refusal.contains("keep them") && !refusal.contains("out of date"), "{refusal}");
         check_is_not_left(&data, &new).ok();
+        check_is_not_left(&data, &old).unwrap();
+    }
+
+    fn hand_over(given: GivenDir, dir: &Dir) -> GivenDir {
+        let next = GivenDir::new(&given.path, dir).unwrap();
+        assert!(given.leave_for(&next, true).unwrap());
+        next
+    }
+
+    /// It has been sent the new directory, and has not locked it yet.
+    #[test]
+    fn a_start_beside_a_paused_node_leaves_its_move_on_record() {
+        let scratch = tempfile::tempdir().unwrap();
+        let (data, [old, new], [left, given]) = two_disks(scratch.path());
+        drop(left);
+        check_is_not_left(&data, &new).unwrap();
+        new.create("2.checkpoint").unwrap();
+        drop(given);
+        assert!(check_is_not_left(&data, &old).is_err(), "the old log passes for the seat's own");
+    }
+
+    #[test]
+    fn a_log_that_the_node_left_and_came_back_to_is_not_called_out_of_date() {
+        let scratch = tempfile::tempdir().unwrap();
+        let (data, [old, new], [left, given]) = two_disks(scratch.path());
+        new.create("2.checkpoint").unwrap();
+        drop((left, hand_over(hand_over(given, &old), &new)));
+
+        let refusal = check_is_not_left(&data, &new).unwrap_err().to_string();
+        assert!(refusal.contains("may have written there"), "{refusal}");
+        check_is_not_left(&data, &old).unwrap_err();
+        check_is_not_left(&data, &new).unwrap();
+    }
+
+    #[test]
+    fn a_return_that_was_cut_short_names_the_checkpoint_to_move_out() {
+        let scratch = tempfile::tempdir().unwrap();
+        let (data, [old, new], [left, given]) = two_disks(scratch.path());
+        new.create("2.checkpoint").unwrap();
+        drop((left, hand_over(given, &old)));
+        old.create("3.checkpoint").unwrap();
+
+        check_is_not_left(&data, &new).unwrap_err();
+        let refusal = check_is_not_left(&data, &old).unwrap_err().to_string();
+        assert!(refusal.contains(r#"["1.checkpoint"]"#), "{refusal}");
+        old.remove("1.checkpoint").unwrap();
         check_is_not_left(&data, &old).unwrap();
     }
 

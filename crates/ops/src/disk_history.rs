@@ -2,8 +2,13 @@
 //!
 //! A mount does not outlast a reboot, so an old directory can come back with a whole log that is out
 //! of date. The node cannot delete that log if the old disk is read-only or gone.
+//!
+//! The record lists the node's *stays*: the current directory, and then each that it was handed. A
+//! directory is taken only if no stay elsewhere follows the one that made its oldest checkpoint, on
+//! which a reader may fall back. A stay is forgotten only once no node can write any more, and its
+//! directory has no checkpoint from then or later.
 
-use crate::document::{Document, parent};
+use crate::document::{Document, exists, parent};
 use crate::file_lock::FileLock;
 use crate::invalid;
 use anyhow::{Context, Result};
@@ -75,31 +80,26 @@ impl HandedDir {
         })
     }
 
-    /// Whether a log that it came with is still there. A halt writes a checkpoint and no segment.
-    fn has_stale_log(&self, dir: &Dir) -> io::Result<bool> {
-        Ok(!Self::new(dir)?.checkpoints.is_disjoint(&self.checkpoints))
-    }
-
-    /// If the new checkpoint is torn, a recovery would fall back on such a log.
-    fn check_has_no_stale_log(&self, data_dir: &Path, dir: &Dir) -> Result<()> {
-        if self.has_stale_log(dir)? {
-            return Err(invalid!(
-                "{data_dir:?} has checkpoints from before the node was given it, which are out of \
-                 date. Move these out of it, and start again: {:?}",
-                self.checkpoints
-            ));
-        }
-        Ok(())
-    }
-
-    fn has_new_checkpoint(&self, dir: &Dir) -> io::Result<bool> {
-        Ok(!Self::new(dir)?.checkpoints.is_subset(&self.checkpoints))
-    }
-
     /// A node makes a segment only after its whole state is durable there. It may ack before that.
     pub fn is_written(&self, dir: &Dir) -> io::Result<bool> {
-        Ok(!Self::new(dir)?.segments.is_subset(&self.segments))
+        Ok(Self::new(dir)?.has_segment_since(self))
     }
+
+    fn has_segment_since(&self, earlier: &Self) -> bool {
+        !self.segments.is_subset(&earlier.segments)
+    }
+}
+
+/// What a recovery may do with the logs of a directory.
+#[derive(Debug, PartialEq, Eq)]
+enum DiskVerdict {
+    Taken,
+    /// The node has written elsewhere since, or never wrote this log here.
+    Left,
+    /// It may have written elsewhere since.
+    MayBeLeft,
+    /// It was here last, but may have written elsewhere after it made these checkpoints.
+    MayFallBackOn(Vec<String>),
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -142,6 +142,56 @@ impl DiskHistory {
         self.left.retain(|&it| it != id);
         self.mark = 0;
     }
+
+    fn add_move(&mut self, old: &HandedDir, new: &HandedDir) {
+        self.current.get_or_insert(old.id);
+        // The node may have come there before it had its seat.
+        if !self.names(old.id) {
+            self.handed.push(old.clone());
+        }
+        if self.handed.last() != Some(new) {
+            self.handed.push(new.clone());
+        }
+    }
+
+    /// The last stay in `dir` that passes the test. The current directory's is 0, and is not tested.
+    fn last_stay(&self, dir: &HandedDir, test: impl Fn(&HandedDir) -> bool) -> Option<usize> {
+        self.handed.iter().rposition(|it| it.id == dir.id && test(it)).map(|at| at + 1)
+    }
+
+    /// Learns from `dir` as it is now, with its `mark`, which holds only if no node can write there.
+    fn judge(&mut self, dir: &HandedDir, mark: u64) -> DiskVerdict {
+        let id = dir.id;
+        if let Some(stay) = self.last_stay(dir, |then| dir.has_segment_since(then)) {
+            self.settle_on(id, self.handed.len() - stay);
+        }
+        let first_stay = (self.current == Some(id) && mark >= self.mark).then_some(0);
+        // None, which is before every stay, stands for a checkpoint that the directory came with.
+        let made_in = Vec::from_iter(dir.checkpoints.iter().map(|name| {
+            (self.last_stay(dir, |then| !then.checkpoints.contains(name)).or(first_stay), name)
+        }));
+        let newest = made_in.iter().map(|it| it.0).max().unwrap_or(first_stay);
+
+        // Earlier stays remain, since the operator may put back checkpoints that were moved out.
+        let later = self.handed.split_off(newest.unwrap_or(0));
+        self.handed.extend(later.iter().filter(|it| it.id != id).cloned());
+        if newest.is_none() {
+            if later.iter().any(|it| it.id == id) && self.current != Some(id) {
+                self.left.retain(|&it| it != id);
+                self.left.splice(..0, (!made_in.is_empty()).then_some(id));
+            }
+            let is_left = self.left.contains(&id) || self.current == Some(id);
+            return if is_left { DiskVerdict::Left } else { DiskVerdict::Taken };
+        }
+
+        let elsewhere = self.handed.iter().rposition(|it| it.id != id).map_or(0, |at| at + 1);
+        let doubtful = made_in.into_iter().filter(|it| it.0 < Some(elsewhere));
+        match Vec::from_iter(doubtful.map(|it| it.1.clone())) {
+            _ if newest < Some(elsewhere) => DiskVerdict::MayBeLeft,
+            names if names.is_empty() => DiskVerdict::Taken,
+            names => DiskVerdict::MayFallBackOn(names),
+        }
+    }
 }
 
 /// The history that a reboot would show together with one data directory.
@@ -153,13 +203,16 @@ pub(crate) struct HistoryFile {
     pub beside: HandedDir,
     /// It is raised once, however often the record fails.
     mark: OnceLock<u64>,
+    /// Says that the node may yet write where the record says. A paused one holds no lock there.
+    in_use: OnceLock<FileLock>,
 }
 
 impl HistoryFile {
     /// `dir` is what `data_dir` leads to now.
     pub fn beside(data_dir: &Path, dir: &Dir) -> Result<Self> {
         let (parent, beside) = (Dir::at(parent(data_dir))?, HandedDir::new(dir)?);
-        Ok(Self { parent, name: name_for(data_dir), beside, mark: OnceLock::new() })
+        let (mark, in_use) = Default::default();
+        Ok(Self { parent, name: name_for(data_dir), beside, mark, in_use })
     }
 
     /// Records that the node has written in this file's own directory, which is `dir`.
@@ -179,23 +232,24 @@ impl HistoryFile {
     /// Records that the node is about to be given `new` in place of `old`.
     pub fn record_move(&self, old: &HandedDir, new: &HandedDir) -> Result<()> {
         anyhow::ensure!(old.id != new.id, "nothing tells the two directories apart");
-        self.record(|history| {
-            history.current.get_or_insert(old.id);
-            // The node may have come there before it had its seat.
-            if !history.names(old.id) {
-                history.handed.push(old.clone());
-            }
-            if history.handed.last() != Some(new) {
-                history.handed.push(new.clone());
-            }
-        })
+        self.record(|history| history.add_move(old, new))
+    }
+
+    fn hold_lock(&self, record: &Path) -> Result<()> {
+        if self.in_use.get().is_none() {
+            let path = lock_of(record);
+            let file = File::open(&path).or_else(|_| File::create(&path).and(File::open(&path)))?;
+            file.lock_shared()?;
+            self.in_use.get_or_init(|| FileLock(file));
+        }
+        Ok(())
     }
 
     fn record(&self, change: impl FnOnce(&mut DiskHistory)) -> Result<()> {
         let path = PathBuf::from(format!("/proc/self/fd/{}", self.parent.as_fd().as_raw_fd()));
         let path = path.join(&self.name);
-        let updated = DiskHistory::load_if_there(&path).and_then(|old| {
-            let old = old.unwrap_or_default();
+        let updated = self.hold_lock(&path).and_then(|()| {
+            let old = DiskHistory::load_if_there(&path)?.unwrap_or_default();
             let mut new = old.clone();
             change(&mut new);
             new.save_over(&old, &path)
@@ -208,64 +262,64 @@ fn name_for(data_dir: &Path) -> String {
     format!(".{}.disks.json", data_dir.file_name().unwrap_or_default().display())
 }
 
+fn lock_of(record: &Path) -> PathBuf {
+    record.with_extension("lock")
+}
+
+/// None while a node has `dir`, or a supervisor whose node may yet take it has the `record`.
+fn lock_out_writers(record: &Path, dir: &Dir) -> Option<Vec<FileLock>> {
+    let lock = |path: &Path| File::open(path).ok().filter(|it| it.try_lock().is_ok()).map(FileLock);
+    let mut locks = vec![lock(dir.path())?];
+    // Only a supervisor makes that file, so that it can always open it.
+    if exists(&lock_of(record)).ok()? {
+        locks.push(lock(&lock_of(record))?);
+    }
+    Some(locks)
+}
+
 /// Refuses to offer the logs of a directory if the seat's node may have written in a later one.
 pub(crate) fn check_is_not_left(data_dir: &Path, dir: &Dir) -> Result<()> {
+    const MANUAL: &str = "\"Which disk a recovery takes\" in docs/operate/node-disks.md";
     let path = parent(data_dir).join(name_for(data_dir));
-    // A node that still has the directory may yet write there, so the record must then stay as it is.
-    let lock = File::open(dir.path()).ok().filter(|it| it.try_lock().is_ok()).map(FileLock);
+    let locks = lock_out_writers(&path, dir);
     let Some(old) = DiskHistory::load_if_there(&path)? else { return Ok(()) };
-    let id = LastingId::of(dir)?;
+    let found = HandedDir::new(dir)?;
+    let mark = match old.current == Some(found.id) && old.mark > 0 {
+        true => mark_of(dir).with_context(|| format!("cannot read {MARK} of {data_dir:?}"))?,
+        false => 0,
+    };
     let mut history = old.clone();
-    while let Some(at) = history.handed.iter().rposition(|it| it.id == id) {
-        // The node came back here. Its earlier log is the true one, unless it wrote elsewhere.
-        let is_back = history.current == Some(id);
-        if history.handed[at].is_written(dir)? {
-            history.settle_on(id, history.handed.len() - at - 1);
-        } else if history.handed[at].has_new_checkpoint(dir)?
-            && !(is_back && history.handed.len() == 1)
-        {
-            // It may be torn, or hold acked writes. So the record stays, to refuse earlier logs.
-            if at + 1 == history.handed.len()
-                && !(is_back && history.handed[at].has_stale_log(dir)?)
-            {
-                return history.handed[at].check_has_no_stale_log(data_dir, dir);
-            }
-            // Only the other directories show whether this log is the last.
-            break;
-        } else {
-            let is_stale = history.handed.remove(at).has_stale_log(dir)?;
-            history.left.retain(|&it| it != id);
-            history.left.splice(..0, (is_stale && !is_back).then_some(id));
-        }
-    }
+    let verdict = history.judge(&found, mark);
     // The verdict is the same without the save, and an unsettled record only refuses more.
-    if lock.is_some()
+    if locks.is_some()
         && let Err(why) = history.save_over(&old, &path)
     {
         tracing::warn!("{why:#}, so this seat's earlier directory stays refused");
     }
-    let is_an_old_clone = history.current == Some(id)
-        && history.mark > 0
-        && mark_of(dir).with_context(|| format!("cannot read {MARK} of {data_dir:?}"))?
-            < history.mark;
-    if history.left.contains(&id) || is_an_old_clone {
-        Err(invalid!(
+    match verdict {
+        DiskVerdict::Taken => Ok(()),
+        DiskVerdict::Left => Err(invalid!(
             "the node last wrote in another directory than the one now at {data_dir:?}, so any \
              log there is out of date. Mount or link that other disk. If it is lost, put an empty \
              directory here. Only if you have copied its files here, delete {path:?}"
-        ))
-    } else if history.names(id) && !history.handed.is_empty() {
-        Err(invalid!(
+        )),
+        DiskVerdict::MayBeLeft => Err(invalid!(
             "the node was being given another directory than the one now at {data_dir:?}, and may \
-             have written there. Mount or link that disk, and start it so. If it has no later log, \
-             this one will then be taken, or if each disk has its own record, once you delete {path:?}. \
-             If it is lost, put an empty directory here, or delete that file if you know that the \
-             node never wrote there"
-        ))
-    } else {
-        Ok(())
+             have written there. Mount or link that disk, and start it so. If it is lost, put an \
+             empty directory here. If every disk is refused, even at a second try, see {MANUAL} \
+             before you touch {path:?}"
+        )),
+        DiskVerdict::MayFallBackOn(names) => Err(invalid!(
+            "{data_dir:?} has the node's newest checkpoint, but if that is torn, a recovery would \
+             fall back on older ones there, and another disk may have a later log than those. Move \
+             these out of it, keep them, and start again: {names:?}. If the plan then finds no log \
+             here, put them back, and see {MANUAL}"
+        )),
     }
 }
+
+#[cfg(test)]
+mod model;
 
 #[cfg(test)]
 mod tests {

@@ -4,6 +4,7 @@ use std::fs::File;
 
 /// A file to lock. Closing it would not be enough to free it, because another thread's child,
 /// between fork and exec, shares the file and its lock.
+#[derive(Debug)]
 pub(crate) struct FileLock(pub File);
 
 impl Drop for FileLock {
