@@ -62,6 +62,8 @@ pub struct NodeDisk {
     /// Why the log is dropping records.
     failure: Option<io::Error>,
     shown: Option<DiskFault>,
+    /// It has been given another directory, and has not yet said that it relies on that one.
+    is_moving: bool,
 }
 
 impl NodeDisk {
@@ -103,6 +105,7 @@ impl NodeDisk {
             next_sizing: Instant::now(),
             failure: None,
             shown: None,
+            is_moving: false,
         })
     }
 
@@ -189,6 +192,14 @@ impl NodeDisk {
                     sequence_number <= self.issued,
                     "a sync covers only what was written before it"
                 );
+                // A move breaks the log, and only a checkpoint is synced while it is broken.
+                if self.failure.is_some() && std::mem::take(&mut self.is_moving) {
+                    tracing::info!(
+                        dir = %self.dir.path().display(),
+                        "the node may ack on its new directory from now on, so any log in the old \
+                         one is out of date"
+                    );
+                }
                 self.synced = sequence_number;
                 self.waited = Duration::ZERO;
                 self.next_probe = Some(self.last_turn + PROBE_PERIOD);
@@ -199,7 +210,7 @@ impl NodeDisk {
             DiskEvent::Working => self.failure = None,
             DiskEvent::Moved(dir, old) => {
                 self.log.iter().for_each(|(log, _)| log.move_to(dir.clone(), old));
-                self.dir = dir;
+                (self.dir, self.is_moving) = (dir, true);
             }
         }
         self.show_fault(node);
@@ -240,8 +251,9 @@ impl NodeDisk {
             Some(fault) => tracing::error!(
                 %dir,
                 error,
-                "the node acks nothing, because {fault}; it keeps its memory and resumes by \
-                 itself once the directory takes writes, so mend that and do not restart it"
+                "the node acks late or not at all, because {fault}; it keeps its memory and \
+                 resumes by itself once the directory takes writes, so mend that and do not \
+                 restart it"
             ),
             None => tracing::info!(%dir, "the disk holds the node's whole log again"),
         }

@@ -171,6 +171,21 @@ fn nodes_whose_directories_are_deleted_or_moved_ack_nothing_until_they_have_one_
     }
 }
 
+/// A fault is no proof that it acks nothing: with no room for a segment, it acks on checkpoints.
+#[test]
+fn a_node_says_when_it_may_ack_on_a_new_directory_and_never_denies_it() {
+    let mesh = three_nodes();
+    let node = &mesh.local.nodes()[0];
+    let has_segment = || log_files(&node.data_dir).iter().any(|it| it.kind == LogFileKind::Segment);
+    eventually("it has a log", || has_segment().then_some(()));
+    fs::rename(&node.data_dir, mesh.scratch("old")).unwrap();
+    eventually("it says why", || (logged(node, &DiskFault::Lost.to_string()) > 0).then_some(()));
+    assert_eq!(logged(node, "may ack on its new directory"), 0);
+    assert_eq!(logged(node, "acks nothing"), 0);
+    fs::create_dir_all(&node.data_dir).unwrap();
+    eventually("it says so", || (logged(node, "may ack on its new directory") > 0).then_some(()));
+}
+
 #[test]
 fn a_hung_disk_is_named_and_costs_the_cell_no_write() {
     let mesh = Local::with_slowable_disks(3);
