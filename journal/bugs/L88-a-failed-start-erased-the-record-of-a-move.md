@@ -15,4 +15,4 @@ recovery took the old disks with no warning, and a locked account's backup boote
 
 **Cost.** A start that meets a node which is just ending leaves the earlier directory refused, until it is repeated.
 
-**Limits.** By reading, it does not cover a recovery node that is started, against the runbook, while the old node is paused between the record and its taking of the lock. That was not tried.
+**Limits.** It did not cover a node that is paused between the record and its taking of the lock. M40 does.

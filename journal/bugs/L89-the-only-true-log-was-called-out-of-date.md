@@ -13,3 +13,5 @@ Found by: a tester of the fix of L85, which brought it. It is in no release.
 **Test.** `after_a_move_and_back_the_old_log_is_taken_once_the_other_disk_shows_none`, in `crates/ops/src/data_dir.rs`, fails without the fix.
 
 **Cost.** None.
+
+**Later.** This fix brought M42, and missed M41. The rule of M41 replaces it. The error now names the older checkpoint again, but says to keep it, and its test checks for those words.

@@ -13,3 +13,5 @@ Found by: two testers of the fix of L85
 **Test.** None is new, since only words changed.
 
 **Cost.** None.
+
+**Later.** Both pieces of advice could lose acked writes. M41 and M43 replace them.

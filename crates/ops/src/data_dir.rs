@@ -315,6 +315,24 @@ mod tests {
         check_is_not_left(&data, &old).unwrap();
     }
 
+    /// A stay does not record which of two clones it was in.
+    #[test]
+    #[should_panic(expected = "the old clone is taken")]
+    fn known_issue_an_old_clone_is_refused_after_an_unfinished_return_to_its_twin() {
+        use rustix::fs::{XattrFlags, fsetxattr};
+        let scratch = tempfile::tempdir().unwrap();
+        let (data, [old, new], [mut left, given]) = two_disks(scratch.path());
+        old.create("2.log").unwrap();
+        left.record_any_use();
+        assert!(left.leave_for(&given, true).unwrap());
+        new.create("2.checkpoint").unwrap();
+        drop((left, hand_over(given, &old)));
+
+        fs::rename(old.path().join("2.log"), old.path().join("1.log")).unwrap();
+        fsetxattr(&old, "user.tallyguard.mark", &[0; 8], XattrFlags::empty()).ok();
+        assert!(check_is_not_left(&data, &old).is_err(), "the old clone is taken");
+    }
+
     #[test]
     fn every_link_on_the_way_to_the_directory_is_found() {
         let scratch = tempfile::tempdir().unwrap();
