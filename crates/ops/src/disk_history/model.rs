@@ -13,7 +13,7 @@ const ORDERS: [[usize; DISKS]; 6] =
 
 /// How far the node gets in a directory.
 #[derive(Debug, Clone, Copy, PartialEq, PartialOrd)]
-enum Progress {
+enum StayOutcome {
     Nothing,
     Torn,
     /// The checkpoint is whole, but the older ones there are not deleted yet.
@@ -26,10 +26,10 @@ enum Progress {
     /// The supervisor has seen that segment.
     Recorded,
 }
-use Progress::{Acked, Nothing, Recorded, Segment, Torn, Voided, Whole};
+use StayOutcome::{Acked, Nothing, Recorded, Segment, Torn, Voided, Whole};
 
 #[derive(Debug, Clone, Default)]
-struct Machine {
+struct ModelMachine {
     /// Each checkpoint's number, and whether it is whole.
     checkpoints: [BTreeMap<usize, bool>; DISKS],
     segments: [Option<usize>; DISKS],
@@ -37,10 +37,10 @@ struct Machine {
     shares_a_record: bool,
     /// The checkpoint on which the last ack rests.
     acked: usize,
-    story: Vec<(usize, Progress)>,
+    story: Vec<(usize, StayOutcome)>,
 }
 
-impl Machine {
+impl ModelMachine {
     fn list(&self, disk: usize) -> HandedDir {
         HandedDir {
             id: LastingId { inode: disk as u64, created: SystemTime::UNIX_EPOCH },
@@ -53,7 +53,7 @@ impl Machine {
         &mut self.records[if self.shares_a_record { 0 } else { disk }]
     }
 
-    fn write(&mut self, disk: usize, progress: Progress) {
+    fn write(&mut self, disk: usize, progress: StayOutcome) {
         self.story.push((disk, progress));
         let number = self.story.len();
         if progress == Voided {
@@ -151,7 +151,7 @@ fn no_history_of_moves_has_a_stale_log_taken_or_the_true_one_lost() {
     for shares_a_record in [true, false] {
         // The last disk may come with an old copy.
         for copy in [None, Some((0, true))] {
-            let mut machine = Machine { shares_a_record, ..Machine::default() };
+            let mut machine = ModelMachine { shares_a_record, ..ModelMachine::default() };
             machine.checkpoints[DISKS - 1].extend(copy);
             let given = machine.list(0);
             machine.write(0, Recorded);
