@@ -234,6 +234,36 @@ fn timers_that_ignore_the_disks_are_caught() -> Checked {
     Ok(())
 }
 
+/// A careful run spares the leader beside such a disk, so [`election`] cannot play this.
+fn elect_beside_a_very_slow_follower(limit: Duration) -> Checked {
+    let sync = ms(4000);
+    for seed in 0..8 {
+        let mut world = quiet_world_with_spares(3, 0, seed, 6 * CALM_TIMEOUT)?;
+        let followers = voting_followers(&world);
+        slow_down(&mut world, &followers[..1], Some(sync));
+        let warm_up = 3 * sync + world.rng.up_to(sync);
+        world.run_for(warm_up)?;
+        let began = world.now;
+        world.end_node(leader(&world), Death::Kill);
+        while world.leader(0).is_none() {
+            assert!(world.now - began < limit, "no leader with seed {seed}");
+            world.run_for(ms(10))?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leader_is_elected_beside_one_very_slow_follower() -> Checked {
+    elect_beside_a_very_slow_follower(3 * CALM_TIMEOUT)
+}
+
+#[test]
+#[should_panic(expected = "no leader")]
+fn known_issue_an_election_beside_one_very_slow_follower_ends_within_30_s() {
+    elect_beside_a_very_slow_follower(CALM_TIMEOUT).unwrap();
+}
+
 #[test]
 fn a_power_cut_during_an_outage_needs_no_spares_log() -> Checked {
     let play = || -> Checked<usize> {
