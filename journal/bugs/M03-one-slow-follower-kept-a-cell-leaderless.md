@@ -27,8 +27,8 @@ Seconds until the first boot, with real processes on a busy machine. The boot's 
 | The follower's sync | Old | New | Release 0.3, by the tester |
 |---|---|---|---|
 | 1 s | 48 | 23, 48 | 12 |
-| 1.5 s | 57, none in 180 | 59, 92 | 20 |
-| 2 s | 101, 111 | 84, 89 | none in 180, twice |
+| 1.5 s | 57, none in 180 | 47, 51, 59, 92 | 20 |
+| 2 s | 101, 111 | 68, 72, 84, 89 | none in 180, twice |
 
 **Tests.** `a_leader_is_elected_beside_one_very_slow_follower` in `lab/sim/src/tests/bad_disks.rs`, and
 `syncs_beyond_the_cap_count_only_after_a_vote_and_only_while_they_last` in `crates/mesh/src/consensus/election.rs`.
