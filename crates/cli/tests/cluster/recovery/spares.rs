@@ -3,8 +3,10 @@
 use super::{assert_kept, load};
 use crate::support::rehearsal::Rehearsal;
 use crate::support::{Local, TIMEOUT, copy_files, eventually};
+use std::fs;
+use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tallyguard_adversary::disk::Snapshot;
 use tallyguard_adversary::net::{LinkFault, Switchboard};
 use tallyguard_control::admin_client::ask;
@@ -13,6 +15,7 @@ use tallyguard_ops::in_parallel;
 use tallyguard_ops::local::CellPlan;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::Hash;
+use tallyguard_protocol::wire;
 
 fn applied(mesh: &Local, seat: usize) -> Option<u64> {
     let address = mesh.nodes()[seat].addresses.client.to_string();
@@ -22,41 +25,52 @@ fn applied(mesh: &Local, seat: usize) -> Option<u64> {
     }
 }
 
-/// The leader that was cut off, and what it had applied by then.
-struct Deposed {
-    seat: usize,
-    applied: u64,
+fn read_logs(dir: &Path) -> Vec<Vec<u8>> {
+    let files = fs::read_dir(dir).unwrap().map(|file| file.unwrap().path());
+    let logs = files.filter(|path| path.extension().is_some_and(|it| it == "log"));
+    logs.filter_map(|path| fs::read(path).ok()).collect()
 }
 
-impl Deposed {
-    /// On a busy machine it may have lost the lead first, or been killed before it wrote.
-    fn has_logged_nothing_more(&self, plan: &serde_json::Value) -> bool {
-        let mut logs = plan["logs"].as_array().unwrap().iter();
-        logs.find(|log| log["on_seat"] == self.seat).unwrap()["last_index"].as_u64().unwrap()
-            <= self.applied
-    }
+/// How many blocks hold at least `size` bytes. A log's frames are sealed, but each starts a block, and zeros pad it.
+fn blocks_holding(size: usize, files: &[Vec<u8>]) -> usize {
+    const EMPTY: [u8; 4096] = [0; 4096];
+    let used = files.iter().flat_map(|file| file.chunks(EMPTY.len())).filter(|it| *it != EMPTY);
+    used.filter(|block| block.iter().filter(|&&byte| byte != 0).count() >= size).count()
 }
 
 /// Returns copies of the disks, in which a cut-off leader has entries for `requests` that will never commit.
 /// The cut must last until another leads, since its links deliver those entries when they heal.
+/// None if its log did not grow by a frame that could hold one: on a busy machine it may lose the lead first.
 fn depose_leader(
     mesh: &Local,
     links: &Switchboard,
     requests: &[AdminRequest],
-) -> (Vec<Snapshot>, LinkFault, Deposed) {
+) -> Option<(Vec<Snapshot>, LinkFault)> {
     let (leader, mut disks) = (mesh.leader(), mesh.copy_disks());
+    let before = read_logs(&mesh.disk(leader));
     let others = (0..4).filter(|&other| other != leader);
     let cut = links.cut(others.flat_map(|other| [(leader, other), (other, leader)]));
     let address = mesh.nodes()[leader].addresses.client.to_string();
     in_parallel(requests, |request| ask(&address, request, Duration::from_millis(100)).is_ok());
-    let deposed = Deposed { seat: leader, applied: applied(mesh, leader).unwrap() };
+    let size = wire::canonical(&requests[0]).len();
+    let before = blocks_holding(size, &before);
+    let has_logged = || blocks_holding(size, &read_logs(&mesh.disk(leader))) > before;
+    let asked = Instant::now();
+    while !has_logged() && asked.elapsed() < Duration::from_secs(10) {
+        std::thread::sleep(Duration::from_millis(20));
+    }
     mesh.nodes()[leader].kill();
     disks[leader] = Snapshot::of_dir(&mesh.disk(leader)).unwrap();
-    (disks, cut, deposed)
+    has_logged().then_some((disks, cut))
 }
 
 /// A closed cell in which only the spare's log went on after the leader was deposed.
-fn with_a_later_spare(requests: impl FnOnce(&Local) -> Vec<AdminRequest>) -> (Local, Deposed) {
+fn with_a_later_spare(requests: impl Fn(&Local) -> Vec<AdminRequest>) -> Local {
+    let mesh = (0..10).find_map(|_| try_with_a_later_spare(&requests));
+    mesh.expect("a leader that is cut off logs what it is asked")
+}
+
+fn try_with_a_later_spare(requests: impl Fn(&Local) -> Vec<AdminRequest>) -> Option<Local> {
     let links = Arc::new(Switchboard::new(|_, _| Duration::ZERO));
     let mesh = Local::start(|options| {
         let links = links.clone();
@@ -67,7 +81,7 @@ fn with_a_later_spare(requests: impl FnOnce(&Local) -> Vec<AdminRequest>) -> (Lo
     mesh.status_when("the spare has joined", |status| status["nodes"][3]["state"] == "spare");
     let boot = || mesh.kv("a", &mesh.scratch("a")).booted();
     let mut owner = boot();
-    let (old, cut, deposed) = depose_leader(&mesh, &links, &requests(&mesh));
+    let (old, cut) = depose_leader(&mesh, &links, &requests(&mesh))?;
     owner.put("key", "acked");
     drop(owner);
     // A boot puts its volume's writes in the log, which is all that a spare is sent.
@@ -78,7 +92,7 @@ fn with_a_later_spare(requests: impl FnOnce(&Local) -> Vec<AdminRequest>) -> (Lo
     mesh.cut_power();
     drop(cut);
     mesh.restore_disks(&old, 0..3);
-    (mesh, deposed)
+    Some(mesh)
 }
 
 #[track_caller]
@@ -88,8 +102,7 @@ fn assert_has_the_write(mesh: &Local) {
 
 #[test]
 fn a_spares_log_of_a_later_term_is_chosen_over_the_long_tail_of_a_deposed_leader() {
-    let (mesh, _) =
-        with_a_later_spare(|_| vec![AdminRequest::Review { nonce: Hash::random() }; 60]);
+    let mesh = with_a_later_spare(|_| vec![AdminRequest::Review { nonce: Hash::random() }; 60]);
     let plan = mesh.plan().ok().json();
     let logs = plan["logs"].as_array().unwrap().iter();
     let mut chosen = logs.filter(|log| log["member"] == plan["plan"]["chosen"]["member"]);
@@ -106,14 +119,8 @@ fn the_signers_may_drop_a_revocation_that_only_its_own_machine_shows_to_be_void(
         mesh.operator(&format!("{sign} {sequence}")).ok();
         vec![AdminRequest::Order(Box::new(Document::load(&mesh.scratch("order.json")).unwrap()))]
     };
-    let set_up = |_| {
-        let (mesh, deposed) = with_a_later_spare(revocation);
-        let plan = mesh.plan();
-        let is_in_no_log = plan.code == Some(0) && deposed.has_logged_nothing_more(&plan.json());
-        (!is_in_no_log).then_some((mesh, plan))
-    };
-    let (mesh, plan) = (0..5).find_map(set_up).expect("the deposed leader logs the revocation");
-    plan.fails(1, "--revocation-withdrawn 3");
+    let mesh = with_a_later_spare(revocation);
+    mesh.plan().fails(1, "--revocation-withdrawn 3");
     mesh.operator("recover plan --revocation-withdrawn 3").ok();
     assert!(mesh.sign_plan(1).ok().stderr.contains("WARNING: a log REVOKES"));
     mesh.sign_and_apply();
