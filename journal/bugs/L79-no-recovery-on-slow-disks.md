@@ -9,6 +9,7 @@ Found by: a tester of the fix of [L75](L75-recover-announced-an-activation-on-sl
 **Cause.** The tool gave each review of the opening cell one second, and then began afresh. A review waits for a write, which is two syncs.
 
 **Fix.** Each review gets half of the time that the tool has waited so far, from 1 s to 16 s, within the timeout. A founding uses the same code.
+That left syncs of 1 s and more, which [M50](M50-a-review-never-got-over-four-seconds.md) mends.
 
 **Test.** `a_successor_opens_though_each_write_takes_over_a_second`, in `crates/cli/tests/cluster/recovery/slow_disks.rs`, fails without the fix.
 

@@ -27,6 +27,8 @@ pub struct Leader {
     cell: Cell,
     id: CellId,
     timeout: Duration,
+    /// How long one node is given at first.
+    first_wait: Duration,
     lines: Vec<SeatLine>,
     /// The index of the seat to try first.
     likely: usize,
@@ -42,7 +44,13 @@ impl Leader {
 
     pub(crate) fn of_identity(cell: Cell, id: CellId, timeout: Duration) -> Self {
         let lines = cell.seats.iter().map(SeatLine::open).collect();
-        Self { cell, id, timeout, lines, likely: 0, silent: BTreeSet::new() }
+        let first_wait = ANSWER_TIMEOUT.min(timeout);
+        Self { cell, id, timeout, first_wait, lines, likely: 0, silent: BTreeSet::new() }
+    }
+
+    /// For a caller that asks again by itself, and so must let the wait grow by itself.
+    pub(crate) fn giving_each_seat(self, first_wait: Duration) -> Self {
+        Self { first_wait, ..self }
     }
 
     pub(crate) fn timeout(&self) -> Duration {
@@ -201,7 +209,7 @@ impl Leader {
         request: &AdminRequest,
         accept: impl Fn(&Self, &AdminReply) -> Option<T>,
     ) -> Result<T> {
-        let (started, mut answer_timeout) = (Instant::now(), ANSWER_TIMEOUT.min(self.timeout));
+        let (started, mut answer_timeout) = (Instant::now(), self.first_wait);
         let seats = self.cell.seats.len();
         // The inner error ends the attempts.
         let outcome = retry(patience, || {
@@ -223,8 +231,7 @@ impl Leader {
             // Each attempt starts afresh, so a leader that is always slower would never be heard.
             if replies.iter().any(Hearsay::timed_out) {
                 let left = patience.saturating_sub(started.elapsed());
-                answer_timeout =
-                    (2 * answer_timeout).min(left).max(ANSWER_TIMEOUT.min(self.timeout));
+                answer_timeout = (2 * answer_timeout).min(left).max(self.first_wait);
             }
             let why = format!("cell {} gave no answer ({})", self.cell.name, complaints.join("; "));
             let refused =

@@ -12,7 +12,7 @@ use tallyguard_succession::{CellDirectory, Proposal, SuccessionError};
 
 /// How long a cell is given to show that it serves.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
-/// The same for one that has shown its majority, and in which no node awaits an activation.
+/// The same for one that shows a majority, whose disks may be slow.
 const SLOW_ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
 /// No seat's word shows how many voters there are, and there are at least three.
 const SMALLEST_MAJORITY: usize = 2;
@@ -125,8 +125,10 @@ fn has_its_launches(proposal: &Proposal, runs: impl Fn(MemberId) -> bool) -> boo
 }
 
 fn has_opened(cell: &Cell, plan: &Charter, nodes: &Statuses) -> bool {
-    !nodes.members_of(plan.id()).is_empty()
-        && Leader::of_identity(cell.clone(), plan.id(), ANSWER_TIMEOUT).review().is_ok()
+    let members = nodes.members_of(plan.id());
+    let linked = nodes.linked_to_a_majority().into_iter().filter(|it| members.contains(it)).count();
+    let timeout = if linked >= SMALLEST_MAJORITY { SLOW_ANSWER_TIMEOUT } else { ANSWER_TIMEOUT };
+    !members.is_empty() && Leader::of_identity(cell.clone(), plan.id(), timeout).review().is_ok()
 }
 
 /// None if the proposal has been overtaken, so that a new one is needed.
