@@ -250,33 +250,49 @@ def test_known_issue_a_loop_that_lets_no_greenlet_run_outlives_an_outage(
     assert None in outcomes
 
 
-@pytest.mark.xfail(strict=True, raises=Starved, reason="a repeat looks like a careless next step")
-def test_known_issue_a_body_that_repeats_its_statement_outlives_an_outage(
-    mesh: Mesh, python: Python
+@pytest.mark.parametrize(
+    "step",
+    [
+        "db.execute('SELECT * FROM t')",
+        "db.execute('INSERT INTO t VALUES (1)')",
+        "transact(db, lambda _: db.execute('INSERT INTO t VALUES (1)'))",
+        "v.put(b'used', b'1')",
+        "v.delete_database('other')",
+    ],
+    ids=["query", "write", "closure", "put", "deletion"],
+)
+def test_a_body_that_repeats_a_refused_step_is_told_to_return(
+    mesh: Mesh, python: Python, step: str
 ) -> None:
     """An undeclared C program works in the same way."""
     python.run(
         PAUSE,
-        "stuck = []",
-        "def patient():",
+        "from time import sleep",
+        "def patient(attempts):",
         "    pause()",
-        "    for attempt in range(20):",
-        "        try: return db.execute('SELECT * FROM t').fetchall()",
-        "        except sqlite3.OperationalError as error:",
-        "            if attempt == 0: pause()",
-        "            elif cause(error).code != 'unavailable': raise",
-        "    stuck.append(attempt)",
+        "    try: db.execute('SELECT * FROM t')",
+        "    except sqlite3.OperationalError: pause()",
+        "    codes.clear()",
+        "    for _ in range(attempts):",
+        f"        try: return {step}",
+        "        except (sqlite3.Error, Error) as error:",
+        "            codes.append(str((cause(error) or error).code))",
+        "            if codes[-1] != 'unavailable': raise",
+        "        sleep(0.05)",
+        "codes = []",
     )
-    python.start("withhold(patient)")
-    assert python.guest.receive() == ""
-    with mesh.frozen():
-        python.guest.send("")
+    # The second outage shows that the first has left nothing behind.
+    for attempts, last in ((600, "bad_request"), (1, "unavailable")):
+        python.start(f"withhold(lambda: patient({attempts}))")
         assert python.guest.receive() == ""
-    mesh.wait_until_healthy()
-    python.guest.send("")
-    python.failure()
-    if python("stuck"):
-        raise Starved
+        with mesh.frozen():
+            python.guest.send("")
+            assert python.guest.receive() == ""
+        mesh.wait_until_healthy()
+        python.guest.send("")
+        failure = python.failure()
+        assert (failure["code"], failure["in_doubt"]) == ("unavailable", False)
+        assert python("codes[0], codes[-1]") == ("unavailable", last)
 
 
 class Unacked(Exception):
