@@ -177,7 +177,13 @@ class Bench:
             ("A statement for each row", "Rust", "sealed", 1000, 1),
             ("100 rows a statement", "Rust", "sealed", 500, 100),
             ("In a closure", "Rust", "pipelined", 100_000, 1),
-            ("Python's `executemany` in `withhold`", "Python", "sealed", 100_000, 1),
+            (
+                "Python's `executemany` in a self-contained `withhold`",
+                "Python",
+                "sealed",
+                100_000,
+                1,
+            ),
         ):
             values = ", ".join(f"(?1 * 100 + {row}, printf('%100d', ?1))" for row in range(rows))
             command = "list" if language == "Python" else "load"

@@ -50,7 +50,7 @@ class Worker:
                 return [timed(partial(self.load, rest, self.rows(rest, count)))]
             case "list":
                 load = partial(self.load, rest, list(self.rows(rest, count)))
-                return [timed(partial(tallyguard.withhold, load))]
+                return [timed(partial(tallyguard.withhold, load, self_contained=True))]
             case "sql":
                 call = partial(self.step, rest)
             case "put":

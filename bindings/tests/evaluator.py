@@ -3,6 +3,7 @@
 import json
 import sqlite3
 import sys
+from functools import partial
 
 import tallyguard
 
@@ -16,7 +17,8 @@ def describe(error: Exception) -> dict[str, object]:
 
 # This collects the credentials, which must be done before standard input is read.
 tallyguard.setting("agent")
-names = {"sqlite3": sqlite3, **vars(tallyguard)}
+sharing = partial(tallyguard.withhold, self_contained=True)
+names = {"sqlite3": sqlite3, "sharing": sharing, **vars(tallyguard)}
 for line in sys.stdin:
     *statements, expression = json.loads(line)
     try:

@@ -41,7 +41,7 @@ def test_a_child_of_fork_gets_an_error(launch: Launch, call: str) -> None:
 def test_a_child_of_fork_runs_no_body(launch: Launch) -> None:
     """SQLite's mutexes may be held there by threads that the child lacks."""
     python = launch().run(*SHARED, *IN_CHILD)
-    assert python("in_child(lambda: withhold(lambda: os._exit(3)))") == 7
+    assert python("in_child(lambda: sharing(lambda: os._exit(3)))") == 7
 
 
 @pytest.mark.parametrize("call", TRANSACTIONS)
@@ -106,7 +106,7 @@ def test_a_closure_that_waited_for_its_turn_counts_for_the_body_that_called_it(
         "    transact(db, lambda db: db.execute('INSERT INTO t VALUES (1)').close())",
         "    print(flush=True); sys.stdin.readline()",
     )
-    python.start("withhold(request)")
+    python.start("sharing(request)")
     assert python.guest.receive() == ""
     with mesh.frozen():
         python.guest.send("")
@@ -133,7 +133,7 @@ def test_a_handler_may_wait_for_its_turn_at_any_line_of_another_closures(launch:
     assert python("len(set(lines))") > 10
 
 
-@pytest.mark.parametrize("call", ["v.transact({})", "withhold({})"])
+@pytest.mark.parametrize("call", ["v.transact({})", "sharing({})"])
 def test_what_a_handler_raises_on_the_way_into_a_body_comes_out_as_itself(
     launch: Launch, call: str
 ) -> None:

@@ -80,6 +80,7 @@ CALLS: dict[str, Callable[[], object]] = {
     "transact": lambda: tallyguard.transact(db, pair),
     "failed transact": lambda: tallyguard.transact(db, lambda db: pair(db, decline)),
     "withhold": lambda: tallyguard.withhold(lambda: db.execute(insert())),
+    "sharing": lambda: tallyguard.withhold(lambda: db.execute(insert()), self_contained=True),
     "commit and rollback": lambda: (db.commit(), db.rollback()),
     "backup": lambda: db.backup(sqlite3.connect(":memory:")),
 }

@@ -6,12 +6,8 @@ from harness import Mesh
 from test_failures import PAUSE, fail_after_pause
 
 
-class Unacked(Exception):
-    """A known issue, as opposed to any other failure of the test."""
-
-
 class NotInDoubt(Exception):
-    """Likewise."""
+    """The known issue, as opposed to any other failure of the test."""
 
 
 @pytest.fixture
@@ -40,14 +36,11 @@ def python(launch: Launch) -> Python:
     [
         ("transact(db, wait)", "other"),
         ("transact(db, wait)", "plain"),
+        ("sharing(wait)", "other"),
         ("withhold(wait)", "other"),
-        pytest.param(
-            "withhold(wait)",
-            "plain",
-            marks=pytest.mark.xfail(strict=True, raises=Unacked, reason="nothing of ours runs"),
-        ),
+        ("withhold(wait)", "plain"),
     ],
-    ids=["closure", "closure_and_plain_class", "withhold", "known_issue_withhold_and_plain_class"],
+    ids=["closure", "closure_and_plain_class", "sharing", "withhold", "withhold_and_plain_class"],
 )
 def test_another_tasks_commit_waits_for_the_mesh_while_a_body_runs_the_loop(
     mesh: Mesh, python: Python, call: str, connection: str
@@ -56,16 +49,14 @@ def test_another_tasks_commit_waits_for_the_mesh_while_a_body_runs_the_loop(
     with mesh.frozen():
         assert python.failure(call)["code"] == "unavailable"
     mesh.wait_until_healthy()
-    if python("outcomes") == ["paid"]:
-        raise Unacked
     assert python("outcomes") == ["refused"]
 
 
 def test_a_body_inside_a_task_waits_for_nothing(mesh: Mesh, python: Python) -> None:
     python.run(
-        "withhold(wait); loop.run_until_complete(pay(other))",
+        "sharing(wait); loop.run_until_complete(pay(other))",
         "def body(): db.execute('INSERT INTO t VALUES (1)'); outcomes.append('went on')",
-        "async def call(): withhold(body)",
+        "async def call(): sharing(body)",
     )
     with mesh.frozen():
         assert python.failure("loop.run_until_complete(call())")["in_doubt"]
@@ -84,7 +75,7 @@ def test_known_issue_a_call_is_in_doubt_if_another_thread_has_written_for_it(
         "    db.execute('SELECT * FROM t').fetchall()",
         "    ThreadPoolExecutor().submit(v.put, b'paid', b'1').result(); pause()",
     )
-    in_doubt, _ = fail_after_pause(mesh, python, "withhold(body)")
+    in_doubt, _ = fail_after_pause(mesh, python, "sharing(body)")
     assert python("v.get(b'paid')") == b"1"
     if not in_doubt:
         raise NotInDoubt

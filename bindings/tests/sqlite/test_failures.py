@@ -156,7 +156,7 @@ def test_a_write_by_a_withheld_querys_function_is_rolled_back(mesh: Mesh, launch
     python.run("def spend(): db.execute('INSERT INTO t VALUES (1)')")
     python.run("db.create_function('spend', 0, spend)")
     with mesh.frozen():
-        assert python.failure("withhold(lambda: db.execute('SELECT spend()'))")["rolled_back"]
+        assert python.failure("sharing(lambda: db.execute('SELECT spend()'))")["rolled_back"]
     mesh.wait_until_healthy()
     assert python.failure("db.commit()")["rolled_back"]
     assert python(STORED) == []
@@ -226,7 +226,7 @@ def test_a_withheld_bodys_own_error_tells_of_its_earlier_commits(launch: Launch)
         "    db.execute('INSERT INTO t VALUES (1)')",
         "    db.execute('CREATE TABLE u AS SELECT randomblob(270000000) AS v')",
     )
-    failure = python.failure("withhold(body)")
+    failure = python.failure("sharing(body)")
     assert (failure["code"], failure["in_doubt"]) == ("too_large", True)
     assert python(STORED) == [1]
 
@@ -239,7 +239,7 @@ def test_a_withheld_write_to_another_threads_blob_is_rolled_back(
     python.run("blob = ThreadPoolExecutor().submit(db.blobopen, 'b', 'v', 1).result()")
     python.run("other = v.connect('db')")
     with mesh.frozen():
-        failure = python.failure("withhold(lambda: (blob.write(b'x'), other.execute('SELECT 1')))")
+        failure = python.failure("sharing(lambda: (blob.write(b'x'), other.execute('SELECT 1')))")
     mesh.wait_until_healthy()
     assert failure["rolled_back"]
     python.run("blob.close()")
@@ -266,7 +266,7 @@ def test_so_is_a_write_to_a_blob_that_is_opened_and_closed_meanwhile(launch: Lau
         "    elsewhere(db.execute, 'SELECT 1')",
         "    refuse()",
     )
-    assert python.failure("withhold(body)")["rolled_back"]
+    assert python.failure("sharing(body)")["rolled_back"]
     assert python.failure("db.execute('COMMIT')")["rolled_back"]
     assert python(BLOB) == "00"
 
@@ -276,7 +276,7 @@ def test_it_is_in_doubt_if_the_other_thread_has_committed_it(launch: Launch) -> 
         "blob = elsewhere(db.blobopen, 'b', 'v', 1)",
         "body = lambda: (blob.write(b'x'), blob.close(), elsewhere(db.commit), refuse())",
     )
-    assert python.failure("withhold(body)")["in_doubt"]
+    assert python.failure("sharing(body)")["in_doubt"]
     assert python(BLOB) == "78"
 
 
@@ -288,7 +288,7 @@ def test_a_call_that_rolls_back_another_threads_blob_rolls_back_what_it_has_read
         "own = v.connect('own', isolation_level=None)",
         "own.executescript('BEGIN; CREATE TABLE u (v)')",
     )
-    assert python.failure("withhold(lambda: (own.execute('SELECT 1'), refuse()))")["rolled_back"]
+    assert python.failure("sharing(lambda: (own.execute('SELECT 1'), refuse()))")["rolled_back"]
     assert python.failure("own.execute('COMMIT')")["rolled_back"]
 
 
@@ -300,7 +300,7 @@ def test_a_blob_that_another_thread_has_finished_with_is_left_alone(launch: Laun
         "elsewhere(write)",
     )
     for step in ("db.commit()", "None"):
-        failure = python.failure("withhold(refuse)")
+        failure = python.failure("sharing(refuse)")
         assert not failure["rolled_back"] and not failure["in_doubt"]
         python.run(step)
     assert python(BLOB) == "78"
@@ -328,7 +328,7 @@ def test_an_exception_that_is_its_own_cause_comes_out(launch: Launch) -> None:
         *CONNECT, "def fail(*_):", "    error = ValueError()", "    raise error from error"
     )
     many = "db.executemany('INSERT INTO t VALUES (?)', map(fail, [1]))"
-    for call in ("withhold(fail)", "transact(db, fail)", many):
+    for call in ("sharing(fail)", "transact(db, fail)", many):
         assert python.failure(call)["error"] == "ValueError"
 
 
@@ -422,7 +422,7 @@ def test_a_failed_write_with_returning_leaves_what_it_does_on_a_plain_file(
 
 
 @pytest.mark.parametrize(
-    "call", ["with db: fill()", "try: fill()\nfinally: db.rollback()", "withhold(charge)"]
+    "call", ["with db: fill()", "try: fill()\nfinally: db.rollback()", "sharing(charge)"]
 )
 def test_the_end_of_a_transaction_keeps_the_cause_of_a_blobs_error(
     launch: Launch, call: str
@@ -438,7 +438,7 @@ def test_the_end_of_a_transaction_keeps_the_cause_of_a_blobs_error(
         "    with db: fill()",
     )
     failure = python.failure(call)
-    assert (failure.get("code"), failure.get("in_doubt")) == ("too_large", "withhold" in call)
+    assert (failure.get("code"), failure.get("in_doubt")) == ("too_large", "sharing" in call)
 
 
 def test_closing_a_blob_keeps_the_cause_of_its_error(launch: Launch) -> None:
@@ -462,7 +462,7 @@ def test_an_exception_that_takes_no_attributes_comes_out(launch: Launch) -> None
         "def fail(*_): raise Declined",
     )
     many = "db.executemany('INSERT INTO t VALUES (?)', map(fail, [1]))"
-    for call in ("withhold(fail)", "transact(db, fail)", "v.transact(fail)", many):
+    for call in ("sharing(fail)", "transact(db, fail)", "v.transact(fail)", many):
         assert python.failure(call)["error"] == "Declined", call
 
 

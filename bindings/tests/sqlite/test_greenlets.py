@@ -18,7 +18,7 @@ IMPORT = "from greenlet import getcurrent, greenlet, settrace"
 @pytest.fixture
 def python(before_import: Python) -> Python:
     return before_import.run(
-        IMPORT, "a, b = (greenlet(lambda n: withhold(lambda: body(n))) for _ in range(2))"
+        IMPORT, "a, b = (greenlet(lambda n: sharing(lambda: body(n))) for _ in range(2))"
     )
 
 
@@ -75,7 +75,7 @@ def test_a_body_that_imports_greenlet_or_sets_a_tracer_withholds_no_others_commi
         "outcomes = []",
     )
     with mesh.frozen():
-        assert python.failure("withhold(first)")["code"] == "unavailable"
+        assert python.failure("sharing(first)")["code"] == "unavailable"
     assert python("outcomes") == ["refused"]
 
 
@@ -88,14 +88,14 @@ def test_a_failed_call_rolls_back_what_it_changed_after_a_switch(
         "    db.execute('SELECT 1'); greenlet(int).switch()",
         "    db.execute('BEGIN'); db.execute('INSERT INTO t VALUES (1)'); pause()",
     )
-    assert fail_after_pause(mesh, python, "withhold(pay)") == (False, True)
+    assert fail_after_pause(mesh, python, "sharing(pay)") == (False, True)
     assert python.failure("db.commit()")["rolled_back"]
     assert python(COUNT) == 0
 
 
 @pytest.mark.parametrize(
     "ending",
-    ["db.commit()", "db.close()", "db.rollback(); db.execute('BEGIN'); withhold(db.rollback)"],
+    ["db.commit()", "db.close()", "db.rollback(); db.execute('BEGIN'); sharing(db.rollback)"],
     ids=["commit", "close", "two_rollbacks"],
 )
 def test_a_call_says_rolled_back_however_its_body_ends_the_failed_transaction(
@@ -108,7 +108,7 @@ def test_a_call_says_rolled_back_however_its_body_ends_the_failed_transaction(
         f"    finally: {ending}",
     )
     with mesh.frozen():
-        failure = python.failure("withhold(credit)")
+        failure = python.failure("sharing(credit)")
     mesh.wait_until_healthy()
     assert (failure["in_doubt"], failure["rolled_back"]) == (False, True)
     assert python(COUNT) == 0
@@ -117,8 +117,8 @@ def test_a_call_says_rolled_back_however_its_body_ends_the_failed_transaction(
 @pytest.mark.parametrize(
     ("call", "sql", "flags"),
     [
-        ("withhold(careless)", "SELECT * FROM t", (False, False)),
-        ("withhold(careless)", "INSERT INTO t VALUES (pause())", (True, False)),
+        ("sharing(careless)", "SELECT * FROM t", (False, False)),
+        ("sharing(careless)", "INSERT INTO t VALUES (pause())", (True, False)),
         ("transact(db, careless)", "SELECT * FROM t", (False, True)),
     ],
     ids=["query", "commit", "closure"],
@@ -149,11 +149,11 @@ def test_a_body_cannot_swallow_an_outage(
     ("call", "write"),
     [
         ("transact(db, careless)", "db.execute('INSERT INTO t VALUES (1)')"),
-        ("withhold(careless)", "db.execute('INSERT INTO t VALUES (1)')"),
-        ("withhold(after_a_write)", "db.commit()"),
-        ("withhold(careless)", "v.put(b'used', b'1')"),
-        ("withhold(careless)", "v.delete(b'kept')"),
-        ("withhold(careless)", "v.apply(Batch().put(b'used', b'1'))"),
+        ("sharing(careless)", "db.execute('INSERT INTO t VALUES (1)')"),
+        ("sharing(after_a_write)", "db.commit()"),
+        ("sharing(careless)", "v.put(b'used', b'1')"),
+        ("sharing(careless)", "v.delete(b'kept')"),
+        ("sharing(careless)", "v.apply(Batch().put(b'used', b'1'))"),
         ("transact(db, careless)", "v.transact(lambda tx: tx.put(b'used', b'1'))"),
     ],
     ids=["closure", "withheld", "commit", "put", "delete", "batch", "transaction"],
@@ -194,7 +194,7 @@ def test_nor_does_it_destroy_the_volume(mesh: Mesh, launch: Launch, python: Pyth
         "    try: db.execute('SELECT * FROM t')",
         "    except sqlite3.OperationalError: pause(); v.destroy()",
     )
-    python.start("withhold(careless)")
+    python.start("sharing(careless)")
     assert python.guest.receive() == ""
     with mesh.frozen():
         python.guest.send("")
@@ -227,7 +227,7 @@ def swallow_an_outage(mesh: Mesh, python: Python) -> None:
 def test_overlapping_bodies_pass_no_outage_on(mesh: Mesh, python: Python) -> None:
     """Each starts while the one before it waits."""
     swallow_an_outage(mesh, python)
-    python.run("c, d = (greenlet(lambda n: withhold(lambda: body(n))) for _ in range(2))")
+    python.run("c, d = (greenlet(lambda n: sharing(lambda: body(n))) for _ in range(2))")
     assert python("resume(b, 2), resume(a)") == ("unavailable", "unavailable")
     python.run("resume(c, 3); resume(d, 4)")
     assert python("resume(c), resume(d)") == (3, 4)
@@ -243,7 +243,7 @@ def test_known_issue_a_loop_that_lets_no_greenlet_run_outlives_an_outage(
     mesh: Mesh, python: Python
 ) -> None:
     swallow_an_outage(mesh, python)
-    python.run(f"def pay(): withhold(lambda: {PAY})")
+    python.run(f"def pay(): sharing(lambda: {PAY})")
     outcomes = python("{resume(greenlet(pay)) for _ in range(20)}")
     if outcomes == {"unavailable"}:
         raise Starved
@@ -283,7 +283,7 @@ def test_a_body_that_repeats_a_refused_step_is_told_to_return(
     )
     # The second outage shows that the first has left nothing behind.
     for attempts, last in ((600, "bad_request"), (1, "unavailable")):
-        python.start(f"withhold(lambda: patient({attempts}))")
+        python.start(f"sharing(lambda: patient({attempts}))")
         assert python.guest.receive() == ""
         with mesh.frozen():
             python.guest.send("")
@@ -295,30 +295,22 @@ def test_a_body_that_repeats_a_refused_step_is_told_to_return(
         assert python("codes[0], codes[-1]") == ("unavailable", last)
 
 
-class Unacked(Exception):
-    """The known issue, as opposed to any other failure of the test."""
-
-
 # As in a loader that took the function before the package was imported.
 PRIVATELY = "import _imp, inspect; _imp.create_dynamic = inspect.unwrap(_imp.create_dynamic)"
 
 
 @pytest.mark.parametrize(
-    ("earlier", "connection"),
+    ("earlier", "connection", "form"),
     [
-        ("pass", "plain"),
-        (f"{PRIVATELY}; load()", "plain"),
-        (PRIVATELY, "db"),
-        pytest.param(
-            PRIVATELY,
-            "plain",
-            marks=pytest.mark.xfail(strict=True, raises=Unacked, reason="nothing of ours runs"),
-        ),
+        ("pass", "plain", "sharing"),
+        (f"{PRIVATELY}; load()", "plain", "sharing"),
+        (PRIVATELY, "db", "sharing"),
+        (PRIVATELY, "plain", "withhold"),
     ],
-    ids=["by_importlib", "before_the_call", "in_the_body", "known_issue_past_importlib"],
+    ids=["by_importlib", "before_the_call", "in_the_body", "past_importlib"],
 )
-def test_greenlet_from_a_programs_own_loader_is_seen(
-    mesh: Mesh, before_import: Python, earlier: str, connection: str
+def test_greenlet_from_a_programs_own_loader_loses_no_commit(
+    mesh: Mesh, before_import: Python, earlier: str, connection: str, form: str
 ) -> None:
     python = before_import.run(
         "from importlib.machinery import PathFinder",
@@ -334,10 +326,8 @@ def test_greenlet_from_a_programs_own_loader_is_seen(
         "outcomes = []",
     )
     with mesh.frozen():
-        assert python.failure("withhold(lambda: load()(pay).switch())")["code"] == "unavailable"
+        assert python.failure(f"{form}(lambda: load()(pay).switch())")["code"] == "unavailable"
     mesh.wait_until_healthy()
-    if python("outcomes") == ["paid"]:
-        raise Unacked
     assert python("outcomes") == ["refused"]
 
 
@@ -348,7 +338,7 @@ def fail_beside_another_greenlets_write(python: Python) -> bool:
         f"other = greenlet(lambda: {PAY})",
         "def read(): other.switch(); own.execute('SELECT 1'); v.put(b'k' * 100_000, b'')",
     )
-    rolled_back: bool = python.failure("withhold(read)")["rolled_back"]
+    rolled_back: bool = python.failure("sharing(read)")["rolled_back"]
     return rolled_back
 
 

@@ -22,6 +22,7 @@ CALLS = [
     "transact",
     "failed transact",
     "withhold",
+    "sharing",
     "commit and rollback",
     "backup",
 ]
@@ -128,7 +129,7 @@ def test_a_handler_changes_nothing_of_what_a_body_does_in_an_outage(
     )
     with mesh.frozen():
         assert python("flags(transact, db, lambda db: db.execute('SELECT 1'))") == (False, True)
-        assert python("flags(withhold, charge)") == (True, False)
+        assert python("flags(sharing, charge)") == (True, False)
     mesh.wait_until_healthy()
     assert python(f"db.in_transaction, {STORED}") == (False, [1])
     python.run(
@@ -150,14 +151,14 @@ def test_with_a_handler_a_plain_connection_goes_on_after_an_interrupt(launch: La
     assert python("rows.close(); db.rollback()", INSERT, STORED) == [1]
 
 
-@pytest.mark.parametrize("call", ["withhold(body)", "transact(db, body)"])
+@pytest.mark.parametrize("call", ["sharing(body)", "transact(db, body)"])
 @pytest.mark.parametrize(
     "intrusion",
     [
         "signal.raise_signal(signal.SIGUSR1)",
         "gc.collect()",
         "signal.signal(signal.SIGALRM, save); signal.raise_signal(signal.SIGALRM)",
-        "withhold(lambda: signal.raise_signal(signal.SIGUSR1))",
+        "sharing(lambda: signal.raise_signal(signal.SIGUSR1))",
         "signal.raise_signal(signal.SIGUSR2); signal.raise_signal(signal.SIGUSR2)",
     ],
 )
@@ -197,14 +198,14 @@ def test_a_body_leaves_a_handlers_flags_as_they_were(launch: Launch) -> None:
         "    return action[34]",
         "default = flags(); signal.siginterrupt(signal.SIGTERM, False); asked = flags()",
     )
-    assert python("default != asked == withhold(flags) == flags()")
+    assert python("default != asked == sharing(flags) == flags()")
 
 
 def test_the_program_sees_only_its_own_handlers(launch: Launch) -> None:
     python = launch().run(
         HANDLER, "def look(): return signal.getsignal(15), signal.signal(15, print)"
     )
-    assert python("withhold(look) == look() == (print, print)")
+    assert python("sharing(look) == look() == (print, print)")
 
 
 def test_a_handler_from_before_the_import_is_wrapped_with_its_flags(
@@ -448,7 +449,7 @@ def test_a_handlers_reset_holds_while_it_is_being_wrapped(launch: Launch) -> Non
         "    if new and number == signal.SIGUSR1: signal.raise_signal(number)",
         "    plain(number, new, old)",
         "intruders._sigaction = cut_into; intruders._wrap_earlier_handlers.cache_clear()",
-        "withhold(int)",
+        "sharing(int)",
         "ctypes.CDLL(None).sigaction(signal.SIGUSR1, None, action)",
     )
     assert python("action[0], int(signal.getsignal(signal.SIGUSR1))") == (0, 0)

@@ -24,9 +24,15 @@ struct History {
     undoing: u64,
     /// How many of its writes to keys are in `commit`.
     key_writes: u64,
+    /// A body has said that other coroutines may run in it.
+    bystanders: u64,
 }
 
 impl History {
+    fn may_have_bystanders(&self, batch: u64) -> bool {
+        withheld::is_stopped() || self.bystanders >= batch
+    }
+
     fn note_key_writes(&mut self) {
         let count = writes_of_this_thread();
         if std::mem::replace(&mut self.key_writes, count) != count {
@@ -83,6 +89,18 @@ pub fn start_batch() -> u64 {
     })
 }
 
+/// For a body in which other work may run, such as a coroutine or a hook. Its statements wait for
+/// the mesh from now on, as after [`stop_withholding`](crate::stop_withholding), but no other body's do.
+pub fn admit_bystanders() {
+    withheld::confine_to_none();
+    note(|history| history.bystanders = history.batches);
+}
+
+/// Whether some of the batch's statements may have been other work's.
+pub fn may_have_bystanders(batch: u64) -> bool {
+    HISTORY.with_borrow(|history| history.may_have_bystanders(batch))
+}
+
 /// Makes the cause of the failure with `code` tell of the whole batch, as [`join_all_blobs`] and
 /// [`error_of_batch`] do.
 pub fn fail_batch(batch: u64, code: c_int) {
@@ -131,7 +149,7 @@ pub fn error_of_batch(batch: u64, cause: Error) -> Error {
             has_changed = true;
         }
         // The change may be another coroutine's, and the caller takes the error for news of its own.
-        if withheld::is_stopped() && !in_doubt && (was_rolled_back || has_changed) {
+        if history.may_have_bystanders(batch) && !in_doubt && (was_rolled_back || has_changed) {
             for (transaction, _) in history.reads.iter().filter(|(_, at)| *at >= batch) {
                 transaction.forbid(&rolled_back);
             }

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 thread_local! {
-    static LAST_OPENED: Cell<ConnectionId> = const { Cell::new(ConnectionId(0)) };
+    static LAST_OPENED: Cell<ConnectionId> = const { Cell::new(ConnectionId::NOBODY) };
 }
 
 /// One connection to a sealed database.
@@ -12,6 +12,8 @@ thread_local! {
 pub struct ConnectionId(u64);
 
 impl ConnectionId {
+    pub(crate) const NOBODY: Self = Self(0);
+
     pub(crate) fn new() -> Self {
         static NEXT: AtomicU64 = AtomicU64::new(1);
         LAST_OPENED.set(Self(NEXT.fetch_add(1, Relaxed)));

@@ -6,7 +6,8 @@ when each starts and ends. Every handler is wrapped for that, which `signal` doe
 
 Another greenlet is such code too, and nothing shows for certain when one runs. So a process that
 has loaded greenlet withholds nothing. Nor does one that has used a database from a loop of asyncio
-which a body runs, since any task may do that. Any other declares that it switches no coroutines.
+which a closure or a self-contained body runs, since any task may do that. Any other declares that
+it switches no coroutines.
 """
 
 import ctypes
@@ -134,7 +135,7 @@ class _Bodies(local):
 
 
 bodies = _Bodies()
-"""Those in progress on this thread."""
+"""Those that withhold anything, in progress on this thread."""
 
 
 def is_in_a_loop() -> bool:

@@ -106,7 +106,8 @@ def _take_turn(connection: sqlite3.Connection, call: _Call[Any]) -> None:
             _leave(connection, call)
 
     try:
-        withhold(run)
+        # Its `BEGIN` confines the body to this connection.
+        withhold(run, self_contained=True)
     except Error as refusal:
         call.failure = copy(refusal)
     finally:
@@ -114,8 +115,9 @@ def _take_turn(connection: sqlite3.Connection, call: _Call[Any]) -> None:
 
 
 def transact(connection: sqlite3.Connection, body: Callable[[sqlite3.Connection], T]) -> T:
-    """Calls `body(connection)` as one transaction, inside `withhold`.
+    """Calls `body(connection)` as one transaction, whose statements do not wait for the mesh.
 
+    What it returns or raises is released as by `withhold`, and it must let nothing else out.
     If `body` raises, nothing is written. Nor is it if `body` tries to end the transaction, as
     `with connection` and `executescript` do, which is an error. Threads may share a connection that
     is used for nothing else. Statements on any other connection wait for the mesh.
