@@ -18,7 +18,7 @@ still ends with a confirmation. J17 and J18 mended what its failure says.
 **Cost.** In a process that has loaded greenlet, as SQLAlchemy does if it is installed, `withhold` and `transact` are no faster than plain statements. Each
 statement costs a round trip, and a closure holds the write lock meanwhile. In an outage the body sees its statement fail.
 
-**Still open.** A switch can be missed if greenlet is loaded past `importlib` (J19). C now withholds only for a program that declares that its bodies do not switch (L01).
+**Later.** A switch could be missed if greenlet was loaded past `importlib` (J19). C now withholds only for a program that declares that its bodies do not switch (L01).
 
 **Rejected.** Naming the current greenlet at each call of `tallyguard.Connection`. An adapter or a function may switch in the middle of that call, and a plain
 connection would name none. Asking Python from the VFS, which would take the interpreter's lock under SQLite's.

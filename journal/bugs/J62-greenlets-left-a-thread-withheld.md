@@ -16,7 +16,7 @@ greenlet is loaded. If a call ends under a later one without that, it fails in d
 
 **Cost.** See J15, and L01 for C.
 
-**Later.** In C, that was unsafe unless the program made the call, so L01 made it the default. What Python can still miss is in J19.
+**Later.** In C, that was unsafe unless the program made the call, so L01 made it the default. What Python could still miss is in J19.
 
 **What failed.** Stopping the bodies in progress at each switch, from greenlet's tracer (J15).
 

@@ -14,7 +14,7 @@ Keys do not pass through the VFS, so the C library asks it before each put, dele
 **Test.** `test_a_body_stores_nothing_after_it_has_swallowed_an_outage`, in `bindings/tests/sqlite/test_greenlets.py`. No test covers the added waits.
 
 **Cost.** Until that body returns, other greenlets' statements and writes on its thread are refused too (J95). A `tg_start` function can so fail for more than a bad argument.
-A body that repeats a statement until it succeeds never ends: repeat the whole call.
+A body that repeats a statement is refused until it returns (L06): repeat the whole call.
 
 **Without greenlet.** A withheld query asks the mesh nothing, so no outage fails it. A write can wait, and fail: in a trial the sixth commit of 1 MB was `in_doubt`.
 That body caught it, stored a key once the mesh was back, and its call succeeded with all of it acked. The error was true, and the manual promised nothing

@@ -16,4 +16,4 @@ That refusal now comes before the commit is decided, so it says `rolled_back`, w
 **Tests.** `crates/sqlite/tests/sealed/bystanders.rs`.
 
 **Cost.** In a closure, each statement on another connection takes a round trip, while the closure holds its write lock. To avoid that, nest a closure for that connection.
-A body that repeats such a statement after an outage meets [L06](L06-a-repeated-statement-is-refused-for-ever.md). Rust's writes of keys are not refused after a swallowed outage.
+A body that repeats such a statement after an outage is refused until it returns ([L06](L06-a-repeated-statement-is-refused-for-ever.md)). Rust's writes of keys are not refused after a swallowed outage.

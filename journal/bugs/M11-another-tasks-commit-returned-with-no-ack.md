@@ -1,6 +1,6 @@
 # In Python, another task's commit returned with no ack while a body ran the loop
 
-Status: partly fixed
+Status: fixed
 
 Found by: a tester of the clients. Release 0.3 has the same cause.
 
@@ -16,5 +16,6 @@ in a loop of `asyncio` while a body that began outside any loop is in progress, 
 
 **Cost.** One more lookup for each call. A process that does this shares no syncs from then on, even if the task was the body's own. A body that runs inside a task is unaffected.
 
-**Still open.** In `withhold` only: the task uses a connection of another class, or the loop is not `asyncio`'s, or it is re-entered. No code of the package sees that.
-The test's last case is expected to fail. As for [J19](J19-greenlet-from-a-programs-own-loader.md), only a `withhold` that never shares syncs would close it, which was not built.
+**What that missed.** In `withhold`: a task that uses a connection of another class, or a loop that is not `asyncio`'s, or is re-entered. No code of the package sees those.
+So `withhold` now waits for the mesh, unless its caller declares that nothing else runs on the thread. [M13](M13-a-frameworks-commit-hook-runs-before-the-ack.md) has that fix and its cost.
+The case `withhold_and_plain_class` was expected to fail. Closures and self-contained bodies still look for a loop. A default body that runs one stops nobody's sharing.
