@@ -1,6 +1,6 @@
 # A missed switch of greenlets lost a commit, and a seen one hid a call's changes
 
-Status: partly fixed
+Status: fixed
 
 Found by: a tester of the fix of J62
 
