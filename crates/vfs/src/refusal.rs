@@ -47,7 +47,7 @@ mod tests {
 
     #[test]
     fn an_outage_becomes_futile_only_after_both_the_tries_and_the_time() {
-        let outage = Error::Unavailable("no majority".into());
+        let outage = Error::Unavailable(tallyguard_sdk::Stall::Timeout);
         let mut refusal = HeldRefusal::new(Error::InDoubt(outage.clone().into()));
         let mut now = Instant::now();
         for _ in 0..TRIES {
