@@ -1,6 +1,6 @@
 # A body that repeats a statement after an outage is refused for ever
 
-Status: fixed
+Status: partly fixed (the body is told to return, but cannot go on)
 
 Found by: a tester of the fix of [L01](L01-a-coroutine-in-c-lost-a-commit.md), which brought it to C programs with no coroutines. Release 0.3 went on.
 
@@ -14,7 +14,7 @@ Found by: a tester of the fix of [L01](L01-a-coroutine-in-c-lost-a-commit.md), w
 This is in the VFS, so it covers Rust's closures too. Another code from the first repeat would be wrong: under gevent the refusals also reach other greenlets, for which "try again" is true.
 The time starts at the tenth refusal, so that a thread which was refused once, long ago, is not given up on in one burst.
 
-**Tests.** `test_a_body_that_repeats_a_refused_step_is_told_to_return`, in `bindings/tests/sqlite/test_greenlets.py`, replaces the expected failure. That one asked for an end within 20 tries, with no pause.
+**Tests.** `test_a_body_that_repeats_a_refused_step_is_told_to_return`, in `bindings/tests/sqlite/test_greenlets.py`, shows the fix. `test_known_issue_a_body_that_repeats_its_statement_outlives_an_outage` is still expected to fail.
 There is one more in `test_default_withhold.py`, and one for both limits in `crates/vfs/src/refusal.rs`.
 
 **Cost.** The body still does not go on, as it did in release 0.3. If it stays for that long, other coroutines of its thread get `bad_request` too, until it returns.

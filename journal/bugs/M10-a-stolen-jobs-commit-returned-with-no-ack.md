@@ -15,5 +15,6 @@ That refusal now comes before the commit is decided, so it says `rolled_back`, w
 
 **Tests.** `crates/sqlite/tests/sealed/bystanders.rs`.
 
-**Cost.** In a closure, each statement on another connection takes a round trip, while the closure holds its write lock. To avoid that, nest a closure for that connection.
+**Cost.** A closure that uses another connection waits for the mesh while it holds its write lock, so it shares no syncs. With 16 threads in Python and one such lookup, a tester saw 116 to 191
+closures a second in place of 1,189 to 1,465. Nesting a closure helps only in Rust, where its result can be returned unwaited.
 A body that repeats such a statement after an outage is refused until it returns ([L06](L06-a-repeated-statement-is-refused-for-ever.md)). Rust's writes of keys are not refused after a swallowed outage.

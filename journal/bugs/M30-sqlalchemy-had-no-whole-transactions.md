@@ -16,6 +16,7 @@ The tester's script then saves nothing, and grants exactly 10.
 `test_no_write_comes_between_a_sqlalchemy_transactions_read_and_its_end` fail with the old recipe.
 
 **Cost.** A transaction that only reads takes the write lock too, unless it uses `AUTOCOMMIT`. A program with the old recipe must add the lines.
+A tester then found that `PRAGMA foreign_keys` through such a connection does nothing, and that `VACUUM` fails, as in any transaction. The manual says what to do.
 
 **Tried.** A listener for the event `begin`, as SQLAlchemy's own manual has it. With 2.1.11 it lost writes silently in two ways, and each now has a test:
 

@@ -357,3 +357,32 @@ def test_known_issue_a_failed_call_spares_another_greenlets_transaction(python: 
     if fail_beside_another_greenlets_write(python):
         raise StrangerRolledBack
     python.run("db.commit()")
+
+
+@pytest.mark.xfail(strict=True, raises=Starved, reason="a repeat looks like a careless next step")
+def test_known_issue_a_body_that_repeats_its_statement_outlives_an_outage(
+    mesh: Mesh, python: Python
+) -> None:
+    """An undeclared C program works in the same way."""
+    python.run(
+        PAUSE,
+        "stuck = []",
+        "def patient():",
+        "    pause()",
+        "    for attempt in range(20):",
+        "        try: return db.execute('SELECT * FROM t').fetchall()",
+        "        except sqlite3.OperationalError as error:",
+        "            if attempt == 0: pause()",
+        "            elif cause(error).code != 'unavailable': raise",
+        "    stuck.append(attempt)",
+    )
+    python.start("withhold(patient)")
+    assert python.guest.receive() == ""
+    with mesh.frozen():
+        python.guest.send("")
+        assert python.guest.receive() == ""
+    mesh.wait_until_healthy()
+    python.guest.send("")
+    python.failure()
+    if python("stuck"):
+        raise Starved

@@ -6,7 +6,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use tallyguard_sdk::Volume;
 use tallyguard_vfs::{
-    CLOSURE_MARK, Confirmation, ConnectionId, FORCED_ROLLBACK, error_of_batch, start_batch,
+    CLOSURE_MARK, Confirmation, FORCED_ROLLBACK, SqlConnectionId, error_of_batch, start_batch,
     withhold,
 };
 
@@ -81,7 +81,7 @@ impl Drop for RollBack<'_> {
 /// ```
 pub struct Pipelined {
     connection: Connection,
-    id: ConnectionId,
+    id: SqlConnectionId,
     volume: Volume,
 }
 
@@ -89,7 +89,7 @@ impl Pipelined {
     /// See [`crate::open`].
     pub fn open(volume: &Volume, name: &str) -> Result<Self, Error> {
         let connection = crate::open(volume, name)?;
-        Ok(Self { connection, id: ConnectionId::last_opened(), volume: volume.clone() })
+        Ok(Self { connection, id: SqlConnectionId::last_opened(), volume: volume.clone() })
     }
 
     /// Runs `body` now. Its result, even an `Err`, is released only once the mesh has confirmed

@@ -4,14 +4,14 @@ use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 thread_local! {
-    static LAST_OPENED: Cell<ConnectionId> = const { Cell::new(ConnectionId::NOBODY) };
+    static LAST_OPENED: Cell<SqlConnectionId> = const { Cell::new(SqlConnectionId::NOBODY) };
 }
 
 /// One connection to a sealed database.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct ConnectionId(u64);
+pub struct SqlConnectionId(u64);
 
-impl ConnectionId {
+impl SqlConnectionId {
     pub(crate) const NOBODY: Self = Self(0);
 
     pub(crate) fn new() -> Self {
