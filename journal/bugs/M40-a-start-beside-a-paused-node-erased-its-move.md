@@ -14,6 +14,7 @@ while it has both locks.
 
 **Test.** `a_start_beside_a_paused_node_leaves_its_move_on_record`, in `crates/ops/src/data_dir.rs`, fails without the fix. The tester's script now has the old disks refused.
 
-**Cost.** One more empty file beside the data directory.
+**Cost.** One more empty file beside the data directory. If the supervisor cannot read it, no move is recorded, and writes after one can wait. A tester found that the warning then named
+only the record. It now names the lock too, a change of words that has no test.
 
 **Rejected.** Saving only once the recovery node has its ports: it may be bound to another address. Keeping the lock of every disk that was left: they could not be unmounted.

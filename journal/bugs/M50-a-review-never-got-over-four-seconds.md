@@ -16,4 +16,4 @@ If two of the successor's nodes say that they have links to a majority, `recover
 `crates/cli/tests/cluster/recovery/slow_disks.rs`. Each fails without its half of the fix.
 
 **Cost.** A silent seat holds up an attempt for longer. If all are silent, the last attempt can overrun `--timeout` by up to a third of it for each seat.
-Two hosts that lie about their links can delay `recover` by a few minutes.
+Two hosts that lie about their links can delay `recover` by a few minutes, whatever `--timeout` says. So can a successor that has opened and lost its disks: a tester waited 132 s in place of 12.

@@ -238,7 +238,9 @@ impl HistoryFile {
     fn hold_lock(&self, record: &Path) -> Result<()> {
         if self.in_use.get().is_none() {
             let path = lock_of(record);
-            let file = File::open(&path).or_else(|_| File::create(&path).and(File::open(&path)))?;
+            let file = File::open(&path).or_else(|_| File::create(&path).and(File::open(&path)));
+            let file =
+                file.with_context(|| format!("cannot open {:?}", lock_of(self.name.as_ref())))?;
             file.lock_shared()?;
             self.in_use.get_or_init(|| FileLock(file));
         }
