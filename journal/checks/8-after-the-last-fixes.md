@@ -133,3 +133,19 @@ F53, H16 and J03 are open, and break no numbered promise.
 
 The known bugs' patches, the known issues' tests, the simulator, and the scripts of earlier checks' finds. `chaos.py` as an ordinary user or with a limited key.
 Changes of seats, shared zones, far or lossy links, and long outages. The C library and Python package of 0.3, and release 0.1 under load. Any commit after 81b8afb0.
+
+## Afterwards
+
+A developer added this section. Finds 1 to 16 are the journal's M40, M41, M43, M42, M10, M11, M12, M13, M14, M30, M31, M33, M32, M02, M03 and M50.
+M14 is open, and M12 and M03 are partly fixed. The shared drivers then ran on the mesh and tools with those fixes:
+
+| Run | Seed | Load | Calls | Faults | Recoveries | Result |
+|---|---|---|---|---|---|---|
+| `chaos.py`, first deck | 9709101 | 453 | 237,087 | 526 | 7 | Clean |
+| `power.py` | 9709103 | 125 | 56,802 confirmed | | | Clean |
+| `chaos.py`, second deck | 9709102 | 432 | 215,896 | 586 | 0 | **10 boots and calls timed out when none should.** No answer was wrong. |
+| The same, to find the cause | 9709102 | 33 | 674,149 | 1,010 | 0 | Clean |
+| `chaos.py`, second deck | 9709104 | 36 | 654,259 | 1,000 | 0 | Clean |
+
+All ten began 3 to 9 s after the time in which the checker excuses an overload. The overload's own report shows that its generator ran 58 s late, for want of cores. So it was
+most likely still offering its burst, as in the sixth check. That is not proved.

@@ -43,7 +43,8 @@ impl Namespace {
 
     pub fn exists(&self, name: &[u8]) -> Result<bool, SqliteFailure> {
         let header = self.volume.read(|view| DatabaseKeys::new(name).header(view)).wait().flatten();
-        Ok(header.inspect_err(withheld::note_outage).map_err(SqliteFailure::reading)?.length > 0)
+        Ok(header.inspect_err(withheld::note_failed_lookup).map_err(SqliteFailure::reading)?.length
+            > 0)
     }
 
     /// Removes a database, unless some connection has it open.

@@ -71,3 +71,19 @@ fn a_closure_that_swallows_another_connections_outage_stores_no_guess() {
     assert_eq!((error.code(), error.rolled_back()), (Code::Unavailable, true));
     assert_eq!(one::<i64>(&launch.take_over(), "SELECT v FROM t"), 1);
 }
+
+#[test]
+fn a_closure_that_takes_an_outage_for_a_missing_database_stores_no_guess() {
+    let launch = Launch::waiting(Duration::from_secs(1));
+    let vfs = tallyguard_sqlite::register(&launch.volume).unwrap();
+    let flags = rusqlite::OpenFlags::SQLITE_OPEN_READ_WRITE;
+    let call = transact(&launch.db, |db| {
+        let silent = launch.mesh.cell();
+        let is_there = Connection::open_with_flags_and_vfs(NAME, flags, vfs.name()).is_ok();
+        drop(silent);
+        db.execute("UPDATE t SET v = ?", [i64::from(is_there)])
+    });
+    let error = call.wait().unwrap_err();
+    assert_eq!((error.code(), error.rolled_back()), (Code::Unavailable, true));
+    assert_eq!(one::<i64>(&launch.take_over(), "SELECT v FROM t"), 1);
+}
