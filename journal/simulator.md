@@ -138,8 +138,8 @@ Counting silent peers as members would mend only two of the four. The next thing
 | 1,000,000 from 40,000,000, and 40,000 shrunk | Six commits from 6e06c27 to ff6f9486 | Four: two false alarms ([K20](bugs/K20-the-simulator-doubted-a-logged-ack.md), [K21](bugs/K21-the-simulator-struck-a-cell-that-had-not-healed.md)), a fault of a fix (J85), and one of release 0.2's rules (K22) |
 | 220,000 from 60,000,000, and 8,800 shrunk | 468fedda | None |
 | 1,030,000 from 60,220,000, and 41,200 shrunk | f09f300b and e623328c | None |
-| 100,000 from 70,000,000, and 5,000 shrunk | 78f988af, with the joiners' fixes (M01, M02) | None |
-| 100,000 from 71,000,000, and 20,000 shrunk | With the elections' fix (M03) too, and so the release's simulated rules | None |
+| 100,000 from 70,000,000, and 5,000 shrunk | 78f988af, with the joiners' fixes (M01, M02), and so the release's simulated rules | None |
+| 400,000 from 71,000,000, and 20,000 shrunk | With the elections' fix (M03) too | One, 71304601, so that fix was undone |
 
 K22 is open, so about one seed in 500,000 may still fail with "a move never finished". All 25 large models of quorum writes passed at 468fedda. They were not run again after M01 to M03, which changed only evictions, dismissals and timers.
-The ten long tests of progress passed after those.
+The ten long tests of progress passed with all three, and were not run again once M03's was undone.

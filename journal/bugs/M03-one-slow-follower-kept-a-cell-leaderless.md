@@ -1,6 +1,6 @@
 # Beside one slow follower, the leader's death left the cell with no leader for minutes
 
-Status: partly fixed (elections end, but one can still outlast a boot's 30 s)
+Status: open (a fix was built, and undone)
 Found by: a tester of the core, with real processes
 
 **How it showed.** Three voters had programs writing, one follower's `fdatasync` took a second or more, and the leader was killed. The other two
@@ -9,7 +9,7 @@ held election after election, and boots failed. Running programs were served, an
 **Cause.** J81's timers allow for writes of up to 500 ms, and a write is two syncs. The slow voter's ballots wait for up to two writes.
 So the other voter stood before they came, and the votes split. Both then waited about equally long, and split them again.
 
-**Fix.** Only a timer changed. Once a voter has voted and no leader has come of it, its next campaign waits longer, by the part of the
+**The fix that was undone.** Only a timer changed. Once a voter has voted and no leader has come of it, its next campaign waits longer, by the part of the
 quickest majority's write time that is over the cap. The first in turn waits twice that part, and each later one four times more. The time
 counts up to 2 s after one vote, and up to 8 s after two. The extra wait is worked out anew at each look, so it ends when a quicker
 majority is heard. Whose campaigns a voter hears is as before.
@@ -46,3 +46,7 @@ cause that wait by telling a false time, or by two stalls in a row that no later
 **Still open.** The first election can split its votes as before, and boots are slower than in release 0.3 at syncs of 1 and 1.5 s.
 
 **Expected to fail.** `known_issue_an_election_beside_one_very_slow_follower_ends_within_30_s`, in `bad_disks.rs`.
+
+**Why it was undone.** Seed 71304601, one of 420,000, then had no leader after 30 s of calm, with syncs of 8 ms. It passes without the fix. That run warps clocks and stalls disks, so a voter most likely
+kept a false time for its syncs, which nothing corrects while there is no leader. A passing fault should not cost a sound cell its leader for so long. The test that passed with the fix went with it,
+and the `known_issue` test remains.

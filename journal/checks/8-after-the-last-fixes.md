@@ -137,7 +137,7 @@ Changes of seats, shared zones, far or lossy links, and long outages. The C libr
 ## Afterwards
 
 A developer added this section. Finds 1 to 16 are the journal's M40, M41, M43, M42, M10, M11, M12, M13, M14, M30, M31, M33, M32, M02, M03 and M50.
-M14 is open, and M12 and M03 are partly fixed. The shared drivers then ran on the mesh and tools with those fixes:
+M14 and M03 are open, and M12 is partly fixed. The shared drivers then ran on the mesh and tools with those fixes, M03's among them, which was later undone:
 
 | Run | Seed | Load | Calls | Faults | Recoveries | Result |
 |---|---|---|---|---|---|---|

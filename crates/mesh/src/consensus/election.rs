@@ -36,7 +36,7 @@ pub(super) struct Election {
     /// Differs between members, which keeps their retries apart.
     jitter: u64,
     link_lag: Duration,
-    sync_time: Duration,
+    disk_lag: Duration,
 }
 
 /// All that is forgotten once there is a leader.
@@ -46,8 +46,6 @@ struct Leaderless {
     due: Option<Duration>,
     others_know: bool,
     attempts: u32,
-    /// How many voters go before us.
-    rank: u32,
     /// The candidates that have had our pre-vote.
     backed: BTreeSet<MemberId>,
     /// How often each has had our vote, and when it may next be heard.
@@ -58,8 +56,8 @@ struct Leaderless {
 
 impl Election {
     pub fn new(me: MemberId) -> Self {
-        let (leaderless, distrusted, link_lag, sync_time) = Default::default();
-        Self { leaderless, distrusted, jitter: u64::from_le_bytes(me.0), link_lag, sync_time }
+        let (leaderless, distrusted, link_lag, disk_lag) = Default::default();
+        Self { leaderless, distrusted, jitter: u64::from_le_bytes(me.0), link_lag, disk_lag }
     }
 
     pub fn note_lag(&mut self, lag: Duration) {
@@ -70,7 +68,7 @@ impl Election {
     /// their spread.
     pub fn note_sync_time(&mut self, time: Duration) {
         if !Bug::ElectionIgnoresDisks.is_planted() {
-            self.sync_time = time;
+            self.disk_lag = 4 * time.min(MAX_SYNC_TIME);
         }
     }
 
@@ -137,8 +135,7 @@ impl Election {
     pub fn is_due(&mut self, now: Duration, rank: u32) -> bool {
         let wait = if self.leaderless.others_know { AFTER_RESET } else { AFTER_SILENCE };
         let our_turn = now + wait + self.turn() * rank;
-        self.leaderless.rank = rank;
-        if now < *self.leaderless.due.get_or_insert(our_turn) + self.overtime() {
+        if now < *self.leaderless.due.get_or_insert(our_turn) {
             return false;
         }
         self.leaderless.due = Some(now + self.round());
@@ -151,24 +148,11 @@ impl Election {
     }
 
     pub fn due(&self) -> Option<Duration> {
-        self.leaderless.due.map(|due| due + self.overtime())
-    }
-
-    /// Once a vote has brought no leader, the next campaign also allows for syncs beyond the cap.
-    /// It goes by rank, or the voters would split their votes again. It is not kept in `due`, so
-    /// that it ends as soon as a quicker majority is heard.
-    fn overtime(&self) -> Duration {
-        let votes: u32 = self.leaderless.voted_for.values().map(|&(votes, _)| votes).sum();
-        let cap = MAX_SYNC_TIME * (1 << (2 * votes).min(MAX_DOUBLINGS));
-        self.sync_time.min(cap).saturating_sub(MAX_SYNC_TIME) * (2 + 4 * self.leaderless.rank)
-    }
-
-    fn disk_lag(&self) -> Duration {
-        4 * self.sync_time.min(MAX_SYNC_TIME)
+        self.leaderless.due
     }
 
     fn lag(&self) -> Duration {
-        self.link_lag + self.disk_lag()
+        self.link_lag + self.disk_lag
     }
 
     fn turn(&self) -> Duration {
@@ -182,7 +166,7 @@ impl Election {
     /// The disks' part does not double, or the only candidate that can win could wait for minutes.
     fn passed_over(&self, earlier_votes: u32) -> Duration {
         let doubled = 1 << earlier_votes.min(MAX_DOUBLINGS);
-        (PASSED_OVER + 4 * self.link_lag) * doubled + 4 * self.disk_lag()
+        (PASSED_OVER + 4 * self.link_lag) * doubled + 4 * self.disk_lag
     }
 
     fn round(&mut self) -> Duration {
@@ -207,24 +191,6 @@ mod tests {
             let due = PASSED_OVER * (1 << votes) + 16 * MAX_SYNC_TIME;
             assert!(!election.hears(candidate, due - Duration::from_millis(1)), "after {votes}");
             assert!(election.hears(candidate, due), "after {votes}");
-        }
-    }
-
-    #[test]
-    fn syncs_beyond_the_cap_count_only_after_a_vote_and_only_while_they_last() {
-        let (mut election, candidate) = (Election::new(MemberId([1; 8])), MemberId([2; 8]));
-        let delay = |election: &mut Election| {
-            election.note_sync_time(Duration::from_secs(3600));
-            let slow = election.due().unwrap();
-            election.note_sync_time(MAX_SYNC_TIME);
-            assert_eq!(election.due(), election.leaderless.due);
-            (slow - election.due().unwrap()).as_secs()
-        };
-        assert!(!election.is_due(Duration::ZERO, 1));
-        assert_eq!(delay(&mut election), 0);
-        for seconds in [9, 45, 45] {
-            election.voted_for(candidate, Duration::ZERO);
-            assert_eq!(delay(&mut election), seconds);
         }
     }
 }

@@ -254,11 +254,6 @@ fn elect_beside_a_very_slow_follower(limit: Duration) -> Checked {
 }
 
 #[test]
-fn a_leader_is_elected_beside_one_very_slow_follower() -> Checked {
-    elect_beside_a_very_slow_follower(3 * CALM_TIMEOUT)
-}
-
-#[test]
 #[should_panic(expected = "no leader")]
 fn known_issue_an_election_beside_one_very_slow_follower_ends_within_30_s() {
     elect_beside_a_very_slow_follower(CALM_TIMEOUT).unwrap();
