@@ -3,7 +3,6 @@
 import json
 import sqlite3
 import sys
-from functools import partial
 
 import tallyguard
 
@@ -17,8 +16,7 @@ def describe(error: Exception) -> dict[str, object]:
 
 # This collects the credentials, which must be done before standard input is read.
 tallyguard.setting("agent")
-sharing = partial(tallyguard.withhold, self_contained=True)
-names = {"sqlite3": sqlite3, "sharing": sharing, **vars(tallyguard)}
+names = {"sqlite3": sqlite3, **vars(tallyguard)}
 for line in sys.stdin:
     *statements, expression = json.loads(line)
     try:

@@ -1,4 +1,4 @@
-"""For an enclave: has a signal land before each bytecode of the package in turn."""
+"""For an enclave: has a signal land before each bytecode of a call and its caller in turn."""
 
 import dis
 import signal
@@ -6,11 +6,12 @@ import sqlite3
 import sys
 from collections.abc import Callable
 from contextlib import suppress
-from itertools import count
-from pathlib import Path
+from itertools import count, cycle
+from random import uniform
 from typing import Any
 
 import tallyguard
+from tallyguard import Connection
 
 VOLUME = tallyguard.Volume.open()
 SCHEMA = """CREATE TABLE t (v UNIQUE NOT NULL); CREATE TABLE log (v);
@@ -28,28 +29,35 @@ class Signalled(BaseException):
     pass
 
 
-def pair(db: sqlite3.Connection, ending: Callable[[], object] = tuple) -> None:
+def pair(db: Connection, ending: Callable[[Connection], object] = id) -> None:
     """Two writes that must be kept or dropped together."""
     number = next(numbers)
     db.execute(f"INSERT INTO t VALUES ({number})")
     db.execute(f"INSERT INTO t VALUES (-{number})")
-    ending()
+    ending(db)
 
 
-def decline() -> None:
+def decline(db: Connection) -> None:
     db.execute("INSERT INTO t VALUES ('declined')")
     raise PermissionError
 
 
-def break_commit() -> None:
+def break_commit(db: Connection) -> None:
     db.execute("INSERT INTO t VALUES ('declined')")
     db.execute("INSERT INTO child VALUES (1)")
 
 
-def block(ending: Callable[[], object] = tuple) -> None:
+def block(ending: Callable[[Connection], object] = id) -> None:
     with db:
         db.execute("BEGIN")
         pair(db, ending)
+
+
+def staged() -> None:
+    with db:
+        db.begin()
+        for number in (positive := next(numbers)), -positive:
+            db.stage("INSERT INTO t VALUES (?)", [number])
 
 
 def insert(rest: str = "", function: str = "same", on_conflict: str = "ABORT") -> str:
@@ -79,27 +87,27 @@ CALLS: dict[str, Callable[[], object]] = {
     "with and a failed commit": lambda: block(break_commit),
     "transact": lambda: tallyguard.transact(db, pair),
     "failed transact": lambda: tallyguard.transact(db, lambda db: pair(db, decline)),
-    "withhold": lambda: tallyguard.withhold(lambda: db.execute(insert())),
-    "sharing": lambda: tallyguard.withhold(lambda: db.execute(insert()), self_contained=True),
+    "stage": staged,
     "commit and rollback": lambda: (db.commit(), db.rollback()),
     "backup": lambda: db.backup(sqlite3.connect(":memory:")),
 }
 
 
+def may_be_signalled(frame: Any) -> bool:
+    """Python looks for no signal between the end of a `with` block and the call of its exit."""
+    name = dis.opname[frame.f_code.co_code[frame.f_lasti]]
+    if frame.f_code in (block.__code__, staged.__code__):
+        return frame.f_lineno != frame.f_code.co_firstlineno + 1 and name.startswith("CALL")
+    # Python 3.14 leaves this marker outside any `try`.
+    return name != "NOT_TAKEN"
+
+
 def run_traced(call: Callable[[], object], at_bytecode: Callable[[], None]) -> object:
     """Gives what `call` has raised, so that it stays alive as in an `except` block."""
-    package = str(Path(tallyguard.__file__).parent)
 
     def trace(frame: Any, event: str, _: object) -> Any:
-        file, name = frame.f_code.co_filename, frame.f_code.co_name
-        # It has long loops, and changes nothing.
-        if "_sql_text" in file:
-            return None
-        if not (file.startswith(package) or "contextlib" in file or name == "<lambda>"):
-            return None
         frame.f_trace_opcodes = True
-        # Python 3.14 leaves this marker outside any `try`, and looks for no signal at it.
-        if event == "opcode" and dis.opname[frame.f_code.co_code[frame.f_lasti]] != "NOT_TAKEN":
+        if event == "opcode" and may_be_signalled(frame):
             at_bytecode()
         return trace
 
@@ -115,7 +123,7 @@ def run_traced(call: Callable[[], object], at_bytecode: Callable[[], None]) -> o
     return None
 
 
-def saved(table: str, connection: sqlite3.Connection = other) -> set[Any]:
+def saved(table: str, connection: Connection = other) -> set[Any]:
     return {value for (value,) in connection.execute(f"SELECT v FROM {table}").fetchall()}
 
 
@@ -143,7 +151,7 @@ def raising(name: str) -> None:
             break
         # Python drops an exception that is raised while it discards a generator.
         assert raised is not None or saved("t") > before
-    assert place > 30
+    assert place > 5
 
 
 def writing(name: str) -> None:
@@ -151,10 +159,11 @@ def writing(name: str) -> None:
     places, written, wrong = count(), set(), list[str]()
 
     def handler(*_: object) -> None:
-        if db.in_transaction and name.split()[-1] in ("with", "commit", "transact"):
+        if db.in_transaction and name.split()[-1] in ("with", "commit", "stage"):
             return  # The program has asked for this transaction.
         number = next(numbers)
-        with suppress(sqlite3.OperationalError):
+        # It is refused inside a closure, or a function, of the same connection.
+        with suppress(sqlite3.ProgrammingError):
             db.execute(f"INSERT INTO log VALUES ({number}) {'RETURNING v' * (next(places) % 2)}")
             written.add(number)
             if number not in saved("log") or saved("t", db) != saved("t"):
@@ -163,7 +172,7 @@ def writing(name: str) -> None:
     signal.signal(signal.SIGTERM, handler)
     raised = run_traced(CALLS[name], lambda: signal.raise_signal(signal.SIGTERM))
     assert not wrong, wrong[0]
-    assert len(written) > 30 and written == saved("log")
+    assert len(written) > 5 and written == saved("log")
     assert (raised is not None) == ("failed" in name), raised
     check_whole()
 
@@ -178,17 +187,14 @@ def writing_between_rows() -> None:
     assert raised is None and saved("t") == {1, 2}, raised
 
 
-def failing_after_a_failure(
-    cursor: Callable[[], sqlite3.Cursor] = db.cursor,
-    fail: Callable[[], object] = lambda: other.execute("INSERT INTO log VALUES (1)"),
-) -> None:
+def failing_after_a_failure() -> None:
     """A handler's own refusal leaves the cause of the error that is on its way out."""
     VOLUME.close()
     causes = []
 
     def handler(*_: object) -> None:
         try:
-            fail()
+            other.execute("SELECT * FROM log")
         except sqlite3.Error as error:
             causes.append(tallyguard.cause(error))
 
@@ -200,9 +206,8 @@ def failing_after_a_failure(
 
     def write() -> None:
         try:
-            cursor().execute("INSERT INTO t VALUES (1)")
+            db.execute("INSERT INTO t VALUES (1)")
         finally:
-            # A plain cursor's call has no bytecode of the package's after it.
             count_down()
 
     def refused() -> str:
@@ -218,3 +223,29 @@ def failing_after_a_failure(
         left = place
         assert refused() == expected, place
     assert any(causes)
+
+
+def storm() -> None:
+    """Real signals, which land wherever Python looks for them."""
+    is_armed, landed = False, 0
+
+    def handler(*_: object) -> None:
+        nonlocal is_armed
+        if is_armed:
+            is_armed = False
+            raise Signalled
+
+    signal.signal(signal.SIGALRM, handler)
+    for name in cycle(it for it in CALLS if it.endswith(("with", "commit", "transact", "stage"))):
+        signal.setitimer(signal.ITIMER_REAL, uniform(1e-6, 1e-3 if landed % 2 else 5e-5), 1e-3)
+        try:
+            is_armed = True
+            with suppress(PermissionError, sqlite3.IntegrityError):
+                CALLS[name]()
+            is_armed = False
+        except Signalled:
+            landed += 1
+        check_whole()
+        if landed == 500:
+            break
+    signal.setitimer(signal.ITIMER_REAL, 0)

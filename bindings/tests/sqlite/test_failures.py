@@ -1,5 +1,7 @@
 """What Python's connections say of a failure, and how they go on after it."""
 
+from typing import Any
+
 import pytest
 from evaluated import Launch, Python
 from harness import Mesh
@@ -12,7 +14,11 @@ CONNECT = (
 STORED = "[v for (v,) in v.connect('db').execute('SELECT v FROM t ORDER BY rowid')]"
 BLOB = "v.connect('db').execute('SELECT hex(v) FROM b').fetchone()[0]"
 PAUSE = "def pause(): import sys; print(flush=True); sys.stdin.readline()"
-DENY_SAVEPOINTS = "db.set_authorizer(lambda action, *_: int(action == sqlite3.SQLITE_SAVEPOINT))"
+FILL = "for n in range(255): v.put(f'other/{n}', bytes(1 << 20))"
+
+
+def flags(failure: dict[str, Any]) -> tuple[bool, bool]:
+    return failure["in_doubt"], failure["rolled_back"]
 
 
 def fail_after_pause(mesh: Mesh, python: Python, call: str) -> tuple[bool, bool]:
@@ -23,7 +29,8 @@ def fail_after_pause(mesh: Mesh, python: Python, call: str) -> tuple[bool, bool]
         python.guest.send("")
         failure = python.failure()
     mesh.wait_until_healthy()
-    return failure["in_doubt"], failure["rolled_back"]
+    return flags(failure)
+
 
 
 def test_many_statements_are_in_doubt_once_one_of_them_has_committed(
@@ -33,19 +40,18 @@ def test_many_statements_are_in_doubt_once_one_of_them_has_committed(
     rows = "([n] for n in (1, 2) if n == 1 or not pause())"
     many = f"db.executemany('INSERT INTO t VALUES (?)', {rows})"
     assert fail_after_pause(mesh, python, many) == (True, False)
-    script = "db.executescript('INSERT INTO t VALUES (3); SELECT pause(); DELETE FROM t')"
+    assert python(STORED) == [1, 2]
+    script = "db.executescript('INSERT INTO t VALUES (3); SELECT pause(); DELETE FROM t WHERE v < 3')"
     assert fail_after_pause(mesh, python, script) == (True, False)
-    script = "db.executescript('SELECT pause(); DELETE FROM t')"
-    assert fail_after_pause(mesh, python, script) == (False, False)
-    assert python(STORED) == [1, 3]
+    assert python(STORED) == [3]
 
 
 def test_a_script_that_fails_at_a_query_leaves_none_of_its_writes_pending(
     mesh: Mesh, launch: Launch
 ) -> None:
     python = launch(timeout=3).run(*CONNECT, PAUSE, "db.create_function('pause', 0, pause)")
-    script = "BEGIN; INSERT INTO t VALUES (1); SELECT pause(); SELECT * FROM t; COMMIT"
-    assert fail_after_pause(mesh, python, f"db.executescript({script!r})") == (False, True)
+    script = "BEGIN; INSERT INTO t VALUES (1); SELECT pause(); SELECT * FROM t"
+    assert fail_after_pause(mesh, python, f"db.executescript({script!r})")[0]
     assert python.failure("db.commit()")["rolled_back"]
     assert python(STORED) == []
 
@@ -53,28 +59,21 @@ def test_a_script_that_fails_at_a_query_leaves_none_of_its_writes_pending(
 def test_a_refusal_outlasts_the_statements_whose_errors_fts5_drops(
     mesh: Mesh, launch: Launch
 ) -> None:
-    """SQLite 3.40 runs one in the prologue of the write."""
     schema = """INSERT INTO t VALUES ('secret'); CREATE VIRTUAL TABLE audit USING fts5 (line);
         CREATE TRIGGER noted AFTER UPDATE ON t BEGIN INSERT INTO audit VALUES ('used'); END"""
     python = launch(timeout=3).run(
-        *CONNECT,
-        f"db.executescript({schema!r})",
-        "def deny(action, name, *_):",
-        "    return int(action == sqlite3.SQLITE_PRAGMA and name != 'data_version')",
-        "db.set_authorizer(deny)",
-        "db.execute('BEGIN IMMEDIATE')",
+        *CONNECT, f"db.executescript({schema!r})", "db.execute('BEGIN IMMEDIATE')"
     )
     with mesh.frozen():
         assert python.failure("db.execute('UPDATE t SET v = v RETURNING v')")["rolled_back"]
     mesh.wait_until_healthy()
 
 
-@pytest.mark.parametrize("policy", ["pass", DENY_SAVEPOINTS], ids=["any", "no_savepoints"])
 @pytest.mark.parametrize("ending", ["commit", "rollback"])
 def test_a_transaction_that_a_blob_has_failed_is_ended_like_any_other(
-    mesh: Mesh, launch: Launch, ending: str, policy: str
+    mesh: Mesh, launch: Launch, ending: str
 ) -> None:
-    python = launch(timeout=3).run(*CONNECT, "db.isolation_level = 'DEFERRED'", policy)
+    python = launch(timeout=3).run(*CONNECT, "db.isolation_level = 'DEFERRED'")
     python.run("db.execute('CREATE TABLE b AS SELECT zeroblob(4) AS v')")
     python.run("db.execute('INSERT INTO t VALUES (2)')")
     with mesh.frozen():
@@ -92,12 +91,7 @@ def test_a_transaction_that_a_blob_has_failed_is_ended_like_any_other(
 def test_without_autocommit_a_commit_in_doubt_is_followed_by_a_new_transaction(
     mesh: Mesh, launch: Launch, commit: str
 ) -> None:
-    python = launch(timeout=3).run(*CONNECT)
-    if python("hasattr(db, 'autocommit')"):
-        python.run("db.autocommit = False")
-    else:
-        # It came with Python 3.12.
-        python.run("db.autocommit = False", "db.execute('BEGIN')")
+    python = launch(timeout=3).run(*CONNECT, "db.autocommit = False")
     python.run("db.execute('INSERT INTO t VALUES (1)')")
     with mesh.frozen():
         assert python.failure(commit)["in_doubt"]
@@ -127,17 +121,6 @@ def test_only_writes_are_wrapped_whatever_words_a_statement_has(launch: Launch) 
     assert python(STORED) == []
 
 
-def test_returning_works_through_the_first_connect_and_a_programs_own_class(launch: Launch) -> None:
-    python = launch().run("v = Volume.open()", "class Own(sqlite3.Connection): pass")
-    python.run("first = sqlite3.connect(v.uri('db'), uri=True, isolation_level=None)")
-    python.run(*CONNECT[1:], "own = v.connect('db', isolation_level=None, factory=Own)")
-    for number, name in enumerate(("first", "own")):
-        insert = f"{name}.execute('INSERT INTO t VALUES ({number}) RETURNING v')"
-        assert python(f"{insert}.fetchall()") == [(number,)]
-    assert python("isinstance(own, Own) and type(sqlite3.connect('')) is sqlite3.Connection")
-    assert python(STORED) == [0, 1]
-
-
 def test_a_commit_does_not_wait_for_the_body_of_a_transaction_on_other_keys(launch: Launch) -> None:
     python = launch().run(
         *CONNECT,
@@ -151,15 +134,18 @@ def test_a_commit_does_not_wait_for_the_body_of_a_transaction_on_other_keys(laun
     assert python(STORED) == [1]
 
 
-def test_a_write_by_a_withheld_querys_function_is_rolled_back(mesh: Mesh, launch: Launch) -> None:
-    python = launch(timeout=3).run(*CONNECT, "db.execute('BEGIN')")
-    python.run("def spend(): db.execute('INSERT INTO t VALUES (1)')")
-    python.run("db.create_function('spend', 0, spend)")
-    with mesh.frozen():
-        assert python.failure("sharing(lambda: db.execute('SELECT spend()'))")["rolled_back"]
-    mesh.wait_until_healthy()
-    assert python.failure("db.commit()")["rolled_back"]
-    assert python(STORED) == []
+def test_a_querys_function_cannot_write_on_its_connection(launch: Launch) -> None:
+    python = launch().run(
+        *CONNECT,
+        "def spend():",
+        "    try: target.execute('INSERT INTO t VALUES (1)')",
+        "    except sqlite3.ProgrammingError: return 'refused'",
+        "def ask(db): global target; target = db; return db.execute('SELECT spend()').fetchall()",
+        "db.create_function('spend', 0, spend)",
+    )
+    assert python("ask(db), transact(db, ask)") == ([("refused",)],) * 2
+    assert python("db.execute('BEGIN')", "ask(db)") == [("refused",)]
+    assert python("db.commit()", STORED) == []
 
 
 def test_a_read_settles_a_script_that_has_committed_and_then_failed_inside_begin(
@@ -169,10 +155,10 @@ def test_a_read_settles_a_script_that_has_committed_and_then_failed_inside_begin
     script = "INSERT INTO t VALUES (1); BEGIN; INSERT INTO t VALUES (2); SELECT pause(); "
     for ending in ("DELETE FROM t", "SELECT * FROM t"):
         call = f"db.executescript({script + ending!r})"
-        assert fail_after_pause(mesh, python, call) == (True, False)
-        assert python("db.execute('SELECT v FROM t').fetchall()") == [(1,)]
+        assert fail_after_pause(mesh, python, call)[0]
         assert python.failure("db.execute('INSERT INTO t VALUES (3)')")["rolled_back"]
-        python.run("db.rollback()", "db.execute('DELETE FROM t')")
+        assert python("db.rollback()", "db.execute('SELECT v FROM t').fetchall()") == [(1,)]
+        python.run("db.execute('DELETE FROM t')")
 
 
 @pytest.mark.parametrize(
@@ -208,43 +194,28 @@ def test_returning_works_in_a_script_and_after_marks_that_sqlite_skips(
     assert python(f"db.in_transaction, {STORED}") == (False, ["a;", 1, 2, 3, 4, 5])
 
 
-def test_a_generators_own_error_tells_of_the_rows_before_it(mesh: Mesh, launch: Launch) -> None:
+def test_a_generators_own_error_leaves_none_of_the_rows_before_it(
+    mesh: Mesh, launch: Launch
+) -> None:
     python = launch(timeout=3).run(*CONNECT, PAUSE)
     python.run("def rows(n): yield [n]; pause(); v.get('key')")
     many = "db.executemany('INSERT INTO t VALUES (?)', rows({}))"
-    assert fail_after_pause(mesh, python, many.format(1)) == (True, False)
-    python.run("db.execute('BEGIN')")
-    assert fail_after_pause(mesh, python, many.format(2)) == (False, True)
-    assert python.failure("db.commit()")["rolled_back"]
-    assert python(STORED) == [1]
+    assert fail_after_pause(mesh, python, many.format(1)) == (False, False)
+    python.run("db.execute('BEGIN')", "db.execute('INSERT INTO t VALUES (3)')")
+    assert fail_after_pause(mesh, python, many.format(2)) == (False, False)
+    assert python("db.commit()", STORED) == [3]
 
 
-def test_a_withheld_bodys_own_error_tells_of_its_earlier_commits(launch: Launch) -> None:
+def test_a_bodys_own_error_tells_of_its_earlier_commits(launch: Launch) -> None:
     python = launch().run(
         *CONNECT,
-        "def body():",
+        "def body(_):",
         "    db.execute('INSERT INTO t VALUES (1)')",
         "    db.execute('CREATE TABLE u AS SELECT randomblob(270000000) AS v')",
     )
-    failure = python.failure("sharing(body)")
+    failure = python.failure("transact(v.connect('other'), body)")
     assert (failure["code"], failure["in_doubt"]) == ("too_large", True)
     assert python(STORED) == [1]
-
-
-def test_a_withheld_write_to_another_threads_blob_is_rolled_back(
-    mesh: Mesh, launch: Launch
-) -> None:
-    python = launch(timeout=3).run(*CONNECT, "db.execute('CREATE TABLE b AS SELECT zeroblob(1) v')")
-    python.run("from concurrent.futures import ThreadPoolExecutor", "db.execute('BEGIN')")
-    python.run("blob = ThreadPoolExecutor().submit(db.blobopen, 'b', 'v', 1).result()")
-    python.run("other = v.connect('db')")
-    with mesh.frozen():
-        failure = python.failure("sharing(lambda: (blob.write(b'x'), other.execute('SELECT 1')))")
-    mesh.wait_until_healthy()
-    assert failure["rolled_back"]
-    python.run("blob.close()")
-    assert python.failure("db.execute('COMMIT')")["rolled_back"]
-    assert python(BLOB) == "00"
 
 
 def with_blobs(launch: Launch) -> Python:
@@ -255,55 +226,31 @@ def with_blobs(launch: Launch) -> Python:
         "from concurrent.futures import ThreadPoolExecutor",
         "elsewhere = lambda *call: ThreadPoolExecutor().submit(*call).result()",
         "refuse = lambda: v.put(b'k' * 100_000, b'')",
-        "db.execute('BEGIN')",
     )
 
 
-def test_so_is_a_write_to_a_blob_that_is_opened_and_closed_meanwhile(launch: Launch) -> None:
+def test_a_bodys_write_to_another_threads_blob_is_rolled_back(launch: Launch) -> None:
     python = with_blobs(launch).run(
-        "def body():",
-        "    with elsewhere(db.blobopen, 'b', 'v', 1) as blob: blob.write(b'x')",
-        "    elsewhere(db.execute, 'SELECT 1')",
+        "def body(tx):",
+        "    with elsewhere(tx.blobopen, 'b', 'v', 1) as blob: blob.write(b'x')",
+        "    elsewhere(tx.execute, 'SELECT 1')",
         "    refuse()",
     )
-    assert python.failure("sharing(body)")["rolled_back"]
-    assert python.failure("db.execute('COMMIT')")["rolled_back"]
-    assert python(BLOB) == "00"
+    assert python.failure("transact(db, body)")["in_doubt"]
+    assert python(f"db.in_transaction, {BLOB}") == (False, "00")
 
 
-def test_it_is_in_doubt_if_the_other_thread_has_committed_it(launch: Launch) -> None:
-    python = with_blobs(launch).run(
-        "blob = elsewhere(db.blobopen, 'b', 'v', 1)",
-        "body = lambda: (blob.write(b'x'), blob.close(), elsewhere(db.commit), refuse())",
-    )
-    assert python.failure("sharing(body)")["in_doubt"]
-    assert python(BLOB) == "78"
-
-
-def test_a_call_that_rolls_back_another_threads_blob_rolls_back_what_it_has_read_too(
-    launch: Launch,
+@pytest.mark.parametrize("commit", ["elsewhere(db.commit)", "None"])
+def test_a_failed_closure_is_in_doubt_and_leaves_a_blob_of_another_connection_alone(
+    launch: Launch, commit: str
 ) -> None:
     python = with_blobs(launch).run(
+        "db.execute('BEGIN')",
         "blob = elsewhere(db.blobopen, 'b', 'v', 1)",
-        "own = v.connect('own', isolation_level=None)",
-        "own.executescript('BEGIN; CREATE TABLE u (v)')",
+        f"body = lambda _: (blob.write(b'x'), blob.close(), {commit}, refuse())",
     )
-    assert python.failure("sharing(lambda: (own.execute('SELECT 1'), refuse()))")["rolled_back"]
-    assert python.failure("own.execute('COMMIT')")["rolled_back"]
-
-
-def test_a_blob_that_another_thread_has_finished_with_is_left_alone(launch: Launch) -> None:
-    python = with_blobs(launch).run(
-        "def write():",
-        "    with db.blobopen('b', 'v', 1) as blob: blob.write(b'x')",
-        "    db.execute('SELECT 1')",
-        "elsewhere(write)",
-    )
-    for step in ("db.commit()", "None"):
-        failure = python.failure("sharing(refuse)")
-        assert not failure["rolled_back"] and not failure["in_doubt"]
-        python.run(step)
-    assert python(BLOB) == "78"
+    assert flags(python.failure("transact(v.connect('other'), body)")) == (True, False)
+    assert python("db.commit()", BLOB) == "78"
 
 
 def test_a_temporary_table_survives_changes_to_its_caches_size(launch: Launch) -> None:
@@ -317,8 +264,9 @@ def test_a_temporary_table_survives_changes_to_its_caches_size(launch: Launch) -
 
 def test_a_script_that_fails_after_its_savepoint_says_so(mesh: Mesh, launch: Launch) -> None:
     python = launch(timeout=3).run(*CONNECT, PAUSE, "db.create_function('pause', 0, pause)")
-    script = "db.executescript('SAVEPOINT a; SELECT pause(); SELECT v FROM t; RELEASE a')"
-    assert fail_after_pause(mesh, python, script) == (False, True)
+    script = "db.executescript('SAVEPOINT a; SELECT pause(); SELECT v FROM t')"
+    assert fail_after_pause(mesh, python, script)[0]
+    assert python.failure("db.execute('INSERT INTO t VALUES (2)')")["rolled_back"]
     python.run("db.rollback()", "db.execute('INSERT INTO t VALUES (1)')")
     assert python(STORED) == [1]
 
@@ -328,7 +276,7 @@ def test_an_exception_that_is_its_own_cause_comes_out(launch: Launch) -> None:
         *CONNECT, "def fail(*_):", "    error = ValueError()", "    raise error from error"
     )
     many = "db.executemany('INSERT INTO t VALUES (?)', map(fail, [1]))"
-    for call in ("sharing(fail)", "transact(db, fail)", many):
+    for call in ("transact(db, fail)", many):
         assert python.failure(call)["error"] == "ValueError"
 
 
@@ -360,9 +308,6 @@ def test_an_empty_side_database_survives_a_transaction_that_writes_nothing(
     )
 
 
-FILL = "for n in range(255): v.put(f'other/{n}', bytes(1 << 20))"
-
-
 def test_a_write_that_is_refused_at_its_first_row_says_so(launch: Launch) -> None:
     python = launch().run(
         *CONNECT,
@@ -386,7 +331,7 @@ def test_a_failed_closure_is_in_doubt_if_it_has_written_elsewhere(launch: Launch
         for first in ("v.put('key', '')", "audit.execute('INSERT INTO t VALUES (1)')", "None"):
             call = f"transact(db, lambda db: ({first}, {refused}))"
             failure = python.failure("big = 'big', bytes(1 << 20)", call)
-            assert (failure["code"], failure["in_doubt"]) == ("too_large", first != "None"), call
+            assert (failure["code"], failure["in_doubt"]) == ("too_large", True), call
 
 
 @pytest.mark.parametrize("call", ["execute", "executescript"])
@@ -422,7 +367,12 @@ def test_a_failed_write_with_returning_leaves_what_it_does_on_a_plain_file(
 
 
 @pytest.mark.parametrize(
-    "call", ["with db: fill()", "try: fill()\nfinally: db.rollback()", "sharing(charge)"]
+    "call",
+    [
+        "with db: db.execute('BEGIN'); fill(db)",
+        "try: db.execute('BEGIN'); fill(db); db.commit()\nfinally: db.rollback()",
+        "transact(db, fill)",
+    ],
 )
 def test_the_end_of_a_transaction_keeps_the_cause_of_a_blobs_error(
     launch: Launch, call: str
@@ -430,15 +380,11 @@ def test_the_end_of_a_transaction_keeps_the_cause_of_a_blobs_error(
     python = launch().run(
         *CONNECT,
         "db.execute('CREATE TABLE b AS SELECT zeroblob(70000000) v')",
-        "def fill():",
-        "    db.execute('BEGIN')",
+        "def fill(db):",
         "    with db.blobopen('b', 'v', 1) as blob: blob.write(b'x' * len(blob))",
-        "def charge():",
-        "    v.put('charged', '')",
-        "    with db: fill()",
     )
     failure = python.failure(call)
-    assert (failure.get("code"), failure.get("in_doubt")) == ("too_large", "sharing" in call)
+    assert (failure.get("code"), failure.get("in_doubt")) == ("too_large", "transact" in call)
 
 
 def test_closing_a_blob_keeps_the_cause_of_its_error(launch: Launch) -> None:
@@ -462,7 +408,7 @@ def test_an_exception_that_takes_no_attributes_comes_out(launch: Launch) -> None
         "def fail(*_): raise Declined",
     )
     many = "db.executemany('INSERT INTO t VALUES (?)', map(fail, [1]))"
-    for call in ("sharing(fail)", "transact(db, fail)", "v.transact(fail)", many):
+    for call in ("transact(db, fail)", "v.transact(fail)", many):
         assert python.failure(call)["error"] == "Declined", call
 
 
@@ -507,58 +453,29 @@ def test_an_error_that_cannot_be_confirmed_leaves_none_of_its_rows(
     assert python.failure("db.commit()")["rolled_back"]
 
 
-def test_nor_does_it_if_savepoints_are_denied(mesh: Mesh, launch: Launch) -> None:
-    python = launch(timeout=3).run(*CONNECT, PAUSE, "db.create_function('pause', 0, pause)")
-    python.run("db.execute('BEGIN')", "db.execute('CREATE TABLE items (v)')", DENY_SAVEPOINTS)
-    write = "INSERT INTO items VALUES (1), (pause()), (json('['))"
-    assert fail_after_pause(mesh, python, f"db.execute({write!r})") == (False, True)
-    assert python.failure("db.commit()")["rolled_back"]
-
-
-class NoCause(Exception):
-    """The known issue, as opposed to any other failure of the test."""
-
-
-@pytest.mark.parametrize(
-    ("opening", "use"),
-    [
-        ("db.execute('SELECT image FROM scans WHERE rowid < 5')", "it.fetchall()"),
-        (
-            "db.execute('CREATE TABLE more (v)').execute('SELECT * FROM scans WHERE rowid < 5')",
-            "it.fetchall()",
-        ),
-        pytest.param(
-            "db.blobopen('scans', 'image', 1, readonly=True)",
-            "it.read()",
-            marks=pytest.mark.xfail(strict=True, raises=NoCause, reason="it calls nothing of ours"),
-        ),
-    ],
-    ids=["query", "new_schema", "known_issue_blob"],
-)
-def test_what_is_open_during_a_silent_rollback_fails_with_its_cause(
-    launch: Launch, opening: str, use: str
-) -> None:
+def test_what_is_open_during_a_rollback_gives_confirmed_rows_or_the_cause(launch: Launch) -> None:
     python = launch().run(
         *CONNECT,
-        "for key in range(255): v.put(bytes([key]), bytes(1 << 20))",
+        FILL,
         "db.execute('CREATE TABLE scans (image)')",
         "db.executemany('INSERT INTO scans VALUES (?)', [['old']] * 4)",
         "db.execute('BEGIN'); db.execute('UPDATE scans SET image = ?', ['new'])",
-        f"it = {opening}",
-        "for _ in range(7): db.execute('INSERT INTO scans VALUES (randomblob(300000))')",
+        "rows = db.execute('CREATE TABLE more (v)').execute('SELECT * FROM scans')",
+        "blob = db.blobopen('scans', 'image', 1, readonly=True)",
     )
-    failure = python.failure(use)
-    if failure["code"] is None:
-        raise NoCause
-    assert (failure["code"], failure["rolled_back"]) == ("too_large", True)
+    load = "for _ in range(20): db.execute('INSERT INTO scans VALUES (randomblob(300000))')"
+    for use in (load, "blob.read()"):
+        failure = python.failure(use)
+        assert (failure["code"], failure["rolled_back"]) == ("too_large", True)
+    assert python("rows.fetchall()") == [("new",)] * 4
 
 
 @pytest.mark.parametrize("begin", ["BEGIN", "SAVEPOINT s"])
 @pytest.mark.parametrize(
     ("opening", "use"),
     [
-        ("db.execute('SELECT image FROM scans')", "it.fetchall()"),
-        ("db.blobopen('scans', 'image', 1, readonly=True)", "with it: it.read()"),
+        ("db.execute('SELECT image FROM scans')", "it.fetchall() == [(b'x' * 9000,)] * 4"),
+        ("db.blobopen('scans', 'image', 1, readonly=True)", "it.read() == b'x' * 9000"),
     ],
     ids=["query", "blob"],
 )
@@ -569,19 +486,18 @@ def test_what_was_open_during_a_refused_write_ends_no_later_transaction_unseen(
         *CONNECT,
         "db.execute('CREATE TABLE scans (image)')",
         "db.executemany('INSERT INTO scans VALUES (?)', [[b'x' * 9000]] * 4)",
-        "for key in range(255): v.put(bytes([key]), bytes(1 << 20))",
+        FILL,
         f"it = {opening}",
     )
     refused = python.failure("db.execute('INSERT INTO scans VALUES (randomblob(1500000))')")
     assert refused["code"] == "too_large"
-    python.run(f"db.execute({begin!r})").failure(use)
-    assert python.failure("db.execute('INSERT INTO t VALUES (1)')")["rolled_back"]
+    assert python(f"db.execute({begin!r})", use)
+    assert python("db.execute('INSERT INTO t VALUES (1)')", "db.in_transaction")
     python.run("db.rollback()", "with db: db.execute('BEGIN').execute('INSERT INTO t VALUES (2)')")
     assert python(STORED) == [2]
 
 
-@pytest.mark.xfail(strict=True, raises=NoCause, reason="SQLite repeats its failed commit's error")
-def test_known_issue_a_query_outlives_an_outage_of_a_write_that_changes_nothing(
+def test_a_query_outlives_an_outage_of_a_write_that_changes_nothing(
     mesh: Mesh, launch: Launch
 ) -> None:
     launch().run(
@@ -592,27 +508,5 @@ def test_known_issue_a_query_outlives_an_outage_of_a_write_that_changes_nothing(
     python = launch(timeout=5).run(*CONNECT, PAUSE, "db.create_function('pause', 0, pause)")
     python.run("rows = db.execute('SELECT image FROM scans')")
     write = "db.execute('UPDATE t SET v = 2 WHERE pause()')"
-    assert fail_after_pause(mesh, python, write) == (False, False)
-    outcome = python(
-        "try: outcome = len(rows.fetchall())",
-        "except sqlite3.OperationalError as error: outcome = cause(error) and 'refused'",
-        "outcome",
-    )
-    if outcome is None:
-        raise NoCause
-    assert outcome in (9, "refused")
-
-
-class OldSchema(Exception):
-    """The known issue, as opposed to any other failure of the test."""
-
-
-@pytest.mark.xfail(strict=True, raises=OldSchema, reason="SQLite prepares with no call to the VFS")
-def test_known_issue_nor_does_it_through_a_plain_connection(launch: Launch) -> None:
-    old = launch().run(*CONNECT, "db = sqlite3.Connection(v.uri('db'), uri=True)")
-    old.run("db.execute('BEGIN')", "db.execute('SELECT * FROM t').fetchall()")
-    launch().run(*CONNECT, "db.execute('CREATE TABLE later (v)')")
-    failure = old.failure("db.execute('SELECT * FROM later')")
-    if failure["message"] == "no such table: later":
-        raise OldSchema
-    assert failure["error"] == "Fenced"
+    assert fail_after_pause(mesh, python, write) == (True, False)
+    assert python("db.execute('UPDATE t SET v = 2').rowcount, len(rows.fetchall())") == (1, 9)

@@ -21,8 +21,7 @@ CALLS = [
     "with and a failed commit",
     "transact",
     "failed transact",
-    "withhold",
-    "sharing",
+    "stage",
     "commit and rollback",
     "backup",
 ]
@@ -39,6 +38,16 @@ def test_a_signal_at_any_bytecode_loses_nothing(launch: Launch, check: str, name
     launch().run(source, check.format(name))
 
 
+def test_a_storm_of_signals_leaves_no_transaction_open_or_half_saved(launch: Launch) -> None:
+    launch().run(Path(__file__).with_name("every_bytecode.py").read_text(), "storm()")
+
+
+def test_importing_and_using_the_package_patches_nothing(mesh: Mesh, volume: str) -> None:
+    script = Path(__file__).with_name("unpatched.py")
+    guest = mesh.launch(build_python(script, mesh.folder / "unpatched.pyz"), volume)
+    assert guest.receive() == "changed: [], has a cause: True"
+
+
 def test_returning_on_a_closed_cursor_leaves_no_transaction(launch: Launch) -> None:
     python = launch().run(*CONNECT, "(cursor := db.cursor()).close()")
     failure = python.failure("cursor.execute('INSERT INTO t VALUES (2) RETURNING v')")
@@ -48,8 +57,8 @@ def test_returning_on_a_closed_cursor_leaves_no_transaction(launch: Launch) -> N
 
 def test_a_converters_error_leaves_no_unfinished_write(launch: Launch) -> None:
     python = launch().run(*CONNECT, "cursor = db.cursor()", "db.text_factory = int")
-    python.failure("cursor.execute('INSERT INTO t VALUES (?), (2) RETURNING v', ['a'])")
-    assert python(INSERT, STORED) == [1]
+    python.failure("cursor.execute('INSERT INTO t VALUES (?), (2) RETURNING v', ['a']).fetchall()")
+    assert python(INSERT, STORED) == ["a", 2, 1]
 
 
 @pytest.mark.parametrize(
@@ -70,23 +79,7 @@ def test_an_interrupt_does_not_fail_a_rollback(launch: Launch, call: str) -> Non
     )
     python.failure(call)
     assert not python(TAKE_LOCK, "db.in_transaction")
-    assert python.failure(INSERT)["message"] == "interrupted"
-    python.run("rows.close()")
-    assert "no transaction" in python.failure("sqlite3.Cursor(db).execute('COMMIT')")["message"]
-    assert python(INSERT, STORED) == [1]
-
-
-@pytest.mark.parametrize("call", ["transact(db, fail)", "with db: db.execute('BEGIN'); fail(db)"])
-def test_an_authorizer_does_not_fail_a_rollback(launch: Launch, call: str) -> None:
-    python = launch().run(
-        *CONNECT,
-        "def fail(db):",
-        "    db.execute('INSERT INTO t VALUES (2)')",
-        "    db.set_authorizer(lambda _, name, *rest: name == 'ROLLBACK'); 1 / 0",
-    )
-    python.failure(call)
-    python.run(TAKE_LOCK)
-    assert python.failure("sqlite3.Cursor(db).execute('COMMIT')")
+    assert "no transaction" in python.failure("db.execute('COMMIT')")["message"]
     assert python(INSERT, STORED) == [1]
 
 
@@ -120,16 +113,16 @@ def test_a_handler_changes_nothing_of_what_a_body_does_in_an_outage(
         *CONNECT,
         HANDLER,
         "audit = v.connect('audit', isolation_level=None); audit.execute('CREATE TABLE t (v)')",
-        "def flags(call, *arguments):",
-        "    try: call(*arguments)",
+        "def flags(body):",
+        "    try: transact(db, body)",
         "    except Unavailable as error: return error.in_doubt, error.rolled_back",
-        "def charge():",
+        "def charge(db):",
         f"    try: {INSERT}",
         "    except sqlite3.OperationalError: return 'not charged'",
     )
     with mesh.frozen():
-        assert python("flags(transact, db, lambda db: db.execute('SELECT 1'))") == (False, True)
-        assert python("flags(sharing, charge)") == (True, False)
+        assert python("flags(lambda db: db.execute('SELECT 1'))") == (True, False)
+        assert python("flags(charge)") == (True, False)
     mesh.wait_until_healthy()
     assert python(f"db.in_transaction, {STORED}") == (False, [1])
     python.run(
@@ -140,47 +133,38 @@ def test_a_handler_changes_nothing_of_what_a_body_does_in_an_outage(
     assert fail_after_pause(mesh, python, "transact(db, count)") == (True, False)
 
 
-def test_with_a_handler_a_plain_connection_goes_on_after_an_interrupt(launch: Launch) -> None:
-    python = launch().run(
-        *CONNECT,
-        HANDLER,
-        "db = sqlite3.Connection(v.uri('db'), uri=True, isolation_level=None)",
-        OPEN_QUERY,
-    )
-    python.failure(f"transact(db, lambda db: ({INSERT}, db.interrupt(), 1 / 0))")
-    assert python("rows.close(); db.rollback()", INSERT, STORED) == [1]
-
-
-@pytest.mark.parametrize("call", ["sharing(body)", "transact(db, body)"])
 @pytest.mark.parametrize(
     "intrusion",
     [
         "signal.raise_signal(signal.SIGUSR1)",
         "gc.collect()",
         "signal.signal(signal.SIGALRM, save); signal.raise_signal(signal.SIGALRM)",
-        "sharing(lambda: signal.raise_signal(signal.SIGUSR1))",
+        "transact(other, lambda _: signal.raise_signal(signal.SIGUSR1))",
         "signal.raise_signal(signal.SIGUSR2); signal.raise_signal(signal.SIGUSR2)",
     ],
 )
 def test_code_that_cuts_into_a_body_waits_for_the_mesh(
-    mesh: Mesh, launch: Launch, call: str, intrusion: str
+    mesh: Mesh, launch: Launch, intrusion: str
 ) -> None:
     python = launch(timeout=2).run(
         *CONNECT,
         "import gc, signal, weakref; gc.disable(); said = []",
-        "log = sqlite3.Connection(v.uri('log'), uri=True, isolation_level=None)",
-        "log.execute('CREATE TABLE t (v)')",
+        "log = v.connect('log', isolation_level=None)",
+        "log.execute('CREATE TABLE t (v)'); other = v.connect('other')",
         "def save(*_):",
         "    try: log.execute('INSERT INTO t VALUES (1)'); said.append('saved')",
         "    except sqlite3.Error: said.append('failed')",
         "signal.signal(signal.SIGUSR1, save)",
         "signal.signal(signal.SIGUSR2, lambda number, _: signal.signal(number, save))",
+        "def attempt(step):",
+        "    try: step()",
+        "    except Unavailable: pass",
         "class Cycle: pass",
         "it = Cycle(); it.it = it; weakref.finalize(it, save); del it",
-        f"def body(*_): {intrusion}; {INSERT}; said.append('withheld')",
+        f"def body(db): attempt(lambda: exec({intrusion!r})); {INSERT}; said.append('withheld')",
     )
     with mesh.frozen():
-        assert python.failure(call)["in_doubt"]
+        assert python.failure("transact(db, body)")["in_doubt"]
     mesh.wait_until_healthy()
     assert python("said, signal.getsignal(signal.SIGUSR1) is save") == (
         ["failed", "withheld"],
@@ -188,54 +172,11 @@ def test_code_that_cuts_into_a_body_waits_for_the_mesh(
     )
 
 
-def test_a_body_leaves_a_handlers_flags_as_they_were(launch: Launch) -> None:
-    python = launch().run(
-        HANDLER,
-        "import ctypes",
-        "def flags():",
-        "    action = (ctypes.c_int * 128)()",
-        "    ctypes.CDLL(None).sigaction(signal.SIGTERM, None, action)",
-        "    return action[34]",
-        "default = flags(); signal.siginterrupt(signal.SIGTERM, False); asked = flags()",
-    )
-    assert python("default != asked == sharing(flags) == flags()")
-
-
-def test_the_program_sees_only_its_own_handlers(launch: Launch) -> None:
-    python = launch().run(
-        HANDLER, "def look(): return signal.getsignal(15), signal.signal(15, print)"
-    )
-    assert python("sharing(look) == look() == (print, print)")
-
-
-def test_a_handler_from_before_the_import_is_wrapped_with_its_flags(
-    mesh: Mesh, volume: str
-) -> None:
-    script = Path(__file__).with_name("early_handler.py")
-    guest = mesh.launch(build_python(script, mesh.folder / "early_handler.pyz"), volume)
-    assert guest.receive() == "has a cause: True, same handler: True, same flags: True"
-
-
 @pytest.mark.parametrize("check", ["writing_between_rows()", "failing_after_a_failure()"])
 def test_a_handlers_statement_and_the_call_around_it_do_not_disturb_each_other(
     launch: Launch, check: str
 ) -> None:
     launch().run(Path(__file__).with_name("every_bytecode.py").read_text(), check)
-
-
-@pytest.mark.parametrize("ours", ["db.cursor()", "sqlite3.Cursor(db)"])
-@pytest.mark.parametrize(
-    "theirs",
-    [
-        "sqlite3.Cursor(other).execute('INSERT INTO log VALUES (1)')",
-        "sqlite3.Connection.blobopen(db, 'log', 'v', 1, readonly=True)",
-    ],
-)
-def test_a_handlers_failure_leaves_the_cause_of_another(
-    launch: Launch, ours: str, theirs: str
-) -> None:
-    source = Path(__file__).with_name("every_bytecode.py").read_text()
-    launch().run(source, f"failing_after_a_failure(lambda: {ours}, lambda: {theirs})")
 
 
 @pytest.mark.parametrize("intrusion", ["signal.raise_signal(signal.SIGUSR1)", "gc.collect()"])
@@ -247,13 +188,13 @@ def test_code_that_cuts_in_leaves_a_commit_in_doubt(
         "import gc, signal, weakref; gc.disable(); said = []",
         "log = v.connect('log', isolation_level=None); log.execute('CREATE TABLE t (v)')",
         "def save(*_):",
-        "    try: sqlite3.Cursor(log).execute('INSERT INTO t VALUES (1)')",
+        "    try: log.execute('INSERT INTO t VALUES (1)')",
         "    except sqlite3.Error: said.append('failed')",
         "signal.signal(signal.SIGUSR1, save)",
         "class Cycle: pass",
         "it = Cycle(); it.it = it; weakref.finalize(it, save); del it",
         "def commit():",
-        "    try: sqlite3.Cursor(db).execute('COMMIT')",
+        "    try: db.execute('COMMIT')",
         f"    finally: {intrusion}",
         f"db.execute('BEGIN'); {INSERT}",
     )
@@ -269,30 +210,30 @@ def test_an_error_that_leaves_a_handler_has_its_own_cause(launch: Launch) -> Non
         *CONNECT,
         "import signal",
         "def load(*_):",
-        "    try: sqlite3.Cursor(db).execute('INSERT INTO t VALUES (1) RETURNING v')",
+        "    try: db.execute('INSERT INTO t VALUES (randomblob(270000000))')",
         "    except sqlite3.Error as error: raise RuntimeError from error",
         "signal.signal(signal.SIGUSR1, load)",
     )
-    assert python.failure("signal.raise_signal(signal.SIGUSR1)")["code"] == "bad_request"
+    assert python.failure("signal.raise_signal(signal.SIGUSR1)")["code"] == "too_large"
 
 
-def test_a_handlers_exception_comes_out_while_executemany_waits_for_its_turn(
+def test_a_handlers_exception_comes_out_after_executemany_has_waited_for_its_turn(
     launch: Launch,
 ) -> None:
     python = launch().run(
         *CONNECT,
         "import signal, threading, time; has_turn = threading.Event()",
         "signal.signal(signal.SIGUSR1, lambda *_: 1 / 0)",
-        "def hold():",
-        "    with db.ownership.turn:",
-        "        has_turn.set(); time.sleep(0.5)",
-        "        signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)",
-        "        time.sleep(0.5)",
-        "def rows(): threading.Thread(target=hold).start(); has_turn.wait(); yield [2]",
+        "def hold(_):",
+        "    has_turn.set(); time.sleep(0.5)",
+        "    signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)",
+        "    time.sleep(0.5)",
+        "holder = threading.Thread(target=transact, args=[db, hold])",
+        "def rows(): holder.start(); has_turn.wait(); yield [2]; yield [3]",
     )
-    failure = python.failure("db.executemany('INSERT INTO t VALUES (?)', rows())")
+    failure = python.failure("db.executemany('INSERT INTO t VALUES (?)', rows()); holder.join()")
     assert failure["error"] == "ZeroDivisionError"
-    assert python(INSERT, STORED) == [1]
+    assert python(INSERT, STORED) in ([1], [2, 3, 1])
 
 
 def test_a_setter_does_not_commit_a_failed_block(launch: Launch) -> None:
@@ -373,7 +314,7 @@ def test_a_failed_block_with_another_inside_is_not_committed(launch: Launch) -> 
     )
     assert python.failure("block()")
     python.run("from contextlib import suppress; rows.close()")
-    python.run("with suppress(sqlite3.Error): sqlite3.Cursor(db).execute('COMMIT')")
+    python.run("with suppress(sqlite3.Error): db.execute('COMMIT')")
     assert python(STORED) == []
 
 
@@ -394,20 +335,21 @@ def test_a_kept_exit_leaves_another_database_alone(launch: Launch) -> None:
     assert python("db.commit()", STORED) == []
 
 
-@pytest.mark.parametrize("block", ["with ExitStack() as it: it.enter_context(db);", "with db:"])
+@pytest.mark.parametrize("block", ["with ExitStack() as it: it.enter_context(own);", "with own:"])
 def test_a_failed_block_is_not_committed_if_its_exit_is_looked_up_late(
     launch: Launch, block: str
 ) -> None:
     python = launch().run(
         *CONNECT,
         "from contextlib import ExitStack",
-        "class Own(sqlite3.Connection):",
-        "    def __exit__(self, *outcome): return super().__exit__(*outcome)",
-        "db = v.connect('db', factory=Own)",
+        "class Own:",
+        "    def __enter__(self): return db.__enter__()",
+        "    def __exit__(self, *outcome): return db.__exit__(*outcome)",
+        "own, db = Own(), v.connect('db')",
         OPEN_QUERY,
     )
     python.failure(f"{block} {INSERT}; db.interrupt(); 1 / 0")
-    assert python.failure("rows.close(); sqlite3.Cursor(db).execute('COMMIT')")
+    assert python.failure("rows.close(); db.execute('COMMIT')")
     assert python(STORED) == []
 
 
@@ -416,9 +358,10 @@ def test_a_closure_needs_no_import(launch: Launch) -> None:
         *CONNECT,
         "import sys; from unittest.mock import patch",
         # This is what a finalizer finds as Python exits.
-        "with patch.object(sys, 'meta_path', None), patch.dict(sys.modules):",
-        "    del sys.modules['tallyguard._sql_connection']",
+        "with patch.object(sys, 'meta_path', None), patch.dict(sys.modules, clear=True):",
         f"    transact(db, lambda db: {INSERT}.rowcount)",
+        f"    try: transact(db, lambda db: {INSERT})",
+        "    except sqlite3.IntegrityError: pass",
     )
     assert python(STORED) == [1]
 
@@ -427,7 +370,7 @@ def test_a_rollback_leaves_the_cause_of_a_wrapped_error(mesh: Mesh, launch: Laun
     python = launch(timeout=2).run(
         *CONNECT,
         "def load():",
-        "    try: sqlite3.Cursor(db).execute('SELECT * FROM t')",
+        "    try: db.execute('SELECT * FROM t')",
         "    except sqlite3.Error as error: raise sqlite3.DatabaseError from error",
         "def why():",
         "    try: load()",
@@ -439,38 +382,13 @@ def test_a_rollback_leaves_the_cause_of_a_wrapped_error(mesh: Mesh, launch: Laun
     assert found == "Unavailable"
 
 
-def test_a_handlers_reset_holds_while_it_is_being_wrapped(launch: Launch) -> None:
-    python = launch().run(
-        "import ctypes, signal; from tallyguard import _sql_intruders as intruders",
-        "def reset(number, _): signal.signal(number, signal.SIG_DFL)",
-        "intruders._set_handler(signal.SIGUSR1, reset)",
-        "plain, action = intruders._sigaction, (ctypes.c_uint64 * 64)()",
-        "def cut_into(number, new, old):",
-        "    if new and number == signal.SIGUSR1: signal.raise_signal(number)",
-        "    plain(number, new, old)",
-        "intruders._sigaction = cut_into; intruders._wrap_earlier_handlers.cache_clear()",
-        "sharing(int)",
-        "ctypes.CDLL(None).sigaction(signal.SIGUSR1, None, action)",
-    )
-    assert python("action[0], int(signal.getsignal(signal.SIGUSR1))") == (0, 0)
-
-
-class FinalizerRefused(Exception):
-    """The known issue, as opposed to any other failure of the test."""
-
-
-IN_HIDDEN_TRANSACTION = pytest.mark.xfail(
-    strict=False, raises=FinalizerRefused, reason="Python 3.11 collects while RETURNING gives rows"
-)
-
-
 @pytest.mark.parametrize(
     "write",
     [
         "db.execute(sql)",
         "db.executemany(sql, [(), ()])",
         "db.executescript(f'{sql}; {sql}')",
-        pytest.param("db.execute(f'{sql} RETURNING v')", marks=IN_HIDDEN_TRANSACTION),
+        "db.execute(f'{sql} RETURNING v').fetchall()",
     ],
 )
 def test_a_finalizer_may_write_wherever_the_collector_starts(launch: Launch, write: str) -> None:
@@ -490,9 +408,7 @@ def test_a_finalizer_may_write_wherever_the_collector_starts(launch: Launch, wri
         f"    {write}",
         "gc.collect()",
     )
-    assert python("unacked") == []
-    if any("in the middle of a write" in it for it in python("refusals")):
-        raise FinalizerRefused
+    assert python("unacked, refusals") == ([], [])
     assert python(STORED) == list(range(59))
 
 

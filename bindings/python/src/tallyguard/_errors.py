@@ -1,5 +1,8 @@
 """Errors, grouped by what the caller should do next."""
 
+from copy import copy
+from typing import NoReturn
+
 
 class Error(Exception):
     """Why a call failed. Unless `in_doubt` is set, the call changed nothing and never will."""
@@ -40,3 +43,53 @@ class Conflict(Error):
 
     index: int
     """The condition's place among the batch's steps."""
+
+
+_KINDS: dict[str, type[Error]] = {
+    "unavailable": Unavailable,
+    "fenced": Fenced,
+    "conflict": Conflict,
+}
+
+
+def volume_error(
+    code: str, message: str, exit_code: int, in_doubt: bool, rolled_back: bool, fatal: bool
+) -> Error:
+    error = (Alarm if exit_code == Alarm.exit_code else _KINDS.get(code, Error))(message)
+    error.code, error.exit_code = code, exit_code
+    error.in_doubt, error.rolled_back, error.fatal = in_doubt, rolled_back, fatal
+    return error
+
+
+def cause(error: BaseException) -> Error | None:
+    """The volume's error behind one of the SQL driver, or of a framework.
+
+    It is None if the failure was SQLite's own, such as a broken constraint.
+    """
+    seen = set()
+    while not hasattr(error, "_volume_error") and error.__cause__ and id(error) not in seen:
+        seen.add(id(error))
+        error = error.__cause__
+    return copy(getattr(error, "_volume_error", None))
+
+
+def leaving_a_body(error: BaseException) -> BaseException:
+    """What a SQL closure raises for its body's error. The body may have written elsewhere."""
+    found = copy(error) if isinstance(error, Error) else cause(error)
+    if found is None:
+        return error
+    found.in_doubt, found.rolled_back = True, False
+    return found.with_traceback(error.__traceback__)
+
+
+class Removed:
+    """An attribute that only says what to use in its place."""
+
+    def __init__(self, advice: str) -> None:
+        self._advice = advice
+
+    def __set_name__(self, owner: type, name: str) -> None:
+        self._name = f"{owner.__name__}.{name}"
+
+    def __get__(self, *_: object) -> NoReturn:
+        raise AttributeError(f"{self._name} has been removed. {self._advice}")

@@ -5,21 +5,17 @@ import os
 from collections.abc import Callable
 from ctypes import POINTER, c_bool, c_char, c_char_p, c_int, c_size_t, c_uint64, c_void_p
 from importlib import resources
+from importlib.machinery import ExtensionFileLoader, ModuleSpec
 from pathlib import Path
+from types import ModuleType
 from typing import Any
 
-from ._errors import Alarm, Conflict, Error, Fenced, Unavailable
+from ._errors import Error, volume_error
 
 Data = bytes | bytearray | memoryview | str
 """A key or a value. Text is stored as UTF-8."""
 
 _MFD_CLOEXEC = 1
-
-_KINDS: dict[str, type[Error]] = {
-    "unavailable": Unavailable,
-    "fenced": Fenced,
-    "conflict": Conflict,
-}
 
 
 class RawError(ctypes.Structure):
@@ -34,15 +30,8 @@ class RawError(ctypes.Structure):
     )
 
     def exception(self) -> Error:
-        name = self.name.decode()
-        kind = Alarm if self.exit_code == Alarm.exit_code else _KINDS.get(name, Error)
-        error = kind(self.message.decode())
-        error.code = name
-        error.in_doubt = self.in_doubt
-        error.rolled_back = self.rolled_back
-        error.fatal = self.fatal
-        error.exit_code = self.exit_code
-        return error
+        flags = self.in_doubt, self.rolled_back, self.fatal
+        return volume_error(self.name.decode(), self.message.decode(), self.exit_code, *flags)
 
 
 new_bytes: Callable[[int, int], bytes] = ctypes.PYFUNCTYPE(
@@ -67,9 +56,6 @@ class Bytes(ctypes.Structure):
         return self.take() if self.data else None
 
 
-Finder = ctypes.CFUNCTYPE(c_void_p, c_char_p)
-
-
 def _load() -> ctypes.CDLL:
     packaged = resources.files(__package__) / "libtallyguard.so"
     if isinstance(packaged, Path):
@@ -86,6 +72,14 @@ def _load() -> ctypes.CDLL:
 
 
 _library = _load()
+
+
+def load_extension(name: str) -> ModuleType:
+    """The same library as a module of Python's, so that it knows the same volume."""
+    loader = ExtensionFileLoader(name, _library._name)
+    module = loader.create_module(ModuleSpec(name, loader, origin=loader.path))
+    loader.exec_module(module)
+    return module
 
 
 def raw_function(name: str, *parameters: Any, blocks: bool = False) -> Callable[..., int]:

@@ -7,10 +7,9 @@ from collections.abc import Callable, Iterator
 from ctypes import POINTER, c_char_p, c_size_t, c_uint64, c_void_p
 from typing import TYPE_CHECKING, Any, NamedTuple, Self, TypeVar
 
-from . import _sqlite
 from ._batch import Batch, Step, steps_of
 from ._callbacks import Outcome, gates
-from ._errors import Conflict, Error
+from ._errors import Conflict, Error, Removed
 from ._library import (
     COUNTER,
     DATA,
@@ -30,7 +29,7 @@ from ._scan import PAGE_KEYS, Page, Pairs, Range, page_arguments
 from ._transaction import Transaction
 
 if TYPE_CHECKING:
-    import sqlite3
+    from .sql import Connection
 
 Result = TypeVar("Result")
 
@@ -59,6 +58,11 @@ def setting(name: str) -> str | None:
     value = Bytes()
     _setting(as_c_string(name), value)
     return value.take().decode() if value.data else None
+
+
+def transact(connection: Connection, body: Callable[[Connection], Result]) -> Result:
+    """Calls `body(tx)` as one SQL transaction. See `Connection.transact`."""
+    return connection.transact(body)
 
 
 class Usage(NamedTuple):
@@ -91,7 +95,6 @@ class Volume:
         """
         handle = HANDLE()
         _open(handle)
-        _sqlite.prepare_connect()
         return cls(handle)
 
     @property
@@ -199,23 +202,22 @@ class Volume:
         _prove(self._handle, *sized(challenge), text)
         return text.take().decode()
 
-    def connect(self, database: str, **options: Any) -> sqlite3.Connection:
-        """Opens a SQLite database in the volume. `options` are those of `sqlite3.connect`."""
-        import sqlite3
+    def connect(self, database: str, **options: Any) -> Connection:
+        """Opens a SQLite database in the volume. `options` are those of `tallyguard.sql.connect`."""
+        from .sql import connect
 
-        from ._sql_connection import Connection
+        return connect(database, volume=self, **options)
 
-        options.setdefault("factory", Connection)
-        connection: sqlite3.Connection = sqlite3.connect(self.uri(database), uri=True, **options)
-        return connection
-
-    def uri(self, database: str) -> str:
-        """What opens the database with `sqlite3.connect(..., uri=True)`, as a framework may do."""
-        return _sqlite.uri(self._handle, database)
+    uri = Removed(
+        "Use Volume.connect, Django's ENGINE 'tallyguard.django',"
+        " or SQLAlchemy's URL 'sqlite+tallyguard:///NAME'"
+    )
 
     def delete_database(self, database: str) -> None:
         """Removes a database, if it is there. No connection may have it open."""
-        _sqlite.delete(self._handle, database)
+        from ._native import delete_database
+
+        delete_database(self._handle.value, database)
 
     def wait_ended(self) -> Error:
         """Blocks until the instance ends, and returns why: `Fenced` if a newer one took over.
@@ -264,6 +266,10 @@ class Volume:
         # This runs no bytecode between the call and its record, so no signal's handler either.
         self._ends.extend(zip(map(call, [self._handle], [details]), [details], strict=True))
         return details
+
+    def __deepcopy__(self, _: object) -> Self:
+        """Django copies its settings, which name the volume."""
+        return self
 
     def __enter__(self) -> Self:
         return self

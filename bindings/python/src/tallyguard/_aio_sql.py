@@ -1,0 +1,78 @@
+"""A sealed database for `asyncio`."""
+
+import asyncio
+from collections.abc import Callable, Coroutine, Iterable
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextvars import copy_context
+from copy import copy
+from typing import TYPE_CHECKING, Any, Self, TypeVar
+
+if TYPE_CHECKING:
+    from . import sql
+    from ._native import Parameters, Pending
+
+Result = TypeVar("Result")
+
+
+async def _result(future: Future[Result]) -> Result:
+    return await asyncio.shield(asyncio.wrap_future(future))
+
+
+class Connection:
+    """Each call is a transaction of its own. Calls that wait together share a sync.
+
+    They run on a worker thread, in the order in which their methods were called, even if nobody
+    awaits them. Only a call's own result says whether it worked.
+    """
+
+    def __init__(self, connection: "sql.Connection") -> None:
+        """Use `tallyguard.aio.Volume.connect`."""
+        self.blocking = connection
+        """The same connection, for its functions and factories."""
+        # The first thread starts the next call while the second waits for the mesh.
+        self._starter = ThreadPoolExecutor(1, "tallyguard-sql")
+        self._waiter = ThreadPoolExecutor(1, "tallyguard-sql-wait")
+        self._closed: Future[None] | None = None
+
+    def execute(
+        self, sql: str, parameters: "Parameters" = (), /
+    ) -> Coroutine[Any, Any, "sql.Cursor"]:
+        """Runs one statement. Its cursor holds all the rows, so fetching waits for nothing."""
+        return self._start(self.blocking._start_execute, sql, copy(parameters))
+
+    def executemany(
+        self, sql: str, rows: Iterable["Parameters"], /
+    ) -> Coroutine[Any, Any, "sql.Cursor"]:
+        """Runs a write for each row, as one closure."""
+        rows = list(map(copy, rows))
+        return self.transact(lambda tx: tx.executemany(sql, rows))
+
+    def executescript(self, script: str, /) -> Coroutine[Any, Any, "sql.Cursor"]:
+        """Runs the statements as one closure, so they need no `BEGIN` or `COMMIT`."""
+        return self.transact(lambda tx: tx.executescript(script))
+
+    def transact(self, body: Callable[["sql.Connection"], Result]) -> Coroutine[Any, Any, Result]:
+        """See `tallyguard.Connection.transact`. `body` is a plain function."""
+        return self._start(self.blocking._start_transact, body)
+
+    def close(self) -> Coroutine[Any, Any, None]:
+        """Closes the connection, once the earlier calls have ended."""
+        if self._closed is None:
+            self._closed = self._waiter.submit(self.blocking.close)
+            self._starter.shutdown(wait=False)
+            self._waiter.shutdown(wait=False)
+        return _result(self._closed)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    def _start(
+        self, start: Callable[..., "Pending[Result]"], *arguments: object
+    ) -> Coroutine[Any, Any, Result]:
+        if self._closed is not None:
+            raise self.blocking.ProgrammingError("Cannot operate on a closed database.")
+        started = self._starter.submit(copy_context().run, start, *arguments)
+        return _result(self._waiter.submit(lambda: started.result().wait()))
