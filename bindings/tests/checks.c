@@ -161,6 +161,73 @@ static bool swap(tg_tx *tx, void *keep) {
 }
 
 /* The test freezes the mesh at the first wait, and wakes it at the second. */
+static char too_large[2 << 20];
+
+static tg_code start_put(tg_queue *queue, size_t length, void *context) {
+    tg_step put = {TG_PUT, "key", 3, too_large, length};
+    return tg_start_batch(queue, &put, 1, context, &error);
+}
+
+static void holding(void) {
+    tg_volume *volume;
+    tg_queue *holder, *queue;
+    tg_completion ended;
+    tg_bytes value;
+    int kept, dropped;
+    OK(tg_open(&volume, &error));
+    OK(tg_queue_new_holding(volume, &holder, &error));
+    OK(tg_queue_new(volume, &queue, &error));
+    FAILS(TG_TOO_LARGE, start_put(holder, sizeof too_large, &kept));
+    BAD(tg_queue_move(holder, &kept, queue, &error));
+    OK(tg_start_attest(holder, "nonce", 5, &kept, &error));
+    OK(start_put(holder, 2, &dropped));
+    BAD(tg_queue_wait(holder, &ended, &error));
+    BAD(tg_queue_move(holder, &kept, holder, &error));
+    BAD(tg_queue_move(queue, &kept, NULL, &error));
+    OK(tg_queue_move(holder, &dropped, NULL, &error));
+    OK(tg_queue_move(holder, &kept, queue, &error));
+    OK(tg_queue_wait(queue, &ended, &error));
+    CHECK(ended.context == &kept && strstr((char *)ended.value.data, "challenge"));
+    OK(tg_get(volume, "key", 3, &value, &error));
+    CHECK(value.length == 2);
+}
+
+/* The instance ends if, and only if, a refusal on a queue can no longer be seen. */
+static void unseen(const char *how) {
+    tg_volume *volume;
+    tg_queue *queue;
+    tg_completion ended;
+    tg_bytes value;
+    size_t count;
+    int descriptor;
+    bool is_lost = strstr(how, "lost");
+    OK(tg_open(&volume, &error));
+    OK(tg_queue_new(volume, &queue, &error));
+    if (strstr(how, "waited")) {
+        /* The earlier call has the same context and the other fate. */
+        OK(start_put(queue, is_lost ? 1 : sizeof too_large, NULL));
+        OK(tg_get(volume, "key", 3, &value, &error));
+        OK(tg_queue_take(queue, &ended, 1, &count, &error));
+        CHECK(count == 1);
+        OK(start_put(queue, is_lost ? sizeof too_large : 1, NULL));
+        OK(tg_queue_wait(queue, &ended, &error));
+    } else {
+        OK(start_put(queue, sizeof too_large, NULL));
+        OK(tg_get(volume, "key", 3, &value, &error));
+        OK(tg_queue_descriptor(queue, &descriptor, &error));
+        if (strstr(how, "taken")) {
+            OK(tg_queue_take(queue, &ended, 1, &count, &error));
+            CHECK(count == 1 && ended.error.code == TG_TOO_LARGE);
+        }
+    }
+    if (strstr(how, "freed"))
+        tg_queue_free(queue);
+    else
+        CHECK((tg_queue_abandon(queue, NULL, &error) != TG_OK) == is_lost);
+    CHECK((tg_get(volume, "key", 3, &value, &error) != TG_OK) == is_lost);
+    CHECK(!is_lost || error.fatal);
+}
+
 static void queue(void) {
     tg_volume *volume;
     tg_queue *queue;
@@ -301,6 +368,8 @@ int main(int argc, char **argv) {
     if (!strcmp(part, "take_over")) take_over();
     if (!strcmp(part, "doubt")) doubt();
     if (!strcmp(part, "queue")) queue();
+    if (!strcmp(part, "holding")) holding();
+    if (!strncmp(part, "unseen_", 7)) unseen(part + 7);
     if (!strcmp(part, "signals")) signals();
     if (!strcmp(part, "bare")) bare();
     printf("%s passed\n", part);

@@ -45,6 +45,22 @@ def test_calls_on_a_queue_do_not_wait_for_the_mesh(mesh: Mesh, checks: Path, vol
     assert guest.ask("") == "queue passed"
 
 
+@pytest.mark.parametrize(
+    "part",
+    [
+        "holding",
+        "unseen_abandoned_lost",
+        "unseen_taken_abandoned_lost",
+        "unseen_waited_abandoned_lost",
+        "unseen_waited_abandoned",
+        "unseen_freed_lost",
+        "unseen_taken_freed",
+    ],
+)
+def test_no_queue_hides_a_refusal(mesh: Mesh, checks: Path, volume: str, part: str) -> None:
+    assert mesh.launch([checks, "--", part], volume).receive() == f"{part} passed"
+
+
 def test_the_librarys_threads_take_no_signal(mesh: Mesh, checks: Path, volume: str) -> None:
     assert mesh.launch([checks, "--", "signals"], volume).receive() == "signals passed"
 

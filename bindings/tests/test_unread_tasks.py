@@ -1,4 +1,4 @@
-"""In `asyncio`, a refused write should end the instance if, and only if, nobody can read it."""
+"""In `asyncio` a write is made, or refused, by its method. So no task can hide a refusal."""
 
 import pytest
 from evaluated import Launch
@@ -9,8 +9,8 @@ PRELUDE = (
     "import asyncio, contextlib, gc, logging; from asyncio import *; from tallyguard import aio",
     # No rule may rest on the collector of cycles.
     "gc.disable(); logging.disable()",
-    "a, BIG = aio.Volume(v), bytes(2 << 20)",
-    "def put(): return a.put('key', BIG)",
+    "a, VALUE = aio.Volume(v), bytes(2 << 20)",
+    "def put(): return a.put('key', VALUE)",
     "async def ended(call):",
     "    await wait([task := create_task(call)])",
     "    return task",
@@ -32,7 +32,8 @@ PRELUDE = (
 
 UNREAD = {
     "dropped": "create_task(put()); await sleep(0)",
-    "dropped-transaction": "create_task(a.transact(lambda tx: tx.put('k', BIG))); await sleep(0)",
+    "dropped-transaction": "create_task(a.transact(lambda tx: tx.put('key', VALUE)))\n"
+    "    await sleep(0)",
     "dropped-wait_for": "create_task(wait_for(put(), 60)); await turns()",
     "dropped-by-callback": "held = {t := create_task(put())}; t.add_done_callback(held.discard)\n"
     "    del t; await sleep(0)",
@@ -47,14 +48,18 @@ UNREAD = {
     "dropped-thread-safe": "run_coroutine_threadsafe(put(), get_running_loop()); await turns()",
     "cancelled-shield": "shield(put()).cancel(); await turns()",
     "finished-gather": "kept = gather(put(), return_exceptions=True); await turns(); del kept",
-    "dropped-coroutine": "async def own(): await put()\n    create_task(own()); await turns()",
     "dropped-nested-task": "create_task(wait_for(create_task(put()), 60)); await turns()",
     "cancelled-outer-gather": "g = gather(gather(put(), return_exceptions=True), Future())\n"
     "    await turns(); await raises(TimeoutError, wait_for(g, 0.01))",
     "left-as_completed": "ends = as_completed([create_task(a.get('key')), create_task(put())])\n"
     "    for end in ends: await end; break\n"
     "    del ends, end; await turns()",
+    "never-awaited": "put().close()",
+    "cancelled-before-its-start": "create_task(put()).cancel()",
+    "closed-while-it-waits": "waiting = put(); waiting.send(None); waiting.close()",
 }
+OWN_PUT = "async def put(): await a.put('key', VALUE)"
+"""Only the program's own coroutine can still carry a refusal through a task."""
 READ = {
     "awaited": "await raises(Error, put())",
     "task": "await raises(Error, create_task(put()))",
@@ -94,23 +99,39 @@ READ = {
 }
 
 
-class WentOn(Exception):
-    """The known issue, as opposed to any other failure of the test."""
-
-
-@pytest.mark.xfail(strict=True, raises=WentOn, reason="nothing shows who reads a task's error")
 @pytest.mark.parametrize("case", UNREAD.values(), ids=UNREAD)
-def test_no_call_succeeds_once_nobody_can_read_a_refusal(launch: Launch, case: str) -> None:
+def test_a_refusal_reaches_the_caller_though_nobody_would_read_its_task(
+    launch: Launch, case: str
+) -> None:
     python = launch().run(*PRELUDE, f"async def case():\n    {case}")
-    outcome = python("run(main())")
-    if outcome == "succeeded":
-        raise WentOn
-    assert outcome == "ended"
+    refusal = python.failure("run(main())")
+    assert (refusal["code"], refusal["in_doubt"], refusal["fatal"]) == ("too_large", False, False)
+    assert python("gc.collect()", "v.scan()") == {}
+
+
+@pytest.mark.parametrize("case", UNREAD.values(), ids=UNREAD)
+def test_a_later_success_vouches_for_a_write_that_nobody_reads(launch: Launch, case: str) -> None:
+    python = launch().run(*PRELUDE, "VALUE = b'small'", f"async def case():\n    {case}")
+    assert python("run(main())") == "succeeded"
+    python.guest.process.kill()
+    assert launch().run(OPEN)("v.scan()") == {b"key": b"small", b"later": b""}
+
+
+def test_a_task_group_raises_the_refusal_of_the_programs_own_coroutine(launch: Launch) -> None:
+    python = launch().run(
+        *PRELUDE,
+        OWN_PUT,
+        "async def case():",
+        "    async with asyncio.TaskGroup() as group: group.create_task(put())",
+        "try: run(main())",
+        "except ExceptionGroup as group: (caught,) = group.exceptions",
+    )
+    assert python("caught.code, v.scan()") == ("too_large", {})
 
 
 @pytest.mark.parametrize("case", READ.values(), ids=READ)
 def test_the_instance_goes_on_if_the_program_gets_the_error(launch: Launch, case: str) -> None:
-    python = launch().run(*PRELUDE, f"async def case():\n    {case}")
+    python = launch().run(*PRELUDE, OWN_PUT, f"async def case():\n    {case}")
     assert python("run(main())") == "succeeded"
     assert python("gc.collect()", "v.get('later')") == b""
 
@@ -125,6 +146,7 @@ def test_callers_resume_in_the_order_of_their_calls_beside_a_refusal(
 ) -> None:
     python = launch().run(
         *PRELUDE,
+        OWN_PUT,
         "resumed = []",
         "async def save(n): await a.put('key', str(n)); resumed.append(n)",
         "async def case():",
@@ -141,17 +163,13 @@ def test_callers_resume_in_the_order_of_their_calls_beside_a_refusal(
 
 
 @pytest.mark.parametrize("is_taken", [False, True])
-@pytest.mark.parametrize("size", [1, 2 << 20], ids=["accepted", "refused"])
-def test_closing_a_loop_drops_its_calls(launch: Launch, is_taken: bool, size: int) -> None:
+def test_closing_a_loop_takes_back_no_write(launch: Launch, is_taken: bool) -> None:
     python = launch().run(
         *PRELUDE,
         "loop = new_event_loop()",
-        f"task = loop.create_task(a.put('key', bytes({size})))",
+        "task = loop.create_task(a.put('key', bytes(1)))",
         "loop.call_soon(loop.stop); loop.run_forever(); v.get('key')",
         f"if {is_taken}: a._shared.thread.calls._end_calls()",
         "loop.close()",
     )
-    if size == 1:
-        assert python("v.get('key')") == bytes(1)
-    else:
-        assert python.failure("v.get('key')")["fatal"]
+    assert python("v.get('key')") == bytes(1)

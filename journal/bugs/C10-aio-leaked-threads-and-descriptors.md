@@ -10,6 +10,6 @@ Found by: the review of release 0.3, by reading.
 
 **Fix.** All wrappers of a volume share one watching thread, and one queue for each loop.
 
-**Test.** `test_asyncio_keeps_no_thread_or_descriptor_for_a_request` in `bindings/tests/test_interruptions.py`.
+**Test.** `test_asyncio_keeps_no_thread_or_descriptor_for_a_request` in `bindings/tests/test_asyncio.py`.
 
 **Cost.** None.

@@ -21,3 +21,6 @@ In Rust, and when a C queue was freed, another task's error on the thread still 
 it for another's error. A cancellation searches the loop's calls in flight.
 
 **Rejected.** Ending the instance when the loop takes the completion. Another thread's call could succeed first.
+
+**Since.** In `asyncio` the method itself raises a refusal, so none is left to cancel. [H35](H35-unread-tasks-hid-refused-writes.md) names the
+tests that replaced those in Python.

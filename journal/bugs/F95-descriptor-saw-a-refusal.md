@@ -13,3 +13,6 @@ Found by: a tester of the fixes to the SDK, by reading.
 **Test.** `test_a_queues_descriptor_does_not_count_as_seeing_a_refusal` in `bindings/tests/test_interruptions.py`.
 
 **Cost.** One more reference count for each call on a queue.
+
+**Since.** Python no longer abandons calls ([H35](H35-unread-tasks-hid-refused-writes.md)), so the test is now in C:
+`test_no_queue_hides_a_refusal` in `bindings/tests/test_c.py`.

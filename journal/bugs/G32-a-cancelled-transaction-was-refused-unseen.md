@@ -15,3 +15,6 @@ dropped the note that a write had been refused.
 **Test.** `test_no_call_succeeds_after_a_refused_transaction_was_cancelled` in `bindings/tests/test_interruptions.py`.
 
 **Cost.** Cancelling such a call, or freeing a C queue that holds it, ends the instance.
+
+**Since.** In `asyncio` the method itself raises a refusal, so none is left to cancel. [H35](H35-unread-tasks-hid-refused-writes.md) names the
+tests that replaced those in Python.

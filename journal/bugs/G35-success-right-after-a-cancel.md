@@ -20,3 +20,6 @@ task's cancellation on one turn later.
 `bindings/tests/test_interruptions.py`.
 
 **Cost.** Each call's future is of a subclass, which `asyncio` handles a little more slowly. This was not timed.
+
+**Since.** In `asyncio` the method itself raises a refusal, so none is left to cancel. [H35](H35-unread-tasks-hid-refused-writes.md) names the
+tests that replaced those in Python.

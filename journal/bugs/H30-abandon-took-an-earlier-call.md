@@ -15,3 +15,6 @@ Found by: a tester of the fixes to the SDK, by reading. It came from the fix of 
 `bindings/tests/test_interruptions.py`.
 
 **Cost.** None that we know of.
+
+**Since.** Python no longer abandons calls ([H35](H35-unread-tasks-hid-refused-writes.md)), so the test is now in C:
+`test_no_queue_hides_a_refusal` in `bindings/tests/test_c.py`.

@@ -1,6 +1,6 @@
 # In asyncio, a task that nobody reads hides its refused write
 
-Status: partly fixed
+Status: fixed
 
 Found by: testers of the fixes to the SDK. It is in release 0.3.
 
@@ -9,17 +9,26 @@ happened when a `gather` was cancelled after its put had ended, and when a loop 
 
 **Cause.** A refusal counts as seen once its task has it.
 
-**Fix.** Closing a loop gives up every call whose caller has not resumed, and frees its queue. As with a cancel (F91), it is then certain
-that nobody will get the error.
+**Fix.** A write is made, or refused, by its method, before any task exists. The coroutine that it returns only waits for the mesh. So a
+later success vouches for every write whose method returned, and `aio` no longer watches for cancels, closed coroutines or closed loops.
 
-**Tests.** `test_closing_a_loop_drops_its_calls` in `bindings/tests/test_unread_tasks.py`.
+- A call starts on a *holding* queue of the C library, which belongs to no loop, and moves to a loop's queue when it is first awaited. Starting
+  on the running loop's queue would save a call into the library. But there may be no loop, as with `run_coroutine_threadsafe`, or another loop may await
+  the call while the first is blocked.
+- A limit is raised before the mesh has confirmed the state that it was found in, so it has no figures, and replaces the body's own error.
+- Reads are made by their methods too. Otherwise `gather(get, put)` would see its own later put. A read's refusal loses nothing, so it is still raised
+  by the `await`.
 
-**Cost.** Each call enters a set and leaves it.
+One case is left to the program: its own coroutine calls `put`, gets the refusal, and dies unread. No library can tell that from a handled error
+(H42). The manual recommends `TaskGroup`.
 
-**Still open.** A task has ended with the refusal, and nobody reads it: the task was dropped or only waited for, or it is inside a `gather`,
-`shield`, `wait_for`, `as_completed` or `run_coroutine_threadsafe` that was dropped, left or cancelled, or a `gather` has already raised another error.
-`test_no_call_succeeds_once_nobody_can_read_a_refusal` has 17 such cases, and each is expected to fail. Where nothing at all has asked the task for its error,
-`asyncio` logs "Task exception was never retrieved".
+**Tests.** `bindings/tests/test_unread_tasks.py` runs the other 16 ways to lose a task, and three more, with a refused write and with an accepted one.
+`bindings/tests/test_asyncio.py` has the limits, the backlog and cancels.
+
+**Cost.** One more call into the library for each call. `gather(return_exceptions=True)` no longer collects a refusal, and a semaphore paces only
+writes whose methods are called inside it.
+
+**The first fix** gave up the calls of a loop that was closed, and left 17 cases open.
 
 **What failed.** 6f1bea5 followed the error until it reached the program. It looked at the frames that the error passed, replaced three methods
 of its task, gave `gather` and `shield` a copy to see whether they kept it, and ended the instance if the error was freed first or its task

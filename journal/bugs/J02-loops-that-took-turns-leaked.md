@@ -10,6 +10,6 @@ Found by: a tester of the clients, by reading
 
 **Fix.** A volume finds each loop's queue in a table, which keeps neither alive.
 
-**Test.** `test_asyncio_loops_that_take_turns_keep_no_more_descriptors`, in `bindings/tests/test_interruptions.py`.
+**Test.** `test_asyncio_loops_that_take_turns_keep_no_more_descriptors`, in `bindings/tests/test_asyncio.py`.
 
 **Cost.** None.

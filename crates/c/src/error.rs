@@ -68,6 +68,11 @@ impl tg_error {
         message: [0; _],
         rolled_back: false,
     };
+
+    /// Of a call that changed nothing, on an instance that goes on.
+    fn harmless(code: tg_code, name: &str, message: &str) -> Self {
+        Self { code, exit_code: 1, name: c_text(name), message: c_text(message), ..Self::NONE }
+    }
 }
 
 impl From<Code> for tg_code {
@@ -100,6 +105,8 @@ pub(crate) enum CallFailure {
     Sdk(Error),
     /// The index of the condition that did not hold.
     Conflict(usize),
+    /// A write passed a limit, and the mesh has not confirmed the figures.
+    OverLimit,
 }
 
 impl From<Error> for CallFailure {
@@ -120,15 +127,16 @@ impl From<CallFailure> for tg_error {
                 message: c_text(&error.to_string()),
                 rolled_back: error.rolled_back(),
             },
-            CallFailure::Conflict(index) => Self {
-                code: tg_code::TG_CONFLICT,
-                in_doubt: false,
-                fatal: false,
-                exit_code: 1,
-                name: c_text("conflict"),
-                message: c_text(&format!("the condition at index {index} does not hold")),
-                rolled_back: false,
-            },
+            CallFailure::Conflict(index) => Self::harmless(
+                tg_code::TG_CONFLICT,
+                "conflict",
+                &format!("the condition at index {index} does not hold"),
+            ),
+            CallFailure::OverLimit => Self::harmless(
+                tg_code::TG_TOO_LARGE,
+                Code::TooLarge.as_str(),
+                "a key, a value, the transaction or the volume would be over its limit",
+            ),
         }
     }
 }

@@ -17,3 +17,7 @@ mod stack;
 mod transaction;
 mod unwinding;
 mod volume;
+
+// For Python's native module, which is linked with this library.
+pub use unwinding::{call_program, check_no_stuck_body};
+pub use volume::volume_of;

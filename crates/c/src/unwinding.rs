@@ -24,7 +24,8 @@ pub extern "C" fn tg_note_exit() {
     HAS_STUCK_BODY.store(RUNNING_BODIES.load(Ordering::SeqCst) > 0, Ordering::SeqCst);
 }
 
-pub(crate) fn check_no_stuck_body() -> Result<(), Error> {
+/// Fails if the exit has given up on a body, for which a call could wait for ever.
+pub fn check_no_stuck_body() -> Result<(), Error> {
     if HAS_STUCK_BODY.load(Ordering::SeqCst) { Err(Error::Closed) } else { Ok(()) }
 }
 
@@ -43,7 +44,7 @@ pub(crate) fn is_in_body() -> bool {
 }
 
 /// Nothing unwinds out of this. `callback` must call a function that is declared to unwind.
-pub(crate) fn call_program<T>(callback: impl FnOnce() -> T) -> T {
+pub fn call_program<T>(callback: impl FnOnce() -> T) -> T {
     let barrier = UnwindBarrier;
     let result = callback();
     std::mem::forget(barrier);

@@ -24,6 +24,12 @@ impl Object for tg_volume {
     const WHAT: &str = "an open volume";
 }
 
+/// The volume behind a handle that tg_open gave.
+pub fn volume_of(handle: usize) -> Result<tallyguard_sdk::Volume, Error> {
+    let volume = handles::get::<tg_volume>(std::ptr::without_provenance(handle))?;
+    Ok(volume.volume.pipelined().clone())
+}
+
 /// Opens the volume that this program's manifest names, on exactly its latest acked state, and
 /// fences every older instance. Call it once, from the main thread, before anything reads
 /// standard input.

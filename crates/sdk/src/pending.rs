@@ -84,6 +84,21 @@ impl<T, E: From<Error>> Pending<T, E> {
         pollster::block_on(self)
     }
 
+    /// For a caller that cannot leave a refusal to be read later.
+    ///
+    /// # Errors
+    /// The reason, if the call was turned away. None if its writes passed a limit, since the mesh has
+    /// not confirmed the state that the figures come from.
+    #[doc(hidden)]
+    pub fn unless_refused(mut self) -> Result<Self, Option<E>> {
+        let is_refused = self.refusal.refused_by.take().is_some();
+        match self.call {
+            None => Err(self.result.take().and_then(Result::err)),
+            Some(_) if is_refused => Err(None),
+            Some(_) => Ok(self),
+        }
+    }
+
     /// For the C library's queues, which hold a call until the program takes its result.
     #[doc(hidden)]
     pub fn watch(&self) -> CallWatch {

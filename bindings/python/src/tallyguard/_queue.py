@@ -39,13 +39,18 @@ _take = raw_function(
     "tg_queue_take", HANDLE, POINTER(Completion), c_size_t, POINTER(c_size_t), ERROR
 )
 _wait = raw_function("tg_queue_wait_in_turn", HANDLE, POINTER(Completion), ERROR, blocks=True)
-_abandon = raw_function("tg_queue_abandon", HANDLE, py_object, ERROR)
+_new_holding = function("tg_queue_new_holding", HANDLE, POINTER(HANDLE))
+_move = raw_function("tg_queue_move", HANDLE, py_object, HANDLE, ERROR)
 _start_transact = raw_function("tg_start_transact", HANDLE, Body, py_object, ERROR)
 _start_batch = raw_function("tg_start_batch", HANDLE, POINTER(Step), c_size_t, py_object, ERROR)
-_start_get = raw_function("tg_start_get", HANDLE, *DATA, py_object, ERROR)
-_start_scan = raw_function("tg_start_scan", HANDLE, *DATA, py_object, ERROR)
-_start_usage = raw_function("tg_start_get_usage", HANDLE, py_object, ERROR)
-_start_page = raw_function("tg_start_scan_page", HANDLE, POINTER(Range), c_size_t, py_object, ERROR)
+
+# These are the reads that `HoldingQueue.start_read` takes.
+GET = raw_function("tg_start_get", HANDLE, *DATA, py_object, ERROR)
+SCAN = raw_function("tg_start_scan", HANDLE, *DATA, py_object, ERROR)
+PAGE = raw_function("tg_start_scan_page", HANDLE, POINTER(Range), c_size_t, py_object, ERROR)
+USAGE = raw_function("tg_start_get_usage", HANDLE, py_object, ERROR)
+ATTEST = raw_function("tg_start_attest", HANDLE, *DATA, py_object, ERROR)
+PROVE = raw_function("tg_start_prove", HANDLE, *DATA, py_object, ERROR)
 
 _turn = ReentrantLock()
 """The library has a write wait for a running body, which needs the GIL. So a write that keeps the
@@ -63,6 +68,18 @@ os.register_at_fork(after_in_child=_forget_turn)
 gates.after_close = _forget_turn
 
 
+def _transact(
+    queue: c_void_p,
+    context: object,
+    body: Callable[[Transaction], object],
+    outcome: Outcome,
+    error: RawError,
+) -> None:
+    with gates.own(), _turn:
+        if _start_transact(queue, as_body(body, error, outcome), context, error):
+            raise error.exception()
+
+
 class Queue:
     """It is for one thread at a time. A completion's `context` is the `id` of the call's own."""
 
@@ -77,29 +94,7 @@ class Queue:
         self._first_error: RawError = self._completions[0].error
 
     def start_transact(self, outcome: Outcome, body: Callable[[Transaction], object]) -> None:
-        with gates.own(), _turn:
-            run = as_body(body, self.error, outcome)
-            self._check(_start_transact(self._handle, run, outcome, self.error))
-
-    def start_batch(self, context: object, steps: "ctypes.Array[Step]", count: int) -> None:
-        with _turn:
-            self._check(_start_batch(self._handle, steps, count, context, self.error))
-
-    def start_get(self, context: object, key: bytes, length: int) -> None:
-        self._check(_start_get(self._handle, key, length, context, self.error))
-
-    def start_scan(self, context: object, prefix: bytes, length: int) -> None:
-        self._check(_start_scan(self._handle, prefix, length, context, self.error))
-
-    def start_usage(self, context: object) -> None:
-        self._check(_start_usage(self._handle, context, self.error))
-
-    def start_page(self, context: object, keys: Range, limit: int) -> None:
-        self._check(_start_page(self._handle, keys, limit, context, self.error))
-
-    def abandon(self, context: object) -> None:
-        """If that call is a refused write, which nobody will see, ends the instance and raises."""
-        self._check(_abandon(self._handle, context, self.error))
+        _transact(self._handle, outcome, body, outcome, self.error)
 
     def wait(self) -> None:
         """Blocks until the oldest call has ended, and raises its error if it has one."""
@@ -122,3 +117,34 @@ class Queue:
     def _check(self, code: int) -> None:
         if code:
             raise self.error.exception()
+
+
+class HoldingQueue:
+    """Makes calls, or raises their refusals, for any thread. It keeps each until it is moved."""
+
+    def __init__(self, volume: c_void_p) -> None:
+        self._handle = HANDLE()
+        _new_holding(volume, self._handle)
+        weakref.finalize(self, _free, self._handle).atexit = False
+
+    def start_transact(
+        self, context: object, body: Callable[[Transaction], object], outcome: Outcome
+    ) -> None:
+        _transact(self._handle, context, body, outcome, RawError())
+
+    def start_batch(self, context: object, steps: "ctypes.Array[Step]", count: int) -> None:
+        with _turn:
+            if _start_batch(self._handle, steps, count, context, error := RawError()):
+                raise error.exception()
+
+    def start_read(self, context: object, read: Callable[..., int], *arguments: object) -> None:
+        if read(self._handle, *arguments, context, error := RawError()):
+            raise error.exception()
+
+    def move(self, context: object, to: Queue) -> None:
+        if _move(self._handle, context, to._handle, to.error):
+            raise to.error.exception()
+
+    def forget(self, context: object) -> None:
+        """Lets go of the call, if it is here."""
+        _move(self._handle, context, None, None)

@@ -1,28 +1,29 @@
 """The key-value volume for `asyncio`. Its calls are those of `tallyguard.Volume`, to be awaited.
 
+A call is made when its method is called, and its coroutine only waits for the mesh. If the volume
+refuses a write, the method itself raises. So a success vouches for every write whose method had
+returned, even if nobody awaits that one, or its task is cancelled.
+
 Calls that wait together share a sync and a round trip, and none makes the event loop wait for the
-disk or the mesh. Cancelling a call does not take back its write, which is then in doubt. If the
-volume has refused that write, the instance ends, since a later success would say that it was acked.
-Closing a loop gives up its calls in the same way.
+disk or the mesh.
 """
 
 import asyncio
-import copy
 import struct
 import threading
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Coroutine
 from concurrent.futures import Future
 from ctypes import c_void_p
-from typing import Any, Self, TypeVar
+from typing import Any, NoReturn, Self, TypeVar
 from weakref import WeakKeyDictionary, WeakValueDictionary, ref
 
-from . import _volume
+from . import _queue, _volume
 from ._batch import Batch, steps_of
 from ._callbacks import Outcome
 from ._errors import Error
 from ._library import Data, sized
 from ._lock import ReentrantLock
-from ._queue import Completion, Queue
+from ._queue import Completion, HoldingQueue, Queue
 from ._scan import PAGE_KEYS, Page, page_arguments
 from ._transaction import Transaction
 from ._volume import Usage
@@ -30,6 +31,8 @@ from ._volume import Usage
 __all__ = ["Volume"]
 
 Result = TypeVar("Result")
+Waiting = Coroutine[Any, Any, Result]
+"""It waits for a call that has been made."""
 
 
 def _counter(completion: Completion) -> object:
@@ -40,8 +43,17 @@ def _value(completion: Completion) -> object:
     return completion.value.take_if_any()
 
 
+def _text(completion: Completion) -> object:
+    text = completion.value.take_if_any()
+    return text and text.decode()
+
+
 def _page(completion: Completion) -> object:
     return Page(completion.pairs.take(), completion.value.take_if_any())
+
+
+def _items(completion: Completion) -> object:
+    return completion.pairs.take()
 
 
 def _usage(completion: Completion) -> object:
@@ -49,80 +61,56 @@ def _usage(completion: Completion) -> object:
     return fields and Usage(*struct.unpack("3Q", fields))
 
 
-class _Call(asyncio.Future[Any]):
-    """A task that waits for this calls `cancel` as it is cancelled, even once this is done."""
+async def _fail(error: Error) -> NoReturn:
+    raise error
 
-    __slots__ = ("calls", "context", "read")
-    calls: "_Calls"
-    context: object
-    read: Callable[[Completion], object]
 
-    def cancel(self, msg: object = None) -> bool:
-        # If the completion has been taken, the task would have run before the loop's next take.
-        self.calls.abandon(self.context)
-        return super().cancel(msg)
+class _Call:
+    """The library knows a call by this object's `id`."""
+
+    __slots__ = ("holder", "read")
+
+    def __init__(self, holder: HoldingQueue, read: Callable[[Completion], object]) -> None:
+        self.holder: HoldingQueue | None = holder
+        """None once a loop waits for the call."""
+        self.read = read
+
+    def __del__(self) -> None:
+        if holder := getattr(self, "holder", None):
+            holder.forget(self)
 
 
 class _Calls:
-    """The calls that one event loop has in flight."""
+    """The calls that one event loop waits for."""
 
     def __init__(self, volume: c_void_p, loop: asyncio.AbstractEventLoop) -> None:
         self.loop = loop
-        self.queue = Queue(volume, room=64)
-        self._waiting: dict[int, _Call] = {}
-        self._dropped_write: Error | None = None
-        self._unresumed: set[_Call] = set()
-        """Calls that have left the queue, and whose callers have yet to run."""
+        self._queue = queue = Queue(volume, room=64)
+        self._waiting: dict[int, tuple[_Call, asyncio.Future[Any]]] = {}
         reader = self._end_calls
-        loop.add_reader(self.queue.descriptor(), reader)
+        loop.add_reader(queue.descriptor(), reader)
         # A loop lets go of its readers when it is closed.
-        self._reader = ref(reader, self._give_up)
+        self._reader = ref(reader, lambda _: queue.free())
 
-    def _give_up(self, _: object) -> None:
-        while self._unresumed:
-            self.abandon(self._unresumed.pop().context)
-        self.queue.free()
-
-    def expect(self, context: object, read: Callable[[Completion], object]) -> _Call:
-        """The result of the call that is about to be started with `context`."""
-        call = self._waiting[id(context)] = _Call(loop=self.loop)
-        call.calls, call.context, call.read = self, context, read
-        return call
-
-    def abandon(self, context: object) -> None:
-        try:
-            self.queue.abandon(context)
-        except Error as error:
-            self._dropped_write = error.with_traceback(None)
-
-    async def result(self, call: _Call) -> Any:
-        """It waits for nothing but `call`, so that callers resume in the order of their calls."""
-        try:
-            result = await call
-        except GeneratorExit:
-            self.abandon(call.context)
-            raise
-        finally:
-            self._unresumed.discard(call)
-        # This success may have been taken before the write was dropped.
-        if self._dropped_write is not None:
-            error = copy.copy(self._dropped_write)
-            error.in_doubt = call.read is _counter
-            raise error
-        return result
+    def add(self, call: _Call) -> asyncio.Future[Any]:
+        assert call.holder, "a coroutine starts once"
+        ended = self.loop.create_future()
+        self._waiting[id(call)] = call, ended
+        call.holder.move(call, self._queue)
+        call.holder = None
+        return ended
 
     def _end_calls(self) -> None:
-        for completion in self.queue.take():
-            call = self._waiting.pop(completion.context)
+        for completion in self._queue.take():
+            call, ended = self._waiting.pop(completion.context)
             # Reading frees the library's memory, so it is done even if nobody waits any more.
             result = call.read(completion)
-            if call.done():
+            if ended.done():
                 continue
-            self._unresumed.add(call)
             if completion.error.code:
-                call.set_exception(completion.exception())
+                ended.set_exception(completion.exception())
             else:
-                call.set_result(result)
+                ended.set_result(result)
 
 
 class _Shared:
@@ -132,6 +120,7 @@ class _Shared:
         self.thread = threading.local()
         self.by_loop: WeakValueDictionary[int, _Calls] = WeakValueDictionary()
         """By the loop's `id`, since it must keep no loop alive."""
+        self.holder: HoldingQueue | None = None
         self.is_closing = False
         self._lock = ReentrantLock()
         self._watcher: threading.Thread | None = None
@@ -184,50 +173,44 @@ class Volume:
         """The counter at which this instance claimed the volume."""
         return self.blocking.epoch
 
-    async def transact(self, body: Callable[[Transaction], Result]) -> Result:
-        """See `tallyguard.Volume.transact`. `body` is a plain function, and runs on the loop."""
-        calls, outcome = self._calls(), Outcome()
-        call = calls.expect(outcome, _counter)
-        calls.queue.start_transact(outcome, body)
-        await calls.result(call)
-        result: Result = outcome.release()
-        return result
+    def transact(self, body: Callable[[Transaction], Result]) -> Waiting[Result]:
+        """See `tallyguard.Volume.transact`. `body` is a plain function, and runs at once."""
+        call, outcome = _Call(holder := self._holder(), _counter), Outcome()
+        holder.start_transact(call, body, outcome)
+        return self._wait(call, outcome)
 
-    async def put(self, key: Data, value: Data) -> int:
-        """Stores a value, and returns the write's counter once it is acked."""
-        return await self.apply(Batch().put(key, value))
+    def put(self, key: Data, value: Data) -> Waiting[int]:
+        """Stores a value. Awaiting it gives the write's counter, once it is acked."""
+        return self.apply(Batch().put(key, value))
 
-    async def delete(self, key: Data) -> int:
-        """Removes a key if it is there, and returns the write's counter once it is acked."""
-        return await self.apply(Batch().delete(key))
+    def delete(self, key: Data) -> Waiting[int]:
+        """Removes a key if it is there. Awaiting it gives the write's counter, once it is acked."""
+        return self.apply(Batch().delete(key))
 
-    async def apply(self, batch: Batch) -> int:
-        """Applies the whole batch as one write and returns its counter, or raises `Conflict`."""
-        counter: int = await self._start(Queue.start_batch, steps_of(batch), _counter)
-        return counter
+    def apply(self, batch: Batch) -> Waiting[int]:
+        """Applies the whole batch as one write. Awaiting it gives its counter, or a `Conflict`."""
+        call = _Call(holder := self._holder(), _counter)
+        holder.start_batch(call, *steps_of(batch))
+        return self._wait(call)
 
-    async def get(self, key: Data) -> bytes | None:
-        """Reads a value, once the mesh has confirmed that this instance owns the volume."""
-        value: bytes | None = await self._start(Queue.start_get, sized(key), _value)
-        return value
+    def get(self, key: Data) -> Waiting[bytes | None]:
+        """Reads a value, and gives it once the mesh has confirmed this instance."""
+        return self._read(_value, _queue.GET, *sized(key))
 
-    async def scan(self, prefix: Data = b"") -> dict[bytes, bytes]:
+    def scan(self, prefix: Data = b"") -> Waiting[dict[bytes, bytes]]:
         """See `tallyguard.Volume.scan`."""
-        page: Page = await self._start(Queue.start_scan, sized(prefix), _page)
-        return page.items
+        return self._read(_items, _queue.SCAN, *sized(prefix))
 
-    async def scan_page(
+    def scan_page(
         self,
         prefix: Data = b"",
         *,
         start: Data = b"",
         end: Data | None = None,
         limit: int = PAGE_KEYS,
-    ) -> Page:
+    ) -> Waiting[Page]:
         """See `tallyguard.Volume.scan_page`."""
-        arguments = page_arguments(prefix, start, end, limit)
-        page: Page = await self._start(Queue.start_page, arguments, _page)
-        return page
+        return self._read(_page, _queue.PAGE, *page_arguments(prefix, start, end, limit))
 
     async def items(
         self, prefix: Data = b"", *, start: Data = b"", end: Data | None = None
@@ -239,18 +222,17 @@ class Volume:
             for item in page.items():
                 yield item
 
-    async def usage(self) -> Usage:
+    def usage(self) -> Waiting[Usage]:
         """How full the volume is."""
-        usage: Usage = await self._start(Queue.start_usage, (), _usage)
-        return usage
+        return self._read(_usage, _queue.USAGE)
 
-    async def attest(self, challenge: Data) -> str:
+    def attest(self, challenge: Data) -> Waiting[str]:
         """See `tallyguard.Volume.attest`."""
-        return await asyncio.to_thread(self.blocking.attest, challenge)
+        return self._read(_text, _queue.ATTEST, *sized(challenge))
 
-    async def prove(self, challenge: Data) -> str:
+    def prove(self, challenge: Data) -> Waiting[str]:
         """See `tallyguard.Volume.prove`."""
-        return await asyncio.to_thread(self.blocking.prove, challenge)
+        return self._read(_text, _queue.PROVE, *sized(challenge))
 
     async def wait_ended(self) -> Error:
         """Waits until the instance ends, and returns why: `Fenced` if a newer one took over."""
@@ -273,26 +255,43 @@ class Volume:
         self._shared.is_closing = True
         await asyncio.to_thread(self.blocking.__exit__, kind)
 
-    def _calls(self) -> _Calls:
+    def _holder(self) -> HoldingQueue:
+        shared = self._shared
         # A close runs on a thread, and a later call must not overtake it.
-        if self._shared.is_closing:
+        if shared.is_closing:
             closed = Error("the volume is closed")
             closed.fatal = True
             raise closed
-        loop = asyncio.get_running_loop()
+        # A loop's queue cannot be made after a close, which may come before the call is awaited.
+        if loop := asyncio._get_running_loop():
+            self._calls(loop)
+        if shared.holder is None:
+            shared.holder = HoldingQueue(self.blocking._handle)
+        return shared.holder
+
+    def _calls(self, loop: asyncio.AbstractEventLoop) -> _Calls:
         calls: _Calls | None = getattr(self._shared.thread, "calls", None)
         if calls is None or calls.loop is not loop:
             calls = self._shared.by_loop.get(id(loop)) or _Calls(self.blocking._handle, loop)
             self._shared.thread.calls = self._shared.by_loop[id(loop)] = calls
         return calls
 
-    async def _start(
-        self,
-        start: Callable[..., None],
-        arguments: tuple[object, ...],
-        read: Callable[[Completion], object],
-    ) -> Any:
-        calls, context = self._calls(), object()
-        call = calls.expect(context, read)
-        start(calls.queue, context, *arguments)
-        return await calls.result(call)
+    def _read(
+        self, read: Callable[[Completion], object], start: Callable[..., int], *arguments: object
+    ) -> Waiting[Any]:
+        try:
+            call = _Call(holder := self._holder(), read)
+            holder.start_read(call, start, *arguments)
+        except Error as error:
+            # Nothing is lost if nobody sees this.
+            return _fail(error)
+        return self._wait(call)
+
+    async def _wait(self, call: _Call, outcome: Outcome | None = None) -> Any:
+        try:
+            ended = self._calls(asyncio.get_running_loop()).add(call)
+        except Error as error:
+            error.in_doubt = call.read is _counter
+            raise
+        result = await ended
+        return result if outcome is None else outcome.release()

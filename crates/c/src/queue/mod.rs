@@ -1,6 +1,7 @@
 //! Calls that do not block: each starts on a queue, which gives its result back later.
 
 mod calls;
+mod holding;
 mod start;
 mod turns;
 
@@ -9,7 +10,8 @@ use crate::handles::{self, Object, lock};
 use crate::memory::{bad_argument, null, place, tg_bytes};
 use crate::scan::{next_start, tg_pairs};
 use crate::volume::tg_volume;
-use calls::{CallFuture, CallResult, CallValue, Calls};
+use calls::{Call, CallFuture, CallResult, CallValue, Calls};
+use std::collections::HashMap;
 use std::ffi::{c_int, c_void};
 use std::ptr::{null_mut, with_exposed_provenance_mut};
 use std::sync::Mutex;
@@ -19,6 +21,8 @@ use tallyguard_sdk::{Error, Volume};
 pub struct tg_queue {
     volume: Volume,
     calls: Mutex<Calls>,
+    /// Where a holding queue keeps its calls instead, by their contexts.
+    held: Option<Mutex<HashMap<usize, Call>>>,
 }
 
 impl Object for tg_queue {
@@ -78,11 +82,20 @@ pub unsafe extern "C" fn tg_queue_new(
     queue: *mut *mut tg_queue,
     error: *mut tg_error,
 ) -> tg_code {
+    unsafe { new(volume, None, queue, error) }
+}
+
+unsafe fn new(
+    volume: *mut tg_volume,
+    held: Option<Mutex<HashMap<usize, Call>>>,
+    queue: *mut *mut tg_queue,
+    error: *mut tg_error,
+) -> tg_code {
     unsafe {
         report(error, || {
             let handle = place("queue", queue, null_mut())?;
             let volume = handles::get(volume)?.volume.pipelined().clone();
-            *handle = handles::issue(tg_queue { volume, calls: Mutex::default() });
+            *handle = handles::issue(tg_queue { volume, calls: Mutex::default(), held });
             Ok(())
         })
     }

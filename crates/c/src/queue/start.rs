@@ -22,14 +22,26 @@ where
     CallFailure: From<E>,
 {
     let queue = handles::get(queue)?;
-    let pending = call(&queue.volume)?;
+    let mut pending = call(&queue.volume)?;
+    if queue.held.is_some() {
+        let failure = |why: Option<E>| why.map_or(CallFailure::OverLimit, CallFailure::from);
+        pending = pending.unless_refused().map_err(failure)?;
+    }
     let (watch, result) = (pending.watch(), Box::pin(async move { Ok(value(pending.await?)) }));
-    lock(&queue.calls).push(Call { context: context.expose_provenance(), result, watch });
+    let call = Call { context: context.expose_provenance(), result, watch };
+    match &queue.held {
+        Some(held) => drop(lock(held).insert(call.context, call)),
+        None => lock(&queue.calls).push(call),
+    }
     Ok(())
 }
 
 fn counter(committed: Committed<()>) -> CallValue {
     CallValue::Counter(committed.counter)
+}
+
+fn json(value: impl serde::Serialize) -> CallValue {
+    CallValue::Value(Some(serde_json::to_vec(&value).expect("it is plain data")))
 }
 
 /// Like tg_transact, but it returns as soon as `body` has run, and waits for nothing but another
@@ -142,6 +154,44 @@ pub unsafe extern "C" fn tg_start_scan_page(
         report(error, || {
             start(queue, context, CallValue::Page, |volume| {
                 Ok(volume.scan_page(read_range(range)?, limit))
+            })
+        })
+    }
+}
+
+/// Starts a tg_attest. The completion's `value` has the JSON.
+#[must_use]
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tg_start_attest(
+    queue: *mut tg_queue,
+    challenge: *const c_void,
+    challenge_length: usize,
+    context: *mut c_void,
+    error: *mut tg_error,
+) -> tg_code {
+    unsafe {
+        report(error, || {
+            start(queue, context, json, |volume| {
+                Ok(volume.attest(bytes("challenge", challenge, challenge_length)?))
+            })
+        })
+    }
+}
+
+/// Starts a tg_prove. The completion's `value` has the JSON.
+#[must_use]
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tg_start_prove(
+    queue: *mut tg_queue,
+    challenge: *const c_void,
+    challenge_length: usize,
+    context: *mut c_void,
+    error: *mut tg_error,
+) -> tg_code {
+    unsafe {
+        report(error, || {
+            start(queue, context, json, |volume| {
+                Ok(volume.prove(bytes("challenge", challenge, challenge_length)?))
             })
         })
     }
