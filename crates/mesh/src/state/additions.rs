@@ -7,7 +7,7 @@
 
 use super::State;
 use super::floor_shares::TakenByKeys;
-use serde::de::{Error, SeqAccess, Visitor};
+use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::{BTreeMap, VecDeque};
@@ -38,6 +38,10 @@ pub(crate) struct Level4 {
     pub(super) over_share: VecDeque<(OwnerId, PublicKey)>,
 }
 
+/// What level 5 adds to the state.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Level5 {}
+
 impl State {
     /// The only way in which the level changes. A field that starts from the older state gets its
     /// value here.
@@ -50,6 +54,9 @@ impl State {
         }
         if self.level >= 4 {
             self.level_4.get_or_insert_default();
+        }
+        if self.level >= 5 {
+            self.level_5.get_or_insert_default();
         }
     }
 }
@@ -76,6 +83,7 @@ impl Serialize for State {
         parts.serialize_element(&Base(self))?;
         let mut additions = vec![ADDITIONS.encode(level_3)];
         additions.extend(self.level_4.as_ref().map(|level_4| ADDITIONS.encode(level_4)));
+        additions.extend(self.level_5.as_ref().map(|level_5| ADDITIONS.encode(level_5)));
         parts.serialize_element(&additions)?;
         parts.end()
     }
@@ -97,19 +105,24 @@ impl<'de> Visitor<'de> for StateVisitor {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<State, A::Error> {
-        let cut_short = || A::Error::custom("the state is cut short");
         let Base::<State>(mut state) = parts.next_element()?.ok_or_else(cut_short)?;
         if state.level >= 3 {
             let additions: Vec<Vec<u8>> = parts.next_element()?.ok_or_else(cut_short)?;
-            let level_3 = ADDITIONS.decode(additions.first().ok_or_else(cut_short)?);
-            state.level_3 = Some(level_3.map_err(A::Error::custom)?);
-            if state.level >= 4 {
-                let level_4 = ADDITIONS.decode(additions.get(1).ok_or_else(cut_short)?);
-                state.level_4 = Some(level_4.map_err(A::Error::custom)?);
-            }
+            let mut reached = (3..=state.level).map(|level| additions.get(usize::from(level - 3)));
+            state.level_3 = reached.next().map(decode).transpose()?;
+            state.level_4 = reached.next().map(decode).transpose()?;
+            state.level_5 = reached.next().map(decode).transpose()?;
         }
         Ok(state)
     }
+}
+
+fn decode<T: DeserializeOwned, E: Error>(added: Option<&Vec<u8>>) -> Result<T, E> {
+    ADDITIONS.decode(added.ok_or_else(cut_short)?).map_err(E::custom)
+}
+
+fn cut_short<E: Error>() -> E {
+    E::custom("the state is cut short")
 }
 
 #[cfg(test)]
@@ -134,6 +147,7 @@ mod tests {
             let (state, next): (State, &str) = NODE_LOG.decode(&bytes).unwrap();
             assert_eq!((state.level, state.level_3.is_some(), next), (level, level >= 3, "next"));
             assert_eq!(state.level_4.is_some(), level >= 4);
+            assert_eq!(state.level_5.is_some(), level >= 5);
         }
     }
 

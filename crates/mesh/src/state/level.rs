@@ -9,7 +9,7 @@ use super::{Body, Entry};
 use tallyguard_protocol::order::Action;
 
 /// The highest level that this release reads.
-pub const LEVEL: u8 = 4;
+pub const LEVEL: u8 = 5;
 
 impl Body {
     /// The level that a node must read to understand it. A new kind takes one above the last release's.

@@ -4,6 +4,7 @@ use super::running::{assert_says, binary_of, rehearse};
 use crate::runbooks::{BALANCE, RUNBOOKS};
 use crate::support::eventually;
 use crate::support::rehearsal::{Rehearsal, blocks};
+use tallyguard_mesh::LEVEL;
 
 /// With the release's tools. Its nodes' image is `image`.
 fn set_up(release: &str, commands: &str, image: &str) -> Option<Rehearsal> {
@@ -156,7 +157,7 @@ fn boot_a_used_name_on_an_empty_disk(last_step: &str) -> Option<String> {
     operator.shell(&format!("export TALLYGUARD_CELL=second; {upgrade}"));
     eventually("both cells raise their level", || {
         let cells = operator.status()["cells"].clone();
-        (cells[0]["view"]["level"] == 4 && cells[1]["view"]["level"] == 4).then_some(())
+        (cells[0]["view"]["level"] == LEVEL && cells[1]["view"]["level"] == LEVEL).then_some(())
     });
     Some(operator.shell(&format!(
         "{last_step}

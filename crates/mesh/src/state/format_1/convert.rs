@@ -44,6 +44,7 @@ pub fn state_machine(old: stored::State) -> StateMachine {
         rows: Default::default(),
         level_3: None,
         level_4: None,
+        level_5: None,
     });
     for (volume, old) in old.rows {
         let exported = match old {
