@@ -5,10 +5,11 @@ use std::collections::BTreeSet;
 use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 use std::time::Duration;
+use tallyguard_ops::MeshDir;
 use tallyguard_ops::cell::Cell;
-use tallyguard_ops::config::Name;
-use tallyguard_ops::image::ImageSource;
-use tallyguard_ops::{MeshDir, volume_list};
+use tallyguard_ops::files::config::Name;
+use tallyguard_ops::files::image::ImageSource;
+use tallyguard_ops::files::volume_list;
 use tallyguard_protocol::authority::Signer;
 
 #[derive(clap::Args)]

@@ -1,7 +1,7 @@
 //! One cell of a mesh directory: its documents, and how to reach its nodes.
 
-use crate::config::{CellConfig, Name, SeatConfig};
-use crate::document::{Document, exists, list_documents, version_of};
+use crate::files::config::{CellConfig, Name, SeatConfig};
+use crate::files::document::{Document, exists, list_documents, version_of};
 use crate::hearsay::Hearsay;
 use crate::invalid;
 use crate::waiting::in_parallel;
@@ -106,7 +106,7 @@ impl Cell {
         Self::is_founded_in(&self.dir)
     }
 
-    pub(crate) fn is_founded_in(dir: &Path) -> bool {
+    pub fn is_founded_in(dir: &Path) -> bool {
         exists(&dir.join(CHARTER)).unwrap_or(true)
     }
 

@@ -1,12 +1,12 @@
 //! Whether a mesh directory's config and documents fit together. It asks no node.
 
 use crate::cell::Cell;
-use crate::config::Name;
-use crate::document::exists;
-use crate::founding::enrolled_seat;
-use crate::image::ImageSource;
-use crate::register::Register;
-use crate::restart::{check_image, signed_image};
+use crate::files::config::Name;
+use crate::files::document::exists;
+use crate::files::image::ImageSource;
+use crate::manifests::node_image::{check_image, signed_image};
+use crate::records::register::Register;
+use crate::succession::founding::enrolled_seat;
 use crate::{MeshDir, invalid};
 use anyhow::Result;
 use std::path::PathBuf;

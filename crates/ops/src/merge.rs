@@ -5,20 +5,21 @@
 //! approves. The rest is taken only from a copy that the operator trusts. Holders' refusals, notes
 //! of unanswered orders and half-signed documents are never taken.
 
+use crate::asking::gaps;
 use crate::cell::Cell;
-use crate::config::{CellConfig, Config, Name};
-use crate::document::{Document, create_dir, exists, is_directory, list, parent, read_text};
-use crate::document::{create_file, replace_file, version_of};
-use crate::enrolment::{self, EnrolledHolder, HoldersWord};
 use crate::error::unreadable;
-use crate::file_lock::FileLock;
-use crate::mesh_dir::{AUTHORITY, CELLS, CONFIG, MACHINES};
-use crate::names::Names;
-use crate::receipts::Receipts;
-use crate::register::Register;
-use crate::{
-    Invalid, MeshDir, directory, elders, floor_records, floors, gaps, invalid, main_key, submitted,
-};
+use crate::files::config::{CellConfig, Config, Name};
+use crate::files::document::{Document, create_dir, exists, is_directory, list, parent, read_text};
+use crate::files::document::{create_file, replace_file, version_of};
+use crate::files::file_lock::FileLock;
+use crate::policy::{elders, floors};
+use crate::records::enrolment::{self, EnrolledHolder, HoldersWord};
+use crate::records::mesh_dir::{AUTHORITY, CELLS, CONFIG, MACHINES};
+use crate::records::names::Names;
+use crate::records::receipts::Receipts;
+use crate::records::register::Register;
+use crate::records::{directory, floor_records, main_key, submitted};
+use crate::{Invalid, MeshDir, invalid};
 use anyhow::{Context, Result};
 use std::fs::File;
 use std::path::{Path, PathBuf};

@@ -1,14 +1,16 @@
 //! Giving a cell orders, and waiting for their effects.
 
+use crate::asking::latest;
+use crate::asking::leader::Leader;
 use crate::cell::Cell;
-use crate::document::Document;
-use crate::leader::Leader;
-use crate::order_checks::{pending_effect, stranded_by};
-use crate::unanswered::{self, Fate};
-use crate::{
-    MeshDir, births, deciding, floor_records, invalid, keys, latest, moves, pending, unavailable,
-    volumes,
-};
+use crate::files::document::Document;
+use crate::files::keys;
+use crate::policy::order_checks::{pending_effect, stranded_by};
+use crate::policy::{deciding, pending};
+use crate::records::floor_records;
+use crate::records::unanswered::{self, Fate};
+use crate::volumes::{births, moves};
+use crate::{MeshDir, invalid, unavailable, volumes};
 use anyhow::{Context, Result, anyhow};
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;

@@ -1,12 +1,15 @@
 //! Shutting a machine out of every cell.
 
+use crate::asking::gaps::{self, HOW_TO_MERGE};
+use crate::asking::leader::Leader;
 use crate::cell::Cell;
-use crate::gaps::{self, HOW_TO_MERGE};
-use crate::leader::Leader;
-use crate::mesh_dir::CONFIG;
+use crate::files::keys;
+use crate::policy::{deciding, pending};
+use crate::records::mesh_dir::CONFIG;
+use crate::succession::founding;
 use crate::waiting::in_parallel;
-use crate::{MeshDir, Unavailable, deciding, keys, pending};
-use crate::{founding, invalid, unavailable};
+use crate::{MeshDir, Unavailable};
+use crate::{invalid, unavailable};
 use anyhow::{Result, anyhow};
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;

@@ -10,7 +10,7 @@ use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::Duration;
-use tallyguard_ops::local::{LocalMesh, ProgramHost};
+use tallyguard_dev::{LocalMesh, ProgramHost};
 use tallyguard_ops::manifests::{self, Release};
 use tallyguard_platform::{LaunchSpec, Running};
 use tallyguard_protocol::founding::Charter;

@@ -7,9 +7,9 @@ use anyhow::{Context, Result};
 use serde::Deserialize;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
+use tallyguard_dev::{LocalMesh, LocalOptions};
 use tallyguard_ops::in_parallel;
-use tallyguard_ops::local::{LocalMesh, LocalOptions};
-use tallyguard_ops::node::NodeProcess;
+use tallyguard_supervisor::node::NodeProcess;
 use tempfile::TempDir;
 
 /// What lies between the nodes.

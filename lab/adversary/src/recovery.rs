@@ -9,14 +9,16 @@ use std::os::unix::fs::symlink;
 use std::time::Duration;
 use tallyguard_control::settings::StartMode;
 use tallyguard_ops::cell::Cell;
-use tallyguard_ops::document::Document;
-use tallyguard_ops::node::{NodeJob, NodeProcess};
-use tallyguard_ops::supervisor::FirstLaunch;
-use tallyguard_ops::{directory, in_parallel, install, orders, planning};
+use tallyguard_ops::files::document::Document;
+use tallyguard_ops::records::directory;
+use tallyguard_ops::succession::{install, planning};
+use tallyguard_ops::{in_parallel, orders};
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::SeatId;
 use tallyguard_protocol::order::Action;
 use tallyguard_succession::{CellDirectory, Installed, Proposal};
+use tallyguard_supervisor::node::{NodeJob, NodeProcess};
+use tallyguard_supervisor::supervisor::FirstLaunch;
 use tempfile::TempDir;
 
 /// Every recovery node is listening before the operator plans, so a silent seat stays silent.

@@ -6,7 +6,7 @@ use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
-use tallyguard_ops::local::{LocalMesh, LocalOptions, sample_release};
+use tallyguard_dev::{LocalMesh, LocalOptions, sample_release};
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::token::Machine;
 use tallyguard_sdk::HostSettings;

@@ -11,7 +11,7 @@ use tallyguard_adversary::attack::{
     ATTACKS, Attack, AttackRun, BadScript, Finding, Script, Verdict,
 };
 use tallyguard_adversary::guest::Program;
-use tallyguard_ops::document::read_text;
+use tallyguard_ops::files::document::read_text;
 use tallyguard_platform::OWN_IMAGE;
 
 /// Play a hostile host against an enclave program, on a throwaway mesh, and report what held.

@@ -13,7 +13,7 @@ use tallyguard_bench::results::{HostDisk, Part, Results};
 use tallyguard_bench::sweep::Sweep;
 use tallyguard_bench::workload::Workload;
 use tallyguard_bench::{Options, Running, StartAt, picture};
-use tallyguard_ops::config::Name;
+use tallyguard_ops::files::config::Name;
 
 /// Run a workload on real node processes, check every answer and report.
 ///

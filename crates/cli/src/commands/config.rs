@@ -2,8 +2,8 @@ use crate::args::{Confirm, MachineArg, MeshArg, NodeFilesArg};
 use crate::output::OutputMode;
 use serde_json::json;
 use std::path::{Path, PathBuf};
+use tallyguard_dev::Throwaway;
 use tallyguard_ops::checkup::{self, NodeFiles};
-use tallyguard_ops::local::Throwaway;
 use tallyguard_ops::{MeshDir, merge};
 
 /// Check tallyguard.toml and the documents beside it, or bring them up to date.

@@ -5,7 +5,7 @@ use signal_hook::iterator::Signals;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use tallyguard_ops::local::{CellPlan, LocalMesh, LocalOptions};
+use tallyguard_dev::{CellPlan, LocalMesh, LocalOptions};
 use tallyguard_protocol::cell::{MAX_SEATS, VOTER_COUNTS};
 use tallyguard_serve::logging::say;
 

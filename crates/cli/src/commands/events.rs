@@ -5,11 +5,12 @@ use crate::table::{or_dash, table};
 use serde::Serialize;
 use std::fmt;
 use std::time::{Duration, UNIX_EPOCH};
-use tallyguard_ops::config::Name;
-use tallyguard_ops::gaps;
-use tallyguard_ops::names::{self, Names};
-use tallyguard_ops::register::Register;
-use tallyguard_ops::{MeshDir, listing};
+use tallyguard_ops::MeshDir;
+use tallyguard_ops::asking::gaps;
+use tallyguard_ops::asking::listing;
+use tallyguard_ops::files::config::Name;
+use tallyguard_ops::records::names::{self, Names};
+use tallyguard_ops::records::register::Register;
 use tallyguard_protocol::event::{DetailedEvent, RecordedEvent};
 use tallyguard_protocol::ids::{MachineTag, OwnerId, VolumeId};
 

@@ -2,7 +2,7 @@ use crate::args::MeshArg;
 use crate::output::OutputMode;
 use std::path::PathBuf;
 use tallyguard_ops::MeshDir;
-use tallyguard_ops::document::Document;
+use tallyguard_ops::files::document::Document;
 use tallyguard_protocol::authority::Authority;
 use tallyguard_protocol::ids::{Hash, PublicKey};
 

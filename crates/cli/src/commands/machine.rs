@@ -2,10 +2,10 @@ use crate::args::MeshArg;
 use crate::output::OutputMode;
 use serde_json::json;
 use std::path::PathBuf;
-use tallyguard_ops::config::Name;
-use tallyguard_ops::document::Document;
-use tallyguard_ops::keys;
-use tallyguard_ops::machines;
+use tallyguard_ops::files::config::Name;
+use tallyguard_ops::files::document::Document;
+use tallyguard_ops::files::keys;
+use tallyguard_ops::records::machines;
 use tallyguard_platform::PlatformRoot;
 
 /// Enrol machines, as the maker of their processors would.

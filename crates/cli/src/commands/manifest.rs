@@ -3,9 +3,10 @@ use crate::failure::Failure;
 use crate::output::OutputMode;
 use serde_json::json;
 use std::path::PathBuf;
-use tallyguard_ops::image::NODE_ARGS;
+use tallyguard_ops::asking::latest;
+use tallyguard_ops::files::image::NODE_ARGS;
 use tallyguard_ops::manifests::{self, Hints, Release};
-use tallyguard_ops::{below_floors, latest, new_names, old_sdk};
+use tallyguard_ops::manifests::{below_floors, new_names, old_sdk};
 use tallyguard_protocol::ids::CellId;
 use tallyguard_serve::logging;
 

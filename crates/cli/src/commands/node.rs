@@ -10,11 +10,13 @@ use std::net::IpAddr;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 use tallyguard_control::settings::EXIT_HALTED;
-use tallyguard_ops::config::Name;
-use tallyguard_ops::node::{NodeJob, Ports};
-use tallyguard_ops::supervisor::{FirstLaunch, Policy, Supervisor};
-use tallyguard_ops::{MeshDir, data_dir, recovery};
+use tallyguard_ops::MeshDir;
+use tallyguard_ops::asking::recovery;
+use tallyguard_ops::files::config::Name;
 use tallyguard_protocol::ids::SeatId;
+use tallyguard_supervisor::data_dir;
+use tallyguard_supervisor::node::{NodeJob, Ports};
+use tallyguard_supervisor::supervisor::{FirstLaunch, Policy, Supervisor};
 
 /// A node that is not ready by then says why.
 const EXPLAIN_AFTER: Duration = Duration::from_secs(3);

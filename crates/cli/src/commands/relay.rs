@@ -4,7 +4,7 @@ use crate::output::OutputMode;
 use serde_json::json;
 pub use tallyguard_host::RelayKind;
 use tallyguard_host::{RelayError, RelayServer, RelaySettings};
-use tallyguard_ops::config::Address;
+use tallyguard_ops::files::config::Address;
 
 #[derive(clap::Args)]
 pub struct Args {

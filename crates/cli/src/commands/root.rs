@@ -3,11 +3,12 @@ use crate::output::OutputMode;
 use anyhow::Context;
 use serde_json::json;
 use std::path::PathBuf;
-use tallyguard_ops::document::{Document, ensure_absent};
-use tallyguard_ops::holder::RootHolder;
-use tallyguard_ops::keys::{self, RootKey};
-use tallyguard_ops::signing::RootDocument;
-use tallyguard_ops::{enrolment, gaps};
+use tallyguard_ops::asking::gaps;
+use tallyguard_ops::files::document::{Document, ensure_absent};
+use tallyguard_ops::files::keys::{self, RootKey};
+use tallyguard_ops::records::enrolment;
+use tallyguard_ops::succession::holder::RootHolder;
+use tallyguard_ops::succession::signing::RootDocument;
 
 /// Make and use the root keys. Only `enrol` needs a network.
 #[derive(clap::Args)]

@@ -3,7 +3,7 @@ use crate::output::OutputMode;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde_json::json;
 use std::path::PathBuf;
-use tallyguard_ops::keys;
+use tallyguard_ops::files::keys;
 use tallyguard_protocol::limits::{Limits, OrderKind};
 use tallyguard_serve::logging::say;
 

@@ -1,9 +1,9 @@
 use crate::args::{MeshArg, TimeoutArg};
 use crate::output::OutputMode;
 use crate::table::{or_dash, table};
+use tallyguard_dev::{Throwaway, with_local_details};
 use tallyguard_mesh::LEVEL;
-use tallyguard_ops::local::{Throwaway, with_local_details};
-use tallyguard_ops::status::{self, CellStatus, CellVerdict, NodeReport};
+use tallyguard_ops::asking::status::{self, CellStatus, CellVerdict, NodeReport};
 use tallyguard_protocol::ids::MachineTag;
 use tallyguard_protocol::status::{CellView, SeatState, SeatView};
 

@@ -8,8 +8,8 @@ use crate::support::{
 use serde_json::Value;
 use std::process::Command;
 use tallyguard_control::admin_client::ask;
-use tallyguard_ops::local::{CellPlan, LocalNode};
-use tallyguard_ops::register::Register;
+use tallyguard_dev::{CellPlan, LocalNode};
+use tallyguard_ops::records::register::Register;
 use tallyguard_protocol::admin::AdminRequest;
 
 struct TwoCells {

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use std::fs;
 use std::os::unix::fs::symlink;
 use std::process::Command;
-use tallyguard_ops::local::CellPlan;
+use tallyguard_dev::CellPlan;
 
 /// Waits until seat 1 reports this obstacle to its restart, and returns its gauge.
 fn can_restart_given(operator: &mut Rehearsal, obstacle: Value) -> u64 {

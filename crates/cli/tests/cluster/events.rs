@@ -2,8 +2,8 @@
 
 use crate::support::{Local, Mesh, Program, copy_files, eventually, run};
 use serde_json::{Value, json};
+use tallyguard_dev::CellPlan;
 use tallyguard_ops::MeshDir;
-use tallyguard_ops::local::CellPlan;
 use tallyguard_protocol::admin::Inspection;
 use tallyguard_protocol::ids::{MachineTag, PublicKey, Signature, VolumeId};
 use tallyguard_protocol::signed::Statement;

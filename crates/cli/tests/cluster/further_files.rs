@@ -3,8 +3,8 @@
 use crate::support::{Dev, run};
 use std::fs;
 use std::process::Command;
-use tallyguard_ops::document::Document;
-use tallyguard_ops::register::Register;
+use tallyguard_ops::files::document::Document;
+use tallyguard_ops::records::register::Register;
 use tallyguard_protocol::manifest::SignedManifest;
 
 /// It tries to change its own text, then prints its argument and its second file.

@@ -1,7 +1,7 @@
 //! A cell at its limit on records.
 
 use crate::support::{Load, Local, run};
-use tallyguard_ops::local::CellPlan;
+use tallyguard_dev::CellPlan;
 
 #[test]
 fn a_full_cell_refuses_new_volumes_and_old_ones_go_on_even_on_a_restarted_node() {

@@ -9,7 +9,7 @@ use std::process::Command;
 use std::time::Duration;
 use tallyguard_control::admin_client::ask;
 use tallyguard_ops::MeshDir;
-use tallyguard_ops::document::Document;
+use tallyguard_ops::files::document::Document;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::manifest::SignedManifest;
 use tallyguard_protocol::order::{Action, MovingVolume, Order};

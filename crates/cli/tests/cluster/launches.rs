@@ -12,14 +12,14 @@ use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use tallyguard_control::settings::StartMode;
-use tallyguard_ops::document::Document;
-use tallyguard_ops::image::ImageSource;
-use tallyguard_ops::local::{LocalMesh, sample_release};
-use tallyguard_ops::node::NodeJob;
+use tallyguard_dev::{LocalMesh, sample_release};
+use tallyguard_ops::files::document::Document;
+use tallyguard_ops::files::image::ImageSource;
 use tallyguard_platform::LaunchError;
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::keys::{Secret, SigningKey};
 use tallyguard_protocol::manifest::{Manifest, Role, SignedManifest};
+use tallyguard_supervisor::node::NodeJob;
 
 fn kv_manifest(mesh: &Local) -> Manifest {
     let (charter, release) = (&mesh.local.charters()[0], sample_release("kv", Path::new(BINARY)));

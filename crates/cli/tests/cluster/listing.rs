@@ -4,7 +4,7 @@ use crate::support::{BINARY, Local, Mesh, Process, TIMEOUT, run};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use std::process::Command;
-use tallyguard_ops::local::CellPlan;
+use tallyguard_dev::CellPlan;
 use tallyguard_ops::orders;
 use tallyguard_protocol::admin::PAGE_ITEMS;
 use tallyguard_protocol::ids::{Lineage, VolumeId};

@@ -3,7 +3,7 @@
 use crate::support::{Dev, Outcome, Program, run, tallyguard};
 use serde_json::{Value, json};
 use std::fs;
-use tallyguard_ops::document::Document;
+use tallyguard_ops::files::document::Document;
 use tallyguard_protocol::floors::FloorLevels;
 
 #[test]

@@ -9,7 +9,7 @@ use std::net::{SocketAddr, TcpStream};
 use std::process::Command;
 use std::time::Duration;
 use tallyguard_adversary::net::Forger;
-use tallyguard_ops::local::{CellPlan, Reserved};
+use tallyguard_dev::{CellPlan, Reserved};
 use tallyguard_platform::tied_command;
 use tallyguard_protocol::envelope::{HEADER_LEN, Kind};
 use tallyguard_protocol::ids::Route;

@@ -7,8 +7,8 @@ use crate::support::{
 };
 use std::os::unix::net::UnixDatagram;
 use std::time::Instant;
-use tallyguard_ops::local::{CellPlan, LocalNode};
-use tallyguard_ops::status;
+use tallyguard_dev::{CellPlan, LocalNode};
+use tallyguard_ops::asking::status;
 use tallyguard_protocol::status::SeatState;
 
 const ROUNDS: usize = 10;

@@ -509,7 +509,7 @@ fn a_volume_whose_writes_a_recovery_lost_is_found_and_retired() {
 
 #[test]
 fn the_loops_that_upgrade_nodes_go_on_past_a_spare() {
-    let cell = tallyguard_ops::local::CellPlan::new(3, 1);
+    let cell = tallyguard_dev::CellPlan::new(3, 1);
     let mesh = crate::support::Local::start(|options| options.cells = vec![cell]);
     mesh.healthy();
     for page in [RUNBOOKS, "upgrading.md"] {

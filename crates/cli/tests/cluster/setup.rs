@@ -3,8 +3,8 @@
 use crate::support::rehearsal::Rehearsal;
 use crate::support::{BINARY, Dev, Local, Process, run};
 use std::fs;
-use tallyguard_ops::document::Document;
-use tallyguard_ops::local::CellPlan;
+use tallyguard_dev::CellPlan;
+use tallyguard_ops::files::document::Document;
 use tallyguard_protocol::manifest::SignedManifest;
 
 #[test]

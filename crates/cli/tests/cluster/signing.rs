@@ -5,7 +5,7 @@ use crate::support::{BINARY, Local, Mesh, Program, run};
 use serde_json::json;
 use std::fs;
 use std::process::Command;
-use tallyguard_ops::local::CellPlan;
+use tallyguard_dev::CellPlan;
 
 fn one_cell() -> Local {
     Local::start(|options| options.cells = vec![CellPlan::new(3, 0)])

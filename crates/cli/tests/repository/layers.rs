@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use toml::Table;
 
 /// A crate may use only those before it. The trusted ones end with `node`.
-const PRODUCT: [&str; 17] = [
+const PRODUCT: [&str; 19] = [
     "protocol",
     "io",
     "enclave",
@@ -23,6 +23,8 @@ const PRODUCT: [&str; 17] = [
     "node",
     "host",
     "ops",
+    "supervisor",
+    "dev",
 ];
 
 /// What a crate is built with, which leaves out what only its tests use.
@@ -82,8 +84,10 @@ fn the_testbed_feature_only_adds_its_own_module() {
 
 #[test]
 fn the_operators_library_does_not_depend_on_the_node() {
-    let used = siblings(&root().join("crates/ops"));
-    assert!(!used.iter().any(|name| name == "node" || name == "mesh"), "{used:?}");
+    for name in ["ops", "supervisor", "dev"] {
+        let used = siblings(&root().join("crates").join(name));
+        assert!(!used.iter().any(|name| name == "node" || name == "mesh"), "{used:?}");
+    }
 }
 
 /// How often the sources under `dir` name the lint, which the workspace denies to every module.

@@ -3,10 +3,11 @@
 //! A cell gives a volume away before another takes it, and every move has a higher number. So the
 //! record with the highest is the last word of the cells that remain.
 
+use crate::asking::gaps;
+use crate::asking::leader::Leader;
 use crate::cell::Cell;
-use crate::leader::Leader;
 use crate::waiting::in_parallel;
-use crate::{MeshDir, gaps, invalid};
+use crate::{MeshDir, invalid};
 use anyhow::{Context, Result};
 use std::time::Duration;
 use tallyguard_protocol::ids::{Route, VolumeId};

@@ -21,7 +21,7 @@ use rehearsal::{Rehearsed, rehearse};
 use serde::Serialize;
 use std::path::Path;
 use std::time::Duration;
-use tallyguard_ops::local::LocalOptions;
+use tallyguard_dev::LocalOptions;
 use trial::{Broken, Trial};
 
 pub struct Attack {

@@ -6,8 +6,8 @@ use crate::disk::Snapshot;
 use crate::guest::{Guest, Instance};
 use crate::recovery::is_complete;
 use anyhow::Result;
-use tallyguard_ops::directory;
-use tallyguard_ops::document::Document;
+use tallyguard_ops::files::document::Document;
+use tallyguard_ops::records::directory;
 use tallyguard_succession::Proposal;
 
 const EVERY_NODE: [usize; 5] = [0, 1, 2, 3, 4];

@@ -14,7 +14,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use std::fmt::Display;
 use std::path::Path;
-use tallyguard_ops::local::LocalOptions;
+use tallyguard_dev::LocalOptions;
 
 /// Plays a scene, and returns its moral.
 type Play = fn(&mut Stage) -> Result<&'static str>;

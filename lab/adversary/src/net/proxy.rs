@@ -332,7 +332,7 @@ mod tests {
 
     #[test]
     fn a_caller_is_hung_up_on_if_nobody_listens() {
-        let ports = tallyguard_ops::local::Reserved::new(0).unwrap();
+        let ports = tallyguard_dev::Reserved::new(0).unwrap();
         let proxy = proxy_to(ports.agent, Duration::ZERO);
         let mut caller = TcpStream::connect(proxy.address()).unwrap();
         assert_eq!(caller.read(&mut [0]).unwrap(), 0);

@@ -16,8 +16,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use tallyguard_enclave::{DefaultPlatform, Enclave};
 use tallyguard_node::{AfterSync, main_with_hook};
-use tallyguard_ops::image::NodeImage;
-use tallyguard_ops::node::NodeProcess;
+use tallyguard_ops::files::image::NodeImage;
+use tallyguard_supervisor::node::NodeProcess;
 use trace::Trace;
 
 const UNTRACED: &str = "test-node";

@@ -9,8 +9,8 @@ use rustix::process::Signal;
 use std::time::{Duration, Instant};
 use tallyguard_adversary::mesh::NodeDisk;
 use tallyguard_ops::in_parallel;
-use tallyguard_ops::supervisor::FirstLaunch;
 use tallyguard_protocol::status::SeatState;
+use tallyguard_supervisor::supervisor::FirstLaunch;
 
 pub(super) const POLL: Duration = Duration::from_millis(5);
 /// A node that has not rejoined by then is reported as having taken this long.

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
-use tallyguard_ops::local::{Daemons, Reserved};
+use tallyguard_dev::{Daemons, Reserved};
 use tallyguard_platform::host_command_under;
 
 const HEDGES: &str = "tallyguard_relay_hedged_total ";

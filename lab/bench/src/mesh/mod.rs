@@ -24,9 +24,9 @@ use std::time::Duration;
 use tallyguard_adversary::mesh::{HostileMesh, Wiring};
 use tallyguard_adversary::net::Switchboard;
 use tallyguard_adversary::test_node;
+use tallyguard_dev::{CellPlan, LocalOptions, Reserved};
 use tallyguard_host::Upstreams;
-use tallyguard_ops::image::NodeImage;
-use tallyguard_ops::local::{CellPlan, LocalOptions, Reserved};
+use tallyguard_ops::files::image::NodeImage;
 use usage::Usage;
 use zones::{Destination, Zones};
 

@@ -11,7 +11,7 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::time::Duration;
 use tallyguard_adversary::net::Proxy;
-use tallyguard_ops::local::{Daemons, Reserved};
+use tallyguard_dev::{Daemons, Reserved};
 use tallyguard_platform::tied_command;
 
 /// A node's client port, or a gateway's.

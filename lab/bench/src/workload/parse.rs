@@ -5,7 +5,7 @@ use super::limits::{self, Impossible, Place};
 use serde::Deserialize;
 use std::ops::Range;
 use std::path::Path;
-use tallyguard_ops::toml_text;
+use tallyguard_ops::files::toml_text;
 use toml::Spanned;
 use toml::de::{DeTable, DeValue, Deserializer};
 

@@ -7,15 +7,17 @@ use anyhow::Context;
 use serde_json::json;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
+use tallyguard_ops::asking::leader::Leader;
 use tallyguard_ops::cell::Cell;
-use tallyguard_ops::config::Name;
-use tallyguard_ops::document::Document;
-use tallyguard_ops::leader::Leader;
-use tallyguard_ops::order_checks::check_running_nodes;
-use tallyguard_ops::register::Register;
-use tallyguard_ops::{
-    MeshDir, floors, founding, keys, move_harm, moves, orders, revocation, volumes,
-};
+use tallyguard_ops::files::config::Name;
+use tallyguard_ops::files::document::Document;
+use tallyguard_ops::files::keys;
+use tallyguard_ops::policy::floors;
+use tallyguard_ops::policy::order_checks::check_running_nodes;
+use tallyguard_ops::records::register::Register;
+use tallyguard_ops::succession::founding;
+use tallyguard_ops::volumes::{move_harm, moves};
+use tallyguard_ops::{MeshDir, orders, revocation, volumes};
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::ids::{MachineTag, SeatId};
 use tallyguard_protocol::order::{Action, Order, SignedOrder};

@@ -6,11 +6,12 @@ use crate::commands::cell::{await_roots, print_installed};
 use crate::output::OutputMode;
 use anyhow::Result;
 use serde_json::json;
+use tallyguard_ops::asking::progress::{self, NextStep};
+use tallyguard_ops::asking::recovery;
 use tallyguard_ops::cell::Cell;
-use tallyguard_ops::planning::{self, Survey};
-use tallyguard_ops::progress::{self, NextStep};
-use tallyguard_ops::recovery;
-use tallyguard_ops::{MeshDir, install, signing, unavailable};
+use tallyguard_ops::succession::planning::{self, Survey};
+use tallyguard_ops::succession::{install, signing};
+use tallyguard_ops::{MeshDir, unavailable};
 use tallyguard_protocol::founding::{Charter, DraftError};
 use tallyguard_serve::logging;
 

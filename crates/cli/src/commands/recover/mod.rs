@@ -8,10 +8,10 @@ use crate::output::OutputMode;
 use plan::PlanArgs;
 use serde_json::json;
 use std::path::PathBuf;
-use tallyguard_ops::document::Document;
-use tallyguard_ops::install;
-use tallyguard_ops::keys::ForRoots;
-use tallyguard_ops::recovery::{self, Halted, Halting};
+use tallyguard_ops::asking::recovery::{self, Halted, Halting};
+use tallyguard_ops::files::document::Document;
+use tallyguard_ops::files::keys::ForRoots;
+use tallyguard_ops::succession::install;
 use tallyguard_serve::logging;
 
 /// Reopen a cell whose majority has restarted, under a new identity.

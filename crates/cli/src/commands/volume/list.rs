@@ -6,10 +6,10 @@ use std::io::{self, BufWriter, StdoutLock, Write};
 use std::num::NonZeroUsize;
 use std::time::Duration;
 use tallyguard_ops::MeshDir;
-use tallyguard_ops::config::Name;
-use tallyguard_ops::gaps;
-use tallyguard_ops::listing::VolumePages;
-use tallyguard_ops::names::Names;
+use tallyguard_ops::asking::gaps;
+use tallyguard_ops::asking::listing::VolumePages;
+use tallyguard_ops::files::config::Name;
+use tallyguard_ops::records::names::Names;
 use tallyguard_protocol::admin::{ListedState, ListedVolume};
 use tallyguard_protocol::ids::VolumeId;
 

@@ -9,16 +9,16 @@ use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 use tallyguard_control::admin_client::{ask, ask_for_activation};
-use tallyguard_ops::document::Document;
-use tallyguard_ops::floor_records::highest_in_any_cell;
-use tallyguard_ops::local::CellPlan;
-use tallyguard_ops::register::Register;
-use tallyguard_ops::supervisor::FirstLaunch;
+use tallyguard_dev::CellPlan;
+use tallyguard_ops::files::document::Document;
+use tallyguard_ops::records::floor_records::highest_in_any_cell;
+use tallyguard_ops::records::register::Register;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::envelope::{Envelope, Kind};
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::order::{OrderRefused, SignedOrder};
 use tallyguard_protocol::wire;
+use tallyguard_supervisor::supervisor::FirstLaunch;
 
 /// Turns a seat's index, its node's address and a request into what the operator hears.
 type Lie = dyn Fn(usize, &str, &AdminRequest) -> Option<AdminReply> + Send + Sync;

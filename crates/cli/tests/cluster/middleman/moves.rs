@@ -5,7 +5,7 @@ use crate::support::{Local, TIMEOUT};
 use std::sync::OnceLock;
 use std::time::Duration;
 use tallyguard_control::admin_client::ask;
-use tallyguard_ops::local::CellPlan;
+use tallyguard_dev::CellPlan;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::signed::Statement;
 

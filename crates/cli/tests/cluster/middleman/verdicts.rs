@@ -7,9 +7,9 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::mpsc;
 use std::sync::{Arc, Mutex};
 use tallyguard_control::admin_client::ask;
-use tallyguard_ops::document::Document;
-use tallyguard_ops::floor_records::highest_in_any_cell;
-use tallyguard_ops::register::Register;
+use tallyguard_ops::files::document::Document;
+use tallyguard_ops::records::floor_records::highest_in_any_cell;
+use tallyguard_ops::records::register::Register;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::order::{Action, Order, OrderRefused, SignedOrder};
@@ -168,8 +168,10 @@ fn what_a_retired_key_is_told_does_not_refuse_the_same_order_by_a_good_key() {
 fn a_key_cannot_have_its_retirement_refused_by_signing_that_order_itself() {
     let mesh = three_nodes();
     mesh.add_signing_key("old.key", 0);
-    let old =
-        tallyguard_ops::keys::load_signer(&mesh.local.dir().authority, &mesh.scratch("old.key"));
+    let old = tallyguard_ops::files::keys::load_signer(
+        &mesh.local.dir().authority,
+        &mesh.scratch("old.key"),
+    );
     let cell = mesh.local.dir().cell(None).unwrap().charter().unwrap().id();
     let order = old.unwrap().sign(Order { cell, sequence: 1, action: Action::SignerFloor(1) });
     let first = AdminRequest::Order(Box::new(order));

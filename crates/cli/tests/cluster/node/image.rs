@@ -9,12 +9,12 @@ use std::process::Command;
 use std::time::Duration;
 use tallyguard_adversary::test_node::delay_syncs;
 use tallyguard_control::settings::StartMode;
+use tallyguard_dev::CellPlan;
 use tallyguard_ops::MeshDir;
-use tallyguard_ops::document::Document;
-use tallyguard_ops::local::CellPlan;
-use tallyguard_ops::node::{NodeJob, Ports};
+use tallyguard_ops::files::document::Document;
 use tallyguard_platform::{measure, tied_command};
 use tallyguard_protocol::manifest::SignedManifest;
+use tallyguard_supervisor::node::{NodeJob, Ports};
 
 #[track_caller]
 fn assert_nodes_run(mesh: &Path, image: &str) {

@@ -8,7 +8,7 @@ use std::io::{self, Write};
 use std::net::TcpListener;
 use std::os::fd::{AsFd, OwnedFd};
 use std::process::{Child, Command, Stdio};
-use tallyguard_ops::local::CellPlan;
+use tallyguard_dev::CellPlan;
 
 /// Leaves a pipe with no room, so that the next write to it blocks.
 fn clog(mut pipe: impl Write + AsFd) {

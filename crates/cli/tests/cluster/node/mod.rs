@@ -11,7 +11,7 @@ mod restarts;
 
 use std::io::{self, Write};
 use std::net::{SocketAddr, TcpStream};
-use tallyguard_ops::local::LocalNode;
+use tallyguard_dev::LocalNode;
 
 /// The status code and the body.
 pub fn http_get(address: SocketAddr, path: &str) -> (u16, String) {

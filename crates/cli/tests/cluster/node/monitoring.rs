@@ -4,7 +4,7 @@ use super::{http_get, metric, total};
 use crate::support::{Local, copy_files, eventually};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
-use tallyguard_ops::local::CellPlan;
+use tallyguard_dev::CellPlan;
 
 const ALERTS: &str = include_str!("../../../../../deploy/alerts.yml");
 const GUIDE: &str = include_str!("../../../../../docs/operate/monitoring.md");

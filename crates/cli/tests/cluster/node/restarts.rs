@@ -5,9 +5,9 @@ use serde_json::json;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use tallyguard_adversary::disk::Snapshot;
+use tallyguard_dev::LocalNode;
 use tallyguard_enclave::Dir;
 use tallyguard_node::log::LogFileName;
-use tallyguard_ops::local::LocalNode;
 
 fn log_files(node: &LocalNode) -> Vec<LogFileName> {
     LogFileName::list(&Dir::at(&node.data_dir).unwrap()).unwrap()

@@ -4,8 +4,8 @@ use crate::support::{BINARY, Local, Program, Signal, TIMEOUT, eventually, run, s
 use serde_json::json;
 use std::time::Duration;
 use tallyguard_control::admin_client::ask;
-use tallyguard_ops::document::Document;
-use tallyguard_ops::local::CellPlan;
+use tallyguard_dev::CellPlan;
+use tallyguard_ops::files::document::Document;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::order::SignedOrder;
 

@@ -12,9 +12,9 @@ use super::{assert_kept, load, three_nodes};
 use crate::support::{BINARY, Local, Outcome, run, tallyguard};
 use std::fs;
 use std::process::Command;
-use tallyguard_ops::document::Document;
-use tallyguard_ops::supervisor::FirstLaunch;
+use tallyguard_ops::files::document::Document;
 use tallyguard_protocol::founding::Charter;
+use tallyguard_supervisor::supervisor::FirstLaunch;
 
 impl Local {
     /// Copies the mesh directory as it is now, with a signing key of its own.

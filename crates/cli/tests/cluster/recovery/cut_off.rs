@@ -6,9 +6,8 @@ use anyhow::{Result, bail};
 use std::fs;
 use std::time::Duration;
 use tallyguard_control::admin_client::ask;
-use tallyguard_ops::document::Document;
-use tallyguard_ops::install::CellWorkstation;
-use tallyguard_ops::supervisor::FirstLaunch;
+use tallyguard_ops::files::document::Document;
+use tallyguard_ops::succession::install::CellWorkstation;
 use tallyguard_protocol::activation::RootConfirmation;
 use tallyguard_protocol::admin::{AdminRequest, Review};
 use tallyguard_protocol::floors::FloorLevels;
@@ -19,6 +18,7 @@ use tallyguard_protocol::transfer::FromCell;
 use tallyguard_succession::{
     CellDirectory, DirectoryChange, Installed, Proposal, Workstation, install,
 };
+use tallyguard_supervisor::supervisor::FirstLaunch;
 
 const LONG: Duration = Duration::from_secs(60);
 

@@ -8,12 +8,12 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
+use tallyguard_dev::{CellPlan, LocalNode};
 use tallyguard_enclave::Dir;
 use tallyguard_node::log::LogFileKind::{self, Checkpoint, Segment};
 use tallyguard_node::log::LogFileName;
-use tallyguard_ops::local::{CellPlan, LocalNode};
-use tallyguard_ops::supervisor::FirstLaunch;
 use tallyguard_protocol::disk::DiskFault;
+use tallyguard_supervisor::supervisor::FirstLaunch;
 
 fn three_nodes() -> Local {
     Local::start(|options| options.cells = vec![CellPlan::new(3, 0)])

@@ -7,15 +7,16 @@ use crate::support::{Local, Program, run};
 use serde_json::json;
 use std::fs;
 use std::process::Command;
-use tallyguard_ops::document::Document;
-use tallyguard_ops::floor_records::highest_in_any_cell;
-use tallyguard_ops::local::CellPlan;
-use tallyguard_ops::supervisor::FirstLaunch;
-use tallyguard_ops::{directory, in_parallel, machines};
+use tallyguard_dev::CellPlan;
+use tallyguard_ops::files::document::Document;
+use tallyguard_ops::in_parallel;
+use tallyguard_ops::records::floor_records::highest_in_any_cell;
+use tallyguard_ops::records::{directory, machines};
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::MachineTag;
 use tallyguard_succession::Proposal;
+use tallyguard_supervisor::supervisor::FirstLaunch;
 
 impl Local {
     fn revoke_while_closed(&self, machine: &str) {

@@ -5,8 +5,8 @@ use crate::support::{
     BINARY, Local, Program, Signal, descendants, eventually, freeze, run, signal,
 };
 use serde_json::{Value, json};
-use tallyguard_ops::document::Document;
-use tallyguard_ops::local::CellPlan;
+use tallyguard_dev::CellPlan;
+use tallyguard_ops::files::document::Document;
 use tallyguard_protocol::cell::RecoveryRule;
 use tallyguard_protocol::record::generation_of;
 use tallyguard_sdk::{Expected, Proof};

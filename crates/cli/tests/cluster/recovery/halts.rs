@@ -5,9 +5,9 @@ use crate::middleman::Middleman;
 use crate::support::{Local, TIMEOUT, eventually};
 use std::fs;
 use tallyguard_control::admin_client::ask;
-use tallyguard_ops::document::Document;
-use tallyguard_ops::keys::ForRoots;
-use tallyguard_ops::local::CellPlan;
+use tallyguard_dev::CellPlan;
+use tallyguard_ops::files::document::Document;
+use tallyguard_ops::files::keys::ForRoots;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::order::RootHalt;
 use tallyguard_protocol::status::Condition;
@@ -208,7 +208,7 @@ fn known_issue_a_config_with_only_removed_seats_whose_nodes_run_shows_a_serving_
     fs::write(&path, &config[..first_new]).unwrap();
     mesh.local.nodes()[..3].iter().for_each(|node| node.start().unwrap());
     eventually("the removed nodes hear each other", || {
-        let has_restarted = |node: &tallyguard_ops::local::LocalNode| {
+        let has_restarted = |node: &tallyguard_dev::LocalNode| {
             node.status(TIMEOUT).is_ok_and(|it| it.condition == Condition::MajorityRestarted)
         };
         mesh.local.nodes()[..3].iter().all(has_restarted).then_some(())

@@ -7,9 +7,9 @@ use crate::support::{BINARY, Local, Outcome, run, tallyguard};
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
-use tallyguard_ops::document::Document;
-use tallyguard_ops::floor_records::highest_in_any_cell;
-use tallyguard_ops::local::{LocalMesh, LocalOptions};
+use tallyguard_dev::{LocalMesh, LocalOptions};
+use tallyguard_ops::files::document::Document;
+use tallyguard_ops::records::floor_records::highest_in_any_cell;
 use tallyguard_protocol::founding::Charter;
 use tallyguard_succession::Proposal;
 

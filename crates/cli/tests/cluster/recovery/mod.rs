@@ -27,10 +27,10 @@ use crate::support::{Load, Local, Mesh, Outcome, Signal, Written, run, signal};
 use serde_json::Value;
 use std::path::{Path, PathBuf};
 use tallyguard_adversary::disk::Snapshot;
+use tallyguard_dev::{CellPlan, LocalNode};
 use tallyguard_ops::cell::Cell;
-use tallyguard_ops::local::{CellPlan, LocalNode};
-use tallyguard_ops::supervisor::FirstLaunch;
 use tallyguard_protocol::founding::Charter;
+use tallyguard_supervisor::supervisor::FirstLaunch;
 
 const VOLUMES: [&str; 4] = ["a", "b", "c", "d"];
 

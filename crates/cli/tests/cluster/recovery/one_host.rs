@@ -5,7 +5,7 @@ use crate::middleman::Middleman;
 use crate::support::{Local, TIMEOUT, eventually, run};
 use std::sync::{Arc, Mutex};
 use tallyguard_control::admin_client::{ask, ask_for_activation};
-use tallyguard_ops::document::Document;
+use tallyguard_ops::files::document::Document;
 use tallyguard_protocol::activation::verify_answer;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::Hash;

@@ -10,8 +10,8 @@ use std::time::Duration;
 use tallyguard_adversary::disk::Snapshot;
 use tallyguard_adversary::test_node;
 use tallyguard_control::admin_client::ask;
-use tallyguard_ops::document::Document;
-use tallyguard_ops::local::CellPlan;
+use tallyguard_dev::CellPlan;
+use tallyguard_ops::files::document::Document;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::order::{Action, Order, SignedOrder};
 use tallyguard_protocol::status::{Condition, SeatState};
@@ -141,7 +141,7 @@ fn a_move_that_was_cut_off_is_not_reported_as_undone() {
 #[test]
 fn a_move_may_name_a_volume_that_was_retired_two_cells_further_on() {
     let mesh = crate::support::Local::start(|options| {
-        options.cells = vec![tallyguard_ops::local::CellPlan::new(3, 0); 3];
+        options.cells = vec![tallyguard_dev::CellPlan::new(3, 0); 3];
     });
     mesh.sign_volume(&["--new", "--cell=main"]);
     for order in ["move --to cell1", "move --to cell2", "retire --yes"] {

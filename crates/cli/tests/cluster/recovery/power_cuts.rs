@@ -6,9 +6,9 @@ use crate::support::{
     is_alive, run, signal,
 };
 use std::time::Duration;
+use tallyguard_dev::{LocalMesh, LocalOptions};
 use tallyguard_ops::MeshDir;
-use tallyguard_ops::document::Document;
-use tallyguard_ops::local::{LocalMesh, LocalOptions};
+use tallyguard_ops::files::document::Document;
 use tallyguard_protocol::record::generation_of;
 use tallyguard_protocol::status::SeatState;
 use tallyguard_succession::Proposal;

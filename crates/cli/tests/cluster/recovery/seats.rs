@@ -3,7 +3,7 @@
 use super::{assert_kept, load};
 use crate::support::rehearsal::Rehearsal;
 use crate::support::{Local, Signal, signal};
-use tallyguard_ops::local::CellPlan;
+use tallyguard_dev::CellPlan;
 
 #[test]
 fn a_spare_that_took_a_vote_cannot_be_left_out_unnoticed() {
@@ -149,7 +149,7 @@ fn a_charter_from_before_a_recovery_is_an_obstacle_to_a_restart() {
     node.start().unwrap();
     mesh.healthy();
 
-    tallyguard_ops::document::Document::replace(&old, &path).unwrap();
+    tallyguard_ops::files::document::Document::replace(&old, &path).unwrap();
     let obstacle = crate::support::eventually("the node warns", || {
         node.status(std::time::Duration::from_secs(5)).ok()?.restart_obstacle
     });

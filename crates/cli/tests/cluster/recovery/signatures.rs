@@ -5,8 +5,8 @@ use crate::support::{BINARY, Local, Mesh, TIMEOUT, copy_files, eventually, run, 
 use std::fs;
 use std::time::Duration;
 use tallyguard_control::admin_client::ask;
-use tallyguard_ops::document::Document;
-use tallyguard_ops::local::{LocalMesh, LocalOptions};
+use tallyguard_dev::{LocalMesh, LocalOptions};
+use tallyguard_ops::files::document::Document;
 use tallyguard_protocol::activation::Activation;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::RecoveryRule;

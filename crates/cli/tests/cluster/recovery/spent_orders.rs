@@ -4,8 +4,8 @@ use super::three_nodes;
 use crate::middleman::Middleman;
 use crate::support::{Local, TIMEOUT, eventually};
 use tallyguard_control::admin_client::ask;
-use tallyguard_ops::floor_records::highest_in_any_cell;
-use tallyguard_ops::unanswered;
+use tallyguard_ops::records::floor_records::highest_in_any_cell;
+use tallyguard_ops::records::unanswered;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::order::{Action, LISTED_ORDERS, Order};
 

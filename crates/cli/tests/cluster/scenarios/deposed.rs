@@ -9,8 +9,8 @@ use tallyguard_adversary::mesh::Affliction;
 use tallyguard_adversary::net::{LinkFault, Switchboard};
 use tallyguard_control::settings::StartMode;
 use tallyguard_host::{RelayServer, RelaySettings, RunningRelay};
-use tallyguard_ops::node::{NodeJob, NodeProcess, Ports};
 use tallyguard_protocol::status::SeatState;
+use tallyguard_supervisor::node::{NodeJob, NodeProcess, Ports};
 
 #[test]
 fn a_deposed_leader_that_wakes_to_its_held_replies_confirms_nothing() {

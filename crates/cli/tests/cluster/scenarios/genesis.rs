@@ -6,8 +6,8 @@ use crate::support::{Program, run};
 use tallyguard_adversary::disk::Snapshot;
 use tallyguard_adversary::mesh::NodeDisk;
 use tallyguard_control::settings::StartMode;
-use tallyguard_ops::local::LocalMesh;
-use tallyguard_ops::node::{NodeJob, NodeProcess, Ports};
+use tallyguard_dev::LocalMesh;
+use tallyguard_supervisor::node::{NodeJob, NodeProcess, Ports};
 
 #[test]
 fn a_majority_that_restarts_on_its_true_disks_stays_closed_and_says_why() {

@@ -5,7 +5,7 @@ use crate::node::metric;
 use crate::support::{TIMEOUT, eventually, run};
 use std::time::Duration;
 use tallyguard_adversary::net::Impairment;
-use tallyguard_ops::status::CellStatus;
+use tallyguard_ops::asking::status::CellStatus;
 use tallyguard_protocol::status::SeatState;
 
 impl Scene {

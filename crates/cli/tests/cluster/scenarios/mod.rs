@@ -17,10 +17,10 @@ use tallyguard_adversary::guest::{Guest, Heard, Instance, Program};
 use tallyguard_adversary::mesh::{HostileMesh, Wiring};
 use tallyguard_adversary::test_node;
 use tallyguard_control::admin_client::ask;
-use tallyguard_ops::local::{CellPlan, LocalOptions};
-use tallyguard_ops::node::NodeProcess;
+use tallyguard_dev::{CellPlan, LocalOptions};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::status::NodeStatus;
+use tallyguard_supervisor::node::NodeProcess;
 
 /// How long to watch for something that must never happen. It is many elections long.
 const VIGIL: Duration = Duration::from_secs(2);

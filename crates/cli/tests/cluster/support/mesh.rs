@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 use tallyguard_adversary::test_node;
-use tallyguard_ops::local::{CellPlan, LocalMesh, LocalNode, LocalOptions};
+use tallyguard_dev::{CellPlan, LocalMesh, LocalNode, LocalOptions};
 use tempfile::TempDir;
 
 /// A scratch directory with a mesh directory inside, and the commands that users aim at it.

@@ -6,8 +6,8 @@ use crate::examples::example;
 use crate::support::{Process, run};
 use serde_json::{Value, json};
 use tallyguard_ops::MeshDir;
-use tallyguard_ops::document::Document;
-use tallyguard_ops::keys::ForRoots;
+use tallyguard_ops::files::document::Document;
+use tallyguard_ops::files::keys::ForRoots;
 use tallyguard_protocol::manifest::SignedManifest;
 use tallyguard_protocol::order::{RootHalt, SignedOrder};
 

@@ -6,8 +6,8 @@ use serde_json::json;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use tallyguard_ops::document::Document;
-use tallyguard_ops::floor_records::highest_in_any_cell;
+use tallyguard_ops::files::document::Document;
+use tallyguard_ops::records::floor_records::highest_in_any_cell;
 use tallyguard_protocol::floors::FloorLevels;
 
 impl Local {

@@ -1,0 +1,173 @@
+//! Finding out whether an identity has been replaced, before it is pinned or its nodes are stopped.
+//!
+//! A program follows a recovery, so an old pin works, and nothing else would tell the operator. But
+//! the program also goes on believing whoever has the old identity's secret.
+
+use crate::cell::Cell;
+use crate::files::config::SeatConfig;
+use crate::files::key_memory::KeyMemory;
+use crate::hearsay::Hearsay;
+use crate::records::directory;
+use crate::records::register::Register;
+use crate::waiting::in_parallel;
+use crate::{MeshDir, invalid, unavailable};
+use anyhow::Result;
+use std::path::Path;
+use std::time::Duration;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::cell::{CellCertificate, VOTER_COUNTS};
+use tallyguard_protocol::founding::Charter;
+use tallyguard_protocol::ids::{CellId, Hash};
+use tallyguard_succession::Challenge;
+
+/// Manifests can be signed with no network, so this is short.
+pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// For a cell that may be only slow.
+pub(crate) const SLOW_LINK: Duration = Duration::from_secs(10);
+
+pub const HOW_TO_CATCH_UP: &str = "With `tallyguard config merge`, merge in the directory from which \
+    the cell was last recovered. If that is lost, have the holders run `tallyguard root report`, and run `tallyguard recover`";
+
+/// Refuses to pin a `release`, which is a program and its security version, to any current charter
+/// that is not shown to be the latest.
+///
+/// A cell's fresh answer shows that, and so does the operator's word in `vouched`. Failing both, the
+/// key's own memory will do, and a line is returned to say so. It will not do for a security fix,
+/// which is how a leaked identity is shut out: another key may have made that recovery.
+pub fn check_before_pinning(
+    mesh: &MeshDir,
+    signing_key: &Path,
+    release: (&str, u32),
+    vouched: &[CellId],
+) -> Result<Vec<String>> {
+    let cells: Vec<Cell> = mesh.cells().into_iter().filter(Cell::is_founded).collect();
+    let charters = cells.iter().map(Cell::verified_charter).collect::<Result<Vec<_>>>()?;
+    if let Some(other) = vouched.iter().find(|&&id| charters.iter().all(|it| it.id() != id)) {
+        return Err(invalid!(
+            "no cell of this mesh directory has the identity {other:.16}. If that is a cell's \
+             latest, this mesh directory is out of date. {HOW_TO_CATCH_UP}"
+        ));
+    }
+    let answers = in_parallel(&cells, check).into_iter().collect::<Result<Vec<_>>>()?;
+    let mut unconfirmed = Vec::new();
+    for ((cell, charter), serves) in cells.iter().zip(&charters).zip(answers) {
+        let (id, memory) = (charter.id(), KeyMemory::of(signing_key, charter));
+        let remembered = memory.latest()?;
+        if let Some(later) = remembered.as_ref().filter(|it| it.predecessors.contains(&id)) {
+            return Err(invalid!(
+                "this mesh directory is out of date: it has cell {} as {id:.16}, and this signing \
+                 key knows that {:.16} has replaced that. {HOW_TO_CATCH_UP}",
+                cell.name,
+                later.cell
+            ));
+        }
+        memory.check_is_related(charter)?;
+        if serves || vouched.contains(&id) {
+            // A key on a read-only disk still signs, whenever its cells answer.
+            let forgotten = memory.remember(charter).err();
+            unconfirmed.extend(forgotten.map(|why| {
+                format!("this signing key cannot remember cell {}: {why:#}", cell.name)
+            }));
+            continue;
+        }
+        let silence = format!("cell {} did not answer as {id:.16}", cell.name);
+        let doubt = if remembered.is_none_or(|it| it.cell != id) {
+            "this signing key has not seen that identity serve"
+        } else if raises_security_version(mesh, release)? {
+            "a higher security version must not be pinned to one that has been replaced"
+        } else {
+            unconfirmed.push(format!("{silence}, which is the last that this signing key saw"));
+            continue;
+        };
+        return Err(unavailable!(
+            "{silence}, and {doubt}. Sign where the cell can be reached, or run `tallyguard status \
+             --json` there and give the cell's id to --identity"
+        ));
+    }
+    Ok(unconfirmed)
+}
+
+fn raises_security_version(mesh: &MeshDir, (program, new): (&str, u32)) -> Result<bool> {
+    let is_lower = |(name, version)| name == program && version < new;
+    Ok(Register::read(&mesh.path)?.releases().any(is_lower))
+}
+
+/// Refuses to go on with a founding if the signing key or a seat shows that another was finished.
+pub(crate) fn check_before_founding(cell: &Cell, signing_key: &Path) -> Result<()> {
+    let directory = directory::read(cell)?;
+    let proposed = directory.proposal.as_ref().map(|proposal| &proposal.charter);
+    let charter = proposed.or(directory.current.as_deref());
+    let Some(founding) = charter.filter(|it| it.body.recovery.is_none()) else { return Ok(()) };
+    KeyMemory::of(signing_key, founding).check_is_related(founding)?;
+    check_answers(cell, founding).map(drop)
+}
+
+/// Refuses if the directory or the cell shows that the current charter is not the latest. Returns
+/// whether the cell has shown that it is.
+pub fn check(cell: &Cell) -> Result<bool> {
+    let charter = cell.verified_charter()?;
+    directory::read_identities(cell)?.check_is_latest(&charter)?;
+    check_answers(cell, &charter)
+}
+
+fn check_answers(cell: &Cell, charter: &Charter) -> Result<bool> {
+    let (lineage, mut serves) = (charter.body.rules.lineage(), false);
+    for SignedAnswer { signer, is_fresh } in answers(cell) {
+        // A later identity's answer need not be fresh. Any other that is no predecessor comes of
+        // founding the cell twice, and may be long dead.
+        let is_twin = signer.id() != charter.id() && !charter.predecessors().contains(&signer.id());
+        if signer.lineage == lineage
+            && (signer.generation > charter.generation() || (is_twin && is_fresh))
+        {
+            return Err(invalid!(
+                "this mesh directory is out of date: it has cell {} as {:.16}, which is not the \
+                 cell's latest identity. {:.16}, of generation {}, serves, so stop no node. \
+                 {HOW_TO_CATCH_UP}",
+                cell.name,
+                charter.id(),
+                signer.id(),
+                signer.generation
+            ));
+        }
+        serves |= is_fresh && signer.id() == charter.id();
+    }
+    Ok(serves)
+}
+
+/// A verified answer to a challenge. Only an identity that was activated signs one.
+pub(crate) struct SignedAnswer {
+    pub signer: CellCertificate,
+    pub is_fresh: bool,
+}
+
+/// Challenges whichever identities of this mesh are at the cell's seats.
+pub(crate) fn answers(cell: &Cell) -> Vec<SignedAnswer> {
+    let nonce = Hash::random();
+    let verified = |reply: &Hearsay| {
+        let Some(AdminReply::Inspection(answer)) = reply.signed() else { return None };
+        let (signer, seen) = answer.verify(&cell.authority).ok()?;
+        Some(SignedAnswer { signer: signer.clone(), is_fresh: seen.nonce == nonce })
+    };
+    let is_fresh = |reply: &Hearsay| verified(reply).is_some_and(|answer| answer.is_fresh);
+    let replies = ask_even_if_slow(cell, &Challenge::new(nonce).request(), is_fresh);
+    replies.iter().filter_map(|(_, reply)| verified(reply)).collect()
+}
+
+/// Every seat's reply. If none `is_enough`, and those that are late could be a cell's majority, they
+/// are all asked again with more patience.
+pub(crate) fn ask_even_if_slow<'a>(
+    cell: &'a Cell,
+    request: &AdminRequest,
+    is_enough: impl Fn(&Hearsay) -> bool,
+) -> Vec<(&'a SeatConfig, Hearsay)> {
+    let mut replies = cell.ask_all(request, ANSWER_TIMEOUT);
+    let late = replies.iter().filter(|(_, reply)| reply.timed_out()).count();
+    if 2 * late > VOTER_COUNTS[0].into() && !replies.iter().any(|(_, reply)| is_enough(reply)) {
+        for (first, second) in replies.iter_mut().zip(cell.ask_all(request, SLOW_LINK)) {
+            if first.1.is_missing() {
+                *first = second;
+            }
+        }
+    }
+    replies
+}

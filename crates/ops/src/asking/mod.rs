@@ -1,0 +1,11 @@
+//! Asking a cell's nodes, and what their answers prove.
+
+pub mod gaps;
+pub mod latest;
+pub mod leader;
+pub mod listing;
+pub mod progress;
+pub mod recovery;
+pub(crate) mod seat_line;
+pub mod status;
+pub(crate) mod unlisted;

@@ -1,0 +1,108 @@
+//! What the seats say of their own nodes. Any one host can lie.
+
+use crate::asking::latest;
+use crate::asking::unlisted::UnlistedSeats;
+use crate::cell::Cell;
+use crate::files::config::SeatConfig;
+use crate::hearsay::Hearsay;
+use crate::waiting::in_parallel;
+use anyhow::{Result, bail};
+use std::time::Duration;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::ids::{CellId, MemberId, SeatId};
+use tallyguard_protocol::status::{Condition, NodeStatus};
+
+/// How long a node is given to say what it is.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) struct Statuses(Vec<(SeatId, NodeStatus)>);
+
+impl Statuses {
+    pub fn ask(cell: &Cell) -> Self {
+        Self::of(cell.ask_all(&AdminRequest::Status, ANSWER_TIMEOUT))
+    }
+
+    /// For a halt, which must hear of the seats from every node that has time to obey it.
+    pub(super) fn ask_within(cell: &Cell, timeout: Duration) -> Self {
+        let timeout = timeout.max(ANSWER_TIMEOUT);
+        Self::of(in_parallel(&cell.seats, |it| (it, Hearsay::ask_for_seats(&it.client, timeout))))
+    }
+
+    /// For a caller that must not take even one slow node for one that has gone.
+    pub fn ask_patiently(cell: &Cell) -> Self {
+        Self::of(cell.ask_all(&AdminRequest::Status, latest::SLOW_LINK))
+    }
+
+    /// For a caller that must not take a slow cell for one that is down.
+    pub fn ask_even_if_slow(cell: &Cell) -> Self {
+        Self::of(latest::ask_even_if_slow(cell, &AdminRequest::Status, |_| false))
+    }
+
+    fn of(replies: Vec<(&SeatConfig, Hearsay)>) -> Self {
+        let status = |(seat, reply): (&SeatConfig, Hearsay)| match reply
+            .believe_because("one seat's word only suggests a step, or has a command run again")
+        {
+            Ok(AdminReply::Status(status)) => Some((seat.id, (**status).clone())),
+            _ => None,
+        };
+        Self(replies.into_iter().filter_map(status).collect())
+    }
+
+    fn seats_that(&self, test: impl Fn(&NodeStatus) -> bool) -> Vec<SeatId> {
+        self.0.iter().filter(|(_, node)| test(node)).map(|&(seat, _)| seat).collect()
+    }
+
+    pub fn runs(&self, member: MemberId) -> bool {
+        self.0.iter().any(|(_, node)| node.member == member)
+    }
+
+    pub(super) fn answered(&self) -> Vec<SeatId> {
+        self.seats_that(|_| true)
+    }
+
+    /// The seats whose nodes hold the state of `identity`.
+    pub fn members_of(&self, identity: CellId) -> Vec<SeatId> {
+        self.seats_that(|node| node.cell == Some(identity) && node.view.is_some())
+    }
+
+    /// The seats whose nodes hold the state of no identity.
+    pub(super) fn without_state(&self) -> Vec<SeatId> {
+        self.seats_that(|node| node.view.is_none())
+    }
+
+    pub fn awaiting_activation(&self, identity: CellId) -> Vec<SeatId> {
+        self.seats_that(|node| {
+            node.cell == Some(identity) && node.condition == Condition::AwaitingActivation
+        })
+    }
+
+    pub fn linked_to_a_majority(&self) -> Vec<SeatId> {
+        use Condition::{AwaitingActivation, DisksStalled, Open};
+        self.seats_that(|node| {
+            node.view.is_some()
+                && matches!(node.condition, Open | DisksStalled | AwaitingActivation)
+        })
+    }
+
+    pub(super) fn unlisted(&self, cell: &Cell, identity: CellId) -> UnlistedSeats {
+        UnlistedSeats::shown_by(cell, Some(identity), self.0.iter().map(|(_, node)| node))
+    }
+
+    pub(super) fn fewest_voters(&self) -> Option<u8> {
+        self.0.iter().filter_map(|(_, node)| Some(node.view.as_ref()?.voters)).min()
+    }
+
+    /// A cell that is linked and commits nothing resumes by itself, and its disks may hold nothing.
+    pub fn check_majority_is_lost(&self, cell: &Cell) -> Result<()> {
+        let linked = self.linked_to_a_majority();
+        if 2 * linked.len() > cell.seats.len() {
+            bail!(
+                "cell {} has not lost its majority: seats {linked:?} say that they have links to \
+                 one. Stop no node, since its memory may be the only copy of the state. Mend what \
+                 `tallyguard status` names, such as the disks, and the cell resumes",
+                cell.name
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,82 @@
+//! Giving a program the volumes that have been signed for, but have no program on record.
+//!
+//! Release 0.1 kept none, so hosts may hold manifests of several programs for one such volume. Its
+//! cell would give it to the first that claims. So the cell is told before a manifest is signed.
+
+use crate::records::names::Names;
+use crate::volumes::{inspect_each, reassignments};
+use crate::{MeshDir, orders};
+use anyhow::{Context, Result};
+use std::collections::HashSet;
+use std::time::Duration;
+use tallyguard_protocol::admin::Inspection;
+use tallyguard_protocol::authority::Signer;
+use tallyguard_protocol::ids::ProgramId;
+use tallyguard_protocol::order::{Action, MovingVolume};
+use tallyguard_serve::logging::say;
+
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The volume's cell would refuse this program.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the volume {volume:?} belongs to the program {current:?}, not {wanted:?}; to change that, run \
+     `tallyguard order set-program`"
+)]
+pub struct WrongProgram {
+    pub(crate) volume: String,
+    pub(crate) current: String,
+    pub(crate) wanted: String,
+}
+
+/// It gives away no volume that another program has claimed. Returns those that it has put off,
+/// since their cell still runs release 0.1 and takes no such order.
+pub(crate) fn assign(
+    mesh: &MeshDir,
+    signer: &Signer,
+    names: &[String],
+    program: &str,
+) -> Result<HashSet<String>> {
+    let (mut drafts, mut put_off) = (Vec::new(), HashSet::new());
+    for (cell, action) in reassignments(mesh, names, program)? {
+        match action {
+            Action::SetProgram { volumes, .. } if cell.is_of_release_0_1()? => {
+                put_off.extend(volumes.into_iter().map(|volume| volume.name));
+            }
+            action => drafts.push((cell, action)),
+        }
+    }
+    if !put_off.is_empty() {
+        say(format_args!(
+            "{} of these volumes are in a cell of release 0.1, and get their program when they are \
+             signed again after its upgrade",
+            put_off.len()
+        ));
+    }
+    if drafts.is_empty() {
+        return Ok(put_off);
+    }
+    let is_free = |volume: &MovingVolume, seen: &Inspection| match seen.program {
+        Some(current) if current != ProgramId::new(program) => {
+            let (volume, current) = (volume.name.clone(), Names::read(mesh)?.program(current));
+            Err(WrongProgram { volume, current, wanted: program.into() }.into())
+        }
+        _ => Ok(()),
+    };
+    let checked = drafts.iter().try_for_each(|(cell, action)| match action {
+        Action::SetProgram { volumes, .. } => inspect_each(cell, volumes, TIMEOUT, is_free),
+        _ => Ok(()),
+    });
+    let count = names.len() - put_off.len();
+    checked.and_then(|()| orders::give(mesh, signer, drafts, TIMEOUT)).with_context(|| {
+        format!(
+            "{count} of these volumes have no program on record, and could not be given to this one, \
+             as `tallyguard order set-program` does"
+        )
+    })?;
+    say(format_args!(
+        "{count} of these volumes had no program on record, and now belong to {program:?}. If that \
+         is wrong, keep these manifests from the hosts and run `tallyguard order set-program`"
+    ));
+    Ok(put_off)
+}

@@ -1,0 +1,355 @@
+//! Signing what platforms may launch: a cell's nodes, and one manifest for each volume.
+
+pub mod below_floors;
+pub(crate) mod first_program;
+pub mod new_names;
+pub mod node_image;
+pub mod old_sdk;
+
+use crate::cell::Cell;
+use crate::error::unreadable;
+use crate::files::document::{Document, create_dir, exists, put_in_place, sync_dir};
+use crate::files::image::check_executable;
+use crate::files::keys::{check_may_sign, check_name, version_to_hold};
+use crate::records::register::{Home, REGISTER, Register, RegisterEntry};
+use crate::records::{enrolment, main_key};
+use crate::volumes::births;
+use crate::volumes::{SEARCH_TIMEOUT, find_missed_moves};
+use crate::waiting::in_parallel;
+use crate::{MeshDir, invalid};
+use anyhow::{Context, Result};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use std::collections::btree_map::{self, BTreeMap};
+use std::collections::{HashMap, HashSet};
+use std::fs;
+use std::path::{Path, PathBuf};
+use tallyguard_protocol::authority::Signer;
+use tallyguard_protocol::cell::{CellRef, Origin};
+use tallyguard_protocol::handshake::{MAX_HANDSHAKE, fits_in_a_hello};
+use tallyguard_protocol::ids::{CellId, Hash};
+use tallyguard_protocol::manifest::{
+    MAX_FILES, Manifest, MeasuredFile, Program, Role, SignedManifest,
+};
+
+const MAX_FILE_STEM: usize = 200;
+const ESCAPED_BY_RELEASE_0_1: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
+/// What a systemd instance name may hold stays as it is, since the program's unit reads `%i`.
+const ESCAPED_IN_FILE_NAMES: &AsciiSet =
+    &ESCAPED_BY_RELEASE_0_1.remove(b'.').remove(b':').remove(b'@').remove(b'\\');
+const VERIFIER_ARGS: [&str; 2] = ["enclave", "verify"];
+
+impl Document for SignedManifest {
+    const FORMAT: &'static str = "manifest";
+    const VERSION: u32 = 3;
+
+    fn version(&self) -> u32 {
+        version_to_hold(self.delegation())
+    }
+}
+
+/// One release of a program.
+#[derive(Debug, Clone)]
+pub struct Release {
+    pub program: String,
+    pub image: Hash,
+    pub args: Vec<String>,
+    /// See [`measure_files`].
+    pub files: Vec<MeasuredFile>,
+    pub security_version: u32,
+}
+
+impl Release {
+    /// The manifest for a volume of `born_in`'s lineage, pinned to `cell`.
+    pub fn manifest(&self, volume: &str, born_in: Origin, cell: CellRef) -> Manifest {
+        let program = Program { name: self.program.clone(), volume: volume.into(), cell };
+        Manifest {
+            image: self.image,
+            args: self.args.clone(),
+            security_version: self.security_version,
+            origin: born_in,
+            role: match &self.files[..] {
+                [] => Role::Program(program),
+                files => Role::ProgramWithFiles(program, files.to_vec()),
+            },
+        }
+    }
+}
+
+/// What the register cannot say about the volumes.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Hints<'a> {
+    /// The operator says that unlisted names are new. An old register would look just the same.
+    pub new: bool,
+    /// New volumes are born here, or else spread over every founded cell.
+    pub cell: Option<&'a str>,
+    /// The program never claims, so it need not be the volumes' own.
+    pub only_verifies: bool,
+    /// Manifests here show the program of a volume that has none on record.
+    pub earlier_manifests: Option<&'a Path>,
+}
+
+pub use crate::manifests::first_program::WrongProgram;
+
+/// The hash of an executable. Any other file is refused.
+pub fn measure(image: &Path) -> Result<Hash> {
+    let hash = tallyguard_platform::measure(image);
+    let hash = hash.map_err(|error| unreadable(image, error))?;
+    check_executable(image).map_err(|why| invalid!("{image:?} cannot be an image: {why}"))?;
+    Ok(hash)
+}
+
+/// The further files of a program that has these arguments. Each is named by its path as given.
+pub fn measure_files(paths: &[PathBuf], args: &[String]) -> Result<Vec<MeasuredFile>> {
+    if paths.len() > MAX_FILES {
+        return Err(invalid!("a manifest names at most {MAX_FILES} files; put them in an archive"));
+    }
+    let measure = |path: &PathBuf| {
+        // An argument that spelled it another way would run the host's copy, unmeasured.
+        let name = args.iter().find(|arg| path.as_os_str() == arg.as_str()).ok_or_else(|| {
+            invalid!("{path:?} must also be one of the program's arguments, spelled the same way")
+        })?;
+        check_name(name)?;
+        let hash = tallyguard_platform::measure(path);
+        let hash = hash.map_err(|error| unreadable(path, error))?;
+        Ok(MeasuredFile { name: name.clone(), hash })
+    };
+    paths.iter().map(measure).collect()
+}
+
+/// Signs an image to run with `args` as a node of `cell`.
+pub fn sign_node(
+    cell: &Cell,
+    signer: &Signer,
+    (image, args): (Hash, [&str; 2]),
+    security_version: u32,
+) -> Result<SignedManifest> {
+    check_may_sign(signer, "a node's manifest", |_| false)?;
+    let (args, origin) = (args.map(String::from).into(), cell.rules()?.origin());
+    main_key::record(cell, signer)?;
+    Ok(signer.sign(Manifest { image, args, security_version, origin, role: Role::Node }))
+}
+
+/// Signs `release` for each volume, pinning the current identity of the cell that keeps it.
+pub fn sign_programs(
+    mesh: &MeshDir,
+    signer: &Signer,
+    release: &Release,
+    volumes: &[String],
+    hints: Hints,
+) -> Result<Vec<SignedManifest>> {
+    volumes.iter().chain([&release.program]).try_for_each(|name| check_name(name))?;
+    for volume in volumes {
+        let what = format_args!("the program {:?} for the volume {volume:?}", release.program);
+        check_may_sign(signer, what, |limits| limits.allow_launch(&release.program, volume))?;
+    }
+    check_size(mesh, signer, release, volumes)?;
+    find_missed_moves(mesh, volumes, SEARCH_TIMEOUT)?;
+    let mut put_off = HashSet::new();
+    if claims(release, hints) {
+        let unassigned = without_program(mesh, release, volumes, hints)?;
+        put_off = first_program::assign(mesh, signer, &unassigned, &release.program)?;
+    }
+    let homes = register(mesh, signer, release, volumes, &put_off, hints)?;
+    let mut pins = BTreeMap::new();
+    for &home in &homes {
+        if let btree_map::Entry::Vacant(pin) = pins.entry(home) {
+            let born_in = mesh.birthplace(home.born_in)?;
+            let bootstrap_node = mesh.cell_on(home.kept_by.route())?;
+            enrolment::check(&mesh.path, &bootstrap_node)?;
+            main_key::check_covers(&bootstrap_node, signer)?;
+            pin.insert((born_in, bootstrap_node.charter()?.reference()));
+        }
+    }
+    let placed: Vec<_> = volumes.iter().zip(&homes).collect();
+    Ok(on_all_cores(&placed, |&(volume, home)| {
+        let (born_in, cell) = pins[home].clone();
+        signer.sign(release.manifest(volume, born_in, cell))
+    }))
+}
+
+/// Refuses a release whose manifest, for any of these volumes, could never boot.
+fn check_size(
+    mesh: &MeshDir,
+    signer: &Signer,
+    release: &Release,
+    volumes: &[String],
+) -> Result<()> {
+    let Some(longest) = volumes.iter().max_by_key(|name| name.len()) else { return Ok(()) };
+    // Every cell's origin and identity have the same size.
+    let origin = Origin { authority: mesh.authority.clone(), rules: release.image };
+    let cell = CellRef { id: CellId(release.image.0), route: origin.lineage().route() };
+    if fits_in_a_hello(signer.sign(release.manifest(longest, origin, cell))) {
+        return Ok(());
+    }
+    Err(invalid!(
+        "these arguments take {} bytes, so with its names and signatures the manifest would not fit \
+         the {MAX_HANDSHAKE} bytes of a handshake; put them in a file, and name it with --file",
+        release.args.iter().map(|arg| arg.len() + 1).sum::<usize>()
+    ))
+}
+
+/// The volumes in `put_off` get no program on record.
+fn register(
+    mesh: &MeshDir,
+    signer: &Signer,
+    release: &Release,
+    volumes: &[String],
+    put_off: &HashSet<String>,
+    hints: Hints,
+) -> Result<Vec<Home>> {
+    let cells = enrolment::cells_in_use(mesh, hints.cell)?;
+    let lineage = |cell: &Cell| Ok(cell.charter()?.body.rules.lineage());
+    let lineages = cells.iter().map(lineage).collect::<Result<Vec<_>>>()?;
+    // With one cell, a name has one possible birthplace, whatever the register has lost.
+    let needs_entries =
+        births::need_entries(mesh)? || (hints.new && new_names::some_cell_awaits_entries(mesh)?);
+    let may_be_placed = !needs_entries && (hints.new || mesh.config.cells.len() == 1);
+    let entered = match needs_entries && hints.new {
+        true => new_names::enter(mesh, signer, volumes, &lineages, hints.cell.is_some())?,
+        false => HashMap::new(),
+    };
+    let enter = |register: &mut Register, volume: &String| {
+        let mut entry = match (register.get(volume)?, entered.get(volume)) {
+            (Some(entry), _) => entry,
+            (None, Some(&cell)) => RegisterEntry::new(Home { born_in: cell, kept_by: cell }),
+            (None, None) if may_be_placed => RegisterEntry::new(register.emptiest(&lineages)),
+            (None, None) => return Err(not_listed(volume)),
+        };
+        if claims(release, hints) && !put_off.contains(volume) {
+            check_program(release, volume, entry.program, hints)?;
+            entry.program = Some(release.program.clone());
+            entry.security_version = entry.security_version.max(release.security_version);
+            entry.signer_serial = entry.signer_serial.max(signer.delegation.unverified().serial);
+        }
+        let home = entry.home;
+        register.set(volume, entry).map(|()| home)
+    };
+    Register::update(&mesh.path, |register| {
+        register.record_release(&release.program, release.security_version);
+        volumes.iter().map(|volume| enter(register, volume)).collect()
+    })
+}
+
+fn claims(release: &Release, hints: Hints) -> bool {
+    !hints.only_verifies && release.args != VERIFIER_ARGS
+}
+
+/// Those of `volumes` that the register lists with no program. It fails if any is another's.
+fn without_program(
+    mesh: &MeshDir,
+    release: &Release,
+    volumes: &[String],
+    hints: Hints,
+) -> Result<Vec<String>> {
+    let (mut register, mut found) = (Register::read(&mesh.path)?, Vec::new());
+    for volume in volumes {
+        if let Some(RegisterEntry { program, .. }) = register.get(volume)? {
+            found.extend(program.is_none().then(|| volume.clone()));
+            check_program(release, volume, program, hints)?;
+        }
+    }
+    Ok(found)
+}
+
+fn check_program(
+    release: &Release,
+    volume: &str,
+    on_record: Option<String>,
+    hints: Hints,
+) -> Result<()> {
+    let current = match (on_record, hints.earlier_manifests) {
+        (None, Some(dir)) => earlier_program(dir, volume)?,
+        (on_record, _) => on_record,
+    };
+    match current {
+        Some(current) if current != release.program => {
+            let wanted = release.program.clone();
+            Err(WrongProgram { volume: volume.into(), current, wanted }.into())
+        }
+        _ => Ok(()),
+    }
+}
+
+fn not_listed(volume: &str) -> anyhow::Error {
+    invalid!(
+        "{REGISTER} does not list the volume {volume:?}. If it has never had a manifest, add --new. \
+         If it has, this copy is out of date, and would make it a second, empty volume"
+    )
+}
+
+/// Anyone may have written the file, so it can be a reason to refuse and nothing more.
+fn earlier_program(dir: &Path, volume: &str) -> Result<Option<String>> {
+    for path in [path_in(dir, volume), released_path_in(dir, volume)] {
+        if let Some(signed) = SignedManifest::load_if_sound(&path)? {
+            let manifest = Some(signed.unverified()).filter(|it| it.args != VERIFIER_ARGS);
+            return Ok(manifest.and_then(|it| it.program().ok()).map(|it| it.name.clone()));
+        }
+    }
+    Ok(None)
+}
+
+/// Replaces an earlier manifest at `path`, and nothing else.
+pub fn write_node(path: &Path, manifest: &SignedManifest) -> Result<()> {
+    match SignedManifest::load_if_sound(path)? {
+        Some(_) => manifest.replace(path),
+        None => manifest.create(path),
+    }
+}
+
+/// Writes each program manifest to its own file in `dir`, in place of any earlier release's.
+pub fn write_all(dir: &Path, manifests: &[SignedManifest]) -> Result<()> {
+    create_dir(dir)?;
+    let write = |manifest: &SignedManifest| {
+        let volume = &manifest.unverified().program()?.volume;
+        let (path, outdated) = (path_in(dir, volume), released_path_in(dir, volume));
+        put_in_place(&path, manifest.to_text().as_bytes(), false)?;
+        if outdated != path && exists(&outdated)? {
+            fs::remove_file(&outdated).with_context(|| format!("cannot remove {outdated:?}"))?;
+        }
+        Ok(())
+    };
+    on_all_cores(manifests, write).into_iter().collect::<Result<()>>()?;
+    sync_dir(dir)
+}
+
+/// The file for `volume`'s manifest. No name can lead out of `dir`, or share a file.
+pub fn path_in(dir: &Path, volume: &str) -> PathBuf {
+    file_in(dir, volume, ESCAPED_IN_FILE_NAMES)
+}
+
+fn released_path_in(dir: &Path, volume: &str) -> PathBuf {
+    file_in(dir, volume, ESCAPED_BY_RELEASE_0_1)
+}
+
+fn file_in(dir: &Path, volume: &str, escaped: &'static AsciiSet) -> PathBuf {
+    let mut stem = utf8_percent_encode(volume, escaped).to_string();
+    if stem.len() > MAX_FILE_STEM {
+        stem = format!("{stem:.128}~{}", Hash::of("tallyguard manifest file", volume));
+    }
+    dir.join(stem + ".manifest")
+}
+
+fn on_all_cores<T: Sync, R: Send>(items: &[T], work: impl Fn(&T) -> R + Sync) -> Vec<R> {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let shares = items.chunks(items.len().div_ceil(cores).max(1));
+    in_parallel(shares, |share| share.iter().map(&work).collect::<Vec<_>>())
+        .into_iter()
+        .flatten()
+        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_volume_name_gets_its_own_file_inside_the_directory() {
+        let (long, longer) = ("é".repeat(126), "é".repeat(127));
+        let names = ["a", "../a", "/a", "..", "a b", "a%20b", "a\nb", &long, &longer];
+        let paths = names.map(|name| path_in(Path::new("out"), name));
+        for (at, path) in paths.iter().enumerate() {
+            assert_eq!(path.parent(), Some(Path::new("out")));
+            assert!(path.file_name().unwrap().len() <= 255 && !paths[..at].contains(path));
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! What the tools check before a floor rises, and how floors reach other cells.
+//!
+//! A floor never falls, so one that is raised too early or by a slip cannot be taken back.
+
+use crate::asking::gaps;
+use crate::asking::leader::Leader;
+use crate::cell::Cell;
+use crate::records::floor_records::{highest_in_any_cell, recorded};
+use crate::records::names::Names;
+use crate::records::register::{Register, RegisterEntry};
+use crate::records::submitted;
+use crate::waiting::retry;
+use crate::{MeshDir, invalid};
+use anyhow::{Context, Result};
+use std::time::Duration;
+use tallyguard_protocol::authority::Signer;
+use tallyguard_protocol::floors::FloorLevels;
+use tallyguard_protocol::order::{Action, OrderRefused};
+use tallyguard_protocol::status::CellView;
+
+/// Refuses a floor that no signed manifest meets. Otherwise says what it will do, for a question.
+pub fn describe(mesh: &MeshDir, signer: &Signer, cell: &Cell, floor: &Action) -> Result<String> {
+    let lineage = cell.rules()?.lineage();
+    let stranded = |is_below: &(dyn Fn(&RegisterEntry) -> bool + Sync)| {
+        let count =
+            Register::read(&mesh.path)?.count(|it| it.home.kept_by == lineage && is_below(it))?;
+        anyhow::Ok(format!("{count} of the cell's volumes have no manifest that meets it yet."))
+    };
+    let effect = match *floor {
+        Action::NodeFloor(version) => format!("admit a node below security version {version}."),
+        Action::SignerFloor(serial) if serial > signer.delegation.unverified().serial => {
+            return Err(OrderRefused::RetiresItself.into());
+        }
+        Action::SignerFloor(serial) => format!(
+            "accept what a key with a serial below {serial} has signed. Such programs stop at \
+             once. {}",
+            stranded(&|entry| entry.signer_serial < serial)?
+        ),
+        Action::ProgramFloor { ref program, version } => {
+            check_signed(&Register::read(&mesh.path)?, program, version)?;
+            let is_below = |it: &RegisterEntry| {
+                it.program.as_ref() == Some(program) && it.security_version < version
+            };
+            format!(
+                "serve {program:?} below security version {version}. Such instances stop at once. {}",
+                stranded(&is_below)?
+            )
+        }
+        _ => unreachable!("the caller passes a floor"),
+    };
+    Ok(format!("A floor never falls. Cell {} will never again {effect}", cell.name))
+}
+
+fn check_signed(register: &Register, program: &str, floor: u32) -> Result<()> {
+    match register.releases().find(|&(name, _)| name == program) {
+        Some((_, highest)) if highest >= floor => Ok(()),
+        Some((_, highest)) => Err(invalid!(
+            "the highest security version of {program:?} that this mesh directory has signed is \
+             {highest}, so a floor of {floor} would stop every release; sign the new one first"
+        )),
+        None => Err(invalid!(
+            "this mesh directory has signed no program {program:?}; it has signed {:?}",
+            register.releases().map(|(name, _)| name).collect::<Vec<_>>()
+        )),
+    }
+}
+
+/// Refuses a move to `to`, whose view is `there`, unless it has the floors that are `needed`.
+pub(crate) fn check_move(
+    mesh: &MeshDir,
+    needed: &FloorLevels,
+    to: &Cell,
+    there: &CellView,
+) -> Result<()> {
+    let missing = FloorLevels::from(there).orders_to_reach(needed);
+    if missing.is_empty() {
+        return Ok(());
+    }
+    let names = Names::read(mesh)?;
+    Err(invalid!(
+        "cell {} has lower floors than the volumes' old cell, and takes none of them until you \
+         raise them:\n  {}",
+        to.name,
+        Vec::from_iter(missing.iter().map(|floor| command(floor, to, &names))).join("\n  ")
+    ))
+}
+
+/// The command that gives `cell` this `floor`.
+pub(crate) fn command(floor: &Action, cell: &Cell, names: &Names) -> String {
+    format!("{} --cell {}", command_for_any_cell(floor, names), cell.name)
+}
+
+pub(crate) fn command_for_any_cell(floor: &Action, names: &Names) -> String {
+    let words = match floor {
+        Action::NodeFloor(version) => format!("node-floor {version}"),
+        Action::SignerFloor(serial) => format!("signer-floor {serial}"),
+        Action::ProgramFloor { program, version } => format!("program-floor {program:?} {version}"),
+        Action::RevokeMachine(machine) => format!("revoke-machine {}", names.machine(*machine)),
+        _ => unreachable!("the caller passes a floor"),
+    };
+    format!("tallyguard order {words}")
+}
+
+/// The highest floors of the other cells, given-up ones too, which a new one starts with.
+pub(crate) fn of_other_cells(
+    mesh: &MeshDir,
+    cell: &Cell,
+    timeout: Duration,
+) -> Result<FloorLevels> {
+    gaps::check_lacks_no_cell_but(mesh, cell, timeout)?;
+    let mut fleet = highest_in_any_cell(&mesh.path)?;
+    let mut unasked = mesh.cells_on_file()?;
+    unasked.retain(|it| it.name != cell.name);
+    for other in mesh.cells().iter().filter(|it| it.name != cell.name && it.is_founded()) {
+        // It shows these tools no floors, and its own recorded none.
+        if other.is_of_release_0_1()? {
+            return Err(invalid!(
+                "a new cell needs every cell's floors, so upgrade cell {} from release 0.1 first",
+                other.name
+            ));
+        }
+        let ask = || Leader::of(other.clone(), timeout)?.review();
+        let review = match recorded(other)? {
+            Some(_) => gaps::review_unless_down(other, timeout)?,
+            None => Some(retry(timeout, ask).context("a new cell needs every cell's floors")?),
+        };
+        if let Some(review) = &review {
+            submitted::check_view(other, &review.view)?;
+            unasked.retain(|it| it.name != other.name);
+        }
+        fleet.raise_to(&review.map(|review| FloorLevels::from(&review.view)).unwrap_or_default());
+    }
+    unasked.iter().try_for_each(submitted::check_unasked)?;
+    Ok(fleet)
+}

@@ -1,0 +1,236 @@
+//! Drafting a plan: finding the identity to recover, and asking the recovery nodes for its logs.
+
+use crate::asking::latest;
+use crate::cell::{ANSWER_TIMEOUT, Cell};
+use crate::files::document::Document;
+use crate::hearsay::Hearsay;
+use crate::records::{directory, floor_records, submitted};
+use crate::succession::founding::enrolled_seat;
+use crate::waiting::{in_parallel, retry};
+use crate::{MeshDir, unavailable};
+use anyhow::Result;
+use serde::Serialize;
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::cell::Seat;
+use tallyguard_protocol::founding::{
+    DraftError, LogPosition, LogSummary, PlanDetail, VerifiedCharter,
+};
+use tallyguard_protocol::ids::{Hash, SeatId};
+use tallyguard_succession::{CellDirectory, DirectoryChange, PlanOptions, Proposal, SeatOffer};
+
+/// What the recovery nodes found, and the plan that follows from it, if any does.
+pub struct Survey {
+    pub logs: Vec<FoundLog>,
+    /// One line for each seat that has no offer in the plan.
+    pub absent: Vec<String>,
+    pub warnings: Vec<String>,
+    pub plan: Result<Proposal, DraftError>,
+    /// What the plan's error leaves unsaid.
+    pub advice: Option<String>,
+    /// The identity to recover instead, if the logs show one.
+    pub opened: Option<VerifiedCharter>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct FoundLog {
+    /// The seat whose disk holds it.
+    pub on_seat: SeatId,
+    #[serde(flatten)]
+    pub position: LogPosition,
+    pub volumes: u64,
+}
+
+/// Finds the identity to recover, and unless this is a dry run, makes it the current one.
+pub fn take_up_source(
+    cell: &Cell,
+    waiver: bool,
+    dry_run: bool,
+) -> Result<(CellDirectory, VerifiedCharter)> {
+    if !dry_run {
+        // A directory that turns out to be old is mended by a merge.
+        floor_records::split_single_file(cell)?;
+    }
+    let directory = directory::read_for_drafting(cell)?;
+    let source = if waiver { directory.source_under_waiver() } else { directory.source() }?;
+    if !dry_run && source.id() != cell.charter()?.id() {
+        make_current(cell, &source)?;
+    }
+    Ok((directory, source))
+}
+
+fn make_current(cell: &Cell, source: &VerifiedCharter) -> Result<()> {
+    directory::write(cell, DirectoryChange::Floors(&source.floors()))?;
+    directory::write(cell, DirectoryChange::Current(source))
+}
+
+/// Surveys the recovery nodes. Unless this is a dry run, it writes the plan if there is one, or
+/// makes [`Survey::opened`] current.
+pub fn draft(
+    cell: &Cell,
+    options: &PlanOptions,
+    dry_run: bool,
+    timeout: Duration,
+) -> Result<Survey> {
+    let (directory, source) = take_up_source(cell, options.waiver, dry_run)?;
+    let survey = survey(cell, &directory, &source, options, timeout);
+    if let Ok(plan) = &survey.plan {
+        submitted::check_plan(cell, plan)?;
+    }
+    match &survey.plan {
+        _ if dry_run && source.id() != cell.charter()?.id() => {}
+        Ok(_) if dry_run => {}
+        Ok(plan) => plan.replace(&cell.proposal_path())?,
+        // The advice would be to restart the nodes, which may be those of a successor that serves.
+        Err(_) => _ = latest::check(cell)?,
+    }
+    if let Some(opened) = survey.opened.as_ref().filter(|_| !dry_run) {
+        make_current(cell, opened)?;
+    }
+    Ok(survey)
+}
+
+/// Drafts again if the saved plan, which no node has had, lacks the logs of a seat that it leaves
+/// out and that now offers them. The result has all the old seats' logs, so no host can keep the
+/// holders signing anew.
+pub fn redraft_with_more_logs(
+    mesh: &MeshDir,
+    cell: &Cell,
+    accept_damage: bool,
+    timeout: Duration,
+) -> Result<Option<Survey>> {
+    let (directory, old) = (directory::read(cell)?, cell.verified_charter()?);
+    let Some(saved) = &directory.proposal else { return Ok(None) };
+    let detail = saved.charter.body.recovery.as_ref().and_then(|plan| plan.detail.as_ref());
+    let is_unsent = directory.sent.iter().all(|sent| sent.id() != saved.charter.id());
+    let Some(PlanDetail { operator, .. }) = detail.filter(|_| is_unsent) else { return Ok(None) };
+    let machines = |plan: &Proposal| {
+        BTreeSet::from_iter(plan.offers.iter().map(|offer| offer.token.unverified().machine))
+    };
+    let (read, without) = (machines(saved), Vec::from_iter(operator.without.iter().copied()));
+    let unread = operator.seats.iter().filter(|seat| !read.contains(&seat.machine));
+    let offers_logs = |seat| offer_of(cell, &old, seat).is_ok_and(|it| !it.offer().logs.is_empty());
+    if !in_parallel(unread, offers_logs).contains(&true) {
+        return Ok(None);
+    }
+    let options = options(mesh, cell, &without, saved.charter.has_waiver())?;
+    let options = PlanOptions { accept_damage, cleared: saved.cleared.clone(), ..options };
+    let survey = survey(cell, &directory, &old, &options, timeout);
+    match &survey.plan {
+        Ok(plan) if machines(plan).is_superset(&read) && machines(plan) != read => {
+            submitted::check_plan(cell, plan)?;
+            plan.replace(&cell.proposal_path()).map(|()| Some(survey))
+        }
+        Err(DraftError::LaterLogLeftOut(_)) => Ok(Some(survey)),
+        _ => Ok(None),
+    }
+}
+
+pub fn options(
+    mesh: &MeshDir,
+    cell: &Cell,
+    without: &[SeatId],
+    waiver: bool,
+) -> Result<PlanOptions> {
+    let seats = cell.seats.iter().map(|seat| enrolled_seat(mesh, seat)).collect::<Result<_>>()?;
+    Ok(PlanOptions {
+        seats,
+        without: without.iter().copied().collect(),
+        waiver,
+        ..PlanOptions::default()
+    })
+}
+
+/// Asks the nodes that were started to recover `old`. It changes nothing, and waits up to `timeout`
+/// for each seat that is not left out.
+pub fn survey(
+    cell: &Cell,
+    directory: &CellDirectory,
+    old: &VerifiedCharter,
+    options: &PlanOptions,
+    timeout: Duration,
+) -> Survey {
+    let mut answers = Vec::new();
+    // Whatever has come when the time is up is all that the plan has.
+    let _ = retry(timeout, || {
+        answers = in_parallel(&options.seats, |seat| (seat.id, offer_of(cell, old, seat)));
+        match answers.iter().all(|(seat, offer)| offer.is_ok() || options.without.contains(seat)) {
+            true => Ok(()),
+            false => Err(unavailable!("some are absent")),
+        }
+    });
+    let (mut offers, mut absent) = (Vec::new(), Vec::new());
+    for (seat, answer) in answers {
+        match answer {
+            Ok(offer) => offers.push(offer),
+            Err(why) => absent.push(format!("seat {seat}: {why}")),
+        }
+    }
+    let is_named =
+        |it: &&mut SeatOffer| options.without.contains(&it.seat()) && !it.offer().logs.is_empty();
+    let withheld = in_parallel(offers.iter_mut().filter(is_named), |offer| {
+        let (seat, why) = (offer.seat(), fetch_logs(cell, offer, timeout).err()?);
+        Some(format!("seat {seat}: it did not hand over its logs within --timeout ({why})"))
+    });
+    let drafted = directory.plan(old, options, &offers);
+    absent.extend(drafted.set_aside.iter().map(|(seat, why)| format!("seat {seat}: {why}")));
+    absent.extend(withheld.into_iter().flatten());
+    let warning =
+        |(seat, later): &(_, _)| format!("seat {seat} holds logs of a later identity, {later}");
+    let logs = offers.iter().flat_map(|offer| {
+        let found = |log: &LogSummary| FoundLog {
+            on_seat: offer.seat(),
+            position: log.position,
+            volumes: log.volumes,
+        };
+        offer.offer().logs.iter().map(found)
+    });
+    let warnings = drafted.later.iter().map(warning).collect();
+    let (plan, opened) = (drafted.plan, drafted.opened);
+    let advice = drafted.doubted.map(advise_on_a_doubted_revocation);
+    Survey { logs: logs.collect(), absent, warnings, plan, advice, opened }
+}
+
+/// Only the operator knows if the order was meant: whatever says that it is void, a thief can forge.
+fn advise_on_a_doubted_revocation(seat: SeatId) -> String {
+    format!(
+        "No log knows that revocation to be committed, and this directory does not have it. Bring \
+         in another seat's log, which may show that it is void. Failing that, and only if you \
+         withdrew it and still trust the machine, plan with --revocation-withdrawn {seat}. That \
+         helps only if the seat's own log went on without the order."
+    )
+}
+
+fn offer_of(cell: &Cell, old: &VerifiedCharter, seat: &Seat) -> Result<SeatOffer, String> {
+    let (nonce, config) = (Hash::random(), cell.seat(seat.id).map_err(|why| why.to_string())?);
+    let reply = Hearsay::ask(&config.client, &AdminRequest::Offer { nonce }, ANSWER_TIMEOUT);
+    let Some(AdminReply::Offer(offer)) = reply.signed().cloned() else { return Err(reply.note()) };
+    let reply = Hearsay::ask(&config.client, &AdminRequest::LogReport, ANSWER_TIMEOUT);
+    match reply.signed().cloned() {
+        Some(AdminReply::LogReport(report)) => {
+            SeatOffer::verify(old, seat, nonce, *offer, *report).map_err(|why| why.to_string())
+        }
+        _ => Err(format!(
+            "it gave no report of its logs ({}); if it runs an earlier release, start it with this one",
+            reply.note()
+        )),
+    }
+}
+
+/// `timeout` is for the whole, or a host could give each of many parts at the last moment.
+fn fetch_logs(cell: &Cell, offer: &mut SeatOffer, timeout: Duration) -> Result<(), String> {
+    let address = &cell.seat(offer.seat()).map_err(|why| why.to_string())?.client;
+    let deadline = Instant::now() + timeout.max(ANSWER_TIMEOUT);
+    let left = || deadline.saturating_duration_since(Instant::now());
+    offer.fetch_logs(|cargo, number| {
+        let part = retry(left(), || {
+            let reply = Hearsay::ask(address, &AdminRequest::LogPart { cargo, number }, left());
+            match reply.signed() {
+                Some(AdminReply::LogPart(part)) => Ok((**part).clone()),
+                _ => Err(unavailable!("{}", reply.note())),
+            }
+        });
+        part.map_err(|why| why.to_string())
+    })
+}

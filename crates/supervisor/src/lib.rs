@@ -1,0 +1,10 @@
+//! What a node's host does: it launches the node, gives it a disk, and starts it again.
+//!
+//! None of this is trusted. A host that does otherwise can only stop its own node.
+#![forbid(unsafe_code)]
+
+pub mod data_dir;
+mod disk_history;
+pub mod node;
+mod restart;
+pub mod supervisor;
