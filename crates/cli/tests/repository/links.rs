@@ -8,7 +8,7 @@ const MANUAL: [&str; 4] = ["docs/understand", "docs/write", "docs/operate", "doc
 const OTHER_FOLDERS: [&str; 5] = [".", "docs", "journal", "peers/etcd", "workloads"];
 /// Each has the specification of a format, which its crate's rustdoc includes.
 const SPECIFICATIONS: [&str; 4] =
-    ["crates/node/src", "crates/ops/src", "crates/protocol/src", "crates/sdk/src/format"];
+    ["crates/node/src", "crates/ops/src/files", "crates/protocol/src", "crates/sdk/src/format"];
 
 fn pages(folder: &str) -> Vec<PathBuf> {
     // The check of a release names its unpacked archive here.
