@@ -1,4 +1,4 @@
-//! What releases 0.2 and 0.3 stored, sent and signed still has the same bytes and the same meaning.
+//! What each release since 0.2 stored, sent and signed still has the same bytes and the same meaning.
 //!
 //! The binary formats have no field names, so two swapped fields would still decode. Each vector
 //! therefore holds its value as JSON too, by name. A later release may add names, but not lose one.
@@ -18,7 +18,7 @@ use tallyguard_protocol::admin::{
 use tallyguard_protocol::authority::Delegation;
 use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::event::{DetailedEvent, RecordedEvent};
-use tallyguard_protocol::founding::{LoggedFloors, Offer};
+use tallyguard_protocol::founding::{LogPart, LogReport, LoggedFloors, Offer};
 use tallyguard_protocol::ids::{Hash, MemberId};
 use tallyguard_protocol::manifest::Manifest;
 use tallyguard_protocol::order::{Halt, ListedOrder, Order, Receipt, RootHalt, SurvivorHalt};
@@ -27,7 +27,7 @@ use tallyguard_protocol::token::{Enrolment, Token};
 use tallyguard_protocol::transfer::MigrationBatch;
 use tallyguard_protocol::wire::{self, Format};
 
-const RELEASES: [&str; 2] = ["0.2", "0.3"];
+const RELEASES: [&str; 3] = ["0.2", "0.3", "0.4"];
 
 /// Each leaf of a JSON value by its path, and the length of each list.
 type Leaves = BTreeMap<String, Value>;
@@ -136,6 +136,8 @@ fn every_signed_statement_has_its_released_hash() {
         hasher::<Page<DetailedEvent>>(),
         hasher::<Page<ListedOrder>>(),
         hasher::<Page<OpenMove>>(),
+        hasher::<LogPart>(),
+        hasher::<LogReport>(),
     ];
     let statements = RELEASES.iter().flat_map(|release| lines(release, "statements"));
     for (place, Hashed { kind, hash, value }) in statements {
@@ -162,6 +164,7 @@ fn replayed(records: &[LogRecord]) -> Leaves {
     if let Some(level_3) = &state.level_3 {
         value = value[0].take();
         value["level_3"] = serde_json::json!(level_3);
+        value["level_4"] = serde_json::json!(state.level_4);
     }
     value["rows"] = serde_json::json!(BTreeMap::from_iter(state.rows.iter()));
     value["tips"] = serde_json::json!(BTreeMap::from_iter(log.tips.iter()));

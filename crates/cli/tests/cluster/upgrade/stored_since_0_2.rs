@@ -1,5 +1,5 @@
-//! Everything that releases 0.2 and 0.3 stored opens whole. `release-0.2/make` tells the files'
-//! story, and `release-0.3/make.patch` what that release added to it.
+//! Everything that each release since 0.2 stored opens whole. `release-0.2/make` tells the files'
+//! story, and each later release's `make.patch` what it added to that.
 
 use super::stored::{Stored, take_machines};
 use crate::examples::example;
@@ -24,6 +24,24 @@ fn a_mesh_that_lost_power_under_release_0_3_is_recovered_with_everything_in_it()
     let _dev = recover(&stored);
     // A limited key retired one more name, and one more revocation was pending.
     assert_mesh_is_whole(&stored, 12, 2);
+}
+
+#[test]
+fn a_mesh_that_lost_power_under_release_0_4_is_recovered_with_everything_in_it() {
+    let (stored, _machines) = (Stored::unpack("0.4"), take_machines("0.4"));
+    let _dev = recover(&stored);
+    // A limited key's program created one more volume.
+    assert_mesh_is_whole(&stored, 13, 2);
+    assert_eq!(stored.launch("kv", "trial-2", "disks").booted().get("a").unwrap(), "limited");
+}
+
+#[test]
+fn a_cell_that_release_0_4_halted_after_a_change_of_disks_is_recovered() {
+    let (stored, _machines) = (Stored::unpack("0.4-halted"), take_machines("0.4-halted"));
+    let _dev = recover(&stored);
+    for volume in ["early", "notes"] {
+        assert_eq!(stored.boot("kv", volume).get("a").unwrap(), "last");
+    }
 }
 
 #[test]
@@ -95,7 +113,7 @@ fn assert_bare_files_are_whole(stored: &Stored) {
 
 #[test]
 fn the_signed_files_of_each_release_still_verify() {
-    ["0.2", "0.3"].map(Stored::unpack).iter().for_each(assert_signed_files_verify);
+    ["0.2", "0.3", "0.4"].map(Stored::unpack).iter().for_each(assert_signed_files_verify);
 }
 
 fn assert_signed_files_verify(stored: &Stored) {
