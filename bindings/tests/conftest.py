@@ -1,12 +1,14 @@
 """`scripts/check-bindings` builds what these tests need, and runs them."""
 
 import os
+import shutil
+import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 from evaluated import Launch, Python
-from harness import CHECKOUT, Mesh, Program, build_python, dev_mesh
+from harness import BUILT, CHECKOUT, Mesh, Program, build_python, dev_mesh
 
 
 @pytest.fixture(scope="session")
@@ -33,3 +35,12 @@ def launch(mesh: Mesh, evaluator: Program, volume: str) -> Launch:
         return Python(mesh.launch(evaluator, volume, f"--timeout={timeout}", *flags, disk=disk))
 
     return start
+
+
+@pytest.fixture(scope="session")
+def greenlets() -> Iterator[str]:
+    """A line after which an enclave can import `greenlet` and `gevent`."""
+    with tempfile.TemporaryDirectory() as folder:
+        shutil.copytree(BUILT / "greenlet", folder, dirs_exist_ok=True)
+        Path(folder).chmod(0o755)
+        yield f"import sys; sys.path.insert(0, {folder!r})"

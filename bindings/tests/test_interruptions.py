@@ -12,7 +12,6 @@ SHARED = (
     OPEN,
     "db = v.connect('app.db', check_same_thread=False, isolation_level=None)",
     "import os, signal, sys, threading, time",
-    "from tallyguard._sql_transactions import _queues",
     "def start(call, *arguments):",
     "    thread = threading.Thread(target=call, args=arguments, daemon=True)",
     "    return thread.start() or thread",
@@ -41,7 +40,7 @@ def test_a_child_of_fork_gets_an_error(launch: Launch, call: str) -> None:
 def test_a_child_of_fork_runs_no_body(launch: Launch) -> None:
     """SQLite's mutexes may be held there by threads that the child lacks."""
     python = launch().run(*SHARED, *IN_CHILD)
-    assert python("in_child(lambda: sharing(lambda: os._exit(3)))") == 7
+    assert python("in_child(lambda: transact(db, lambda _: os._exit(3)))") == 7
 
 
 @pytest.mark.parametrize("call", TRANSACTIONS)
@@ -80,13 +79,13 @@ def test_a_signal_in_the_main_thread_releases_no_other_threads_transaction(
         "def insert(db):",
         "    db.execute('INSERT INTO t VALUES (1)')",
         "    threading.Timer(0.5, os.kill, [os.getpid(), signal.SIGUSR1]).start()",
-        "def waiting(count): until(lambda: len(_queues.get(db, ())) == count)",
-        "def worker(): waiting(2); said.append(ask(insert))",
+        "def worker(): turns.acquire(); said.append(ask(insert))",
+        "turns = threading.Semaphore(0)",
     )
     with mesh.frozen():
-        # The main thread is next in line when the first closure ends, with the worker behind it.
-        python.run("start(ask, lambda _: waiting(3))", "waiting(1)", "last = start(worker)")
-        python.run("own = ask(lambda _: None)", "last.join()")
+        # The main thread waits for the mesh when the signal comes, with the worker behind it.
+        python.run("start(ask, lambda _: (turns.release(), time.sleep(0.2)))", "turns.acquire()")
+        python.run("last = start(worker)", "own = ask(lambda _: turns.release())", "last.join()")
     mesh.wait_until_healthy()
     assert python("own, said") == ((exception, None), [("Unavailable", True)])
 
@@ -96,23 +95,19 @@ def test_a_closure_that_waited_for_its_turn_counts_for_the_body_that_called_it(
 ) -> None:
     python = launch(timeout=5).run(*SHARED, "db.execute('CREATE TABLE t (v)')")
     python.run(
-        "own = v.connect('app.db', isolation_level=None)",
-        "def waiting(count): until(lambda: len(_queues.get(db, ())) == count)",
-        # When the first of these ends, the second is next, with the body's closure behind it.
-        "start(transact, db, lambda _: waiting(3)); waiting(1)",
-        "start(transact, db, lambda _: None); waiting(2)",
-        "def request():",
-        "    own.execute('SELECT * FROM t').fetchall()",
+        "own, inside = v.connect('own.db'), threading.Event()",
+        "def request(_):",
+        "    start(transact, db, lambda _: (inside.set(), time.sleep(0.2))); inside.wait()",
         "    transact(db, lambda db: db.execute('INSERT INTO t VALUES (1)').close())",
         "    print(flush=True); sys.stdin.readline()",
     )
-    python.start("sharing(request)")
+    python.start("transact(own, request)")
     assert python.guest.receive() == ""
     with mesh.frozen():
         python.guest.send("")
         failure = python.failure()
     mesh.wait_until_healthy()
-    assert python("own.execute('SELECT v FROM t').fetchall()") == [(1,)]
+    assert python("db.execute('SELECT v FROM t').fetchall()") == [(1,)]
     assert (failure["code"], failure["in_doubt"]) == ("unavailable", True)
 
 
@@ -120,20 +115,19 @@ def test_a_handler_may_wait_for_its_turn_at_any_line_of_another_closures(launch:
     python = launch().run(
         *SHARED,
         "shared, lines = v.connect('log.db', check_same_thread=False), []",
-        "def waiting(count): until(lambda: len(_queues.get(shared, ())) == count)",
         # A tracer stands in for a signal's handler. Another thread has the turn each time.
         "def tracer(frame, event, _):",
-        "    if frame.f_code.co_name not in ('transact', '_leave'): return None",
-        "    ahead = start(transact, shared, lambda _: waiting(2)); waiting(1)",
-        "    transact(shared, lambda _: lines.append(frame.f_lineno)); ahead.join()",
+        "    inside = threading.Event()",
+        "    ahead = start(transact, shared, lambda _: (inside.set(), time.sleep(0.05)))",
+        "    inside.wait(); transact(shared, lambda _: lines.append(event)); ahead.join()",
         "    return tracer",
         "start(lambda: (time.sleep(120), os._exit(1)))",
     )
     python.run("sys.settrace(tracer); transact(db, lambda _: None); sys.settrace(None)")
-    assert python("len(set(lines))") > 10
+    assert python("lines") == ["call", "line", "call", "line", "return", "return"]
 
 
-@pytest.mark.parametrize("call", ["v.transact({})", "sharing({})"])
+@pytest.mark.parametrize("call", TRANSACTIONS)
 def test_what_a_handler_raises_on_the_way_into_a_body_comes_out_as_itself(
     launch: Launch, call: str
 ) -> None:
@@ -166,14 +160,14 @@ def test_a_signals_exception_leaves_no_lock_held(launch: Launch, call: str) -> N
     """Each version of Python looks for signals at other places. Only `close` shows it on 3.11."""
     python = launch().run(
         *SHARED,
-        "import _signal, _thread, gc, itertools",
+        "import _thread, gc, itertools",
         "def handler(*_):",
         "    global left",
         "    left -= 1",
         "    if left == 0: raise TimeoutError",
         # No call follows this, so the handler runs again at the next place in its caller.
         "    if left > 0: _ = [*map(_thread.interrupt_main, [signal.SIGUSR1])]",
-        "_signal.signal.__wrapped__(signal.SIGUSR1, handler)",
+        "signal.signal(signal.SIGUSR1, handler)",
         "def is_interrupted(place):",
         "    global left",
         "    left = place",
@@ -185,9 +179,11 @@ def test_a_signals_exception_leaves_no_lock_held(launch: Launch, call: str) -> N
         "kinds = _thread.RLock, *_thread.RLock.__subclasses__()",
         f"{call}; known, leaks = locks(), []",
         "for place in itertools.takewhile(is_interrupted, itertools.count(1)):",
-        "    if any(lock._is_owned() for lock in known): leaks.append(place)",
+        "    if db.in_transaction or any(lock._is_owned() for lock in known): leaks.append(place)",
     )
-    assert python("v._closing in known, place > 5, leaks[:1]") == (True, True, [])
+    # The SQL calls are native, and so have few places.
+    least = 5 if call.startswith("v.") else 1
+    assert python(f"v._closing in known, place > {least}, leaks[:1]") == (True, True, [])
 
 
 @pytest.mark.parametrize("call", TRANSACTIONS)
@@ -257,16 +253,20 @@ def test_an_exit_handler_may_wait_for_another_threads_transaction(launch: Launch
     [
         "v.transact, lambda _: until(inside.set)",
         "transact, db, lambda _: until(inside.set)",
-        # The library calls back to look up SQLite's functions.
-        "lambda: sys.setprofile(stay_in_find) or v.uri('other.db')",
+        "db.execute, 'SELECT stay()'",
+        "db.execute, 'SELECT ?', [Stay()]",
+        "db.executemany, 'DELETE FROM t WHERE v = ?', map(stay, 'a')",
+        "setattr(db, 'row_factory', stay) or db.execute('SELECT 1').fetchall",
     ],
-    ids=["body", "sql-body", "finder"],
+    ids=["body", "sql-body", "function", "adapter", "iterator", "row-factory"],
 )
 def test_an_exit_keeps_its_code_though_a_body_never_ends(launch: Launch, call: str) -> None:
     python = launch().run(
         *SHARED,
         "inside = threading.Event()",
-        "def stay_in_find(frame, *_): frame.f_code.co_name == 'find' and until(inside.set)",
+        "def stay(*_): until(inside.set)",
+        "class Stay: __conform__ = stay",
+        "db.create_function('stay', 0, stay); db.execute('CREATE TABLE t (v)')",
         "class Late:",
         "    def __del__(self, sleep=time.sleep): sleep(3)",
         "sys.modules['late'] = Late()",

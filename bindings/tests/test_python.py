@@ -106,10 +106,10 @@ def test_without_a_majority_reads_fail_and_writes_are_in_doubt(mesh: Mesh, launc
     assert launch().run(*CONNECT)("db.execute('PRAGMA integrity_check').fetchall()") == [("ok",)]
 
 
-def test_sqlite3_opens_a_sealed_database(mesh: Mesh, launch: Launch, volume: str) -> None:
+def test_a_database_is_sealed_under_its_name(mesh: Mesh, launch: Launch, volume: str) -> None:
     name = "a b/c?vfs=unix#%41é"
     python = launch().run(OPEN, f"db = v.connect({name!r}, timeout=1)")
-    assert python("isinstance(db, sqlite3.Connection)")
+    assert python("type(db).__module__ == 'tallyguard.sql'")
     python.run("db.execute('CREATE TABLE t (v UNIQUE)')")
     python.run(
         "with db: db.execute('INSERT INTO t VALUES (?) RETURNING v', ['a-secret']).fetchall()"
@@ -118,29 +118,10 @@ def test_sqlite3_opens_a_sealed_database(mesh: Mesh, launch: Launch, volume: str
     assert (clash["error"], clash["code"]) == ("IntegrityError", None)
     assert all(b"a-secret" not in file.read_bytes() for file in (mesh.folder / volume).iterdir())
 
-    python = launch().run(OPEN, f"db = sqlite3.connect(v.uri({name!r}), uri=True)")
+    python = launch().run(OPEN, f"db = v.connect({name!r})")
     assert python("db.execute('SELECT v FROM t').fetchall()") == [("a-secret",)]
     assert python("list(v.scan())[0]") == f"sqlite/{name}\0".encode()
     assert python("db.close()", f"v.delete_database({name!r})", "v.scan()") == {}
-
-
-def test_the_system_sqlite_is_refused_what_would_skip_the_mesh(
-    launch: Launch, tmp_path: Path
-) -> None:
-    plain = "db = sqlite3.Connection(v.uri('app.db'), uri=True, isolation_level=None)"
-    python = launch().run(OPEN, plain)
-    python.run("db.execute('CREATE TABLE t AS SELECT 1 AS v')")
-    for sql, words in (
-        ("PRAGMA locking_mode = EXCLUSIVE", "exclusive locking"),
-        ("PRAGMA journal_mode = OFF", "needs its journal"),
-        (f"VACUUM INTO 'file:{tmp_path}/plain?vfs=unix'", "no other file"),
-        ("INSERT INTO t VALUES (2), (3) RETURNING v", "BEGIN and COMMIT"),
-    ):
-        assert words in python.failure(f"db.execute({sql!r}).fetchone()")["message"]
-    immutable = python.failure("sqlite3.connect(v.uri('app.db') + '&immutable=1', uri=True)")
-    assert "skip the mesh" in immutable["message"]
-    assert python("db.execute('PRAGMA journal_mode = WAL').fetchall()") == [("delete",)]
-    assert python("db.execute('VACUUM').execute('SELECT v FROM t').fetchall()") == [(1,)]
 
 
 @pytest.mark.parametrize(
@@ -314,8 +295,7 @@ def test_asyncio_has_every_call_and_its_loop_runs_while_the_mesh_is_silent(
     python = launch().run(*ADD, "import asyncio, tallyguard", "run = asyncio.Runner().run")
     python.run("v = run(tallyguard.aio.Volume.open())", "from tallyguard import aio")
     calls = "{it for it in vars(%s) if it[0] != '_'}"
-    sqlite = {"connect", "uri", "delete_database"}
-    assert python(f"{calls % 'Volume'} - {calls % 'aio.Volume'}") <= sqlite
+    assert python(f"{calls % 'Volume'} - {calls % 'aio.Volume'}") == {"uri"}
     assert python("run(v.put('a', '1')) - v.epoch, run(v.delete('b')) - v.epoch") == (1, 2)
     assert python("run(v.get('a')), run(v.get('b')), run(v.scan())") == (b"1", None, {b"a": b"1"})
     conflict = python.failure("run(v.apply(Batch().put('b', '').expect('a', None)))")

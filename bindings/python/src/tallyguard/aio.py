@@ -1,4 +1,4 @@
-"""The key-value volume for `asyncio`. Its calls are those of `tallyguard.Volume`, to be awaited.
+"""The volume for `asyncio`. Its calls are those of `tallyguard.Volume`, to be awaited.
 
 A call is made when its method is called, and its coroutine only waits for the mesh. If the volume
 refuses a write, the method itself raises. So a success vouches for every write whose method had
@@ -18,6 +18,7 @@ from typing import Any, NoReturn, Self, TypeVar
 from weakref import WeakKeyDictionary, WeakValueDictionary, ref
 
 from . import _queue, _volume
+from ._aio_sql import Connection
 from ._batch import Batch, steps_of
 from ._callbacks import Outcome
 from ._errors import Error
@@ -28,7 +29,7 @@ from ._scan import PAGE_KEYS, Page, page_arguments
 from ._transaction import Transaction
 from ._volume import Usage
 
-__all__ = ["Volume"]
+__all__ = ["Connection", "Volume"]
 
 Result = TypeVar("Result")
 Waiting = Coroutine[Any, Any, Result]
@@ -158,7 +159,7 @@ class Volume:
     def __init__(self, volume: _volume.Volume) -> None:
         """Gives an open volume to `asyncio`. Threads may go on using it too."""
         self.blocking = volume
-        """The same instance, for threads and for SQLite."""
+        """The same instance, for threads."""
         self._shared = _shared.setdefault(volume, _Shared())
 
     @classmethod
@@ -233,6 +234,15 @@ class Volume:
     def prove(self, challenge: Data) -> Waiting[str]:
         """See `tallyguard.Volume.prove`."""
         return self._read(_text, _queue.PROVE, *sized(challenge))
+
+    async def connect(self, database: str, **options: Any) -> Connection:
+        """Opens a SQLite database in the volume. `options` are those of `tallyguard.sql.connect`."""
+        options |= {"isolation_level": None, "check_same_thread": False}
+        return Connection(await asyncio.to_thread(self.blocking.connect, database, **options))
+
+    async def delete_database(self, database: str) -> None:
+        """Removes a database, if it is there. No connection may have it open."""
+        await asyncio.to_thread(self.blocking.delete_database, database)
 
     async def wait_ended(self) -> Error:
         """Waits until the instance ends, and returns why: `Fenced` if a newer one took over."""

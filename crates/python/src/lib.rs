@@ -1,0 +1,1 @@
+use tallyguard as _; #[pyo3::pymodule] mod _native {}
