@@ -1,7 +1,14 @@
-//! SQLite databases that their host can neither read, roll back nor fork, through [`rusqlite`].
+//! SQLite databases that their host can neither read, roll back nor fork.
 //!
-//! A commit returns once it is acked, and each query starts by asking the mesh whether this
-//! instance still owns the volume. `docs/write/sqlite.md` has the details and the limits.
+//! This engine owns a private SQLite, and serves Rust, C and Python by five rules:
+//!
+//! 1. No handle of SQLite's escapes.
+//! 2. Each statement runs to its end inside one call, and its rows are copied out.
+//! 3. Each result, error and callback passes one gate, which asks the mesh.
+//! 4. No commit reports success before its ack. It frees the write lock first, so commits share syncs.
+//! 5. Only a [closure](transact)'s `tx` gives results without waiting.
+//!
+//! `docs/write/sqlite.md` has the program's duties and the limits.
 //!
 //! ```
 //! # use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
@@ -13,40 +20,60 @@
 //! // Once a clone has taken over, this instance can no longer read.
 //! let _clone = mesh.open("keys", &disk.snapshot())?;
 //! let read = db.query_one("SELECT name FROM keys", [], |row| row.get::<_, String>(0));
-//! let error = tallyguard_sqlite::Error::from(read.unwrap_err());
-//! assert_eq!(error.code(), tallyguard_sdk::Code::Fenced);
+//! assert_eq!(read.unwrap_err().code(), tallyguard_sdk::Code::Fenced);
 //! # Ok::<(), tallyguard_sqlite::Error>(())
 //! ```
-#![forbid(unsafe_code)]
 #![warn(missing_docs)]
 
+mod access;
+mod call;
+mod closure;
+mod connection;
 mod error;
-mod withheld;
+mod functions;
+mod gate;
+mod mutex;
+mod nesting;
+mod patience;
+mod policy;
+mod queue;
+#[allow(unsafe_code)]
+mod raw;
+mod session;
+mod storage;
+mod text;
+mod value;
 
-pub use error::Error;
-pub use rusqlite;
-pub use tallyguard_vfs::{Vfs, is_about_rows};
-pub use withheld::{Pipelined, Withheld, transact};
+pub use closure::{Closure, transact};
+pub use connection::{BlobPlace, Connection, Options, Outside};
+pub use error::{Error, OptionalExtension, Result, SqlError, SqlErrorKind};
+pub use functions::{Aggregate, CallbackResult, Collation, Function, NewAggregate, Scalar};
+pub use gate::Withheld;
+pub use raw::{is_complete, sqlite_version};
+pub use text::{Kind, parameter_names};
+pub use value::{Column, Output, Value, ValueRef, Values};
 
-use rusqlite::{Connection, OpenFlags};
+use gate::Counts;
+use storage::Namespace;
 use tallyguard_sdk::Volume;
-use tallyguard_vfs::Library;
 
 /// Opens the database called `name` in `volume`. It is empty until its first commit.
 ///
 /// A volume may hold many databases, and each may have many connections.
-pub fn open(volume: &Volume, name: &str) -> Result<Connection, Error> {
-    tallyguard_vfs::check_name(name.as_bytes())?;
-    // SQLite would take it for a URI, which could open a database that is not sealed.
+pub fn open(volume: &Volume, name: &str) -> Result<Connection> {
+    // It is no URI here, and a program that meant one would get another database than it expects.
     if name.starts_with("file:") {
-        let why = format!("{name:?} cannot be the name of a sealed database");
-        return Err(tallyguard_sdk::Error::BadRequest(why).into());
+        return Err(Error::refusal(&format!("{name:?} cannot be the name of a sealed database")));
     }
-    let vfs = register(volume)?;
-    Ok(Connection::open_with_flags_and_vfs(name, OpenFlags::default(), vfs.name())?)
+    Connection::open(volume, name.as_bytes(), Options::default())
 }
 
-/// The volume's VFS, for deleting a database, or for opening one with other flags or from a pool.
-pub fn register(volume: &Volume) -> Result<Vfs, Error> {
-    Ok(Vfs::register(Library::LINKED, volume)?)
+/// Whether `volume` has a database of this name with a commit.
+pub fn database_exists(volume: &Volume, name: impl AsRef<[u8]>) -> Result<bool> {
+    Ok(Namespace::of(volume)?.exists(name.as_ref())?)
+}
+
+/// Removes a database from `volume`, if it is there. No connection may have it open.
+pub fn delete_database(volume: &Volume, name: impl AsRef<[u8]>) -> Result<()> {
+    Ok(Namespace::of(volume)?.delete(name.as_ref())?)
 }

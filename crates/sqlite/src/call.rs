@@ -1,0 +1,94 @@
+//! The course of every call on a connection: take the session, run, and leave through the gate.
+
+use crate::access::Access;
+use crate::gate::{Gate, Withheld};
+use crate::nesting::Nesting;
+use crate::session::Session;
+use crate::text::{self, Kind};
+use crate::{Connection, Error, Result};
+
+/// What a call's text says that it does.
+#[derive(Clone, Copy)]
+pub enum Plan<'a> {
+    One(&'a Kind),
+    /// The same, after a `BEGIN` if no transaction is open.
+    Begun(&'a Kind),
+    Script(&'a str),
+}
+
+impl Plan<'_> {
+    /// What would be open after the whole call, and whether it could have left anything for good.
+    fn outlook(self, mut nesting: Nesting) -> (Nesting, bool) {
+        if let Self::Begun(_) = self {
+            nesting.follow(&Kind::Begin);
+        }
+        let may_last = match self {
+            Self::One(kind) | Self::Begun(kind) => {
+                let may_last = nesting.lasts(kind);
+                nesting.follow(kind);
+                may_last
+            }
+            Self::Script(script) => {
+                text::statements(script).for_each(|sql| nesting.follow(&Kind::of(sql)));
+                true
+            }
+        };
+        (nesting, may_last)
+    }
+
+    fn is_lone(self, nesting: &Nesting) -> bool {
+        !nesting.is_open() && matches!(self, Self::One(kind) if !kind.is_control())
+    }
+}
+
+impl Connection {
+    pub(crate) fn enter(&self) -> Result<Access<'_>> {
+        self.shared.enter(self.closure)
+    }
+
+    pub(crate) fn call<T>(&self, plan: Plan<'_>, work: impl FnOnce(&mut Session) -> Result<T>) -> Result<T> {
+        let mut session = self.enter()?;
+        match self.closure {
+            // The closure's end is the gate of all that its body was given.
+            Some(_) => work(&mut session).map_err(|error| match session.failure() {
+                Some(_) => error.doubted(),
+                None => error,
+            }),
+            None => self.call_with(session, plan, work).wait(),
+        }
+    }
+
+    /// It has waited for the gate, unless the call is a lone statement.
+    pub(crate) fn call_with<T>(&self, mut session: Access<'_>, plan: Plan<'_>, work: impl FnOnce(&mut Session) -> Result<T>) -> Withheld<T> {
+        let before = session.nesting().clone();
+        // An instance that has already ended can save nothing.
+        let is_alive = self.check_alive().is_ok();
+        let mut result = work(&mut session);
+        if !session.trace.tells {
+            return Withheld::new(result, None);
+        }
+        let has_sent = session.db.context().hold.borrow().sent_bytes().is_some();
+        if session.trace.has_lasted || has_sent {
+            result = result.map_err(Error::doubted);
+        }
+        let is_lone = plan.is_lone(&before);
+        let was_open = before.is_open();
+        let (after, may_last) = plan.outlook(before);
+        let gate = Gate::after(&session, &self.shared.released, may_last && is_alive);
+        if is_lone {
+            return Withheld::new(result, Some(gate));
+        }
+        // The gate's failure fails the transaction, so no other call may come between.
+        let passed = pollster::block_on(gate).map_err(|error| {
+            let is_undone = !error.in_doubt() && (was_open || after.is_open());
+            session.fail_as(after, error.clone());
+            if is_undone { error.undone() } else { error }
+        });
+        Withheld::new(passed.and(result), None)
+    }
+
+    /// Fails if this instance knows that it has ended. It asks the mesh nothing.
+    pub(crate) fn check_alive(&self) -> Result<()> {
+        Ok(self.shared.volume.read_unconfirmed(|_| ())?)
+    }
+}

@@ -1,0 +1,94 @@
+//! A lock that is granted in the order in which it is asked for, and may change threads.
+
+use crate::mutex::lock;
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::thread::Thread;
+use std::time::{Duration, Instant};
+
+/// Waking a thread takes about as long as a small transaction. So the next in line is woken one turn
+/// early, and stays awake for up to this long.
+const STAY_AWAKE: Duration = Duration::from_micros(300);
+/// How often a waiter asks whether it should give up.
+const PATIENCE_STEP: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+pub struct Queue(Mutex<Waiters>);
+
+#[derive(Default)]
+struct Waiters {
+    is_held: bool,
+    waiters: VecDeque<Arc<Waiter>>,
+}
+
+struct Waiter {
+    thread: Thread,
+    is_next: AtomicBool,
+    is_granted: AtomicBool,
+}
+
+/// Dropping it hands the lock to whoever has waited longest.
+pub struct Turn(Arc<Queue>);
+
+impl Queue {
+    /// Keeps a place in line until `gives_up`, which is told how long the wait has been.
+    pub fn acquire(self: &Arc<Self>, gives_up: impl Fn(Duration) -> bool) -> Option<Turn> {
+        let mut queue = lock(&self.0);
+        if !std::mem::replace(&mut queue.is_held, true) {
+            return Some(Turn(self.clone()));
+        }
+        let (thread, is_next) = (std::thread::current(), queue.waiters.is_empty().into());
+        let waiter = Arc::new(Waiter { thread, is_next, is_granted: false.into() });
+        queue.waiters.push_back(waiter.clone());
+        drop(queue);
+
+        waiter.wait(gives_up);
+        if !waiter.is_granted() {
+            lock(&self.0).waiters.retain(|other| !Arc::ptr_eq(other, &waiter));
+        }
+        waiter.is_granted().then(|| Turn(self.clone()))
+    }
+}
+
+impl Waiter {
+    fn is_granted(&self) -> bool {
+        self.is_granted.load(Ordering::Acquire)
+    }
+
+    fn wait(&self, gives_up: impl Fn(Duration) -> bool) {
+        let (start, mut awake_until) = (Instant::now(), Duration::ZERO);
+        while !self.is_granted() {
+            let waited = start.elapsed();
+            if gives_up(waited) {
+                return;
+            }
+            if self.is_next.swap(false, Ordering::Relaxed) {
+                awake_until = waited + STAY_AWAKE;
+            }
+            if waited < awake_until {
+                std::thread::yield_now()
+            } else {
+                std::thread::park_timeout(PATIENCE_STEP)
+            }
+        }
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        let mut queue = lock(&self.0.0);
+        let Some(next) = queue.waiters.pop_front() else {
+            queue.is_held = false;
+            return;
+        };
+        next.is_granted.store(true, Ordering::Release);
+        let after = queue.waiters.front().cloned();
+        drop(queue);
+        next.thread.unpark();
+        if let Some(after) = after {
+            after.is_next.store(true, Ordering::Relaxed);
+            after.thread.unpark();
+        }
+    }
+}

@@ -1,0 +1,274 @@
+//! Runs a connection's statements, and owns the state of its transaction.
+//!
+//! What this returns is not confirmed. It notes in a [`Trace`] what the gate has to know.
+
+use crate::nesting::Nesting;
+use crate::queue::Turn;
+use crate::raw::{Database, Statement, code};
+use crate::text::{self, Kind};
+use crate::{Error, Options, Output, Result, SqlErrorKind, ValueRef};
+use std::rc::Rc;
+
+/// How many prepared statements a connection keeps.
+const MAX_PREPARED: usize = 256;
+
+pub struct Session {
+    pub db: Database,
+    options: Options,
+    prepared: foldhash::HashMap<Box<str>, Rc<Statement>>,
+    transaction: Transaction,
+    /// The closure in progress, by its number, which has the connection's turn.
+    pub closure: Option<(u64, Turn)>,
+    pub trace: Trace,
+}
+
+// SAFETY: every clone of the `Rc`s is inside the session, and SQLite lets a connection change threads.
+#[allow(unsafe_code)]
+unsafe impl Send for Session {}
+
+/// The transaction as the program knows it.
+#[derive(Default)]
+struct Transaction {
+    nesting: Nesting,
+    /// It takes the write lock at its first statement, and keeps it until it ends or reports a failure.
+    is_for_writing: bool,
+    /// Some staged write's outcome has not been through the gate.
+    has_staged: bool,
+    /// The first error of those.
+    staged_error: Option<Error>,
+    /// Why it was rolled back, once the program has been told.
+    failure: Option<Error>,
+}
+
+/// What the call in progress has done so far.
+#[derive(Default)]
+pub struct Trace {
+    /// Its outcome may depend on data.
+    pub tells: bool,
+    /// It has done something that no rollback undoes.
+    pub has_lasted: bool,
+}
+
+impl Session {
+    pub fn new(db: Database, options: Options) -> Self {
+        db.configure(options.foreign_keys, options.for_untrusted_sql);
+        let (prepared, transaction, trace) = Default::default();
+        Self { db, options, prepared, transaction, closure: None, trace }
+    }
+
+    pub fn start_call(&mut self) {
+        self.trace = Trace::default();
+        let context = self.db.context();
+        context.hold.borrow_mut().start_call();
+        context.patience.set_interrupted(false);
+    }
+
+    pub fn nesting(&self) -> &Nesting {
+        &self.transaction.nesting
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.nesting().is_open()
+    }
+
+    pub fn failure(&self) -> Option<&Error> {
+        self.transaction.failure.as_ref()
+    }
+
+    /// Runs one statement, and adds what it gives to `output`.
+    pub fn execute(&mut self, kind: &Kind, sql: &str, parameters: &[ValueRef<'_>], output: &mut Output) -> Result<()> {
+        match kind {
+            Kind::Empty => Ok(()),
+            _ => self.step(kind, |session| session.run(kind, sql, parameters, output)),
+        }
+    }
+
+    /// Fails as [`Self::execute`] would before it ran the statement.
+    pub fn check(&mut self, kind: &Kind, sql: &str) -> Result<()> {
+        let has_text = *kind != Kind::Empty;
+        self.step(&Kind::Query, |it| has_text.then(|| it.prepare(kind, sql)).transpose().map(drop))
+    }
+
+    /// Runs a statement with no parameters, and drops its rows.
+    pub fn control(&mut self, sql: &str) -> Result<()> {
+        self.execute(&Kind::of(sql), sql, &[], &mut Output::default())
+    }
+
+    /// Begins a transaction that takes the write lock at its first statement.
+    pub fn begin_for_writing(&mut self) -> Result<()> {
+        self.control("BEGIN").map(|()| self.transaction.is_for_writing = true)
+    }
+
+    /// Does the work of one statement of this kind, by the rules of the transaction.
+    pub fn step<T: Default>(&mut self, kind: &Kind, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let commits = self.nesting().is_committed_by(kind);
+        let ends = commits || *kind == Kind::Rollback;
+        if ends && self.db.context().is_withheld.get() {
+            return Err(SqlErrorKind::Transaction.because(
+                "a closure is one transaction, and cannot commit it or roll it back by itself; \
+                 return or fail instead, or use a savepoint",
+            ));
+        }
+        if *kind == Kind::Rollback && self.is_open() {
+            self.end();
+            return Ok(T::default());
+        }
+        if let Some(error) = self.earlier_error() {
+            if commits { self.end() }
+            return Err(error);
+        }
+        self.trace.tells |= commits || !kind.is_control();
+        let lasts = self.nesting().lasts(kind);
+        let outcome = match self.attempt(self.transaction.is_for_writing && !kind.is_control(), work) {
+            Ok(value) => {
+                self.trace.has_lasted |= lasts;
+                self.follow(kind).map(|()| value)
+            }
+            Err((error, is_fatal)) => Err(self.after_error(kind, error, is_fatal, commits)),
+        };
+        if !self.transaction.is_for_writing {
+            self.db.context().hold.borrow_mut().release();
+        }
+        outcome
+    }
+
+    /// The error of a transaction that has failed, or of a staged write, which now fails it.
+    fn earlier_error(&mut self) -> Option<Error> {
+        self.trace.tells |= std::mem::take(&mut self.transaction.has_staged);
+        if let Some(error) = self.transaction.staged_error.take() {
+            return Some(self.fail(error));
+        }
+        Some(match self.transaction.failure.clone()? {
+            Error::Sql(earlier) => SqlErrorKind::FailedTransaction
+                .because(format!("an earlier statement of this transaction failed: {}", earlier.message)),
+            cause => cause,
+        }.undone())
+    }
+
+    /// With an error comes whether the transaction cannot go on, whatever SQLite has made of it.
+    fn attempt<T>(&mut self, takes_lock: bool, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T, (Error, bool)> {
+        let context = self.db.context();
+        context.hold.borrow_mut().start_statement().map_err(|error| (error.into(), true))?;
+        if context.patience.is_interrupted() {
+            return Err((Error::sqlite(code::INTERRUPT), false));
+        }
+        if takes_lock {
+            context.hold.borrow_mut().take_write_lock().map_err(|refusal| (refusal.into(), false))?;
+        }
+        let outcome = work(self);
+        let context = self.db.context();
+        context.hold.borrow_mut().expects_write = false;
+        match (context.take_failure(), context.take_reason(), outcome) {
+            (Some(failure), ..) => Err((failure, true)),
+            // SQLite has dropped the error, or it has reached the commit.
+            (None, Some(reason), Ok(_)) => Err((reason, true)),
+            (None, reason, outcome) => outcome.map_err(|error| (reason.unwrap_or(error), false)),
+        }
+    }
+
+    fn follow(&mut self, kind: &Kind) -> Result<()> {
+        self.transaction.nesting.follow(kind);
+        match (self.is_open(), self.db.is_in_transaction()) {
+            (true, true) => Ok(()),
+            (false, false) => {
+                self.transaction = Transaction::default();
+                Ok(())
+            }
+            _ => {
+                self.trace.tells = true;
+                Err(self.fail(Error::refusal("SQLite began or ended a transaction unasked")))
+            }
+        }
+    }
+
+    fn after_error(&mut self, kind: &Kind, error: Error, is_fatal: bool, commits: bool) -> Error {
+        // These fail for the state of the connection or of the lock, and for no data.
+        let is_about_state = matches!(kind, Kind::Begin | Kind::Commit | Kind::Rollback)
+            && matches!(error.primary_code(), Some(code::ERROR | code::BUSY | code::INTERRUPT));
+        self.trace.tells |= !is_about_state;
+        if !self.is_open() {
+            self.end();
+            return error.bare();
+        }
+        if !is_fatal && self.db.is_in_transaction() {
+            return error;
+        }
+        let error = self.fail(error);
+        if commits { self.end() }
+        error
+    }
+
+    /// Rolls back. A transaction that the program has open stays so, and takes only its end.
+    pub fn fail(&mut self, cause: Error) -> Error {
+        self.fail_as(self.nesting().clone(), cause.clone());
+        cause.undone()
+    }
+
+    /// Rolls back, and leaves the program with `nesting` as a failed transaction.
+    pub fn fail_as(&mut self, nesting: Nesting, cause: Error) {
+        self.end();
+        let failure = nesting.is_open().then(|| cause.bare());
+        self.transaction = Transaction { nesting, failure, ..Transaction::default() };
+    }
+
+    /// Rolls back whatever is open, and frees the lock.
+    pub fn end(&mut self) {
+        self.db.roll_back();
+        let context = self.db.context();
+        let _of_the_rollback = (context.take_failure(), context.take_reason());
+        context.hold.borrow_mut().release();
+        self.transaction = Transaction::default();
+    }
+
+    /// Makes a write, and keeps its outcome for the next call that passes the gate.
+    pub fn stage(&mut self, sql: &str, parameters: &[ValueRef<'_>]) -> Result<()> {
+        if self.transaction.failure.is_some() {
+            return self.earlier_error().map_or(Ok(()), Err);
+        }
+        // Freeing the lock would tell of an error.
+        (self.transaction.has_staged, self.transaction.is_for_writing) = (true, true);
+        if self.transaction.staged_error.is_none() {
+            let run = |it: &mut Self| it.run(&Kind::Write, sql, parameters, &mut Output::default());
+            self.transaction.staged_error = match self.attempt(true, run) {
+                Ok(()) if self.db.is_in_transaction() => None,
+                Ok(()) => Some(Error::sqlite(code::ABORT_ROLLBACK)),
+                Err((error, _)) => Some(error),
+            };
+        }
+        Ok(())
+    }
+
+    fn run(&mut self, kind: &Kind, sql: &str, parameters: &[ValueRef<'_>], output: &mut Output) -> Result<()> {
+        let statement = self.prepare(kind, sql)?;
+        self.db.context().hold.borrow_mut().expects_write = statement.may_write();
+        statement.run(parameters, &mut output.values, self.options.max_result_bytes)?;
+        let counts = self.db.counts();
+        output.columns = statement.columns();
+        output.changes += if *kind == Kind::Write { counts.changes } else { 0 };
+        output.last_insert_rowid = counts.last_insert_rowid;
+        Ok(())
+    }
+
+    fn prepare(&mut self, kind: &Kind, sql: &str) -> Result<Rc<Statement>> {
+        if let Some(statement) = self.prepared.get(sql) {
+            return Ok(statement.clone());
+        }
+        let mut statements = text::statements(sql);
+        let first = statements.next().unwrap_or_default();
+        if statements.next().is_some() {
+            return Err(SqlErrorKind::Text.because("You can only execute one statement at a time."));
+        }
+        if sql.contains('\0') {
+            return Err(SqlErrorKind::Text.because("the statement has a zero byte"));
+        }
+        let statement = Rc::new(Statement::prepare(&self.db, first)?);
+        // A pragma may act as it is prepared, and `EXPLAIN` does not follow the schema.
+        if !matches!(kind, Kind::Other | Kind::Explain) {
+            if self.prepared.len() >= MAX_PREPARED {
+                self.prepared.clear();
+            }
+            self.prepared.insert(sql.into(), statement.clone());
+        }
+        Ok(statement)
+    }
+}

@@ -1,0 +1,15 @@
+//! Databases as blocks in a volume. Nothing here is confirmed with the mesh: that is for the gate.
+
+mod block;
+mod contents;
+mod draft;
+mod hold;
+mod namespace;
+mod scratch;
+mod shared;
+mod stored;
+
+pub use block::BLOCK;
+pub use hold::{Hold, LockRefusal};
+pub use namespace::Namespace;
+pub use scratch::Scratch;
