@@ -41,7 +41,7 @@ impl<T> Member<T> {
     pub fn receive_committed(&mut self, from: MemberId, committed: CommittedEntries) {
         let has_entries = !committed.entries.is_empty();
         let applied = committed.after + committed.entries.len() as u64;
-        self.coordinator.note_applied(from, applied, &self.state_machine);
+        self.write_path.coordinator.note_applied(from, applied, &self.state_machine);
         if self.takes_peer_help()
             && !self.state().is_blank()
             && self.consensus.receive_committed(committed)
@@ -110,7 +110,8 @@ impl<T> Member<T> {
             out.extend(self.other_voters().map(|to| Message::Committed(notice.clone()).to(to)));
         }
         let (after, may_ask) = (self.consensus.committed(), self.takes_peer_help());
-        let applied = self.coordinator.applied_by_peers().iter().map(|(&peer, &at)| (peer, at));
+        let applied =
+            self.write_path.coordinator.applied_by_peers().iter().map(|(&peer, &at)| (peer, at));
         let heard =
             applied.filter(|&(peer, _)| may_ask && failure_detector.heartbeat(peer).is_some());
         let peer = self.catch_up.next_ask(after, heard, now);
@@ -130,7 +131,9 @@ impl<T> Member<T> {
         }
         self.state().membership.reached_by_majority(|voter| match voter == self.me {
             true => self.state().index,
-            false => self.coordinator.applied_by_peers().get(&voter).copied().unwrap_or(0),
+            false => {
+                self.write_path.coordinator.applied_by_peers().get(&voter).copied().unwrap_or(0)
+            }
         })
     }
 
@@ -203,12 +206,12 @@ impl<T> Member<T> {
             let has_left = !membership.voters.contains(&leader);
             self.leader_watch.note_handover(holds_up_changes || has_stalled || has_left);
         }
-        let won_a_round = self.coordinator.take_finished_trial() && judges;
+        let won_a_round = self.write_path.coordinator.take_finished_trial() && judges;
         if self.leader_watch.tick(won_a_round, now) && judges {
-            self.coordinator.start_trial();
+            self.write_path.coordinator.start_trial();
         }
         if self.leader_watch.is_probe_due(judges && self.is_owed_an_entry()) {
-            self.coordinator.probe();
+            self.write_path.coordinator.probe();
         }
     }
 

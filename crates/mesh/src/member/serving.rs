@@ -1,11 +1,11 @@
-//! A member's part in rounds, as the coordinator of its own and as a voter in everyone's.
+//! When a member takes requests, and what it does for its [`WritePath`].
 
 use super::Member;
 use crate::failure_detector::FailureDetector;
-use crate::message::Message;
 use crate::output::Output;
-use crate::quorum::{Accepted, Effect, Round, TipsWorker, Vote, Waiter, accept};
+use crate::quorum::{Round, TipsWorker, Waiter};
 use crate::state::{Row, Submission};
+use crate::write_path::{Errand, PathContext, WritePath};
 use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, Inspection};
@@ -41,30 +41,26 @@ impl<T> Member<T> {
     }
 
     pub fn tips_worker(&self) -> TipsWorker {
-        self.tips.worker()
+        self.write_path.tips.worker()
     }
 
     pub fn last_round(&self) -> RoundTiming {
-        self.coordinator.last_round_timing
+        self.write_path.coordinator.last_round_timing
     }
 
     pub(super) fn coordinate(&mut self, waiter: Waiter<T>) {
-        self.coordinator.take(waiter, &self.state_machine, &self.tips, &mut self.effects);
+        self.write_path.coordinate(waiter, &self.state_machine);
     }
 
-    /// Votes in a round. A round that finds no room is ignored, and its coordinator asks again.
-    pub fn vote(&mut self, from: MemberId, round: &Round, now: Duration, out: &mut Vec<Output<T>>) {
-        // Tips may be logged only after a checkpoint, or no recovery would read them.
-        if self.state().is_blank() || self.consensus.disk_is_backed_up() {
-            return;
-        }
-        match accept(round, &self.state_machine, &mut self.tips, now) {
-            Accepted { vote, to_sync: None, .. } => self.send_vote(from, vote, out),
-            Accepted { vote, to_sync: Some(tips), new_guards } => {
-                let sequence_number = self.consensus.write_tips(tips, new_guards, now, out);
-                self.unsynced_votes.push_back((sequence_number, now, from, vote));
-            }
-        }
+    pub fn take_round(
+        &mut self,
+        from: MemberId,
+        round: &Round,
+        now: Duration,
+        out: &mut Vec<Output<T>>,
+    ) {
+        let (path, mut context) = self.path(now, out);
+        path.vote(from, round, &mut context);
     }
 
     /// Proposes a voter's submission soon, if this node leads.
@@ -90,69 +86,46 @@ impl<T> Member<T> {
             && !self.is_lagging(now, failure_detector)
             && !self.consensus.disk_is_backed_up();
         if std::mem::replace(&mut self.serves, serves) && !serves {
-            self.coordinator.abandon_all(&mut self.effects);
+            self.write_path.abandon_all();
         }
     }
 
-    /// Sends the votes that the disk now stands behind, and moves every request on.
     pub(super) fn serve(&mut self, now: Duration, out: &mut Vec<Output<T>>) {
-        let synced = self.consensus.synced_sequence_number();
-        while let Some((_, since, to, vote)) =
-            self.unsynced_votes.pop_front_if(|held| held.0 <= synced)
-        {
-            self.send_vote(to, Vote { sync: (now - since).into(), ..vote }, out);
-            if to != self.me {
-                self.coordinator.start_rounds_early(now);
-            }
-        }
-        let state = self.state_machine.state();
-        let situation = (self.consensus.leader(), self.consensus.term(), state.rules.index);
-        if std::mem::replace(&mut self.situation, situation) != situation {
-            self.coordinator.resend_now();
-        }
-        if state.membership.votes(self.me) {
-            self.coordinator.reroute_owners(&self.state_machine, &self.tips, now);
-            self.coordinator.poll(&self.state_machine, &self.tips, now, &mut self.effects);
-        }
-        if self.coordinator.holds_claims() {
-            self.coordinator.release_claims(self.widely_applied(), &mut self.effects);
+        let (path, mut context) = self.path(now, out);
+        path.poll(&mut context);
+        if path.coordinator.holds_claims() {
+            self.write_path.release_claims(self.widely_applied());
         }
         self.carry_out_effects(now, out);
         self.pass_on_late_submissions(now, out);
     }
 
     pub(super) fn carry_out_effects(&mut self, now: Duration, out: &mut Vec<Output<T>>) {
-        let mut effects = std::mem::take(&mut self.effects);
-        effects.drain(..).for_each(|effect| self.carry_out(effect, now, out));
-        self.effects = effects;
-    }
-
-    fn carry_out(&mut self, effect: Effect<T>, now: Duration, out: &mut Vec<Output<T>>) {
-        match effect {
-            Effect::Answer(ticket, answer) => out.push(Output::Answer { ticket, answer }),
-            Effect::Inspected { volume, nonce, ticket, row } => {
-                let Row { volume_state, binding: Binding { program, machine, .. }, .. } = row;
-                let signed =
-                    self.cell.sign(Inspection { volume, nonce, volume_state, program, machine });
-                out.push(Output::Admin { ticket, reply: AdminReply::Inspection(signed) });
+        let (path, mut context) = self.path(now, out);
+        for errand in path.flush(&mut context) {
+            match errand {
+                Errand::Submit(submission) => self.submit(submission, now, out),
+                Errand::SignInspection { volume, nonce, ticket, row } => {
+                    let Row { volume_state, binding: Binding { program, machine, .. }, .. } = row;
+                    let signed = self.cell.sign(Inspection {
+                        volume,
+                        nonce,
+                        volume_state,
+                        program,
+                        machine,
+                    });
+                    out.push(Output::Admin { ticket, reply: AdminReply::Inspection(signed) });
+                }
             }
-            Effect::Shed(Waiter::Program(_, ticket)) => out.push(Output::Busy(ticket)),
-            Effect::Abandoned(Waiter::Program(_, ticket)) => out.push(Output::Redirect(ticket)),
-            Effect::Shed(Waiter::Inspector { ticket, .. })
-            | Effect::Abandoned(Waiter::Inspector { ticket, .. }) => {
-                out.push(Output::Admin { ticket, reply: AdminReply::NotLeader });
-            }
-            Effect::Ask(voter, round) if voter == self.me => self.vote(voter, &round, now, out),
-            Effect::Ask(voter, round) => out.push(Message::Round(round).to(voter)),
-            Effect::Submit(submission) => self.submit(submission, now, out),
         }
     }
 
-    fn send_vote(&mut self, to: MemberId, vote: Vote, out: &mut Vec<Output<T>>) {
-        if to == self.me {
-            self.coordinator.count(to, vote);
-        } else {
-            out.push(Message::Vote(vote).to(to));
-        }
+    fn path<'a>(
+        &'a mut self,
+        now: Duration,
+        out: &'a mut Vec<Output<T>>,
+    ) -> (&'a mut WritePath<T>, PathContext<'a, T>) {
+        let Self { write_path, state_machine, consensus, .. } = self;
+        (write_path, PathContext { state_machine, consensus, now, out })
     }
 }

@@ -264,7 +264,7 @@ impl<T> Node<T> {
                 self.exit(ExitReason::Replaced)
             }
             Message::Round(round) => me.take_round(from, &round, self.now, &mut self.out),
-            Message::Vote(vote) => me.coordinator.count(from, vote),
+            Message::Vote(vote) => me.write_path.coordinator.count(from, vote),
             Message::Submit(submission) if submission.member == from => {
                 me.propose_submission(submission)
             }

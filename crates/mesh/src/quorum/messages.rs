@@ -28,6 +28,16 @@ pub(crate) enum Question {
     StoreGuarded { advances: Arc<Vec<(VolumeId, Tip)>>, guards: Vec<Guards>, claimed_by: u64 },
 }
 
+impl Question {
+    /// How many advances it asks the voter to store, if it asks for that.
+    pub fn advances(&self) -> Option<usize> {
+        match self {
+            Self::Store(advances) | Self::StoreGuarded { advances, .. } => Some(advances.len()),
+            Self::Confirm(_) | Self::Lookup(_) => None,
+        }
+    }
+}
+
 /// A voter's answer to a round. Positions count the items of its question.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Vote {
