@@ -3,7 +3,7 @@
 use anyhow::{Result, bail};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tallyguard_control::admin_client::ask;
 use tallyguard_control::settings::{Addresses, StartMode};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
@@ -56,6 +56,17 @@ impl LocalNode {
     /// SIGKILL. It returns once the node is gone, which it stays until [`Self::start`].
     pub fn kill(&self) {
         self.supervisor().take();
+    }
+
+    /// SIGTERM, and SIGKILL after `grace`. Otherwise like [`Self::kill`].
+    pub fn stop(&self, grace: Duration) -> Result<()> {
+        let Some(supervisor) = self.supervisor().take() else { return Ok(()) };
+        supervisor.stop()?;
+        let began = Instant::now();
+        while !supervisor.has_finished() && began.elapsed() < grace {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        Ok(())
     }
 
     /// Starts the node as a joiner, on whatever [`Self::data_dir`] now holds.

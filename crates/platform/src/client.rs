@@ -192,6 +192,10 @@ impl Running {
         self.signal(Signal::KILL)
     }
 
+    pub fn terminate(&self) -> io::Result<()> {
+        self.signal(Signal::TERM)
+    }
+
     pub fn pause(&self) -> io::Result<()> {
         self.signal(Signal::STOP)
     }

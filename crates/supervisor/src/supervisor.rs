@@ -111,6 +111,14 @@ impl Supervisor {
         }
     }
 
+    /// Tells the node to stop for good. [`Self::has_finished`] says when it has.
+    pub fn stop(&self) -> std::io::Result<()> {
+        let mut state = self.watch.state();
+        state.stopping = true;
+        self.watch.stopped.notify_all();
+        state.process.iter().try_for_each(|process| process.enclave.terminate())
+    }
+
     /// Whether the root keys have halted the node, or it has died and is not to be restarted.
     pub fn has_finished(&self) -> bool {
         self.thread.as_ref().is_none_or(JoinHandle::is_finished)

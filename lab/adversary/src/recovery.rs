@@ -8,6 +8,7 @@ use anyhow::{Result, bail, ensure};
 use std::os::unix::fs::symlink;
 use std::time::Duration;
 use tallyguard_control::settings::StartMode;
+use tallyguard_dev::LocalNode;
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::files::document::Document;
 use tallyguard_ops::records::directory;
@@ -34,10 +35,15 @@ pub struct Impostor {
 impl HostileMesh {
     /// Kills every node, after freezing them all so that none reacts to another's death.
     pub fn cut_power(&self) -> Result<()> {
-        let mut running = self.nodes().iter().filter_map(|node| node.process());
-        running.try_for_each(|process| process.enclave.pause())?;
-        self.nodes().iter().for_each(|node| node.kill());
-        Ok(())
+        cut_power(self.nodes().iter())
+    }
+
+    pub fn cut_power_of(&self, cell: usize) -> Result<()> {
+        cut_power(self.nodes_of(cell))
+    }
+
+    fn nodes_of(&self, cell: usize) -> impl Iterator<Item = &LocalNode> + Clone {
+        self.nodes().iter().filter(move |node| node.cell == cell)
     }
 
     pub fn copy_disks(&self) -> Result<Vec<Snapshot>> {
@@ -102,9 +108,12 @@ impl HostileMesh {
 
     /// The same, from a copy of the mesh directory.
     pub fn plan_in(&self, files: &CellDirectory, without: &[SeatId]) -> Result<Proposal> {
-        let cell = self.cell();
-        let options = planning::options(self.dir(), &cell, without, false)?;
-        Ok(planning::survey(&cell, files, &files.source()?, &options, PLAN_TIMEOUT).plan?)
+        self.plan_for(&self.cell(), files, without)
+    }
+
+    fn plan_for(&self, cell: &Cell, files: &CellDirectory, without: &[SeatId]) -> Result<Proposal> {
+        let options = planning::options(self.dir(), cell, without, false)?;
+        Ok(planning::survey(cell, files, &files.source()?, &options, PLAN_TIMEOUT).plan?)
     }
 
     /// Like a first `apply`, whose successor opens and is never confirmed.
@@ -117,7 +126,11 @@ impl HostileMesh {
     }
 
     pub fn sign_plan(&self, plan: &Proposal) -> Result<()> {
-        let path = self.cell().proposal_path();
+        self.sign_plan_for(&self.cell(), plan)
+    }
+
+    fn sign_plan_for(&self, cell: &Cell, plan: &Proposal) -> Result<()> {
+        let path = cell.proposal_path();
         plan.replace(&path)?;
         self.keys().sign_file(&path)
     }
@@ -131,9 +144,24 @@ impl HostileMesh {
 
     /// Plans with every seat's recovery node, and has the roots sign.
     pub fn plan_and_sign(&self) -> Result<()> {
-        let plan = self.plan(&[])?;
+        self.plan_and_sign_for(&self.cell())
+    }
+
+    fn plan_and_sign_for(&self, cell: &Cell) -> Result<()> {
+        let plan = self.plan_for(cell, &directory::read(cell)?, &[])?;
         ensure!(is_complete(&plan), "the plan says that some disk was not read");
-        self.sign_plan(&plan)
+        self.sign_plan_for(cell, &plan)
+    }
+
+    /// Recovers any one cell from the disks as they are.
+    pub fn recover_in_place(&self, number: usize, before_apply: impl Fn()) -> Result<()> {
+        let cell = self.dir().cells().remove(number);
+        let purpose = FirstLaunch::Recover(Box::new(cell.charter()?));
+        let started = in_parallel(self.nodes_of(number), |node| node.start_to(purpose.clone()));
+        started.into_iter().collect::<Result<()>>()?;
+        self.plan_and_sign_for(&cell)?;
+        before_apply();
+        self.keys().install(self.dir(), &cell, LONG_WAIT).map(drop)
     }
 
     /// Like `recover apply`, the confirmation, and `recover apply` again. It returns once the cell is healthy.
@@ -142,6 +170,13 @@ impl HostileMesh {
         self.wait_healthy(LONG_WAIT)?;
         Ok(charter)
     }
+}
+
+fn cut_power<'a>(nodes: impl Iterator<Item = &'a LocalNode> + Clone) -> Result<()> {
+    let mut running = nodes.clone().filter_map(LocalNode::process);
+    running.try_for_each(|process| process.enclave.pause())?;
+    nodes.for_each(LocalNode::kill);
+    Ok(())
 }
 
 /// Whether the plan tells its signers that one honest host for each write is enough.

@@ -2,6 +2,7 @@
 //! watches the mesh and reports progress.
 
 use crate::fleet::Setup;
+use crate::machine::Canaries;
 use crate::mesh::{OwnMesh, Span};
 use crate::options::StartAt;
 use crate::plan::PlannedFault;
@@ -29,6 +30,7 @@ const FLOODED_VOLUMES: usize = 256;
 pub struct Conductor<'a> {
     pub setup: &'a Setup<'a>,
     pub mesh: Option<&'a OwnMesh>,
+    pub canaries: Canaries<'a>,
     pub shards: usize,
     /// When the warm-up must start, if other machines take part.
     pub start_at: Option<StartAt>,
@@ -46,7 +48,12 @@ impl Conductor<'_> {
             let faults = setup.plan.faults.iter().enumerate();
             let faults: Vec<_> =
                 faults.map(|(at, it)| scope.spawn(move || self.inflict(at, it, zero))).collect();
+            let is_aborted = || setup.signals.abort.load(Relaxed);
+            let canaries =
+                scope.spawn(move || self.canaries.watch(&setup.clock, zero..end, is_aborted));
             let mut results = self.watch(zero, end);
+            let stalls = canaries.join().expect("a canary does not panic");
+            results.stalls = stalls.context("cannot watch the machine for stalls")?;
             for fault in faults {
                 let rejoin = fault.join().expect("a fault does not panic")?;
                 results.slowest_rejoin = results.slowest_rejoin.max(rejoin);
@@ -74,9 +81,7 @@ impl Conductor<'_> {
             }
         }
         // A large cell's disks take long to copy.
-        let restores = |it: &PlannedFault| {
-            matches!(it.fault.kind, FaultKind::NodeKill { disk: NodeDisk::Old, .. })
-        };
+        let restores = |it: &PlannedFault| it.fault.kind.restart_disk() == Some(NodeDisk::Old);
         if let Some(mesh) = self.mesh.filter(|_| setup.plan.faults.iter().any(restores)) {
             mesh.hostile.remember_disks()?;
         }
@@ -160,9 +165,12 @@ impl Conductor<'_> {
                 .map(|()| Duration::ZERO),
             (FaultKind::CellRecovery { .. }, Some(mesh)) => {
                 let applying = || *self.setup.signals.recovery_applied() = Some(self.setup.now());
-                mesh.cut_power_and_recover(span, applying).map(|()| Duration::ZERO)
+                mesh.cut_power_and_recover(planned.fault.cell.unwrap_or(0), span, applying)
+                    .map(|()| Duration::ZERO)
             }
-            (_, Some(mesh)) => mesh.inflict(&self.setup.plan.workload, number, kind, span),
+            (_, Some(mesh)) => {
+                mesh.inflict(&self.setup.plan.workload, number, &planned.fault, span)
+            }
             (_, None) => Ok(Duration::ZERO),
         };
         outcome

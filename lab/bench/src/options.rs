@@ -130,11 +130,7 @@ impl Options {
             "dormant volumes take the root keys; give part 0 enough of them with --root-key",
         )?;
         require(
-            !has(|kind| {
-                let is_outage =
-                    matches!(kind, FaultKind::ZoneOutage { .. } | FaultKind::CellRecovery { .. });
-                is_outage || kind.nodes().is_some() || kind.gateways().is_some()
-            }),
+            !has(|kind| kind.takes_nodes() || kind.gateways().is_some()),
             "the benchmark harms only nodes and gateways that it started; take their faults and zone \
              outages out of the workload, and do them to the running mesh yourself",
         )?;

@@ -2,15 +2,20 @@
 
 use crate::breakdown;
 use crate::results::{HostDisk, Results, Tally};
+use crate::stalls::{self, Explained, StallTotal, Suspect};
 use crate::waits::Waits;
 use serde::Serialize;
+use std::collections::BTreeMap;
 use std::fmt;
+
+const SLOWEST_IN_TEXT: usize = 3;
 
 #[derive(Debug, Clone, Default, Serialize)]
 pub struct Report {
     pub workload: String,
     pub writes: Calls,
     pub reads: Calls,
+    pub cells: Vec<CellCalls>,
     pub boots: Boots,
     pub fenced: u64,
     pub mesh: Mesh,
@@ -19,6 +24,9 @@ pub struct Report {
     pub baseline: Baseline,
     /// How late the fleet made its calls. It is part of each wait, and no fault of the mesh.
     pub fleet_late_p99_ms: f64,
+    /// The slowest write of each of the worst seconds.
+    pub slowest: Vec<Explained>,
+    pub machine_stalls: BTreeMap<Suspect, StallTotal>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub breakdown: Vec<breakdown::Row>,
     pub host_disk: HostDisk,
@@ -38,15 +46,24 @@ pub struct Calls {
     pub p50_ms: f64,
     pub p99_ms: f64,
     pub p999_ms: f64,
+    pub p99999_ms: f64,
     pub max_ms: f64,
     pub worst_second_p99_ms: f64,
     pub worst_host_p99_ms: f64,
 }
 
 #[derive(Debug, Clone, Default, Serialize)]
+pub struct CellCalls {
+    pub writes: Calls,
+    pub reads: Calls,
+}
+
+#[derive(Debug, Clone, Default, Serialize)]
 pub struct Boots {
     pub ok: u64,
     pub refused: u64,
+    /// Those of the refused that should have succeeded.
+    pub failed: u64,
     pub p99_ms: f64,
     pub max_ms: f64,
     pub storm_s: f64,
@@ -76,7 +93,7 @@ pub struct Baseline {
     pub p99_ms: f64,
 }
 
-fn rounded(figure: f64) -> f64 {
+pub(crate) fn rounded(figure: f64) -> f64 {
     (figure * 1e3).round() / 1e3
 }
 
@@ -94,6 +111,7 @@ impl Calls {
             p50_ms: all.quantile_ms(0.5),
             p99_ms: all.quantile_ms(0.99),
             p999_ms: all.quantile_ms(0.999),
+            p99999_ms: all.quantile_ms(0.99999),
             max_ms: all.longest_ms(),
             worst_second_p99_ms: p99s.fold(0.0, f64::max),
             worst_host_p99_ms: tally.worst_host_p99_ms,
@@ -108,13 +126,19 @@ impl Report {
             0 => 0.0,
             writes => rounded(mesh.cpu.as_micros() as f64 / writes as f64),
         };
+        let calls = |tally| Calls::new(tally, results.duration_s.into());
+        let cells = fleet.cells.iter();
+        let cells =
+            cells.map(|it| CellCalls { writes: calls(&it.writes), reads: calls(&it.reads) });
         let mut report = Self {
             workload: results.workload.clone(),
-            writes: Calls::new(&fleet.writes, results.duration_s.into()),
-            reads: Calls::new(&fleet.reads, results.duration_s.into()),
+            writes: calls(&fleet.writes),
+            reads: calls(&fleet.reads),
+            cells: cells.collect(),
             boots: Boots {
                 ok: fleet.boots.ok.count(),
                 refused: fleet.boots.refused,
+                failed: fleet.boots.failed,
                 p99_ms: fleet.boots.ok.quantile_ms(0.99),
                 max_ms: fleet.boots.ok.longest_ms(),
                 storm_s: rounded(fleet.boots.storm.as_secs_f64()),
@@ -134,6 +158,8 @@ impl Report {
                 p99_ms: baseline.quantile_ms(0.99),
             },
             fleet_late_p99_ms: fleet.late.quantile_ms(0.99),
+            slowest: stalls::explain(&fleet.slowest, &mesh.stalls, &results.faults),
+            machine_stalls: stalls::totals(&mesh.stalls),
             breakdown: fleet.breakdown.rows(),
             host_disk: results.host_disk,
             violations: fleet.violations.count,
@@ -168,10 +194,8 @@ impl fmt::Display for Calls {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Self { per_s, acked, failed, skipped, p50_ms, p99_ms, p999_ms, max_ms, .. } = self;
         writeln!(f, "{per_s:.0}/s: {acked} acked, {failed} failed, {skipped} skipped")?;
-        writeln!(
-            f,
-            "        p50 {p50_ms} ms, p99 {p99_ms} ms, p99.9 {p999_ms} ms, max {max_ms} ms"
-        )?;
+        write!(f, "        p50 {p50_ms} ms, p99 {p99_ms} ms, p99.9 {p999_ms} ms, ")?;
+        writeln!(f, "p99.999 {} ms, max {max_ms} ms", self.p99999_ms)?;
         let (second, host) = (self.worst_second_p99_ms, self.worst_host_p99_ms);
         write!(f, "        p99 of the worst second {second} ms, of the worst host {host} ms")
     }
@@ -184,9 +208,20 @@ impl fmt::Display for Report {
                 writeln!(f, "{name:8}{calls}")?;
             }
         }
-        let Boots { ok, refused, p99_ms, max_ms, storm_s } = self.boots;
+        for (cell, CellCalls { writes, .. }) in self.cells.iter().enumerate() {
+            let Calls { per_s, failed, p50_ms, p99_ms, max_ms, .. } = writes;
+            if self.cells.len() > 1 {
+                write!(f, "cell {cell:<3}{per_s:.0} writes/s, {failed} failed, ")?;
+                writeln!(f, "p50 {p50_ms} ms, p99 {p99_ms} ms, max {max_ms} ms")?;
+            }
+        }
+        let Boots { ok, refused, failed, p99_ms, max_ms, storm_s } = self.boots;
         if ok + refused > 0 {
-            write!(f, "boots   {ok} ok, {refused} refused, p99 {p99_ms} ms, max {max_ms} ms, ")?;
+            write!(
+                f,
+                "boots   {ok} ok, {refused} refused, of which {failed} should have booted; "
+            )?;
+            write!(f, "p99 {p99_ms} ms, max {max_ms} ms, ")?;
             writeln!(f, "storm {storm_s} s; {} instances fenced", self.fenced)?;
         }
         let Mesh { cpu_us_per_write, max_rss_mib, elections, rejoin_s, crashes, volumes } =
@@ -204,6 +239,11 @@ impl fmt::Display for Report {
         let Baseline { p50_ms, p99_ms } = self.baseline;
         writeln!(f, "floor   p50 {p50_ms} ms, p99 {p99_ms} ms; host disks were {disks}")?;
         writeln!(f, "fleet   p99 {} ms late in making its calls", self.fleet_late_p99_ms)?;
+        for (suspect, StallTotal { count, total_ms, max_ms }) in &self.machine_stalls {
+            write!(f, "machine {suspect} stalled {count} times, ")?;
+            writeln!(f, "{total_ms:.0} ms in all, {max_ms:.0} ms at most")?;
+        }
+        self.slowest.iter().take(SLOWEST_IN_TEXT).try_for_each(|it| writeln!(f, "slowest {it}"))?;
         write!(f, "checks  {} violations, {} unbootable", self.violations, self.unbootable)?;
         self.failures.iter().try_for_each(|failure| write!(f, "\nFAILED  {failure}"))?;
         breakdown::write_table(&self.breakdown, f)

@@ -1,6 +1,7 @@
 //! What a run measured, in a form that threads and machines can add together.
 
 use crate::breakdown::Breakdown;
+use crate::stalls::{SlowCall, Stall};
 use crate::waits::Waits;
 use crate::workload::Seconds;
 use anyhow::{Context, ensure};
@@ -61,6 +62,12 @@ pub struct FaultSpan {
 pub struct FleetResults {
     pub writes: Tally,
     pub reads: Tally,
+    /// The same calls, by their volume's cell.
+    #[serde(default)]
+    pub cells: Vec<CellTallies>,
+    /// The slowest write of each second.
+    #[serde(default)]
+    pub slowest: Vec<SlowCall>,
     pub boots: Boots,
     pub fenced: u64,
     pub violations: Findings,
@@ -72,6 +79,12 @@ pub struct FleetResults {
     pub hedges: u64,
     #[serde(default)]
     pub breakdown: Breakdown,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct CellTallies {
+    pub writes: Tally,
+    pub reads: Tally,
 }
 
 /// The calls of one kind that were meant for the measured time.
@@ -92,6 +105,9 @@ pub struct Tally {
 pub struct Boots {
     pub ok: Waits,
     pub refused: u64,
+    /// Those of the refused that were on a true disk, and no clone.
+    #[serde(default)]
+    pub failed: u64,
     pub storm: Duration,
 }
 
@@ -118,6 +134,9 @@ pub struct MeshResults {
     pub hedges: u64,
     /// One for each second.
     pub footprints: Vec<Footprint>,
+    /// Of the machine that this part ran on, or of every part's.
+    #[serde(default)]
+    pub stalls: Vec<Stall>,
 }
 
 /// The largest node's memory, and the largest node's files.
@@ -200,6 +219,7 @@ impl Results {
         }
         self.baseline.merge(&other.baseline);
         self.fleet.merge(other.fleet);
+        self.mesh.stalls.extend(other.mesh.stalls);
         // Each part watched the same mesh.
         self.mesh.elections = self.mesh.elections.max(other.mesh.elections);
         Ok(())
@@ -215,6 +235,11 @@ impl FleetResults {
     pub fn merge(&mut self, other: Self) {
         self.writes.merge(&other.writes);
         self.reads.merge(&other.reads);
+        for (cell, theirs) in other.cells.iter().enumerate() {
+            grown_to(&mut self.cells, cell).merge(theirs);
+        }
+        other.slowest.into_iter().for_each(|call| self.note_write(call));
+        self.boots.failed += other.boots.failed;
         self.boots.ok.merge(&other.boots.ok);
         self.boots.refused += other.boots.refused;
         self.boots.storm = self.boots.storm.max(other.boots.storm);
@@ -225,14 +250,32 @@ impl FleetResults {
         self.violations.merge(other.violations);
         self.unbootable.merge(other.unbootable);
     }
+
+    pub fn note_write(&mut self, call: SlowCall) {
+        let slowest = grown_to(&mut self.slowest, call.at.as_secs() as usize);
+        if call.wait > slowest.wait {
+            *slowest = call;
+        }
+    }
+}
+
+fn grown_to<T: Default>(list: &mut Vec<T>, index: usize) -> &mut T {
+    if list.len() <= index {
+        list.resize_with(index + 1, T::default);
+    }
+    &mut list[index]
+}
+
+impl CellTallies {
+    pub fn merge(&mut self, other: &Self) {
+        self.writes.merge(&other.writes);
+        self.reads.merge(&other.reads);
+    }
 }
 
 impl Tally {
     pub fn second(&mut self, second: usize) -> &mut Waits {
-        if self.seconds.len() <= second {
-            self.seconds.resize_with(second + 1, Waits::default);
-        }
-        &mut self.seconds[second]
+        grown_to(&mut self.seconds, second)
     }
 
     fn merge(&mut self, other: &Self) {

@@ -2,9 +2,9 @@
 
 use crate::baseline::{self, Baseline, Far};
 use crate::conductor::Conductor;
-use crate::cores::Cores;
 use crate::driver::Driver;
 use crate::fleet::{Clock, Disks, Setup, Signals};
+use crate::machine::{Canaries, Cores, cores_of_disk};
 use crate::mesh::OwnMesh;
 use crate::options::{Options, Running};
 use crate::plan::Plan;
@@ -41,8 +41,10 @@ fn prepare_and_play(plan: &Plan, options: &Options) -> Result<Results> {
     let (mesh_cores, fleet_cores) = cores.split(options.mesh_cores(workload, cores.count()))?;
     let history = options.open_history()?;
     let scratch = options.scratch()?;
+    let interrupted = cores_of_disk(scratch.path())?;
+    let [mesh_cores, fleet_cores] = [mesh_cores, fleet_cores].map(|it| it.clear_of(&interrupted));
     let (baseline, mesh, site) =
-        find_mesh(workload, options, scratch.path(), mesh_cores, &fleet_cores)?;
+        find_mesh(workload, options, scratch.path(), mesh_cores.clone(), &fleet_cores)?;
     fleet_cores.enter()?;
     let threads = options.threads(workload, fleet_cores.count());
     options.make_room_for_files(workload, &site, threads)?;
@@ -71,7 +73,10 @@ fn prepare_and_play(plan: &Plan, options: &Options) -> Result<Results> {
     let (gateways, threads, cores) = (site.gateways.len(), hands.len(), fleet_cores.count());
     tracing::info!("{gateways} gateways; the fleet boots on {threads} threads and {cores} cores");
     let start_at = running.and_then(|running| running.start_at);
-    let conductor = Conductor { setup: &setup, mesh: mesh.as_ref(), shards: threads, start_at };
+    let canaries =
+        Canaries { folder: scratch.path(), mesh_cores: &mesh_cores, fleet_cores: &fleet_cores };
+    let conductor =
+        Conductor { setup: &setup, mesh: mesh.as_ref(), canaries, shards: threads, start_at };
     let (fleet, mesh) = play(&conductor, &hands, options.host_disk)?;
     Ok(Results { baseline: baseline.waits, fleet, mesh, ..describe(&setup, options.host_disk) })
 }

@@ -6,7 +6,7 @@
 mod calls;
 mod program;
 
-use crate::fleet::{Fate, Intent, Score, Setup};
+use crate::fleet::{Fate, Home, Intent, Score, Setup};
 use crate::options::Options;
 use crate::plan::Plan;
 use crate::results::FleetResults;
@@ -80,7 +80,9 @@ impl<'a> Driver<'a> {
         let (workload, upstreams) = (&setup.plan.workload, &setup.site.upstreams);
         let on_host = |(index, &host)| workload.programs_on(host).map(move |it| (it, index));
         let programs = hosts.iter().enumerate().flat_map(on_host);
-        let programs: Vec<_> = programs.map(|(number, host)| Program::new(number, host)).collect();
+        let programs: Vec<_> = programs
+            .map(|(number, host)| Program::new(number, Home { host, cell: setup.cell_of(number) }))
+            .collect();
         let poll = Poll::new()?;
         let mut agents = Agents::new(poll.registry().try_clone()?, 0);
         agents.add(&upstreams[workload.zone_of(hosts[0]) % upstreams.len()], hosts[0] as u64);
@@ -98,7 +100,7 @@ impl<'a> Driver<'a> {
             shed: VecDeque::new(),
             booting: 0,
             timing: None,
-            score: Score::new(hosts.len(), workload.fleet.timeout_s.0),
+            score: Score::new(hosts.len(), setup.site.cells.len(), workload.fleet.timeout_s.0),
             now: setup.now(),
             frame: Vec::new(),
             received: Vec::new(),
@@ -123,10 +125,10 @@ impl<'a> Driver<'a> {
         self.score.results.hedges = self.hedges() - earlier_hedges;
         self.work_until(|it| it.calls.is_empty())?;
         for program in &mut self.programs {
-            let host = program.host;
+            let home = program.home;
             program
                 .take_unacked_writes()
-                .for_each(|it| self.score.record(host, it, Fate::Failed, self.now));
+                .for_each(|it| self.score.record(home, it, Fate::Failed, self.now));
         }
         self.launch_every(LAST_HEAD_EVERY)?;
         Ok(self.score.finish())
@@ -148,7 +150,7 @@ impl<'a> Driver<'a> {
     fn launch(&mut self, slot: usize) -> Result<()> {
         let (Setup { site, run, .. }, program) = (self.setup, &self.programs[slot]);
         let (name, cell) = (crate::volume_name(run, program.number), self.cell_of(slot));
-        let credentials = site.credentials(&self.machines[program.host], &name, cell);
+        let credentials = site.credentials(&self.machines[program.home.host], &name, cell);
         let initiator = Initiator::new(&credentials, site.cells[cell].reference)?;
         self.make(slot, Purpose::Handshake(Box::new(initiator)))
     }
@@ -211,7 +213,7 @@ impl<'a> Driver<'a> {
         let Some(command) =
             (if is_write { program.next_write(intent) } else { Some(Command::Head) })
         else {
-            self.score.record(program.host, intent, Fate::Failed, self.now);
+            self.score.record(program.home, intent, Fate::Failed, self.now);
             return Ok(());
         };
         let request = self.seal(slot, command);
@@ -251,7 +253,7 @@ impl<'a> Driver<'a> {
     }
 
     fn send(&mut self, tag: u64, slot: usize) -> Result<()> {
-        let (route, host) = (self.route_of(slot), self.programs[slot].host);
+        let (route, host) = (self.route_of(slot), self.programs[slot].home.host);
         let (kind, body) = match self.calls.get_mut(tag) {
             Some(Call { purpose: Purpose::Handshake(it), .. }) => (Kind::Hello, it.hello()),
             _ => (Kind::Request, &self.frame[..]),
@@ -278,7 +280,7 @@ impl<'a> Driver<'a> {
     fn score_acked_writes(&mut self, slot: usize, timing: Option<Timing>) {
         let program = &mut self.programs[slot];
         while let Some(intent) = program.take_acked_write() {
-            self.score.record(program.host, intent, Fate::Acked, self.now);
+            self.score.record(program.home, intent, Fate::Acked, self.now);
             if let Some(timing) = timing {
                 self.score.record_timing(intent, timing, self.now);
             }
@@ -314,7 +316,7 @@ impl<'a> Driver<'a> {
             Purpose::Read(request, intent) => {
                 let checked = program.hear(request, body);
                 let fate = if checked.is_ok() { Fate::Acked } else { Fate::Failed };
-                self.score.record(program.host, intent, fate, self.now);
+                self.score.record(program.home, intent, fate, self.now);
                 checked
             }
         };
@@ -331,10 +333,10 @@ impl<'a> Driver<'a> {
             _ => BOOT_TIMEOUT,
         };
         while let Some(call) = self.calls.take_older(self.now.saturating_sub(timeout)) {
-            let Program { number, host, .. } = self.programs[call.slot];
+            let Program { number, home, .. } = self.programs[call.slot];
             match call.purpose {
                 Purpose::Write(_) => {}
-                Purpose::Read(_, intent) => self.score.record(host, intent, Fate::Failed, self.now),
+                Purpose::Read(_, intent) => self.score.record(home, intent, Fate::Failed, self.now),
                 _ => bail!("the mesh did not answer a launch of program {number}"),
             }
         }

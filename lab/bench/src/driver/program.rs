@@ -1,6 +1,6 @@
 //! A program that is only a session: what it asks, and what each answer must say.
 
-use crate::fleet::Intent;
+use crate::fleet::{Home, Intent};
 use std::collections::VecDeque;
 use tallyguard_protocol::frame::{Answer, Session};
 use tallyguard_protocol::ids::{Digest, Mac};
@@ -10,7 +10,7 @@ pub struct Program {
     /// In the whole fleet.
     pub number: usize,
     /// Among the thread's hosts.
-    pub host: usize,
+    pub home: Home,
     pub session: Option<Session>,
     serial: u64,
     /// Where its claim put the counter, once it has claimed.
@@ -31,10 +31,10 @@ pub struct Sealed {
 }
 
 impl Program {
-    pub fn new(number: usize, host: usize) -> Self {
+    pub fn new(number: usize, home: Home) -> Self {
         Self {
             number,
-            host,
+            home,
             session: None,
             unscored: VecDeque::new(),
             serial: 0,
@@ -160,7 +160,7 @@ mod tests {
     #[test]
     fn only_the_right_record_under_the_right_mac_is_an_ack() {
         let cell = SessionRoot::new(&CellSecret::new(Secret::random()));
-        let mut program = Program::new(3, 0);
+        let mut program = Program::new(3, Home { host: 0, cell: 0 });
         program.session = Some(cell.session(Caller {
             volume: VolumeId([2; 16]),
             sender: Sender { owner: OWNER, security_version: 1, native: true },

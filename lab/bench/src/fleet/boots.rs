@@ -66,9 +66,9 @@ impl Program {
         let address = Address { slot: self.slot, instance: cx.witness.next_instance(self.number) };
         let port = Port { mailbox: cx.mailbox.clone(), address };
         let machine = &cx.network.hosts[self.host].machine;
-        let Setup { plan, site, run, .. } = cx.setup;
-        let cell = plan.workload.cell_of(self.number, site.cells.len());
-        let credentials = site.credentials(machine, &crate::volume_name(run, self.number), cell);
+        let Setup { site, run, .. } = cx.setup;
+        let credentials =
+            site.credentials(machine, &crate::volume_name(run, self.number), self.cell);
         let options = Options { timeout: cx.timeout(), ..Options::default() };
         let opening = launch.disk.boot(credentials, port.clone(), options)?;
         port.post(Event::Woken);
@@ -160,6 +160,8 @@ impl Program {
         };
         let launch = boot.launch;
         cx.score.results.boots.refused += u64::from(launch.reason.is_measured());
+        let was_honest = matches!(launch.reason, Reason::Return { .. } | Reason::Recovered { .. });
+        cx.score.results.boots.failed += u64::from(was_honest);
         cx.score.results.fenced += u64::from(error.code() == Code::Fenced);
         match launch.reason {
             Reason::Forgery => {}

@@ -3,7 +3,7 @@
 use super::boots::Reason;
 use super::port::Event;
 use super::program::{Life, Program};
-use super::score::{Fate, Intent};
+use super::score::{Fate, Home, Intent};
 use super::shard::Context;
 use crate::traffic::Ask;
 use crate::witness::{Answer, Call, Key, Tag, What};
@@ -199,7 +199,7 @@ impl Program {
             }
             Origin::Traffic(intent) => (intent, fate),
         };
-        cx.score.record(self.host, intent, fate, cx.now);
+        cx.score.record(Home { host: self.host, cell: self.cell }, intent, fate, cx.now);
         if let Some(timing) = self.timing.filter(|_| fate == Fate::Acked && intent.is_write) {
             cx.score.record_timing(intent, timing, cx.now);
         }

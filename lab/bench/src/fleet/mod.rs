@@ -18,7 +18,7 @@ mod timers;
 
 pub use clock::Clock;
 pub use disks::Disks;
-pub use score::{Fate, Intent, Score};
+pub use score::{Fate, Home, Intent, Score};
 
 use crate::plan::Plan;
 use crate::results::{FleetResults, Part};
@@ -75,6 +75,10 @@ impl Signals {
 impl Setup<'_> {
     pub fn now(&self) -> Duration {
         self.clock.now()
+    }
+
+    pub fn cell_of(&self, program: usize) -> usize {
+        self.plan.workload.cell_of(program, self.site.cells.len())
     }
 
     /// Runs `hosts` from their first boot to their last.

@@ -5,6 +5,7 @@ use super::calls::OpenCall;
 use super::disks::Disk;
 use super::network::Client;
 use super::port::{Address, Event};
+use super::score::Home;
 use super::script::Step;
 use super::shard::{Chore, Context};
 use super::timers::Alarm;
@@ -24,6 +25,7 @@ pub struct Program {
     pub slot: usize,
     /// Among the shard's hosts.
     pub host: usize,
+    pub cell: usize,
     /// The disk of the last instance to win a claim.
     pub disk: Disk,
     pub instances: Vec<Instance>,
@@ -78,11 +80,12 @@ pub enum Restraint {
 }
 
 impl Program {
-    pub fn new(number: usize, slot: usize, host: usize, disk: Disk) -> Self {
+    pub fn new(number: usize, slot: usize, Home { host, cell }: Home, disk: Disk) -> Self {
         Self {
             number,
             slot,
             host,
+            cell,
             disk,
             instances: Vec::with_capacity(1),
             owner: None,

@@ -5,7 +5,7 @@ use super::boots::{Launch, Reason};
 use super::network::Network;
 use super::port::{Address, Event, Mailbox};
 use super::program::Program;
-use super::score::Score;
+use super::score::{Home, Score};
 use super::timers::{Alarm, Timers};
 use crate::traffic::Traffic;
 use crate::witness::{History, Witness};
@@ -126,7 +126,8 @@ impl<'a> Shard<'a> {
         for (index, &host) in hosts.iter().enumerate() {
             for number in workload.programs_on(host) {
                 let disk = setup.disks.open(&number.to_string())?;
-                programs.push(Program::new(number, programs.len(), index, disk));
+                let home = Home { host: index, cell: setup.cell_of(number) };
+                programs.push(Program::new(number, programs.len(), home, disk));
             }
         }
         // By default the kernel may add 50 µs to each sleep, and so to each arrival and each sync.
@@ -141,7 +142,7 @@ impl<'a> Shard<'a> {
             network: Network::new(setup, hosts, poll.registry().try_clone()?, BELL.0 + 1),
             timers: Timers::default(),
             witness: Witness::new(history, setup.journal.clone()),
-            score: Score::new(hosts.len(), workload.fleet.timeout_s.0),
+            score: Score::new(hosts.len(), setup.site.cells.len(), workload.fleet.timeout_s.0),
             rng: workload.rng("shard", hosts[0]),
             chores: VecDeque::new(),
             launches: VecDeque::new(),

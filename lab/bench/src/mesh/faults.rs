@@ -1,8 +1,9 @@
 //! Faults of nodes and gateways: what each does to its victims. Each runs on a thread of its own.
 
+use super::victims::Scope;
 use super::{OwnMesh, Span};
 use crate::site;
-use crate::workload::{FaultKind, Workload};
+use crate::workload::{Fault, FaultKind, Workload};
 use anyhow::Result;
 use rand::seq::SliceRandom;
 use rustix::process::Signal;
@@ -10,11 +11,12 @@ use std::time::{Duration, Instant};
 use tallyguard_adversary::mesh::NodeDisk;
 use tallyguard_ops::in_parallel;
 use tallyguard_protocol::status::SeatState;
-use tallyguard_supervisor::supervisor::FirstLaunch;
 
 pub(super) const POLL: Duration = Duration::from_millis(5);
 /// A node that has not rejoined by then is reported as having taken this long.
 const REJOIN_TIMEOUT: Duration = Duration::from_secs(20);
+/// A node that is told to stop is killed after this long, as a service manager would.
+const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl OwnMesh {
     /// Carries out the part of a fault that concerns the mesh, and returns the slowest rejoin.
@@ -22,31 +24,34 @@ impl OwnMesh {
         &self,
         workload: &Workload,
         number: usize,
-        kind: FaultKind,
+        fault: &Fault,
         span: &Span,
     ) -> Result<Duration> {
         self.cores.enter()?;
         std::thread::scope(|scope| {
-            let gateways = scope.spawn(|| self.afflict_gateways(workload, number, kind, span));
-            let rejoin = self.inflict_on_nodes(workload, number, kind, span);
+            let gateways =
+                scope.spawn(|| self.afflict_gateways(workload, number, fault.kind, span));
+            let rejoin = self.inflict_on_nodes(workload, number, fault, span);
             gateways.join().expect("a fault does not panic").and(rejoin)
         })
     }
 
-    /// Kills every node, and recovers the cell from their disks once `span` is over.
-    pub fn cut_power_and_recover(&self, span: &Span, before_apply: impl Fn()) -> Result<()> {
+    /// Kills a cell's nodes, and recovers it from their disks once `span` is over.
+    pub fn cut_power_and_recover(
+        &self,
+        cell: usize,
+        span: &Span,
+        before_apply: impl Fn(),
+    ) -> Result<()> {
         self.cores.enter()?;
         self.read_usage();
-        tracing::info!("cell-recovery takes every node");
-        self.hostile.cut_power()?;
+        tracing::info!("cell-recovery takes every node of cell {cell}");
+        self.hostile.cut_power_of(cell)?;
         span.wait_out();
-        let purpose = FirstLaunch::Recover(Box::new(self.hostile.cell().charter()?));
-        let started = in_parallel(self.hostile.nodes(), |node| node.start_to(purpose.clone()));
-        started.into_iter().collect::<Result<()>>()?;
-        self.hostile.plan_and_sign()?;
-        tracing::info!("applying the plan");
-        before_apply();
-        self.hostile.apply().map(drop)
+        self.hostile.recover_in_place(cell, || {
+            tracing::info!("applying the plan");
+            before_apply();
+        })
     }
 
     fn afflict_gateways(
@@ -97,18 +102,19 @@ impl OwnMesh {
         &self,
         workload: &Workload,
         number: usize,
-        kind: FaultKind,
+        &Fault { kind, cell, .. }: &Fault,
         span: &Span,
     ) -> Result<Duration> {
+        let scope = Scope { workload, number, cell };
         let victims = match (kind, kind.nodes()) {
             (FaultKind::ZoneOutage { zone, .. }, _) => {
                 let in_zone = |&node: &usize| workload.zone_of(self.numbers[node]) == zone;
-                self.hold((0..self.numbers.len()).filter(in_zone), usize::MAX, true)
+                self.hold(self.nodes_in(scope).into_iter().filter(in_zone), usize::MAX, true)
             }
             (FaultKind::LinkFault(fault), _) => {
-                return self.impair_links(workload, number, fault, span).map(|()| Duration::ZERO);
+                return self.impair_links(scope, fault, span).map(|()| Duration::ZERO);
             }
-            (_, Some(wanted)) => self.choose(workload, number, wanted, &[]),
+            (_, Some(wanted)) => self.choose(scope, wanted, &[]),
             _ => return Ok(Duration::ZERO),
         };
         tracing::info!("{} takes nodes {:?}", kind.name(), self.numbers_of(&victims.nodes));
@@ -119,11 +125,20 @@ impl OwnMesh {
         let mesh = &self.hostile;
         // A fault by number may find its node dead already.
         let running = || victims.iter().copied().filter(|&node| mesh.nodes()[node].pid().is_some());
+        if let Some(disk) = kind.restart_disk() {
+            self.read_usage();
+            let ends = in_parallel(victims, |&node| match kind {
+                FaultKind::NodeStop { .. } => mesh.nodes()[node].stop(STOP_TIMEOUT),
+                _ => {
+                    mesh.kill(node);
+                    Ok(())
+                }
+            });
+            ends.into_iter().collect::<Result<()>>()?;
+            span.wait_out();
+            return self.restart(victims, disk);
+        }
         match kind {
-            FaultKind::NodeKill { disk, .. } => return self.kill_and_restart(victims, disk, span),
-            FaultKind::ZoneOutage { .. } => {
-                return self.kill_and_restart(victims, NodeDisk::Kept, span);
-            }
             FaultKind::NodePause { .. } => {
                 let _paused = running().map(|node| mesh.pause(node)).collect::<Result<Vec<_>>>()?;
                 span.wait_out();
@@ -151,10 +166,7 @@ impl OwnMesh {
         Ok(Duration::ZERO)
     }
 
-    fn kill_and_restart(&self, victims: &[usize], disk: NodeDisk, span: &Span) -> Result<Duration> {
-        self.read_usage();
-        in_parallel(victims, |&node| self.hostile.kill(node));
-        span.wait_out();
+    fn restart(&self, victims: &[usize], disk: NodeDisk) -> Result<Duration> {
         let rejoins = in_parallel(victims, |&node| {
             let began = Instant::now();
             self.hostile.restart(node, disk)?;

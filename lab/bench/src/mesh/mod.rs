@@ -12,7 +12,7 @@ pub use gateways::become_gateway;
 pub use span::Span;
 pub use zones::start_proxy;
 
-use crate::cores::Cores;
+use crate::machine::Cores;
 use crate::site::Site;
 use crate::workload::{Fault, FaultKind, Mesh, Peers, Workload};
 use anyhow::Result;
@@ -50,9 +50,7 @@ pub struct OwnMesh {
 
 /// The workload's numbers for each cell's nodes: its voters, then its share of the spares.
 fn cells(mesh: &Mesh) -> Vec<Vec<usize>> {
-    let voters = |cell| cell * mesh.replicas..(cell + 1) * mesh.replicas;
-    let spares = |cell| (mesh.voters() + cell..mesh.nodes).step_by(mesh.cells());
-    (0..mesh.cells()).map(|cell| voters(cell).chain(spares(cell)).collect()).collect()
+    (0..mesh.cells()).map(|cell| mesh.nodes_of(Some(cell))).collect()
 }
 
 /// The image that operators run, unless this run needs the hooks that only a test node has.

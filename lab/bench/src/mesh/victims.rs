@@ -12,6 +12,14 @@ use tallyguard_protocol::status::{NodeStatus, SeatState};
 /// How long a fault that wants the leader waits for there to be one.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The fault that chooses: its number in the workload, and the cell that it names.
+#[derive(Clone, Copy)]
+pub(super) struct Scope<'a> {
+    pub workload: &'a Workload,
+    pub number: usize,
+    pub cell: Option<usize>,
+}
+
 /// Nodes that a fault holds, until this is dropped.
 pub struct Victims<'a> {
     pub nodes: Vec<usize>,
@@ -27,20 +35,21 @@ impl Drop for Victims<'_> {
 impl OwnMesh {
     pub(super) fn choose(
         &self,
-        workload: &Workload,
-        number: usize,
+        scope: Scope,
         (target, count): (Target, usize),
         spared: &[usize],
     ) -> Victims<'_> {
-        let mut shuffled = self.shuffled_nodes(workload, "nodes", number);
+        let mut shuffled = self.shuffled_nodes(scope, "nodes");
         shuffled.retain(|node| !spared.contains(node));
         match target {
-            Target::Number(first) => {
-                self.hold((first..first + count).map(|number| self.index_of(number)), count, true)
-            }
+            Target::Number(first) => self.hold(
+                (first..first + count).map(|number| self.index_of(scope, number)),
+                count,
+                true,
+            ),
             Target::Any => self.hold(shuffled, count, false),
             Target::Leader | Target::Follower => {
-                let (leader, voters) = self.free_leader_and_voters(0);
+                let (leader, voters) = self.free_leader_and_voters(scope.cell.unwrap_or(0));
                 shuffled.retain(|&node| voters.contains(&node) && Some(node) != leader);
                 let leader = leader.filter(|_| target == Target::Leader);
                 self.hold(leader.into_iter().chain(shuffled), count, false)
@@ -48,20 +57,22 @@ impl OwnMesh {
         }
     }
 
-    pub(super) fn shuffled_nodes(
-        &self,
-        workload: &Workload,
-        purpose: &str,
-        number: usize,
-    ) -> Vec<usize> {
-        let mut nodes: Vec<usize> = (0..self.numbers.len()).collect();
-        nodes.shuffle(&mut workload.rng(purpose, number));
+    pub(super) fn nodes_in(&self, scope: Scope) -> Vec<usize> {
+        let is_in =
+            |&node: &usize| scope.cell.is_none_or(|it| it == self.hostile.nodes()[node].cell);
+        (0..self.numbers.len()).filter(is_in).collect()
+    }
+
+    pub(super) fn shuffled_nodes(&self, scope: Scope, purpose: &str) -> Vec<usize> {
+        let mut nodes = self.nodes_in(scope);
+        nodes.shuffle(&mut scope.workload.rng(purpose, scope.number));
         nodes
     }
 
-    /// The node with this number in the workload. Numbers past the last wrap round.
-    pub(super) fn index_of(&self, number: usize) -> usize {
-        let number = number % self.numbers.len();
+    /// The node with this number in the workload, or in the cell. Numbers past the last wrap round.
+    pub(super) fn index_of(&self, scope: Scope, number: usize) -> usize {
+        let numbers = scope.workload.mesh.nodes_of(scope.cell);
+        let number = numbers[number % numbers.len()];
         self.numbers.iter().position(|&it| it == number).expect("every number has a node")
     }
 

@@ -3,7 +3,7 @@
 //! Each node and gateway gets a proxy that callers from other zones go through. The proxies are
 //! processes, since together they hold more open files than one process may.
 
-use crate::cores::Cores;
+use crate::machine::Cores;
 use crate::workload::Workload;
 use anyhow::Result;
 use std::net::SocketAddr;

@@ -11,6 +11,8 @@ use tallyguard_adversary::mesh::NodeDisk;
 #[serde(deny_unknown_fields)]
 pub struct Fault {
     pub at_s: Seconds,
+    /// The only cell whose nodes it takes.
+    pub cell: Option<usize>,
     pub kind: FaultKind,
 }
 
@@ -19,6 +21,14 @@ pub struct Fault {
 #[strum(serialize_all = "kebab-case")]
 pub enum FaultKind {
     NodeKill {
+        target: Target,
+        #[serde(default = "one")]
+        count: usize,
+        for_s: Seconds,
+        #[serde(default)]
+        disk: NodeDisk,
+    },
+    NodeStop {
         target: Target,
         #[serde(default = "one")]
         count: usize,
@@ -187,6 +197,7 @@ impl FaultKind {
         match *self {
             Self::ProgramClone { .. } | Self::CellGrowth { .. } => Duration::ZERO,
             Self::NodeKill { for_s, .. }
+            | Self::NodeStop { for_s, .. }
             | Self::NodePause { for_s, .. }
             | Self::NodeIsolate { for_s, .. }
             | Self::NodeClone { for_s, .. }
@@ -210,10 +221,26 @@ impl FaultKind {
         match *self {
             Self::NodeClone { target, .. } => Some((target, 1)),
             Self::NodeKill { target, count, .. }
+            | Self::NodeStop { target, count, .. }
             | Self::NodePause { target, count, .. }
             | Self::NodeIsolate { target, count, .. }
             | Self::LinkFault(LinkFault { target, count, .. })
             | Self::NodeSlowDisk { target, count, .. } => Some((target, count)),
+            _ => None,
+        }
+    }
+
+    /// Whether it harms nodes, or their links.
+    pub fn takes_nodes(&self) -> bool {
+        self.nodes().is_some()
+            || matches!(self, Self::ZoneOutage { .. } | Self::CellRecovery { .. })
+    }
+
+    /// The disk that its nodes restart on, if it ends them.
+    pub fn restart_disk(&self) -> Option<NodeDisk> {
+        match *self {
+            Self::NodeKill { disk, .. } | Self::NodeStop { disk, .. } => Some(disk),
+            Self::ZoneOutage { .. } => Some(NodeDisk::Kept),
             _ => None,
         }
     }

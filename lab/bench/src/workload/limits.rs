@@ -114,12 +114,17 @@ fn burst(place: Place, burst: &Burst, workload: &Workload) -> Checked {
 fn fault(place: Place, fault: &Fault, workload: &Workload) -> Checked {
     let Workload { mesh, fleet, .. } = workload;
     place.starts_in_run(fault.at_s, workload)?;
+    if let Some(cell) = fault.cell {
+        place.require("cell", fault.kind.takes_nodes(), "is only for faults that take nodes")?;
+        place.within("cell", cell, 0..=mesh.cells() - 1)?;
+    }
+    let nodes = mesh.nodes_of(fault.cell).len();
     match fault.kind.nodes() {
         Some((Target::Number(first), count)) => {
-            place.within("target", first, 0..=mesh.nodes - 1)?;
-            place.within("count", count, 1..=mesh.nodes)?;
+            place.within("target", first, 0..=nodes - 1)?;
+            place.within("count", count, 1..=nodes)?;
         }
-        Some((Target::Any, count)) => place.within("count", count, 1..=mesh.nodes)?,
+        Some((Target::Any, count)) => place.within("count", count, 1..=nodes)?,
         Some((Target::Leader, count)) => place.within("count", count, 1..=mesh.replicas)?,
         Some((Target::Follower, count)) => place.within("count", count, 1..=mesh.replicas - 1)?,
         None => {}
@@ -128,7 +133,7 @@ fn fault(place: Place, fault: &Fault, workload: &Workload) -> Checked {
     place.require("flap_s", flaps_slowly, "must be at least 0.001")?;
     let programs = |count| place.within("programs", count, 0..=fleet.programs);
     match fault.kind {
-        FaultKind::LinkFault(link) => link_fault(place, link, workload),
+        FaultKind::LinkFault(link) => link_fault(place, link, nodes),
         FaultKind::NodeClone { count, .. } => place.within("count", count, 1..=MAX_NODES),
         FaultKind::GatewayKill { count, .. } | FaultKind::GatewayPause { count, .. } => {
             place.within("count", count, 1..=MAX_GATEWAYS_TAKEN)
@@ -136,7 +141,10 @@ fn fault(place: Place, fault: &Fault, workload: &Workload) -> Checked {
         FaultKind::CellGrowth { volumes } => {
             place.within("volumes", volumes, 0..=MAX_VOLUMES as usize)
         }
-        FaultKind::CellRecovery { .. } => place.within("the number of cells", mesh.cells(), 1..=1),
+        FaultKind::CellRecovery { .. } => {
+            let is_clear = fault.cell.is_some() || mesh.cells() == 1;
+            place.require("cell", is_clear, "must say which of the mesh's cells to recover")
+        }
         FaultKind::ZoneOutage { zone, programs: count, .. } => {
             place.within("zone", zone, 0..=mesh.zones - 1).and(programs(count))
         }
@@ -154,7 +162,7 @@ fn fault(place: Place, fault: &Fault, workload: &Workload) -> Checked {
     }
 }
 
-fn link_fault(place: Place, fault: LinkFault, workload: &Workload) -> Checked {
+fn link_fault(place: Place, fault: LinkFault, nodes: usize) -> Checked {
     let harms = [
         ("cut", fault.cut),
         ("delay_ms", fault.delay_ms.is_some()),
@@ -176,7 +184,7 @@ fn link_fault(place: Place, fault: LinkFault, workload: &Workload) -> Checked {
     };
     place.require("peers", !is_itself || fault.count > 1, "a node has no link to itself")?;
     match fault.peers {
-        Peers::Number(peer) => place.within("peers", peer, 0..=workload.mesh.nodes - 1),
+        Peers::Number(peer) => place.within("peers", peer, 0..=nodes - 1),
         _ => Ok(()),
     }
 }

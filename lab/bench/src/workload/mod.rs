@@ -160,6 +160,13 @@ impl Mesh {
     pub fn voters(&self) -> usize {
         self.cells() * self.replicas
     }
+
+    /// The numbers of a cell's voters and then of its share of the spares, or else of all nodes.
+    pub fn nodes_of(&self, cell: Option<usize>) -> Vec<usize> {
+        let Some(cell) = cell else { return (0..self.nodes).collect() };
+        let spares = (self.voters() + cell..self.nodes).step_by(self.cells());
+        (cell * self.replicas..(cell + 1) * self.replicas).chain(spares).collect()
+    }
 }
 
 impl Workload {

@@ -72,7 +72,7 @@ fn nest_faults(root: &mut DeTable) {
         let span = fault.span();
         let DeValue::Table(table) = fault.get_mut() else { continue };
         let mut own = std::mem::take(table);
-        table.extend(own.remove_entry("at_s"));
+        table.extend(["at_s", "cell"].into_iter().filter_map(|key| own.remove_entry(key)));
         let Some((key, mut kind)) = own.remove_entry("kind") else { continue };
         if let DeValue::String(name) = kind.get_ref() {
             let name = Spanned::new(kind.span(), name.clone());

@@ -59,6 +59,7 @@ fn a_mistake_is_refused_with_its_key_and_line() {
         ("disk = \"old\"", "disk = \"new\"", "disk"),
         ("disk = \"old\"", "one_way = true", "one_way"),
         ("disk = \"old\"", "count = 6", "count"),
+        ("disk = \"old\"", "cell = 1", "cell"),
         ("at_s = 23", "at_s = 31", "at_s"),
         ("kind = \"node-pause\"", "kind = \"node-nap\"", "kind"),
         ("target = \"leader\"", "target = 5", "target"),
@@ -104,6 +105,23 @@ fn a_link_fault_that_makes_no_sense_is_refused() {
         ("target = \"leader\", cut = true, peers = \"leader\"", "peers"),
     ] {
         let error = link_fault(keys).unwrap_err();
+        assert!(matches!(&error, BadWorkload::Key { key: found, .. } if found == key), "{error}");
+    }
+}
+
+#[test]
+fn only_a_fault_of_nodes_names_a_cell_and_a_recovery_of_one_in_several_must() {
+    let parse = |keys: &str| {
+        let text = ZONE_OUTAGE.replace("nodes = 5", "nodes = 10");
+        Workload::parse(&format!("{text}[[fault]]\nat_s = 1\nfor_s = 1\n{keys}"), 1.0)
+    };
+    assert_eq!(parse("kind = \"cell-recovery\"\ncell = 1").unwrap().faults[1].cell, Some(1));
+    for (keys, key) in [
+        ("kind = \"cell-recovery\"", "cell"),
+        ("kind = \"gateway-kill\"\ncell = 0", "cell"),
+        ("kind = \"node-stop\"\ncell = 1\ntarget = 5", "target"),
+    ] {
+        let error = parse(keys).unwrap_err();
         assert!(matches!(&error, BadWorkload::Key { key: found, .. } if found == key), "{error}");
     }
 }

@@ -2,6 +2,7 @@
 
 mod audit;
 mod breakdown;
+mod cells;
 mod link_faults;
 mod node_faults;
 mod program_faults;
@@ -118,8 +119,8 @@ impl Bench {
 impl Report {
     #[track_caller]
     fn get(&self, name: &str) -> f64 {
-        let found = name.split('.').fold(&self.0, |within, key| &within[key]);
-        found.as_f64().unwrap_or_else(|| panic!("no {name} in {}", self.0))
+        let found = self.0.pointer(&format!("/{}", name.replace('.', "/")));
+        found.and_then(Value::as_f64).unwrap_or_else(|| panic!("no {name} in {}", self.0))
     }
 
     /// The mean milliseconds that some `writes` spent in one stage of the breakdown.

@@ -29,6 +29,16 @@ impl Cores {
         Ok((Self(first.to_vec()), Self(rest.to_vec())))
     }
 
+    /// Leaves out the `busy` ones, if they are few. Otherwise their work is spread thinly enough.
+    pub fn clear_of(self, busy: &[usize]) -> Self {
+        let (lost, kept): (Vec<_>, _) = self.0.iter().partition(|core| busy.contains(core));
+        if lost.is_empty() || lost.len() > self.count() / 8 {
+            return self;
+        }
+        tracing::info!("leaving out the cores {lost:?}, which take the disk's interrupts");
+        Self(kept)
+    }
+
     /// Does `work` on these cores, and leaves this thread where it is.
     pub fn run<T: Send>(&self, work: impl FnOnce() -> T + Send) -> std::io::Result<T> {
         std::thread::scope(|scope| scope.spawn(|| self.enter().map(|()| work())).join())
@@ -40,5 +50,16 @@ impl Cores {
         let mut set = CpuSet::new();
         self.0.iter().for_each(|&core| set.set(core));
         Ok(sched_setaffinity(None, &set)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn busy_cores_are_left_out_only_if_they_are_few() {
+        let count = |cores, busy: &[usize]| Cores((0..cores).collect()).clear_of(busy).count();
+        assert_eq!([count(18, &[17, 40]), count(18, &[1, 2, 3]), count(2, &[1])], [17, 18, 2]);
     }
 }
