@@ -11,7 +11,7 @@ fn two_cells(faults: &[&str]) -> String {
 fn a_cell_that_loses_its_majority_fails_only_its_own_calls_and_boots() {
     let kill = r#"at_s = 0.5, kind = "node-kill", cell = 1, target = 0, count = 2, for_s = 0.1"#;
     let crash = r#"at_s = 1, kind = "program-crash", programs = 24, for_s = 0.1"#;
-    let bench = Bench::new(&two_cells(&[kill, crash]).replace("timeout_s = 60", "timeout_s = 10"));
+    let bench = Bench::new(&two_cells(&[kill, crash]).replace("timeout_s = 60", "timeout_s = 4"));
     let report = Report(run(&mut bench.command(&[])).json());
     assert_eq!((report.get("unbootable"), report.get("violations")), (12.0, 0.0));
     assert_eq!(report.get("boots.ok"), 12.0);
