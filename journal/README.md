@@ -37,6 +37,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Dormant records](dormant-records.md) | How do checkpoints and rejoins avoid the records that do not change? |
 | | [One group](one-group.md) | Should a cell run several Raft groups? |
 | | [Recovery](recovery.md) | What opens a cell whose majority has restarted? |
+| | [Ending and parking](parking-model.md) | Can a recovery fork a cell whose stopped members may resume? |
 | | [An interrupted recovery](interrupted-recovery.md) | What if that is itself cut off? |
 | | [Activation](activation.md) | Why is an abandoned recovery harmless, and who vouches for the list of voters? |
 | | [Succession](succession.md) | Who decides which successor serves, when any directory may be old? |
