@@ -81,7 +81,8 @@ impl Shared {
 
     /// Another call always ends, but a closure may be waiting for this one.
     fn take_turn(&self) -> Result<Turn> {
-        let gives_up = |waited| self.closure.load(Relaxed) != 0 && waited >= self.patience.timeout();
+        let gives_up =
+            |waited| self.closure.load(Relaxed) != 0 && waited >= self.patience.timeout();
         self.turns.acquire(gives_up).ok_or_else(|| {
             SqlErrorKind::Sqlite(code::BUSY).because(
                 "database is locked: a closure has this connection, and its body must use its argument",
@@ -150,7 +151,9 @@ impl Drop for Access<'_> {
                 self.end_closure();
                 self.end();
             }
-            shared.is_in_transaction.store(self.session.as_ref().is_some_and(Session::is_open), Relaxed);
+            shared
+                .is_in_transaction
+                .store(self.session.as_ref().is_some_and(Session::is_open), Relaxed);
         }
         shared.thread.store(0, Relaxed);
     }

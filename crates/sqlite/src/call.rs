@@ -46,7 +46,11 @@ impl Connection {
         self.shared.enter(self.closure)
     }
 
-    pub(crate) fn call<T>(&self, plan: Plan<'_>, work: impl FnOnce(&mut Session) -> Result<T>) -> Result<T> {
+    pub(crate) fn call<T>(
+        &self,
+        plan: Plan<'_>,
+        work: impl FnOnce(&mut Session) -> Result<T>,
+    ) -> Result<T> {
         let mut session = self.enter()?;
         match self.closure {
             // The closure's end is the gate of all that its body was given.
@@ -59,7 +63,12 @@ impl Connection {
     }
 
     /// It has waited for the gate, unless the call is a lone statement.
-    pub(crate) fn call_with<T>(&self, mut session: Access<'_>, plan: Plan<'_>, work: impl FnOnce(&mut Session) -> Result<T>) -> Withheld<T> {
+    pub(crate) fn call_with<T>(
+        &self,
+        mut session: Access<'_>,
+        plan: Plan<'_>,
+        work: impl FnOnce(&mut Session) -> Result<T>,
+    ) -> Withheld<T> {
         let before = session.nesting().clone();
         // An instance that has already ended can save nothing.
         let is_alive = self.check_alive().is_ok();

@@ -27,7 +27,10 @@ use std::sync::atomic::Ordering::SeqCst;
 ///
 /// # Errors
 /// Once `body` has started, every failure of the volume is [in doubt](Error::in_doubt).
-pub fn transact<T, E: Into<Error>>(connection: &Connection, body: impl FnOnce(&Connection) -> Result<T, E>) -> Withheld<T> {
+pub fn transact<T, E: Into<Error>>(
+    connection: &Connection,
+    body: impl FnOnce(&Connection) -> Result<T, E>,
+) -> Withheld<T> {
     let volume = &connection.shared.volume;
     let closure = match connection.start_closure() {
         Ok(closure) => closure,
@@ -60,7 +63,9 @@ impl Connection {
             return Err(SqlErrorKind::Transaction.because(why));
         }
         session.db.context().hold.borrow_mut().take_write_lock()?;
-        self.check_alive().and_then(|()| session.begin_for_writing()).inspect_err(|_| session.end())?;
+        self.check_alive()
+            .and_then(|()| session.begin_for_writing())
+            .inspect_err(|_| session.end())?;
         let closure = Some(session.start_closure());
         Ok(Closure { tx: Self { shared: self.shared.clone(), closure } })
     }
@@ -92,9 +97,14 @@ impl Closure {
                 _ => Ok(()),
             };
             session.end();
-            Withheld::new(result.map_err(Error::doubted), Some(Gate::after(&session, &shared.released, true)))
+            Withheld::new(
+                result.map_err(Error::doubted),
+                Some(Gate::after(&session, &shared.released, true)),
+            )
         });
-        ended.unwrap_or_else(|error| Withheld::new(Err(error), None)).refused_if(&shared.volume, |_| true)
+        ended
+            .unwrap_or_else(|error| Withheld::new(Err(error), None))
+            .refused_if(&shared.volume, |_| true)
     }
 }
 

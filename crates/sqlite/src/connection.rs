@@ -43,7 +43,12 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { busy_timeout: Duration::from_secs(5), foreign_keys: true, max_result_bytes: 1 << 30, for_untrusted_sql: false }
+        Self {
+            busy_timeout: Duration::from_secs(5),
+            foreign_keys: true,
+            max_result_bytes: 1 << 30,
+            for_untrusted_sql: false,
+        }
     }
 }
 
@@ -92,14 +97,16 @@ impl Connection {
         let kind = Kind::of(sql);
         let call = self.enter().and_then(|session| {
             if session.is_open() || kind.is_control() {
-                let why = "only a statement outside a transaction can be left in flight; use a closure";
+                let why =
+                    "only a statement outside a transaction can be left in flight; use a closure";
                 return Err(SqlErrorKind::Transaction.because(why));
             }
             Ok(self.call_with(session, Plan::One(&kind), |it| run_once(it, &kind, sql, parameters)))
         });
         // A broken constraint is the write's answer.
         let is_refusal = |error: &Error| kind != Kind::Query && !error.is_constraint_violation();
-        call.unwrap_or_else(|error| Withheld::new(Err(error), None)).refused_if(&self.shared.volume, is_refusal)
+        call.unwrap_or_else(|error| Withheld::new(Err(error), None))
+            .refused_if(&self.shared.volume, is_refusal)
     }
 
     /// Runs one statement for each row of parameters, until a run fails. It waits for the mesh once.
@@ -123,10 +130,13 @@ impl Connection {
         };
         let plan = if outside == Outside::Begin { Plan::Begun(&kind) } else { Plan::One(&kind) };
         self.call(plan, |session| match outside {
-            Outside::Begin if !session.is_open() => session.begin_for_writing().and_then(|()| each(session)),
+            Outside::Begin if !session.is_open() => {
+                session.begin_for_writing().and_then(|()| each(session))
+            }
             Outside::CommitAll if !session.is_open() => {
                 session.begin_for_writing()?;
-                let outcome = each(session).and_then(|output| session.control("COMMIT").map(|()| output));
+                let outcome =
+                    each(session).and_then(|output| session.control("COMMIT").map(|()| output));
                 session.end();
                 outcome.map_err(Error::bare)
             }
@@ -166,13 +176,16 @@ impl Connection {
     /// Ends the open transaction, if there is one. Unlike `COMMIT`, it leaves none open even if a
     /// deferred constraint fails.
     pub fn end(&self, commits: bool) -> Result<()> {
-        let (kind, sql) = if commits { (Kind::Commit, "COMMIT") } else { (Kind::Rollback, "ROLLBACK") };
-        self.call(Plan::One(&kind), |session| match session.is_open().then(|| session.control(sql)) {
-            Some(Err(error)) if session.closure.is_none() => {
-                session.end();
-                Err(error.undone())
+        let (kind, sql) =
+            if commits { (Kind::Commit, "COMMIT") } else { (Kind::Rollback, "ROLLBACK") };
+        self.call(Plan::One(&kind), |session| {
+            match session.is_open().then(|| session.control(sql)) {
+                Some(Err(error)) if session.closure.is_none() => {
+                    session.end();
+                    Err(error.undone())
+                }
+                outcome => outcome.unwrap_or(Ok(())),
             }
-            outcome => outcome.unwrap_or(Ok(())),
         })
     }
 
@@ -200,12 +213,17 @@ impl Connection {
     /// inside a transaction.
     pub fn restore(&self, image: &[u8]) -> Result<()> {
         self.without_sql(Kind::Other, |db| match db.is_in_transaction() {
-            true => Err(SqlErrorKind::Transaction.because("a database cannot be restored inside a transaction")),
+            true => Err(SqlErrorKind::Transaction
+                .because("a database cannot be restored inside a transaction")),
             false => db.restore(image),
         })
     }
 
-    fn without_sql<T: Default>(&self, kind: Kind, work: impl FnOnce(&Database) -> Result<T>) -> Result<T> {
+    fn without_sql<T: Default>(
+        &self,
+        kind: Kind,
+        work: impl FnOnce(&Database) -> Result<T>,
+    ) -> Result<T> {
         self.call(Plan::One(&kind), |session| {
             session.step(&kind, |session| {
                 session.db.context().hold.borrow_mut().expects_write = kind != Kind::Query;
@@ -216,7 +234,13 @@ impl Connection {
 
     /// Defines a SQL function for this connection, or with `None` removes it. An `arity` of -1
     /// takes any number of arguments.
-    pub fn define_function(&self, name: &str, arity: i32, is_deterministic: bool, function: Option<Function>) -> Result<()> {
+    pub fn define_function(
+        &self,
+        name: &str,
+        arity: i32,
+        is_deterministic: bool,
+        function: Option<Function>,
+    ) -> Result<()> {
         self.enter()?.db.define_function(name, arity, is_deterministic, function)
     }
 
@@ -288,11 +312,20 @@ impl Connection {
     }
 
     fn counts(&self) -> Counts {
-        if self.is_live_tx() { *lock(&self.shared.withheld_counts) } else { self.shared.released.counts() }
+        if self.is_live_tx() {
+            *lock(&self.shared.withheld_counts)
+        } else {
+            self.shared.released.counts()
+        }
     }
 }
 
-fn run_once(session: &mut Session, kind: &Kind, sql: &str, parameters: &[ValueRef<'_>]) -> Result<Output> {
+fn run_once(
+    session: &mut Session,
+    kind: &Kind,
+    sql: &str,
+    parameters: &[ValueRef<'_>],
+) -> Result<Output> {
     let mut output = Output::default();
     session.execute(kind, sql, parameters, &mut output).map(|()| output)
 }

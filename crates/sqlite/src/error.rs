@@ -76,7 +76,9 @@ impl SqlError {
 impl fmt::Display for SqlError {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         if self.rolled_back {
-            f.write_str("the transaction was rolled back; end it with ROLLBACK, and start it again: ")?;
+            f.write_str(
+                "the transaction was rolled back; end it with ROLLBACK, and start it again: ",
+            )?;
         }
         f.write_str(&self.message)
     }
@@ -169,7 +171,9 @@ impl Error {
     /// Only a failure of the volume can be in doubt.
     pub(crate) fn doubted(self) -> Self {
         match self {
-            Self::Volume(tallyguard_sdk::Error::RolledBack(cause)) => Self::Volume(*cause).doubted(),
+            Self::Volume(tallyguard_sdk::Error::RolledBack(cause)) => {
+                Self::Volume(*cause).doubted()
+            }
             Self::Volume(cause) if !cause.in_doubt() => {
                 tallyguard_sdk::Error::InDoubt(Box::new(cause)).into()
             }

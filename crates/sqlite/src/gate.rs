@@ -108,8 +108,14 @@ impl<T> Withheld<T> {
     }
 
     /// Counts this as a refused write to `volume`, if its error is one that `is_refusal`.
-    pub(crate) fn refused_if(mut self, volume: &Volume, is_refusal: impl FnOnce(&Error) -> bool) -> Self {
-        if let Some(Err(error)) = &self.result && is_refusal(error) {
+    pub(crate) fn refused_if(
+        mut self,
+        volume: &Volume,
+        is_refusal: impl FnOnce(&Error) -> bool,
+    ) -> Self {
+        if let Some(Err(error)) = &self.result
+            && is_refusal(error)
+        {
             self.refusal.0 = Some(volume.clone());
         }
         self

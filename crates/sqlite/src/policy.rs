@@ -6,7 +6,9 @@ pub fn refused_pragma(name: &[u8], value: &[u8]) -> Option<&'static str> {
     // SQLite takes any beginning of a journal mode's name for that mode.
     let means_off = !value.is_empty() && b"off".starts_with(&value.to_ascii_lowercase());
     if is("locking_mode") && value.eq_ignore_ascii_case(b"exclusive") {
-        Some("a sealed database refuses exclusive locking, which would keep a connection on an old state")
+        Some(
+            "a sealed database refuses exclusive locking, which would keep a connection on an old state",
+        )
     } else if is("journal_mode") && means_off {
         Some("a sealed database needs its journal, which is in memory, to undo a failed statement")
     } else {

@@ -76,7 +76,13 @@ impl Session {
     }
 
     /// Runs one statement, and adds what it gives to `output`.
-    pub fn execute(&mut self, kind: &Kind, sql: &str, parameters: &[ValueRef<'_>], output: &mut Output) -> Result<()> {
+    pub fn execute(
+        &mut self,
+        kind: &Kind,
+        sql: &str,
+        parameters: &[ValueRef<'_>],
+        output: &mut Output,
+    ) -> Result<()> {
         match kind {
             Kind::Empty => Ok(()),
             _ => self.step(kind, |session| session.run(kind, sql, parameters, output)),
@@ -100,7 +106,11 @@ impl Session {
     }
 
     /// Does the work of one statement of this kind, by the rules of the transaction.
-    pub fn step<T: Default>(&mut self, kind: &Kind, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+    pub fn step<T: Default>(
+        &mut self,
+        kind: &Kind,
+        work: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
         let commits = self.nesting().is_committed_by(kind);
         let ends = commits || *kind == Kind::Rollback;
         if ends && self.db.context().is_withheld.get() {
@@ -114,18 +124,21 @@ impl Session {
             return Ok(T::default());
         }
         if let Some(error) = self.earlier_error() {
-            if commits { self.end() }
+            if commits {
+                self.end()
+            }
             return Err(error);
         }
         self.trace.tells |= commits || !kind.is_control();
         let lasts = self.nesting().lasts(kind);
-        let outcome = match self.attempt(self.transaction.is_for_writing && !kind.is_control(), work) {
-            Ok(value) => {
-                self.trace.has_lasted |= lasts;
-                self.follow(kind).map(|()| value)
-            }
-            Err((error, is_fatal)) => Err(self.after_error(kind, error, is_fatal, commits)),
-        };
+        let outcome =
+            match self.attempt(self.transaction.is_for_writing && !kind.is_control(), work) {
+                Ok(value) => {
+                    self.trace.has_lasted |= lasts;
+                    self.follow(kind).map(|()| value)
+                }
+                Err((error, is_fatal)) => Err(self.after_error(kind, error, is_fatal, commits)),
+            };
         if !self.transaction.is_for_writing {
             self.db.context().hold.borrow_mut().release();
         }
@@ -138,22 +151,35 @@ impl Session {
         if let Some(error) = self.transaction.staged_error.take() {
             return Some(self.fail(error));
         }
-        Some(match self.transaction.failure.clone()? {
-            Error::Sql(earlier) => SqlErrorKind::FailedTransaction
-                .because(format!("an earlier statement of this transaction failed: {}", earlier.message)),
-            cause => cause,
-        }.undone())
+        Some(
+            match self.transaction.failure.clone()? {
+                Error::Sql(earlier) => SqlErrorKind::FailedTransaction.because(format!(
+                    "an earlier statement of this transaction failed: {}",
+                    earlier.message
+                )),
+                cause => cause,
+            }
+            .undone(),
+        )
     }
 
     /// With an error comes whether the transaction cannot go on, whatever SQLite has made of it.
-    fn attempt<T>(&mut self, takes_lock: bool, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T, (Error, bool)> {
+    fn attempt<T>(
+        &mut self,
+        takes_lock: bool,
+        work: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T, (Error, bool)> {
         let context = self.db.context();
         context.hold.borrow_mut().start_statement().map_err(|error| (error.into(), true))?;
         if context.patience.is_interrupted() {
             return Err((Error::sqlite(code::INTERRUPT), false));
         }
         if takes_lock {
-            context.hold.borrow_mut().take_write_lock().map_err(|refusal| (refusal.into(), false))?;
+            context
+                .hold
+                .borrow_mut()
+                .take_write_lock()
+                .map_err(|refusal| (refusal.into(), false))?;
         }
         let outcome = work(self);
         let context = self.db.context();
@@ -194,7 +220,9 @@ impl Session {
             return error;
         }
         let error = self.fail(error);
-        if commits { self.end() }
+        if commits {
+            self.end()
+        }
         error
     }
 
@@ -238,7 +266,13 @@ impl Session {
         Ok(())
     }
 
-    fn run(&mut self, kind: &Kind, sql: &str, parameters: &[ValueRef<'_>], output: &mut Output) -> Result<()> {
+    fn run(
+        &mut self,
+        kind: &Kind,
+        sql: &str,
+        parameters: &[ValueRef<'_>],
+        output: &mut Output,
+    ) -> Result<()> {
         let statement = self.prepare(kind, sql)?;
         self.db.context().hold.borrow_mut().expects_write = statement.may_write();
         statement.run(parameters, &mut output.values, self.options.max_result_bytes)?;

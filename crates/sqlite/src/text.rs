@@ -98,7 +98,9 @@ pub(crate) fn statements(script: &str) -> impl Iterator<Item = &str> {
 }
 
 fn creates_trigger(sql: &str) -> bool {
-    let is_optional = |it: &&str| ["EXPLAIN", "QUERY", "PLAN", "TEMP", "TEMPORARY"].iter().any(|word| is(it, word));
+    let is_optional = |it: &&str| {
+        ["EXPLAIN", "QUERY", "PLAN", "TEMP", "TEMPORARY"].iter().any(|word| is(it, word))
+    };
     let mut words = Tokens(sql).filter(|token| !is_optional(token));
     ["CREATE", "TRIGGER"].iter().all(|word| words.next().is_some_and(|it| is(it, word)))
 }

@@ -12,9 +12,9 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
-use tallyguard_ops::config::Name;
-use tallyguard_ops::document::Document;
-use tallyguard_ops::keys::{RootKey, check_may_sign};
+use tallyguard_ops::files::config::Name;
+use tallyguard_ops::files::document::Document;
+use tallyguard_ops::files::keys::{RootKey, check_may_sign};
 use tallyguard_ops::{Invalid, MeshDir};
 use tallyguard_platform::PlatformRoot;
 use tallyguard_protocol::order::BENCHMARK_PROGRAM;
@@ -130,11 +130,7 @@ impl Options {
             "dormant volumes take the root keys; give part 0 enough of them with --root-key",
         )?;
         require(
-            !has(|kind| {
-                let is_outage =
-                    matches!(kind, FaultKind::ZoneOutage { .. } | FaultKind::CellRecovery { .. });
-                is_outage || kind.nodes().is_some() || kind.gateways().is_some()
-            }),
+            !has(|kind| kind.takes_nodes() || kind.gateways().is_some()),
             "the benchmark harms only nodes and gateways that it started; take their faults and zone \
              outages out of the workload, and do them to the running mesh yourself",
         )?;

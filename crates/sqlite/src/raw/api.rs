@@ -74,7 +74,14 @@ unsafe extern "C" {
     pub fn tgs_progress_handler(db: *mut Db, steps: c_int, hook: OnEvent, data: Data);
     pub fn tgs_set_authorizer(db: *mut Db, hook: OnAuthorize, data: Data) -> c_int;
 
-    pub fn tgs_prepare_v3(db: *mut Db, sql: Text, length: c_int, flags: c_uint, made: *mut *mut Stmt, rest: *mut Text) -> c_int;
+    pub fn tgs_prepare_v3(
+        db: *mut Db,
+        sql: Text,
+        length: c_int,
+        flags: c_uint,
+        made: *mut *mut Stmt,
+        rest: *mut Text,
+    ) -> c_int;
     pub fn tgs_step(statement: *mut Stmt) -> c_int;
     pub fn tgs_reset(statement: *mut Stmt) -> c_int;
     pub fn tgs_finalize(statement: *mut Stmt) -> c_int;
@@ -85,8 +92,21 @@ unsafe extern "C" {
     pub fn tgs_bind_null(statement: *mut Stmt, at: c_int) -> c_int;
     pub fn tgs_bind_int64(statement: *mut Stmt, at: c_int, value: i64) -> c_int;
     pub fn tgs_bind_double(statement: *mut Stmt, at: c_int, value: f64) -> c_int;
-    pub fn tgs_bind_text64(statement: *mut Stmt, at: c_int, text: *const u8, length: u64, free: isize, encoding: u8) -> c_int;
-    pub fn tgs_bind_blob64(statement: *mut Stmt, at: c_int, bytes: *const u8, length: u64, free: isize) -> c_int;
+    pub fn tgs_bind_text64(
+        statement: *mut Stmt,
+        at: c_int,
+        text: *const u8,
+        length: u64,
+        free: isize,
+        encoding: u8,
+    ) -> c_int;
+    pub fn tgs_bind_blob64(
+        statement: *mut Stmt,
+        at: c_int,
+        bytes: *const u8,
+        length: u64,
+        free: isize,
+    ) -> c_int;
     pub fn tgs_column_count(statement: *mut Stmt) -> c_int;
     pub fn tgs_column_name(statement: *mut Stmt, at: c_int) -> Text;
     pub fn tgs_column_decltype(statement: *mut Stmt, at: c_int) -> Text;
@@ -99,26 +119,80 @@ unsafe extern "C" {
     pub fn tgs_value_blob(value: *mut RawValue) -> *const u8;
     pub fn tgs_value_bytes(value: *mut RawValue) -> c_int;
 
-    pub fn tgs_create_function_v2(db: *mut Db, name: Text, arity: c_int, flags: c_int, data: Data, scalar: Option<OnRow>, step: Option<OnRow>, finish: Option<OnResult>, drop: Option<OnDrop>) -> c_int;
-    pub fn tgs_create_window_function(db: *mut Db, name: Text, arity: c_int, flags: c_int, data: Data, step: OnRow, finish: OnResult, value: OnResult, inverse: OnRow, drop: OnDrop) -> c_int;
-    pub fn tgs_create_collation_v2(db: *mut Db, name: Text, encoding: c_int, data: Data, compare: Option<OnCompare>, drop: Option<OnDrop>) -> c_int;
+    pub fn tgs_create_function_v2(
+        db: *mut Db,
+        name: Text,
+        arity: c_int,
+        flags: c_int,
+        data: Data,
+        scalar: Option<OnRow>,
+        step: Option<OnRow>,
+        finish: Option<OnResult>,
+        drop: Option<OnDrop>,
+    ) -> c_int;
+    pub fn tgs_create_window_function(
+        db: *mut Db,
+        name: Text,
+        arity: c_int,
+        flags: c_int,
+        data: Data,
+        step: OnRow,
+        finish: OnResult,
+        value: OnResult,
+        inverse: OnRow,
+        drop: OnDrop,
+    ) -> c_int;
+    pub fn tgs_create_collation_v2(
+        db: *mut Db,
+        name: Text,
+        encoding: c_int,
+        data: Data,
+        compare: Option<OnCompare>,
+        drop: Option<OnDrop>,
+    ) -> c_int;
     pub fn tgs_user_data(call: *mut Call) -> Data;
     pub fn tgs_aggregate_context(call: *mut Call, size: c_int) -> Data;
     pub fn tgs_result_null(call: *mut Call);
     pub fn tgs_result_int64(call: *mut Call, value: i64);
     pub fn tgs_result_double(call: *mut Call, value: f64);
-    pub fn tgs_result_text64(call: *mut Call, text: *const u8, length: u64, free: isize, encoding: u8);
+    pub fn tgs_result_text64(
+        call: *mut Call,
+        text: *const u8,
+        length: u64,
+        free: isize,
+        encoding: u8,
+    );
     pub fn tgs_result_blob64(call: *mut Call, bytes: *const u8, length: u64, free: isize);
     pub fn tgs_result_error(call: *mut Call, message: *const u8, length: c_int);
 
-    pub fn tgs_blob_open(db: *mut Db, schema: Text, table: Text, column: Text, row: i64, writes: c_int, made: *mut *mut Blob) -> c_int;
+    pub fn tgs_blob_open(
+        db: *mut Db,
+        schema: Text,
+        table: Text,
+        column: Text,
+        row: i64,
+        writes: c_int,
+        made: *mut *mut Blob,
+    ) -> c_int;
     pub fn tgs_blob_bytes(blob: *mut Blob) -> c_int;
     pub fn tgs_blob_read(blob: *mut Blob, into: *mut u8, length: c_int, offset: c_int) -> c_int;
     pub fn tgs_blob_write(blob: *mut Blob, from: *const u8, length: c_int, offset: c_int) -> c_int;
     pub fn tgs_blob_close(blob: *mut Blob) -> c_int;
     pub fn tgs_serialize(db: *mut Db, schema: Text, length: *mut i64, flags: c_uint) -> *mut u8;
-    pub fn tgs_deserialize(db: *mut Db, schema: Text, image: *mut u8, length: i64, room: i64, flags: c_uint) -> c_int;
-    pub fn tgs_backup_init(to: *mut Db, to_schema: Text, from: *mut Db, from_schema: Text) -> *mut Backup;
+    pub fn tgs_deserialize(
+        db: *mut Db,
+        schema: Text,
+        image: *mut u8,
+        length: i64,
+        room: i64,
+        flags: c_uint,
+    ) -> c_int;
+    pub fn tgs_backup_init(
+        to: *mut Db,
+        to_schema: Text,
+        from: *mut Db,
+        from_schema: Text,
+    ) -> *mut Backup;
     pub fn tgs_backup_step(backup: *mut Backup, pages: c_int) -> c_int;
     pub fn tgs_backup_finish(backup: *mut Backup) -> c_int;
 }

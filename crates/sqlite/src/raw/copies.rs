@@ -33,19 +33,34 @@ impl Database {
                 let why = "a write cannot pass the end of its blob";
                 return Err(SqlErrorKind::Sqlite(code::ERROR).because(why));
             }
-            let result = api::tgs_blob_write(blob, bytes.as_ptr(), bytes.len() as c_int, offset as c_int);
+            let result =
+                api::tgs_blob_write(blob, bytes.as_ptr(), bytes.len() as c_int, offset as c_int);
             // Nothing undoes the part that was written.
             self.check(result).inspect_err(|error| self.context().fail(error.clone()))
         })
     }
 
-    fn with_blob<T>(&self, place: BlobPlace<'_>, writes: bool, body: impl FnOnce(*mut Blob) -> Result<T>) -> Result<T> {
-        let (schema, table, column) = (c_string(place.schema)?, c_string(place.table)?, c_string(place.column)?);
+    fn with_blob<T>(
+        &self,
+        place: BlobPlace<'_>,
+        writes: bool,
+        body: impl FnOnce(*mut Blob) -> Result<T>,
+    ) -> Result<T> {
+        let (schema, table, column) =
+            (c_string(place.schema)?, c_string(place.table)?, c_string(place.column)?);
         let mut blob = null_mut();
         // SAFETY: the blob is closed before this returns.
         unsafe {
             let (schema, table, column) = (schema.as_ptr(), table.as_ptr(), column.as_ptr());
-            self.check(api::tgs_blob_open(self.raw(), schema, table, column, place.rowid, writes.into(), &mut blob))?;
+            self.check(api::tgs_blob_open(
+                self.raw(),
+                schema,
+                table,
+                column,
+                place.rowid,
+                writes.into(),
+                &mut blob,
+            ))?;
             let outcome = body(blob);
             let closed = self.check(api::tgs_blob_close(blob));
             outcome.and_then(|value| closed.map(|()| value))
@@ -58,7 +73,10 @@ impl Database {
         unsafe {
             let image = api::tgs_serialize(self.raw(), c_string(schema)?.as_ptr(), &mut length, 0);
             if image.is_null() {
-                let failed = || SqlErrorKind::Sqlite(code::ERROR).because(format!("unable to serialize '{schema}'"));
+                let failed = || {
+                    SqlErrorKind::Sqlite(code::ERROR)
+                        .because(format!("unable to serialize '{schema}'"))
+                };
                 return (length == 0).then(Vec::new).ok_or_else(failed);
             }
             let copy = std::slice::from_raw_parts(image, length as usize).to_vec();
@@ -80,9 +98,17 @@ impl Database {
         let (mut source, main, length) = (null_mut(), c"main".as_ptr(), image.len() as i64);
         // SAFETY: the source only reads the image, and is closed before that is dropped.
         unsafe {
-            let mut result = api::tgs_open_v2(c":memory:".as_ptr(), &mut source, OPEN_FLAGS, null());
+            let mut result =
+                api::tgs_open_v2(c":memory:".as_ptr(), &mut source, OPEN_FLAGS, null());
             if result == code::OK {
-                result = api::tgs_deserialize(source, main, image.as_mut_ptr(), length, length, DESERIALIZE_READONLY);
+                result = api::tgs_deserialize(
+                    source,
+                    main,
+                    image.as_mut_ptr(),
+                    length,
+                    length,
+                    DESERIALIZE_READONLY,
+                );
             }
             if result == code::OK {
                 let backup = api::tgs_backup_init(self.raw(), main, source, main);

@@ -8,7 +8,7 @@ use crate::patience::Patience;
 use crate::storage::Hold;
 use crate::{Counts, Error, Result, SqlErrorKind, policy};
 use std::ffi::c_int;
-use std::ptr::{null_mut};
+use std::ptr::null_mut;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -39,7 +39,8 @@ impl Database {
         unsafe {
             let vfs = Registration::new(&*context);
             let name = vfs.name().as_ptr();
-            let result = api::tgs_open_v2(c"sealed".as_ptr(), context.db.as_ptr(), OPEN_FLAGS, name);
+            let result =
+                api::tgs_open_v2(c"sealed".as_ptr(), context.db.as_ptr(), OPEN_FLAGS, name);
             let database = Self(Rc::new(Open { _vfs: vfs, context }));
             database.check(result)?;
             let (db, data) = (database.raw(), std::ptr::from_ref(database.context()) as Data);
@@ -131,11 +132,20 @@ impl Drop for Open {
     }
 }
 
-unsafe extern "C" fn authorize(data: Data, action: c_int, name: Text, value: Text, _: Text, _: Text) -> c_int {
+unsafe extern "C" fn authorize(
+    data: Data,
+    action: c_int,
+    name: Text,
+    value: Text,
+    _: Text,
+    _: Text,
+) -> c_int {
     let context = unsafe { &*data.cast::<Context>() };
     let refusal = match action {
         ACTION_ATTACH => policy::refused_attachment(unsafe { bytes_of(name) }),
-        ACTION_PRAGMA if let Some((name, value)) = unsafe { bytes_of(name).zip(bytes_of(value)) } => {
+        ACTION_PRAGMA
+            if let Some((name, value)) = unsafe { bytes_of(name).zip(bytes_of(value)) } =>
+        {
             if name.eq_ignore_ascii_case(b"busy_timeout") {
                 let ms = String::from_utf8_lossy(value).parse().unwrap_or(0);
                 context.patience.set_timeout(Duration::from_millis(ms));

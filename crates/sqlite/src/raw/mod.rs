@@ -50,7 +50,11 @@ unsafe fn string_of(text: *const c_char) -> Option<String> {
 /// # Safety
 /// `start` is null, or has `length` bytes that outlive the result.
 unsafe fn slice_of<'a>(start: *const u8, length: i32) -> &'a [u8] {
-    if start.is_null() { &[] } else { unsafe { std::slice::from_raw_parts(start, length as usize) } }
+    if start.is_null() {
+        &[]
+    } else {
+        unsafe { std::slice::from_raw_parts(start, length as usize) }
+    }
 }
 
 fn c_string(name: &str) -> crate::Result<CString> {

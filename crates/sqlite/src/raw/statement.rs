@@ -41,7 +41,12 @@ impl Statement {
     }
 
     /// Adds its rows to `rows`, and fails if that takes them past `max_size`.
-    pub fn run(&self, parameters: &[ValueRef<'_>], rows: &mut Values, max_size: usize) -> Result<()> {
+    pub fn run(
+        &self,
+        parameters: &[ValueRef<'_>],
+        rows: &mut Values,
+        max_size: usize,
+    ) -> Result<()> {
         // SAFETY: the parameters are unbound before their borrow ends.
         unsafe {
             let outcome = self.bind(parameters).and_then(|()| self.step_to_end(rows, max_size));
@@ -52,7 +57,8 @@ impl Statement {
     }
 
     unsafe fn bind(&self, parameters: &[ValueRef<'_>]) -> Result<()> {
-        let (wanted, given) = (unsafe { api::tgs_bind_parameter_count(self.raw) }, parameters.len());
+        let (wanted, given) =
+            (unsafe { api::tgs_bind_parameter_count(self.raw) }, parameters.len());
         if wanted as usize != given {
             return Err(SqlErrorKind::Parameters.because(format!(
                 "Incorrect number of bindings supplied. The current statement uses {wanted}, and \
@@ -65,12 +71,21 @@ impl Statement {
                     ValueRef::Null => api::tgs_bind_null(self.raw, at),
                     ValueRef::Integer(integer) => api::tgs_bind_int64(self.raw, at, integer),
                     ValueRef::Real(real) => api::tgs_bind_double(self.raw, at, real),
-                    ValueRef::Text(text) => {
-                        api::tgs_bind_text64(self.raw, at, start_of(text), text.len() as u64, STATIC, UTF8)
-                    }
-                    ValueRef::Blob(bytes) => {
-                        api::tgs_bind_blob64(self.raw, at, start_of(bytes), bytes.len() as u64, STATIC)
-                    }
+                    ValueRef::Text(text) => api::tgs_bind_text64(
+                        self.raw,
+                        at,
+                        start_of(text),
+                        text.len() as u64,
+                        STATIC,
+                        UTF8,
+                    ),
+                    ValueRef::Blob(bytes) => api::tgs_bind_blob64(
+                        self.raw,
+                        at,
+                        start_of(bytes),
+                        bytes.len() as u64,
+                        STATIC,
+                    ),
                 }
             })
         })
@@ -147,7 +162,8 @@ pub(super) unsafe fn value_of<'a>(raw: *mut RawValue) -> Option<ValueRef<'a>> {
             2 => Some(ValueRef::Real(api::tgs_value_double(raw))),
             3 => {
                 let start = api::tgs_value_text(raw);
-                (!start.is_null()).then(|| ValueRef::Text(slice_of(start, api::tgs_value_bytes(raw))))
+                (!start.is_null())
+                    .then(|| ValueRef::Text(slice_of(start, api::tgs_value_bytes(raw))))
             }
             4 => {
                 let is_empty = api::tgs_value_bytes(raw) == 0;

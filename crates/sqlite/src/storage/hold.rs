@@ -94,7 +94,8 @@ impl Hold {
 
     pub fn take_write_lock(&mut self) -> Result<(), LockRefusal> {
         if self.write_lock.is_none() {
-            let gives_up = |waited| self.patience.is_interrupted() || waited >= self.patience.timeout();
+            let gives_up =
+                |waited| self.patience.is_interrupted() || waited >= self.patience.timeout();
             self.write_lock = self.shared.writers.acquire(gives_up);
         }
         match self.write_lock {

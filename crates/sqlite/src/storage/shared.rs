@@ -5,8 +5,8 @@
 
 use super::block::{BLOCK, PlainBlock, blocks_in};
 use super::draft::BlockMap;
-use crate::mutex::lock;
 use super::stored::{DatabaseKeys, Header};
+use crate::mutex::lock;
 use crate::queue::Queue;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};

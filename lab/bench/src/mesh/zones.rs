@@ -3,7 +3,7 @@
 //! Each node and gateway gets a proxy that callers from other zones go through. The proxies are
 //! processes, since together they hold more open files than one process may.
 
-use crate::cores::Cores;
+use crate::machine::Cores;
 use crate::workload::Workload;
 use anyhow::Result;
 use std::net::SocketAddr;
@@ -11,7 +11,7 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::time::Duration;
 use tallyguard_adversary::net::Proxy;
-use tallyguard_ops::local::{Daemons, Reserved};
+use tallyguard_dev::{Daemons, Reserved};
 use tallyguard_platform::tied_command;
 
 /// A node's client port, or a gateway's.
