@@ -73,15 +73,6 @@ def cause(error: BaseException) -> Error | None:
     return copy(getattr(error, "_volume_error", None))
 
 
-def leaving_a_body(error: BaseException) -> BaseException:
-    """What a SQL closure raises for its body's error. The body may have written elsewhere."""
-    found = copy(error) if isinstance(error, Error) else cause(error)
-    if found is None:
-        return error
-    found.in_doubt, found.rolled_back = True, False
-    return found.with_traceback(error.__traceback__)
-
-
 class Removed:
     """An attribute that only says what to use in its place."""
 
