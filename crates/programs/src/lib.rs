@@ -8,7 +8,6 @@ mod limiter;
 mod requests;
 mod serve;
 mod sql;
-mod sql_changes;
 mod stored;
 mod vault;
 pub mod verifier;

@@ -19,6 +19,8 @@ pub struct Shared {
     pub released: Arc<Released>,
     /// As the last finished call left it.
     pub is_in_transaction: AtomicBool,
+    /// Whether that transaction, or the closure's, has failed.
+    pub has_failed: AtomicBool,
     /// The counters as the closure in progress has left them, for its `tx` alone.
     pub withheld_counts: Mutex<Counts>,
     /// The number of the closure in progress, or 0.
@@ -50,6 +52,7 @@ impl Shared {
             patience,
             released: Arc::default(),
             is_in_transaction: false.into(),
+            has_failed: false.into(),
             withheld_counts: Mutex::default(),
             closure: 0.into(),
             turns: Arc::default(),
@@ -155,6 +158,8 @@ impl Drop for Access<'_> {
                 .is_in_transaction
                 .store(self.session.as_ref().is_some_and(Session::is_open), Relaxed);
         }
+        let has_failed = self.session.as_ref().is_some_and(|it| it.failure().is_some());
+        shared.has_failed.store(has_failed, Relaxed);
         shared.thread.store(0, Relaxed);
     }
 }

@@ -291,6 +291,11 @@ impl Connection {
         if self.is_tx() { self.is_live_tx() } else { self.shared.is_in_transaction.load(Relaxed) }
     }
 
+    /// Whether the open transaction has failed, and takes only `ROLLBACK`.
+    pub fn is_transaction_failed(&self) -> bool {
+        self.in_transaction() && self.shared.has_failed.load(Relaxed)
+    }
+
     /// How many rows the last `INSERT`, `UPDATE` or `DELETE` changed. Like the next two, it shows
     /// only what the mesh has vouched for, except on a `tx`.
     pub fn changes(&self) -> u64 {

@@ -138,6 +138,14 @@ impl<T> Withheld<T> {
     }
 }
 
+impl Withheld<crate::Output> {
+    /// The memory that its rows take, which a caller should bound too. It is not confirmed, so it
+    /// must be used for nothing else.
+    pub fn result_bytes(&self) -> usize {
+        self.result.iter().flatten().map(|output| output.values.size()).sum()
+    }
+}
+
 impl<T> Unpin for Withheld<T> {}
 
 impl<T> Future for Withheld<T> {

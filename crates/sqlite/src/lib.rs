@@ -42,7 +42,9 @@ mod raw;
 mod session;
 mod storage;
 mod text;
+mod typed;
 mod value;
+mod whole;
 
 pub use closure::{Closure, transact};
 pub use connection::{BlobPlace, Connection, Options, Outside};
@@ -51,6 +53,7 @@ pub use functions::{Aggregate, CallbackResult, Collation, Function, NewAggregate
 pub use gate::Withheld;
 pub use raw::{is_complete, sqlite_version};
 pub use text::{Kind, parameter_names};
+pub use typed::*;
 pub use value::{Column, Output, Value, ValueRef, Values};
 
 use gate::Counts;

@@ -6,6 +6,7 @@ use crate::nesting::Nesting;
 use crate::queue::Turn;
 use crate::raw::{Database, Statement, code};
 use crate::text::{self, Kind};
+use crate::whole::whole_or_not_at_all;
 use crate::{Error, Options, Output, Result, SqlErrorKind, ValueRef};
 use std::rc::Rc;
 
@@ -21,10 +22,6 @@ pub struct Session {
     pub closure: Option<(u64, Turn)>,
     pub trace: Trace,
 }
-
-// SAFETY: every clone of the `Rc`s is inside the session, and SQLite lets a connection change threads.
-#[allow(unsafe_code)]
-unsafe impl Send for Session {}
 
 /// The transaction as the program knows it.
 #[derive(Default)]
@@ -275,7 +272,13 @@ impl Session {
     ) -> Result<()> {
         let statement = self.prepare(kind, sql)?;
         self.db.context().hold.borrow_mut().expects_write = statement.may_write();
-        statement.run(parameters, &mut output.values, self.options.max_result_bytes)?;
+        let (rows, max_size) = (&mut output.values, self.options.max_result_bytes);
+        match *kind == Kind::Write && self.options.for_untrusted_sql {
+            true => {
+                whole_or_not_at_all(&self.db, || statement.run(parameters, rows, max_size, true))?
+            }
+            false => statement.run(parameters, rows, max_size, false)?,
+        }
         let counts = self.db.counts();
         output.columns = statement.columns();
         output.changes += if *kind == Kind::Write { counts.changes } else { 0 };
@@ -294,6 +297,11 @@ impl Session {
         }
         if sql.contains('\0') {
             return Err(SqlErrorKind::Text.because("the statement has a zero byte"));
+        }
+        if *kind == Kind::Explain && self.options.for_untrusted_sql {
+            return Err(Error::refusal(
+                "EXPLAIN shows addresses in the enclave; use EXPLAIN QUERY PLAN",
+            ));
         }
         let statement = Rc::new(Statement::prepare(&self.db, first)?);
         // A pragma may act as it is prepared, and `EXPLAIN` does not follow the schema.

@@ -18,6 +18,9 @@ pub use statement::Statement;
 
 use std::ffi::{CStr, CString, c_char};
 
+// SAFETY: a session has every clone of its `Rc`s, and SQLite lets a connection change threads.
+unsafe impl Send for crate::session::Session {}
+
 /// The version of the SQLite inside, such as `3.55.0`.
 pub fn sqlite_version() -> &'static str {
     // SAFETY: it is a constant C string.

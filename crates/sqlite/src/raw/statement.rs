@@ -41,15 +41,18 @@ impl Statement {
     }
 
     /// Adds its rows to `rows`, and fails if that takes them past `max_size`.
+    /// `is_enclosed` says that the caller undoes a write that has failed.
     pub fn run(
         &self,
         parameters: &[ValueRef<'_>],
         rows: &mut Values,
         max_size: usize,
+        is_enclosed: bool,
     ) -> Result<()> {
         // SAFETY: the parameters are unbound before their borrow ends.
         unsafe {
-            let outcome = self.bind(parameters).and_then(|()| self.step_to_end(rows, max_size));
+            let outcome =
+                self.bind(parameters).and_then(|()| self.step_to_end(rows, max_size, is_enclosed));
             api::tgs_reset(self.raw);
             api::tgs_clear_bindings(self.raw);
             outcome
@@ -91,7 +94,12 @@ impl Statement {
         })
     }
 
-    unsafe fn step_to_end(&self, rows: &mut Values, max_size: usize) -> Result<()> {
+    unsafe fn step_to_end(
+        &self,
+        rows: &mut Values,
+        max_size: usize,
+        is_enclosed: bool,
+    ) -> Result<()> {
         loop {
             match unsafe { api::tgs_step(self.raw) } {
                 code::DONE => return Ok(()),
@@ -100,7 +108,7 @@ impl Statement {
             }
             if let Err(error) = unsafe { self.copy_row(rows, max_size) } {
                 // A write that is reset at one of its rows keeps its changes.
-                if self.may_write() {
+                if self.may_write() && !is_enclosed {
                     self.db.context().fail(error.clone());
                 }
                 return Err(error);
@@ -136,6 +144,14 @@ impl Statement {
         let mut known = self.columns.borrow_mut();
         known.take_if(|(at, _)| *at != version);
         known.get_or_insert_with(|| (version, all())).1.clone()
+    }
+}
+
+impl Database {
+    /// Runs one of the engine's own statements.
+    pub fn query(&self, sql: &str, parameters: &[ValueRef<'_>]) -> Result<Values> {
+        let mut rows = Values::default();
+        Statement::prepare(self, sql)?.run(parameters, &mut rows, usize::MAX, false).map(|()| rows)
     }
 }
 
