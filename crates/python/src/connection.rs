@@ -274,7 +274,7 @@ impl PyConnection {
 
     #[getter(_has_failed)]
     fn has_failed(&self) -> bool {
-        self.db.has_failed()
+        self.db.is_transaction_failed()
     }
 
     #[getter(_is_running)]
