@@ -17,8 +17,7 @@ CHECKOUT = Path(__file__).resolve().parent.parent
 BUILT = CHECKOUT / "target/bindings"
 SPEEDTEST = CHECKOUT / "target/speedtest1"
 INTERPRETER = os.environ.get("TALLYGUARD_PYTHON", "/usr/bin/python3")
-UNDECLARED = "-DUNDECLARED"
-"""With this flag, the programs in C leave out `tg_sqlite_declare_no_coroutines`."""
+STRICT = ("-std=c11", "-Wall", "-Wextra", "-Werror", "-pedantic")
 
 Program = Sequence[str | Path]
 """An executable, followed by whatever else `tallyguard run` needs to launch it."""

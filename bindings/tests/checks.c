@@ -2,25 +2,9 @@
 #define _POSIX_C_SOURCE 200809L
 #include <poll.h>
 #include <signal.h>
-#include <stdio.h>
-#include <stdlib.h>
-#include <tallyguard_sqlite.h>
 #include <unistd.h>
 
-static tg_error error;
-
-#define CHECK(condition) \
-    if (!(condition)) exit(printf("line %d: %s (%s)\n", __LINE__, #condition, error.message) > 0)
-#define OK(call) CHECK((call) == TG_OK)
-#define FAILS(expected, call) CHECK((call) == expected && error.code == expected)
-#define BAD(call) FAILS(TG_BAD_REQUEST, call)
-
-/* Lets the test act, and goes on when it sends a line. */
-static void wait_for_test(void) {
-    puts("waiting");
-    fflush(stdout);
-    CHECK(getchar() == '\n');
-}
+#include "checking.h"
 
 static void bad_arguments(void) {
     tg_volume *volume, *again;
@@ -50,8 +34,6 @@ static void bad_arguments(void) {
     BAD(tg_batch(volume, NULL, 1, NULL, NULL, &error));
     tg_step steps[] = {{TG_PUT, "k", 1, "v", 1}, {0, "k", 1, NULL, 0}};
     BAD(tg_batch(volume, steps, 2, NULL, NULL, &error));
-    BAD(tg_sqlite_register(volume, NULL, false, NULL, &error));
-    BAD(tg_sqlite_delete(volume, "db", &error));
     BAD(tg_owner_confirm((tg_owner *)volume, NULL, &error));
     tg_key_free((tg_key *)volume);
     tg_bytes_free(NULL);
@@ -63,10 +45,6 @@ static void bad_arguments(void) {
     OK(tg_close(volume, &error));
     BAD(tg_get(volume, "k", 1, &value, &error));
     BAD(tg_close(volume, &error));
-}
-
-static tg_function no_sqlite(const char *name) {
-    return strcmp(name, "sqlite3_sql") ? tg_linked_sqlite(name) : NULL;
 }
 
 /* The test takes the volume over when this waits. */
@@ -107,20 +85,16 @@ static void fencing(void) {
     OK(tg_get(volume, "b", 1, &value, &error));
     CHECK(value.data == NULL);
 
-    sqlite3 *db;
-    const char *vfs;
-    BAD(tg_sqlite_register(volume, no_sqlite, false, &vfs, &error));
-    CHECK(strstr(error.message, "sqlite3_sql"));
-    OK(tg_sqlite_register(volume, tg_linked_sqlite, false, &vfs, &error));
-    CHECK(!sqlite3_open_v2("db", &db, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE, vfs));
-    CHECK(!sqlite3_exec(db, "CREATE TABLE t AS SELECT 1; SELECT * FROM t", NULL, NULL, NULL));
-    OK(tg_sqlite_cause(sqlite3_exec(db, "SELECT * FROM absent", NULL, NULL, NULL), &error));
+    tg_sql *db;
+    OK(tg_sql_open(volume, "db", &db, &error));
+    OK(tg_sql_script(db, "CREATE TABLE t AS SELECT 1; SELECT * FROM t", &error));
+    FAILS(TG_SQL_ERROR, tg_sql_script(db, "SELECT * FROM absent", &error));
 
     wait_for_test();
     /* A conflict tells of the state, so a replaced instance must not report one. */
     FAILS(TG_FENCED, tg_batch(volume, steps, 4, NULL, NULL, &error));
     CHECK(error.fatal && error.exit_code == 4);
-    FAILS(TG_FENCED, tg_sqlite_cause(sqlite3_exec(db, "SELECT * FROM t", NULL, NULL, NULL), &error));
+    FAILS(TG_FENCED, tg_sql_script(db, "SELECT * FROM t", &error));
     FAILS(TG_FENCED, tg_wait_ended(volume, &error));
 }
 

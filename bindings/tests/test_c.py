@@ -5,17 +5,16 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from harness import BUILT, SPEEDTEST, Mesh, build_c
+from harness import BUILT, SPEEDTEST, STRICT, Mesh, build_c
 
 HERE = Path(__file__).parent
-STRICT = ("-std=c11", "-Wall", "-Wextra", "-Werror", "-pedantic")
 
 
 @pytest.fixture(scope="module", params=["static", "shared"])
 def checks(request: pytest.FixtureRequest, mesh: Mesh) -> Path:
     static = request.param == "static"
     program = build_c(HERE / "checks.c", mesh.folder / request.param, *STRICT, static=static)
-    assert (b"libtallyguard.so.0" in program.read_bytes()) != static
+    assert (b"libtallyguard.so.1" in program.read_bytes()) != static
     return program
 
 
@@ -86,7 +85,7 @@ def test_the_shared_library_exports_just_what_the_header_declares() -> None:
     header = BUILT / "prefix/include/tallyguard.h"
     listing = ["nm", "--dynamic", "--defined-only", "--just-symbols"]
     exported = subprocess.check_output([*listing, BUILT / "prefix/lib/libtallyguard.so"], text=True)
-    declared = re.findall(r"(?:enum tg_code|void|bool) (tg_\w+)\(", header.read_text())
+    declared = re.findall(r"(?:enum tg_code|void|struct tg_sql_value) (tg_\w+)\(", header.read_text())
     assert sorted(exported.split()) == sorted(declared)
     subprocess.run(["c++", "-fsyntax-only", "-Wall", "-Werror", "-xc++", header], check=True)
 

@@ -2,121 +2,79 @@
 #define _GNU_SOURCE
 #include <stdio.h>
 #include <stdlib.h>
-#include <tallyguard_sqlite.h>
+#include <string.h>
+#include <tallyguard.h>
 
-static sqlite3 *db, *other;
-static sqlite3_stmt *cursor;
-static sqlite3_blob *blob;
-static sqlite3_str *shown;
+static tg_sql *db, *other;
+static tg_bytes image;
 static tg_error error;
+static FILE *shown;
 static int spied;
 
-static void spy(sqlite3_context *context, int count, sqlite3_value **values) {
+static void spy(tg_sql_call *call, const tg_sql_value *arguments, size_t count, void *unused) {
+    (void)unused;
     spied += count;
-    sqlite3_result_value(context, values[0]);
+    if (tg_sql_return(call, arguments[0], NULL)) abort();
 }
 
-static int step(sqlite3_stmt *statement) {
-    int result = sqlite3_step(statement);
-    for (int column = 0; result == SQLITE_ROW && column < sqlite3_column_count(statement); column++)
-        sqlite3_str_appendf(shown, " %s", sqlite3_column_text(statement, column));
-    return result == SQLITE_DONE ? SQLITE_OK : result;
+static tg_code run(tg_sql *on, const char *sql) {
+    tg_sql_rows rows;
+    tg_code code = tg_sql_execute(on, sql, NULL, 0, &rows, &error);
+    for (const tg_sql_value *it = rows.values; it < rows.values + rows.count * rows.columns; it++) {
+        if (it->type == TG_SQL_INTEGER) fprintf(shown, " %lld", (long long)it->integer);
+        else fprintf(shown, " %s", it->type == TG_SQL_NULL ? "None" : it->data);
+    }
+    if (strchr("IUD", *sql)) fprintf(shown, " %d", (int)rows.changes);
+    tg_sql_rows_free(&rows);
+    return code;
 }
 
-/* Statements are kept, so that SQLite has to prepare them again when the schema changes. */
-static int run(sqlite3 *on, void *sql) {
-    sqlite3_stmt *statement = NULL;
-    while ((statement = sqlite3_next_stmt(on, statement)))
-        if (sqlite3_sql(statement) && statement != cursor && !strcmp(sqlite3_sql(statement), sql)) break;
-    int result = statement ? SQLITE_OK : sqlite3_prepare_v2(on, sql, -1, &statement, NULL);
-    if (result != SQLITE_OK) return result;
-    while ((result = step(statement)) == SQLITE_ROW) continue;
-    if (strchr("IUD", *(char *)sql)) sqlite3_str_appendf(shown, " %d", sqlite3_changes(on));
-    sqlite3_reset(statement);
-    return result;
-}
-
-static int copy(sqlite3 *from, const char *name, sqlite3 *to) {
-    sqlite3_backup *backup = sqlite3_backup_init(to, "main", from, name);
-    if (!backup) return sqlite3_errcode(to);
-    sqlite3_backup_step(backup, -1);
-    return sqlite3_backup_finish(backup);
-}
-
-static int serialize(sqlite3 *from, const char *name) {
-    sqlite3_int64 size;
-    unsigned char *image = sqlite3_serialize(from, name, &size, 0);
-    if (!image) return sqlite3_errcode(from) ? sqlite3_errcode(from) : SQLITE_ERROR;
-    sqlite3_str_appendf(shown, " %d", memmem(image, size, "two", 3) != NULL);
-    sqlite3_free(image);
-    return SQLITE_OK;
-}
-
-static int call(const char *name, char *rest, sqlite3 *memory) {
+static tg_code call(const char *name, const char *rest) {
 #define IS(text) (strcmp(name, text) == 0)
-    int result = SQLITE_OK;
+    tg_sql_cell seed = {.table = "keys", .column = "seed", .rowid = rest ? atoi(rest) : 0};
+    tg_sql *tx;
+    tg_bytes bytes;
+    tg_code code;
     if (IS("sql")) return run(db, rest);
     if (IS("other")) return run(other, rest);
-    if (IS("transact")) return tg_sqlite_transact(db, run, rest, &result, &error) ? -1 : result;
-    if (IS("open") || IS("close")) sqlite3_finalize(cursor), cursor = NULL;
-    if (IS("open")) result = sqlite3_prepare_v2(db, rest, -1, &cursor, NULL);
-    if (IS("open") || IS("next")) return result ? result : step(cursor);
-    if (IS("reopen") && blob) {
-        if ((result = sqlite3_blob_reopen(blob, atoi(rest)))) sqlite3_blob_close(blob), blob = NULL;
-        return result;
+    if (IS("script")) return tg_sql_script(db, rest, &error);
+    if (IS("stage")) return tg_sql_stage(db, rest, NULL, 0, &error);
+    if (IS("many")) {
+        tg_sql_value numbers[] = {tg_sql_integer(1), tg_sql_integer(2), tg_sql_integer(3)};
+        return tg_sql_execute_many(db, rest, numbers, 1, 3, NULL, &error);
     }
-    if (IS("blob") || IS("write-blob") || IS("reopen") || IS("shut")) sqlite3_blob_close(blob), blob = NULL;
-    if (IS("blob") || IS("write-blob") || IS("reopen"))
-        return sqlite3_blob_open(db, "main", "keys", "seed", atoi(rest), IS("write-blob"), &blob);
-    if (IS("write")) return sqlite3_blob_write(blob, "new", 3, 0);
-    if (IS("read")) {
-        char bytes[4] = "";
-        result = sqlite3_blob_read(blob, bytes, 3, 0);
-        sqlite3_str_appendf(shown, " %s", bytes);
+    if (IS("transact")) return (code = tg_sql_begin(db, &tx, &error)) ? code : tg_sql_end(tx, run(tx, rest), &error);
+    if (IS("write-blob")) return tg_sql_write_blob(db, &seed, 0, "new", 3, &error);
+    if (IS("restore")) return tg_sql_restore(db, NULL, image.data, image.length, &error);
+    if (IS("read-blob")) {
+        if (!(code = tg_sql_read_blob(db, &seed, 0, 3, &bytes, &error))) fprintf(shown, " %s", bytes.data);
+        tg_bytes_free(&bytes);
+    } else if (!(code = tg_sql_serialize(db, rest, &bytes, &error))) {
+        fprintf(shown, " %d", memmem(bytes.data, bytes.length, "two", 3) != NULL);
+        tg_bytes_free(&image);
+        image = bytes;
     }
-    if (IS("backup")) {
-        char query[64], *database = strtok(rest, " ");
-        snprintf(query, sizeof query, "SELECT * FROM %s", strtok(NULL, " "));
-        return (result = copy(db, database, memory)) ? result : run(memory, query);
-    }
-    if (IS("restore")) return run(memory, "CREATE TABLE restored AS SELECT 1"), copy(memory, "main", db);
-    if (IS("serialize")) return serialize(db, rest);
-    if (IS("replace") && strstr(rest, "trace")) sqlite3_trace_v2(db, 0, NULL, NULL);
-    if (IS("replace") && strstr(rest, "progress")) sqlite3_progress_handler(db, 0, NULL, NULL);
-    return result;
+    return code;
 }
 
 int main(void) {
     tg_volume *volume;
-    tg_bytes sealed;
-    char line[1024];
-#ifndef UNDECLARED
-    if (!tg_sqlite_declare_no_coroutines()) return 1;
-#endif
-    if (tg_open(&volume, &error) || tg_sqlite_register(volume, tg_linked_sqlite, false, NULL, &error) ||
-        tg_sqlite_uri(volume, "db", &sealed, &error) || !fgets(line, sizeof line, stdin))
+    char line[1024], *text;
+    size_t length;
+    if (tg_open(&volume, &error) || tg_sql_open(volume, "db", &db, &error) ||
+        tg_sql_open(volume, "db", &other, &error) ||
+        tg_sql_add_function(db, "spy", 1, false, spy, NULL, &error))
         return 1;
-    const char *uri = strcmp(line, "sealed\n") ? "file:/db?vfs=memdb" : (char *)sealed.data;
-    int flags = SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_URI;
-    if (sqlite3_open_v2(uri, &db, flags, NULL) || sqlite3_open_v2(uri, &other, flags, NULL)) return 1;
-    sqlite3_create_function(db, "spy", 1, SQLITE_UTF8, NULL, spy, NULL, NULL);
     for (puts("ready"); !fflush(stdout) && fgets(line, sizeof line, stdin);) {
         char *name = strtok(line, " \n"), *rest = strtok(NULL, "\n");
-        sqlite3 *memory;
-        sqlite3_open(":memory:", &memory);
-        shown = sqlite3_str_new(NULL), spied = 0;
-        int result = call(name, rest, memory);
-        char *text = sqlite3_str_finish(shown);
-        if (result == SQLITE_OK || result == SQLITE_ROW) {
-            printf("%d ok%s\n", spied, text ? text : "");
-        } else if (result < 0 || tg_sqlite_cause(result, &error)) {
-            const char *effect = error.rolled_back ? "rolled_back" : "untouched";
-            printf("%d %s %s\n", spied, error.name, error.in_doubt ? "in_doubt" : effect);
-        } else {
-            printf("%d error %s\n", spied, sqlite3_errstr(result));
-        }
-        sqlite3_free(text);
-        sqlite3_close_v2(memory);
+        shown = open_memstream(&text, &length), spied = 0;
+        tg_code code = call(name, rest);
+        fclose(shown);
+        const char *effect = error.in_doubt ? "in_doubt" : error.rolled_back ? "rolled_back" : "untouched";
+        if (code == TG_OK) printf("%d ok%s\n", spied, text);
+        else if (!strncmp(error.name, "SQLITE_", 7)) printf("%d error %s\n", spied, error.message);
+        else printf("%d %s %s\n", spied, error.name, effect);
+        free(text);
     }
     return 0;
 }
