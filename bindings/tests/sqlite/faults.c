@@ -41,11 +41,7 @@ static void has_failed(void) {
     FAILS(TG_SQL_CONSTRAINT, run(db, "INSERT OR ROLLBACK INTO a VALUES (1)"));
 }
 
-static void has_restored_temp(void) {
-    tg_bytes image;
-    OK(tg_sql_serialize(other, NULL, &image, &error));
-    OK(tg_sql_restore(db, "temp", image.data, image.length, &error));
-}
+static void has_copied_to_temp(void) { OK(run(db, "CREATE TEMP TABLE keys AS SELECT * FROM keys")); }
 
 static void has_no_pages(void) {
     OK(tg_sql_open(volume, "empty", &db, &error));
@@ -63,7 +59,7 @@ static const struct {
 } STATES[] = {
 #define STATE(name) {#name, name}
     STATE(idle),       STATE(has_read),          STATE(has_written),  STATE(was_busy),     STATE(was_busy_inside),
-    STATE(has_failed), STATE(has_restored_temp), STATE(has_no_pages), STATE(has_one_page),
+    STATE(has_failed), STATE(has_copied_to_temp), STATE(has_no_pages), STATE(has_one_page),
 };
 
 /* Makes one call, which is SQL unless it is one of these words. A failure must leave nothing behind. */
@@ -90,9 +86,12 @@ static void one_call(void) {
     size_t at = 0;
     while (strcmp(STATES[at].name, state)) CHECK(++at < sizeof STATES / sizeof *STATES);
     STATES[at].enter();
+    /* The state may keep the lock on its own database. */
+    OK(tg_sql_open(volume, "unlocked", &other, &error));
     puts("waiting");
     CHECK(scanf(" %99[^\n]", call) == 1);
-    puts(ask(call) ? error.name : "answered");
+    tg_code code = ask(call);
+    printf("%s%s\n", code ? error.name : "answered", code == TG_SQL_ERROR && error.rolled_back ? " rolled_back" : "");
 }
 
 /* The test takes the volume over at some point. */

@@ -45,7 +45,7 @@ static void bad_arguments(void) {
     BAD(tg_sql_read_blob(db, &(tg_sql_cell){0}, 0, 1, &bytes, &error));
     BAD(tg_sql_write_blob(db, &(tg_sql_cell){.table = "t", .column = "v"}, 0, NULL, 1, &error));
     BAD(tg_sql_serialize(db, NULL, NULL, &error));
-    BAD(tg_sql_restore(db, NULL, NULL, 1, &error));
+    BAD(tg_sql_restore(db, NULL, 1, &error));
     BAD(tg_sql_add_function(db, "f", 1, false, NULL, NULL, &error));
     BAD(tg_sql_add_aggregate(db, "f", 1, 8, NULL, NULL, NULL, &error));
     BAD(tg_sql_add_collation(db, "c", NULL, NULL, &error));
@@ -93,7 +93,7 @@ static void statements(void) {
     CHECK(rows.count == 0 && rows.changes == 1 && rows.last_rowid == 70);
     tg_sql_rows_free(&rows);
     FAILS(TG_SQL_CONSTRAINT, run(db, "INSERT INTO t VALUES (70, 0)"));
-    CHECK(!strcmp(error.name, "SQLITE_CONSTRAINT_PRIMARYKEY") && strstr(error.message, "t.k"));
+    CHECK(error.sqlite_code == SQLITE_CONSTRAINT_PRIMARYKEY && strstr(error.message, "t.k"));
     CHECK(!error.in_doubt && !error.rolled_back && !error.fatal && error.exit_code == 1);
     FAILS(TG_SQL_ERROR, run(db, "SELEC"));
 
@@ -282,9 +282,9 @@ static void images(void) {
     CHECK(!sqlite3_exec(own, "CREATE TABLE copy AS SELECT 'a' AS v UNION SELECT 'b'", NULL, NULL, NULL));
     unsigned char *plain = sqlite3_serialize(own, "main", &size, 0);
     OK(run(db, "CREATE TABLE replaced (v)"));
-    CHECK(tg_sql_restore(db, NULL, "not a database", 14, &error) && !error.fatal);
+    CHECK(tg_sql_restore(db, "not a database", 14, &error) && !error.fatal);
     CHECK(number(other, "SELECT count(*) FROM replaced") == 0);
-    OK(tg_sql_restore(db, NULL, plain, size, &error));
+    OK(tg_sql_restore(db, plain, size, &error));
     FAILS(TG_SQL_ERROR, run(other, "SELECT * FROM replaced"));
     OK(run(other, "INSERT INTO copy VALUES ('c')"));
     OK(tg_sql_serialize(db, NULL, &image, &error));
@@ -292,8 +292,8 @@ static void images(void) {
     CHECK(!sqlite3_prepare_v2(own, "SELECT group_concat(v) FROM copy", -1, &query, NULL));
     CHECK(sqlite3_step(query) == SQLITE_ROW && !strcmp((char *)sqlite3_column_text(query, 0), "a,b,c"));
 
-    /* What is restored into a side database stays there. */
-    OK(run(db, "DROP TABLE copy"));
+    /* What is copied into a side database stays there. */
+    OK(run(db, "ALTER TABLE copy RENAME TO source"));
     const char *scripts[] = {
         "SELECT 1",
         "BEGIN IMMEDIATE; COMMIT",
@@ -304,10 +304,11 @@ static void images(void) {
     for (int at = 0; at < 10; at++) {
         const char *name = at < 5 ? "temp" : "side";
         char script[200];
-        snprintf(script, sizeof script, scripts[at % 5], name, name, name);
         OK(tg_sql_open(volume, "db", &db, &error));
         if (at >= 5) OK(run(db, "ATTACH '' AS side"));
-        OK(tg_sql_restore(db, name, plain, size, &error));
+        snprintf(script, sizeof script, "CREATE TABLE %s.copy AS SELECT * FROM source LIMIT 2", name);
+        OK(run(db, script));
+        snprintf(script, sizeof script, scripts[at % 5], name, name, name);
         OK(tg_sql_script(db, script, &error));
         OK(run(db, "DELETE FROM copy WHERE 0"));
         CHECK(number(db, "SELECT group_concat(v) = 'a,b' FROM copy") == 1);

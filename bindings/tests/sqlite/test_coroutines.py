@@ -10,7 +10,7 @@ STORED = "stored 40"
 CASES = [
     *((form, [], "other", UNACKED) for form in ("heap", "inside", "jump")),
     *((form, [], "tx", UNACKED) for form in ("heap", "inside", "jump")),
-    *((form, [], "own", "SQLITE_BUSY") for form in ("heap", "inside", "jump")),
+    *((form, [], "own", "sql_busy") for form in ("heap", "inside", "jump")),
     *(
         (f"{stack} {form}", [STORED] * closures, handle, UNACKED)
         for stack in ("heap", "inside")

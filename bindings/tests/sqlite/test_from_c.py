@@ -15,7 +15,7 @@ STATES = (
     "was_busy",
     "was_busy_inside",
     "has_failed",
-    "has_restored_temp",
+    "has_copied_to_temp",
     "has_no_pages",
     "has_one_page",
 )
@@ -88,7 +88,9 @@ def test_a_replaced_instance_answers_no_first_call(
 
     with ThreadPoolExecutor(4) as pool:
         endings = dict(zip(CALLS, pool.map(ending, range(len(CALLS))), strict=True))
-    assert endings == dict.fromkeys(CALLS, "fenced")
+    # A failed transaction repeats its error, which was confirmed, and runs nothing.
+    expected = dict.fromkeys(CALLS, "sql_error rolled_back" if state == "has_failed" else "fenced")
+    assert endings == {**expected, "closure": "fenced"}
 
 
 def test_a_serialization_that_loses_its_volume_gives_no_image(

@@ -45,7 +45,7 @@ static tg_code call(const char *name, const char *rest) {
     }
     if (IS("transact")) return (code = tg_sql_begin(db, &tx, &error)) ? code : tg_sql_end(tx, run(tx, rest), &error);
     if (IS("write-blob")) return tg_sql_write_blob(db, &seed, 0, "new", 3, &error);
-    if (IS("restore")) return tg_sql_restore(db, NULL, image.data, image.length, &error);
+    if (IS("restore")) return tg_sql_restore(db, image.data, image.length, &error);
     if (IS("read-blob")) {
         if (!(code = tg_sql_read_blob(db, &seed, 0, 3, &bytes, &error))) fprintf(shown, " %s", bytes.data);
         tg_bytes_free(&bytes);
@@ -72,7 +72,7 @@ int main(void) {
         fclose(shown);
         const char *effect = error.in_doubt ? "in_doubt" : error.rolled_back ? "rolled_back" : "untouched";
         if (code == TG_OK) printf("%d ok%s\n", spied, text);
-        else if (!strncmp(error.name, "SQLITE_", 7)) printf("%d error %s\n", spied, error.message);
+        else if (error.sqlite_code) printf("%d error %s\n", spied, error.message);
         else printf("%d %s %s\n", spied, error.name, effect);
         free(text);
     }

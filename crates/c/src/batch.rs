@@ -6,7 +6,6 @@ use crate::memory::{bad_argument, bytes, give, slice};
 use crate::volume::tg_volume;
 use std::ffi::c_void;
 use tallyguard_sdk::{Committed, Error, Pending, Transaction, Volume};
-use tallyguard_vfs::check_refusal;
 
 /// Stores `value` at `key`.
 pub const TG_PUT: u32 = 1;
@@ -91,7 +90,6 @@ pub(crate) unsafe fn start(
 ) -> Result<Pending<Committed<()>, CallFailure>, Error> {
     let steps = unsafe { slice("steps", steps, count)?.iter().map(|step| BatchStep::read(step)) };
     let steps = steps.collect::<Result<Vec<_>, _>>()?;
-    check_refusal()?;
     Ok(volume.transact(|tx| {
         let take = |(index, step): (usize, &BatchStep)| match step.take(tx)? {
             true => Ok(()),

@@ -1,9 +1,12 @@
 //! The SDK's errors as C sees them, and the guard round every call.
 
 use crate::memory::{c_text, give};
-use std::ffi::c_char;
+use std::ffi::{c_char, c_int};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use tallyguard_sdk::{Code, Error};
+use tallyguard_sqlite::{SqlError, SqlErrorKind};
+
+const SQLITE_INTERRUPT: c_int = 9;
 
 /// How a call ended. From TG_MISSING on, the boot was refused: stop, and tell a person.
 #[repr(C)]
@@ -20,6 +23,12 @@ pub enum tg_code {
     TG_UNAVAILABLE = 5,
     /// A newer instance owns the volume. Stop.
     TG_FENCED = 6,
+    /// A statement failed as it would on any file. The next three are such failures too.
+    TG_SQL_ERROR = 50,
+    TG_SQL_CONSTRAINT = 51,
+    /// Another connection or a closure had the lock until the busy timeout.
+    TG_SQL_BUSY = 52,
+    TG_SQL_INTERRUPTED = 53,
     TG_MISSING = 100,
     TG_STALE = 101,
     TG_FORKED = 102,
@@ -51,12 +60,15 @@ pub struct tg_error {
     pub name: [c_char; 32],
     /// A sentence for a person, in UTF-8.
     pub message: [c_char; 512],
-    /// The failure undid the whole SQL transaction that the call was part of.
+    /// The failure undid the whole SQL transaction that the call was part of. Unless the call was to
+    /// end that, it takes only ROLLBACK from now on.
     pub rolled_back: bool,
+    /// SQLite's extended result code, such as 2067 for SQLITE_CONSTRAINT_UNIQUE, or else 0.
+    pub sqlite_code: c_int,
 }
 
 // Callers allocate it, so its size is fixed for as long as the library's soname is.
-const _: () = assert!(size_of::<tg_error>() == 552);
+const _: () = assert!(size_of::<tg_error>() == 556);
 
 impl tg_error {
     pub(crate) const NONE: Self = Self {
@@ -67,11 +79,20 @@ impl tg_error {
         name: [0; _],
         message: [0; _],
         rolled_back: false,
+        sqlite_code: 0,
     };
 
     /// Of a call that changed nothing, on an instance that goes on.
     fn harmless(code: tg_code, name: &str, message: &str) -> Self {
         Self { code, exit_code: 1, name: c_text(name), message: c_text(message), ..Self::NONE }
+    }
+}
+
+impl tg_code {
+    /// As opposed to a success, an answer such as a conflict, or a mistake of the program's.
+    pub(crate) fn is_failure_of_volume(self) -> bool {
+        matches!(self, Self::TG_IO | Self::TG_TOO_LARGE | Self::TG_UNAVAILABLE | Self::TG_FENCED)
+            || self as u32 >= Self::TG_MISSING as u32
     }
 }
 
@@ -107,6 +128,35 @@ pub(crate) enum CallFailure {
     Conflict(usize),
     /// A write passed a limit, and the mesh has not confirmed the figures.
     OverLimit,
+    Sql(SqlError),
+}
+
+impl From<tallyguard_sqlite::Error> for CallFailure {
+    fn from(error: tallyguard_sqlite::Error) -> Self {
+        match error {
+            tallyguard_sqlite::Error::Volume(error) => Self::Sdk(error),
+            tallyguard_sqlite::Error::Sql(error) => Self::Sql(error),
+            other => Self::Sdk(Error::BadRequest(other.to_string())),
+        }
+    }
+}
+
+impl From<SqlError> for tg_error {
+    fn from(error: SqlError) -> Self {
+        use SqlErrorKind::{Callback, FailedTransaction, Sqlite};
+        let (sqlite_code, kind, rolled_back) = (error.result_code(), error.kind, error.rolled_back);
+        let error = tallyguard_sqlite::Error::Sql(error);
+        let (code, name) = match kind {
+            _ if error.is_constraint_violation() => (tg_code::TG_SQL_CONSTRAINT, "sql_constraint"),
+            _ if error.is_busy() => (tg_code::TG_SQL_BUSY, "sql_busy"),
+            Sqlite(SQLITE_INTERRUPT) => (tg_code::TG_SQL_INTERRUPTED, "sql_interrupted"),
+            Sqlite(_) | Callback | FailedTransaction if error.code() == Code::BadRequest => {
+                (tg_code::TG_SQL_ERROR, "sql_error")
+            }
+            _ => (error.code().into(), error.code().as_str()),
+        };
+        Self { sqlite_code, rolled_back, ..Self::harmless(code, name, &error.to_string()) }
+    }
 }
 
 impl From<Error> for CallFailure {
@@ -126,12 +176,14 @@ impl From<CallFailure> for tg_error {
                 name: c_text(error.code().as_str()),
                 message: c_text(&error.to_string()),
                 rolled_back: error.rolled_back(),
+                sqlite_code: 0,
             },
             CallFailure::Conflict(index) => Self::harmless(
                 tg_code::TG_CONFLICT,
                 "conflict",
                 &format!("the condition at index {index} does not hold"),
             ),
+            CallFailure::Sql(error) => error.into(),
             CallFailure::OverLimit => Self::harmless(
                 tg_code::TG_TOO_LARGE,
                 Code::TooLarge.as_str(),

@@ -9,7 +9,6 @@ use std::cell::Cell;
 use std::ffi::c_void;
 use std::ptr::{null_mut, without_provenance_mut};
 use tallyguard_sdk::{Committed, Error, Pending, UnlockedTransaction, Volume};
-use tallyguard_vfs::check_refusal;
 
 /// The volume as one transaction sees it. It is valid during one call of a tg_body, on that thread.
 pub struct tg_tx;
@@ -40,7 +39,6 @@ pub(crate) unsafe fn start(
     context: *mut c_void,
 ) -> Result<Pending<Committed<()>>, Error> {
     let body = body.ok_or_else(|| null("body"))?;
-    check_refusal()?;
     Ok(volume.transact_unlocked(|tx| {
         let handle = handles::new_number();
         RUNNING.set((handle, std::ptr::from_mut(tx).cast()));

@@ -16,7 +16,7 @@ static HAS_STUCK_BODY: AtomicBool = AtomicBool::new(false);
 thread_local!(static IS_IN_BODY: Cell<bool> = const { Cell::new(false) });
 
 /// For a runtime that ends threads with pthread_exit as the process exits, such as Python. From now
-/// on a thread that unwinds out of a body or a tg_finder sleeps for ever. Until then, that aborts.
+/// on a thread that unwinds out of a body or a SQL function sleeps for ever. Until then, that aborts.
 /// If a body is running now, every later call with a handle fails, since it could wait for that body.
 #[unsafe(no_mangle)]
 pub extern "C" fn tg_note_exit() {

@@ -7,17 +7,14 @@ use crate::memory::{bad_argument, bytes, give, place, tg_bytes};
 use crate::unwinding::is_in_body;
 use std::ffi::c_void;
 use std::ptr::null_mut;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use tallyguard_sdk::Error;
 use tallyguard_sdk::blocking::Volume;
 use tallyguard_sdk::limits::MAX_LIVE;
-use tallyguard_vfs::{Vfs, check_refusal};
 
 /// A sorted key-value store in the enclave's memory, sealed on its host's disk.
 pub struct tg_volume {
     pub(crate) volume: Volume,
-    /// Keeps the VFS usable for as long as the handle.
-    pub(crate) vfs: OnceLock<Vfs>,
 }
 
 impl Object for tg_volume {
@@ -40,7 +37,7 @@ pub unsafe extern "C" fn tg_open(volume: *mut *mut tg_volume, error: *mut tg_err
         report(error, || {
             let handle = place("volume", volume, null_mut())?;
             let volume = Volume::open_in(take_enclave()?)?;
-            *handle = handles::issue(tg_volume { volume, vfs: OnceLock::new() });
+            *handle = handles::issue(tg_volume { volume });
             Ok(())
         })
     }
@@ -78,7 +75,6 @@ pub unsafe extern "C" fn tg_put(
         report(error, || {
             let (key, value) =
                 (bytes("key", key, key_length)?, bytes("value", value, value_length)?);
-            check_refusal()?;
             give(counter, handles::get(volume)?.volume.put(key, value)?);
             Ok(())
         })
@@ -97,7 +93,6 @@ pub unsafe extern "C" fn tg_delete(
 ) -> tg_code {
     unsafe {
         report(error, || {
-            check_refusal()?;
             give(counter, handles::get(volume)?.volume.delete(bytes("key", key, key_length)?)?);
             Ok(())
         })
@@ -225,12 +220,5 @@ pub unsafe extern "C" fn tg_close(volume: *mut tg_volume, error: *mut tg_error) 
 #[must_use]
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn tg_destroy(volume: *mut tg_volume, error: *mut tg_error) -> tg_code {
-    unsafe {
-        report(error, || {
-            let handle = use_up(volume)?;
-            // Nothing could end the instance afterwards. The refusal says more than a failed close.
-            check_refusal().inspect_err(|_| _ = handle.volume.clone().close())?;
-            Ok(handle.volume.clone().destroy()?)
-        })
-    }
+    unsafe { report(error, || Ok(use_up(volume)?.volume.clone().destroy()?)) }
 }

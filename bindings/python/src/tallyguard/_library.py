@@ -31,6 +31,7 @@ class RawError(ctypes.Structure):
         ("name", c_char * 32),
         ("message", c_char * 512),
         ("rolled_back", c_bool),
+        ("sqlite_code", c_int),
     )
 
     def exception(self) -> Error:
