@@ -108,7 +108,8 @@ pub unsafe extern "C" fn tg_sql_execute(
     unsafe {
         report(error, || {
             give(rows, tg_sql_rows::NONE);
-            let output = handles::get(db)?.db.run(text("sql", sql)?, &borrow_all(values, count)?)?;
+            let output =
+                handles::get(db)?.db.run(text("sql", sql)?, &borrow_all(values, count)?)?;
             if !rows.is_null() {
                 rows.write(tg_sql_rows::of(output));
             }
