@@ -93,13 +93,10 @@ CALLS: dict[str, Callable[[], object]] = {
 }
 
 
-def may_be_signalled(frame: Any) -> bool:
-    """Python looks for no signal between the end of a `with` block and the call of its exit."""
-    name = dis.opname[frame.f_code.co_code[frame.f_lasti]]
-    if frame.f_code in (block.__code__, staged.__code__):
-        return frame.f_lineno != frame.f_code.co_firstlineno + 1 and name.startswith("CALL")
-    # Python 3.14 leaves this marker outside any `try`.
-    return name != "NOT_TAKEN"
+def is_edge_of_a_block(frame: Any) -> bool:
+    """The line of a `with` enters and leaves its block, and Python looks for no signal between."""
+    is_in_block = frame.f_code in (block.__code__, staged.__code__)
+    return is_in_block and frame.f_lineno in (None, frame.f_code.co_firstlineno + 1)
 
 
 def run_traced(call: Callable[[], object], at_bytecode: Callable[[], None]) -> object:
@@ -107,7 +104,8 @@ def run_traced(call: Callable[[], object], at_bytecode: Callable[[], None]) -> o
 
     def trace(frame: Any, event: str, _: object) -> Any:
         frame.f_trace_opcodes = True
-        if event == "opcode" and may_be_signalled(frame):
+        # Python 3.14 leaves this marker outside any `try`, and looks for no signal at it.
+        if event == "opcode" and dis.opname[frame.f_code.co_code[frame.f_lasti]] != "NOT_TAKEN":
             at_bytecode()
         return trace
 
@@ -139,8 +137,7 @@ def check_whole() -> None:
 def raising(name: str) -> None:
     def count_down() -> None:
         nonlocal left
-        left -= 1
-        if left == 0:
+        if not is_edge_of_a_block(sys._getframe(2)) and (left := left - 1) == 0:
             raise Signalled
 
     for place in count(1):

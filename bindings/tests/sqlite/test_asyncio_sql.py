@@ -26,19 +26,21 @@ def test_calls_run_in_the_order_of_their_methods_and_each_has_its_own_outcome(
         "calls = [db.execute('INSERT INTO t VALUES (?)', row)]; row[0] = 9",
         f"calls += {INSERT.format(1)}, db.executemany('INSERT INTO t VALUES (?)', [[2], [3]])",
         "calls += db.executemany('INSERT INTO t VALUES (?)', [[4], [1]]), db.transact(lambda _: 1 / 0)",
-        "calls += db.transact(lambda tx: 'done'), db.execute('SELECT v FROM t'), db.close()",
+        "calls += db.transact(lambda tx: 'done'), db.execute('SELECT v FROM t')",
         "found = run(ends(*calls[::-1]))[::-1]",
     )
     assert python("[type(it).__name__ for it in found]") == [
         *("Cursor", "IntegrityError", "Cursor", "IntegrityError", "ZeroDivisionError"),
-        *("str", "Cursor", "NoneType"),
+        *("str", "Cursor"),
     ]
     assert python("found[0].lastrowid, found[2].rowcount, found[6].fetchall()") == (
         1,
         2,
         [(1,), (2,), (3,)],
     )
-    assert python.failure(INSERT.format(5))["error"] == "ProgrammingError"
+    python.run(f"last = {INSERT.format(5)}", "run(db.close())")
+    assert python.failure(INSERT.format(6))["error"] == "ProgrammingError"
+    assert python(f"run(last).rowcount, {STORED}") == (1, [1, 2, 3, 5])
 
 
 @pytest.mark.parametrize("sql", ["BEGIN", "SAVEPOINT a", "COMMIT"])

@@ -1,5 +1,7 @@
 """The driver answers as `sqlite3` does, and says what to use for the names that it lacks."""
 
+from pprint import pformat
+
 import pytest
 from evaluated import Launch, Python
 
@@ -20,7 +22,7 @@ class Point:
     def __conform__(self, _): return 'a point'
 def outcome(db, program):
     db.executescript('CREATE TABLE t (k INTEGER PRIMARY KEY, v UNIQUE, price MONEY(9))')
-    db.executescript("INSERT INTO t VALUES (1, 'a', 1.5), (2, x'000102', NULL), (3, 7, '')")
+    db.executescript("INSERT INTO t VALUES (1, 'a', 1.5), (2, NULL, x'000102'), (3, 7, '')")
     *statements, last = program.split('\\n')
     names = {**globals(), 'db': db, 'run': db.execute}
     try:
@@ -80,11 +82,11 @@ PROGRAMS = [
     "[*run(\"SELECT * FROM (VALUES ('aa'), ('b')) ORDER BY 1 COLLATE c\")]",
     "db.create_collation('c', max); db.create_collation('c', None)\n"
     "run('SELECT v FROM t ORDER BY v COLLATE c')",
-    "b = db.blobopen('t', 'v', 2); b.write(b'x'); b[2] = 9\nb.read(), b[::2], b[-1], len(b)",
-    "db.blobopen('t', 'v', 2).write(b'long')",
+    "b = db.blobopen('t', 'price', 2); b.write(b'x'); b[2] = 9\nb.read(), b[::2], b[-1], len(b)",
+    "db.blobopen('t', 'price', 2).write(b'long')",
     "db.backup(copy := sqlite3.connect(':memory:'))\n[*copy.execute('SELECT * FROM t')]",
     "[*db.iterdump()]",
-    "db.setlimit(sqlite3.SQLITE_LIMIT_LENGTH, 9)\nrun('SELECT zeroblob(20) || 1')",
+    "db.setlimit(sqlite3.SQLITE_LIMIT_LENGTH, 99)\nrun('SELECT zeroblob(200) || 1')",
     "db.close(); db.close()\nrun('SELECT 1')",
     "c = run('SELECT 1'); c.close()\nc.fetchone()",
     "from concurrent.futures import ThreadPoolExecutor as Pool\nPool().submit(db.cursor).result()",
@@ -105,7 +107,7 @@ def test_each_program_ends_as_it_does_with_sqlite3(python: Python) -> None:
         )
         if sealed != plain:
             differences[program] = sealed, plain
-    assert differences == {}
+    assert not differences, pformat(differences)
 
 
 def test_a_database_goes_from_an_image_or_a_backup_to_the_next_launch(

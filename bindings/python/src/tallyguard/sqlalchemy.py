@@ -56,7 +56,7 @@ class Dialect(SQLiteDialect_pysqlite):
 
     def do_commit(self, db: Any) -> None:
         # SQLAlchemy takes a commit for the end even if it fails, as at a deferred constraint.
-        db.__exit__(None, None, None)
+        db.dbapi_connection.__exit__(None, None, None)
 
     # A closure's session has two phases, which puts `before_commit` and the last flush inside the
     # closure, and `after_commit` after its ack. The closure itself begins and ends the transaction.
