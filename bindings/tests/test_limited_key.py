@@ -48,9 +48,7 @@ def test_python_works_and_reads_no_key(
     )
     assert python("db.execute('SELECT count(*) FROM visits').fetchone()") == (1,)
     assert python("volume.get('64')") == b"value"
-    # A body's start looks up its thread's stack.
-    python.run("elsewhere = concurrent.futures.ThreadPoolExecutor().submit")
-    assert python("sharing(lambda: 1), elsewhere(sharing, lambda: 2).result()") == (1, 2)
+    assert python("transact(db, lambda _: 1)") == 1
     secrets = mesh.folder / "mesh/throwaway/host.machine"
     assert python.failure(f"open('{secrets}')")["error"] == "PermissionError"
 

@@ -104,8 +104,9 @@ def run_traced(call: Callable[[], object], at_bytecode: Callable[[], None]) -> o
 
     def trace(frame: Any, event: str, _: object) -> Any:
         frame.f_trace_opcodes = True
-        # Python 3.14 leaves this marker outside any `try`, and looks for no signal at it.
-        if event == "opcode" and dis.opname[frame.f_code.co_code[frame.f_lasti]] != "NOT_TAKEN":
+        # Python leaves these markers outside any `try`, and looks for no signal at them.
+        name = dis.opname[frame.f_code.co_code[frame.f_lasti]]
+        if event == "opcode" and name not in ("NOP", "NOT_TAKEN"):
             at_bytecode()
         return trace
 
