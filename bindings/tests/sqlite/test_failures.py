@@ -32,7 +32,6 @@ def fail_after_pause(mesh: Mesh, python: Python, call: str) -> tuple[bool, bool]
     return flags(failure)
 
 
-
 def test_many_statements_are_in_doubt_once_one_of_them_has_committed(
     mesh: Mesh, launch: Launch
 ) -> None:
@@ -41,7 +40,9 @@ def test_many_statements_are_in_doubt_once_one_of_them_has_committed(
     many = f"db.executemany('INSERT INTO t VALUES (?)', {rows})"
     assert fail_after_pause(mesh, python, many) == (True, False)
     assert python(STORED) == [1, 2]
-    script = "db.executescript('INSERT INTO t VALUES (3); SELECT pause(); DELETE FROM t WHERE v < 3')"
+    script = (
+        "db.executescript('INSERT INTO t VALUES (3); SELECT pause(); DELETE FROM t WHERE v < 3')"
+    )
     assert fail_after_pause(mesh, python, script) == (True, False)
     assert python(STORED) == [3]
 

@@ -125,7 +125,9 @@ def test_the_flags_of_a_failed_gate_follow_from_the_call_and_not_from_the_data(
 def test_a_rollback_that_sqlite_makes_itself_fails_the_transaction(
     launch: Launch, undo: str
 ) -> None:
-    trigger = "CREATE TRIGGER g AFTER INSERT ON t WHEN new.v = 9 BEGIN SELECT RAISE(ROLLBACK, 'no');"
+    trigger = (
+        "CREATE TRIGGER g AFTER INSERT ON t WHEN new.v = 9 BEGIN SELECT RAISE(ROLLBACK, 'no');"
+    )
     python = launch().run(*CONNECT, f'db.execute("{trigger} END")')
     python.run("db.create_function('stop', 0, db.interrupt)", "db.execute('BEGIN')", INSERT)
     python.failure(undo)
@@ -191,7 +193,9 @@ def test_a_body_that_uses_its_connection_is_told_to_use_its_argument(launch: Lau
 
 
 def test_a_querys_unacked_rows_reach_no_other_connection(mesh: Mesh, launch: Launch) -> None:
-    python = launch(timeout=3).run(*CONNECT, "other = v.connect('db')", "db.execute('BEGIN')", INSERT)
+    python = launch(timeout=3).run(
+        *CONNECT, "other = v.connect('db')", "db.execute('BEGIN')", INSERT
+    )
     with mesh.frozen():
         assert python.failure("db.commit()")["in_doubt"]
         assert python.failure("other.execute('SELECT * FROM t')")["code"] == "unavailable"

@@ -3,7 +3,9 @@
 from evaluated import Launch
 
 
-def test_a_greenlet_sees_no_row_of_anothers_unfinished_write(launch: Launch, greenlets: str) -> None:
+def test_a_greenlet_sees_no_row_of_anothers_unfinished_write(
+    launch: Launch, greenlets: str
+) -> None:
     python = launch().run(
         greenlets,
         "import gevent.monkey; gevent.monkey.patch_all()",

@@ -78,7 +78,10 @@ def test_a_body_that_has_waited_is_in_doubt_in_an_outage(mesh: Mesh, python: Pyt
 
 
 def test_a_body_whose_greenlet_is_dropped_is_rolled_back(python: Python) -> None:
-    assert python("a.switch(1); del a", f"first.in_transaction, {ROWS.format('first')}") == (False, [])
+    assert python("a.switch(1); del a", f"first.in_transaction, {ROWS.format('first')}") == (
+        False,
+        [],
+    )
 
 
 def test_a_closure_waits_for_nothing_with_greenlet_loaded(mesh: Mesh, python: Python) -> None:

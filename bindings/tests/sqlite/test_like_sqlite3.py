@@ -50,7 +50,7 @@ PROGRAMS = [
     "run('INSERT INTO t (v) VALUES (7)')",
     "run(\"INSERT INTO t (k) VALUES ('text')\")",
     "run('SELECT CAST(x''ff'' AS TEXT)').fetchall()",
-    "run('SELECT price, v AS \"v [money]\", k + 0.5 AS \"[money]\" FROM t').fetchall()",
+    'run(\'SELECT price, v AS "v [money]", k + 0.5 AS "[money]" FROM t\').fetchall()',
     "run('SELECT k, v AS \"v [money]\" FROM t WHERE 0').description",
     "c = run('SELECT k FROM t')\nc.fetchone(), c.fetchmany(), c.fetchmany(5), c.fetchone(), [*c]",
     "c = run('UPDATE t SET price = 2')\nc.rowcount, c.lastrowid, c.description, db.in_transaction",

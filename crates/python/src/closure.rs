@@ -19,7 +19,10 @@ pub enum MadeCall {
 
 impl MadeCall {
     /// Runs `body`, and ends its transaction. No code of Python's runs between the two.
-    pub fn closure(connection: &Bound<'_, PyConnection>, body: &Bound<'_, PyAny>) -> PyResult<Self> {
+    pub fn closure(
+        connection: &Bound<'_, PyConnection>,
+        body: &Bound<'_, PyAny>,
+    ) -> PyResult<Self> {
         let (py, this) = (connection.py(), connection.get());
         let closure =
             this.engine(py, Connection::start_closure)?.map_err(|error| direct_error(py, error))?;
@@ -50,7 +53,8 @@ impl MadeCall {
     ) -> PyResult<Self> {
         let (py, rows) = (connection.py(), Binder::one_row(sql, Some(parameters))?);
         let cursor = Py::new(py, PyCursor::new(connection)?)?;
-        let made = connection.get().run(py, |db| Ok(db.submit(sql, &Vec::from_iter(rows.row(0)))))?;
+        let made =
+            connection.get().run(py, |db| Ok(db.submit(sql, &Vec::from_iter(rows.row(0)))))?;
         Ok(Self::Statement(made, cursor, sql.into()))
     }
 
@@ -64,7 +68,8 @@ impl MadeCall {
                 })
             }
             Self::Statement(made, cursor, sql) => {
-                let output = released(py, || made.wait()).map_err(|error| driver_error(py, error))?;
+                let output =
+                    released(py, || made.wait()).map_err(|error| driver_error(py, error))?;
                 cursor.get().show(py, &sql, output, true)?;
                 Ok(cursor.into_any())
             }

@@ -66,7 +66,12 @@ impl PyConnection {
     ///
     /// If it fails, later ones are skipped, and the next other call raises its error.
     #[pyo3(signature = (sql, parameters = None, /))]
-    fn stage(&self, py: Python<'_>, sql: &str, parameters: Option<&Bound<'_, PyAny>>) -> PyResult<()> {
+    fn stage(
+        &self,
+        py: Python<'_>,
+        sql: &str,
+        parameters: Option<&Bound<'_, PyAny>>,
+    ) -> PyResult<()> {
         let (rows, begins) = (Binder::one_row(sql, parameters)?, self.begins_before_writes());
         self.run_begun(py, |db| {
             if begins && !db.in_transaction() {
@@ -163,7 +168,8 @@ impl PyConnection {
         n_arg: i32,
         aggregate_class: Option<Bound<'_, PyAny>>,
     ) -> PyResult<()> {
-        let function = self.keep(aggregate_class)?.map(functions::aggregate).map(Function::Aggregate);
+        let function =
+            self.keep(aggregate_class)?.map(functions::aggregate).map(Function::Aggregate);
         self.define(py, |db| db.define_function(name, n_arg, false, function))
     }
 
@@ -217,7 +223,8 @@ impl PyConnection {
         data: &Bound<'_, PyAny>,
         name: &str,
     ) -> PyResult<()> {
-        let (place, copy) = (BlobPlace { schema: name, table, column, rowid: row }, bytes_of(data)?);
+        let (place, copy) =
+            (BlobPlace { schema: name, table, column, rowid: row }, bytes_of(data)?);
         let bytes = copy.as_bytes();
         self.run_begun(data.py(), |db| db.write_blob(place, offset, bytes))
     }
@@ -230,7 +237,9 @@ impl PyConnection {
         row: i64,
         name: &str,
     ) -> PyResult<usize> {
-        self.run_begun(py, |db| db.blob_length(BlobPlace { schema: name, table, column, rowid: row }))
+        self.run_begun(py, |db| {
+            db.blob_length(BlobPlace { schema: name, table, column, rowid: row })
+        })
     }
 
     /// The bytes of a plain file with this database.
@@ -292,7 +301,8 @@ impl PyConnection {
         let known = |level: &str| {
             let mut all = ["", "DEFERRED", "IMMEDIATE", "EXCLUSIVE"].into_iter();
             all.find(|it| it.eq_ignore_ascii_case(level)).ok_or_else(|| {
-                let why = "isolation_level string must be '', 'DEFERRED', 'IMMEDIATE', or 'EXCLUSIVE'";
+                let why =
+                    "isolation_level string must be '', 'DEFERRED', 'IMMEDIATE', or 'EXCLUSIVE'";
                 PyValueError::new_err(why)
             })
         };

@@ -197,7 +197,8 @@ impl PyCursor {
     pub fn new(connection: &Bound<'_, PyConnection>) -> PyResult<Self> {
         let py = connection.py();
         connection.get().check(py)?;
-        let row_factory = connection.get().settings().row_factory.as_ref().map(|it| it.clone_ref(py));
+        let row_factory =
+            connection.get().settings().row_factory.as_ref().map(|it| it.clone_ref(py));
         let state = CursorState { arraysize: 1, row_factory, ..CursorState::default() };
         Ok(Self { connection: connection.clone().unbind(), state: state.into() })
     }
@@ -206,7 +207,8 @@ impl PyCursor {
     pub fn show(&self, py: Python<'_>, sql: &str, output: Output, is_one: bool) -> PyResult<()> {
         let Output { columns, values, changes, last_insert_rowid, .. } = output;
         let detect_types = self.connection.get().common.detect_types;
-        let rows = (!values.is_empty()).then(|| ResultRows::new(py, values, &columns, detect_types));
+        let rows =
+            (!values.is_empty()).then(|| ResultRows::new(py, values, &columns, detect_types));
         let last = LastResult {
             rows: rows.transpose()?.map(Arc::new),
             columns: Some(columns),
@@ -283,6 +285,7 @@ fn starts_with_write(mut sql: &str) -> bool {
         };
         sql = sql[2..].split_once(end).map_or("", |(_, rest)| rest);
     }
-    let is_first = |verb: &&str| sql.get(..verb.len()).is_some_and(|it| it.eq_ignore_ascii_case(verb));
+    let is_first =
+        |verb: &&str| sql.get(..verb.len()).is_some_and(|it| it.eq_ignore_ascii_case(verb));
     ["insert", "update", "delete", "replace"].iter().any(is_first)
 }

@@ -57,8 +57,9 @@ pub fn open(
     let busy_timeout = Duration::try_from_secs_f64(timeout.clamp(0.0, f64::from(i32::MAX / 1000)))
         .map_err(|_| PyValueError::new_err("timeout is not a number"))?;
     let options = Options { busy_timeout, foreign_keys: false, ..Options::default() };
-    let opened =
-        released(py, || Connection::open(&tallyguard::volume_of(volume)?, name.as_bytes(), options));
+    let opened = released(py, || {
+        Connection::open(&tallyguard::volume_of(volume)?, name.as_bytes(), options)
+    });
     let common = Arc::new(CommonToTx {
         detect_types,
         owner: check_same_thread.then(this_thread),
@@ -115,7 +116,9 @@ impl PyConnection {
             return Err(misuse(py, why));
         }
         let db = &self.db;
-        Ok(released(py, || tallyguard::check_no_stuck_body().map_err(Into::into).and_then(|()| work(db))))
+        Ok(released(py, || {
+            tallyguard::check_no_stuck_body().map_err(Into::into).and_then(|()| work(db))
+        }))
     }
 
     /// The same, with the error as `sqlite3` would raise it.

@@ -80,7 +80,8 @@ macro_rules! guarded {
 
 pub fn call<'py>(
     callable: &Bound<'py, PyAny>,
-    arguments: impl PyCallArgs<'py> + IntoPyObject<'py, Output = Bound<'py, PyTuple>, Error: Into<PyErr>>,
+    arguments: impl PyCallArgs<'py>
+    + IntoPyObject<'py, Output = Bound<'py, PyTuple>, Error: Into<PyErr>>,
 ) -> PyResult<Bound<'py, PyAny>> {
     let py = callable.py();
     let arguments = arguments.into_pyobject(py).map_err(Into::into)?;
@@ -98,7 +99,8 @@ pub fn for_each<'py>(
     mut visit: impl FnMut(Bound<'py, PyAny>) -> PyResult<()>,
 ) -> PyResult<()> {
     let py = iterable.py();
-    let items = guarded!(py, PyObject_GetIter(iterable.as_ptr())).ok_or_else(|| PyErr::fetch(py))?;
+    let items =
+        guarded!(py, PyObject_GetIter(iterable.as_ptr())).ok_or_else(|| PyErr::fetch(py))?;
     while let Some(next) = guarded!(py, PyIter_Next(items.as_ptr())) {
         visit(next)?;
     }

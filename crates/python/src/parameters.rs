@@ -56,7 +56,8 @@ impl<'a> Binder<'a> {
     }
 
     fn add_named(&mut self, row: &Bound<'_, PyAny>) -> PyResult<()> {
-        let (py, names) = (row.py(), self.names.take().unwrap_or_else(|| parameter_names(self.sql)));
+        let (py, names) =
+            (row.py(), self.names.take().unwrap_or_else(|| parameter_names(self.sql)));
         for (name, place) in names.iter().zip(1..) {
             let Some(name) = name else {
                 let why = "has no name, but you supplied a dictionary (which has only names).";
@@ -110,7 +111,8 @@ pub fn with_value<T>(
     object: &Bound<'_, PyAny>,
     take: impl FnOnce(ValueRef<'_>) -> T,
 ) -> PyResult<Option<T>> {
-    let too_large = |_| PyOverflowError::new_err("Python int too large to convert to SQLite INTEGER");
+    let too_large =
+        |_| PyOverflowError::new_err("Python int too large to convert to SQLite INTEGER");
     let copy;
     let value = if object.is_none() {
         ValueRef::Null

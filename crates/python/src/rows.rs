@@ -35,19 +35,21 @@ impl ResultRows {
         row: usize,
         text_factory: Option<&Py<PyAny>>,
     ) -> PyResult<Bound<'py, PyTuple>> {
-        let convert = |(column, value): (usize, ValueRef<'_>)| {
-            match (self.converters.get(column), value, text_factory) {
-                (Some(Some(converter)), ..) => convert(converter.bind(py), value),
-                (_, ValueRef::Text(text), Some(factory)) => {
-                    call(factory.bind(py), (PyBytes::new(py, text),))
-                }
-                (_, ValueRef::Text(text), None) => object_of(py, value).map_err(|_| {
-                    let text = String::from_utf8_lossy(text);
-                    let why = format!("Could not decode to UTF-8 column {column} with text '{text}'");
-                    driver_error(py, SqlErrorKind::Callback.because(why))
-                }),
-                _ => object_of(py, value),
+        let convert = |(column, value): (usize, ValueRef<'_>)| match (
+            self.converters.get(column),
+            value,
+            text_factory,
+        ) {
+            (Some(Some(converter)), ..) => convert(converter.bind(py), value),
+            (_, ValueRef::Text(text), Some(factory)) => {
+                call(factory.bind(py), (PyBytes::new(py, text),))
             }
+            (_, ValueRef::Text(text), None) => object_of(py, value).map_err(|_| {
+                let text = String::from_utf8_lossy(text);
+                let why = format!("Could not decode to UTF-8 column {column} with text '{text}'");
+                driver_error(py, SqlErrorKind::Callback.because(why))
+            }),
+            _ => object_of(py, value),
         };
         let objects = self.values.row(row).enumerate().map(convert);
         PyTuple::new(py, objects.collect::<PyResult<Vec<_>>>()?)
@@ -71,7 +73,9 @@ pub fn description(py: Python<'_>, columns: &[Column], detect: u8) -> PyResult<P
     }
     let describe = |column: &Column| {
         let name = match column.name.split_once('[') {
-            Some((name, _)) if detect & PARSE_COLNAMES != 0 => name.strip_suffix(' ').unwrap_or(name),
+            Some((name, _)) if detect & PARSE_COLNAMES != 0 => {
+                name.strip_suffix(' ').unwrap_or(name)
+            }
             _ => &column.name,
         };
         let none = None::<bool>;
@@ -81,7 +85,8 @@ pub fn description(py: Python<'_>, columns: &[Column], detect: u8) -> PyResult<P
 }
 
 fn converter(py: Python<'_>, column: &Column, detect: u8) -> PyResult<Option<Py<PyAny>>> {
-    let in_name = column.name.split_once(']').and_then(|(start, _)| Some(start.rsplit_once('[')?.1));
+    let in_name =
+        column.name.split_once(']').and_then(|(start, _)| Some(start.rsplit_once('[')?.1));
     let declared = column.declared_type.as_deref().and_then(|it| it.split([' ', '(']).next());
     for (kind, flag) in [(in_name, PARSE_COLNAMES), (declared, PARSE_DECLTYPES)] {
         if let Some(kind) = kind.filter(|_| detect & flag != 0)

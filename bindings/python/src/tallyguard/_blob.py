@@ -13,7 +13,9 @@ Buffer = bytes | bytearray | memoryview
 class Blob:
     """Like `sqlite3.Blob`. It holds nothing open: each read or write is a call of its connection."""
 
-    def __init__(self, db: Connection, place: tuple[str, str, int], name: str, readonly: bool) -> None:
+    def __init__(
+        self, db: Connection, place: tuple[str, str, int], name: str, readonly: bool
+    ) -> None:
         self._db, self._place, self._name, self._readonly = db, place, name, readonly
         self._length = db._blob_length(*place, name=name)
         self._position, self._is_closed = 0, False
