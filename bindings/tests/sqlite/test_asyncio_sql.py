@@ -25,7 +25,8 @@ def test_calls_run_in_the_order_of_their_methods_and_each_has_its_own_outcome(
         "row = [1]",
         "calls = [db.execute('INSERT INTO t VALUES (?)', row)]; row[0] = 9",
         f"calls += {INSERT.format(1)}, db.executemany('INSERT INTO t VALUES (?)', [[2], [3]])",
-        "calls += db.executemany('INSERT INTO t VALUES (?)', [[4], [1]]), db.transact(lambda _: 1 / 0)",
+        "calls += db.executemany('INSERT INTO t VALUES (?)', [[4], [1]]),",
+        "calls += db.transact(lambda _: 1 / 0),",
         "calls += db.transact(lambda tx: 'done'), db.execute('SELECT v FROM t')",
         "found = run(ends(*calls[::-1]))[::-1]",
     )

@@ -11,7 +11,7 @@ Buffer = bytes | bytearray | memoryview
 
 
 class Blob:
-    """Like `sqlite3.Blob`. It holds nothing open: each read or write is a call of its connection."""
+    """Like `sqlite3.Blob`. It holds nothing open: each read or write is a call by itself."""
 
     def __init__(
         self, db: Connection, place: tuple[str, str, int], name: str, readonly: bool

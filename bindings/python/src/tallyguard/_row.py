@@ -5,7 +5,7 @@ from typing import Any
 
 
 class Row(Sequence[Any]):
-    """Like `sqlite3.Row`, which takes no other cursor than its own. As a factory, that gives this."""
+    """Like `sqlite3.Row`, which takes only its own cursors. As a factory, that gives this."""
 
     __slots__ = ("_description", "_values")
 

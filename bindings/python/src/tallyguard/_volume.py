@@ -203,7 +203,7 @@ class Volume:
         return text.take().decode()
 
     def connect(self, database: str, **options: Any) -> Connection:
-        """Opens a SQLite database in the volume. `options` are those of `tallyguard.sql.connect`."""
+        """Opens a SQLite database in the volume. For `options`, see `tallyguard.sql.connect`."""
         from .sql import connect
 
         return connect(database, volume=self, **options)

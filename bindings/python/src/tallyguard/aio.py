@@ -236,7 +236,7 @@ class Volume:
         return self._read(_text, _queue.PROVE, *sized(challenge))
 
     async def connect(self, database: str, **options: Any) -> Connection:
-        """Opens a SQLite database in the volume. `options` are those of `tallyguard.sql.connect`."""
+        """Opens a SQLite database in the volume. For `options`, see `tallyguard.sql.connect`."""
         options |= {"isolation_level": None, "check_same_thread": False}
         return Connection(await asyncio.to_thread(self.blocking.connect, database, **options))
 

@@ -10,7 +10,7 @@ import sqlite3
 from collections.abc import Iterator
 from contextlib import closing
 from importlib import import_module
-from sqlite3 import (
+from sqlite3.dbapi2 import (
     PARSE_COLNAMES,
     PARSE_DECLTYPES,
     Binary,

@@ -4,7 +4,7 @@ engine = sqlalchemy.create_engine("sqlite+tallyguard:///site", connect_args={"vo
 """
 
 from collections.abc import Callable
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 from weakref import WeakKeyDictionary
 
 from sqlalchemy import URL, Connection, Engine, Pool, QueuePool
@@ -96,13 +96,13 @@ def transact(source: Engine | sessionmaker[Any], body: Callable[[Session], Resul
             whole = session.begin()
             begun = session.connection().get_transaction()
             refuse_coroutine(result := body(session))
-            if session.get_transaction() is not whole or not begun.is_active:
+            if not (whole.is_active and begun and begun.is_active):
                 raise InvalidRequestError("the body has ended its transaction, so nothing is saved")
             whole.prepare()
             return result
 
         try:
-            result: Result = connection.connection.dbapi_connection.transact(run)
+            result = cast(sql.Connection, connection.connection.dbapi_connection).transact(run)
         except sql.Error as error:
             raise DBAPIError.instance(None, None, error, sql.Error) from error
         session.commit()

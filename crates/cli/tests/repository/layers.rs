@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use toml::Table;
 
 /// A crate may use only those before it. The trusted ones end with `node`.
-const PRODUCT: [&str; 19] = [
+const PRODUCT: [&str; 20] = [
     "protocol",
     "io",
     "enclave",
@@ -14,6 +14,7 @@ const PRODUCT: [&str; 19] = [
     "vfs",
     "sqlite",
     "c",
+    "python",
     "programs",
     "succession",
     "mesh",
@@ -106,6 +107,7 @@ fn unsafe_code_is_forbidden_outside_the_modules_that_call_c() {
         let rules: &[&str] = match name {
             "platform" => &["#[allow(unsafe_code)]\nmod sys;"],
             "vfs" => &["#[allow(unsafe_code)]\nmod api;", "#[allow(unsafe_code)]\nmod ffi;"],
+            "python" => &["#[allow(unsafe_code)]\nmod interpreter;"],
             "c" => &["#![allow(unsafe_code"],
             _ => &["#![forbid(unsafe_code)]"],
         };

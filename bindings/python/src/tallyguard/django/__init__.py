@@ -8,7 +8,7 @@ DATABASES = {
 from collections.abc import Callable
 from typing import TypeVar
 
-from django.db import DEFAULT_DB_ALIAS, connections
+from django.db import DEFAULT_DB_ALIAS, connections  # type: ignore[import-untyped]
 
 __all__ = ["transact"]
 

@@ -1,5 +1,8 @@
 """The backend that Django loads for the `ENGINE` "tallyguard.django"."""
 
+# Django has no types.
+# mypy: disable-error-code="import-untyped, misc, untyped-decorator"
+
 import sqlite3
 from collections.abc import Callable, Iterable, Mapping
 from contextvars import ContextVar
@@ -96,6 +99,7 @@ class DatabaseWrapper(base.DatabaseWrapper):
     creation_class = DatabaseCreation
     features_class = DatabaseFeatures
     ops_class = DatabaseOperations
+    run_on_commit: list[object]
     _has_begun_block = False
 
     def get_connection_params(self) -> dict[str, Any]:
