@@ -462,13 +462,13 @@ def test_what_is_open_during_a_rollback_gives_confirmed_rows_or_the_cause(launch
         "db.executemany('INSERT INTO scans VALUES (?)', [['old']] * 4)",
         "db.execute('BEGIN'); db.execute('UPDATE scans SET image = ?', ['new'])",
         "rows = db.execute('CREATE TABLE more (v)').execute('SELECT * FROM scans')",
-        "blob = db.blobopen('scans', 'image', 1, readonly=True)",
+        "blob, copy = (db.blobopen('scans', 'image', 1, readonly=it) for it in (False, True))",
     )
     load = "for _ in range(20): db.execute('INSERT INTO scans VALUES (randomblob(300000))')"
     for use in (load, "blob.read()"):
         failure = python.failure(use)
         assert (failure["code"], failure["rolled_back"]) == ("too_large", True)
-    assert python("rows.fetchall()") == [("new",)] * 4
+    assert python("rows.fetchall(), copy.read()") == ([("new",)] * 4, b"new")
 
 
 @pytest.mark.parametrize("begin", ["BEGIN", "SAVEPOINT s"])

@@ -82,8 +82,9 @@ PROGRAMS = [
     "[*run(\"SELECT * FROM (VALUES ('aa'), ('b')) ORDER BY 1 COLLATE c\")]",
     "db.create_collation('c', max); db.create_collation('c', None)\n"
     "run('SELECT v FROM t ORDER BY v COLLATE c')",
-    "b = db.blobopen('t', 'price', 2); b.write(b'x'); b[2] = 9\nb.read(), b[::2], b[-1], len(b)",
-    "db.blobopen('t', 'price', 2).write(b'long')",
+    "run('BEGIN'); b = db.blobopen('t', 'price', 2); b.write(b'x'); b[2] = 9\n"
+    "b.read(), b[::2], b[-1], len(b)",
+    "run('BEGIN')\ndb.blobopen('t', 'price', 2).write(b'long')",
     "db.backup(copy := sqlite3.connect(':memory:'))\n[*copy.execute('SELECT * FROM t')]",
     "[*db.iterdump()]",
     "db.setlimit(sqlite3.SQLITE_LIMIT_LENGTH, 99)\nrun('SELECT zeroblob(200) || 1')",
@@ -119,6 +120,16 @@ def test_a_database_goes_from_an_image_or_a_backup_to_the_next_launch(
         "db.backup(v.connect('copy'))",
     )
     assert launch()("Volume.open().connect('copy').execute('SELECT * FROM t').fetchall()") == [(7,)]
+
+
+def test_the_parts_of_a_blob_are_from_one_state(python: Python) -> None:
+    python.run(
+        "db = v.connect('db', isolation_level=None); db.execute(\"CREATE TABLE t AS SELECT 'old' v\")",
+        "blob = db.blobopen('t', 'v', 1, readonly=True); start = blob.read(1)",
+        "v.connect('db').executescript(\"UPDATE t SET v = 'new'\")",
+    )
+    assert python("start + blob.read()") == b"old"
+    assert "needs a transaction" in python.failure("db.blobopen('t', 'v', 1)")["message"]
 
 
 def test_a_connection_that_its_own_function_keeps_is_collected_and_frees_the_lock(

@@ -5,7 +5,7 @@ use crate::cursor::PyCursor;
 use crate::errors::misuse;
 use crate::functions;
 use crate::handle::{PyConnection, PyLink};
-use crate::interpreter::{Held, call};
+use crate::interpreter::{KeptObject, call};
 use crate::parameters::{Binder, bytes_of};
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
@@ -388,11 +388,11 @@ impl PyConnection {
         if is_left_to_sql { self.check(py) } else { self.run(py, end) }
     }
 
-    fn keep(&self, callback: Option<Bound<'_, PyAny>>) -> PyResult<Option<Arc<Held>>> {
+    fn keep(&self, callback: Option<Bound<'_, PyAny>>) -> PyResult<Option<Arc<KeptObject>>> {
         if callback.as_ref().is_some_and(|it| !it.is_callable()) {
             return Err(PyTypeError::new_err("parameter must be callable"));
         }
-        let kept = callback.map(Held::new).map(Arc::new);
+        let kept = callback.map(KeptObject::new).map(Arc::new);
         self.settings().callbacks.extend(kept.clone());
         Ok(kept)
     }
@@ -408,7 +408,7 @@ impl PyConnection {
     }
 
     fn forget_unused_callbacks(&self) {
-        let is_unused = |callback: &mut Arc<Held>| Arc::strong_count(callback) == 1;
+        let is_unused = |callback: &mut Arc<KeptObject>| Arc::strong_count(callback) == 1;
         let _unused = Vec::from_iter(self.settings().callbacks.extract_if(.., is_unused));
     }
 }

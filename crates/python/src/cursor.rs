@@ -207,8 +207,8 @@ impl PyCursor {
     pub fn show(&self, py: Python<'_>, sql: &str, output: Output, is_one: bool) -> PyResult<()> {
         let Output { columns, values, changes, last_insert_rowid, .. } = output;
         let detect_types = self.connection.get().common.detect_types;
-        let rows =
-            (!values.is_empty()).then(|| ResultRows::new(py, values, &columns, detect_types));
+        let rows = (!values.is_empty())
+            .then(|| ResultRows::new(py, values, columns.clone(), detect_types));
         let last = LastResult {
             rows: rows.transpose()?.map(Arc::new),
             columns: Some(columns),

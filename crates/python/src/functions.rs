@@ -1,6 +1,7 @@
-//! The program's SQL functions, aggregates and collations. Their messages are those of `sqlite3`.
+//! The program's SQL functions, aggregates and collations. An exception leaves only as a message,
+//! which passes the gate.
 
-use crate::interpreter::{Held, attached, call};
+use crate::interpreter::{KeptObject, attached, call};
 use crate::parameters::with_value;
 use crate::rows::object_of;
 use pyo3::exceptions::PyTypeError;
@@ -11,34 +12,34 @@ use std::sync::Arc;
 use tallyguard_sqlite::{Aggregate, CallbackResult, Collation, NewAggregate, Scalar};
 use tallyguard_sqlite::{Value, ValueRef};
 
-pub fn scalar(function: Arc<Held>) -> Scalar {
+pub fn scalar(function: Arc<KeptObject>) -> Scalar {
     Box::new(move |arguments| {
         attached(|py| {
             (call_with(function.object().bind(py), arguments).and_then(value_of))
-                .map_err(|_| "user-defined function raised exception".into())
+                .map_err(|error| format!("user-defined function raised exception: {error}"))
         })
     })
 }
 
-pub fn aggregate(class: Arc<Held>) -> NewAggregate {
+pub fn aggregate(class: Arc<KeptObject>) -> NewAggregate {
     Box::new(move || Ok(Box::new(PyAggregate { class: class.clone(), instance: None })))
 }
 
-pub fn collation(compare: Arc<Held>) -> Collation {
+pub fn collation(compare: Arc<KeptObject>) -> Collation {
     Box::new(move |left, right| {
         attached(|py| {
             call_with(compare.object().bind(py), &[ValueRef::Text(left), ValueRef::Text(right)])
                 .and_then(|order| order.extract::<f64>())
                 .map(|order| order.partial_cmp(&0.0).unwrap_or(Ordering::Equal))
-                .map_err(|_| "user-defined collation raised exception".into())
+                .map_err(|error| format!("user-defined collation raised exception: {error}"))
         })
     })
 }
 
 struct PyAggregate {
-    class: Arc<Held>,
+    class: Arc<KeptObject>,
     /// A group with no rows has none, and its result is `NULL`.
-    instance: Option<Held>,
+    instance: Option<KeptObject>,
 }
 
 impl PyAggregate {
@@ -48,18 +49,19 @@ impl PyAggregate {
         arguments: &[ValueRef<'_>],
         read: fn(Bound<'_, PyAny>) -> PyResult<T>,
     ) -> CallbackResult<T> {
-        let failed = |name, how| format!("user-defined aggregate's '{name}' method {how}");
+        let failed =
+            |name, error| format!("user-defined aggregate's '{name}' method raised error: {error}");
         attached(|py| {
             let instance = match &mut self.instance {
                 Some(instance) => instance,
-                none => none.insert(Held::new(
+                none => none.insert(KeptObject::new(
                     call_with(self.class.object().bind(py), &[])
-                        .map_err(|_| failed("__init__", "raised error"))?,
+                        .map_err(|error| failed("__init__", error))?,
                 )),
             };
             let method = instance.object().bind(py).getattr(name);
-            (call_with(&method.map_err(|_| failed(name, "not defined"))?, arguments).and_then(read))
-                .map_err(|_| failed(name, "raised error"))
+            (call_with(&method.map_err(|error| failed(name, error))?, arguments).and_then(read))
+                .map_err(|error| failed(name, error))
         })
     }
 }

@@ -1,7 +1,7 @@
 //! What a connection holds, and the one way from it to the engine.
 
 use crate::errors::{direct_error, driver_error, misuse};
-use crate::interpreter::{Held, attached, released, this_thread};
+use crate::interpreter::{KeptObject, attached, released, this_thread};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -38,7 +38,7 @@ pub struct DriverSettings {
     /// None for `str`.
     pub text_factory: Option<Py<PyAny>>,
     /// Those that the engine has, where the collector can see them.
-    pub callbacks: Vec<Arc<Held>>,
+    pub callbacks: Vec<Arc<KeptObject>>,
 }
 
 /// Carries a new connection through the constructor of its class.

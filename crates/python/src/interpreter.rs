@@ -12,7 +12,7 @@ use std::mem::{ManuallyDrop, transmute};
 use std::ptr::null_mut;
 use tallyguard::call_program;
 
-/// Lets other threads run during `work`, which must own no Python object but a [`Held`].
+/// Lets other threads run during `work`, which must own no Python object but a [`KeptObject`].
 pub fn released<T: Send>(_: Python<'_>, work: impl FnOnce() -> T + Send) -> T {
     struct Saved(*mut ffi::PyThreadState);
     impl Drop for Saved {
@@ -43,9 +43,9 @@ pub fn attached<T>(work: impl FnOnce(Python<'_>) -> T) -> T {
 }
 
 /// An object that the engine may drop inside [`released`].
-pub struct Held(ManuallyDrop<Py<PyAny>>);
+pub struct KeptObject(ManuallyDrop<Py<PyAny>>);
 
-impl Held {
+impl KeptObject {
     pub fn new(object: Bound<'_, PyAny>) -> Self {
         Self(ManuallyDrop::new(object.unbind()))
     }
@@ -55,7 +55,7 @@ impl Held {
     }
 }
 
-impl Drop for Held {
+impl Drop for KeptObject {
     fn drop(&mut self) {
         // SAFETY: it is not used again.
         attached(|py| unsafe { ManuallyDrop::take(&mut self.0) }.drop_ref(py));

@@ -4,7 +4,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict, PyFloat, PyInt, PyString};
 use std::sync::OnceLock;
 
-pub struct Imports {
+pub struct PythonNames {
     pub adapt: Py<PyAny>,
     pub adapters: Py<PyDict>,
     /// The keys of `adapters` for `None`, `int`, `float`, `str` and `bytes`.
@@ -22,7 +22,7 @@ pub struct Imports {
     pub refuse_coroutine: Py<PyAny>,
 }
 
-static IMPORTS: OnceLock<Imports> = OnceLock::new();
+static IMPORTS: OnceLock<PythonNames> = OnceLock::new();
 
 pub fn import(py: Python<'_>) -> PyResult<()> {
     let from = |module: &str, name: &str| PyResult::Ok(py.import(module)?.getattr(name)?.unbind());
@@ -35,7 +35,7 @@ pub fn import(py: Python<'_>) -> PyResult<()> {
         py.get_type::<PyBytes>(),
     ];
     let key = |kind| Ok((kind, &protocol).into_pyobject(py)?.into_any().unbind());
-    let imports = Imports {
+    let imports = PythonNames {
         adapt: from("sqlite3", "adapt")?,
         adapters: from("sqlite3", "adapters")?.extract(py)?,
         plain_keys: plain_types.into_iter().map(key).collect::<PyResult<_>>()?,
@@ -55,6 +55,6 @@ pub fn import(py: Python<'_>) -> PyResult<()> {
     Ok(())
 }
 
-pub fn imports() -> &'static Imports {
+pub fn imports() -> &'static PythonNames {
     IMPORTS.get().expect("the module imports them first")
 }

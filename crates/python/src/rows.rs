@@ -6,6 +6,7 @@ use crate::modules::imports;
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyString, PyTuple};
+use std::sync::Arc;
 use tallyguard_sqlite::{Column, SqlErrorKind, ValueRef, Values};
 
 const PARSE_DECLTYPES: u8 = 1;
@@ -14,15 +15,21 @@ const PARSE_COLNAMES: u8 = 2;
 /// What a statement has given, and the mesh or a closure has released.
 pub struct ResultRows {
     values: Values,
+    columns: Arc<[Column]>,
     /// For each column, or empty if types are not detected.
     converters: Vec<Option<Py<PyAny>>>,
 }
 
 impl ResultRows {
-    pub fn new(py: Python<'_>, values: Values, columns: &[Column], detect: u8) -> PyResult<Self> {
-        let columns = if detect == 0 { &[] } else { columns };
-        let converters = columns.iter().map(|column| converter(py, column, detect));
-        Ok(Self { values, converters: converters.collect::<PyResult<_>>()? })
+    pub fn new(
+        py: Python<'_>,
+        values: Values,
+        columns: Arc<[Column]>,
+        detect: u8,
+    ) -> PyResult<Self> {
+        let detected = if detect == 0 { &[] } else { &columns[..] };
+        let converters = detected.iter().map(|column| converter(py, column, detect));
+        Ok(Self { values, converters: converters.collect::<PyResult<_>>()?, columns })
     }
 
     pub fn len(&self) -> usize {
@@ -45,8 +52,8 @@ impl ResultRows {
                 call(factory.bind(py), (PyBytes::new(py, text),))
             }
             (_, ValueRef::Text(text), None) => object_of(py, value).map_err(|_| {
-                let text = String::from_utf8_lossy(text);
-                let why = format!("Could not decode to UTF-8 column {column} with text '{text}'");
+                let (name, text) = (&self.columns[column].name, String::from_utf8_lossy(text));
+                let why = format!("Could not decode to UTF-8 column '{name}' with text '{text}'");
                 driver_error(py, SqlErrorKind::Callback.because(why))
             }),
             _ => object_of(py, value),

@@ -11,14 +11,27 @@ Buffer = bytes | bytearray | memoryview
 
 
 class Blob:
-    """Like `sqlite3.Blob`. It holds nothing open: each read or write is a call by itself."""
+    """Like `sqlite3.Blob`, but it holds nothing open.
+
+    One that is only for reading is a copy, so that its parts are from one state. Any other needs a
+    transaction, and each read or write is a call of its connection.
+    """
 
     def __init__(
         self, db: Connection, place: tuple[str, str, int], name: str, readonly: bool
     ) -> None:
-        self._db, self._place, self._name, self._readonly = db, place, name, readonly
-        self._length = db._blob_length(*place, name=name)
+        self._connection, self._place, self._name = db, place, name
+        self._copy = db.read_blob(*place, name=name) if readonly else None
+        self._length = (
+            self._db._blob_length(*place, name=name) if self._copy is None else len(self._copy)
+        )
         self._position, self._is_closed = 0, False
+
+    @property
+    def _db(self) -> Connection:
+        if not self._connection.in_transaction:
+            raise ProgrammingError("A blob that is open for writing needs a transaction.")
+        return self._connection
 
     def __len__(self) -> int:
         if self._is_closed:
@@ -55,12 +68,14 @@ class Blob:
     def __getitem__(self, key: slice) -> bytes: ...
     def __getitem__(self, key: SupportsIndex | slice) -> int | bytes:
         span = self._span(key)
+        if self._copy is not None:
+            return self._copy[key]
         data = self._db.read_blob(*self._place, span.start, len(span), name=self._name)
         return data[:: key.step] if isinstance(key, slice) else data[0]
 
     def __setitem__(self, key: SupportsIndex | slice, value: int | Buffer) -> None:
         span = self._span(key)
-        if self._readonly:
+        if self._copy is not None:
             raise ProgrammingError("Cannot write to a blob that was opened only for reading.")
         if not isinstance(key, slice):
             data = bytes([operator.index(value)])  # type: ignore[arg-type]
