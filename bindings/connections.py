@@ -10,8 +10,11 @@ from pathlib import Path
 from harness import CHECKOUT, Program, build_c, build_python
 
 SOURCE = CHECKOUT / "bindings/callers/many_connections"
-STYLES = ("statement", "closure", "begin")
-FRAMEWORK_STYLES = ("SQLAlchemy", "SQLAlchemy-autocommit", "Django", "Django-atomic")
+STYLES = ("statement", "closure", "begin", "stage")
+FRAMEWORK_STYLES = (
+    *("SQLAlchemy", "SQLAlchemy-autocommit", "SQLAlchemy-closure"),
+    *("Django", "Django-atomic", "Django-closure"),
+)
 SET_UP = """
     BEGIN IMMEDIATE;
     CREATE TABLE IF NOT EXISTS items (k INTEGER PRIMARY KEY, n, filling);
@@ -28,15 +31,12 @@ SET_UP = """
 """
 
 
-def build_in_c(out: Path, *flags: str) -> Program:
-    return [build_c(SOURCE.with_suffix(".c"), out, "-Wall", "-Wextra", "-Werror", *flags), "--"]
-
-
 def build(folder: Path, examples: Path) -> dict[str, Program]:
     """By language. Each still needs its last argument, from `set_up`."""
+    warnings = ("-Wall", "-Wextra", "-Werror")
     return {
         "Rust": [examples / "many_connections", "--"],
-        "C": build_in_c(folder / "many_connections"),
+        "C": [build_c(SOURCE.with_suffix(".c"), folder / "many_connections", *warnings), "--"],
         "Python": build_python(SOURCE.with_suffix(".py"), folder / "many_connections.pyz"),
     }
 

@@ -1,93 +1,38 @@
 """Times each interface against a `dev` mesh, and prints a Markdown table for each part.
 
-Every interface has a worker, which runs as an enclave. The things that are compared take turns in
-short bursts, so that they meet the same noise. Files go under TMPDIR, which must be on the disk
-that is to be measured.
-
-A worker answers each line `COMMAND COUNT REST` with the nanoseconds that each call took:
-
-    put, get        COUNT calls, with a value of REST bytes
-    sealed, plain   opens the database REST (COUNT is 0); Rust also has `pipelined`
-    sql             COUNT runs of the statement REST, each its own transaction
-    load            COUNT runs of the statement REST, as one transaction and one time
-    list            the same from Python, with the parameters in a list
-
-A statement's first parameter gets a new number at each run. A second gets a blob of 64 KiB.
+The things that are compared take turns in short bursts, so that they meet the same noise. Files go
+under TMPDIR, which must be on the disk that is to be measured.
 """
 
 import argparse
 import subprocess
 import tempfile
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
-from statistics import median
 from time import perf_counter
 
 from callers import time_callers, time_connections, time_frameworks
-from harness import CHECKOUT, SPEEDTEST, Guest, Mesh, Program, build_c, build_python, dev_mesh
-
-RELEASE = CHECKOUT / "target/release"
-HERE = Path(__file__).parent
-MIB = 1 << 20
-SCHEMA = "sql 1 CREATE TABLE t (k INTEGER PRIMARY KEY, n, v)"
-# A row's bytes differ from its neighbours', and are cheap to make.
-INSERT = "INSERT INTO t (n, v) VALUES (?1, printf('%{}d', ?1))"
-BLOBS = "INSERT INTO t (n, v) VALUES (?1, ?2)"
-
-Burst = Callable[[], list[float]]
-
-
-def times_ms(worker: Guest, *commands: str) -> list[float]:
-    """Runs the commands, and gives the times of the last."""
-    for command in commands:
-        answer = worker.ask(command)
-        assert worker.process.poll() is None, command
-    return [int(nanoseconds) / 1e6 for nanoseconds in answer.split()]
+from harness import SPEEDTEST, Guest, Program, build_c, dev_mesh
+from targets import time_targets
+from workers import (
+    BLOBS,
+    HERE,
+    INSERT,
+    MIB,
+    RELEASE,
+    SCHEMA,
+    Burst,
+    Workers,
+    medians,
+    print_heading,
+    print_row,
+    times_ms,
+)
 
 
-def medians(bursts: list[Burst], rounds: int) -> list[float]:
-    samples: list[list[float]] = [[] for _ in bursts]
-    for turn in range(rounds):
-        for place in range(len(bursts)):
-            index = (turn + place) % len(bursts)
-            samples[index] += bursts[index]()
-    return [median(times) for times in samples]
-
-
-def print_heading(title: str, *columns: str) -> None:
-    print(f"\n{title}\n\n| {' | '.join(columns)} |\n{'|---' * len(columns)}|")
-
-
-def print_row(label: str, times: list[float]) -> None:
-    """Gives each time after the first as a multiple of the first, too."""
-    others = [f"{time:.3g} ({time / times[0]:.2f})" for time in times[1:]]
-    print(f"| {label} | {times[0]:.3g} | {' | '.join(others)} |", flush=True)
-
-
-class Bench:
-    def __init__(self, mesh: Mesh) -> None:
-        self.mesh = mesh
-        self.programs: dict[str, Program] = {
-            "Rust": [RELEASE / "examples/timing_worker"],
-            "C": [build_c(HERE / "worker.c", mesh.folder / "worker")],
-            "Python": build_python(HERE / "worker.py", mesh.folder / "worker.pyz"),
-        }
-
-    @contextmanager
-    def worker(self, language: str) -> Iterator[Guest]:
-        """A worker on a new volume, whose files are removed afterwards."""
-        with tempfile.TemporaryDirectory(dir=self.mesh.folder) as disk:
-            worker = self.mesh.launch(self.programs[language], Path(disk).name)
-            yield worker
-            assert worker.finish() == 0
-
-    def plain(self) -> str:
-        return f"plain 0 {self.mesh.folder}/plain.db"
-
-    def remove_plain(self) -> None:
-        (self.mesh.folder / "plain.db").unlink()
+class Bench(Workers):
+    def targets(self) -> None:
+        time_targets(self)
 
     def calls(self) -> None:
         print_heading("Median ms, and times Rust's", "Call", *self.programs)
@@ -111,11 +56,11 @@ class Bench:
 
     def rows(self) -> None:
         commits, reads = [], []
-        for language, mode in [*((it, "sealed") for it in self.programs), ("Rust", "pipelined")]:
+        for language in self.programs:
             for mib in (1, 200):
-                label = f"{language}{', pipelined' * (mode == 'pipelined')}, {mib} MiB"
+                label = f"{language}, {mib} MiB"
                 with self.worker(language) as worker:
-                    commit, read = self.time_rows(worker, f"{mode} 0 db", mib)
+                    commit, read = self.time_rows(worker, "sealed 0 db", mib)
                 self.remove_plain()
                 commits.append((label, commit))
                 reads.append((label, read))
@@ -173,23 +118,16 @@ class Bench:
     def keyed(self) -> None:
         """Loads whose every row is checked against the keys that the table already has."""
         print_heading("Median µs a row, and times plain SQLite's", "Load", "Plain", "Sealed")
-        for label, language, mode, count, rows in (
-            ("A statement for each row", "Rust", "sealed", 1000, 1),
-            ("100 rows a statement", "Rust", "sealed", 500, 100),
-            ("In a closure", "Rust", "pipelined", 100_000, 1),
-            (
-                "Python's `executemany` in a self-contained `withhold`",
-                "Python",
-                "sealed",
-                100_000,
-                1,
-            ),
+        for label, language, command, count, rows in (
+            ("A statement for each row", "Rust", "each", 1000, 1),
+            ("100 rows a statement", "Rust", "each", 500, 100),
+            ("In a closure", "Rust", "closure", 100_000, 1),
+            ("Python's `executemany`", "Python", "load", 100_000, 1),
         ):
             values = ", ".join(f"(?1 * 100 + {row}, printf('%100d', ?1))" for row in range(rows))
-            command = "list" if language == "Python" else "load"
             load = f"{command} {count} INSERT INTO t (k, v) VALUES {values}"
             with self.worker(language) as worker:
-                databases = (self.plain(), f"{mode} 0 db")
+                databases = (self.plain(), "sealed 0 db")
                 for database in databases:
                     times_ms(worker, database, SCHEMA, "sql 1 INSERT INTO t (k) VALUES (0)")
                 bursts: list[Burst] = [partial(times_ms, worker, it, load) for it in databases]
@@ -216,6 +154,7 @@ class Bench:
 
 def main() -> None:
     parts = (
+        "targets",
         "calls",
         "callers",
         "connections",

@@ -1,4 +1,4 @@
-"""Times calls from Python. The commands are described in run.py."""
+"""Times calls from Python. The commands are described in workers.py."""
 
 import itertools
 import sqlite3
@@ -20,7 +20,7 @@ def timed(call: Callable[[], object]) -> int:
 class Worker:
     def __init__(self) -> None:
         self.volume = tallyguard.Volume.open()
-        self.db = sqlite3.connect(":memory:")
+        self.db: Any = sqlite3.connect(":memory:")
         self.numbers = itertools.count(1)
 
     def step(self, sql: str) -> None:
@@ -30,9 +30,19 @@ class Worker:
         blobs = [[b"v" * (1 << 16)] * count] if "?2" in sql else []
         return zip(itertools.islice(self.numbers, count), *blobs, strict=True)
 
-    def load(self, sql: str, rows: Iterable[Any]) -> None:
+    def load(self, way: str, sql: str, rows: Iterable[Any]) -> None:
+        def run_each(run: Callable[[str, Any], object]) -> None:
+            for row in rows:
+                run(sql, row)
+
+        is_plain = isinstance(self.db, sqlite3.Connection)
+        if way == "closure" and not is_plain:
+            return tallyguard.transact(self.db, lambda tx: run_each(tx.execute))
         self.db.execute("BEGIN")
-        self.db.executemany(sql, rows)
+        if way == "load":
+            self.db.executemany(sql, rows)
+        else:
+            run_each(self.db.stage if way == "stage" and not is_plain else self.db.execute)
         self.db.execute("COMMIT")
 
     def get(self, size: int) -> None:
@@ -46,11 +56,8 @@ class Worker:
                 connect = self.volume.connect if command == "sealed" else sqlite3.connect
                 self.db = connect(rest, isolation_level=None)
                 return []
-            case "load":
-                return [timed(partial(self.load, rest, self.rows(rest, count)))]
-            case "list":
-                load = partial(self.load, rest, list(self.rows(rest, count)))
-                return [timed(partial(tallyguard.withhold, load, self_contained=True))]
+            case "load" | "each" | "stage" | "closure":
+                return [timed(partial(self.load, command, rest, self.rows(rest, count)))]
             case "sql":
                 call = partial(self.step, rest)
             case "put":

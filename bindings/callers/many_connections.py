@@ -9,9 +9,11 @@ from itertools import chain
 from time import perf_counter_ns
 
 import tallyguard
+from tallyguard.sql import Connection
 
 SPEND = "INSERT INTO attempts SELECT NULL WHERE (SELECT last FROM spent) < ?"
 MOVE = "UPDATE accounts SET balance = balance + ? WHERE rowid = 1 + ? % 4"
+ADD = "UPDATE items SET n = n + 1 WHERE k = ?"
 
 
 def say(line: str) -> None:
@@ -23,23 +25,28 @@ class Work:
         self.style, self.is_guess, self.keys_or_budget = style, kind == "guess", keys_or_budget
         self.until = perf_counter_ns() + ms * 1_000_000
 
-    def body(self, random: int, db: sqlite3.Connection) -> tuple[int | None, int]:
+    def body(self, random: int, db: Connection) -> tuple[int | None, int]:
         """Gives the attempt's number, and the accounts' total."""
         key = random % self.keys_or_budget
         if self.is_guess:
             spent = db.execute(SPEND, [self.keys_or_budget])
-            if db.in_transaction:
+            if self.style == "stage":
+                db.stage(MOVE, [-7, random])
+                db.stage(MOVE, [7, random // 4])
+            elif db.in_transaction:
                 db.executemany(MOVE, [(-7, random), (7, random // 4)])
             (total,) = db.execute("SELECT sum(balance) FROM accounts").fetchone()
             return spent.lastrowid if spent.rowcount else 0, total
         if self.style in ("closure", "shared"):
             (seen,) = db.execute("SELECT n FROM items WHERE k = ?", [key]).fetchone()
             db.execute("UPDATE items SET n = ? WHERE k = ?", [seen + 1, key])
+        elif self.style == "stage":
+            db.stage(ADD, [key])
         else:
-            db.execute("UPDATE items SET n = n + 1 WHERE k = ?", [key])
+            db.execute(ADD, [key])
         return 0, 0
 
-    def call(self, db: sqlite3.Connection, random: int) -> tuple[int | None, int]:
+    def call(self, db: Connection, random: int) -> tuple[int | None, int]:
         if self.style in ("closure", "shared"):
             return tallyguard.transact(db, partial(self.body, random))
         if self.style == "statement":
@@ -48,7 +55,7 @@ class Work:
             db.execute("BEGIN")
             return self.body(random, db)
 
-    def repeat(self, db: sqlite3.Connection, caller: int) -> list[int]:
+    def repeat(self, db: Connection, caller: int) -> list[int]:
         """Gives the nanoseconds of each transaction."""
         random, times = (caller + 1) * 7919, []
         while (started := perf_counter_ns()) < self.until:

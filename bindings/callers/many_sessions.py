@@ -15,9 +15,10 @@ Add = Callable[[int], object]
 """Adds one to the number under a key."""
 
 
-def sqlalchemy_styles(uri: str) -> dict[str, Add]:
-    sql = import_module("sqlalchemy")
-    create = partial(sql.create_engine, f"sqlite:///{uri}&uri=true", pool_size=64)
+def sqlalchemy_styles(volume: tallyguard.Volume) -> dict[str, Add]:
+    sql, dialect = import_module("sqlalchemy"), import_module("tallyguard.sqlalchemy")
+    url, options = "sqlite+tallyguard:///db", {"volume": volume}
+    create = partial(sql.create_engine, url, connect_args=options, pool_size=64)
     usual, autocommit = create(), create(isolation_level="AUTOCOMMIT")
     update = sql.text("UPDATE items SET n = n + 1 WHERE k = :k")
 
@@ -25,11 +26,18 @@ def sqlalchemy_styles(uri: str) -> dict[str, Add]:
         with engine.begin() as db:
             db.execute(update, {"k": key})
 
-    return {"SQLAlchemy": partial(add, usual), "SQLAlchemy-autocommit": partial(add, autocommit)}
+    def in_a_closure(key: int) -> None:
+        dialect.transact(usual, lambda session: session.execute(update, {"k": key}))
+
+    return {
+        "SQLAlchemy": partial(add, usual),
+        "SQLAlchemy-autocommit": partial(add, autocommit),
+        "SQLAlchemy-closure": in_a_closure,
+    }
 
 
-def django_styles(uri: str) -> dict[str, Add]:
-    database = {"ENGINE": "django.db.backends.sqlite3", "NAME": uri}
+def django_styles(volume: tallyguard.Volume) -> dict[str, Add]:
+    database = {"ENGINE": "tallyguard.django", "NAME": "db", "OPTIONS": {"volume": volume}}
     import_module("django.conf").settings.configure(DATABASES={"default": database})
     import_module("django").setup()
     models, transaction = import_module("django.db.models"), import_module("django.db.transaction")
@@ -40,7 +48,12 @@ def django_styles(uri: str) -> dict[str, Add]:
     def add(key: int) -> None:
         item.objects.filter(k=key).update(n=models.F("n") + 1)
 
-    return {"Django": add, "Django-atomic": transaction.atomic(add)}
+    transact = import_module("tallyguard.django").transact
+    return {
+        "Django": add,
+        "Django-atomic": transaction.atomic(add),
+        "Django-closure": lambda key: transact(partial(add, key)),
+    }
 
 
 def repeat(add: Add, until: int, keys: int, caller: int) -> list[int]:
@@ -56,7 +69,7 @@ def main() -> None:
     volume = tallyguard.Volume.open()
     db = volume.connect("db")
     db.executescript(sys.argv[2])
-    styles = sqlalchemy_styles(volume.uri("db")) | django_styles(volume.uri("db"))
+    styles = sqlalchemy_styles(volume) | django_styles(volume)
     print(os.getpid(), flush=True)
     # The threads stay, since Django keeps a connection for each.
     with ThreadPoolExecutor(64) as pool:

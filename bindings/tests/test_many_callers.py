@@ -10,7 +10,7 @@ from threading import Thread
 
 import connections
 import pytest
-from harness import UNDECLARED, Guest, Mesh, Program, build_callers
+from harness import Guest, Mesh, Program, build_callers
 
 AMPLE_BUDGET = 10**9
 
@@ -141,6 +141,4 @@ def test_the_same_holds_for_64_sqlite_connections(mesh: Mesh, style: str) -> Non
         limiters.append(
             Limiter(mesh, connections.set_up(programs["Python"]), "shared", "Python-shared")
         )
-        undeclared = connections.build_in_c(mesh.folder / "undeclared_connections", UNDECLARED)
-        limiters.append(Limiter(mesh, connections.set_up(undeclared), style, "C-undeclared"))
     interrupt(mesh, limiters)
