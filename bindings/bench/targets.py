@@ -86,7 +86,9 @@ def time_one_connection(workers: Workers, rounds: int) -> None:
             put, write, get, query = medians(
                 [partial(times_ms, worker, it) for it in commands], rounds
             )
-        print_cells(language, f"{query:.3f} ({query / get:.2f})", f"{write:.2f} ({write / put:.2f})")
+        print_cells(
+            language, f"{query:.3f} ({query / get:.2f})", f"{write:.2f} ({write / put:.2f})"
+        )
 
 
 def time_targets(workers: Workers) -> None:

@@ -85,7 +85,9 @@ def test_the_shared_library_exports_just_what_the_header_declares() -> None:
     header = BUILT / "prefix/include/tallyguard.h"
     listing = ["nm", "--dynamic", "--defined-only", "--just-symbols"]
     exported = subprocess.check_output([*listing, BUILT / "prefix/lib/libtallyguard.so"], text=True)
-    declared = re.findall(r"(?:enum tg_code|void|struct tg_sql_value) (tg_\w+)\(", header.read_text())
+    declared = re.findall(
+        r"(?:enum tg_code|void|struct tg_sql_value) (tg_\w+)\(", header.read_text()
+    )
     assert sorted(exported.split()) == sorted(declared)
     subprocess.run(["c++", "-fsyntax-only", "-Wall", "-Werror", "-xc++", header], check=True)
 

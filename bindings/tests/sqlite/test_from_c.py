@@ -118,7 +118,13 @@ def test_a_full_volume_says_what_it_has_left(mesh: Mesh, faults: Path, volume: s
 def test_neither_library_has_a_symbol_of_sqlite() -> None:
     for library in ("libtallyguard.a", "libtallyguard.so"):
         dynamic = ["--dynamic"] if library.endswith(".so") else []
-        listing = ["nm", "--extern-only", "--just-symbols", *dynamic, BUILT / "prefix/lib" / library]
+        listing = [
+            "nm",
+            "--extern-only",
+            "--just-symbols",
+            *dynamic,
+            BUILT / "prefix/lib" / library,
+        ]
         symbols = subprocess.run(listing, capture_output=True, text=True, check=True).stdout.split()
         assert "tg_sql_open" in symbols
         assert [it for it in symbols if it.startswith("sqlite3")] == []

@@ -21,7 +21,11 @@ fn number(db: &Connection, sql: &str, params: impl Params) -> Result<i64> {
 impl Work<'_> {
     /// A write whose result is not needed.
     fn change(&self, db: &Connection, sql: &str, params: impl Params) -> Result<()> {
-        if self.style == "stage" { db.stage(sql, params) } else { db.execute(sql, params).map(drop) }
+        if self.style == "stage" {
+            db.stage(sql, params)
+        } else {
+            db.execute(sql, params).map(drop)
+        }
     }
 
     /// Gives the attempt's number, and the accounts' total.
