@@ -1,6 +1,6 @@
 # On Python 3.11, a finalizer's write can be refused
 
-Status: partly fixed
+Status: fixed
 
 Found by: a tester of the fixes of I08 to I11
 
@@ -17,9 +17,13 @@ error message, so that no statement runs.
 
 **Cost.** None outside such a nested call.
 
-**Still open.** On 3.11 the collector can run while a write with `RETURNING` outside `BEGIN` gives its rows. That write really is unfinished, so the
+**Left open in release 0.4.** On 3.11 the collector can run while a write with `RETURNING` outside `BEGIN` gives its rows. That write really is unfinished, so the
 finalizer's would return before its ack, as it did in release 0.3 (I02). It is refused. The test's last case shows it, and is expected to fail. Only keeping
 the collector from running would help, and Python has no way to do that for one thread.
 
 **Not built.** Turning the collector off for each write. That affects every thread, overlapping writes would keep it off, and turning it on again could
 undo the program's own `gc.disable`. A `SAVEPOINT` would show whether a write is unfinished, but if its `RELEASE` failed, the outer write would return unacked.
+
+**Closed by [the new driver](../python-sql-driver.md).** A statement runs to its end inside one native call, and its rows become objects only after
+its ack. So the collector never meets an unfinished write. The test's last case now passes. Only a finalizer that runs inside one of its own
+connection's SQL functions or closures is refused, as any call there is.

@@ -1,6 +1,6 @@
 # One greenlet's failed call rolls back another's transaction
 
-Status: partly fixed
+Status: fixed
 
 Found by: a tester of the fix of J62. It is in release 0.3.
 
@@ -15,7 +15,11 @@ body's error said `rolled_back`, though its own transaction was whole and could 
 
 **Cost.** Such a failure rolls back more transactions.
 
-**Still open.** The other greenlet's transaction is rolled back. It is told so by `rolled_back`, and nothing that was acked is lost.
+**Left open in release 0.4.** The other greenlet's transaction is rolled back. It is told so by `rolled_back`, and nothing that was acked is lost.
 `test_known_issue_a_failed_call_spares_another_greenlets_transaction` shows it, and is expected to fail.
 
 **Not built.** A history for each greenlet. No way of telling them apart is certain (J15), and a change that was put down to the wrong one would survive its failed call.
+
+**Closed by [the new driver](../python-sql-driver.md).** A closure's state belongs to its `tx`, and nothing belongs to a thread. So a failed closure
+rolls back only its own transaction. `test_a_failed_closure_spares_another_greenlets_transaction`, in `bindings/tests/sqlite/test_greenlets.py`,
+replaces both tests.

@@ -1,6 +1,6 @@
 # Under gevent, overlapping bodies passed an outage on for ever
 
-Status: partly fixed
+Status: fixed
 
 Found by: a tester of the fix of J92, which brought it. It is in no release.
 
@@ -17,7 +17,7 @@ The four greenlets recover too, if they call `gevent.sleep(0)` after a failure, 
 
 **Tests.** `test_overlapping_bodies_pass_no_outage_on`, in `bindings/tests/sqlite/test_greenlets.py`.
 
-**Still open, and the cost.** A loop that repeats a refused call and never lets another greenlet run keeps the holder from returning, and spins for ever.
+**Left open in release 0.4.** A loop that repeats a refused call and never lets another greenlet run keeps the holder from returning, and spins for ever.
 Since J92's fix that was so for a plain statement, and for a body that runs a statement before it waits. Now it is so for every body, so the first script,
 which never pauses, hangs where it used to fail each call. We kept the fix, because a pause is now sure to help, and before it nothing was.
 `test_known_issue_a_loop_that_lets_no_greenlet_run_outlives_an_outage` is expected to fail.
@@ -30,3 +30,7 @@ So the chain ends only if no body starts, and the holder returns only if the pro
 
 **Rejected.** Calling `gevent.sleep` for the program when a body is refused. Another greenlet could then commit half a transaction on a shared connection,
 at a point where the program expects no switch.
+
+**Closed by [the new driver](../python-sql-driver.md).** A closure's own statements do not ask the mesh, so an outage gives them no error to swallow,
+and no refusal is kept for a thread. `test_a_body_that_has_met_an_outage_holds_up_nobody` and
+`test_an_outage_gives_a_bodys_own_statement_no_error_to_swallow`, in `bindings/tests/sqlite/test_greenlets.py`, replace both tests.

@@ -1,6 +1,6 @@
 # A body that repeats a statement after an outage is refused for ever
 
-Status: partly fixed (the body is told to return, but cannot go on)
+Status: fixed
 
 Found by: a tester of the fix of [L01](L01-a-coroutine-in-c-lost-a-commit.md), which brought it to C programs with no coroutines. Release 0.3 went on.
 
@@ -19,3 +19,6 @@ There is one more in `test_default_withhold.py`, and one for both limits in `cra
 
 **Cost.** The body still does not go on, as it did in release 0.3. If it stays for that long, other coroutines of its thread get `bad_request` too, until it returns.
 A loop that repeats every error, whatever its code, still never ends.
+
+**Closed by [the new driver](../python-sql-driver.md).** No refusal is kept for a thread, so a repeated statement goes on once the mesh is back.
+`test_a_body_that_repeats_a_step_outlives_an_outage`, in `bindings/tests/sqlite/test_greenlets.py`, replaces these tests.

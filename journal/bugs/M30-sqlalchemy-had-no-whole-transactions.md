@@ -22,3 +22,5 @@ A tester then found that `PRAGMA foreign_keys` through such a connection does no
 
 - If its `BEGIN` fails, as when it is busy, that `Connection` never begins by itself again. A repeated statement succeeds, and `commit` returns and does nothing.
 - Under `AUTOCOMMIT` it begins a transaction that nothing commits.
+
+**Since then.** The recipe is gone. The dialect `sqlite+tallyguard` begins each transaction itself, and the same tests run on it.

@@ -55,6 +55,8 @@ PROGRAMS = [
     "c = run('SELECT k FROM t')\nc.fetchone(), c.fetchmany(), c.fetchmany(5), c.fetchone(), [*c]",
     "c = run('UPDATE t SET price = 2')\nc.rowcount, c.lastrowid, c.description, db.in_transaction",
     "c = run('/* */ insert INTO t (v) VALUES (8)')\nc.rowcount, c.lastrowid, db.total_changes",
+    "c = run('WITH n AS (SELECT 8) INSERT INTO t (v) SELECT * FROM n RETURNING v')\n"
+    "c.fetchall(), db.in_transaction",
     "c = run('CREATE TABLE u (v)')\nc.rowcount, db.in_transaction",
     "c = db.executemany('INSERT INTO t (v) VALUES (?)', zip('xyz'))\nc.rowcount, c.lastrowid",
     "db.executemany('INSERT INTO t (v) VALUES (:v)', [{'v': 'x'}, {'v': 'y'}]).rowcount",
@@ -120,6 +122,19 @@ def test_a_database_goes_from_an_image_or_a_backup_to_the_next_launch(
         "db.backup(v.connect('copy'))",
     )
     assert launch()("Volume.open().connect('copy').execute('SELECT * FROM t').fetchall()") == [(7,)]
+
+
+def test_a_restore_gets_its_turn_beside_writers(python: Python) -> None:
+    python.run(
+        "db = v.connect('db', timeout=60); db.execute('CREATE TABLE t AS SELECT 0 AS n')",
+        "image, stop, started = db.serialize(), threading.Event(), threading.Barrier(5)",
+        "def write():",
+        "    own = v.connect('db', timeout=60); started.wait()",
+        "    while not stop.is_set():",
+        "        with own: own.execute('UPDATE t SET n = n + 1')",
+        "for _ in range(4): threading.Thread(target=write, daemon=True).start()",
+    )
+    python.run("started.wait()", "for _ in range(10): db.restore(image)", "stop.set()")
 
 
 def test_the_parts_of_a_blob_are_from_one_state(python: Python) -> None:
