@@ -84,9 +84,6 @@ class DatabaseCreation(creation.DatabaseCreation):
     def _destroy_test_db(self, test_database_name: str, verbosity: int) -> None:
         self.connection.settings_dict["OPTIONS"]["volume"].delete_database(test_database_name)
 
-    def test_db_signature(self) -> tuple[str]:
-        return (self._get_test_db_name(),)
-
 
 class DatabaseClient(client.DatabaseClient):
     def runshell(self, parameters: object) -> None:
