@@ -83,6 +83,7 @@ static void same_random(tg_sql_call *call, const tg_sql_value *none, size_t coun
 }
 
 static int open_sealed(const char *name) {
+    check(tg_sql_delete(volume, name, &error));
     check(tg_sql_open(volume, name, &db, &error));
     return check(tg_sql_add_function(db, "random", 0, false, same_random, NULL, &error));
 }

@@ -1,8 +1,13 @@
 # A query failed the statements made by `sqlite3_prepare`
 
-Status: partly fixed
+Status: fixed
 
 Found by: a tester of the fixes to SQLite
+
+**Closed by [the SQL engine](../sql-from-c.md).** The program prepares no statement, none stays open, and nothing expires them. `kept_statements`, in
+`bindings/tests/sqlite/interface.c`, repeats an insert into FTS5 after a busy lock, beside queries, `RETURNING` and blobs.
+
+The rest of this page is about release 0.4.
 
 **How it showed.** Inside a write transaction, one query made every such statement fail with `SQLITE_SCHEMA`. The fix of A22
 brought it.

@@ -1,8 +1,13 @@
 # A legacy insert into FTS5 that was busy fails its next run
 
-Status: open
+Status: fixed
 
 Found by: a tester of the fix of H62
+
+**Closed by [the SQL engine](../sql-from-c.md).** The program prepares no statement, none stays open, and nothing expires them. `kept_statements`, in
+`bindings/tests/sqlite/interface.c`, repeats an insert into FTS5 after a busy lock, beside queries, `RETURNING` and blobs.
+
+The rest of this page is about release 0.4.
 
 **How it shows.** In C on SQLite 3.40, inside `BEGIN`, an insert made by `sqlite3_prepare` is `SQLITE_BUSY`, and succeeds when it is stepped again. Its later
 runs fail with `SQLITE_SCHEMA`, and write nothing. It is one more case of F53.

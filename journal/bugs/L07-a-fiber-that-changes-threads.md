@@ -1,8 +1,14 @@
 # A body whose fiber changes threads escapes its refusal
 
-Status: open
+Status: fixed
 
 Found by: a tester of the fix of [L01](L01-a-coroutine-in-c-lost-a-commit.md)
+
+**Closed by [the SQL engine](../sql-from-c.md).** The library has no frame and no thread-local across a closure's body, so any thread may go on with its `tx`. No
+statement on it meets an outage, so there is none to swallow. The `moved` cases of `test_no_commit_returns_without_the_mesh`, in
+`bindings/tests/sqlite/test_coroutines.py`, check the stored count too.
+
+The rest of this page is about release 0.4.
 
 **How it shows.** In C, a body yields and another thread resumes it. The library panics, and the call is `io`, in doubt, where release 0.3 returned `TG_OK`. If the body had swallowed an outage, it stored
 a count of 1 over 4, and its first thread stayed refused.

@@ -1,8 +1,14 @@
 # After a `longjmp` out of a body, the thread's commits returned with no ack
 
-Status: partly fixed
+Status: fixed
 
 Found by: a tester of the clients. Release 0.3 has the same cause.
+
+**Closed by [the SQL engine](../sql-from-c.md).** A closure in C is a handle between `tg_sql_begin` and its end, and no state belongs to a thread. After a jump, other
+connections' commits wait for their acks, the closure's own connection is busy, and only `tg_sql_commit` can save its writes. The `jump` cases of
+`test_no_commit_returns_without_the_mesh`, in `bindings/tests/sqlite/test_coroutines.py`, show all three.
+
+The rest of this page is about release 0.4.
 
 **How it showed.** A C program had declared that it has no coroutines. A closure failed by `longjmp`, as errors do in Lua or libpng. The program opened a new connection,
 whose commits then returned with every node frozen.
