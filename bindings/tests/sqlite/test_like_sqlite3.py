@@ -139,7 +139,8 @@ def test_a_restore_gets_its_turn_beside_writers(python: Python) -> None:
 
 def test_the_parts_of_a_blob_are_from_one_state(python: Python) -> None:
     python.run(
-        "db = v.connect('db', isolation_level=None); db.execute(\"CREATE TABLE t AS SELECT 'old' v\")",
+        "db = v.connect('db', isolation_level=None)",
+        "db.execute(\"CREATE TABLE t AS SELECT 'old' v\")",
         "blob = db.blobopen('t', 'v', 1, readonly=True); start = blob.read(1)",
         "v.connect('db').executescript(\"UPDATE t SET v = 'new'\")",
     )
