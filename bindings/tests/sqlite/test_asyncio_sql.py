@@ -4,6 +4,7 @@ import pytest
 from evaluated import Launch, Python
 from harness import Mesh
 from test_failures import STORED
+from test_interruptions import IN_CHILD
 
 INSERT = "db.execute('INSERT INTO t VALUES (?)', [{}])"
 
@@ -69,6 +70,18 @@ def test_calls_wait_for_the_mesh_together_while_the_loop_runs(mesh: Mesh, launch
         python.run("tasks[0].cancel()")
     assert python("run(ends(*tasks))[1:]") == [None] * 63
     assert python(STORED) == list(range(64))
+
+
+def test_a_bodys_stop_iteration_ends_its_call(launch: Launch) -> None:
+    call = "db.transact(lambda tx: next(tx.execute('INSERT INTO t VALUES (1)')))"
+    python = connect(launch())
+    assert python.failure(f"run(asyncio.wait_for({call}, 60))")["error"] == "RuntimeError"
+    assert python(STORED) == []
+
+
+def test_a_child_of_fork_gets_an_error(launch: Launch) -> None:
+    python = connect(launch()).run("import os, signal", *IN_CHILD)
+    assert python(f"in_child(lambda: asyncio.run({INSERT.format(1)}))") == 7
 
 
 def test_a_fenced_instance_is_told_nothing(launch: Launch) -> None:

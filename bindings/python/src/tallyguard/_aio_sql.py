@@ -1,11 +1,15 @@
 """A sealed database for `asyncio`."""
 
 import asyncio
+import os
 from collections.abc import Callable, Coroutine, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from contextvars import copy_context
 from copy import copy
 from typing import TYPE_CHECKING, Any, Self, TypeVar
+
+from ._errors import Error
 
 if TYPE_CHECKING:
     from . import sql
@@ -15,7 +19,17 @@ Result = TypeVar("Result")
 
 
 async def _result(future: Future[Result]) -> Result:
-    return await asyncio.shield(asyncio.wrap_future(future))
+    """`wrap_future` would cancel the call with its task, and never pass on a `StopIteration`."""
+    loop, ended = asyncio.get_running_loop(), asyncio.Event()
+
+    def wake(_: object) -> None:
+        # The loop may have been closed.
+        with suppress(RuntimeError):
+            loop.call_soon_threadsafe(ended.set)
+
+    future.add_done_callback(wake)
+    await ended.wait()
+    return future.result()
 
 
 class Connection:
@@ -33,6 +47,7 @@ class Connection:
         self._starter = ThreadPoolExecutor(1, "tallyguard-sql")
         self._waiter = ThreadPoolExecutor(1, "tallyguard-sql-wait")
         self._closed: Future[None] | None = None
+        self._process = os.getpid()
 
     def execute(
         self, sql: str, parameters: "Parameters" = (), /
@@ -58,6 +73,7 @@ class Connection:
     def close(self) -> Coroutine[Any, Any, None]:
         """Closes the connection, once the earlier calls have ended."""
         if self._closed is None:
+            self._check_process()
             self._closed = self._waiter.submit(self.blocking.close)
             self._starter.shutdown(wait=False)
             self._waiter.shutdown(wait=False)
@@ -74,5 +90,10 @@ class Connection:
     ) -> Coroutine[Any, Any, Result]:
         if self._closed is not None:
             raise self.blocking.ProgrammingError("Cannot operate on a closed database.")
+        self._check_process()
         started = self._starter.submit(copy_context().run, start, *arguments)
         return _result(self._waiter.submit(lambda: started.result().wait()))
+
+    def _check_process(self) -> None:
+        if os.getpid() != self._process:
+            raise Error("a child of fork has no worker thread, and cannot use its parent's volume")
