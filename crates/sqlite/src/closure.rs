@@ -62,10 +62,17 @@ impl Connection {
             let why = "a closure cannot start inside a transaction; commit or roll back first";
             return Err(SqlErrorKind::Transaction.because(why));
         }
-        session.db.context().hold.borrow_mut().take_write_lock()?;
-        self.check_alive()
-            .and_then(|()| session.begin_for_writing())
-            .inspect_err(|_| session.end())?;
+        let begun = session.begin_for_writing().and_then(|()| {
+            session.db.context().hold.borrow_mut().take_write_lock()?;
+            self.check_alive()
+        });
+        if let Err(error) = begun {
+            session.end();
+            let gate =
+                session.trace.tells.then(|| Gate::after(&session, &self.shared.released, false));
+            drop(session);
+            return Withheld::new(Err(error), gate).wait();
+        }
         let closure = Some(session.start_closure());
         Ok(Closure { tx: Self { shared: self.shared.clone(), closure } })
     }

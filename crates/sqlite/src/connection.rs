@@ -241,12 +241,12 @@ impl Connection {
         is_deterministic: bool,
         function: Option<Function>,
     ) -> Result<()> {
-        self.enter()?.db.define_function(name, arity, is_deterministic, function)
+        self.enter()?.define(|db| db.define_function(name, arity, is_deterministic, function))
     }
 
     /// Defines a collation for this connection, or with `None` removes it.
     pub fn define_collation(&self, name: &str, collation: Option<Collation>) -> Result<()> {
-        self.enter()?.db.define_collation(name, collation)
+        self.enter()?.define(|db| db.define_collation(name, collation))
     }
 
     /// As `sqlite3_limit`: sets the limit with this number unless `value` is negative, and returns

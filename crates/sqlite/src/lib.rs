@@ -39,6 +39,7 @@ mod policy;
 mod queue;
 #[allow(unsafe_code)]
 mod raw;
+mod review;
 mod session;
 mod storage;
 mod text;

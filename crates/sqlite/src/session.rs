@@ -5,6 +5,7 @@
 use crate::nesting::Nesting;
 use crate::queue::Turn;
 use crate::raw::{Database, Statement, code};
+use crate::review::review;
 use crate::text::{self, Kind};
 use crate::whole::whole_or_not_at_all;
 use crate::{Error, Options, Output, Result, SqlErrorKind, ValueRef};
@@ -18,6 +19,7 @@ pub struct Session {
     options: Options,
     prepared: foldhash::HashMap<Box<str>, Rc<Statement>>,
     transaction: Transaction,
+    review: Review,
     /// The closure in progress, by its number, which has the connection's turn.
     pub closure: Option<(u64, Turn)>,
     pub trace: Trace,
@@ -37,6 +39,18 @@ struct Transaction {
     failure: Option<Error>,
 }
 
+/// Where this connection is with the [`review`] of the database.
+#[derive(Default)]
+struct Review {
+    /// A function has been defined since.
+    is_outdated: bool,
+    /// It lacked a function for some index.
+    is_incomplete: bool,
+    /// The statement at hand needs none. So settings and functions can come first, and an index that
+    /// there is no room to mend can be dropped.
+    is_put_off: bool,
+}
+
 /// What the call in progress has done so far.
 #[derive(Default)]
 pub struct Trace {
@@ -49,8 +63,8 @@ pub struct Trace {
 impl Session {
     pub fn new(db: Database, options: Options) -> Self {
         db.configure(options.foreign_keys, options.for_untrusted_sql);
-        let (prepared, transaction, trace) = Default::default();
-        Self { db, options, prepared, transaction, closure: None, trace }
+        let (prepared, transaction, review, trace) = Default::default();
+        Self { db, options, prepared, transaction, review, closure: None, trace }
     }
 
     pub fn start_call(&mut self) {
@@ -82,7 +96,10 @@ impl Session {
     ) -> Result<()> {
         match kind {
             Kind::Empty => Ok(()),
-            _ => self.step(kind, |session| session.run(kind, sql, parameters, output)),
+            _ => {
+                self.review.is_put_off = *kind == Kind::Other && text::needs_no_index(sql);
+                self.step(kind, |session| session.run(kind, sql, parameters, output))
+            }
         }
     }
 
@@ -108,13 +125,16 @@ impl Session {
         kind: &Kind,
         work: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
+        let is_put_off = std::mem::take(&mut self.review.is_put_off);
         let commits = self.nesting().is_committed_by(kind);
         let ends = commits || *kind == Kind::Rollback;
         if ends && self.db.context().is_withheld.get() {
-            return Err(SqlErrorKind::Transaction.because(
+            // A body that goes on must not have the writes committed that it meant to undo.
+            let refusal = SqlErrorKind::Transaction.because(
                 "a closure is one transaction, and cannot commit it or roll it back by itself; \
                  return or fail instead, or use a savepoint",
-            ));
+            );
+            return Err(self.earlier_error().unwrap_or_else(|| self.fail(refusal)));
         }
         if *kind == Kind::Rollback && self.is_open() {
             self.end();
@@ -128,6 +148,8 @@ impl Session {
         }
         self.trace.tells |= commits || !kind.is_control();
         let lasts = self.nesting().lasts(kind);
+        let work =
+            |session: &mut Self| session.review_if_due(is_put_off).and_then(|()| work(session));
         let outcome =
             match self.attempt(self.transaction.is_for_writing && !kind.is_control(), work) {
                 Ok(value) => {
@@ -140,6 +162,33 @@ impl Session {
             self.db.context().hold.borrow_mut().release();
         }
         outcome
+    }
+
+    fn review_if_due(&mut self, is_put_off: bool) -> Result<()> {
+        let hold = &self.db.context().hold;
+        if self.is_open() || hold.borrow().is_reviewed() && !self.review.is_outdated && !is_put_off
+        {
+            return Ok(());
+        }
+        hold.borrow_mut().forget_generation();
+        if !is_put_off {
+            let outcome = review(&self.db).inspect_err(|_| hold.borrow_mut().forget_generation());
+            self.review = Review { is_incomplete: outcome?, ..Review::default() };
+            hold.borrow_mut().start_statement()?;
+        }
+        Ok(())
+    }
+
+    /// Defines a function or a collation, which an index that is still to be checked may need.
+    pub fn define(&mut self, define: impl FnOnce(&Database) -> Result<()>) -> Result<()> {
+        if self.is_open() && self.review.is_incomplete {
+            return Err(SqlErrorKind::Transaction.because(
+                "an index that another SQLite wrote is still to be checked, so functions and \
+                 collations must be defined outside a transaction",
+            ));
+        }
+        self.review.is_outdated = true;
+        define(&self.db)
     }
 
     /// The error of a transaction that has failed, or of a staged write, which now fails it.

@@ -78,6 +78,17 @@ impl Kind {
     }
 }
 
+/// Whether the statement uses no index's entries: a pragma other than a check, or `DROP INDEX`.
+pub(crate) fn needs_no_index(sql: &str) -> bool {
+    let mut tokens = Tokens(sql).filter(|token| *token != ";");
+    let is_check = |token: &str| unquoted(token).to_ascii_lowercase().ends_with("_check");
+    match tokens.next() {
+        Some(first) if is(first, "PRAGMA") => !tokens.any(is_check),
+        Some(first) if is(first, "DROP") => tokens.next().is_some_and(|it| is(it, "INDEX")),
+        _ => false,
+    }
+}
+
 /// The statements of a script, without the empty ones.
 pub(crate) fn statements(script: &str) -> impl Iterator<Item = &str> {
     let mut tokens = Tokens(script);
@@ -124,11 +135,11 @@ pub fn parameter_names(sql: &str) -> Vec<Option<&str>> {
     names
 }
 
-fn is(token: &str, word: &str) -> bool {
+pub(crate) fn is(token: &str, word: &str) -> bool {
     token.eq_ignore_ascii_case(word)
 }
 
-fn unquoted(token: &str) -> String {
+pub(crate) fn unquoted(token: &str) -> String {
     let inside = || token.get(1..token.len() - 1).unwrap_or_default();
     match token.get(..1) {
         Some("[") => inside().into(),
@@ -138,7 +149,7 @@ fn unquoted(token: &str) -> String {
 }
 
 /// The tokens that remain of a text, cut as SQLite cuts words, quotes, comments and parameters.
-struct Tokens<'a>(&'a str);
+pub(crate) struct Tokens<'a>(pub &'a str);
 
 impl<'a> Iterator for Tokens<'a> {
     type Item = &'a str;

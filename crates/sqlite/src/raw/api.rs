@@ -10,6 +10,7 @@ pub mod code {
     pub const NOMEM: i32 = 7;
     pub const INTERRUPT: i32 = 9;
     pub const IOERR: i32 = 10;
+    pub const CORRUPT: i32 = 11;
     pub const NOTFOUND: i32 = 12;
     pub const FULL: i32 = 13;
     pub const CANTOPEN: i32 = 14;
@@ -49,9 +50,12 @@ unsafe extern "C" {
     pub fn tgs_set_up(default_vfs: Data) -> c_int;
     pub fn tgs_roll_back(db: *mut Db);
     pub fn tgs_show_busy_timeout(db: *mut Db, ms: c_int);
+    pub fn tgs_set_float_digits(db: *mut Db, digits: c_int);
     pub fn tgs_set_changes(db: *mut Db, last: i64, total: i64);
 
     pub fn tgs_libversion() -> Text;
+    pub fn tgs_libversion_number() -> c_int;
+    pub fn tgs_test_control(op: c_int, ...) -> c_int;
     pub fn tgs_complete(sql: Text) -> c_int;
     pub fn tgs_errstr(code: c_int) -> Text;
     pub fn tgs_free(memory: Data);
@@ -61,6 +65,7 @@ unsafe extern "C" {
     pub fn tgs_open_v2(name: Text, db: *mut *mut Db, flags: c_int, vfs: Text) -> c_int;
     pub fn tgs_close(db: *mut Db) -> c_int;
     pub fn tgs_db_config(db: *mut Db, op: c_int, ...) -> c_int;
+    pub fn tgs_db_cacheflush(db: *mut Db) -> c_int;
     pub fn tgs_limit(db: *mut Db, id: c_int, value: c_int) -> c_int;
     pub fn tgs_errmsg(db: *mut Db) -> Text;
     pub fn tgs_extended_errcode(db: *mut Db) -> c_int;

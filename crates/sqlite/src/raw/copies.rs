@@ -3,6 +3,7 @@
 use super::api::{self, Blob, code};
 use super::database::OPEN_FLAGS;
 use super::{Database, c_string};
+use crate::storage::{STAMP_OFFSET, Stamp};
 use crate::{BlobPlace, Error, Result, SqlErrorKind};
 use std::ffi::c_int;
 use std::ptr::{null, null_mut};
@@ -79,8 +80,14 @@ impl Database {
                 };
                 return (length == 0).then(Vec::new).ok_or_else(failed);
             }
-            let copy = std::slice::from_raw_parts(image, length as usize).to_vec();
+            let mut copy = std::slice::from_raw_parts(image, length as usize).to_vec();
             api::tgs_free(image.cast());
+            // SQLite's cached first page has its own version in place of the stamp.
+            if let Some(field) = copy.get_mut(STAMP_OFFSET..STAMP_OFFSET + 4)
+                && schema.eq_ignore_ascii_case("main")
+            {
+                field.copy_from_slice(&self.context().hold.borrow().reviewed_stamp.to_bytes());
+            }
             Ok(copy)
         }
     }
@@ -95,6 +102,7 @@ impl Database {
         if let Some(versions @ [2, 2]) = image.get_mut(FORMAT_VERSIONS) {
             versions.fill(1);
         }
+        self.context().hold.borrow_mut().replacement = Some(Stamp::of(&image));
         let (mut source, main, length) = (null_mut(), c"main".as_ptr(), image.len() as i64);
         // SAFETY: the source only reads the image, and is closed before that is dropped.
         unsafe {
@@ -121,6 +129,7 @@ impl Database {
                 };
             }
             api::tgs_close(source);
+            self.context().hold.borrow_mut().replacement = None;
             self.check(result)
         }
     }

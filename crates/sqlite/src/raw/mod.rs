@@ -8,6 +8,7 @@ mod context;
 mod copies;
 mod database;
 mod file;
+mod mending;
 mod statement;
 mod vfs;
 
@@ -25,6 +26,11 @@ unsafe impl Send for crate::session::Session {}
 pub fn sqlite_version() -> &'static str {
     // SAFETY: it is a constant C string.
     unsafe { CStr::from_ptr(api::tgs_libversion()) }.to_str().expect("a version is ASCII")
+}
+
+pub fn version_number() -> u32 {
+    // SAFETY: it gives a constant.
+    unsafe { api::tgs_libversion_number() as u32 }
 }
 
 /// Whether `sql` ends with a whole statement and its semicolon.

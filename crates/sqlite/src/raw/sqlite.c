@@ -89,6 +89,12 @@ HIDDEN void tgs_set_changes(sqlite3 *db, sqlite3_int64 last, sqlite3_int64 total
 
 HIDDEN void tgs_show_busy_timeout(sqlite3 *db, int ms) { db->busyTimeout = ms; }
 
+/* A statement may have a number's text built in, so each is prepared again. */
+HIDDEN void tgs_set_float_digits(sqlite3 *db, int digits) {
+  if (db->nFpDigit != digits) sqlite3ExpirePreparedStatements(db, 0);
+  db->nFpDigit = digits;
+}
+
 #define EXPORT(name) \
   extern __typeof__(sqlite3_##name) tgs_##name HIDDEN __attribute__((alias("sqlite3_" #name)));
 
@@ -98,7 +104,8 @@ EXPORT(bind_parameter_count) EXPORT(bind_text64) EXPORT(blob_bytes) EXPORT(blob_
 EXPORT(blob_open) EXPORT(blob_read) EXPORT(blob_write) EXPORT(changes64) EXPORT(clear_bindings)
 EXPORT(close) EXPORT(column_count) EXPORT(column_decltype) EXPORT(column_name) EXPORT(column_value)
 EXPORT(commit_hook) EXPORT(complete) EXPORT(create_collation_v2) EXPORT(create_function_v2)
-EXPORT(create_window_function) EXPORT(db_config) EXPORT(deserialize) EXPORT(errmsg) EXPORT(errstr)
+EXPORT(create_window_function) EXPORT(db_cacheflush) EXPORT(db_config) EXPORT(deserialize)
+EXPORT(errmsg) EXPORT(errstr)
 EXPORT(extended_errcode) EXPORT(finalize) EXPORT(free) EXPORT(get_autocommit) EXPORT(interrupt)
 EXPORT(last_insert_rowid) EXPORT(libversion) EXPORT(libversion_number) EXPORT(limit)
 EXPORT(open_v2) EXPORT(prepare_v3) EXPORT(progress_handler) EXPORT(reset) EXPORT(result_blob64)

@@ -10,6 +10,7 @@
 use super::block::{BLOCK, PlainBlock, blocks_in, pieces};
 use super::draft::{BlockMap, UncommittedBlocks};
 use super::shared::{Ack, SharedDatabase, Snapshot};
+use super::stamp::{self, Stamp};
 use super::stored::Header;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -175,12 +176,25 @@ impl FileContents {
         !self.draft.is_empty() || self.length != self.header.length
     }
 
+    /// What this transaction has changed and not yet sent.
+    pub fn draft_bytes(&self) -> usize {
+        self.draft.bytes()
+    }
+
+    pub fn write_stamp(&mut self, stamp: Stamp) -> Result<(), Error> {
+        self.change(self.length, |contents| match contents.length {
+            0 => Ok(()),
+            _ => contents.stage_bytes(stamp::OFFSET as u64, &stamp.to_bytes()),
+        })
+    }
+
     /// Hands the transaction to the volume, if it has changed anything.
-    pub fn commit(&mut self) -> Result<Option<SentCommit>, Error> {
+    pub fn commit(&mut self, stamp: Stamp) -> Result<Option<SentCommit>, Error> {
         self.failure.clone().map_or(Ok(()), Err)?;
         if !self.has_changes() {
             return Ok(None);
         }
+        self.write_stamp(stamp)?;
         let bytes = self.draft.bytes() + self.sent_ahead.len() * SEND_AHEAD_BYTES as usize;
         let blocks = self.draft.split_off(0);
         let ack = self.send(self.length, blocks_in(self.length), blocks, true)?;

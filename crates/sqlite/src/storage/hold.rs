@@ -2,10 +2,15 @@
 
 use super::contents::FileContents;
 use super::namespace::Namespace;
+use super::provenance::Provenance;
 use super::shared::{Ack, SharedDatabase};
+use super::stamp::Stamp;
 use crate::patience::Patience;
 use crate::queue::Turn;
+use std::cell::Cell;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 use tallyguard_sdk::{Error, Pending, Volume};
 
 /// A call of many commits waits for their acks after this much, so that it cannot fill the backlog.
@@ -24,6 +29,12 @@ pub struct Hold {
     is_writing: bool,
     /// The running statement may write, so it takes the lock before its snapshot.
     pub expects_write: bool,
+    /// The generation that this connection has reviewed. It takes no snapshot of another.
+    generation: Option<u64>,
+    /// The stamp as the last review left it.
+    pub reviewed_stamp: Stamp,
+    /// The stamp of the database that the next commit puts in place of this one.
+    pub replacement: Option<Stamp>,
     /// Whether the mesh has confirmed the snapshot during this call.
     is_confirmed: bool,
     /// The ack of this call's last commit, if nothing has run since.
@@ -52,6 +63,9 @@ impl Hold {
             write_lock: None,
             is_writing: false,
             expects_write: false,
+            generation: None,
+            reviewed_stamp: Stamp::of(&[]),
+            replacement: None,
             is_confirmed: false,
             last_ack: None,
             sent_bytes: None,
@@ -94,8 +108,15 @@ impl Hold {
 
     pub fn take_write_lock(&mut self) -> Result<(), LockRefusal> {
         if self.write_lock.is_none() {
-            let gives_up =
-                |waited| self.patience.is_interrupted() || waited >= self.patience.timeout();
+            let mended_until = Cell::new(Duration::ZERO);
+            let gives_up = |waited| {
+                if self.shared.provenance.is_mending.load(SeqCst) {
+                    mended_until.set(waited);
+                    return self.patience.is_interrupted();
+                }
+                self.patience.is_interrupted()
+                    || waited - mended_until.get() >= self.patience.timeout()
+            };
             self.write_lock = self.shared.writers.acquire(gives_up);
         }
         match self.write_lock {
@@ -110,7 +131,11 @@ impl Hold {
             if self.expects_write {
                 self.take_write_lock()?;
             }
-            self.contents = Some(FileContents::newest(&self.shared).map_err(LockRefusal::Volume)?);
+            let contents = FileContents::newest(&self.shared).map_err(LockRefusal::Volume)?;
+            if self.generation.is_some() && !self.is_reviewed() {
+                return Err(LockRefusal::Outdated);
+            }
+            self.contents = Some(contents);
             (self.is_confirmed, self.last_ack) = (false, None);
         }
         Ok(())
@@ -145,12 +170,68 @@ impl Hold {
 
     /// Hands the transaction to the volume, and does not wait for its ack.
     pub fn commit(&mut self) -> Result<(), Error> {
-        if let Some(sent) = self.contents_to_change()?.commit()? {
-            *self.sent_bytes.get_or_insert(0) += sent.bytes;
+        let shared = self.shared.clone();
+        let mut known = shared.provenance.known();
+        let old = shared.stamp(&mut known)?;
+        let sent =
+            match self.replacement.filter(|new| *new != old || !new.is_checked || new.is_mended) {
+                Some(new) => {
+                    shared.provenance.start_generation(&mut known);
+                    let sent = self.contents_to_change()?.commit(new)?;
+                    known.stamp = Some(new);
+                    sent
+                }
+                None => {
+                    drop(known);
+                    self.contents_to_change()?.commit(old)?
+                }
+            };
+        if let Some(sent) = sent {
+            // Mending changes nothing that the program could be in doubt about.
+            if !shared.provenance.is_mending.load(SeqCst) {
+                *self.sent_bytes.get_or_insert(0) += sent.bytes;
+            }
             self.unacked_bytes += sent.bytes;
             self.last_ack = Some(sent.ack);
         }
         Ok(())
+    }
+
+    pub fn uncommitted_bytes(&self) -> usize {
+        self.contents.as_ref().map_or(0, FileContents::draft_bytes)
+    }
+
+    pub fn provenance(&self) -> Arc<Provenance> {
+        self.shared.provenance.clone()
+    }
+
+    pub fn is_reviewed(&self) -> bool {
+        self.generation == Some(self.shared.provenance.generation())
+    }
+
+    /// Ties this connection to the database as it is now, and gives its stamp.
+    pub fn accept_generation(&mut self) -> Result<Stamp, Error> {
+        let mut known = self.shared.provenance.known();
+        self.generation = Some(self.shared.provenance.generation());
+        self.shared.stamp(&mut known).inspect(|stamp| self.reviewed_stamp = *stamp)
+    }
+
+    pub fn forget_generation(&mut self) {
+        self.generation = None;
+    }
+
+    /// Changes what later commits write, unless the database has been replaced meanwhile.
+    pub fn amend_stamp(&self, amend: impl FnOnce(&mut Stamp)) {
+        let mut known = self.shared.provenance.known();
+        known.stamp.as_mut().filter(|_| self.is_reviewed()).map(amend);
+    }
+
+    /// Commits only the stamp. The caller has the write lock, and SQLite has no transaction.
+    pub fn commit_stamp(&mut self) -> Result<(), Error> {
+        let stamp = self.shared.stamp(&mut self.shared.provenance.known())?;
+        let mut contents = FileContents::newest(&self.shared)?;
+        // Any later gate covers its ack.
+        contents.write_stamp(stamp).and_then(|()| contents.commit(stamp)).map(drop)
     }
 
     /// Drops whatever was not committed, and keeps the snapshot.

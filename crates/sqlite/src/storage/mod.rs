@@ -5,11 +5,15 @@ mod contents;
 mod draft;
 mod hold;
 mod namespace;
+mod provenance;
 mod scratch;
 mod shared;
+mod stamp;
 mod stored;
 
 pub use block::BLOCK;
 pub use hold::{Hold, LockRefusal};
 pub use namespace::Namespace;
+pub use provenance::Provenance;
 pub use scratch::Scratch;
+pub use stamp::{OFFSET as STAMP_OFFSET, Stamp};

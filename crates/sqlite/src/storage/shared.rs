@@ -5,6 +5,8 @@
 
 use super::block::{BLOCK, PlainBlock, blocks_in};
 use super::draft::BlockMap;
+use super::provenance::{Known, Provenance};
+use super::stamp::Stamp;
 use super::stored::{DatabaseKeys, Header};
 use crate::mutex::lock;
 use crate::queue::Queue;
@@ -17,6 +19,7 @@ pub type Ack = Pending<()>;
 pub struct SharedDatabase {
     pub volume: Volume,
     pub writers: Arc<Queue>,
+    pub provenance: Arc<Provenance>,
     /// Where both are needed, this is locked inside the volume's lock.
     versions: Mutex<Versions>,
 }
@@ -51,7 +54,12 @@ impl SharedDatabase {
             snapshots: BTreeMap::new(),
             next_snapshot: 0,
         };
-        Self { volume, writers: Arc::default(), versions: versions.into() }
+        Self {
+            volume,
+            writers: Arc::default(),
+            provenance: Arc::default(),
+            versions: versions.into(),
+        }
     }
 
     /// The newest state, which may be stale or unacked until it is confirmed.
@@ -63,6 +71,18 @@ impl SharedDatabase {
             versions.snapshots.insert(id, replaced);
             Ok((Snapshot { shared: self.clone(), id, commit: versions.commits }, header))
         })
+    }
+
+    /// Reads it from the file, the first time.
+    pub fn stamp(&self, known: &mut Known) -> Result<Stamp, Error> {
+        let read =
+            |view: &View<'_>, Versions { keys, .. }: &mut Versions| match keys.header(view)?.length
+            {
+                0 => Ok(Stamp::of(&[])),
+                _ => keys.block(view, 0).map(Stamp::of),
+            };
+        let stamp = known.stamp.map_or_else(|| self.with_versions(read), Ok)?;
+        Ok(*known.stamp.insert(stamp))
     }
 
     fn with_versions<T>(

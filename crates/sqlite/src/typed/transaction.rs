@@ -25,10 +25,12 @@ impl Connection {
 impl Transaction<'_> {
     /// Commits, and returns once that is acked. The transaction has ended even if it fails.
     pub fn commit(mut self) -> Result<()> {
-        // A `COMMIT` fails if a statement has ended the transaction, and `end` would not.
-        self.connection.run("COMMIT", &[])?;
         self.has_ended = true;
-        Ok(())
+        match self.connection.in_transaction() {
+            true => self.connection.end(true),
+            // A statement has ended it, perhaps with a rollback. This fails, and says so.
+            false => self.connection.run("COMMIT", &[]).map(drop),
+        }
     }
 
     /// Rolls back.
