@@ -72,16 +72,13 @@ impl Connection {
         let before = session.nesting().clone();
         // An instance that has already ended can save nothing.
         let is_alive = self.check_alive().is_ok();
-        let mut result = work(&mut session);
+        let was_open = before.is_open();
+        let result =
+            work(&mut session).map_err(|error| of_whole_call(&mut session, was_open, error));
         if !session.trace.tells {
             return Withheld::new(result, None);
         }
-        let has_sent = session.db.context().hold.borrow().sent_bytes().is_some();
-        if session.trace.has_lasted || has_sent {
-            result = result.map_err(Error::doubted);
-        }
         let is_lone = plan.is_lone(&before);
-        let was_open = before.is_open();
         let (after, may_last) = plan.outlook(before);
         let gate = Gate::after(&session, &self.shared.released, may_last && is_alive);
         if is_lone {
@@ -100,4 +97,17 @@ impl Connection {
     pub(crate) fn check_alive(&self) -> Result<()> {
         Ok(self.shared.volume.read_unconfirmed(|_| ())?)
     }
+}
+
+/// A volume's error with no flag says that the call did nothing, so it must tell of the call's
+/// earlier statements too.
+fn of_whole_call(session: &mut Session, was_open: bool, mut error: Error) -> Error {
+    if error.sql_kind().is_some() {
+        return error;
+    }
+    if session.trace.has_run && (was_open || session.is_open()) {
+        error = session.fail(error);
+    }
+    let has_sent = session.db.context().hold.borrow().sent_bytes().is_some();
+    if session.trace.has_lasted || has_sent { error.doubted() } else { error }
 }

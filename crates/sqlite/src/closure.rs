@@ -58,7 +58,8 @@ impl Connection {
     /// Takes the write lock, and begins a closure. It is refused inside a transaction.
     pub fn start_closure(&self) -> Result<Closure> {
         let mut session = self.enter()?;
-        if session.is_open() {
+        // In a failed transaction, `BEGIN` gives the better error.
+        if session.is_open() && session.failure().is_none() {
             let why = "a closure cannot start inside a transaction; commit or roll back first";
             return Err(SqlErrorKind::Transaction.because(why));
         }
@@ -67,7 +68,9 @@ impl Connection {
             self.check_alive()
         });
         if let Err(error) = begun {
-            session.end();
+            if session.failure().is_none() {
+                session.end();
+            }
             let gate =
                 session.trace.tells.then(|| Gate::after(&session, &self.shared.released, false));
             drop(session);

@@ -92,3 +92,24 @@ impl Drop for Turn {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn writers_get_the_lock_in_the_order_in_which_they_asked() {
+        let (queue, order) = (&Arc::<Queue>::default(), &Mutex::new(Vec::new()));
+        std::thread::scope(|scope| {
+            let _first = queue.acquire(|_| true).unwrap();
+            for place in 0..8 {
+                scope.spawn(move || queue.acquire(|_| false).map(|_turn| lock(order).push(place)));
+                while lock(&queue.0).waiters.len() <= place {
+                    std::thread::yield_now();
+                }
+                assert!(queue.acquire(|_| true).is_none(), "one that gives up leaves the line");
+            }
+        });
+        assert_eq!(*lock(order), [0, 1, 2, 3, 4, 5, 6, 7]);
+    }
+}

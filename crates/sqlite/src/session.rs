@@ -56,6 +56,8 @@ struct Review {
 pub struct Trace {
     /// Its outcome may depend on data.
     pub tells: bool,
+    /// Some statement of it has succeeded.
+    pub has_run: bool,
     /// It has done something that no rollback undoes.
     pub has_lasted: bool,
 }
@@ -109,9 +111,10 @@ impl Session {
         self.step(&Kind::Query, |it| has_text.then(|| it.prepare(kind, sql)).transpose().map(drop))
     }
 
-    /// Runs a statement with no parameters, and drops its rows.
+    /// Runs a statement with NULL for any parameter, and drops its rows.
     pub fn control(&mut self, sql: &str) -> Result<()> {
-        self.execute(&Kind::of(sql), sql, &[], &mut Output::default())
+        let nulls = vec![ValueRef::Null; text::parameter_names(sql).len()];
+        self.execute(&Kind::of(sql), sql, &nulls, &mut Output::default())
     }
 
     /// Begins a transaction that takes the write lock at its first statement.
@@ -138,6 +141,7 @@ impl Session {
         }
         if *kind == Kind::Rollback && self.is_open() {
             self.end();
+            self.trace.has_run = true;
             return Ok(T::default());
         }
         if let Some(error) = self.earlier_error() {
@@ -153,6 +157,7 @@ impl Session {
         let outcome =
             match self.attempt(self.transaction.is_for_writing && !kind.is_control(), work) {
                 Ok(value) => {
+                    self.trace.has_run = true;
                     self.trace.has_lasted |= lasts;
                     self.follow(kind).map(|()| value)
                 }

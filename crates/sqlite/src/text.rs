@@ -202,3 +202,40 @@ impl<'a> Iterator for Tokens<'a> {
 fn is_in_word(byte: &u8) -> bool {
     byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'$' | 0x80..)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_kind_is_told_past_comments_and_in_any_case() {
+        for (sql, kind) in [
+            (" ; -- SELECT", Kind::Empty),
+            ("\u{feff}/* DELETE */ -- INSERT\n select 1", Kind::Query),
+            ("WITH replace (a) AS (VALUES (1)) SELECT * FROM replace", Kind::Query),
+            ("with a as (select 1), b as (select ')') delete from t", Kind::Write),
+            ("Begin Immediate", Kind::Begin),
+            (";END", Kind::Commit),
+            ("ROLLBACK; SELECT 1 AS TO", Kind::Rollback),
+            ("rollback transaction to savepoint 'A''b'", Kind::RollbackTo("a'b".into())),
+            ("EXPLAIN COMMIT", Kind::Explain),
+            ("EXPLAIN QUERY PLAN COMMIT", Kind::Other),
+            ("SELECTED", Kind::Other),
+        ] {
+            assert_eq!(Kind::of(sql), kind, "{sql}");
+        }
+    }
+
+    #[test]
+    fn parameters_are_numbered_as_sqlite_numbers_them() {
+        let plain = rusqlite::Connection::open_in_memory().unwrap();
+        for sql in [
+            "SELECT ?, :a, ':b', @a, :a, ?7, ?, ?2 -- $c",
+            "SELECT ?2, ?1, $a::b(x), :é, 1 AS a$b, \"?\"",
+        ] {
+            let statement = plain.prepare(sql).unwrap();
+            let names = (1..=statement.parameter_count()).map(|at| statement.parameter_name(at));
+            assert_eq!(parameter_names(sql), names.collect::<Vec<_>>(), "{sql}");
+        }
+    }
+}

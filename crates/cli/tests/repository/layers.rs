@@ -5,13 +5,12 @@ use std::path::{Path, PathBuf};
 use toml::Table;
 
 /// A crate may use only those before it. The trusted ones end with `node`.
-const PRODUCT: [&str; 20] = [
+const PRODUCT: [&str; 19] = [
     "protocol",
     "io",
     "enclave",
     "platform",
     "sdk",
-    "vfs",
     "sqlite",
     "c",
     "python",
@@ -106,7 +105,7 @@ fn unsafe_code_is_forbidden_outside_the_modules_that_call_c() {
         let sources = root().join("crates").join(name).join("src");
         let rules: &[&str] = match name {
             "platform" => &["#[allow(unsafe_code)]\nmod sys;"],
-            "vfs" => &["#[allow(unsafe_code)]\nmod api;", "#[allow(unsafe_code)]\nmod ffi;"],
+            "sqlite" => &["#[allow(unsafe_code)]\nmod raw;"],
             "python" => &["#[allow(unsafe_code)]\nmod interpreter;"],
             "c" => &["#![allow(unsafe_code"],
             _ => &["#![forbid(unsafe_code)]"],

@@ -1,8 +1,9 @@
 //! What mending an index needs of SQLite beyond SQL.
 
-use super::{Database, api};
+use super::{Database, api, c_string};
 use crate::Result;
 use std::ffi::c_int;
+use std::ptr::null_mut;
 
 const TESTCTRL_IMPOSTER: c_int = 25;
 
@@ -18,12 +19,16 @@ impl Database {
         let control = |is_on: c_int, page: c_int| unsafe {
             api::tgs_test_control(TESTCTRL_IMPOSTER, self.raw(), c"main".as_ptr(), is_on, page)
         };
+        let create = c_string(create)?;
         // The schema must have been read.
         self.query("SELECT 1 FROM main.sqlite_schema LIMIT 1", &[])?;
         control(1, root_page);
-        let created = self.query(create, &[]);
+        // In this mode preparing it does all the work, and gives no statement.
+        let created = self.check(unsafe {
+            api::tgs_prepare_v3(self.raw(), create.as_ptr(), -1, 0, &mut null_mut(), null_mut())
+        });
         control(0, 0);
-        let outcome = created.and_then(|_| body());
+        let outcome = created.and_then(|()| body());
         // This has the schema read again, without the imposter.
         control(0, 1);
         outcome

@@ -1,7 +1,6 @@
 //! A commit is one acked write, and nothing else reaches the volume.
 
 use crate::*;
-use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 
 #[test]
 fn only_commits_are_written_whatever_the_journal_and_sync_settings() {
@@ -98,9 +97,8 @@ fn a_load_that_times_out_halfway_is_rolled_back_and_cannot_go_on() {
     let insert = "INSERT INTO b VALUES (randomblob(1000000))";
     launch.db.execute_batch(insert).unwrap();
     let silent = launch.mesh.cell();
-    // Only so much is sent ahead before an insert waits for an ack.
-    let error = (0..100).find_map(|_| launch.db.execute_batch(insert).err()).unwrap();
-    assert!(Error::from(error).rolled_back());
+    let error = (0..100).find_map(|_| launch.db.execute(insert, []).err()).unwrap();
+    assert!(error.rolled_back());
     drop(silent);
     assert!(failure(&launch.db, insert).rolled_back() && !launch.db.is_autocommit());
     assert!(failure(&launch.db, "BEGIN").rolled_back());
@@ -110,91 +108,28 @@ fn a_load_that_times_out_halfway_is_rolled_back_and_cannot_go_on() {
 }
 
 #[test]
-fn a_write_that_is_refused_where_pragmas_are_denied_rolls_back_and_says_so() {
-    let mut launch = Launch::waiting(Duration::from_secs(1));
-    let deny_pragmas = |context: AuthContext| match context.action {
-        AuthAction::Pragma { .. } => Authorization::Deny,
-        _ => Authorization::Allow,
-    };
-    launch.db.authorizer(Some(deny_pragmas)).unwrap();
-    launch.db.execute_batch("BEGIN; INSERT INTO t VALUES (2)").unwrap();
-    let silent = launch.mesh.cell();
-    assert!(failure(&launch.db, "UPDATE t SET v = v + 10").rolled_back());
-    drop(silent);
-    for sql in ["UPDATE t SET v = v + 10", "COMMIT"] {
-        assert!(failure(&launch.db, sql).rolled_back(), "{sql}");
-    }
-    assert_eq!(one::<i64>(&launch.db, "SELECT sum(v) FROM t"), 1);
-}
-
-#[test]
 fn without_the_mesh_nothing_is_read_and_the_connection_goes_on_afterwards() {
-    let launch = Launch::waiting(Duration::from_secs(1));
+    let launch = Launch::waiting(TIMEOUT);
     assert_eq!(one::<i64>(&launch.db, "SELECT v FROM t"), 1);
     let silent = launch.mesh.cell();
-    for sql in ["SELECT v FROM t", "INSERT INTO t VALUES (2)"] {
-        let error = failure(&launch.db, sql);
-        assert_eq!((error.code(), error.in_doubt()), (Code::Unavailable, false), "{sql}");
-    }
+    assert_eq!(fate(&failure(&launch.db, "SELECT v FROM t")), UNTOUCHED);
+    assert_eq!(fate(&failure(&launch.db, "INSERT INTO t VALUES (2)")), IN_DOUBT);
     drop(silent);
-    assert_eq!(one::<i64>(&launch.db, "SELECT sum(v) FROM t"), 1);
-}
-
-#[test]
-fn no_row_of_a_write_comes_before_its_commit_unless_a_transaction_is_open() {
-    let launch = Launch::new();
-    assert_refused(failure(&launch.db, "UPDATE t SET v = v + 1 Returning v"), "BEGIN and COMMIT");
-    // SQLite prepares this one again as it runs, and does not trace that.
-    launch.connect().execute_batch("CREATE TABLE other (v)").unwrap();
-    assert_refused(failure(&launch.db, "UPDATE t SET v = v + 1 RETURNING v"), "BEGIN and COMMIT");
-    assert_refused(failure(&launch.db, "PRAGMA count_changes = 1"), "before the ack");
-    assert_eq!(one::<i64>(&launch.db, "SELECT v FROM t WHERE 'returning' = 'returning'"), 1);
-
-    launch.db.execute_batch("BEGIN").unwrap();
-    assert_eq!(one::<i64>(&launch.db, "UPDATE t SET v = v + 1 RETURNING v"), 2);
-    launch.db.execute_batch("COMMIT").unwrap();
-    assert_eq!(one::<i64>(&launch.take_over(), "SELECT v FROM t"), 2);
-}
-
-#[test]
-fn a_blob_is_written_only_inside_a_transaction() {
-    let launch = Launch::new();
-    launch.db.execute_batch("CREATE TABLE b (v); INSERT INTO b VALUES (x'00')").unwrap();
-    let open = |read_only| launch.db.blob_open("main", "b", "v", 1, read_only);
-    // Its commit would come when it is closed, and drivers drop the error of that.
-    assert_refused(open(false).err().expect("it is refused").into(), "BEGIN and COMMIT");
-    let reader = open(true).unwrap();
-    launch.db.execute_batch("INSERT INTO t VALUES (2)").unwrap();
-    drop(reader);
-
-    launch.db.execute_batch("BEGIN").unwrap();
-    open(false).unwrap().write_at(b"x", 0).unwrap();
-    launch.db.execute_batch("COMMIT").unwrap();
-    assert_eq!(one::<Vec<u8>>(&launch.take_over(), "SELECT v FROM b"), b"x");
-}
-
-#[test]
-fn a_write_is_refused_while_an_unfinished_one_would_hold_back_its_commit() {
-    let launch = Launch::new();
-    launch.db.execute_batch("PRAGMA auto_vacuum = INCREMENTAL; VACUUM").unwrap();
-    launch.db.execute_batch(&format!("{}; DELETE FROM t WHERE v > 1", fill(20, 4000))).unwrap();
-    let mut unfinished = launch.db.prepare("PRAGMA incremental_vacuum").unwrap();
-    let mut rows = unfinished.raw_query();
-    assert!(rows.next().unwrap().is_some());
-    assert_refused(failure(&launch.db, "INSERT INTO t VALUES (2)"), "has not finished");
-    drop(rows);
-    launch.db.execute_batch("INSERT INTO t VALUES (3)").unwrap();
-    assert_eq!(one::<i64>(&launch.take_over(), "SELECT sum(v) FROM t"), 4);
+    assert_eq!(one::<i64>(&launch.db, "SELECT sum(v) FROM t"), 3);
 }
 
 #[test]
 fn the_journal_cannot_be_turned_off() {
     let launch = Launch::new();
-    for value in ["OFF", "'off'", "of", "O"] {
-        let error = failure(&launch.db, &format!("PRAGMA journal_mode = {value}"));
-        assert_refused(error, "needs its journal");
+    launch.db.execute_batch("ATTACH '' AS side").unwrap();
+    for schema in ["", "main.", "temp.", "side."] {
+        for value in ["OFF", "'off'", "of", "O"] {
+            let sql = format!("PRAGMA {schema}journal_mode = {value}");
+            assert_refused(failure(&launch.db, &sql), "needs its journal");
+            assert_refused(launch.db.execute_batch(&sql).unwrap_err(), "needs its journal");
+        }
+        assert_eq!(one::<String>(&launch.db, &format!("PRAGMA {schema}journal_mode")), "delete");
     }
-    assert_eq!(one::<String>(&launch.db, "PRAGMA journal_mode"), "delete");
 }
 
 #[test]
@@ -213,4 +148,67 @@ fn a_foreign_keys_action_is_part_of_its_statement() {
             "NULL"
         );
     }
+}
+
+#[test]
+fn no_row_of_a_write_comes_before_its_ack() {
+    let raise = "UPDATE t SET v = v + 1 RETURNING v";
+    each(
+        [("", raise), ("PRAGMA count_changes = 1", "UPDATE t SET v = v + 1")],
+        |(setting, sql)| {
+            let launch = Launch::waiting(TIMEOUT);
+            launch.db.execute_batch(setting).unwrap();
+            one::<i64>(&launch.db, sql);
+            let stopped = launch.disk.files();
+            assert_eq!(fate(&failure(&launch.db, sql)), IN_DOUBT);
+            let disk = MemoryDisk::default();
+            *disk.files() = stopped.clone();
+            let next =
+                tallyguard_sqlite::open(launch.mesh.open("v", &disk).unwrap().pipelined(), NAME);
+            assert_eq!(one::<i64>(&next.unwrap(), "SELECT v FROM t"), 2);
+        },
+    );
+}
+
+#[test]
+fn a_write_to_a_blob_outside_a_transaction_is_a_commit() {
+    let launch = Launch::with_schema(TIMEOUT, "CREATE TABLE b AS SELECT x'0000' AS v");
+    launch.db.write_blob(BLOB, 0, b"x").unwrap();
+    assert_refused(launch.db.write_blob(BLOB, 1, b"yz").unwrap_err(), "end of its blob");
+    assert_eq!(launch.db.read_blob(BLOB, 0, 9).unwrap(), b"x\0");
+    let silent = launch.mesh.cell();
+    assert_eq!(fate(&launch.db.write_blob(BLOB, 1, b"y").unwrap_err()), IN_DOUBT);
+    drop(silent);
+    assert_eq!(launch.db.blob_length(BLOB), Ok(2));
+    assert_eq!(one::<Vec<u8>>(&launch.take_over(), "SELECT v FROM b"), b"xy");
+}
+
+#[test]
+fn a_write_is_committed_though_the_rows_of_an_earlier_one_are_unread() {
+    for (before, unread, after) in [
+        ("", "PRAGMA incremental_vacuum", ""),
+        ("", "PRAGMA journal_mode = WAL", ""),
+        ("BEGIN", "UPDATE t SET v = 2 RETURNING v", "ROLLBACK"),
+        ("CREATE TEMP TABLE jobs AS SELECT 1 AS v", "DELETE FROM jobs RETURNING v", ""),
+    ] {
+        let launch = Launch::new();
+        launch.db.execute_batch("PRAGMA auto_vacuum = INCREMENTAL; VACUUM").unwrap();
+        let free_pages = format!("{}; DELETE FROM t WHERE v > 1", fill(20, 4000));
+        launch.db.execute_batch(&format!("{free_pages}; {before}")).unwrap();
+        let mut rows = launch.db.prepare(unread).unwrap().query([]).unwrap();
+        assert!(rows.next().unwrap().is_some(), "{unread}");
+        launch.db.execute_batch(&format!("{after}; INSERT INTO t VALUES (3)")).unwrap();
+        assert_eq!(one::<i64>(&launch.take_over(), "SELECT sum(v) FROM t"), 4, "{unread}");
+    }
+}
+
+#[test]
+fn a_script_that_commits_faster_than_the_mesh_acks_waits_for_it() {
+    let launch = Launch::waiting(TIMEOUT);
+    let silent = launch.mesh.cell();
+    let script = vec![fill(1, 1 << 20); 20].join(";");
+    assert_eq!(fate(&launch.db.execute_batch(&script).unwrap_err()), IN_DOUBT);
+    drop(silent);
+    let sent = one::<i64>(&launch.db, "SELECT count(*) - 1 FROM t");
+    assert!(sent < 10, "{sent} commits did not wait");
 }

@@ -1,6 +1,6 @@
 //! The power is cut at each disk operation in turn, and tears the write that is under way.
 
-use crate::same_as_plain::{SCHEMA, random_change, rows};
+use crate::same_as_plain::{SCHEMA, plain_rows, random_change, rows};
 use crate::*;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -39,30 +39,31 @@ fn after_a_power_cut_the_database_is_intact_and_holds_every_acked_commit() {
             continue;
         };
         let sealed = tallyguard_sqlite::open(volume.pipelined(), NAME).unwrap();
-        let acked = Connection::open_in_memory().unwrap();
+        let acked = rusqlite::Connection::open_in_memory().unwrap();
         let mut rng = SmallRng::seed_from_u64(7);
         let large = "INSERT INTO r (v) VALUES (printf('%.*c', 2500000, 'y'))".to_owned();
         let changes = (0..30).map(|_| random_change(&mut rng)).chain([large]);
         let mut statements = [format!("BEGIN; {SCHEMA}; COMMIT")].into_iter().chain(changes);
-        let cut =
-            statements.find_map(|sql| match sealed.execute_batch(&sql).map_err(Error::from) {
-                Err(Error::Volume(error)) => Some((sql, error)),
-                outcome => {
-                    assert_eq!(outcome.is_ok(), acked.execute_batch(&sql).is_ok());
-                    None
-                }
-            });
+        let cut = statements.find_map(|sql| match sealed.execute_batch(&sql) {
+            Err(Error::Volume(error)) => Some((sql, error)),
+            outcome => {
+                assert_eq!(outcome.is_ok(), acked.execute_batch(&sql).is_ok());
+                None
+            }
+        });
         let Some((last, error)) = cut else { break };
         cuts += 1;
 
         let rebooted = mesh.open("v", &disk.snapshot()).unwrap();
         let rebooted = tallyguard_sqlite::open(rebooted.pipelined(), NAME).unwrap();
         assert_intact(&rebooted);
-        let state = |db: &Connection| db.table_exists(None, "r").unwrap().then(|| rows(db));
-        if state(&rebooted) != state(&acked) {
+        let state =
+            one::<bool>(&rebooted, "SELECT count(*) FROM sqlite_schema").then(|| rows(&rebooted));
+        let acked_state = || acked.table_exists(None, "r").unwrap().then(|| plain_rows(&acked));
+        if state != acked_state() {
             assert!(error.in_doubt(), "cut at {operations}: {error}");
             acked.execute_batch(&last).unwrap();
-            assert!(state(&rebooted) == state(&acked), "cut at {operations}");
+            assert!(state == acked_state(), "cut at {operations}");
         }
     }
     assert!(cuts > 20, "only {cuts} cuts");

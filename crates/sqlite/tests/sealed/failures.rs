@@ -1,130 +1,172 @@
 //! A failure says truly what is left, and the connection goes on as the manual says.
 
-use crate::unfinished::leave_unfinished;
 use crate::*;
-use rusqlite::functions::{Context, FunctionFlags};
-use tallyguard_sqlite::{Pipelined, transact};
 
-const TIMEOUT: Duration = Duration::from_secs(1);
+const SUM: &str = "SELECT sum(v) FROM t";
 
-#[test]
-fn a_write_that_the_program_interrupts_is_never_said_to_have_left_its_transaction() {
-    let launch = Launch::waiting(TIMEOUT);
-    let interrupt = launch.db.get_interrupt_handle();
-    launch.db.execute_batch("BEGIN; INSERT INTO t VALUES (2)").unwrap();
-    let mut delete = launch.db.prepare("DELETE FROM t").unwrap();
-    let _silent = launch.mesh.cell();
-    let deadline = std::thread::spawn(move || {
-        std::thread::sleep(TIMEOUT / 4);
-        interrupt.interrupt();
-    });
-    assert!(Error::from(delete.raw_execute().unwrap_err()).rolled_back());
-    deadline.join().unwrap();
-}
-
-#[test]
-fn an_earlier_cause_is_not_given_for_a_write_that_the_program_interrupts() {
-    let launch = Launch::waiting(TIMEOUT);
-    let interrupt = launch.db.get_interrupt_handle();
-    let stop = move |_: &mut Context| Ok((interrupt.interrupt(), true).1);
-    launch.db.create_scalar_function("stop", 0, FunctionFlags::SQLITE_UTF8, stop).unwrap();
-    launch.db.execute_batch("BEGIN; INSERT INTO t VALUES (2)").unwrap();
-    let silent = launch.mesh.cell();
-    launch.db.execute_batch("SELECT v FROM t").unwrap_err();
-    drop(silent);
-    let error = failure(&launch.db, "UPDATE t SET v = v + 10 WHERE stop()");
-    assert!(launch.db.is_autocommit() && matches!(error, Error::Sql(_)), "{error}");
-}
-
-#[test]
-fn every_call_in_a_failed_transaction_says_so_while_the_mesh_is_away() {
-    let launch = Launch::waiting(TIMEOUT);
-    let mut db = Pipelined::open(&launch.volume, NAME).unwrap();
-    let mut run = |sql: &str| db.run(|db| db.execute_batch(sql)).wait();
-    run("BEGIN; INSERT INTO t VALUES (2)").unwrap();
-    let _silent = launch.mesh.cell();
-    for sql in ["INSERT INTO t VALUES (3)", "INSERT INTO t VALUES (4)", "COMMIT"] {
-        assert!(run(sql).unwrap_err().rolled_back(), "{sql}");
+/// The transaction takes only its end, and `COMMIT` ends it and fails.
+#[track_caller]
+fn assert_failed(db: &Connection, end: &str) {
+    assert!(db.in_transaction() && db.is_transaction_failed());
+    assert!(db.start_closure().is_err_and(|error| error.rolled_back()));
+    for sql in ["INSERT INTO t VALUES (64)", SUM, "SAVEPOINT z", "ROLLBACK TO s", "BEGIN", end] {
+        assert!(failure(db, sql).rolled_back(), "{sql}");
     }
+    assert!(db.is_autocommit());
 }
 
 #[test]
-fn a_withheld_call_is_in_doubt_if_a_closure_inside_it_has_committed() {
-    let launch = Launch::waiting(TIMEOUT);
-    let mut db = Pipelined::open(&launch.volume, NAME).unwrap();
-    let mut silent = None;
-    let call = db.run(|db| {
-        transact(db, |db| db.execute_batch("DELETE FROM t")).wait()?;
-        silent = Some(launch.mesh.cell());
-        Ok::<_, Error>(())
-    });
-    assert!(call.wait().unwrap_err().in_doubt());
-}
-
-#[test]
-fn a_withheld_commit_of_temporary_tables_is_in_doubt() {
-    let launch = Launch::waiting(TIMEOUT);
-    let mut db = Pipelined::open(&launch.volume, NAME).unwrap();
-    let create = |db: &Connection| db.execute_batch("CREATE TEMP TABLE staged (v)");
-    let insert = |db: &Connection| db.execute_batch("INSERT INTO staged VALUES (1)");
-    db.run(create).wait().unwrap();
-    create(&launch.db).unwrap();
-    let _silent = launch.mesh.cell();
-    let read = db.run(|db| db.execute_batch("SELECT * FROM staged ORDER BY v"));
-    let writes = [db.run(insert), transact(&launch.db, insert)];
-    assert!(!read.wait().unwrap_err().in_doubt());
-    assert!(writes.into_iter().all(|call| call.wait().unwrap_err().in_doubt()));
-}
-
-#[test]
-fn a_withheld_write_to_a_blob_rolls_back_if_it_is_not_confirmed() {
-    let launch = Launch::with_schema(TIMEOUT, "CREATE TABLE b AS SELECT x'00' AS v");
-    let mut db = Pipelined::open(&launch.volume, NAME).unwrap();
-    db.run(|db| db.execute_batch("BEGIN")).wait().unwrap();
-    let silent = launch.mesh.cell();
-    let write = db.run(|db| db.blob_open("main", "b", "v", 1, false)?.write_at(b"x", 0));
-    assert!(write.wait().unwrap_err().rolled_back());
-    drop(silent);
-    assert!(db.run(|db| db.execute_batch("COMMIT")).wait().unwrap_err().rolled_back());
-    assert_eq!(one::<Vec<u8>>(&launch.db, "SELECT v FROM b"), [0]);
-}
-
-#[test]
-fn a_querys_later_rows_are_withheld_while_they_show_a_commit_in_doubt() {
-    let launch = Launch::with_schema(TIMEOUT, "INSERT INTO t VALUES (2), (3)");
-    let mut query = launch.db.prepare("SELECT v FROM t NOT INDEXED").unwrap();
-    let mut rows = query.raw_query();
-    rows.next().unwrap();
-    let _silent = launch.mesh.cell();
-    let update = |db: &Connection| db.execute_batch("UPDATE t SET v = v * 100");
-    assert!(transact(&launch.db, update).wait().unwrap_err().in_doubt());
-    let (_, confirmation) = tallyguard_vfs::withhold(|| rows.next().map(drop));
-    assert_eq!(confirmation.wait().unwrap_err().code(), Code::Unavailable);
-}
-
-#[test]
-fn a_connection_goes_on_after_a_commit_in_doubt() {
-    for (begin, end) in [("BEGIN", "COMMIT"), ("SAVEPOINT s", "RELEASE s")] {
-        for has_open_query in [false, true] {
-            let launch = Launch::with_schema(TIMEOUT, "INSERT INTO t VALUES (2)");
-            let mut query = launch.db.prepare("SELECT v FROM t").unwrap();
-            let mut rows = query.raw_query();
-            if has_open_query {
-                leave_unfinished(&launch.db, "SELECT v FROM t").unwrap();
-                rows.next().unwrap();
-            }
-            launch.db.execute_batch(&format!("{begin}; INSERT INTO t VALUES (4)")).unwrap();
-            let silent = launch.mesh.cell();
-            assert!(failure(&launch.db, end).in_doubt() && launch.db.is_autocommit(), "{end}");
-            assert_eq!(Error::from(rows.next().unwrap_err()).code(), Code::Unavailable);
-            drop(silent);
-            assert_eq!(one::<i64>(&launch.db, "SELECT sum(v) FROM t"), 7, "{end}");
+fn any_rollback_that_sqlite_makes_itself_fails_the_transaction() {
+    let schema = "CREATE TRIGGER g BEFORE INSERT ON t WHEN new.v = 9 BEGIN SELECT raise(ROLLBACK, 'no'); END";
+    for (begin, end) in
+        [("BEGIN; SAVEPOINT s", "COMMIT"), ("SAVEPOINT a; SAVEPOINT s", "RELEASE a")]
+    {
+        for sql in [
+            "INSERT OR ROLLBACK INTO t VALUES (1)",
+            "INSERT INTO t VALUES (9)",
+            "UPDATE t SET v = v + 10 WHERE stop()",
+            "INSERT OR FAIL INTO big VALUES (zeroblob(1000000))",
+        ] {
+            let launch = Launch::new();
+            let (db, handle) = (&launch.db, launch.db.clone());
+            db.create_scalar_function("stop", 0, false, move |_| Ok((handle.interrupt(), true).1))
+                .unwrap();
+            let set_up = format!("{schema}; CREATE TABLE big (v); PRAGMA max_page_count = 20");
+            db.execute_batch(&format!("{set_up}; {begin}; INSERT INTO t VALUES (2)")).unwrap();
+            let error = failure(db, sql);
+            assert!(matches!(error, Error::Sql(_)) && error.rolled_back(), "{sql}: {error}");
+            assert_failed(db, end);
+            assert_eq!(one::<i64>(db, SUM), 1, "{sql}");
+            db.close().unwrap();
         }
     }
 }
 
 #[test]
-fn a_pipelined_transaction_that_a_savepoint_rolls_back_refuses_its_rest() {
+fn an_interrupt_ends_a_statement_or_its_wait_for_the_lock_but_no_wait_for_the_mesh() {
+    let launch = Launch::waiting(TIMEOUT);
+    let (db, other) = (&launch.db, launch.connect());
+    let interrupted = |sql: &str| {
+        std::thread::scope(|scope| {
+            let call = scope.spawn(|| failure(db, sql));
+            while !call.is_finished() {
+                std::thread::sleep(Duration::from_millis(50));
+                db.interrupt();
+            }
+            call.join().unwrap()
+        })
+    };
+    let endless = "WITH RECURSIVE n AS (SELECT 1 UNION ALL SELECT 1 FROM n) SELECT count(*) FROM n";
+    db.busy_timeout(Duration::MAX).unwrap();
+    other.execute_batch("BEGIN IMMEDIATE").unwrap();
+    for sql in [endless, "DELETE FROM t"] {
+        assert_eq!(interrupted(sql).sql_kind(), Some(SqlErrorKind::Sqlite(9)), "{sql}");
+    }
+    other.end(false).unwrap();
+    db.execute_batch("BEGIN; INSERT INTO t VALUES (2)").unwrap();
+    let silent = launch.mesh.cell();
+    assert_eq!(fate(&interrupted("DELETE FROM t")), ROLLED_BACK);
+    drop(silent);
+    assert_failed(db, "COMMIT");
+    assert_eq!(one::<i64>(db, SUM), 1);
+}
+
+#[test]
+fn a_lone_write_that_is_interrupted_at_any_moment_says_truly_whether_it_has_committed() {
+    let launch = Launch::new();
+    let made = std::thread::scope(|scope| {
+        let write = "UPDATE t SET v = v + (WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT ?) SELECT min(i) FROM n)";
+        let writer =
+            scope.spawn(|| (1..600).filter(|n| launch.db.execute(write, [n]).is_ok()).count());
+        while !writer.is_finished() {
+            std::thread::sleep(Duration::from_micros(200));
+            launch.db.interrupt();
+        }
+        writer.join().unwrap()
+    });
+    assert_eq!(one::<usize>(&launch.take_over(), SUM), 1 + made);
+}
+
+#[test]
+fn an_earlier_cause_is_not_given_for_a_later_error() {
+    let launch = Launch::waiting(TIMEOUT);
+    launch.db.execute_batch("BEGIN; INSERT INTO t VALUES (2)").unwrap();
+    let silent = launch.mesh.cell();
+    assert_eq!(fate(&failure(&launch.db, SUM)), ROLLED_BACK);
+    drop(silent);
+    launch.db.execute_batch("ROLLBACK; BEGIN").unwrap();
+    let error = failure(&launch.db, "INSERT INTO t VALUES (1)");
+    assert!(error.is_constraint_violation() && !error.rolled_back(), "{error}");
+}
+
+#[test]
+fn every_call_in_a_failed_transaction_says_so_even_while_the_mesh_is_away() {
+    type Call = fn(&Connection) -> Result<(), Error>;
+    let calls: [Call; 4] = [
+        |db| db.execute("INSERT INTO t VALUES (3)", []).map(drop),
+        |db| db.execute(SUM, []).map(drop),
+        |db| db.execute("PRAGMA busy_timeout = 7", []).map(drop),
+        |db| db.write_blob(BLOB, 0, b"x"),
+    ];
+    each(calls.into_iter().flat_map(|call| [(call, false), (call, true)]), |(call, is_back)| {
+        let launch = Launch::with_schema(TIMEOUT, "CREATE TABLE b AS SELECT x'00' AS v");
+        launch.db.execute_batch("BEGIN; INSERT INTO t VALUES (2)").unwrap();
+        let mut silent = Some(launch.mesh.cell());
+        assert_eq!(fate(&call(&launch.db).unwrap_err()), ROLLED_BACK);
+        silent.take_if(|_| is_back);
+        assert_eq!(
+            fate(&launch.db.execute_batch("DELETE FROM t; COMMIT").unwrap_err()),
+            ROLLED_BACK
+        );
+        assert_failed(&launch.db, "COMMIT");
+        drop(silent);
+        assert_eq!(one::<i64>(&launch.db, SUM), 1);
+        assert_eq!(one::<Vec<u8>>(&launch.db, "SELECT v FROM b"), [0]);
+    });
+}
+
+#[test]
+fn a_lone_change_of_the_connection_itself_is_in_doubt() {
+    let cases = [
+        ("CREATE TEMP TABLE staged (v)", "INSERT INTO staged VALUES (1)"),
+        ("", "ATTACH '' AS side"),
+        ("ATTACH '' AS side", "DETACH side"),
+        ("", "PRAGMA foreign_keys = OFF"),
+        ("", "pragma main.busy_timeout(7)"),
+        ("", "PRAGMA default_cache_size = 77"),
+        ("PRAGMA auto_vacuum = FULL; VACUUM", "PRAGMA auto_vacuum = INCREMENTAL"),
+    ];
+    each(cases, |(before, sql)| {
+        let launch = Launch::waiting(TIMEOUT);
+        launch.db.execute_batch(before).unwrap();
+        let _silent = launch.mesh.cell();
+        assert_eq!(fate(&failure(&launch.db, sql)), IN_DOUBT, "{sql}");
+    });
+}
+
+#[test]
+fn a_connection_and_its_unread_rows_go_on_after_a_commit_in_doubt() {
+    let cases = [
+        ("BEGIN; INSERT INTO t VALUES (4)", "COMMIT", 7),
+        ("SAVEPOINT s; INSERT INTO t VALUES (4)", "RELEASE s", 7),
+        ("", "DELETE FROM t WHERE v = 9", 3),
+    ];
+    each(cases, |(before, end, sum)| {
+        let launch = Launch::with_schema(TIMEOUT, "INSERT INTO t VALUES (2)");
+        let mut rows = launch.db.prepare("SELECT v FROM t").unwrap().query([]).unwrap();
+        rows.next().unwrap();
+        launch.db.execute_batch(before).unwrap();
+        let silent = launch.mesh.cell();
+        assert!(failure(&launch.db, end).in_doubt() && launch.db.is_autocommit(), "{end}");
+        assert_eq!(rows.next().unwrap().unwrap().get(0), Ok(2));
+        drop(silent);
+        launch.db.execute("DELETE FROM t WHERE v = 9", []).unwrap();
+        assert_eq!(one::<i64>(&launch.db, SUM), sum, "{end}");
+    });
+}
+
+#[test]
+fn a_transaction_that_a_savepoint_rolls_back_refuses_its_rest() {
     let words: String = (0..700).map(|n| format!("w{n} ")).collect();
     for (begin, flush) in [
         ("BEGIN", "SAVEPOINT s"),
@@ -133,276 +175,88 @@ fn a_pipelined_transaction_that_a_savepoint_rolls_back_refuses_its_rest() {
         ("SAVEPOINT s; SAVEPOINT 'S'", "RELEASE SAVEPOINT s"),
     ] {
         let launch = Launch::new();
-        launch.db.execute_batch("CREATE VIRTUAL TABLE f USING fts5 (line)").unwrap();
+        let run = |sql: &str| launch.db.execute_batch(sql);
+        run("CREATE VIRTUAL TABLE f USING fts5 (line)").unwrap();
         let pages: i64 = one(&launch.db, "PRAGMA page_count");
-        let mut db = Pipelined::open(&launch.volume, NAME).unwrap();
-        let mut run = |sql: &str| db.run(|db| db.execute_batch(sql)).wait();
         run(&format!("PRAGMA max_page_count = {pages}; {begin}; SAVEPOINT deeper; DELETE FROM t"))
             .unwrap();
         run(&format!("INSERT INTO f VALUES ('{words}')")).unwrap();
-        assert_eq!(run(flush).unwrap_err().code(), Code::TooLarge);
+        assert_eq!(fate(&failure(&launch.db, flush)), (Code::TooLarge, false, true));
         assert!(run("INSERT INTO t VALUES (2)").unwrap_err().rolled_back(), "{begin}");
         run("ROLLBACK").unwrap();
         for end in ["SAVEPOINT b; SAVEPOINT a; ROLLBACK TO b", "SAVEPOINT a; RELEASE a"] {
             run(&format!("SAVEPOINT [A]; {end}; RELEASE a; SELECT v FROM t")).unwrap();
         }
-        assert_eq!(one::<i64>(&launch.db, "SELECT sum(v) FROM t"), 1);
+        assert!(launch.db.is_autocommit());
+        assert_eq!(one::<i64>(&launch.db, SUM), 1);
     }
 }
 
 #[test]
-fn a_failed_batch_rolls_back_each_transaction_that_it_has_changed() {
-    let launch = Launch::waiting(TIMEOUT);
-    let other = tallyguard_sqlite::open(&launch.volume, "other.db").unwrap();
-    let batch = tallyguard_vfs::start_batch();
-    launch.db.execute_batch("BEGIN; DELETE FROM t").unwrap();
-    other.execute_batch("BEGIN; CREATE TABLE u (v)").unwrap();
-    let silent = launch.mesh.cell();
-    let cause = launch.volume.get("key").wait().unwrap_err();
-    assert!(tallyguard_vfs::error_of_batch(batch, cause).rolled_back());
-    drop(silent);
-    assert!([&launch.db, &other].iter().all(|db| failure(db, "COMMIT").rolled_back()));
+fn a_read_settles_a_script_in_doubt_once_the_transaction_that_it_has_left_open_is_ended() {
+    each(
+        ["", "INSERT INTO t VALUES (4)", "CREATE TABLE u (v); INSERT INTO t VALUES (4)"],
+        |rest| {
+            let launch = Launch::waiting(TIMEOUT);
+            let silent = launch.mesh.cell();
+            let script = format!("INSERT INTO t VALUES (2); BEGIN; {rest}");
+            assert_eq!(fate(&launch.db.execute_batch(&script).unwrap_err()), IN_DOUBT);
+            drop(silent);
+            assert_failed(&launch.db, "COMMIT");
+            assert_eq!(one::<i64>(&launch.db, SUM), 3, "{rest}");
+        },
+    );
 }
 
 #[test]
-fn a_read_settles_a_call_in_doubt_that_has_left_a_transaction_open() {
-    for rest in ["", "INSERT INTO t VALUES (4)", "CREATE TABLE u (v); INSERT INTO t VALUES (4)"] {
-        let launch = Launch::waiting(TIMEOUT);
-        let silent = launch.mesh.cell();
-        let script = format!("INSERT INTO t VALUES (2); BEGIN; {rest}");
-        let (_, confirmation) = tallyguard_vfs::withhold(|| launch.db.execute_batch(&script));
-        assert!(confirmation.wait().unwrap_err().in_doubt());
-        drop(silent);
-        for _ in 0..2 {
-            if !rest.is_empty() {
-                let batch = tallyguard_vfs::start_batch();
-                let Error::Volume(cause) = failure(&launch.db, "DELETE FROM t") else { panic!() };
-                assert!(tallyguard_vfs::error_of_batch(batch, cause).rolled_back());
-            }
-            assert_eq!(one::<i64>(&launch.db, "SELECT sum(v) FROM t"), 3, "{rest}");
-        }
-        for sql in ["INSERT INTO t VALUES (8)", "COMMIT"] {
-            let outcome = launch.db.execute_batch(sql).map_err(|it| Error::from(it).rolled_back());
-            assert_eq!(outcome, if rest.is_empty() { Ok(()) } else { Err(true) }, "{rest}");
-        }
-    }
-}
-
-#[test]
-fn a_withheld_attach_or_detach_is_in_doubt() {
-    let launch = Launch::waiting(TIMEOUT);
-    let mut db = Pipelined::open(&launch.volume, NAME).unwrap();
-    db.run(|db| db.execute_batch("SELECT v FROM t")).wait().unwrap();
-    let _silent = launch.mesh.cell();
-    for sql in ["ATTACH '' AS side", "DETACH side"] {
-        assert!(db.run(|db| db.execute_batch(sql)).wait().unwrap_err().in_doubt(), "{sql}");
-    }
-}
-
-#[test]
-fn a_withheld_write_to_a_blob_that_was_already_open_rolls_back() {
-    let launch = Launch::with_schema(TIMEOUT, "CREATE TABLE b AS SELECT x'00' AS v");
-    let other = launch.connect();
-    launch.db.execute_batch("BEGIN").unwrap();
-    let mut blob = launch.db.blob_open("main", "b", "v", 1, false).unwrap();
-    let silent = launch.mesh.cell();
-    let (_, confirmation) = tallyguard_vfs::withhold(|| {
-        blob.write_at(b"x", 0).unwrap();
-        one::<i64>(&other, "SELECT v FROM t")
-    });
-    assert!(confirmation.wait().unwrap_err().rolled_back());
-    drop((silent, blob));
-    assert!(failure(&launch.db, "COMMIT").rolled_back());
-    assert_eq!(one::<Vec<u8>>(&launch.db, "SELECT v FROM b"), [0]);
-}
-
-#[test]
-fn a_pipelined_calls_own_error_tells_of_its_earlier_statements() {
-    let launch = Launch::new();
-    let mut db = Pipelined::open(&launch.volume, NAME).unwrap();
-    let mut run = |sql: &str| db.run(|db| db.execute_batch(sql)).wait().unwrap_err();
-    let error = run(&format!("INSERT INTO t VALUES (2); {}", fill(300, 1 << 20)));
-    assert!(error.code() == Code::TooLarge && error.in_doubt(), "{error}");
-    assert!(run("BEGIN; DELETE FROM t; ATTACH 'file' AS side").rolled_back());
-    assert!(run("COMMIT").rolled_back());
-    assert_eq!(one::<i64>(&launch.db, "SELECT sum(v) FROM t"), 3);
-}
-
-#[test]
-fn a_failed_call_that_has_begun_or_partly_undone_a_transaction_says_so() {
-    let open = "BEGIN; SAVEPOINT s; INSERT INTO t VALUES (2)";
-    for (before, body, is_rolled_back, stays_open) in [
-        ("", "SAVEPOINT a", true, true),
-        ("", "BEGIN", true, true),
-        (open, "SAVEPOINT a", true, true),
-        (open, "RELEASE s", true, true),
-        (open, "ROLLBACK TO s", true, true),
-        (open, "ROLLBACK", true, false),
-        (open, "ROLLBACK; BEGIN; ROLLBACK", true, false),
-        (open, "SELECT v FROM t", false, true),
-        ("", "BEGIN; DELETE FROM t; ROLLBACK", false, false),
+fn a_scripts_error_from_the_volume_tells_of_its_earlier_statements() {
+    let (open, refused) = ("BEGIN; SAVEPOINT s; INSERT INTO t VALUES (2)", "ATTACH 'file' AS side");
+    let too_large = &fill(300, 1 << 20);
+    for (before, body, last, in_doubt, is_rolled_back, sum) in [
+        ("", "INSERT INTO t VALUES (2)", too_large.as_str(), true, false, 3),
+        ("", "INSERT INTO t VALUES (2)", refused, true, false, 3),
+        ("", "INSERT INTO t VALUES (2); BEGIN; DELETE FROM t", refused, true, false, 3),
+        (open, "COMMIT", refused, true, false, 3),
+        ("", "BEGIN; DELETE FROM t", refused, false, true, 1),
+        ("", "SAVEPOINT a", refused, false, true, 1),
+        ("", "BEGIN", refused, false, true, 1),
+        (open, "SAVEPOINT a", refused, false, true, 1),
+        (open, "RELEASE s", refused, false, true, 1),
+        (open, "ROLLBACK TO s", refused, false, true, 1),
+        (open, "ROLLBACK", refused, false, true, 1),
+        (open, "ROLLBACK; BEGIN; ROLLBACK", refused, false, true, 1),
+        (open, "SELECT v FROM t", refused, false, true, 1),
+        ("", "BEGIN; DELETE FROM t; ROLLBACK", refused, false, false, 1),
     ] {
         let launch = Launch::new();
-        let mut db = Pipelined::open(&launch.volume, NAME).unwrap();
-        let mut run = |sql: &str| db.run(|db| db.execute_batch(sql)).wait();
-        run(before).unwrap();
-        let error = run(&format!("{body}; ATTACH 'file' AS side")).unwrap_err();
-        assert_eq!((error.in_doubt(), error.rolled_back()), (false, is_rolled_back), "{body}");
-        assert_eq!(run("SELECT v FROM t").is_err(), is_rolled_back && stays_open, "{body}");
-        assert_eq!(run("ROLLBACK").is_ok(), stays_open, "{body}");
-        run("SAVEPOINT a; INSERT INTO t VALUES (4); RELEASE a").unwrap();
-        assert_eq!(one::<i64>(&launch.db, "SELECT sum(v) FROM t"), 5, "{body}");
+        let db = &launch.db;
+        db.execute_batch(before).unwrap();
+        let error = db.execute_batch(&format!("{body}; {last}")).unwrap_err();
+        assert_eq!((error.in_doubt(), error.rolled_back()), (in_doubt, is_rolled_back), "{body}");
+        if db.in_transaction() {
+            assert!(
+                failure(db, SUM).rolled_back() && failure(db, "COMMIT").rolled_back(),
+                "{body}"
+            );
+        }
+        db.execute_batch("SAVEPOINT a; INSERT INTO t VALUES (4); RELEASE a").unwrap();
+        assert_eq!(one::<i64>(&launch.take_over(), SUM), sum + 4, "{body}");
     }
 }
 
 #[test]
-fn a_write_to_a_blob_does_not_outlive_its_calls_own_error() {
-    let launch = Launch::with_schema(TIMEOUT, "CREATE TABLE b AS SELECT x'00' AS v");
-    let refusal = || tallyguard_sdk::Error::BadRequest("the body's own".into());
-    let mut db = Pipelined::open(&launch.volume, NAME).unwrap();
-    db.run(|db| db.execute_batch("BEGIN")).wait().unwrap();
-    let write = db.run(|db| {
-        db.blob_open("main", "b", "v", 1, false)?.write_at(b"x", 0)?;
-        Err::<(), Error>(refusal().into())
-    });
-    assert!(write.wait().unwrap_err().rolled_back());
-    assert!(db.run(|db| db.execute_batch("COMMIT")).wait().unwrap_err().rolled_back());
-
-    launch.db.execute_batch("BEGIN").unwrap();
-    let mut older = launch.db.blob_open("main", "b", "v", 1, false).unwrap();
-    let batch = tallyguard_vfs::start_batch();
-    older.write_at(b"x", 0).unwrap();
-    drop(older);
-    one::<i64>(&launch.db, "SELECT v FROM t");
-    assert!(tallyguard_vfs::error_of_batch(batch, refusal()).rolled_back());
-    assert!(failure(&launch.db, "COMMIT").rolled_back());
-    assert_eq!(one::<Vec<u8>>(&launch.db, "SELECT v FROM b"), [0]);
-}
-
-#[test]
-fn a_blob_of_a_temporary_table_is_not_opened_for_writing_outside_a_transaction() {
-    let launch = Launch::new();
-    launch.db.execute_batch("CREATE TEMP TABLE b AS SELECT x'00' AS v").unwrap();
-    let opened = launch.db.blob_open("temp", "b", "v", 1, false).map(drop);
-    assert_refused(opened.unwrap_err().into(), "between BEGIN and COMMIT");
-    launch.db.execute_batch("BEGIN").unwrap();
-    launch.db.blob_open("temp", "b", "v", 1, false).unwrap().write_at(b"x", 0).unwrap();
-    launch.db.execute_batch("COMMIT").unwrap();
-    assert_eq!(one::<Vec<u8>>(&launch.db, "SELECT v FROM b"), b"x");
-}
-
-#[test]
-fn a_calls_error_is_in_doubt_once_it_has_written_a_key_or_deleted_a_database() {
-    let changes: [fn(&Volume); 2] = [
-        |volume| drop(volume.put("key", "value")),
-        |volume| drop(tallyguard_sqlite::register(volume).unwrap().delete(b"other")),
-    ];
-    for change in changes {
-        let launch = Launch::with_schema(TIMEOUT, "");
-        let mut db = Pipelined::open(&launch.volume, NAME).unwrap();
-        let refusal = || Err::<(), _>(tallyguard_sdk::Error::BadRequest("the body's own".into()));
-        assert!(db.run(|_| (change(&launch.volume), refusal()).1).wait().unwrap_err().in_doubt());
-        assert!(!db.run(|_| refusal()).wait().unwrap_err().in_doubt());
-
-        let _silent = launch.mesh.cell();
-        let query = |db: &Connection| db.execute_batch("SELECT v FROM t");
-        let call = db.run(|db| (change(&launch.volume), query(db)).1);
-        assert!(call.wait().unwrap_err().in_doubt());
-        assert!(!db.run(query).wait().unwrap_err().in_doubt());
-    }
-}
-
-#[test]
-fn a_setting_that_fails_is_in_doubt_since_it_has_taken_effect() {
-    let launch = Launch::with_schema(TIMEOUT, "");
-    let mut db = Pipelined::open(&launch.volume, NAME).unwrap();
-    one::<i64>(&launch.db, "SELECT v FROM t");
-    let silent = launch.mesh.cell();
-    for sql in [
-        "PRAGMA foreign_keys = OFF",
-        "pragma main.busy_timeout(7)",
-        "PRAGMA default_cache_size = 77",
-    ] {
-        assert!(failure(&launch.db, sql).in_doubt(), "{sql}");
-        assert!(db.run(|db| db.execute_batch(sql)).wait().unwrap_err().in_doubt(), "{sql}");
-    }
-    for sql in ["PRAGMA foreign_keys", "PRAGMA main.table_info(t)", "PRAGMA user_version = 1"] {
-        assert!(!failure(&launch.db, sql).in_doubt(), "{sql}");
-    }
-    drop(silent);
-    assert_eq!(one::<i64>(&launch.db, "PRAGMA busy_timeout"), 7);
-}
-
-#[test]
-fn a_setting_that_also_writes_is_in_doubt_when_it_fails() {
-    let launch = Launch::with_schema(TIMEOUT, "");
-    launch.db.execute_batch("PRAGMA auto_vacuum = FULL; VACUUM").unwrap();
-    // Otherwise the pragma fails sooner, as it reads the schema, and sets nothing.
-    one::<i64>(&launch.db, "SELECT v FROM t");
-    let _silent = launch.mesh.cell();
-    assert!(failure(&launch.db, "PRAGMA auto_vacuum = INCREMENTAL").in_doubt());
-}
-
-#[test]
-fn an_interrupted_closure_is_rolled_back_beside_an_open_query() {
-    let launch = Launch::new();
-    let db = &launch.db;
-    let mut query = db.prepare("SELECT v FROM t").unwrap();
-    let mut rows = query.raw_query();
-    rows.next().unwrap();
-    // The open query keeps the interrupt in force.
-    let call = transact(db, |db| {
-        db.execute_batch("INSERT INTO t VALUES (2)")?;
-        db.get_interrupt_handle().interrupt();
-        db.execute_batch("SELECT 1")
-    });
-    call.wait().unwrap_err();
-    assert!(db.is_autocommit());
-    launch.connect().execute_batch("BEGIN IMMEDIATE; ROLLBACK").unwrap();
-    drop(rows);
-    assert_eq!(one::<i64>(db, "SELECT sum(v) FROM t"), 1);
-    db.execute_batch("INSERT INTO t VALUES (4)").unwrap();
-    assert_eq!(one::<i64>(&launch.connect(), "SELECT sum(v) FROM t"), 5);
-}
-
-#[test]
-fn no_call_succeeds_after_a_refused_closure_was_dropped_unseen() {
-    let too_large = |db: &Connection| db.execute_batch(&fill(300, 1 << 20));
-    let write = |db: &Connection| db.execute_batch("DELETE FROM t");
-    for is_busy in [false, true] {
+fn a_write_to_a_blob_does_not_outlive_its_closures_own_error() {
+    for schema in ["main", "temp"] {
         let launch = Launch::new();
-        let (db, other) = (&launch.db, launch.connect());
-        db.busy_timeout(Duration::ZERO).unwrap();
-        // Neither the body's own error, nor a refusal that was seen, nor a success ends the instance.
-        drop(transact(db, |db| db.execute_batch("INSERT INTO t VALUES (1)")));
-        drop(transact(db, write));
-        other.execute_batch(if is_busy { "BEGIN IMMEDIATE" } else { "" }).unwrap();
-        transact(db, too_large).wait().unwrap_err();
-        launch.volume.get("key").wait().unwrap();
-        drop(transact(db, too_large));
-        assert_eq!(launch.volume.get("key").wait(), Err(tallyguard_sdk::Error::DroppedWrite));
+        let blob = BlobPlace { schema, ..BLOB };
+        launch.db.execute_batch(&format!("CREATE TABLE {schema}.b AS SELECT x'00' AS v")).unwrap();
+        let refusal = Error::from(tallyguard_sdk::Error::BadRequest("the body's own".into()));
+        let write = transact(&launch.db, |tx| {
+            tx.write_blob(blob, 0, b"x").and(Err::<(), _>(refusal.clone()))
+        });
+        assert_eq!(write.wait(), Err(refusal));
+        assert_eq!(one::<Vec<u8>>(&launch.db, "SELECT v FROM b"), [0]);
+        launch.db.write_blob(blob, 0, b"x").unwrap();
+        assert_eq!(one::<Vec<u8>>(&launch.db, "SELECT v FROM b"), b"x");
     }
-}
-
-#[test]
-fn a_closure_that_cannot_roll_back_leaves_a_failed_transaction() {
-    use rusqlite::limits::Limit::SQLITE_LIMIT_SQL_LENGTH;
-    let launch = Launch::new();
-    let db = &launch.db;
-    let call = tallyguard_sqlite::transact(db, |db| {
-        db.execute_batch("INSERT INTO t VALUES (2)")?;
-        // Both of the closure's ways to roll back are longer, as if no memory were left for them.
-        db.set_limit(SQLITE_LIMIT_SQL_LENGTH, 10)?;
-        db.execute_batch("nonsense")
-    });
-    call.wait().unwrap_err();
-    assert!(!db.is_autocommit());
-    db.set_limit(SQLITE_LIMIT_SQL_LENGTH, 1000).unwrap();
-    for sql in ["SELECT sum(v) FROM t", "INSERT INTO t VALUES (3)"] {
-        let error = failure(db, sql);
-        assert!(error.rolled_back(), "{sql}: {error}");
-        assert_refused(error, "could not end its transaction");
-    }
-    db.execute_batch("ROLLBACK; INSERT INTO t VALUES (4)").unwrap();
-    assert_eq!(one::<i64>(&launch.connect(), "SELECT sum(v) FROM t"), 5);
 }

@@ -1,12 +1,6 @@
 //! Every way found to make SQLite answer from its cache, tried on an instance that has been replaced.
 
 use crate::*;
-use rusqlite::OpenFlags;
-
-fn open_with(launch: &Launch, path: &str, flags: OpenFlags) -> rusqlite::Result<Connection> {
-    let vfs = tallyguard_sqlite::register(&launch.volume).unwrap();
-    Connection::open_with_flags_and_vfs(path, flags, vfs.name())
-}
 
 #[test]
 fn a_replaced_instance_answers_nothing_from_its_cache() {
@@ -61,33 +55,13 @@ fn a_write_that_changes_nothing_is_no_way_to_read_after_a_takeover() {
 #[test]
 fn connections_share_no_cache() {
     let launch = Launch::new();
-    let shared = OpenFlags::default() | OpenFlags::SQLITE_OPEN_SHARED_CACHE;
-    let [first, second] = [(); 2].map(|()| open_with(&launch, NAME, shared).unwrap());
+    let [first, second] = [(); 2].map(|()| launch.connect());
+    second.execute_batch("PRAGMA read_uncommitted = ON").unwrap();
     // With a shared cache, this would find the table locked, or else read under the other's lock.
     first.execute_batch("BEGIN; DELETE FROM t").unwrap();
     assert_eq!(one::<i64>(&second, "SELECT v FROM t"), 1);
     launch.take_over();
     assert_fenced(&second, "SELECT v FROM t");
-}
-
-#[test]
-fn a_backup_beside_an_unfinished_query_is_confirmed_whatever_the_mmap_size() {
-    let launch = Launch::new();
-    launch.db.execute_batch("DROP TABLE t; VACUUM; CREATE TABLE t AS SELECT 1 AS v").unwrap();
-    launch.db.execute_batch("PRAGMA mmap_size = 0; PRAGMA temp.mmap_size = 0").unwrap();
-    // This pins both pages of the database in SQLite's cache.
-    let mut unfinished = launch.db.prepare("SELECT v FROM t").unwrap();
-    let mut rows = unfinished.raw_query();
-    rows.next().unwrap();
-    launch.take_over();
-    let mut copy = Connection::open_in_memory().unwrap();
-    let backup = rusqlite::backup::Backup::new(&launch.db, &mut copy).unwrap();
-    assert_eq!(Error::from(backup.step(-1).unwrap_err()).code(), Code::Fenced);
-}
-
-fn back_up(db: &Connection) -> Result<(), Error> {
-    let mut copy = Connection::open_in_memory().unwrap();
-    Ok(rusqlite::backup::Backup::new(db, &mut copy)?.step(-1).map(drop)?)
 }
 
 #[test]
@@ -100,13 +74,11 @@ fn a_backup_of_a_database_without_tables_is_confirmed() {
             let settings =
                 format!("PRAGMA page_size = {page_size}; PRAGMA auto_vacuum = {auto_vacuum}");
             db.execute_batch(&format!("{settings}; CREATE VIEW v AS VALUES (1), (2)")).unwrap();
-            // This connection keeps its lock, and so its own idea of the first page.
-            let pinned = open();
-            unfinished::leave_unfinished(&pinned, "SELECT * FROM v").unwrap();
+            let other = open();
             for (db, sql) in [
-                (&pinned, "PRAGMA user_version = 1"),
-                (&pinned, "PRAGMA user_version = 2"),
-                (&pinned, "CREATE TABLE u AS SELECT zeroblob(100000)"),
+                (&other, "PRAGMA user_version = 1"),
+                (&other, "PRAGMA user_version = 2"),
+                (&other, "CREATE TABLE u AS SELECT zeroblob(100000)"),
                 (&db, "DROP TABLE u"),
                 (&db, "VACUUM"),
                 (&db, "CREATE TABLE u (v)"),
@@ -115,28 +87,12 @@ fn a_backup_of_a_database_without_tables_is_confirmed() {
             ] {
                 db.execute_batch(sql).unwrap();
                 [db, &open()].into_iter().for_each(assert_intact);
-                assert!(one::<i64>(&open(), "PRAGMA page_count") > 1, "{settings}; {sql}");
             }
             db.execute_batch("BEGIN; PRAGMA user_version").unwrap();
             launch.take_over();
-            assert_eq!(back_up(&db).expect_err(&settings).code(), Code::Fenced);
+            assert_eq!(db.serialize("main").expect_err(&settings).code(), Code::Fenced);
         }
     }
-}
-
-/// Stores a database of one page, as release 0.3 could leave it.
-fn store_one_page(launch: &Launch, name: &str, settings: &str) {
-    let dir = tempfile::tempdir().unwrap();
-    let path = dir.path().join("plain.db");
-    let sql = format!("{settings}; PRAGMA user_version = 3");
-    Connection::open(&path).unwrap().execute_batch(&sql).unwrap();
-    let mut file = std::fs::read(path).unwrap();
-    let (length, blocks) = (file.len(), file.len().div_ceil(4096));
-    file.resize(blocks * 4096, 0);
-    let key = format!("sqlite/{name}\0").into_bytes();
-    let numbers = [length as u64, blocks as u64, 1].map(u64::to_be_bytes).concat();
-    launch.volume.put(&key, [&[1], &numbers[..]].concat()).wait().unwrap();
-    launch.volume.put([&key[..], &[0; 4]].concat(), &file[..4096]).wait().unwrap();
 }
 
 #[test]
@@ -146,6 +102,8 @@ fn so_is_one_of_a_database_that_an_older_release_left_with_one_page() {
             let launch = Launch::new();
             let settings =
                 format!("PRAGMA page_size = {page_size}; PRAGMA auto_vacuum = {auto_vacuum}");
+            let sql = format!("{settings}; PRAGMA user_version = 3");
+            let one_page = plain_file(|db| db.execute_batch(&sql).unwrap());
             let open = |name| tallyguard_sqlite::open(&launch.volume, name).unwrap();
             for (name, write) in [
                 ("a", "PRAGMA application_id = 1"),
@@ -154,7 +112,7 @@ fn so_is_one_of_a_database_that_an_older_release_left_with_one_page() {
                 ("d", "BEGIN; CREATE TABLE u (v); ROLLBACK; CREATE TABLE w (v)"),
                 ("e", "BEGIN; CREATE TABLE u (v); ROLLBACK"),
             ] {
-                store_one_page(&launch, name, &settings);
+                store(&launch.volume, name, &one_page);
                 let db = open(name);
                 db.execute_batch(write).unwrap();
                 for db in [&db, &open(name)] {
@@ -162,25 +120,14 @@ fn so_is_one_of_a_database_that_an_older_release_left_with_one_page() {
                     assert_eq!(one::<i64>(db, "PRAGMA user_version"), 3);
                 }
             }
-            store_one_page(&launch, "read", &settings);
+            store(&launch.volume, "read", &one_page);
             let (db, counter) = (open("read"), launch.counter());
             db.execute_batch("BEGIN; PRAGMA user_version").unwrap();
             assert_eq!(launch.counter(), counter);
             launch.take_over();
-            assert_eq!(back_up(&db).expect_err(&settings).code(), Code::Fenced);
+            assert_eq!(db.serialize("main").expect_err(&settings).code(), Code::Fenced);
         }
     }
-}
-
-/// Expected to fail: SQLite makes no call at all for it.
-#[test]
-#[should_panic = "a known issue"]
-fn a_backup_of_a_database_without_pages_is_confirmed() {
-    let launch = Launch::new();
-    let db = tallyguard_sqlite::open(&launch.volume, "new.db").unwrap();
-    db.execute_batch("BEGIN; PRAGMA user_version").unwrap();
-    launch.take_over();
-    back_up(&db).expect_err("a known issue");
 }
 
 #[test]
@@ -189,45 +136,14 @@ fn exclusive_locking_is_refused_however_it_is_asked_for() {
     for sql in ["PRAGMA locking_mode = EXCLUSIVE", "PRAGMA main.\"Locking_Mode\"('exclusive')"] {
         assert_refused(failure(&launch.db, sql), "exclusive locking");
     }
-    // These reach another file's VFS, so they must leave the sealed one alone.
-    launch.db.execute_batch("ATTACH '' AS m; PRAGMA m.locking_mode = EXCLUSIVE").unwrap();
-    launch.db.execute_batch("PRAGMA temp.locking_mode = EXCLUSIVE").unwrap();
+    launch.db.execute_batch("ATTACH '' AS m").unwrap();
+    for schema in ["m", "temp"] {
+        let sql = format!("PRAGMA {schema}.locking_mode = EXCLUSIVE");
+        assert_refused(failure(&launch.db, &sql), "exclusive locking");
+    }
     launch.db.execute_batch("UPDATE t SET v = 2; SELECT v FROM t").unwrap();
     launch.take_over();
     assert_fenced(&launch.db, "SELECT v FROM t");
-}
-
-#[test]
-fn a_connection_to_another_file_cannot_attach_a_sealed_one() {
-    let launch = Launch::new();
-    let vfs = tallyguard_sqlite::register(&launch.volume).unwrap();
-    let plain = Connection::open_in_memory().unwrap();
-    plain.execute_batch("PRAGMA locking_mode = EXCLUSIVE").unwrap();
-    let attach = format!("ATTACH 'file:{NAME}?vfs={}' AS sealed", vfs.name().to_str().unwrap());
-    assert_refused(failure(&plain, &attach), "no other file");
-}
-
-#[test]
-fn the_options_that_skip_locking_are_refused() {
-    let launch = Launch::new();
-    for option in ["nolock=1", "immutable=true", "mode=ro&immutable=YES"] {
-        let opened = open_with(&launch, &format!("file:{NAME}?{option}"), OpenFlags::default());
-        assert_refused(opened.unwrap_err().into(), "skip the mesh");
-    }
-}
-
-#[test]
-fn an_unfinished_query_does_not_spare_later_ones_their_confirmation() {
-    let launch = Launch::new();
-    launch.db.execute_batch("INSERT INTO t VALUES (2)").unwrap();
-    let mut unfinished = launch.db.prepare("SELECT v FROM t").unwrap();
-    let mut rows = unfinished.raw_query();
-    assert!(rows.next().unwrap().is_some());
-    assert_eq!(one::<i64>(&launch.db, "SELECT sum(v) FROM t"), 3);
-    launch.take_over();
-    assert_fenced(&launch.db, "-- a comment\nSELECT sum(v) FROM t");
-    // Once the instance knows, the query stops too.
-    assert_eq!(Error::from(rows.next().unwrap_err()).code(), Code::Fenced);
 }
 
 #[test]
@@ -244,15 +160,99 @@ fn an_instance_that_ends_during_an_integrity_check_reports_no_damage() {
         let launch = Launch::new();
         let (mesh, disk, volume) =
             (launch.mesh.clone(), launch.disk.clone(), launch.volume.clone());
-        let take_over = move |_: &mut rusqlite::functions::Context| {
+        let take_over = move |_: &[tallyguard_sqlite::ValueRef]| {
             mesh.open("v", &disk.snapshot()).unwrap();
             volume.get("key").wait().unwrap_err();
             Ok(1)
         };
-        launch.db.create_scalar_function("take_over", 0, Default::default(), take_over).unwrap();
+        launch.db.create_scalar_function("take_over", 0, false, take_over).unwrap();
         assert_fenced(
             &launch.db,
             &format!("SELECT * FROM pragma_integrity_check(take_over()) {rest}"),
         );
+    }
+}
+
+#[test]
+fn a_replaced_instance_answers_no_call_in_any_state() {
+    let schema = "CREATE TABLE b AS SELECT x'00' AS v; CREATE TABLE u (v);
+        CREATE VIRTUAL TABLE r USING rtree (id, a, b); INSERT INTO r VALUES (1, 1, 2)";
+    let states = [
+        "",
+        "BEGIN; PRAGMA user_version",
+        "BEGIN; DELETE FROM t; UPDATE b SET v = x'01' RETURNING v; INSERT INTO r VALUES (2, 1, 2)",
+        "PRAGMA mmap_size = 0; BEGIN; INSERT INTO u VALUES (2); INSERT INTO u VALUES (3)",
+    ];
+    let statements = [
+        "SELECT 1",
+        "-- a comment\nSELECT v FROM t",
+        "PRAGMA user_version",
+        "SELECT sql FROM sqlite_schema",
+        "SELECT v FROM copy",
+        "SELECT v FROM side.copy",
+        "DELETE FROM copy WHERE v = 1",
+        "DELETE FROM b WHERE v = 'none'",
+        "UPDATE u SET v = 4 RETURNING v",
+        "DELETE FROM r_node WHERE nodeno = 9",
+        "DELETE FROM r WHERE a > 9",
+        "EXPLAIN SELECT v FROM t",
+        // These fail as they are prepared, from the connection's copy of the schema.
+        "SELECT * FROM absent",
+        "SELECT absent FROM t",
+        "CREATE TABLE t (v)",
+        "ALTER TABLE t ADD COLUMN v",
+        "INSERT INTO t VALUES (1, 2)",
+        "SELECT v FROM t WHERE v = ?",
+    ];
+    type Call = Box<dyn Fn(&Connection) -> Result<(), Error>>;
+    let mut calls: Vec<Call> = vec![
+        Box::new(|db| db.read_blob(BLOB, 0, 1).map(drop)),
+        Box::new(|db| db.blob_length(BlobPlace { table: "absent", ..BLOB }).map(drop)),
+        Box::new(|db| db.write_blob(BLOB, 0, b"x")),
+        Box::new(|db| db.serialize("main").map(drop)),
+        Box::new(|db| db.restore(&[])),
+        Box::new(|db| db.execute_many("DELETE FROM t WHERE v = ?", [[8], [9]]).map(drop)),
+        Box::new(|db| db.execute_many("DELETE FROM absent", [(); 0]).map(drop)),
+    ];
+    for sql in statements {
+        calls.push(Box::new(move |db| db.execute(sql, []).map(drop)));
+        calls.push(Box::new(move |db| db.execute_batch(sql)));
+    }
+    for state in states {
+        for (at, call) in calls.iter().enumerate() {
+            let launch = Launch::with_schema(Duration::from_secs(60), schema);
+            let copies = "CREATE TEMP TABLE copy AS SELECT v FROM t;
+                ATTACH '' AS side; CREATE TABLE side.copy AS SELECT v FROM t";
+            launch.db.execute_batch(&format!("{copies}; {state}")).unwrap();
+            let _unread = launch.db.run("SELECT * FROM b, r", &[]).unwrap();
+            if !state.is_empty() {
+                // It is prepared then, and its pages are in the cache.
+                let _ = call(&launch.db);
+            }
+            launch.take_over();
+            assert_eq!(
+                call(&launch.db).map_err(|it| it.code()),
+                Err(Code::Fenced),
+                "{state}: {at}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_backup_of_a_database_without_pages_is_confirmed() {
+    let launch = Launch::new();
+    let db = tallyguard_sqlite::open(&launch.volume, "new.db").unwrap();
+    db.execute_batch("BEGIN; PRAGMA user_version").unwrap();
+    launch.take_over();
+    assert_eq!(db.serialize("main").unwrap_err().code(), Code::Fenced);
+}
+
+#[test]
+fn the_programs_own_sqlite_cannot_reach_a_sealed_database() {
+    let _launch = Launch::new();
+    for vfs in ["tallyguard", "none", "sealed-0"] {
+        let error = rusqlite::Connection::open(format!("file:{NAME}?vfs={vfs}")).unwrap_err();
+        assert!(error.to_string().contains("no such vfs"), "{error}");
     }
 }

@@ -1,4 +1,4 @@
-//! The volume's limits are SQLite's "database or disk is full", and nothing is lost to them.
+//! The volume's limits are `too_large`, and nothing is lost to them.
 
 use crate::*;
 
@@ -6,10 +6,9 @@ const MIB: usize = 1 << 20;
 
 #[track_caller]
 fn assert_full(db: &Connection, sql: &str, what: &str) {
-    let error = db.execute_batch(sql).unwrap_err();
-    assert_eq!(error.sqlite_error_code(), Some(rusqlite::ErrorCode::DiskFull));
-    let error = Error::from(error);
-    assert!(error.code() == Code::TooLarge && error.to_string().contains(what), "{error}");
+    let error = failure(db, sql);
+    assert_eq!(fate(&error), (Code::TooLarge, false, false));
+    assert!(error.to_string().contains(what), "{error}");
 }
 
 #[test]
@@ -51,91 +50,79 @@ fn a_query_whose_temporary_file_is_too_large_fails_its_transaction_and_says_so()
 }
 
 #[test]
-fn what_the_volume_has_refused_is_not_read_back_beside_an_unfinished_query() {
+fn what_the_volume_has_refused_is_not_read_back_beside_an_unread_query() {
     for write in [format!("{}; COMMIT", fill(1, MIB * 3 / 2)), fill(20, MIB)] {
         let launch = Launch::new();
         let db = &launch.db;
-        for key in 0..255 {
-            launch.volume.put([key], vec![1; MIB]).wait().unwrap();
-        }
-        let mut query = db.prepare("SELECT v FROM t").unwrap();
-        let mut rows = query.raw_query();
-        rows.next().unwrap();
-        let refused = db.execute_batch(&format!("BEGIN; PRAGMA user_version = 2; {write}"));
-        let error = Error::from(refused.unwrap_err());
+        launch.fill_volume();
+        let mut rows = db.prepare("SELECT v FROM t").unwrap().query([]).unwrap();
+        let error =
+            db.execute_batch(&format!("BEGIN; PRAGMA user_version = 2; {write}")).unwrap_err();
         assert!(error.code() == Code::TooLarge && error.rolled_back(), "{error}");
-        let _ = db.execute_batch("ROLLBACK");
-        for sql in ["PRAGMA user_version", "SELECT v FROM t", "BEGIN IMMEDIATE"] {
-            assert_refused(failure(db, sql), "reset it");
-        }
-        drop(rows);
+        db.end(false).unwrap();
+        assert_eq!(rows.next().unwrap().unwrap().get(0), Ok(1));
         assert_eq!(one::<i64>(db, "PRAGMA user_version"), 0);
+        assert_eq!(one::<i64>(db, "SELECT count(*) FROM t"), 1);
         db.execute_batch("DELETE FROM t").unwrap();
     }
 }
 
 #[test]
-fn begin_does_not_hide_that_a_transaction_was_refused_after_its_last_statement() {
-    for begin in ["BEGIN", "BEGIN IMMEDIATE"] {
-        let launch = Launch::new();
-        let db = &launch.db;
-        for key in 0..255 {
-            launch.volume.put([key], vec![1; MIB]).wait().unwrap();
-        }
-        db.execute_batch("CREATE TABLE scans (image); BEGIN; DELETE FROM t").unwrap();
-        // The seventh fills what is sent ahead, and that happens once it has ended.
-        for _ in 0..7 {
-            db.execute_batch("INSERT INTO scans (image) VALUES (randomblob(300000))").unwrap();
-        }
-        for sql in [begin, "INSERT INTO t VALUES (2)", "COMMIT"] {
-            let error = failure(db, sql);
-            assert!(error.code() == Code::TooLarge && error.rolled_back(), "{sql}: {error}");
-        }
-        db.execute_batch("BEGIN; INSERT INTO t VALUES (4); COMMIT").unwrap();
-        assert_eq!(one::<i64>(&launch.connect(), "SELECT sum(v) FROM t"), 5);
+fn no_later_call_hides_that_the_volume_has_refused_a_transactions_pages() {
+    let launch = Launch::new();
+    let db = &launch.db;
+    launch.fill_volume();
+    db.execute_batch("CREATE TABLE b AS SELECT 'old' AS v").unwrap();
+    db.execute_batch("BEGIN; UPDATE b SET v = 'new'; CREATE TABLE fresh AS SELECT 'new' AS v")
+        .unwrap();
+    // Their pages go to the volume once they have outgrown SQLite's cache.
+    let insert = |_| db.execute("INSERT INTO b VALUES (randomblob(300000))", []).err();
+    let errors = [
+        (0..20).find_map(insert),
+        db.execute("BEGIN", []).err(),
+        db.execute("BEGIN IMMEDIATE", []).err(),
+        db.read_blob(BLOB, 0, 3).err(),
+        db.read_blob(BlobPlace { rowid: 8, ..BLOB }, 0, 3).err(),
+        db.read_blob(BlobPlace { table: "fresh", ..BLOB }, 0, 3).err(),
+        db.execute("SELECT * FROM fresh", []).err(),
+        db.serialize("main").err(),
+        db.execute("INSERT INTO t VALUES (2)", []).err(),
+        db.execute("COMMIT", []).err(),
+    ];
+    for (at, error) in errors.iter().enumerate() {
+        assert_eq!(error.as_ref().map(fate), Some((Code::TooLarge, false, true)), "call {at}");
     }
+    assert_eq!(db.read_blob(BLOB, 0, 3).unwrap(), b"old");
+    db.execute_batch("BEGIN; INSERT INTO t VALUES (4); COMMIT").unwrap();
+    assert_eq!(one::<i64>(&launch.connect(), "SELECT sum(v) FROM t"), 5);
 }
 
 #[test]
-fn nor_does_a_blob_a_backup_or_a_missing_table() {
-    fn blob(db: &Connection, table: &str, row: i64) -> rusqlite::Result<()> {
-        db.blob_open("main", table, "image", row, true).map(drop)
-    }
-    let calls: [fn(&Connection) -> rusqlite::Result<()>; 5] = [
-        |db| blob(db, "scans", 1),
-        |db| blob(db, "scans", 8),
-        |db| blob(db, "fresh", 1),
-        |db| db.execute_batch("SELECT * FROM fresh"),
-        |db| {
-            let mut copy = Connection::open_in_memory()?;
-            rusqlite::backup::Backup::new(db, &mut copy)?.step(-1).map(drop)
-        },
-    ];
+fn a_write_to_a_virtual_table_that_outgrows_the_volume_says_so() {
     let launch = Launch::new();
-    let db = &launch.db;
-    for key in 0..255 {
-        launch.volume.put([key], vec![1; MIB]).wait().unwrap();
-    }
-    db.execute_batch("CREATE TABLE scans AS SELECT 'old' AS image").unwrap();
-    for beside_query in [false, true] {
-        // Beside a query, SQLite reports a missing table with no call to the VFS.
-        for (at, call) in calls.iter().enumerate().filter(|it| !beside_query || it.0 < 2) {
-            let mut query = db.prepare("SELECT v FROM t").unwrap();
-            let mut rows = query.raw_query();
-            db.execute_batch("BEGIN; UPDATE scans SET image = 'new'").unwrap();
-            if beside_query {
-                rows.next().unwrap();
-            } else {
-                db.execute_batch("CREATE TABLE fresh AS SELECT 'new' AS image").unwrap();
-            }
-            for _ in 0..7 {
-                db.execute_batch("INSERT INTO scans VALUES (randomblob(300000))").unwrap();
-            }
-            let error = Error::from(call(db).expect_err(&format!("call {at}")));
-            assert!(error.code() == Code::TooLarge && error.rolled_back(), "call {at}: {error}");
-            drop(rows);
-            db.execute_batch("ROLLBACK").unwrap();
-            blob(db, "scans", 1).unwrap();
-        }
+    launch.db.execute_batch("CREATE VIRTUAL TABLE f USING fts5 (a UNINDEXED); BEGIN").unwrap();
+    let error = failure(&launch.db, &fill(300, MIB).replace("INTO t", "INTO f"));
+    assert!(error.code() == Code::TooLarge && error.rolled_back(), "{error}");
+    launch.db.execute_batch("ROLLBACK").unwrap();
+    assert_eq!(one::<i64>(&launch.db, "SELECT count(*) FROM f"), 0);
+}
+
+#[test]
+fn a_write_whose_rows_are_too_large_keeps_nothing() {
+    for (begin, for_untrusted_sql) in [("", false), ("BEGIN", false), ("", true), ("BEGIN", true)] {
+        let launch = Launch::new();
+        let options = tallyguard_sqlite::Options {
+            max_result_bytes: 1000,
+            for_untrusted_sql,
+            ..Default::default()
+        };
+        let db = Connection::open(&launch.volume, NAME.as_bytes(), options).unwrap();
+        db.execute_batch(begin).unwrap();
+        assert_full(&db, "SELECT zeroblob(2000) FROM t", "answer");
+        let error = failure(&db, "DELETE FROM t RETURNING zeroblob(2000)");
+        let is_lost = !begin.is_empty() && !for_untrusted_sql;
+        assert_eq!(fate(&error), (Code::TooLarge, false, is_lost));
+        assert_eq!(db.end(true).is_err(), is_lost);
+        assert_eq!(one::<i64>(&launch.take_over(), "SELECT count(*) FROM t"), 1);
     }
 }

@@ -1,15 +1,13 @@
 //! No insert of a transaction goes on without the mesh.
 
 use crate::*;
-use rusqlite::functions::{Context, FunctionFlags};
-use std::cell::OnceCell;
 
 /// Runs `before`, replaces the instance, and tells whether `insert` still succeeds.
 fn goes_on(before: &str, insert: &str) -> bool {
     let launch = Launch::new();
     launch.db.execute_batch(before).unwrap();
     launch.take_over();
-    let outcome = launch.db.execute_batch(insert).map_err(|error| Error::from(error).code());
+    let outcome = launch.db.execute(insert, []).map(drop).map_err(|error| error.code());
     assert!(matches!(outcome, Ok(()) | Err(Code::Fenced)), "{before}: {outcome:?}");
     outcome.is_ok()
 }
@@ -37,7 +35,7 @@ fn a_load_is_confirmed_though_its_table_was_empty_or_it_checks_no_key() {
     assert!(!goes_on(&load(schema, odd), &format!("INSERT INTO {odd} VALUES (14)")));
     let turns = "CREATE TABLE a (v UNIQUE); CREATE TABLE b (v UNIQUE); BEGIN;
         INSERT INTO a VALUES (1); INSERT INTO b VALUES (1); INSERT INTO a VALUES (2)";
-    assert!(!goes_on(turns, "INSERT INTO b VALUES (2); INSERT INTO a VALUES (3)"));
+    assert!(!goes_on(turns, "INSERT INTO b VALUES (2)"));
 }
 
 #[test]
@@ -93,21 +91,13 @@ fn a_load_is_judged_by_the_schema_that_another_connection_has_just_changed() {
 
 #[test]
 fn a_function_that_is_defined_halfway_through_a_load_cannot_read_the_database() {
-    // A function must not borrow its connection.
-    thread_local!(static DB: OnceCell<Connection> = const { OnceCell::new() });
     let (launch, (tell, told)) = (Launch::new(), std::sync::mpsc::channel());
-    let read = move |_: &mut Context| {
-        let error = DB.with(|db| failure(db.get().unwrap(), "SELECT v FROM t"));
-        Ok(tell.send(error.code()).is_ok())
-    };
-    DB.with(|db| {
-        let (db, insert) = (db.get_or_init(|| launch.connect()), "INSERT INTO u VALUES (abs(1))");
-        db.execute_batch(&format!("CREATE TABLE u (v); BEGIN; {insert}; {insert}")).unwrap();
-        db.create_scalar_function("abs", 1, FunctionFlags::SQLITE_UTF8, read).unwrap();
-        launch.take_over();
-        assert_fenced(db, insert);
-        assert_fenced(db, "COMMIT");
-    });
+    let (db, insert) = (&launch.db, "INSERT INTO u VALUES (abs(1))");
+    db.execute_batch(&format!("CREATE TABLE u (v); BEGIN; {insert}; {insert}")).unwrap();
+    db.create_scalar_function("abs", 1, false, move |_| Ok(tell.send(()).is_ok())).unwrap();
+    launch.take_over();
+    assert_fenced(db, insert);
+    assert_fenced(db, "COMMIT");
     assert_eq!(told.try_recv().ok(), None, "the function ran");
 }
 
@@ -137,13 +127,40 @@ fn a_later_insert_of_a_load_is_confirmed_before_it_calls_a_function_of_the_progr
         ("->>", 2, "'a' ->> 'b'"),
         ("current_date", 0, "CURRENT_DATE"),
     ] {
-        let launch = Launch::new();
-        let flags = FunctionFlags::SQLITE_UTF8;
-        launch.db.create_scalar_function(name, arguments, flags, |_| Ok(7)).unwrap();
+        let (launch, (tell, told)) = (Launch::new(), std::sync::mpsc::channel());
+        launch
+            .db
+            .create_scalar_function(name, arguments, false, move |_| Ok(tell.send(()).is_ok()))
+            .unwrap();
         let both_shapes = "INSERT INTO u VALUES (abs(2)); INSERT INTO u VALUES (3)";
         launch.db.execute_batch(&format!("CREATE TABLE u (v); BEGIN; {both_shapes}")).unwrap();
         launch.db.execute_batch(both_shapes).unwrap();
         launch.take_over();
         assert_fenced(&launch.db, &format!("INSERT INTO u VALUES ({call})"));
+        assert_eq!(told.try_recv().ok(), None, "{call} ran");
     }
+}
+
+#[test]
+fn many_rows_commit_together_or_one_by_one_as_they_are_asked_to() {
+    use tallyguard_sqlite::{Outside, ValueRef, Values};
+    let mut rows = Values::default();
+    for value in [2, 4, 1, 8] {
+        rows.push(ValueRef::Integer(value));
+        rows.end_row();
+    }
+    for (outside, seen, saved) in
+        [(Outside::CommitAll, 1, 1), (Outside::CommitEach, 7, 7), (Outside::Begin, 7, 1)]
+    {
+        let launch = Launch::new();
+        let error = launch.db.run_many("INSERT INTO t VALUES (?)", &rows, outside).unwrap_err();
+        assert!(error.is_constraint_violation() && !error.rolled_back(), "{error}");
+        assert_eq!(launch.db.in_transaction(), outside == Outside::Begin);
+        assert_eq!(one::<i64>(&launch.db, "SELECT sum(v) FROM t"), seen);
+        assert_eq!(one::<i64>(&launch.take_over(), "SELECT sum(v) FROM t"), saved);
+    }
+    let launch = Launch::new();
+    let before = launch.counter();
+    assert_eq!(launch.db.execute_many("INSERT INTO t VALUES (?)", (2..1000).map(|v| [v])), Ok(998));
+    assert_eq!(launch.counter(), before + 1);
 }

@@ -4,7 +4,8 @@ use crate::*;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use rusqlite::types::Value;
+use rusqlite::types::Value as PlainValue;
+use tallyguard_sqlite::Value;
 
 pub const SCHEMA: &str =
     "CREATE TABLE r (k INTEGER PRIMARY KEY, u UNIQUE, v); CREATE INDEX i ON r (v)";
@@ -41,9 +42,40 @@ fn random_statement(rng: &mut SmallRng) -> String {
     }
 }
 
-pub fn rows(db: &Connection) -> Vec<(Value, Value, Value)> {
-    let mut all = db.prepare("SELECT * FROM r ORDER BY k").unwrap();
-    all.query_map([], |row| row.try_into()).unwrap().map(Result::unwrap).collect()
+const ALL: &str = "SELECT * FROM r ORDER BY k";
+
+pub fn rows(db: &Connection) -> Vec<[Value; 3]> {
+    let rows =
+        db.prepare(ALL).unwrap().query_map([], |row| Ok([0, 1, 2].map(|at| row.get(at).unwrap())));
+    rows.unwrap().map(Result::unwrap).collect()
+}
+
+pub fn plain_rows(db: &rusqlite::Connection) -> Vec<[Value; 3]> {
+    let ours = |value| match value {
+        PlainValue::Null => Value::Null,
+        PlainValue::Integer(it) => Value::Integer(it),
+        PlainValue::Real(it) => Value::Real(it),
+        PlainValue::Text(it) => Value::Text(it),
+        PlainValue::Blob(it) => Value::Blob(it),
+    };
+    let mut all = db.prepare(ALL).unwrap();
+    let rows = all.query_map([], |row| Ok([0, 1, 2].map(|at| ours(row.get(at).unwrap()))));
+    rows.unwrap().map(Result::unwrap).collect()
+}
+
+#[track_caller]
+fn assert_same(sealed: &Connection, plain: &rusqlite::Connection, sql: &str) {
+    let ours = sealed.execute_batch(sql).map_err(|error| match error {
+        Error::Sql(error) => (error.result_code(), error.message),
+        error => panic!("{sql}: {error}"),
+    });
+    let theirs = plain.execute_batch(sql).map_err(|error| match error {
+        rusqlite::Error::SqliteFailure(error, Some(text)) => (error.extended_code.get(), text),
+        error => panic!("{sql}: {error}"),
+    });
+    assert_eq!(ours, theirs, "{sql}");
+    assert_eq!(sealed.is_autocommit(), plain.is_autocommit(), "{sql}");
+    assert!(rows(sealed) == plain_rows(plain), "{sql}");
 }
 
 #[test]
@@ -54,12 +86,11 @@ fn random_statements_give_the_same_results_as_on_a_plain_file() {
         for launch in 0..6 {
             let sealed = tallyguard_sqlite::open(mesh.open("v", &disk).unwrap().pipelined(), NAME);
             let sealed = sealed.unwrap();
-            let plain = Connection::open(dir.path().join("plain")).unwrap();
+            let plain = rusqlite::Connection::open(dir.path().join("plain")).unwrap();
             plain.execute_batch("PRAGMA synchronous = OFF").unwrap();
             let schema = (launch == 0).then(|| SCHEMA.to_owned());
             for sql in schema.into_iter().chain((0..60).map(|_| random_statement(&mut rng))) {
-                assert_eq!(sealed.execute_batch(&sql), plain.execute_batch(&sql), "{seed}: {sql}");
-                assert!(rows(&sealed) == rows(&plain), "{seed}: {sql}");
+                assert_same(&sealed, &plain, &sql);
             }
             assert_intact(&sealed);
         }
@@ -70,22 +101,12 @@ fn random_statements_give_the_same_results_as_on_a_plain_file() {
 fn so_do_random_statements_on_temporary_and_attached_tables() {
     for (seed, name) in (0..4).zip(["temp", "side"].into_iter().cycle()) {
         let (mut rng, launch) = (SmallRng::seed_from_u64(seed), Launch::new());
-        let (sealed, plain) = (&launch.db, &Connection::open_in_memory().unwrap());
+        let (sealed, plain) = (&launch.db, &rusqlite::Connection::open_in_memory().unwrap());
         let schema = SCHEMA.replace("TABLE ", &format!("TABLE {name}."));
         let schema = schema.replace("INDEX ", &format!("INDEX {name}."));
-        for db in [sealed, plain] {
-            db.execute_batch(&format!("ATTACH '' AS side; {schema}")).unwrap();
-        }
+        assert_same(sealed, plain, &format!("ATTACH '' AS side; {schema}"));
         for _ in 0..150 {
-            let sql = random_statement(&mut rng);
-            // This one keeps pages in the cache, which is emptied after each statement.
-            let mut unfinished = [sealed, plain].map(|db| db.prepare("SELECT v FROM r").unwrap());
-            let mut open = unfinished.each_mut().map(|it| it.raw_query());
-            if rng.random_bool(0.3) && !sql.starts_with("PRAGMA") {
-                open.iter_mut().for_each(|rows| drop(rows.next()));
-            }
-            assert_eq!(sealed.execute_batch(&sql), plain.execute_batch(&sql), "{seed}: {sql}");
-            assert!(rows(sealed) == rows(plain), "{seed}: {sql}");
+            assert_same(sealed, plain, &random_statement(&mut rng));
         }
         assert_intact(sealed);
     }
@@ -98,8 +119,32 @@ fn the_clock_and_the_random_numbers_work() {
     let (before, told) = (now(), one::<i64>(&launch.db, "SELECT unixepoch()"));
     assert!((before..=now()).contains(&told));
     assert!(one::<bool>(&launch.db, "SELECT randomblob(16) <> randomblob(16)"));
-    // Seeding them must leave the default VFS as it was.
+    // The program's own SQLite still has its files.
     let dir = tempfile::tempdir().unwrap();
-    Connection::open(dir.path().join("plain")).unwrap().execute_batch(SCHEMA).unwrap();
+    rusqlite::Connection::open(dir.path().join("plain")).unwrap().execute_batch(SCHEMA).unwrap();
     assert!(dir.path().join("plain").exists());
+}
+
+#[test]
+fn a_script_is_cut_into_statements_and_its_savepoints_are_named_as_sqlite_does() {
+    let (launch, plain) = (Launch::new(), rusqlite::Connection::open_in_memory().unwrap());
+    for script in [
+        SCHEMA,
+        ";;\u{feff} -- COMMIT;\n/* ; */ INSERT INTO r VALUES (1, ';', 'it''s; \"so\"') /* open",
+        "CREATE TEMP TRIGGER \"end;\" AFTER DELETE ON r BEGIN
+             SELECT CASE WHEN 1 THEN 2 END; INSERT INTO r (v) VALUES ('; END;'); /**/ end ; DELETE FROM r",
+        "EXPLAIN QUERY PLAN CREATE TRIGGER g AFTER INSERT ON r BEGIN SELECT 1; END; DELETE FROM r",
+        "SAVEPOINT [a;b]; SAVEPOINT 'A;B'; DELETE FROM r; RELEASE SAVEPOINT `a;b`",
+        "ROLLBACK TRANSACTION TO SAVEPOINT \"A;b\"",
+        "BEGIN",
+        "RELEASE \"a;B\"",
+        "SAVEPOINT 'it''s'; SAVEPOINT savepoint; ROLLBACK TO \"it's\"; RELEASE SAVEPOINT savepoint",
+        "\x0cEND TRANSACTION",
+        "SAVEPOINT é; RELEASE É",
+        "ROLLBACK TRANSACTION named",
+        "INSERT INTO r VALUES (?, :unbound, 3)",
+        "WITH replace (n) AS (SELECT 7) REPLACE INTO r (k) SELECT n FROM replace",
+    ] {
+        assert_same(&launch.db, &plain, script);
+    }
 }
