@@ -268,7 +268,7 @@ fn without_a_majority_it_says_what_became_of_the_transaction_and_then_goes_on() 
     let answers = [(); 2].map(|()| fate(sql.receive().unwrap()));
     majority.iter().for_each(|&node| signal(node, Signal::CONT));
     let rolled_back = json!(["unavailable", false, true]);
-    assert_eq!(answers, [json!(["unavailable", false, null]), rolled_back.clone()]);
+    assert_eq!(answers, [rolled_back.clone(), rolled_back.clone()]);
 
     mesh.healthy();
     for statement in [credit, "commit"] {

@@ -43,6 +43,7 @@ fn check_all(db: &Database, provenance: &Provenance) -> Result<bool> {
     provenance.is_mending.store(true, SeqCst);
     let outcome = check_under_lock(db, provenance);
     provenance.is_mending.store(false, SeqCst);
+    hold.borrow_mut().release();
     outcome
 }
 
