@@ -78,6 +78,17 @@ impl Kind {
     }
 }
 
+/// Whether the statement uses no index's entries: a pragma other than a check, or `DROP INDEX`.
+pub(crate) fn needs_no_index(sql: &str) -> bool {
+    let mut tokens = Tokens(sql).filter(|token| *token != ";");
+    let is_check = |token: &str| unquoted(token).to_ascii_lowercase().ends_with("_check");
+    match tokens.next() {
+        Some(first) if is(first, "PRAGMA") => !tokens.any(is_check),
+        Some(first) if is(first, "DROP") => tokens.next().is_some_and(|it| is(it, "INDEX")),
+        _ => false,
+    }
+}
+
 /// The statements of a script, without the empty ones.
 pub(crate) fn statements(script: &str) -> impl Iterator<Item = &str> {
     let mut tokens = Tokens(script);
@@ -124,11 +135,11 @@ pub fn parameter_names(sql: &str) -> Vec<Option<&str>> {
     names
 }
 
-fn is(token: &str, word: &str) -> bool {
+pub(crate) fn is(token: &str, word: &str) -> bool {
     token.eq_ignore_ascii_case(word)
 }
 
-fn unquoted(token: &str) -> String {
+pub(crate) fn unquoted(token: &str) -> String {
     let inside = || token.get(1..token.len() - 1).unwrap_or_default();
     match token.get(..1) {
         Some("[") => inside().into(),
@@ -138,7 +149,7 @@ fn unquoted(token: &str) -> String {
 }
 
 /// The tokens that remain of a text, cut as SQLite cuts words, quotes, comments and parameters.
-struct Tokens<'a>(&'a str);
+pub(crate) struct Tokens<'a>(pub &'a str);
 
 impl<'a> Iterator for Tokens<'a> {
     type Item = &'a str;
@@ -190,4 +201,41 @@ impl<'a> Iterator for Tokens<'a> {
 
 fn is_in_word(byte: &u8) -> bool {
     byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'$' | 0x80..)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_kind_is_told_past_comments_and_in_any_case() {
+        for (sql, kind) in [
+            (" ; -- SELECT", Kind::Empty),
+            ("\u{feff}/* DELETE */ -- INSERT\n select 1", Kind::Query),
+            ("WITH replace (a) AS (VALUES (1)) SELECT * FROM replace", Kind::Query),
+            ("with a as (select 1), b as (select ')') delete from t", Kind::Write),
+            ("Begin Immediate", Kind::Begin),
+            (";END", Kind::Commit),
+            ("ROLLBACK; SELECT 1 AS TO", Kind::Rollback),
+            ("rollback transaction to savepoint 'A''b'", Kind::RollbackTo("a'b".into())),
+            ("EXPLAIN COMMIT", Kind::Explain),
+            ("EXPLAIN QUERY PLAN COMMIT", Kind::Other),
+            ("SELECTED", Kind::Other),
+        ] {
+            assert_eq!(Kind::of(sql), kind, "{sql}");
+        }
+    }
+
+    #[test]
+    fn parameters_are_numbered_as_sqlite_numbers_them() {
+        let plain = rusqlite::Connection::open_in_memory().unwrap();
+        for sql in [
+            "SELECT ?, :a, ':b', @a, :a, ?7, ?, ?2 -- $c",
+            "SELECT ?2, ?1, $a::b(x), :é, 1 AS a$b, \"?\"",
+        ] {
+            let statement = plain.prepare(sql).unwrap();
+            let names = (1..=statement.parameter_count()).map(|at| statement.parameter_name(at));
+            assert_eq!(parameter_names(sql), names.collect::<Vec<_>>(), "{sql}");
+        }
+    }
 }
