@@ -71,6 +71,15 @@ def test_functions_that_overlap_each_give_their_own_result(python: Python) -> No
         assert python(f"a.switch(), b.switch(), {READ}") == ((1,), (2,), [])
 
 
+def test_a_function_and_a_body_may_end_in_the_order_in_which_they_began(python: Python) -> None:
+    python.run(
+        "db.create_function('later', 0, lambda: getcurrent().parent.switch())",
+        "query = greenlet(lambda: db.execute('SELECT later()').fetchone())",
+        "query.switch(); a.switch(1)",
+    )
+    assert python(f"query.switch(7), a.switch(), {READ}") == ((7,), 1, [])
+
+
 def test_a_body_that_has_waited_is_in_doubt_in_an_outage(mesh: Mesh, python: Python) -> None:
     python.run("a.switch(1)")
     with mesh.frozen():
