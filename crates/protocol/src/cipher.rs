@@ -14,13 +14,13 @@ pub struct BlockCipher {
 
 /// A block's place in its file, and which part of the block this is. They make the nonce.
 #[derive(Clone, Copy)]
-pub struct BlockNumber(pub u64, pub u8);
+pub struct BlockNumber(pub u64, pub u32);
 
 impl BlockNumber {
     fn nonce(self) -> Nonce {
         let mut nonce = [0; 12];
         nonce[..8].copy_from_slice(&self.0.to_le_bytes());
-        nonce[8] = self.1;
+        nonce[8..].copy_from_slice(&self.1.to_le_bytes());
         Nonce::assume_unique_for_key(nonce)
     }
 }

@@ -1,15 +1,17 @@
 //! Writing whole blocks straight to the disk. Nothing reads them back, so caching them is a waste.
 
 use super::names::LogFileName;
-use rustix::fs::{OFlags, fcntl_setfl};
+use rustix::fs::{AtFlags, OFlags, StatxFlags, fcntl_setfl, fstatvfs, statx};
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 use tallyguard_enclave::{Dir, DirSync, FileId};
 
-/// Frames fill whole blocks, so a torn write cannot damage one that was synced before it.
+/// Every write is of whole blocks.
 pub const BLOCK: usize = 4096;
+/// No device has a larger one. A file system with larger units never writes in place.
+const LARGEST_SECTOR: u64 = 64 << 10;
 
 /// Between the steps of a big write, so that the log's own syncs seldom queue behind one.
 const GENTLE_PAUSE: Duration = Duration::from_micros(500);
@@ -25,11 +27,36 @@ pub fn create_file(
 ) -> io::Result<File> {
     let names = dir.prepare_sync()?;
     let file = dir.create(&name.to_string())?;
-    // A file system that has no direct I/O refuses, and the file then works through the cache.
-    fcntl_setfl(&file, OFlags::DIRECT).ok();
-    let written = fill(&file).and_then(|()| sync_data(&file)).and_then(|()| sync_names(&names));
-    written.inspect_err(|_| drop(dir.remove(&name.to_string())))?;
+    let write = || {
+        if write_unit(&file)? <= BLOCK as u64 {
+            // A file system that has no direct I/O refuses, and then works through the cache.
+            fcntl_setfl(&file, OFlags::DIRECT).ok();
+        }
+        fill(&file)?;
+        sync_data(&file)?;
+        sync_names(&names)
+    };
+    write().inspect_err(|_| drop(dir.remove(&name.to_string())))?;
     Ok(file)
+}
+
+/// The least that goes to the disk for a write to `file`: a block if direct I/O takes one, and
+/// otherwise what the file system writes from its cache.
+fn write_unit(file: &File) -> io::Result<u64> {
+    let found = statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN)?;
+    // Zero if the file system does not say.
+    let direct = u64::from(found.stx_dio_offset_align.max(found.stx_dio_mem_align));
+    if (1..=BLOCK as u64).contains(&direct) {
+        return Ok(BLOCK as u64);
+    }
+    Ok(direct.max(fstatvfs(file)?.f_bsize))
+}
+
+/// What a power cut may spoil round any byte that was being written to `file`. So no two frames
+/// share a sector, nor do the two copies of one.
+pub fn sector_of(file: &File) -> io::Result<u64> {
+    let unit = write_unit(file)?.max(BLOCK as u64).next_power_of_two();
+    Ok(if unit <= LARGEST_SECTOR { unit } else { BLOCK as u64 })
 }
 
 pub fn sync_data(file: &File) -> io::Result<()> {
@@ -53,7 +80,7 @@ pub fn write_large(mut file: &File, blocks: &[u8], step: usize, awaited: bool) -
 }
 
 /// One step of a big write that nothing waits for.
-pub fn write_gently(mut file: &File, step: &[u8]) -> io::Result<()> {
+fn write_gently(mut file: &File, step: &[u8]) -> io::Result<()> {
     file.write_all(step)?;
     std::thread::sleep(GENTLE_PAUSE);
     Ok(())
@@ -97,13 +124,18 @@ impl RequiredFile {
     }
 }
 
-/// Zeroed memory that starts on a block boundary, as direct I/O needs. It can be used again.
+/// Memory that starts on a block boundary, as direct I/O needs. It can be used again.
 #[derive(Default)]
 pub struct AlignedBuffer(Vec<u8>);
 
 impl AlignedBuffer {
     pub fn zeroed(&mut self, length: usize) -> &mut [u8] {
         self.0.clear();
+        self.dirty(length)
+    }
+
+    /// It may hold what it was last used for.
+    pub fn dirty(&mut self, length: usize) -> &mut [u8] {
         self.0.resize(length + BLOCK, 0);
         let start = self.0.as_ptr().align_offset(BLOCK);
         &mut self.0[start..start + length]

@@ -2,13 +2,12 @@
 
 use super::Loggable;
 use super::blocks::{RequiredFile, create_file, sync_names, write_large};
-use super::format::{CheckpointPiece, FileCipher, Frame, FramePosition, LogKeys};
+use super::format::{CheckpointPiece, FileCipher, Frame, FramePosition, Layout, LogKeys};
 use super::names::LogFileKind;
 use super::record_files::{PendingRecords, RecordFiles};
 use super::segments::{Recycler, Segment};
 use crate::threads::spawn;
 use bytes::BytesMut;
-use serde::Serialize;
 use std::fs::File;
 use std::io::{self, Write};
 use std::sync::mpsc::{Receiver, Sender, channel};
@@ -26,12 +25,13 @@ pub struct NextCheckpoint<R> {
     pub records: Option<PendingRecords<R>>,
     /// Where the log goes on.
     pub resume: FramePosition,
+    pub layout: Layout,
 }
 
 impl<R: Loggable> NextCheckpoint<R> {
     /// Of a record that rests on no earlier file.
-    pub fn whole(mut record: R, resume: FramePosition) -> Self {
-        Self { records: record.take_records().map(PendingRecords::new), record, resume }
+    pub fn whole(mut record: R, resume: FramePosition, layout: Layout) -> Self {
+        Self { records: record.take_records().map(PendingRecords::new), record, resume, layout }
     }
 }
 
@@ -121,11 +121,11 @@ impl<R: Loggable> Checkpointer<R> {
 
 /// The last frame says that it is, so a reader can tell a whole file from a part without a
 /// temporary name. Returns it and the files that it rests on.
-pub fn write<R: Serialize + Send>(
+pub fn write<R: Loggable>(
     dir: &Dir,
     keys: &LogKeys,
     number: u64,
-    NextCheckpoint { record, records, resume }: NextCheckpoint<R>,
+    NextCheckpoint { record, records, resume, layout }: NextCheckpoint<R>,
     files: &mut RecordFiles,
     awaited: bool,
 ) -> io::Result<Vec<RequiredFile>> {
@@ -137,9 +137,13 @@ pub fn write<R: Serialize + Send>(
         let (cipher, (frame, pending)) = (keys.cipher(name), Default::default());
         let mut pieces =
             Pieces { file, cipher, awaited, frame, number: 0, pending, outcome: Ok(()) };
-        match &files.list()[..] {
-            [] => wire::NODE_LOG.encode_into(&(resume, record), &mut pieces),
-            list => {
+        match (layout, &files.list()[..]) {
+            (Layout::Blocks, list) => {
+                let contents = (resume, record.is_final(), list, record);
+                wire::NODE_LOG_IN_BLOCKS.encode_into(&contents, &mut pieces)
+            }
+            (Layout::Trailers, []) => wire::NODE_LOG.encode_into(&(resume, record), &mut pieces),
+            (Layout::Trailers, list) => {
                 wire::NODE_LOG_WITH_RECORD_FILES.encode_into(&(resume, list, record), &mut pieces)
             }
         }

@@ -1,10 +1,12 @@
-//! The log's keys, and the frames in its files.
+//! The log's keys, and the frames that are sealed whole: those of checkpoints, of files of records,
+//! and of segments before level 5.
 //!
-//! The frame's layout and keys never change. What is sealed inside starts with its own version, so
-//! every release can tell a newer release's record from the end of a log.
+//! Their layout and keys never change. What is sealed inside starts with its own version, so
+//! every release can tell a newer release's checkpoint from a damaged one.
 
 use super::blocks::{AlignedBuffer, BLOCK};
 use super::names::{CellLabel, LogFileKind, LogFileName};
+use super::sealed_blocks::SegmentCipher;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -26,15 +28,25 @@ const LAYOUT: u8 = 1;
 const HEADER_LEN: usize = 1 + size_of::<u64>() + TAG_LEN;
 const TRAILER_TAG: usize = HEADER_LEN - TAG_LEN;
 /// The two parts of a frame, which are sealed separately.
-const LENGTH: u8 = 0;
-const BODY: u8 = 1;
+const LENGTH: u32 = 0;
+const BODY: u32 = 1;
 /// Takes the place of both in a trailer.
-const TRAILER: u8 = 2;
+const TRAILER: u32 = 2;
+
+/// How a log's segments hold its frames.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Layout {
+    /// As release 0.4 reads them: sealed whole, and then vouched for by a trailer with its own sync.
+    Trailers,
+    /// From level 5: sealed block by block, and written twice.
+    Blocks,
+}
 
 /// Where the next frame goes: here, or else at the start of the next segment.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FramePosition {
     pub segment: u64,
+    /// Zero until a frame has entered the segment.
     pub offset: u64,
     /// Counts through all of a member's segments, so that none can lose its end unnoticed.
     pub frame: u64,
@@ -93,6 +105,10 @@ impl LogKeys {
     pub(super) fn cipher(&self, file: LogFileName) -> FileCipher {
         FileCipher(BlockCipher::new(&self.key(file), &[LAYOUT]))
     }
+
+    pub(super) fn segment_cipher(&self, file: LogFileName) -> SegmentCipher {
+        SegmentCipher::new(&self.root.derive("tallyguard node log blocks", &wire::canonical(&file)))
+    }
 }
 
 /// Why there is no frame at some place.
@@ -134,8 +150,12 @@ pub struct Frame {
 impl Frame {
     /// Returns the frame's size on disk.
     pub fn fill(&mut self, contents: &(impl Serialize + ?Sized)) -> u64 {
+        self.fill_as(wire::NODE_LOG, contents)
+    }
+
+    pub fn fill_as(&mut self, format: Format, contents: &(impl Serialize + ?Sized)) -> u64 {
         self.contents.clear();
-        wire::NODE_LOG.encode_into(contents, &mut self.contents);
+        format.encode_into(contents, &mut self.contents);
         self.size() as u64
     }
 
@@ -231,18 +251,6 @@ impl FileCipher {
             return Err(NoFrame::NotSealedHere);
         }
         Ok(FoundFrame { offset, frame, length: length as usize })
-    }
-
-    /// Whether the header at `offset` is that of `frame`, but for one byte at most.
-    pub fn nearly_finds(&self, file: &File, offset: u64, frame: u64) -> Result<bool, NoFrame> {
-        let mut header = [0; HEADER_LEN];
-        read_at(file, &mut header, offset)?;
-        let mut repairs = (1..HEADER_LEN).flat_map(|at| (0..=u8::MAX).map(move |byte| (at, byte)));
-        Ok(repairs.any(|(at, byte)| {
-            let mut copy = header;
-            copy[at] = byte;
-            self.open(BlockNumber(frame, LENGTH), &mut copy[1..]).is_ok()
-        }))
     }
 
     pub fn read_found<T: DeserializeOwned>(

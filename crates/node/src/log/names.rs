@@ -1,5 +1,5 @@
-//! The names of log files: `ROUTE-GENERATION-CELL-MEMBER-NUMBER.log`, `.checkpoint`, `.records` or
-//! `.owner`.
+//! The names of log files: `ROUTE-GENERATION-CELL-MEMBER-NUMBER.log`, `.checkpoint`, `.records`,
+//! `.owner` or `.starting`.
 
 use serde::Serialize;
 use std::io;
@@ -24,6 +24,8 @@ pub enum LogFileKind {
     /// An empty file, whose number shows which machine wrote the member's log.
     Owner,
     Records,
+    /// An empty file, which says that checkpoints from its number on have no segments yet.
+    Starting,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
@@ -59,6 +61,7 @@ impl LogFileKind {
             Self::Checkpoint => "checkpoint",
             Self::Owner => "owner",
             Self::Records => "records",
+            Self::Starting => "starting",
         }
     }
 }
@@ -67,6 +70,11 @@ impl LogFileName {
     /// The files in `dir` that are named as parts of a log.
     pub fn list(dir: &Dir) -> io::Result<Vec<Self>> {
         Ok(dir.list()?.iter().filter_map(|name| Self::parse(name)).collect())
+    }
+
+    /// Whether both are of one member's log.
+    pub fn is_beside(&self, other: Self) -> bool {
+        (self.cell, self.member) == (other.cell, other.member)
     }
 
     pub fn parse(text: &str) -> Option<Self> {
@@ -82,6 +90,7 @@ impl LogFileName {
             LogFileKind::Checkpoint,
             LogFileKind::Owner,
             LogFileKind::Records,
+            LogFileKind::Starting,
         ];
         let kind = kinds.into_iter().find(|kind| kind.extension() == extension)?;
         let name = Self { cell, member: member.parse().ok()?, kind, number: number.parse().ok()? };

@@ -1,18 +1,19 @@
 //! Reads logs for a recovery. Whatever the host has done to the files, the result is a state that
 //! the member really held at some time, or nothing.
 
-use super::damage::check_is_end;
-use super::format::{CheckpointPiece, CutShort, FramePosition, LogKeys, NoFrame, RecordFile};
+use super::block_reader::BlockReader;
+use super::damage::{Ending, check_is_end};
+use super::format::{CutShort, FramePosition, Layout, LogKeys};
+use super::frame_reader::{Checkpoint, FrameReader};
 use super::names::{CellLabel, LogFileKind, LogFileName};
+use super::segments::SEGMENT_SIZE;
 use serde::de::DeserializeOwned;
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, ErrorKind};
+use std::io;
 use tallyguard_enclave::Dir;
 use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::ids::MemberId;
-use tallyguard_protocol::wire::{self, Format, Malformed};
-
-const MAX_READERS: usize = 8;
+use tallyguard_protocol::wire::Format;
 
 /// The members that seem to have a log of `cell` in `dir`, each with its checkpoints' numbers.
 pub fn members(dir: &Dir, cell: &CellCertificate) -> io::Result<BTreeMap<MemberId, BTreeSet<u64>>> {
@@ -27,159 +28,107 @@ pub fn members(dir: &Dir, cell: &CellCertificate) -> io::Result<BTreeMap<MemberI
 
 /// The newest of `checkpoints` that is whole, after the pieces of its files of records, and then
 /// each later record up to the first gap. It ends with an error unless the gap may be the log's end.
-pub fn read<'a, R: DeserializeOwned + Send + 'a>(
+pub fn read<'a, R: DeserializeOwned + Send>(
     dir: &'a Dir,
     keys: &'a LogKeys,
     checkpoints: &BTreeSet<u64>,
     format: Format,
-) -> impl Iterator<Item = Result<R, CutShort>> + use<'a, R> {
-    let files = FrameReader { dir, keys, format };
-    let checkpoint = checkpoints.iter().rev().find_map(|&number| files.checkpoint::<R>(number));
-    let mut next = checkpoint.iter().flatten().map(|&(resume, _)| resume).next();
-    let frames = std::iter::from_fn(move || {
-        let at = next.take()?;
-        let mut places = [at, at.in_next_segment()].into_iter();
-        let found = places.find_map(|at| files.records::<R>(at));
-        match found.or_else(|| check_is_end(dir, keys, at).err().map(Err))? {
-            Ok((records, after)) => {
-                next = Some(after);
-                Some(records.into_iter().map(Ok).collect())
-            }
-            Err(why) => Some(vec![Err(why)]),
-        }
-    });
-    let start = checkpoint.map(|read| match read {
-        Ok((_, records)) => records.into_iter().map(Ok).collect(),
-        Err(why) => vec![Err(why)],
-    });
-    start.into_iter().chain(frames).flatten()
+) -> LogReader<'a, R> {
+    LogReader::new(FrameReader { dir, keys, format, segment_size: SEGMENT_SIZE }, checkpoints)
 }
 
-/// Its methods give none where the member sealed no frame.
-struct FrameReader<'a> {
-    dir: &'a Dir,
-    keys: &'a LogKeys,
-    format: Format,
+pub struct LogReader<'a, R> {
+    files: FrameReader<'a>,
+    records: std::vec::IntoIter<R>,
+    /// None once the log has ended.
+    place: Option<Result<Place<'a>, CutShort>>,
+    checkpoint: u64,
+    /// The checkpoint is a halt's, and says that it needs no segment.
+    is_final: bool,
+    ending: Ending,
 }
 
-impl FrameReader<'_> {
-    fn checkpoint<R: DeserializeOwned + Send>(
-        &self,
-        number: u64,
-    ) -> Option<Result<(FramePosition, Vec<R>), CutShort>> {
-        let name = self.keys.name(LogFileKind::Checkpoint, number);
-        match self.checkpoint_contents(name) {
-            Ok(contents) => Some(Ok(contents)),
-            Err(NoFrame::Content(why)) => Some(Err(why.into())),
-            // The second kind is a name that is no regular file.
-            Err(NoFrame::Io(why))
-                if !matches!(why.kind(), ErrorKind::NotFound | ErrorKind::InvalidData) =>
-            {
-                Some(Err(CutShort::Io(name, why)))
-            }
-            Err(why) => {
-                tracing::warn!(file = %name, %why, "passed over a checkpoint");
-                None
-            }
+enum Place<'a> {
+    At(Layout, FramePosition),
+    AmongBlocks(Box<BlockReader<'a>>),
+}
+
+impl<'a, R: DeserializeOwned + Send> LogReader<'a, R> {
+    pub(super) fn new(files: FrameReader<'a>, checkpoints: &BTreeSet<u64>) -> Self {
+        let (records, ending) = (Default::default(), Ending::Sound);
+        let mut log = Self { files, records, place: None, checkpoint: 0, is_final: false, ending };
+        let open = |&number| Some((number, files.checkpoint::<R>(number)?));
+        if let Some((number, opened)) = checkpoints.iter().rev().find_map(open) {
+            log.place = Some(opened.map(|Checkpoint { records, layout, resume, is_final }| {
+                (log.records, log.checkpoint, log.is_final) = (records.into_iter(), number, is_final);
+                Place::At(layout, resume)
+            }));
         }
+        log
     }
 
-    fn checkpoint_contents<R: DeserializeOwned + Send>(
-        &self,
-        name: LogFileName,
-    ) -> Result<(FramePosition, Vec<R>), NoFrame> {
-        let alone = |(resume, record)| (resume, vec![record]);
-        if self.format.version == 1 {
-            return Ok(alone(self.frame(name, 0, 0)?.0));
-        }
-        let (encoding, format) = (self.join_pieces(name)?, wire::NODE_LOG_WITH_RECORD_FILES);
-        if encoding.first() == Some(&self.format.version) {
-            return Ok(alone(self.format.decode(&encoding)?));
-        }
-        let (resume, files, checkpoint): (_, Vec<RecordFile>, R) = format.decode(&encoding)?;
-        // Whoever has a machine's secrets could name one large file again and again.
-        if !files.is_sorted_by(|older, newer| older.number < newer.number) {
-            return Err(Malformed::Unsound("a checkpoint names each file once, in order").into());
-        }
-        let mut records = Vec::new();
-        for file in files {
-            let name = self.keys.name(LogFileKind::Records, file.number);
-            records.extend(self.record_file(name, file.frames).map_err(|why| match why {
-                NoFrame::Io(why) => io::Error::new(why.kind(), format!("{name}: {why}")).into(),
-                why => why,
-            })?);
-        }
-        records.push(checkpoint);
-        Ok((resume, records))
+    /// Call once it has given its last record, and no error.
+    pub fn ending(&self) -> Ending {
+        self.ending
     }
 
-    fn join_pieces(&self, name: LogFileName) -> Result<Vec<u8>, NoFrame> {
-        let (mut encoding, mut offset, mut number) = (Vec::new(), 0, 0);
-        loop {
-            let (CheckpointPiece { is_last, bytes }, size) = self.frame(name, offset, number)?;
-            encoding.extend_from_slice(&bytes);
-            if is_last {
-                return Ok(encoding);
+    /// Reads the frame at `place`, if there is one, and returns the place after it.
+    fn advance(&mut self, place: Place<'a>) -> Result<Option<Place<'a>>, CutShort> {
+        let (records, after) = match place {
+            Place::At(Layout::Blocks, at) => {
+                (Vec::new(), Place::AmongBlocks(self.files.blocks_from(at)?.into()))
             }
-            offset += size;
-            number += 1;
-        }
-    }
-
-    /// It may be a gigabyte, and a rejoin waits for it, so each core reads a share.
-    fn record_file<R: DeserializeOwned + Send>(
-        &self,
-        name: LogFileName,
-        frames: u64,
-    ) -> Result<Vec<R>, NoFrame> {
-        let (file, cipher) = (self.dir.open(&name.to_string())?, self.keys.cipher(name));
-        let (mut found, mut offset) = (Vec::new(), 0);
-        for frame in 0..frames {
-            let next = cipher.find(&file, offset, frame)?;
-            offset += next.size();
-            found.push(next);
-        }
-        let read = |share: &[_]| {
-            let mut buffer = Vec::new();
-            let read = |&frame| cipher.read_found(&file, frame, self.format, &mut buffer);
-            share.iter().map(read).collect::<Result<Vec<R>, _>>()
+            Place::AmongBlocks(mut blocks) => match blocks.next_frame()? {
+                Some(frame) => (self.files.format.decode(&frame)?, Place::AmongBlocks(blocks)),
+                None if self.stands_alone()? => return Ok(None),
+                None => return blocks.check_last_segments().map(|()| None),
+            },
+            Place::At(Layout::Trailers, at) => {
+                match [at, at.in_next_segment()].into_iter().find_map(|at| self.files.records(at)) {
+                    Some(found) => found.map(|(records, layout, next)| (records, Place::At(layout, next)))?,
+                    None => return self.end_without_blocks(at).map(|()| None),
+                }
+            }
         };
-        let threads = std::thread::available_parallelism()?.get().min(MAX_READERS);
-        std::thread::scope(|scope| {
-            let shares = found.chunks(found.len().div_ceil(threads).max(1));
-            let readers: Vec<_> = shares.map(|share| scope.spawn(|| read(share))).collect();
-            let mut records = Vec::new();
-            for reader in readers {
-                records.extend(reader.join().expect("a panic ends the process")?);
-            }
-            Ok(records)
-        })
+        self.records = records.into_iter();
+        Ok(Some(after))
     }
 
-    fn records<R: DeserializeOwned>(
-        &self,
-        at: FramePosition,
-    ) -> Option<Result<(Vec<R>, FramePosition), CutShort>> {
-        let name = self.keys.name(LogFileKind::Segment, at.segment);
-        match self.frame(name, at.offset, at.frame) {
-            Ok((records, size)) => Some(Ok((
-                records,
-                FramePosition { offset: at.offset + size, frame: at.frame + 1, ..at },
-            ))),
-            Err(NoFrame::Content(why)) => Some(Err(why.into())),
-            // After the last frame come zeros, or the remains of the file's earlier use.
-            Err(NoFrame::NotSealedHere | NoFrame::Format(_)) => None,
-            Err(NoFrame::Io(why)) if why.kind() == ErrorKind::NotFound => None,
-            Err(NoFrame::Io(why)) => Some(Err(CutShort::Io(name, why))),
+    fn end_without_blocks(&mut self, at: FramePosition) -> Result<(), CutShort> {
+        let FrameReader { dir, keys, segment_size, .. } = self.files;
+        let ending = check_is_end(dir, keys, segment_size, at)?;
+        // Blocks begin with a later number, so any that opens is an error.
+        if self.files.blocks_from(at)?.next_frame()?.is_some() {
+            return Err(CutShort::Damaged(keys.name(LogFileKind::Segment, at.segment)));
         }
+        self.ending = if self.stands_alone()? { Ending::Sound } else { ending };
+        Ok(())
     }
 
-    fn frame<T: DeserializeOwned>(
-        &self,
-        name: LogFileName,
-        offset: u64,
-        frame: u64,
-    ) -> Result<(T, u64), NoFrame> {
-        self.keys.cipher(name).read(&self.dir.open(&name.to_string())?, offset, frame, self.format)
+    /// Whether no vote can rest on anything after the checkpoint.
+    fn stands_alone(&self) -> Result<bool, CutShort> {
+        let name = self.files.keys.name(LogFileKind::Checkpoint, self.checkpoint);
+        let files = LogFileName::list(self.files.dir).map_err(|why| CutShort::Io(name, why))?;
+        let excuses = |file: &LogFileName| {
+            file.is_beside(name) && file.kind == LogFileKind::Starting && file.number <= name.number
+        };
+        Ok(self.is_final || files.iter().any(excuses))
     }
 }
+
+impl<R: DeserializeOwned + Send> Iterator for LogReader<'_, R> {
+    type Item = Result<R, CutShort>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        loop {
+            if let Some(record) = self.records.next() {
+                return Some(Ok(record));
+            }
+            match self.place.take()?.and_then(|place| self.advance(place)) {
+                Ok(after) => self.place = after.map(Ok),
+                Err(why) => return Some(Err(why)),
+            }
+        }
+    }
+}
+

@@ -2,31 +2,62 @@
 //!
 //! A sync over blocks that were written before need not wait for the file system's own journal.
 //! So a new segment is filled with zeros, and a spent one is renamed and used again: its old frames
-//! do not open under its new name's key.
+//! do not open under its new name's key. Either way its first and last blocks are sealed, so a
+//! reader can tell an empty segment from one that has lost its contents.
 
-use super::blocks::{AlignedBuffer, RequiredFile, create_file, sync_names, write_gently};
+use super::blocks::{self, AlignedBuffer, BLOCK, RequiredFile, sync_data, sync_names};
 use super::format::{FileCipher, LogKeys};
 use super::names::{LogFileKind, LogFileName};
+use super::sealed_blocks::{Edge, SegmentCipher};
 use crate::threads::spawn;
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread::JoinHandle;
 pub use tallyguard_control::data_dir::SEGMENT_SIZE;
 use tallyguard_enclave::Dir;
 
-/// The most spent segments that wait to be used again. With 400,000 tips about 20 lie between
+/// The most spent segments that wait to be used again. With 400,000 tips about 40 lie between
 /// two checkpoints, and twice that if one is skipped.
-pub const MAX_SPENT: usize = 40;
-const FILL_STEP: usize = 256 << 10;
+pub const MAX_SPENT: usize = 80;
+const FILL_STEP: u64 = 256 << 10;
+/// A run waits for this many segments before its first vote.
+const AWAITED: u64 = 2;
+
+/// The sizes in a log, in bytes. Only tests choose them, so that they can try every fault.
+#[derive(Debug, Clone, Copy)]
+pub struct Sizes {
+    pub segment: u64,
+    /// A larger frame is written once, or a disk that limits bytes would hold the cell back.
+    pub largest_doubled: u64,
+    pub least_sector: u64,
+}
+
+impl Default for Sizes {
+    fn default() -> Self {
+        Self { segment: SEGMENT_SIZE, largest_doubled: 32 << 10, least_sector: BLOCK as u64 }
+    }
+}
 
 pub struct Segment {
     pub name: LogFileName,
     /// None once it is too old to be used again. A large cell has more segments than a node may
     /// have open files.
     pub file: Option<File>,
-    pub cipher: FileCipher,
+    pub sector: u64,
+    pub frame_cipher: FileCipher,
+    pub block_cipher: SegmentCipher,
     pub required: RequiredFile,
+}
+
+impl Segment {
+    /// Writes and syncs.
+    pub fn put(&self, blocks: &[u8], offset: u64) -> io::Result<()> {
+        let file = self.file.as_ref().expect("the latest segments are open");
+        file.write_all_at(blocks, offset)?;
+        sync_data(file)
+    }
 }
 
 /// Takes back segments that a checkpoint has replaced.
@@ -44,21 +75,22 @@ impl Recycler {
     }
 }
 
-/// Supplies segments in order, each with its name and size already durable.
+/// Supplies segments in order, each with its name, size and edges already durable.
 pub struct Stock {
     ready: Receiver<io::Result<Segment>>,
     thread: JoinHandle<u64>,
 }
 
 impl Stock {
-    pub fn start(dir: Dir, keys: LogKeys, first: u64) -> io::Result<(Self, Recycler)> {
+    pub fn start(dir: Dir, keys: LogKeys, sizes: Sizes, first: u64) -> io::Result<(Self, Recycler)> {
         let (supply, ready) = sync_channel(0);
         let (spent, to_reuse) = sync_channel(MAX_SPENT);
         let recycler = Recycler { dir: dir.clone(), spent };
         let thread = spawn("log stock", move || {
             let mut number = first;
             let unused = loop {
-                let prepared = prepare(&dir, &keys, number, to_reuse.try_recv().ok());
+                let (spent, awaited) = (to_reuse.try_recv().ok(), number < first + AWAITED);
+                let prepared = prepare(&dir, &keys, sizes, number, spent, awaited);
                 let failed = prepared.is_err();
                 number += 1;
                 match supply.send(prepared) {
@@ -91,29 +123,47 @@ impl Stock {
 fn prepare(
     dir: &Dir,
     keys: &LogKeys,
+    sizes: Sizes,
     number: u64,
     spent: Option<(LogFileName, File)>,
+    awaited: bool,
 ) -> io::Result<Segment> {
     let name = keys.name(LogFileKind::Segment, number);
-    let file = match spent {
-        Some(spent) => reuse(dir, spent, name)?,
-        None => create(dir, name)?,
+    let block_cipher = keys.segment_cipher(name);
+    let seal_edges = |file: &File| {
+        let mut block = AlignedBuffer::default();
+        Edge::BOTH.into_iter().try_for_each(|edge| {
+            file.write_all_at(block_cipher.seal_edge(edge, &mut block), edge.offset(sizes.segment))
+        })
     };
-    let required = RequiredFile::new(name, &file, SEGMENT_SIZE)?;
-    Ok(Segment { name, file: Some(file), cipher: keys.cipher(name), required })
+    let file = match spent {
+        Some((old_name, file)) => {
+            let names = dir.prepare_sync()?;
+            dir.rename(&old_name.to_string(), &name.to_string())?;
+            // One huge frame with a trailer may have stretched it.
+            file.set_len(sizes.segment)?;
+            seal_edges(&file)?;
+            sync_data(&file)?;
+            sync_names(&names)?;
+            file
+        }
+        None => blocks::create_file(dir, name, |file| {
+            fill_with_zeros(file, sizes.segment, awaited)?;
+            seal_edges(file)
+        })?,
+    };
+    Ok(Segment {
+        name,
+        sector: blocks::sector_of(&file)?.max(sizes.least_sector),
+        required: RequiredFile::new(name, &file, sizes.segment)?,
+        file: Some(file),
+        frame_cipher: keys.cipher(name),
+        block_cipher,
+    })
 }
 
-fn create(dir: &Dir, name: LogFileName) -> io::Result<File> {
-    let mut blocks = AlignedBuffer::default();
-    let (zeros, steps) = (blocks.zeroed(FILL_STEP), SEGMENT_SIZE as usize / FILL_STEP);
-    create_file(dir, name, |file| (0..steps).try_for_each(|_| write_gently(file, zeros)))
-}
-
-fn reuse(dir: &Dir, (old_name, file): (LogFileName, File), name: LogFileName) -> io::Result<File> {
-    let names = dir.prepare_sync()?;
-    dir.rename(&old_name.to_string(), &name.to_string())?;
-    // One huge frame may have stretched it.
-    file.set_len(SEGMENT_SIZE)?;
-    sync_names(&names)?;
-    Ok(file)
+fn fill_with_zeros(file: &File, size: u64, awaited: bool) -> io::Result<()> {
+    let (mut blocks, step) = (AlignedBuffer::default(), FILL_STEP.min(size));
+    let zeros = blocks.zeroed(step as usize);
+    (0..size / step).try_for_each(|_| blocks::write_large(file, zeros, zeros.len(), awaited))
 }

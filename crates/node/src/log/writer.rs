@@ -4,15 +4,13 @@
 //! without writing anything. So no file is written again after an error: the next run has its own.
 
 use super::Loggable;
-use super::blocks::{AlignedBuffer, BLOCK, RequiredFile, sync_data, sync_names};
-use super::checkpoints::{self, CheckpointJob, Checkpointer, NextCheckpoint};
-use super::format::{FileCipher, Frame, FramePosition, LogKeys};
-use super::names::{LogFileKind, LogFileName};
-use super::record_files::{PendingRecords, RecordFiles, RecordSource};
-use super::segments::{MAX_SPENT, SEGMENT_SIZE, Segment, Stock};
-use std::fs::File;
+use super::appender::Appender;
+use super::checkpoints::{CheckpointJob, Checkpointer, NextCheckpoint};
+use super::format::{Layout, LogKeys};
+use super::opening::{Opening, Unused};
+use super::record_files::{PendingRecords, RecordSource};
+use super::segments::{Sizes, Stock};
 use std::io;
-use std::os::unix::fs::FileExt;
 use tallyguard_enclave::Dir;
 
 pub enum LogJob<R> {
@@ -36,117 +34,68 @@ pub enum LogJob<R> {
     StoreRecords(Box<dyn RecordSource<R>>),
 }
 
-/// The first numbers that no run has used. A file's name gives its key, so no nonce repeats.
-#[derive(Debug, Clone, Copy, Default)]
-pub struct Unused {
-    checkpoint: u64,
-    resume: FramePosition,
-}
-
-impl Unused {
-    /// Whether any checkpoint may have been written.
-    pub fn has_begun(&self) -> bool {
-        self.checkpoint > 0
-    }
-}
-
-/// A checkpoint that stands alone on the disk, from which a run can start.
-pub struct Opening {
-    pub name: LogFileName,
-    required: Vec<RequiredFile>,
-    files: RecordFiles,
-}
-
-impl Opening {
-    /// Makes `record` the whole log, and then deletes the files of earlier runs.
-    pub fn write(
-        dir: &Dir,
-        keys: &LogKeys,
-        unused: &mut Unused,
-        record: impl Loggable,
-    ) -> io::Result<Self> {
-        let number = unused.checkpoint;
-        unused.checkpoint += 1;
-        // The gap keeps a reader from running on into this run from any earlier checkpoint.
-        unused.resume.frame += 1;
-        let records = keys.name(LogFileKind::Records, number);
-        let (checkpoint, mut files) =
-            (NextCheckpoint::whole(record, unused.resume), RecordFiles::default());
-        let written = checkpoints::write(dir, keys, number, checkpoint, &mut files, true)?;
-        dir.check_in_place()?;
-        written.iter().try_for_each(|file| file.check(dir))?;
-
-        let newest = keys.name(LogFileKind::Checkpoint, number);
-        let is_replaced = |file: &LogFileName| {
-            (file.cell, file.member) == (newest.cell, newest.member)
-                && file.kind != LogFileKind::Owner
-                && ![newest, records].contains(file)
-        };
-        let replaced: Vec<_> = LogFileName::list(dir)?.into_iter().filter(is_replaced).collect();
-        replaced.iter().try_for_each(|file| dir.remove(&file.to_string()))?;
-        // Or a power cut could bring them back, to pass for the log if this checkpoint is damaged.
-        if !replaced.is_empty() {
-            sync_names(&dir.prepare_sync()?)?;
-        }
-        Ok(Self { name: newest, required: written, files })
-    }
-}
-
 pub struct LogWriter<R> {
     dir: Dir,
-    stock: Stock,
-    /// The segments that no checkpoint has replaced. The last is being written.
-    segments: Vec<Segment>,
-    next: FramePosition,
+    appender: Appender,
     next_checkpoint: u64,
-    frame: Frame,
-    trailer: AlignedBuffer,
     checkpointer: Checkpointer<R>,
     /// For the next checkpoint that is not skipped.
     pending_records: Option<PendingRecords<R>>,
 }
 
 impl<R: Loggable> LogWriter<R> {
-    /// It has no segment yet; see [`Self::take_segment`].
+    /// Once it returns, a vote may rest on the opening.
     pub fn start(
-        dir: Dir,
-        keys: LogKeys,
-        opening: Opening,
+        dir: &Dir,
+        keys: &LogKeys,
+        sizes: Sizes,
+        Opening { layout, required, files, .. }: Opening,
         unused: &mut Unused,
     ) -> io::Result<Self> {
-        let (stock, recycler) = Stock::start(dir.clone(), keys.clone(), unused.resume.segment)?;
-        match Checkpointer::start(dir.clone(), keys, recycler, opening.required, opening.files) {
+        let (stock, recycler) =
+            Stock::start(dir.clone(), keys.clone(), sizes, unused.resume.segment)?;
+        let mut appender = Appender::new(stock, sizes, layout, unused.resume);
+        let begin = || {
+            appender.take_segment()?;
+            unused.demand_segments(dir, keys)?;
+            appender.close()?;
+            dir.check_in_place()?;
+            appender.files().chain(&required).try_for_each(|file| file.check(dir))?;
+            Checkpointer::start(dir.clone(), keys.clone(), recycler, required, files)
+        };
+        match begin() {
             Ok(checkpointer) => Ok(Self {
-                dir,
-                stock,
-                segments: Vec::new(),
-                next: unused.resume,
+                dir: dir.clone(),
+                appender,
                 next_checkpoint: unused.checkpoint,
-                frame: Frame::default(),
-                trailer: AlignedBuffer::default(),
                 checkpointer,
                 pending_records: None,
             }),
             Err(error) => {
-                unused.resume.segment = stock.stop();
+                unused.resume = appender.stop();
                 Err(error)
             }
         }
     }
 
-    /// Keeps the files that hold records, and gives up the rest.
-    pub fn stop(self) -> Unused {
+    /// Keeps the files that a reader needs, and gives up the rest.
+    pub fn stop(self, unused: &mut Unused) {
         self.checkpointer.stop();
-        // The frame that failed may be on the disk, so its number is used.
-        let resume =
-            FramePosition { segment: self.stock.stop(), offset: 0, frame: self.next.frame + 1 };
-        Unused { checkpoint: self.next_checkpoint, resume }
+        unused.resume = self.appender.stop();
+        unused.checkpoint = self.next_checkpoint;
     }
 
     /// Returns the group's last sequence number, and the records that it appended.
-    pub fn commit(&mut self, group: Vec<LogJob<R>>) -> io::Result<(Option<u64>, Vec<R>)> {
+    pub fn commit(
+        &mut self,
+        group: Vec<LogJob<R>>,
+        layout: Layout,
+    ) -> io::Result<(Option<u64>, Vec<R>)> {
+        if layout != self.appender.layout() {
+            self.appender.change_to_blocks()?;
+        }
         let (mut last_sequence_number, mut appended, mut written) = (None, Vec::new(), 0);
-        let (mut checkpoint, mut awaited, start) = (None, false, self.next);
+        let (mut checkpoint, mut awaited) = (None, false);
         let busy = self.checkpointer.settled()?.is_none();
         for job in group {
             match job {
@@ -155,26 +104,27 @@ impl<R: Loggable> LogWriter<R> {
                     last_sequence_number = Some(sequence_number);
                 }
                 LogJob::Replace { sequence_number, record } => {
-                    // What it replaces need not be written. The gap in the numbers keeps a reader
-                    // from running on from an older checkpoint into what follows this one.
+                    // What it replaces need not be written.
                     written = appended.len();
-                    self.next.frame += 1;
-                    checkpoint = Some(NextCheckpoint::whole(record, self.next));
+                    self.appender.skip_a_number();
+                    let resume = self.appender.position();
+                    checkpoint = Some(NextCheckpoint::whole(record, resume, layout));
                     self.pending_records = None;
                     last_sequence_number = Some(sequence_number);
                     awaited = true;
                 }
                 LogJob::Probe { sequence_number } => {
-                    self.probe()?;
+                    self.appender.probe()?;
                     last_sequence_number = Some(sequence_number);
                 }
                 LogJob::Compact(_) if busy || awaited => {}
                 LogJob::Compact(record) => {
-                    self.append(&appended[written..])?;
+                    self.appender.append(&appended[written..])?;
                     written = appended.len();
                     let overtaken = checkpoint.and_then(|it: NextCheckpoint<R>| it.records);
                     let records = PendingRecords::merge(overtaken, self.pending_records.take());
-                    checkpoint = Some(NextCheckpoint { record, records, resume: self.next });
+                    let resume = self.appender.position();
+                    checkpoint = Some(NextCheckpoint { record, records, resume, layout });
                 }
                 LogJob::StoreRecords(source) => {
                     let newer = Some(PendingRecords::new(source));
@@ -183,98 +133,34 @@ impl<R: Loggable> LogWriter<R> {
                 }
             }
         }
+        let is_final = checkpoint.as_ref().is_some_and(|it| it.record.is_final());
         if let Some(checkpoint) = checkpoint {
-            let resume = checkpoint.resume;
-            let spent = self.segments.partition_point(|old| old.name.number < resume.segment);
-            let (number, replaces) = (self.next_checkpoint, self.segments.drain(..spent).collect());
+            let number = self.next_checkpoint;
+            let replaces = self.appender.give_up_segments_before(checkpoint.resume.segment);
             self.next_checkpoint += 1;
             self.checkpointer.submit(CheckpointJob { number, checkpoint, replaces, awaited });
         }
         if awaited {
             self.checkpointer.wait()?;
         }
-        // After the checkpoint, or a power cut would leave it beyond the gap of a restart.
-        self.append(&appended[written..])?;
-        if (self.next.segment, self.next.offset) != (start.segment, start.offset) {
-            self.write_trailer(0, self.next.offset)?;
+        // After the checkpoint, or a power cut would leave a frame beyond the gap of a restart.
+        match &appended[written..] {
+            [] if awaited && !is_final => self.appender.close()?,
+            records => self.appender.append(records)?,
         }
         self.check_files(1)?;
         Ok((last_sequence_number, appended))
     }
 
-    /// What the last sync wrote, in bytes.
-    pub fn last_frame_size(&self) -> usize {
-        self.frame.size()
+    pub fn appender(&mut self) -> &mut Appender {
+        &mut self.appender
     }
 
-    /// Fails unless the directory, the checkpoint and the newest `segments` are still in place.
+    /// Fails unless the directory, the checkpoint and so many `segments` are still in place.
     pub fn check_files(&mut self, segments: usize) -> io::Result<()> {
         self.dir.check_in_place()?;
-        let segments = self.segments.iter().rev().take(segments).map(|it| &it.required);
-        segments
-            .chain(self.checkpointer.settled()?.unwrap_or_default())
-            .try_for_each(|file| file.check(&self.dir))
-    }
-
-    /// Goes on at the start of the next segment.
-    pub fn take_segment(&mut self) -> io::Result<()> {
-        let segment = self.stock.next()?;
-        self.next.segment = segment.name.number;
-        self.next.offset = 0;
-        if let Some(old) = self.segments.iter_mut().nth_back(MAX_SPENT) {
-            old.file = None;
-        }
-        self.segments.push(segment);
-        Ok(())
-    }
-
-    /// It leaves the trailer alone.
-    fn probe(&self) -> io::Result<()> {
-        let (file, _) = open_segment(&self.segments, 0);
-        let unused = self.next.offset + BLOCK as u64;
-        if unused < SEGMENT_SIZE {
-            file.write_all_at(AlignedBuffer::default().zeroed(BLOCK), unused)?;
-        }
-        sync_data(file)
-    }
-
-    /// Writes and syncs one frame.
-    fn append(&mut self, records: &[R]) -> io::Result<()> {
-        if records.is_empty() {
-            return Ok(());
-        }
-        let size = self.frame.fill(records);
-        // A frame larger than any segment stretches an empty one, where a reader looks for it.
-        let left_at = Some(self.next.offset).filter(|&at| at > 0 && !has_room(at, size));
-        if left_at.is_some() {
-            self.take_segment()?;
-        }
-        let (file, cipher) = open_segment(&self.segments, 0);
-        file.write_all_at(self.frame.seal(cipher, self.next.frame), self.next.offset)?;
-        sync_data(file)?;
-        self.next.offset += size;
-        self.next.frame += 1;
-        // So a copy that lacks all the later segments does not pass for a whole log.
-        left_at.map_or(Ok(()), |offset| self.write_trailer(1, offset))
-    }
-
-    /// Without it, damage to the last frame would look like a write that a power cut had torn. It
-    /// takes no room, since the next frame is written over it.
-    fn write_trailer(&mut self, segments_back: usize, offset: u64) -> io::Result<()> {
-        let (file, cipher) = open_segment(&self.segments, segments_back);
-        file.write_all_at(cipher.seal_trailer(self.next.frame, &mut self.trailer), offset)?;
-        sync_data(file)
-    }
-}
-
-/// Whether a frame of `size` fits at `offset`, with its trailer.
-fn has_room(offset: u64, size: u64) -> bool {
-    offset + size + BLOCK as u64 <= SEGMENT_SIZE
-}
-
-fn open_segment(segments: &[Segment], back: usize) -> (&File, &FileCipher) {
-    match segments.iter().nth_back(back) {
-        Some(Segment { file: Some(file), cipher, .. }) => (file, cipher),
-        _ => unreachable!("a run starts with a segment, and its latest are open"),
+        let checkpoint = self.checkpointer.settled()?.unwrap_or_default();
+        let mut files = self.appender.files().take(segments).chain(checkpoint);
+        files.try_for_each(|file| file.check(&self.dir))
     }
 }
