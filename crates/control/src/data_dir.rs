@@ -7,8 +7,10 @@ use std::io::{self, ErrorKind};
 use tallyguard_enclave::Dir;
 
 pub const SEGMENT_SIZE: u64 = 8 << 20;
-/// A launch's marker, checkpoint and first segment.
-const FIRST_FILES: u64 = 3;
+/// A log has a segment and its successor before its first vote.
+const FIRST_SEGMENTS: u64 = 2;
+/// Those, a launch's two markers and its checkpoint.
+const FIRST_FILES: u64 = FIRST_SEGMENTS + 3;
 
 /// Fails unless a node could start a log in `dir`. It writes nothing.
 pub fn check_writable(dir: &Dir) -> io::Result<()> {
@@ -24,7 +26,7 @@ pub fn check_writable(dir: &Dir) -> io::Result<()> {
     }
     let disk = fstatvfs(dir)?;
     // A file system that sets no limit reports a total of zero.
-    let lacks_bytes = disk.f_blocks > 0 && free(dir)? <= SEGMENT_SIZE;
+    let lacks_bytes = disk.f_blocks > 0 && free(dir)? <= FIRST_SEGMENTS * SEGMENT_SIZE;
     if lacks_bytes || (disk.f_files > 0 && disk.f_favail < FIRST_FILES) {
         return Err(explain(io::Error::new(ErrorKind::StorageFull, "its disk is full")));
     }

@@ -206,6 +206,11 @@ impl ReplayedLog {
         &self.summary
     }
 
+    /// Its member could read this level, or it would not have stored the entry that raises it.
+    pub fn level(&self) -> u8 {
+        self.state_machine.state().level
+    }
+
     /// What this log's entries make of `volume`, without its tips.
     pub fn logged_volume_state(&self, volume: VolumeId) -> VolumeState {
         self.state_machine.volume_state(volume)

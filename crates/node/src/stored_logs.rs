@@ -1,7 +1,7 @@
 //! The logs that earlier launches left in a node's directory, as a recovery reads them, and as a
 //! joiner does to spare its link.
 
-use crate::log::{self, CellLabel, CutShort, LogFileKind, LogFileName, LogKeys, SeatMarker};
+use crate::log::{self, CellLabel, CutShort, Ending, LogFileKind, LogFileName, LogKeys, SeatMarker};
 use serde::de::DeserializeOwned;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,6 +22,8 @@ const MAX_LOGS: usize = 16;
 const MAX_CACHES_TRIED: usize = 4;
 /// Keeps an offer small, whatever files a host makes.
 const MAX_LATER_IDENTITIES: usize = 64;
+/// Every release that reads this level writes trailers.
+const TRAILERS_LEVEL: u8 = 4;
 
 /// The logs of `cell` in `dir`, or of a pile of them those that a recovery has most use for.
 ///
@@ -157,19 +159,32 @@ impl MemberLog<'_> {
         replay: impl FnOnce(&mut dyn Iterator<Item = R>) -> Result<Option<ReplayedLog>, Malformed>,
     ) -> Result<Option<ReplayedLog>, CutShort> {
         let mut cut_short = None;
-        let records = log::read(self.dir, &self.keys, &self.checkpoints, format);
-        let log = replay(
-            &mut records.map_while(|record| record.map_err(|why| cut_short = Some(why)).ok()),
-        );
-        match cut_short {
-            None => Ok(log?),
-            Some(why @ CutShort::Damaged(_)) => {
-                tracing::error!(%why, "only the first part of a log can be offered");
-                let mut log = log?;
-                log.iter_mut().for_each(ReplayedLog::mark_damaged);
-                Ok(log)
-            }
-            Some(why) => Err(why),
+        let mut records = log::read(self.dir, &self.keys, &self.checkpoints, format);
+        let readable = |record: Result<R, _>| record.map_err(|why| cut_short = Some(why)).ok();
+        let log = replay(&mut records.by_ref().map_while(readable));
+        let (mut log, why) = match cut_short {
+            None => (log?, None),
+            Some(why @ CutShort::Damaged(_)) => (log?, Some(why.to_string())),
+            Some(why) => return Err(why),
+        };
+        if let Some(log) = &mut log
+            && let Some(why) = why.as_deref().or(doubt(log, records.ending()))
+        {
+            tracing::error!(%why, "only the first part of a log can be offered");
+            log.mark_damaged();
         }
+        Ok(log)
+    }
+}
+
+/// Why a log in which no hole was found may still lack its end.
+fn doubt(log: &ReplayedLog, ending: Ending) -> Option<&'static str> {
+    match ending {
+        _ if log.summary().position.halted => None,
+        Ending::WithoutSegments => Some("the segments after its checkpoint are missing"),
+        Ending::WithoutTrailer if log.level() < TRAILERS_LEVEL => {
+            Some("release 0.3 or an earlier one may have written it, and those hid damage")
+        }
+        Ending::WithoutTrailer | Ending::Sound => None,
     }
 }

@@ -23,6 +23,13 @@ impl<T> Node<T> {
         }
     }
 
+    /// Issues an [`Output::Compact`] at the next poll, however few records have been logged.
+    pub fn compact_log(&mut self) {
+        if let NodeStage::Member(me) = &mut self.stage {
+            me.consensus.count_log_as_full();
+        }
+    }
+
     /// Tells those who wait for a halt why this node's memory is not on its disk.
     pub(super) fn explain_unfinished_halt(&mut self) {
         let Some((fault, since)) = self.disk_fault else { return };

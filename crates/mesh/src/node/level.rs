@@ -10,6 +10,11 @@ impl<T> Node<T> {
         self
     }
 
+    /// The level of the state that it has applied, or zero without one.
+    pub fn cell_level(&self) -> u8 {
+        self.stage.cell().map_or(0, |(_, state)| state.level)
+    }
+
     /// Whether the message may reach the log. If it were logged, it would count towards a commit.
     pub(super) fn can_read(&mut self, message: &Message) -> bool {
         let level = self.failure_detector.level;

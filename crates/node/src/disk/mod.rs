@@ -31,6 +31,8 @@ const LONGEST_STEP: Duration = Duration::from_millis(20);
 /// A disk with nothing to write is tried this often, or a rollout would count on one that has failed.
 const PROBE_PERIOD: Duration = Duration::from_secs(1);
 const SIZING_PERIOD: Duration = Duration::from_secs(1);
+/// From this level on, no node of release 0.4 needs to read the log.
+const BLOCKS_LEVEL: u8 = 5;
 
 /// Runs on the log's thread with the records that a sync appended, before the core hears of it.
 pub type AfterSync = Box<dyn FnMut(&[LogRecord]) + Send>;
@@ -48,6 +50,7 @@ pub struct NodeDisk {
     log: Option<(LogHandle<LogRecord>, CellLabel)>,
     /// This turn's jobs, which will share a sync.
     batch: Vec<LogJob<LogRecord>>,
+    uses_blocks: bool,
     issued: u64,
     synced: u64,
     /// The sequence number of the last checkpoint that the log waits for, and how long that may
@@ -96,6 +99,7 @@ impl NodeDisk {
             chores,
             log: None,
             batch: Vec::new(),
+            uses_blocks: false,
             issued: 0,
             synced: 0,
             checkpoint: (0, Duration::ZERO),
@@ -153,9 +157,13 @@ impl NodeDisk {
         self.batch.push(LogJob::StoreRecords(Box::new(update)));
     }
 
-    pub fn flush(&mut self) {
+    pub fn flush<T>(&mut self, node: &Node<T>) {
         if !self.batch.is_empty() {
             let (log, _) = self.log.as_ref().expect("the charter comes before any write");
+            if !self.uses_blocks && node.cell_level() >= BLOCKS_LEVEL {
+                self.uses_blocks = true;
+                log.use_blocks();
+            }
             log.submit(std::mem::take(&mut self.batch));
         }
     }
@@ -229,6 +237,11 @@ impl NodeDisk {
             self.next_sizing = now + SIZING_PERIOD;
             let volumes = node.status().view.map_or(0, |view| view.volumes);
             self.metrics.disk.needed_bytes.set(room::needed(Retention::default(), volumes) as i64);
+            // The core counts records, and knows nothing of sectors, copies or empty frames.
+            let taken = self.log.as_ref().map_or(0, |(log, _)| log.take_segment_bytes());
+            if taken > room::segment_budget(Retention::default(), volumes) {
+                node.compact_log();
+            }
         }
     }
 

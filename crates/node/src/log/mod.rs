@@ -4,26 +4,32 @@
 //! from the place that it names.
 //! [`crate::formats`] gives the layout.
 
+mod appender;
+mod block_reader;
 mod blocks;
 mod checkpoints;
 mod damage;
 mod format;
+mod frame_reader;
 mod left_behind;
 mod markers;
 mod names;
+mod opening;
 mod reader;
 mod record_files;
+mod sealed_blocks;
 mod segments;
 #[cfg(test)]
 mod tests;
 mod thread;
 mod writer;
 
+pub use damage::Ending;
 pub use format::{CutShort, LogKeys};
 pub use left_behind::{OldDirectory, OldLogStays};
 pub use markers::SeatMarker;
 pub use names::{CellLabel, LogFileKind, LogFileName};
-pub use reader::{members, read};
+pub use reader::{LogReader, members, read};
 pub use record_files::RecordSource;
 pub use segments::SEGMENT_SIZE;
 pub use thread::{LogEvent, LogHandle};

@@ -17,7 +17,7 @@ pub struct CellLabel {
     id: u64,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
 pub enum LogFileKind {
     Segment,
     Checkpoint,

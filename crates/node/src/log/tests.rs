@@ -2,10 +2,14 @@ mod damage;
 pub mod failed_syncs;
 mod power_cuts;
 mod record_files;
+pub mod repairs;
+mod search;
 
 use super::blocks::BLOCK;
 use super::checkpoints::PIECE_SIZE;
-use super::segments::{MAX_SPENT, SEGMENT_SIZE};
+use super::format::Layout;
+use super::opening::Opening;
+use super::segments::{MAX_SPENT, SEGMENT_SIZE, Sizes};
 use super::*;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -28,10 +32,16 @@ impl super::Loggable for Loggable {
         let snapshot = record_files::Turn { turn: self.0, is_whole: true };
         (self.1 == record_files::WHOLE).then(|| Box::new(snapshot) as _)
     }
+
+    fn is_final(&self) -> bool {
+        self.1 == HALTED
+    }
 }
 
 impl super::Loggable for Vec<String> {}
 
+/// The text of a halted checkpoint.
+const HALTED: &str = "halted";
 const MEMBER: MemberId = MemberId([7; 8]);
 
 fn certificate(lineage: u8, generation: u16, key: u8) -> CellCertificate {
@@ -55,6 +65,17 @@ enum Told {
     Working,
 }
 
+impl Told {
+    fn of(event: LogEvent<Loggable>) -> Self {
+        match event {
+            LogEvent::Synced { sequence_number, .. } => Self::Synced(sequence_number),
+            LogEvent::Failed(error) => Self::Failed(error.kind()),
+            LogEvent::WantsCheckpoint => Self::WantsCheckpoint,
+            LogEvent::Working => Self::Working,
+        }
+    }
+}
+
 struct Written {
     scratch: tempfile::TempDir,
     dir: Dir,
@@ -66,25 +87,26 @@ struct Written {
 
 impl Written {
     /// A log that holds checkpoint 0.
-    fn new(keys: LogKeys) -> Self {
+    fn new(layout: Layout) -> Self {
         let (scratch, (report, told)) = (tempfile::tempdir().unwrap(), channel());
-        let dir = Dir::at(scratch.path()).unwrap();
-        let log = LogHandle::start(dir.clone(), keys.clone(), marker(1), move |event| {
-            let _ = report.send(match event {
-                LogEvent::Synced { sequence_number, .. } => Told::Synced(sequence_number),
-                LogEvent::Failed(error) => Told::Failed(error.kind()),
-                LogEvent::WantsCheckpoint => Told::WantsCheckpoint,
-                LogEvent::Working => Told::Working,
-            });
-        });
-        let written = Self { scratch, dir, keys, log: log.unwrap(), told, last: 0 };
+        let (dir, keys) = (Dir::at(scratch.path()).unwrap(), keys(1, &certificate(1, 0, 1), MEMBER));
+        let tell = move |event: LogEvent<Loggable>| _ = report.send(Told::of(event));
+        let log = LogHandle::start(dir.clone(), keys.clone(), marker(1), tell).unwrap();
+        if layout == Layout::Blocks {
+            log.use_blocks();
+        }
+        let written = Self { scratch, dir, keys, log, told, last: 0 };
         written.replace();
         written.hears([Told::Working]);
         written
     }
 
     fn honest() -> Self {
-        Self::new(keys(1, &certificate(1, 0, 1), MEMBER))
+        Self::new(Layout::Blocks)
+    }
+
+    fn with_trailers() -> Self {
+        Self::new(Layout::Trailers)
     }
 
     fn commit(&self, jobs: Vec<LogJob<Loggable>>) {
@@ -235,7 +257,7 @@ fn a_checkpoint_of_many_frames_counts_only_when_it_is_whole_and_in_order() {
     let scratch = tempfile::tempdir().unwrap();
     let (dir, keys) = (Dir::at(scratch.path()).unwrap(), keys(1, &certificate(1, 0, 1), MEMBER));
     let state = vec!["x".repeat(PIECE_SIZE); 3];
-    writer::Opening::write(&dir, &keys, &mut Default::default(), state.clone()).unwrap();
+    Opening::write(&dir, &keys, &mut Default::default(), Layout::Blocks, state.clone()).unwrap();
     let path = scratch.path().join(keys.name(LogFileKind::Checkpoint, 0).to_string());
     let (whole, frame) = (fs::read(&path).unwrap(), PIECE_SIZE + BLOCK);
     let frames: Vec<_> = whole.chunks(frame).collect();
@@ -401,13 +423,12 @@ fn a_checkpoint_whose_run_never_started_does_not_run_on_into_the_next() {
     let (dir, keys) = (Dir::at(scratch.path()).unwrap(), keys(1, &certificate(1, 0, 1), MEMBER));
     let (mut unused, record) = (Default::default(), |number| (number, String::new()));
     let first = scratch.path().join(keys.name(LogFileKind::Checkpoint, 0).to_string());
-    writer::Opening::write(&dir, &keys, &mut unused, record(1)).unwrap();
+    Opening::write(&dir, &keys, &mut unused, Layout::Blocks, record(1)).unwrap();
     let kept = fs::read(&first).unwrap();
-    let opening = writer::Opening::write(&dir, &keys, &mut unused, record(5)).unwrap();
+    let opening = Opening::write(&dir, &keys, &mut unused, Layout::Blocks, record(5)).unwrap();
     let mut run =
-        writer::LogWriter::start(dir.clone(), keys.clone(), opening, &mut unused).unwrap();
-    run.take_segment().unwrap();
-    run.commit(vec![LogJob::Append { sequence_number: 6, record: record(6) }]).unwrap();
+        writer::LogWriter::start(&dir, &keys, Sizes::default(), opening, &mut unused).unwrap();
+    run.commit(vec![LogJob::Append { sequence_number: 6, record: record(6) }], Layout::Blocks).unwrap();
 
     fs::write(first, kept).unwrap();
     let from = |number| read::<Loggable>(&dir, &keys, &[number].into(), NODE_LOG);

@@ -4,13 +4,17 @@
 
 use super::Loggable;
 use super::blocks::BLOCK;
-use super::format::LogKeys;
+use super::format::{Layout, LogKeys};
 use super::left_behind::{LeftLog, OldDirectory};
 use super::markers::SeatMarker;
 use super::names::LogFileName;
-use super::writer::{LogJob, LogWriter, Opening, Unused};
+use super::opening::{Opening, Unused};
+use super::segments::Sizes;
+use super::writer::{LogJob, LogWriter};
 use crate::threads::spawn;
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::{Duration, Instant};
 use tallyguard_enclave::Dir;
@@ -21,6 +25,8 @@ const CHECK_PERIOD: Duration = Duration::from_millis(250);
 /// would otherwise sync each round by itself, and each sync wakes threads all over the cell. Rounds
 /// leave with a sync's votes, so this paces them too.
 const BUSY_SYNC_PERIOD: Duration = Duration::from_micros(850);
+/// So long after the last records an empty frame follows them, which would expose their loss.
+const CLOSING_DELAY: Duration = Duration::from_millis(20);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// A failed attempt is followed by a backoff of this many times its length, as a state may be large.
@@ -39,12 +45,16 @@ pub enum LogEvent<'a, R> {
 }
 
 enum LogMessage<R> {
+    UseBlocks,
     Jobs(Vec<LogJob<R>>),
     MoveTo(Dir, OldDirectory),
 }
 
 /// The handle to the thread that writes one member's log. Its first job is a [`LogJob::Replace`].
-pub struct LogHandle<R>(Sender<LogMessage<R>>);
+pub struct LogHandle<R> {
+    queue: Sender<LogMessage<R>>,
+    segment_bytes: Arc<AtomicU64>,
+}
 
 impl<R: Loggable> LogHandle<R> {
     /// `tell` runs on the log's thread, before the next group starts.
@@ -54,12 +64,45 @@ impl<R: Loggable> LogHandle<R> {
         marker: SeatMarker,
         tell: impl FnMut(LogEvent<R>) + Send + 'static,
     ) -> io::Result<Self> {
+        Self::start_sized(dir, keys, marker, Sizes::default(), tell)
+    }
+
+    pub(super) fn start_sized(
+        dir: Dir,
+        keys: LogKeys,
+        marker: SeatMarker,
+        sizes: Sizes,
+        tell: impl FnMut(LogEvent<R>) + Send + 'static,
+    ) -> io::Result<Self> {
         let (queue, messages) = channel();
-        let (unused, pause, left) = (Unused::default(), FIRST_PAUSE, Vec::new());
-        let thread =
-            Thread { dir, left, keys, marker, tell, writer: None, unused, pause, due: None };
+        let segment_bytes = Arc::<AtomicU64>::default();
+        let thread = Thread {
+            dir,
+            left: Vec::new(),
+            keys,
+            marker,
+            sizes,
+            layout: Layout::Trailers,
+            tell,
+            writer: None,
+            unused: Unused::default(),
+            pause: FIRST_PAUSE,
+            due: None,
+            close_at: None,
+            segment_bytes: segment_bytes.clone(),
+        };
         spawn("log writer", move || thread.run(&messages))?;
-        Ok(Self(queue))
+        Ok(Self { queue, segment_bytes })
+    }
+
+    /// What the segments since the last checkpoint took at the last check of the files. It is told once.
+    pub fn take_segment_bytes(&self) -> u64 {
+        self.segment_bytes.swap(0, Relaxed)
+    }
+
+    /// Later jobs are written in a layout that release 0.4 refuses, and that needs one sync.
+    pub fn use_blocks(&self) {
+        self.send(LogMessage::UseBlocks);
     }
 
     pub fn submit(&self, batch: Vec<LogJob<R>>) {
@@ -72,7 +115,7 @@ impl<R: Loggable> LogHandle<R> {
     }
 
     fn send(&self, message: LogMessage<R>) {
-        self.0.send(message).expect("the thread runs for as long as its handle");
+        self.queue.send(message).expect("the thread runs for as long as its handle");
     }
 }
 
@@ -81,6 +124,8 @@ struct Thread<R, F> {
     left: Vec<LeftLog>,
     keys: LogKeys,
     marker: SeatMarker,
+    sizes: Sizes,
+    layout: Layout,
     tell: F,
     /// None after a failure, and before the first job: a node that is never admitted has no files.
     writer: Option<LogWriter<R>>,
@@ -88,12 +133,16 @@ struct Thread<R, F> {
     pause: Duration,
     /// When to check the files or, with no writer, to ask for a checkpoint.
     due: Option<Instant>,
+    /// When an empty frame is to follow the last records.
+    close_at: Option<Instant>,
+    segment_bytes: Arc<AtomicU64>,
 }
 
 impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
     fn run(mut self, messages: &Receiver<LogMessage<R>>) {
         loop {
-            let wait = self.due.map_or(Duration::MAX, |due| due - Instant::now());
+            let wake_at = self.due.into_iter().chain(self.close_at).min();
+            let wait = wake_at.map_or(Duration::MAX, |at| at - Instant::now());
             let first = match messages.recv_timeout(wait) {
                 Err(RecvTimeoutError::Disconnected) => return,
                 first => first.ok(),
@@ -101,6 +150,7 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
             let (started, mut group) = (Instant::now(), Vec::new());
             for message in first.into_iter().chain(messages.try_iter()) {
                 match message {
+                    LogMessage::UseBlocks => self.layout = Layout::Blocks,
                     LogMessage::Jobs(jobs) if group.is_empty() => group = jobs,
                     LogMessage::Jobs(jobs) => group.extend(jobs),
                     LogMessage::MoveTo(dir, old) => self.move_to(dir, old),
@@ -123,10 +173,12 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
             }
         }
         if let Some(writer) = self.writer.as_mut().filter(|_| !group.is_empty())
-            && let (Some(sequence_number), appended) = writer.commit(group)?
+            && let (Some(sequence_number), appended) = writer.commit(group, self.layout)?
         {
             (self.tell)(LogEvent::Synced { sequence_number, started, appended: &appended });
-            if writer.last_frame_size() > BLOCK {
+            let appender = writer.appender();
+            self.close_at = (!appender.is_closed()).then(|| Instant::now() + CLOSING_DELAY);
+            if appender.last_size() > BLOCK as u64 {
                 std::thread::sleep(BUSY_SYNC_PERIOD.saturating_sub(started.elapsed()));
             }
         }
@@ -142,18 +194,21 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
         self.dir.check_in_place()?;
         self.marker.claim(&self.dir, self.keys.cell(), self.keys.member())?;
         let is_final = checkpoint.is_final();
-        let opening = Opening::write(&self.dir, &self.keys, &mut self.unused, checkpoint)?;
+        let Self { dir, keys, unused, layout, .. } = self;
+        let opening = Opening::write(dir, keys, unused, *layout, checkpoint)?;
         let voided = self.void_left_logs(opening.name);
-        // An old log lacks no ack as long as none follows it.
-        if voided.is_ok() || is_final {
-            // A halt needs no more than this, though there may be no room to go on.
-            (self.tell)(LogEvent::Synced { sequence_number, started, appended: &[] });
+        let synced = || LogEvent::Synced { sequence_number, started, appended: &[] };
+        // No ack follows a halt, so an old log lacks none, and there need be no room to go on.
+        if is_final {
+            (self.tell)(synced());
         }
         voided?;
 
-        let writer =
-            LogWriter::start(self.dir.clone(), self.keys.clone(), opening, &mut self.unused)?;
-        self.writer.insert(writer).take_segment()?;
+        let Self { dir, keys, unused, sizes, .. } = self;
+        self.writer = Some(LogWriter::start(dir, keys, *sizes, opening, unused)?);
+        if !is_final {
+            (self.tell)(synced());
+        }
         self.due = Some(Instant::now() + CHECK_PERIOD);
         (self.tell)(LogEvent::Working);
         Ok(())
@@ -169,6 +224,12 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
 
     fn do_what_is_due(&mut self) -> io::Result<()> {
         let now = Instant::now();
+        if self.close_at.take_if(|at| *at <= now).is_some()
+            && let Some(writer) = &mut self.writer
+            && !writer.appender().is_closed()
+        {
+            writer.appender().close()?;
+        }
         if self.due.take_if(|due| *due <= now).is_none() {
             return Ok(());
         }
@@ -176,6 +237,8 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
             None => (self.tell)(LogEvent::WantsCheckpoint),
             Some(writer) => {
                 writer.check_files(usize::MAX)?;
+                let segments = writer.appender().files().count() as u64;
+                self.segment_bytes.store(segments * self.sizes.segment, Relaxed);
                 self.due = Some(now + CHECK_PERIOD);
                 self.pause = FIRST_PAUSE;
             }
@@ -198,7 +261,7 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
     fn fail(&mut self, error: io::Error, attempt: Duration) {
         (self.tell)(LogEvent::Failed(error));
         if let Some(writer) = self.writer.take() {
-            self.unused = writer.stop();
+            writer.stop(&mut self.unused);
         }
         let backoff = self.pause.max((attempt * BACKOFF_FACTOR).min(LONGEST_BACKOFF));
         self.due = Some(Instant::now() + backoff);

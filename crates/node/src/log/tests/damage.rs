@@ -1,4 +1,4 @@
-//! A hole in a log, or a file that cannot be read, is not taken for the log's end.
+//! A hole in a log with trailers, or a file that cannot be read, is not taken for the log's end.
 
 use super::*;
 use std::os::unix::fs::symlink;
@@ -21,7 +21,7 @@ pub fn flip_in(file: &File, offset: u64) {
 
 #[test]
 fn one_flipped_bit_is_damage_in_every_frame() {
-    let mut log = Written::honest();
+    let mut log = Written::with_trailers();
     log.append(16, LARGE);
     for (frame, part) in (0..16).flat_map(|frame| [0, HEADER, BODY].map(|part| (frame, part))) {
         let (segment, offset) = (frame / 7, frame % 7 * LARGE_FRAME + part);
@@ -38,7 +38,7 @@ fn the_last_frame_is_damaged_if_it_was_synced_and_torn_if_it_was_not() {
     for (before, size, segment) in
         [(2, 10, 0), (7, LARGE, 1), (1, whole - 100, 1), (1, 2 * whole, 1)]
     {
-        let mut log = Written::honest();
+        let mut log = Written::with_trailers();
         log.append(before, LARGE);
         let earlier = fs::read(log.path(LogFileKind::Segment, 0)).unwrap();
         log.append(1, size);
@@ -57,7 +57,7 @@ fn the_last_frame_is_damaged_if_it_was_synced_and_torn_if_it_was_not() {
 
 #[test]
 fn a_copy_without_the_live_segment_and_its_spare_is_damaged() {
-    let mut log = Written::honest();
+    let mut log = Written::with_trailers();
     log.append(9, LARGE);
     while !log.path(LogFileKind::Segment, 2).exists() {
         std::thread::yield_now();
@@ -70,7 +70,7 @@ fn a_copy_without_the_live_segment_and_its_spare_is_damaged() {
 
 #[test]
 fn a_long_run_of_zeros_is_damage() {
-    let mut log = Written::honest();
+    let mut log = Written::with_trailers();
     log.append(300, 10);
     let zeros = vec![0; 296 * BLOCK];
     log.edit(LogFileKind::Segment, 0).write_all_at(&zeros, 3 * BLOCK as u64).unwrap();
@@ -80,7 +80,7 @@ fn a_long_run_of_zeros_is_damage() {
 #[test]
 fn a_frame_after_a_restart_without_its_checkpoint_is_damage_unless_no_trailer_follows() {
     for frames in [2, 7] {
-        let mut log = Written::honest();
+        let mut log = Written::with_trailers();
         log.append(frames, LARGE);
         let backup = log.scratch.path().join("backup");
         fs::hard_link(log.path(LogFileKind::Checkpoint, 0), &backup).unwrap();
@@ -108,7 +108,7 @@ fn a_frame_after_a_restart_without_its_checkpoint_is_damage_unless_no_trailer_fo
 
 #[test]
 fn a_segment_that_cannot_be_opened_is_an_error_that_names_it() {
-    let mut log = Written::honest();
+    let mut log = Written::with_trailers();
     log.append(9, LARGE);
     let (segment, elsewhere) =
         (log.path(LogFileKind::Segment, 1), log.scratch.path().join("moved"));
@@ -123,7 +123,7 @@ fn a_segment_that_cannot_be_opened_is_an_error_that_names_it() {
 fn the_last_segment_is_damaged_if_it_is_missing_or_short() {
     for (frames, segment) in [(3, 0), (9, 1)] {
         for (length, kept) in [(None, 0), (Some(0), 0), (Some(LARGE_FRAME + 100), 1)] {
-            let mut log = Written::honest();
+            let mut log = Written::with_trailers();
             log.append(frames, LARGE);
             while !log.path(LogFileKind::Segment, segment + 1).exists() {
                 std::thread::yield_now();
@@ -139,7 +139,7 @@ fn the_last_segment_is_damaged_if_it_is_missing_or_short() {
 
 #[test]
 fn a_segment_that_a_power_cut_left_half_made_is_no_damage() {
-    let mut log = Written::honest();
+    let mut log = Written::with_trailers();
     log.append(3, LARGE);
     while !log.path(LogFileKind::Segment, 1).exists() {
         std::thread::yield_now();
@@ -151,7 +151,7 @@ fn a_segment_that_a_power_cut_left_half_made_is_no_damage() {
 #[test]
 #[should_panic(expected = "None")]
 fn known_issue_a_log_that_lost_its_last_frame_and_the_trailer_passes_for_whole() {
-    let mut log = Written::honest();
+    let mut log = Written::with_trailers();
     log.append(3, 10);
     log.edit(LogFileKind::Segment, 0).write_all_at(&[0; 2 * BLOCK], 2 * BLOCK as u64).unwrap();
     log.read_damaged();
@@ -160,7 +160,7 @@ fn known_issue_a_log_that_lost_its_last_frame_and_the_trailer_passes_for_whole()
 #[test]
 #[should_panic(expected = "None")]
 fn known_issue_a_log_that_lost_every_segment_after_its_first_checkpoint_passes_for_whole() {
-    let mut log = Written::honest();
+    let mut log = Written::with_trailers();
     log.append(9, LARGE);
     while !log.path(LogFileKind::Segment, 2).exists() {
         std::thread::yield_now();

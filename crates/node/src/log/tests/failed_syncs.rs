@@ -32,12 +32,13 @@ static WATCHED: Mutex<Option<Durable>> = Mutex::new(None);
 pub(super) static ONE_TEST_AT_A_TIME: Mutex<()> = Mutex::new(());
 
 fn inode(metadata: fs::Metadata) -> Inode {
-    (metadata.ino(), metadata.created().unwrap())
+    (metadata.ino(), metadata.created().unwrap_or(SystemTime::UNIX_EPOCH))
 }
 
 pub fn intercept(file: impl AsFd) -> io::Result<()> {
     let link = format!("/proc/self/fd/{}", file.as_fd().as_raw_fd());
     let (path, synced) = (fs::read_link(&link)?, inode(fs::metadata(&link)?));
+    super::search::trace::intercept(&path, synced.0)?;
     let mut watched = WATCHED.lock().unwrap();
     let Some(disk) = watched.as_mut().filter(|disk| path.starts_with(&disk.directory)) else {
         return Ok(());
@@ -90,7 +91,7 @@ impl Durable {
 }
 
 /// Waits until the log's last record is durable, and mends the log as a node does if it fails.
-fn await_sync(written: &Written, checkpoint: &str) {
+pub(super) fn await_sync(written: &Written, checkpoint: &str) {
     loop {
         match written.told.recv().unwrap() {
             Told::Synced(number) if number == written.last => return,

@@ -48,7 +48,7 @@ trait AnyWriter {
 
 impl AnyWriter for Written {
     fn start() -> Self {
-        Self::honest()
+        Self::with_trailers()
     }
 
     fn log(&mut self) -> &mut Written {
@@ -107,11 +107,11 @@ impl OldWriter {
 
 impl AnyWriter for OldWriter {
     fn start() -> Self {
-        let mut log = Written::honest();
+        let mut log = Written::with_trailers();
         log.scratch = tempfile::tempdir().unwrap();
         log.dir = Dir::at(log.scratch.path()).unwrap();
         let mut writer = Self { log, next: FramePosition::default(), checkpoint: 0 };
-        writer.write_checkpoint(NextCheckpoint::whole((0, String::new()), writer.next));
+        writer.write_checkpoint(NextCheckpoint::whole((0, String::new()), writer.next, Layout::Trailers));
         writer.add_segment(0);
         writer
     }
@@ -128,11 +128,11 @@ impl AnyWriter for OldWriter {
                 LogJob::Replace { record, .. } => {
                     records.clear();
                     self.next.frame += 1;
-                    checkpoint = Some(NextCheckpoint::whole(record, self.next));
+                    checkpoint = Some(NextCheckpoint::whole(record, self.next, Layout::Trailers));
                 }
                 LogJob::Compact(record) => {
                     self.append(std::mem::take(&mut records));
-                    checkpoint = Some(NextCheckpoint::whole(record, self.next));
+                    checkpoint = Some(NextCheckpoint::whole(record, self.next, Layout::Trailers));
                 }
                 _ => unreachable!("no step makes one"),
             }
@@ -286,7 +286,7 @@ fn a_run_that_was_replaced_after_an_error_does_not_come_back_with_a_power_cut() 
     fs::remove_file(log.path(LogFileKind::Checkpoint, 0)).unwrap();
     record_history(&log);
     for number in [1, 2] {
-        writer::Opening::write(&log.dir, &log.keys, &mut unused, (number, String::new())).unwrap();
+        Opening::write(&log.dir, &log.keys, &mut unused, Layout::Trailers, (number, String::new())).unwrap();
     }
     let files = take_history().pop().unwrap();
     Ruin { shape: "a new run".into(), files, acked: 2, has_trailers: true }.check();
