@@ -1,7 +1,9 @@
 //! The logs that earlier launches left in a node's directory, as a recovery reads them, and as a
 //! joiner does to spare its link.
 
-use crate::log::{self, CellLabel, CutShort, Ending, LogFileKind, LogFileName, LogKeys, SeatMarker};
+use crate::log::{
+    self, CellLabel, CutShort, Ending, LogFileKind, LogFileName, LogKeys, SeatMarker,
+};
 use serde::de::DeserializeOwned;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};

@@ -160,7 +160,8 @@ impl Appender {
         if self.room() < 2 * copy {
             self.take_segment()?;
         }
-        let (both, first) = (self.blocks.dirty(2 * copy as usize), Label { frame: self.next.frame, index: 0 });
+        let (both, first) =
+            (self.blocks.dirty(2 * copy as usize), Label { frame: self.next.frame, index: 0 });
         let cipher = &written(&self.segments, 0).block_cipher;
         cipher.seal(first, &self.contents, &mut both[..copy as usize]);
         double(both);

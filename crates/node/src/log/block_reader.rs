@@ -43,7 +43,16 @@ impl<'a> BlockReader<'a> {
         segments.sort_unstable();
         let offset = if segments.first() == Some(&from.segment) { from.offset } else { 0 };
         let segments = segments.into();
-        Ok(Self { dir, keys, segment_size, segments, offset, open: None, reached: from, unreadable: None })
+        Ok(Self {
+            dir,
+            keys,
+            segment_size,
+            segments,
+            offset,
+            open: None,
+            reached: from,
+            unreadable: None,
+        })
     }
 
     /// The contents of the next frame, or none if it is incomplete and no later one has a block.
@@ -103,7 +112,8 @@ impl<'a> BlockReader<'a> {
                 let opened = OpenSegment::open(self.dir, self.keys, name);
                 self.open = opened.map_err(|why| CutShort::Io(name, why))?;
             }
-            while let Some(segment) = self.open.as_ref().filter(|_| self.offset < self.segment_size) {
+            while let Some(segment) = self.open.as_ref().filter(|_| self.offset < self.segment_size)
+            {
                 let read = segment.read(self.offset, block);
                 self.offset += BLOCK as u64;
                 match read {
@@ -136,7 +146,7 @@ impl OpenSegment {
     /// False if the file ends before the block does.
     fn read(&self, offset: u64, block: &mut [u8; BLOCK]) -> io::Result<bool> {
         #[cfg(test)]
-        super::tests::repairs::intercept_read(offset)?;
+        super::tests::repairs::intercept_read(&self.file, offset)?;
         match self.file.read_exact_at(block, offset) {
             Err(why) if why.kind() == ErrorKind::UnexpectedEof => Ok(false),
             read => read.map(|()| true),
@@ -146,7 +156,8 @@ impl OpenSegment {
     fn has_edges(&self, size: u64) -> io::Result<bool> {
         let mut block = [0; BLOCK];
         for edge in Edge::BOTH {
-            if !self.read(edge.offset(size), &mut block)? || !self.cipher.is_edge(edge, &mut block) {
+            if !self.read(edge.offset(size), &mut block)? || !self.cipher.is_edge(edge, &mut block)
+            {
                 return Ok(false);
             }
         }

@@ -27,7 +27,12 @@ pub enum Ending {
 }
 
 /// Fails if the log goes on, though frame `at` opens neither there nor in the next segment.
-pub fn check_is_end(dir: &Dir, keys: &LogKeys, size: u64, at: FramePosition) -> Result<Ending, CutShort> {
+pub fn check_is_end(
+    dir: &Dir,
+    keys: &LogKeys,
+    size: u64,
+    at: FramePosition,
+) -> Result<Ending, CutShort> {
     let open = |number| SegmentFile::open(dir, keys, keys.name(LogFileKind::Segment, number), size);
     let (this, next) = (open(at.segment)?, open(at.segment + 1)?);
     let files = LogFileName::list(dir).map_err(|why| CutShort::Io(next.name, why))?;

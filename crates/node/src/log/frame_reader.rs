@@ -1,7 +1,9 @@
 //! Reads the frames that are sealed whole: checkpoints, files of records, and segments with trailers.
 
 use super::block_reader::BlockReader;
-use super::format::{CheckpointPiece, CutShort, FramePosition, Layout, LogKeys, NoFrame, RecordFile};
+use super::format::{
+    CheckpointPiece, CutShort, FramePosition, Layout, LogKeys, NoFrame, RecordFile,
+};
 use super::names::{LogFileKind, LogFileName};
 use serde::de::DeserializeOwned;
 use std::io::{self, ErrorKind};
@@ -57,8 +59,11 @@ impl<'a> FrameReader<'a> {
         &self,
         name: LogFileName,
     ) -> Result<Checkpoint<R>, NoFrame> {
-        let alone = |(resume, record)| {
-            Checkpoint { records: vec![record], layout: Layout::Trailers, resume, is_final: false }
+        let alone = |(resume, record)| Checkpoint {
+            records: vec![record],
+            layout: Layout::Trailers,
+            resume,
+            is_final: false,
         };
         if self.format.version == 1 {
             return Ok(alone(self.frame(name, 0, 0)?.0));

@@ -60,7 +60,8 @@ impl<'a, R: DeserializeOwned + Send> LogReader<'a, R> {
         let open = |&number| Some((number, files.checkpoint::<R>(number)?));
         if let Some((number, opened)) = checkpoints.iter().rev().find_map(open) {
             log.place = Some(opened.map(|Checkpoint { records, layout, resume, is_final }| {
-                (log.records, log.checkpoint, log.is_final) = (records.into_iter(), number, is_final);
+                (log.records, log.checkpoint, log.is_final) =
+                    (records.into_iter(), number, is_final);
                 Place::At(layout, resume)
             }));
         }
@@ -85,7 +86,9 @@ impl<'a, R: DeserializeOwned + Send> LogReader<'a, R> {
             },
             Place::At(Layout::Trailers, at) => {
                 match [at, at.in_next_segment()].into_iter().find_map(|at| self.files.records(at)) {
-                    Some(found) => found.map(|(records, layout, next)| (records, Place::At(layout, next)))?,
+                    Some(found) => {
+                        found.map(|(records, layout, next)| (records, Place::At(layout, next)))?
+                    }
                     None => return self.end_without_blocks(at).map(|()| None),
                 }
             }
@@ -131,4 +134,3 @@ impl<R: DeserializeOwned + Send> Iterator for LogReader<'_, R> {
         }
     }
 }
-

@@ -111,7 +111,8 @@ impl SegmentCipher {
     /// Decrypts in place.
     pub fn open<'a>(&self, label: Label, block: &'a mut [u8; BLOCK]) -> Option<Part<'a>> {
         let is_second_copy = block[COPY] != 0;
-        let (length, bytes) = self.0.open(label.nonce(), &mut block[LENGTH..])?.split_first_chunk()?;
+        let (length, bytes) =
+            self.0.open(label.nonce(), &mut block[LENGTH..])?.split_first_chunk()?;
         Some(Part { frame_length: u32::from_le_bytes(*length) as usize, is_second_copy, bytes })
     }
 

@@ -82,7 +82,12 @@ pub struct Stock {
 }
 
 impl Stock {
-    pub fn start(dir: Dir, keys: LogKeys, sizes: Sizes, first: u64) -> io::Result<(Self, Recycler)> {
+    pub fn start(
+        dir: Dir,
+        keys: LogKeys,
+        sizes: Sizes,
+        first: u64,
+    ) -> io::Result<(Self, Recycler)> {
         let (supply, ready) = sync_channel(0);
         let (spent, to_reuse) = sync_channel(MAX_SPENT);
         let recycler = Recycler { dir: dir.clone(), spent };

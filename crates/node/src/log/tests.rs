@@ -89,7 +89,8 @@ impl Written {
     /// A log that holds checkpoint 0.
     fn new(layout: Layout) -> Self {
         let (scratch, (report, told)) = (tempfile::tempdir().unwrap(), channel());
-        let (dir, keys) = (Dir::at(scratch.path()).unwrap(), keys(1, &certificate(1, 0, 1), MEMBER));
+        let (dir, keys) =
+            (Dir::at(scratch.path()).unwrap(), keys(1, &certificate(1, 0, 1), MEMBER));
         let tell = move |event: LogEvent<Loggable>| _ = report.send(Told::of(event));
         let log = LogHandle::start(dir.clone(), keys.clone(), marker(1), tell).unwrap();
         if layout == Layout::Blocks {
@@ -169,6 +170,13 @@ impl Written {
         let (records, cut_short) = self.read_to_end(&self.keys);
         assert!(matches!(cut_short, Some(CutShort::Damaged(_))), "{cut_short:?}");
         records
+    }
+
+    /// Of a log with no hole.
+    fn ending(&self) -> Ending {
+        let mut log = read::<Loggable>(&self.dir, &self.keys, &(0..100).collect(), NODE_LOG);
+        log.by_ref().for_each(|record| _ = record.unwrap());
+        log.ending()
     }
 
     fn read(&self) -> Vec<u64> {
@@ -342,24 +350,26 @@ fn a_cell_continues_only_itself_and_its_earlier_generations() {
 
 #[test]
 fn whatever_is_overwritten_or_moved_the_result_is_a_prefix() {
-    const FRAMES: usize = 8;
-    let mut log = Written::honest();
-    log.append(FRAMES as u64, BLOCK - 100);
-    let (file, mut whole) = (log.edit(LogFileKind::Segment, 0), vec![0; FRAMES * BLOCK]);
-    file.read_exact_at(&mut whole, 0).unwrap();
+    const BLOCKS: usize = 8;
+    for (layout, blocks_a_record) in [(Layout::Trailers, 1), (Layout::Blocks, 4)] {
+        let mut log = Written::new(layout);
+        log.append(BLOCKS as u64, BLOCK - 100);
+        let (file, mut whole) = (log.edit(LogFileKind::Segment, 0), vec![0; BLOCKS * BLOCK]);
+        file.read_exact_at(&mut whole, 0).unwrap();
 
-    let config = ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() };
-    proptest!(config, |(from in 0..FRAMES, to in 0..FRAMES, at in 0..FRAMES * BLOCK, junk: Vec<u8>)| {
-        let mut bytes = whole.clone();
-        bytes.copy_within(from * BLOCK..(from + 1) * BLOCK, to * BLOCK);
-        bytes[at..].iter_mut().zip(junk).for_each(|(byte, junk)| *byte = junk);
-        file.write_all_at(&bytes, 0)?;
-        let intact = bytes.chunks(BLOCK).zip(whole.chunks(BLOCK)).take_while(|(a, b)| a == b);
-        let (read, cut_short) = log.read_to_end(&log.keys);
-        prop_assert!(matches!(cut_short, None | Some(CutShort::Damaged(_))));
-        prop_assert_eq!(&read, &numbers(0..=read.len() as u64 - 1));
-        prop_assert!(read.len() > intact.count());
-    });
+        let config = ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() };
+        proptest!(config, |(from in 0..BLOCKS, to in 0..BLOCKS, at in 0..BLOCKS * BLOCK, junk: Vec<u8>)| {
+            let mut bytes = whole.clone();
+            bytes.copy_within(from * BLOCK..(from + 1) * BLOCK, to * BLOCK);
+            bytes[at..].iter_mut().zip(junk).for_each(|(byte, junk)| *byte = junk);
+            file.write_all_at(&bytes, 0)?;
+            let intact = bytes.chunks(BLOCK).zip(whole.chunks(BLOCK)).take_while(|(a, b)| a == b);
+            let (read, cut_short) = log.read_to_end(&log.keys);
+            prop_assert!(read.len() > BLOCKS || matches!(cut_short, Some(CutShort::Damaged(_))));
+            prop_assert_eq!(&read, &numbers(0..=read.len() as u64 - 1));
+            prop_assert!(read.len() > intact.count() / blocks_a_record);
+        });
+    }
 }
 
 #[test]
@@ -413,7 +423,7 @@ fn a_failed_checkpoint_keeps_what_was_synced_and_no_name_is_used_twice() {
     fs::remove_file(log.path(LogFileKind::Checkpoint, 4)).unwrap();
     fs::write(log.path(LogFileKind::Checkpoint, 0), before).unwrap();
     fs::write(log.path(LogFileKind::Segment, 0), segment).unwrap();
-    fs::copy(log.path(LogFileKind::Segment, 2), log.path(LogFileKind::Segment, 1)).unwrap();
+    fs::copy(log.path(LogFileKind::Segment, 3), log.path(LogFileKind::Segment, 1)).unwrap();
     assert_eq!(log.read_damaged(), numbers(0..=2));
 }
 
@@ -428,7 +438,8 @@ fn a_checkpoint_whose_run_never_started_does_not_run_on_into_the_next() {
     let opening = Opening::write(&dir, &keys, &mut unused, Layout::Blocks, record(5)).unwrap();
     let mut run =
         writer::LogWriter::start(&dir, &keys, Sizes::default(), opening, &mut unused).unwrap();
-    run.commit(vec![LogJob::Append { sequence_number: 6, record: record(6) }], Layout::Blocks).unwrap();
+    run.commit(vec![LogJob::Append { sequence_number: 6, record: record(6) }], Layout::Blocks)
+        .unwrap();
 
     fs::write(first, kept).unwrap();
     let from = |number| read::<Loggable>(&dir, &keys, &[number].into(), NODE_LOG);
@@ -446,8 +457,8 @@ fn only_the_machine_that_wrote_a_log_deletes_it() {
     log.log.move_to(Dir::at(elsewhere.path()).unwrap(), OldDirectory::CannotReturn);
     log.hears([Told::Failed(ErrorKind::NotFound), Told::WantsCheckpoint]);
 
-    assert_eq!((marker(2).delete(&log.dir, |_| true).unwrap().len(), members()), (3, 3));
-    assert_eq!((marker(1).delete(&log.dir, |_| false).unwrap().len(), members()), (0, 3));
+    assert_eq!((marker(2).delete(&log.dir, |_| true).unwrap().len(), members()), (4, 4));
+    assert_eq!((marker(1).delete(&log.dir, |_| false).unwrap().len(), members()), (0, 4));
     assert_eq!((marker(1).delete(&log.dir, |_| true).unwrap().len(), members()), (0, 0));
 }
 

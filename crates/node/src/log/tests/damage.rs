@@ -9,6 +9,17 @@ const LARGE_FRAME: u64 = (LARGE + BLOCK) as u64;
 const HEADER: u64 = 5;
 const BODY: u64 = 30;
 
+impl Written {
+    /// Of a log that writes to its second segment, and so makes a fourth.
+    fn lose_segments_from(&self, first: u64) {
+        for segment in (first..=3).rev() {
+            while fs::remove_file(self.path(LogFileKind::Segment, segment)).is_err() {
+                std::thread::yield_now();
+            }
+        }
+    }
+}
+
 fn flip(log: &Written, segment: u64, offset: u64) {
     flip_in(&log.edit(LogFileKind::Segment, segment), offset);
 }
@@ -59,12 +70,7 @@ fn the_last_frame_is_damaged_if_it_was_synced_and_torn_if_it_was_not() {
 fn a_copy_without_the_live_segment_and_its_spare_is_damaged() {
     let mut log = Written::with_trailers();
     log.append(9, LARGE);
-    while !log.path(LogFileKind::Segment, 2).exists() {
-        std::thread::yield_now();
-    }
-    for segment in [2, 1] {
-        fs::remove_file(log.path(LogFileKind::Segment, segment)).unwrap();
-    }
+    log.lose_segments_from(1);
     assert_eq!(log.read_damaged(), numbers(0..=7));
 }
 
@@ -78,7 +84,7 @@ fn a_long_run_of_zeros_is_damage() {
 }
 
 #[test]
-fn a_frame_after_a_restart_without_its_checkpoint_is_damage_unless_no_trailer_follows() {
+fn a_frame_after_a_restart_without_its_checkpoint_is_damage_even_if_no_trailer_follows() {
     for frames in [2, 7] {
         let mut log = Written::with_trailers();
         log.append(frames, LARGE);
@@ -102,7 +108,7 @@ fn a_frame_after_a_restart_without_its_checkpoint_is_damage_unless_no_trailer_fo
         for (segment, offset) in trailers {
             log.edit(LogFileKind::Segment, segment).write_all_at(&[0; BLOCK], offset).unwrap();
         }
-        assert_eq!(log.read(), numbers(0..=frames));
+        assert_eq!(log.read_damaged(), numbers(0..=frames));
     }
 }
 
@@ -141,7 +147,8 @@ fn the_last_segment_is_damaged_if_it_is_missing_or_short() {
 fn a_segment_that_a_power_cut_left_half_made_is_no_damage() {
     let mut log = Written::with_trailers();
     log.append(3, LARGE);
-    while !log.path(LogFileKind::Segment, 1).exists() {
+    // Release 0.4 made one segment ahead, and not two.
+    while fs::remove_file(log.path(LogFileKind::Segment, 2)).is_err() {
         std::thread::yield_now();
     }
     log.edit(LogFileKind::Segment, 1).set_len(100).unwrap();
@@ -149,24 +156,18 @@ fn a_segment_that_a_power_cut_left_half_made_is_no_damage() {
 }
 
 #[test]
-#[should_panic(expected = "None")]
-fn known_issue_a_log_that_lost_its_last_frame_and_the_trailer_passes_for_whole() {
+fn a_log_that_lost_its_last_frame_and_the_trailer_ends_as_after_a_power_cut() {
     let mut log = Written::with_trailers();
     log.append(3, 10);
+    assert_eq!(log.ending(), Ending::Sound);
     log.edit(LogFileKind::Segment, 0).write_all_at(&[0; 2 * BLOCK], 2 * BLOCK as u64).unwrap();
-    log.read_damaged();
+    assert_eq!((log.read(), log.ending()), (numbers(0..=2), Ending::WithoutTrailer));
 }
 
 #[test]
-#[should_panic(expected = "None")]
-fn known_issue_a_log_that_lost_every_segment_after_its_first_checkpoint_passes_for_whole() {
+fn a_log_that_lost_every_segment_after_its_first_checkpoint_says_so() {
     let mut log = Written::with_trailers();
     log.append(9, LARGE);
-    while !log.path(LogFileKind::Segment, 2).exists() {
-        std::thread::yield_now();
-    }
-    for segment in [2, 1, 0] {
-        fs::remove_file(log.path(LogFileKind::Segment, segment)).unwrap();
-    }
-    log.read_damaged();
+    log.lose_segments_from(0);
+    assert_eq!(log.ending(), Ending::WithoutSegments);
 }

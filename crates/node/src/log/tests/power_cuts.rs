@@ -1,5 +1,6 @@
-//! Logs of many shapes lose power at every step. What is left is never damaged, and with any frame's
-//! bit flipped it gives all that was acked, or says that it is.
+//! Logs with trailers, of many shapes, lose power at every step. What is left is never damaged, and
+//! with any frame's bit flipped it gives all that was acked, or says that it is. A log of an earlier
+//! release gives all that was acked, and never passes for sound.
 
 use super::super::blocks::{create_file, sync_data};
 use super::super::checkpoints::{self, NextCheckpoint};
@@ -111,7 +112,11 @@ impl AnyWriter for OldWriter {
         log.scratch = tempfile::tempdir().unwrap();
         log.dir = Dir::at(log.scratch.path()).unwrap();
         let mut writer = Self { log, next: FramePosition::default(), checkpoint: 0 };
-        writer.write_checkpoint(NextCheckpoint::whole((0, String::new()), writer.next, Layout::Trailers));
+        writer.write_checkpoint(NextCheckpoint::whole(
+            (0, String::new()),
+            writer.next,
+            Layout::Trailers,
+        ));
         writer.add_segment(0);
         writer
     }
@@ -158,6 +163,13 @@ impl Ruin {
             (tempfile::tempdir().unwrap(), keys(1, &certificate(1, 0, 1), MEMBER));
         files.iter().for_each(|(name, it)| fs::write(scratch.path().join(name), &**it).unwrap());
         let dir = Dir::at(scratch.path()).unwrap();
+        if !has_trailers {
+            let mut log = read::<Loggable>(&dir, &keys, &(0..6).collect(), NODE_LOG);
+            let (records, errors): (Vec<_>, Vec<_>) = log.by_ref().partition(Result::is_ok);
+            assert!(matches!(records.last(), Some(Ok(it)) if it.0 >= *acked), "{shape}");
+            assert!(!errors.is_empty() || log.ending() != Ending::Sound, "{shape}");
+            return errors.len();
+        }
         let last = || read::<Loggable>(&dir, &keys, &(0..6).collect(), NODE_LOG).last();
         let honest = last().map(|it| it.map(|record| record.0));
         assert!(matches!(honest, Some(Ok(it)) if it >= *acked), "{shape}: {honest:?} of {acked}");
@@ -171,12 +183,6 @@ impl Ruin {
                     frames.push((found.frame, name, offset, found.size()));
                 }
             }
-        }
-        if !has_trailers {
-            // There nothing vouches for the last frame, or for a restart's checkpoint.
-            frames.retain(|(_, name, ..)| name.kind == LogFileKind::Segment);
-            frames.sort_by_key(|&(frame, ..)| frame);
-            frames.pop();
         }
         let mut damaged = 0;
         for (frame, name, offset, size) in frames {
@@ -274,7 +280,7 @@ fn no_power_cut_is_damage_and_no_flipped_bit_loses_an_acked_record_in_silence() 
 }
 
 #[test]
-fn nor_in_a_log_of_an_earlier_release_before_its_last_frame() {
+fn a_log_of_an_earlier_release_is_read_whole_and_never_passes_for_sound() {
     check_shapes::<OldWriter>(false, &[]);
 }
 
@@ -286,7 +292,8 @@ fn a_run_that_was_replaced_after_an_error_does_not_come_back_with_a_power_cut() 
     fs::remove_file(log.path(LogFileKind::Checkpoint, 0)).unwrap();
     record_history(&log);
     for number in [1, 2] {
-        Opening::write(&log.dir, &log.keys, &mut unused, Layout::Trailers, (number, String::new())).unwrap();
+        Opening::write(&log.dir, &log.keys, &mut unused, Layout::Trailers, (number, String::new()))
+            .unwrap();
     }
     let files = take_history().pop().unwrap();
     Ruin { shape: "a new run".into(), files, acked: 2, has_trailers: true }.check();
@@ -294,8 +301,7 @@ fn a_run_that_was_replaced_after_an_error_does_not_come_back_with_a_power_cut() 
 
 /// Its files are those of a power cut in a restart.
 #[test]
-#[should_panic(expected = "None")]
-fn known_issue_an_old_log_that_lost_a_segments_end_before_its_last_frame_passes_for_whole() {
+fn an_old_log_that_lost_a_segments_end_before_its_last_frame_is_damaged() {
     let mut writer = OldWriter::start();
     for blocks in [BLOCKS - 1, 1, 5] {
         writer.carry_out(&[Add(blocks)]);
@@ -307,21 +313,19 @@ fn known_issue_an_old_log_that_lost_a_segments_end_before_its_last_frame_passes_
 
 /// Its files are those of a log that has lost its checkpoint, and acked two frames after it.
 #[test]
-#[should_panic(expected = "Damaged")]
-fn known_issue_an_old_log_with_two_frames_before_a_restarts_checkpoint_counts_as_damaged() {
+fn an_old_log_with_two_frames_before_a_restarts_checkpoint_counts_as_damaged() {
     let mut writer = OldWriter::start();
     let first = fs::read(writer.log.path(LogFileKind::Checkpoint, 0)).unwrap();
     writer.carry_out(&[Restart, Add(1), Compact, Add(1)]);
     fs::remove_file(writer.log.path(LogFileKind::Checkpoint, 1)).unwrap();
     fs::write(writer.log.path(LogFileKind::Checkpoint, 0), first).unwrap();
-    writer.log.read();
+    assert_eq!(writer.log.read_damaged(), [0]);
 }
 
 /// Those releases did not sync the first checkpoint's deletion. The files are then those of a power
 /// cut that tore the second.
 #[test]
-#[should_panic(expected = "None")]
-fn known_issue_an_old_log_whose_replaced_checkpoint_came_back_hides_damage_to_its_last() {
+fn an_old_log_whose_replaced_checkpoint_came_back_does_not_pass_for_sound() {
     let mut writer = OldWriter::start();
     writer.carry_out(&[Add(1)]);
     let first = fs::read(writer.log.path(LogFileKind::Checkpoint, 0)).unwrap();
@@ -330,5 +334,5 @@ fn known_issue_an_old_log_whose_replaced_checkpoint_came_back_hides_damage_to_it
     assert_eq!(writer.log.read(), [2]);
     super::damage::flip_in(&writer.log.edit(LogFileKind::Checkpoint, 1), 30);
     assert_eq!(writer.log.read(), [0, 1]);
-    writer.log.read_damaged();
+    assert_eq!(writer.log.ending(), Ending::WithoutTrailer);
 }

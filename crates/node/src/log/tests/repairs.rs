@@ -6,13 +6,17 @@ use crate::log::sealed_blocks::{Label, PART_LEN};
 use std::cell::RefCell;
 use std::collections::{BTreeMap, HashMap};
 use std::io;
+use std::os::fd::AsRawFd;
 
 thread_local! {
     static UNREADABLE: RefCell<Vec<u64>> = const { RefCell::new(Vec::new()) };
 }
 
-pub fn intercept_read(offset: u64) -> io::Result<()> {
-    match UNREADABLE.with_borrow(|offsets| offsets.contains(&offset)) {
+/// Only the first segment has bad sectors.
+pub fn intercept_read(file: &File, offset: u64) -> io::Result<()> {
+    let path = || fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).unwrap();
+    let is_first = || path().to_str().unwrap().ends_with("-00000000.log");
+    match UNREADABLE.with_borrow(|offsets| offsets.contains(&offset)) && is_first() {
         true => Err(rustix::io::Errno::IO.into()),
         false => Ok(()),
     }
@@ -21,7 +25,8 @@ pub fn intercept_read(offset: u64) -> io::Result<()> {
 impl Written {
     /// The offsets of each frame's blocks in the first segment.
     fn frames(&self) -> Vec<Vec<u64>> {
-        let (bytes, mut frames) = (fs::read(self.path(LogFileKind::Segment, 0)).unwrap(), BTreeMap::new());
+        let (bytes, mut frames) =
+            (fs::read(self.path(LogFileKind::Segment, 0)).unwrap(), BTreeMap::new());
         for (offset, block) in (0..).step_by(BLOCK).zip(bytes.as_chunks().0) {
             if let Some(Label { frame, .. }) = Label::of(block) {
                 frames.entry(frame).or_insert_with(Vec::new).push(offset);

@@ -28,9 +28,11 @@ pub fn power_cuts(synced: &Files, seen: &Files, sector: usize) -> Vec<Disk> {
                     Some(&inode) => _ = left.names.insert(name, inode),
                     None => _ = left.names.remove(&name),
                 },
-                (Change::Length(inode), true) => {
-                    left.contents.entry(inode).or_default().resize(seen.contents[&inode].len(), ZEROS)
-                }
+                (Change::Length(inode), true) => left
+                    .contents
+                    .entry(inode)
+                    .or_default()
+                    .resize(seen.contents[&inode].len(), ZEROS),
                 (Change::Block(inode, at), true) => {
                     let block = left.contents.entry(inode).or_default().get_mut(at);
                     block.into_iter().for_each(|block| *block = seen.contents[&inode][at]);
@@ -57,7 +59,8 @@ fn changes(synced: &Files, seen: &Files) -> Vec<Change> {
     let is_changed = |name: &Name| synced.names.get(name) != seen.names.get(name);
     let mut changes: Vec<_> = names.into_iter().filter(is_changed).map(Change::Name).collect();
     for inode in BTreeSet::from_iter(named().map(|(_, &inode)| inode)) {
-        let (old, new) = (synced.contents.get(&inode).map_or(&[][..], |it| it), &seen.contents[&inode]);
+        let (old, new) =
+            (synced.contents.get(&inode).map_or(&[][..], |it| it), &seen.contents[&inode]);
         changes.extend((old.len() != new.len()).then_some(Change::Length(inode)));
         let differs = |&at: &usize| *old.get(at).unwrap_or(&ZEROS) != new[at];
         changes.extend((0..new.len()).filter(differs).map(|at| Change::Block(inode, at)));
@@ -82,7 +85,8 @@ impl Fault {
         let mut faults = Vec::new();
         for (&name, blocks) in disk {
             faults.push(Self::Lost(name));
-            faults.extend((name.0 == LogFileKind::Segment).then_some(Self::SegmentsLostFrom(name.1)));
+            faults
+                .extend((name.0 == LogFileKind::Segment).then_some(Self::SegmentsLostFrom(name.1)));
             for at in (0..blocks.len()).filter(|&at| ![ZEROS, GARBAGE].contains(&blocks[at])) {
                 faults.extend([
                     Self::Spoilt(name, at - at % sector),
@@ -136,7 +140,7 @@ impl Stage {
         Self { dir: Dir::at(scratch.path()).unwrap(), scratch, shown: Disk::new(), segment_size }
     }
 
-    pub fn read(&mut self, disk: Disk) -> Verdict {
+    pub fn read(&mut self, disk: Disk) -> (Verdict, Ending) {
         self.show(disk);
         let Self { dir, segment_size, .. } = self;
         let files = FrameReader { dir, keys: &KEYS, format: NODE_LOG, segment_size: *segment_size };
@@ -145,26 +149,31 @@ impl Stage {
         let mut last: Option<Loggable> = None;
         for record in &mut log {
             let record = match record {
-                Err(CutShort::Damaged(_)) => return Verdict::Damaged,
+                Err(CutShort::Damaged(_)) => return (Verdict::Damaged, Ending::Sound),
                 record => record.unwrap(),
             };
             assert!(last.is_none_or(|last| last.0 + 1 == record.0), "a record is left out");
             last = Some(record);
         }
-        match last {
+        let verdict = match last {
             None => Verdict::Missing,
-            Some((_, text)) if log.ending() == Ending::WithoutSegments && text != HALTED => Verdict::Damaged,
+            Some((_, text)) if log.ending() == Ending::WithoutSegments && text != HALTED => {
+                Verdict::Damaged
+            }
             Some((last, _)) => Verdict::Whole(last),
-        }
+        };
+        (verdict, log.ending())
     }
 
     fn show(&mut self, disk: Disk) {
-        let path = |&(kind, number): &Name| self.scratch.path().join(KEYS.name(kind, number).to_string());
+        let path =
+            |&(kind, number): &Name| self.scratch.path().join(KEYS.name(kind, number).to_string());
         for name in self.shown.keys().filter(|name| !disk.contains_key(name)) {
             fs::remove_file(path(name)).unwrap();
         }
         for (name, blocks) in disk.iter().filter(|(name, it)| self.shown.get(name) != Some(it)) {
-            let file = File::options().write(true).create(true).truncate(false).open(path(name)).unwrap();
+            let file =
+                File::options().write(true).create(true).truncate(false).open(path(name)).unwrap();
             file.set_len((blocks.len() * BLOCK) as u64).unwrap();
             let old = self.shown.get(name).map_or(&[][..], |it| it);
             for (at, block) in blocks.iter().enumerate() {

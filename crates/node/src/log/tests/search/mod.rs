@@ -25,7 +25,8 @@ const DOUBLED: usize = 2;
 const LARGE: Job = Add(DOUBLED + 1);
 const JOBS: [Job; 6] = [Add(1), Add(DOUBLED), LARGE, Compact, Restart, NewRun];
 /// Long enough to use segments again.
-const LONG: [Job; 10] = [Add(2), Compact, Idle, Add(2), LARGE, Restart, Add(2), Add(2), NewRun, Halt];
+const LONG: [Job; 10] =
+    [Add(2), Compact, Idle, Add(2), LARGE, Restart, Add(2), Add(2), NewRun, Halt];
 
 fn scratch_in_memory() -> tempfile::TempDir {
     tempfile::tempdir_in("/dev/shm").unwrap()
@@ -85,9 +86,14 @@ impl Search {
             for disk in power_cuts(&synced, seen, self.sector) {
                 let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one((&disk, voted));
                 if self.judged.lock().unwrap().insert(hash) {
-                    self.judge_disk(&mut stage, &disk, voted, has_blocks).map_err(|(it, fault)| {
-                        (it, format!("{fault:?} at step {at} after vote {voted:?}, of {disk:?}"))
-                    })?;
+                    self.judge_disk(&mut stage, &disk, voted, has_blocks).map_err(
+                        |(it, fault)| {
+                            (
+                                it,
+                                format!("{fault:?} at step {at} after vote {voted:?}, of {disk:?}"),
+                            )
+                        },
+                    )?;
                 }
             }
             match *event {
@@ -114,10 +120,15 @@ impl Search {
             self.reads.fetch_add(1, Relaxed);
             stage.read(disk)
         };
-        match read(disk.clone()) {
-            Verdict::Whole(last) if Some(last) < voted => return Err((Violation::SilentLoss, None)),
+        let (verdict, ending) = read(disk.clone());
+        match verdict {
+            Verdict::Whole(last) if Some(last) < voted => {
+                return Err((Violation::SilentLoss, None));
+            }
             Verdict::Missing if voted.is_none() => return Ok(()),
             Verdict::Missing | Verdict::Damaged => return Err((Violation::FalseAlarm, None)),
+            // Release 0.4 writes each frame over the trailer that vouched for the one before.
+            Verdict::Whole(_) if ending == Ending::WithoutTrailer => return Ok(()),
             Verdict::Whole(_) => {}
         }
         for fault in Fault::all(disk, self.sector) {
@@ -126,7 +137,7 @@ impl Search {
                 Fault::ZerosFrom(..) | Fault::ZerosBefore(..) if !has_blocks => continue,
                 _ => false,
             };
-            match read(fault.strike(disk, self.sector)) {
+            match read(fault.strike(disk, self.sector)).0 {
                 Verdict::Whole(last) if Some(last) >= voted => {}
                 _ if must_repair => return Err((Violation::NotRepaired, Some(fault))),
                 Verdict::Whole(_) => return Err((Violation::SilentLoss, Some(fault))),

@@ -21,9 +21,7 @@ fn assert_found(expected: Violation, script: &[Job], plant: impl FnOnce(&mut Vec
 
 /// Where the last frame is synced. Checkpoints and segments that are being made hold none.
 fn last_frames_sync(steps: &[Step]) -> usize {
-    let is_frames = |(event, seen): &Step| {
-        matches!(event, Event::SyncData(file) if seen.contents[file].iter().any(|it| it.is_of_a_small_frame()))
-    };
+    let is_frames = |(event, seen): &Step| matches!(event, Event::SyncData(file) if seen.contents[file].iter().any(|it| it.is_of_a_small_frame()));
     steps.iter().rposition(is_frames).unwrap()
 }
 
@@ -39,7 +37,9 @@ fn vote_early(steps: &mut Vec<Step>) {
 fn one_copy_of_a_frame() {
     assert_found(Violation::NotRepaired, &[Add(1)], |steps| {
         let blocks = steps.iter_mut().flat_map(|(_, seen)| seen.contents.values_mut()).flatten();
-        blocks.filter(|it| Label::of(&it.bytes()).is_some() && it.bytes()[1] == 1).for_each(|it| *it = ZEROS);
+        blocks
+            .filter(|it| Label::of(&it.bytes()).is_some() && it.bytes()[1] == 1)
+            .for_each(|it| *it = ZEROS);
     });
 }
 

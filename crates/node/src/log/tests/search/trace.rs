@@ -113,7 +113,8 @@ impl Recorder {
         for (&inode, (file, name)) in &mut self.files {
             let mut bytes = Vec::new();
             io::Seek::rewind(file).and_then(|()| file.read_to_end(&mut bytes)).unwrap();
-            seen.contents.insert(inode, bytes.chunks(BLOCK).map(|it| BlockId::of(it, *name)).collect());
+            seen.contents
+                .insert(inode, bytes.chunks(BLOCK).map(|it| BlockId::of(it, *name)).collect());
         }
         self.steps.push((event, seen));
     }
