@@ -17,8 +17,9 @@ use tallyguard_protocol::ids::{MemberId, VolumeId};
 use tallyguard_protocol::wire;
 
 const RECORDS: u64 = 4;
-/// One member's log starts from a checkpoint alone, and the other's from a file of records too.
-const FIRST_CHECKPOINTS: [u8; 2] = [0, 2];
+/// For each log its checkpoint, which above zero rests on a file of records, and the first record
+/// that is written in blocks. So some have only trailers, some only blocks, and one has both.
+const LOGS: [(u8, u64); 5] = [(0, RECORDS + 1), (2, RECORDS + 1), (0, 0), (2, 2), (0, 3)];
 /// Longer than all that one side sends in a handshake.
 const HANDSHAKE_BYTES: usize = 1024;
 
@@ -152,10 +153,10 @@ impl RecordSource<Self> for Numbered {
     }
 }
 
-static GENUINE_LOGS: LazyLock<[Snapshot; 2]> = LazyLock::new(|| FIRST_CHECKPOINTS.map(write_log));
+static GENUINE_LOGS: LazyLock<[Snapshot; 5]> = LazyLock::new(|| LOGS.map(write_log));
 
 /// The checkpoint, whose number is in the member's id, and then each record in a frame of its own.
-fn write_log(checkpoint: u8) -> Snapshot {
+fn write_log((checkpoint, first_in_blocks): (u8, u64)) -> Snapshot {
     let (member, checkpoint) = (MemberId([1, checkpoint, 0, 0, 0, 0, 0, 0]), checkpoint.into());
     let (scratch, (report, synced)) = (tempfile::tempdir().unwrap(), channel());
     let (dir, keys) = (Dir::at(scratch.path()).unwrap(), log_keys(member));
@@ -170,13 +171,17 @@ fn write_log(checkpoint: u8) -> Snapshot {
     let appends = (checkpoint + 1..=RECORDS)
         .map(|it| LogJob::Append { sequence_number: it, record: Numbered(it) });
     let first = LogJob::Replace { sequence_number: checkpoint, record: Numbered(checkpoint) };
-    for job in [first].into_iter().chain(appends) {
+    for (number, job) in (checkpoint..).zip([first].into_iter().chain(appends)) {
+        if number == first_in_blocks {
+            log.use_blocks();
+        }
         log.submit(vec![job]);
         synced.recv().unwrap();
     }
     let mut files = Snapshot::of_dir(scratch.path()).unwrap();
     // Without the space that was written ahead, most mutations land on something.
     for bytes in files.0.values_mut().map(Arc::make_mut) {
+        bytes.truncate(log::SEGMENT_SIZE as usize / 2);
         let data = bytes.iter().rposition(|&byte| byte != 0).unwrap_or(0);
         bytes.truncate(data + 64);
     }

@@ -172,11 +172,11 @@ fn every_short_log_outlives_a_power_cut_and_any_one_fault() {
 fn so_does_one_that_changes_from_trailers_to_blocks() {
     let changed = |mut script: Vec<Job>| {
         script.insert(script.len() - 1, ReachLevel5);
-        (script, Vec::new())
+        ([script, vec![Idle]].concat(), Vec::new())
     };
     let search = Search::new(1);
     let mut runs: Vec<_> = scripts(2).into_iter().map(changed).collect();
-    runs.extend(with_failures(&search, &[Add(2), ReachLevel5, Add(1), Compact], 0));
+    runs.extend(with_failures(&search, &[Add(2), ReachLevel5, Add(1), Compact, Idle], 0));
     search.assert_sound(runs);
 }
 

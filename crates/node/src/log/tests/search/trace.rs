@@ -19,7 +19,7 @@ pub enum Job {
     /// The log is stopped as by an error, and starts again in new files.
     NewRun,
     Halt,
-    /// Waits until the old checkpoint is gone and the last records are closed, and probes the disk.
+    /// Leaves time for a background checkpoint and for the empty frame, and probes the disk.
     Idle,
     ReachLevel5,
 }
@@ -153,8 +153,10 @@ pub fn record(script: &[Job], sizes: Sizes, failing: &[usize]) -> Vec<Step> {
     }
     let mut written = Written { scratch, dir, keys: KEYS.clone(), log, told, last: 0 };
     [Job::Restart].iter().chain(script).for_each(|&job| carry_out(&mut written, job));
+    // In this order, or a step could show the effects of a sync that was not recorded.
+    let steps = std::mem::take(&mut recorder.lock().unwrap().steps);
     RECORDERS.lock().unwrap().remove(written.scratch.path());
-    std::mem::take(&mut recorder.lock().unwrap().steps)
+    steps
 }
 
 fn carry_out(written: &mut Written, job: Job) {
