@@ -48,7 +48,7 @@ pub struct CellArg {
     /// The cell's name in the config, if there are several. TALLYGUARD_CELL stands in for it, but
     /// never narrows a command that is for every cell.
     #[arg(long = "cell", value_name = "NAME", global = true)]
-    pub flag: Option<String>,
+    flag: Option<String>,
 }
 
 impl CellArg {
@@ -56,6 +56,16 @@ impl CellArg {
     pub fn name(&self) -> Option<String> {
         let exported = || std::env::var_os("TALLYGUARD_CELL").map(|it| it.to_string_lossy().into());
         self.flag.clone().or_else(exported)
+    }
+
+    /// For a command that is otherwise for every cell.
+    pub fn flag(&self) -> Option<&str> {
+        self.flag.as_deref()
+    }
+
+    /// Where [`Self::name`] comes from, for an error.
+    pub fn source(&self) -> &'static str {
+        if self.flag.is_some() { "--cell" } else { "TALLYGUARD_CELL" }
     }
 
     pub fn open(&self) -> anyhow::Result<(MeshDir, Cell)> {
@@ -90,6 +100,10 @@ impl NodeFilesArg {
             Some(named) => ImageSource::File(named),
             None => ImageSource::InstalledWith(std::env::current_exe()?),
         })
+    }
+
+    pub fn names_either(&self) -> bool {
+        self.image.is_some() || self.manifest.is_some()
     }
 
     pub fn manifest(&self, mesh: &MeshDir) -> Option<PathBuf> {

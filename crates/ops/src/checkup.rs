@@ -20,6 +20,8 @@ pub struct NodeFiles {
     pub image: ImageSource,
     /// In place of the one in the cell's directory.
     pub manifest: Option<PathBuf>,
+    /// The operator has named the image or the manifest, and so relies on their being checked.
+    pub must_be_checked: bool,
 }
 
 /// One line on each cell, or else every problem found.
@@ -29,9 +31,18 @@ pub fn check(mesh: &MeshDir, node: &NodeFiles) -> Result<Vec<String>> {
         findings.push(Err(invalid!("the config has no [[cell]]")));
     }
     findings.extend(mesh.config.undialable().iter().map(|problem| Err(invalid!("{problem}"))));
+    let mut is_checked = false;
     for cell in mesh.cells() {
-        let checked = check_cell(mesh, &cell);
-        findings.push(checked.and_then(|line| check_node(mesh, &cell, node).map(|()| line)));
+        findings.push(check_cell(mesh, &cell).and_then(|line| {
+            is_checked |= check_node(mesh, &cell, node)?;
+            Ok(line)
+        }));
+    }
+    if node.must_be_checked && !is_checked && findings.iter().all(Result::is_ok) {
+        findings.push(Err(invalid!(
+            "the node's image and manifest were NOT checked: that needs a manifest of one of these \
+             cells, and with --machine, a seat in a founded one"
+        )));
     }
     let machine = node.machine.as_ref().and_then(|name| mesh.machine(name).err());
     findings.extend(machine.into_iter().chain(Register::check(&mesh.path).err()).map(Err));
@@ -63,7 +74,8 @@ fn check_cell(mesh: &MeshDir, cell: &Cell) -> Result<String> {
 }
 
 /// Checks the node's manifest against its binary, unless this machine is known to run no such node.
-fn check_node(mesh: &MeshDir, cell: &Cell, node: &NodeFiles) -> Result<()> {
+/// Returns whether it did.
+fn check_node(mesh: &MeshDir, cell: &Cell, node: &NodeFiles) -> Result<bool> {
     let manifest = node.manifest.clone().unwrap_or_else(|| cell.node_manifest_path());
     let runs_a_node = match &node.machine {
         Some(machine) if !node.runs_every_seat => {
@@ -74,7 +86,7 @@ fn check_node(mesh: &MeshDir, cell: &Cell, node: &NodeFiles) -> Result<()> {
         _ => exists(&manifest)?,
     };
     if !runs_a_node {
-        return Ok(());
+        return Ok(false);
     }
-    check_image(cell, &manifest, &node.image, &mut Default::default())
+    check_image(cell, &manifest, &node.image, &mut Default::default()).map(|()| true)
 }

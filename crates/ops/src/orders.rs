@@ -69,12 +69,8 @@ pub fn give(
 /// The error of a later step speaks only of that step, and may say that nothing was done.
 fn describe_accepted(accepted: &[Order], count: usize) -> String {
     let line = |Order { cell, sequence, action }: &Order| {
-        let volumes = match action {
-            Action::DestroyNamed(volumes) | Action::SetProgram { volumes, .. } => volumes,
-            _ => action.as_move().map_or(&[][..], |(volumes, _)| volumes),
-        };
         let kind = OrderKind::name(OrderKind::of(action));
-        let names = Vec::from_iter(volumes.iter().map(|volume| &volume.name));
+        let names = Vec::from_iter(action.named_volumes().iter().map(|volume| &volume.name));
         let names = if names.is_empty() { String::new() } else { format!(", for {names:?}") };
         // Seats and moves take their time.
         let is_whole = matches!(action, Action::DestroyNamed(_) | Action::SetProgram { .. });
@@ -173,22 +169,6 @@ fn await_effect(leader: &mut Leader, action: &Action) -> Result<()> {
     }
 }
 
-/// Uses up the cell's next number, so that no order that has been sent can still take effect.
-pub fn withdraw(
-    mesh: &MeshDir,
-    signer: &Signer,
-    cell: Cell,
-    timeout: Duration,
-) -> Result<Vec<Order>> {
-    if Leader::of(cell.clone(), timeout)?.review()?.view.level < 3 {
-        return Err(invalid!(
-            "cell {} still has nodes of release 0.2; any other order uses up the number too",
-            cell.name
-        ));
-    }
-    give(mesh, signer, vec![(cell, Action::Skip)], timeout)
-}
-
 /// Says what became of the cell's unanswered orders, and notes in the register what they did. A
 /// failure is only reported, since the notes stay for the next command.
 pub fn settle(mesh: &MeshDir, cell: &Cell, leader: &mut Leader) {
@@ -252,17 +232,18 @@ fn settle_after<T>(
     outcome
 }
 
-/// Brings the volumes to `to`, and returns once they have all arrived.
+/// Gives the `drafts` that bring the volumes to `to`, and returns once they have all arrived.
 pub fn move_volumes(
     mesh: &MeshDir,
     signer: &Signer,
+    drafts: Vec<(Cell, Action)>,
     names: &[String],
     to: &Cell,
     timeout: Duration,
 ) -> Result<Vec<Order>> {
     // The old cell would have the volumes' programs pin this identity.
     latest::check(to)?;
-    let (lineage, drafts) = (to.rules()?.lineage(), moves::drafts(mesh, names, to)?);
+    let lineage = to.rules()?.lineage();
     // The register notes a move once it is accepted, so these may still be on their way.
     let mut noted = volumes::registered(mesh, names)?;
     noted.retain(|(_, entry)| entry.home.kept_by == lineage);

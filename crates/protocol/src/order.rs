@@ -142,6 +142,18 @@ pub enum Action {
 }
 
 impl Action {
+    /// The volumes that it names in full.
+    pub fn named_volumes(&self) -> &[MovingVolume] {
+        match self {
+            Self::Move { volumes, .. }
+            | Self::Resend { volumes, .. }
+            | Self::SetProgram { volumes, .. }
+            | Self::DestroyNamed(volumes)
+            | Self::Enter { volumes, .. } => volumes,
+            _ => &[],
+        }
+    }
+
     /// The volumes that it lets a cell send, and where to.
     pub fn as_move(&self) -> Option<(&[MovingVolume], &Destination)> {
         match self {

@@ -145,7 +145,7 @@ struct OutputArgs {
 struct RunningArgs {
     /// The mesh's directory. Its cells and gateways replace the workload's.
     #[arg(long, value_name = "DIR", requires_all = ["platform_root", "run"])]
-    #[arg(conflicts_with_all = ["gateways", "mesh_cores"])]
+    #[arg(conflicts_with_all = ["gateways", "mesh_cores", "trace_syncs"])]
     mesh: Option<PathBuf>,
     /// Signs the programs' manifests. [default: the config's]
     #[arg(long, value_name = "FILE", requires = "mesh")]

@@ -84,6 +84,7 @@ fn check(
         runs_every_seat: Throwaway::is_in(&mesh.path),
         image: node.image(&mesh)?,
         manifest: node.manifest(&mesh),
+        must_be_checked: node.names_either(),
     };
     let mut lines = checkup::check(&mesh, &node)?;
     let fingerprint = mesh.authority.fingerprint();

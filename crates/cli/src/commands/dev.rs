@@ -1,3 +1,4 @@
+use crate::failure::Failure;
 use crate::output::OutputMode;
 use serde_json::json;
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -6,6 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use tallyguard_dev::{CellPlan, LocalMesh, LocalOptions};
+use tallyguard_ops::MeshDir;
 use tallyguard_protocol::cell::{MAX_SEATS, VOTER_COUNTS};
 use tallyguard_serve::logging::say;
 
@@ -17,10 +19,9 @@ pub struct Args {
     /// Holds the keys, the config and the nodes' disks. Give it to other commands as --mesh.
     #[arg(long)]
     dir: PathBuf,
-    /// How many nodes a new mesh has. Of these 3, 5 or 7 vote, and any others are spares.
-    #[arg(long, default_value_t = 5)]
-    #[arg(value_parser = clap::value_parser!(u8).range(3..=MAX_SEATS as i64))]
-    nodes: u8,
+    /// How many nodes a new mesh has. Of these 3, 5 or 7 vote, and any others are spares. [default: 5]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(3..=MAX_SEATS as i64))]
+    nodes: Option<u8>,
     // Gains seeing a cell degrade and close; nothing to measure. Off, since real nodes are
     // restarted. Turn it on to rehearse failures. It has no journal entry.
     /// Leave a node that dies dead.
@@ -32,9 +33,18 @@ pub struct Args {
 }
 
 pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
-    let voters = VOTER_COUNTS.into_iter().filter(|&voters| voters <= args.nodes).max().unwrap_or(3);
+    if let (Some(asked), Ok(mesh)) = (args.nodes, MeshDir::open(&args.dir))
+        && let seats = mesh.cells().iter().map(|cell| cell.seats.len()).sum::<usize>()
+        && seats != usize::from(asked)
+        && args.recover
+    {
+        let why = format!("the mesh in {:?} has {seats} nodes, and --nodes changes none", args.dir);
+        return Err(Failure::usage(why).into());
+    }
+    let nodes = args.nodes.unwrap_or(5);
+    let voters = VOTER_COUNTS.into_iter().filter(|&voters| voters <= nodes).max().unwrap_or(3);
     let options = LocalOptions {
-        cells: vec![CellPlan::new(voters, args.nodes - voters)],
+        cells: vec![CellPlan::new(voters, nodes - voters)],
         restart: !args.no_restart,
         ..LocalOptions::new(&args.dir, tallyguard_platform::OWN_IMAGE)
     };

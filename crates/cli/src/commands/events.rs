@@ -63,7 +63,7 @@ struct NamedEvent {
 
 pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let mesh = args.cell.mesh.open()?;
-    let cells = gaps::every_cell(&mesh, args.cell.flag.as_deref(), args.timeout.timeout)?;
+    let cells = gaps::every_cell(&mesh, args.cell.flag(), args.timeout.timeout)?;
     let (mut report, mut listed) = (EventsReport::default(), Vec::new());
     for cell in &cells {
         let of_cell = listing::events(cell, args.timeout.timeout)?;

@@ -145,7 +145,7 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         Verb::Enrol { holder, cell, timeout } => {
             let (mesh, holder) = (cell.mesh.open()?, holder.open()?);
             let (mut lines, mut started) = (Vec::new(), Vec::new());
-            let cells = gaps::every_cell(&mesh, cell.flag.as_deref(), timeout.timeout);
+            let cells = gaps::every_cell(&mesh, cell.flag(), timeout.timeout);
             for cell in cells.context("a record starts only from a cell that serves and is known here, so none was started")? {
                 let charter = holder.start_record(&mesh, &cell, timeout.timeout)?;
                 let (id, generation) = (charter.id(), charter.generation());

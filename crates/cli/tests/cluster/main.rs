@@ -11,6 +11,7 @@ mod directories;
 mod disks;
 mod events;
 mod examples;
+mod flags;
 mod further_files;
 mod growth;
 mod host_moves;

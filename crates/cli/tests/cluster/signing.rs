@@ -134,6 +134,31 @@ fn a_program_floor_is_checked_against_what_was_signed_and_asks_first() {
 }
 
 #[test]
+fn a_floors_question_counts_the_volumes_that_only_the_cell_knows() {
+    let mesh = one_cell();
+    run(Command::new("cp").arg("-r").arg(&mesh.dir).arg(mesh.scratch("before"))).ok();
+    run(&mut sign(&mesh, "kv", "--volume theirs --volume retired --security-version 1")).ok();
+    run(&mut sign(&mesh, "vault", "--volume keys --security-version 1")).ok();
+    for (program, volume) in [("kv", "theirs"), ("kv", "retired"), ("vault", "keys")] {
+        launch(&mesh, program, volume).booted();
+    }
+    run(&mut operator(&mesh, "order retire --volume retired --yes")).ok();
+    // The register is now that of a directory which signed none of those.
+    let forget = "rm -r mesh/volumes*; cp -r before/volumes* mesh";
+    run(Command::new("sh").args(["-c", forget]).current_dir(mesh.scratch(""))).ok();
+    run(&mut sign(&mesh, "kv", "--volume ours --security-version 1")).ok();
+    launch(&mesh, "kv", "ours").booted();
+    run(&mut sign(&mesh, "kv", "--volume ours --security-version 2")).ok();
+
+    let asked = |words: &str| run(&mut operator(&mesh, &format!("order {words}")));
+    asked("program-floor kv 2")
+        .fails(2, " 1 of the cell's volumes have no manifest")
+        .fails(2, " 2 last booted below it");
+    asked("signer-floor 1").fails(2, " 2 of the cell's volumes have no manifest");
+    asked("program-floor kv 2 --sequence 2 --out order").fails(2, "has NOT listed its volumes");
+}
+
+#[test]
 fn nothing_below_a_floor_is_signed_for_a_node_or_replaces_a_manifest_that_boots() {
     let mesh = one_cell();
     run(&mut sign(&mesh, "kv", "--volume a --security-version 2")).ok();

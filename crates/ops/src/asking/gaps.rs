@@ -35,7 +35,7 @@ pub fn every_cell(mesh: &MeshDir, only: Option<&str>, timeout: Duration) -> Resu
 }
 
 /// For a command that must work while a cell is down. A cell that is only slow gets `timeout`.
-pub(crate) fn review_unless_down(cell: &Cell, timeout: Duration) -> Result<Option<Review>> {
+pub fn review_unless_down(cell: &Cell, timeout: Duration) -> Result<Option<Review>> {
     let ask = |timeout| anyhow::Ok(Leader::of(cell.clone(), timeout)?.review().ok());
     match ask(ANSWER_TIMEOUT)? {
         None if !Statuses::ask_even_if_slow(cell).linked_to_a_majority().is_empty() => ask(timeout),

@@ -74,6 +74,12 @@ impl VolumePages {
         Ok(Self { index: leader.review()?.index, leader, after, pages_read: 0, has_ended: false })
     }
 
+    /// All of them, at `review` or later. It asks nothing until a page is read.
+    pub fn after(cell: &Cell, review: &Review, timeout: Duration) -> Result<Self> {
+        let leader = Leader::of(cell.clone(), timeout)?;
+        Ok(Self { index: review.index, leader, after: None, pages_read: 0, has_ended: false })
+    }
+
     /// None after the last page, which may be empty.
     pub fn next_page(&mut self) -> Result<Option<Vec<ListedVolume>>> {
         if self.has_ended {

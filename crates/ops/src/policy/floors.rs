@@ -4,10 +4,12 @@
 
 use crate::asking::gaps;
 use crate::asking::leader::Leader;
+use crate::asking::listing::VolumePages;
 use crate::cell::Cell;
+use crate::policy::stranded::{Bar, Stranded};
 use crate::records::floor_records::{highest_in_any_cell, recorded};
 use crate::records::names::Names;
-use crate::records::register::{Register, RegisterEntry};
+use crate::records::register::Register;
 use crate::records::submitted;
 use crate::waiting::retry;
 use crate::{MeshDir, invalid};
@@ -19,13 +21,14 @@ use tallyguard_protocol::order::{Action, OrderRefused};
 use tallyguard_protocol::status::CellView;
 
 /// Refuses a floor that no signed manifest meets. Otherwise says what it will do, for a question.
-pub fn describe(mesh: &MeshDir, signer: &Signer, cell: &Cell, floor: &Action) -> Result<String> {
-    let lineage = cell.rules()?.lineage();
-    let stranded = |is_below: &(dyn Fn(&RegisterEntry) -> bool + Sync)| {
-        let count =
-            Register::read(&mesh.path)?.count(|it| it.home.kept_by == lineage && is_below(it))?;
-        anyhow::Ok(format!("{count} of the cell's volumes have no manifest that meets it yet."))
-    };
+/// Only with the cell's own list of `volumes` does it say anything about them all.
+pub fn describe(
+    mesh: &MeshDir,
+    signer: &Signer,
+    (cell, volumes): (&Cell, Option<VolumePages>),
+    floor: &Action,
+) -> Result<String> {
+    let register = Register::read(&mesh.path)?;
     let effect = match *floor {
         Action::NodeFloor(version) => format!("admit a node below security version {version}."),
         Action::SignerFloor(serial) if serial > signer.delegation.unverified().serial => {
@@ -34,16 +37,13 @@ pub fn describe(mesh: &MeshDir, signer: &Signer, cell: &Cell, floor: &Action) ->
         Action::SignerFloor(serial) => format!(
             "accept what a key with a serial below {serial} has signed. Such programs stop at \
              once. {}",
-            stranded(&|entry| entry.signer_serial < serial)?
+            Stranded::count(&register, cell, volumes, Bar::Signer(serial))?
         ),
         Action::ProgramFloor { ref program, version } => {
-            check_signed(&Register::read(&mesh.path)?, program, version)?;
-            let is_below = |it: &RegisterEntry| {
-                it.program.as_ref() == Some(program) && it.security_version < version
-            };
+            check_signed(&register, program, version)?;
             format!(
                 "serve {program:?} below security version {version}. Such instances stop at once. {}",
-                stranded(&is_below)?
+                Stranded::count(&register, cell, volumes, Bar::Program(program, version))?
             )
         }
         _ => unreachable!("the caller passes a floor"),

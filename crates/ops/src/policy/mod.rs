@@ -5,3 +5,4 @@ pub(crate) mod elders;
 pub mod floors;
 pub mod order_checks;
 pub(crate) mod pending;
+mod stranded;

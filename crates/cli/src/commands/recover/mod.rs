@@ -3,7 +3,7 @@ mod plan;
 
 use super::cell::print_installed;
 use crate::args::{CellArg, Confirm, SignerArg, TimeoutArg};
-use crate::failure::{self, Exit};
+use crate::failure::{self, Exit, Failure};
 use crate::output::OutputMode;
 use plan::PlanArgs;
 use serde_json::json;
@@ -69,6 +69,11 @@ enum Verb {
 }
 
 pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
+    if !matches!(args.verb, None | Some(Verb::Plan { .. })) && args.plan != PlanArgs::default() {
+        let why = "--without, --waiver, --accept-damage and --revocation-withdrawn shape a plan, so \
+                   only `recover` by itself and `recover plan` take them";
+        return Err(Failure::usage(why).into());
+    }
     let ((mesh, cell), timeout) = (args.cell.open()?, args.timeout.timeout);
     let Some(verb) = args.verb else { return guide::run(&args, &mesh, &cell, output) };
     match verb {

@@ -15,7 +15,7 @@ use tallyguard_protocol::ids::{MachineTag, SeatId};
 use tallyguard_sdk::Code;
 use tallyguard_serve::logging;
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Default, PartialEq)]
 pub struct PlanArgs {
     /// Leave this seat out of the successor. If it answers, its logs are still used. The roots are
     /// told. Repeat it for more.

@@ -107,6 +107,17 @@ impl Register {
         Ok(named.into_iter().collect())
     }
 
+    /// What `pick` makes of each volume's entry, by the volume's id. It reads the whole register.
+    pub(crate) fn by_id<T: Send>(
+        &self,
+        pick: impl Fn(&RegisterEntry) -> Option<T> + Sync,
+    ) -> Result<HashMap<VolumeId, T>> {
+        let picked = self.0.scan(|name, entry| {
+            pick(entry).map(|picked| (VolumeId::new(entry.home.born_in, name), picked))
+        })?;
+        Ok(picked.into_iter().collect())
+    }
+
     /// The volumes that were created in the cell of that lineage. It reads the whole register.
     pub(crate) fn born_in(&self, born_in: Lineage) -> Result<Vec<MovingVolume>> {
         self.0.scan(|name, entry| {
