@@ -67,6 +67,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Restarting a platform](platform-restart.md) | How do enclaves outlive it, and still die with their host? |
 | | [The volume register](volume-register.md) | Where is a volume's birthplace kept? |
 | | [Shutting out](shutting-out.md) | How is a machine revoked, a signing key limited, and a root kept in an HSM? |
+| | [Ignored flags](ignored-flags.md) | Which commands ignored a flag, or spoke of a cell from the register? |
 | | [A local mesh](local-mesh.md) | How do `dev`, `demo`, `bench` and the tests start one? |
 | Checks | [The simulator](simulator.md) | What did a million seeds find? |
 | | [A model of quorum writes](quorum-model.md) | Does the real round logic keep its promises in every order of events? |
