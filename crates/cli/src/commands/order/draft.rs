@@ -178,18 +178,15 @@ pub fn draft(verb: Verb, setting: &Setting, signer: &Signer) -> Result<Draft> {
 
 fn floor(setting: &Setting, signer: &Signer, floor: Action) -> Result<Draft> {
     let cell = setting.cell()?;
-    let mut volumes = None;
-    // A closed cell leaves the order pending, so the question cannot wait for one.
-    if !setting.is_offline
-        && let Some(review) = gaps::review_unless_down(&cell, setting.timeout)?
-    {
-        // This only saves a question. The order checks again.
-        if !setting.confirm.yes {
-            check_running_nodes(&floor, &review.view)?;
-        }
-        volumes = Some(VolumePages::after(&cell, &review, setting.timeout)?);
-    }
-    let meaning = floors::describe(&setting.mesh, signer, (&cell, volumes), &floor)?;
+    // With no question to put, the floor must be pending before any node is asked.
+    let review = match setting.is_offline || setting.confirm.yes {
+        true => None,
+        false => gaps::review_unless_down(&cell, setting.timeout)?,
+    };
+    let volumes = review.as_ref().map(|it| VolumePages::after(&cell, it, setting.timeout));
+    let meaning = floors::describe(&setting.mesh, signer, (&cell, volumes.transpose()?), &floor)?;
+    // This only saves a question. The order checks again.
+    review.iter().try_for_each(|review| check_running_nodes(&floor, &review.view))?;
     Ok(Draft::of(vec![(cell, floor)]).asking(Some(meaning), "raise"))
 }
 
