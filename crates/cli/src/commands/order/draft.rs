@@ -20,7 +20,7 @@ use tallyguard_protocol::order::Action;
 const SHOWN_NAMES: usize = 10;
 
 #[derive(clap::Subcommand)]
-pub enum Verb {
+pub enum OrderVerb {
     /// Let one voter stop. The permit ends when a new member has taken its seat.
     Permit { seat: SeatId },
     /// Withdraw the open permit.
@@ -88,7 +88,7 @@ pub enum Verb {
     Withdraw,
 }
 
-pub struct Draft {
+pub struct DraftedOrders {
     /// Each with the cell that it is for.
     pub orders: Vec<(Cell, Action)>,
     /// What they would do for good, and the word that allows it.
@@ -104,7 +104,7 @@ pub enum Sending {
     Move(Vec<String>, Box<Cell>),
 }
 
-impl Draft {
+impl DraftedOrders {
     fn of(orders: Vec<(Cell, Action)>) -> Self {
         Self { orders, question: None, sending: Sending::InTurn }
     }
@@ -114,31 +114,32 @@ impl Draft {
     }
 }
 
-pub fn draft(verb: Verb, setting: &Setting, signer: &Signer) -> Result<Draft> {
+pub fn draft(verb: OrderVerb, setting: &Setting, signer: &Signer) -> Result<DraftedOrders> {
     let &Setting { ref mesh, timeout, .. } = setting;
-    let plain = |action| Ok(Draft::of(vec![(setting.cell()?, action)]));
+    let plain = |action| Ok(DraftedOrders::of(vec![(setting.cell()?, action)]));
     match verb {
-        Verb::Permit { seat } => plain(Action::Permit(seat)),
-        Verb::CancelPermit => plain(Action::CancelPermit),
-        Verb::Withdraw => plain(Action::Skip),
-        Verb::AddSeat { seat } => {
+        OrderVerb::Permit { seat } => plain(Action::Permit(seat)),
+        OrderVerb::CancelPermit => plain(Action::CancelPermit),
+        OrderVerb::Withdraw => plain(Action::Skip),
+        OrderVerb::AddSeat { seat } => {
             plain(Action::AddSeat(founding::enrolled_seat(mesh, setting.cell()?.seat(seat)?)?))
         }
-        Verb::RemoveSeat { seat } => plain(Action::RemoveSeat(seat)),
-        Verb::Voters { count } => plain(Action::SetVoters(count)),
-        Verb::VolumeLimit { records } => plain(Action::VolumeLimit(records)),
-        Verb::NodeFloor { version } => floor(setting, signer, Action::NodeFloor(version)),
-        Verb::ProgramFloor { program, version } => {
+        OrderVerb::RemoveSeat { seat } => plain(Action::RemoveSeat(seat)),
+        OrderVerb::Voters { count } => plain(Action::SetVoters(count)),
+        OrderVerb::VolumeLimit { records } => plain(Action::VolumeLimit(records)),
+        OrderVerb::NodeFloor { version } => floor(setting, signer, Action::NodeFloor(version)),
+        OrderVerb::ProgramFloor { program, version } => {
             floor(setting, signer, Action::ProgramFloor { program, version })
         }
-        Verb::SignerFloor { serial } => floor(setting, signer, Action::SignerFloor(serial)),
-        Verb::RevokeMachine { name } => revoke(setting, &name),
-        Verb::Retire { volumes } => {
+        OrderVerb::SignerFloor { serial } => floor(setting, signer, Action::SignerFloor(serial)),
+        OrderVerb::RevokeMachine { name } => revoke(setting, &name),
+        OrderVerb::Retire { volumes } => {
             let names = volumes.read()?;
             let meaning = format!("This destroys {} for ever.", listed(&names));
-            Ok(Draft::of(volumes::retirements(mesh, &names)?).asking(Some(meaning), "destroy"))
+            Ok(DraftedOrders::of(volumes::retirements(mesh, &names)?)
+                .asking(Some(meaning), "destroy"))
         }
-        Verb::SetProgram { program, volumes } => {
+        OrderVerb::SetProgram { program, volumes } => {
             let names = volumes.read()?;
             let orders = volumes::reassignments(mesh, &names, &program)?;
             let is_known = Register::read(&mesh.path)?.releases().any(|(name, _)| name == program);
@@ -148,20 +149,20 @@ pub fn draft(verb: Verb, setting: &Setting, signer: &Signer) -> Result<Draft> {
                 listed(&names),
                 if is_known { "" } else { "never " }
             );
-            Ok(Draft::of(orders).asking(Some(meaning), "give"))
+            Ok(DraftedOrders::of(orders).asking(Some(meaning), "give"))
         }
-        Verb::Move { volumes, to } => {
+        OrderVerb::Move { volumes, to } => {
             let (names, to) = (volumes.read()?, mesh.cell(Some(&to))?);
             if setting.is_offline {
-                return Ok(Draft::of(moves::drafts(mesh, &names, &to)?));
+                return Ok(DraftedOrders::of(moves::drafts(mesh, &names, &to)?));
             }
             volumes::find_missed_moves(mesh, &names, timeout)?;
             let orders = moves::drafts(mesh, &names, &to)?;
             let harm = move_harm::describe(mesh, &orders, timeout)?;
-            let draft = Draft::of(orders).asking(harm, "move");
-            Ok(Draft { sending: Sending::Move(names, Box::new(to)), ..draft })
+            let draft = DraftedOrders::of(orders).asking(harm, "move");
+            Ok(DraftedOrders { sending: Sending::Move(names, Box::new(to)), ..draft })
         }
-        Verb::Resend { volumes, to, delivered } => {
+        OrderVerb::Resend { volumes, to, delivered } => {
             let (from, to, names) = (setting.cell()?, mesh.cell(Some(&to))?, volumes.read()?);
             let meaning = format!(
                 "If cell {} has lost any of {}, this restores it as it was when it moved. Writes \
@@ -170,13 +171,15 @@ pub fn draft(verb: Verb, setting: &Setting, signer: &Signer) -> Result<Draft> {
                 listed(&names)
             );
             let orders = moves::resends(mesh, &from, &names, &to, delivered)?;
-            Ok(Draft::of(orders).asking(delivered.then_some(meaning), "restore"))
+            Ok(DraftedOrders::of(orders).asking(delivered.then_some(meaning), "restore"))
         }
-        Verb::ResendAll => Ok(Draft::of(moves::resends_of_all(mesh, &setting.cell()?, timeout)?)),
+        OrderVerb::ResendAll => {
+            Ok(DraftedOrders::of(moves::resends_of_all(mesh, &setting.cell()?, timeout)?))
+        }
     }
 }
 
-fn floor(setting: &Setting, signer: &Signer, floor: Action) -> Result<Draft> {
+fn floor(setting: &Setting, signer: &Signer, floor: Action) -> Result<DraftedOrders> {
     let cell = setting.cell()?;
     // With no question to put, the floor must be pending before any node is asked.
     let review = match setting.is_offline || setting.confirm.yes {
@@ -187,17 +190,17 @@ fn floor(setting: &Setting, signer: &Signer, floor: Action) -> Result<Draft> {
     let meaning = floors::describe(&setting.mesh, signer, (&cell, volumes.transpose()?), &floor)?;
     // This only saves a question. The order checks again.
     review.iter().try_for_each(|review| check_running_nodes(&floor, &review.view))?;
-    Ok(Draft::of(vec![(cell, floor)]).asking(Some(meaning), "raise"))
+    Ok(DraftedOrders::of(vec![(cell, floor)]).asking(Some(meaning), "raise"))
 }
 
-fn revoke(setting: &Setting, name: &Name) -> Result<Draft> {
+fn revoke(setting: &Setting, name: &Name) -> Result<DraftedOrders> {
     let (mesh, only) = (&setting.mesh, setting.named.flag());
     let machine = MachineTag::new(mesh.machine(name)?);
     let cells = if setting.is_offline { vec![mesh.cell(only)?] } else { mesh.founded_cells(only)? };
     let meaning = revocation::describe(mesh, name, &cells)?;
     let orders = cells.into_iter().map(|cell| (cell, Action::RevokeMachine(machine))).collect();
-    let draft = Draft::of(orders).asking(Some(meaning), "revoke");
-    Ok(Draft { sending: Sending::Revocation(machine), ..draft })
+    let draft = DraftedOrders::of(orders).asking(Some(meaning), "revoke");
+    Ok(DraftedOrders { sending: Sending::Revocation(machine), ..draft })
 }
 
 fn listed(names: &[String]) -> String {

@@ -5,7 +5,7 @@ use crate::args::{CellArg, Confirm, SignerArg, TimeoutArg};
 use crate::failure::Failure;
 use crate::output::OutputMode;
 use anyhow::{Context, Result};
-use draft::{Draft, Sending};
+use draft::{DraftedOrders, Sending};
 use serde_json::json;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -45,7 +45,7 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Verb {
     #[command(flatten)]
-    Give(draft::Verb),
+    Give(draft::OrderVerb),
     /// Show the cell's latest orders, whoever gave them, and what became of unanswered ones.
     List,
     /// Show the cell's next order number, as the cell signs for it, for --sequence.
@@ -117,14 +117,14 @@ pub fn run(args: Args, output: OutputMode) -> Result<()> {
 }
 
 fn give(
-    verb: draft::Verb,
+    verb: draft::OrderVerb,
     setting: &Setting,
     signer: &Signer,
     offline: Option<(PathBuf, u64)>,
     output: OutputMode,
 ) -> Result<()> {
     let &Setting { ref mesh, timeout, .. } = setting;
-    let Draft { orders, question, sending } = draft::draft(verb, setting, signer)?;
+    let DraftedOrders { orders, question, sending } = draft::draft(verb, setting, signer)?;
     setting.check_cell_of(&orders)?;
     if let Some((meaning, word)) = question {
         setting.confirm.ask(&meaning, word)?;
