@@ -76,7 +76,7 @@ impl CoreLoop {
             // The followers' syncs start two hops later than our own, so their messages go first.
             self.io_threads.flush();
             self.peers.flush(now, &mut self.node);
-            self.disk.flush(&self.node);
+            self.disk.flush(&mut self.node);
             self.disk.review(now, &mut self.node);
             self.node.note_client_traffic(self.io_threads.traffic.review(now));
             self.reporter.show_links(self.io_threads.link_count(), self.peers.link_count());

@@ -157,12 +157,16 @@ impl NodeDisk {
         self.batch.push(LogJob::StoreRecords(Box::new(update)));
     }
 
-    pub fn flush<T>(&mut self, node: &Node<T>) {
+    pub fn flush<T>(&mut self, node: &mut Node<T>) {
         if !self.batch.is_empty() {
             let (log, _) = self.log.as_ref().expect("the charter comes before any write");
             if !self.uses_blocks && node.cell_level() >= BLOCKS_LEVEL {
                 self.uses_blocks = true;
                 log.use_blocks();
+                // Frames with trailers cannot be repaired, so a checkpoint soon takes their place.
+                if !matches!(self.batch[0], LogJob::Replace { .. }) {
+                    node.compact_log();
+                }
             }
             log.submit(std::mem::take(&mut self.batch));
         }
