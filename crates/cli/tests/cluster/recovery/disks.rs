@@ -444,29 +444,6 @@ fn a_log_with_a_file_that_cannot_be_read_is_not_offered_in_part() {
     assert_kept(&mesh, &written);
 }
 
-#[test]
-fn a_log_with_a_flipped_bit_counts_only_on_the_signers_word() {
-    use std::os::unix::fs::FileExt;
-    let mesh = three_nodes();
-    let written = mesh.cut_power_under(load(&mesh));
-    for file in fs::read_dir(mesh.disk(0)).unwrap().map(|file| file.unwrap().path()) {
-        if file.extension().unwrap() == "log" {
-            let file = fs::File::options().read(true).write(true).open(file).unwrap();
-            // These are past the checkpoint and before the end. At most one of them is padding.
-            for at in [9, 10].map(|block| block * 4096 + 30) {
-                let mut byte = [0];
-                file.read_exact_at(&mut byte, at).unwrap();
-                file.write_all_at(&[byte[0] ^ 1], at).unwrap();
-            }
-        }
-    }
-    mesh.read_logs_on(0..2);
-    mesh.plan_without(&[2]).fails(1, "--accept-damage");
-    mesh.plan().ok();
-    mesh.sign_and_apply();
-    assert_kept(&mesh, &written);
-}
-
 /// Every node has a sound disk again, and its whole state there.
 #[test]
 #[should_panic(expected = "still wait for their old disks")]

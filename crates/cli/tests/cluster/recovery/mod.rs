@@ -4,6 +4,7 @@ mod abandoned;
 mod benchmark;
 mod copies;
 mod cut_off;
+mod damage;
 mod disks;
 mod floors;
 mod following;
