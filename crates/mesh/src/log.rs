@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_protocol::cell::Seated;
 use tallyguard_protocol::floors::FloorLevels;
-use tallyguard_protocol::founding::{LogDetail, LogEnd, LogPosition, LogSummary};
+use tallyguard_protocol::founding::{LogDetail, LogEnd, LogPosition, LogSummary, Marks};
 use tallyguard_protocol::ids::{MemberId, VolumeId};
 use tallyguard_protocol::record::VolumeState;
 use tallyguard_protocol::wire::Malformed;
@@ -24,37 +24,61 @@ pub struct LogRecord(pub(crate) Content);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Content {
-    /// Carries the entries after its state, so that it replaces all earlier records in one step.
-    Checkpoint { state: Box<State>, tail: Vec<Entry>, tips: Tips, halted: bool },
+    Checkpoint(Checkpoint),
     /// Its first entry replaces any at that index and after.
-    Append { entries: Vec<Entry>, committed: u64 },
+    Append {
+        entries: Vec<Entry>,
+        committed: u64,
+    },
     /// Advances that the member accepted in a round.
     Tips(Arc<Vec<(VolumeId, Tip)>>),
     /// Of owners whose claims the member lacked when it accepted their advances, which come next.
     Guards(Vec<GuardsOf>),
     /// Comes before a checkpoint, which then holds only the records that have changed since.
     Records(RecordPiece),
+    /// Every checkpoint is one of these from level 5.
+    MarkedCheckpoint(Checkpoint, Marks),
+    /// They replace the earlier ones.
+    Marks(Marks),
+}
+
+/// Carries the entries after its state, so that it replaces all earlier records in one step.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Checkpoint {
+    pub state: Box<State>,
+    pub tail: Vec<Entry>,
+    pub tips: Tips,
+    pub halted: bool,
 }
 
 impl LogRecord {
+    fn checkpoint(&self) -> Option<&Checkpoint> {
+        match &self.0 {
+            Content::Checkpoint(it) | Content::MarkedCheckpoint(it, _) => Some(it),
+            _ => None,
+        }
+    }
+
     pub fn is_checkpoint(&self) -> bool {
-        matches!(self.0, Content::Checkpoint { .. })
+        self.checkpoint().is_some()
     }
 
     /// Whether it is the checkpoint of a halted member, which acks nothing more.
     pub fn is_halted(&self) -> bool {
-        matches!(self.0, Content::Checkpoint { halted: true, .. })
+        self.checkpoint().is_some_and(|it| it.halted)
     }
 
     /// How many volumes it holds, if it is a checkpoint.
     pub fn checkpoint_volumes(&self) -> Option<u64> {
-        let Content::Checkpoint { state, .. } = &self.0 else { return None };
-        Some(state.volumes())
+        Some(self.checkpoint()?.state.volumes())
     }
 
     /// Takes the records out of a large cell's whole checkpoint, to be written before it.
     pub fn take_records(&mut self) -> Option<RecordUpdate> {
-        let Content::Checkpoint { state, .. } = &mut self.0 else { return None };
+        let (Content::Checkpoint(it) | Content::MarkedCheckpoint(it, _)) = &mut self.0 else {
+            return None;
+        };
+        let state = &mut it.state;
         state.has_record_files().then(|| RecordUpdate::new(std::mem::take(&mut state.rows), None))
     }
 
@@ -81,7 +105,9 @@ impl RecordCache {
         for LogRecord(content) in records {
             match content {
                 Content::Records(piece) => stored.add(piece),
-                Content::Checkpoint { state, .. } => return Self::new(stored.beneath(state.rows)),
+                Content::Checkpoint(it) | Content::MarkedCheckpoint(it, _) => {
+                    return Self::new(stored.beneath(it.state.rows));
+                }
                 _ => break,
             }
         }
@@ -96,6 +122,7 @@ pub struct ReplayedLog {
     pub(crate) state_machine: StateMachine,
     pub(crate) tips: Tips,
     pub(crate) committed: CommitPoint,
+    marks: Option<Marks>,
     is_damaged: bool,
 }
 
@@ -107,15 +134,22 @@ impl ReplayedLog {
         records: impl IntoIterator<Item = LogRecord>,
     ) -> Result<Option<Self>, Malformed> {
         let (mut replay, mut stored) = (None, StoredRecords::default());
+        let mut marks: Option<Marks> = None;
         for LogRecord(content) in records {
+            let stated = match &content {
+                Content::MarkedCheckpoint(_, it) | Content::Marks(it) => Some(it.clone()),
+                _ => None,
+            };
             match (content, &mut replay) {
                 (Content::Records(piece), _) => stored.add(piece),
-                (Content::Checkpoint { mut state, tail, tips, halted }, _) => {
+                (Content::Checkpoint(it) | Content::MarkedCheckpoint(it, _), _) => {
+                    let Checkpoint { mut state, tail, tips, halted } = it;
                     state.rows = stored.beneath(state.rows);
                     let state_machine = StateMachine::from_stored(*state)?;
                     replay = Some(LogReplay { state_machine, tail: tail.into(), tips, halted });
                 }
                 (_, None) => break,
+                (Content::Marks(_), _) => {}
                 (Content::Tips(accepted), Some(LogReplay { tips, .. })) => {
                     accepted
                         .iter()
@@ -130,8 +164,9 @@ impl ReplayedLog {
                     }
                 }
             }
+            marks = stated.or(marks.map(|it| Marks { own: it.own.saturating_add(1), ..it }));
         }
-        replay.map(|replay| Ok(Self::new(member, replay.finish()?))).transpose()
+        replay.map(|replay| Ok(Self { marks, ..Self::new(member, replay.finish()?) })).transpose()
     }
 
     /// As [`Self::replay`], for a log of format 1.
@@ -186,7 +221,7 @@ impl ReplayedLog {
                 tips: (tips.len() > 0).then(|| tips.hash()),
             }),
         };
-        Self { summary, state_machine, tips, committed, is_damaged: false }
+        Self { summary, state_machine, tips, committed, marks: None, is_damaged: false }
     }
 
     /// Says that its files go on after a frame that does not open. A plan is then told so.
@@ -199,7 +234,12 @@ impl ReplayedLog {
             self.committed.floors.orders_to_reach(&self.state_machine.state().floors.levels());
         let mut tail_floors = FloorLevels::default();
         raised.iter().filter_map(FloorLevels::of).for_each(|floor| tail_floors.raise_to(&floor));
-        LogEnd { committed_term: self.committed.term, tail_floors, is_damaged: self.is_damaged }
+        let (is_damaged, marks) = (self.is_damaged, self.marks.clone());
+        LogEnd { committed_term: self.committed.term, tail_floors, is_damaged, marks }
+    }
+
+    pub fn marks(&self) -> Option<&Marks> {
+        self.marks.as_ref()
     }
 
     pub fn summary(&self) -> &LogSummary {

@@ -2,6 +2,7 @@
 
 use crate::failure_detector::Heartbeat;
 use crate::links::LinkReport;
+use crate::marks::MARKS_LEVEL;
 use crate::quorum::{Question, Round, Tips, Vote};
 use crate::state::{Entry, Row, State, Submission};
 use crate::volume_map::Shard;
@@ -73,6 +74,12 @@ pub(crate) enum Message {
     WantSnapshot {
         after: u64,
     },
+    /// Between members, in place of either other heartbeat. See [`crate::marks`].
+    MarkedHeartbeat {
+        heartbeat: Heartbeat,
+        links: Option<LinkReport>,
+        mark: u64,
+    },
 }
 
 impl Message {
@@ -94,6 +101,7 @@ impl Message {
             Self::Submit(submission) => submission.level(),
             Self::LateSubmission(submission) => submission.level().max(3),
             Self::HeartbeatAndLinks(_, links) => links.level(),
+            Self::MarkedHeartbeat { .. } => MARKS_LEVEL,
             Self::WantOutline(_)
             | Self::SnapshotOutline(_)
             | Self::SnapshotHints(_)
@@ -115,7 +123,12 @@ impl PeerMessage {
 
     /// A host can tell these by their timing. Tests let nothing else through.
     pub fn is_heartbeat(&self) -> bool {
-        matches!(self.0, Message::Heartbeat(_) | Message::HeartbeatAndLinks(..))
+        matches!(
+            self.0,
+            Message::Heartbeat(_)
+                | Message::HeartbeatAndLinks(..)
+                | Message::MarkedHeartbeat { .. }
+        )
     }
 
     /// It keeps a follower from campaigning, and brings it no entry.

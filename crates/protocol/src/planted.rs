@@ -41,6 +41,7 @@ pub enum Bug {
     OnlyNewestVotersCount,
     VacantSeatLacksItsLog,
     LeftOutLogsAreDropped,
+    MarksAreIgnored,
     PlansShareAKey,
     OnlyTheLeaderHelps,
     LeaderJudgedBySilence,

@@ -8,8 +8,8 @@ use tallyguard_protocol::admin::check_fits;
 use tallyguard_protocol::cell::{Seat, Seated};
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::founding::{
-    Cargo, Charter, DraftError, LaterIdentity, LogEnd, LogSummary, Offer, OfferedLog,
-    OperatorRecords, Recovery, VerifiedCharter, check_not_shut_out, choose_log, draft_genesis,
+    Cargo, Charter, DraftError, LaterIdentity, LogEnd, LogSummary, Offer, OperatorRecords,
+    Recovery, VerifiedCharter, check_intact_logs_suffice, check_not_shut_out, draft_genesis,
     draft_recovery, floors_in_logs, is_shut_out,
 };
 use tallyguard_protocol::ids::{MachineTag, SeatId};
@@ -101,7 +101,7 @@ impl CellDirectory {
         let plan = self.draft(old, &operator, options, &read).and_then(|mut plan| {
             check_nothing_is_left_out(&plan, &withheld)?;
             if !options.accept_damage {
-                check_intact_logs_suffice(old, &read)?;
+                check_damage(old, &read)?;
             }
             plan.withheld = seats_with_unread_logs(&withheld, &read);
             Ok(plan)
@@ -213,22 +213,13 @@ fn has_had_a_joiner(successor: &Charter, offers: &[&SeatOffer]) -> bool {
     others.any(|offer| offer.shows_logs_of(successor))
 }
 
-/// A damaged log may lack acked writes, which does no harm if the intact ones make a majority.
-fn check_intact_logs_suffice(old: &Charter, read: &[&SeatOffer]) -> Result<(), DraftError> {
-    let (mut intact, mut damaged) = (Vec::new(), BTreeSet::new());
-    for offer in read {
-        for (log, end) in offer.reported().logs() {
-            let machine = offer.quote.token.unverified().machine;
-            match end.is_damaged {
-                true => _ = damaged.insert(offer.seat),
-                false => intact.push(OfferedLog { machine, log, is_left_out: false }),
-            }
-        }
-    }
-    match damaged.is_empty() || choose_log(&intact, &old.vacant_founders()).is_ok() {
-        true => Ok(()),
-        false => Err(DraftError::Damaged(damaged.into_iter().collect())),
-    }
+fn check_damage(old: &Charter, read: &[&SeatOffer]) -> Result<(), DraftError> {
+    let (seats, logs): (Vec<_>, Vec<_>) =
+        read.iter().flat_map(|it| it.reported().read_logs().map(|log| (it.seat, log))).unzip();
+    check_intact_logs_suffice(&logs, &old.vacant_founders()).map_err(|damaged| {
+        let damaged = BTreeSet::from_iter(damaged.into_iter().map(|at| seats[at]));
+        DraftError::Damaged(damaged.into_iter().collect())
+    })
 }
 
 fn seats_with_unread_logs(withheld: &[&SeatOffer], read: &[&SeatOffer]) -> Vec<SeatId> {

@@ -6,9 +6,10 @@ use std::collections::BTreeSet;
 use std::ops::Deref;
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::founding::{
-    Cargo, Charter, LogPart, LogReport, LoggedFloors, Offer, ReportedOffer, floors_in_logs, redraft,
+    Cargo, Charter, Damage, LogPart, LogReport, LoggedFloors, Offer, ReadLog, ReportedOffer,
+    damage_to, floors_in_logs, redraft,
 };
-use tallyguard_protocol::ids::{MachineTag, MemberId, SeatId};
+use tallyguard_protocol::ids::{MachineTag, MemberId, PublicKey, SeatId};
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::status::{CellView, SeatState};
 use tallyguard_protocol::token::EnclaveSigned;
@@ -97,6 +98,17 @@ impl Proposal {
             reported.push(ReportedOffer { offer, report });
         }
         Ok(floors_in_logs(&reported, &self.cleared))
+    }
+
+    /// The logs that are only a first part, each as its member and the machine that read it.
+    pub fn damaged_logs(&self) -> Vec<(MemberId, PublicKey, Damage)> {
+        let reported = self.offers.iter().zip(&self.reports);
+        let all = Vec::from_iter(reported.flat_map(|(offer, report)| {
+            ReportedOffer { offer, report: report.unverified() }.read_logs()
+        }));
+        let damage = |&it: &_| Some((it, damage_to(it, &all)?));
+        let name = |((it, _), damage): (ReadLog, _)| (it.log.position.member, it.machine, damage);
+        all.iter().filter_map(damage).map(name).collect()
     }
 
     fn check_logged_floors(&self) -> Result<(), SuccessionError> {

@@ -22,6 +22,8 @@ pub(super) struct AfterWrite {
     pub ready: u64,
     /// The disk then shows every change of members up to this index as committed.
     pub settled: u64,
+    /// The member's mark, for the other logs to keep.
+    pub mark: Option<u64>,
     /// Acks and votes.
     pub messages: Vec<Message>,
 }
@@ -50,13 +52,12 @@ impl Unsynced {
         &mut self,
         content: Content,
         weight: usize,
-        settled: u64,
+        release: AfterWrite,
         now: Duration,
         out: &mut Vec<Output<T>>,
     ) {
         self.issued += 1;
         self.weight += weight;
-        let release = AfterWrite { settled, ..AfterWrite::default() };
         self.writes.push_back(Write { sequence_number: self.issued, since: now, weight, release });
         out.push(Output::Write { sequence_number: self.issued, record: LogRecord(content) });
     }
@@ -64,7 +65,7 @@ impl Unsynced {
     /// Holds a `Ready` and its messages behind every write so far, if any is outstanding.
     pub fn hold(&mut self, ready: u64, messages: Vec<Message>, now: Duration) {
         let weight = size_of::<Write>() + size_of_val(messages.as_slice());
-        let release = AfterWrite { ready, settled: 0, messages };
+        let release = AfterWrite { ready, messages, ..AfterWrite::default() };
         self.weight += weight;
         self.writes.push_back(Write { sequence_number: self.issued, since: now, weight, release });
     }

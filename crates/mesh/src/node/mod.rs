@@ -21,6 +21,7 @@ use crate::cell::CellIdentity;
 use crate::consensus::Retention;
 use crate::failure_detector::{FailureDetector, Heartbeat};
 use crate::founding_node::FoundingNode;
+use crate::links::LinkReport;
 use crate::log::ReplayedLog;
 use crate::member::Member;
 use crate::message::{Message, PeerMessage};
@@ -209,14 +210,12 @@ impl<T> Node<T> {
         if self.failure_detector.is_insider(from) && !self.can_read(&message) {
             return;
         }
-        if let Message::HeartbeatAndLinks(heartbeat, links) = message {
-            self.receive(from, PeerMessage(Message::Heartbeat(heartbeat)));
-            if let NodeStage::Member(me) = &mut self.stage
-                && self.failure_detector.is_insider(from)
-            {
-                me.links.hear(from, links, self.now);
+        match message {
+            Message::HeartbeatAndLinks(it, links) => return self.hear(from, it, Some(links), None),
+            Message::MarkedHeartbeat { heartbeat, links, mark } => {
+                return self.hear(from, heartbeat, links, Some(mark));
             }
-            return;
+            _ => {}
         }
         if matches!(&message, Message::Heartbeat(heartbeat) if self.failure_detector.is_roll_call(from, heartbeat))
         {
@@ -278,11 +277,29 @@ impl<T> Node<T> {
             }
             Message::AdminReply { number, reply } => self.take_from_leader(number, *reply),
             Message::HeartbeatAndLinks(..)
+            | Message::MarkedHeartbeat { .. }
             | Message::Dismiss { .. }
             | Message::Admit { .. }
             | Message::Submit(_)
             | Message::WantTips
             | Message::Tips(_) => {}
+        }
+    }
+
+    /// Takes a heartbeat with what only members add to one.
+    fn hear(
+        &mut self,
+        from: MemberId,
+        heartbeat: Heartbeat,
+        links: Option<LinkReport>,
+        mark: Option<u64>,
+    ) {
+        self.receive(from, PeerMessage(Message::Heartbeat(heartbeat)));
+        if let NodeStage::Member(me) = &mut self.stage
+            && self.failure_detector.is_insider(from)
+        {
+            links.into_iter().for_each(|links| me.links.hear(from, links, self.now));
+            mark.into_iter().for_each(|mark| me.hear_mark(from, mark, self.now));
         }
     }
 
@@ -413,14 +430,17 @@ impl<T> Node<T> {
     }
 
     fn heartbeat_to(&self, peer: MemberId) -> Output<T> {
-        let (heartbeat, links) = match &self.stage {
-            NodeStage::Member(me) => (me.heartbeat(self.now), me.link_report(peer, self.now)),
-            _ => (Heartbeat::default(), None),
+        let (heartbeat, links, mark) = match &self.stage {
+            NodeStage::Member(me) => {
+                (me.heartbeat(self.now), me.link_report(peer, self.now), me.mark_for(peer))
+            }
+            _ => (Heartbeat::default(), None, None),
         };
         let heartbeat = self.failure_detector.heartbeat_for(peer, heartbeat);
-        match links {
-            Some(links) => Message::HeartbeatAndLinks(heartbeat, links).to(peer),
-            None => Message::Heartbeat(heartbeat).to(peer),
+        match (links, mark) {
+            (links, Some(mark)) => Message::MarkedHeartbeat { heartbeat, links, mark }.to(peer),
+            (Some(links), None) => Message::HeartbeatAndLinks(heartbeat, links).to(peer),
+            (None, None) => Message::Heartbeat(heartbeat).to(peer),
         }
     }
 

@@ -6,6 +6,7 @@
 mod body_wire;
 mod charter;
 mod choice;
+mod damage;
 mod hashing;
 mod logs;
 mod operator;
@@ -19,6 +20,7 @@ pub use charter::{
     Charter, CharterBody, Line, MAX_PREDECESSORS, PlanDetail, Recovery, Safeguards, VerifiedCharter,
 };
 pub use choice::{OfferedLog, choose_log};
+pub use damage::{Damage, Marks, ReadLog, check_intact_logs_suffice, damage_to};
 pub use logs::{LastOrder, LaterIdentity, LogDetail, LogPosition, LogSummary};
 pub use operator::OperatorRecords;
 pub use parts::{Cargo, LogPart, PART_BYTES};
@@ -102,9 +104,9 @@ pub enum DraftError {
     )]
     LaterLogLeftOut(SeatId),
     #[error(
-        "the logs on seats {0:?} are damaged, and the others are too few to show that no acked \
-         write is lost. Bring in more seats, or find a sound copy. If there is none, and the signers \
-         agree to lose whatever followed the damage, plan with --accept-damage"
+        "the logs on seats {0:?} are damaged or old copies, and the others are too few to show that \
+         no acked write is lost. Bring in more seats, or find the true disk or a sound copy. If there \
+         is none, and the signers agree to lose whatever those logs lack, plan with --accept-damage"
     )]
     Damaged(Vec<SeatId>),
     #[error("machine {0:.16} has been revoked, so its node can start no cell")]

@@ -2,12 +2,12 @@
 //!
 //! It is apart from the offer, because every offer travels with the charter in one message.
 
-use super::{LogSummary, Offer, is_shut_out};
+use super::{LogSummary, Marks, Offer, OfferedLog, ReadLog, is_shut_out};
 use crate::floors::FloorLevels;
 use crate::ids::MachineTag;
 use crate::signed::Statement;
 use crate::token::EnclaveSigned;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::BTreeSet;
 
 /// What release 0.3 signed in place of a [`LogReport`]. Its proposals hold these.
@@ -34,7 +34,7 @@ impl Statement for LogReport {
 
 /// Where what one log knows to be committed ends, and what follows.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(remote = "Self", deny_unknown_fields)]
 pub struct LogEnd {
     /// The term of the last entry that it knows to be committed.
     pub committed_term: u64,
@@ -42,6 +42,46 @@ pub struct LogEnd {
     pub tail_floors: FloorLevels,
     /// Its files go on after a frame that does not open, so this is only its first part.
     pub is_damaged: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub marks: Option<Marks>,
+}
+
+/// Release 0.4 ended a [`LogEnd`] with a `bool`, which is encoded as the first two variants are. So
+/// one without marks keeps its bytes and its hash, and that release's tools refuse one with them.
+#[derive(Serialize, Deserialize)]
+enum LastField<M> {
+    Whole,
+    Damaged,
+    WithMarks { is_damaged: bool, marks: M },
+}
+
+impl Serialize for LogEnd {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() {
+            return Self::serialize(self, to);
+        }
+        let last = match (self.is_damaged, &self.marks) {
+            (false, None) => LastField::Whole,
+            (true, None) => LastField::Damaged,
+            (is_damaged, Some(marks)) => LastField::WithMarks { is_damaged, marks },
+        };
+        (self.committed_term, &self.tail_floors, last).serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for LogEnd {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        if from.is_human_readable() {
+            return Self::deserialize(from);
+        }
+        let (committed_term, tail_floors, last) = Deserialize::deserialize(from)?;
+        let (is_damaged, marks) = match last {
+            LastField::Whole => (false, None),
+            LastField::Damaged => (true, None),
+            LastField::WithMarks { is_damaged, marks } => (is_damaged, Some(marks)),
+        };
+        Ok(Self { committed_term, tail_floors, is_damaged, marks })
+    }
 }
 
 /// An offer and the report of the same launch, both of which have been verified.
@@ -54,6 +94,11 @@ pub struct ReportedOffer<'a> {
 impl<'a> ReportedOffer<'a> {
     pub fn logs(&self) -> impl Iterator<Item = (&'a LogSummary, &'a LogEnd)> + use<'a> {
         self.offer.statement.unverified().logs.iter().zip(&self.report.logs)
+    }
+
+    pub fn read_logs(&self) -> impl Iterator<Item = ReadLog<'a>> + use<'a> {
+        let machine = self.offer.token.unverified().machine;
+        self.logs().map(move |(log, end)| (OfferedLog { machine, log, is_left_out: false }, end))
     }
 }
 

@@ -1,0 +1,54 @@
+//! Which of the offered logs are known to be only a first part, and whether a plan can do without
+//! the rest of them.
+
+use super::{LogEnd, OfferedLog, choose_log};
+use crate::ids::MemberId;
+use crate::planted::Bug;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// How far a log goes, and how far its member had heard that the others' logs go. A member numbers
+/// its writes from one. Logs have these from level 5.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Marks {
+    /// The number of the log's last write.
+    pub own: u64,
+    /// For each other member, the highest write that it had said was synced.
+    pub heard: BTreeMap<MemberId, u64>,
+}
+
+/// How a log is known to have lost its end.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Damage {
+    /// Its own files show it.
+    InItsFiles,
+    /// That member's log has a mark beyond its end. It is an old copy, or its disk lost writes.
+    Witnessed { by: MemberId },
+}
+
+/// A log that a plan uses, and what its reader reported of its end.
+pub type ReadLog<'a> = (OfferedLog<'a>, &'a LogEnd);
+
+/// The damage that one log is known to have, given `all` that the plan uses.
+pub fn damage_to((offered, end): ReadLog, all: &[ReadLog]) -> Option<Damage> {
+    if end.is_damaged {
+        return Some(Damage::InItsFiles);
+    }
+    let (member, last) = (offered.log.position.member, end.marks.as_ref().map_or(0, |it| it.own));
+    let has_later_mark = |(_, end): &&ReadLog| {
+        end.marks.as_ref().and_then(|it| it.heard.get(&member)).is_some_and(|&mark| mark > last)
+    };
+    let (witness, _) = all.iter().find(has_later_mark)?;
+    let by = witness.log.position.member;
+    (!Bug::MarksAreIgnored.is_planted()).then_some(Damage::Witnessed { by })
+}
+
+/// A damaged log may lack acked writes, which does no harm if the intact ones make a majority. If
+/// they do not, this returns the places in `all` of the damaged ones.
+pub fn check_intact_logs_suffice(all: &[ReadLog], vacant: &[MemberId]) -> Result<(), Vec<usize>> {
+    let (damaged, intact): (Vec<_>, Vec<_>) =
+        (0..all.len()).partition(|&at| damage_to(all[at], all).is_some());
+    let intact = Vec::from_iter(intact.into_iter().map(|at| all[at].0));
+    if damaged.is_empty() || choose_log(&intact, vacant).is_ok() { Ok(()) } else { Err(damaged) }
+}
