@@ -21,6 +21,10 @@ pub struct Settings {
     pub listen: Addresses,
     /// The peer ports of the cell's seats, as `host:port`. The node's own may be among them.
     pub peers: Vec<String>,
+    /// For a recovery: by the record that release 0.4 kept, the node may have acked on another disk
+    /// since. A log that has no marks then counts as damaged, unless it was halted.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub left_under_0_4: bool,
 }
 
 /// Why the node was started. It never falls back from one of these to another.
@@ -54,7 +58,7 @@ fn any_loopback_port() -> SocketAddr {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listening {
     pub listening: Addresses,
-    /// It knows [`Instruction::ChangeDirectoryIfOldLogGoes`], as no node up to release 0.3 does.
+    /// Always true. Without it, a supervisor of release 0.4 would take the node for an older one.
     #[serde(default)]
     pub voids_old_logs: bool,
 }
@@ -69,13 +73,13 @@ pub const fn level_mark(level: u8) -> [u8; 32] {
 /// A message on the node's standard input, which is a Unix socket.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Instruction {
-    /// The next message carries the directory that now has the data directory's path.
-    ChangeDirectory,
+    /// What a supervisor of release 0.4 mostly sends for [`Self::ChangeDirectory`]. It means the same.
+    ChangeDirectoryOf0_4,
     /// What would now keep the host from launching the node again. It is only passed on.
     Report(Option<RestartObstacle>),
-    /// Like [`Self::ChangeDirectory`], but a reboot could bring the old directory back unnoticed. So
-    /// the node acks nothing until it has deleted its log there.
-    ChangeDirectoryIfOldLogGoes,
+    /// The next message carries the directory that now has the data directory's path. The node acks
+    /// nothing until it has deleted its log in the old one.
+    ChangeDirectory,
 }
 
 /// All that a node sends on that socket, once it holds its seat.

@@ -1,6 +1,5 @@
 //! What other threads tell the core.
 
-use crate::log::OldDirectory;
 use crate::peers::NewLink;
 use std::io;
 use tallyguard_enclave::Dir;
@@ -56,5 +55,5 @@ pub enum DiskEvent {
     WantsCheckpoint,
     Working,
     /// The host has handed over another directory, and this node has locked it.
-    Moved(Dir, OldDirectory),
+    Moved(Dir),
 }

@@ -99,7 +99,7 @@ fn run(after_sync: AfterSync, enclave: Enclave) -> Result<ExitReason, LaunchFail
     // The supervisor looks for it in the image.
     std::hint::black_box(&LEVEL_MARK);
     let Enclave { credentials, settings, dir } = enclave;
-    let Settings { start, listen, peers } = serde_json::from_slice(&settings)?;
+    let Settings { start, listen, peers, left_under_0_4 } = serde_json::from_slice(&settings)?;
     if peers.len() > MAX_PEER_ADDRESSES {
         return Err(LaunchFailure::TooManyPeers(peers.len()));
     }
@@ -121,8 +121,11 @@ fn run(after_sync: AfterSync, enclave: Enclave) -> Result<ExitReason, LaunchFail
             Start::Join(*charter)
         }
         StartMode::Recover(old) => {
-            let logs =
+            let mut logs =
                 crate::read_logs(&dir, &credentials.sealing_key, old.certificate.unverified())?;
+            if left_under_0_4 {
+                stored_logs::doubt_those_without_marks(&mut logs);
+            }
             stored_logs::claim_own(&dir, &credentials, old.certificate.unverified(), &logs);
             later = stored_logs::later_identities(&dir, old.certificate.unverified())?;
             Start::Recover { old: *old, logs }

@@ -94,6 +94,14 @@ fn most_useful(summaries: &[LogSummary]) -> BTreeSet<MemberId> {
     reaches.iter().take(MAX_LOGS).map(|position| position.member).collect()
 }
 
+/// A log with marks was written by a node that acks nothing beside an old one. A halted log is all
+/// that its member ever held.
+pub fn doubt_those_without_marks(logs: &mut [ReplayedLog]) {
+    let may_be_old =
+        |log: &&mut ReplayedLog| log.marks().is_none() && !log.summary().position.halted;
+    logs.iter_mut().filter(may_be_old).for_each(ReplayedLog::mark_damaged);
+}
+
 /// Marks the logs that show their member voting on this machine, so that they can be deleted in
 /// time. Release 0.1 made no markers of its own.
 pub fn claim_own(

@@ -4,7 +4,7 @@
 #![forbid(unsafe_code)]
 
 pub mod data_dir;
-mod disk_history;
+mod left_under_0_4;
 pub mod node;
 mod restart;
 pub mod supervisor;

@@ -1,7 +1,7 @@
 //! One launch of a node: the settings that its host gives it, and the process that results.
 
 use crate::data_dir::GivenDir;
-use crate::{data_dir, disk_history};
+use crate::{data_dir, left_under_0_4};
 use anyhow::{Context, Result, anyhow};
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -12,7 +12,7 @@ use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::process::ExitStatus;
 use std::sync::{Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tallyguard_control::admin_client::ask;
 use tallyguard_control::settings::{
     Addresses, Instruction, JOINED, Listening, Settings, StartMode,
@@ -28,14 +28,12 @@ use tallyguard_platform::{LaunchError, LaunchSpec, Measurer, Running};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::{CellId, SeatId};
 use tallyguard_protocol::manifest::SignedManifest;
-use tallyguard_protocol::status::{Condition, NodeStatus, RestartObstacle};
+use tallyguard_protocol::status::{NodeStatus, RestartObstacle};
 
 /// A machine that boots starts its platform and its node together.
 const PLATFORM_TIMEOUT: Duration = Duration::from_secs(5);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 const DIRECTORY_CHECK_PERIOD: Duration = Duration::from_millis(250);
-/// Each attempt at a move that is held back logs why.
-const HELD_MOVE_PERIOD: Duration = Duration::from_secs(2);
 
 /// How to launch the node of one seat. The files that it names are read again at each launch.
 #[derive(Debug, Clone)]
@@ -67,7 +65,6 @@ pub struct NodeProcess {
     pub enclave: Running,
     pub listening: Addresses,
     stdin: UnixStream,
-    voids_old_logs: bool,
     pub(crate) launched: Launched,
     /// The directory that the node was last given. Whoever writes to `stdin` holds this lock.
     given: Mutex<GivenDir>,
@@ -96,12 +93,12 @@ impl NodeJob {
         let mesh = MeshDir::open(&self.mesh)?;
         let cell = mesh.cell(Some(&self.cell))?;
         let machine = mesh.machine(&cell.seat(self.seat)?.machine)?;
-        let settings = self.settings(&cell, start(&cell)?)?;
+        let mut settings = self.settings(&cell, start(&cell)?)?;
         let manifest = SignedManifest::load(&self.manifest)?;
         let opened = data_dir::open(&self.data_dir)?;
         // A recovery needs the logs on a disk that takes no more writes, too.
         if matches!(settings.start, StartMode::Recover(_)) {
-            disk_history::check_is_not_left(&self.data_dir, &opened)?;
+            settings.left_under_0_4 = left_under_0_4::may_be_left(&self.data_dir, &opened);
         } else {
             data_dir::sync_path(&self.data_dir)
                 .with_context(|| format!("cannot sync the path {:?}", self.data_dir))?;
@@ -141,13 +138,13 @@ impl NodeJob {
 
         let mut line = String::new();
         BufReader::new(stdout).read_line(&mut line)?;
-        let Listening { listening, voids_old_logs } =
+        let Listening { listening, .. } =
             serde_json::from_str(&line).map_err(|_| match &self.log {
                 Some(log) => anyhow!("the node stopped before it opened its ports; see {log:?}"),
                 None => anyhow!("the node stopped before it opened its ports; its log is above"),
             })?;
         let launched = Launched { manifest, current, joins };
-        Ok(NodeProcess { enclave, listening, stdin, voids_old_logs, launched, given })
+        Ok(NodeProcess { enclave, listening, stdin, launched, given })
     }
 
     fn settings(&self, cell: &Cell, start: StartMode) -> Result<Settings> {
@@ -166,7 +163,7 @@ impl NodeJob {
             Some(detour) => detour.to_string(),
             None => other.peer.to_string(),
         });
-        Ok(Settings { start, listen, peers: peers.collect() })
+        Ok(Settings { start, listen, peers: peers.collect(), left_under_0_4: false })
     }
 
     fn open_log(&self) -> io::Result<OwnedFd> {
@@ -198,10 +195,6 @@ impl NodeProcess {
         }
     }
 
-    fn is_halted(&self) -> bool {
-        self.status().is_some_and(|status| status.condition == Condition::Halted)
-    }
-
     fn send(&self, instruction: Instruction) -> io::Result<()> {
         let _sending = self.given();
         channel::send(&self.stdin, &instruction, &[])
@@ -216,16 +209,12 @@ impl NodeProcess {
     ) -> LaunchEnd {
         let mut joined = false;
         let mut reported = None;
-        let mut next_move = Instant::now();
         loop {
             match (&self.stdin).read(&mut [0; JOINED.len()]) {
-                Ok(1..) => {
-                    joined = true;
-                    self.given().record_any_use();
-                }
+                Ok(1..) => joined = true,
                 Err(_) if matches!(self.enclave.try_wait(), Ok(None)) => {
                     // It is tried again, and meanwhile the node says what it lacks.
-                    self.follow_data_dir(joined, &mut next_move).ok();
+                    self.follow_data_dir().ok();
                     let obstacle = find_obstacle(joined);
                     if obstacle != reported && self.send(Instruction::Report(obstacle)).is_ok() {
                         reported = obstacle;
@@ -236,40 +225,10 @@ impl NodeProcess {
         }
     }
 
-    fn follow_data_dir(&self, joined: bool, next_move: &mut Instant) -> io::Result<()> {
+    fn follow_data_dir(&self) -> io::Result<()> {
         let mut given = self.given();
-        if joined {
-            given.record_any_use();
-        }
-        if Instant::now() < *next_move {
-            return Ok(());
-        }
         let Some((dir, next)) = given.successor()? else { return Ok(()) };
-        // A halted node acks nothing more, and must be able to save its memory.
-        let needs_record =
-            !self.voids_old_logs && given.would_leave_a_stale_log(&next) && !self.is_halted();
-        let may_record = if needs_record {
-            // If the node is held back, a record on the old disk alone would refuse its only log.
-            given.record_move(&next, &next)
-        } else {
-            // Until the node has its seat, a recovery may need its predecessor's log in the old
-            // directory, which a record would refuse. So the node deletes its own, if its release can.
-            joined || !self.voids_old_logs
-        };
-        let instruction = match given.leave_for(&next, may_record)? {
-            false if self.voids_old_logs => Instruction::ChangeDirectoryIfOldLogGoes,
-            false if needs_record => {
-                tracing::error!(
-                    "the node is not given its new data directory, since the move cannot be \
-                     recorded and its release cannot delete its old log; mend the record, or \
-                     restart the node once the other voters are healthy"
-                );
-                *next_move = Instant::now() + HELD_MOVE_PERIOD;
-                return Ok(());
-            }
-            _ => Instruction::ChangeDirectory,
-        };
-        channel::send(&self.stdin, &instruction, &[])?;
+        channel::send(&self.stdin, &Instruction::ChangeDirectory, &[])?;
         channel::send(&self.stdin, &(), &[dir.as_fd()])?;
         *given = next;
         Ok(())

@@ -95,6 +95,7 @@ pub const NODE_SETTINGS: Target = Target {
     samples: || {
         let any = "127.0.0.1:0".parse().unwrap();
         let settings = Settings {
+            left_under_0_4: true,
             start: StartMode::Join(Box::new(FIXTURE.cell.charter.clone())),
             listen: Addresses { client: any, peer: any, metrics: any },
             peers: vec!["127.0.0.1:1".into()],

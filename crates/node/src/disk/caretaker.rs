@@ -2,7 +2,7 @@
 
 use super::room;
 use crate::input::{DiskEvent, Input};
-use crate::log::{LogFileName, OldDirectory, SeatMarker};
+use crate::log::{LogFileName, SeatMarker};
 use crate::mailbox::Mailbox;
 use crate::monitor::Metrics;
 use crate::threads::spawn;
@@ -38,14 +38,14 @@ pub enum Chore {
     /// Deletes the log files that it picks, if they were written on this machine.
     Delete(Box<dyn Fn(&LogFileName) -> bool + Send>),
     /// The host says that this is the data directory now.
-    MoveTo(Dir, OldDirectory),
+    MoveTo(Dir),
 }
 
 pub struct Caretaker {
     pub dir: Dir,
     pub _lock: DirLock,
     /// The directory to move to, once no other process has it.
-    pub offered: Option<(Dir, OldDirectory)>,
+    pub offered: Option<Dir>,
     pub marker: SeatMarker,
     pub core: Arc<Mailbox<Input>>,
     pub metrics: Arc<Metrics>,
@@ -63,16 +63,9 @@ impl Caretaker {
             self.measure();
             match chores.recv_timeout(PERIOD) {
                 Ok(Chore::Delete(needless)) => self.delete(needless),
-                Ok(Chore::MoveTo(dir, old)) => {
+                Ok(Chore::MoveTo(dir)) => {
                     let is_ours = FileId::of(&dir).ok() == FileId::of(&self.dir).ok();
-                    // What the host says of a directory that was never taken does not hold for ours.
-                    let old = self
-                        .offered
-                        .take()
-                        .map(|it| it.1)
-                        .filter(|&it| it == OldDirectory::MayReturn)
-                        .unwrap_or(old);
-                    self.offered = (!is_ours).then_some((dir, old));
+                    self.offered = (!is_ours).then_some(dir);
                     if let Err(why) = self.try_move() {
                         tracing::error!(%why, "cannot move to the new data directory; still trying");
                     }
@@ -103,11 +96,11 @@ impl Caretaker {
     }
 
     fn try_move(&mut self) -> io::Result<()> {
-        let Some((ref dir, old)) = self.offered else { return Ok(()) };
+        let Some(dir) = &self.offered else { return Ok(()) };
         self._lock = dir.lock()?;
         self.dir = dir.clone();
         self.offered = None;
-        self.core.post(Input::Disk(DiskEvent::Moved(self.dir.clone(), old)));
+        self.core.post(Input::Disk(DiskEvent::Moved(self.dir.clone())));
         Ok(())
     }
 }

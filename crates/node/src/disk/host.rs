@@ -2,7 +2,6 @@
 
 use super::caretaker::Chore;
 use crate::input::Input;
-use crate::log::OldDirectory;
 use crate::mailbox::Mailbox;
 use crate::threads::spawn;
 use rustix::net::SendFlags;
@@ -25,17 +24,16 @@ pub fn listen(chores: Sender<Chore>, core: Arc<Mailbox<Input>>) -> io::Result<()
 
 fn follow(chores: &Sender<Chore>, core: &Mailbox<Input>) -> io::Result<Infallible> {
     loop {
-        let old = match channel::receive(io::stdin())? {
+        match channel::receive(io::stdin())? {
             (Instruction::Report(obstacle), []) => {
                 core.post(Input::RestartObstacle(obstacle));
                 continue;
             }
-            (Instruction::ChangeDirectory, []) => OldDirectory::CannotReturn,
-            (Instruction::ChangeDirectoryIfOldLogGoes, []) => OldDirectory::MayReturn,
-        };
+            (Instruction::ChangeDirectory | Instruction::ChangeDirectoryOf0_4, []) => {}
+        }
         let ((), [dir]) = channel::receive(io::stdin())?;
         match Dir::from_fd(dir) {
-            Ok(dir) => drop(chores.send(Chore::MoveTo(dir, old))),
+            Ok(dir) => drop(chores.send(Chore::MoveTo(dir))),
             Err(why) => tracing::error!(%why, "cannot open the new data directory"),
         }
     }

@@ -208,8 +208,8 @@ impl NodeDisk {
             DiskEvent::Failed(error) => self.failure = Some(error),
             DiskEvent::WantsCheckpoint => node.rewrite_log(),
             DiskEvent::Working => self.failure = None,
-            DiskEvent::Moved(dir, old) => {
-                self.log.iter().for_each(|(log, _)| log.move_to(dir.clone(), old));
+            DiskEvent::Moved(dir) => {
+                self.log.iter().for_each(|(log, _)| log.move_to(dir.clone()));
                 (self.dir, self.is_moving) = (dir, true);
             }
         }

@@ -1,5 +1,8 @@
 //! The logs that a launch has left in the directories that it moved from. Each is whole and out of
 //! date, so a recovery that found one would lose acked writes.
+//!
+//! A node that moves syncs its new checkpoint, deletes its old ones, syncs that, and only then votes.
+//! Deleting first would leave acked writes on no disk.
 
 use super::blocks::sync_names;
 use super::names::{LogFileKind, LogFileName};
@@ -13,14 +16,6 @@ use tallyguard_enclave::Dir;
 
 /// The old disk may hang, so the log's thread waits for it no longer than this at a time.
 const PATIENCE: Duration = Duration::from_secs(1);
-
-/// Whether the host could show the old directory to a recovery without knowing it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum OldDirectory {
-    CannotReturn,
-    /// The log then counts no sync until the old one is void.
-    MayReturn,
-}
 
 #[derive(Debug)]
 pub struct OldLogStays {
@@ -42,13 +37,12 @@ impl std::error::Error for OldLogStays {}
 
 pub struct LeftLog {
     dir: Dir,
-    fate: OldDirectory,
     attempt: Option<Receiver<io::Result<()>>>,
 }
 
 impl LeftLog {
-    pub fn new(dir: Dir, fate: OldDirectory) -> Self {
-        Self { dir, fate, attempt: None }
+    pub fn new(dir: Dir) -> Self {
+        Self { dir, attempt: None }
     }
 
     /// Call once the checkpoint `newest` is durable. It fails if the log may not yet go on.
@@ -57,9 +51,6 @@ impl LeftLog {
             Some(unfinished) => unfinished,
             None => self.start(newest)?,
         };
-        if self.fate == OldDirectory::CannotReturn {
-            return Ok(());
-        }
         let outcome = attempt.recv_timeout(PATIENCE).unwrap_or_else(|_| {
             self.attempt = Some(attempt);
             Err(ErrorKind::TimedOut.into())
@@ -69,17 +60,12 @@ impl LeftLog {
 
     fn start(&self, newest: LogFileName) -> io::Result<Receiver<io::Result<()>>> {
         let (dir, (finish, attempt)) = (self.dir.clone(), channel());
-        let is_awaited = self.fate == OldDirectory::MayReturn;
         spawn("old log", move || {
             let outcome = match remove_checkpoints_before(&dir, newest) {
                 // The directory itself has been deleted.
                 Err(why) if why.kind() == ErrorKind::NotFound => Ok(()),
                 outcome => outcome,
             };
-            if let (Err(why), false) = (&outcome, is_awaited) {
-                let dir = dir.path().display();
-                tracing::warn!(%dir, %why, "cannot delete the old log; never offer it to a recovery");
-            }
             finish.send(outcome).ok();
         })?;
         Ok(attempt)

@@ -20,7 +20,7 @@ mod thread;
 mod writer;
 
 pub use format::{CutShort, LogKeys};
-pub use left_behind::{OldDirectory, OldLogStays};
+pub use left_behind::OldLogStays;
 pub use markers::SeatMarker;
 pub use names::{CellLabel, LogFileKind, LogFileName};
 pub use reader::{members, read};

@@ -422,7 +422,7 @@ fn only_the_machine_that_wrote_a_log_deletes_it() {
     let members =
         || LogFileName::list(&log.dir).unwrap().iter().filter(|it| it.member == MEMBER).count();
     let elsewhere = tempfile::tempdir().unwrap();
-    log.log.move_to(Dir::at(elsewhere.path()).unwrap(), OldDirectory::CannotReturn);
+    log.log.move_to(Dir::at(elsewhere.path()).unwrap());
     log.hears([Told::Failed(ErrorKind::NotFound), Told::WantsCheckpoint]);
 
     assert_eq!((marker(2).delete(&log.dir, |_| true).unwrap().len(), members()), (3, 3));
@@ -436,7 +436,7 @@ fn a_move_makes_the_old_log_void_unless_both_directories_are_one() {
     let elsewhere = tempfile::tempdir().unwrap();
     for (dir, left) in [(log.dir.clone(), vec![2]), (Dir::at(elsewhere.path()).unwrap(), vec![])] {
         log.append(2, 10);
-        log.log.move_to(dir, OldDirectory::MayReturn);
+        log.log.move_to(dir);
         log.hears([Told::Failed(ErrorKind::NotFound), Told::WantsCheckpoint]);
         log.replace();
         assert_eq!(log.read(), left);

@@ -5,7 +5,7 @@
 use super::Loggable;
 use super::blocks::BLOCK;
 use super::format::LogKeys;
-use super::left_behind::{LeftLog, OldDirectory};
+use super::left_behind::LeftLog;
 use super::markers::SeatMarker;
 use super::names::LogFileName;
 use super::writer::{LogJob, LogWriter, Opening, Unused};
@@ -40,7 +40,7 @@ pub enum LogEvent<'a, R> {
 
 enum LogMessage<R> {
     Jobs(Vec<LogJob<R>>),
-    MoveTo(Dir, OldDirectory),
+    MoveTo(Dir),
 }
 
 /// The handle to the thread that writes one member's log. Its first job is a [`LogJob::Replace`].
@@ -67,8 +67,8 @@ impl<R: Loggable> LogHandle<R> {
     }
 
     /// Starts afresh in `dir`, and then makes the log in the old directory void.
-    pub fn move_to(&self, dir: Dir, old: OldDirectory) {
-        self.send(LogMessage::MoveTo(dir, old));
+    pub fn move_to(&self, dir: Dir) {
+        self.send(LogMessage::MoveTo(dir));
     }
 
     fn send(&self, message: LogMessage<R>) {
@@ -103,7 +103,7 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
                 match message {
                     LogMessage::Jobs(jobs) if group.is_empty() => group = jobs,
                     LogMessage::Jobs(jobs) => group.extend(jobs),
-                    LogMessage::MoveTo(dir, old) => self.move_to(dir, old),
+                    LogMessage::MoveTo(dir) => self.move_to(dir),
                 }
             }
             if let Err(error) = self.commit(group, started).and_then(|()| self.do_what_is_due()) {
@@ -183,10 +183,10 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
         Ok(())
     }
 
-    fn move_to(&mut self, dir: Dir, old: OldDirectory) {
+    fn move_to(&mut self, dir: Dir) {
         let left = std::mem::replace(&mut self.dir, dir);
         if self.unused.has_begun() {
-            self.left.push(LeftLog::new(left, old));
+            self.left.push(LeftLog::new(left));
         }
         self.pause = FIRST_PAUSE;
         if self.writer.is_some() {

@@ -268,13 +268,13 @@ fn launches_that_die_before_their_swap_do_not_pile_up() {
 }
 
 #[test]
-fn a_disk_mounted_over_a_log_that_can_be_neither_deleted_nor_recorded_as_old_takes_no_write() {
+fn a_disk_mounted_over_a_log_that_cannot_be_deleted_takes_no_write() {
     let mesh = three_nodes();
     if SmallDisk::mount(&mesh.scratch("probe"), 1).is_none() {
         return;
     }
     let (node, old, new) = (&mesh.local.nodes()[0], mesh.scratch("old"), mesh.scratch("new"));
-    for dir in [&old, &new, &mesh.scratch(".old.disks.json")] {
+    for dir in [&old, &new] {
         fs::create_dir(dir).unwrap();
     }
     node.kill();

@@ -131,7 +131,6 @@ fn a_log_that_a_node_has_moved_from_is_void_when_its_directory_comes_back() {
     load.progress(20);
     let written = mesh.cut_power_under(load);
 
-    // Copies, of which the machine's history knows nothing.
     for seat in 0..3 {
         fs::rename(mesh.disk(seat), scratch("new", seat)).unwrap();
         copy_files(&scratch("old", seat), &mesh.disk(seat));
@@ -147,120 +146,6 @@ fn a_log_that_a_node_has_moved_from_is_void_when_its_directory_comes_back() {
     assert_kept(&mesh, &written);
 }
 
-#[test]
-fn a_directory_that_a_node_has_left_is_offered_to_no_recovery_though_its_log_is_whole() {
-    let mesh = three_nodes();
-    let (node, charter) = (&mesh.nodes()[0], Box::new(mesh.cell().charter().unwrap()));
-    let (old, new, history) =
-        (mesh.scratch("old"), mesh.scratch("new"), history_of(&node.data_dir));
-    for is_running in [true, false] {
-        let before = eventually("the disk is on record", || recorded(&history));
-        if !is_running {
-            node.kill();
-        }
-        fs::rename(&node.data_dir, &old).unwrap();
-        set_mode(&old, 0o555);
-        fs::create_dir(&node.data_dir).unwrap();
-        if !is_running {
-            node.start().unwrap();
-        }
-        eventually("the move is on record", || recorded(&history).filter(|it| *it != before));
-        mesh.healthy();
-        node.kill();
-
-        set_mode(&old, 0o755);
-        fs::rename(&node.data_dir, &new).unwrap();
-        fs::rename(&old, &node.data_dir).unwrap();
-        let refusal = node.start_to(FirstLaunch::Recover(charter.clone())).unwrap_err();
-        assert!(refusal.to_string().contains("any log there is out of date"), "{refusal}");
-        fs::remove_dir_all(&node.data_dir).unwrap();
-        fs::rename(&new, &node.data_dir).unwrap();
-        node.start_to(FirstLaunch::Recover(charter.clone())).unwrap();
-        node.start().unwrap();
-        mesh.healthy();
-    }
-}
-
-/// The directory in which the node is known to have written.
-fn recorded(history: &Path) -> Option<Value> {
-    let mut document: Value = serde_json::from_slice(&fs::read(history).ok()?).ok()?;
-    Some(document["body"]["current"].take()).filter(|it| !it.is_null())
-}
-
-#[test]
-fn a_stale_copy_that_a_node_was_given_and_could_not_write_is_offered_to_no_recovery() {
-    let mesh = three_nodes();
-    let (node, charter) = (&mesh.nodes()[0], Box::new(mesh.cell().charter().unwrap()));
-    let (true_disk, copy) = (mesh.scratch("true"), mesh.scratch("copy"));
-    let history = history_of(&node.data_dir);
-    eventually("the disk is on record", || recorded(&history));
-    let before = fs::read(&history).unwrap();
-    copy_files(&node.data_dir, &copy);
-    set_mode(&copy, 0o555);
-    let put = |comes: &Path, goes: &Path| {
-        fs::rename(&node.data_dir, goes).unwrap();
-        std::os::unix::fs::symlink(comes, &node.data_dir).unwrap();
-    };
-    put(&copy, &true_disk);
-    eventually("it is handed over", || fs::read(&history).ok().filter(|it| *it != before));
-    node.kill();
-
-    let start_on = |disk: &Path| {
-        put(disk, &mesh.scratch("old link"));
-        node.start_to(FirstLaunch::Recover(charter.clone())).map_err(|why| why.to_string())
-    };
-    assert!(start_on(&true_disk).unwrap_err().contains("may have written there"));
-    for _ in 0..2 {
-        assert!(start_on(&copy).unwrap_err().contains("any log there is out of date"));
-    }
-    start_on(&true_disk).unwrap();
-    set_mode(&copy, 0o755);
-}
-
-/// Returns what puts the directory back as it is now. Like a clone of its disk, it keeps its inode.
-fn clone_disk(dir: &Path, image: PathBuf) -> impl Fn() {
-    use rustix::fs::{XattrFlags, getxattr, setxattr};
-    const MARK: &str = "user.tallyguard.mark";
-    copy_files(dir, &image);
-    let mut mark = [0; 8];
-    getxattr(dir, MARK, &mut mark).ok();
-    move || {
-        fs::read_dir(dir).unwrap().for_each(|file| fs::remove_file(file.unwrap().path()).unwrap());
-        copy_files(&image, dir);
-        setxattr(dir, MARK, &mark, XattrFlags::empty()).unwrap();
-    }
-}
-
-#[test]
-fn a_disk_that_a_node_has_left_for_its_clone_is_offered_to_no_recovery() {
-    let mesh = three_nodes();
-    let (node, charter) = (&mesh.nodes()[0], Box::new(mesh.cell().charter().unwrap()));
-    let history = history_of(&node.data_dir);
-    eventually("the disk is on record", || recorded(&history));
-    node.kill();
-    let before = fs::read(&history).unwrap();
-    let mount_the_original = clone_disk(&node.data_dir, mesh.scratch("original"));
-    node.start().unwrap();
-    mesh.healthy();
-    eventually("the clone is on record", || fs::read(&history).ok().filter(|it| *it != before));
-    node.kill();
-    let mount_the_clone = clone_disk(&node.data_dir, mesh.scratch("clone"));
-
-    mount_the_original();
-    let refusal = node.start_to(FirstLaunch::Recover(charter.clone())).unwrap_err();
-    assert!(refusal.to_string().contains("any log there is out of date"), "{refusal}");
-    mount_the_clone();
-    node.start_to(FirstLaunch::Recover(charter)).unwrap();
-}
-
-/// As if the parent could not be written, or its file system had no birth times or attributes.
-fn spoil_history(data_dir: &Path) {
-    let history = history_of(data_dir);
-    eventually("the disk is on record", || recorded(&history));
-    fs::remove_file(&history).unwrap();
-    fs::create_dir(&history).unwrap();
-}
-
 /// Whether `dir` has such a file of the node's present launch.
 fn has_file(node: &LocalNode, dir: &Path, kind: LogFileKind) -> bool {
     let member = eventually("it answers", || node.status(Duration::from_secs(1)).ok()).member;
@@ -272,12 +157,11 @@ fn fault_of(node: &LocalNode) -> Option<Option<DiskFault>> {
     Some(node.status(Duration::from_secs(1)).ok()?.disk)
 }
 
-/// Moves the node away from a log that can be neither deleted nor recorded, and returns both places.
+/// Moves the node away from a log that cannot be deleted, and returns both places.
 fn leave_a_lasting_log(mesh: &Local, seat: usize) -> [PathBuf; 2] {
     let node = &mesh.nodes()[seat];
     let [old, new] = ["old", "new"].map(|name| mesh.scratch(&format!("{name}-{seat}")));
     eventually("it has a log", || has_file(node, &node.data_dir, Segment).then_some(()));
-    spoil_history(&node.data_dir);
     fs::rename(&node.data_dir, &old).unwrap();
     set_mode(&old, 0o555);
     eventually("it misses its directory", || fault_of(node)?.filter(|&it| it != DiskFault::Hung));
@@ -305,7 +189,7 @@ fn assert_waits_for_its_old_log_to_go(mesh: &Local) {
 }
 
 #[test]
-fn a_node_that_can_neither_delete_its_old_log_nor_record_it_takes_no_write_behind_a_link() {
+fn a_node_that_cannot_delete_its_old_log_takes_no_write_behind_a_link() {
     assert_waits_for_its_old_log_to_go(&three_nodes());
 }
 
@@ -320,10 +204,9 @@ fn a_successor_that_moves_before_its_activation_takes_no_write_beside_its_old_lo
     assert_kept(&mesh, &written);
 }
 
-/// Its first seat's disk is on record from an earlier cell.
 fn proposed_cell() -> Local {
     let mesh = three_nodes();
-    eventually("the disk is on record", || recorded(&history_of(&mesh.disk(0))));
+    mesh.healthy();
     mesh.define_anew();
     mesh
 }
@@ -383,7 +266,6 @@ fn nodes_that_wait_for_their_old_logs_to_go_halt_and_are_recovered() {
         eventually("it exits", || node.pid().is_none().then_some(()));
     }
 
-    (0..2).for_each(|seat| fs::remove_dir(history_of(&mesh.disk(seat))).unwrap());
     let plan = mesh.plan().ok().json();
     assert!((0..3).all(|seat| logs_on(seat, &plan)[0]["halted"] == true), "{plan:#}");
     mesh.sign_and_apply();
@@ -393,11 +275,10 @@ fn nodes_that_wait_for_their_old_logs_to_go_halt_and_are_recovered() {
 
 /// A restarted node is a new member, and the old logs themselves show that it was admitted.
 #[test]
-fn disks_that_nodes_left_by_a_restart_make_no_plan_even_with_no_record() {
+fn disks_that_nodes_left_by_a_restart_make_no_plan() {
     let mesh = three_nodes();
     let scratch = |name: &str, seat| mesh.scratch(&format!("{name}-{seat}"));
     for (seat, node) in mesh.nodes().iter().enumerate() {
-        spoil_history(&node.data_dir);
         node.kill();
         fs::rename(&node.data_dir, scratch("old", seat)).unwrap();
         node.start().unwrap();
@@ -411,20 +292,13 @@ fn disks_that_nodes_left_by_a_restart_make_no_plan_even_with_no_record() {
         fs::rename(mesh.disk(seat), scratch(goes, seat)).unwrap();
         fs::rename(scratch(comes, seat), mesh.disk(seat)).unwrap();
     };
-    for seat in 0..3 {
-        fs::remove_dir(history_of(&mesh.disk(seat))).unwrap();
-        swap(seat, "new", "old");
-    }
+    (0..3).for_each(|seat| swap(seat, "new", "old"));
     mesh.plan().fails(1, "too few logs");
     mesh.cut_power();
     (0..3).for_each(|seat| swap(seat, "old", "new"));
     mesh.plan().ok();
     mesh.sign_and_apply();
     assert_kept(&mesh, &written);
-}
-
-fn history_of(data_dir: &Path) -> PathBuf {
-    data_dir.with_file_name(".data.disks.json")
 }
 
 #[test]

@@ -7,4 +7,3 @@ mod stored;
 mod stored_by_0_1;
 mod stored_since_0_2;
 mod two_cells;
-mod unrecorded_moves;

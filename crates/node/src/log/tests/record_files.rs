@@ -104,10 +104,7 @@ impl Written {
     /// What is on the disk once the log's threads have finished with it.
     fn stop(self) -> (tempfile::TempDir, Dir, LogKeys) {
         let newest = || self.files(LogFileKind::Checkpoint);
-        self.log.move_to(
-            Dir::at(tempfile::tempdir().unwrap().path()).unwrap(),
-            OldDirectory::CannotReturn,
-        );
+        self.log.move_to(Dir::at(tempfile::tempdir().unwrap().path()).unwrap());
         self.hears([Told::Failed(ErrorKind::NotFound), Told::WantsCheckpoint]);
         assert_eq!(newest().len(), 1);
         (self.scratch, self.dir, self.keys)

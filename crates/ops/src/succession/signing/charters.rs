@@ -3,7 +3,9 @@
 use tallyguard_protocol::authority::Authority;
 use tallyguard_protocol::cell::RecoveryRule;
 use tallyguard_protocol::floors::FloorLevels;
-use tallyguard_protocol::founding::{Charter, LastOrder, LogPosition, PlanDetail, Recovery};
+use tallyguard_protocol::founding::{
+    Charter, Damage, LastOrder, LogPosition, PlanDetail, Recovery,
+};
 use tallyguard_protocol::ids::MachineTag;
 use tallyguard_succession::{ConfirmationRequest, Proposal, assumptions};
 
@@ -174,17 +176,18 @@ fn warn_of_unread_writes(proposal: &Proposal) -> Vec<String> {
              writes. Plan again, or copy its files to another seat's machine."
         )
     }));
-    for (offer, report) in proposal.offers.iter().zip(&proposal.reports) {
-        let logs = offer.statement.unverified().logs.iter().zip(&report.unverified().logs);
-        lines.extend(logs.filter(|(_, end)| end.is_damaged).map(|(log, _)| {
-            format!(
-                "WARNING: the log of member {} on machine {:.16} is DAMAGED, and only its first \
-                 part is used. An acked write is lost if no other log has it.",
-                log.position.member,
-                offer.token.unverified().machine
-            )
-        }));
-    }
+    lines.extend(proposal.damaged_logs().into_iter().map(|(member, machine, damage)| {
+        let proof = match damage {
+            Damage::InItsFiles => String::new(),
+            Damage::Witnessed { by } => {
+                format!(" It is an old copy or has lost its end, as the log of member {by} shows.")
+            }
+        };
+        format!(
+            "WARNING: the log of member {member} on machine {machine:.16} is DAMAGED, and only its \
+             first part is used.{proof} An acked write is lost if no other log has it."
+        )
+    }));
     lines
 }
 
