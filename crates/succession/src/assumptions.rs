@@ -24,6 +24,9 @@ pub enum Assumption {
     },
     /// Whoever was shut out may have the key that seals logs, so one intact log is not enough.
     NoLogIsForged,
+    /// A lost end that no other log has a mark of looks just like an earlier power cut. A halted log
+    /// is known to be whole.
+    NoEndIsLostUnseen,
 }
 
 /// Those of `charter`'s plan. A founding has none.
@@ -44,6 +47,8 @@ pub fn assumptions(charter: &Charter) -> Vec<Assumption> {
         false => all.push(Assumption::NoLogIsOld { left_out }),
     }
     all.extend(may_be_forged.then_some(Assumption::NoLogIsForged));
+    let may_lack_an_end = plan.found.iter().any(|(_, log)| !log.halted);
+    all.extend(may_lack_an_end.then_some(Assumption::NoEndIsLostUnseen));
     all
 }
 
@@ -102,6 +107,12 @@ impl fmt::Display for Assumption {
                 "EVERY host above is honest. A machine, a signing key or a node release has been \
                  shut out, and whoever has its secrets can forge a log. One forged log can undo \
                  acked writes, however many others are intact.",
+            ),
+            Self::NoEndIsLostUnseen => f.write_str(
+                "No acked write was only in a lost end of a log that no peer witnessed. A log that \
+                 has lost its end, or is an old copy, is called damaged only if its own files or \
+                 another log above show that. The others know nothing of its last tenth of a \
+                 second, of a time when they were cut off from it, or of a cell below level 5.",
             ),
         }
     }

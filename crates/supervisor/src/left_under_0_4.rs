@@ -117,5 +117,7 @@ mod tests {
             fs::write(&record, document.to_string()).unwrap();
             assert_eq!(is_left(&record, &dir).unwrap(), expected, "{body}");
         }
+        let with_no_birth_time = Dir::at(Path::new("/proc")).unwrap();
+        assert!(!is_left(&record, &with_no_birth_time).unwrap());
     }
 }

@@ -46,6 +46,8 @@
 //! - Confirmed identities form one line. One that is not activated answers, exports and deletes
 //!   nothing, and none gives its secret to a node that was shut out. The root holders sign any plan
 //!   whose stated assumption is true, and no write may be lost.
+//! - No plan calls a whole log damaged. One that needs no `--accept-damage` loses nothing to old or
+//!   cut logs that others' marks show up.
 //! - No node with all its links obeys a signing key's halt, and none obeys a halt that the roots have
 //!   withdrawn or that is over a day old. No cell obeys a key of another mesh.
 //! - No node is sent a message above the level that it reads.

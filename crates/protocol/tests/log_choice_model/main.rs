@@ -12,6 +12,7 @@ use tallyguard_protocol::planted::Bug;
 use world::{Bounds, Change, Step, World};
 
 const KEEPS_ALL: &str = "a recovery keeps every committed entry and the acked write";
+const ONE_LOG_WILL_DO: &str = "one log makes a plan if one of its three voters is vacant";
 const COMPLETES: &str = "the change completes under the last leader, and the write is acked";
 
 struct LogChoice {
@@ -46,6 +47,7 @@ impl Model for LogChoice {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(KEEPS_ALL, Self::keeps_all),
+            Property::always(ONE_LOG_WILL_DO, |_, world| recovery::one_log_will_do(world)),
             Property::sometimes(COMPLETES, |it: &Self, world: &World| {
                 world.has_done_everything(it.bounds)
             }),
@@ -56,12 +58,17 @@ impl Model for LogChoice {
 const SWAP: Bounds =
     Bounds { change: Change::Swap, terms: 2, orders: 0, has_write: true, vacant: 0 };
 const CLAIM: Bounds = Bounds { change: Change::Claim, ..SWAP };
+const VACATE: Bounds = Bounds { vacant: 0b1000, ..SWAP };
 const ORDERS: Bounds = Bounds { change: Change::None, orders: 2, has_write: false, ..SWAP };
 
 fn check_every_order(all_bounds: &[Bounds]) {
+    check_every_order_with(Hosts::OneHonestInEachMajority, all_bounds);
+}
+
+fn check_every_order_with(hosts: Hosts, all_bounds: &[Bounds]) {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(4);
     for &bounds in all_bounds {
-        let model = LogChoice { bounds, hosts: Hosts::OneHonestInEachMajority, bug: None };
+        let model = LogChoice { bounds, hosts, bug: None };
         let checker = model.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
         let checker = checker.spawn_dfs().join();
         println!("{} distinct states within {bounds:?}", checker.unique_state_count());
@@ -94,6 +101,32 @@ fn the_same_holds_with_a_vacant_seat() {
     }
 }
 
+/// Node 0 may have written, and may run on, while the others give its vote to a member that never runs.
+#[test]
+fn the_same_holds_while_a_founders_seat_is_vacated() {
+    check_every_order(&[Bounds { terms: 1, ..VACATE }, Bounds { has_write: false, ..VACATE }]);
+}
+
+/// However many hosts show old logs, if each of those ends before a mark in a log that is read.
+#[test]
+fn old_logs_that_are_witnessed_lose_nothing() {
+    let all_bounds = [Bounds { terms: 1, ..SWAP }, Bounds { terms: 1, ..CLAIM }, ORDERS];
+    check_every_order_with(Hosts::OldLogsAreWitnessed, &all_bounds);
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "planted bugs need debug assertions")]
+fn a_plan_that_ignores_marks_loses_something() {
+    let (hosts, bug) = (Hosts::OldLogsAreWitnessed, Some(Bug::MarksAreIgnored));
+    assert_loses(LogChoice { bounds: ORDERS, hosts, bug });
+}
+
+/// It looks just like an earlier power cut, so the signers vouch that there is none.
+#[test]
+fn one_lost_end_that_no_log_witnessed_can_lose_something() {
+    assert_loses(LogChoice { bounds: ORDERS, hosts: Hosts::OneOldLogIsUnwitnessed, bug: None });
+}
+
 /// A founder that died before its first write looks just like one whose disk was wiped.
 #[test]
 fn a_real_founder_with_no_log_cannot_count_as_vacant() {
@@ -106,6 +139,7 @@ fn the_same_holds_within_larger_bounds() {
     check_every_order(&[
         SWAP,
         CLAIM,
+        VACATE,
         Bounds { terms: 3, orders: 1, ..ORDERS },
         Bounds { orders: 1, has_write: false, ..SWAP },
         Bounds { terms: 3, has_write: false, ..SWAP },

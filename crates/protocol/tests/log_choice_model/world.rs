@@ -30,7 +30,7 @@ pub struct Bounds {
     /// How many entries a log may have that only need to be kept.
     pub orders: usize,
     pub has_write: bool,
-    /// The voter that an earlier recovery left vacant, if any. It never runs.
+    /// The member that stands in for an absent one, if any. It never runs.
     pub vacant: Nodes,
 }
 
@@ -91,7 +91,7 @@ pub struct Node {
 }
 
 impl Node {
-    fn applied(&self) -> &[(u8, Entry)] {
+    pub fn applied(&self) -> &[(u8, Entry)] {
         &self.log[..self.committed]
     }
 }

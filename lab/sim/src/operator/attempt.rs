@@ -36,6 +36,8 @@ pub struct Attempt {
     pub hides_successors: bool,
     /// The operator will give it up once the roots have signed.
     pub is_abandoned: bool,
+    /// The operator has been refused a plan, and has asked again with `--accept-damage`.
+    pub accepts_damage: bool,
     /// The members whose logs were shown without their ends.
     pub shortened: BTreeSet<MemberId>,
 }

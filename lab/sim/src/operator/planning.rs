@@ -1,5 +1,6 @@
 //! Collecting the recovery nodes' offers, and drafting a plan from them by the product's rules.
 
+use super::attempt::Attempt;
 use crate::hard::Hard;
 use crate::keys::TESTBED;
 use crate::mesh::NodeId;
@@ -42,17 +43,17 @@ impl World {
         checked
     }
 
-    /// Does without the `named` seats, and every seat that the tools complain of, with no second thought.
+    /// Does without every seat that the tools complain of, and accepts damage, with no second thought.
     pub(super) fn draft_plan(
         &mut self,
         cell: usize,
         old: &VerifiedCharter,
         offers: &[SeatOffer],
-        named: &[SeatId],
+        attempt: &mut Attempt,
     ) -> Result<Proposal, DraftError> {
         let mut options = PlanOptions {
             seats: self.places(cell).map(|place| TESTBED.seat(place.machine as SeatId)).collect(),
-            without: named.iter().copied().collect(),
+            without: attempt.named.iter().copied().collect(),
             waiver: self.needs_waiver(cell, old),
             ..PlanOptions::default()
         };
@@ -67,6 +68,10 @@ impl World {
                     | DraftError::UnknownSeats(seats)
                     | DraftError::UnlistedSeats(seats),
                 ) => options.without.extend(seats),
+                Err(DraftError::Damaged(_)) => {
+                    self.reach(Hard::OldLogExposed);
+                    (options.accept_damage, attempt.accepts_damage) = (true, true);
+                }
                 Err(error @ (DraftError::LacksOrder(_) | DraftError::LacksActivation)) => {
                     self.reach(Hard::OldLogsRefused);
                     return Err(error);

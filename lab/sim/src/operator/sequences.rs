@@ -3,8 +3,10 @@
 //! Each needs more steps in a row than a seed would draw. The seed picks the roles and the timing.
 
 use super::attempt::{Attempt, Lie};
+use crate::hard::Hard;
+use crate::mesh::Process;
 use crate::rng::ms;
-use crate::tests::scenarios::quiet_world_of;
+use crate::tests::scenarios::{quiet_world_of, quiet_world_with_spares};
 use crate::world::{Checked, World};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::{Hash, SeatId};
@@ -46,7 +48,9 @@ fn a_host_has_one_plan_answer_for_another() {
         let mut plans = Vec::new();
         for nonce in [Hash([1; 32]), Hash([2; 32])] {
             let offers = world.collect_offers(&old, &nodes, nonce)?;
-            let drafted = world.draft_plan(0, &old, &offers, &[]).expect("every seat offered");
+            let drafted = world
+                .draft_plan(0, &old, &offers, &mut Attempt::default())
+                .expect("every seat offered");
             plans.push(world.sign_proposal(0, drafted).expect("the holders sign"));
         }
         world.hand_out(0, &world.live_ids(0), &plans[0])?;
@@ -129,4 +133,43 @@ fn a_disk_is_lost_while_two_seats_are_vacant() {
         world.recover_by(Attempt { lies: [(lost, Lie::Empty)].into(), ..world.full_attempt(0) })?;
         world.finish()
     });
+}
+
+/// The voters' disks agree with each other, and the spare's has no write. Only its marks show them up.
+#[test]
+fn every_voter_comes_back_with_a_clone_of_its_disk_that_is_a_moment_old() {
+    holds_unless(Bug::MarksAreIgnored, "too few new voters hold its head", |seed| {
+        let mut world = quiet_world_with_spares(3, 1, seed, ms(2000))?;
+        world.run_for(ms(500))?;
+        let cloned_at = world.now;
+        world.run_for(ms(200))?;
+        world.lose_power()?;
+        let lies = (0..3).map(|machine| (machine, Lie::AsOf(cloned_at))).collect();
+        if world.attempt_recovery(0, Attempt { lies, ..world.full_attempt(0) })?.is_err() {
+            assert!(world.reached.contains(&Hard::OldLogExposed));
+            world.recover_by(world.full_attempt(0))?;
+        }
+        world.finish()
+    });
+}
+
+#[test]
+fn an_idle_cell_writes_its_last_marks_and_falls_quiet() -> Checked {
+    for seed in SEEDS {
+        let mut world = quiet_world_with_spares(3, 1, seed, ms(300))?;
+        // Idle tips are folded by then.
+        world.run_for(ms(25_000))?;
+        let written =
+            |world: &World| Vec::from_iter(world.nodes.iter().map(|it| it.log.progress()));
+        let before = written(&world);
+        world.run_for(ms(5000))?;
+        assert_eq!(written(&world), before, "seed {seed}");
+        let marks = |node: &Process| node.log.on_disk().unwrap().marks().unwrap().clone();
+        for node in &world.nodes {
+            let others = world.nodes.iter().filter(|other| other.peer.member != node.peer.member);
+            let heard = Vec::from_iter(others.map(|it| marks(it).heard[&node.peer.member]));
+            assert!(heard.iter().all(|&it| it == heard[0] && it <= marks(node).own), "{heard:?}");
+        }
+    }
+    Ok(())
 }

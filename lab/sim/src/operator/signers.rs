@@ -5,7 +5,7 @@
 use super::attempt::Attempt;
 use crate::mesh::Process;
 use crate::world::World;
-use tallyguard_protocol::founding::Recovery;
+use tallyguard_protocol::founding::{LogEnd, LogSummary, Recovery};
 use tallyguard_succession::Proposal;
 
 impl World {
@@ -13,10 +13,11 @@ impl World {
     pub(super) fn would_vouch(
         &self,
         cell: usize,
-        Proposal { charter, .. }: &Proposal,
+        proposal: &Proposal,
         attempt: &Attempt,
         all_offered: bool,
     ) -> bool {
+        let charter = &proposal.charter;
         // Without a waiver it is for the holders' records, not their wits, to rule out a rival.
         if charter.has_waiver() && self.passed_over_by(cell, charter).is_some() {
             return false;
@@ -33,7 +34,9 @@ impl World {
             let is_blamed = |seat| usize::from(seat) == liar || attempt.named.contains(&seat);
             all_offered && plan.missing.iter().all(|voter| is_blamed(voter.seat))
         });
-        is_true || lacks_only_the_liar
+        is_true
+            || lacks_only_the_liar
+            || (!attempt.accepts_damage && is_all_witnessed(proposal, attempt))
     }
 
     /// Whether each thing that the cell promised is in a log that an honest host kept: on a seat that
@@ -52,4 +55,16 @@ impl World {
         let kept: Vec<_> = self.nodes.iter().filter(is_kept).filter_map(counted_log).collect();
         self.hold_every_promise(cell, plan.from, &kept)
     }
+}
+
+/// Whether each log that was shown without its end falls short of a mark in one that the plan uses.
+fn is_all_witnessed(Proposal { offers, reports, .. }: &Proposal, attempt: &Attempt) -> bool {
+    let summaries = offers.iter().flat_map(|offer| &offer.statement.unverified().logs);
+    let ends = || reports.iter().flat_map(|report| &report.unverified().logs);
+    let is_witnessed = |(log, end): (&LogSummary, &LogEnd)| {
+        let heard = ends().filter_map(|it| it.marks.as_ref()?.heard.get(&log.position.member));
+        heard.max() > end.marks.as_ref().map(|marks| &marks.own)
+    };
+    let is_short = |(log, _): &(&LogSummary, _)| attempt.shortened.contains(&log.position.member);
+    summaries.zip(ends()).filter(is_short).all(is_witnessed)
 }

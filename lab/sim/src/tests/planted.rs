@@ -185,6 +185,11 @@ fn a_plan_that_ranks_only_the_voters_logs_is_caught() {
 }
 
 #[test]
+fn a_plan_that_ignores_marks_is_caught() {
+    is_caught_by_the_harsh_operator(Bug::MarksAreIgnored, "stale answer");
+}
+
+#[test]
 fn a_second_successor_that_only_a_workstation_could_rule_out_is_caught() {
     is_caught_by_the_harsh_operator(Bug::OnlyWorkstationsKeepRecords, "stale answer");
 }

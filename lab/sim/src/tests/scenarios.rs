@@ -23,7 +23,7 @@ pub(crate) fn quiet_world_of(voters: u8, seed: u64, traffic: Duration) -> Checke
 }
 
 /// One cell and two busy volumes, where nothing goes wrong by itself.
-pub(super) fn quiet_world_with_spares(
+pub(crate) fn quiet_world_with_spares(
     voters: u8,
     spares: u8,
     seed: u64,

@@ -12,6 +12,7 @@ mod holders;
 mod kept_plans;
 mod links;
 mod logs;
+mod marks;
 mod moves;
 mod one_host;
 mod orders;
