@@ -138,7 +138,7 @@ fn a_disk_is_lost_while_two_seats_are_vacant() {
 /// The voters' disks agree with each other, and the spare's has no write. Only its marks show them up.
 #[test]
 fn every_voter_comes_back_with_a_clone_of_its_disk_that_is_a_moment_old() {
-    holds_unless(Bug::MarksAreIgnored, "too few new voters hold its head", |seed| {
+    holds_unless(Bug::MarksAreIgnored, "a stale answer", |seed| {
         let mut world = quiet_world_with_spares(3, 1, seed, ms(2000))?;
         world.run_for(ms(500))?;
         let cloned_at = world.now;
