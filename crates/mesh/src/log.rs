@@ -36,10 +36,38 @@ pub(crate) enum Content {
     Guards(Vec<GuardsOf>),
     /// Comes before a checkpoint, which then holds only the records that have changed since.
     Records(RecordPiece),
-    /// Every checkpoint is one of these from level 5.
+    /// From level 5, these three take the place of those without [`crate::marks`]. A checkpoint has
+    /// all the marks, and the others have those that have risen.
     MarkedCheckpoint(Checkpoint, Marks),
-    /// They replace the earlier ones.
-    Marks(Marks),
+    MarkedAppend {
+        entries: Vec<Entry>,
+        committed: u64,
+        marks: Marks,
+    },
+    MarkedTips(Arc<Vec<(VolumeId, Tip)>>, Marks),
+}
+
+impl Content {
+    pub fn with_marks(self, marks: Option<Marks>) -> Self {
+        match (self, marks) {
+            (content, None) => content,
+            (Self::Checkpoint(it), Some(marks)) => Self::MarkedCheckpoint(it, marks),
+            (Self::Append { entries, committed }, Some(marks)) => {
+                Self::MarkedAppend { entries, committed, marks }
+            }
+            (Self::Tips(it), Some(marks)) => Self::MarkedTips(it, marks),
+            (_, Some(_)) => unreachable!("no other record has marks"),
+        }
+    }
+
+    pub fn marks(&self) -> Option<&Marks> {
+        match self {
+            Self::MarkedCheckpoint(_, marks)
+            | Self::MarkedAppend { marks, .. }
+            | Self::MarkedTips(_, marks) => Some(marks),
+            _ => None,
+        }
+    }
 }
 
 /// Carries the entries after its state, so that it replaces all earlier records in one step.
@@ -85,7 +113,7 @@ impl LogRecord {
     /// The advances that it adds to the log, for audits of what a sync covered.
     pub fn advances(&self) -> &[(VolumeId, Tip)] {
         match &self.0 {
-            Content::Tips(accepted) => accepted,
+            Content::Tips(accepted) | Content::MarkedTips(accepted, _) => accepted,
             _ => &[],
         }
     }
@@ -136,10 +164,7 @@ impl ReplayedLog {
         let (mut replay, mut stored) = (None, StoredRecords::default());
         let mut marks: Option<Marks> = None;
         for LogRecord(content) in records {
-            let stated = match &content {
-                Content::MarkedCheckpoint(_, it) | Content::Marks(it) => Some(it.clone()),
-                _ => None,
-            };
+            let stated = content.marks().cloned();
             match (content, &mut replay) {
                 (Content::Records(piece), _) => stored.add(piece),
                 (Content::Checkpoint(it) | Content::MarkedCheckpoint(it, _), _) => {
@@ -149,8 +174,10 @@ impl ReplayedLog {
                     replay = Some(LogReplay { state_machine, tail: tail.into(), tips, halted });
                 }
                 (_, None) => break,
-                (Content::Marks(_), _) => {}
-                (Content::Tips(accepted), Some(LogReplay { tips, .. })) => {
+                (
+                    Content::Tips(accepted) | Content::MarkedTips(accepted, _),
+                    Some(LogReplay { tips, .. }),
+                ) => {
                     accepted
                         .iter()
                         .for_each(|&(volume, tip)| tips.raise(volume, tip, Duration::ZERO));
@@ -158,13 +185,21 @@ impl ReplayedLog {
                 (Content::Guards(guards), Some(LogReplay { tips, .. })) => {
                     guards.into_iter().for_each(|guards| _ = tips.keep_guards(guards));
                 }
-                (Content::Append { entries, committed }, Some(replay)) => {
+                (
+                    Content::Append { entries, committed }
+                    | Content::MarkedAppend { entries, committed, .. },
+                    Some(replay),
+                ) => {
                     if !replay.append(entries, committed)? {
                         break;
                     }
                 }
             }
-            marks = stated.or(marks.map(|it| Marks { own: it.own.saturating_add(1), ..it }));
+            if let Some(Marks { own, heard }) = stated {
+                let marks = marks.get_or_insert_default();
+                marks.own = own;
+                marks.heard.extend(heard);
+            }
         }
         replay.map(|replay| Ok(Self { marks, ..Self::new(member, replay.finish()?) })).transpose()
     }

@@ -431,9 +431,11 @@ impl<T> Node<T> {
 
     fn heartbeat_to(&self, peer: MemberId) -> Output<T> {
         let (heartbeat, links, mark) = match &self.stage {
-            NodeStage::Member(me) => {
-                (me.heartbeat(self.now), me.link_report(peer, self.now), me.mark_for(peer))
-            }
+            NodeStage::Member(me) => (
+                me.heartbeat(self.now),
+                me.link_report(peer, self.now),
+                me.consensus.witness.mark_for(peer, me.state()),
+            ),
             _ => (Heartbeat::default(), None, None),
         };
         let heartbeat = self.failure_detector.heartbeat_for(peer, heartbeat);

@@ -78,9 +78,14 @@ fn forge(mesh: &Local, rival: &Local) -> Snapshot {
     let (member, checkpoints) = log::members(&dir, cell).unwrap().pop_first().unwrap();
     let keys = LogKeys::new(&theirs.sealing_key, cell, member);
     let read = log::read::<LogRecord>(&dir, &keys, &checkpoints, NODE_LOG);
-    let mut pieces: Vec<_> = read.map(Result::unwrap).collect();
-    pieces.truncate(pieces.iter().position(LogRecord::is_checkpoint).unwrap() + 1);
-    let checkpoint = pieces.pop().unwrap();
+    // Its node still writes what follows the checkpoint.
+    let (mut read, mut pieces) = (read.map(Result::unwrap), Vec::new());
+    let checkpoint = loop {
+        match read.next().unwrap() {
+            record if record.is_checkpoint() => break record,
+            piece => pieces.push(piece),
+        }
+    };
 
     let ((ours, cell), path, (tell, told)) = (secrets(mesh), mesh.scratch("forged"), channel());
     fs::create_dir_all(&path).unwrap();

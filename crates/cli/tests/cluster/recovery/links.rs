@@ -47,7 +47,7 @@ fn the_log_of_a_seat_that_is_left_out_is_chosen_if_the_others_are_old() {
     let written = mesh.cut_power_under(load);
     mesh.restore_disks(&old, 0..2);
     mesh.read_logs_on(0..3);
-    mesh.plan_without(&[2]).ok();
+    mesh.plan_despite_damage(&[2]).ok();
     // The proposal has all that is needed of it.
     mesh.nodes()[2].kill();
     mesh.sign_and_apply();

@@ -41,7 +41,9 @@ fn await_marks(mesh: &Local, load: &Load, witness: usize) {
 fn old_clones_of_every_voters_disk_are_shown_up_by_the_spare() {
     let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 1)]);
     let load = load(&mesh);
-    mesh.status_when("it has marks", |it| it["cells"][0]["level"] == tallyguard_mesh::LEVEL);
+    mesh.status_when("it has marks", |it| {
+        it["cells"][0]["view"]["level"] == tallyguard_mesh::LEVEL
+    });
     let clones = [0, 1, 2].map(|seat| clone_disk(&mesh, seat));
     // One node is given another disk, and then its own again.
     let other = mesh.scratch("other");
@@ -72,7 +74,9 @@ fn old_clones_of_every_voters_disk_are_shown_up_by_the_spare() {
 fn a_log_that_lost_its_end_counts_only_on_the_signers_word() {
     let mesh = three_nodes();
     let load = load(&mesh);
-    mesh.status_when("it has marks", |it| it["cells"][0]["level"] == tallyguard_mesh::LEVEL);
+    mesh.status_when("it has marks", |it| {
+        it["cells"][0]["view"]["level"] == tallyguard_mesh::LEVEL
+    });
     let earlier = clone_disk(&mesh, 0);
     await_marks(&mesh, &load, 1);
     let written = mesh.cut_power_under(load);
@@ -80,7 +84,7 @@ fn a_log_that_lost_its_end_counts_only_on_the_signers_word() {
 
     mesh.read_logs_on(0..2);
     mesh.plan_without(&[2]).fails(1, "the logs on seats [0] are damaged");
-    mesh.operator("recover plan --without 2 --accept-damage --timeout 0.2").ok();
+    mesh.plan_despite_damage(&[2]).ok();
     let shown = mesh.sign_plan(1).ok().stderr;
     assert!(shown.contains("is an old copy or has lost its end"), "{shown}");
     let plan = mesh.plan().ok().json();

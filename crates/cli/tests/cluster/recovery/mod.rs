@@ -107,9 +107,18 @@ impl Local {
 
     /// Plans with the nodes that are running.
     fn plan_without(&self, seats: &[u16]) -> Outcome {
+        self.plan_with_flags(&[], seats)
+    }
+
+    /// The same, where the other logs' marks may show that most are old.
+    fn plan_despite_damage(&self, without: &[u16]) -> Outcome {
+        self.plan_with_flags(&["--accept-damage"], without)
+    }
+
+    fn plan_with_flags(&self, flags: &[&str], seats: &[u16]) -> Outcome {
         let mut command =
             self.command(&["recover", "--cell=main", "plan", "--json", "--timeout=0.2"]);
-        run(command.args(seats.iter().map(|seat| format!("--without={seat}"))))
+        run(command.args(flags).args(seats.iter().map(|seat| format!("--without={seat}"))))
     }
 
     fn sign(&self, root: u8, document: &Path) -> Outcome {

@@ -23,13 +23,14 @@ fn a_spare_that_took_a_vote_cannot_be_left_out_unnoticed() {
     mesh.read_logs_on(0..3);
     mesh.plan_without(&[]).fails(1, "seats [3] made no offer");
     assert!(!mesh.cell().proposal_path().exists());
-    mesh.plan_without(&[3]).ok();
+    mesh.plan_despite_damage(&[3]).ok();
     let shown = mesh.sign_plan(1).ok().stderr;
     assert!(shown.contains("Seats [3] were left out, so one such copy can lose acked"), "{shown}");
     assert!(!shown.contains("kept its log intact"), "{shown}");
 
     // With the spare's own log, no plan starts from the old ones.
-    let plan = mesh.plan().ok().json();
+    mesh.plan().fails(1, "old copies");
+    let plan = mesh.plan_despite_damage(&[]).ok().json();
     let logs = plan["logs"].as_array().unwrap().iter();
     let mut chosen = logs.filter(|log| log["member"] == plan["plan"]["chosen"]["member"]);
     assert_eq!(chosen.next().unwrap()["on_seat"], 3, "{plan:#}");

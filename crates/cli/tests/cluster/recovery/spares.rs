@@ -103,7 +103,8 @@ fn assert_has_the_write(mesh: &Local) {
 #[test]
 fn a_spares_log_of_a_later_term_is_chosen_over_the_long_tail_of_a_deposed_leader() {
     let mesh = with_a_later_spare(|_| vec![AdminRequest::Review { nonce: Hash::random() }; 60]);
-    let plan = mesh.plan().ok().json();
+    mesh.read_logs_on(0..4);
+    let plan = mesh.plan_despite_damage(&[]).ok().json();
     let logs = plan["logs"].as_array().unwrap().iter();
     let mut chosen = logs.filter(|log| log["member"] == plan["plan"]["chosen"]["member"]);
     assert_eq!(chosen.next().unwrap()["on_seat"], 3, "{plan:#}");
@@ -121,7 +122,7 @@ fn the_signers_may_drop_a_revocation_that_only_its_own_machine_shows_to_be_void(
     };
     let mesh = with_a_later_spare(revocation);
     mesh.plan().fails(1, "--revocation-withdrawn 3");
-    mesh.operator("recover plan --revocation-withdrawn 3").ok();
+    mesh.operator("recover plan --revocation-withdrawn 3 --accept-damage").ok();
     assert!(mesh.sign_plan(1).ok().stderr.contains("WARNING: a log REVOKES"));
     mesh.sign_and_apply();
     assert_has_the_write(&mesh);
