@@ -17,7 +17,7 @@ use tallyguard_ops::{in_parallel, orders};
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::SeatId;
 use tallyguard_protocol::order::Action;
-use tallyguard_succession::{CellDirectory, Installed, Proposal};
+use tallyguard_succession::{CellDirectory, Installed, PlanOptions, Proposal};
 use tallyguard_supervisor::node::{NodeJob, NodeProcess};
 use tallyguard_supervisor::supervisor::FirstLaunch;
 use tempfile::TempDir;
@@ -101,18 +101,25 @@ impl HostileMesh {
         orders::give(self.dir(), self.signer(), order, LONG_WAIT).map(drop)
     }
 
-    /// Like `recover plan`. An error says why there is no plan.
+    /// Like `recover plan --accept-damage`, which gives the hosts their best chance. An error says why there is no plan.
     pub fn plan(&self, without: &[SeatId]) -> Result<Proposal> {
         self.plan_in(&directory::read(&self.cell())?, without)
     }
 
     /// The same, from a copy of the mesh directory.
     pub fn plan_in(&self, files: &CellDirectory, without: &[SeatId]) -> Result<Proposal> {
-        self.plan_for(&self.cell(), files, without)
+        self.plan_for(&self.cell(), files, without, true)
     }
 
-    fn plan_for(&self, cell: &Cell, files: &CellDirectory, without: &[SeatId]) -> Result<Proposal> {
-        let options = planning::options(self.dir(), cell, without, false)?;
+    fn plan_for(
+        &self,
+        cell: &Cell,
+        files: &CellDirectory,
+        without: &[SeatId],
+        accept_damage: bool,
+    ) -> Result<Proposal> {
+        let options =
+            PlanOptions { accept_damage, ..planning::options(self.dir(), cell, without, false)? };
         Ok(planning::survey(cell, files, &files.source()?, &options, PLAN_TIMEOUT).plan?)
     }
 
@@ -148,7 +155,7 @@ impl HostileMesh {
     }
 
     fn plan_and_sign_for(&self, cell: &Cell) -> Result<()> {
-        let plan = self.plan_for(cell, &directory::read(cell)?, &[])?;
+        let plan = self.plan_for(cell, &directory::read(cell)?, &[], false)?;
         ensure!(is_complete(&plan), "the plan says that some disk was not read");
         self.sign_plan_for(cell, &plan)
     }
