@@ -24,7 +24,7 @@ pub struct LogRecord(pub(crate) Content);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Content {
-    Checkpoint(Checkpoint),
+    Checkpoint(CellCheckpoint),
     /// Its first entry replaces any at that index and after.
     Append {
         entries: Vec<Entry>,
@@ -38,7 +38,7 @@ pub(crate) enum Content {
     Records(RecordPiece),
     /// From level 5, these three take the place of those without [`crate::marks`]. A checkpoint has
     /// all the marks, and the others have those that have risen.
-    MarkedCheckpoint(Checkpoint, Marks),
+    MarkedCheckpoint(CellCheckpoint, Marks),
     MarkedAppend {
         entries: Vec<Entry>,
         committed: u64,
@@ -72,7 +72,7 @@ impl Content {
 
 /// Carries the entries after its state, so that it replaces all earlier records in one step.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct Checkpoint {
+pub(crate) struct CellCheckpoint {
     pub state: Box<State>,
     pub tail: Vec<Entry>,
     pub tips: Tips,
@@ -80,7 +80,7 @@ pub(crate) struct Checkpoint {
 }
 
 impl LogRecord {
-    fn checkpoint(&self) -> Option<&Checkpoint> {
+    fn checkpoint(&self) -> Option<&CellCheckpoint> {
         match &self.0 {
             Content::Checkpoint(it) | Content::MarkedCheckpoint(it, _) => Some(it),
             _ => None,
@@ -168,7 +168,7 @@ impl ReplayedLog {
             match (content, &mut replay) {
                 (Content::Records(piece), _) => stored.add(piece),
                 (Content::Checkpoint(it) | Content::MarkedCheckpoint(it, _), _) => {
-                    let Checkpoint { mut state, tail, tips, halted } = it;
+                    let CellCheckpoint { mut state, tail, tips, halted } = it;
                     state.rows = stored.beneath(state.rows);
                     let state_machine = StateMachine::from_stored(*state)?;
                     replay = Some(LogReplay { state_machine, tail: tail.into(), tips, halted });

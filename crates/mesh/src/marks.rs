@@ -17,7 +17,7 @@ pub(crate) const MARKS_LEVEL: u8 = 5;
 const LONGEST_WAIT: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
-pub(crate) struct Witness {
+pub(crate) struct MarkKeeper {
     /// The log has come to [`MARKS_LEVEL`].
     is_on: bool,
     /// The last synced write that held more than marks.
@@ -27,7 +27,7 @@ pub(crate) struct Witness {
     unwritten: Option<(BTreeMap<MemberId, u64>, Duration)>,
 }
 
-impl Witness {
+impl MarkKeeper {
     /// Call whenever the member's state may have changed.
     pub fn follow(&mut self, state: &State) {
         self.is_on = state.level >= MARKS_LEVEL && !state.is_blank();

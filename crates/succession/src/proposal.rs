@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::ops::Deref;
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::founding::{
-    Cargo, Charter, Damage, LogPart, LogReport, LoggedFloors, Offer, ReadLog, ReportedOffer,
+    Cargo, Charter, LogDamage, LogPart, LogReport, LoggedFloors, Offer, ReadLog, ReportedOffer,
     damage_to, floors_in_logs, redraft,
 };
 use tallyguard_protocol::ids::{MachineTag, MemberId, PublicKey, SeatId};
@@ -101,7 +101,7 @@ impl Proposal {
     }
 
     /// The logs that are only a first part, each as its member and the machine that read it.
-    pub fn damaged_logs(&self) -> Vec<(MemberId, PublicKey, Damage)> {
+    pub fn damaged_logs(&self) -> Vec<(MemberId, PublicKey, LogDamage)> {
         let reported = self.offers.iter().zip(&self.reports);
         let all = Vec::from_iter(reported.flat_map(|(offer, report)| {
             ReportedOffer { offer, report: report.unverified() }.read_logs()

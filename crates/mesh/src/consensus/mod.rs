@@ -16,7 +16,7 @@ mod unsynced;
 pub use ready::Retention;
 pub(crate) use stall::Hearing;
 
-use crate::marks::Witness;
+use crate::marks::MarkKeeper;
 use crate::message::RaftMessage;
 use crate::state::{Body, Change, Entry, Membership, State};
 use crate::stored_records::RecordCache;
@@ -52,7 +52,7 @@ pub(crate) struct Consensus {
     election: Election,
     stall: NetworkStall,
     unsynced: Unsynced,
-    pub witness: Witness,
+    pub marks: MarkKeeper,
     outgoing_snapshots: BTreeMap<MemberId, OutgoingSnapshot>,
     /// The members that have asked this one for a snapshot, and been sent it.
     helped: BTreeMap<MemberId, Helped>,
@@ -99,7 +99,7 @@ impl Consensus {
             election: Election::new(me),
             stall: NetworkStall::default(),
             unsynced: Unsynced::default(),
-            witness: Witness::default(),
+            marks: MarkKeeper::default(),
             outgoing_snapshots: BTreeMap::new(),
             helped: BTreeMap::new(),
             incoming_snapshot: Incoming::default(),

@@ -434,7 +434,7 @@ impl<T> Node<T> {
             NodeStage::Member(me) => (
                 me.heartbeat(self.now),
                 me.link_report(peer, self.now),
-                me.consensus.witness.mark_for(peer, me.state()),
+                me.consensus.marks.mark_for(peer, me.state()),
             ),
             _ => (Heartbeat::default(), None, None),
         };

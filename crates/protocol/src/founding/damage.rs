@@ -1,39 +1,23 @@
 //! Which of the offered logs are known to be only a first part, and whether a plan can do without
 //! the rest of them.
 
-use super::{LogEnd, OfferedLog, choose_log};
+use super::{ReadLog, choose_log};
 use crate::ids::MemberId;
 use crate::planted::Bug;
-use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
-
-/// How far a log goes, and how far its member had heard that the others' logs go. A member numbers
-/// its writes from one. Logs have these from level 5.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Marks {
-    /// The number of the log's last write.
-    pub own: u64,
-    /// For each other member, the highest write that it had said was synced.
-    pub heard: BTreeMap<MemberId, u64>,
-}
 
 /// How a log is known to have lost its end.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Damage {
+pub enum LogDamage {
     /// Its own files show it.
     InItsFiles,
     /// That member's log has a mark beyond its end. It is an old copy, or its disk lost writes.
     Witnessed { by: MemberId },
 }
 
-/// A log that a plan uses, and what its reader reported of its end.
-pub type ReadLog<'a> = (OfferedLog<'a>, &'a LogEnd);
-
 /// The damage that one log is known to have, given `all` that the plan uses.
-pub fn damage_to((offered, end): ReadLog, all: &[ReadLog]) -> Option<Damage> {
+pub fn damage_to((offered, end): ReadLog, all: &[ReadLog]) -> Option<LogDamage> {
     if end.is_damaged {
-        return Some(Damage::InItsFiles);
+        return Some(LogDamage::InItsFiles);
     }
     let (member, last) = (offered.log.position.member, end.marks.as_ref().map_or(0, |it| it.own));
     let has_later_mark = |(_, end): &&ReadLog| {
@@ -41,7 +25,7 @@ pub fn damage_to((offered, end): ReadLog, all: &[ReadLog]) -> Option<Damage> {
     };
     let (witness, _) = all.iter().find(has_later_mark)?;
     let by = witness.log.position.member;
-    (!Bug::MarksAreIgnored.is_planted()).then_some(Damage::Witnessed { by })
+    (!Bug::MarksAreIgnored.is_planted()).then_some(LogDamage::Witnessed { by })
 }
 
 /// A damaged log may lack acked writes, which does no harm if the intact ones make a majority. If

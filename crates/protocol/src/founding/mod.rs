@@ -20,12 +20,12 @@ pub use charter::{
     Charter, CharterBody, Line, MAX_PREDECESSORS, PlanDetail, Recovery, Safeguards, VerifiedCharter,
 };
 pub use choice::{OfferedLog, choose_log};
-pub use damage::{Damage, Marks, ReadLog, check_intact_logs_suffice, damage_to};
+pub use damage::{LogDamage, check_intact_logs_suffice, damage_to};
 pub use logs::{LastOrder, LaterIdentity, LogDetail, LogPosition, LogSummary};
 pub use operator::OperatorRecords;
 pub use parts::{Cargo, LogPart, PART_BYTES};
 pub use recovery::draft_recovery;
-pub use report::{LogEnd, LogReport, LoggedFloors, ReportedOffer, floors_in_logs};
+pub use report::{LogEnd, LogReport, LoggedFloors, Marks, ReadLog, ReportedOffer, floors_in_logs};
 pub use safeguards::{check_not_shut_out, is_shut_out};
 
 use crate::cell::{BadRules, CellCertificate, GenesisRules, Seat, Seated};

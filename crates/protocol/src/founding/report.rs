@@ -2,13 +2,13 @@
 //!
 //! It is apart from the offer, because every offer travels with the charter in one message.
 
-use super::{LogSummary, Marks, Offer, OfferedLog, ReadLog, is_shut_out};
+use super::{LogSummary, Offer, OfferedLog, is_shut_out};
 use crate::floors::FloorLevels;
-use crate::ids::MachineTag;
+use crate::ids::{MachineTag, MemberId};
 use crate::signed::Statement;
 use crate::token::EnclaveSigned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// What release 0.3 signed in place of a [`LogReport`]. Its proposals hold these.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,10 +46,21 @@ pub struct LogEnd {
     pub marks: Option<Marks>,
 }
 
+/// How far a log goes, and how far its member had heard that the others' logs go. A member numbers
+/// its writes from one. Logs have these from level 5.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Marks {
+    /// The number of the log's last write.
+    pub own: u64,
+    /// For each other member, the highest write that it had said was synced.
+    pub heard: BTreeMap<MemberId, u64>,
+}
+
 /// Release 0.4 ended a [`LogEnd`] with a `bool`, which is encoded as the first two variants are. So
 /// one without marks keeps its bytes and its hash, and that release's tools refuse one with them.
 #[derive(Serialize, Deserialize)]
-enum LastField<M> {
+enum EndOfLog<M> {
     Whole,
     Damaged,
     WithMarks { is_damaged: bool, marks: M },
@@ -61,9 +72,9 @@ impl Serialize for LogEnd {
             return Self::serialize(self, to);
         }
         let last = match (self.is_damaged, &self.marks) {
-            (false, None) => LastField::Whole,
-            (true, None) => LastField::Damaged,
-            (is_damaged, Some(marks)) => LastField::WithMarks { is_damaged, marks },
+            (false, None) => EndOfLog::Whole,
+            (true, None) => EndOfLog::Damaged,
+            (is_damaged, Some(marks)) => EndOfLog::WithMarks { is_damaged, marks },
         };
         (self.committed_term, &self.tail_floors, last).serialize(to)
     }
@@ -76,13 +87,16 @@ impl<'de> Deserialize<'de> for LogEnd {
         }
         let (committed_term, tail_floors, last) = Deserialize::deserialize(from)?;
         let (is_damaged, marks) = match last {
-            LastField::Whole => (false, None),
-            LastField::Damaged => (true, None),
-            LastField::WithMarks { is_damaged, marks } => (is_damaged, Some(marks)),
+            EndOfLog::Whole => (false, None),
+            EndOfLog::Damaged => (true, None),
+            EndOfLog::WithMarks { is_damaged, marks } => (is_damaged, Some(marks)),
         };
         Ok(Self { committed_term, tail_floors, is_damaged, marks })
     }
 }
+
+/// A log that a plan uses, and what its reader reported of its end.
+pub type ReadLog<'a> = (OfferedLog<'a>, &'a LogEnd);
 
 /// An offer and the report of the same launch, both of which have been verified.
 #[derive(Debug, Clone, Copy)]

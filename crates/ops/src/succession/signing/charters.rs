@@ -4,7 +4,7 @@ use tallyguard_protocol::authority::Authority;
 use tallyguard_protocol::cell::RecoveryRule;
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::founding::{
-    Charter, Damage, LastOrder, LogPosition, PlanDetail, Recovery,
+    Charter, LastOrder, LogDamage, LogPosition, PlanDetail, Recovery,
 };
 use tallyguard_protocol::ids::MachineTag;
 use tallyguard_succession::{ConfirmationRequest, Proposal, assumptions};
@@ -178,8 +178,8 @@ fn warn_of_unread_writes(proposal: &Proposal) -> Vec<String> {
     }));
     lines.extend(proposal.damaged_logs().into_iter().map(|(member, machine, damage)| {
         let proof = match damage {
-            Damage::InItsFiles => String::new(),
-            Damage::Witnessed { by } => {
+            LogDamage::InItsFiles => String::new(),
+            LogDamage::Witnessed { by } => {
                 format!(" It is an old copy or has lost its end, as the log of member {by} shows.")
             }
         };
