@@ -26,7 +26,7 @@ mod writer;
 
 pub use damage::Ending;
 pub use format::{CutShort, LogKeys};
-pub use left_behind::{OldDirectory, OldLogStays};
+pub use left_behind::OldLogStays;
 pub use markers::SeatMarker;
 pub use names::{CellLabel, LogFileKind, LogFileName};
 pub use reader::{LogReader, members, read};

@@ -129,7 +129,7 @@ fn a_log_that_lost_every_segment_is_damaged_unless_it_was_halted() {
         let mut log = Written::honest();
         log.append(9, 1 << 20);
         if is_new_run {
-            log.log.move_to(log.dir.clone(), OldDirectory::MayReturn);
+            log.log.move_to(log.dir.clone());
             log.hears([Told::Failed(ErrorKind::NotFound), Told::WantsCheckpoint]);
         }
         log.commit(vec![LogJob::Replace { sequence_number: 9, record: (9, text.into()) }]);

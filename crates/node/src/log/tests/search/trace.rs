@@ -178,7 +178,7 @@ fn carry_out(written: &mut Written, job: Job) {
             vec![LogJob::Replace { sequence_number: written.last, record }]
         }
         Job::NewRun => {
-            written.log.move_to(written.dir.clone(), OldDirectory::MayReturn);
+            written.log.move_to(written.dir.clone());
             written.last += 1;
             Vec::new()
         }
