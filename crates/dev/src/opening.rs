@@ -64,10 +64,10 @@ fn revoked_seats(mesh: &MeshDir, cell: &Cell) -> Result<Vec<SeatId>> {
 }
 
 /// Takes the steps that `recover` asks of an operator, its hosts and its root holders. A mesh of an
-/// earlier release has no holders' records, so its plan has a waiver.
+/// earlier release has no holders' records, so its plan has a waiver. Nor can its logs be checked.
 fn recover(mesh: &MeshDir, cell: &Cell, keys: &Throwaway, nodes: &[&LocalNode]) -> Result<Charter> {
     let (mut step, mut setback) = (NextStep::Plan, anyhow!("its nodes keep stopping"));
-    let mut without = revoked_seats(mesh, cell)?;
+    let (mut without, mut accept_damage) = (revoked_seats(mesh, cell)?, false);
     for _ in 0..MAX_STEPS {
         let waiver = !keys.records_cover(&*directory::read_for_drafting(cell)?.source()?)?;
         match step {
@@ -77,12 +77,19 @@ fn recover(mesh: &MeshDir, cell: &Cell, keys: &Throwaway, nodes: &[&LocalNode]) 
                     nodes.iter().partition(|node| without.contains(&node.seat));
                 named.iter().for_each(|node| node.kill());
                 start_all(&others, FirstLaunch::Recover(Box::new(Charter::clone(&source))))?;
-                let options = planning::options(mesh, cell, &without, waiver)?;
+                let mut options = planning::options(mesh, cell, &without, waiver)?;
+                options.accept_damage = std::mem::take(&mut accept_damage);
                 let survey = planning::draft(cell, &options, false, STARTUP_TIMEOUT)?;
                 if survey.opened.is_some() {
                     continue;
                 } else if let Err(DraftError::Revoked(seat)) = survey.plan {
                     without.push(seat);
+                    continue;
+                } else if let Err(DraftError::Unchecked(_)) = survey.plan {
+                    tracing::warn!(
+                        "the logs are of release 0.3 or earlier, so damage may go unseen"
+                    );
+                    accept_damage = true;
                     continue;
                 }
                 survey.plan.with_context(|| format!("cell {} cannot be recovered", cell.name))?;

@@ -152,6 +152,7 @@ pub struct ReplayedLog {
     pub(crate) committed: CommitPoint,
     marks: Option<Marks>,
     is_damaged: bool,
+    is_unchecked: bool,
 }
 
 impl ReplayedLog {
@@ -256,21 +257,35 @@ impl ReplayedLog {
                 tips: (tips.len() > 0).then(|| tips.hash()),
             }),
         };
-        Self { summary, state_machine, tips, committed, marks: None, is_damaged: false }
+        Self {
+            summary,
+            state_machine,
+            tips,
+            committed,
+            marks: None,
+            is_damaged: false,
+            is_unchecked: false,
+        }
     }
 
     /// Says that its files go on after a frame that does not open. A plan is then told so.
     pub fn mark_damaged(&mut self) {
-        self.is_damaged = true;
+        (self.is_damaged, self.is_unchecked) = (true, false);
     }
 
-    pub(crate) fn end(&self) -> LogEnd {
+    /// Says that it counts as damaged, because its release left no way to tell.
+    pub fn mark_unchecked(&mut self) {
+        (self.is_damaged, self.is_unchecked) = (true, true);
+    }
+
+    pub fn end(&self) -> LogEnd {
         let raised =
             self.committed.floors.orders_to_reach(&self.state_machine.state().floors.levels());
         let mut tail_floors = FloorLevels::default();
         raised.iter().filter_map(FloorLevels::of).for_each(|floor| tail_floors.raise_to(&floor));
-        let (is_damaged, marks) = (self.is_damaged, self.marks.clone());
-        LogEnd { committed_term: self.committed.term, tail_floors, is_damaged, marks }
+        let (is_damaged, is_unchecked, marks) =
+            (self.is_damaged, self.is_unchecked, self.marks.clone());
+        LogEnd { committed_term: self.committed.term, tail_floors, is_damaged, is_unchecked, marks }
     }
 
     pub fn marks(&self) -> Option<&Marks> {

@@ -172,29 +172,25 @@ impl MemberLog<'_> {
         let mut records = log::read(self.dir, &self.keys, &self.checkpoints, format);
         let readable = |record: Result<R, _>| record.map_err(|why| cut_short = Some(why)).ok();
         let log = replay(&mut records.by_ref().map_while(readable));
-        let (mut log, why) = match cut_short {
-            None => (log?, None),
-            Some(why @ CutShort::Damaged(_)) => (log?, Some(why.to_string())),
+        let damage = match cut_short {
+            None => None,
+            Some(why @ CutShort::Damaged(_)) => Some(why),
             Some(why) => return Err(why),
         };
-        if let Some(log) = &mut log
-            && let Some(why) = why.as_deref().or(doubt(log, records.ending()))
-        {
-            tracing::error!(%why, "only the first part of a log can be offered");
-            log.mark_damaged();
+        let Some(mut log) = log? else { return Ok(None) };
+        match (damage, records.ending()) {
+            (Some(why), _) => {
+                tracing::error!(%why, "only the first part of a log can be offered");
+                log.mark_damaged();
+            }
+            _ if log.summary().position.halted => {}
+            (None, Ending::WithoutSegments) => {
+                tracing::error!("a log has no segments, so only its checkpoint can be offered");
+                log.mark_damaged();
+            }
+            (None, Ending::WithoutTrailer) if log.level() < TRAILERS_LEVEL => log.mark_unchecked(),
+            (None, Ending::WithoutTrailer | Ending::Sound) => {}
         }
-        Ok(log)
-    }
-}
-
-/// Why a log in which no hole was found may still lack its end.
-fn doubt(log: &ReplayedLog, ending: Ending) -> Option<&'static str> {
-    match ending {
-        _ if log.summary().position.halted => None,
-        Ending::WithoutSegments => Some("the segments after its checkpoint are missing"),
-        Ending::WithoutTrailer if log.level() < TRAILERS_LEVEL => {
-            Some("release 0.3 or an earlier one may have written it, and those hid damage")
-        }
-        Ending::WithoutTrailer | Ending::Sound => None,
+        Ok(Some(log))
     }
 }

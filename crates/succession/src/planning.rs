@@ -8,9 +8,9 @@ use tallyguard_protocol::admin::check_fits;
 use tallyguard_protocol::cell::{Seat, Seated};
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::founding::{
-    Cargo, Charter, DraftError, LaterIdentity, LogEnd, LogSummary, Offer, OperatorRecords,
-    Recovery, VerifiedCharter, check_intact_logs_suffice, check_not_shut_out, draft_genesis,
-    draft_recovery, floors_in_logs, is_shut_out,
+    Cargo, Charter, DraftError, LaterIdentity, LogDamage, LogEnd, LogSummary, Offer,
+    OperatorRecords, Recovery, VerifiedCharter, check_intact_logs_suffice, check_not_shut_out,
+    damage_to, draft_genesis, draft_recovery, floors_in_logs, is_shut_out,
 };
 use tallyguard_protocol::ids::{MachineTag, SeatId};
 use tallyguard_protocol::planted::Bug;
@@ -217,8 +217,13 @@ fn check_damage(old: &Charter, read: &[&SeatOffer]) -> Result<(), DraftError> {
     let (seats, logs): (Vec<_>, Vec<_>) =
         read.iter().flat_map(|it| it.reported().read_logs().map(|log| (it.seat, log))).unzip();
     check_intact_logs_suffice(&logs, &old.vacant_founders()).map_err(|damaged| {
-        let damaged = BTreeSet::from_iter(damaged.into_iter().map(|at| seats[at]));
-        DraftError::Damaged(damaged.into_iter().collect())
+        let is_unchecked = |&at: &usize| damage_to(logs[at], &logs) == Some(LogDamage::Unchecked);
+        let error = if damaged.iter().all(is_unchecked) {
+            DraftError::Unchecked
+        } else {
+            DraftError::Damaged
+        };
+        error(BTreeSet::from_iter(damaged.into_iter().map(|at| seats[at])).into_iter().collect())
     })
 }
 

@@ -26,6 +26,7 @@ struct Disk {
     last: (u64, u64),
     committed: (u64, u64),
     is_damaged: bool,
+    is_unchecked: bool,
     later: Option<LaterIdentity>,
     /// Its uncommitted end revokes this seat's machine.
     revokes: Option<SeatId>,
@@ -37,6 +38,7 @@ const PLAIN: Disk = Disk {
     last: (5, 110),
     committed: (5, 100),
     is_damaged: false,
+    is_unchecked: false,
     later: None,
     revokes: None,
     has_revoked: None,
@@ -78,7 +80,12 @@ impl Ruin {
             detail: Some(LogDetail::default()),
         };
         let (committed_term, is_damaged) = (disk.committed.0, disk.is_damaged);
-        let mut end = LogEnd { committed_term, is_damaged, ..LogEnd::default() };
+        let mut end = LogEnd {
+            committed_term,
+            is_damaged,
+            is_unchecked: disk.is_unchecked,
+            ..LogEnd::default()
+        };
         end.tail_floors.revoked.extend(disk.revokes.map(|seat| self.machine(seat)));
         let mut report = LogReport { logs: vec![end], ..LogReport::default() };
         report.floors.revoked.extend(disk.has_revoked.map(|seat| self.machine(seat)));
@@ -136,6 +143,17 @@ fn a_damaged_log_makes_a_majority_only_on_the_operators_word() {
     assert_eq!(ruin.plan(&[damaged, PLAIN], without_the_last()), Err(DraftError::Damaged(vec![0])));
     let agreed = PlanOptions { accept_damage: true, ..without_the_last() };
     assert!(ruin.plan(&[damaged, PLAIN], agreed).is_ok());
+}
+
+#[test]
+fn so_does_one_that_an_old_release_left_no_way_to_check() {
+    let (ruin, damaged) = (Ruin::new(), Disk { is_damaged: true, ..PLAIN });
+    let old = Disk { is_unchecked: true, ..damaged };
+    let refusal = |disks: [Disk; 3]| ruin.plan(&disks, PlanOptions::default()).unwrap_err();
+    assert_eq!(refusal([old; 3]), DraftError::Unchecked(vec![0, 1, 2]));
+    assert_eq!(refusal([old, old, damaged]), DraftError::Damaged(vec![0, 1, 2]));
+    let agreed = PlanOptions { accept_damage: true, ..PlanOptions::default() };
+    assert_eq!(ruin.plan(&[old; 3], agreed).unwrap().damaged_logs().len(), 3);
 }
 
 #[test]

@@ -10,6 +10,8 @@ use crate::planted::Bug;
 pub enum LogDamage {
     /// Its own files show it.
     InItsFiles,
+    /// None was found, but it was not halted, and the release that wrote it hid some kinds.
+    Unchecked,
     /// That member's log has a mark beyond its end. It is an old copy, or its disk lost writes.
     Witnessed { by: MemberId },
 }
@@ -17,7 +19,8 @@ pub enum LogDamage {
 /// The damage that one log is known to have, given `all` that the plan uses.
 pub fn damage_to((offered, end): ReadLog, all: &[ReadLog]) -> Option<LogDamage> {
     if end.is_damaged {
-        return Some(LogDamage::InItsFiles);
+        let is_unchecked = end.is_unchecked && end.marks.is_none();
+        return Some(if is_unchecked { LogDamage::Unchecked } else { LogDamage::InItsFiles });
     }
     let (member, last) = (offered.log.position.member, end.marks.as_ref().map_or(0, |it| it.own));
     let has_later_mark = |(_, end): &&ReadLog| {

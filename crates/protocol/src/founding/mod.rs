@@ -109,6 +109,13 @@ pub enum DraftError {
          is none, and the signers agree to lose whatever those logs lack, plan with --accept-damage"
     )]
     Damaged(Vec<SeatId>),
+    #[error(
+        "the logs on seats {0:?} count as damaged, though no damage was found: they are of a cell \
+         below level 4 that was not halted, and releases up to 0.3 left no way to tell whether such \
+         a log has lost its end. Bring in every seat. If the signers then agree, plan with \
+         --accept-damage"
+    )]
+    Unchecked(Vec<SeatId>),
     #[error("machine {0:.16} has been revoked, so its node can start no cell")]
     OnRevokedMachine(PublicKey),
     #[error("every generation has been used")]

@@ -42,6 +42,9 @@ pub struct LogEnd {
     pub tail_floors: FloorLevels,
     /// Its files go on after a frame that does not open, so this is only its first part.
     pub is_damaged: bool,
+    /// It counts as damaged only because releases up to 0.3 left no way to tell. It has no marks.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unchecked: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub marks: Option<Marks>,
 }
@@ -64,6 +67,7 @@ enum EndOfLog<M> {
     Whole,
     Damaged,
     WithMarks { is_damaged: bool, marks: M },
+    Unchecked,
 }
 
 impl Serialize for LogEnd {
@@ -73,6 +77,7 @@ impl Serialize for LogEnd {
         }
         let last = match (self.is_damaged, &self.marks) {
             (false, None) => EndOfLog::Whole,
+            (true, None) if self.is_unchecked => EndOfLog::Unchecked,
             (true, None) => EndOfLog::Damaged,
             (is_damaged, Some(marks)) => EndOfLog::WithMarks { is_damaged, marks },
         };
@@ -86,12 +91,13 @@ impl<'de> Deserialize<'de> for LogEnd {
             return Self::deserialize(from);
         }
         let (committed_term, tail_floors, last) = Deserialize::deserialize(from)?;
+        let is_unchecked = matches!(last, EndOfLog::Unchecked);
         let (is_damaged, marks) = match last {
             EndOfLog::Whole => (false, None),
-            EndOfLog::Damaged => (true, None),
+            EndOfLog::Damaged | EndOfLog::Unchecked => (true, None),
             EndOfLog::WithMarks { is_damaged, marks } => (is_damaged, Some(marks)),
         };
-        Ok(Self { committed_term, tail_floors, is_damaged, marks })
+        Ok(Self { committed_term, tail_floors, is_damaged, is_unchecked, marks })
     }
 }
 

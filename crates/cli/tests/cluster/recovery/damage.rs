@@ -36,10 +36,17 @@ fn segments(dir: &Path) -> Vec<PathBuf> {
 fn blocks(dir: &Path) -> Vec<Block> {
     let mut blocks = Vec::new();
     for segment in segments(dir) {
-        for (offset, block) in (0..).step_by(BLOCK).zip(fs::read(&segment).unwrap().chunks_exact(BLOCK)) {
+        for (offset, block) in
+            (0..).step_by(BLOCK).zip(fs::read(&segment).unwrap().chunks_exact(BLOCK))
+        {
             let frame = u64::from_le_bytes(block[2..10].try_into().unwrap());
             if block[0] == 2 && frame != u64::MAX {
-                blocks.push(Block { segment: segment.clone(), offset, frame, is_first_copy: block[1] == 0 });
+                blocks.push(Block {
+                    segment: segment.clone(),
+                    offset,
+                    frame,
+                    is_first_copy: block[1] == 0,
+                });
             }
         }
     }

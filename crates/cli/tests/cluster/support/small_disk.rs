@@ -31,7 +31,8 @@ impl SmallDisk {
 
     fn hold(at: &Path, namespaces: &str, mount: &str, skipped: &str) -> Option<Self> {
         fs::create_dir(at).unwrap();
-        let (script, mut unshare) = (format!("{mount} && echo ready && cat"), tied_command("unshare"));
+        let (script, mut unshare) =
+            (format!("{mount} && echo ready && cat"), tied_command("unshare"));
         let mut holder = Process::spawn(unshare.args([namespaces, "sh", "-c", &script]).arg(at));
         if holder.read_line().is_none() {
             std::io::stderr().write_all(format!("SKIPPED a test {skipped}\n").as_bytes()).unwrap();

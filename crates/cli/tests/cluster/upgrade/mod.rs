@@ -5,5 +5,6 @@ mod rolling;
 mod running;
 mod stored;
 mod stored_by_0_1;
+mod stored_logs;
 mod stored_since_0_2;
 mod two_cells;

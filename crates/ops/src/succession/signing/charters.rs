@@ -179,6 +179,9 @@ fn warn_of_unread_writes(proposal: &Proposal) -> Vec<String> {
     lines.extend(proposal.damaged_logs().into_iter().map(|(member, machine, damage)| {
         let proof = match damage {
             LogDamage::InItsFiles => String::new(),
+            LogDamage::Unchecked => {
+                " No damage was found, but its release left no way to tell.".into()
+            }
             LogDamage::Witnessed { by } => {
                 format!(" It is an old copy or has lost its end, as the log of member {by} shows.")
             }
