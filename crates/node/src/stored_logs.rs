@@ -179,11 +179,12 @@ impl MemberLog<'_> {
         };
         let Some(mut log) = log? else { return Ok(None) };
         match (damage, records.ending()) {
+            // Nothing follows a halt's checkpoint.
+            _ if log.summary().position.halted => {}
             (Some(why), _) => {
                 tracing::error!(%why, "only the first part of a log can be offered");
                 log.mark_damaged();
             }
-            _ if log.summary().position.halted => {}
             (None, Ending::WithoutSegments) => {
                 tracing::error!("a log has no segments, so only its checkpoint can be offered");
                 log.mark_damaged();
