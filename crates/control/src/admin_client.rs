@@ -2,7 +2,6 @@
 //!
 //! The channel is not authenticated. Verify the signatures in a reply before relying on it.
 
-use crate::status_of_0_1::StatusReplyOf01;
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
 use std::time::{Duration, Instant};
@@ -10,7 +9,7 @@ use tallyguard_protocol::activation;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::envelope::{Envelope, Kind, MAX_ADMIN};
 use tallyguard_protocol::ids::Route;
-use tallyguard_protocol::wire::{self, Format, Malformed};
+use tallyguard_protocol::wire::{self, Malformed};
 use tallyguard_serve::connect;
 
 /// How long to wait before repeating a request that the node shed.
@@ -55,41 +54,11 @@ pub fn ask_at(
     request: &AdminRequest,
     timeout: Duration,
 ) -> Result<AdminReply, AdminError> {
-    match ask_in(wire::ADMIN, addresses, request, timeout) {
-        // An upgrade from release 0.1 starts with a halt, which has the same fields in both formats.
-        Err(AdminError::Malformed(Malformed::Version { found: 1, expected: wire::ADMIN }))
-            if matches!(request, AdminRequest::Halt(_)) =>
-        {
-            ask_in(wire::ADMIN.at(1), addresses, request, timeout)
-        }
-        reply => reply,
-    }
-}
-
-/// Asks for a status, also of a node of release 0.1, whose view then has only its seats and voters.
-pub fn ask_for_seats(address: &str, timeout: Duration) -> Result<AdminReply, AdminError> {
-    let addresses: Vec<_> = address.to_socket_addrs().map_err(AdminError::Unreachable)?.collect();
-    match ask_at(&addresses, &AdminRequest::Status, timeout) {
-        Err(AdminError::Malformed(Malformed::Version { found: 1, expected: wire::ADMIN })) => {
-            let old: StatusReplyOf01 =
-                ask_in(wire::ADMIN.at(1), &addresses, &AdminRequest::Status, timeout)?;
-            Ok(AdminReply::Status(Box::new(old.into_status())))
-        }
-        reply => reply,
-    }
-}
-
-fn ask_in<Reply: serde::de::DeserializeOwned>(
-    format: Format,
-    addresses: &[SocketAddr],
-    request: &AdminRequest,
-    timeout: Duration,
-) -> Result<Reply, AdminError> {
-    let body = format.encode(request);
+    let body = wire::ADMIN.encode(request);
     if body.len() > MAX_ADMIN {
         return Err(Malformed::TooLarge { found: body.len(), limit: MAX_ADMIN }.into());
     }
-    Ok(format.decode(&exchange(addresses, Kind::Admin, &body, Kind::AdminReply, timeout)?)?)
+    Ok(wire::ADMIN.decode(&exchange(addresses, Kind::Admin, &body, Kind::AdminReply, timeout)?)?)
 }
 
 /// The node's answer to [`activation::QUERY`], which is what it tells programs.

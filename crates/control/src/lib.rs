@@ -7,4 +7,3 @@
 pub mod admin_client;
 pub mod data_dir;
 pub mod settings;
-pub mod status_of_0_1;

@@ -20,8 +20,9 @@ impl Hearsay {
         Self(admin_client::ask_at(addresses, request, timeout))
     }
 
-    pub fn ask_for_seats(address: &str, timeout: Duration) -> Self {
-        Self(admin_client::ask_for_seats(address, timeout))
+    /// For a seat that was not waited for.
+    pub fn late() -> Self {
+        Self(Err(AdminError::TimedOut))
     }
 
     pub fn unreachable(why: std::io::Error) -> Self {

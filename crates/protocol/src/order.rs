@@ -347,14 +347,6 @@ impl Statement for RootHalt {
     }
 }
 
-impl Signed<RootHalt> {
-    /// The bare form, if that is what it stands for.
-    pub fn as_bare(&self) -> Option<Signed<Halt>> {
-        let (body, signatures) = (Halt { cell: self.body.cell }, self.signatures.clone());
-        self.body.challenges.is_empty().then_some(Signed { body, signatures })
-    }
-}
-
 /// A signing key's [`Halt`]. It holds for a node only during the outage in which that node issued
 /// one of the challenges.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -73,7 +73,8 @@ impl fmt::Display for Assumption {
             ),
             Self::SeatsAreCurrent => f.write_str(
                 "The seats above are all that the cell has, and each acked write and order is in \
-                 a log that was offered.",
+                 a log that was offered. No tool can find a seat that these nodes and logs never \
+                 heard of.",
             ),
             Self::SourceHasEnded { unproven } => {
                 f.write_str(

@@ -8,6 +8,8 @@ use tallyguard_protocol::ids::MachineTag;
 use tallyguard_protocol::status::{CellView, SeatState, SeatView};
 
 /// Show every cell's nodes, and how many more failures it can take.
+///
+/// A cell counts as serving only once it has signed a fresh answer, which it has until --timeout to do.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -23,7 +25,7 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let mesh = args.mesh.open()?;
     let mut status = match args.wait {
         true => status::when_healthy(&mesh, args.timeout.timeout)?,
-        false => status::of_mesh(&mesh)?,
+        false => status::of_mesh(&mesh, args.timeout.timeout)?,
     };
     if Throwaway::is_in(&mesh.path) {
         status = with_local_details(&mesh, status);
@@ -44,13 +46,12 @@ fn describe(cell: &CellStatus) -> String {
         1 => "it can take 1 more failure".into(),
         many => format!("it can take {many} more failures"),
     };
-    let word = cell.verdict.to_string().to_uppercase();
-    let verdict = match cell.verdict {
-        CellVerdict::Healthy => format!("healthy; {margin}"),
-        CellVerdict::Degraded => format!("{word}: {}; {margin}", cell.trouble()),
-        _ => format!("{word}: {}", cell.reason),
+    let detail = match cell.verdict {
+        CellVerdict::Healthy => format!("; {margin}"),
+        CellVerdict::Degraded => format!(": {}; {margin}", cell.trouble()),
+        _ => format!(": {}", cell.reason),
     };
-    let mut lines = vec![format!("cell {} ({id}) is {verdict}", cell.name)];
+    let mut lines = vec![format!("cell {} ({id}) {}{detail}", cell.name, cell.headline())];
     let stuck = cell.seats(|node| node.restart_obstacle.is_some());
     if !stuck.is_empty() {
         lines.push(format!("WARNING: seats {stuck:?} would not come back after a crash"));

@@ -38,7 +38,8 @@ fn without_restarts_status_counts_down_to_a_closed_cell() {
 
     signal(dev.node_pid(1), Signal::KILL);
     dev.status_when("the cell closes", |status| status["cells"][0]["open"] == false);
-    assert!(run(&mut dev.command(&["status"])).ok().stdout.contains("CLOSED: no majority"));
+    let said = run(&mut dev.command(&["status"])).ok().stdout;
+    assert!(said.contains("NO PROOF") && said.contains("[0, 1] connection refused"), "{said}");
     run(&mut dev.command(&["status", "--wait", "--timeout", "0.2"])).fails(3, "no majority");
 }
 

@@ -34,3 +34,4 @@ mod sql;
 mod support;
 mod takeovers;
 mod upgrade;
+mod verdicts;

@@ -157,9 +157,8 @@ impl<T> Node<T> {
         {
             status.restart_obstacle.get_or_insert(RestartObstacle::Manifest);
         }
-        // A removed seat admits nobody. Earlier releases cannot read this obstacle.
-        if state.level >= 4
-            && state.membership.votes(self.me.member)
+        // A removed seat admits nobody.
+        if state.membership.votes(self.me.member)
             && status.seat.is_some_and(|seat| state.membership.retired.contains(&seat))
         {
             status.restart_obstacle = Some(RestartObstacle::SeatRemoved);

@@ -3,6 +3,7 @@
 //! A program follows a recovery, so an old pin works, and nothing else would tell the operator. But
 //! the program also goes on believing whoever has the old identity's secret.
 
+use crate::asking::inquiry::{Replies, ask_all_until};
 use crate::cell::Cell;
 use crate::files::config::SeatConfig;
 use crate::files::key_memory::KeyMemory;
@@ -22,6 +23,8 @@ use tallyguard_succession::Challenge;
 
 /// Manifests can be signed with no network, so this is short.
 pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long the other seats are waited for, once most have answered.
+pub(crate) const STRAGGLERS: Duration = Duration::from_millis(100);
 /// For a cell that may be only slow.
 pub(crate) const SLOW_LINK: Duration = Duration::from_secs(10);
 
@@ -99,20 +102,24 @@ pub(crate) fn check_before_founding(cell: &Cell, signing_key: &Path) -> Result<(
     let charter = proposed.or(directory.current.as_deref());
     let Some(founding) = charter.filter(|it| it.body.recovery.is_none()) else { return Ok(()) };
     KeyMemory::of(signing_key, founding).check_is_related(founding)?;
-    check_answers(cell, founding).map(drop)
+    check_answers(cell, founding, SLOW_LINK).map(drop)
 }
 
 /// Refuses if the directory or the cell shows that the current charter is not the latest. Returns
 /// whether the cell has shown that it is.
 pub fn check(cell: &Cell) -> Result<bool> {
-    let charter = cell.verified_charter()?;
-    directory::read_identities(cell)?.check_is_latest(&charter)?;
-    check_answers(cell, &charter)
+    check_within(cell, SLOW_LINK)
 }
 
-fn check_answers(cell: &Cell, charter: &Charter) -> Result<bool> {
+pub(crate) fn check_within(cell: &Cell, timeout: Duration) -> Result<bool> {
+    let charter = cell.verified_charter()?;
+    directory::read_identities(cell)?.check_is_latest(&charter)?;
+    check_answers(cell, &charter, timeout)
+}
+
+fn check_answers(cell: &Cell, charter: &Charter, timeout: Duration) -> Result<bool> {
     let (lineage, mut serves) = (charter.body.rules.lineage(), false);
-    for SignedAnswer { signer, is_fresh } in answers(cell) {
+    for SignedAnswer { signer, is_fresh } in answers_within(cell, timeout) {
         // A later identity's answer need not be fresh. Any other that is no predecessor comes of
         // founding the cell twice, and may be long dead.
         let is_twin = signer.id() != charter.id() && !charter.predecessors().contains(&signer.id());
@@ -142,6 +149,10 @@ pub(crate) struct SignedAnswer {
 
 /// Challenges whichever identities of this mesh are at the cell's seats.
 pub(crate) fn answers(cell: &Cell) -> Vec<SignedAnswer> {
+    answers_within(cell, SLOW_LINK)
+}
+
+fn answers_within(cell: &Cell, timeout: Duration) -> Vec<SignedAnswer> {
     let nonce = Hash::random();
     let verified = |reply: &Hearsay| {
         let Some(AdminReply::Inspection(answer)) = reply.signed() else { return None };
@@ -149,25 +160,24 @@ pub(crate) fn answers(cell: &Cell) -> Vec<SignedAnswer> {
         Some(SignedAnswer { signer: signer.clone(), is_fresh: seen.nonce == nonce })
     };
     let is_fresh = |reply: &Hearsay| verified(reply).is_some_and(|answer| answer.is_fresh);
-    let replies = ask_even_if_slow(cell, &Challenge::new(nonce).request(), is_fresh);
+    let replies = ask_even_if_slow(cell, &Challenge::new(nonce).request(), timeout, is_fresh);
     replies.iter().filter_map(|(_, reply)| verified(reply)).collect()
 }
 
-/// Every seat's reply. If none `is_enough`, and those that are late could be a cell's majority, they
-/// are all asked again with more patience.
+/// The seats' replies. Those that are late get all of `timeout` only if they could be a cell's
+/// majority, and no reply `is_enough`.
 pub(crate) fn ask_even_if_slow<'a>(
     cell: &'a Cell,
     request: &AdminRequest,
+    timeout: Duration,
     is_enough: impl Fn(&Hearsay) -> bool,
 ) -> Vec<(&'a SeatConfig, Hearsay)> {
-    let mut replies = cell.ask_all(request, ANSWER_TIMEOUT);
-    let late = replies.iter().filter(|(_, reply)| reply.timed_out()).count();
-    if 2 * late > VOTER_COUNTS[0].into() && !replies.iter().any(|(_, reply)| is_enough(reply)) {
-        for (first, second) in replies.iter_mut().zip(cell.ask_all(request, SLOW_LINK)) {
-            if first.1.is_missing() {
-                *first = second;
-            }
+    ask_all_until(cell, request, timeout, |replies: &Replies, waited| {
+        let late = replies.iter().filter(|reply| reply.is_none()).count();
+        let enough = || replies.iter().flatten().filter(|reply| is_enough(reply)).count();
+        match waited >= ANSWER_TIMEOUT {
+            true => 2 * late <= VOTER_COUNTS[0].into() || enough() > 0,
+            false => waited >= STRAGGLERS && 2 * enough() > replies.len(),
         }
-    }
-    replies
+    })
 }

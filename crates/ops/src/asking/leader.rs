@@ -1,17 +1,17 @@
 //! Asking a cell's leader. Only what the cell has signed is believed.
 
+use crate::asking::inquiry::AnySeat;
 use crate::asking::seat_line::SeatLine;
 use crate::asking::status;
 use crate::cell::Cell;
-use crate::hearsay::Hearsay;
 use crate::records::unanswered::OrderHistory;
 use crate::unavailable;
 use crate::waiting::retry;
 use anyhow::{Context, Result};
-use std::collections::BTreeSet;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tallyguard_protocol::activation::{RootConfirmation, SignedActivation};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest, Inspection, Page, Review};
+use tallyguard_protocol::authority::Authority;
 use tallyguard_protocol::founding::VerifiedCharter;
 use tallyguard_protocol::ids::{CellId, Hash, VolumeId};
 use tallyguard_protocol::order::{OrderRefused, Receipt};
@@ -20,21 +20,12 @@ use tallyguard_protocol::status::CellView;
 use tallyguard_protocol::transfer::FromCell;
 use tallyguard_succession::{Challenge, Serving};
 
-/// How long one node is given at first, before the next is asked.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
-
 /// A line to whichever node leads a cell.
 pub struct Leader {
     cell: Cell,
     id: CellId,
     timeout: Duration,
-    /// How long one node is given at first.
-    first_wait: Duration,
-    lines: Vec<SeatLine>,
-    /// The index of the seat to try first.
-    likely: usize,
-    /// The indexes of the seats that have failed to answer.
-    silent: BTreeSet<usize>,
+    seats: AnySeat,
 }
 
 impl Leader {
@@ -44,14 +35,8 @@ impl Leader {
     }
 
     pub(crate) fn of_identity(cell: Cell, id: CellId, timeout: Duration) -> Self {
-        let lines = cell.seats.iter().map(SeatLine::open).collect();
-        let first_wait = ANSWER_TIMEOUT.min(timeout);
-        Self { cell, id, timeout, first_wait, lines, likely: 0, silent: BTreeSet::new() }
-    }
-
-    /// For a caller that asks again by itself, and so must let the wait grow by itself.
-    pub(crate) fn giving_each_seat(self, first_wait: Duration) -> Self {
-        Self { first_wait, ..self }
+        let seats = AnySeat::new(cell.seats.iter().map(SeatLine::open).collect());
+        Self { cell, id, timeout, seats }
     }
 
     pub(crate) fn timeout(&self) -> Duration {
@@ -71,20 +56,26 @@ impl Leader {
         Ok(self.signed_review()?.statement.unverified().clone())
     }
 
+    /// Whether a majority commits a review in time.
+    pub(crate) fn has_a_majority(&mut self) -> bool {
+        self.ask_for_a_review().is_ok()
+    }
+
     pub(crate) fn signed_review(&mut self) -> Result<FromCell<Review>> {
+        self.ask_for_a_review().map_err(|error| match status::why_silent(&self.cell, self.id) {
+            Some(why) => unavailable!("cell {} {why}", self.cell.name),
+            None => error,
+        })
+    }
+
+    fn ask_for_a_review(&mut self) -> Result<FromCell<Review>> {
         let nonce = Hash::random();
-        let review = self.ask(&AdminRequest::Review { nonce }, |this, reply| match reply {
+        self.ask(&AdminRequest::Review { nonce }, |this, reply| match reply {
             AdminReply::Review(signed) => this
                 .believe(signed)
                 .filter(|review| review.nonce == nonce)
                 .map(|_| this.trimmed(signed)),
             _ => None,
-        });
-        review.map_err(|error| match status::of_identity(&self.cell, self.id) {
-            status if status.open => error,
-            status::CellStatus { name, verdict, reason, .. } => {
-                unavailable!("cell {name} is {verdict}: {reason}")
-            }
         })
     }
 
@@ -127,10 +118,7 @@ impl Leader {
 
     /// The cell's orders, as of some moment after this call began.
     pub fn order_history(&mut self) -> Result<OrderHistory> {
-        let Review { view, index, .. } = self.review()?;
-        if view.level < 3 {
-            return Ok(OrderHistory { cell: self.id, next: view.next_order, latest: Vec::new() });
-        }
+        let index = self.review()?.index;
         let request = AdminRequest::Orders { nonce: Hash::random() };
         let page = self.page(&request, index, |reply| match reply {
             AdminReply::Orders(page) => Some(page),
@@ -139,11 +127,9 @@ impl Leader {
         Ok(OrderHistory { cell: self.id, next: page.total + 1, latest: page.items })
     }
 
-    /// Has the next request go first to another seat, but to none that has failed to answer.
+    /// Has the next request go first to another seat.
     pub(crate) fn turn_to_next_seat(&mut self) {
-        let seats = self.cell.seats.len();
-        let mut others = (1..seats).map(|step| (self.likely + step) % seats);
-        self.likely = others.find(|seat| !self.silent.contains(seat)).unwrap_or(self.likely);
+        self.seats.turn();
     }
 
     pub(crate) fn activate(
@@ -183,65 +169,29 @@ impl Leader {
         })
     }
 
-    fn trimmed<T: Statement + Clone>(&self, signed: &FromCell<T>) -> FromCell<T> {
-        let mut signed = signed.clone();
-        signed.trim(&self.cell.authority);
-        signed
-    }
-
-    fn believe<'a, T: Statement>(&self, signed: &'a FromCell<T>) -> Option<&'a T> {
-        let (certificate, statement) = signed.verify(&self.cell.authority).ok()?;
-        (certificate.id() == self.id).then_some(statement)
-    }
-
     fn ask<T>(
         &mut self,
         request: &AdminRequest,
-        accept: impl Fn(&Self, &AdminReply) -> Option<T>,
+        accept: impl Fn(&Identity, &AdminReply) -> Option<T>,
     ) -> Result<T> {
         self.ask_for(self.timeout, request, accept)
     }
 
-    /// Tries each seat in turn until `accept` believes a reply, a majority refuses, or `patience`
-    /// has run out.
     fn ask_for<T>(
         &mut self,
         patience: Duration,
         request: &AdminRequest,
-        accept: impl Fn(&Self, &AdminReply) -> Option<T>,
+        accept: impl Fn(&Identity, &AdminReply) -> Option<T>,
     ) -> Result<T> {
-        let (started, mut answer_timeout) = (Instant::now(), self.first_wait);
-        let seats = self.cell.seats.len();
-        // The inner error ends the attempts.
-        let outcome = retry(patience, || {
-            let (mut replies, mut complaints) = (Vec::new(), Vec::new());
-            for _ in 0..seats {
-                let reply = self.lines[self.likely].ask(request, answer_timeout);
-                if let Some(believed) = reply.signed().and_then(|reply| accept(self, reply)) {
-                    return Ok(Ok(believed));
-                }
-                self.silent.extend(reply.is_missing().then_some(self.likely));
-                complaints.push(format!(
-                    "seat {}: {}",
-                    self.cell.seats[self.likely].id,
-                    reply.note()
-                ));
-                replies.push(reply);
-                self.likely = (self.likely + 1) % seats;
-            }
-            // Each attempt starts afresh, so a leader that is always slower would never be heard.
-            if replies.iter().any(Hearsay::timed_out) {
-                let left = patience.saturating_sub(started.elapsed());
-                answer_timeout = (2 * answer_timeout).min(left).max(self.first_wait);
-            }
-            let why = format!("cell {} gave no answer ({})", self.cell.name, complaints.join("; "));
-            let refused =
-                Hearsay::majority(&replies, seats, |it| matches!(it, AdminReply::Refused(_)));
+        let identity = Identity { authority: &self.cell.authority, id: self.id };
+        let answer = self.seats.ask(request, patience, || true, |reply| accept(&identity, reply));
+        answer.map_err(|replies| {
+            let seats = self.cell.seats.iter().zip(replies);
+            let notes = seats.map(|(seat, reply)| format!("seat {}: {}", seat.id, reply.note()));
             // No refusal here is signed, so it says nothing of an order that was sent.
-            let error = unavailable!("{why}");
-            if refused { Ok(Err(error)) } else { Err(error) }
-        });
-        outcome.flatten()
+            let notes = Vec::from_iter(notes).join("; ");
+            unavailable!("cell {} gave no answer ({notes})", self.cell.name)
+        })
     }
 
     /// The leader's view, once there is no `objection` to it.
@@ -253,5 +203,24 @@ impl Leader {
             let review = self.review()?;
             objection(&review).map_or(Ok(review.view), |why| Err(unavailable!("{why}")))
         })
+    }
+}
+
+/// Whose signature is believed.
+struct Identity<'a> {
+    authority: &'a Authority,
+    id: CellId,
+}
+
+impl Identity<'_> {
+    fn trimmed<T: Statement + Clone>(&self, signed: &FromCell<T>) -> FromCell<T> {
+        let mut signed = signed.clone();
+        signed.trim(self.authority);
+        signed
+    }
+
+    fn believe<'a, T: Statement>(&self, signed: &'a FromCell<T>) -> Option<&'a T> {
+        let (certificate, statement) = signed.verify(self.authority).ok()?;
+        (certificate.id() == self.id).then_some(statement)
     }
 }

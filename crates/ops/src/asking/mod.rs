@@ -1,6 +1,7 @@
 //! Asking a cell's nodes, and what their answers prove.
 
 pub mod gaps;
+pub(crate) mod inquiry;
 pub mod latest;
 pub mod leader;
 pub mod listing;

@@ -55,7 +55,7 @@ pub fn next_step(cell: &Cell, without: &[SeatId], waiver: bool) -> Result<NextSt
     let mut leader = Leader::of(cell.clone(), ANSWER_TIMEOUT)?;
     if leader.challenge(&current).is_ok() {
         return Ok(NextStep::Nothing(current.id()));
-    } else if leader.review().is_ok() {
+    } else if leader.has_a_majority() {
         let serves = nodes.awaiting_activation(current.id()).is_empty()
             && Leader::of(cell.clone(), SLOW_ANSWER_TIMEOUT)?.challenge(&current).is_ok();
         return Ok(if serves { NextStep::Nothing(current.id()) } else { NextStep::Apply });
@@ -129,7 +129,7 @@ fn has_opened(cell: &Cell, plan: &Charter, nodes: &Statuses) -> bool {
     let members = nodes.members_of(plan.id());
     let linked = nodes.linked_to_a_majority().into_iter().filter(|it| members.contains(it)).count();
     let timeout = if linked >= SMALLEST_MAJORITY { SLOW_ANSWER_TIMEOUT } else { ANSWER_TIMEOUT };
-    !members.is_empty() && Leader::of_identity(cell.clone(), plan.id(), timeout).review().is_ok()
+    !members.is_empty() && Leader::of_identity(cell.clone(), plan.id(), timeout).has_a_majority()
 }
 
 /// None if the proposal has been overtaken, so that a new one is needed.

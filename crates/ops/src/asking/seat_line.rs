@@ -5,49 +5,71 @@ use crate::files::config::SeatConfig;
 use crate::hearsay::Hearsay;
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::thread::JoinHandle;
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 use tallyguard_protocol::admin::AdminRequest;
 
-/// The way to one seat's node.
+type Lookup = Arc<OnceLock<io::Result<Vec<SocketAddr>>>>;
+
+/// The way to one seat's node. Its clones share their lookups.
+#[derive(Clone)]
 pub(crate) struct SeatLine {
     name: String,
-    lookup: Option<JoinHandle<io::Result<Vec<SocketAddr>>>>,
-    addresses: Vec<SocketAddr>,
+    lookups: Arc<Mutex<Lookups>>,
+}
+
+struct Lookups {
+    /// The last that found the name, or else the latest.
+    used: Lookup,
+    latest: Lookup,
 }
 
 impl SeatLine {
     pub fn open(seat: &SeatConfig) -> Self {
-        let mut line = Self { name: seat.client.to_string(), lookup: None, addresses: Vec::new() };
-        line.look_up();
-        line
+        let name = seat.client.to_string();
+        let first = look_up(&name);
+        Self { name, lookups: Arc::new(Mutex::new(Lookups { used: first.clone(), latest: first })) }
     }
 
-    fn look_up(&mut self) {
-        let name = self.name.clone();
-        let lookup = move || Ok(name.to_socket_addrs()?.collect());
-        self.lookup.get_or_insert_with(|| std::thread::spawn(lookup));
+    /// Whether a request would leave at once.
+    pub fn is_looked_up(&self) -> bool {
+        self.lookup().get().is_some()
     }
 
     /// Waits for the first lookup, and then at most `timeout` for the reply.
-    pub fn ask(&mut self, request: &AdminRequest, timeout: Duration) -> Hearsay {
-        let reply = match self.take_lookup() {
-            Ok(()) => Hearsay::ask_at(&self.addresses, request, timeout),
-            Err(why) => Hearsay::unreachable(why),
+    pub fn ask(&self, request: &AdminRequest, timeout: Duration) -> Hearsay {
+        let reply = match self.lookup().wait() {
+            Ok(addresses) => Hearsay::ask_at(addresses, request, timeout),
+            Err(why) => Hearsay::unreachable(io::Error::new(why.kind(), why.to_string())),
         };
-        if reply.is_missing() {
+        let mut lookups = self.lookups.lock().unwrap();
+        if reply.is_missing() && lookups.latest.get().is_some() {
             // The name may have moved to another machine.
-            self.look_up();
+            lookups.settle();
+            lookups.latest = look_up(&self.name);
         }
         reply
     }
 
-    fn take_lookup(&mut self) -> io::Result<()> {
-        let is_needed = self.addresses.is_empty();
-        if let Some(lookup) = self.lookup.take_if(|lookup| is_needed || lookup.is_finished()) {
-            let found = lookup.join().expect("a lookup does not panic");
-            self.addresses = found?;
-        }
-        Ok(())
+    fn lookup(&self) -> Lookup {
+        let mut lookups = self.lookups.lock().unwrap();
+        lookups.settle();
+        lookups.used.clone()
     }
+}
+
+impl Lookups {
+    fn settle(&mut self) {
+        let has_found = |lookup: &Lookup| lookup.get().is_some_and(Result::is_ok);
+        if has_found(&self.latest) || !has_found(&self.used) {
+            self.used = self.latest.clone();
+        }
+    }
+}
+
+fn look_up(name: &str) -> Lookup {
+    let (name, lookup) = (name.to_owned(), Lookup::default());
+    let found = lookup.clone();
+    std::thread::spawn(move || _ = found.set(name.to_socket_addrs().map(Vec::from_iter)));
+    lookup
 }

@@ -1,5 +1,6 @@
 //! The workstation on which [`tallyguard_succession::install`] puts a signed proposal into effect.
 
+use crate::asking::inquiry::ask_all_until;
 use crate::asking::latest;
 use crate::asking::leader::Leader;
 use crate::asking::recovery::Statuses;
@@ -40,8 +41,6 @@ use tallyguard_succession::{
 
 /// How long the cell is given to open before the charter is sent round again.
 const OPENING_PAUSE: Duration = Duration::from_secs(1);
-/// The pause grows to this. Only the wait for one seat's answer grows beyond it.
-const LONGEST_OPENING_PAUSE: Duration = Duration::from_secs(16);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 const IF_DISKS_ARE_SLOW: &str = ". If the disks are slow, run this again with a longer --timeout";
 const IF_IT_STAYS_SHUT: &str = ". Otherwise mend the links. Failing that, start every recovery \
@@ -206,7 +205,14 @@ impl Workstation for CellWorkstation<'_> {
         let first = seat_of(proposal, charter.body.bootstrap_node);
         let (mut lacks_parts, started) = (true, Instant::now());
         retry(self.timeout, || {
-            let replies = self.cell.ask_all(&request, ANSWER_TIMEOUT);
+            let replies = ask_all_until(self.cell, &request, ANSWER_TIMEOUT, |replies, waited| {
+                let seats = self.cell.seats.iter().zip(replies).filter(|it| it.1.is_some());
+                let heard = Vec::from_iter(seats.map(|(seat, _)| seat.id));
+                let founders = charter.real_founders().filter(|it| heard.contains(&it.seat));
+                waited >= latest::STRAGGLERS
+                    && first.is_none_or(|first| heard.contains(&first))
+                    && 2 * founders.count() > charter.body.founders.len()
+            });
             let mut answers = Vec::new();
             for (seat, reply) in &replies {
                 match reply.believe_because("it is advice, and only a review ends the wait") {
@@ -224,8 +230,7 @@ impl Workstation for CellWorkstation<'_> {
             let waited = started.elapsed();
             // Each review starts afresh, and on slow disks it takes long.
             let wait = (waited / 2).min(self.timeout.saturating_sub(waited)).max(OPENING_PAUSE);
-            let leader = self.leader(charter, wait.min(LONGEST_OPENING_PAUSE));
-            let error = match leader.giving_each_seat(wait).signed_review() {
+            let error = match self.leader(charter, wait).signed_review() {
                 Ok(review) => {
                     match proposal.awaited_founders(&review.statement.unverified().view) {
                         seats if seats.is_empty() => return Ok(review),

@@ -45,8 +45,10 @@ fn take(
             let meaning = format!(
                 "Seats {seats:?} of cell {} still run, with no majority. If the others are only \
                  paused or cut off, bring them back instead, and the cell resumes. After a halt, \
-                 only the root holders can open it.",
-                cell.name
+                 only the root holders can open it. Only seats {:?} were asked, so check that the \
+                 cell has no others, which could be serving.",
+                cell.name,
+                Vec::from_iter(cell.seats.iter().map(|seat| seat.id))
             );
             args.confirm.ask(&meaning, "halt")?;
             let mut halted = recovery::halt_survivors(cell, &args.signer.load(mesh)?, timeout)?;
@@ -114,8 +116,8 @@ fn present(cell: &Cell, survey: &Survey, output: OutputMode) -> Result<()> {
 fn ask_for_nodes(cell: &Cell, absent: &[String]) -> anyhow::Error {
     unavailable!(
         "the recovery waits for nodes. If a majority of the voters is only paused or out of reach, \
-         bring it back and restart no node. Otherwise copy {:?} to the machine of each seat, spares \
-         too. There, make sure that the old node is dead, and start `tallyguard node --start \
+         bring it back and restart no node. Otherwise, if the config lists every seat, copy {:?} to \
+         the machine of each seat, spares too. There, make sure that the old node is dead, and start `tallyguard node --start \
          recover`. Then run this command again, with --without for each seat whose machine is gone. \
          If a node exits since that charter is not the latest, give its machine's copy of the mesh \
          directory to `tallyguard config merge` first{}",

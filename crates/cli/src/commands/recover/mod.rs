@@ -45,7 +45,7 @@ enum Verb {
     ///
     /// The signing key is enough once the cell has lost its majority. It exits 0 only if every node
     /// that answered has stopped, the nodes have shown which seats the cell has, and the silent ones
-    /// cannot be a majority.
+    /// cannot be a majority. It then names the seats that it covers.
     Halt {
         /// An order from `draft-halt` that the roots have signed.
         file: Option<PathBuf>,
@@ -107,7 +107,10 @@ fn print_halted(halted: &Halted, output: OutputMode) -> anyhow::Result<()> {
         lines.push(format!("seat {seat} {halting}"));
         reports.push(json!({"seat": seat, "halted": problem.is_none(), "problem": problem}));
     }
-    output.print(&json!({"seats": reports}), lines.join("\n"))?;
+    let outcome = halted.check();
+    let proviso = outcome.is_ok().then(|| halted.describe_success());
+    lines.extend(proviso.clone());
+    output.print(&json!({"seats": reports, "proviso": proviso}), lines.join("\n"))?;
     // The seats are this command's one JSON value, so the error goes to standard error alone.
-    halted.check().map_err(|error| Exit(failure::report(&error, OutputMode { json: false })).into())
+    outcome.map_err(|error| Exit(failure::report(&error, OutputMode { json: false })).into())
 }

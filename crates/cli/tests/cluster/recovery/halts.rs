@@ -106,16 +106,16 @@ fn the_refusal_of_one_host_is_not_final() {
 }
 
 #[test]
-fn one_host_does_not_choose_the_form_of_a_halt_order() {
+fn one_host_does_not_keep_a_halt_order_from_the_others() {
     let mesh = three_nodes();
-    for (old_seats, challenges) in [(2, 0), (1, 2)] {
+    for (refusing, challenges) in [(2, 1), (1, 2)] {
         let _middleman = Middleman::new(&mesh, move |seat, request, reply| match request {
-            AdminRequest::RootHaltChallenge if seat < old_seats => {
+            AdminRequest::RootHaltChallenge if seat < refusing => {
                 AdminReply::Refused(Malformed::Encoding.to_string())
             }
             _ => reply,
         });
-        let file = format!("halt-{old_seats}.json");
+        let file = format!("halt-{refusing}.json");
         mesh.operator(&format!("recover draft-halt {file}")).ok();
         let order = ForRoots::<RootHalt>::load(&mesh.scratch(&file)).unwrap();
         assert_eq!(order.statement.unverified().challenges.len(), challenges);
@@ -187,8 +187,7 @@ fn nodes_with_no_state_that_hear_of_a_leader_do_not_show_that_the_cell_has_stopp
 
 /// Their nodes reach no member, so they answer just as after a power cut.
 #[test]
-#[should_panic(expected = "called closed")]
-fn known_issue_a_config_with_only_removed_seats_whose_nodes_run_shows_a_serving_cell_as_closed() {
+fn a_cell_is_called_closed_only_on_the_condition_that_the_config_lists_every_seat() {
     let mesh = Local::start(|it| {
         it.cells = vec![CellPlan::new(3, 3)];
         // The new seats do not dial the old ones, as once those have left their configs.
@@ -216,10 +215,17 @@ fn known_issue_a_config_with_only_removed_seats_whose_nodes_run_shows_a_serving_
     eventually("the cell serves", || {
         mesh.local.nodes()[3].status(TIMEOUT).ok().filter(|it| it.condition == Condition::Open)
     });
-    let verdict = eventually("the nodes answer", || {
-        Some(mesh.status()["cells"][0]["verdict"].clone()).filter(|it| it != "out_of_reach")
-    });
-    assert_ne!(verdict, "closed", "a serving cell is called closed");
+    let status = mesh.status_when("the nodes answer", |it| it["cells"][0]["verdict"] == "closed");
+    let cell = &status["cells"][0];
+    assert_eq!(cell["covers"], serde_json::json!([0, 1, 2]));
+    let reason = cell["reason"].as_str().unwrap();
+    let proviso = "if the config's seats [0, 1, 2] are all that the cell has, a majority of";
+    assert!(reason.starts_with(proviso) && reason.contains("recovery"), "{reason}");
+
+    // One of the cell's present seats is enough.
+    let (second_new, _) = config.match_indices("[[cell.seat]]").nth(4).unwrap();
+    fs::write(&path, &config[..second_new]).unwrap();
+    assert_eq!(mesh.status()["cells"][0]["open"], true);
 }
 
 /// Seats 3 and 4 could be a majority, and only the nodes know of them.
@@ -274,8 +280,7 @@ fn a_repeated_halt_does_not_succeed_for_want_of_the_nodes_that_it_has_halted() {
 /// Seat 0 answers as if it had been cut off before seats 3 and 4 were added, and the other two as
 /// removed nodes that run again. Nothing else reaches a node, since the real ones know all five.
 #[test]
-#[should_panic(expected = "called done")]
-fn known_issue_a_halt_is_not_called_done_by_nodes_that_never_heard_of_the_other_seats() {
+fn a_halt_says_that_it_covers_only_the_seats_that_the_nodes_have_heard_of() {
     let mesh = with_unlisted_spares();
     let _middleman = Middleman::intercepting(&mesh, |seat, node, request| match request {
         AdminRequest::Status => {
@@ -291,8 +296,9 @@ fn known_issue_a_halt_is_not_called_done_by_nodes_that_never_heard_of_the_other_
         _ => Some(AdminReply::Refused("the node has no majority".into())),
     });
     // On a busy machine, one run may fail for want of an answer.
-    for _ in 0..5 {
-        let code = mesh.operator("recover halt halt.json --timeout 60").code;
-        assert_ne!(code, Some(0), "the halt is called done, though seats 3 and 4 could serve");
-    }
+    let said = eventually("the halt is called done", || {
+        Some(mesh.operator("recover halt halt.json --timeout 60")).filter(|it| it.code == Some(0))
+    });
+    let proviso = "covers seats [0, 1, 2]. The cell has stopped only if it has no others";
+    assert!(said.stdout.contains(proviso), "{}", said.stdout);
 }

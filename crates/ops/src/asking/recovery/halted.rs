@@ -157,6 +157,20 @@ impl Halted {
         }
     }
 
+    /// What a halt that passes [`Self::check`] has shown, and what it has not.
+    pub fn describe_success(&self) -> String {
+        let refusing = match self.those(|it| matches!(it, Halting::NoNode)) {
+            seats if seats.is_empty() => String::new(),
+            seats => format!(", and no firewall hides a node of seats {seats:?}"),
+        };
+        format!(
+            "This halt covers seats {:?}. The cell has stopped only if it has no others{refusing}. \
+             No tool can find a seat that these nodes never heard of, so check that your config \
+             is the latest.",
+            self.those(|_| true)
+        )
+    }
+
     /// Having heard of no further seat counts only if the nodes that would know have spoken.
     fn check_seats_are_known(&self) -> Result<()> {
         let Witnesses { answered, with_state } = &self.witnesses;

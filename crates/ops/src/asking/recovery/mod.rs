@@ -17,8 +17,7 @@ use crate::records::directory;
 use crate::waiting::retry;
 use crate::{invalid, unavailable};
 use anyhow::Result;
-use std::time::Duration;
-use tallyguard_control::admin_client::AdminError;
+use std::time::{Duration, Instant};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::cell::RecoveryRule;
@@ -26,7 +25,6 @@ use tallyguard_protocol::founding::{Charter, DraftError};
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::order::{Halt, RootHalt, SurvivorHalt};
 use tallyguard_protocol::signed::Signed;
-use tallyguard_protocol::wire::Malformed;
 
 /// How long a cell is given to show that it still has a majority. In that time its survivors also
 /// give up their links to peers that are frozen or unplugged.
@@ -43,39 +41,59 @@ impl Document for ForRoots<RootHalt> {
 /// seats that it will not halt, with the reasons.
 pub fn draft_halt(cell: &Cell, timeout: Duration) -> Result<(ForRoots<RootHalt>, Vec<String>)> {
     let id = recoverable(cell)?.id();
-    latest::check(cell)?;
-    let replies = cell.ask_all(&AdminRequest::RootHaltChallenge, timeout);
-    let mut challenges =
-        Vec::from_iter(replies.iter().filter_map(|(_, reply)| challenge_in(reply)));
-    // The order is for the larger group, or one forged challenge would spoil it for a whole old cell.
-    if replies.iter().filter(|(_, reply)| is_too_old_for_challenges(reply)).count()
-        > challenges.len()
-    {
-        challenges.clear();
-    }
-    let will_obey = |reply: &Hearsay| match challenges.is_empty() {
-        true => is_too_old_for_challenges(reply),
-        false => challenge_in(reply).is_some(),
-    };
-    let left_out = replies.iter().filter(|(_, reply)| !will_obey(reply));
+    let time = HaltTime::from_now(timeout);
+    let before = while_checking_latest(cell, &time, || Ok(time.ask_for_statuses(cell)))?;
+    let replies = before.ask_next(cell, &AdminRequest::RootHaltChallenge, time.left());
+    let challenges = Vec::from_iter(replies.iter().filter_map(|(_, reply)| challenge_in(reply)));
+    let left_out = replies.iter().filter(|(_, reply)| challenge_in(reply).is_none());
     let left_out = left_out.map(|(seat, reply)| format!("seat {}: {}", seat.id, reply.note()));
     let mut left_out = Vec::from_iter(left_out);
-    if left_out.len() == replies.len() {
+    if challenges.is_empty() {
         let why = left_out.join("; ");
         return Err(unavailable!("a halt order names running nodes, and none answered ({why})"));
     }
-    let unlisted = Statuses::ask_within(cell, timeout).unlisted(cell, id).seats;
+    let unlisted = before.unlisted(cell, id).seats;
     left_out.extend(unlisted.iter().map(|seat| format!("seat {seat}: {}", halted::UNLISTED)));
     let statement = Signed::draft(RootHalt { cell: id, challenges });
     Ok((ForRoots { authority: cell.authority.clone(), statement }, left_out))
 }
 
-/// A node of 0.1 or 0.2 cannot read the request, and obeys only an order without challenges.
-fn is_too_old_for_challenges(reply: &Hearsay) -> bool {
-    match reply.believe_because("later nodes refuse an order without challenges") {
-        Ok(AdminReply::Refused(why)) => *why == Malformed::Encoding.to_string(),
-        reply => matches!(reply, Err(AdminError::Malformed(_))),
+/// Shares one timeout among a halt's steps. Only the first waits for dark seats, and for half of it.
+struct HaltTime {
+    started: Instant,
+    timeout: Duration,
+}
+
+impl HaltTime {
+    fn from_now(timeout: Duration) -> Self {
+        Self { started: Instant::now(), timeout }
     }
+
+    fn for_dark_seats(&self) -> Duration {
+        (self.timeout / 2).saturating_sub(self.started.elapsed()).max(statuses::STRAGGLERS)
+    }
+
+    fn ask_for_statuses(&self, cell: &Cell) -> Statuses {
+        Statuses::ask_before_a_halt(cell, self.for_dark_seats())
+    }
+
+    fn left(&self) -> Duration {
+        self.timeout.saturating_sub(self.started.elapsed()).max(statuses::STRAGGLERS)
+    }
+}
+
+/// Both wait for the same dark seats. The news that the mesh directory is out of date comes first.
+fn while_checking_latest<T>(
+    cell: &Cell,
+    time: &HaltTime,
+    work: impl FnOnce() -> Result<T>,
+) -> Result<T> {
+    std::thread::scope(|scope| {
+        let timeout = time.for_dark_seats().min(latest::SLOW_LINK);
+        let check = scope.spawn(move || latest::check_within(cell, timeout));
+        let outcome = work();
+        check.join().expect("the check does not panic").and(outcome)
+    })
 }
 
 fn challenge_in(reply: &Hearsay) -> Option<Hash> {
@@ -93,38 +111,41 @@ pub fn halt(cell: &Cell, order: Signed<RootHalt>, timeout: Duration) -> Result<H
     if halt.cell != charter.id() {
         return Err(invalid!("the halt order is for another identity than cell {}'s", cell.name));
     }
-    let request = order.as_bare().map_or(AdminRequest::RootHalt(order), AdminRequest::Halt);
-    let before = Statuses::ask_within(cell, timeout);
-    Ok(Halted::new(cell, &charter, &before, cell.ask_all(&request, timeout)))
+    let time = HaltTime::from_now(timeout);
+    let before = time.ask_for_statuses(cell);
+    let replies = before.ask_next(cell, &AdminRequest::RootHalt(order), time.left());
+    Ok(Halted::new(cell, &charter, &before, replies))
 }
 
 /// Halts the survivors of a cell that has lost its majority. This needs no root key.
 pub fn halt_survivors(cell: &Cell, signer: &Signer, timeout: Duration) -> Result<Halted> {
     keys::check_may_sign(signer, "a halt order", |_| false)?;
     let charter = recoverable(cell)?;
-    latest::check(cell)?;
+    let time = HaltTime::from_now(timeout);
     // A node that is merely cut off from a serving cell would obey.
-    let serves =
-        || Leader::of(cell.clone(), timeout.min(SIGN_OF_LIFE)).map(|mut it| it.review().is_ok());
-    if serves()? {
-        return Err(invalid!(
+    let serves = || {
+        Leader::of_identity(cell.clone(), charter.id(), timeout.min(SIGN_OF_LIFE)).has_a_majority()
+    };
+    let before = while_checking_latest(cell, &time, || match serves() {
+        true => Err(invalid!(
             "cell {} has its majority, so only the roots can halt it; see `recover draft-halt`",
             cell.name
-        ));
-    }
-    let before = Statuses::ask_within(cell, timeout);
+        )),
+        false => Ok(time.ask_for_statuses(cell)),
+    })?;
     before.check_majority_is_lost(cell)?;
     let give = || {
-        let replies = cell.ask_all(&AdminRequest::HaltChallenge, timeout);
+        let replies = before.ask_next(cell, &AdminRequest::HaltChallenge, time.left());
         let challenges = replies.iter().filter_map(|(_, reply)| challenge_in(reply)).collect();
         let order = signer.sign(SurvivorHalt { halt: Halt { cell: charter.id() }, challenges });
-        let replies = cell.ask_all(&AdminRequest::HaltIfClosed(Box::new(order)), timeout);
+        let replies =
+            before.ask_next(cell, &AdminRequest::HaltIfClosed(Box::new(order)), time.left());
         Halted::new(cell, &charter, &before, replies)
     };
     let mut halted = give();
     // A node drops its challenge whenever it doubts its outage, as when a restarted peer links to it.
-    let _ = retry(timeout.min(DOUBTS_PASS), || {
-        if halted.has_refusals() && !serves()? {
+    let _ = retry(time.left().saturating_sub(2 * SIGN_OF_LIFE).min(DOUBTS_PASS), || {
+        if halted.has_refusals() && !serves() {
             halted.update(give());
         }
         match halted.has_refusals() {

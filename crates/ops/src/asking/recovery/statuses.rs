@@ -1,11 +1,11 @@
 //! What the seats say of their own nodes. Any one host can lie.
 
+use crate::asking::inquiry::{Replies, ask_all_until};
 use crate::asking::latest;
 use crate::asking::unlisted::UnlistedSeats;
 use crate::cell::Cell;
 use crate::files::config::SeatConfig;
 use crate::hearsay::Hearsay;
-use crate::waiting::in_parallel;
 use anyhow::{Result, bail};
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
@@ -14,18 +14,42 @@ use tallyguard_protocol::status::{Condition, NodeStatus};
 
 /// How long a node is given to say what it is.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a halt waits for the other seats, if most have shown the state. A status can take half of it.
+pub(super) const STRAGGLERS: Duration = Duration::from_secs(1);
 
-pub(crate) struct Statuses(Vec<(SeatId, NodeStatus)>);
+pub(crate) struct Statuses {
+    nodes: Vec<(SeatId, NodeStatus)>,
+    /// The seats that neither answered nor refused in time.
+    dark: Vec<SeatId>,
+}
 
 impl Statuses {
     pub fn ask(cell: &Cell) -> Self {
         Self::of(cell.ask_all(&AdminRequest::Status, ANSWER_TIMEOUT))
     }
 
-    /// For a halt, which must hear of the seats from every node that has time to obey it.
-    pub(super) fn ask_within(cell: &Cell, timeout: Duration) -> Self {
-        let timeout = timeout.max(ANSWER_TIMEOUT);
-        Self::of(in_parallel(&cell.seats, |it| (it, Hearsay::ask_for_seats(&it.client, timeout))))
+    /// Any seat may hold the only memory of a write, so each gets all of `timeout`, unless most of
+    /// them have the state.
+    pub(super) fn ask_before_a_halt(cell: &Cell, timeout: Duration) -> Self {
+        Self::of(ask_all_until(cell, &AdminRequest::Status, timeout, |replies, waited| {
+            let has_state =
+                |reply: &_| matches!(reply, AdminReply::Status(node) if node.view.is_some());
+            waited >= STRAGGLERS
+                && Hearsay::majority(replies.iter().flatten(), replies.len(), has_state)
+        }))
+    }
+
+    /// Sends `request` to every seat, and does not wait again for those that were dark.
+    pub(super) fn ask_next<'a>(
+        &self,
+        cell: &'a Cell,
+        request: &AdminRequest,
+        timeout: Duration,
+    ) -> Vec<(&'a SeatConfig, Hearsay)> {
+        ask_all_until(cell, request, timeout, |replies: &Replies, waited| {
+            let mut awaited = cell.seats.iter().zip(replies).filter(|(_, reply)| reply.is_none());
+            waited >= latest::STRAGGLERS && awaited.all(|(seat, _)| self.dark.contains(&seat.id))
+        })
     }
 
     /// For a caller that must not take even one slow node for one that has gone.
@@ -35,7 +59,9 @@ impl Statuses {
 
     /// For a caller that must not take a slow cell for one that is down.
     pub fn ask_even_if_slow(cell: &Cell) -> Self {
-        Self::of(latest::ask_even_if_slow(cell, &AdminRequest::Status, |_| false))
+        Self::of(latest::ask_even_if_slow(cell, &AdminRequest::Status, latest::SLOW_LINK, |_| {
+            false
+        }))
     }
 
     fn of(replies: Vec<(&SeatConfig, Hearsay)>) -> Self {
@@ -45,15 +71,16 @@ impl Statuses {
             Ok(AdminReply::Status(status)) => Some((seat.id, (**status).clone())),
             _ => None,
         };
-        Self(replies.into_iter().filter_map(status).collect())
+        let dark = replies.iter().filter(|(_, reply)| reply.timed_out()).map(|(seat, _)| seat.id);
+        Self { dark: dark.collect(), nodes: replies.into_iter().filter_map(status).collect() }
     }
 
     fn seats_that(&self, test: impl Fn(&NodeStatus) -> bool) -> Vec<SeatId> {
-        self.0.iter().filter(|(_, node)| test(node)).map(|&(seat, _)| seat).collect()
+        self.nodes.iter().filter(|(_, node)| test(node)).map(|&(seat, _)| seat).collect()
     }
 
     pub fn runs(&self, member: MemberId) -> bool {
-        self.0.iter().any(|(_, node)| node.member == member)
+        self.nodes.iter().any(|(_, node)| node.member == member)
     }
 
     pub(super) fn answered(&self) -> Vec<SeatId> {
@@ -85,11 +112,11 @@ impl Statuses {
     }
 
     pub(super) fn unlisted(&self, cell: &Cell, identity: CellId) -> UnlistedSeats {
-        UnlistedSeats::shown_by(cell, Some(identity), self.0.iter().map(|(_, node)| node))
+        UnlistedSeats::shown_by(cell, Some(identity), self.nodes.iter().map(|(_, node)| node))
     }
 
     pub(super) fn fewest_voters(&self) -> Option<u8> {
-        self.0.iter().filter_map(|(_, node)| Some(node.view.as_ref()?.voters)).min()
+        self.nodes.iter().filter_map(|(_, node)| Some(node.view.as_ref()?.voters)).min()
     }
 
     /// A cell that is linked and commits nothing resumes by itself, and its disks may hold nothing.

@@ -2,6 +2,7 @@
 //! so nothing that lets people stop a node rests on fewer than a majority.
 
 use super::link_faults::LinkFaults;
+use super::unproved::Probe;
 use crate::cell::Cell;
 use crate::files::config::SeatConfig;
 use std::collections::BTreeMap;
@@ -18,23 +19,15 @@ pub(super) struct NodeViews<'a> {
     pub faults: LinkFaults,
     /// The most voters that any node claims, and that the cell could have.
     voters: usize,
-    /// So many nodes say that the cell is closed that no majority is left to say otherwise.
-    is_outvoted: bool,
 }
 
 impl<'a> NodeViews<'a> {
-    /// So many more seats than the config lists are `unasked`.
-    pub fn new(
-        cell: &Cell,
-        id: Option<CellId>,
-        answers: &'a [Option<NodeStatus>],
-        unasked: usize,
-    ) -> Self {
-        let member = |(seat, answer): (&SeatConfig, &'a Option<NodeStatus>)| {
-            let node = answer.as_ref().filter(|node| id.is_some() && node.cell == id)?;
+    pub fn new(cell: &Cell, id: Option<CellId>, probes: &'a [Probe]) -> Self {
+        let member = |(seat, probe): (&SeatConfig, &'a Probe)| {
+            let node = probe.as_ref().ok().filter(|node| id.is_some() && node.cell == id)?;
             Some((seat.id, (node, node.view.as_ref()?)))
         };
-        let members: BTreeMap<_, _> = cell.seats.iter().zip(answers).filter_map(member).collect();
+        let members: BTreeMap<_, _> = cell.seats.iter().zip(probes).filter_map(member).collect();
         let is_unreached = |seen: &&SeatView| {
             let running = members.get(&seen.seat.id).map(|(node, _)| node.member);
             seen.state == SeatState::Down && running.is_some() && running == seen.member
@@ -45,24 +38,18 @@ impl<'a> NodeViews<'a> {
         let voting = members.iter().filter(|(_, (node, _))| node.state == SeatState::Voter);
         let voting = voting.map(|(&seat, _)| seat).collect();
         let voters = members.values().map(|(_, view)| view.voters).max().unwrap_or(0);
-        let voters = usize::from(voters).min(answers.len()).max(VOTER_COUNTS[0].into());
-        let says_closed = |node: &&NodeStatus| {
-            use Condition::{Halted, MajorityRestarted, NoMajority};
-            node.cell == id && matches!(node.condition, NoMajority | MajorityRestarted | Halted)
-        };
-        let denials = answers.iter().flatten().filter(says_closed).count();
-        let is_outvoted = denials > 0 && answers.len() + unasked - denials < LEAST_MAJORITY;
+        let voters = usize::from(voters).min(probes.len()).max(VOTER_COUNTS[0].into());
         let faults = LinkFaults::find(&unreached.collect(), &voting, voters);
-        Self { faults, members, voters, is_outvoted }
+        Self { faults, members, voters }
     }
 
     /// The nodes that are in touch with a majority.
     fn sound(&self) -> impl Iterator<Item = (SeatId, &'a NodeStatus, &'a CellView)> {
         let members = self.members.iter().map(|(&seat, &(node, view))| (seat, node, view));
         members.filter(|(seat, node, _)| {
-            matches!(node.condition, Condition::Open | Condition::AwaitingActivation)
+            use Condition::{AwaitingActivation, DisksStalled, Open};
+            matches!(node.condition, Open | DisksStalled | AwaitingActivation)
                 && !self.faults.cut_off.contains(seat)
-                && !self.is_outvoted
         })
     }
 
