@@ -39,7 +39,6 @@ use tallyguard_protocol::token::Machine;
 
 /// Generous, since a test machine may be starting many meshes on two cores.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
-const STATUS_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct LocalMesh {
     // Fields drop in this order, so the lock outlives every process.
@@ -126,7 +125,7 @@ impl LocalMesh {
     }
 
     pub fn status(&self) -> Result<MeshStatus> {
-        Ok(with_local_details(&self.dir, status::of_mesh(&self.dir, STATUS_TIMEOUT)?))
+        Ok(with_local_details(&self.dir, status::of_mesh(&self.dir, status::Patience::DEFAULT)?))
     }
 
     pub fn wait_healthy(&self, timeout: Duration) -> Result<MeshStatus> {

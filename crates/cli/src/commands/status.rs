@@ -1,15 +1,16 @@
-use crate::args::{MeshArg, TimeoutArg};
+use crate::args::{MeshArg, seconds};
 use crate::output::OutputMode;
 use crate::table::{or_dash, table};
+use std::time::Duration;
 use tallyguard_dev::{Throwaway, with_local_details};
 use tallyguard_mesh::LEVEL;
-use tallyguard_ops::asking::status::{self, CellStatus, CellVerdict, NodeReport};
+use tallyguard_ops::asking::status::{self, CellStatus, CellVerdict, NodeReport, Patience};
 use tallyguard_protocol::ids::MachineTag;
 use tallyguard_protocol::status::{CellView, SeatState, SeatView};
 
 /// Show every cell's nodes, and how many more failures it can take.
 ///
-/// A cell counts as serving only once it has signed a fresh answer, which it has until --timeout to do.
+/// A cell counts as serving only once it has signed a fresh answer.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -17,15 +18,17 @@ pub struct Args {
     /// First wait until every cell is healthy, and exit 3 if one is not by --timeout.
     #[arg(long)]
     wait: bool,
-    #[command(flatten)]
-    timeout: TimeoutArg,
+    /// How long to wait for a cell's answer [default: 30, or 5 while no node claims a majority]
+    #[arg(long, value_name = "SECONDS", env = "TALLYGUARD_TIMEOUT", value_parser = seconds)]
+    timeout: Option<Duration>,
 }
 
 pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let mesh = args.mesh.open()?;
+    let patience = args.timeout.map_or(Patience::DEFAULT, Patience::of);
     let mut status = match args.wait {
-        true => status::when_healthy(&mesh, args.timeout.timeout)?,
-        false => status::of_mesh(&mesh, args.timeout.timeout)?,
+        true => status::when_healthy(&mesh, patience.longest())?,
+        false => status::of_mesh(&mesh, patience)?,
     };
     if Throwaway::is_in(&mesh.path) {
         status = with_local_details(&mesh, status);

@@ -3,7 +3,7 @@
 use super::node_report::{NodeReport, report};
 use super::node_views::NodeViews;
 use super::unproved::{NoStatus, Probe, SeatReports};
-use super::{CellStatus, CellVerdict};
+use super::{CellStatus, CellVerdict, Patience};
 use crate::asking::inquiry::AnySeat;
 use crate::asking::seat_line::SeatLine;
 use crate::cell::Cell;
@@ -24,11 +24,12 @@ use tallyguard_succession::Challenge;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const PROBE_PAUSE: Duration = Duration::from_millis(200);
 
-/// Waits for a signed answer until `timeout`, or until the seats show that none can come.
-pub(super) fn survey(cell: &Cell, charter: Option<&Charter>, timeout: Duration) -> CellStatus {
+/// Waits for a signed answer until `patience` runs out, or the seats show that none can come.
+pub(super) fn survey(cell: &Cell, charter: Option<&Charter>, patience: Patience) -> CellStatus {
     let lines = Vec::from_iter(cell.seats.iter().map(SeatLine::open));
     let Some(charter) = charter else { return summarise(cell, None, &probe_all(&lines), None) };
-    let (id, timeout) = (Some(charter.id()), timeout.max(PROBE_TIMEOUT));
+    let (id, timeout) = (Some(charter.id()), patience.longest.max(PROBE_TIMEOUT));
+    let mut last_claim = Instant::now();
     let (is_wanted, (sender, proofs)) = (AtomicBool::new(true), mpsc::channel());
     thread::scope(|scope| {
         let prover = scope.spawn(|| {
@@ -46,7 +47,14 @@ pub(super) fn survey(cell: &Cell, charter: Option<&Charter>, timeout: Duration) 
                 // The answer may have waited for an election that these probes came too early for.
                 Some(Some(_)) => had_ended || status.has_leader(),
                 Some(None) => true,
-                None => !SeatReports::new(cell, id, &probes).may_yet_be_proved(),
+                None => {
+                    let reports = SeatReports::new(cell, id, &probes);
+                    if reports.claim_a_majority() {
+                        last_claim = Instant::now();
+                    }
+                    !reports.may_yet_be_proved()
+                        || patience.with_no_claim.is_some_and(|it| last_claim.elapsed() >= it)
+                }
             };
             if is_final {
                 is_wanted.store(false, Relaxed);

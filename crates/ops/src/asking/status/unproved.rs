@@ -118,7 +118,7 @@ impl SeatReports {
     }
 
     pub fn claim_a_majority(&self) -> bool {
-        self.count(&[HasAMajority]) > 0
+        self.count(&[HasAMajority, WaitsForDisks]) > 0
     }
 
     fn is_opening(&self) -> bool {
@@ -127,8 +127,7 @@ impl SeatReports {
 
     /// Whether a signed answer is worth waiting for.
     pub fn may_yet_be_proved(&self) -> bool {
-        self.count(&[HasAMajority, WaitsForDisks]) > 0
-            || (self.possible_members() >= LEAST_MAJORITY && !self.is_opening())
+        self.claim_a_majority() || (self.possible_members() >= LEAST_MAJORITY && !self.is_opening())
     }
 
     pub fn condition(&self) -> Condition {
