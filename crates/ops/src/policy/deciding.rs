@@ -19,6 +19,9 @@ use tallyguard_protocol::order::{Action, Order, OrderRefused, SignedOrder};
 use tallyguard_protocol::signed::Statement;
 use tallyguard_protocol::status::CellView;
 
+/// How long a receipt is waited for where none may come.
+const NO_RECEIPT: Duration = Duration::from_secs(2);
+
 /// Signs and submits the next order. A refusal is an [`OrderRefused`].
 ///
 /// Refusals that pass by themselves, such as a permit during a change of voters, are waited out.
@@ -79,7 +82,7 @@ pub(crate) fn raise_floor(leader: &mut Leader, signer: &Signer, floor: &Action) 
             return Ok(());
         }
         let signed = sign_next(leader, signer, floor, &view)?;
-        let fate = match decide(leader, &signed, &view, Duration::ZERO) {
+        let fate = match decide(leader, &signed, &view, leader.timeout().min(NO_RECEIPT)) {
             Err(error) if error.is::<Unavailable>() => fate_in_history(leader, &signed)?,
             fate => fate?,
         };

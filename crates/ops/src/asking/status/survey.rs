@@ -145,8 +145,8 @@ pub(super) fn summarise(
         Some(other) => (
             CellVerdict::Superseded,
             format!(
-                "it serves as {other:.16}, so restart no node. This mesh directory is out of \
-                 date; see `tallyguard config merge`"
+                "it serves as {other:.16}, so this mesh directory is out of date; restart no node, \
+                 and see `tallyguard config merge`"
             ),
         ),
     };
