@@ -37,6 +37,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Dormant records](dormant-records.md) | How do checkpoints and rejoins avoid the records that do not change? |
 | | [One group](one-group.md) | Should a cell run several Raft groups? |
 | | [Recovery](recovery.md) | What opens a cell whose majority has restarted? |
+| | [Ending and parking](parking-model.md) | Can a recovery fork a cell whose stopped members may resume? |
 | | [An interrupted recovery](interrupted-recovery.md) | What if that is itself cut off? |
 | | [Activation](activation.md) | Why is an abandoned recovery harmless, and who vouches for the list of voters? |
 | | [Succession](succession.md) | Who decides which successor serves, when any directory may be old? |
@@ -67,6 +68,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Restarting a platform](platform-restart.md) | How do enclaves outlive it, and still die with their host? |
 | | [The volume register](volume-register.md) | Where is a volume's birthplace kept? |
 | | [Shutting out](shutting-out.md) | How is a machine revoked, a signing key limited, and a root kept in an HSM? |
+| | [Ignored flags](ignored-flags.md) | Which commands ignored a flag, or spoke of a cell from the register? |
 | | [A local mesh](local-mesh.md) | How do `dev`, `demo`, `bench` and the tests start one? |
 | Checks | [The simulator](simulator.md) | What did a million seeds find? |
 | | [A model of quorum writes](quorum-model.md) | Does the real round logic keep its promises in every order of events? |
