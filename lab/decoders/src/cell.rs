@@ -10,7 +10,6 @@ use crate::recording::RECORDING;
 use crate::rejoin::REJOIN;
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
-use tallyguard_control::status_of_0_1::StatusReplyOf01;
 use tallyguard_mesh::{LogRecord, LogRecordV1, PeerMessage, ReplayedLog};
 use tallyguard_protocol::admin::AdminReply;
 use tallyguard_protocol::founding::{Charter, Offer, OperatorRecords, draft_recovery};
@@ -121,13 +120,6 @@ pub const ADMIN_REPLY: Target = Target {
         assert!(!is_believed || genuine.any(|it| it.hash() == claim.hash()), "a forgery passed");
         is_believed
     },
-};
-
-pub const STATUS_OF_0_1: Target = Target {
-    name: "status_of_0_1",
-    // Nothing writes this format now, so this is a status with an empty view, and its fields at zero.
-    samples: || vec![[&[1, 0, 32][..], &[0; 32 + 1], &[8], &[0; 8 + 7], &[1], &[0; 12]].concat()],
-    feed: |bytes| wire::ADMIN.at(1).decode(bytes).map(StatusReplyOf01::into_status).is_ok(),
 };
 
 trait Claim {

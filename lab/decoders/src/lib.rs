@@ -46,7 +46,6 @@ pub const TARGETS: &[Target] = &[
     rejoin::RECORD_CACHE,
     cell::SIGNED_OFFER,
     cell::ADMIN_REPLY,
-    cell::STATUS_OF_0_1,
     program::BARE_FILES,
     program::PROOF,
     program::PROGRAM_SETTINGS,
