@@ -172,7 +172,7 @@ impl Leader {
     fn ask<T>(
         &mut self,
         request: &AdminRequest,
-        accept: impl Fn(&Identity, &AdminReply) -> Option<T>,
+        accept: impl Fn(&TrustedSigner, &AdminReply) -> Option<T>,
     ) -> Result<T> {
         self.ask_for(self.timeout, request, accept)
     }
@@ -181,9 +181,9 @@ impl Leader {
         &mut self,
         patience: Duration,
         request: &AdminRequest,
-        accept: impl Fn(&Identity, &AdminReply) -> Option<T>,
+        accept: impl Fn(&TrustedSigner, &AdminReply) -> Option<T>,
     ) -> Result<T> {
-        let identity = Identity { authority: &self.cell.authority, id: self.id };
+        let identity = TrustedSigner { authority: &self.cell.authority, id: self.id };
         let answer = self.seats.ask(request, patience, || true, |reply| accept(&identity, reply));
         answer.map_err(|replies| {
             let seats = self.cell.seats.iter().zip(replies);
@@ -207,12 +207,12 @@ impl Leader {
 }
 
 /// Whose signature is believed.
-struct Identity<'a> {
+struct TrustedSigner<'a> {
     authority: &'a Authority,
     id: CellId,
 }
 
-impl Identity<'_> {
+impl TrustedSigner<'_> {
     fn trimmed<T: Statement + Clone>(&self, signed: &FromCell<T>) -> FromCell<T> {
         let mut signed = signed.clone();
         signed.trim(self.authority);

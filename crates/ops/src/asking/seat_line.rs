@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 use tallyguard_protocol::admin::AdminRequest;
 
-type Lookup = Arc<OnceLock<io::Result<Vec<SocketAddr>>>>;
+type SharedLookup = Arc<OnceLock<io::Result<Vec<SocketAddr>>>>;
 
 /// The way to one seat's node. Its clones share their lookups.
 #[derive(Clone)]
@@ -20,8 +20,8 @@ pub(crate) struct SeatLine {
 
 struct Lookups {
     /// The last that found the name, or else the latest.
-    used: Lookup,
-    latest: Lookup,
+    used: SharedLookup,
+    latest: SharedLookup,
 }
 
 impl SeatLine {
@@ -51,7 +51,7 @@ impl SeatLine {
         reply
     }
 
-    fn lookup(&self) -> Lookup {
+    fn lookup(&self) -> SharedLookup {
         let mut lookups = self.lookups.lock().unwrap();
         lookups.settle();
         lookups.used.clone()
@@ -60,15 +60,15 @@ impl SeatLine {
 
 impl Lookups {
     fn settle(&mut self) {
-        let has_found = |lookup: &Lookup| lookup.get().is_some_and(Result::is_ok);
+        let has_found = |lookup: &SharedLookup| lookup.get().is_some_and(Result::is_ok);
         if has_found(&self.latest) || !has_found(&self.used) {
             self.used = self.latest.clone();
         }
     }
 }
 
-fn look_up(name: &str) -> Lookup {
-    let (name, lookup) = (name.to_owned(), Lookup::default());
+fn look_up(name: &str) -> SharedLookup {
+    let (name, lookup) = (name.to_owned(), SharedLookup::default());
     let found = lookup.clone();
     std::thread::spawn(move || _ = found.set(name.to_socket_addrs().map(Vec::from_iter)));
     lookup

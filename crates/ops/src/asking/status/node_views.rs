@@ -10,9 +10,6 @@ use tallyguard_protocol::cell::VOTER_COUNTS;
 use tallyguard_protocol::ids::{CellId, SeatId};
 use tallyguard_protocol::status::{CellView, Condition, NodeStatus, SeatState, SeatView};
 
-/// Fewer nodes serve in no cell. Those that do not answer may have lowered the number of voters.
-pub(super) const LEAST_MAJORITY: usize = VOTER_COUNTS[0] as usize / 2 + 1;
-
 /// What the nodes that hold the cell's state have said, by their seats.
 pub(super) struct NodeViews<'a> {
     members: BTreeMap<SeatId, (&'a NodeStatus, &'a CellView)>,

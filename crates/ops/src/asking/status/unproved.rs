@@ -4,12 +4,15 @@
 //! the others, and each that may run a member counts as one that does.
 
 use super::CellVerdict;
-use super::node_views::LEAST_MAJORITY;
 use crate::asking::unlisted::UnlistedSeats;
 use crate::cell::Cell;
 use std::collections::BTreeMap;
+use tallyguard_protocol::cell::VOTER_COUNTS;
 use tallyguard_protocol::ids::{CellId, SeatId};
 use tallyguard_protocol::status::{Condition, NodeStatus};
+
+/// Fewer nodes serve in no cell. Those that do not answer may have lowered the number of voters.
+const LEAST_MAJORITY: usize = VOTER_COUNTS[0] as usize / 2 + 1;
 
 #[derive(Debug, Clone, Copy)]
 pub(super) enum NoStatus {
