@@ -35,3 +35,4 @@ mod sql;
 mod support;
 mod takeovers;
 mod upgrade;
+mod verdicts;
