@@ -1,6 +1,6 @@
 # A read error or a flipped bit ended a log early
 
-Status: partly fixed (a log that has lost its last frame and the trailer passes for whole)
+Status: fixed (a lost end that no other log witnessed is a limit, which the threat model states)
 Found by: the review of release 0.3, by reading
 
 **How it showed.** Two nodes of three acked writes, and one of them was lost in the power cut. The other's recovery node
@@ -18,7 +18,7 @@ The review proposed to search the same segment only, because a power cut during 
 later frame. That misses a damaged last frame of a segment, and a missing segment. So the reader recognises the restart
 instead: one frame, whose number is skipped but whose place is not. I20 narrows that to logs without trailers.
 
-**Tests.** `crates/node/src/log/tests/damage.rs`, `a_log_with_a_flipped_bit_counts_only_on_the_signers_word`, and
+**Tests.** `crates/node/src/log/tests/damage.rs`, `crates/cli/tests/cluster/recovery/damage.rs`, and
 `a_log_with_a_file_that_cannot_be_read_is_not_offered_in_part`
 in `crates/cli/tests/cluster/recovery/disks.rs`.
 
@@ -44,8 +44,12 @@ That costs a second sync for each group of writes. Three alternating runs, on on
 | 2,000 writes a second | 1.3 to 1.7 | 2.0 to 2.3 | 2.3 to 3.0 | 3.5 to 3.9 |
 | 100,000, a quarter of Keyhold's | 2.8 to 3.1 | 3.7 to 3.9 | 4.3 to 5.1 | 6.6 to 7.1 |
 
-**What cannot be told.** Files that are exactly what a power cut could have left earlier. That is so if the last frame and its
-trailer are both lost, or if a run's only segments are gone and its first checkpoint remains. No reader can refuse those and
-take the true ones, so the signers vouch for them, as for any old copy. A log that 0.3 wrote has no trailer. The expected failure
-is `known_issue_a_log_that_lost_its_last_frame_and_the_trailer_passes_for_whole`, and
-`known_issue_a_log_that_lost_every_segment_after_its_first_checkpoint_passes_for_whole` for the second case. F24 has a missing or cut segment.
+**Release 0.5** replaced the trailer by [a second copy in the same write](../node-log.md#one-sync-and-two-copies), which repairs what the
+trailer only reported. A log that has lost every segment now counts as damaged, in 0.4's layout too:
+`a_log_that_lost_every_segment_is_damaged_unless_it_was_halted`. F24 has a missing or cut segment.
+
+**What cannot be told.** Files that are exactly what a power cut could have left earlier. In blocks, that takes both copies of a block of the last frame with records,
+and all of every later frame, while the edges of the last two segments stay whole. An empty frame follows within 20 ms, so one
+dropped write does it only if the power fails that soon. Then only a mark in another log exposes it.
+`a_log_that_lost_just_its_last_frames_has_the_very_files_that_it_had_before_them` shows that no reader can do better. In 0.4's layout it takes
+the last frame and its trailer, and a power cut during the next write can itself take the trailer.

@@ -1,6 +1,6 @@
 # Damage to a segment's last frame passed for a restart
 
-Status: partly fixed (fixed for this release's logs, and for a flipped bit in older ones)
+Status: fixed
 Found by: a tester of the fix of A8
 
 **How it showed.** One bit flipped in the header of a segment's last frame, and the log's final frame began the next segment.
@@ -14,7 +14,7 @@ The same order had the opposite fault. A background checkpoint in a restart's gr
 power cut then left an honest log that counted as damaged.
 
 **Fix.** A restart writes its checkpoint first, and skips a background checkpoint in its group. So no power cut leaves a frame
-beyond a gap. The excuse remains for logs of 0.1 to 0.3, and is narrower:
+beyond a gap. In 0.4 the excuse remained for logs of 0.1 to 0.3, and was narrower:
 
 - Any later trailer rules it out.
 - It covers that one frame, and the search for others goes on.
@@ -26,14 +26,18 @@ of each frame in turn. Nearly half of the logs are written as 0.3 did. Without t
 
 Two older tests expected a clean end where a trailer showed acked records beyond it. They now expect damage:
 `a_checkpoint_whose_run_never_started_does_not_run_on_into_the_next`, and
-`a_frame_after_a_restart_without_its_checkpoint_is_damage_unless_no_trailer_follows`, which keeps its old check for a log without trailers.
+`a_frame_after_a_restart_without_its_checkpoint_is_damage_even_if_no_trailer_follows`.
 
 **Cost.** The format is the same, and so is the number of syncs.
 
-**What cannot be told, in logs of 0.1 to 0.3.** Each has an expected failure in `power_cuts.rs`.
+**What cannot be told, in logs of 0.1 to 0.3.**
 
 - Wider damage to the header of a segment's last frame, when only one frame follows and it would not have fitted there. Those are
   the files of a power cut in a restart. Dropping the excuse would catch it, but would call that honest log damaged. Such a
   log's last frame has no protection either (A8).
 - Two frames before a restart's checkpoint. Those are the files of a log that acked them and lost the checkpoint, so it counts
   as damaged, and a plan takes the signers' word.
+
+So release 0.5 counts every log of those releases as damaged unless it was halted, and has no excuse. All of such a log is still used, on the signers' word.
+The tests are `a_log_of_an_earlier_release_is_read_whole_and_never_passes_for_sound`, and
+`a_log_of_release_0_3_or_earlier_that_was_not_halted_counts_as_damaged`, which reads the released bytes.

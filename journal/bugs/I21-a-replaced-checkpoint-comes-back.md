@@ -1,6 +1,6 @@
 # A replaced checkpoint came back, and passed for the log
 
-Status: partly fixed (fixed for this release's logs)
+Status: fixed
 Found by: the exhaustive test of I20
 
 **How it showed.** A restarting checkpoint was acked, the power failed, and one of its bits flipped. The reader took the
@@ -16,5 +16,6 @@ one before it leads through the same frames.
 `a_run_that_was_replaced_after_an_error_does_not_come_back_with_a_power_cut`, in `crates/node/src/log/tests/power_cuts.rs`.
 
 **Cost.** One more sync of the directory for each restart, as after a snapshot or a disk's error. A log that 0.3 left in that
-state still passes, like any old copy: its files are those of a power cut that tore the later checkpoint, so no reader can refuse it.
-`known_issue_an_old_log_whose_replaced_checkpoint_came_back_hides_damage_to_its_last` is expected to fail.
+state has the files of a power cut that tore the later checkpoint. So release 0.5 counts all of that release's logs as damaged unless they were halted:
+`an_old_log_whose_replaced_checkpoint_came_back_does_not_pass_for_sound`. It also writes a frame after each restarting checkpoint before it votes, so the older
+checkpoint would be exposed even if it came back.

@@ -20,6 +20,9 @@ pub struct Checkpoint<R> {
     pub is_final: bool,
 }
 
+/// Its records, and how and where the log goes on.
+type SegmentFrame<R> = (Vec<R>, Layout, FramePosition);
+
 /// Its methods give none where the member sealed no frame.
 #[derive(Clone, Copy)]
 pub struct FrameReader<'a> {
@@ -139,11 +142,10 @@ impl<'a> FrameReader<'a> {
         })
     }
 
-    /// Those of the frame at `at`, and how and where the log goes on.
     pub fn records<R: DeserializeOwned>(
         &self,
         at: FramePosition,
-    ) -> Option<Result<(Vec<R>, Layout, FramePosition), CutShort>> {
+    ) -> Option<Result<SegmentFrame<R>, CutShort>> {
         let name = self.keys.name(LogFileKind::Segment, at.segment);
         let next = FramePosition { frame: at.frame + 1, ..at };
         match self.frame(name, at.offset, at.frame) {

@@ -171,7 +171,6 @@ fn nodes_whose_directories_are_deleted_or_moved_ack_nothing_until_they_have_one_
     }
 }
 
-/// A fault is no proof that it acks nothing: with no room for a segment, it acks on checkpoints.
 #[test]
 fn a_node_says_when_it_may_ack_on_a_new_directory_and_never_denies_it() {
     let mesh = three_nodes();
