@@ -46,3 +46,48 @@ an older checkpoint that a host has kept must not run on into what follows; skip
 
 The first names held only the member id. A node founded by mistake in a used directory would then have deleted another identity's logs
 as its predecessors'. Names now carry the lineage, the generation and the cell.
+
+## One sync and two copies
+
+Release 0.4 wrote a frame, synced it, wrote a trailer and synced again, so that damage to the last frame would not pass for a torn write (A08). That cost every write a
+second sync, and it only reported the damage. From level 5 a small frame is written twice in one write, and each block is sealed by itself.
+
+Which spoilt blocks lose a last frame of six blocks in silence, and what a group's write and sync took (median µs of three runs on a busy virtual machine):
+
+| Layout | Fatal pairs | Shortest fatal burst | 4 KiB | 24 KiB | 128 KiB |
+|---|---|---|---|---|---|
+| Once, as in 0.3 | Any one block | 1 | 84 | 99 | 164 |
+| Once, and then a trailer | 6 | 2 | 175 | 193 | 269 |
+| Once, with a parity block | 21 | 2 | | | |
+| Twice, sealed whole | 36 | 2 | | | |
+| **Twice, sealed by block** | 6 | 7 | 88 | 119 | 243 |
+
+A frame of over 32 KiB is written once, and an empty frame after it does a trailer's job. With a sync at most every 0.85 ms, that keeps doubled frames under 80 MB a second.
+One dropped write now takes both copies, so an empty frame also follows 20 ms after the last records, and [other logs keep marks](README.md).
+
+These choices were made while building it.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| The change to blocks is one frame, which 0.4 opens and refuses | A new run from a whole checkpoint | All nodes reach the level at once, and would all stand still for as long as a large state takes to write. |
+| A run's checkpoint comes first, and a `.starting` file excuses its missing segments | Segments first, and then the checkpoint | A full disk has room for segments only once the checkpoint has replaced the old ones. A failed checkpoint can also come back whole after a power cut, so its segments could not be deleted either. |
+| That excuse is a file which goes away | A block that is added to the checkpoint later | An interrupted copy can lose a block, but no fault makes a file. |
+| Both ends of a segment are sealed | Its head alone | A copy that was given its size and then interrupted has a good head, and zeros where the last frames were. |
+| Only the last two segments must be whole | All of them | Frames that follow on prove the earlier ones. |
+| The copies differ in one byte | One buffer, given twice to `pwritev` | A disk that stores equal blocks once would undo the second copy. Copying 24 KiB takes under a microsecond, and the blocks are sealed only once. |
+| The length is sealed in each block | Counts in the clear, as associated data | The reader needs only the nonce in the clear. It has no use for the number of copies. |
+| The log's real size also brings a checkpoint | Twice the room | Disks were sized by 0.4's manual. And twice would not have done: a lone write counted as 2 KiB, and now takes 16 with its empty frame, or 64 on large sectors. |
+| An idle disk is still probed with zeros | An empty frame each second | That would fill 700 MB a day. |
+
+### The search
+
+A first model, in Python, had frames, segments and checkpoints, and found no fault in 4.7 million disks. It lacked failed syncs, recycled segments, large frames and halts. Those are
+where the real code has its corners, so it was not extended but replaced. `crates/node/src/log/tests/search` runs the real writer, threads and all, with segments of eight blocks,
+and records the directory at each sync and vote. It then gives the real reader every subset of the unsynced changes, with the lost blocks old or garbage, and each of those with any one fault.
+Bugs are planted in that record, so the product has no switches for them. It finds all ten.
+
+SEARCH
+
+It found nothing in the new layout. It found this in 0.4's: each frame is written over the trailer of the one before, so a power cut then, and one spoilt block, lose an acked
+frame in silence. The older test had torn only a write's first sector or all the rest, and never left garbage. Nothing can be done for logs that exist.
+Its one other alarm was its own: it stopped recording syncs a moment before it stopped recording steps.

@@ -62,6 +62,7 @@ pub struct NodeDisk {
     next_probe: Option<Instant>,
     last_turn: Instant,
     next_sizing: Instant,
+    segment_budget: u64,
     /// Why the log is dropping records.
     failure: Option<io::Error>,
     shown: Option<DiskFault>,
@@ -107,6 +108,7 @@ impl NodeDisk {
             next_probe: Some(Instant::now()),
             last_turn: Instant::now(),
             next_sizing: Instant::now(),
+            segment_budget: u64::MAX,
             failure: None,
             shown: None,
             is_moving: false,
@@ -241,11 +243,12 @@ impl NodeDisk {
             self.next_sizing = now + SIZING_PERIOD;
             let volumes = node.status().view.map_or(0, |view| view.volumes);
             self.metrics.disk.needed_bytes.set(room::needed(Retention::default(), volumes) as i64);
-            // The core counts records, and knows nothing of sectors, copies or empty frames.
-            let taken = self.log.as_ref().map_or(0, |(log, _)| log.take_segment_bytes());
-            if taken > room::segment_budget(Retention::default(), volumes) {
-                node.compact_log();
-            }
+            self.segment_budget = room::segment_budget(Retention::default(), volumes);
+        }
+        // The core counts records, and knows nothing of sectors, copies or empty frames.
+        if self.log.as_ref().is_some_and(|(log, _)| log.take_segment_bytes() >= self.segment_budget)
+        {
+            node.compact_log();
         }
     }
 

@@ -21,16 +21,15 @@ pub fn used(dir: &Dir) -> io::Result<u64> {
         .sum())
 }
 
-/// Segments that take more than this get a checkpoint, however few records they hold. A busy log
-/// stays below it, since it takes little more than twice its records.
+/// Segments that take this much get a checkpoint, however few records they hold.
 pub fn segment_budget(retention: Retention, volumes: u64) -> u64 {
-    3 * retention.disk_use(volumes, volumes).1
+    2 * retention.disk_use(volumes, volumes).1
 }
 
 /// Room for two launches at their largest, since a predecessor's log stays until its seat has a new voter.
 pub fn needed(retention: Retention, volumes: u64) -> u64 {
-    let (checkpoint, records) = retention.disk_use(volumes, volumes);
+    let (checkpoint, _) = retention.disk_use(volumes, volumes);
     // A new checkpoint is written beside the old one, and meanwhile the log goes on into more segments.
-    let segments = segment_budget(retention, volumes) + records + 4 * SEGMENT_SIZE;
+    let segments = segment_budget(retention, volumes) + 4 * SEGMENT_SIZE;
     2 * (segments + 2 * (checkpoint + EVENT_RECORD))
 }

@@ -66,6 +66,10 @@ impl Appender {
         self.last_size
     }
 
+    pub fn segments(&self) -> usize {
+        self.segments.len()
+    }
+
     /// The gap keeps a reader from running on from an older checkpoint into what follows.
     pub fn skip_a_number(&mut self) {
         self.next.frame += 1;

@@ -89,13 +89,14 @@ impl<R: Loggable> LogHandle<R> {
             pause: FIRST_PAUSE,
             due: None,
             close_at: None,
+            segments: 0,
             segment_bytes: segment_bytes.clone(),
         };
         spawn("log writer", move || thread.run(&messages))?;
         Ok(Self { queue, segment_bytes })
     }
 
-    /// What the segments since the last checkpoint took at the last check of the files. It is told once.
+    /// What the segments since the last checkpoint take, if that has changed since the last call.
     pub fn take_segment_bytes(&self) -> u64 {
         self.segment_bytes.swap(0, Relaxed)
     }
@@ -135,6 +136,7 @@ struct Thread<R, F> {
     due: Option<Instant>,
     /// When an empty frame is to follow the last records.
     close_at: Option<Instant>,
+    segments: usize,
     segment_bytes: Arc<AtomicU64>,
 }
 
@@ -178,6 +180,9 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
             (self.tell)(LogEvent::Synced { sequence_number, started, appended: &appended });
             let appender = writer.appender();
             self.close_at = (!appender.is_closed()).then(|| Instant::now() + CLOSING_DELAY);
+            if std::mem::replace(&mut self.segments, appender.segments()) != self.segments {
+                self.segment_bytes.store(self.segments as u64 * self.sizes.segment, Relaxed);
+            }
             if appender.last_size() > BLOCK as u64 {
                 std::thread::sleep(BUSY_SYNC_PERIOD.saturating_sub(started.elapsed()));
             }
@@ -237,8 +242,6 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
             None => (self.tell)(LogEvent::WantsCheckpoint),
             Some(writer) => {
                 writer.check_files(usize::MAX)?;
-                let segments = writer.appender().files().count() as u64;
-                self.segment_bytes.store(segments * self.sizes.segment, Relaxed);
                 self.due = Some(now + CHECK_PERIOD);
                 self.pause = FIRST_PAUSE;
             }

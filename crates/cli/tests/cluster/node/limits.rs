@@ -134,6 +134,23 @@ fn memory_and_disk_stay_bounded_while_the_log_turns_over_five_times() {
     assert!(nodes.iter().all(|node| node.crashes() == 0));
 }
 
+/// Each frame is a little over a block, so with its padding and its copy it takes four times its records.
+#[test]
+fn the_disk_stays_as_small_under_writes_that_fill_their_blocks_badly() {
+    const WRITES: usize = 72;
+    let mesh = three_nodes();
+    let (nodes, leader) = (mesh.local.nodes(), mesh.local.nodes()[mesh.leader()].addresses.client);
+    let (mut pump, mut stream) = (Pump::new(&mesh, leader), TcpStream::connect(leader).unwrap());
+    pump.run(leader, 0);
+    pump.sessions.truncate(WRITES);
+    while nodes.iter().any(|node| checkpoints(node) < 2) {
+        let advance =
+            Command::Advance { counter: (1 << 20) + pump.serial, digest: Digest([1; 32]) };
+        exchange(&mut stream, &pump.round(advance), WRITES);
+        nodes.iter().map(disk_use).for_each(|disk| assert!(disk < 160 * MIB, "disk {disk}"));
+    }
+}
+
 #[test]
 fn floods_on_every_port_are_shed_in_bounded_memory_while_a_program_writes() {
     let mesh = three_nodes();
