@@ -110,7 +110,7 @@ impl Cell {
         exists(&dir.join(CHARTER)).unwrap_or(true)
     }
 
-    /// Only release 0.1 wrote such a charter, and its cells are upgraded only by a recovery.
+    /// Only release 0.1 wrote such a charter.
     pub(crate) fn is_of_release_0_1(&self) -> Result<bool> {
         Ok(version_of(&self.charter_path())? == 1)
     }

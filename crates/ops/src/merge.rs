@@ -171,8 +171,8 @@ impl Merge {
         self.unsigned_files(ours, theirs)
     }
 
-    /// What to write for `charter`. Release 0.1 reads only its own files, so one of those at `path`
-    /// is kept as it is. The tools also know such a cell by its file, so a host must not choose that.
+    /// What to write for `charter`. The tools know a cell of release 0.1 by its file's version, so
+    /// such a file at `path` is kept as it is, unless a host may have chosen that.
     fn text_of(&self, charter: &Charter, path: &Path) -> Result<String> {
         let is_kept =
             self.is_trusted && version_of(path)? == 1 && Charter::load(path)?.id() == charter.id();

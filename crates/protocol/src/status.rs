@@ -6,6 +6,9 @@ use crate::ids::{CellId, Lineage, MachineTag, MemberId, SeatId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
+/// The level of the oldest release that may run beside this one.
+pub const OLDEST_LEVEL: u8 = 4;
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub lineage: Lineage,
@@ -104,6 +107,7 @@ pub enum Condition {
     AwaitingActivation,
     ReleaseTooOld,
     DisksStalled,
+    CellTooOld,
 }
 
 impl std::fmt::Display for Condition {
@@ -121,6 +125,10 @@ impl std::fmt::Display for Condition {
             }
             Self::ReleaseTooOld => {
                 "the cell uses entries that this node's release cannot read; upgrade the node"
+            }
+            Self::CellTooOld => {
+                "the cell is below level 4, so this release stays out of it; run release 0.4 on \
+                 every seat until `status --json` shows level 4, and upgrade only then"
             }
             Self::DisksStalled => {
                 "too few voters have a disk that takes writes; mend the disks and restart no node, \

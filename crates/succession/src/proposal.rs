@@ -10,7 +10,6 @@ use tallyguard_protocol::founding::{
 };
 use tallyguard_protocol::ids::{MachineTag, MemberId, SeatId};
 use tallyguard_protocol::signed::Signed;
-use tallyguard_protocol::status::{CellView, SeatState};
 use tallyguard_protocol::token::EnclaveSigned;
 
 /// A charter for the roots to sign, with all that an offline signer needs to check it.
@@ -62,17 +61,6 @@ impl Proposal {
     /// Whether the successor gets that node's logs from here, and not over a peer link.
     pub fn carries_logs_of(&self, reader: MemberId) -> bool {
         self.carried.iter().any(|part| part.unverified().reader == reader)
-    }
-
-    /// The founders to wait for before the holders confirm, given a signed review's `view`.
-    ///
-    /// Below level 3 only the leader sends the state. Its host could keep that from a founder, and
-    /// then withhold its own log, and no later plan could tell that founder's disk from a wiped one.
-    pub fn awaited_founders(&self, view: &CellView) -> Vec<SeatId> {
-        let votes =
-            |id| view.seats.iter().any(|it| it.seat.id == id && it.state == SeatState::Voter);
-        let seats = self.charter.real_founders().map(|founder| founder.seat);
-        seats.filter(|&seat| self.succeeds.is_some() && view.level < 3 && !votes(seat)).collect()
     }
 
     /// Checks that the charter is the one that the attested offers lead to.

@@ -6,7 +6,6 @@ use tallyguard_protocol::founding::{
 };
 use tallyguard_protocol::ids::{Hash, MachineTag, SeatId};
 use tallyguard_protocol::keys::SigningKey;
-use tallyguard_protocol::status::{CellView, SeatState, SeatView};
 use tallyguard_protocol::testbed::Testbed;
 use tallyguard_protocol::token::Credentials;
 use tallyguard_succession::{CellDirectory, PlanOptions, Proposal, SeatOffer, SuccessionError};
@@ -154,28 +153,6 @@ fn a_successor_with_a_vacant_seat_is_abandoned_only_if_it_cannot_have_committed(
     assert!(is_stopped(ruin.plan(&[begun, begun], waiver())));
     assert!(is_stopped(ruin.plan(&[begun, begun, PLAIN], with_all())), "the seat counts once");
     assert!(is_stopped(ruin.plan(&[begun, PLAIN, begun], with_all())), "it admitted a joiner");
-}
-
-#[test]
-fn below_level_3_every_founder_that_offered_must_have_the_state() {
-    let ruin = Ruin::new();
-    let view = |level| {
-        let states = [SeatState::Voter, SeatState::Voter, SeatState::Down];
-        let seats = ruin.old.body.rules.seats.iter().zip(states).map(|(seat, state)| SeatView {
-            seat: seat.clone(),
-            retired: false,
-            state,
-            member: None,
-            security_version: None,
-            signer_serial: None,
-        });
-        CellView { level, seats: seats.collect(), ..CellView::default() }
-    };
-    let with_all = ruin.plan(&[PLAIN; 3], PlanOptions::default()).unwrap();
-    assert_eq!(with_all.awaited_founders(&view(2)), [2]);
-    assert!(with_all.awaited_founders(&view(3)).is_empty());
-    let with_a_vacancy = ruin.plan(&[PLAIN; 2], without_the_last()).unwrap();
-    assert!(with_a_vacancy.awaited_founders(&view(2)).is_empty());
 }
 
 /// A deposed leader's, with the revocation of seat 1, and one that went on in a later term.

@@ -139,10 +139,7 @@ pub fn await_roots(
 fn print_active(cell: &Cell, charter: &Charter, output: OutputMode) -> anyhow::Result<()> {
     let (id, path) = (charter.id(), cell.charter_path());
     let programs = match (&charter.body.recovery, charter.body.rules.recovery) {
-        (Some(_), RecoveryRule::Allowed) => {
-            "Programs now exit, and boot on it when restarted. Any built with release 0.1 need new \
-             manifests."
-        }
+        (Some(_), RecoveryRule::Allowed) => "Programs now exit, and boot on it when restarted.",
         _ => "Programs need manifests that pin this identity; see `tallyguard manifest program`.",
     };
     let holders = match (charter.has_waiver(), &charter.body.recovery) {

@@ -1,12 +1,12 @@
 use crate::args::{CellArg, SignerArg, VolumesArg};
-use crate::failure::Failure;
 use crate::output::OutputMode;
 use serde_json::json;
 use std::path::PathBuf;
 use tallyguard_ops::asking::latest;
 use tallyguard_ops::files::image::NODE_ARGS;
 use tallyguard_ops::manifests::{self, Hints, Release};
-use tallyguard_ops::manifests::{below_floors, new_names, old_sdk};
+use tallyguard_ops::manifests::{below_floors, new_names};
+use tallyguard_ops::volumes::old_cells;
 use tallyguard_protocol::ids::CellId;
 use tallyguard_serve::logging;
 
@@ -90,6 +90,7 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let (signed, image, out) = match args.verb {
         Verb::Node { image, out } => {
             let (cell, hash) = (mesh.cell(cell)?, manifests::measure(&image.path)?);
+            old_cells::check_before_upgrading(&mesh)?;
             below_floors::check_node(&cell, &signer, image.security_version)?;
             let manifest =
                 manifests::sign_node(&cell, &signer, (hash, NODE_ARGS), image.security_version)?;
@@ -100,10 +101,6 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         Verb::Program { image, files, name, volumes, new, verifier, identities, out, args } => {
             let (hash, security_version) =
                 (manifests::measure(&image.path)?, image.security_version);
-            let paths = [&image.path].into_iter().chain(&files).map(PathBuf::as_path);
-            if let Some(old) = mesh.authority.nonce.and_then(|_| old_sdk::find_among(paths)) {
-                return Err(Failure::usage(format!("{old:?} {}", old_sdk::WHY_IT_FAILS)).into());
-            }
             let files = manifests::measure_files(&files, &args)?;
             let release = Release { program: name, image: hash, args, files, security_version };
             let signing = (release.program.as_str(), security_version);

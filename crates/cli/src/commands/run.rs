@@ -10,14 +10,11 @@ use std::time::Duration;
 use tallyguard_dev::{Throwaway, sample_release};
 use tallyguard_ops::MeshDir;
 use tallyguard_ops::files::document::Document;
-use tallyguard_ops::manifests::old_sdk;
 use tallyguard_ops::manifests::{self, Release};
 use tallyguard_ops::unavailable;
 use tallyguard_platform::{OWN_IMAGE, Running};
 use tallyguard_protocol::manifest::SignedManifest;
-use tallyguard_sdk::Code;
 use tallyguard_sdk::enclave::Dir;
-use tallyguard_serve::logging;
 
 /// Launch a program as an enclave, joined to this command's input and output.
 ///
@@ -67,7 +64,7 @@ enum ProgramArg {
 pub fn run(args: Args, _: OutputMode) -> Result<()> {
     // Whoever reads the program's lines also learns, in the same form, why there are none.
     let report = |error| Exit(failure::report(&error, OutputMode::new(true)));
-    let (enclave, files) = launch(&args).map_err(report)?;
+    let enclave = launch(&args).map_err(report)?;
     if enclave.was_cut_short()? {
         let why = unavailable!(
             "the enclave was killed before it had its credentials, as when its platform restarts. \
@@ -78,27 +75,12 @@ pub fn run(args: Args, _: OutputMode) -> Result<()> {
     let status = enclave.wait()?;
     match status.code() {
         Some(0) => Ok(()),
-        Some(code) => {
-            if code == i32::from(Code::NotAttested.exit_code()) {
-                explain_old_sdk(&args, &files);
-            }
-            Err(Exit(code as u8).into())
-        }
+        Some(code) => Err(Exit(code as u8).into()),
         None => Err(anyhow!("the enclave was killed ({status}); unanswered writes are in doubt")),
     }
 }
 
-/// Every alarm has the same exit code, and only the program's own output says which it was.
-fn explain_old_sdk(args: &Args, files: &[PathBuf]) {
-    let ProgramArg::Image(image) = &args.program else { return };
-    if let Some(old) = old_sdk::find_among([image].into_iter().chain(files).map(PathBuf::as_path)) {
-        let why = old_sdk::WHY_IT_FAILS;
-        logging::say(format_args!("If the error is not_attested: {old:?} {why}."));
-    }
-}
-
-/// Also returns the program's further files.
-fn launch(args: &Args) -> Result<(Running, Vec<PathBuf>)> {
+fn launch(args: &Args) -> Result<Running> {
     let mesh = args.mesh.open()?;
     let launcher = Launcher::new(&mesh, &args.machine, args.timeout)?.with(&args.settings)?;
     let manifest = match (&args.manifest, &args.volume) {
@@ -111,7 +93,7 @@ fn launch(args: &Args) -> Result<(Running, Vec<PathBuf>)> {
     let signed_paths = manifest.unverified().files().iter().map(|file| PathBuf::from(&file.name));
     let files: Vec<_> =
         if args.files.is_empty() { signed_paths.collect() } else { args.files.clone() };
-    Ok((launcher.launch(&manifest, args.program.image(), &files, &args.disk, stdio)?, files))
+    launcher.launch(&manifest, args.program.image(), &files, &args.disk, stdio)
 }
 
 fn setting(text: &str) -> Result<(String, String), &'static str> {

@@ -5,7 +5,6 @@ use serde_json::json;
 use std::path::PathBuf;
 use tallyguard_ops::files::keys;
 use tallyguard_protocol::limits::{Limits, OrderKind};
-use tallyguard_serve::logging::say;
 
 /// Make a signing key, which signs manifests and orders on the roots' behalf.
 #[derive(clap::Args)]
@@ -55,12 +54,6 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let authority = args.mesh.open()?.authority;
     let key = keys::create_signer(&authority, serial, limits.clone(), &file)?;
     let (delegation, mesh) = (keys::delegation_path(&file), authority.fingerprint());
-    if authority.nonce.is_none() {
-        say(
-            "Releases 0.1 and 0.2 cannot check this key. Upgrade the nodes, platforms and clients \
-             before you use it, and rebuild your programs before it signs for a node.",
-        );
-    }
     Ok(output.print(
         &json!({"key": key, "serial": serial, "limits": limits, "mesh": mesh}),
         format_args!(

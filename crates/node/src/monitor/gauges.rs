@@ -9,7 +9,7 @@ use prometheus_client::registry::Registry;
 use tallyguard_protocol::status::{CellView, Condition, NodeStatus, SeatState};
 
 const STATES: [SeatState; 3] = [SeatState::Voter, SeatState::Joining, SeatState::Spare];
-const CONDITIONS: [(Condition, &str); 8] = [
+const CONDITIONS: [(Condition, &str); 9] = [
     (Condition::Open, "open"),
     (Condition::AwaitingCharter, "awaiting_charter"),
     (Condition::NoMajority, "no_majority"),
@@ -18,6 +18,7 @@ const CONDITIONS: [(Condition, &str); 8] = [
     (Condition::AwaitingActivation, "awaiting_activation"),
     (Condition::ReleaseTooOld, "release_too_old"),
     (Condition::DisksStalled, "disks_stalled"),
+    (Condition::CellTooOld, "cell_too_old"),
 ];
 
 /// The name and help of a gauge, and how to read it.

@@ -108,7 +108,7 @@ fn log_state(status: &NodeStatus) {
         Condition::NoMajority | Condition::DisksStalled | Condition::Halted => {
             tracing::warn!(%member, seat, state, term, "{condition}")
         }
-        Condition::MajorityRestarted | Condition::ReleaseTooOld => {
+        Condition::MajorityRestarted | Condition::ReleaseTooOld | Condition::CellTooOld => {
             tracing::error!(%member, seat, state, term, "{condition}")
         }
     }

@@ -5,8 +5,8 @@ use crate::asking::status;
 use crate::cell::Cell;
 use crate::hearsay::Hearsay;
 use crate::records::unanswered::OrderHistory;
-use crate::unavailable;
 use crate::waiting::retry;
+use crate::{invalid, unavailable};
 use anyhow::{Context, Result};
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -16,12 +16,21 @@ use tallyguard_protocol::founding::VerifiedCharter;
 use tallyguard_protocol::ids::{CellId, Hash, VolumeId};
 use tallyguard_protocol::order::{OrderRefused, Receipt};
 use tallyguard_protocol::signed::{Signed, Statement};
-use tallyguard_protocol::status::CellView;
+use tallyguard_protocol::status::{CellView, Condition, OLDEST_LEVEL};
 use tallyguard_protocol::transfer::FromCell;
 use tallyguard_succession::{Challenge, Serving};
 
 /// How long one node is given at first, before the next is asked.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Refuses a cell that keeps the rules of a release before 0.4. A review alone does not, or such a
+/// cell would pass for one that is down.
+pub(crate) fn check_level(view: &CellView) -> Result<()> {
+    match view.level {
+        OLDEST_LEVEL.. => Ok(()),
+        _ => Err(invalid!("{}", Condition::CellTooOld)),
+    }
+}
 
 /// A line to whichever node leads a cell.
 pub struct Leader {
@@ -128,9 +137,7 @@ impl Leader {
     /// The cell's orders, as of some moment after this call began.
     pub fn order_history(&mut self) -> Result<OrderHistory> {
         let Review { view, index, .. } = self.review()?;
-        if view.level < 3 {
-            return Ok(OrderHistory { cell: self.id, next: view.next_order, latest: Vec::new() });
-        }
+        check_level(&view)?;
         let request = AdminRequest::Orders { nonce: Hash::random() };
         let page = self.page(&request, index, |reply| match reply {
             AdminReply::Orders(page) => Some(page),

@@ -1,7 +1,7 @@
 //! Reading a cell's long lists, a signed page at a time. Each shows all that was committed before
 //! the reading began.
 
-use crate::asking::leader::Leader;
+use crate::asking::leader::{Leader, check_level};
 use crate::cell::Cell;
 use anyhow::Result;
 use std::time::Duration;
@@ -42,16 +42,8 @@ fn page_of_events(
     review: &Review,
     after: u64,
 ) -> Result<(u64, Vec<DetailedEvent>)> {
-    let nonce = Hash::random();
-    if review.view.level < 3 {
-        let request = AdminRequest::Events { nonce, after };
-        let page = leader.page(&request, review.index, |reply| match reply {
-            AdminReply::Events(page) => Some(page),
-            _ => None,
-        })?;
-        return Ok((page.total, page.items.into_iter().map(DetailedEvent::from).collect()));
-    }
-    let request = AdminRequest::DetailedEvents { nonce, after };
+    check_level(&review.view)?;
+    let request = AdminRequest::DetailedEvents { nonce: Hash::random(), after };
     let page = leader.page(&request, review.index, |reply| match reply {
         AdminReply::DetailedEvents(page) => Some(page),
         _ => None,

@@ -7,7 +7,6 @@ use crate::records::names::Names;
 use crate::volumes::{inspect_each, reassignments};
 use crate::{MeshDir, orders};
 use anyhow::{Context, Result};
-use std::collections::HashSet;
 use std::time::Duration;
 use tallyguard_protocol::admin::Inspection;
 use tallyguard_protocol::authority::Signer;
@@ -29,32 +28,16 @@ pub struct WrongProgram {
     pub(crate) wanted: String,
 }
 
-/// It gives away no volume that another program has claimed. Returns those that it has put off,
-/// since their cell still runs release 0.1 and takes no such order.
+/// It gives away no volume that another program has claimed.
 pub(crate) fn assign(
     mesh: &MeshDir,
     signer: &Signer,
     names: &[String],
     program: &str,
-) -> Result<HashSet<String>> {
-    let (mut drafts, mut put_off) = (Vec::new(), HashSet::new());
-    for (cell, action) in reassignments(mesh, names, program)? {
-        match action {
-            Action::SetProgram { volumes, .. } if cell.is_of_release_0_1()? => {
-                put_off.extend(volumes.into_iter().map(|volume| volume.name));
-            }
-            action => drafts.push((cell, action)),
-        }
-    }
-    if !put_off.is_empty() {
-        say(format_args!(
-            "{} of these volumes are in a cell of release 0.1, and get their program when they are \
-             signed again after its upgrade",
-            put_off.len()
-        ));
-    }
+) -> Result<()> {
+    let drafts = reassignments(mesh, names, program)?;
     if drafts.is_empty() {
-        return Ok(put_off);
+        return Ok(());
     }
     let is_free = |volume: &MovingVolume, seen: &Inspection| match seen.program {
         Some(current) if current != ProgramId::new(program) => {
@@ -67,7 +50,7 @@ pub(crate) fn assign(
         Action::SetProgram { volumes, .. } => inspect_each(cell, volumes, TIMEOUT, is_free),
         _ => Ok(()),
     });
-    let count = names.len() - put_off.len();
+    let count = names.len();
     checked.and_then(|()| orders::give(mesh, signer, drafts, TIMEOUT)).with_context(|| {
         format!(
             "{count} of these volumes have no program on record, and could not be given to this one, \
@@ -78,5 +61,5 @@ pub(crate) fn assign(
         "{count} of these volumes had no program on record, and now belong to {program:?}. If that \
          is wrong, keep these manifests from the hosts and run `tallyguard order set-program`"
     ));
-    Ok(put_off)
+    Ok(())
 }

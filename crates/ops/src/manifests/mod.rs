@@ -4,7 +4,6 @@ pub mod below_floors;
 pub(crate) mod first_program;
 pub mod new_names;
 pub mod node_image;
-pub mod old_sdk;
 
 use crate::cell::Cell;
 use crate::error::unreadable;
@@ -13,14 +12,14 @@ use crate::files::image::check_executable;
 use crate::files::keys::{check_may_sign, check_name, version_to_hold};
 use crate::records::register::{Home, REGISTER, Register, RegisterEntry};
 use crate::records::{enrolment, main_key};
-use crate::volumes::births;
 use crate::volumes::{SEARCH_TIMEOUT, find_missed_moves};
+use crate::volumes::{births, old_cells};
 use crate::waiting::in_parallel;
 use crate::{MeshDir, invalid};
 use anyhow::{Context, Result};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use std::collections::HashMap;
 use std::collections::btree_map::{self, BTreeMap};
-use std::collections::{HashMap, HashSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use tallyguard_protocol::authority::Signer;
@@ -143,13 +142,13 @@ pub fn sign_programs(
         check_may_sign(signer, what, |limits| limits.allow_launch(&release.program, volume))?;
     }
     check_size(mesh, signer, release, volumes)?;
+    old_cells::check_take_entered_only(mesh)?;
     find_missed_moves(mesh, volumes, SEARCH_TIMEOUT)?;
-    let mut put_off = HashSet::new();
     if claims(release, hints) {
         let unassigned = without_program(mesh, release, volumes, hints)?;
-        put_off = first_program::assign(mesh, signer, &unassigned, &release.program)?;
+        first_program::assign(mesh, signer, &unassigned, &release.program)?;
     }
-    let homes = register(mesh, signer, release, volumes, &put_off, hints)?;
+    let homes = register(mesh, signer, release, volumes, hints)?;
     let mut pins = BTreeMap::new();
     for &home in &homes {
         if let btree_map::Entry::Vacant(pin) = pins.entry(home) {
@@ -188,13 +187,11 @@ fn check_size(
     ))
 }
 
-/// The volumes in `put_off` get no program on record.
 fn register(
     mesh: &MeshDir,
     signer: &Signer,
     release: &Release,
     volumes: &[String],
-    put_off: &HashSet<String>,
     hints: Hints,
 ) -> Result<Vec<Home>> {
     let cells = enrolment::cells_in_use(mesh, hints.cell)?;
@@ -215,7 +212,7 @@ fn register(
             (None, None) if may_be_placed => RegisterEntry::new(register.emptiest(&lineages)),
             (None, None) => return Err(not_listed(volume)),
         };
-        if claims(release, hints) && !put_off.contains(volume) {
+        if claims(release, hints) {
             check_program(release, volume, entry.program, hints)?;
             entry.program = Some(release.program.clone());
             entry.security_version = entry.security_version.max(release.security_version);

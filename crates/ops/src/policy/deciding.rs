@@ -102,10 +102,6 @@ pub(crate) fn submit(leader: &mut Leader, signed: &SignedOrder, view: &CellView)
     // With its number used it can change nothing, and only its fate is asked for.
     if order.sequence == view.next_order {
         order_checks::check(&order.action, signed.delegation(), view)?;
-        let swap = order_checks::swap_in_the_way(&order.action, view);
-        if let Some(why) = swap.or_else(|| order_checks::permit_in_the_way(&order.action, view)) {
-            return Err(unavailable!("{why}"));
-        }
     }
     let mut fate = decide(leader, signed, view, leader.timeout())?;
     // A floor never falls, so one that the cell lacks was not raised by this order.
@@ -194,9 +190,7 @@ fn fate_by_key(
 ) -> Fate {
     let order = signed.unverified();
     let listed = history.latest.iter().find(|listed| listed.sequence == order.sequence);
-    // A cell of release 0.2 lists no orders.
-    let is_ours =
-        listed.map_or(history.latest.is_empty(), |it| it.signer == signed.delegation().key);
+    let is_ours = listed.is_some_and(|it| it.signer == signed.delegation().key);
     match refusal.map_or_else(|| history.fate_of(order), Fate::Refused) {
         Fate::Refused(why) if why.depends_on_the_key() && !is_ours => Fate::Void,
         Fate::Refused(OrderRefused::RetiresItself) if !signed.retires_itself() => Fate::Void,

@@ -112,13 +112,6 @@ pub(crate) fn of_other_cells(
     let mut unasked = mesh.cells_on_file()?;
     unasked.retain(|it| it.name != cell.name);
     for other in mesh.cells().iter().filter(|it| it.name != cell.name && it.is_founded()) {
-        // It shows these tools no floors, and its own recorded none.
-        if other.is_of_release_0_1()? {
-            return Err(invalid!(
-                "a new cell needs every cell's floors, so upgrade cell {} from release 0.1 first",
-                other.name
-            ));
-        }
         let ask = || Leader::of(other.clone(), timeout)?.review();
         let review = match recorded(other)? {
             Some(_) => gaps::review_unless_down(other, timeout)?,

@@ -1,10 +1,11 @@
 //! What a cell's signed view says of an order, before it is sent and after it is accepted.
 
+use crate::asking::leader::check_level;
 use crate::invalid;
 use anyhow::{Context, Result};
 use tallyguard_protocol::admin::Review;
 use tallyguard_protocol::authority::Delegation;
-use tallyguard_protocol::ids::{MachineTag, SeatId};
+use tallyguard_protocol::ids::SeatId;
 use tallyguard_protocol::order::{Action, OrderRefused};
 use tallyguard_protocol::status::{CellView, SeatState, SeatView};
 
@@ -15,6 +16,7 @@ pub(crate) struct NotSent;
 
 /// Refuses an order for which the cell would sign no receipt, or that would strand a node.
 pub(crate) fn check(action: &Action, signer: &Delegation, view: &CellView) -> Result<()> {
+    check_level(view).context(NotSent)?;
     if signer.serial < view.signer_floor {
         return Err(OrderRefused::SignerRetired).context(NotSent);
     }
@@ -53,40 +55,15 @@ pub(crate) fn stranded_by(action: &Action, view: &CellView) -> Option<(usize, St
 
 /// Saves a sequence number where the cell would refuse for now.
 pub(crate) fn reason_to_wait(action: &Action, view: &CellView) -> Option<String> {
-    (matches!(action, Action::Permit(_)) && !view.healthy)
-        .then(|| {
-            let trouble = match seats_that(view, |seen| seen.state == SeatState::Down) {
-                down if down.is_empty() => {
-                    "one is joining or falling behind, or has a slow disk or a cut link".into()
-                }
-                down => format!("seats {down:?} are down"),
-            };
-            format!("a permit needs every voter healthy, and {trouble}")
-        })
-        .or_else(|| permit_in_the_way(action, view))
-}
-
-/// Below level 4, a cell would tell an outgoing voter that it can stop without a permit.
-pub(crate) fn swap_in_the_way(action: &Action, view: &CellView) -> Option<String> {
-    (matches!(action, Action::Permit(_)) && view.swap_is_open)
-        .then(|| "a change of voters is open, so no voter may stop; submit it again later".into())
-}
-
-/// A leader of an earlier release revokes a voter's machine though the rest then depend on a voter
-/// that may stop. Later ones hold the order back themselves.
-pub(crate) fn permit_in_the_way(action: &Action, view: &CellView) -> Option<String> {
-    let (&Action::RevokeMachine(revoked), Some(permit), ..4) = (action, view.permit, view.level)
-    else {
-        return None;
-    };
-    let others = |is_revoked: bool| {
-        seats_that(view, |seen| {
-            let is_on_it = MachineTag::new(seen.seat.machine) == revoked;
-            seen.state == SeatState::Voter && seen.seat.id != permit && is_on_it == is_revoked
-        })
-    };
-    (!others(true).is_empty() && 2 * others(false).len() <= view.voters.into())
-        .then(|| format!("the cell needs that voter while {}", OrderRefused::PermitOpen(permit)))
+    (matches!(action, Action::Permit(_)) && !view.healthy).then(|| {
+        let trouble = match seats_that(view, |seen| seen.state == SeatState::Down) {
+            down if down.is_empty() => {
+                "one is joining or falling behind, or has a slow disk or a cut link".into()
+            }
+            down => format!("seats {down:?} are down"),
+        };
+        format!("a permit needs every voter healthy, and {trouble}")
+    })
 }
 
 /// What an accepted order has yet to bring about.
@@ -143,24 +120,6 @@ mod tests {
             for action in [Action::SetVoters(3), Action::RemoveSeat(4)] {
                 assert_eq!(pending_effect(&action, &review).is_some(), swap_is_open);
             }
-        }
-    }
-
-    #[test]
-    fn no_permit_is_sent_during_a_change_of_voters() {
-        for swap_is_open in [true, false] {
-            let view = CellView { swap_is_open, ..view_of(3) };
-            assert_eq!(swap_in_the_way(&Action::Permit(4), &view).is_some(), swap_is_open);
-            assert_eq!(swap_in_the_way(&Action::CancelPermit, &view), None);
-        }
-    }
-
-    #[test]
-    fn an_old_leader_is_sent_no_revocation_that_leaves_it_depending_on_a_permitted_voter() {
-        for (voters, seat, waits) in [(3, 1, true), (3, 0, false), (3, 9, false), (5, 1, false)] {
-            let view = CellView { permit: Some(0), level: 3, ..view_of(voters) };
-            let action = Action::RevokeMachine(MachineTag::new(Testbed::new(1).seat(seat).machine));
-            assert_eq!(reason_to_wait(&action, &view).is_some(), waits, "{voters} {seat}");
         }
     }
 

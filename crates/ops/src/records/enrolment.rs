@@ -35,6 +35,11 @@ impl HoldersWord {
         self.replace(&Self::path(cell))
     }
 
+    /// If so, release 0.4 or a later one founded the cell.
+    pub fn was_needed(cell: &Cell) -> Result<bool> {
+        Ok(matches!(Self::load_if_there(&Self::path(cell))?, Some(Self::Needed)))
+    }
+
     fn path(cell: &Cell) -> PathBuf {
         cell.dir.join("enrolment.json")
     }

@@ -1,7 +1,7 @@
 //! The workstation on which [`tallyguard_succession::install`] puts a signed proposal into effect.
 
 use crate::asking::latest;
-use crate::asking::leader::Leader;
+use crate::asking::leader::{Leader, check_level};
 use crate::asking::recovery::Statuses;
 use crate::cell::{ANSWER_TIMEOUT, Cell};
 use crate::files::config::SeatConfig;
@@ -227,18 +227,7 @@ impl Workstation for CellWorkstation<'_> {
             let leader = self.leader(charter, wait.min(LONGEST_OPENING_PAUSE));
             let error = match leader.giving_each_seat(wait).signed_review() {
                 Ok(review) => {
-                    match proposal.awaited_founders(&review.statement.unverified().view) {
-                        seats if seats.is_empty() => return Ok(review),
-                        seats => {
-                            let leader = seat_of(proposal, review.statement.unverified().leader);
-                            let from =
-                                leader.map_or("the leader".into(), |it| format!("seat {it}"));
-                            return Err(unavailable!(
-                                "the cell has not opened; seats {seats:?} have yet to get its state \
-                             from {from}{IF_DISKS_ARE_SLOW}{IF_IT_STAYS_SHUT}"
-                            ));
-                        }
-                    }
+                    return check_level(&review.statement.unverified().view).map(|()| review);
                 }
                 Err(error) => error,
             };

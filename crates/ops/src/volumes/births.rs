@@ -7,7 +7,7 @@
 //! number after the other used it, and has then looked after the other entered.
 
 use crate::asking::gaps;
-use crate::asking::leader::Leader;
+use crate::asking::leader::{Leader, check_level};
 use crate::asking::listing::VolumePages;
 use crate::cell::Cell;
 use crate::files::file_lock::FileLock;
@@ -58,7 +58,7 @@ pub(crate) fn need_entries(mesh: &MeshDir) -> Result<bool> {
 }
 
 pub(crate) fn takes_entered_only(view: &CellView) -> bool {
-    view.level >= 4 && view.program_floors.iter().any(|(name, _)| name == ENTERED_ONLY)
+    view.program_floors.iter().any(|(name, _)| name == ENTERED_ONLY)
 }
 
 /// Enters the volumes that `action` names, if its cell would otherwise refuse it for want of that.
@@ -220,14 +220,7 @@ impl NumberRun {
             let view =
                 leader.review().context("every cell must answer, to show that a name is new")?.view;
             gaps::check_siblings(mesh, &cell, &view, &known)?;
-            if view.level < 4 {
-                return Err(unavailable!(
-                    "cell {} is at level {}, and a mesh of several cells creates volumes only at \
-                     level 4; upgrade every node, spares too",
-                    cell.name,
-                    view.level
-                ));
-            }
+            check_level(&view).with_context(|| format!("cannot ask cell {}", cell.name))?;
             Ok(Self { leader, lineage: cell.rules()?.lineage(), next: view.next_order, view })
         };
         in_parallel(mesh.founded_cells(None)?, open).into_iter().collect()

@@ -5,6 +5,7 @@ mod heirs;
 pub(crate) mod lost_names;
 pub mod move_harm;
 pub mod moves;
+pub mod old_cells;
 pub mod siblings;
 
 use crate::asking::gaps;

@@ -1,7 +1,7 @@
 //! Drafting and checking the orders that move volumes to another cell, and waiting for them.
 
 use crate::asking::gaps;
-use crate::asking::leader::Leader;
+use crate::asking::leader::{Leader, check_level};
 use crate::cell::Cell;
 use crate::policy::{elders, floors};
 use crate::records::enrolment;
@@ -54,9 +54,7 @@ pub fn resends_of_all(
 ) -> Result<Vec<(Cell, Action)>> {
     let mut leader = Leader::of(from.clone(), timeout)?;
     let review = leader.review()?;
-    let open = open_moves(&mut leader, &review)?.ok_or_else(|| {
-        invalid!("cell {} still has nodes of release 0.2; use `order resend`", from.name)
-    })?;
+    let open = open_moves(&mut leader, &review)?;
     let mut by_destination = BTreeMap::<_, Vec<MovingVolume>>::new();
     open.into_iter().for_each(|it| by_destination.entry(it.to).or_default().extend(it.volumes));
     let (mut orders, given_up) = (Vec::new(), gaps::given_up(mesh)?);
@@ -74,12 +72,11 @@ pub fn resends_of_all(
     Ok(orders)
 }
 
-/// What the cell has in transit, at `review` or later. None if its nodes may be too old to say.
-fn open_moves(leader: &mut Leader, review: &Review) -> Result<Option<Vec<OpenMove>>> {
+/// What the cell has in transit, at `review` or later.
+fn open_moves(leader: &mut Leader, review: &Review) -> Result<Vec<OpenMove>> {
+    check_level(&review.view)?;
     if review.view.moving == 0 {
-        return Ok(Some(Vec::new()));
-    } else if review.view.level < 3 {
-        return Ok(None);
+        return Ok(Vec::new());
     }
     let mut open = Vec::<OpenMove>::new();
     loop {
@@ -90,7 +87,7 @@ fn open_moves(leader: &mut Leader, review: &Review) -> Result<Option<Vec<OpenMov
             _ => None,
         })?;
         if page.items.is_empty() {
-            return Ok(Some(open));
+            return Ok(open);
         }
         open.extend(page.items);
     }
@@ -101,12 +98,10 @@ pub(crate) fn await_arrival(from: &mut Leader, volumes: &[MovingVolume]) -> Resu
     let awaited: HashSet<_> = volumes.iter().map(MovingVolume::id).collect();
     retry(from.timeout(), || {
         let review = from.review()?;
-        let in_transit = open_moves(from, &review)?.map_or(review.view.moving as usize, |open| {
-            open.iter().flat_map(|it| &it.volumes).filter(|it| awaited.contains(&it.id())).count()
-        });
-        match in_transit {
+        let open = open_moves(from, &review)?.into_iter().flat_map(|it| it.volumes);
+        match open.filter(|it| awaited.contains(&it.id())).count() {
             0 => Ok(()),
-            _ => Err(unavailable!(
+            in_transit => Err(unavailable!(
                 "the new cell has not yet confirmed {in_transit} volumes, and the old leader's log \
                  says why. If the config's addresses were wrong, mend them and run this again"
             )),
@@ -155,9 +150,7 @@ pub(crate) fn check(
     }
     let here = from.review()?.view;
     let needed = FloorLevels::from(&here);
-    // Only a charter of 0.3 or later shows that the cell can check a key that names its mesh.
-    let may_be_too_old = signer.mesh.is_some() && to.charter()?.body.safeguards.is_none();
-    let must_answer = is_move || may_be_too_old || needed != FloorLevels::default();
+    let must_answer = is_move || needed != FloorLevels::default();
     let timeout = if must_answer { from.timeout() } else { from.timeout().min(BRIEF_TIMEOUT) };
     let view = match Leader::of(to.clone(), timeout)?.review() {
         Ok(review) => review.view,
@@ -167,14 +160,12 @@ pub(crate) fn check(
             return Err(error.context("the new cell cannot be checked, so nothing was moved"));
         }
     };
+    check_level(&view).with_context(|| format!("nothing was moved to cell {}", to.name))?;
     floors::check_move(mesh, &needed, &to, &view)?;
     if is_move {
         elders::check_move(mesh, from.cell(), &here, &to)?;
     }
-    let objection = if may_be_too_old && view.level < 3 {
-        "still has nodes of release 0.2, which cannot check this signing key, so nothing was moved; \
-         upgrade them, or use a key that 0.2 made"
-    } else if signer.serial < view.signer_floor {
+    let objection = if signer.serial < view.signer_floor {
         "has retired this signing key, so nothing was moved; use a newer one"
     } else if signer.limits.is_some()
         && room_for_limited_keys(view.volumes, view.volume_limit) < volumes.len() as u64

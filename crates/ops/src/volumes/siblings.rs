@@ -1,8 +1,8 @@
 //! What each cell of several is told: which the others are and were, so that any copy of the directory learns
 //! that it is old, and that it is to create only the volumes that are entered in it.
 //!
-//! Each is a program floor of 0. That shuts no program out, and cells of every release since 0.2 keep
-//! it for good, carry it through recoveries and sign for it.
+//! Each is a program floor of 0. That shuts no program out, and a cell keeps it for good, carries it
+//! through recoveries and signs for it.
 
 use crate::asking::gaps;
 use crate::asking::leader::Leader;
@@ -12,6 +12,7 @@ use crate::policy::elders::Seniority;
 use crate::policy::{deciding, elders};
 use crate::records::register::Register;
 use crate::volumes::births::{self, Entering, NumberRun};
+use crate::volumes::old_cells;
 use crate::waiting::in_parallel;
 use crate::{MeshDir, unavailable};
 use anyhow::{Context, Result};
@@ -120,6 +121,7 @@ pub(crate) fn prepare_for_entries(
     if ready.is_ok() || keys::check_may_sign(signer, "that", |_| false).is_err() {
         return ready;
     }
+    old_cells::check_take_entered_only(mesh)?;
     for NumberRun { mut leader, view, .. } in runs {
         let cell = leader.cell().clone();
         tell_of_others(mesh, &cell, &all, signer, timeout)?;

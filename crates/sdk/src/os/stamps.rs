@@ -71,14 +71,13 @@ impl BootStamps {
     }
 
     /// A file that has gone does not count, since an older instance may remove what it has retired.
-    pub fn changed(self, dir: &Dir) -> io::Result<Vec<String>> {
-        let mut changed = Vec::new();
+    pub fn have_changed(self, dir: &Dir) -> io::Result<bool> {
         for (name, before) in self.0 {
             if FileStamp::at(dir, &name)?.is_some_and(|now| Some(now) != before) {
-                changed.push(name);
+                return Ok(true);
             }
         }
-        Ok(changed)
+        Ok(false)
     }
 }
 

@@ -1,10 +1,9 @@
-//! What earlier releases stored, and the meshes and programs that still run them.
+//! What earlier releases stored, and the meshes and programs that still run release 0.4.
 
-mod from_0_1;
 mod rolling;
-mod running;
+pub mod running;
 mod stored;
 mod stored_by_0_1;
 mod stored_since_0_2;
+mod too_old;
 mod two_cells;
-mod unrecorded_moves;

@@ -1,10 +1,11 @@
 //! A whole mesh that a release stored, with its programs' disks and their answers.
 
-use crate::support::{Mesh, Program, eventually, run};
+use crate::support::{Mesh, Process, Program, eventually, run};
 use serde_json::{Value, json};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener};
 use std::process::Command;
+use tallyguard_mesh::LEVEL;
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/upgrade");
 
@@ -45,6 +46,16 @@ impl Stored {
         let booted = self.launch(program, volume, "disks").booted();
         assert!(booted.boot["counter"].as_u64().unwrap() > self.last_counter(volume));
         booted
+    }
+
+    /// Recovers every cell, and waits until each has risen to today's level.
+    pub fn recover(&self) -> Process {
+        let dev = Process::spawn(&mut self.0.dev_command(&["--recover"])).expect_ready();
+        eventually("the cells raise their level", || {
+            let cells = self.0.healthy()["cells"].take();
+            cells.as_array().unwrap().iter().all(|it| it["view"]["level"] == LEVEL).then_some(())
+        });
+        dev
     }
 
     /// Each release's mesh has these volumes, with the same story.

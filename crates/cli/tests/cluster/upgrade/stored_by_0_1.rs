@@ -1,7 +1,7 @@
 //! Everything that release 0.1 stored opens whole. `release-0.1/make` tells the files' story.
 
 use super::stored::{Stored, take_machines};
-use crate::support::{BINARY, Process, Program, run};
+use crate::support::{BINARY, Program, run};
 use serde_json::json;
 use tallyguard_enclave::Dir;
 use tallyguard_ops::MeshDir;
@@ -18,7 +18,7 @@ use tallyguard_protocol::record::VolumeState;
 #[test]
 fn a_mesh_that_lost_power_under_release_0_1_is_recovered_with_everything_in_it() {
     let (stored, _machines) = (Stored::unpack("0.1"), take_machines("0.1"));
-    let _dev = Process::spawn(&mut stored.0.dev_command(&["--recover"])).expect_ready();
+    let _dev = stored.recover();
 
     let view = &stored.0.healthy()["cells"][0]["view"];
     let kept = ["generation", "volumes", "node_floor", "signer_floor", "program_floors"];
@@ -39,7 +39,7 @@ fn so_is_one_whose_recovery_was_cut_off_before_its_charter_became_current() {
     let (stored, _machines) = (Stored::unpack("0.1"), take_machines("0.1"));
     let cell = stored.0.dir.join("cells/main");
     std::fs::copy(cell.join("charter-0.json"), cell.join("charter.json")).unwrap();
-    let _dev = Process::spawn(&mut stored.0.dev_command(&["--recover"])).expect_ready();
+    let _dev = stored.recover();
     stored.assert_key_value_volumes_are_whole("after the swap");
 }
 
@@ -98,9 +98,9 @@ fn the_signed_files_of_release_0_1_still_verify() {
     assert_eq!(manifest.verify(authority).unwrap().program().unwrap().cell.id, recovered);
 }
 
-/// Machines that have yet to be upgraded read the merged directory too.
+/// The tools know such a cell by its file.
 #[test]
-fn a_merge_leaves_the_charters_of_release_0_1_as_that_release_reads_them() {
+fn a_merge_leaves_the_charters_of_release_0_1_as_they_are() {
     let stored = Stored::unpack("0.1");
     let (cell, copy) = (stored.0.dir.join("cells/main"), stored.0.scratch("copy"));
     run(std::process::Command::new("cp").arg("-r").arg(&stored.0.dir).arg(&copy)).ok();

@@ -3,7 +3,7 @@
 
 use super::stored::{Stored, take_machines};
 use crate::examples::example;
-use crate::support::{Process, run};
+use crate::support::run;
 use serde_json::{Value, json};
 use tallyguard_ops::MeshDir;
 use tallyguard_ops::files::document::Document;
@@ -14,14 +14,14 @@ use tallyguard_protocol::order::{RootHalt, SignedOrder};
 #[test]
 fn a_mesh_that_lost_power_under_release_0_2_is_recovered_with_everything_in_it() {
     let (stored, _machines) = (Stored::unpack("0.2"), take_machines("0.2"));
-    let _dev = recover(&stored);
+    let _dev = stored.recover();
     assert_mesh_is_whole(&stored, 11, 1);
 }
 
 #[test]
 fn a_mesh_that_lost_power_under_release_0_3_is_recovered_with_everything_in_it() {
     let (stored, _machines) = (Stored::unpack("0.3"), take_machines("0.3"));
-    let _dev = recover(&stored);
+    let _dev = stored.recover();
     // A limited key retired one more name, and one more revocation was pending.
     assert_mesh_is_whole(&stored, 12, 2);
 }
@@ -29,7 +29,7 @@ fn a_mesh_that_lost_power_under_release_0_3_is_recovered_with_everything_in_it()
 #[test]
 fn a_mesh_that_lost_power_under_release_0_4_is_recovered_with_everything_in_it() {
     let (stored, _machines) = (Stored::unpack("0.4"), take_machines("0.4"));
-    let _dev = recover(&stored);
+    let _dev = stored.recover();
     // A limited key's program created one more volume.
     assert_mesh_is_whole(&stored, 13, 2);
     assert_eq!(stored.launch("kv", "trial-2", "disks").booted().get("a").unwrap(), "limited");
@@ -38,7 +38,7 @@ fn a_mesh_that_lost_power_under_release_0_4_is_recovered_with_everything_in_it()
 #[test]
 fn a_cell_that_release_0_4_halted_after_a_change_of_disks_is_recovered() {
     let (stored, _machines) = (Stored::unpack("0.4-halted"), take_machines("0.4-halted"));
-    let _dev = recover(&stored);
+    let _dev = stored.recover();
     for volume in ["early", "notes"] {
         assert_eq!(stored.boot("kv", volume).get("a").unwrap(), "last");
     }
@@ -47,7 +47,7 @@ fn a_cell_that_release_0_4_halted_after_a_change_of_disks_is_recovered() {
 #[test]
 fn a_cell_of_release_0_3_is_recovered_from_its_files_of_records() {
     let (stored, _machines) = (Stored::unpack("0.3-large"), take_machines("0.3-large"));
-    let _dev = recover(&stored);
+    let _dev = stored.recover();
     for volume in 1..=70 {
         let value = match volume {
             ..=3 => "fourth",
@@ -56,10 +56,6 @@ fn a_cell_of_release_0_3_is_recovered_from_its_files_of_records() {
         };
         assert_eq!(stored.boot("kv", &volume.to_string()).get("a").unwrap(), value);
     }
-}
-
-fn recover(stored: &Stored) -> Process {
-    Process::spawn(&mut stored.0.dev_command(&["--recover"])).expect_ready()
 }
 
 fn assert_mesh_is_whole(stored: &Stored, volumes: u64, revoked: usize) {
