@@ -30,7 +30,7 @@ impl FailingVoters {
         // would reset a link to start it afresh.
         let step = step * u32::from(failure_detector.own_heartbeat().leader.is_some());
         // A voter that names no leader may lack only its link to the leader, unless ours is poor too.
-        let needs_a_leader = !state.has_peer_help() || Bug::LeaderAloneJudgesVoters.is_planted();
+        let needs_a_leader = Bug::LeaderAloneJudgesVoters.is_planted();
         let fails = |&voter: &MemberId| match needs_a_leader || links.is_poor(voter) {
             true => !failure_detector.is_healthy(voter),
             false => !failure_detector.keeps_up(voter),

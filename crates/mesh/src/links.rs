@@ -37,13 +37,6 @@ pub(crate) struct LinkReport {
     opinions: Vec<Opinion>,
 }
 
-impl LinkReport {
-    /// The level that a node must read to decode it.
-    pub fn level(&self) -> u8 {
-        self.opinions.iter().map(Opinion::level).fold(3, u8::max)
-    }
-}
-
 #[derive(Clone, Default)]
 struct LinkState {
     report: LinkReport,

@@ -2,7 +2,7 @@
 
 use crate::failure_detector::Heartbeat;
 use crate::links::LinkReport;
-use crate::quorum::{Question, Round, Tips, Vote};
+use crate::quorum::{Round, Tips, Vote};
 use crate::state::{Entry, Row, State, Submission};
 use crate::volume_map::Shard;
 use serde::{Deserialize, Serialize};
@@ -76,11 +76,10 @@ pub(crate) enum Message {
 }
 
 impl Message {
-    /// The level that a node must read to decode it. A new kind takes one above the last release's.
+    /// The level that a node must read to decode it. Every peer reads the kinds of release 0.4, and
+    /// a new kind takes one above the last release's.
     pub fn level(&self) -> u8 {
         match self {
-            Self::Round(Round { question: Question::StoreGuarded { .. }, .. }) => 3,
-            Self::Tips(logs) if logs.iter().any(Tips::has_guards) => 3,
             Self::Heartbeat(_)
             | Self::Admit { .. }
             | Self::Dismiss { .. }
@@ -90,11 +89,11 @@ impl Message {
             | Self::Round(_)
             | Self::Vote(_)
             | Self::WantTips
-            | Self::Tips(_) => 1,
-            Self::Submit(submission) => submission.level(),
-            Self::LateSubmission(submission) => submission.level().max(3),
-            Self::HeartbeatAndLinks(_, links) => links.level(),
-            Self::WantOutline(_)
+            | Self::Tips(_)
+            | Self::Submit(_)
+            | Self::LateSubmission(_)
+            | Self::HeartbeatAndLinks(..)
+            | Self::WantOutline(_)
             | Self::SnapshotOutline(_)
             | Self::SnapshotHints(_)
             | Self::SnapshotPatch(_)
@@ -102,7 +101,7 @@ impl Message {
             | Self::Committed(_)
             | Self::WantCommitted { .. }
             | Self::AdminRequest { .. }
-            | Self::AdminReply { .. } => 3,
+            | Self::AdminReply { .. } => 1,
         }
     }
 }

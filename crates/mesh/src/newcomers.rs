@@ -41,20 +41,6 @@ pub(crate) enum Opinion {
     SyncsIn(Duration),
 }
 
-impl Opinion {
-    /// The level from which a spare needs a majority's [`Self::Fails`].
-    pub const FAILS_LEVEL: u8 = 4;
-
-    /// The level that a node must read to decode it.
-    pub fn level(&self) -> u8 {
-        match self {
-            Self::Asks { .. } | Self::IsReady(_) | Self::IsUseless(_) => 3,
-            Self::Fails(_) => Self::FAILS_LEVEL,
-            Self::SyncsIn(_) => 4,
-        }
-    }
-}
-
 pub(crate) struct Newcomers<'a> {
     pub state: &'a State,
     pub failure_detector: &'a FailureDetector,

@@ -66,8 +66,6 @@ pub enum Output<T> {
         /// The key that ordered the move, and so chose the addresses.
         signer: PublicKey,
     },
-    /// Whether only the sessions of signing keys with no limits may create volumes.
-    ReserveReached(bool),
     /// How many voters are heard, this node included. They share the boots.
     VotersUp(usize),
     /// No recovery of this cell can need the logs that earlier launches left here.

@@ -161,7 +161,7 @@ impl<'a> Reconciler<'a> {
             .map(|&transferee| ReconcileStep::HandOver(transferee))
     }
 
-    /// What `voter` has lately said of newcomers. Below level 3 only the leader has a say.
+    /// What `voter` has lately said of newcomers.
     fn opinions_of(&self, voter: MemberId) -> &[Opinion] {
         if voter == self.me { self.opinions } else { self.links.opinions_of(voter) }
     }
@@ -180,10 +180,7 @@ impl<'a> Reconciler<'a> {
         let must_go = |learner: &&Holder| {
             let says_so = |voter| self.opinions_of(voter).contains(&Opinion::IsUseless(**learner));
             let has_a_rival = self.newcomers().any(|(_, seat)| seat == learner.seat);
-            let is_useless = match self.state.has_peer_help() {
-                true => membership.has_majority(says_so) && (says_so(self.me) || has_a_rival),
-                false => says_so(self.me),
-            };
+            let is_useless = membership.has_majority(says_so) && (says_so(self.me) || has_a_rival);
             is_useless || !self.state.is_admissible(learner)
         };
         membership.learners().find(must_go).map(|learner| Change::Evict(learner.peer.member))
@@ -292,10 +289,9 @@ impl<'a> Reconciler<'a> {
     fn is_lost(&self, voter: MemberId) -> bool {
         let membership = &self.state.membership;
         let says_so = |other| self.opinions_of(other).contains(&Opinion::Fails(voter));
-        if self.state.level >= Opinion::FAILS_LEVEL && !Bug::LeaderAloneJudgesVoters.is_planted() {
+        if !Bug::LeaderAloneJudgesVoters.is_planted() {
             return membership.has_majority(says_so);
         }
-        // Older releases say only which of their links are poor.
         let agrees = |other| other == self.me || self.links.blames(other, voter);
         says_so(self.me) && (!self.links.is_poor(voter) || membership.has_majority(agrees))
     }

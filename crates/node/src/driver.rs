@@ -21,7 +21,6 @@ use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::frame::{AuthenticatedRequest, SessionRoot};
 use tallyguard_protocol::handshake::Responder;
 use tallyguard_protocol::keys::CellSecret;
-use tallyguard_protocol::limits::Reserve;
 use tallyguard_protocol::token::Credentials;
 
 /// The most new requests in one turn. Under overload the rest wait, so that turns stay short, peers
@@ -47,7 +46,6 @@ pub struct CoreLoop {
     pub disk: NodeDisk,
     pub admin_queue: AdminQueue,
     pub migration_sender: MigrationSender,
-    pub reserve: Reserve,
     pub metrics: Arc<Metrics>,
     pub reporter: Reporter,
     pub has_served: bool,
@@ -146,7 +144,6 @@ impl CoreLoop {
                 self.migration_sender.send_migration(addresses, request, signer)
             }
             Output::VotersUp(voters) => self.io_threads.share_launches_among(voters),
-            Output::ReserveReached(is_reached) => self.reserve.set_reached(is_reached),
             Output::Chartered(certificate) => self.enter_cell(certificate)?,
             Output::Activated(activation) => self.io_threads.show_activation(&activation),
             Output::Admitted(secret) => {
@@ -197,8 +194,7 @@ impl CoreLoop {
         let certificate = self.certificate.clone().expect("the charter comes before admission");
         self.io_threads.admit(
             SessionRoot::new(secret),
-            Responder::new(&self.credentials, certificate, secret)
-                .with_reserve(self.reserve.clone()),
+            Responder::new(&self.credentials, certificate, secret),
         );
     }
 }

@@ -151,7 +151,6 @@ fn run(after_sync: AfterSync, enclave: Enclave) -> Result<ExitReason, LaunchFail
         )?,
         peers: Peers::new(move || core.post(Input::Coded)),
         peer_port: Some(PeerPort { listener: peer, addresses: peers }),
-        reserve: Default::default(),
         migration_sender: MigrationSender::new(mailbox.clone()),
         admin_queue: AdminQueue::new(),
         certificate: None,

@@ -189,7 +189,7 @@ impl Statement for Page<OpenMove> {
 }
 
 impl AdminRequest {
-    /// From level 3, a follower passes these to the leader and returns its reply.
+    /// A follower passes these to the leader and returns its reply.
     pub fn needs_the_leader(&self) -> bool {
         matches!(
             self,

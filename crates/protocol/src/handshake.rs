@@ -12,7 +12,6 @@ use crate::frame::{Caller, Session, SessionRoot};
 use crate::ids::{CellId, Lineage, MachineTag, PublicKey};
 use crate::keys::{CellSecret, LaunchPublic};
 use crate::keys::{Secret, SigningKey};
-use crate::limits::Reserve;
 use crate::manifest::SignedManifest;
 use crate::signed::{Signed, Statement, Untrusted};
 use crate::token::{Credentials, Token};
@@ -238,7 +237,6 @@ pub struct Responder {
     key: Zeroizing<[u8; 32]>,
     introduction: Introduction,
     sessions: SessionRoot,
-    reserve: Reserve,
 }
 
 impl Responder {
@@ -248,13 +246,7 @@ impl Responder {
             key: node.launch_key.exchange(),
             introduction: Introduction { token: node.token.clone(), certificate, endorsement },
             sessions: SessionRoot::new(secret),
-            reserve: Reserve::default(),
         }
-    }
-
-    /// While `reserve` is reached, a program that a limited key signed cannot create its volume.
-    pub fn with_reserve(self, reserve: Reserve) -> Self {
-        Self { reserve, ..self }
     }
 
     /// The welcome to send back, and whom it admits or why it refuses.
@@ -270,7 +262,8 @@ impl Responder {
             .and_then(|program| program.holds(noise.get_remote_static()))
             .and_then(|program| Caller::new(&program, self.introduction.certificate.lineage));
         if let Ok(caller) = &mut caller {
-            caller.sender.native &= !(self.reserve.is_reached() && token.has_limited_signer());
+            // A limited key's volume is created by an entry, which charges the key for it.
+            caller.sender.native &= !token.has_limited_signer();
         }
         let session = caller
             .as_ref()

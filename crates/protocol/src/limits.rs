@@ -2,8 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 /// The most bytes that limits may take, encoded. They travel in every handshake.
 pub const MAX_LIMITS: usize = 1024;
@@ -12,21 +10,6 @@ pub const MAX_LIMITS: usize = 1024;
 /// its `limit` is kept for keys with no limits, which is less than is left when the alert fires.
 pub fn room_for_limited_keys(volumes: u64, limit: u64) -> u64 {
     (limit - limit.div_ceil(16)).saturating_sub(volumes)
-}
-
-/// Tells a node's handshakes that no limited key's session may create a volume. From level 4 that is
-/// always so, and before it only once the cell has no [`room_for_limited_keys`].
-#[derive(Debug, Clone, Default)]
-pub struct Reserve(Arc<AtomicBool>);
-
-impl Reserve {
-    pub fn set_reached(&self, is_reached: bool) {
-        self.0.store(is_reached, Ordering::Relaxed);
-    }
-
-    pub(crate) fn is_reached(&self) -> bool {
-        self.0.load(Ordering::Relaxed)
-    }
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -93,7 +93,7 @@ pub enum Command {
         epoch: u64,
     },
     /// Gives a new volume its empty record, which is charged to this limited signing key. No frame
-    /// may hold it: a node makes it of a hello, from level 4.
+    /// may hold it: a node makes it of a hello.
     Create {
         key: PublicKey,
     },

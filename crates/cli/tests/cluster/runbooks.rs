@@ -508,23 +508,21 @@ fn a_volume_whose_writes_a_recovery_lost_is_found_and_retired() {
 }
 
 #[test]
-fn the_loops_that_upgrade_nodes_go_on_past_a_spare() {
+fn the_loop_that_upgrades_nodes_goes_on_past_a_spare() {
     let cell = tallyguard_dev::CellPlan::new(3, 1);
     let mesh = crate::support::Local::start(|options| options.cells = vec![cell]);
     mesh.healthy();
-    for page in [RUNBOOKS, "upgrading.md"] {
-        let text = Vec::from(blocks(page, "Upgrade the nodes")).concat();
-        let permit = text.lines().find(|line| line.contains("order permit")).unwrap();
-        let tool = mesh.command(&[]);
-        let mut bash = std::process::Command::new("bash");
-        let script = format!(
-            "tallyguard() {{ \"$0\" \"$@\"; }}\nfor seat in 3; do\n{permit}\nexit 0; done; exit 1"
-        );
-        bash.args(["-c", &script]).arg(tool.get_program()).current_dir(mesh.scratch("."));
-        crate::support::run(
-            bash.env("TALLYGUARD_MESH", &mesh.dir)
-                .env("TALLYGUARD_SIGNING_KEY", mesh.dir.join("throwaway/signing.key")),
-        )
-        .ok();
-    }
+    let text = Vec::from(blocks(RUNBOOKS, "Upgrade the nodes")).concat();
+    let permit = text.lines().find(|line| line.contains("order permit")).unwrap();
+    let tool = mesh.command(&[]);
+    let mut bash = std::process::Command::new("bash");
+    let script = format!(
+        "tallyguard() {{ \"$0\" \"$@\"; }}\nfor seat in 3; do\n{permit}\nexit 0; done; exit 1"
+    );
+    bash.args(["-c", &script]).arg(tool.get_program()).current_dir(mesh.scratch("."));
+    crate::support::run(
+        bash.env("TALLYGUARD_MESH", &mesh.dir)
+            .env("TALLYGUARD_SIGNING_KEY", mesh.dir.join("throwaway/signing.key")),
+    )
+    .ok();
 }

@@ -44,20 +44,14 @@ impl Consensus {
 
 /// The side of the member that gets the snapshot.
 impl Consensus {
-    /// `can_patch` says whether the sender's release does.
     pub fn receive_snapshot<T>(
         &mut self,
         from: MemberId,
         part: SnapshotPart,
-        can_patch: bool,
         out: &mut Vec<Output<T>>,
     ) {
         if self.disk_is_backed_up() || !self.snapshot_source.accepts(from) {
             return;
-        }
-        if !can_patch {
-            // It would only double the memory that the snapshot takes.
-            self.cache = None;
         }
         match self.incoming_snapshot.receive(part) {
             Received::Nothing => {}

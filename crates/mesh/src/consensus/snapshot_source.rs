@@ -31,7 +31,7 @@ pub(crate) struct SnapshotSource {
 
 impl SnapshotSource {
     /// A peer that is asked may have no snapshot to send, so until it begins any other's will do.
-    /// With no peer to ask, as below level 3, nothing would end a sender's turn, so it has none.
+    /// With no peer to ask, nothing would end a sender's turn, so it has none.
     pub fn accepts(&self, from: MemberId) -> bool {
         self.sender.is_none_or(|sender| sender == from)
             || self.asked == Some(from)

@@ -9,32 +9,19 @@ use crate::links::LinkReport;
 use crate::message::{CommittedEntries, Message};
 use crate::newcomers::Opinion;
 use crate::output::Output;
-use crate::state::{Holder, State, Submission};
+use crate::state::{Holder, Submission};
 use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::planted::Bug;
 
-/// The level from which every member reads the messages that are sent here.
-const PEER_HELP_LEVEL: u8 = 3;
-
-impl State {
-    pub fn has_peer_help(&self) -> bool {
-        self.level >= PEER_HELP_LEVEL
-    }
-}
-
 impl<T> Member<T> {
-    pub fn has_peer_help(&self) -> bool {
-        self.state().has_peer_help()
-    }
-
     pub fn link_report(&self, to: MemberId, now: Duration) -> Option<LinkReport> {
         let is_heeded = self.consensus.leader() == Some(to) && self.takes_peer_help();
         let on_others = self.opinions.iter().copied().filter(|_| is_heeded);
-        let opinions = on_others.chain(self.consensus.slow_sync_time().map(Opinion::SyncsIn));
-        let opinions = opinions.filter(|it| it.level() <= self.state().level).collect();
+        let own = self.consensus.slow_sync_time().map(Opinion::SyncsIn);
+        let opinions = on_others.chain(own).collect();
         self.links.report_for(to, self.doubted_term, opinions, now).filter(|_| !self.halted)
     }
 
@@ -72,9 +59,7 @@ impl<T> Member<T> {
     ) {
         let is_free = self.is_free_to_fetch() && self.takes_peer_help();
         let peers = failure_detector.heard().filter(|(peer, it)| {
-            failure_detector.is_insider(peer.member)
-                && it.cell_level >= PEER_HELP_LEVEL
-                && it.applied >= self.admitted
+            failure_detector.is_insider(peer.member) && it.applied >= self.admitted
         });
         let peers = peers.map(|(peer, heartbeat)| (peer.member, heartbeat.applied));
         let is_prompt = |peer| is_free && failure_detector.has_heard(peer, 2 * HEARTBEAT);
@@ -101,7 +86,7 @@ impl<T> Member<T> {
         failure_detector: &FailureDetector,
         out: &mut Vec<Output<T>>,
     ) {
-        if !self.has_peer_help() {
+        if self.state().is_blank() {
             return;
         }
         let (after, term) = (self.state().index, self.state().term);
@@ -126,7 +111,7 @@ impl<T> Member<T> {
 
     /// The last entry that a majority is known to have applied. No minority can keep it from us.
     pub(super) fn widely_applied(&self) -> u64 {
-        if !self.has_peer_help() {
+        if self.state().is_blank() {
             return u64::MAX;
         }
         self.state().membership.reached_by_majority(|voter| match voter == self.me {
@@ -148,7 +133,7 @@ impl<T> Member<T> {
         let is_repeat = std::mem::replace(&mut self.last_submitted, number) == number;
         let leader = self.consensus.leader();
         let is_late = is_repeat || leader.is_none_or(|leader| self.links.is_poor(leader));
-        if is_late && self.has_peer_help() && self.takes_peer_help() {
+        if is_late && self.takes_peer_help() {
             let others = self.other_voters().filter(|&voter| Some(voter) != leader);
             out.extend(others.map(|to| Message::LateSubmission(submission.clone()).to(to)));
             self.leader_watch.watch(submission, now);
@@ -184,7 +169,7 @@ impl<T> Member<T> {
     ) {
         self.review_sync_times(failure_detector);
         let membership = &self.state_machine.state().membership;
-        if self.has_peer_help() {
+        if !self.state().is_blank() {
             self.links.review(self.me, membership, now);
             let leader = self.consensus.last_leader().map(|(leader, _)| leader);
             self.consensus.note_lag(self.links.lag_without(leader, membership));
@@ -242,7 +227,7 @@ impl<T> Member<T> {
             Opinion::Fails(_) => membership.learners().any(is_spare),
             Opinion::SyncsIn(_) => false,
         };
-        self.has_peer_help()
+        !self.state().is_blank()
             && !Bug::LeaderIsTakenAtItsWord.is_planted()
             && (self.catch_up.is_behind()
                 || membership.is_swapping()
@@ -252,7 +237,7 @@ impl<T> Member<T> {
     /// Gives up on the leader for as long as a majority doubts it.
     pub(super) fn count_doubts(&mut self, now: Duration) {
         let Some((leader, term)) = self.consensus.last_leader() else { return };
-        if !self.has_peer_help() || Bug::LeaderJudgedBySilence.is_planted() {
+        if self.state().is_blank() || Bug::LeaderJudgedBySilence.is_planted() {
             return;
         }
         if std::mem::replace(&mut self.watched_term, term) != term {

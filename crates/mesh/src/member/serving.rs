@@ -29,7 +29,7 @@ impl<T> Member<T> {
     pub fn create_record(&mut self, creation: Creation, ticket: T, out: &mut Vec<Output<T>>) {
         let Creation { caller, key } = creation;
         let volume_state = self.state_machine.volume_state(caller.volume);
-        if volume_state == VolumeState::Unknown && self.state().charges_boots() {
+        if volume_state == VolumeState::Unknown {
             self.request(
                 Request { caller, serial: 0, command: Command::Create { key } },
                 ticket,

@@ -8,11 +8,8 @@ use tallyguard_protocol::admin::AdminReply;
 use tallyguard_protocol::founding::{Cargo, Charter, LogPart, Offer};
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::signed::Signed;
+use tallyguard_protocol::status::OLDEST_LEVEL;
 use tallyguard_protocol::token::EnclaveSigned;
-
-/// An offer does not say what its node reads, so a new cell starts where release 0.3 starts one, and
-/// rises once every member has said that it reads more.
-const FIRST_LEVEL: u8 = 3;
 
 impl<T> Node<T> {
     pub(super) fn as_founder(
@@ -103,10 +100,9 @@ impl<T> Node<T> {
                 stranger.bootstrap_node.take_if(|bootstrap_node| bootstrap_node.is_ready())
         {
             let (secret, mut state) = bootstrap_node.first_state();
-            // A recovered cell keeps its level, since its founders may be halfway through an upgrade.
-            if stranger.charter.body.recovery.is_none() {
-                state.raise_level(self.failure_detector.level.min(FIRST_LEVEL));
-            }
+            // An offer does not say what its node reads, and some founders may run the last release.
+            // The cell rises further once every member has said that it reads more.
+            state.raise_level(self.failure_detector.level.min(OLDEST_LEVEL));
             self.enter(secret, FIRST_INDEX, Some(state));
         }
     }

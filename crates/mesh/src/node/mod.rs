@@ -229,7 +229,9 @@ impl<T> Node<T> {
                     Message::Heartbeat(heartbeat) => {
                         _ = self.failure_detector.hear(from, heartbeat)
                     }
-                    Message::Admit { secret, index } => self.enter(secret, index, None),
+                    Message::Admit { secret, index } if self.takes_admission_from(from) => {
+                        self.enter(secret, index, None)
+                    }
                     Message::WantTips => self.send_recovered_tips(from),
                     Message::Tips(logs) => self.take_recovered_tips(from, &logs),
                     _ => {}
@@ -245,11 +247,7 @@ impl<T> Node<T> {
             }
             _ if !self.failure_detector.is_insider(from) => {}
             Message::Raft(message) => me.consensus.receive(from, message, self.now),
-            Message::Snapshot(part) => {
-                let sender = self.failure_detector.heartbeat(from).map_or(0, |it| it.level);
-                let can_patch = sender.min(self.failure_detector.level) >= 3;
-                me.consensus.receive_snapshot(from, part, can_patch, &mut self.out)
-            }
+            Message::Snapshot(part) => me.consensus.receive_snapshot(from, part, &mut self.out),
             Message::WantOutline(name) => {
                 self.out.extend(me.consensus.outline_snapshot(from, name))
             }
@@ -317,7 +315,6 @@ impl<T> Node<T> {
     pub fn delivered(&mut self, receipt: FromCell<Receipt>) {
         if let NodeStage::Member(me) = &mut self.stage
             && me.delivered(&receipt)
-            && me.state().level >= 4
         {
             self.pass_receipt_to_leader(receipt);
         }
@@ -417,7 +414,11 @@ impl<T> Node<T> {
             NodeStage::Member(me) => (me.heartbeat(self.now), me.link_report(peer, self.now)),
             _ => (Heartbeat::default(), None),
         };
-        let heartbeat = self.failure_detector.heartbeat_for(peer, heartbeat);
+        let mut heartbeat = self.failure_detector.heartbeat_for(peer, heartbeat);
+        if self.stays_out() {
+            // No cell admits a node that reads nothing.
+            heartbeat.level = 0;
+        }
         match links {
             Some(links) => Message::HeartbeatAndLinks(heartbeat, links).to(peer),
             None => Message::Heartbeat(heartbeat).to(peer),

@@ -148,18 +148,15 @@ impl<T> Node<T> {
         if self.is_opening(charter, state, status.condition) {
             status.condition = Condition::AwaitingActivation;
         }
-        if self.is_too_old() {
-            status.condition = Condition::ReleaseTooOld;
-        }
+        status.condition = self.release_mismatch().unwrap_or(status.condition);
         // A floor may rise over a running node, and its host does not learn the floors.
         if self.me.security_version < state.floors.node
             || self.me.signer_serial < state.floors.signer
         {
             status.restart_obstacle.get_or_insert(RestartObstacle::Manifest);
         }
-        // A removed seat admits nobody. Earlier releases cannot read this obstacle.
-        if state.level >= 4
-            && state.membership.votes(self.me.member)
+        // A removed seat admits nobody.
+        if state.membership.votes(self.me.member)
             && status.seat.is_some_and(|seat| state.membership.retired.contains(&seat))
         {
             status.restart_obstacle = Some(RestartObstacle::SeatRemoved);

@@ -27,7 +27,7 @@ const BURST: u32 = 5;
 const FOLLOWERS_PACE: Duration = Duration::from_millis(125);
 /// The tickets that a leader gives its followers' requests. Its caller's stay far below.
 const FIRST_TICKET: u64 = 1 << 63;
-/// No request has this number. From level 4 it marks the receipt for a batch that a follower sent.
+/// No request has this number. It marks the receipt for a batch that a follower sent.
 const FROM_ANOTHER_CELL: u64 = 0;
 
 #[derive(Default)]
@@ -101,7 +101,7 @@ impl<T> Node<T> {
 
     fn other_leader(&self) -> Option<MemberId> {
         let NodeStage::Member(me) = &self.stage else { return None };
-        let leader = me.consensus.leader().filter(|_| me.has_peer_help() && !me.halted);
+        let leader = me.consensus.leader().filter(|_| !me.state().is_blank() && !me.halted);
         leader.filter(|&leader| leader != self.me.member)
     }
 

@@ -35,7 +35,7 @@ mod tips;
 pub(crate) use acceptor::{Accepted, accept};
 pub(crate) use coordinator::Coordinator;
 pub(crate) use effect::{Effect, Waiter};
-pub(crate) use messages::{Question, Round, Vote};
+pub(crate) use messages::{Round, Vote};
 pub use rounds::LARGE_ROUND;
 pub use tips::TipsWorker;
 pub(crate) use tips::{GuardsOf, Tips};

@@ -38,11 +38,6 @@ impl State {
         (total.saturating_add(new) <= self.room_for_limited_keys()).then_some(total)
     }
 
-    /// Whether a limited key's boots are charged to it, so that its sessions create nothing.
-    pub fn charges_boots(&self) -> bool {
-        self.level_4.is_some()
-    }
-
     fn may_boot_another(&self, key: PublicKey) -> bool {
         let added = self.level_4.as_ref();
         added.and_then(|it| self.total_within_share(&it.records_booted, key, 1)).is_some()

@@ -115,7 +115,7 @@ fn an_identity_that_was_never_activated_can_be_recovered_in_turn() {
 
 #[test]
 fn a_cell_that_two_releases_found_opens_with_every_founder() {
-    for levels in [[4, 3, 3], [3, 4, 3], [3, 3, 4], [4, 4, 3], [4, 3, 4], [3, 4, 4], [4, 4, 4]] {
+    for levels in [[5, 4, 4], [4, 5, 4], [4, 4, 5], [5, 5, 4], [5, 4, 5], [4, 5, 5], [5, 5, 5]] {
         let cell = Cell::found_mixed(&levels, Default::default(), 3);
         let lowest = levels.into_iter().min().unwrap();
         assert_eq!((cell.view().level, cell.view().healthy), (lowest, true), "{levels:?}");

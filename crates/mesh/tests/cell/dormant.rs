@@ -2,7 +2,7 @@
 
 use crate::growth::{grow, grow_until_it_votes, numbered};
 use crate::harness::Cell;
-use tallyguard_mesh::{LEVEL, LogRecord, RecordCache, ReplayedLog, Retention};
+use tallyguard_mesh::{LogRecord, RecordCache, ReplayedLog, Retention};
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::order::MAX_ORDER_VOLUMES;
 use tallyguard_protocol::record::VolumeState;
@@ -51,20 +51,6 @@ fn a_joiner_fetches_only_what_its_disk_lacks_and_believes_nothing_else_on_it() {
     let [fresh, old, forged, empty] = [fresh, old, forged, None].map(|it| rejoin(&mut cell, it));
     assert!(fresh < empty / 3 && forged < empty / 2, "{fresh} and {forged} of {empty}");
     assert!(old < empty * 11 / 10, "{old} of {empty}");
-}
-
-#[test]
-fn a_leader_of_the_last_release_is_sent_no_hints() {
-    let mut cell = Cell::found_at(2, 3, 0);
-    grow_by(&mut cell, 100);
-    let follower = cell.followers()[0];
-    let cache = cache_of(&mut cell, follower);
-    cell.level = LEVEL;
-    rejoin(&mut cell, cache);
-    assert_eq!(cell.view().level, 2);
-    // The leader learns from the joiner's next heartbeat that its change is complete.
-    cell.run(20);
-    assert!(cell.view().healthy);
 }
 
 #[test]

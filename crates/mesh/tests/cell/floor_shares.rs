@@ -66,7 +66,7 @@ fn a_new_key_can_revoke_machines_though_a_leaked_one_filled_the_list_at_any_leve
         cell.keys.signer = cell.keys.signer(2);
         if level < LEVEL {
             assert_eq!(cell.order(revoke(0)), Err(OrderRefused::TooManyRevoked));
-            (0..3).for_each(|seat| _ = cell.restart_at(seat, LEVEL));
+            (0..3).for_each(|seat| _ = cell.restart_at(seat, 4));
         }
         cell.order(revoke(0)).unwrap();
     }

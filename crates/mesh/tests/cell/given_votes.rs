@@ -51,7 +51,7 @@ fn a_voter_keeps_its_vote_when_its_link_to_the_leader_comes_back() {
         cell.run(1000);
         !still_votes(&cell, victim)
     };
-    let cases = (3..=LEVEL).flat_map(|level| (0..20).map(move |moment| (level, moment)));
+    let cases = (4..=LEVEL).flat_map(|level| (0..20).map(move |moment| (level, moment)));
     let moments: Vec<_> = cases.filter(loses_its_vote).collect();
     assert_eq!(moments, [], "if the link comes back at these moments, the spare gets the vote");
 }
@@ -136,14 +136,7 @@ fn hurry_until(end: u64, level: u8) {
 
 #[test]
 fn a_leader_with_a_fast_clock_cannot_give_a_sound_voters_vote_to_a_spare() {
-    check_fast_clock(LEVEL);
-}
-
-/// Nodes of release 0.3 have no way to say that a voter fails, so the leader's word must do.
-#[test]
-#[should_panic(expected = "the spare has its vote")]
-fn known_issue_below_level_4_a_leader_with_a_fast_clock_gives_a_sound_voters_vote_away() {
-    check_fast_clock(3);
+    (4..=LEVEL).for_each(check_fast_clock);
 }
 
 /// The leader's link to both voters of another zone is cut. The spare is in that zone too.

@@ -1,4 +1,7 @@
 //! Cells whose nodes run releases that read different levels.
+//!
+//! No cell of today's nodes is below level 4. The tests that play one check the rule of levels, or how
+//! the entries of old logs are applied.
 
 use crate::harness::{Cell, Running};
 use crate::moves::{deliver, migration, move_to, offer};
@@ -8,7 +11,7 @@ use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::order::{Action, MovingVolume, Order, OrderRefused};
 use tallyguard_protocol::record::Command;
-use tallyguard_protocol::status::{Condition, SeatState};
+use tallyguard_protocol::status::{Condition, OLDEST_LEVEL, SeatState};
 use tallyguard_protocol::wire::Malformed;
 
 impl Cell {
@@ -63,6 +66,41 @@ fn a_joiner_below_the_level_is_not_admitted_and_says_why() {
 
     let upgraded = cell.restart_at(1, LEVEL);
     assert_eq!(cell.node(upgraded).node.status().state, SeatState::Voter);
+}
+
+#[test]
+fn a_joiner_stays_out_of_a_cell_below_the_oldest_level_and_says_why() {
+    for (level, seat) in (1..OLDEST_LEVEL).flat_map(|level| [(level, 1), (level, 3)]) {
+        let mut cell = Cell::found_at(level, 3, 1);
+        let (caller, record) = cell.written_volume("a");
+        let new = cell.restart_at(seat, LEVEL);
+        cell.run(15_000);
+        let (status, applied) = (cell.node(new).node.status(), applied_by_leader(&mut cell));
+        assert_eq!((status.applied, status.condition), (0, Condition::CellTooOld));
+        assert!(status.readiness().unwrap_err().contains("run release 0.4"));
+        cell.run(15_000);
+        assert_eq!(applied_by_leader(&mut cell), applied, "it is admitted again and again");
+        assert_eq!(cell.record(caller, Command::Head).digest, record.digest);
+
+        let old = cell.restart_at(seat, OLDEST_LEVEL);
+        assert_eq!(cell.node(old).node.status().condition, Condition::Open);
+    }
+}
+
+fn applied_by_leader(cell: &mut Cell) -> u64 {
+    cell.node(cell.leader().unwrap()).node.status().applied
+}
+
+#[test]
+fn a_joiner_that_has_stayed_out_comes_in_once_the_level_has_risen() {
+    let mut cell = Cell::found_at(3, 3, 1);
+    let new = cell.restart_at(3, LEVEL);
+    cell.order(Action::RemoveSeat(3)).unwrap();
+    (0..3).for_each(|seat| _ = cell.restart_at(seat, OLDEST_LEVEL));
+    cell.run(15_000);
+    cell.order(Action::AddSeat(cell.rules.seats[3].clone())).unwrap();
+    cell.run(1000);
+    assert_eq!(cell.node(new).node.status().state, SeatState::Spare);
 }
 
 /// The old node arrives at every moment around the one at which the last upgrade completes.
@@ -125,10 +163,19 @@ fn a_member_that_is_sent_what_it_cannot_read_stays_up_and_logs_none_of_it() {
 }
 
 #[test]
-fn a_recovery_keeps_the_level_and_refuses_a_log_above_its_own() {
-    let mut cell = Cell::found_at(1, 3, 0);
-    cell.recover(&[0, 1, 2]).unwrap();
-    assert_eq!(cell.view().level, 1);
+fn a_recovery_raises_the_level_of_any_log_and_refuses_a_log_above_its_own() {
+    for level in 1..=LEVEL {
+        // With a seat empty, it rises no further than the last release can follow.
+        for (seats, reached) in [(&[0, 1, 2][..], LEVEL), (&[0, 1], level.max(OLDEST_LEVEL))] {
+            let mut cell = Cell::found_at(level, 3, 0);
+            let (caller, record) = cell.written_volume("a");
+            cell.level = LEVEL;
+            cell.recover(seats).unwrap();
+            assert_eq!(cell.view().level, reached, "from level {level}, with seats {seats:?}");
+            assert_eq!(cell.record(caller, Command::Head).digest, record.digest);
+        }
+    }
+    let mut cell = Cell::found(3, 0);
     (0..3).for_each(|seat| _ = cell.restart_at(seat, LEVEL + 1));
     let refusal = cell.log_of(cell.on_seat(0)).unwrap_err();
     assert_eq!(refusal, Malformed::Level { found: LEVEL + 1, limit: LEVEL });
@@ -137,16 +184,16 @@ fn a_recovery_keeps_the_level_and_refuses_a_log_above_its_own() {
 #[test]
 fn a_seat_with_no_member_holds_the_level_until_it_is_filled_or_removed() {
     for is_removed in [false, true] {
-        let mut cell = Cell::found_at(2, 3, 1);
+        let mut cell = Cell::found_at(4, 3, 1);
         (0..3).for_each(|seat| _ = cell.restart_at(seat, LEVEL));
         cell.kill(cell.on_seat(3));
         cell.run(15_000);
-        assert_eq!(cell.view().level, 2);
+        assert_eq!(cell.view().level, 4);
         if is_removed {
             cell.order(Action::RemoveSeat(3)).unwrap();
             cell.run(1000);
         } else {
-            cell.level = 2;
+            cell.level = 4;
             let old = cell.join(3, 1);
             cell.run(1000);
             assert_eq!(cell.node(old).node.status().state, SeatState::Spare);
@@ -158,18 +205,18 @@ fn a_seat_with_no_member_holds_the_level_until_it_is_filled_or_removed() {
 
 #[test]
 fn the_last_old_voter_can_come_back_after_a_spare_has_taken_its_vote() {
-    let mut cell = Cell::found_at(2, 3, 1);
+    let mut cell = Cell::found_at(4, 3, 1);
     (1..4).for_each(|seat| _ = cell.restart_at(seat, LEVEL));
     cell.kill(cell.on_seat(0));
     cell.run(5000);
     assert_eq!(cell.node(cell.on_seat(3)).node.status().state, SeatState::Voter);
-    cell.level = 2;
+    cell.level = 4;
     let old = cell.join(0, 1);
     cell.run(1000);
-    assert_eq!((cell.view().level, cell.node(old).node.status().state), (2, SeatState::Spare));
+    assert_eq!((cell.view().level, cell.node(old).node.status().state), (4, SeatState::Spare));
 }
 
-/// Otherwise nodes of release 0.2 would make another state of the same log.
+/// Otherwise a log of release 0.2 would replay to another state.
 #[test]
 fn a_move_that_takes_over_an_open_one_finds_room_in_a_full_cell_only_from_level_3() {
     for (level, outcome) in [(2, Err(OrderRefused::TooManyMoves)), (3, Ok(()))] {
@@ -185,13 +232,6 @@ fn an_overtaken_tombstone_is_signed_for_only_from_level_3() {
     for (level, outcome) in [(2, Err(OrderRefused::OrderUsed.to_string())), (3, Ok(()))] {
         assert_eq!(offer_an_overtaken_tombstone(level), outcome, "at level {level}");
     }
-}
-
-/// Every member must sign the same, and those of release 0.2 refuse it.
-#[test]
-#[should_panic(expected = "has already used the order")]
-fn known_issue_at_level_2_the_move_of_an_overtaken_tombstone_stays_open() {
-    offer_an_overtaken_tombstone(2).unwrap();
 }
 
 /// Its receipt was lost, and the live volume has since gone the other way.
@@ -211,7 +251,7 @@ fn offer_an_overtaken_tombstone(level: u8) -> Result<(), String> {
 fn a_spare_replaces_a_failed_voter_at_every_level_and_nobody_is_sent_what_it_cannot_read() {
     let troubles: [fn(&mut Running); 3] =
         [|it| it.paused = true, |it| it.deaf = true, |it| it.disk_stalled = true];
-    for (level, trouble) in (2..=LEVEL).flat_map(|level| troubles.map(|it| (level, it))) {
+    for (level, trouble) in (4..=LEVEL).flat_map(|level| troubles.map(|it| (level, it))) {
         let mut cell = Cell::found_at(level, 5, 1);
         let (leader, spare) = (cell.leader().unwrap(), cell.on_seat(5));
         let seats: Vec<u16> = (0..5).filter(|&seat| cell.on_seat(seat) != leader).collect();

@@ -154,24 +154,6 @@ fn a_keys_boots_add_no_more_records_than_they_leave_to_other_limited_keys() {
     (0..3).for_each(|number| _ = cell.written_volume(&format!("main-{number}")));
 }
 
-/// Expected to fail: a node of release 0.3 could not apply the entry that charges a boot to its key.
-#[test]
-#[should_panic = "another key is crowded out"]
-fn known_issue_below_level_4_a_keys_boots_leave_records_to_other_limited_keys() {
-    let mut cell = Cell::found_at(3, 3, 0);
-    cell.order(Action::VolumeLimit(32)).unwrap();
-    let mut boots = |volume: &str, key| {
-        let mut caller = cell.greet(cell.followers()[0], volume, PublicKey([key; 32])).unwrap();
-        // Below level 4, a session creates its own record.
-        caller.sender.native = true;
-        let Record { epoch, digest, .. } = Record::UNBORN;
-        let answer = cell.ask(cell.followers()[1], caller, Command::Claim { epoch, digest });
-        matches!(answer.unwrap(), Answer::VolumeState(VolumeState::Live(_)))
-    };
-    assert!((0..33).filter(|number| boots(&format!("1-{number}"), 1)).count() >= 15);
-    assert!(boots("2-0", 2), "another key is crowded out");
-}
-
 /// A program of 0.3 gives up once it is welcomed, and never asks for room.
 #[test]
 fn a_hello_that_is_over_its_keys_share_leaves_one_event() {
@@ -232,12 +214,9 @@ fn only_a_majority_lets_a_new_volumes_welcome_go_but_any_node_an_old_ones() {
 }
 
 #[test]
-fn a_hello_creates_nothing_below_level_4_or_for_a_retired_program() {
-    let mut old = Cell::found_at(3, 3, 0);
-    let mut retired = Cell::found(3, 0);
-    retired.order(Action::ProgramFloor { program: "test".into(), version: 2 }).unwrap();
-    for cell in [&mut old, &mut retired] {
-        cell.greet(cell.members()[0], "a", PublicKey([1; 32])).unwrap();
-        assert_eq!(cell.view().volumes, 0);
-    }
+fn a_hello_creates_nothing_for_a_retired_program() {
+    let mut cell = Cell::found(3, 0);
+    cell.order(Action::ProgramFloor { program: "test".into(), version: 2 }).unwrap();
+    cell.greet(cell.members()[0], "a", PublicKey([1; 32])).unwrap();
+    assert_eq!(cell.view().volumes, 0);
 }

@@ -59,11 +59,9 @@ fn a_leader_cannot_give_away_the_vote_of_a_voter_that_the_others_reach() {
 }
 
 #[test]
-fn a_cell_below_level_3_sends_nothing_new_and_still_replaces_a_leader_that_hears_nobody() {
-    let mut cell = Cell::found_at(2, 3, 0);
-    let (leader, follower) = (cell.leader().unwrap(), cell.followers()[0]);
-    let review = AdminRequest::Review { nonce: Hash([1; 32]) };
-    assert_eq!(cell.admin(follower, review), AdminReply::NotLeader);
+fn a_leader_that_hears_nobody_is_replaced() {
+    let mut cell = Cell::found(3, 0);
+    let leader = cell.leader().unwrap();
     cell.node(leader).deaf = true;
     cell.run(1500);
     assert!(cell.leader().is_some_and(|next| next != leader));

@@ -208,10 +208,9 @@ fn a_learner_keeps_up_though_the_leader_is_heard_and_its_snapshot_never_arrives(
     assert_eq!(cell.node(spare).node.status().view.unwrap().volume_limit, 1 << 20);
 }
 
-/// Below level 3 the joiner can ask nobody, and waits for the next leader.
 #[test]
 fn a_joiner_soon_takes_another_snapshot_if_its_sender_stops_halfway_at_any_level() {
-    for (level, dies) in [(2, true), (2, false), (3, true), (3, false)] {
+    for (level, dies) in [(4, true), (4, false), (5, true), (5, false)] {
         let mut cell = Cell::found_at(level, 5, 0);
         (0..100).for_each(|_| grow(&mut cell, MAX_ORDER_VOLUMES));
         let (leader, joiner) = (cell.leader().unwrap(), cell.restart_a_follower());

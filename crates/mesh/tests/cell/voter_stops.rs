@@ -120,17 +120,7 @@ fn a_revocation_waits_until_the_cell_no_longer_depends_on_a_permitted_voter() {
 
 #[test]
 fn an_outgoing_voter_is_told_that_it_needs_no_permit_only_once_the_change_has_ended() {
-    ask_for_an_outgoing_voters_permit(Cell::found(3, 1));
-}
-
-/// Every member must sign the same refusal, and those of release 0.3 know only that one.
-#[test]
-#[should_panic(expected = "left: Err(NotAVoter(0))")]
-fn known_issue_below_level_4_an_outgoing_voter_is_told_that_it_needs_no_permit() {
-    ask_for_an_outgoing_voters_permit(Cell::found_at(3, 3, 1));
-}
-
-fn ask_for_an_outgoing_voters_permit(mut cell: Cell) {
+    let mut cell = Cell::found(3, 1);
     // The spare is in that seat's zone.
     let seat = 0;
     cell.give(Action::RemoveSeat(seat));

@@ -188,7 +188,7 @@ impl World {
                 self.forget_predecessors(id);
             }
             Output::ForgetLaunches { except } => self.forget_launches(id, &except),
-            Output::ReserveReached(_) | Output::VotersUp(_) => {}
+            Output::VotersUp(_) => {}
             Output::Exit(reason) => {
                 match reason {
                     ExitReason::Replaced => self.audit_dismissal(id),

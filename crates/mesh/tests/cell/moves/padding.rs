@@ -147,19 +147,6 @@ fn a_host_that_pads_one_import_does_not_stop_every_later_move_out_of_the_cell() 
     }
 }
 
-/// Expected to fail: below level 4, every node must build the same move from the stored certificate.
-#[test]
-#[should_panic = "left: Err(TooLarge)"]
-fn known_issue_below_level_4_a_stored_padded_import_stops_no_move_out_of_the_cell() {
-    let (mut a, mut b, c) = (Cell::found(3, 0), Cell::found_at(3, 3, 1), Cell::found(5, 0));
-    a.recover(&[0, 1, 2]).unwrap();
-    a.written_volume("visitor");
-    a.order(move_to(b.charter(), named(&a, &["visitor"]))).unwrap();
-    b.commit_padded::<Import>(migration(&mut a).1);
-    b.written_volume("leaver");
-    assert_eq!(b.order(move_to(c.charter(), named(&b, &["leaver"]))), Ok(()));
-}
-
 #[test]
 fn an_activation_that_was_stored_with_padding_is_shown_without() {
     let mut cell = Cell::found(3, 0);
