@@ -46,6 +46,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Formats that can change](format-versions.md) | How does a release change its formats and still open what was stored? |
 | | [Pinning a release](pinning-a-release.md) | How does a test notice that two fields were swapped? |
 | | [Changing the state with no halt](levels.md) | How does a release add to the replicated state while older nodes still vote? |
+| | [The oldest release](oldest-release.md) | What may run beside this release, and how is anything older turned away? |
 | | [A write that outruns its claim](guards.md) | Who may claim a write that only one honest log has kept? |
 | | [What comes from outside a cell](borders.md) | Why can no other cell, and no limited key, stop a cell or crowd out its volumes? |
 | Node | [Acks behind a sync](acks-behind-sync.md) | What does durability cost? |

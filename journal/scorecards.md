@@ -1,7 +1,7 @@
 # Targets met and missed
 
 These are the verdicts on the runs that [the performance page](../docs/understand/performance.md) reports, and the
-comparisons with [release 0.1](../peers/release-0.1/README.md), which ran in turn on the same machines.
+comparisons with release 0.1 (`peers/release-0.1` at cda02ae), which ran in turn on the same machines.
 
 ## Poor links, on separate machines
 

@@ -1,6 +1,6 @@
 # An abandoned founding could be finished beside the cell that serves
 
-Status: partly fixed (open with the tools of 0.3, or once a quorum of the holders has lost its records)
+Status: fixed, with a limit (a quorum of the holders that has lost its records)
 
 Found by: the review of release 0.3, by reading
 
@@ -67,3 +67,5 @@ second. No fix reaches them. The old tools are released, and holders with no rec
 - A nonce in the lineage. Node manifests name the lineage before any offer is made.
 - An expiry for the proposal. It only narrows the window.
 - The mark inside the charter. Nodes of 0.2 could not read it, and a founding that 0.3 signed would lack it.
+
+**Since 0.5.** The tools of 0.3 [may no longer be used](../oldest-release.md). Lost records are a limit that the threat model states.

@@ -1,6 +1,6 @@
 # An overload outlasted its cause
 
-Status: partly fixed (fixed once the agents are upgraded)
+Status: fixed
 
 Found by: the review of release 0.3, by reading
 
@@ -37,3 +37,5 @@ agent and is expected to fail.
 resends filled the room that their own replies had earned. So only a reply that has hardly queued earns room. What a
 request takes with no queue is learned by steps, or the first replies after a stall would pass for it. A plain count of
 unanswered requests was not built: junk is never answered, and would fill it.
+
+**Since 0.5.** [Release 0.4 is the oldest that may run beside this one](../oldest-release.md), so the open part and its test are gone. It is a hazard of the upgrade to 0.4.

@@ -1,6 +1,6 @@
 # A spare took a sound voter's vote
 
-Status: partly fixed (fixed from level 4)
+Status: fixed
 
 Found by: the review of release 0.3, by reading
 
@@ -31,3 +31,5 @@ the 3 s. An order for fewer voters may wait for a link to mend.
 **Still open, below level 4.** `known_issue_below_level_4_a_leader_with_a_fast_clock_gives_a_sound_voters_vote_away` is expected to fail.
 Nodes of 0.3 tell only which links are poor. Demanding that of a majority would leave a deaf voter, or one whose disk has failed, in its
 place. Nor would it help: while the level is 3, a hostile host may run a node of 0.3, which leads by the old rule.
+
+**Since 0.5.** [No node or tool runs with a cell below level 4](../oldest-release.md), so the open part and its test are gone. It is a hazard of the upgrade to 0.4.

@@ -1,6 +1,6 @@
 # One host stopped boots, recoveries, orders and moves by padding a list of signatures
 
-Status: partly fixed (a padded import that 0.3 stored stops moves until level 4)
+Status: fixed
 
 Found by: the review of release 0.3, by reading, and then on real processes.
 
@@ -37,3 +37,5 @@ still ahead is logged again at each replay; only a signing key can make one.
 
 **Not built.** A limit in the decoder, or in `count_signers`: what 0.3 has stored would no longer verify. Cutting an
 offer's list of later identities short: it could hide the one that served.
+
+**Since 0.5.** [No node or tool runs with a cell below level 4](../oldest-release.md), so the open part and its test are gone. It is a hazard of the upgrade to 0.4.

@@ -1,6 +1,6 @@
 # One follower unseated every sound leader
 
-Status: partly fixed (a node of an older release can still do it)
+Status: fixed
 
 Found by: the review of release 0.3, by reading, and the long search of hostile hosts, at seed 49
 
@@ -20,3 +20,5 @@ during an upgrade, and level 4 admits no such node. `known_issue_nor_can_a_follo
 
 **A test that had gone blind.** Once a node that hears no voter stopped campaigning, the first test passed with the fix taken out. Its host now lets the peers'
 heartbeats through, and the test fails without the fix again.
+
+**Since 0.5.** [Release 0.4 is the oldest that may run beside this one](../oldest-release.md), so the open part and its test are gone. It is a hazard of the upgrade to 0.4.

@@ -1,6 +1,6 @@
 # One limited key's boots used up every other limited key's records
 
-Status: partly fixed (open below level 4)
+Status: fixed
 
 Found by: the review of release 0.3, by reading
 
@@ -32,3 +32,5 @@ reports none. Sending the welcome before the record exists: a program of 0.3 tak
 
 **Tried and dropped.** One count for a key's boots and orders. Its boots could then use up the share that a move into the cell
 needs, and a move is refused only once its volume has left the other cell.
+
+**Since 0.5.** [No node or tool runs with a cell below level 4](../oldest-release.md), so the open part and its test are gone. It is a hazard of the upgrade to 0.4.

@@ -1,6 +1,6 @@
 # Requests that no node answers starved a host's sound programs
 
-Status: partly fixed (fixed once the nodes are upgraded)
+Status: fixed
 
 Found by: a tester of the fixes to relays
 
@@ -45,3 +45,5 @@ fill a stalled node's queue as in C1.
 **Still open, before nodes of 0.3.** Their silence about a host's damaged frames fills a new gateway's window, and that host's sound
 requests wait. Other hosts go on (`junk_that_fills_a_gateways_window_holds_up_no_other_host`). The manual's order, nodes first, avoids it.
 `known_issue_a_request_waits_behind_its_hosts_damaged_ones_before_a_node_of_0_3` is expected to fail.
+
+**Since 0.5.** [Release 0.4 is the oldest that may run beside this one](../oldest-release.md), so the open part and its test are gone. It is a hazard of the upgrade to 0.4.

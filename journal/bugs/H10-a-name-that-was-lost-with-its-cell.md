@@ -1,6 +1,6 @@
 # A name that was lost with its cell was new to an old register
 
-Status: partly fixed (open until the upgrade's `cell install` has run in the newest directory)
+Status: fixed
 
 Found by: a developer, while closing A16
 
@@ -38,3 +38,7 @@ with its witnesses, so each would still need the mark as its way out.
 - *A short note of each name in the other cells.* It is exact, but needs a new table in snapshots and recoveries, a new signed query, and
   filling in for each new cell and for the names of 0.3.
 - *The operator's word that the register is whole.* That is the bug again.
+
+**Since 0.5.** The tools sign no manifest for such cells until 0.4's `cell install` has run, and never take that step themselves
+([why](../oldest-release.md#several-cells)). The test is `no_manifest_is_signed_for_cells_from_before_0_4_until_that_releases_cell_install_has_run`. Running that
+command in an old directory is a hazard of the upgrade to 0.4.

@@ -1,6 +1,6 @@
 # An outgoing voter was told that it could stop without a permit
 
-Status: partly fixed (open below level 4)
+Status: fixed
 Found by: a tester of the operator's tools, by reading
 
 **How it showed.** A permit that arrived during a change of voters was refused with "holds no voter, so it can stop without a permit",
@@ -19,3 +19,5 @@ open, and exits 3.
 **Still open below level 4.** All members must sign the same refusal, so the cell's rule cannot change there. Stopping that voter costs the cell's margin until
 the change ends. The test is `known_issue_below_level_4_an_outgoing_voter_is_told_that_it_needs_no_permit`. The tool could look again after the refusal. That was
 not built, since no test on real processes can hold a change open at just that moment.
+
+**Since 0.5.** [No node or tool runs with a cell below level 4](../oldest-release.md), so the open part and its test are gone. It is a hazard of the upgrade to 0.4.

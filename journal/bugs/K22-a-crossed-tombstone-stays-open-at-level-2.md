@@ -1,6 +1,6 @@
 # At level 2, the move of a crossed tombstone stays open
 
-Status: open, until the cell is at level 3
+Status: fixed
 
 Found by: seed 40483677 of the simulator, at a8361b0. It is in releases 0.2 and 0.3.
 
@@ -13,3 +13,5 @@ that did. Before the receipt came, the live volume moved the other way. Each rep
 The simulator's check is right, so it was not changed, and such a seed still fails.
 
 **Tests.** `known_issue_at_level_2_the_move_of_an_overtaken_tombstone_stays_open`, in `crates/mesh/tests/cell/levels.rs`, is expected to fail.
+
+**Since 0.5.** [No node or tool runs with a cell below level 4](../oldest-release.md), so the open part and its test are gone. It is a hazard of the upgrade to 0.4.

@@ -243,18 +243,6 @@ fn a_request_does_not_wait_behind_its_own_clients_refused_ones() {
     }
 }
 
-/// A node of release 0.3 says nothing to a frame that it cannot check, and so looks stalled.
-#[test]
-#[should_panic(expected = "held at the gateway")]
-fn known_issue_a_request_waits_behind_its_hosts_damaged_ones_before_a_node_of_0_3() {
-    let mut rig = relay(NODE, 1);
-    for tag in 1..=400 {
-        rig.send(0, Request, NORTH, if tag == 305 { 0 } else { tag });
-        rig.wait(STEP_MS);
-    }
-    assert!(rig.far(0).inbox.iter().any(|it| it.body == [0; 8]), "held at the gateway");
-}
-
 /// How many of 100 new requests are sent to a link that has been given 8 and their resends, and
 /// that has then refused those that `is_refused` picks.
 fn room_after_refusals(is_refused: impl Fn(usize) -> bool) -> usize {

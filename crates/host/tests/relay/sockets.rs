@@ -244,30 +244,6 @@ fn a_flood_is_muted_while_an_honest_client_sends_far_more() {
     assert!(fetch(metrics, "/readyz").starts_with("HTTP/1.1 200"));
 }
 
-/// An agent of release 0.3 has no window, so an overload leaves such a queue. It looks like a flood.
-#[test]
-#[should_panic(expected = "the queue outlasts a call")]
-fn known_issue_a_request_waits_for_all_that_an_agent_of_0_3_has_queued_in_vain() {
-    let gateway = gateway(&[node(leads(1))]);
-    let mut agent = Link::to(&gateway);
-    agent.assert_echoes(0);
-    let mut queue = Vec::from_iter((1..30_000).flat_map(|tag| packed(Kind::Request, tag, FORGED)));
-    queue.extend(packed(Kind::Request, 0, b"ping"));
-    let (mut socket, (answered, is_answered)) =
-        (agent.socket.try_clone().unwrap(), std::sync::mpsc::channel());
-    thread::spawn(move || socket.write_all(&queue));
-    thread::spawn(move || {
-        answered
-            .send(std::iter::from_fn(|| agent.response()).any(|it| it.kind == Kind::Reply))
-            .ok();
-    });
-    assert_eq!(
-        is_answered.recv_timeout(Duration::from_secs(10)),
-        Ok(true),
-        "the queue outlasts a call"
-    );
-}
-
 #[test]
 fn embedded_agents_answer_each_of_their_programs() {
     let nodes = [node(leads(1))];

@@ -75,11 +75,11 @@ fn a_joiner_stays_out_of_a_cell_below_the_oldest_level_and_says_why() {
         let (caller, record) = cell.written_volume("a");
         let new = cell.restart_at(seat, LEVEL);
         cell.run(15_000);
-        let (status, applied) = (cell.node(new).node.status(), applied_by_leader(&mut cell));
+        let (status, changes) = (cell.node(new).node.status(), changes_of_members(&mut cell));
         assert_eq!((status.applied, status.condition), (0, Condition::CellTooOld));
         assert!(status.readiness().unwrap_err().contains("run release 0.4"));
         cell.run(15_000);
-        assert_eq!(applied_by_leader(&mut cell), applied, "it is admitted again and again");
+        assert_eq!(changes_of_members(&mut cell), changes, "it is admitted again and again");
         assert_eq!(cell.record(caller, Command::Head).digest, record.digest);
 
         let old = cell.restart_at(seat, OLDEST_LEVEL);
@@ -87,8 +87,11 @@ fn a_joiner_stays_out_of_a_cell_below_the_oldest_level_and_says_why() {
     }
 }
 
-fn applied_by_leader(cell: &mut Cell) -> u64 {
-    cell.node(cell.leader().unwrap()).node.status().applied
+fn changes_of_members(cell: &mut Cell) -> usize {
+    let log = format!("{:?}", cell.disk_of(cell.leader().unwrap()));
+    let changes = log.matches("changes_members: true").count();
+    assert!(changes > 0, "the spare was admitted");
+    changes
 }
 
 #[test]
