@@ -5,7 +5,7 @@ use tallyguard_dev::{Throwaway, with_local_details};
 use tallyguard_mesh::LEVEL;
 use tallyguard_ops::asking::status::{self, CellStatus, CellVerdict, NodeReport};
 use tallyguard_protocol::ids::MachineTag;
-use tallyguard_protocol::status::{CellView, SeatState, SeatView};
+use tallyguard_protocol::status::{CellView, Condition, OLDEST_LEVEL, SeatState, SeatView};
 
 /// Show every cell's nodes, and how many more failures it can take.
 #[derive(clap::Args)]
@@ -94,7 +94,9 @@ fn warnings(view: &CellView) -> Vec<String> {
             view.level
         )
     });
-    below_a_floor.into_iter().chain(empty).collect()
+    let too_old =
+        (view.level < OLDEST_LEVEL).then(|| format!("WARNING: {}", Condition::CellTooOld));
+    below_a_floor.into_iter().chain(empty).chain(too_old).collect()
 }
 
 fn facts(view: &CellView) -> String {

@@ -116,7 +116,7 @@ fn once_the_level_has_risen_a_node_of_0_4_is_an_obstacle_to_a_restart_and_is_not
 
     operator.shell("stop node-1 node; start node-1 node");
     eventually("it is turned away", || {
-        (operator.status()["nodes"][0]["condition"] == "release_too_old").then_some(())
+        operator.shell("tallyguard status").contains("too old for the cell").then_some(())
     });
     assert_says(&operator.shell(BALANCE), r#""value":"100""#, 1);
 }

@@ -11,13 +11,17 @@ use tallyguard_mesh::LEVEL;
 
 const WHY: &str = "the cell is below level 4, so this release stays out of it; run release 0.4";
 
-/// Release 0.4 founds a cell at level 3. This one's spare stops before it can say that it reads more.
+/// Release 0.4 founds a cell at level 3. One of these founders stops before it can say that it reads
+/// more, so the spare takes its vote, and its empty seat holds the level.
 fn set_up(release: &Path) -> Rehearsal {
     let commands = SET_UP
         .replace("node-1 node-2 node-3", "node-1 node-2 node-3 node-4")
         .replace("list_seat 3 north", "list_seat 3 north; list_seat 4 north")
-        .replace("tallyguard cell install", "stop node-4 node; tallyguard cell install");
+        .replace("tallyguard cell install", "stop node-3 node; tallyguard cell install");
     let mut operator = rehearse(release, &commands);
+    eventually("the spare votes", || {
+        (operator.status()["nodes"][3]["state"] == "voter").then_some(())
+    });
     assert_eq!(level(&mut operator, 0), Some(3));
     keep_both_releases(&mut operator);
     operator
@@ -36,19 +40,19 @@ fn the_tools_and_a_new_node_refuse_it_and_it_serves_on_until_it_can_be_upgraded(
     assert_says(&operator.shell("tallyguard status"), WHY, 1);
 
     // On a voter's seat, and on the one that holds the level back.
-    for seat in [1, 4] {
+    for seat in [1, 3] {
         operator.shell(&format!("stop node-{seat} node"));
         install(&mut operator, seat, "today");
         operator.shell(&format!("start node-{seat} node"));
-        eventually("the node says why", || {
+        let says_why = |operator: &mut Rehearsal| {
             let log = std::fs::read_to_string(operator.path(&format!("node-{seat}/node.log")));
-            let node = &operator.status()["nodes"][usize::from(seat) - 1];
-            (node["condition"] == "cell_too_old" && log.unwrap().contains(WHY)).then_some(())
-        });
+            let note = operator.status()["nodes"][usize::from(seat) - 1]["note"].to_string();
+            note.contains("too new for the cell") && log.unwrap().contains(WHY)
+        };
+        eventually("the node says why", || says_why(&mut operator).then_some(()));
         load.progress(200);
-        let status = operator.status();
-        assert_eq!(status["nodes"][usize::from(seat) - 1]["condition"], "cell_too_old");
-        assert_eq!(status["cells"][0]["view"]["level"], 3);
+        assert!(says_why(&mut operator));
+        assert_eq!(level(&mut operator, 0), Some(3));
 
         operator.shell(&format!("stop node-{seat} node"));
         install(&mut operator, seat, "earlier");
@@ -69,7 +73,7 @@ fn a_recovery_takes_its_logs_and_raises_its_level() {
     let mut operator = set_up(&release);
     let load = old_load(&operator, &release);
     load.progress(50);
-    operator.shell("for n in 1 2 3; do stop node-$n node; done");
+    operator.shell("for n in 1 2 4; do stop node-$n node; done");
     let written = load.kill();
 
     (1..=4).for_each(|seat| install(&mut operator, seat, "today"));

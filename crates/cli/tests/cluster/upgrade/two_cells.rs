@@ -31,11 +31,12 @@ fn set_up(release: &Path, hide: &str) -> Rehearsal {
     operator
 }
 
-/// Follows the upgrade page for one cell, whose seats are `seats`.
+/// Follows the upgrade page for one cell, whose seats are `seats`, and raises no floor yet.
 fn upgrade(operator: &mut Rehearsal, cell: &str, seats: &str) {
-    let commands =
-        [PAGE, RUNBOOKS].map(|page| Vec::from(blocks(page, "Upgrade the nodes")).concat());
-    let commands = commands.concat().replace("in 1 2 3", &format!("in {seats}"));
+    let (tools, runbook) =
+        (blocks(PAGE, "Upgrade the nodes"), blocks(RUNBOOKS, "Upgrade the nodes"));
+    let commands = format!("{}{}{}", tools[0], runbook[0], runbook[1]);
+    let commands = commands.replace("in 1 2 3", &format!("in {seats}"));
     operator.shell(&format!("export TALLYGUARD_CELL={cell}\n{commands}unset TALLYGUARD_CELL"));
 }
 
@@ -66,6 +67,9 @@ fn two_loaded_cells_of_0_4_are_upgraded_with_no_failed_call_and_then_recovered()
     load.progress(50);
     upgrade(&mut operator, "second", "11 12 13");
     await_level(&mut operator, 1, LEVEL);
+    operator.shell(
+        "for cell in main second; do tallyguard order node-floor 2 --cell $cell --yes; done",
+    );
     assert_old_programs_kept(&operator, &release, &load.stop_unharmed());
 
     let load = old_load(&operator, &release);
@@ -105,6 +109,11 @@ fn no_manifest_is_signed_for_cells_from_before_0_4_until_that_releases_cell_inst
     assert_says(&operator.shell("new/tallyguard cell install --cell second 2>&1"), why, 1);
     assert_refused(&mut operator, &signings[0], why, 2);
 
+    // An operator who has signed the nodes with the old tools can still take the step.
+    operator.shell("tallyguard manifest node --cell main --image new/tallyguard-node --security-version 2 --out node.manifest");
+    let runbook = blocks(RUNBOOKS, "Upgrade the nodes");
+    operator.shell(&format!("export TALLYGUARD_CELL=main\n{}unset TALLYGUARD_CELL", runbook[1]));
+    await_level(&mut operator, 0, LEVEL);
     finish_the_old_install(&mut operator);
     operator.shell("cp -r mesh unaware");
     signings.iter().for_each(|command| _ = operator.shell(command));

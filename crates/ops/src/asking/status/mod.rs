@@ -401,6 +401,9 @@ fn report(
         (Some(node), _) if node.condition == Condition::ReleaseTooOld => {
             (SeatState::Joining, Some("runs a release that is too old for the cell"))
         }
+        (Some(node), _) if node.condition == Condition::CellTooOld => {
+            (SeatState::Down, Some("runs a release that is too new for the cell"))
+        }
         (Some(_), None) if view.is_some() => (SeatState::Down, Some("is not a seat of the cell")),
         (Some(node), None) => (node.state, None),
         (Some(node), Some(seen)) if seen.member != Some(node.member) => (SeatState::Joining, None),
