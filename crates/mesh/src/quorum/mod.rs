@@ -35,6 +35,8 @@ mod tips;
 pub(crate) use acceptor::{Accepted, accept};
 pub(crate) use coordinator::Coordinator;
 pub(crate) use effect::{Effect, Waiter};
+#[cfg(test)]
+pub(crate) use messages::Question;
 pub(crate) use messages::{Round, Vote};
 pub use rounds::LARGE_ROUND;
 pub use tips::TipsWorker;
