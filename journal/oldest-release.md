@@ -15,7 +15,7 @@ Code that only lets an old process run is gone. Code that reads what one stored 
 | A branch on the level where a message is sent, or a voter is judged | Gone | No member is below level 4. |
 | The same test, `has_peer_help`, on a member that has no state yet | Stays, as `is_blank` | A blank state has level 0, so the old test had two meanings. |
 | Every variant of every message | Stays | Their numbers are the layout that 0.4 sends. |
-| Snapshots of a bare owner's unlocked log | Gone | Only an owner of 0.3 has no lock. Stop it first, and its files open. |
+| Snapshots of a bare file that changes under the loader | Stay | They were built for owners of 0.3, which lock no log, and were deleted for that reason. Then `a_takeover_ends_on_a_whole_copy_that_always_lags` failed: a mirror that rewrites its files in place needs them too. No line of them is for 0.3 alone. |
 
 The tests of the first row still play cells at levels 1 to 3, which no real node can now be part of.
 

@@ -1,6 +1,6 @@
 # No successor booted beside an appending bare owner of 0.3
 
-Status: no longer supported
+Status: fixed
 
 Found by: a tester of the fixes to the SDK. It came from the second fix of A01, and was never released.
 
@@ -17,5 +17,3 @@ starts with those bytes after the second sync, and a repair must find them too. 
 **Cost.** Such a boot copies that file, and hashes all the files. Without room for the copy, it ends `unavailable` as before.
 
 **Rejected.** Fencing the owner, which goes on appending until its next call. Trusting two loads in a row, between which a copy can start again.
-
-**Since 0.5.** The snapshots are deleted, since [no program of 0.3 may run](../oldest-release.md). A log with no lock is taken over once it stands still.

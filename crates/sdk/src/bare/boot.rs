@@ -3,6 +3,7 @@
 use super::Owner;
 use super::files::{StateFiles, is_through};
 use super::key::{self, Key};
+use super::look::Restless;
 use crate::driver::Driver;
 use crate::format::chain::counter_of;
 use crate::instance::Claimant;
@@ -34,6 +35,7 @@ pub struct Boot {
     held: HeldFiles,
     /// Checks that failed though the disk had reached their head. Each doubles how many files are held.
     misses: u32,
+    restless: Restless,
 }
 
 /// The mesh's latest state, and the volume's files as they were listed after it was read.
@@ -79,9 +81,18 @@ impl Boot {
         options: Options,
     ) -> Result<Self, Error> {
         let driver = Driver::start_bare(credentials, link, options)?;
-        let (held, misses) = Default::default();
+        let (held, misses, restless) = Default::default();
         let check_began = Instant::now();
-        Ok(Self { driver, dir, head: None, check_began, is_contested: false, held, misses })
+        Ok(Self {
+            driver,
+            dir,
+            head: None,
+            check_began,
+            is_contested: false,
+            held,
+            misses,
+            restless,
+        })
     }
 
     /// Claims the volume on the state that `load` finds, and fences every older instance.
@@ -138,7 +149,7 @@ impl Boot {
             let (digest, has_predecessor) = (record.digest, record.epoch > 0);
             Ok((Head { digest, has_predecessor, files: Arc::new(files) }, is_trial))
         })?;
-        let synced = head.files.sync_through_head((held, is_trial));
+        let synced = head.files.sync_through_head(&self.restless, (held, is_trial));
         self.with_claimant(|_| synced)?;
         Ok(self.head.insert(head).clone())
     }
@@ -181,7 +192,7 @@ impl Boot {
             head.files.drop_look();
             return Ok(None);
         }
-        let synced = head.files.sync_verified();
+        let synced = head.files.sync_verified(&mut self.restless);
         self.with_claimant(|claimant| {
             if !synced? {
                 return claimant.check_again();

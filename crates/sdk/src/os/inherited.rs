@@ -69,6 +69,11 @@ impl InheritedFiles {
         Self::sync(dir, tag, names.map(|name| (name, None)).collect())?.fingerprinted()
     }
 
+    /// The program reads only these bytes of that file, so a copy must have them.
+    pub fn note_read(&mut self, name: &str, read: Fingerprint) {
+        self.files.iter_mut().filter(|file| file.0 == name).for_each(|file| file.1 = Some(read));
+    }
+
     /// Call it once the program has read them, since they may be a copy that was still growing.
     pub fn sync_again(self) -> io::Result<Self> {
         let names = self.files.iter().map(|(name, _)| (name.clone(), None)).collect();
@@ -188,7 +193,7 @@ impl InheritedFiles {
     /// has removed the markers or the copy first.
     fn write_afresh(&self, name: &str, read: Fingerprint) -> io::Result<bool> {
         let Some(original) = self.dir.open_if_regular(name)? else { return Ok(true) };
-        let (temporary, copy) = create(&self.dir, &self.tag, COPY)?;
+        let (temporary, copy) = create_copy(&self.dir, &self.tag)?;
         let replace = || {
             check_same(read, Fingerprint::copy(&original, &copy, read.length())?)?;
             copy.sync_data()?;
@@ -215,6 +220,11 @@ impl InheritedFiles {
     fn remove_all(&self, names: &[String]) -> io::Result<()> {
         names.iter().try_for_each(|name| self.dir.remove_if_present(name).map_err(about(name)))
     }
+}
+
+/// Makes a file that any later claim removes.
+pub(super) fn create_copy(dir: &Dir, tag: &str) -> io::Result<(String, File)> {
+    create(dir, tag, COPY)
 }
 
 fn create(dir: &Dir, tag: &str, kind: &str) -> io::Result<(String, File)> {

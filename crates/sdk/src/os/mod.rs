@@ -8,6 +8,7 @@ mod needed;
 mod padding;
 mod settings;
 mod signals;
+mod snapshots;
 mod stamps;
 mod tcp_link;
 
@@ -18,6 +19,7 @@ pub(crate) use inherited::InheritedFiles;
 pub(crate) use padding::{end_of_data, uncache_room};
 pub use settings::{HostSettings, setting};
 pub use signals::with_signals_blocked;
+pub(crate) use snapshots::{FileSnapshot, FileSnapshots};
 pub(crate) use stamps::{BootStamps, is_held_by_its_maker};
 pub use tcp_link::TcpLink;
 

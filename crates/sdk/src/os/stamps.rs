@@ -71,13 +71,14 @@ impl BootStamps {
     }
 
     /// A file that has gone does not count, since an older instance may remove what it has retired.
-    pub fn have_changed(self, dir: &Dir) -> io::Result<bool> {
+    pub fn changed(self, dir: &Dir) -> io::Result<Vec<String>> {
+        let mut changed = Vec::new();
         for (name, before) in self.0 {
             if FileStamp::at(dir, &name)?.is_some_and(|now| Some(now) != before) {
-                return Ok(true);
+                changed.push(name);
             }
         }
-        Ok(false)
+        Ok(changed)
     }
 }
 

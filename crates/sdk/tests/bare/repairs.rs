@@ -165,7 +165,7 @@ fn a_copy_that_never_stops_claims_nothing_but_an_owners_appends_keep_no_successo
     }
 }
 
-/// An owner whose state is a log of one record. With no lock, that looks like a copy.
+/// An owner whose state is a log of one record. With no lock, that looks like a mirror's copy.
 fn owner_with_an_unlocked_log(site: &Site) -> (Owner, File) {
     let (owner, _) = site.open("disk").unwrap();
     let mut draft = owner.draft().unwrap();
@@ -182,17 +182,14 @@ fn load_log(head: &Head) -> Result<(Verified, ()), Error> {
 }
 
 #[test]
-fn a_log_that_has_no_lock_is_taken_over_only_once_it_stands_still() {
+fn appends_to_a_log_that_has_no_lock_keep_no_successor_out() {
     for zeros in [6, 1000] {
         let site = Site::new();
         let (old, mut log) = owner_with_an_unlocked_log(&site);
         log.set_len(zeros).unwrap();
-        let boot = || site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
-        let opened = boot().open(|head| log.write_all(b"more").map(|()| load_log(head))?);
-        assert_eq!(opened.unwrap_err(), Error::Unavailable(Stall::Contested));
-        old.confirm().unwrap();
-
-        save(&boot().open(load_log).unwrap().0, "new").unwrap();
+        let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
+        let opened = boot.open(|head| log.write_all(b"more").map(|()| load_log(head))?);
+        save(&opened.unwrap().0, "new").unwrap();
         assert_eq!(old.confirm(), Err(Error::Fenced));
         assert_eq!(files(&site.dir("disk")).len(), 3, "the log, the note and the gaps");
     }
