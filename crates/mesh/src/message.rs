@@ -2,6 +2,7 @@
 
 use crate::failure_detector::Heartbeat;
 use crate::links::LinkReport;
+use crate::marks::MARKS_LEVEL;
 use crate::quorum::{Round, Tips, Vote};
 use crate::state::{Entry, Row, State, Submission};
 use crate::volume_map::Shard;
@@ -73,6 +74,12 @@ pub(crate) enum Message {
     WantSnapshot {
         after: u64,
     },
+    /// Between members, in place of either other heartbeat. See [`crate::marks`].
+    MarkedHeartbeat {
+        heartbeat: Heartbeat,
+        links: Option<LinkReport>,
+        mark: u64,
+    },
 }
 
 impl Message {
@@ -102,6 +109,7 @@ impl Message {
             | Self::WantCommitted { .. }
             | Self::AdminRequest { .. }
             | Self::AdminReply { .. } => 1,
+            Self::MarkedHeartbeat { .. } => MARKS_LEVEL,
         }
     }
 }
@@ -114,7 +122,12 @@ impl PeerMessage {
 
     /// A host can tell these by their timing. Tests let nothing else through.
     pub fn is_heartbeat(&self) -> bool {
-        matches!(self.0, Message::Heartbeat(_) | Message::HeartbeatAndLinks(..))
+        matches!(
+            self.0,
+            Message::Heartbeat(_)
+                | Message::HeartbeatAndLinks(..)
+                | Message::MarkedHeartbeat { .. }
+        )
     }
 
     /// It keeps a follower from campaigning, and brings it no entry.
