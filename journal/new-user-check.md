@@ -31,7 +31,7 @@ connection's own VFS, and any other `ATTACH` is refused before its name is parse
 All of this ran as an ordinary user, pinned to two cores. The first builds used more cores.
 
 - A mesh of 0.1 was set up by its own guide, and written with `kv`, `limiter` and `vault`. It was then upgraded by the
-  commands of [the upgrade page](../docs/operate/upgrading-from-0.1.md), with and without the optional first step. All 3,000 keys, the
+  commands of the upgrade page, with and without the optional first step. All 3,000 keys, the
   spent guess and the deleted key were kept. Each old snapshot was refused as `stale`, by old programs and by new ones.
 - The set-up, runbooks and recovery of 0.1 work with the new binary, given the `--yes` that the changelog names. The
   section on an `apply` that is cut off was not run. Its first program and its SDK guide build and run unchanged.

@@ -21,7 +21,7 @@ Five 8-core machines, and 20 more for the fleet. The runs took turns. [One machi
 | Cores that the five nodes use at 400,000 writes/s | 2.0 | 3.8 |
 
 The last row is the price. Every voter now coordinates, so there are five streams of rounds where there was one stream of entries, and each has its own packets and votes.
-We kept the new design, and removed the old one: two write protocols would have doubled what must be trusted. Release 0.1 upgrades by [a halt and a recovery](../docs/operate/upgrading-from-0.1.md).
+We kept the new design, and removed the old one: two write protocols would have doubled what must be trusted. Release 0.1 upgrades by a halt and a recovery.
 
 ## Where we left the first wording of the rules
 
