@@ -148,9 +148,7 @@ impl<T> Node<T> {
         if self.is_opening(charter, state, status.condition) {
             status.condition = Condition::AwaitingActivation;
         }
-        if self.is_too_old() {
-            status.condition = Condition::ReleaseTooOld;
-        }
+        status.condition = self.release_mismatch().unwrap_or(status.condition);
         // A floor may rise over a running node, and its host does not learn the floors.
         if self.me.security_version < state.floors.node
             || self.me.signer_serial < state.floors.signer
