@@ -63,7 +63,7 @@ Which spoilt blocks lose a last frame of six blocks in silence, and what a group
 | **Twice, sealed by block** | 6 | 7 | 88 | 119 | 243 |
 
 A frame of over 32 KiB is written once, and an empty frame after it does a trailer's job. With a sync at most every 0.85 ms, that keeps doubled frames under 80 MB a second.
-One dropped write now takes both copies, so an empty frame also follows 20 ms after the last records, and [other logs keep marks](README.md).
+One dropped write now takes both copies, so an empty frame also follows 20 ms after the last records, and other logs keep marks.
 
 These choices were made while building it.
 
