@@ -16,13 +16,12 @@ def test_a_signal_does_not_turn_a_good_close_into_a_failure(
     python = launch().run(
         OPEN,
         "import contextlib, signal",
-        "from tallyguard._batch import steps_of; from tallyguard._queue import Queue",
+        "from tallyguard import aio",
         f"def on_signal(*_): {handler}",
         "signal.signal(signal.SIGALRM, on_signal)",
-        "queue = Queue(v._handle, room=1)",
     )
     with mesh.frozen():
-        python.run("queue.start_batch(None, *steps_of(Batch().put('key', '')))")
+        python.run("in_flight = aio.Volume(v).put('key', '')")
         python.start(
             "signal.setitimer(signal.ITIMER_REAL, 0.3)",
             "with contextlib.suppress(KeyError): v.close()",
