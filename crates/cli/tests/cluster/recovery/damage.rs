@@ -58,7 +58,8 @@ fn blocks(dir: &Path) -> Vec<Block> {
 fn assert_repaired(mesh: &Local, sector: usize) {
     let written = mesh.cut_power_under(load(mesh));
     for seat in 0..2 {
-        let is_spoilt = |it: &Block| it.is_first_copy == (seat == 0) && it.offset % sector == 0;
+        let is_spoilt =
+            |it: &Block| it.is_first_copy == (seat == 0) && it.offset.is_multiple_of(sector);
         blocks(&mesh.disk(seat)).into_iter().filter(is_spoilt).for_each(|it| it.spoil(sector));
     }
     mesh.read_logs_on(0..2);
