@@ -82,7 +82,7 @@ These choices were made while building it.
 ### The search
 
 A first model, in Python, had frames, segments and checkpoints, and found no fault in 4.7 million disks. It lacked failed syncs, recycled segments, large frames and halts. Those are
-where the real code has its corners, so it was not extended but replaced. `crates/node/src/log/tests/search` runs the real writer, threads and all, with segments of eight blocks,
+where the real code has its corners, so it was not extended but replaced. `crates/node/src/log/tests/model` runs the real writer, threads and all, with segments of eight blocks,
 and records the directory at each sync and vote. It then gives the real reader every subset of the unsynced changes, with the lost blocks old or garbage, and each of those with any one fault.
 Bugs are planted in that record, so the product has no switches for them. It finds all ten.
 

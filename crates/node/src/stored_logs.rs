@@ -2,7 +2,7 @@
 //! joiner does to spare its link.
 
 use crate::log::{
-    self, CellLabel, CutShort, Ending, LogFileKind, LogFileName, LogKeys, SeatMarker,
+    self, CellLabel, CutShort, LogEnding, LogFileKind, LogFileName, LogKeys, SeatMarker,
 };
 use serde::de::DeserializeOwned;
 use std::cmp::Reverse;
@@ -185,12 +185,14 @@ impl MemberLog<'_> {
                 tracing::error!(%why, "only the first part of a log can be offered");
                 log.mark_damaged();
             }
-            (None, Ending::WithoutSegments) => {
+            (None, LogEnding::WithoutSegments) => {
                 tracing::error!("a log has no segments, so only its checkpoint can be offered");
                 log.mark_damaged();
             }
-            (None, Ending::WithoutTrailer) if log.level() < TRAILERS_LEVEL => log.mark_unchecked(),
-            (None, Ending::WithoutTrailer | Ending::Sound) => {}
+            (None, LogEnding::WithoutTrailer) if log.level() < TRAILERS_LEVEL => {
+                log.mark_unchecked()
+            }
+            (None, LogEnding::WithoutTrailer | LogEnding::Sound) => {}
         }
         Ok(Some(log))
     }

@@ -3,7 +3,7 @@
 use super::blocks::{AlignedBuffer, BLOCK, RequiredFile};
 use super::format::{Frame, FramePosition, Layout};
 use super::sealed_blocks::{Label, PART_LEN, double};
-use super::segments::{MAX_SPENT, Segment, Sizes, Stock};
+use super::segments::{LogSizes, MAX_SPENT, Segment, Stock};
 use serde::Serialize;
 use std::io;
 use tallyguard_protocol::wire;
@@ -12,7 +12,7 @@ const NO_RECORDS: &[()] = &[];
 
 pub struct Appender {
     stock: Stock,
-    sizes: Sizes,
+    sizes: LogSizes,
     layout: Layout,
     /// The segments that no checkpoint has replaced. The last but one is being written. Its
     /// successor is there so that a reader who lacks it knows that the log may go on.
@@ -29,7 +29,7 @@ pub struct Appender {
 
 impl Appender {
     /// It has no segment yet; see [`Self::take_segment`].
-    pub fn new(stock: Stock, sizes: Sizes, layout: Layout, next: FramePosition) -> Self {
+    pub fn new(stock: Stock, sizes: LogSizes, layout: Layout, next: FramePosition) -> Self {
         Self {
             stock,
             sizes,

@@ -18,7 +18,7 @@ const MAX_MISSING: u64 = 1024;
 
 /// How a log ends in which no hole was found. Its contents tell whether that is good enough.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Ending {
+pub enum LogEnding {
     Sound,
     /// As a power cut leaves release 0.4's log. Earlier releases wrote none, and so hid much damage.
     WithoutTrailer,
@@ -32,7 +32,7 @@ pub fn check_is_end(
     keys: &LogKeys,
     size: u64,
     at: FramePosition,
-) -> Result<Ending, CutShort> {
+) -> Result<LogEnding, CutShort> {
     let open = |number| SegmentFile::open(dir, keys, keys.name(LogFileKind::Segment, number), size);
     let (this, next) = (open(at.segment)?, open(at.segment + 1)?);
     let files = LogFileName::list(dir).map_err(|why| CutShort::Io(next.name, why))?;
@@ -75,9 +75,9 @@ pub fn check_is_end(
         }
     }
     Ok(match &this.file {
-        None => Ending::WithoutSegments,
-        Some(file) if this.cipher.find_trailer(file, at.offset).is_ok() => Ending::Sound,
-        Some(_) => Ending::WithoutTrailer,
+        None => LogEnding::WithoutSegments,
+        Some(file) if this.cipher.find_trailer(file, at.offset).is_ok() => LogEnding::Sound,
+        Some(_) => LogEnding::WithoutTrailer,
     })
 }
 

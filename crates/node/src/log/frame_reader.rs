@@ -12,7 +12,7 @@ use tallyguard_protocol::wire::{self, Format, Malformed};
 
 const MAX_READERS: usize = 8;
 
-pub struct Checkpoint<R> {
+pub struct OpenedCheckpoint<R> {
     /// The pieces of its files of records, and then its own.
     pub records: Vec<R>,
     pub layout: Layout,
@@ -40,7 +40,7 @@ impl<'a> FrameReader<'a> {
     pub fn checkpoint<R: DeserializeOwned + Send>(
         &self,
         number: u64,
-    ) -> Option<Result<Checkpoint<R>, CutShort>> {
+    ) -> Option<Result<OpenedCheckpoint<R>, CutShort>> {
         let name = self.keys.name(LogFileKind::Checkpoint, number);
         match self.checkpoint_contents(name) {
             Ok(contents) => Some(Ok(contents)),
@@ -61,8 +61,8 @@ impl<'a> FrameReader<'a> {
     fn checkpoint_contents<R: DeserializeOwned + Send>(
         &self,
         name: LogFileName,
-    ) -> Result<Checkpoint<R>, NoFrame> {
-        let alone = |(resume, record)| Checkpoint {
+    ) -> Result<OpenedCheckpoint<R>, NoFrame> {
+        let alone = |(resume, record)| OpenedCheckpoint {
             records: vec![record],
             layout: Layout::Trailers,
             resume,
@@ -96,7 +96,7 @@ impl<'a> FrameReader<'a> {
             })?);
         }
         records.push(checkpoint);
-        Ok(Checkpoint { records, layout, resume, is_final })
+        Ok(OpenedCheckpoint { records, layout, resume, is_final })
     }
 
     fn join_pieces(&self, name: LogFileName) -> Result<Vec<u8>, NoFrame> {

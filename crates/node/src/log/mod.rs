@@ -24,7 +24,7 @@ mod tests;
 mod thread;
 mod writer;
 
-pub use damage::Ending;
+pub use damage::LogEnding;
 pub use format::{CutShort, LogKeys};
 pub use left_behind::OldLogStays;
 pub use markers::SeatMarker;

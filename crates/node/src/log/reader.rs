@@ -2,9 +2,9 @@
 //! the member really held at some time, or nothing.
 
 use super::block_reader::BlockReader;
-use super::damage::{Ending, check_is_end};
+use super::damage::{LogEnding, check_is_end};
 use super::format::{CutShort, FramePosition, Layout, LogKeys};
-use super::frame_reader::{Checkpoint, FrameReader};
+use super::frame_reader::{FrameReader, OpenedCheckpoint};
 use super::names::{CellLabel, LogFileKind, LogFileName};
 use super::segments::SEGMENT_SIZE;
 use serde::de::DeserializeOwned;
@@ -41,54 +41,56 @@ pub struct LogReader<'a, R> {
     files: FrameReader<'a>,
     records: std::vec::IntoIter<R>,
     /// None once the log has ended.
-    place: Option<Result<Place<'a>, CutShort>>,
+    place: Option<Result<ReadingPlace<'a>, CutShort>>,
     checkpoint: u64,
     /// The checkpoint is a halt's, and says that it needs no segment.
     is_final: bool,
-    ending: Ending,
+    ending: LogEnding,
 }
 
-enum Place<'a> {
+enum ReadingPlace<'a> {
     At(Layout, FramePosition),
     AmongBlocks(Box<BlockReader<'a>>),
 }
 
 impl<'a, R: DeserializeOwned + Send> LogReader<'a, R> {
     pub(super) fn new(files: FrameReader<'a>, checkpoints: &BTreeSet<u64>) -> Self {
-        let (records, ending) = (Default::default(), Ending::Sound);
+        let (records, ending) = (Default::default(), LogEnding::Sound);
         let mut log = Self { files, records, place: None, checkpoint: 0, is_final: false, ending };
         let open = |&number| Some((number, files.checkpoint::<R>(number)?));
         if let Some((number, opened)) = checkpoints.iter().rev().find_map(open) {
-            log.place = Some(opened.map(|Checkpoint { records, layout, resume, is_final }| {
-                (log.records, log.checkpoint, log.is_final) =
-                    (records.into_iter(), number, is_final);
-                Place::At(layout, resume)
-            }));
+            log.place =
+                Some(opened.map(|OpenedCheckpoint { records, layout, resume, is_final }| {
+                    (log.records, log.checkpoint, log.is_final) =
+                        (records.into_iter(), number, is_final);
+                    ReadingPlace::At(layout, resume)
+                }));
         }
         log
     }
 
     /// Call once it has given its last record, and no error.
-    pub fn ending(&self) -> Ending {
+    pub fn ending(&self) -> LogEnding {
         self.ending
     }
 
     /// Reads the frame at `place`, if there is one, and returns the place after it.
-    fn advance(&mut self, place: Place<'a>) -> Result<Option<Place<'a>>, CutShort> {
+    fn advance(&mut self, place: ReadingPlace<'a>) -> Result<Option<ReadingPlace<'a>>, CutShort> {
         let (records, after) = match place {
-            Place::At(Layout::Blocks, at) => {
-                (Vec::new(), Place::AmongBlocks(self.files.blocks_from(at)?.into()))
+            ReadingPlace::At(Layout::Blocks, at) => {
+                (Vec::new(), ReadingPlace::AmongBlocks(self.files.blocks_from(at)?.into()))
             }
-            Place::AmongBlocks(mut blocks) => match blocks.next_frame()? {
-                Some(frame) => (self.files.format.decode(&frame)?, Place::AmongBlocks(blocks)),
+            ReadingPlace::AmongBlocks(mut blocks) => match blocks.next_frame()? {
+                Some(frame) => {
+                    (self.files.format.decode(&frame)?, ReadingPlace::AmongBlocks(blocks))
+                }
                 None if self.stands_alone()? => return Ok(None),
                 None => return blocks.check_last_segments().map(|()| None),
             },
-            Place::At(Layout::Trailers, at) => {
+            ReadingPlace::At(Layout::Trailers, at) => {
                 match [at, at.in_next_segment()].into_iter().find_map(|at| self.files.records(at)) {
-                    Some(found) => {
-                        found.map(|(records, layout, next)| (records, Place::At(layout, next)))?
-                    }
+                    Some(found) => found
+                        .map(|(records, layout, next)| (records, ReadingPlace::At(layout, next)))?,
                     None => return self.end_without_blocks(at).map(|()| None),
                 }
             }
@@ -104,7 +106,7 @@ impl<'a, R: DeserializeOwned + Send> LogReader<'a, R> {
         if self.files.blocks_from(at)?.next_frame()?.is_some() {
             return Err(CutShort::Damaged(keys.name(LogFileKind::Segment, at.segment)));
         }
-        self.ending = if self.stands_alone()? { Ending::Sound } else { ending };
+        self.ending = if self.stands_alone()? { LogEnding::Sound } else { ending };
         Ok(())
     }
 

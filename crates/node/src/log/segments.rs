@@ -27,14 +27,14 @@ const AWAITED: u64 = 2;
 
 /// The sizes in a log, in bytes. Only tests choose them, so that they can try every fault.
 #[derive(Debug, Clone, Copy)]
-pub struct Sizes {
+pub struct LogSizes {
     pub segment: u64,
     /// A larger frame is written once, or a disk that limits bytes would hold the cell back.
     pub largest_doubled: u64,
     pub least_sector: u64,
 }
 
-impl Default for Sizes {
+impl Default for LogSizes {
     fn default() -> Self {
         Self { segment: SEGMENT_SIZE, largest_doubled: 32 << 10, least_sector: BLOCK as u64 }
     }
@@ -85,7 +85,7 @@ impl Stock {
     pub fn start(
         dir: Dir,
         keys: LogKeys,
-        sizes: Sizes,
+        sizes: LogSizes,
         first: u64,
     ) -> io::Result<(Self, Recycler)> {
         let (supply, ready) = sync_channel(0);
@@ -128,7 +128,7 @@ impl Stock {
 fn prepare(
     dir: &Dir,
     keys: &LogKeys,
-    sizes: Sizes,
+    sizes: LogSizes,
     number: u64,
     spent: Option<(LogFileName, File)>,
     awaited: bool,

@@ -1,15 +1,15 @@
 mod damage;
 pub mod failed_syncs;
+mod model;
 mod power_cuts;
 mod record_files;
 pub mod repairs;
-mod search;
 
 use super::blocks::BLOCK;
 use super::checkpoints::PIECE_SIZE;
 use super::format::Layout;
 use super::opening::Opening;
-use super::segments::{MAX_SPENT, SEGMENT_SIZE, Sizes};
+use super::segments::{LogSizes, MAX_SPENT, SEGMENT_SIZE};
 use super::*;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -173,7 +173,7 @@ impl Written {
     }
 
     /// Of a log with no hole.
-    fn ending(&self) -> Ending {
+    fn ending(&self) -> LogEnding {
         let mut log = read::<Loggable>(&self.dir, &self.keys, &(0..100).collect(), NODE_LOG);
         log.by_ref().for_each(|record| _ = record.unwrap());
         log.ending()
@@ -437,7 +437,7 @@ fn a_checkpoint_whose_run_never_started_does_not_run_on_into_the_next() {
     let kept = fs::read(&first).unwrap();
     let opening = Opening::write(&dir, &keys, &mut unused, Layout::Blocks, record(5)).unwrap();
     let mut run =
-        writer::LogWriter::start(&dir, &keys, Sizes::default(), opening, &mut unused).unwrap();
+        writer::LogWriter::start(&dir, &keys, LogSizes::default(), opening, &mut unused).unwrap();
     run.commit(vec![LogJob::Append { sequence_number: 6, record: record(6) }], Layout::Blocks)
         .unwrap();
 

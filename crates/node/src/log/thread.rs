@@ -9,7 +9,7 @@ use super::left_behind::LeftLog;
 use super::markers::SeatMarker;
 use super::names::LogFileName;
 use super::opening::{Opening, Unused};
-use super::segments::Sizes;
+use super::segments::LogSizes;
 use super::writer::{LogJob, LogWriter};
 use crate::threads::spawn;
 use std::io;
@@ -64,14 +64,14 @@ impl<R: Loggable> LogHandle<R> {
         marker: SeatMarker,
         tell: impl FnMut(LogEvent<R>) + Send + 'static,
     ) -> io::Result<Self> {
-        Self::start_sized(dir, keys, marker, Sizes::default(), tell)
+        Self::start_sized(dir, keys, marker, LogSizes::default(), tell)
     }
 
     pub(super) fn start_sized(
         dir: Dir,
         keys: LogKeys,
         marker: SeatMarker,
-        sizes: Sizes,
+        sizes: LogSizes,
         tell: impl FnMut(LogEvent<R>) + Send + 'static,
     ) -> io::Result<Self> {
         let (queue, messages) = channel();
@@ -125,7 +125,7 @@ struct Thread<R, F> {
     left: Vec<LeftLog>,
     keys: LogKeys,
     marker: SeatMarker,
-    sizes: Sizes,
+    sizes: LogSizes,
     layout: Layout,
     tell: F,
     /// None after a failure, and before the first job: a node that is never admitted has no files.

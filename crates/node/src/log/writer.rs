@@ -9,7 +9,7 @@ use super::checkpoints::{CheckpointJob, Checkpointer, NextCheckpoint};
 use super::format::{Layout, LogKeys};
 use super::opening::{Opening, Unused};
 use super::record_files::{PendingRecords, RecordSource};
-use super::segments::{Sizes, Stock};
+use super::segments::{LogSizes, Stock};
 use std::io;
 use tallyguard_enclave::Dir;
 
@@ -48,7 +48,7 @@ impl<R: Loggable> LogWriter<R> {
     pub fn start(
         dir: &Dir,
         keys: &LogKeys,
-        sizes: Sizes,
+        sizes: LogSizes,
         Opening { layout, required, files, .. }: Opening,
         unused: &mut Unused,
     ) -> io::Result<Self> {

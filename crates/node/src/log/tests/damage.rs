@@ -159,9 +159,9 @@ fn a_segment_that_a_power_cut_left_half_made_is_no_damage() {
 fn a_log_that_lost_its_last_frame_and_the_trailer_ends_as_after_a_power_cut() {
     let mut log = Written::with_trailers();
     log.append(3, 10);
-    assert_eq!(log.ending(), Ending::Sound);
+    assert_eq!(log.ending(), LogEnding::Sound);
     log.edit(LogFileKind::Segment, 0).write_all_at(&[0; 2 * BLOCK], 2 * BLOCK as u64).unwrap();
-    assert_eq!((log.read(), log.ending()), (numbers(0..=2), Ending::WithoutTrailer));
+    assert_eq!((log.read(), log.ending()), (numbers(0..=2), LogEnding::WithoutTrailer));
 }
 
 #[test]
@@ -169,5 +169,5 @@ fn a_log_that_lost_every_segment_after_its_first_checkpoint_says_so() {
     let mut log = Written::with_trailers();
     log.append(9, LARGE);
     log.lose_segments_from(0);
-    assert_eq!(log.ending(), Ending::WithoutSegments);
+    assert_eq!(log.ending(), LogEnding::WithoutSegments);
 }

@@ -38,7 +38,7 @@ fn inode(metadata: fs::Metadata) -> Inode {
 pub fn intercept(file: impl AsFd) -> io::Result<()> {
     let link = format!("/proc/self/fd/{}", file.as_fd().as_raw_fd());
     let (path, synced) = (fs::read_link(&link)?, inode(fs::metadata(&link)?));
-    super::search::trace::intercept(&path, synced.0)?;
+    super::model::trace::intercept(&path, synced.0)?;
     let mut watched = WATCHED.lock().unwrap();
     let Some(disk) = watched.as_mut().filter(|disk| path.starts_with(&disk.directory)) else {
         return Ok(());

@@ -167,7 +167,7 @@ impl Ruin {
             let mut log = read::<Loggable>(&dir, &keys, &(0..6).collect(), NODE_LOG);
             let (records, errors): (Vec<_>, Vec<_>) = log.by_ref().partition(Result::is_ok);
             assert!(matches!(records.last(), Some(Ok(it)) if it.0 >= *acked), "{shape}");
-            assert!(!errors.is_empty() || log.ending() != Ending::Sound, "{shape}");
+            assert!(!errors.is_empty() || log.ending() != LogEnding::Sound, "{shape}");
             return errors.len();
         }
         let last = || read::<Loggable>(&dir, &keys, &(0..6).collect(), NODE_LOG).last();
@@ -334,5 +334,5 @@ fn an_old_log_whose_replaced_checkpoint_came_back_does_not_pass_for_sound() {
     assert_eq!(writer.log.read(), [2]);
     super::damage::flip_in(&writer.log.edit(LogFileKind::Checkpoint, 1), 30);
     assert_eq!(writer.log.read(), [0, 1]);
-    assert_eq!(writer.log.ending(), Ending::WithoutTrailer);
+    assert_eq!(writer.log.ending(), LogEnding::WithoutTrailer);
 }

@@ -135,7 +135,7 @@ pub fn intercept(path: &Path, inode: Inode) -> io::Result<()> {
 }
 
 /// The syncs with the numbers in `failing` fail. The log starts in blocks, unless the script says when.
-pub fn record(script: &[Job], sizes: Sizes, failing: &[usize]) -> Vec<Step> {
+pub fn record(script: &[Job], sizes: LogSizes, failing: &[usize]) -> Vec<Step> {
     let (scratch, (report, told)) = (scratch_in_memory(), channel());
     let (dir, path) = (Dir::at(scratch.path()).unwrap(), scratch.path().to_owned());
     let recorder = Arc::new(Mutex::new(Recorder { failing: failing.into(), ..<_>::default() }));

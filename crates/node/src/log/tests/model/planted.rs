@@ -113,6 +113,6 @@ fn a_segment_that_is_used_again_before_its_edges_are_synced() {
 #[test]
 fn frames_that_share_a_sector() {
     let (written, judged) = (Search::new(1), Search::new(2));
-    let steps = record(&[Add(1)], Sizes { segment: judged.sizes.segment, ..written.sizes }, &[]);
+    let steps = record(&[Add(1)], LogSizes { segment: judged.sizes.segment, ..written.sizes }, &[]);
     assert!(judged.judge(&steps).is_err());
 }

@@ -140,7 +140,7 @@ impl Stage {
         Self { dir: Dir::at(scratch.path()).unwrap(), scratch, shown: Disk::new(), segment_size }
     }
 
-    pub fn read(&mut self, disk: Disk) -> (Verdict, Ending) {
+    pub fn read(&mut self, disk: Disk) -> (Verdict, LogEnding) {
         self.show(disk);
         let Self { dir, segment_size, .. } = self;
         let files = FrameReader { dir, keys: &KEYS, format: NODE_LOG, segment_size: *segment_size };
@@ -149,7 +149,7 @@ impl Stage {
         let mut last: Option<Loggable> = None;
         for record in &mut log {
             let record = match record {
-                Err(CutShort::Damaged(_)) => return (Verdict::Damaged, Ending::Sound),
+                Err(CutShort::Damaged(_)) => return (Verdict::Damaged, LogEnding::Sound),
                 record => record.unwrap(),
             };
             assert!(last.is_none_or(|last| last.0 + 1 == record.0), "a record is left out");
@@ -157,7 +157,7 @@ impl Stage {
         }
         let verdict = match last {
             None => Verdict::Missing,
-            Some((_, text)) if log.ending() == Ending::WithoutSegments && text != HALTED => {
+            Some((_, text)) if log.ending() == LogEnding::WithoutSegments && text != HALTED => {
                 Verdict::Damaged
             }
             Some((last, _)) => Verdict::Whole(last),

@@ -42,7 +42,7 @@ enum Violation {
 struct Search {
     /// In blocks.
     sector: usize,
-    sizes: Sizes,
+    sizes: LogSizes,
     /// Hashes of the power cuts that have been judged, with their votes.
     judged: Mutex<HashSet<u64>>,
     reads: AtomicUsize,
@@ -52,7 +52,7 @@ impl Search {
     fn new(sector: usize) -> Self {
         let [segment, largest_doubled, least_sector] =
             [8 * sector, DOUBLED, sector].map(|blocks| (blocks * BLOCK) as u64);
-        let sizes = Sizes { segment, largest_doubled, least_sector };
+        let sizes = LogSizes { segment, largest_doubled, least_sector };
         Self { sector, sizes, judged: Mutex::default(), reads: 0.into() }
     }
 
@@ -128,7 +128,7 @@ impl Search {
             Verdict::Missing if voted.is_none() => return Ok(()),
             Verdict::Missing | Verdict::Damaged => return Err((Violation::FalseAlarm, None)),
             // Release 0.4 writes each frame over the trailer that vouched for the one before.
-            Verdict::Whole(_) if ending == Ending::WithoutTrailer => return Ok(()),
+            Verdict::Whole(_) if ending == LogEnding::WithoutTrailer => return Ok(()),
             Verdict::Whole(_) => {}
         }
         for fault in Fault::all(disk, self.sector) {
