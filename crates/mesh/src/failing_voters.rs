@@ -13,7 +13,7 @@ use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::planted::Bug;
 
 /// A voter that fails for this long gives its vote to a spare. A restart takes much less.
-const SPARE_AFTER: Duration = Duration::from_secs(3);
+pub(crate) const SPARE_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct FailingVoters {

@@ -11,7 +11,7 @@ use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::founding::{
     Cargo, LaterIdentity, LogPart, LogReport, Offer, VerifiedCharter, redraft,
 };
-use tallyguard_protocol::ids::{Hash, PublicKey};
+use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::keys::{CellSecret, Secret};
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::signed::Signed;
@@ -132,16 +132,11 @@ impl FoundingNode {
     }
 }
 
-/// A vacant seat's member has made no offer. It is on no machine, so any joiner displaces it.
+/// A vacant seat's member has made no offer.
 fn founder_peer(&Seated { member, .. }: &Seated, offers: &[EnclaveSigned<Offer>]) -> Peer {
     let offered = offers
         .iter()
         .map(|offer| Peer::new(&offer.token.unverified()))
         .find(|peer| peer.member == member);
-    offered.unwrap_or(Peer {
-        member,
-        machine: PublicKey([0; 32]),
-        security_version: 0,
-        signer_serial: 0,
-    })
+    offered.unwrap_or(Peer::vacant(member))
 }

@@ -22,6 +22,10 @@ const TIMEOUT_PER_VOLUME: Duration = Duration::from_micros(30);
 /// leader's probe to that entry's commit, and on a slow disk the probe itself sets it back.
 const STAYS_READY: Duration = Duration::from_secs(3);
 
+pub(crate) fn time_to_catch_up(state: &State) -> Duration {
+    LEARNER_TIMEOUT + TIMEOUT_PER_VOLUME * state.volumes() as u32
+}
+
 /// A learner is named with its admission, so that an old opinion cannot bear on a later one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Opinion {
@@ -116,11 +120,7 @@ impl Newcomers<'_> {
         // An evicted learner loses all that it has fetched, so a pause alone is no reason.
         let is_in_the_way = self.failure_detector.heartbeat(member).is_none()
             && self.strangers().any(|(_, seat)| seat == learner.seat);
-        let timeout = if is_in_the_way {
-            NEWCOMER_AFTER
-        } else {
-            LEARNER_TIMEOUT + TIMEOUT_PER_VOLUME * self.state.volumes() as u32
-        };
+        let timeout = if is_in_the_way { NEWCOMER_AFTER } else { time_to_catch_up(self.state) };
         // One link gets a node admitted, so its others may be still to come.
         let is_gone = !self.failure_detector.is_linked(member)
             && (is_in_the_way || self.failure_detector.member_for(member) >= LEARNER_TIMEOUT);

@@ -9,6 +9,7 @@ use crate::links::Links;
 use crate::newcomers::Opinion;
 use crate::state::{Change, Holder, Peer, State};
 use crate::sync_probe::{ProbeVerdict, SyncProbe};
+use crate::unwritten_founders::UnwrittenFounders;
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tallyguard_protocol::cell::{Seat, most_in_a_zone, survives_a_zone};
@@ -52,6 +53,7 @@ pub(crate) struct Reconciler<'a> {
     /// Since when a change of voters has been possible. The leader keeps it from tick to tick.
     pub change_due_since: &'a mut Option<Duration>,
     pub sync_probe: &'a mut SyncProbe,
+    pub unwritten_founders: &'a UnwrittenFounders,
 }
 
 /// Who would vote for a seat, and how little we want that.
@@ -103,7 +105,7 @@ impl<'a> Reconciler<'a> {
         }
         // One seat's host can supply nodes to admit and evict without end. Each seat has one
         // learner, so in this order that holds up no other seat.
-        (self.admission().map(ReconcileStep::Change))
+        (self.vacancy().or_else(|| self.admission()).map(ReconcileStep::Change))
             .or_else(|| self.change_voters())
             .or_else(|| self.eviction().map(ReconcileStep::Change))
             .or_else(|| self.higher_level())
@@ -196,6 +198,16 @@ impl<'a> Reconciler<'a> {
             let seat = self.state.seat_for_stranger(&peer, level)?;
             (displaces == self.state.voter_on(seat)).then_some((peer, seat))
         })
+    }
+
+    fn vacancy(&self) -> Option<Change> {
+        let is_lost = |founder| self.is_lost(founder);
+        self.unwritten_founders.next_change(
+            self.charter,
+            self.state,
+            self.failure_detector,
+            is_lost,
+        )
     }
 
     fn admission(&self) -> Option<Change> {

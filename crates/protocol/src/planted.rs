@@ -42,6 +42,7 @@ pub enum Bug {
     VacantSeatLacksItsLog,
     LeftOutLogsAreDropped,
     MarksAreIgnored,
+    UnwrittenFounderKeepsItsVote,
     PlansShareAKey,
     OnlyTheLeaderHelps,
     LeaderJudgedBySilence,

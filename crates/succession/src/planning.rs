@@ -196,7 +196,7 @@ impl CellDirectory {
 /// Whether a majority of `successor`'s founders have made offers that do, or do not, `show_its_logs`.
 /// A vacant founder has none.
 fn most_founders(successor: &Charter, offers: &[&SeatOffer], show_its_logs: bool) -> bool {
-    let (founders, vacant) = (&successor.body.founders, successor.vacant_founders());
+    let (founders, vacant) = (&successor.body.founders, successor.vacant_members());
     let counts = |founder: &&Seated| {
         let offer = offers.iter().find(|offer| offer.seat == founder.seat);
         let shows = offer.map(|it| it.shows_logs_of(successor));
@@ -216,7 +216,7 @@ fn has_had_a_joiner(successor: &Charter, offers: &[&SeatOffer]) -> bool {
 fn check_damage(old: &Charter, read: &[&SeatOffer]) -> Result<(), DraftError> {
     let (seats, logs): (Vec<_>, Vec<_>) =
         read.iter().flat_map(|it| it.reported().read_logs().map(|log| (it.seat, log))).unzip();
-    check_intact_logs_suffice(&logs, &old.vacant_founders()).map_err(|damaged| {
+    check_intact_logs_suffice(&logs, &old.vacant_members()).map_err(|damaged| {
         let damaged = BTreeSet::from_iter(damaged.into_iter().map(|at| seats[at]));
         DraftError::Damaged(damaged.into_iter().collect())
     })

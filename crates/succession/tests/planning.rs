@@ -31,6 +31,8 @@ struct Disk {
     revokes: Option<SeatId>,
     /// It knows that this seat's machine is revoked.
     has_revoked: Option<SeatId>,
+    /// The cell has given this seat's vote to its vacant member.
+    vacated: Option<SeatId>,
 }
 
 const PLAIN: Disk = Disk {
@@ -40,6 +42,7 @@ const PLAIN: Disk = Disk {
     later: None,
     revokes: None,
     has_revoked: None,
+    vacated: None,
 };
 
 impl Ruin {
@@ -67,9 +70,13 @@ impl Ruin {
             committed: disk.committed.1,
             halted: false,
         };
+        let mut voters = body.founders.clone();
+        if let Some(seat) = disk.vacated {
+            voters[usize::from(seat)].member = self.old.vacant_member(seat);
+        }
         let log = LogSummary {
             position,
-            voter_sets: vec![body.founders.clone()],
+            voter_sets: vec![voters],
             seats: body.rules.seats.clone(),
             generation: 0,
             volumes: 0,
@@ -236,15 +243,20 @@ fn a_revocation_is_dropped_only_if_a_later_log_that_is_believed_lacks_it() {
     assert!(0 < warned && warned < plans);
 }
 
-/// Seat 1's founder died before its first write, so seat 0 has every acked one. Seat 2 is lost.
+/// Seat 1's founder died before its first write, so seat 0 has every acked one. Seat 2 is lost. While
+/// that founder has its vote, its empty disk could be a wiped one.
 #[test]
-#[should_panic(expected = "TooFewLogs([1, 2])")]
-fn known_issue_a_founder_that_never_wrote_counts_as_a_missing_log() {
+fn a_founder_that_never_wrote_is_no_missing_log_once_its_seat_is_vacated() {
     let ruin = Ruin::new();
     let node = ruin.bed.launch(1, Testbed::node_manifest(ruin.old.body.rules.origin()));
     let offer = node.sign(Offer { recovering: Some(ruin.old.id()), ..empty_offer(&ruin.bed) });
     let (seats, report) = (ruin.old.body.rules.seats.clone(), node.sign(LogReport::default()));
     let empty = SeatOffer::verify(&ruin.old, &seats[1], NONCE, offer, report.statement).unwrap();
     let options = PlanOptions { seats, ..without_the_last() };
-    ruin.directory.plan(&ruin.old, &options, &[ruin.offer(0, PLAIN), empty]).plan.unwrap();
+    let plan = |vacated| {
+        let offers = [ruin.offer(0, Disk { vacated, ..PLAIN }), empty.clone()];
+        ruin.directory.plan(&ruin.old, &options, &offers).plan
+    };
+    plan(Some(1)).unwrap().check().unwrap();
+    assert_eq!(plan(None), Err(DraftError::TooFewLogs(vec![1, 2])));
 }

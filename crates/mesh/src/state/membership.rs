@@ -25,6 +25,11 @@ impl Peer {
             signer_serial: node.signer_serial,
         }
     }
+
+    /// A vacant seat's member is on no machine, so any joiner displaces it.
+    pub(crate) fn vacant(member: MemberId) -> Self {
+        Self { member, machine: PublicKey([0; 32]), security_version: 0, signer_serial: 0 }
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

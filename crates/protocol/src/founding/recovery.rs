@@ -68,7 +68,7 @@ pub(super) fn draft(
         log,
         is_left_out: !takes_part(node.machine),
     }));
-    let chosen = offered[choose_log(&offered, &old.vacant_founders())?];
+    let chosen = offered[choose_log(&offered, &old.vacant_members())?];
     let bootstrap_node = choose_bootstrap_node(chosen, &running).ok_or_else(|| {
         DraftError::TooFewNodes(chosen.log.seats.iter().map(|it| it.id).collect())
     })?;

@@ -14,18 +14,22 @@ fn vacant_member(bootstrap_node: MemberId, seat: SeatId) -> MemberId {
 }
 
 impl Charter {
-    fn is_vacant(&self, founder: &Seated) -> bool {
-        founder.member == vacant_member(self.body.bootstrap_node, founder.seat)
+    /// It has the seat's vote if the seat was absent from the plan, or if its founder never wrote.
+    pub fn vacant_member(&self, seat: SeatId) -> MemberId {
+        vacant_member(self.body.bootstrap_node, seat)
     }
 
-    /// The founders that stand in for absent seats, and never run.
-    pub fn vacant_founders(&self) -> Vec<MemberId> {
-        self.body.founders.iter().filter(|it| self.is_vacant(it)).map(|it| it.member).collect()
+    /// Every member that may have a vote in this identity, and that never runs.
+    pub fn vacant_members(&self) -> Vec<MemberId> {
+        self.body.founders.iter().map(|it| self.vacant_member(it.seat)).collect()
     }
 
-    /// The other founders, each of which made an offer.
+    /// The founders that are not vacant, each of which made an offer.
     pub fn real_founders(&self) -> impl Iterator<Item = &Seated> {
-        self.body.founders.iter().filter(|founder| !self.is_vacant(founder))
+        self.body
+            .founders
+            .iter()
+            .filter(|founder| founder.member != self.vacant_member(founder.seat))
     }
 }
 

@@ -3,6 +3,7 @@
 //! Each needs more steps in a row than a seed would draw. The seed picks the roles and the timing.
 
 use super::attempt::{Attempt, Lie};
+use crate::calm::CALM_TIMEOUT;
 use crate::hard::Hard;
 use crate::mesh::Process;
 use crate::rng::ms;
@@ -172,4 +173,28 @@ fn an_idle_cell_writes_its_last_marks_and_falls_quiet() -> Checked {
         }
     }
     Ok(())
+}
+
+/// A successor's founder has a disk that never finishes a write. Later another's disk is lost.
+#[test]
+fn a_disk_is_lost_after_a_founder_has_died_before_its_first_write() {
+    holds_unless(Bug::UnwrittenFounderKeepsItsVote, "too few logs", |seed| {
+        let mut world = quiet_world_of(3, seed, ms(200))?;
+        world.run_for(ms(200))?;
+        world.lose_power()?;
+        let first = world.rng.within(0..3);
+        let [unwritten, lost] = [0, 1].map(|turn| (first + turn) % 3);
+        let machine = &mut world.cells[0].machines[unwritten];
+        machine.stalled_until = world.now + 2 * CALM_TIMEOUT;
+        let back_at = machine.stalled_until;
+        world.recover_by(world.full_attempt(0))?;
+        assert!(world.is_activated(0));
+        world.start_traffic(ms(500));
+        world.run_for(ms(500))?;
+        world.lose_power()?;
+        world.run_for(back_at - world.now)?;
+        let lies = [(lost, Lie::Empty), (unwritten, Lie::Empty)].into();
+        world.recover_by(Attempt { lies, ..world.full_attempt(0) })?;
+        world.finish()
+    });
 }

@@ -22,6 +22,7 @@ mod signatures;
 mod slow_disks;
 mod spares;
 mod spent_orders;
+mod unwritten_founders;
 mod witness;
 
 use crate::support::{Load, Local, Mesh, Outcome, Signal, Written, run, signal};

@@ -75,7 +75,7 @@ fn describe_recovery(plan: &Recovery, proposal: &Proposal) -> Vec<String> {
             if *log == plan.chosen { " (chosen)" } else { "" },
         )
     }));
-    let vacant = Vec::from_iter(proposal.succeeds.iter().flat_map(Charter::vacant_founders));
+    let vacant = Vec::from_iter(proposal.succeeds.iter().flat_map(Charter::vacant_members));
     lines.extend(plan.missing.iter().map(|voter| {
         let fate =
             if vacant.contains(&voter.member) { "vacant, so it has no log" } else { "MISSING" };
