@@ -1,6 +1,6 @@
 # A vacant seat counted as a missing log
 
-Status: partly fixed (a founder that never wrote still counts as a missing log)
+Status: fixed
 
 Found by: the review of release 0.3, by reading
 
@@ -20,8 +20,7 @@ refusal would become a silent rollback. No rule can tell the two apart, so that 
 The proof is two histories of voters A, B and C, with A's disk lost. In one B never wrote, so C has every acked write. In the
 other A and B acked a write while C was cut off, and B's disk was wiped. The offers are the same, and a plan from C alone is
 right in the first and a rollback in the second. Two of three logs are gone in both, which no promise covers.
-`a_real_founder_with_no_log_cannot_count_as_vacant` has the model of logs find such a loss. The expected failure is
-`known_issue_a_founder_that_never_wrote_counts_as_a_missing_log`.
+`a_real_founder_with_no_log_cannot_count_as_vacant` has the model of logs find such a loss.
 
 One host could bring that case about by itself below level 3, where only the leader sends the state: it cuts a founder
 off, and later withholds its own log. So there `apply` asks for no confirmation until a signed review shows that every
@@ -34,3 +33,7 @@ plan with `Bug::VacantSeatLacksItsLog`. `below_level_3_every_founder_that_offere
 left-out ones in every run. It found nothing new.
 
 **Cost.** A successor of 0.1 or 0.2 that loses a founder while it opens must be planned again.
+
+**The founder that never wrote.** A plan still cannot tell, so the cell now [vacates that seat](../unwritten-founders.md) before its activation. The
+expected failure became `a_founder_that_never_wrote_is_no_missing_log_once_its_seat_is_vacated`. On real nodes the test is
+`a_disk_can_be_lost_after_a_founder_has_died_before_its_first_write`.

@@ -1,6 +1,6 @@
 # After a change of disks, a power cut brought back a node's old log
 
-Status: fixed
+Status: fixed. [The record of disks has since been deleted](../marks.md), so a node that moves always deletes its old log first
 Found by: the review of release 0.3, by reading
 
 **How it showed.** The operator pointed each `--data-dir` link at a new disk, and the power failed before the links were

@@ -1,6 +1,6 @@
 # A recovery node did not start if the record of disks could not be written
 
-Status: fixed
+Status: fixed, and [the record of disks has since been deleted](../marks.md), with this bug's test
 
 Found by: a tester of the fixes to relays
 

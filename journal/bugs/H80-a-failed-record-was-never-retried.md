@@ -1,6 +1,6 @@
 # A failed record of a node's disk was never tried again
 
-Status: fixed
+Status: fixed, and [the record of disks has since been deleted](../marks.md), with this bug's test
 
 Found by: reading the fix of A7
 

@@ -1,6 +1,6 @@
 # A disk that a node had left for its clone was offered to a recovery
 
-Status: fixed
+Status: fixed, and [the record of disks has since been deleted](../marks.md), with this bug's test
 
 Found by: reading the fix of A7
 

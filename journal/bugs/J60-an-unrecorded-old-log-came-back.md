@@ -1,6 +1,6 @@
 # With no record of disks, a link that was pointed back brought an old log to a recovery
 
-Status: fixed
+Status: fixed. [The record of disks has since been deleted](../marks.md), so a node that moves always deletes its old log first
 
 Found by: a developer, reading what the guards of A7, H80 and H81 do without a writable parent, birth times or extended attributes
 

@@ -1,6 +1,6 @@
 # A log that a node left before it held its seat came back, and a recovery lost acked writes
 
-Status: partly fixed (open for a node of 0.3 that moves to a copy of its log, with no record)
+Status: fixed
 
 Found by: a tester of the fix of J60. Release 0.3 has it too.
 
@@ -49,4 +49,5 @@ writes to one. Holding it back would leave the stale one at the path, where a re
 **Rejected, on paper.** Ending the node: equal disks fill together, and a full disk can fail the record, so a change of disks could close the cell.
 Having the supervisor delete the old log: before the move the node may write another or be left with none, and after it the node has already acked.
 
-**Expected to fail.** `known_issue_a_node_of_0_3_that_moves_to_a_copy_takes_no_write_beside_its_old_log`, in the same file.
+**Later.** Nodes of 0.3 no longer run beside this release, and [the record is deleted](../marks.md). Every node now deletes its old log before it acks.
+The tests of the record and of 0.3 are gone with them.

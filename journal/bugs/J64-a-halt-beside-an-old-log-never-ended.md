@@ -23,3 +23,5 @@ and a recovery, which lose nothing. Acking beside the old log is what lost write
 
 **Expected to fail.** `known_issue_a_majority_goes_on_with_new_disks_though_the_old_ones_stay_read_only`, in the same file.
 It asks the cell to carry out an order, and passes if the nodes do not wait for their old logs.
+
+**Later.** [The record of disks is deleted](../marks.md), so this now holds wherever the data directory's parent is.

@@ -1,6 +1,6 @@
 # A node of 0.3 that was held back had its only log refused
 
-Status: fixed
+Status: fixed, and [the record of disks has since been deleted](../marks.md), with this bug's test
 
 Found by: a tester of the last fix of [J63](J63-a-successors-old-log-came-back.md), which brought it. It is in no release.
 

@@ -1,6 +1,6 @@
 # A recovery took an old log, though the node had acked writes on its new disk
 
-Status: fixed
+Status: fixed, and [the record of disks has since been deleted](../marks.md), with this bug's test
 
 Found by: a tester, by reading
 

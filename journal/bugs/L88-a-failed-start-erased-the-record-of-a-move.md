@@ -1,6 +1,6 @@
 # A `--start recover` that failed beside a running node erased the record of its move
 
-Status: fixed
+Status: fixed, and [the record of disks has since been deleted](../marks.md), with this bug's test
 
 Found by: two testers of the fix of L85
 

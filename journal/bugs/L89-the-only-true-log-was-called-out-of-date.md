@@ -1,6 +1,6 @@
 # After a move was undone, a recovery called the only true log out of date
 
-Status: fixed
+Status: fixed, and [the record of disks has since been deleted](../marks.md), with this bug's test
 
 Found by: a tester of the fix of L85, which brought it. It is in no release.
 

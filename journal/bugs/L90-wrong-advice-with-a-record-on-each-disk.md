@@ -1,6 +1,6 @@
 # The advice for an undone move was wrong if each disk had its own record
 
-Status: fixed
+Status: fixed, and [the record of disks has since been deleted](../marks.md), with this bug's test
 
 Found by: two testers of the fix of L85
 

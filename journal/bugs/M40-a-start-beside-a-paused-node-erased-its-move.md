@@ -1,6 +1,6 @@
 # A `--start recover` beside a paused node erased the record of its move
 
-Status: fixed
+Status: fixed, and [the record of disks has since been deleted](../marks.md), with this bug's test
 
 Found by: a tester of the operator's tools
 

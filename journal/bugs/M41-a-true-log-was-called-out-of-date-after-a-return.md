@@ -1,6 +1,6 @@
 # After a move away and back, the only true log was called out of date
 
-Status: fixed
+Status: fixed, and [the record of disks has since been deleted](../marks.md), with this bug's test
 
 Found by: a tester of the operator's tools
 

@@ -1,6 +1,6 @@
 # A node logged that it acked nothing while it acked, and the manual relied on that log
 
-Status: fixed
+Status: fixed. [The record of disks has since been deleted](../marks.md), so a node that moves always deletes its old log first
 
 Found by: a tester of the operator's tools
 

@@ -1,6 +1,6 @@
 # An old clone of a disk is taken after an unfinished return to its twin
 
-Status: open
+Status: fixed, unless no peer witnessed the later writes
 
 Found by: the developer of M41, by reading. It is older than that fix.
 
@@ -12,4 +12,7 @@ made-up files.
 **Considered.** Refusing every directory with a lower mark. If the node was in fact handed the clone, that refuses the true log, and sends the operator to the stale twin, which is taken in the same way. A fix must keep
 the mark with each stay, and tell twins apart after the record settles. Neither was built.
 
-**Test.** `known_issue_an_old_clone_is_refused_after_an_unfinished_return_to_its_twin`, in `crates/ops/src/data_dir.rs`, is expected to fail.
+**Fix.** [The record is deleted](../marks.md). A clone is just an old copy, which a plan counts as damaged if another log has a later mark. With
+no such mark it cannot be told from an earlier power cut, which is a limit that the signers are shown.
+
+**Test.** `old_clones_of_every_voters_disk_are_shown_up_by_the_spare`, in `crates/cli/tests/cluster/recovery/marks.rs`.
