@@ -140,7 +140,12 @@ fn nor_do_they_if_a_majority_cannot_sync_from_just_after_the_probe() -> Checked 
     slow_down(&mut world, &followers[..1], Some(ms(20_000)));
     slow_down(&mut world, &followers[1..], Some(ms(100)));
     world.order(0, Action::CancelPermit)?;
-    assert!(world.run_until(ms(15_000), is_changing_voters)?);
+    // `run_until` would look so seldom by then that the change could be all but over.
+    let limit = world.now + ms(15_000);
+    while !is_changing_voters(&world) {
+        assert!(world.now < limit);
+        world.run_for(ms(1))?;
+    }
     world.cells[0].wounded.clear();
     world.strike_node(followers[1], StallDisk, world.now + ms(8000));
     world.run_for(ms(4000))?;
