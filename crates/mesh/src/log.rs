@@ -201,7 +201,12 @@ impl ReplayedLog {
                 marks.heard.extend(heard);
             }
         }
-        replay.map(|replay| Ok(Self { marks, ..Self::new(member, replay.finish()?) })).transpose()
+        let Some(replayed) = replay.map(LogReplay::finish).transpose()? else { return Ok(None) };
+        // Or a host could have its node join again and again, until no report fitted a message.
+        if let Some(Marks { heard, .. }) = &mut marks {
+            heard.retain(|it, _| replayed.memberships.iter().any(|of| of.members.contains_key(it)));
+        }
+        Ok(Some(Self { marks, ..Self::new(member, replayed) }))
     }
 
     /// As [`Self::replay`], for a log of format 1.

@@ -10,7 +10,7 @@ use tallyguard_protocol::envelope::MAX_ADMIN;
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::founding::{
     Charter, DraftError, LastOrder, LaterIdentity, Line, LogDetail, LogEnd, LogPosition, LogReport,
-    LogSummary, MAX_LATER, MAX_PREDECESSORS, Offer, OperatorRecords, PlanDetail, Recovery,
+    LogSummary, MAX_LATER, MAX_PREDECESSORS, Marks, Offer, OperatorRecords, PlanDetail, Recovery,
     Safeguards, check_offer,
 };
 use tallyguard_protocol::handshake::{Initiator, MAX_HANDSHAKE, Responder};
@@ -269,7 +269,10 @@ fn every_message_fits_with_every_collection_at_its_limit() {
 
     let longest = full.check(full.offer(0, MOST_LOGS, MAX_LATER)).unwrap();
     assert_fits(AdminReply::Offer(Box::new(longest)), MAX_ADMIN);
-    let ends = vec![LogEnd { committed_term: u64::MAX, ..LogEnd::default() }; MOST_LOGS];
+    // A seat can have a voter, an outgoing voter and a learner.
+    let heard = (0..3 * MAX_SEATS).map(|at| (MemberId([at as u8; 8]), u64::MAX)).collect();
+    let marks = Some(Marks { own: u64::MAX, heard });
+    let ends = vec![LogEnd { committed_term: u64::MAX, marks, ..LogEnd::default() }; MOST_LOGS];
     let report = full.node(0).sign(LogReport { floors: floors(), logs: ends }).statement;
     assert_fits(AdminReply::LogReport(Box::new(report)), MAX_ADMIN);
 
