@@ -142,6 +142,18 @@ pub enum Action {
 }
 
 impl Action {
+    /// The volumes that it names in full.
+    pub fn named_volumes(&self) -> &[MovingVolume] {
+        match self {
+            Self::Move { volumes, .. }
+            | Self::Resend { volumes, .. }
+            | Self::SetProgram { volumes, .. }
+            | Self::DestroyNamed(volumes)
+            | Self::Enter { volumes, .. } => volumes,
+            _ => &[],
+        }
+    }
+
     /// The volumes that it lets a cell send, and where to.
     pub fn as_move(&self) -> Option<(&[MovingVolume], &Destination)> {
         match self {
@@ -344,14 +356,6 @@ impl Statement for RootHalt {
             true => Halt { cell: self.cell }.hash(),
             false => Hash::of("tallyguard halt order with challenges", self),
         }
-    }
-}
-
-impl Signed<RootHalt> {
-    /// The bare form, if that is what it stands for.
-    pub fn as_bare(&self) -> Option<Signed<Halt>> {
-        let (body, signatures) = (Halt { cell: self.body.cell }, self.signatures.clone());
-        self.body.challenges.is_empty().then_some(Signed { body, signatures })
     }
 }
 

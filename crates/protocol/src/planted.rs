@@ -41,6 +41,8 @@ pub enum Bug {
     OnlyNewestVotersCount,
     VacantSeatLacksItsLog,
     LeftOutLogsAreDropped,
+    MarksAreIgnored,
+    UnwrittenFounderKeepsItsVote,
     PlansShareAKey,
     OnlyTheLeaderHelps,
     LeaderJudgedBySilence,

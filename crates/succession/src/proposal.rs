@@ -6,11 +6,11 @@ use std::collections::BTreeSet;
 use std::ops::Deref;
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::founding::{
-    Cargo, Charter, LogPart, LogReport, LoggedFloors, Offer, ReportedOffer, floors_in_logs, redraft,
+    Cargo, Charter, LogDamage, LogPart, LogReport, LoggedFloors, Offer, ReadLog, ReportedOffer,
+    damage_to, floors_in_logs, redraft,
 };
-use tallyguard_protocol::ids::{MachineTag, MemberId, SeatId};
+use tallyguard_protocol::ids::{MachineTag, MemberId, PublicKey, SeatId};
 use tallyguard_protocol::signed::Signed;
-use tallyguard_protocol::status::{CellView, SeatState};
 use tallyguard_protocol::token::EnclaveSigned;
 
 /// A charter for the roots to sign, with all that an offline signer needs to check it.
@@ -64,17 +64,6 @@ impl Proposal {
         self.carried.iter().any(|part| part.unverified().reader == reader)
     }
 
-    /// The founders to wait for before the holders confirm, given a signed review's `view`.
-    ///
-    /// Below level 3 only the leader sends the state. Its host could keep that from a founder, and
-    /// then withhold its own log, and no later plan could tell that founder's disk from a wiped one.
-    pub fn awaited_founders(&self, view: &CellView) -> Vec<SeatId> {
-        let votes =
-            |id| view.seats.iter().any(|it| it.seat.id == id && it.state == SeatState::Voter);
-        let seats = self.charter.real_founders().map(|founder| founder.seat);
-        seats.filter(|&seat| self.succeeds.is_some() && view.level < 3 && !votes(seat)).collect()
-    }
-
     /// Checks that the charter is the one that the attested offers lead to.
     pub fn check(&self) -> Result<CheckedProposal<'_>, SuccessionError> {
         let id = self.charter.matching_certificate()?.id();
@@ -97,6 +86,17 @@ impl Proposal {
             reported.push(ReportedOffer { offer, report });
         }
         Ok(floors_in_logs(&reported, &self.cleared))
+    }
+
+    /// The logs that are only a first part, each as its member and the machine that read it.
+    pub fn damaged_logs(&self) -> Vec<(MemberId, PublicKey, LogDamage)> {
+        let reported = self.offers.iter().zip(&self.reports);
+        let all = Vec::from_iter(reported.flat_map(|(offer, report)| {
+            ReportedOffer { offer, report: report.unverified() }.read_logs()
+        }));
+        let damage = |&it: &_| Some((it, damage_to(it, &all)?));
+        let name = |((it, _), damage): (ReadLog, _)| (it.log.position.member, it.machine, damage);
+        all.iter().filter_map(damage).map(name).collect()
     }
 
     fn check_logged_floors(&self) -> Result<(), SuccessionError> {

@@ -6,7 +6,6 @@ use tallyguard_protocol::founding::{
 };
 use tallyguard_protocol::ids::{Hash, MachineTag, SeatId};
 use tallyguard_protocol::keys::SigningKey;
-use tallyguard_protocol::status::{CellView, SeatState, SeatView};
 use tallyguard_protocol::testbed::Testbed;
 use tallyguard_protocol::token::Credentials;
 use tallyguard_succession::{CellDirectory, PlanOptions, Proposal, SeatOffer, SuccessionError};
@@ -26,20 +25,25 @@ struct Disk {
     last: (u64, u64),
     committed: (u64, u64),
     is_damaged: bool,
+    is_unchecked: bool,
     later: Option<LaterIdentity>,
     /// Its uncommitted end revokes this seat's machine.
     revokes: Option<SeatId>,
     /// It knows that this seat's machine is revoked.
     has_revoked: Option<SeatId>,
+    /// The cell has given this seat's vote to its vacant member.
+    vacated: Option<SeatId>,
 }
 
 const PLAIN: Disk = Disk {
     last: (5, 110),
     committed: (5, 100),
     is_damaged: false,
+    is_unchecked: false,
     later: None,
     revokes: None,
     has_revoked: None,
+    vacated: None,
 };
 
 impl Ruin {
@@ -67,9 +71,13 @@ impl Ruin {
             committed: disk.committed.1,
             halted: false,
         };
+        let mut voters = body.founders.clone();
+        if let Some(seat) = disk.vacated {
+            voters[usize::from(seat)].member = self.old.vacant_member(seat);
+        }
         let log = LogSummary {
             position,
-            voter_sets: vec![body.founders.clone()],
+            voter_sets: vec![voters],
             seats: body.rules.seats.clone(),
             generation: 0,
             volumes: 0,
@@ -78,7 +86,12 @@ impl Ruin {
             detail: Some(LogDetail::default()),
         };
         let (committed_term, is_damaged) = (disk.committed.0, disk.is_damaged);
-        let mut end = LogEnd { committed_term, is_damaged, ..LogEnd::default() };
+        let mut end = LogEnd {
+            committed_term,
+            is_damaged,
+            is_unchecked: disk.is_unchecked,
+            ..LogEnd::default()
+        };
         end.tail_floors.revoked.extend(disk.revokes.map(|seat| self.machine(seat)));
         let mut report = LogReport { logs: vec![end], ..LogReport::default() };
         report.floors.revoked.extend(disk.has_revoked.map(|seat| self.machine(seat)));
@@ -139,6 +152,17 @@ fn a_damaged_log_makes_a_majority_only_on_the_operators_word() {
 }
 
 #[test]
+fn so_does_one_that_an_old_release_left_no_way_to_check() {
+    let (ruin, damaged) = (Ruin::new(), Disk { is_damaged: true, ..PLAIN });
+    let old = Disk { is_unchecked: true, ..damaged };
+    let refusal = |disks: [Disk; 3]| ruin.plan(&disks, PlanOptions::default()).unwrap_err();
+    assert_eq!(refusal([old; 3]), DraftError::Unchecked(vec![0, 1, 2]));
+    assert_eq!(refusal([old, old, damaged]), DraftError::Damaged(vec![0, 1, 2]));
+    let agreed = PlanOptions { accept_damage: true, ..PlanOptions::default() };
+    assert_eq!(ruin.plan(&[old; 3], agreed).unwrap().damaged_logs().len(), 3);
+}
+
+#[test]
 fn a_successor_with_a_vacant_seat_is_abandoned_only_if_it_cannot_have_committed() {
     let mut ruin = Ruin::new();
     let waiver = || PlanOptions { waiver: true, ..without_the_last() };
@@ -154,28 +178,6 @@ fn a_successor_with_a_vacant_seat_is_abandoned_only_if_it_cannot_have_committed(
     assert!(is_stopped(ruin.plan(&[begun, begun], waiver())));
     assert!(is_stopped(ruin.plan(&[begun, begun, PLAIN], with_all())), "the seat counts once");
     assert!(is_stopped(ruin.plan(&[begun, PLAIN, begun], with_all())), "it admitted a joiner");
-}
-
-#[test]
-fn below_level_3_every_founder_that_offered_must_have_the_state() {
-    let ruin = Ruin::new();
-    let view = |level| {
-        let states = [SeatState::Voter, SeatState::Voter, SeatState::Down];
-        let seats = ruin.old.body.rules.seats.iter().zip(states).map(|(seat, state)| SeatView {
-            seat: seat.clone(),
-            retired: false,
-            state,
-            member: None,
-            security_version: None,
-            signer_serial: None,
-        });
-        CellView { level, seats: seats.collect(), ..CellView::default() }
-    };
-    let with_all = ruin.plan(&[PLAIN; 3], PlanOptions::default()).unwrap();
-    assert_eq!(with_all.awaited_founders(&view(2)), [2]);
-    assert!(with_all.awaited_founders(&view(3)).is_empty());
-    let with_a_vacancy = ruin.plan(&[PLAIN; 2], without_the_last()).unwrap();
-    assert!(with_a_vacancy.awaited_founders(&view(2)).is_empty());
 }
 
 /// A deposed leader's, with the revocation of seat 1, and one that went on in a later term.
@@ -236,15 +238,20 @@ fn a_revocation_is_dropped_only_if_a_later_log_that_is_believed_lacks_it() {
     assert!(0 < warned && warned < plans);
 }
 
-/// Seat 1's founder died before its first write, so seat 0 has every acked one. Seat 2 is lost.
+/// Seat 1's founder died before its first write, so seat 0 has every acked one. Seat 2 is lost. While
+/// that founder has its vote, its empty disk could be a wiped one.
 #[test]
-#[should_panic(expected = "TooFewLogs([1, 2])")]
-fn known_issue_a_founder_that_never_wrote_counts_as_a_missing_log() {
+fn a_founder_that_never_wrote_is_no_missing_log_once_its_seat_is_vacated() {
     let ruin = Ruin::new();
     let node = ruin.bed.launch(1, Testbed::node_manifest(ruin.old.body.rules.origin()));
     let offer = node.sign(Offer { recovering: Some(ruin.old.id()), ..empty_offer(&ruin.bed) });
     let (seats, report) = (ruin.old.body.rules.seats.clone(), node.sign(LogReport::default()));
     let empty = SeatOffer::verify(&ruin.old, &seats[1], NONCE, offer, report.statement).unwrap();
     let options = PlanOptions { seats, ..without_the_last() };
-    ruin.directory.plan(&ruin.old, &options, &[ruin.offer(0, PLAIN), empty]).plan.unwrap();
+    let plan = |vacated| {
+        let offers = [ruin.offer(0, Disk { vacated, ..PLAIN }), empty.clone()];
+        ruin.directory.plan(&ruin.old, &options, &offers).plan
+    };
+    plan(Some(1)).unwrap().check().unwrap();
+    assert_eq!(plan(None), Err(DraftError::TooFewLogs(vec![1, 2])));
 }

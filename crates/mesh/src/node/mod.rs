@@ -21,6 +21,7 @@ use crate::cell::CellIdentity;
 use crate::consensus::Retention;
 use crate::failure_detector::{FailureDetector, Heartbeat};
 use crate::founding_node::FoundingNode;
+use crate::links::LinkReport;
 use crate::log::ReplayedLog;
 use crate::member::Member;
 use crate::message::{Message, PeerMessage};
@@ -209,14 +210,12 @@ impl<T> Node<T> {
         if self.failure_detector.is_insider(from) && !self.can_read(&message) {
             return;
         }
-        if let Message::HeartbeatAndLinks(heartbeat, links) = message {
-            self.receive(from, PeerMessage(Message::Heartbeat(heartbeat)));
-            if let NodeStage::Member(me) = &mut self.stage
-                && self.failure_detector.is_insider(from)
-            {
-                me.links.hear(from, links, self.now);
+        match message {
+            Message::HeartbeatAndLinks(it, links) => return self.hear(from, it, Some(links), None),
+            Message::MarkedHeartbeat { heartbeat, links, mark } => {
+                return self.hear(from, heartbeat, links, Some(mark));
             }
-            return;
+            _ => {}
         }
         if matches!(&message, Message::Heartbeat(heartbeat) if self.failure_detector.is_roll_call(from, heartbeat))
         {
@@ -229,7 +228,9 @@ impl<T> Node<T> {
                     Message::Heartbeat(heartbeat) => {
                         _ = self.failure_detector.hear(from, heartbeat)
                     }
-                    Message::Admit { secret, index } => self.enter(secret, index, None),
+                    Message::Admit { secret, index } if self.takes_admission_from(from) => {
+                        self.enter(secret, index, None)
+                    }
                     Message::WantTips => self.send_recovered_tips(from),
                     Message::Tips(logs) => self.take_recovered_tips(from, &logs),
                     _ => {}
@@ -245,11 +246,7 @@ impl<T> Node<T> {
             }
             _ if !self.failure_detector.is_insider(from) => {}
             Message::Raft(message) => me.consensus.receive(from, message, self.now),
-            Message::Snapshot(part) => {
-                let sender = self.failure_detector.heartbeat(from).map_or(0, |it| it.level);
-                let can_patch = sender.min(self.failure_detector.level) >= 3;
-                me.consensus.receive_snapshot(from, part, can_patch, &mut self.out)
-            }
+            Message::Snapshot(part) => me.consensus.receive_snapshot(from, part, &mut self.out),
             Message::WantOutline(name) => {
                 self.out.extend(me.consensus.outline_snapshot(from, name))
             }
@@ -278,11 +275,29 @@ impl<T> Node<T> {
             }
             Message::AdminReply { number, reply } => self.take_from_leader(number, *reply),
             Message::HeartbeatAndLinks(..)
+            | Message::MarkedHeartbeat { .. }
             | Message::Dismiss { .. }
             | Message::Admit { .. }
             | Message::Submit(_)
             | Message::WantTips
             | Message::Tips(_) => {}
+        }
+    }
+
+    /// Takes a heartbeat with what only members add to one.
+    fn hear(
+        &mut self,
+        from: MemberId,
+        heartbeat: Heartbeat,
+        links: Option<LinkReport>,
+        mark: Option<u64>,
+    ) {
+        self.receive(from, PeerMessage(Message::Heartbeat(heartbeat)));
+        if let NodeStage::Member(me) = &mut self.stage
+            && self.failure_detector.is_insider(from)
+        {
+            links.into_iter().for_each(|links| me.links.hear(from, links, self.now));
+            mark.into_iter().for_each(|mark| me.hear_mark(from, mark, self.now));
         }
     }
 
@@ -317,7 +332,6 @@ impl<T> Node<T> {
     pub fn delivered(&mut self, receipt: FromCell<Receipt>) {
         if let NodeStage::Member(me) = &mut self.stage
             && me.delivered(&receipt)
-            && me.state().level >= 4
         {
             self.pass_receipt_to_leader(receipt);
         }
@@ -413,14 +427,23 @@ impl<T> Node<T> {
     }
 
     fn heartbeat_to(&self, peer: MemberId) -> Output<T> {
-        let (heartbeat, links) = match &self.stage {
-            NodeStage::Member(me) => (me.heartbeat(self.now), me.link_report(peer, self.now)),
-            _ => (Heartbeat::default(), None),
+        let (heartbeat, links, mark) = match &self.stage {
+            NodeStage::Member(me) => (
+                me.heartbeat(self.now),
+                me.link_report(peer, self.now),
+                me.consensus.marks.mark_for(peer, me.state()),
+            ),
+            _ => (Heartbeat::default(), None, None),
         };
-        let heartbeat = self.failure_detector.heartbeat_for(peer, heartbeat);
-        match links {
-            Some(links) => Message::HeartbeatAndLinks(heartbeat, links).to(peer),
-            None => Message::Heartbeat(heartbeat).to(peer),
+        let mut heartbeat = self.failure_detector.heartbeat_for(peer, heartbeat);
+        if self.stays_out() {
+            // No cell admits a node that reads nothing.
+            heartbeat.level = 0;
+        }
+        match (links, mark) {
+            (links, Some(mark)) => Message::MarkedHeartbeat { heartbeat, links, mark }.to(peer),
+            (Some(links), None) => Message::HeartbeatAndLinks(heartbeat, links).to(peer),
+            (None, None) => Message::Heartbeat(heartbeat).to(peer),
         }
     }
 

@@ -171,7 +171,6 @@ fn nodes_whose_directories_are_deleted_or_moved_ack_nothing_until_they_have_one_
     }
 }
 
-/// A fault is no proof that it acks nothing: with no room for a segment, it acks on checkpoints.
 #[test]
 fn a_node_says_when_it_may_ack_on_a_new_directory_and_never_denies_it() {
     let mesh = three_nodes();
@@ -268,13 +267,13 @@ fn launches_that_die_before_their_swap_do_not_pile_up() {
 }
 
 #[test]
-fn a_disk_mounted_over_a_log_that_can_be_neither_deleted_nor_recorded_as_old_takes_no_write() {
+fn a_disk_mounted_over_a_log_that_cannot_be_deleted_takes_no_write() {
     let mesh = three_nodes();
     if SmallDisk::mount(&mesh.scratch("probe"), 1).is_none() {
         return;
     }
     let (node, old, new) = (&mesh.local.nodes()[0], mesh.scratch("old"), mesh.scratch("new"));
-    for dir in [&old, &new, &mesh.scratch(".old.disks.json")] {
+    for dir in [&old, &new] {
         fs::create_dir(dir).unwrap();
     }
     node.kill();
