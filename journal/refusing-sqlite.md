@@ -1,5 +1,7 @@
 # How a SQLite call is refused
 
+This is about releases 0.2 to 0.4. Their storage stays, and [one gate](sql-engine.md) has replaced their guard.
+
 ## The problem
 
 Release 0.2 confirmed a transaction at its lock, and later queries from the trace callback, which called `sqlite3_interrupt` if that failed. Reproducers on real processes showed what that does:

@@ -1,5 +1,7 @@
 # SQLite on a sealed volume
 
+This is about releases 0.2 to 0.4. Their storage stays, and [one gate](sql-engine.md) has replaced their guard.
+
 ## The problem
 
 Teams already have SQLite. A hand-made attempt, which committed to a plain file and then stored that file's hash, left rows in the clear and locked itself out at the

@@ -1,5 +1,7 @@
 # Many SQLite connections
 
+This is about releases 0.2 to 0.4. Their storage stays, and [one gate](sql-engine.md) has replaced their guard.
+
 ## The problem
 
 A limiter on SQLite served no more with 64 callers than with one. A writer held SQLite's lock through its confirmation and its ack, waiters slept and polled in no order, and each reader held the writer up for a round trip.

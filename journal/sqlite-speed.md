@@ -1,5 +1,7 @@
 # Where sealed SQLite spends its time
 
+This is about releases 0.2 to 0.4. Their storage stays, and [one gate](sql-engine.md) has replaced their guard.
+
 ## The problem
 
 Once every call was guarded, bulk loads took 1.23 to 1.43 times plain SQLite's time, against a target of 1.25. A one-row commit took 1.51 to 1.55 puts, against 1.5. And 64 connections'

@@ -1,6 +1,6 @@
 # A fenced instance read through SQLite
 
-Status: partly fixed
+Status: fixed
 
 Found by: the review of release 0.3, by reading
 
@@ -67,3 +67,9 @@ A backup whose source has its lock asks it for each page, and for nothing else. 
 
 Unpinning pages with `ROLLBACK TO` was not built. SQLite opens no savepoint beside an unfinished write, and a blob's next write would
 pin them again with no call after it.
+
+## Closed by the engine
+
+The rest of this page is about the guard, which [one gate](../sql-engine.md) has replaced. The program holds no handle of SQLite's, so it can replace no callback, and every call ends in the gate whether or not SQLite has called the file.
+
+**Tests.** `a_replaced_instance_answers_no_call_in_any_state` and `a_backup_of_a_database_without_pages_is_confirmed`, in `crates/sqlite/tests/sealed/fencing.rs`.

@@ -1,6 +1,6 @@
 # What a backup had put in a side database could be backed up unconfirmed
 
-Status: partly fixed
+Status: fixed
 
 Found by: a tester's lead, which the developer tried
 
@@ -22,3 +22,9 @@ or a callback. Only opening `temp` with every connection shows it.
 
 **What failed.** That was built, and confirmed the backup. But `BEGIN IMMEDIATE` then commits `temp` too, so a closure that had only
 read was `in_doubt` after a timeout. It also fixes `temp`'s page size, after which SQLite refuses a backup of any other size into it.
+
+## Closed by the engine
+
+The rest of this page is about the guard, which [one gate](../sql-engine.md) has replaced. A serialization is one call, which ends in the gate whichever database it reads.
+
+**Test.** `a_copy_survives_later_transactions_and_a_backup_of_it_is_confirmed`, in `crates/sqlite/tests/sealed/temporary.rs`.

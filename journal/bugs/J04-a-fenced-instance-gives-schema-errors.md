@@ -1,6 +1,6 @@
 # A fenced instance is told of its old schema by SQLite's errors
 
-Status: partly fixed
+Status: fixed
 
 Found by: a tester of the clients
 
@@ -23,3 +23,9 @@ their confirmation.
 **Still open.** A plain statement in C, on a `rusqlite::Connection`, or on a Python connection of another class. No fix is possible there. For such an error SQLite need call
 neither the file, nor the trace, the progress handler or the authorizer, and the program gets the message straight from SQLite or `rusqlite`. The conversion to
 `tallyguard_sqlite::Error` is given no connection. `test_known_issue_nor_does_it_through_a_plain_connection` shows it, and is expected to fail.
+
+## Closed by the engine
+
+The rest of this page is about the guard, which [one gate](../sql-engine.md) has replaced. A statement is prepared inside its call, and an error of preparing passes the gate like any other, in every language.
+
+**Tests.** `a_replaced_instance_answers_no_call_in_any_state`, in `crates/sqlite/tests/sealed/fencing.rs`, and `test_a_fenced_instance_tells_nothing_of_its_schema`, in `bindings/tests/sqlite/test_failures.py`.

@@ -1,6 +1,6 @@
 # A query or blob that is open during a silent rollback fails with no cause
 
-Status: partly fixed
+Status: fixed
 
 Found by: a tester of the fix of J10
 
@@ -21,3 +21,9 @@ Found by: a tester of the fix of J10
 
 **Not built.** Leaving the cause on the thread at the rollback. It must outlast the transaction (J11), so it would pass for a later error of SQLite's
 own with the same code, and call a whole transaction rolled back.
+
+## Closed by the engine
+
+The rest of this page is about the guard, which [one gate](../sql-engine.md) has replaced. No query or blob is open between two calls. The call whose pages the volume refuses gets that error, and so does each later call of its transaction.
+
+**Tests.** `no_later_call_hides_that_the_volume_has_refused_a_transactions_pages` and `what_the_volume_has_refused_is_not_read_back_beside_an_unread_query`, in `crates/sqlite/tests/sealed/limits.rs`, and `test_what_is_open_during_a_rollback_gives_confirmed_rows_or_the_cause`, in `bindings/tests/sqlite/test_failures.py`.

@@ -1,6 +1,6 @@
 # A write that changes nothing, in an outage, breaks its connection's open query
 
-Status: open
+Status: fixed
 
 Found by: a tester of the clients
 
@@ -12,3 +12,9 @@ Afterwards a repeat is refused until the query is reset, and the query's next ro
 **Test.** `test_known_issue_a_query_outlives_an_outage_of_a_write_that_changes_nothing`, in `bindings/tests/sqlite/test_failures.py`, is expected to fail.
 
 **Not built.** Failing after SQLite's commit, as for one in doubt. That would commit temporary tables under an error that says that nothing was done, so it needs a guard of its own.
+
+## Closed by the engine
+
+The rest of this page is about the guard, which [one gate](../sql-engine.md) has replaced. A query's rows are copied out in its own call, and SQLite never hears of the gate's failure.
+
+**Tests.** `a_connection_and_its_unread_rows_go_on_after_a_commit_in_doubt`, in `crates/sqlite/tests/sealed/failures.rs`, and `test_a_query_outlives_an_outage_of_a_write_that_changes_nothing`, in `bindings/tests/sqlite/test_failures.py`.

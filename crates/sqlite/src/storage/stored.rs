@@ -4,6 +4,9 @@
 //! "sqlite/" name 0              version: u8 = 1, length: u64, blocks: u64, writes: u64
 //! "sqlite/" name 0 index: u32   that block of the file, unless it is all zeros
 //! ```
+//!
+//! A block has 4,096 bytes. Those past the length were sent ahead by a transaction that has not
+//! committed. Its rollback removes them, and after a crash the next launch does.
 
 use super::block::{BLOCK, PlainBlock, blocks_in};
 use tallyguard_sdk::{Error, Transaction, View};
