@@ -112,8 +112,9 @@ impl Closure {
                 Some(Gate::after(&session, &shared.released, true)),
             )
         });
+        // An error of SQL's would vouch for what the `tx` has given.
         ended
-            .unwrap_or_else(|error| Withheld::new(Err(error), None))
+            .unwrap_or_else(|error| Withheld::new(Err(Error::refusal(&error.to_string())), None))
             .refused_if(&shared.volume, |_| true)
     }
 }

@@ -36,6 +36,7 @@ fn replace_entries(db: &Database, index: &Index) -> Result<()> {
         return Ok(());
     }
     let hold = &db.context().hold;
+    hold.borrow().provenance().known().checked.remove(&index.name);
     hold.borrow()
         .amend_stamp(|stamp| (stamp.is_checked, stamp.is_mended) = (false, !index.has_stand_in));
 

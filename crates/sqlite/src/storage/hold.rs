@@ -192,7 +192,7 @@ impl Hold {
                 *self.sent_bytes.get_or_insert(0) += sent.bytes;
             }
             self.unacked_bytes += sent.bytes;
-            self.last_ack = Some(sent.ack);
+            (self.last_ack, self.is_confirmed) = (Some(sent.ack), false);
         }
         Ok(())
     }

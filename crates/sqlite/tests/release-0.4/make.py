@@ -4,6 +4,8 @@ It keeps each query's answer under the query's text, and prints all keys and val
 each after its length in four big-endian bytes.
 """
 
+# The texts stay exactly as they were stored.
+# ruff: noqa: E501
 import sqlite3
 import sys
 
@@ -48,11 +50,17 @@ QUERIES = [
     "SELECT k FROM t WHERE CAST(x AS TEXT) = '0.142857142857143'",
     "SELECT k FROM t WHERE label = '0.285714285714286 kg'",
     FOUND.format("t", "by_text", "CAST(x AS TEXT) = CAST(a.x AS TEXT)"),
-    FOUND.format("t", "by_json", "name = a.name AND json_array(x, data IS NULL) COLLATE NOCASE = json_array(a.x, a.data IS NULL)"),
+    FOUND.format(
+        "t",
+        "by_json",
+        "name = a.name AND json_array(x, data IS NULL) COLLATE NOCASE = json_array(a.x, a.data IS NULL)",
+    ),
     FOUND.format("t", "by_column", "boxed = json_array(a.x)"),
     FOUND.format("t", "by_own", "twice(json_array(x)) = twice(json_array(a.x))"),
     FOUND.format("t", "by_string", "k || 'no column' = a.k || 'no column'"),
-    FOUND.format('"odd ""one"', '"odd (index)"', "nullif(json_array(rowid), '[null]') = json_array(a.rowid)"),
+    FOUND.format(
+        '"odd ""one"', '"odd (index)"', "nullif(json_array(rowid), '[null]') = json_array(a.rowid)"
+    ),
     "SELECT (SELECT count(*) FROM t INDEXED BY short WHERE length(json_array(x)) < 20) - sum(length(json_array(x)) < 20) FROM t",
     "SELECT (SELECT count(*) FROM t INDEXED BY likes WHERE data LIKE 'a%') - sum(data LIKE 'a%') FROM t",
     "SELECT group_concat(rowid) FROM words WHERE words MATCH '142857142857143 OR 8'",

@@ -260,3 +260,17 @@ fn a_write_to_a_blob_does_not_outlive_its_closures_own_error() {
         assert_eq!(one::<Vec<u8>>(&launch.db, "SELECT v FROM b"), b"x");
     }
 }
+
+#[test]
+fn a_failed_write_that_cannot_be_undone_fails_its_transaction() {
+    let launch = Launch::new();
+    let options = tallyguard_sqlite::Options { for_untrusted_sql: true, ..Default::default() };
+    let db = Connection::open(&launch.volume, NAME.as_bytes(), options).unwrap();
+    let write = "INSERT OR FAIL INTO t VALUES (2), (1)";
+    db.execute_batch("BEGIN").unwrap();
+    assert!(!failure(&db, write).rolled_back());
+    // The text of the undoing is longer, so it fails as if there were no memory left for it.
+    db.limit(1, "SAVEPOINT tallyguard".len() as i32).unwrap();
+    assert!(failure(&db, write).rolled_back() && failure(&db, "COMMIT").rolled_back());
+    assert_eq!(one::<i64>(&launch.db, SUM), 1, "half of the write is saved");
+}
