@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Runs a benchmark, and holds each of its nodes to a rate of writes, as a cloud's disk would.
 
-    lab/bench/limited-disks.py --bytes-per-s 125000000 target/release/tallyguard bench workloads/keyhold.toml
+    lab/bench/limited-disks.py --bytes-per-s 125000000
+        target/release/tallyguard bench workloads/keyhold.toml
 
 It needs root and cgroup v1's blkio controller. The kernel counts each flush as an operation too.
 """
@@ -18,7 +19,7 @@ BLKIO = Path("/sys/fs/cgroup/blkio")
 
 
 def whole_disk(path: str) -> str:
-    device = os.stat(path).st_dev
+    device = Path(path).stat().st_dev
     block = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}").resolve(strict=True)
     return ((block.parent if (block / "partition").exists() else block) / "dev").read_text().strip()
 
