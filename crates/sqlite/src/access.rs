@@ -4,7 +4,7 @@ use crate::gate::{Counts, Released};
 use crate::mutex::lock;
 use crate::patience::Patience;
 use crate::queue::{Queue, Turn};
-use crate::raw::code;
+use crate::raw::{code, is_in_child};
 use crate::session::Session;
 use crate::{Result, SqlErrorKind};
 use std::ops::{Deref, DerefMut};
@@ -22,7 +22,7 @@ pub struct Shared {
     /// Whether that transaction, or the closure's, has failed.
     pub has_failed: AtomicBool,
     /// The counters as the closure in progress has left them, for its `tx` alone.
-    pub withheld_counts: Mutex<Counts>,
+    withheld_counts: [AtomicU64; 3],
     /// The number of the closure in progress, or 0.
     pub closure: AtomicU64,
     turns: Arc<Queue>,
@@ -53,7 +53,7 @@ impl Shared {
             released: Arc::default(),
             is_in_transaction: false.into(),
             has_failed: false.into(),
-            withheld_counts: Mutex::default(),
+            withheld_counts: Default::default(),
             closure: 0.into(),
             turns: Arc::default(),
             thread: 0.into(),
@@ -63,7 +63,10 @@ impl Shared {
 
     /// Starts a call, on the `tx` of the closure with this number if there is one.
     pub fn enter(&self, closure: Option<u64>) -> Result<Access<'_>> {
-        check_process()?;
+        // Asking the kernel each time would cost a load a quarter of its time.
+        if is_in_child() {
+            check_process()?;
+        }
         if self.thread.load(Relaxed) == this_thread() {
             let why = "a function or a collation cannot call its own connection";
             return Err(SqlErrorKind::Reentered.because(why));
@@ -80,6 +83,12 @@ impl Shared {
         let mut access = Access { shared: self, session, turn };
         access.start_call();
         Ok(access)
+    }
+
+    pub fn withheld_counts(&self) -> Counts {
+        let [changes, total_changes, rowid] =
+            self.withheld_counts.each_ref().map(|it| it.load(Relaxed));
+        Counts { changes, total_changes, last_insert_rowid: rowid as i64 }
     }
 
     /// Another call always ends, but a closure may be waiting for this one.
@@ -147,7 +156,13 @@ impl Drop for Access<'_> {
         let shared = self.shared;
         let has_closure = self.session.as_ref().is_some_and(|it| it.closure.is_some());
         if has_closure && shared.closure.load(SeqCst) != 0 {
-            *lock(&shared.withheld_counts) = self.db.counts();
+            let Counts { changes, total_changes, last_insert_rowid } = self.db.counts();
+            let counts = [changes, total_changes, last_insert_rowid as u64];
+            shared
+                .withheld_counts
+                .iter()
+                .zip(counts)
+                .for_each(|(kept, it)| kept.store(it, Relaxed));
         } else {
             // One of this call's own functions has dropped the closure.
             if has_closure {

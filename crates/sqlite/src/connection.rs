@@ -4,7 +4,6 @@ use crate::access::Shared;
 use crate::call::Plan;
 use crate::functions::{Collation, Function};
 use crate::gate::{Counts, Withheld};
-use crate::mutex::lock;
 use crate::patience::Patience;
 use crate::raw::Database;
 use crate::session::Session;
@@ -318,7 +317,7 @@ impl Connection {
 
     fn counts(&self) -> Counts {
         if self.is_live_tx() {
-            *lock(&self.shared.withheld_counts)
+            self.shared.withheld_counts()
         } else {
             self.shared.released.counts()
         }

@@ -334,7 +334,9 @@ impl Session {
             false => statement.run(parameters, rows, max_size, false)?,
         }
         let counts = self.db.counts();
-        output.columns = statement.columns();
+        if let Some(columns) = statement.columns() {
+            output.columns = columns;
+        }
         output.changes += if *kind == Kind::Write { counts.changes } else { 0 };
         output.last_insert_rowid = counts.last_insert_rowid;
         Ok(())

@@ -52,11 +52,14 @@ impl Kind {
     }
 
     fn of_verb(word: &str) -> Option<Self> {
-        let is_any = |verbs: &[&str]| verbs.iter().any(|verb| is(word, verb));
-        if is_any(&["SELECT", "VALUES"]) {
-            return Some(Self::Query);
+        let mut upper = [0; 7];
+        upper.get_mut(..word.len())?.copy_from_slice(word.as_bytes());
+        upper.make_ascii_uppercase();
+        match &upper[..word.len()] {
+            b"SELECT" | b"VALUES" => Some(Self::Query),
+            b"INSERT" | b"UPDATE" | b"DELETE" | b"REPLACE" => Some(Self::Write),
+            _ => None,
         }
-        is_any(&["INSERT", "UPDATE", "DELETE", "REPLACE"]).then_some(Self::Write)
     }
 
     /// The verb follows the bracket that closes the last table.

@@ -48,6 +48,7 @@ pub type OnCompare = unsafe extern "C" fn(Data, c_int, *const u8, c_int, *const 
 
 unsafe extern "C" {
     pub fn tgs_set_up(default_vfs: Data) -> c_int;
+    pub fn tgs_is_in_child() -> c_int;
     pub fn tgs_roll_back(db: *mut Db);
     pub fn tgs_show_busy_timeout(db: *mut Db, ms: c_int);
     pub fn tgs_set_float_digits(db: *mut Db, digits: c_int);

@@ -28,6 +28,12 @@ pub fn sqlite_version() -> &'static str {
     unsafe { CStr::from_ptr(api::tgs_libversion()) }.to_str().expect("a version is ASCII")
 }
 
+/// Whether `fork` has made this process since the first connection was opened.
+pub fn is_in_child() -> bool {
+    // SAFETY: the flag is set only while the process has one thread.
+    unsafe { api::tgs_is_in_child() != 0 }
+}
+
 pub fn version_number() -> u32 {
     // SAFETY: it gives a constant.
     unsafe { api::tgs_libversion_number() as u32 }

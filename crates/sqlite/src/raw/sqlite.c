@@ -62,11 +62,16 @@ static int mutex_try(sqlite3_mutex *mutex) {
 }
 static int mutex_nothing(void) { return SQLITE_OK; }
 
+static int is_in_child;
+static void note_fork(void) { is_in_child = 1; }
+HIDDEN int tgs_is_in_child(void) { return is_in_child; }
+
 /* Must be called once, before anything else. */
 HIDDEN int tgs_set_up(sqlite3_vfs *default_vfs) {
   sqlite3_mutex_methods methods = {
       mutex_nothing, mutex_nothing, mutex_alloc, mutex_free, mutex_enter, mutex_try, mutex_leave};
   for (int kind = 0; kind < ArraySize(static_mutexes); kind++) mutex_set_up(&static_mutexes[kind]);
+  if (pthread_atfork(NULL, NULL, note_fork)) return SQLITE_NOMEM;
   sqlite3_config(SQLITE_CONFIG_MUTEX, &methods);
   /* SQLite's initialisation needs a default VFS, and registering one would start it too early. */
   vfsList = default_vfs;

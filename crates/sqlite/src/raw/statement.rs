@@ -130,9 +130,10 @@ impl Statement {
         Ok(())
     }
 
-    /// Those of its last run.
-    pub fn columns(&self) -> Arc<[Column]> {
+    /// Those of its last run, unless it has none.
+    pub fn columns(&self) -> Option<Arc<[Column]>> {
         // SAFETY: the statement lives, and its names are copied at once.
+        let count = Some(unsafe { api::tgs_column_count(self.raw) }).filter(|count| *count > 0)?;
         let version = unsafe { api::tgs_stmt_status(self.raw, STATUS_REPREPARE, 0) };
         let column = |at| unsafe {
             Column {
@@ -140,10 +141,10 @@ impl Statement {
                 declared_type: string_of(api::tgs_column_decltype(self.raw, at)),
             }
         };
-        let all = || (0..unsafe { api::tgs_column_count(self.raw) }).map(column).collect();
+        let all = || (0..count).map(column).collect();
         let mut known = self.columns.borrow_mut();
         known.take_if(|(at, _)| *at != version);
-        known.get_or_insert_with(|| (version, all())).1.clone()
+        Some(known.get_or_insert_with(|| (version, all())).1.clone())
     }
 }
 

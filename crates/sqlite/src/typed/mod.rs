@@ -10,7 +10,7 @@ mod transaction;
 pub use convert::{FromSql, ToSql, ToSqlOutput};
 pub use params::{Params, ParamsFromIter, params_from_iter};
 #[expect(deprecated, reason = "these only say what to use instead")]
-pub use removed::{Pipelined, Vfs, register, rusqlite};
+pub use removed::{Pipelined, Vfs, register};
 pub use rows::{Row, RowIndex, Rows};
 pub use statement::Statement;
 pub use transaction::Transaction;

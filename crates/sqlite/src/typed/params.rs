@@ -2,6 +2,7 @@
 
 use super::{ToSql, ToSqlOutput};
 use crate::{Result, SqlErrorKind, ValueRef, parameter_names};
+use smallvec::SmallVec;
 
 /// `[]`, an array or a tuple of values, [`params!`](crate::params),
 /// [`named_params!`](crate::named_params) or [`params_from_iter`].
@@ -29,8 +30,12 @@ fn with_all<'a, V: ToSql + ?Sized + 'a, T>(
     values: impl IntoIterator<Item = &'a V>,
     run: impl FnOnce(&[ValueRef<'_>]) -> Result<T>,
 ) -> Result<T> {
-    let outputs = values.into_iter().map(V::to_sql).collect::<Result<Vec<_>>>()?;
-    run(&outputs.iter().map(ToSqlOutput::as_ref).collect::<Vec<_>>())
+    let mut outputs = SmallVec::<[ToSqlOutput<'_>; 8]>::new();
+    for value in values {
+        outputs.push(value.to_sql()?);
+    }
+    let values: SmallVec<[_; 8]> = outputs.iter().map(ToSqlOutput::as_ref).collect();
+    run(&values)
 }
 
 macro_rules! positional {
@@ -50,7 +55,7 @@ positional! {
     // One type of empty array, so that `[]` needs no annotation.
     [] [&(dyn ToSql + Send + Sync); 0] => |none| none;
     [] &[&dyn ToSql] => |all| all;
-    [I: IntoIterator<Item: ToSql>] ParamsFromIter<I> => |it| &it.0.into_iter().collect::<Vec<_>>();
+    [I: IntoIterator<Item: ToSql>] ParamsFromIter<I> => |it| &it.0.into_iter().collect::<SmallVec<[_; 8]>>();
 }
 
 macro_rules! arrays {

@@ -41,7 +41,3 @@ pub enum Vfs {}
 pub fn register(_: impl RegisterWasRemoved) -> crate::Result<Vfs> {
     unreachable!("no type has the trait")
 }
-
-#[doc(hidden)]
-#[deprecated = "removed: import `Connection`, `params!` and the rest from `tallyguard_sqlite` itself"]
-pub mod rusqlite {}
