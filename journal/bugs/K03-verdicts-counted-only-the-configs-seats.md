@@ -1,6 +1,6 @@
 # `recover halt` and `status` counted only the config's seats
 
-Status: partly fixed (no fix exists for what is left)
+Status: a stated limit (no fix exists)
 Found by: a tester of the operator's tools
 
 **How it showed.** From a directory that lacked two voters, `recover halt` exited 0 while the cell acked writes. From one whose seats had all
@@ -21,7 +21,7 @@ in `crates/ops/src/status/tests.rs`.
 **What no tool can see.** If the removed machines have the old config too, their nodes reach no member, and answer just as after a power cut.
 `status` then calls a serving cell closed. No fix is possible from those answers, since it must say so after a real power cut. Nor may their disks decide, which can be old.
 It takes a config with none of the cell's seats, and removed nodes that were started again. The test is
-`known_issue_a_config_with_only_removed_seats_whose_nodes_run_shows_a_serving_cell_as_closed`, in the same `halts.rs`.
+`a_cell_is_called_closed_only_on_the_condition_that_the_config_lists_every_seat`, in the same `halts.rs`.
 
 **Built, and taken out.** Two verdicts that claim less, both in `unlisted.rs`.
 
@@ -31,3 +31,6 @@ It takes a config with none of the cell's seats, and removed nodes that were sta
   same false `CLOSED` ([K31](K31-a-halt-took-no-news-for-good-news.md) has the two worlds).
 - The same whenever no such node has links to a majority, which covers that survivor. Then no cell that has lost its majority is ever called closed,
   and the rehearsals of the recovery page and of the checklist failed.
+
+**The limit.** `CLOSED` now names the seats that it covers, and says that it holds only if the config lists every seat. One present seat in
+the config is enough for the cell to sign an answer. The threat model states the assumption. See [status verdicts](../status-verdicts.md).

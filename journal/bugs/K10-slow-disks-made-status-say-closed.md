@@ -1,6 +1,6 @@
 # `status` called a cell with slow disks closed, while it served
 
-Status: partly fixed (open during a change of voters, and for syncs of about 3 s or more)
+Status: fixed
 Found by: a developer, on real processes, asking why the simulator's permits failed on slow disks
 
 **How it showed.** Three voters took 400 ms for each `fdatasync`, and four programs wrote. No write failed, but `status` said `CLOSED` 129 times of 133.
@@ -38,4 +38,10 @@ disks that hung, every answer was still `CLOSED`.
 **What is left.** A disk that finishes no write in about 6 s counts as hung. Any wait has such a limit, since until a sync ends the two look the same. Under load a
 write takes two such turns, which is more than a program's default 10 s. During a change of voters no view says which seats are in which set.
 
-**Expected to fail.** `known_issue_slow_disks_do_not_close_a_cell_during_a_change_of_voters`, in `crates/ops/src/status/tests.rs`.
+## The third bug, and the redesign
+
+Both fixes above are deleted, with their tests. `status` now waits for an answer that the cell signs, and no report of a disk ever makes it
+say `CLOSED`. See [status verdicts](../status-verdicts.md).
+
+**Tests.** `slow_disks_do_not_close_a_cell_even_during_a_change_of_voters` in `crates/ops/src/asking/status/tests.rs`, and
+`a_cell_with_slow_disks_is_proved_to_serve_while_its_voters_change` in `crates/cli/tests/cluster/verdicts.rs`.

@@ -1,6 +1,6 @@
 # `recover halt` exited 0 when no node had shown it the seats
 
-Status: partly fixed (open if every node that answers was cut off before the seats were added, where no fix exists)
+Status: a stated limit (no fix exists if every node that answers was cut off before the seats were added)
 Found by: a tester of the operator's tools, who was trying the fix of [K03](K03-verdicts-counted-only-the-configs-seats.md)
 
 **How it showed.** The config lacked two seats that were a majority. The command exited 0, and the cell acked a write, in two cases. In one
@@ -32,5 +32,8 @@ seats 4 to 6, hand over their votes, and are stopped, all from another mesh dire
 halts, and the other two refuse the connection. Nothing that the tool can reach has heard of the new seats. The first world is the ordinary
 loss of a majority, where the runbook needs exit 0. In the second the cell serves.
 
-**Expected to fail.** `known_issue_a_halt_is_not_called_done_by_nodes_that_never_heard_of_the_other_seats`, in `halts.rs`, where relays
-answer as one cut-off survivor and two removed nodes would, and let nothing else through.
+**The limit.** A halt that exits 0 names the seats that it covers, and says that the cell has stopped only if it has no others. The guided
+recovery says so before it halts, and `root sign` before the holders sign a plan. The reader of 0.1's status went with the support for that release.
+
+**Test.** `a_halt_says_that_it_covers_only_the_seats_that_the_nodes_have_heard_of`, in `halts.rs`, where relays answer as one cut-off
+survivor and two removed nodes would.
