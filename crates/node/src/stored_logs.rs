@@ -1,7 +1,9 @@
 //! The logs that earlier launches left in a node's directory, as a recovery reads them, and as a
 //! joiner does to spare its link.
 
-use crate::log::{self, CellLabel, CutShort, LogFileKind, LogFileName, LogKeys, SeatMarker};
+use crate::log::{
+    self, CellLabel, CutShort, LogEnding, LogFileKind, LogFileName, LogKeys, SeatMarker,
+};
 use serde::de::DeserializeOwned;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,6 +24,8 @@ const MAX_LOGS: usize = 16;
 const MAX_CACHES_TRIED: usize = 4;
 /// Keeps an offer small, whatever files a host makes.
 const MAX_LATER_IDENTITIES: usize = 64;
+/// Every release that reads this level writes trailers.
+const TRAILERS_LEVEL: u8 = 4;
 
 /// The logs of `cell` in `dir`, or of a pile of them those that a recovery has most use for.
 ///
@@ -165,19 +169,31 @@ impl MemberLog<'_> {
         replay: impl FnOnce(&mut dyn Iterator<Item = R>) -> Result<Option<ReplayedLog>, Malformed>,
     ) -> Result<Option<ReplayedLog>, CutShort> {
         let mut cut_short = None;
-        let records = log::read(self.dir, &self.keys, &self.checkpoints, format);
-        let log = replay(
-            &mut records.map_while(|record| record.map_err(|why| cut_short = Some(why)).ok()),
-        );
-        match cut_short {
-            None => Ok(log?),
-            Some(why @ CutShort::Damaged(_)) => {
+        let mut records = log::read(self.dir, &self.keys, &self.checkpoints, format);
+        let readable = |record: Result<R, _>| record.map_err(|why| cut_short = Some(why)).ok();
+        let log = replay(&mut records.by_ref().map_while(readable));
+        let damage = match cut_short {
+            None => None,
+            Some(why @ CutShort::Damaged(_)) => Some(why),
+            Some(why) => return Err(why),
+        };
+        let Some(mut log) = log? else { return Ok(None) };
+        match (damage, records.ending()) {
+            // Nothing follows a halt's checkpoint.
+            _ if log.summary().position.halted => {}
+            (Some(why), _) => {
                 tracing::error!(%why, "only the first part of a log can be offered");
-                let mut log = log?;
-                log.iter_mut().for_each(ReplayedLog::mark_damaged);
-                Ok(log)
+                log.mark_damaged();
             }
-            Some(why) => Err(why),
+            (None, LogEnding::WithoutSegments) => {
+                tracing::error!("a log has no segments, so only its checkpoint can be offered");
+                log.mark_damaged();
+            }
+            (None, LogEnding::WithoutTrailer) if log.level() < TRAILERS_LEVEL => {
+                log.mark_unchecked()
+            }
+            (None, LogEnding::WithoutTrailer | LogEnding::Sound) => {}
         }
+        Ok(Some(log))
     }
 }

@@ -37,6 +37,7 @@ pub(super) enum SeatReport {
     WaitsForDisks,
     HasAMajority,
     TooOld,
+    TooNew,
 }
 
 use SeatReport::*;
@@ -53,6 +54,7 @@ impl SeatReport {
             (Condition::AwaitingActivation, _) => Opening,
             (Condition::Halted, _) => Halted,
             (Condition::ReleaseTooOld, _) => TooOld,
+            (Condition::CellTooOld, _) => TooNew,
             (Condition::DisksStalled, _) => WaitsForDisks,
             (Condition::Open, true) => HasAMajority,
             (Condition::Open, false) => HearsOfALeader,
@@ -76,6 +78,7 @@ impl SeatReport {
             WaitsForDisks => "waiting for most voters' disks",
             HasAMajority => "a majority in reach",
             TooOld => "a release that is too old",
+            TooNew => "a release that is too new for the cell",
         }
     }
 }
@@ -115,7 +118,7 @@ impl SeatReports {
 
     /// How many seats may run a member that serves or will resume, if those that refuse run none.
     fn possible_members(&self) -> usize {
-        self.count(&[Silent, Opening, LacksAMajority, WaitsForDisks, HasAMajority, TooOld])
+        self.count(&[Silent, Opening, LacksAMajority, WaitsForDisks, HasAMajority, TooOld, TooNew])
             + self.unlisted.seats.len()
             + if self.unlisted.is_led_elsewhere { LEAST_MAJORITY } else { 0 }
     }
