@@ -4,6 +4,7 @@ use crate::authority::Delegated;
 use crate::cell::{BadRules, CellCertificate, MAX_VOLUMES, Seat};
 use crate::ids::{CellId, Hash, Lineage, MachineTag, PublicKey, SeatId, VolumeId};
 use crate::limits::{Limits, OrderKind};
+use crate::planted::Bug;
 use crate::signed::{Signed, Statement};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +19,8 @@ pub const PROGRAM_FLOOR_BYTES: usize = 16 << 10;
 /// From level 4, a cell that has a program floor of this name creates volumes only by
 /// [`Action::Enter`]. A floor of 0 is kept for good, is in every review, and follows no move.
 pub const ENTERED_ONLY: &str = "tallyguard entered volumes only";
+/// A cell's record of another is a program floor of 0, named with this and that cell's lineage.
+pub const OTHER_CELL: &str = "tallyguard cell ";
 /// The program of the benchmark's volumes. Its claim needs no entry, since that binds the record to
 /// it, and so no real program can boot there.
 pub const BENCHMARK_PROGRAM: &str = "tallyguard benchmark";
@@ -200,7 +203,9 @@ impl Limits {
                 reaches(volumes) && self.allow_program(program)
             }
             Action::ProgramFloor { program, .. } => {
-                program != ENTERED_ONLY && self.allow_program(program)
+                let names_a_cell =
+                    program.starts_with(OTHER_CELL) && !Bug::LimitedKeyNamesACell.is_planted();
+                !names_a_cell && program != ENTERED_ONLY && self.allow_program(program)
             }
             Action::AddSeat(_)
             | Action::RemoveSeat(_)

@@ -59,6 +59,7 @@ pub enum Bug {
     NoLeaderCountsAsLostMajority,
     RootHaltNeverExpires,
     DelegationHoldsInAnyMesh,
+    LimitedKeyNamesACell,
 }
 
 #[cfg(feature = "planted-bugs")]

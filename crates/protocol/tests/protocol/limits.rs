@@ -6,7 +6,9 @@ use tallyguard_protocol::handshake::{HandshakeError, Initiator, Responder};
 use tallyguard_protocol::ids::{Hash, PublicKey, Signature};
 use tallyguard_protocol::limits::{Limits, MAX_LIMITS, OrderKind};
 use tallyguard_protocol::manifest::{Manifest, Role, SignedManifest};
-use tallyguard_protocol::order::{Action, Destination, ENTERED_ONLY, MovingVolume, Order};
+use tallyguard_protocol::order::{
+    Action, Destination, ENTERED_ONLY, MovingVolume, OTHER_CELL, Order,
+};
 use tallyguard_protocol::signed::{Signed, Untrusted};
 use tallyguard_protocol::testbed::{PaperCell, Testbed};
 use tallyguard_protocol::wire::{self, HANDSHAKE};
@@ -107,9 +109,14 @@ fn an_order_needs_its_kind_and_every_volume_and_program_in_it_allowed() {
         assert!(!passes(&OrderKind::ALL, &enter("account-1", to_leave)));
     }
     let any_floor = Limits { orders: [OrderKind::ProgramFloor].into(), ..Limits::default() };
-    assert!(
-        !any_floor.allow_action(&Action::ProgramFloor { program: ENTERED_ONLY.into(), version: 0 })
-    );
+    for program in [ENTERED_ONLY.into(), format!("{OTHER_CELL}{}", Hash::random())] {
+        for version in [0, 1] {
+            assert!(
+                !any_floor
+                    .allow_action(&Action::ProgramFloor { program: program.clone(), version })
+            );
+        }
+    }
 }
 
 /// A signed manifest as release 0.1 declares it.

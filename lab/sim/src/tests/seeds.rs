@@ -1,10 +1,14 @@
 use super::SEEDS;
+use crate::keys::{RELEASES, TESTBED};
 use crate::plan::Plan;
 use crate::rng::SeededRng;
 use crate::world::{Checked, World};
 use crate::{Hard, Limits, run, sweep};
+use tallyguard_protocol::admin::AdminRequest;
 use tallyguard_protocol::ids::Hash;
-use tallyguard_protocol::order::{Action, ENTERED_ONLY, MovingVolume};
+use tallyguard_protocol::limits::{Limits as KeyLimits, OrderKind};
+use tallyguard_protocol::order::{Action, ENTERED_ONLY, MovingVolume, OTHER_CELL, Order};
+use tallyguard_protocol::planted::Bug;
 
 #[test]
 fn thousands_of_seeds_keep_every_promise_and_reach_every_hard_state() {
@@ -45,4 +49,41 @@ fn cells_that_create_only_entered_volumes_keep_every_promise() {
     for seed in 0..60 {
         assert_eq!(play(seed), Ok(()), "seed {seed}");
     }
+}
+
+/// Hosts deliver such an order for each number, at once and again at some time in the chaos.
+fn a_limited_key_names_a_cell(seed: u64) -> Checked {
+    let mut rng = SeededRng::new(seed);
+    let mut world = World::new(Plan::draw(&mut rng), rng);
+    world.set_up()?;
+    let limits = KeyLimits { orders: [OrderKind::ProgramFloor].into(), ..<_>::default() };
+    let thief = TESTBED.bound_signer(RELEASES, Some(limits));
+    let action =
+        Action::ProgramFloor { program: format!("{OTHER_CELL}{}", Hash([7; 32])), version: 0 };
+    for cell in 0..world.cells.len() {
+        for sequence in 1..10 {
+            let order =
+                Order { cell: world.cells[cell].charter().id(), sequence, action: action.clone() };
+            let request = AdminRequest::Order(Box::new(thief.sign(order)));
+            world.send_and_forget(cell, request.clone(), world.now);
+            world.replay_later(cell, request);
+        }
+    }
+    world.chaos()?;
+    let ended = world.finish();
+    let views = (0..world.cells.len()).filter_map(|cell| world.view(cell));
+    match views.flat_map(|view| view.program_floors).any(|(name, _)| name.starts_with(OTHER_CELL)) {
+        true => Err("a limited key has told a cell of another".into()),
+        false => ended,
+    }
+}
+
+#[test]
+fn no_limited_key_tells_a_cell_of_another() {
+    for seed in 0..60 {
+        assert_eq!(a_limited_key_names_a_cell(seed), Ok(()), "seed {seed}");
+    }
+    let is_caught =
+        |seed| a_limited_key_names_a_cell(seed).is_err_and(|it| it.contains("limited key"));
+    assert!(Bug::LimitedKeyNamesACell.plant(|| (0..10).any(is_caught)));
 }
