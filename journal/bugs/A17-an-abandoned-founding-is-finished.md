@@ -1,6 +1,6 @@
 # An abandoned founding could be finished beside the cell that serves
 
-Status: partly fixed (open with the tools of 0.3, or once a quorum of the holders has lost its records)
+Status: fixed, but for a limit (a quorum of the holders that has lost its records, where no fix exists)
 
 Found by: the review of release 0.3, by reading
 
@@ -44,8 +44,8 @@ that knew of it is lost, the same key founds those rules again only once its mem
 
 **What it rests on.** Today's tools, since those of 0.3 make no check. And the records: a holder who has lost its
 record, or starts a second, can sign the twin anew and then enrol. If all have enrolled, a twin takes a quorum of those.
-Either gives two cells that serve, against P29. `known_issue_an_abandoned_founding_gets_no_volume_though_a_quorum_has_lost_its_records` shows the
-second. No fix reaches them. The old tools are released, and holders with no record, whose hosts hide the cell, see what they would see with no second founding.
+Either gives two cells that serve, against P29. Every founding shows the second to its signers, and so does `root enrol`, as
+`holders_who_have_lost_their_records_are_told_what_they_vouch_for` checks. No fix reaches them. The old tools are released, and holders with no record, whose hosts hide the cell, see what they would see with no second founding.
 
 **What the first versions got wrong.** Testers found each.
 

@@ -19,7 +19,7 @@ At first, signing asked nothing about a volume that the register had in a remain
 new manifest never booted. Now signing and `order move` ask the registered cell, and follow every redirect.
 
 **Tests.** In `recovery/copies/births/given_up.rs`: `a_volume_whose_move_the_register_missed_outlives_the_cell_that_it_left` and
-`a_volume_is_found_beyond_a_given_up_cell_that_the_register_never_saw_it_in`. `only_the_latest_move_stands_for_a_volume` has the stale records.
+`a_volume_is_found_beyond_a_given_up_cell_that_the_register_never_saw_it_in`. `only_the_latest_move_stands_for_a_volume_and_never_against_another_cells_claim` has the stale records.
 `signing_again_is_enough_however_many_moves_the_register_missed` has trails of two and three moves.
 
 **Cost.** Every cell must answer, once, for each such volume, also for an order that is signed offline. Once a cell is given up, `order move`

@@ -19,3 +19,5 @@ through. A file that is pending already stays. And if the order was carried out 
 
 **Cost.** An empty file for each such refusal. A directory that never saw the withdrawal or the refusal cannot know of it while the cell is closed,
 and makes the order pending, as it must for a valid one. The recovery then finds it out: see [K08](K08-a-recovery-carried-out-an-order-withdrawn-elsewhere.md).
+
+**Since then.** [N04](N04-status-hid-a-pending-revocation.md) deleted the notes of refusals. A receipt for the number still keeps the order from becoming pending.

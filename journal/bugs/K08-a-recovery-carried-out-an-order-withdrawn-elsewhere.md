@@ -1,6 +1,6 @@
 # A recovery carried out an order that was withdrawn from another directory
 
-Status: fixed
+Status: replaced by a simpler rule
 Found by: a developer, as what K02 left
 
 **How it showed.** A revocation was signed offline, and withdrawn. A directory that had seen none of that submitted it in an outage. It became
@@ -27,3 +27,5 @@ that is pending in an outage can cost that step too, if a cell is founded before
 
 **What stays pending by design.** A floor whose online command sent no order has no number, so nothing can withdraw it. And once a later command here
 has found an online order void, it says that the floor is still pending, and names the file to delete (B06).
+
+**Since then.** [N04](N04-status-hid-a-pending-revocation.md) deleted the notes, the question and these tests. A withdrawal leaves a floor pending, and the plan marks it for the signers.

@@ -12,3 +12,5 @@ Found by: a tester of the fixes
 **Test.** `giving_the_revocation_again_in_the_outage_tells_it_to` in `crates/cli/tests/cluster/recovery/spent_orders.rs`.
 
 **Cost.** None. If the command is killed, the note stays, and the plan asks as before.
+
+**Since then.** [N04](N04-status-hid-a-pending-revocation.md) deleted the notes and the question.

@@ -1,6 +1,6 @@
 # Giving up the only cell forgot its revocations and retired keys
 
-Status: partly fixed (open for what only an unmerged copy of the directory knows, where no fix exists)
+Status: fixed, but for a limit (what only an unmerged copy of the directory knows, where no fix exists)
 Found by: a tester of the operator's tools
 
 **How it showed.** The only cell had revoked a machine and retired a signing key. It was given up, and another was founded. There the
@@ -30,4 +30,6 @@ Until then the new cell serves a machine whose revocation had a receipt, against
 directory and its key are the same in both, and the cell answers in neither. So the founding cannot revoke in one and not in the other. To refuse
 in both would leave no way to replace a lost cell.
 
-**Expected to fail.** `known_issue_the_next_cell_inherits_what_only_an_unmerged_copy_knows`, in the same file.
+**The limit is shown.** Every founding lists it among the things that a signer vouches for, in `cell propose`, `root show`, `root sign` and `root request`.
+After a late merge, `status` warns until the cell has the revocation. `the_signers_are_told_that_the_next_cell_lacks_what_only_an_unmerged_copy_knows`,
+in the same file, checks both.

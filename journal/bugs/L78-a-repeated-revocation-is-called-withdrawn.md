@@ -1,6 +1,6 @@
 # A revocation that is given again in an outage is still called withdrawn
 
-Status: open
+Status: fixed
 
 Found by: a tester of the last fix of [K08](K08-a-recovery-carried-out-an-order-withdrawn-elsewhere.md), which brought it. It is in no release.
 
@@ -11,4 +11,6 @@ Nothing is lost, and nothing is dropped unasked.
 
 **Not built.** Deleting that note too. It is also how `status` knows that a host may still deliver the first order. K08's fix stays, since carrying out a withdrawn revocation is worse than one more question.
 
-**Test.** `known_issue_giving_it_again_tells_it_to_after_an_order_with_no_receipt_too`, in `crates/cli/tests/cluster/recovery/spent_orders.rs`, is expected to fail.
+**Fix.** [N04](N04-status-hid-a-pending-revocation.md) deleted the question.
+
+**Test.** `a_revocation_that_is_given_again_in_the_outage_is_carried_out`, in `crates/cli/tests/cluster/recovery/spent_orders.rs`.

@@ -18,7 +18,7 @@ use crate::records::mesh_dir::{AUTHORITY, CELLS, CONFIG, MACHINES};
 use crate::records::names::Names;
 use crate::records::receipts::Receipts;
 use crate::records::register::Register;
-use crate::records::{directory, floor_records, main_key, submitted};
+use crate::records::{directory, floor_records, main_key};
 use crate::{Invalid, MeshDir, invalid};
 use anyhow::{Context, Result};
 use std::fs::File;
@@ -28,7 +28,7 @@ use tallyguard_protocol::cell::GenesisRules;
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::founding::{Charter, VerifiedCharter};
 use tallyguard_protocol::ids::{CellId, PublicKey};
-use tallyguard_protocol::order::Receipt;
+use tallyguard_protocol::order::{Action, Receipt};
 use tallyguard_protocol::transfer::FromCell;
 use tallyguard_succession::DirectoryChange;
 
@@ -51,8 +51,9 @@ pub struct Merge {
 
 /// Works out what `copy` adds. It `is_trusted` if no host can have written to it.
 pub fn plan(mesh: &MeshDir, copy: &Path, is_trusted: bool) -> Result<Merge> {
+    let floors = [floor_records::DIR, floor_records::EVERY_CELL];
     for part in
-        [CONFIG, AUTHORITY, MACHINES, CELLS, floor_records::DIR].into_iter().chain(Register::PARTS)
+        [CONFIG, AUTHORITY, MACHINES, CELLS].into_iter().chain(floors).chain(Register::PARTS)
     {
         check_is_plain(&copy.join(part))?;
     }
@@ -293,15 +294,8 @@ impl Merge {
         self.floors_of_cells.raise_to(&all);
         if let count @ 1.. = own.orders_to_reach(&all).len() {
             let what = format!("{count} floors and revocations of cell {}", ours.name);
-            let (cell, notes) = (ours.clone(), submitted::of_cell(theirs)?);
-            self.take(what, move || {
-                for (_, order) in &notes {
-                    if let Some((_, file)) = floor_records::file_for(&cell, &order.action) {
-                        submitted::note(&cell, &file, order)?;
-                    }
-                }
-                floor_records::record(&cell, &all)
-            });
+            let cell = ours.clone();
+            self.take(what, move || floor_records::record(&cell, &all));
         }
         Ok(())
     }
@@ -316,8 +310,19 @@ impl Merge {
             let command = floors::command_for_any_cell(&order, &names);
             let what = format!("`{command}` for later cells; give it to the present ones yourself");
             let (path, floor) = (mesh.path.clone(), FloorLevels::of(&order).unwrap_or_default());
-            self.take(what, move || floor_records::record_for_later_cells(&path, &floor));
+            self.take(what, move || {
+                // A floor may have been one cell's alone, but no cell should serve that machine.
+                if matches!(order, Action::RevokeMachine(_)) {
+                    floor_records::record_for_every_cell(&path, &floor)?;
+                }
+                floor_records::record_for_later_cells(&path, &floor)
+            });
             self.unsigned_floors.push(command);
+        }
+        let (path, theirs) = (mesh.path.clone(), floor_records::for_every_cell(copy)?);
+        if self.is_trusted && !floor_records::for_every_cell(&path)?.cover(&theirs) {
+            let what = "the revocations that were meant for every cell".into();
+            self.take(what, move || floor_records::record_for_every_cell(&path, &theirs));
         }
         // The rest are on file or asked about already, but perhaps only in a cell's directory.
         let own = floor_records::for_later_cells(&mesh.path)?;

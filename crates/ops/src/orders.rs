@@ -119,7 +119,7 @@ pub fn submit(mesh: &MeshDir, signed: &SignedOrder, timeout: Duration) -> Result
         };
     }
     let mut is_news = unanswered::of_cell(&cell)?.contains(order);
-    let outcome = pending::around_signed(&cell, signed, || {
+    let outcome = pending::around_signed(&cell, order, || {
         let view = leader.review()?.view;
         // Later orders may have gone unanswered too, and the register must get them all in order.
         if is_news && order.sequence < view.next_order {

@@ -5,6 +5,7 @@ use crate::asking::leader::Leader;
 use crate::cell::Cell;
 use crate::files::keys;
 use crate::policy::{deciding, pending};
+use crate::records::floor_records;
 use crate::records::mesh_dir::CONFIG;
 use crate::succession::founding;
 use crate::waiting::in_parallel;
@@ -13,6 +14,7 @@ use crate::{invalid, unavailable};
 use anyhow::{Result, anyhow};
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
+use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::ids::MachineTag;
 use tallyguard_protocol::order::{Action, Order};
 
@@ -33,9 +35,10 @@ pub fn describe(mesh: &MeshDir, name: &str, cells: &[Cell]) -> Result<String> {
 
 /// Gives all of `cells` the order at once, so that one which is down keeps no other serving.
 pub fn carry_out(
+    mesh: &MeshDir,
     signer: &Signer,
     machine: MachineTag,
-    cells: &[Cell],
+    (cells, is_for_every_cell): (&[Cell], bool),
     timeout: Duration,
 ) -> Result<Vec<Order>> {
     let action = Action::RevokeMachine(machine);
@@ -58,11 +61,19 @@ pub fn carry_out(
             }
         }
     }
+    if is_for_every_cell && !done.is_empty() {
+        note_for_every_cell(mesh, machine)?;
+    }
     match report.join("\n") {
         _ if done.len() == cells.len() => Ok(done),
         report if may_pass => Err(Unavailable(report).into()),
         report => Err(anyhow!(report)),
     }
+}
+
+fn note_for_every_cell(mesh: &MeshDir, machine: MachineTag) -> Result<()> {
+    let revoked = FloorLevels { revoked: [machine].into(), ..FloorLevels::default() };
+    floor_records::record_for_every_cell(&mesh.path, &revoked)
 }
 
 /// An order that was signed offline reaches only the cell `done`. Fails unless all the others have one too.
@@ -72,6 +83,7 @@ pub fn check_others_have_it(
     done: &Cell,
     timeout: Duration,
 ) -> Result<()> {
+    note_for_every_cell(mesh, machine)?;
     let mut others = mesh.founded_cells(None)?;
     others.retain(|cell| cell.name != done.name);
     let views = in_parallel(&others, |cell| Leader::of(cell.clone(), timeout)?.review());
@@ -81,8 +93,8 @@ pub fn check_others_have_it(
     }
     if !serving.is_empty() {
         return Err(invalid!(
-            "the cells {serving:?} STILL SERVE the machine. Sign and submit an order for each, or \
-             if it was meant for one cell, submit this with --cell {}",
+            "the cells {serving:?} STILL SERVE the machine. Sign and submit an order for each. \
+             If it was meant only for cell {}, `tallyguard status` says what to delete",
             done.name
         ));
     }

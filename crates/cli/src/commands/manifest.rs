@@ -1,4 +1,4 @@
-use crate::args::{CellArg, SignerArg, VolumesArg};
+use crate::args::{CellArg, SignerArg, TimeoutArg, VolumesArg};
 use crate::failure::Failure;
 use crate::output::OutputMode;
 use serde_json::json;
@@ -33,8 +33,11 @@ enum Verb {
     },
     /// Sign a program once for each volume, pinned to the current identity of the volume's cell.
     ///
-    /// New volumes go to --cell, or else to whichever cells keep the fewest. The register records
-    /// each one's birthplace and program, and refuses to sign another program for it. It asks
+    /// With --new, new volumes go to --cell, or else to whichever cells have the fewest in the
+    /// register. Without --new, --cell must have every volume, and is asked for those that the
+    /// register lacks.
+    ///
+    /// The register records each one's birthplace and program, and no other program is signed for it. It asks
     /// each cell whether it has been recovered since this mesh directory was written. If one does not
     /// answer, it needs --identity, unless this key has seen that identity serve and the program's
     /// security version stays as it was.
@@ -52,7 +55,8 @@ enum Verb {
         // Gains signing names that the register lacks; nothing to measure. Off, since an old
         // register would give a used name an empty volume. Turn it on to create volumes. See
         // journal/volume-register.md.
-        /// Some of the volumes are new. A mesh of several cells needs to be told, and each must answer.
+        /// The volumes that the register lacks are new, and one that is in use is refused. A mesh of
+        /// several cells needs to be told, and each must answer.
         #[arg(long)]
         new: bool,
         // Gains a second program for a volume; nothing to measure. Off, so that a wrong name is
@@ -63,6 +67,8 @@ enum Verb {
         /// The present identity of a cell that cannot be reached from here, as `status --json` gives it.
         #[arg(long = "identity", value_name = "ID")]
         identities: Vec<CellId>,
+        #[command(flatten)]
+        timeout: TimeoutArg,
         /// The directory for the VOLUME.manifest files. Earlier ones are replaced.
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
@@ -85,9 +91,9 @@ struct Image {
 pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let mesh = args.cell.mesh.open()?;
     let (cell, signer) = (args.cell.name(), args.signer.load(&mesh)?);
-    let cell = cell.as_deref();
+    let (cell, is_cell_flagged) = (cell.as_deref(), args.cell.flag().is_some());
     let key = args.signer.path(&mesh)?;
-    let (signed, image, out) = match args.verb {
+    let (signed, image, release, out) = match args.verb {
         Verb::Node { image, out } => {
             let (cell, hash) = (mesh.cell(cell)?, manifests::measure(&image.path)?);
             below_floors::check_node(&cell, &signer, image.security_version)?;
@@ -95,9 +101,20 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
                 manifests::sign_node(&cell, &signer, (hash, NODE_ARGS), image.security_version)?;
             let out = out.unwrap_or_else(|| cell.node_manifest_path());
             manifests::write_node(&out, &manifest)?;
-            (1, hash, out)
+            (1, hash, None, out)
         }
-        Verb::Program { image, files, name, volumes, new, verifier, identities, out, args } => {
+        Verb::Program {
+            image,
+            files,
+            name,
+            volumes,
+            new,
+            verifier,
+            identities,
+            timeout,
+            out,
+            args,
+        } => {
             let (hash, security_version) =
                 (manifests::measure(&image.path)?, image.security_version);
             let paths = [&image.path].into_iter().chain(&files).map(PathBuf::as_path);
@@ -107,10 +124,18 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             let files = manifests::measure_files(&files, &args)?;
             let release = Release { program: name, image: hash, args, files, security_version };
             let signing = (release.program.as_str(), security_version);
-            let hints = Hints { new, cell, only_verifies: verifier, earlier_manifests: Some(&out) };
+            let hints = Hints {
+                new,
+                cell,
+                // An exported variable must not keep a release from other cells' volumes.
+                cell_has_them: !new && is_cell_flagged,
+                only_verifies: verifier,
+                earlier_manifests: Some(&out),
+                timeout: timeout.timeout,
+            };
             let volumes = volumes.read()?;
             let doubts = latest::check_before_pinning(&mesh, &key, signing, &identities)?;
-            new_names::check(&mesh, &key, &volumes, new)?;
+            new_names::check(&mesh, &key, &volumes, hints)?;
             doubts.iter().for_each(|doubt| logging::say(format_args!("note: {doubt}")));
             let signed = manifests::sign_programs(&mesh, &signer, &release, &volumes, hints)?;
             if let count @ 1.. = below_floors::check_programs(&mesh, &signed, &out)? {
@@ -119,12 +144,17 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
                 ));
             }
             manifests::write_all(&out, &signed)?;
-            (signed.len(), hash, out)
+            let digest = manifests::digest(hash, &release.files, &release.args);
+            (signed.len(), hash, Some(digest), out)
         }
     };
     let plural = if signed == 1 { "" } else { "s" };
+    let pin = release.map(|it| format!("\nwith its files and arguments, that is release {it}"));
     Ok(output.print(
-        &json!({"signed": signed, "image": image}),
-        format_args!("signed {signed} manifest{plural} for image {image}: {out:?}"),
+        &json!({"signed": signed, "image": image, "release": release}),
+        format_args!(
+            "signed {signed} manifest{plural} for image {image}: {out:?}{}",
+            pin.unwrap_or_default()
+        ),
     )?)
 }

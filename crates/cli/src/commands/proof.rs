@@ -7,10 +7,12 @@ use serde_json::Value;
 use std::fmt;
 use std::path::{Path, PathBuf};
 use tallyguard_ops::files::document::{Document, exists, read_text};
+use tallyguard_ops::manifests;
 use tallyguard_ops::records::floor_records;
 use tallyguard_protocol::authority::Authority;
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::ids::{Hash, Lineage, MachineTag, PublicKey};
+use tallyguard_protocol::manifest::MeasuredFile;
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::token::EnclaveSigned;
 use tallyguard_sdk::{Attestation, Code, Expected, Position, Proof};
@@ -27,6 +29,7 @@ enum Verb {
     /// Check a proof's signatures, and print what it proves. Exits 1 if it fails or differs from a flag.
     ///
     /// Any program of the fleet can attest any text, so name the program and the volume that you mean.
+    /// A name is only the signer's word. To pin the code, give --release, or --image as it was signed.
     /// It refuses a machine, a signing key or a release that any cell of the mesh directory shuts out.
     Check(Check),
 }
@@ -46,6 +49,15 @@ struct Check {
     /// The volume's name.
     #[arg(long, value_name = "NAME")]
     volume: Option<String>,
+    /// The digest of the image, files and arguments that must have run, as `manifest program` printed it.
+    #[arg(long, value_name = "HEX", conflicts_with = "image")]
+    release: Option<Hash>,
+    /// The executable that must have run, with exactly these further files and arguments.
+    #[arg(long, value_name = "FILE")]
+    image: Option<PathBuf>,
+    /// With --image: a further file, such as a script. Name it among the arguments too.
+    #[arg(long = "file", value_name = "FILE", requires = "image")]
+    files: Vec<PathBuf>,
     /// The lineage that the volume was born in, as `cell define` printed it.
     #[arg(long, value_name = "HEX")]
     lineage: Option<Lineage>,
@@ -70,6 +82,18 @@ struct Check {
     /// Refuse a proof from the machine with this public key. It may be repeated.
     #[arg(long = "revoked-machine", value_name = "FILE")]
     revoked_machines: Vec<PathBuf>,
+    /// With --image: the program's arguments.
+    #[arg(last = true, requires = "image")]
+    args: Vec<String>,
+}
+
+impl Check {
+    /// The digest that the flags pin, if they do.
+    fn release(&self) -> Result<Option<Hash>> {
+        let Some(image) = &self.image else { return Ok(self.release) };
+        let files = manifests::measure_files(&self.files, &self.args)?;
+        Ok(Some(manifests::digest(manifests::measure(image)?, &files, &self.args)))
+    }
 }
 
 /// What a file holds. `record` and `counter` are unsigned copies, for people to read.
@@ -87,7 +111,11 @@ struct Finding {
     program: String,
     volume: String,
     lineage: Lineage,
+    /// Of the next three together.
+    release: Hash,
     image: Hash,
+    files: Vec<MeasuredFile>,
+    args: Vec<String>,
     security_version: u32,
     signer_serial: u32,
     machine: PublicKey,
@@ -112,7 +140,8 @@ pub fn run(Args { verb: Verb::Check(check) }: Args, output: OutputMode) -> Resul
     for key in &check.revoked_machines {
         floors.revoked.insert(MachineTag::new(PublicKey::load(key)?));
     }
-    let finding = verify(&check, &authority, &floors, saved).map_err(|why| {
+    let release = check.release()?;
+    let finding = verify(&check, release, &authority, &floors, saved).map_err(|why| {
         Failure::new(Code::BadRequest, format_args!("{:?} proves nothing: {why}", check.file))
     })?;
     Ok(output.print(&finding, &finding)?)
@@ -150,6 +179,7 @@ fn read(path: &Path) -> Result<Saved> {
 
 fn verify(
     check: &Check,
+    pinned: Option<Hash>,
     authority: &Authority,
     floors: &FloorLevels,
     saved: Saved,
@@ -170,6 +200,7 @@ fn verify(
     let proof = position.map(|position| Proof { quote: quote.clone(), position });
     let counter = proof.map(|proof| expected.verify_proof(&proof, wanted)).transpose()?;
 
+    let release = manifests::digest(manifest.image, manifest.files(), &manifest.args);
     let deleted = Deletion::parse(challenge);
     let is_as_asked = |flag: &Option<String>, field: fn(&Deletion) -> &String| {
         flag.is_none() || flag.as_ref() == deleted.as_ref().map(field)
@@ -184,6 +215,7 @@ fn verify(
             floors.programs.get(&program.name) <= Some(&manifest.security_version),
             "its release is below the program's floor",
         ),
+        (pinned.is_none_or(|it| it == release), "it ran another image, file or argument"),
         (record.is_none_or(|it| it.as_bytes() == challenge), "its record is not the signed one"),
         (shown_counter.is_none() || shown_counter == counter, "its counter is not the signed one"),
         (check.min_counter <= counter, "it has no counter as high as --min-counter"),
@@ -197,7 +229,10 @@ fn verify(
         program: program.name.clone(),
         volume: program.volume.clone(),
         lineage: manifest.origin.lineage(),
+        release,
         image: manifest.image,
+        files: manifest.files().to_vec(),
+        args: manifest.args.clone(),
         security_version: manifest.security_version,
         signer_serial: identity.signer_serial,
         machine: identity.machine,
@@ -235,7 +270,12 @@ impl fmt::Display for Finding {
         let counter = self.counter.map_or("none; it is a bare quote".into(), |it| it.to_string());
         writeln!(f, "  counter           {counter}")?;
         writeln!(f, "  lineage           {}", self.lineage)?;
+        writeln!(f, "  release           {}", self.release)?;
         writeln!(f, "  image             {}", self.image)?;
+        for MeasuredFile { name, hash } in &self.files {
+            writeln!(f, "  file              {hash} {name:?}")?;
+        }
+        writeln!(f, "  arguments         {:?}", self.args)?;
         writeln!(f, "  security version  {}", self.security_version)?;
         writeln!(f, "  signer serial     {}", self.signer_serial)?;
         write!(f, "  machine           {}", self.machine)

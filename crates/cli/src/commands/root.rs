@@ -8,7 +8,8 @@ use tallyguard_ops::files::document::{Document, ensure_absent};
 use tallyguard_ops::files::keys::{self, RootKey};
 use tallyguard_ops::records::enrolment;
 use tallyguard_ops::succession::holder::RootHolder;
-use tallyguard_ops::succession::signing::RootDocument;
+use tallyguard_ops::succession::signing::{NO_OTHER_FOUNDING, RootDocument};
+use tallyguard_serve::logging::say;
 
 /// Make and use the root keys. Only `enrol` needs a network.
 #[derive(clap::Args)]
@@ -147,6 +148,9 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             let (mut lines, mut started) = (Vec::new(), Vec::new());
             let cells = gaps::every_cell(&mesh, cell.flag(), timeout.timeout);
             for cell in cells.context("a record starts only from a cell that serves and is known here, so none was started")? {
+                if enrolment::lacking(&mesh.path, &cell)? > 0 {
+                    say(format_args!("By enrolling with cell {}, a holder vouches for this:\n  - {NO_OTHER_FOUNDING}", cell.name));
+                }
                 let charter = holder.start_record(&mesh, &cell, timeout.timeout)?;
                 let (id, generation) = (charter.id(), charter.generation());
                 lines.push(format!("The record of cell {} now starts from {id}.", cell.name));

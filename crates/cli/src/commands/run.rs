@@ -143,7 +143,7 @@ fn sign(mesh: &MeshDir, args: &Args, volume: String) -> Result<SignedManifest> {
         return Err(Failure::usage(why).into());
     }
     let release = args.program.release(&args.args, &args.files)?;
-    let hints = manifests::Hints { new: true, ..Default::default() };
+    let hints = manifests::Hints::all_new(args.timeout);
     Ok(manifests::sign_programs(mesh, &mesh.signer(None)?, &release, &[volume], hints)?.remove(0))
 }
 

@@ -4,6 +4,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde_json::json;
 use std::path::PathBuf;
 use tallyguard_ops::files::keys;
+use tallyguard_ops::records::register::Register;
 use tallyguard_protocol::limits::{Limits, OrderKind};
 use tallyguard_serve::logging::say;
 
@@ -46,13 +47,19 @@ fn kinds() -> impl TypedValueParser<Value = OrderKind> {
 
 pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let Verb::New { file, serial, volume_prefixes, programs, orders } = args.verb;
+    let mesh = args.mesh.open()?;
+    if !volume_prefixes.is_empty() || !programs.is_empty() {
+        let register = Register::read(&mesh.path)?;
+        volume_prefixes.iter().try_for_each(|prefix| register.check_spelling_of_prefix(prefix))?;
+        programs.iter().try_for_each(|program| register.check_spelling_of_program(program))?;
+    }
     let limits = Limits {
         volume_prefixes: volume_prefixes.into_iter().collect(),
         programs: programs.into_iter().collect(),
         orders: orders.into_iter().collect(),
     };
     let limits = (limits != Limits::default()).then_some(limits);
-    let authority = args.mesh.open()?.authority;
+    let authority = mesh.authority;
     let key = keys::create_signer(&authority, serial, limits.clone(), &file)?;
     let (delegation, mesh) = (keys::delegation_path(&file), authority.fingerprint());
     if authority.nonce.is_none() {

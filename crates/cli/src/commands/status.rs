@@ -65,6 +65,7 @@ fn describe(cell: &CellStatus) -> String {
             cell.unanswered_orders
         ));
     }
+    lines.extend(cell.lacks.iter().map(|what| format!("WARNING: {what}")));
     lines.extend(cell.view.iter().flat_map(warnings));
     lines.extend(cell.view.iter().map(facts));
     let heading = ["SEAT", "ZONE", "STATE", "MEMBER", "VERSION", "ADDRESS", "PID", "NOTE"];

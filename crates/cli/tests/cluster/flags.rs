@@ -142,6 +142,9 @@ fn no_order_touches_a_volume_of_another_cell_than_the_one_named() {
         run(command(&mesh, &format!("order {order}")).env("TALLYGUARD_CELL", "main"))
             .fails(2, "TALLYGUARD_CELL names main");
     }
+    run(&mut sign(&mesh, "--cell main --volume here --volume there"))
+        .fails(2, "\"there\" in cell cell1");
+    run(sign(&mesh, "--volume here --volume there").env("TALLYGUARD_CELL", "main")).ok();
     assert_eq!(next_orders(&mesh), before);
     Program::start(&mut command(&mesh, "run kv --manifest manifests/there.manifest --disk there"))
         .booted();

@@ -31,6 +31,7 @@ mod scenarios;
 mod services;
 mod setup;
 mod signing;
+mod spellings;
 mod sql;
 mod support;
 mod takeovers;

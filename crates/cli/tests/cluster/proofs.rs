@@ -1,10 +1,13 @@
 //! `proof check`, on proofs that a real vault made, after its mesh has gone.
 
-use crate::support::{Dev, Outcome, Program, run, tallyguard};
+use crate::support::{BINARY, Dev, Outcome, Program, run, tallyguard};
 use serde_json::{Value, json};
 use std::fs;
 use tallyguard_ops::files::document::Document;
 use tallyguard_protocol::floors::FloorLevels;
+use tallyguard_protocol::manifest::SignedManifest;
+use tallyguard_protocol::testbed::Testbed;
+use tallyguard_sdk::Attestation;
 
 #[test]
 fn a_deletion_proof_is_checked_offline_and_any_change_to_it_is_caught() {
@@ -100,4 +103,49 @@ fn a_deletion_proof_is_checked_offline_and_any_change_to_it_is_caught() {
     check(&boot, "").fails(2, "holds 0 quotes");
     check_with(&mesh, format!("{proof}\n{later}"), "").fails(2, "holds 2 quotes");
     check_with(&mesh, "{\"quote\": ".into(), "").fails(2, "is not JSON");
+}
+
+/// The manifests differ only in a further file or an argument, as two scripts of one interpreter do.
+#[test]
+fn a_proof_shows_and_pins_all_that_its_program_ran() {
+    let (mesh, keys) = (Dev::start(&["--nodes", "3"]), Testbed::new(1));
+    keys.authority.create(&mesh.scratch("authority.json")).unwrap();
+    let command = |words: &str| {
+        let mut command = tallyguard();
+        command.args(words.split_whitespace()).current_dir(mesh.scratch(""));
+        command.env("TALLYGUARD_MESH", &mesh.dir);
+        command
+    };
+    let code = |last| format!("--image {BINARY} --file script -- enclave vault script {last}");
+    let prove = |script: &str, last| {
+        fs::write(mesh.scratch("script"), script).unwrap();
+        let sign =
+            "manifest program --json --name vault --security-version 1 --volume keys --out .";
+        let signed = run(&mut command(&format!("{sign} {}", code(last)))).ok().json();
+        let mut manifest =
+            SignedManifest::load(&mesh.scratch("keys.manifest")).unwrap().unverified().clone();
+        manifest.origin = keys.rules(3, 0).origin();
+        let quote = keys.launch(0, manifest).sign(Attestation { challenge: b"deleted".into() });
+        (json!(quote), signed["release"].as_str().unwrap().to_owned())
+    };
+    let others = [prove("keeps the key", "a"), prove("deletes the key", "b")];
+    let (honest, release) = prove("deletes the key", "a");
+    let check = |proof: &Value, flags: &str| {
+        fs::write(mesh.scratch("proof.json"), proof.to_string()).unwrap();
+        run(&mut command(&format!("proof check proof.json --authority authority.json {flags}")))
+    };
+
+    let (found, text) = (check(&honest, "--json").ok().json(), check(&honest, "").ok().stdout);
+    let script = tallyguard_platform::measure(&mesh.scratch("script")).unwrap();
+    assert_eq!(found["files"], json!([{"name": "script", "hash": script}]));
+    assert_eq!(found["args"], json!(["enclave", "vault", "script", "a"]));
+    assert!(text.contains(&script.to_string()) && text.contains(&release), "{text}");
+    for pin in [format!("--release {release}"), code("a")] {
+        check(&honest, &pin).ok();
+        for (other, _) in &others {
+            check(other, &pin).fails(1, "another image, file or argument");
+        }
+    }
+    // An interpreter alone pins no script.
+    check(&honest, &format!("--image {BINARY}")).fails(1, "another image, file or argument");
 }

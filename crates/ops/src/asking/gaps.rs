@@ -17,10 +17,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 use tallyguard_protocol::admin::Review;
 use tallyguard_protocol::ids::{Lineage, Route};
+use tallyguard_protocol::order::OTHER_CELL;
 use tallyguard_protocol::status::CellView;
 
-/// A cell's record of another is a program floor of 0, named with this and that cell's lineage.
-pub(crate) const SIBLING: &str = "tallyguard cell ";
 const GONE: &str = "gone-";
 pub(crate) const HOW_TO_MERGE: &str =
     "Merge a newer directory in, with `tallyguard config merge --trust`";
@@ -76,7 +75,7 @@ fn check_against(
 
 /// The other cells that a cell has on record.
 pub(crate) fn siblings_in(view: &CellView) -> impl Iterator<Item = Lineage> {
-    view.program_floors.iter().filter_map(|(name, _)| name.strip_prefix(SIBLING)?.parse().ok())
+    view.program_floors.iter().filter_map(|(name, _)| name.strip_prefix(OTHER_CELL)?.parse().ok())
 }
 
 /// Fails if `cell` has a cell on record that is neither `known` nor given up.
@@ -149,8 +148,7 @@ fn check_config_lacks_no_cell(mesh: &MeshDir) -> Result<()> {
         if !listed.contains(&dir) && is_directory(&dir)? && Cell::is_founded_in(&dir) {
             return Err(invalid!(
                 "{dir:?} holds the charter of a cell that {CONFIG} lacks; add its [[cell]], or \
-                 if the cell is gone for good, delete all there but its rules.json, floors, \
-                 submitted and unanswered"
+                 if the cell is gone for good, delete all there but its rules.json and floors"
             ));
         }
     }
@@ -170,8 +168,9 @@ pub(crate) fn gone_path(mesh: &MeshDir, lineage: Lineage) -> PathBuf {
 pub(crate) fn lacks_cell(mesh: &MeshDir, witness: &str, lineage: Lineage) -> anyhow::Error {
     invalid!(
         "this mesh directory is out of date: {witness} knows of a cell with the lineage \
-         {lineage:.16}, which it lacks. {HOW_TO_MERGE}. If that cell is gone for good, which \
-         restricts the names of new volumes from then on, create the empty file {:?}",
+         {lineage:.16}, which it lacks. {HOW_TO_MERGE}. If that cell is gone for good, or a \
+         limited key made the record up under release 0.4, you can give it up. That restricts the \
+         names of new volumes from then on. To do so, create the empty file {:?}",
         gone_path(mesh, lineage)
     )
 }

@@ -216,7 +216,6 @@ impl Config {
             let in_cell = |problem| format!("in cell {}, {problem}", cell.name);
             distinct("seat id", cell.seats.iter().map(|seat| seat.id)).map_err(in_cell)?;
             distinct("machine", cell.seats.iter().map(|seat| &seat.machine)).map_err(in_cell)?;
-            one_spelling(cell.seats.iter().map(|seat| seat.zone.as_str())).map_err(in_cell)?;
         }
         Ok(config)
     }
@@ -233,18 +232,6 @@ fn distinct<T: Copy + Eq + Hash + std::fmt::Display>(
     }
 }
 
-/// A zone that is spelled in two ways would count as two, and so could hold a majority unnoticed.
-fn one_spelling<'a>(mut zones: impl Iterator<Item = &'a str>) -> Result<(), String> {
-    let mut spellings = HashMap::new();
-    zones.try_for_each(|zone| {
-        let letters = zone.to_lowercase().replace(|c: char| !c.is_alphanumeric(), "");
-        match *spellings.entry(letters).or_insert(zone) {
-            first if first == zone => Ok(()),
-            first => Err(format!("the zones {first:?} and {zone:?} look alike; use one spelling")),
-        }
-    })
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -258,18 +245,6 @@ mod tests {
         assert_eq!(&*config.cells[0].seats[0].client, "n1.example:7401");
         assert_eq!(Config::parse(&format!("\u{feff}{SAMPLE}")).as_ref(), Ok(&config));
         assert_eq!(Config::parse(&toml::to_string(&config).unwrap()), Ok(config));
-    }
-
-    #[test]
-    fn a_zone_has_one_spelling() {
-        let beside_a = |zone: &str| {
-            let seat = "[[cell.seat]]\nid = 2\nmachine = 'n2'\nclient = 'n2:1'\npeer = 'n2:2'";
-            Config::parse(&format!("{SAMPLE}{seat}\nzone = '{zone}'"))
-        };
-        assert!(beside_a("a").is_ok() && beside_a("a2").is_ok());
-        for zone in ["A", "a ", "a."] {
-            assert!(beside_a(zone).unwrap_err().contains(&format!("{zone:?} look alike")));
-        }
     }
 
     #[test]

@@ -6,5 +6,6 @@ pub mod file_lock;
 pub mod image;
 pub(crate) mod key_memory;
 pub mod keys;
+pub(crate) mod spelling;
 pub mod toml_text;
 pub mod volume_list;

@@ -15,18 +15,17 @@ use tallyguard_protocol::ids::ProgramId;
 use tallyguard_protocol::order::{Action, MovingVolume};
 use tallyguard_serve::logging::say;
 
-const TIMEOUT: Duration = Duration::from_secs(10);
-
 /// The volume's cell would refuse this program.
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "the volume {volume:?} belongs to the program {current:?}, not {wanted:?}; to change that, run \
-     `tallyguard order set-program`"
+    "the volume {volume:?} belongs to the program {current:?}, not {wanted:?}, according to \
+     {witness}; to change that, run `tallyguard order set-program`"
 )]
 pub struct WrongProgram {
     pub(crate) volume: String,
     pub(crate) current: String,
     pub(crate) wanted: String,
+    pub(crate) witness: &'static str,
 }
 
 /// It gives away no volume that another program has claimed. Returns those that it has put off,
@@ -34,8 +33,8 @@ pub struct WrongProgram {
 pub(crate) fn assign(
     mesh: &MeshDir,
     signer: &Signer,
-    names: &[String],
-    program: &str,
+    (names, program): (&[String], &str),
+    timeout: Duration,
 ) -> Result<HashSet<String>> {
     let (mut drafts, mut put_off) = (Vec::new(), HashSet::new());
     for (cell, action) in reassignments(mesh, names, program)? {
@@ -56,19 +55,14 @@ pub(crate) fn assign(
     if drafts.is_empty() {
         return Ok(put_off);
     }
-    let is_free = |volume: &MovingVolume, seen: &Inspection| match seen.program {
-        Some(current) if current != ProgramId::new(program) => {
-            let (volume, current) = (volume.name.clone(), Names::read(mesh)?.program(current));
-            Err(WrongProgram { volume, current, wanted: program.into() }.into())
-        }
-        _ => Ok(()),
-    };
+    let is_free =
+        |volume: &MovingVolume, seen: &Inspection| check_is_free(mesh, volume, seen, program);
     let checked = drafts.iter().try_for_each(|(cell, action)| match action {
-        Action::SetProgram { volumes, .. } => inspect_each(cell, volumes, TIMEOUT, is_free),
+        Action::SetProgram { volumes, .. } => inspect_each(cell, volumes, timeout, is_free),
         _ => Ok(()),
     });
     let count = names.len() - put_off.len();
-    checked.and_then(|()| orders::give(mesh, signer, drafts, TIMEOUT)).with_context(|| {
+    checked.and_then(|()| orders::give(mesh, signer, drafts, timeout)).with_context(|| {
         format!(
             "{count} of these volumes have no program on record, and could not be given to this one, \
              as `tallyguard order set-program` does"
@@ -79,4 +73,21 @@ pub(crate) fn assign(
          is wrong, keep these manifests from the hosts and run `tallyguard order set-program`"
     ));
     Ok(put_off)
+}
+
+/// Fails if the volume's cell has `seen` it belong to another than this `program`.
+pub(super) fn check_is_free(
+    mesh: &MeshDir,
+    volume: &MovingVolume,
+    seen: &Inspection,
+    program: &str,
+) -> Result<()> {
+    match seen.program {
+        Some(current) if current != ProgramId::new(program) => {
+            let (volume, current) = (volume.name.clone(), Names::read(mesh)?.program(current));
+            Err(WrongProgram { volume, current, wanted: program.into(), witness: "its cell" }
+                .into())
+        }
+        _ => Ok(()),
+    }
 }

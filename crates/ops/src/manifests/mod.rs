@@ -2,6 +2,7 @@
 
 pub mod below_floors;
 pub(crate) mod first_program;
+mod named_cell;
 pub mod new_names;
 pub mod node_image;
 pub mod old_sdk;
@@ -14,15 +15,16 @@ use crate::files::keys::{check_may_sign, check_name, version_to_hold};
 use crate::records::register::{Home, REGISTER, Register, RegisterEntry};
 use crate::records::{enrolment, main_key};
 use crate::volumes::births;
-use crate::volumes::{SEARCH_TIMEOUT, find_missed_moves};
+use crate::volumes::find_missed_moves;
 use crate::waiting::in_parallel;
 use crate::{MeshDir, invalid};
 use anyhow::{Context, Result};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use std::collections::btree_map::{self, BTreeMap};
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::cell::{CellRef, Origin};
 use tallyguard_protocol::handshake::{MAX_HANDSHAKE, fits_in_a_hello};
@@ -76,16 +78,35 @@ impl Release {
 }
 
 /// What the register cannot say about the volumes.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy)]
 pub struct Hints<'a> {
     /// The operator says that unlisted names are new. An old register would look just the same.
     pub new: bool,
     /// New volumes are born here, or else spread over every founded cell.
     pub cell: Option<&'a str>,
+    /// The operator says that every volume is in `cell` or was created there, so none is new.
+    pub cell_has_them: bool,
     /// The program never claims, so it need not be the volumes' own.
     pub only_verifies: bool,
     /// Manifests here show the program of a volume that has none on record.
     pub earlier_manifests: Option<&'a Path>,
+    /// For a cell that has just answered, or that has to.
+    pub timeout: Duration,
+}
+
+impl Hints<'_> {
+    /// For a mesh with one directory, whose register has every name.
+    pub fn all_new(timeout: Duration) -> Self {
+        let (cell_has_them, only_verifies) = (false, false);
+        Self {
+            new: true,
+            cell: None,
+            cell_has_them,
+            only_verifies,
+            earlier_manifests: None,
+            timeout,
+        }
+    }
 }
 
 pub use crate::manifests::first_program::WrongProgram;
@@ -116,6 +137,13 @@ pub fn measure_files(paths: &[PathBuf], args: &[String]) -> Result<Vec<MeasuredF
     paths.iter().map(measure).collect()
 }
 
+/// One hash of all that a program runs. An image alone may be only an interpreter.
+pub fn digest(image: Hash, files: &[MeasuredFile], args: &[String]) -> Hash {
+    // Their order decides nothing, since arguments refer to them by name.
+    let files = BTreeSet::from_iter(files.iter().map(|file| (&file.name, file.hash)));
+    Hash::of("tallyguard release", &(image, files, args))
+}
+
 /// Signs an image to run with `args` as a node of `cell`.
 pub fn sign_node(
     cell: &Cell,
@@ -143,11 +171,20 @@ pub fn sign_programs(
         check_may_sign(signer, what, |limits| limits.allow_launch(&release.program, volume))?;
     }
     check_size(mesh, signer, release, volumes)?;
-    find_missed_moves(mesh, volumes, SEARCH_TIMEOUT)?;
+    Register::read(&mesh.path)?.check_spelling_of_program(&release.program)?;
+    find_missed_moves(mesh, volumes, hints.timeout)?;
+    if hints.cell_has_them {
+        let (cell, program) =
+            (mesh.cell(hints.cell)?, claims(release, hints).then_some(&*release.program));
+        named_cell::check_has_them(mesh, &cell, volumes)?;
+        named_cell::adopt(mesh, &cell, (volumes, program), hints.timeout)?;
+    }
+    Register::read(&mesh.path)?.check_spelling_of_volumes(volumes)?;
     let mut put_off = HashSet::new();
     if claims(release, hints) {
         let unassigned = without_program(mesh, release, volumes, hints)?;
-        put_off = first_program::assign(mesh, signer, &unassigned, &release.program)?;
+        put_off =
+            first_program::assign(mesh, signer, (&unassigned, &release.program), hints.timeout)?;
     }
     let homes = register(mesh, signer, release, volumes, &put_off, hints)?;
     let mut pins = BTreeMap::new();
@@ -201,11 +238,11 @@ fn register(
     let lineage = |cell: &Cell| Ok(cell.charter()?.body.rules.lineage());
     let lineages = cells.iter().map(lineage).collect::<Result<Vec<_>>>()?;
     // With one cell, a name has one possible birthplace, whatever the register has lost.
-    let needs_entries =
-        births::need_entries(mesh)? || (hints.new && new_names::some_cell_awaits_entries(mesh)?);
+    let needs_entries = births::need_entries(mesh)?
+        || (hints.new && new_names::some_cell_awaits_entries(mesh, hints.timeout)?);
     let may_be_placed = !needs_entries && (hints.new || mesh.config.cells.len() == 1);
     let entered = match needs_entries && hints.new {
-        true => new_names::enter(mesh, signer, volumes, &lineages, hints.cell.is_some())?,
+        true => new_names::enter(mesh, signer, volumes, &lineages, hints.timeout)?,
         false => HashMap::new(),
     };
     let enter = |register: &mut Register, volume: &String| {
@@ -263,8 +300,8 @@ fn check_program(
     };
     match current {
         Some(current) if current != release.program => {
-            let wanted = release.program.clone();
-            Err(WrongProgram { volume: volume.into(), current, wanted }.into())
+            let (wanted, witness) = (release.program.clone(), "what was signed here");
+            Err(WrongProgram { volume: volume.into(), current, wanted, witness }.into())
         }
         _ => Ok(()),
     }
@@ -273,7 +310,8 @@ fn check_program(
 fn not_listed(volume: &str) -> anyhow::Error {
     invalid!(
         "{REGISTER} does not list the volume {volume:?}. If it has never had a manifest, add --new. \
-         If it has, this copy is out of date, and would make it a second, empty volume"
+         If it has, this copy is out of date, and would make it a second, empty volume: merge a \
+         newer one in, or name the volume's cell with --cell"
     )
 }
 

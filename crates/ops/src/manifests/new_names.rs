@@ -4,6 +4,8 @@
 use crate::asking::gaps;
 use crate::asking::leader::Leader;
 use crate::files::key_memory;
+use crate::files::spelling::{self, NewNames};
+use crate::manifests::Hints;
 use crate::records::mesh_dir::has_throwaway_keys;
 use crate::records::register::{Register, RegisterEntry};
 use crate::volumes::births::{self, Entering, NumberRun, Rival};
@@ -19,36 +21,68 @@ use tallyguard_protocol::limits::room_for_limited_keys;
 use tallyguard_protocol::order::MovingVolume;
 use tallyguard_serve::logging::say;
 
-/// For a cell that has just answered, or that has to.
-const TIMEOUT: Duration = Duration::from_secs(30);
-
-/// Refuses names that the register lacks, if the signing key or a cell knows of a further cell.
-pub fn check(mesh: &MeshDir, signing_key: &Path, names: &[String], are_new: bool) -> Result<()> {
-    let (mut register, mut lists_all) = (Register::read(&mesh.path)?, true);
-    for name in names {
-        lists_all &= register.get(name)?.is_some();
-    }
-    if lists_all {
+/// Refuses names that the register lacks, if the signing key or a cell knows of a further cell, or if
+/// a cell shows that they are not as new as the operator says.
+pub fn check(mesh: &MeshDir, signing_key: &Path, names: &[String], hints: Hints) -> Result<()> {
+    let unlisted = Register::read(&mesh.path)?.unlisted(names)?;
+    if unlisted.is_empty() {
         return Ok(());
     }
-    gaps::check_lacks_no_cell(mesh, TIMEOUT)?;
+    gaps::check_lacks_no_cell(mesh, hints.timeout)?;
     let lineages = gaps::founded_lineages(mesh)?;
-    if !are_new {
+    if !hints.new {
         for &other in key_memory::lineages(signing_key)?.difference(&lineages) {
             gaps::check_is_gone(mesh, "this signing key", other)?;
         }
     }
+    // Release 0.4 created names in any form, perhaps from a directory that this one has never seen.
+    let twins = Vec::from_iter(unlisted.iter().filter_map(|name| spelling::decomposed(name)));
+    if let Some((twin, _)) = first_in_use(mesh, &Vec::from_iter(&twins), hints.timeout)? {
+        NewNames::check("volume", unlisted.iter().map(|name| name.as_str()))?
+            .check_against(twin)?;
+    }
+    // Entering a name looks for it too.
+    if hints.new
+        && !births::need_entries(mesh)?
+        && let Some((name, rival)) = first_in_use(mesh, &unlisted, hints.timeout)?
+    {
+        return Err(births::not_new(mesh, name, rival));
+    }
     Ok(())
+}
+
+/// It passes over a cell that is down, since a mesh of one cell signs with no network.
+fn first_in_use<'a>(
+    mesh: &MeshDir,
+    names: &[&'a String],
+    timeout: Duration,
+) -> Result<Option<(&'a str, Rival)>> {
+    if names.is_empty() {
+        return Ok(None);
+    }
+    let (founded, mut cells) = (mesh.founded_cells(None)?, Vec::new());
+    for cell in &founded {
+        match gaps::review_unless_down(cell, timeout)? {
+            Some(_) => cells.push(cell),
+            None => {
+                say(format_args!("note: cell {} is down, so the names may be in use", cell.name))
+            }
+        }
+    }
+    let names = Vec::from_iter(names.iter().map(|name| name.as_str()));
+    let rivals =
+        births::rivals(&cells, &mesh.birthplaces()?.into_keys().collect(), &names, timeout)?;
+    Ok(rivals.into_iter().find(|(_, it)| !it.is_unused).map(|(at, rival)| (names[at], rival)))
 }
 
 /// Whether a cell says that it takes only entered volumes. It goes on doing so if the second cell
 /// was never founded, and has left no trace in the directory.
-pub(crate) fn some_cell_awaits_entries(mesh: &MeshDir) -> Result<bool> {
+pub(crate) fn some_cell_awaits_entries(mesh: &MeshDir, timeout: Duration) -> Result<bool> {
     if has_throwaway_keys(&mesh.path) {
         return Ok(false);
     }
     for cell in mesh.founded_cells(None)? {
-        let review = gaps::review_unless_down(&cell, TIMEOUT)?;
+        let review = gaps::review_unless_down(&cell, timeout)?;
         if review.is_some_and(|review| births::takes_entered_only(&review.view)) {
             return Ok(true);
         }
@@ -57,14 +91,13 @@ pub(crate) fn some_cell_awaits_entries(mesh: &MeshDir) -> Result<bool> {
 }
 
 /// Enters each name that has no record: in its registered birthplace, or else in one of `cells`.
-/// Returns the birthplaces of those that the register lacks. If the operator has named the cell, a
-/// name may be in use there.
+/// Returns the birthplaces of those that the register lacks.
 pub(crate) fn enter(
     mesh: &MeshDir,
     signer: &Signer,
     names: &[String],
     cells: &[Lineage],
-    is_cell_named: bool,
+    timeout: Duration,
 ) -> Result<HashMap<String, Lineage>> {
     // This copy is not saved. It only counts each cell's share.
     let mut register = Register::read(&mesh.path)?;
@@ -79,8 +112,8 @@ pub(crate) fn enter(
         }
     }
     if !unlisted.is_empty() {
-        let mut rooms = room_in_each(mesh, signer)?;
-        let entered = entered_already(mesh, &unlisted, cells)?;
+        let mut rooms = room_in_each(mesh, signer, timeout)?;
+        let entered = entered_already(mesh, &unlisted, cells, timeout)?;
         for name in unlisted {
             let home = if let Some(&cell) = entered.get(name) {
                 register.emptiest(&[cell])
@@ -97,23 +130,23 @@ pub(crate) fn enter(
             volumes.push(MovingVolume { born_in: home.born_in, name: name.clone() });
         }
     }
-    volumes.extend(awaiting_entry(mesh, &listed)?);
+    volumes.extend(awaiting_entry(mesh, &listed, timeout)?);
     if volumes.is_empty() {
         return Ok(placed);
     }
-    siblings::prepare_for_entries(mesh, signer, TIMEOUT)?;
+    siblings::prepare_for_entries(mesh, signer, timeout)?;
     let may_pass_over = &|volume: &MovingVolume, rival: Rival| match placed.get(&volume.name) {
-        // It is the same volume, if a command that died entered it, or the operator names its cell.
-        Some(_) => cells.contains(&rival.born_in) && (rival.is_unused || is_cell_named),
+        // It is the same volume, if a command that died entered it.
+        Some(_) => cells.contains(&rival.born_in) && rival.is_unused,
         None => rival.born_in == volume.born_in,
     };
     let entering =
         Entering { volumes: &volumes, to_leave: false, needs_entered_only: true, may_pass_over };
-    let found = births::enter(mesh, signer, &entering, TIMEOUT)?;
+    let found = births::enter(mesh, signer, &entering, timeout)?;
     placed.extend(found);
     // This has used the number of any entry that an earlier command left unanswered.
     for cell in mesh.founded_cells(None)? {
-        orders::settle(mesh, &cell, &mut Leader::of(cell.clone(), TIMEOUT)?);
+        orders::settle(mesh, &cell, &mut Leader::of(cell.clone(), timeout)?);
     }
     Ok(placed)
 }
@@ -124,6 +157,7 @@ fn entered_already(
     mesh: &MeshDir,
     names: &[&String],
     cells: &[Lineage],
+    timeout: Duration,
 ) -> Result<HashMap<String, Lineage>> {
     let mut entered = HashMap::new();
     for cell in mesh.founded_cells(None)? {
@@ -131,7 +165,7 @@ fn entered_already(
         if cells.len() > 1 && cells.contains(&born_in) {
             let volume = |&name: &&String| MovingVolume { born_in, name: name.clone() };
             let mut volumes = Vec::from_iter(names.iter().map(volume));
-            let recorded = births::records(&cell, &volumes, TIMEOUT)?;
+            let recorded = births::records(&cell, &volumes, timeout)?;
             volumes.retain(|volume| recorded.contains_key(&volume.id()));
             entered.extend(volumes.into_iter().map(|volume| (volume.name, born_in)));
         }
@@ -140,26 +174,34 @@ fn entered_already(
 }
 
 /// How many more records `signer` can add to each cell.
-fn room_in_each(mesh: &MeshDir, signer: &Signer) -> Result<HashMap<Lineage, u64>> {
+fn room_in_each(
+    mesh: &MeshDir,
+    signer: &Signer,
+    timeout: Duration,
+) -> Result<HashMap<Lineage, u64>> {
     let room = |NumberRun { lineage, view, .. }| match signer.delegation.unverified().limits {
         // Its orders must leave as much as they add.
         Some(_) => (lineage, room_for_limited_keys(view.volumes, view.volume_limit) / 2),
         None => (lineage, view.volume_limit.saturating_sub(view.volumes)),
     };
-    Ok(NumberRun::in_every_cell(mesh, TIMEOUT)?.into_iter().map(room).collect())
+    Ok(NumberRun::in_every_cell(mesh, timeout)?.into_iter().map(room).collect())
 }
 
 /// A registered name is signed even if its cell is down.
-fn awaiting_entry(mesh: &MeshDir, listed: &[MovingVolume]) -> Result<Vec<MovingVolume>> {
+fn awaiting_entry(
+    mesh: &MeshDir,
+    listed: &[MovingVolume],
+    timeout: Duration,
+) -> Result<Vec<MovingVolume>> {
     let mut awaiting = Vec::new();
     for cell in mesh.founded_cells(None)? {
         let lineage = cell.rules()?.lineage();
         if listed.iter().all(|volume| volume.born_in != lineage) {
             continue;
         }
-        match gaps::review_unless_down(&cell, TIMEOUT)? {
+        match gaps::review_unless_down(&cell, timeout)? {
             Some(review) if births::takes_entered_only(&review.view) => {
-                awaiting.extend(births::without_record(&cell, listed, TIMEOUT)?)
+                awaiting.extend(births::without_record(&cell, listed, timeout)?)
             }
             Some(_) => {}
             None => {

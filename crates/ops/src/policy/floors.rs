@@ -7,10 +7,9 @@ use crate::asking::leader::Leader;
 use crate::asking::listing::VolumePages;
 use crate::cell::Cell;
 use crate::policy::stranded::{Bar, Stranded};
-use crate::records::floor_records::{highest_in_any_cell, recorded};
+use crate::records::floor_records::{self, highest_in_any_cell, recorded};
 use crate::records::names::Names;
 use crate::records::register::Register;
-use crate::records::submitted;
 use crate::waiting::retry;
 use crate::{MeshDir, invalid};
 use anyhow::{Context, Result};
@@ -65,6 +64,29 @@ fn check_signed(register: &Register, program: &str, floor: u32) -> Result<()> {
     }
 }
 
+/// A warning for each floor or revocation that `cell` must enforce, and that its `view` lacks.
+pub fn lacking(cell: &Cell, view: &CellView) -> Vec<String> {
+    let warnings = || {
+        let missing = FloorLevels::from(view).orders_to_reach(&floor_records::owed_by(cell)?);
+        if missing.is_empty() {
+            return Ok(Vec::new());
+        }
+        let names = Names::read(&MeshDir::open(cell.mesh_path())?)?;
+        let warning = |floor: &Action| {
+            let files = floor_records::files_that_ask_for(cell, floor)?;
+            let undo = String::from_iter(files.iter().map(|file| format!(" {file:?}")));
+            Ok(format!(
+                "the cell lacks a {} that is pending in this directory; run `{}`{}{undo}",
+                if matches!(floor, Action::RevokeMachine(_)) { "revocation" } else { "floor" },
+                command(floor, cell, &names),
+                if undo.is_empty() { "" } else { ", or if it was a mistake, delete" }
+            ))
+        };
+        missing.iter().map(warning).collect::<Result<_>>()
+    };
+    warnings().unwrap_or_else(|why| vec![format!("the cell may lack a pending floor: {why:#}")])
+}
+
 /// Refuses a move to `to`, whose view is `there`, unless it has the floors that are `needed`.
 pub(crate) fn check_move(
     mesh: &MeshDir,
@@ -109,8 +131,6 @@ pub(crate) fn of_other_cells(
 ) -> Result<FloorLevels> {
     gaps::check_lacks_no_cell_but(mesh, cell, timeout)?;
     let mut fleet = highest_in_any_cell(&mesh.path)?;
-    let mut unasked = mesh.cells_on_file()?;
-    unasked.retain(|it| it.name != cell.name);
     for other in mesh.cells().iter().filter(|it| it.name != cell.name && it.is_founded()) {
         // It shows these tools no floors, and its own recorded none.
         if other.is_of_release_0_1()? {
@@ -124,12 +144,7 @@ pub(crate) fn of_other_cells(
             Some(_) => gaps::review_unless_down(other, timeout)?,
             None => Some(retry(timeout, ask).context("a new cell needs every cell's floors")?),
         };
-        if let Some(review) = &review {
-            submitted::check_view(other, &review.view)?;
-            unasked.retain(|it| it.name != other.name);
-        }
         fleet.raise_to(&review.map(|review| FloorLevels::from(&review.view)).unwrap_or_default());
     }
-    unasked.iter().try_for_each(submitted::check_unasked)?;
     Ok(fleet)
 }

@@ -1,5 +1,6 @@
 //! What a cell's signed view says of an order, before it is sent and after it is accepted.
 
+use crate::files::spelling;
 use crate::invalid;
 use anyhow::{Context, Result};
 use tallyguard_protocol::admin::Review;
@@ -18,7 +19,18 @@ pub(crate) fn check(action: &Action, signer: &Delegation, view: &CellView) -> Re
     if signer.serial < view.signer_floor {
         return Err(OrderRefused::SignerRetired).context(NotSent);
     }
-    check_running_nodes(action, view).context(NotSent)
+    check_zone(action, view).and_then(|()| check_running_nodes(action, view)).context(NotSent)
+}
+
+/// The config may no longer have the spelling that the cell was given.
+fn check_zone(action: &Action, view: &CellView) -> Result<()> {
+    let zones = || view.seats.iter().filter(|it| !it.retired).map(|it| it.seat.zone.as_str());
+    match action {
+        Action::AddSeat(new) if zones().all(|zone| zone != new.zone) => {
+            spelling::check_zone(&new.zone, zones())
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Refuses a floor that would turn most voters away at their next restart. A few cannot stop it, or

@@ -1,4 +1,4 @@
-//! The floors and revocations that the mesh directory holds for each cell.
+//! The floors and revocations that each cell must enforce, as far as the mesh directory knows.
 //!
 //! Each has a file of its own, named after its content and never changed. So neither commands that
 //! run at once nor a copy of the directory laid over this one can take one away.
@@ -20,6 +20,8 @@ use tallyguard_protocol::order::Action;
 use tallyguard_serve::logging::say;
 
 pub(crate) const DIR: &str = "floors";
+/// Stands for each cell, even one that the directory has yet to learn of.
+pub(crate) const EVERY_CELL: &str = "every-cell";
 /// Of its content's hash, in a file's name.
 const DIGITS: usize = 32;
 /// Release 0.2 kept them all in this one file.
@@ -50,6 +52,35 @@ pub(crate) fn for_later_cells(mesh: &Path) -> Result<FloorLevels> {
 /// Adds `floors` to those that every later cell starts with, whatever becomes of the present ones.
 pub(crate) fn record_for_later_cells(mesh: &Path, floors: &FloorLevels) -> Result<()> {
     write_in(mesh, floors)
+}
+
+/// Notes revocations that were meant for every cell, so that `status` warns of any that lacks one.
+pub(crate) fn record_for_every_cell(mesh: &Path, floors: &FloorLevels) -> Result<()> {
+    write_in(&mesh.join(EVERY_CELL), floors)
+}
+
+pub(crate) fn for_every_cell(mesh: &Path) -> Result<FloorLevels> {
+    Ok(in_dir(&mesh.join(EVERY_CELL))?.unwrap_or_default())
+}
+
+/// All that `cell` must enforce.
+pub(crate) fn owed_by(cell: &Cell) -> Result<FloorLevels> {
+    let mut owed = for_every_cell(cell.mesh_path())?;
+    owed.raise_to(&recorded(cell)?.unwrap_or_default());
+    Ok(owed)
+}
+
+/// The files that make `cell` owe this `order`.
+pub(crate) fn files_that_ask_for(cell: &Cell, order: &Action) -> Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
+    for parent in [&cell.dir, &cell.mesh_path().join(EVERY_CELL)] {
+        if let Some((_, path)) = file_in(parent, order)
+            && exists(&path)?
+        {
+            files.push(path);
+        }
+    }
+    Ok(files)
 }
 
 fn write_in(parent: &Path, floors: &FloorLevels) -> Result<()> {

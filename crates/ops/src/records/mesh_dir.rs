@@ -1,14 +1,15 @@
 //! The mesh directory: the config and the public documents, which every machine has a copy of.
 //!
 //! ```text
-//! tallyguard.toml   authority.json   volumes.json   volumes/XX.json   machines/NAME.pub   floors/
+//! tallyguard.toml   authority.json   volumes.json   volumes/XX.json   machines/NAME.pub
+//! floors/           every-cell/floors/
 //! cells/NAME/       rules.json  node.manifest  proposal.json  charter.json  charter-N.json
 //!                   confirmation.json  refusal-KEY.json  floors/  receipts/  succession/
 //!                   enrolment.json  enrolled-KEY.json  signed-by-KEY.json
 //! ```
 
 use crate::cell::{Cell, RULES};
-use crate::files::config::{CellConfig, Config, Name};
+use crate::files::config::{Config, Name};
 use crate::files::document::{
     Document, create_dir, create_file, ensure_absent, exists, is_directory, list,
 };
@@ -84,20 +85,6 @@ impl MeshDir {
     pub fn cells(&self) -> Vec<Cell> {
         let cell = |config| Cell::new(&self.path, &self.authority, config);
         self.config.cells.iter().map(cell).collect()
-    }
-
-    /// Every cell that has a directory, given-up ones too, without their seats.
-    pub(crate) fn cells_on_file(&self) -> Result<Vec<Cell>> {
-        let mut cells = Vec::new();
-        for dir in list(&self.path.join(CELLS))? {
-            if is_directory(&dir)?
-                && let Some(name) = dir.file_name().and_then(|it| it.to_str()?.parse().ok())
-            {
-                let config = CellConfig { name, seats: Vec::new() };
-                cells.push(Cell::new(&self.path, &self.authority, &config));
-            }
-        }
-        Ok(cells)
     }
 
     /// The cell of that name, or the only one.

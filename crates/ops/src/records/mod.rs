@@ -9,5 +9,4 @@ pub mod mesh_dir;
 pub mod names;
 pub(crate) mod receipts;
 pub mod register;
-pub(crate) mod submitted;
 pub mod unanswered;

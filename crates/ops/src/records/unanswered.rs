@@ -101,7 +101,7 @@ fn dir(cell: &Cell) -> PathBuf {
     cell.dir.join("unanswered")
 }
 
-pub(crate) fn path(cell: &Cell, order: &Order) -> PathBuf {
+fn path(cell: &Cell, order: &Order) -> PathBuf {
     dir(cell).join(format!("order-{}-{:.16}.json", order.sequence, order.hash()))
 }
 

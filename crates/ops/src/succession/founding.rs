@@ -6,6 +6,7 @@
 use crate::cell::{ANSWER_TIMEOUT, Cell};
 use crate::files::config::SeatConfig;
 use crate::files::document::{Document, create_dir, exists};
+use crate::files::spelling;
 use crate::policy::floors;
 use crate::records::directory;
 use crate::records::names::Names;
@@ -47,7 +48,10 @@ pub fn define(
     Ok(rules)
 }
 
+/// Every seat that a cell is given comes from here.
 pub fn enrolled_seat(mesh: &MeshDir, seat: &SeatConfig) -> Result<Seat> {
+    let its_cell = mesh.config.cells.iter().filter(|cell| cell.seats.contains(seat));
+    spelling::check_zone(&seat.zone, its_cell.flat_map(|it| &it.seats).map(|it| it.zone.as_str()))?;
     Ok(Seat { id: seat.id, machine: mesh.machine(&seat.machine)?, zone: seat.zone.clone() })
 }
 

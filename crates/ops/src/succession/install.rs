@@ -14,7 +14,7 @@ use crate::hearsay::Hearsay;
 use crate::policy::{deciding, elders};
 use crate::records::enrolment::{self, HoldersWord};
 use crate::records::receipts::Receipts;
-use crate::records::{directory, floor_records, submitted};
+use crate::records::{directory, floor_records};
 use crate::succession::local_holders;
 use crate::waiting::{in_parallel, retry};
 use crate::{MeshDir, unavailable};
@@ -274,9 +274,6 @@ impl Workstation for CellWorkstation<'_> {
         // Once it serves, a floor that it lacks may have been withdrawn, and only an order raises one.
         let is_left_pending =
             !missing.is_empty() && self.has_been_activated(charter, &review.view)?;
-        if !missing.is_empty() && !is_left_pending {
-            submitted::check_view(self.cell, &review.view).context(NOT_ACTIVATED)?;
-        }
         for floor in &missing {
             match is_left_pending {
                 true => {

@@ -4,7 +4,7 @@ use crate::asking::latest;
 use crate::cell::{ANSWER_TIMEOUT, Cell};
 use crate::files::document::Document;
 use crate::hearsay::Hearsay;
-use crate::records::{directory, floor_records, submitted};
+use crate::records::{directory, floor_records};
 use crate::succession::founding::enrolled_seat;
 use crate::waiting::{in_parallel, retry};
 use crate::{MeshDir, unavailable};
@@ -75,9 +75,6 @@ pub fn draft(
 ) -> Result<Survey> {
     let (directory, source) = take_up_source(cell, options.waiver, dry_run)?;
     let survey = survey(cell, &directory, &source, options, timeout);
-    if let Ok(plan) = &survey.plan {
-        submitted::check_plan(cell, plan)?;
-    }
     match &survey.plan {
         _ if dry_run && source.id() != cell.charter()?.id() => {}
         Ok(_) if dry_run => {}
@@ -119,7 +116,6 @@ pub fn redraft_with_more_logs(
     let survey = survey(cell, &directory, &old, &options, timeout);
     match &survey.plan {
         Ok(plan) if machines(plan).is_superset(&read) && machines(plan) != read => {
-            submitted::check_plan(cell, plan)?;
             plan.replace(&cell.proposal_path()).map(|()| Some(survey))
         }
         Err(DraftError::LaterLogLeftOut(_)) => Ok(Some(survey)),

@@ -37,7 +37,7 @@ const ATTEMPTS: u32 = 12;
 #[derive(Clone, Copy)]
 pub(crate) struct Rival {
     pub born_in: Lineage,
-    /// It was entered, and no claim is on record.
+    /// It was entered, and has neither been claimed nor given to a program.
     pub is_unused: bool,
 }
 
@@ -182,24 +182,36 @@ impl Entering<'_> {
     ) -> Result<Vec<(&MovingVolume, Rival)>> {
         let mut birthplaces = BTreeSet::from_iter(mesh.birthplaces()?.into_keys());
         birthplaces.extend(runs.iter().flat_map(|run| gaps::siblings_in(&run.view)));
-        let (mut wanted, mut others) = (Vec::new(), Vec::new());
-        for volume in self.volumes {
-            for &born_in in &birthplaces {
-                wanted.push(volume);
-                others.push(MovingVolume { born_in, name: volume.name.clone() });
-            }
-        }
         let cells = Vec::from_iter(runs.iter().map(|run| run.leader.cell()));
-        let found = in_parallel(cells, |cell| records_and_use(cell, &others, timeout));
-        let found = found.into_iter().collect::<Result<Vec<_>>>()?;
-        let mut rivals = Vec::new();
-        for (volume, other) in wanted.into_iter().zip(&others) {
-            let id = other.id();
-            let rival = |&is_unused| (volume, Rival { born_in: other.born_in, is_unused });
-            rivals.extend(found.iter().filter_map(|records| records.get(&id)).map(rival));
-        }
-        Ok(rivals)
+        let names = Vec::from_iter(self.volumes.iter().map(|volume| volume.name.as_str()));
+        let found = rivals(&cells, &birthplaces, &names, timeout)?;
+        Ok(found.into_iter().map(|(at, rival)| (&self.volumes[at], rival)).collect())
     }
+}
+
+/// Each record that one of `cells` has of one of `names`, with the name's place in that list.
+pub(crate) fn rivals(
+    cells: &[&Cell],
+    birthplaces: &BTreeSet<Lineage>,
+    names: &[&str],
+    timeout: Duration,
+) -> Result<Vec<(usize, Rival)>> {
+    let (mut places, mut volumes) = (Vec::new(), Vec::new());
+    for (at, &name) in names.iter().enumerate() {
+        for &born_in in birthplaces {
+            places.push(at);
+            volumes.push(MovingVolume { born_in, name: name.into() });
+        }
+    }
+    let found = in_parallel(cells, |cell| records_and_use(cell, &volumes, timeout));
+    let found = found.into_iter().collect::<Result<Vec<_>>>()?;
+    let mut rivals = Vec::new();
+    for (at, volume) in places.into_iter().zip(&volumes) {
+        let id = volume.id();
+        let rival = |&is_unused| (at, Rival { born_in: volume.born_in, is_unused });
+        rivals.extend(found.iter().filter_map(|records| records.get(&id)).map(rival));
+    }
+    Ok(rivals)
 }
 
 /// An unbroken run of order numbers in one cell.
@@ -302,7 +314,8 @@ fn records_and_use(
     let doubtful = volumes.iter().filter(|volume| found.get(&volume.id()) == Some(&true));
     let (doubtful, found) = (Vec::from_iter(doubtful.cloned()), Mutex::new(found));
     inspect_each(cell, &doubtful, timeout, |volume, seen| {
-        let is_unused = matches!(seen.volume_state, VolumeState::Live(it) if it.counter == 0);
+        let is_unused = matches!(seen.volume_state, VolumeState::Live(it) if it.counter == 0)
+            && seen.program.is_none();
         found.lock().expect("no check panics").insert(volume.id(), is_unused);
         Ok(())
     })?;
@@ -342,7 +355,11 @@ pub(crate) fn records(
     Ok(found)
 }
 
-fn not_new(mesh: &MeshDir, name: &str, Rival { born_in, is_unused }: Rival) -> anyhow::Error {
+pub(crate) fn not_new(
+    mesh: &MeshDir,
+    name: &str,
+    Rival { born_in, is_unused }: Rival,
+) -> anyhow::Error {
     let place = match mesh.cell_on(born_in.route()) {
         Ok(cell) => format!("cell {}", cell.name),
         Err(_) => "a cell that has been given up".into(),
@@ -358,6 +375,6 @@ fn not_new(mesh: &MeshDir, name: &str, Rival { born_in, is_unused }: Rival) -> a
         "the volume {name:?} is not new: it was created in {place}, and {REGISTER} does not say so, \
          so this mesh directory is out of date. Use the directory that created it. If the register \
          lacks the name, merge that one in, with `tallyguard config merge --trust`, or sign the name \
-         with --new and the --cell that it was created in"
+         with the --cell that has it, and without --new"
     )
 }

@@ -1,7 +1,8 @@
 //! Picking up a volume's trail where it leads into a cell that has been given up.
 //!
 //! A cell gives a volume away before another takes it, and every move has a higher number. So the
-//! record with the highest is the last word of the cells that remain.
+//! record with the highest is the last word of the cells that remain. But no redirect vouches for it,
+//! and a compromised cell can claim any number. So where two cells' claims conflict, neither counts.
 
 use crate::asking::gaps;
 use crate::asking::leader::Leader;
@@ -17,36 +18,74 @@ use tallyguard_protocol::record::VolumeState;
 pub(super) fn find(mesh: &MeshDir, id: VolumeId, timeout: Duration) -> Result<Cell> {
     let (mut cells, given_up) = (mesh.founded_cells(None)?, gaps::given_up(mesh)?);
     let ask = |cell: &Cell| {
-        Ok(Leader::of(cell.clone(), timeout)?.inspect(id)?.statement.unverified().volume_state)
+        let seen = Leader::of(cell.clone(), timeout)?.inspect(id)?;
+        Ok((cell.rules()?.lineage().route(), seen.statement.unverified().volume_state))
     };
-    let states = in_parallel(&cells, ask).into_iter().collect::<Result<Vec<_>>>();
-    let states = states.context("every cell must answer, to find what has left a given-up one")?;
-    if let Some(at) = last_word(&states, &given_up)? {
-        return Ok(cells.swap_remove(at));
+    let claims = in_parallel(&cells, ask).into_iter().collect::<Result<Vec<_>>>();
+    let claims = claims.context("every cell must answer, to find what has left a given-up one")?;
+    match last_word(&claims, &given_up) {
+        Ok(Some(at)) => Ok(cells.swap_remove(at)),
+        Err([one, other]) => Err(conflict([one, other].map(|at| (&cells[at], claims[at].1)))),
+        Ok(None) => {
+            gaps::every_cell(mesh, None, timeout)?;
+            Err(invalid!(
+                "the volume was lost with a cell that has been given up: no other cell holds it"
+            ))
+        }
     }
-    gaps::every_cell(mesh, None, timeout)?;
-    Err(invalid!("the volume was lost with a cell that has been given up: no other cell holds it"))
 }
 
-/// Which of the cells' `states` stands for the volume. None if it ended in a given-up cell.
-fn last_word(states: &[VolumeState], given_up: &[Route]) -> Result<Option<usize>> {
-    if states.iter().filter(|state| matches!(state, VolumeState::Live(_))).count() > 1 {
-        return Err(invalid!("the volume is live in several cells, so a recovery has lost a move"));
-    }
+/// The error for two cells' claims that cannot both be true.
+pub(super) fn conflict([(one, its), (other, others)]: [(&Cell, VolumeState); 2]) -> anyhow::Error {
+    let words = |state| match state {
+        VolumeState::Destroyed => "destroyed",
+        VolumeState::Live(_) => "live",
+        VolumeState::Moved { .. } | VolumeState::Unknown => "moving",
+    };
+    invalid!(
+        "the volume is {} in cell {}, yet cell {} claims that it is {}. One of them is compromised, \
+         or has lost a move in a recovery, so neither is believed",
+        words(its),
+        one.name,
+        other.name,
+        words(others)
+    )
+}
+
+/// Which of the cells' `claims` stands for the volume, or which two conflict. None if it ended in a
+/// given-up cell.
+fn last_word(
+    claims: &[(Route, VolumeState)],
+    given_up: &[Route],
+) -> Result<Option<usize>, [usize; 2]> {
+    let those = |wanted: fn(VolumeState) -> bool| {
+        Vec::from_iter((0..claims.len()).filter(|&at| wanted(claims[at].1)))
+    };
+    let live = those(|state| matches!(state, VolumeState::Live(_)));
+    let retired = those(|state| state == VolumeState::Destroyed);
     // The same move leaves a redirect in one cell, and then the record in another.
-    let age = |&at: &usize| match states[at] {
+    let age = |&at: &usize| match claims[at].1 {
         VolumeState::Live(record) => (record.moves, true),
         VolumeState::Moved { moves, .. } => (moves, false),
         VolumeState::Unknown | VolumeState::Destroyed => (0, false),
     };
-    let stands = |&at: &usize| match states[at] {
+    let stands = |&at: &usize| match claims[at].1 {
         // It has been in another cell, so a record that never moved is from before that.
         VolumeState::Live(record) => record.moves > 0,
-        VolumeState::Moved { to, .. } => !given_up.contains(&to.route),
+        VolumeState::Moved { to, .. } => {
+            !given_up.contains(&to.route) && retired.iter().all(|&it| claims[it].0 != to.route)
+        }
         VolumeState::Unknown | VolumeState::Destroyed => false,
     };
-    let retired = states.iter().position(|&state| state == VolumeState::Destroyed);
-    Ok((0..states.len()).max_by_key(age).filter(stands).or(retired))
+    let latest = (0..claims.len()).max_by_key(age).filter(stands);
+    match (retired.first(), &live[..], latest) {
+        (Some(&tombstone), &[rival, ..], _) | (Some(&tombstone), _, Some(rival)) => {
+            Err([tombstone, rival])
+        }
+        (None, &[one, other, ..], _) => Err([one, other]),
+        (None, &[one], Some(other)) if one != other => Err([one, other]),
+        (tombstone, _, latest) => Ok(tombstone.copied().or(latest)),
+    }
 }
 
 #[cfg(test)]
@@ -58,25 +97,30 @@ mod tests {
     use tallyguard_protocol::record::Record;
 
     #[test]
-    fn only_the_latest_move_stands_for_a_volume() {
-        let [gone, serving] = [1, 2].map(|byte| Lineage([byte; 32]).route());
+    fn only_the_latest_move_stands_for_a_volume_and_never_against_another_cells_claim() {
+        let [gone, first, second, third] = [1, 2, 3, 4].map(|byte| Lineage([byte; 32]).route());
         let live = |moves| VolumeState::Live(Record { moves, ..Record::UNBORN });
         let sent =
             |route, moves| VolumeState::Moved { to: CellRef { id: CellId([0; 32]), route }, moves };
         for (states, stands) in [
-            ([sent(gone, 1), live(2)], Some(1)),
-            ([live(2), sent(serving, 2)], Some(0)),
-            ([sent(serving, 3), sent(gone, 1)], Some(0)),
-            ([sent(gone, 1), Destroyed], Some(1)),
-            ([live(1), Destroyed], Some(0)),
-            ([Unknown, Unknown], None),
-            ([sent(gone, 1), Unknown], None),
-            ([sent(serving, 1), sent(gone, 2)], None),
-            ([live(1), sent(gone, 3)], None),
-            ([Unknown, live(0)], None),
+            ([sent(gone, 1), live(2)], Ok(Some(1))),
+            ([live(2), sent(first, 2)], Ok(Some(0))),
+            ([sent(second, 3), sent(gone, 1)], Ok(Some(0))),
+            ([sent(gone, 1), Destroyed], Ok(Some(1))),
+            ([sent(second, 2), Destroyed], Ok(Some(1))),
+            ([Unknown, Unknown], Ok(None)),
+            ([sent(gone, 1), Unknown], Ok(None)),
+            ([sent(second, 1), sent(gone, 2)], Ok(None)),
+            ([live(1), sent(gone, 3)], Ok(None)),
+            ([Unknown, live(0)], Ok(None)),
+            ([live(1), live(2)], Err([0, 1])),
+            ([live(9), Destroyed], Err([1, 0])),
+            ([sent(first, 9), Destroyed], Err([1, 0])),
+            ([sent(third, 9), Destroyed], Err([1, 0])),
+            ([live(1), sent(second, 9)], Err([0, 1])),
         ] {
-            assert_eq!(last_word(&states, &[gone]).unwrap(), stands, "{states:?}");
+            let claims = [(first, states[0]), (second, states[1]), (third, Unknown)];
+            assert_eq!(last_word(&claims, &[gone]), stands, "{states:?}");
         }
-        assert!(last_word(&[live(1), live(2)], &[gone]).is_err());
     }
 }

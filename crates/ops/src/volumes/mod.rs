@@ -23,11 +23,10 @@ use tallyguard_protocol::ids::{Lineage, VolumeId};
 use tallyguard_protocol::order::{Action, MovingVolume, OrderRefused, in_orders};
 use tallyguard_protocol::record::VolumeState;
 use tallyguard_protocol::transfer::FromCell;
+use tallyguard_serve::logging::say;
 
 /// Only a volume that moves as fast as it is followed takes more.
 const MAX_HOPS: usize = 64;
-/// For commands that otherwise ask no cell where a volume is.
-pub(crate) const SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Located {
     pub id: VolumeId,
@@ -71,23 +70,46 @@ pub fn locate(mesh: &MeshDir, name: &str, timeout: Duration) -> Result<Located> 
     found.unless_in_transit(name)
 }
 
-/// For a volume that the register lacks. None if no cell has it.
+/// For a volume that the register lacks. None if no cell has it. Nothing shows where its trail starts,
+/// so every cell is asked, and none's claim outranks another's.
 pub fn locate_by_id(mesh: &MeshDir, id: VolumeId, timeout: Duration) -> Result<Option<Located>> {
-    for cell in mesh.founded_cells(None)? {
-        let found = follow(mesh, id, cell.rules()?.lineage(), timeout)?;
-        if !found.is_unheard_of() {
-            return found.unless_in_transit(&id.to_string()).map(Some);
+    let cells = mesh.founded_cells(None)?;
+    let trails = in_parallel(&cells, |cell| follow(mesh, id, cell.rules()?.lineage(), timeout));
+    let (mut ends, mut failures) = (Vec::<Located>::new(), Vec::new());
+    for (cell, trail) in cells.iter().zip(trails) {
+        match trail {
+            Ok(end) => ends.extend(Some(end).filter(|end| !end.is_unheard_of())),
+            Err(why) => failures.push((&cell.name, why)),
         }
     }
-    gaps::every_cell(mesh, None, timeout).map(|_| None)
+    // A tombstone comes first, and then a live record.
+    ends.sort_by_key(|end| (end.volume_state != VolumeState::Destroyed, !end.is_live()));
+    let mut ends = ends.into_iter();
+    let Some(found) = ends.next() else {
+        return match failures.into_iter().next() {
+            Some((_, why)) => Err(why),
+            None => gaps::every_cell(mesh, None, timeout).map(|_| None),
+        };
+    };
+    if let Some(rival) = ends.find(|end| end.is_live() && end.cell.name != found.cell.name) {
+        return Err(heirs::conflict([&found, &rival].map(|end| (&end.cell, end.volume_state))));
+    }
+    for (name, why) in failures {
+        say(format_args!("warning: cell {name} may know otherwise: {why:#}"));
+    }
+    found.unless_in_transit(&id.to_string()).map(Some)
 }
 
 impl Located {
+    fn is_live(&self) -> bool {
+        matches!(self.volume_state, VolumeState::Live(_))
+    }
+
     fn is_unheard_of(&self) -> bool {
         self.volume_state == VolumeState::Unknown && self.sender.is_none()
     }
 
-    fn unless_in_transit(self, name: &str) -> Result<Self> {
+    pub(crate) fn unless_in_transit(self, name: &str) -> Result<Self> {
         match (&self.sender, self.volume_state) {
             (Some(sender), VolumeState::Unknown | VolumeState::Moved { .. }) => Err(unavailable!(
                 "volume {name:?} is in transit from cell {} to cell {}, and out of service; run \
@@ -128,7 +150,7 @@ fn follow(mesh: &MeshDir, id: VolumeId, from: Lineage, timeout: Duration) -> Res
 
 /// Corrects the register for those of `names` that it has in a given-up cell, or fails if one was
 /// lost there. It asks no cell about any other.
-fn find_stranded(mesh: &MeshDir, names: &[String]) -> Result<()> {
+pub fn find_stranded(mesh: &MeshDir, names: &[String], timeout: Duration) -> Result<()> {
     let given_up = gaps::given_up(mesh)?;
     if given_up.is_empty() {
         return Ok(());
@@ -141,7 +163,7 @@ fn find_stranded(mesh: &MeshDir, names: &[String]) -> Result<()> {
             home.map(|it| (MovingVolume { born_in: it.born_in, name: name.clone() }, it.kept_by)),
         );
     }
-    correct_register(mesh, &stranded, SEARCH_TIMEOUT).map(drop)
+    correct_register(mesh, &stranded, timeout).map(drop)
 }
 
 /// Once a cell has been given up, a trail may break there. So this corrects the register for those of
@@ -154,6 +176,7 @@ pub fn find_missed_moves(mesh: &MeshDir, names: &[String], timeout: Duration) ->
     for name in names {
         listed.extend(register.get(name)?.map(|_| name.clone()));
     }
+    find_stranded(mesh, &listed, timeout)?;
     for (lineage, volumes) in by_keeper(mesh, &listed)? {
         let cell = mesh.cell_on(lineage.route())?;
         if gaps::review_unless_down(&cell, timeout)?.is_some() {
@@ -217,13 +240,7 @@ pub(crate) fn correct_register<'a>(
     if volumes.is_empty() {
         return Ok(Vec::new());
     }
-    let find = |(volume, from): &'a (MovingVolume, Lineage)| {
-        let found = follow(mesh, volume.id(), *from, timeout);
-        Ok((&volume.name, found.with_context(|| format!("cannot find {:?}", volume.name))?))
-    };
-    let found = in_parallel(shares(volumes), |it| it.iter().map(find).collect::<Result<Vec<_>>>());
-    let found =
-        Vec::from_iter(found.into_iter().collect::<Result<Vec<_>>>()?.into_iter().flatten());
+    let found = follow_all(mesh, volumes, timeout)?;
     Register::update(&mesh.path, |register| {
         for (name, Located { cell, sender, .. }) in &found {
             let Some(mut entry) = register.get(name)? else { continue };
@@ -234,6 +251,20 @@ pub(crate) fn correct_register<'a>(
         Ok(())
     })?;
     Ok(found)
+}
+
+/// Where each volume's trail ends, from the cell beside it. They stay in their order.
+pub(crate) fn follow_all<'a>(
+    mesh: &MeshDir,
+    volumes: &'a [(MovingVolume, Lineage)],
+    timeout: Duration,
+) -> Result<Vec<(&'a String, Located)>> {
+    let find = |(volume, from): &'a (MovingVolume, Lineage)| {
+        let found = follow(mesh, volume.id(), *from, timeout);
+        Ok((&volume.name, found.with_context(|| format!("cannot find {:?}", volume.name))?))
+    };
+    let found = in_parallel(shares(volumes), |it| it.iter().map(find).collect::<Result<Vec<_>>>());
+    Ok(found.into_iter().collect::<Result<Vec<_>>>()?.into_iter().flatten().collect())
 }
 
 /// Asks `cell` about each of `volumes`, several at a time, and fails if any `check` does.
@@ -341,7 +372,6 @@ pub(crate) fn in_batches(
 }
 
 fn by_keeper(mesh: &MeshDir, names: &[String]) -> Result<BTreeMap<Lineage, Vec<MovingVolume>>> {
-    find_stranded(mesh, names)?;
     let mut kept = BTreeMap::<Lineage, Vec<MovingVolume>>::new();
     for (volume, entry) in registered(mesh, names)? {
         kept.entry(entry.home.kept_by).or_default().push(volume);

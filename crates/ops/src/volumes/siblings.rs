@@ -19,7 +19,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::ids::Lineage;
-use tallyguard_protocol::order::{Action, ENTERED_ONLY};
+use tallyguard_protocol::order::{Action, ENTERED_ONLY, OTHER_CELL};
 use tallyguard_protocol::status::CellView;
 use tallyguard_serve::logging::say;
 
@@ -71,7 +71,7 @@ fn tell_of_others(
     let mut leader = Leader::of(cell.clone(), timeout)?;
     gaps::siblings_in(&leader.review()?.view).for_each(|known| _ = others.remove(&known));
     let tell = |&other: &Lineage| {
-        let record = note(format!("{}{other}", gaps::SIBLING));
+        let record = note(format!("{OTHER_CELL}{other}"));
         match elders::seniority(mesh, cell, other)? {
             Seniority::Younger(new) => tell_after(&mut leader, &record, signer, |view| {
                 elders::pass_on_floors(view, &new, signer, timeout)

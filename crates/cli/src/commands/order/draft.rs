@@ -117,6 +117,10 @@ impl DraftedOrders {
 pub fn draft(verb: OrderVerb, setting: &Setting, signer: &Signer) -> Result<DraftedOrders> {
     let &Setting { ref mesh, timeout, .. } = setting;
     let plain = |action| Ok(DraftedOrders::of(vec![(setting.cell()?, action)]));
+    let found = |volumes: VolumesArg| {
+        let names = volumes.read()?;
+        volumes::find_stranded(mesh, &names, timeout).map(|()| names)
+    };
     match verb {
         OrderVerb::Permit { seat } => plain(Action::Permit(seat)),
         OrderVerb::CancelPermit => plain(Action::CancelPermit),
@@ -134,15 +138,17 @@ pub fn draft(verb: OrderVerb, setting: &Setting, signer: &Signer) -> Result<Draf
         OrderVerb::SignerFloor { serial } => floor(setting, signer, Action::SignerFloor(serial)),
         OrderVerb::RevokeMachine { name } => revoke(setting, &name),
         OrderVerb::Retire { volumes } => {
-            let names = volumes.read()?;
+            let names = found(volumes)?;
             let meaning = format!("This destroys {} for ever.", listed(&names));
             Ok(DraftedOrders::of(volumes::retirements(mesh, &names)?)
                 .asking(Some(meaning), "destroy"))
         }
         OrderVerb::SetProgram { program, volumes } => {
-            let names = volumes.read()?;
+            let names = found(volumes)?;
             let orders = volumes::reassignments(mesh, &names, &program)?;
-            let is_known = Register::read(&mesh.path)?.releases().any(|(name, _)| name == program);
+            let register = Register::read(&mesh.path)?;
+            register.check_spelling_of_program(&program)?;
+            let is_known = register.releases().any(|(name, _)| name == program);
             let meaning = format!(
                 "This gives {} to {program:?}, which has {}been signed here. It can then read and \
                  change all that they hold, and any other program's instance stops at once.",
@@ -152,7 +158,7 @@ pub fn draft(verb: OrderVerb, setting: &Setting, signer: &Signer) -> Result<Draf
             Ok(DraftedOrders::of(orders).asking(Some(meaning), "give"))
         }
         OrderVerb::Move { volumes, to } => {
-            let (names, to) = (volumes.read()?, mesh.cell(Some(&to))?);
+            let (names, to) = (found(volumes)?, mesh.cell(Some(&to))?);
             if setting.is_offline {
                 return Ok(DraftedOrders::of(moves::drafts(mesh, &names, &to)?));
             }

@@ -158,12 +158,14 @@ fn revoke(
     machine: MachineTag,
     cells: &[Cell],
 ) -> Result<Vec<Order>> {
-    let done = revocation::carry_out(signer, machine, cells, setting.timeout)?;
-    if setting.named.flag().is_none() {
+    let (mesh, is_for_every_cell) = (&setting.mesh, setting.named.flag().is_none());
+    let done =
+        revocation::carry_out(mesh, signer, machine, (cells, is_for_every_cell), setting.timeout)?;
+    if is_for_every_cell {
         let names = Vec::from_iter(cells.iter().map(|cell| &*cell.name));
-        revocation::check_no_cell_was_missed(&setting.mesh, setting.timeout).with_context(
-            || format!("the cells {names:?} have revoked it, but another MAY STILL SERVE it"),
-        )?;
+        revocation::check_no_cell_was_missed(mesh, setting.timeout).with_context(|| {
+            format!("the cells {names:?} have revoked it, but another MAY STILL SERVE it")
+        })?;
     }
     Ok(done)
 }

@@ -1,4 +1,4 @@
-//! An order that was signed offline becomes pending only while it could still take effect.
+//! What is pending after an order that never took effect, and what a recovery makes of that.
 
 use super::three_nodes;
 use crate::middleman::Middleman;
@@ -51,16 +51,14 @@ fn a_withdrawn_revocation_is_not_made_pending_in_an_outage_but_the_next_one_is()
 }
 
 #[test]
-fn nor_is_one_that_the_cell_has_refused_unless_it_was_only_early() {
+fn nor_is_one_that_the_cell_refuses() {
     let mesh = three_nodes();
     [1, 3].into_iter().for_each(|sequence| mesh.sign_a_revocation(sequence));
     mesh.use_numbers_elsewhere(1);
     mesh.operator("order submit 1.order").fails(1, "out of sequence");
     mesh.operator("order submit 3.order").fails(1, "out of sequence");
-    mesh.cut_power();
-    let submitted = mesh.operator("order submit 1.order --timeout 0.1");
     assert_eq!(mesh.revocations_on_file(), 0);
-    submitted.fails(3, "NOT pending");
+    mesh.cut_power();
     mesh.operator("order submit 3.order --timeout 0.1").fails(3, "only pending");
     assert_eq!(mesh.revocations_on_file(), 1);
 }
@@ -78,7 +76,7 @@ fn nor_one_whose_number_a_serving_cell_has_forgotten() {
 /// Order 1 is withdrawn from elsewhere, and the cell loses its power.
 fn withdrawn_unseen() -> Local {
     let mesh = three_nodes();
-    (1..=2).for_each(|sequence| mesh.sign_a_revocation(sequence));
+    mesh.sign_a_revocation(1);
     mesh.use_numbers_elsewhere(1);
     mesh.cut_power();
     mesh
@@ -90,29 +88,35 @@ impl Local {
         self.operator(&submit).fails(3, "only pending");
     }
 
-    /// Deletes the file that `refusal` names after the words `choice`.
-    fn choose(&self, refusal: &str, choice: &str) {
-        let (_, rest) = refusal.split_once(&format!("{choice}, delete \"")).unwrap();
-        std::fs::remove_file(rest.split_once('"').unwrap().0).unwrap();
-    }
-
     fn revocations_in_force(&self) -> usize {
         self.status()["cells"][0]["view"]["revoked_machines"].as_array().unwrap().len()
     }
 }
 
+/// The holders are warned of the pending revocation, which is carried out unless its file is deleted.
+fn assert_is_marked(closed: impl Fn() -> Local) {
+    const MARK: &str = "NO LOG has the order that shuts out the revoked machine";
+    for is_kept in [false, true] {
+        let mesh = closed();
+        mesh.plan().ok();
+        assert!(mesh.sign_plan(1).ok().stderr.contains(MARK));
+        if !is_kept {
+            let files = std::fs::read_dir(mesh.cell().dir.join("floors")).unwrap();
+            files.for_each(|file| std::fs::remove_file(file.unwrap().path()).unwrap());
+            assert!(!mesh.operator("recover plan").ok().stdout.contains(MARK));
+        }
+        mesh.sign_and_apply();
+        assert_eq!(mesh.revocations_in_force(), usize::from(is_kept));
+    }
+}
+
 #[test]
-fn a_recovery_carries_out_an_order_that_was_withdrawn_elsewhere_only_if_told_to() {
-    for (choice, revoked) in [("leave it out", 0), ("all the same", 1)] {
+fn a_plan_marks_an_order_that_was_withdrawn_elsewhere_and_then_submitted() {
+    assert_is_marked(|| {
         let mesh = withdrawn_unseen();
         mesh.submit_in_an_outage(1);
-        let refusal = mesh.plan().fails(2, "has used its number").stderr;
-        assert_eq!(mesh.revocations_on_file(), 1);
-        mesh.choose(&refusal, choice);
-        mesh.operator("recover plan").ok();
-        mesh.sign_and_apply();
-        assert_eq!(mesh.revocations_in_force(), revoked);
-    }
+        mesh
+    });
 }
 
 /// The revocation gets no receipt, another directory uses its number, and the power fails.
@@ -133,59 +137,27 @@ fn overtaken_unseen() -> Local {
 }
 
 #[test]
-fn so_it_is_with_one_that_was_given_here_and_got_no_receipt() {
-    for (choice, revoked) in [("leave it out", 0), ("all the same", 1)] {
-        let mesh = overtaken_unseen();
-        let refusal = mesh.plan().fails(2, "has used its number").stderr;
-        mesh.choose(&refusal, choice);
-        mesh.operator("recover plan").ok();
-        mesh.sign_and_apply();
-        assert_eq!(mesh.revocations_in_force(), revoked);
-    }
+fn so_it_does_one_that_was_given_here_and_got_no_receipt() {
+    assert_is_marked(overtaken_unseen);
 }
 
 #[test]
-fn giving_the_revocation_again_in_the_outage_tells_it_to() {
-    let mesh = withdrawn_unseen();
-    mesh.submit_in_an_outage(1);
-    mesh.operator("order revoke-machine host --yes --timeout 0.1").fails(3, "only pending");
-    mesh.submit_in_an_outage(1);
-    mesh.plan().ok();
-    mesh.sign_and_apply();
-    assert_eq!(mesh.revocations_in_force(), 1);
-}
-
-#[test]
-#[should_panic(expected = "it asks all the same")]
-fn known_issue_giving_it_again_tells_it_to_after_an_order_with_no_receipt_too() {
-    let mesh = overtaken_unseen();
-    mesh.operator("order revoke-machine host --yes --timeout 0.1").fails(3, "only pending");
-    let plan = mesh.plan();
-    assert!(!plan.stderr.contains("has used its number"), "it asks all the same");
-    plan.ok();
-}
-
-#[test]
-fn nor_does_it_carry_out_one_that_is_submitted_after_the_confirmation() {
-    let mesh = withdrawn_unseen();
-    mesh.plan().ok();
-    [1, 3].into_iter().for_each(|root| drop(mesh.sign_plan(root).ok()));
-    assert_eq!(mesh.apply().code, Some(6));
-    [1, 3].into_iter().for_each(|root| drop(mesh.confirm(root).ok()));
-    mesh.submit_in_an_outage(1);
-    let refusal = mesh.apply().fails(2, "has used its number").stderr;
-    mesh.choose(&refusal, "leave it out");
-    mesh.apply().ok();
-    assert_eq!(mesh.revocations_in_force(), 0);
-}
-
-#[test]
-fn a_valid_order_for_the_same_revocation_is_carried_out_with_no_question() {
-    for sequences in [[1, 2], [2, 1]] {
-        let mesh = withdrawn_unseen();
-        sequences.into_iter().for_each(|sequence| mesh.submit_in_an_outage(sequence));
+fn a_revocation_that_is_given_again_in_the_outage_is_carried_out() {
+    for closed in [withdrawn_unseen, overtaken_unseen] {
+        let mesh = closed();
+        mesh.operator("order revoke-machine host --yes --timeout 0.1").fails(3, "only pending");
         mesh.plan().ok();
         mesh.sign_and_apply();
         assert_eq!(mesh.revocations_in_force(), 1);
     }
+}
+
+#[test]
+fn a_plan_marks_no_revocation_that_a_log_has() {
+    let mesh = three_nodes();
+    mesh.operator("order revoke-machine host --yes").ok();
+    mesh.cut_power();
+    mesh.plan().ok();
+    let shown = mesh.sign_plan(1).ok().stderr;
+    assert!(shown.contains("  the revoked machine") && !shown.contains("NO LOG"), "{shown}");
 }

@@ -13,6 +13,7 @@ pub(crate) use survey::why_silent;
 
 use crate::cell::Cell;
 use crate::files::config::Name;
+use crate::policy::floors;
 use crate::records::unanswered;
 use crate::waiting::{in_parallel, retry};
 use crate::{MeshDir, unavailable};
@@ -54,6 +55,8 @@ pub struct CellStatus {
     pub view: Option<CellView>,
     /// The numbers of the orders from this mesh directory whose outcome it has not learnt.
     pub unanswered_orders: Vec<u64>,
+    /// A warning for each floor or revocation that this mesh directory has for it, and `view` lacks.
+    pub lacks: Vec<String>,
     #[serde(skip)]
     pub nodes: Vec<NodeReport>,
 }
@@ -127,7 +130,9 @@ pub fn when_healthy(mesh: &MeshDir, timeout: Duration) -> Result<MeshStatus> {
 fn of_cell(cell: &Cell, patience: Patience) -> Result<CellStatus> {
     let charter = cell.is_founded().then(|| cell.charter()).transpose()?;
     let unanswered_orders = unanswered::of_cell(cell)?.iter().map(|it| it.sequence).collect();
-    Ok(CellStatus { unanswered_orders, ..survey::survey(cell, charter.as_ref(), patience) })
+    let status = survey::survey(cell, charter.as_ref(), patience);
+    let lacks = status.view.iter().flat_map(|view| floors::lacking(cell, view)).collect();
+    Ok(CellStatus { unanswered_orders, lacks, ..status })
 }
 
 impl CellStatus {

@@ -158,6 +158,7 @@ pub(super) fn summarise(
         healthy,
         failures_tolerated: margin.min(views.failures_tolerated()),
         unanswered_orders: Vec::new(),
+        lacks: Vec::new(),
         condition: if open { Condition::Open } else { reports.condition() },
         verdict,
         reason,

@@ -6,6 +6,7 @@
 
 mod files;
 
+use crate::files::spelling::NewNames;
 use anyhow::{Context, Result};
 use files::RegisterFiles;
 use serde::{Deserialize, Serialize};
@@ -116,6 +117,49 @@ impl Register {
             pick(entry).map(|picked| (VolumeId::new(entry.home.born_in, name), picked))
         })?;
         Ok(picked.into_iter().collect())
+    }
+
+    /// Refuses a volume's name that it lacks, if that could pass for another.
+    pub(crate) fn check_spelling_of_volumes(&mut self, names: &[String]) -> Result<()> {
+        let unlisted = self.unlisted(names)?;
+        if unlisted.is_empty() {
+            return Ok(());
+        }
+        let new = NewNames::check("volume", unlisted.into_iter().map(String::as_str))?;
+        self.0.scan(|known, _| new.check_against(known).err())?.pop().map_or(Ok(()), Err)
+    }
+
+    /// The same for a program's name. A twin would escape the program's floors.
+    pub fn check_spelling_of_program(&self, name: &str) -> Result<()> {
+        if self.0.index.programs.contains_key(name) {
+            return Ok(());
+        }
+        let new = NewNames::check("program", [name])?;
+        self.releases().try_for_each(|(known, _)| new.check_against(known))
+    }
+
+    /// The same for a key's prefix, which would not reach the names that it seems to.
+    pub fn check_spelling_of_prefix(&self, prefix: &str) -> Result<()> {
+        if prefix.is_ascii()
+            || !self.0.scan(|name, _| name.starts_with(prefix).then_some(()))?.is_empty()
+        {
+            return Ok(());
+        }
+        let new = NewNames::check("prefix", [prefix])?;
+        let reads_like = |name: &str, _: &RegisterEntry| {
+            let mut ends = name.char_indices().map(|(at, letter)| at + letter.len_utf8());
+            ends.find_map(|end| new.check_against(&name[..end]).err())
+        };
+        self.0.scan(reads_like)?.pop().map_or(Ok(()), Err)
+    }
+
+    /// Those of `names` that it lacks.
+    pub(crate) fn unlisted<'a>(&mut self, names: &'a [String]) -> Result<Vec<&'a String>> {
+        let mut unlisted = Vec::new();
+        for name in names {
+            unlisted.extend(self.get(name)?.is_none().then_some(name));
+        }
+        Ok(unlisted)
     }
 
     /// The volumes that were created in the cell of that lineage. It reads the whole register.

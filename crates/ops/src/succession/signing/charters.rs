@@ -7,7 +7,19 @@ use tallyguard_protocol::founding::{
     Charter, LastOrder, LogDamage, LogPosition, PlanDetail, Recovery,
 };
 use tallyguard_protocol::ids::MachineTag;
+use tallyguard_protocol::order::Action;
 use tallyguard_succession::{ConfirmationRequest, Proposal, assumptions};
+
+/// A lost cell cannot say what it enforced, so no tool can check this.
+const NO_FLOOR_IS_MISSING: &str = "If another cell of this mesh is down or lost, every workstation's \
+    mesh directory was merged in before this was drafted. The new cell SERVES whatever was revoked or \
+    shut out only from a copy that was not.";
+
+/// Holders with no record see the same whether or not there is one, so no tool can check this either.
+pub const NO_OTHER_FOUNDING: &str = "No other founding of this cell is in use, or no holder has lost \
+    or restored its record. If a quorum of the holders has, an abandoned founding can SERVE BESIDE the \
+    true cell, where a used volume boots empty. After losing a record, sign and enrol only from the \
+    newest mesh directory.";
 
 pub fn describe_proposal(proposal: &Proposal) -> String {
     let (certificate, body) = (proposal.charter.certificate.unverified(), &proposal.charter.body);
@@ -55,6 +67,7 @@ pub fn describe_proposal(proposal: &Proposal) -> String {
         lines.push(format!("Its first voters are seats {voters:?}."));
     }
     lines.extend(describe_floors(&proposal.charter.floors()));
+    lines.extend(warn_of_pending_floors(proposal));
     lines.extend(warn_of_later_identities(proposal));
     lines.extend(warn_of_unread_writes(proposal));
     lines.extend(proposal.cleared.iter().map(warn_of_a_dropped_revocation));
@@ -127,20 +140,44 @@ fn describe_records(
     lines
 }
 
-fn describe_floors(FloorLevels { node, signer, programs, revoked }: &FloorLevels) -> Vec<String> {
-    let mut lines = Vec::new();
-    lines.extend((*node > 0).then(|| format!("  nodes below security version {node}")));
-    lines.extend((*signer > 0).then(|| format!("  signing keys below serial {signer}")));
-    lines.extend(
-        programs.iter().map(|(name, floor)| format!("  {name:?} below security version {floor}")),
-    );
-    lines.extend(revoked.iter().map(|machine| format!("  the revoked machine {machine}")));
+fn shut_out_by(order: &Action) -> String {
+    match order {
+        Action::NodeFloor(node) => format!("nodes below security version {node}"),
+        Action::SignerFloor(signer) => format!("signing keys below serial {signer}"),
+        Action::ProgramFloor { program, version } => {
+            format!("{program:?} below security version {version}")
+        }
+        Action::RevokeMachine(machine) => format!("the revoked machine {machine}"),
+        _ => unreachable!("the caller passes a floor"),
+    }
+}
+
+fn describe_floors(floors: &FloorLevels) -> Vec<String> {
+    let orders = FloorLevels::default().orders_to_reach(floors);
+    let mut lines = Vec::from_iter(orders.iter().map(|order| format!("  {}", shut_out_by(order))));
     let heading = match lines.is_empty() {
         true => "It starts with no floor and no revoked machine.",
         false => "From its first moment it shuts out:",
     };
     lines.insert(0, heading.into());
     lines
+}
+
+/// Marks what a plan has from the mesh directory alone.
+fn warn_of_pending_floors(plan: &Proposal) -> Vec<String> {
+    let (Some(earlier), Ok(mut known)) = (&plan.succeeds, plan.floors_in_logs()) else {
+        return Vec::new();
+    };
+    known.raise_to(&earlier.floors());
+    let warning = |order: &Action| {
+        format!(
+            "WARNING: NO LOG has the order that shuts out {}. It is pending in the mesh directory, \
+             even if it was withdrawn. If it is a mistake, have its file in cells/CELL/floors \
+             deleted, and the plan made again.",
+            shut_out_by(order)
+        )
+    };
+    known.orders_to_reach(&plan.charter.floors()).iter().map(warning).collect()
 }
 
 /// A host can make up such a file, so only a plan with a waiver is refused for one.
@@ -193,6 +230,9 @@ fn warn_of_unread_writes(proposal: &Proposal) -> Vec<String> {
 
 fn describe_assumptions(charter: &Charter) -> Vec<String> {
     let mut lines: Vec<_> = assumptions(charter).iter().map(|it| format!("  - {it}")).collect();
+    if charter.body.recovery.is_none() {
+        lines.extend([NO_FLOOR_IS_MISSING, NO_OTHER_FOUNDING].map(|it| format!("  - {it}")));
+    }
     if !lines.is_empty() {
         lines.insert(0, "A signer vouches for each of these:".into());
     }

@@ -3,7 +3,7 @@
 mod charters;
 mod statements;
 
-pub use charters::describe_proposal;
+pub use charters::{NO_OTHER_FOUNDING, describe_proposal};
 
 use crate::error::unreadable;
 use crate::files::document::{Document, create_file, format_of};

@@ -1,5 +1,6 @@
 //! No copy of the mesh directory gives a name a second birthplace, whatever it has missed.
 
+mod false_claims;
 mod given_up;
 
 use super::second_cell::{LAPTOP, PUT, add_a_cell, fails, set_up};

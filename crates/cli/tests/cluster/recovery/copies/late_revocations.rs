@@ -83,7 +83,7 @@ fn and_so_it_does_from_a_merged_directory() {
 }
 
 #[test]
-fn a_new_cell_does_not_take_a_withdrawn_revocation_unasked_even_from_a_merged_directory() {
+fn a_withdrawn_revocation_that_a_merge_brings_is_shown_until_its_file_is_deleted() {
     let mut operator = set_up();
     operator.enrol("host-2");
     operator.shell(
@@ -98,8 +98,12 @@ fn a_new_cell_does_not_take_a_withdrawn_revocation_unasked_even_from_a_merged_di
     operator.list_second_cell();
     let page = blocks(RUNBOOKS, "Add a cell");
     operator.shell(page[0].split_once("tallyguard cell propose").unwrap().0);
-    fails(&mut operator, "tallyguard cell propose --cell second", 2, "has used its number");
-    operator.shell("rm mesh/cells/main/floors/revoke*; tallyguard cell propose --cell second");
+    let shown = "tallyguard status; tallyguard cell propose --cell second";
+    let before = operator.shell(shown);
+    let after = operator.shell(&format!("rm mesh/cells/main/floors/revoke*; {shown}"));
+    for words in ["the cell lacks a revocation", "  the revoked machine"] {
+        assert!(before.contains(words) && !after.contains(words), "{before}{after}");
+    }
 }
 
 #[test]
@@ -125,6 +129,58 @@ fn a_directory_that_does_not_know_the_elder_introduces_no_empty_cell_that_lacks_
     ));
 }
 
+/// How many floors and revocations `status` says that each cell lacks.
+fn warnings(operator: &mut Rehearsal, mesh: &str) -> [usize; 2] {
+    eventually("both cells show their state", || {
+        let text = operator.shell(&format!("tallyguard status --mesh {mesh}"));
+        let status = operator.shell(&format!("tallyguard status --json --mesh {mesh}"));
+        let cells = serde_json::from_str::<serde_json::Value>(&status).unwrap()["cells"].take();
+        let counts = [0, 1].map(|cell| cells[cell]["lacks"].as_array().unwrap().len());
+        let is_shown =
+            text.matches("WARNING: the cell lacks").count() == counts.iter().sum::<usize>();
+        (is_shown && [0, 1].iter().all(|&cell| cells[cell]["view"].is_object())).then_some(counts)
+    })
+}
+
+#[test]
+fn status_warns_while_a_cell_lacks_what_it_must_enforce() {
+    let mut operator = set_up();
+    ["host-2", "host-3", "host-4"].into_iter().for_each(|machine| operator.enrol(machine));
+    operator.shell("cp -r mesh old");
+    add_a_cell(&mut operator);
+    operator.shell("tallyguard order revoke-machine host-4 --yes --cell main");
+    assert_eq!(warnings(&mut operator, "mesh"), [0, 0]);
+
+    operator.shell(r"cp mesh/tallyguard.toml true.toml; sed -i -E 's/(\.1[123]):7401/\1:7409/' mesh/tallyguard.toml");
+    for order in ["revoke-machine host-2", "node-floor 1 --cell second"] {
+        fails(
+            &mut operator,
+            &format!("tallyguard order {order} --yes --timeout 3"),
+            3,
+            "only pending",
+        );
+    }
+    operator.shell("cp true.toml mesh/tallyguard.toml; tallyguard order withdraw --cell second");
+    assert_eq!(warnings(&mut operator, "mesh"), [0, 2]);
+    let advice = operator.shell("tallyguard status");
+    for command in advice.split("; run `").skip(1) {
+        operator.shell(&format!("{} --yes", command.split_once('`').unwrap().0));
+    }
+    assert_eq!(warnings(&mut operator, "mesh"), [0, 0]);
+
+    // This directory learns of the cell only after it has revoked a machine in every cell.
+    fails(
+        &mut operator,
+        &format!("tallyguard order revoke-machine host-3 --yes {OLD}"),
+        2,
+        "MAY STILL SERVE",
+    );
+    operator.shell(&format!("tallyguard config merge mesh --trust --yes {OLD}"));
+    assert_eq!(warnings(&mut operator, "old"), [0, 1]);
+    operator.shell("tallyguard config merge old --trust --yes");
+    assert_eq!(warnings(&mut operator, "mesh"), [0, 1]);
+}
+
 #[test]
 fn a_submitted_revocation_succeeds_only_once_every_cell_has_it() {
     let mut operator = set_up();
@@ -138,7 +194,9 @@ fn a_submitted_revocation_succeeds_only_once_every_cell_has_it() {
     ));
     fails(&mut operator, &format!("tallyguard order submit first {OLD}"), 2, "MAY STILL SERVE");
     fails(&mut operator, "tallyguard order submit first", 2, r#"["second"] STILL SERVE"#);
+    assert_eq!(warnings(&mut operator, "mesh"), [0, 1]);
     operator.shell("tallyguard order submit first --cell main; tallyguard order submit other");
+    assert_eq!(warnings(&mut operator, "mesh"), [0, 0]);
     assert_eq!(floors_of_second(&mut operator).0, 1);
 }
 
@@ -174,30 +232,19 @@ fn revoked_in_second(operator: &mut Rehearsal) -> usize {
 }
 
 #[test]
-fn a_cell_founded_while_another_is_down_takes_no_withdrawn_revocation_unasked() {
-    for (choice, revoked) in [("floors/revoke*", 0), ("submitted/revoke*", 1)] {
+fn a_cell_founded_while_another_is_down_takes_a_pending_revocation_unless_its_file_is_deleted() {
+    for (choice, revoked) in [("rm mesh/cells/main/floors/revoke*", 0), ("true", 1)] {
         let mut operator = set_up();
         let founding = submit_a_withdrawn_order_in_an_outage(&mut operator);
-        fails(&mut operator, "tallyguard cell propose --cell second", 2, "cannot be asked");
-        operator.shell(&format!("rm mesh/cells/main/{choice}; {founding}"));
+        let shown = operator.shell("tallyguard cell propose --cell second");
+        assert!(shown.contains("  the revoked machine"), "{shown}");
+        operator.shell(&format!("{choice}; {founding}"));
         assert_eq!(revoked_in_second(&mut operator), revoked);
     }
 }
 
 #[test]
-fn nor_does_one_that_is_founded_after_the_other_was_given_up() {
-    let mut operator = set_up();
-    submit_a_withdrawn_order_in_an_outage(&mut operator);
-    operator.shell(
-        r#"sed -zi -E 's/\[\[cell\]\]\nname = "main"([^[]|\[\[cell\.)*//' mesh/tallyguard.toml
-        find mesh/cells/main -mindepth 1 -maxdepth 1 ! -name rules.json ! -name floors \
-          ! -name submitted -exec rm -r {} +"#,
-    );
-    fails(&mut operator, "tallyguard cell propose --cell second", 2, "cannot be asked");
-}
-
-#[test]
-fn a_submitted_revocation_with_a_receipt_raises_no_question_while_its_cell_is_down() {
+fn a_submitted_revocation_reaches_a_new_cell_while_its_cell_is_down() {
     let mut operator = set_up();
     operator.enrol("host-2");
     operator.shell(

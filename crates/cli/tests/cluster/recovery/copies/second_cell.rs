@@ -70,18 +70,48 @@ fn a_name_that_a_cell_holds_is_not_new_whatever_the_register_says() {
     operator.shell(&format!("cp -r mesh old; sign --new --cell second; {PUT}"));
     operator.shell("cp manifests/logins.manifest true");
     for _before_and_after_it_moves in 0..2 {
-        for flags in ["--new", "--new --cell main"] {
+        for sign in
+            ["sign", "sign --cell main", "sign --cell second", "TALLYGUARD_CELL=second sign"]
+        {
             fails(
                 &mut operator,
-                &format!("sign {LAPTOP} {flags}"),
+                &format!("{sign} --new {LAPTOP}"),
                 2,
                 "was created in cell second",
             );
         }
         operator.shell("tallyguard order move --volume logins --to main");
     }
-    operator
-        .shell(&format!("sign {LAPTOP} --new --cell second; cmp manifests/logins.manifest true"));
+    // Without --new, either cell shows where it is and whose it is.
+    operator.shell("sign; mv manifests/logins.manifest true; cp -r old older");
+    let vault = r#"tallyguard manifest program --name vault --image "$(command -v tallyguard)" \
+        --security-version 1 --volume logins --out manifests --cell second --mesh old"#;
+    fails(&mut operator, vault, 5, "belongs to the program");
+    fails(&mut operator, &format!("TALLYGUARD_CELL=second sign {OLD}"), 2, "does not list");
+    for flags in ["--cell second --mesh old", "--cell main --mesh older"] {
+        operator.shell(&format!(
+            "sign {flags}; cmp manifests/logins.manifest true; rm manifests/logins.*"
+        ));
+    }
+}
+
+#[test]
+fn nor_is_a_name_that_has_been_given_to_a_program_and_has_yet_to_boot() {
+    let mut operator = set_up();
+    add_a_cell(&mut operator);
+    operator.shell("cp -r mesh old; sign --new --cell second");
+    operator.shell("tallyguard order set-program kv-next --volume logins --yes");
+    fails(&mut operator, &format!("sign --new --cell second {OLD}"), 2, "is not new");
+}
+
+#[test]
+fn nor_is_one_that_the_only_cell_holds() {
+    let mut operator = set_up();
+    operator.shell(&format!("cp -r mesh old; sign --new; {PUT}"));
+    for flags in ["--new", "--new --cell main"] {
+        fails(&mut operator, &format!("sign {OLD} {flags}"), 2, "is not new");
+    }
+    operator.shell(&format!("sign {OLD}; {PUT}"));
 }
 
 #[test]

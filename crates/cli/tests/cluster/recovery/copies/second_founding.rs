@@ -175,18 +175,20 @@ fn holders_may_enrol_in_copies_of_their_own() {
     operator.shell(&format!("tallyguard order move --volume logins --to second {OLD}"));
 }
 
-/// Expected to fail: only their records knew that these holders had enrolled with the other founding.
+/// Only their records knew that these holders had enrolled with the other founding.
 #[test]
-#[should_panic = "both foundings get volumes"]
-fn known_issue_an_abandoned_founding_gets_no_volume_though_a_quorum_has_lost_its_records() {
+fn holders_who_have_lost_their_records_are_told_what_they_vouch_for() {
     let mut operator = abandon_a_founding(SIGN_ELSEWHERE, false);
     operator.shell(&format!("{}; {}; sign --new --cell second; {PUT}", enrol(1, ""), enrol(2, "")));
     operator.shell(&install(LAPTOP));
     for holder in [1, 2] {
         let key = format!("offline/root-{holder}.key");
-        let sign = format!("tallyguard root sign old/cells/second/founding.json --key {key} --yes");
-        operator.shell(&format!("rm {key}.record; {sign} && {} || true", enrol(holder, OLD)));
+        let sign = format!("tallyguard root sign old/cells/second/founding.json --key {key}");
+        operator.shell(&format!("rm {key}.record"));
+        // It comes before the question.
+        fails(&mut operator, &sign, 2, "can SERVE BESIDE the true cell");
+        operator.shell(&format!("{sign} --yes"));
+        let enrolled = operator.shell(&format!("{} 2>&1", enrol(holder, OLD)));
+        assert_says(&enrolled, &["can SERVE BESIDE the true cell"]);
     }
-    let said = operator.shell(&format!("sign --new --cell second {LAPTOP} 2>&1 || true"));
-    assert!(!said.contains("signed 1 manifest"), "both foundings get volumes");
 }

@@ -10,7 +10,7 @@ const GET: &str = r#"echo '{"op": "get", "key": "attempts"}' | kv host-1 logins"
 const LOST: &str = "was lost with a cell";
 
 /// Gives up the cell `second` in the directory `mesh`, and keeps any that was added after it.
-fn give_up_second(operator: &mut Rehearsal) {
+pub(super) fn give_up_second(operator: &mut Rehearsal) {
     operator.shell(
         r#"for n in 11 12 13; do stop node-$n node; done
         sed -zi -E 's/\[\[cell\]\]\nname = "second"([^[]|\[\[cell\.)*//' mesh/tallyguard.toml
@@ -60,8 +60,7 @@ fn a_volume_whose_move_the_register_missed_outlives_the_cell_that_it_left() {
     }
 }
 
-/// Moves `logins` from `main` by way of these cells, unseen by the register, and gives up `second`.
-fn move_unseen_through(cells: &[&str]) -> Rehearsal {
+pub(super) fn with_three_cells() -> Rehearsal {
     let mut operator = with_two_cells();
     ["node-21", "node-22", "node-23"].into_iter().for_each(|machine| operator.enrol(machine));
     operator.shell(
@@ -70,6 +69,12 @@ fn move_unseen_through(cells: &[&str]) -> Rehearsal {
     );
     let founding = blocks(RUNBOOKS, "Add a cell")[0].replace("second", "third");
     operator.shell(&founding.replace("node-11 node-12 node-13", "node-21 node-22 node-23"));
+    operator
+}
+
+/// Moves `logins` from `main` by way of these cells, unseen by the register, and gives up `second`.
+fn move_unseen_through(cells: &[&str]) -> Rehearsal {
+    let mut operator = with_three_cells();
     operator.shell(&format!("sign --new --cell main; {PUT}"));
     let moves = Vec::from_iter(cells.iter().map(|to| format!("move --volume logins --to {to}")));
     elsewhere(&mut operator, &Vec::from_iter(moves.iter().map(String::as_str)));
@@ -121,7 +126,7 @@ fn a_name_with_data_is_not_new_when_one_cell_is_left() {
     give_up_second(&mut operator);
     operator.shell("mv old before; cp -r mesh old; rm -r old/volumes*; cp -r before/volumes* old");
     fails(&mut operator, &format!("sign {LAPTOP} --new"), 2, "is not new");
-    operator.shell(&format!("sign {LAPTOP} --new --cell main"));
+    operator.shell(&format!("sign {LAPTOP} --cell main"));
 
     // A command that was cut off is still finished by running it again.
     let name = format!("fresh{}", mark(&mut operator, ""));
@@ -147,6 +152,15 @@ const LOSE_MAIN: &str = "for n in 1 2 3; do stop node-$n node; done";
 
 /// Runs `steps`, which lose the only cell. Asserts that one in its place has all of [`SHUT_OUT`].
 fn assert_next_cell_inherits(steps: &str) {
+    let view = &replace_the_only_cell(steps).0.status()["cells"][0]["view"];
+    let revoked = view["revoked_machines"].as_array().unwrap();
+    assert_eq!(revoked.len(), 1, "the next cell lacks the revocation");
+    assert_eq!([&view["node_floor"], &view["signer_floor"]], [1, 1]);
+    assert!(view["program_floors"].as_array().unwrap().contains(&serde_json::json!(["kv", 1])));
+}
+
+/// Also returns what its founding printed.
+fn replace_the_only_cell(steps: &str) -> (Rehearsal, String) {
     let mut operator = set_up();
     operator.enrol("host-2");
     let main = MeshDir::open(&operator.path("mesh")).unwrap().cell(None).unwrap();
@@ -154,13 +168,9 @@ fn assert_next_cell_inherits(steps: &str) {
     operator.shell(&steps.replace("GONE", &gone));
     operator.shell("rm -r node-{1,2,3}/{data,mesh/cells/main}");
     let founding = blocks(RUNBOOKS, "Add a cell")[0].replace("second", "main");
-    operator.shell(&founding.replace("node-11 node-12 node-13", "node-1 node-2 node-3"));
-
-    let view = &operator.status()["cells"][0]["view"];
-    let revoked = view["revoked_machines"].as_array().unwrap();
-    assert_eq!(revoked.len(), 1, "the next cell lacks the revocation");
-    assert_eq!([&view["node_floor"], &view["signer_floor"]], [1, 1]);
-    assert!(view["program_floors"].as_array().unwrap().contains(&serde_json::json!(["kv", 1])));
+    let founding = founding.replace("node-11 node-12 node-13", "node-1 node-2 node-3");
+    let printed = operator.shell(&format!("{{ {founding}\n}} 2>&1"));
+    (operator, printed)
 }
 
 #[test]
@@ -200,12 +210,20 @@ fn merged_floors_outlive_the_directory_of_the_cell_that_enforced_them() {
 
 /// The directory and the lost cell look the same whether or not `other` gave these orders.
 #[test]
-#[should_panic(expected = "the next cell lacks the revocation")]
-fn known_issue_the_next_cell_inherits_what_only_an_unmerged_copy_knows() {
+fn the_signers_are_told_that_the_next_cell_lacks_what_only_an_unmerged_copy_knows() {
     let elsewhere = SHUT_OUT.replace("--yes", "--yes --mesh other");
-    assert_next_cell_inherits(&format!(
+    let (mut operator, printed) = replace_the_only_cell(&format!(
         "cp -r mesh other; {elsewhere}; {LOSE_MAIN}; GONE; rm -r mesh/cells/main"
     ));
+    // To whoever drafts it, and to each of the two holders.
+    assert_eq!(printed.matches("SERVES whatever was revoked").count(), 3, "{printed}");
+    assert_says(&printed, &["It starts with no floor and no revoked machine"]);
+
+    // A late merge leaves a warning, until the order has been given.
+    operator.shell("mv other/cells/{main,lost}; tallyguard config merge other --yes");
+    assert_says(&operator.shell("tallyguard status"), &["revoke-machine host-2 --cell main"]);
+    operator.shell("tallyguard order revoke-machine host-2 --yes");
+    assert!(!operator.shell("tallyguard status").contains("lacks"));
 }
 
 #[test]

@@ -1,0 +1,27 @@
+# One zone in two Unicode forms counted as two
+
+Status: fixed
+
+Found by: a tester who ran a fleet of ten cells as a new user
+
+**How it showed.** Two of three seats were in "Zürich", once composed and once with a combining mark, and the cell was defined. A volume's name got a second, empty volume in the same way.
+
+**Cause.** Names are compared as bytes, and the check of zones knew only case and punctuation.
+
+**Fix.** `files/spelling.rs` compares names by the skeleton of Unicode's UTS 39, after NFKC, from the crates `unicode-security` and `unicode-normalization`.
+
+| Name | Rule |
+|---|---|
+| A zone | No seat is given one that looks like another of its cell, in the config or in the cell's signed view. |
+| A volume | A new name must be in NFC, and must not look like a registered one. Cells that answer are also asked for its decomposed form. |
+| A program, and a key's prefix | The same, against the register. A program's twin would escape its floors. |
+| A cell or a machine | They were ASCII already. |
+
+**Rejected, on paper.** Normalizing names. A volume's id and sealing key come from its bytes, so a stored name in another form would boot empty. Checking zones
+when the config is read, as before: the nodes of a cell that has such twins could then not restart. The skeleton alone: it takes `user-1` for `user-l`, so names that differ only in ASCII stay distinct.
+
+**Tests.** `crates/cli/tests/cluster/spellings.rs`, and the nine pairs in `spelling.rs`.
+
+**Cost.** Signing a new name reads the whole register.
+
+**Limit.** A look-alike in another script is caught only by a register that has the first name. A cell that has twin zones keeps them until a seat is replaced, and `config check` says so.
