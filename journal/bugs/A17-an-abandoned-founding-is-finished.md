@@ -1,6 +1,6 @@
 # An abandoned founding could be finished beside the cell that serves
 
-Status: fixed, but for a limit (a quorum of the holders that has lost its records, where no fix exists)
+Status: fixed, with a limit (a quorum of the holders that has lost its records)
 
 Found by: the review of release 0.3, by reading
 
@@ -67,3 +67,5 @@ Either gives two cells that serve, against P29. Every founding shows the second 
 - A nonce in the lineage. Node manifests name the lineage before any offer is made.
 - An expiry for the proposal. It only narrows the window.
 - The mark inside the charter. Nodes of 0.2 could not read it, and a founding that 0.3 signed would lack it.
+
+**Since 0.5.** The tools of 0.3 [may no longer be used](../oldest-release.md). Lost records are a limit that the threat model states.

@@ -29,7 +29,8 @@ fn sign(mesh: &Local, program: &str, flags: &str) -> Outcome {
 
 fn launch(mesh: &Local, volume: &str) -> Program {
     let mut kv = mesh.command(&["run", "kv", "--timeout", "60", "--disk", "disk"]);
-    Program::start(kv.arg("--manifest").arg(manifests::path_in(&mesh.scratch("out"), volume))).booted()
+    Program::start(kv.arg("--manifest").arg(manifests::path_in(&mesh.scratch("out"), volume)))
+        .booted()
 }
 
 #[test]

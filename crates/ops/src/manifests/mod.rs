@@ -5,7 +5,6 @@ pub(crate) mod first_program;
 mod named_cell;
 pub mod new_names;
 pub mod node_image;
-pub mod old_sdk;
 
 use crate::cell::Cell;
 use crate::error::unreadable;
@@ -14,14 +13,13 @@ use crate::files::image::check_executable;
 use crate::files::keys::{check_may_sign, check_name, version_to_hold};
 use crate::records::register::{Home, REGISTER, Register, RegisterEntry};
 use crate::records::{enrolment, main_key};
-use crate::volumes::births;
-use crate::volumes::find_missed_moves;
+use crate::volumes::{births, find_missed_moves, old_cells};
 use crate::waiting::in_parallel;
 use crate::{MeshDir, invalid};
 use anyhow::{Context, Result};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use std::collections::btree_map::{self, BTreeMap};
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -172,6 +170,7 @@ pub fn sign_programs(
     }
     check_size(mesh, signer, release, volumes)?;
     Register::read(&mesh.path)?.check_spelling_of_program(&release.program)?;
+    old_cells::check_take_entered_only(mesh, hints.timeout)?;
     find_missed_moves(mesh, volumes, hints.timeout)?;
     if hints.cell_has_them {
         let (cell, program) =
@@ -180,13 +179,11 @@ pub fn sign_programs(
         named_cell::adopt(mesh, &cell, (volumes, program), hints.timeout)?;
     }
     Register::read(&mesh.path)?.check_spelling_of_volumes(volumes)?;
-    let mut put_off = HashSet::new();
     if claims(release, hints) {
         let unassigned = without_program(mesh, release, volumes, hints)?;
-        put_off =
-            first_program::assign(mesh, signer, (&unassigned, &release.program), hints.timeout)?;
+        first_program::assign(mesh, signer, (&unassigned, &release.program), hints.timeout)?;
     }
-    let homes = register(mesh, signer, release, volumes, &put_off, hints)?;
+    let homes = register(mesh, signer, release, volumes, hints)?;
     let mut pins = BTreeMap::new();
     for &home in &homes {
         if let btree_map::Entry::Vacant(pin) = pins.entry(home) {
@@ -225,13 +222,11 @@ fn check_size(
     ))
 }
 
-/// The volumes in `put_off` get no program on record.
 fn register(
     mesh: &MeshDir,
     signer: &Signer,
     release: &Release,
     volumes: &[String],
-    put_off: &HashSet<String>,
     hints: Hints,
 ) -> Result<Vec<Home>> {
     let cells = enrolment::cells_in_use(mesh, hints.cell)?;
@@ -252,7 +247,7 @@ fn register(
             (None, None) if may_be_placed => RegisterEntry::new(register.emptiest(&lineages)),
             (None, None) => return Err(not_listed(volume)),
         };
-        if claims(release, hints) && !put_off.contains(volume) {
+        if claims(release, hints) {
             check_program(release, volume, entry.program, hints)?;
             entry.program = Some(release.program.clone());
             entry.security_version = entry.security_version.max(release.security_version);
