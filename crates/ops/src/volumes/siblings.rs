@@ -121,7 +121,7 @@ pub(crate) fn prepare_for_entries(
     if ready.is_ok() || keys::check_may_sign(signer, "that", |_| false).is_err() {
         return ready;
     }
-    old_cells::check_take_entered_only(mesh)?;
+    old_cells::check_take_entered_only(mesh, timeout)?;
     for NumberRun { mut leader, view, .. } in runs {
         let cell = leader.cell().clone();
         tell_of_others(mesh, &cell, &all, signer, timeout)?;
