@@ -25,20 +25,25 @@ struct Disk {
     last: (u64, u64),
     committed: (u64, u64),
     is_damaged: bool,
+    is_unchecked: bool,
     later: Option<LaterIdentity>,
     /// Its uncommitted end revokes this seat's machine.
     revokes: Option<SeatId>,
     /// It knows that this seat's machine is revoked.
     has_revoked: Option<SeatId>,
+    /// The cell has given this seat's vote to its vacant member.
+    vacated: Option<SeatId>,
 }
 
 const PLAIN: Disk = Disk {
     last: (5, 110),
     committed: (5, 100),
     is_damaged: false,
+    is_unchecked: false,
     later: None,
     revokes: None,
     has_revoked: None,
+    vacated: None,
 };
 
 impl Ruin {
@@ -66,9 +71,13 @@ impl Ruin {
             committed: disk.committed.1,
             halted: false,
         };
+        let mut voters = body.founders.clone();
+        if let Some(seat) = disk.vacated {
+            voters[usize::from(seat)].member = self.old.vacant_member(seat);
+        }
         let log = LogSummary {
             position,
-            voter_sets: vec![body.founders.clone()],
+            voter_sets: vec![voters],
             seats: body.rules.seats.clone(),
             generation: 0,
             volumes: 0,
@@ -77,7 +86,12 @@ impl Ruin {
             detail: Some(LogDetail::default()),
         };
         let (committed_term, is_damaged) = (disk.committed.0, disk.is_damaged);
-        let mut end = LogEnd { committed_term, is_damaged, ..LogEnd::default() };
+        let mut end = LogEnd {
+            committed_term,
+            is_damaged,
+            is_unchecked: disk.is_unchecked,
+            ..LogEnd::default()
+        };
         end.tail_floors.revoked.extend(disk.revokes.map(|seat| self.machine(seat)));
         let mut report = LogReport { logs: vec![end], ..LogReport::default() };
         report.floors.revoked.extend(disk.has_revoked.map(|seat| self.machine(seat)));
@@ -135,6 +149,17 @@ fn a_damaged_log_makes_a_majority_only_on_the_operators_word() {
     assert_eq!(ruin.plan(&[damaged, PLAIN], without_the_last()), Err(DraftError::Damaged(vec![0])));
     let agreed = PlanOptions { accept_damage: true, ..without_the_last() };
     assert!(ruin.plan(&[damaged, PLAIN], agreed).is_ok());
+}
+
+#[test]
+fn so_does_one_that_an_old_release_left_no_way_to_check() {
+    let (ruin, damaged) = (Ruin::new(), Disk { is_damaged: true, ..PLAIN });
+    let old = Disk { is_unchecked: true, ..damaged };
+    let refusal = |disks: [Disk; 3]| ruin.plan(&disks, PlanOptions::default()).unwrap_err();
+    assert_eq!(refusal([old; 3]), DraftError::Unchecked(vec![0, 1, 2]));
+    assert_eq!(refusal([old, old, damaged]), DraftError::Damaged(vec![0, 1, 2]));
+    let agreed = PlanOptions { accept_damage: true, ..PlanOptions::default() };
+    assert_eq!(ruin.plan(&[old; 3], agreed).unwrap().damaged_logs().len(), 3);
 }
 
 #[test]
@@ -213,15 +238,20 @@ fn a_revocation_is_dropped_only_if_a_later_log_that_is_believed_lacks_it() {
     assert!(0 < warned && warned < plans);
 }
 
-/// Seat 1's founder died before its first write, so seat 0 has every acked one. Seat 2 is lost.
+/// Seat 1's founder died before its first write, so seat 0 has every acked one. Seat 2 is lost. While
+/// that founder has its vote, its empty disk could be a wiped one.
 #[test]
-#[should_panic(expected = "TooFewLogs([1, 2])")]
-fn known_issue_a_founder_that_never_wrote_counts_as_a_missing_log() {
+fn a_founder_that_never_wrote_is_no_missing_log_once_its_seat_is_vacated() {
     let ruin = Ruin::new();
     let node = ruin.bed.launch(1, Testbed::node_manifest(ruin.old.body.rules.origin()));
     let offer = node.sign(Offer { recovering: Some(ruin.old.id()), ..empty_offer(&ruin.bed) });
     let (seats, report) = (ruin.old.body.rules.seats.clone(), node.sign(LogReport::default()));
     let empty = SeatOffer::verify(&ruin.old, &seats[1], NONCE, offer, report.statement).unwrap();
     let options = PlanOptions { seats, ..without_the_last() };
-    ruin.directory.plan(&ruin.old, &options, &[ruin.offer(0, PLAIN), empty]).plan.unwrap();
+    let plan = |vacated| {
+        let offers = [ruin.offer(0, Disk { vacated, ..PLAIN }), empty.clone()];
+        ruin.directory.plan(&ruin.old, &options, &offers).plan
+    };
+    plan(Some(1)).unwrap().check().unwrap();
+    assert_eq!(plan(None), Err(DraftError::TooFewLogs(vec![1, 2])));
 }

@@ -1,11 +1,15 @@
 mod damage;
 pub mod failed_syncs;
+mod model;
 mod power_cuts;
 mod record_files;
+pub mod repairs;
 
 use super::blocks::BLOCK;
 use super::checkpoints::PIECE_SIZE;
-use super::segments::{MAX_SPENT, SEGMENT_SIZE};
+use super::format::Layout;
+use super::opening::Opening;
+use super::segments::{LogSizes, MAX_SPENT, SEGMENT_SIZE};
 use super::*;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -28,10 +32,16 @@ impl super::Loggable for Loggable {
         let snapshot = record_files::Turn { turn: self.0, is_whole: true };
         (self.1 == record_files::WHOLE).then(|| Box::new(snapshot) as _)
     }
+
+    fn is_final(&self) -> bool {
+        self.1 == HALTED
+    }
 }
 
 impl super::Loggable for Vec<String> {}
 
+/// The text of a halted checkpoint.
+const HALTED: &str = "halted";
 const MEMBER: MemberId = MemberId([7; 8]);
 
 fn certificate(lineage: u8, generation: u16, key: u8) -> CellCertificate {
@@ -55,6 +65,17 @@ enum Told {
     Working,
 }
 
+impl Told {
+    fn of(event: LogEvent<Loggable>) -> Self {
+        match event {
+            LogEvent::Synced { sequence_number, .. } => Self::Synced(sequence_number),
+            LogEvent::Failed(error) => Self::Failed(error.kind()),
+            LogEvent::WantsCheckpoint => Self::WantsCheckpoint,
+            LogEvent::Working => Self::Working,
+        }
+    }
+}
+
 struct Written {
     scratch: tempfile::TempDir,
     dir: Dir,
@@ -66,25 +87,27 @@ struct Written {
 
 impl Written {
     /// A log that holds checkpoint 0.
-    fn new(keys: LogKeys) -> Self {
+    fn new(layout: Layout) -> Self {
         let (scratch, (report, told)) = (tempfile::tempdir().unwrap(), channel());
-        let dir = Dir::at(scratch.path()).unwrap();
-        let log = LogHandle::start(dir.clone(), keys.clone(), marker(1), move |event| {
-            let _ = report.send(match event {
-                LogEvent::Synced { sequence_number, .. } => Told::Synced(sequence_number),
-                LogEvent::Failed(error) => Told::Failed(error.kind()),
-                LogEvent::WantsCheckpoint => Told::WantsCheckpoint,
-                LogEvent::Working => Told::Working,
-            });
-        });
-        let written = Self { scratch, dir, keys, log: log.unwrap(), told, last: 0 };
+        let (dir, keys) =
+            (Dir::at(scratch.path()).unwrap(), keys(1, &certificate(1, 0, 1), MEMBER));
+        let tell = move |event: LogEvent<Loggable>| _ = report.send(Told::of(event));
+        let log = LogHandle::start(dir.clone(), keys.clone(), marker(1), tell).unwrap();
+        if layout == Layout::Blocks {
+            log.use_blocks();
+        }
+        let written = Self { scratch, dir, keys, log, told, last: 0 };
         written.replace();
         written.hears([Told::Working]);
         written
     }
 
     fn honest() -> Self {
-        Self::new(keys(1, &certificate(1, 0, 1), MEMBER))
+        Self::new(Layout::Blocks)
+    }
+
+    fn with_trailers() -> Self {
+        Self::new(Layout::Trailers)
     }
 
     fn commit(&self, jobs: Vec<LogJob<Loggable>>) {
@@ -147,6 +170,13 @@ impl Written {
         let (records, cut_short) = self.read_to_end(&self.keys);
         assert!(matches!(cut_short, Some(CutShort::Damaged(_))), "{cut_short:?}");
         records
+    }
+
+    /// Of a log with no hole.
+    fn ending(&self) -> LogEnding {
+        let mut log = read::<Loggable>(&self.dir, &self.keys, &(0..100).collect(), NODE_LOG);
+        log.by_ref().for_each(|record| _ = record.unwrap());
+        log.ending()
     }
 
     fn read(&self) -> Vec<u64> {
@@ -235,7 +265,7 @@ fn a_checkpoint_of_many_frames_counts_only_when_it_is_whole_and_in_order() {
     let scratch = tempfile::tempdir().unwrap();
     let (dir, keys) = (Dir::at(scratch.path()).unwrap(), keys(1, &certificate(1, 0, 1), MEMBER));
     let state = vec!["x".repeat(PIECE_SIZE); 3];
-    writer::Opening::write(&dir, &keys, &mut Default::default(), state.clone()).unwrap();
+    Opening::write(&dir, &keys, &mut Default::default(), Layout::Blocks, state.clone()).unwrap();
     let path = scratch.path().join(keys.name(LogFileKind::Checkpoint, 0).to_string());
     let (whole, frame) = (fs::read(&path).unwrap(), PIECE_SIZE + BLOCK);
     let frames: Vec<_> = whole.chunks(frame).collect();
@@ -320,24 +350,26 @@ fn a_cell_continues_only_itself_and_its_earlier_generations() {
 
 #[test]
 fn whatever_is_overwritten_or_moved_the_result_is_a_prefix() {
-    const FRAMES: usize = 8;
-    let mut log = Written::honest();
-    log.append(FRAMES as u64, BLOCK - 100);
-    let (file, mut whole) = (log.edit(LogFileKind::Segment, 0), vec![0; FRAMES * BLOCK]);
-    file.read_exact_at(&mut whole, 0).unwrap();
+    const BLOCKS: usize = 8;
+    for (layout, blocks_a_record) in [(Layout::Trailers, 1), (Layout::Blocks, 4)] {
+        let mut log = Written::new(layout);
+        log.append(BLOCKS as u64, BLOCK - 100);
+        let (file, mut whole) = (log.edit(LogFileKind::Segment, 0), vec![0; BLOCKS * BLOCK]);
+        file.read_exact_at(&mut whole, 0).unwrap();
 
-    let config = ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() };
-    proptest!(config, |(from in 0..FRAMES, to in 0..FRAMES, at in 0..FRAMES * BLOCK, junk: Vec<u8>)| {
-        let mut bytes = whole.clone();
-        bytes.copy_within(from * BLOCK..(from + 1) * BLOCK, to * BLOCK);
-        bytes[at..].iter_mut().zip(junk).for_each(|(byte, junk)| *byte = junk);
-        file.write_all_at(&bytes, 0)?;
-        let intact = bytes.chunks(BLOCK).zip(whole.chunks(BLOCK)).take_while(|(a, b)| a == b);
-        let (read, cut_short) = log.read_to_end(&log.keys);
-        prop_assert!(matches!(cut_short, None | Some(CutShort::Damaged(_))));
-        prop_assert_eq!(&read, &numbers(0..=read.len() as u64 - 1));
-        prop_assert!(read.len() > intact.count());
-    });
+        let config = ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() };
+        proptest!(config, |(from in 0..BLOCKS, to in 0..BLOCKS, at in 0..BLOCKS * BLOCK, junk: Vec<u8>)| {
+            let mut bytes = whole.clone();
+            bytes.copy_within(from * BLOCK..(from + 1) * BLOCK, to * BLOCK);
+            bytes[at..].iter_mut().zip(junk).for_each(|(byte, junk)| *byte = junk);
+            file.write_all_at(&bytes, 0)?;
+            let intact = bytes.chunks(BLOCK).zip(whole.chunks(BLOCK)).take_while(|(a, b)| a == b);
+            let (read, cut_short) = log.read_to_end(&log.keys);
+            prop_assert!(read.len() > BLOCKS || matches!(cut_short, Some(CutShort::Damaged(_))));
+            prop_assert_eq!(&read, &numbers(0..=read.len() as u64 - 1));
+            prop_assert!(read.len() > intact.count() / blocks_a_record);
+        });
+    }
 }
 
 #[test]
@@ -391,7 +423,7 @@ fn a_failed_checkpoint_keeps_what_was_synced_and_no_name_is_used_twice() {
     fs::remove_file(log.path(LogFileKind::Checkpoint, 4)).unwrap();
     fs::write(log.path(LogFileKind::Checkpoint, 0), before).unwrap();
     fs::write(log.path(LogFileKind::Segment, 0), segment).unwrap();
-    fs::copy(log.path(LogFileKind::Segment, 2), log.path(LogFileKind::Segment, 1)).unwrap();
+    fs::copy(log.path(LogFileKind::Segment, 3), log.path(LogFileKind::Segment, 1)).unwrap();
     assert_eq!(log.read_damaged(), numbers(0..=2));
 }
 
@@ -401,13 +433,13 @@ fn a_checkpoint_whose_run_never_started_does_not_run_on_into_the_next() {
     let (dir, keys) = (Dir::at(scratch.path()).unwrap(), keys(1, &certificate(1, 0, 1), MEMBER));
     let (mut unused, record) = (Default::default(), |number| (number, String::new()));
     let first = scratch.path().join(keys.name(LogFileKind::Checkpoint, 0).to_string());
-    writer::Opening::write(&dir, &keys, &mut unused, record(1)).unwrap();
+    Opening::write(&dir, &keys, &mut unused, Layout::Blocks, record(1)).unwrap();
     let kept = fs::read(&first).unwrap();
-    let opening = writer::Opening::write(&dir, &keys, &mut unused, record(5)).unwrap();
+    let opening = Opening::write(&dir, &keys, &mut unused, Layout::Blocks, record(5)).unwrap();
     let mut run =
-        writer::LogWriter::start(dir.clone(), keys.clone(), opening, &mut unused).unwrap();
-    run.take_segment().unwrap();
-    run.commit(vec![LogJob::Append { sequence_number: 6, record: record(6) }]).unwrap();
+        writer::LogWriter::start(&dir, &keys, LogSizes::default(), opening, &mut unused).unwrap();
+    run.commit(vec![LogJob::Append { sequence_number: 6, record: record(6) }], Layout::Blocks)
+        .unwrap();
 
     fs::write(first, kept).unwrap();
     let from = |number| read::<Loggable>(&dir, &keys, &[number].into(), NODE_LOG);
@@ -425,8 +457,8 @@ fn only_the_machine_that_wrote_a_log_deletes_it() {
     log.log.move_to(Dir::at(elsewhere.path()).unwrap());
     log.hears([Told::Failed(ErrorKind::NotFound), Told::WantsCheckpoint]);
 
-    assert_eq!((marker(2).delete(&log.dir, |_| true).unwrap().len(), members()), (3, 3));
-    assert_eq!((marker(1).delete(&log.dir, |_| false).unwrap().len(), members()), (0, 3));
+    assert_eq!((marker(2).delete(&log.dir, |_| true).unwrap().len(), members()), (4, 4));
+    assert_eq!((marker(1).delete(&log.dir, |_| false).unwrap().len(), members()), (0, 4));
     assert_eq!((marker(1).delete(&log.dir, |_| true).unwrap().len(), members()), (0, 0));
 }
 

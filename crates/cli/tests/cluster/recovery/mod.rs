@@ -4,6 +4,7 @@ mod abandoned;
 mod benchmark;
 mod copies;
 mod cut_off;
+mod damage;
 mod disks;
 mod floors;
 mod following;
@@ -22,6 +23,7 @@ mod signatures;
 mod slow_disks;
 mod spares;
 mod spent_orders;
+mod unwritten_founders;
 mod witness;
 
 use crate::support::{Load, Local, Mesh, Outcome, Signal, Written, run, signal};

@@ -88,7 +88,7 @@ fn describe_recovery(plan: &Recovery, proposal: &Proposal) -> Vec<String> {
             if *log == plan.chosen { " (chosen)" } else { "" },
         )
     }));
-    let vacant = Vec::from_iter(proposal.succeeds.iter().flat_map(Charter::vacant_founders));
+    let vacant = Vec::from_iter(proposal.succeeds.iter().flat_map(Charter::vacant_members));
     lines.extend(plan.missing.iter().map(|voter| {
         let fate =
             if vacant.contains(&voter.member) { "vacant, so it has no log" } else { "MISSING" };
@@ -216,6 +216,9 @@ fn warn_of_unread_writes(proposal: &Proposal) -> Vec<String> {
     lines.extend(proposal.damaged_logs().into_iter().map(|(member, machine, damage)| {
         let proof = match damage {
             LogDamage::InItsFiles => String::new(),
+            LogDamage::Unchecked => {
+                " No damage was found, but its release left no way to tell.".into()
+            }
             LogDamage::Witnessed { by } => {
                 format!(" It is an old copy or has lost its end, as the log of member {by} shows.")
             }
