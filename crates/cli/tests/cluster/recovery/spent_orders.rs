@@ -95,7 +95,7 @@ impl Local {
 
 /// The holders are warned of the pending revocation, which is carried out unless its file is deleted.
 fn assert_is_marked(closed: impl Fn() -> Local) {
-    const MARK: &str = "NO LOG has the order that shuts out the revoked machine";
+    const MARK: &str = "(NO LOG has this order)";
     for is_kept in [false, true] {
         let mesh = closed();
         mesh.plan().ok();

@@ -66,8 +66,7 @@ pub fn describe_proposal(proposal: &Proposal) -> String {
         let voters: Vec<_> = body.founders.iter().map(|founder| founder.seat).collect();
         lines.push(format!("Its first voters are seats {voters:?}."));
     }
-    lines.extend(describe_floors(&proposal.charter.floors()));
-    lines.extend(warn_of_pending_floors(proposal));
+    lines.extend(describe_floors(&proposal.charter.floors(), &pending_floors(proposal)));
     lines.extend(warn_of_later_identities(proposal));
     lines.extend(warn_of_unread_writes(proposal));
     lines.extend(proposal.cleared.iter().map(warn_of_a_dropped_revocation));
@@ -152,9 +151,17 @@ fn shut_out_by(order: &Action) -> String {
     }
 }
 
-fn describe_floors(floors: &FloorLevels) -> Vec<String> {
-    let orders = FloorLevels::default().orders_to_reach(floors);
-    let mut lines = Vec::from_iter(orders.iter().map(|order| format!("  {}", shut_out_by(order))));
+fn describe_floors(floors: &FloorLevels, pending: &[Action]) -> Vec<String> {
+    let line = |order: &Action| {
+        let mark = if pending.contains(order) { " (NO LOG has this order)" } else { "" };
+        format!("  {}{mark}", shut_out_by(order))
+    };
+    let mut lines = Vec::from_iter(FloorLevels::default().orders_to_reach(floors).iter().map(line));
+    lines.extend((!pending.is_empty()).then(|| {
+        "An order that no log has is pending in the mesh directory, even if it was withdrawn. If it is \
+         a mistake, have its file in cells/CELL/floors deleted, and the plan made again."
+            .into()
+    }));
     let heading = match lines.is_empty() {
         true => "It starts with no floor and no revoked machine.",
         false => "From its first moment it shuts out:",
@@ -163,21 +170,13 @@ fn describe_floors(floors: &FloorLevels) -> Vec<String> {
     lines
 }
 
-/// Marks what a plan has from the mesh directory alone.
-fn warn_of_pending_floors(plan: &Proposal) -> Vec<String> {
+/// What a plan has from the mesh directory alone.
+fn pending_floors(plan: &Proposal) -> Vec<Action> {
     let (Some(earlier), Ok(mut known)) = (&plan.succeeds, plan.floors_in_logs()) else {
         return Vec::new();
     };
     known.raise_to(&earlier.floors());
-    let warning = |order: &Action| {
-        format!(
-            "WARNING: NO LOG has the order that shuts out {}. It is pending in the mesh directory, \
-             even if it was withdrawn. If it is a mistake, have its file in cells/CELL/floors \
-             deleted, and the plan made again.",
-            shut_out_by(order)
-        )
-    };
-    known.orders_to_reach(&plan.charter.floors()).iter().map(warning).collect()
+    known.orders_to_reach(&plan.charter.floors())
 }
 
 /// A host can make up such a file, so only a plan with a waiver is refused for one.
@@ -257,7 +256,7 @@ pub(super) fn describe_confirmation(request: &ConfirmationRequest) -> String {
             charter.signatures_needed(),
         ),
     ];
-    lines.extend(describe_floors(&charter.floors()));
+    lines.extend(describe_floors(&charter.floors(), &[]));
     lines.extend(describe_assumptions(charter));
     lines.join("\n")
 }
