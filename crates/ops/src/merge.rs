@@ -12,8 +12,9 @@ use crate::files::config::{CellConfig, Config, Name};
 use crate::files::document::{Document, create_dir, exists, is_directory, list, parent, read_text};
 use crate::files::document::{create_file, replace_file, version_of};
 use crate::files::file_lock::FileLock;
-use crate::policy::{elders, floors};
+use crate::policy::elders;
 use crate::records::enrolment::{self, EnrolledHolder, HoldersWord};
+use crate::records::floor_advice;
 use crate::records::mesh_dir::{AUTHORITY, CELLS, CONFIG, MACHINES};
 use crate::records::names::Names;
 use crate::records::receipts::Receipts;
@@ -290,7 +291,8 @@ impl Merge {
         all.raise_to(&floor_records::recorded(theirs)?.unwrap_or_default());
         let names = Names::read(mesh)?;
         let commands = signed.orders_to_reach(&all);
-        self.unsigned_floors.extend(commands.iter().map(|it| floors::command(it, ours, &names)));
+        self.unsigned_floors
+            .extend(commands.iter().map(|it| floor_advice::command(it, ours, &names)));
         self.floors_of_cells.raise_to(&all);
         if let count @ 1.. = own.orders_to_reach(&all).len() {
             let what = format!("{count} floors and revocations of cell {}", ours.name);
@@ -307,7 +309,7 @@ impl Merge {
         known.raise_to(&self.floors_of_cells);
         let names = Names::read(mesh)?;
         for order in known.orders_to_reach(&floor_records::all_on_file(copy)?) {
-            let command = floors::command_for_any_cell(&order, &names);
+            let command = floor_advice::command_for_any_cell(&order, &names);
             let what = format!("`{command}` for later cells; give it to the present ones yourself");
             let (path, floor) = (mesh.path.clone(), FloorLevels::of(&order).unwrap_or_default());
             self.take(what, move || {

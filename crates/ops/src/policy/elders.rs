@@ -8,6 +8,7 @@ use crate::asking::leader::Leader;
 use crate::cell::Cell;
 use crate::files::document::Document;
 use crate::policy::{deciding, floors};
+use crate::records::floor_advice;
 use crate::records::floor_records;
 use crate::records::mesh_dir::has_throwaway_keys;
 use crate::records::names::Names;
@@ -95,7 +96,7 @@ pub(crate) fn check_has_revocations(
     let there = Leader::of(other.clone(), timeout)?.review()?.view;
     let lacking = view.revoked_machines.difference(&there.revoked_machines);
     let (names, lacking) = (Names::read(mesh)?, lacking.copied().map(Action::RevokeMachine));
-    let commands = Vec::from_iter(lacking.map(|it| floors::command(&it, other, &names)));
+    let commands = Vec::from_iter(lacking.map(|it| floor_advice::command(&it, other, &names)));
     if there.volumes > 0 || commands.is_empty() {
         return Ok(());
     }

@@ -7,7 +7,8 @@ use crate::asking::leader::Leader;
 use crate::asking::listing::VolumePages;
 use crate::cell::Cell;
 use crate::policy::stranded::{Bar, Stranded};
-use crate::records::floor_records::{self, highest_in_any_cell, recorded};
+use crate::records::floor_advice::command;
+use crate::records::floor_records::{highest_in_any_cell, recorded};
 use crate::records::names::Names;
 use crate::records::register::Register;
 use crate::waiting::retry;
@@ -64,29 +65,6 @@ fn check_signed(register: &Register, program: &str, floor: u32) -> Result<()> {
     }
 }
 
-/// A warning for each floor or revocation that `cell` must enforce, and that its `view` lacks.
-pub fn lacking(cell: &Cell, view: &CellView) -> Vec<String> {
-    let warnings = || {
-        let missing = FloorLevels::from(view).orders_to_reach(&floor_records::owed_by(cell)?);
-        if missing.is_empty() {
-            return Ok(Vec::new());
-        }
-        let names = Names::read(&MeshDir::open(cell.mesh_path())?)?;
-        let warning = |floor: &Action| {
-            let files = floor_records::files_that_ask_for(cell, floor)?;
-            let undo = String::from_iter(files.iter().map(|file| format!(" {file:?}")));
-            Ok(format!(
-                "the cell lacks a {} that is pending in this directory; run `{}`{}{undo}",
-                if matches!(floor, Action::RevokeMachine(_)) { "revocation" } else { "floor" },
-                command(floor, cell, &names),
-                if undo.is_empty() { "" } else { ", or if it was a mistake, delete" }
-            ))
-        };
-        missing.iter().map(warning).collect::<Result<_>>()
-    };
-    warnings().unwrap_or_else(|why| vec![format!("the cell may lack a pending floor: {why:#}")])
-}
-
 /// Refuses a move to `to`, whose view is `there`, unless it has the floors that are `needed`.
 pub(crate) fn check_move(
     mesh: &MeshDir,
@@ -105,22 +83,6 @@ pub(crate) fn check_move(
         to.name,
         Vec::from_iter(missing.iter().map(|floor| command(floor, to, &names))).join("\n  ")
     ))
-}
-
-/// The command that gives `cell` this `floor`.
-pub(crate) fn command(floor: &Action, cell: &Cell, names: &Names) -> String {
-    format!("{} --cell {}", command_for_any_cell(floor, names), cell.name)
-}
-
-pub(crate) fn command_for_any_cell(floor: &Action, names: &Names) -> String {
-    let words = match floor {
-        Action::NodeFloor(version) => format!("node-floor {version}"),
-        Action::SignerFloor(serial) => format!("signer-floor {serial}"),
-        Action::ProgramFloor { program, version } => format!("program-floor {program:?} {version}"),
-        Action::RevokeMachine(machine) => format!("revoke-machine {}", names.machine(*machine)),
-        _ => unreachable!("the caller passes a floor"),
-    };
-    format!("tallyguard order {words}")
 }
 
 /// The highest floors of the other cells, given-up ones too, which a new one starts with.

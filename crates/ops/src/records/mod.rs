@@ -2,6 +2,7 @@
 
 pub mod directory;
 pub mod enrolment;
+pub(crate) mod floor_advice;
 pub mod floor_records;
 pub mod machines;
 pub(crate) mod main_key;

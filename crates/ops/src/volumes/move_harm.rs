@@ -5,7 +5,7 @@
 use crate::MeshDir;
 use crate::asking::leader::Leader;
 use crate::cell::Cell;
-use crate::policy::floors;
+use crate::records::floor_advice;
 use crate::records::floor_records;
 use crate::records::names::Names;
 use crate::records::register::Register;
@@ -40,7 +40,7 @@ pub fn describe(
         if !higher.is_empty() {
             let names = Names::read(mesh)?;
             for (floor, volume) in shut_out(mesh, from, volumes, &higher, timeout)? {
-                stopped.entry(floors::command(floor, &to, &names)).or_default().push(volume);
+                stopped.entry(floor_advice::command(floor, &to, &names)).or_default().push(volume);
             }
         }
     }

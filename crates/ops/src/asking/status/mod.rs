@@ -13,7 +13,7 @@ pub(crate) use survey::why_silent;
 
 use crate::cell::Cell;
 use crate::files::config::Name;
-use crate::policy::floors;
+use crate::records::floor_advice;
 use crate::records::unanswered;
 use crate::waiting::{in_parallel, retry};
 use crate::{MeshDir, unavailable};
@@ -131,7 +131,7 @@ fn of_cell(cell: &Cell, patience: Patience) -> Result<CellStatus> {
     let charter = cell.is_founded().then(|| cell.charter()).transpose()?;
     let unanswered_orders = unanswered::of_cell(cell)?.iter().map(|it| it.sequence).collect();
     let status = survey::survey(cell, charter.as_ref(), patience);
-    let lacks = status.view.iter().flat_map(|view| floors::lacking(cell, view)).collect();
+    let lacks = status.view.iter().flat_map(|view| floor_advice::lacking(cell, view)).collect();
     Ok(CellStatus { unanswered_orders, lacks, ..status })
 }
 
