@@ -7,10 +7,10 @@ use crate::asking::leader::Leader;
 use crate::asking::listing::VolumePages;
 use crate::cell::Cell;
 use crate::policy::stranded::{Bar, Stranded};
+use crate::records::floor_advice::command;
 use crate::records::floor_records::{highest_in_any_cell, recorded};
 use crate::records::names::Names;
 use crate::records::register::Register;
-use crate::records::submitted;
 use crate::waiting::retry;
 use crate::{MeshDir, invalid};
 use anyhow::{Context, Result};
@@ -85,22 +85,6 @@ pub(crate) fn check_move(
     ))
 }
 
-/// The command that gives `cell` this `floor`.
-pub(crate) fn command(floor: &Action, cell: &Cell, names: &Names) -> String {
-    format!("{} --cell {}", command_for_any_cell(floor, names), cell.name)
-}
-
-pub(crate) fn command_for_any_cell(floor: &Action, names: &Names) -> String {
-    let words = match floor {
-        Action::NodeFloor(version) => format!("node-floor {version}"),
-        Action::SignerFloor(serial) => format!("signer-floor {serial}"),
-        Action::ProgramFloor { program, version } => format!("program-floor {program:?} {version}"),
-        Action::RevokeMachine(machine) => format!("revoke-machine {}", names.machine(*machine)),
-        _ => unreachable!("the caller passes a floor"),
-    };
-    format!("tallyguard order {words}")
-}
-
 /// The highest floors of the other cells, given-up ones too, which a new one starts with.
 pub(crate) fn of_other_cells(
     mesh: &MeshDir,
@@ -109,20 +93,13 @@ pub(crate) fn of_other_cells(
 ) -> Result<FloorLevels> {
     gaps::check_lacks_no_cell_but(mesh, cell, timeout)?;
     let mut fleet = highest_in_any_cell(&mesh.path)?;
-    let mut unasked = mesh.cells_on_file()?;
-    unasked.retain(|it| it.name != cell.name);
     for other in mesh.cells().iter().filter(|it| it.name != cell.name && it.is_founded()) {
         let ask = || Leader::of(other.clone(), timeout)?.review();
         let review = match recorded(other)? {
             Some(_) => gaps::review_unless_down(other, timeout)?,
             None => Some(retry(timeout, ask).context("a new cell needs every cell's floors")?),
         };
-        if let Some(review) = &review {
-            submitted::check_view(other, &review.view)?;
-            unasked.retain(|it| it.name != other.name);
-        }
         fleet.raise_to(&review.map(|review| FloorLevels::from(&review.view)).unwrap_or_default());
     }
-    unasked.iter().try_for_each(submitted::check_unasked)?;
     Ok(fleet)
 }
