@@ -60,6 +60,9 @@ In the last row writes take longer than the tool's 30 s, so there is no proof in
 
 ### Costs, and a wrong guess
 
+We expected less code, and got more: about 850 lines for `status`, from 726. The guesses that went were short. The wait for the proof and
+the report of each seat are new, and the weighing of the nodes' views stays, since margins and bad links have no signed source.
+
 Each `status` adds an entry to the log, and a cell with no leader gives no proof though its running programs are served.
 
 We first waited the whole 30 s in every case. One frozen cell then hid the status of all others for that long, and a test of moves lost a

@@ -125,7 +125,7 @@ impl LocalMesh {
     }
 
     pub fn status(&self) -> Result<MeshStatus> {
-        Ok(with_local_details(&self.dir, status::of_mesh(&self.dir, status::Patience::DEFAULT)?))
+        Ok(with_local_details(&self.dir, status::of_mesh(&self.dir, None)?))
     }
 
     pub fn wait_healthy(&self, timeout: Duration) -> Result<MeshStatus> {

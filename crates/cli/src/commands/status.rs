@@ -4,7 +4,7 @@ use crate::table::{or_dash, table};
 use std::time::Duration;
 use tallyguard_dev::{Throwaway, with_local_details};
 use tallyguard_mesh::LEVEL;
-use tallyguard_ops::asking::status::{self, CellStatus, CellVerdict, NodeReport, Patience};
+use tallyguard_ops::asking::status::{self, CellStatus, CellVerdict, NodeReport};
 use tallyguard_protocol::ids::MachineTag;
 use tallyguard_protocol::status::{CellView, Condition, OLDEST_LEVEL, SeatState, SeatView};
 
@@ -25,10 +25,9 @@ pub struct Args {
 
 pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let mesh = args.mesh.open()?;
-    let patience = args.timeout.map_or(Patience::DEFAULT, Patience::of);
     let mut status = match args.wait {
-        true => status::when_healthy(&mesh, patience.longest())?,
-        false => status::of_mesh(&mesh, patience)?,
+        true => status::when_healthy(&mesh, args.timeout.unwrap_or(status::DEFAULT_TIMEOUT))?,
+        false => status::of_mesh(&mesh, args.timeout)?,
     };
     if Throwaway::is_in(&mesh.path) {
         status = with_local_details(&mesh, status);

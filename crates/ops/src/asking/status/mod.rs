@@ -9,6 +9,7 @@ mod tests;
 mod unproved;
 
 pub use node_report::NodeReport;
+pub use survey::DEFAULT_TIMEOUT;
 pub(crate) use survey::why_silent;
 
 use crate::cell::Cell;
@@ -76,30 +77,9 @@ pub enum CellVerdict {
     Closed,
 }
 
-/// How long each cell is given to sign an answer.
-#[derive(Debug, Clone, Copy)]
-pub struct Patience {
-    longest: Duration,
-    /// A shorter limit, for as long as no node says that it has links to a majority.
-    with_no_claim: Option<Duration>,
-}
-
-impl Patience {
-    /// Slow disks need the time, but a dark cell must not hide the others for so long.
-    pub const DEFAULT: Self =
-        Self { longest: Duration::from_secs(30), with_no_claim: Some(Duration::from_secs(5)) };
-
-    pub fn of(timeout: Duration) -> Self {
-        Self { longest: timeout, with_no_claim: None }
-    }
-
-    pub fn longest(self) -> Duration {
-        self.longest
-    }
-}
-
-pub fn of_mesh(mesh: &MeshDir, patience: Patience) -> Result<MeshStatus> {
-    let cells = in_parallel(&mesh.cells(), |cell| of_cell(cell, patience));
+/// Each cell has until `timeout` to sign an answer.
+pub fn of_mesh(mesh: &MeshDir, timeout: Option<Duration>) -> Result<MeshStatus> {
+    let cells = in_parallel(&mesh.cells(), |cell| of_cell(cell, timeout));
     let cells = cells.into_iter().collect::<Result<Vec<_>>>()?;
     Ok(MeshStatus {
         mesh_id: cells.first().and_then(|cell| cell.id),
@@ -114,7 +94,7 @@ pub fn of_mesh(mesh: &MeshDir, patience: Patience) -> Result<MeshStatus> {
 pub fn when_healthy(mesh: &MeshDir, timeout: Duration) -> Result<MeshStatus> {
     let started = Instant::now();
     retry(timeout, || {
-        let status = of_mesh(mesh, Patience::of(timeout.saturating_sub(started.elapsed())))?;
+        let status = of_mesh(mesh, Some(timeout.saturating_sub(started.elapsed())))?;
         let unsettled = |cell: &&CellStatus| {
             !cell.healthy || cell.nodes.iter().any(|node| node.state == SeatState::Joining)
         };
@@ -127,10 +107,10 @@ pub fn when_healthy(mesh: &MeshDir, timeout: Duration) -> Result<MeshStatus> {
     })
 }
 
-fn of_cell(cell: &Cell, patience: Patience) -> Result<CellStatus> {
+fn of_cell(cell: &Cell, timeout: Option<Duration>) -> Result<CellStatus> {
     let charter = cell.is_founded().then(|| cell.charter()).transpose()?;
     let unanswered_orders = unanswered::of_cell(cell)?.iter().map(|it| it.sequence).collect();
-    let status = survey::survey(cell, charter.as_ref(), patience);
+    let status = survey::survey(cell, charter.as_ref(), timeout);
     let lacks = status.view.iter().flat_map(|view| floor_advice::lacking(cell, view)).collect();
     Ok(CellStatus { unanswered_orders, lacks, ..status })
 }

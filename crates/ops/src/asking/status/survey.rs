@@ -3,7 +3,7 @@
 use super::node_report::{NodeReport, report};
 use super::node_views::NodeViews;
 use super::unproved::{NoStatus, Probe, SeatReports};
-use super::{CellStatus, CellVerdict, Patience};
+use super::{CellStatus, CellVerdict};
 use crate::asking::inquiry::AnySeat;
 use crate::asking::seat_line::SeatLine;
 use crate::cell::Cell;
@@ -23,17 +23,25 @@ use tallyguard_succession::Challenge;
 /// A node that takes longer to answer counts as down. The cell's answer gets at least as long.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const PROBE_PAUSE: Duration = Duration::from_millis(200);
+/// Slow disks need the time.
+pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+/// The default while no node claims a majority, so that a dark cell does not hide the others for long.
+const UNCLAIMED_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Waits for a signed answer until `patience` runs out, or the seats show that none can come.
-pub(super) fn survey(cell: &Cell, charter: Option<&Charter>, patience: Patience) -> CellStatus {
+/// Waits for a signed answer until `timeout`, or the seats show that none can come.
+pub(super) fn survey(
+    cell: &Cell,
+    charter: Option<&Charter>,
+    timeout: Option<Duration>,
+) -> CellStatus {
     let lines = Vec::from_iter(cell.seats.iter().map(SeatLine::open));
     let Some(charter) = charter else { return summarise(cell, None, &probe_all(&lines), None) };
-    let (id, timeout) = (Some(charter.id()), patience.longest.max(PROBE_TIMEOUT));
+    let (id, longest) = (Some(charter.id()), timeout.unwrap_or(DEFAULT_TIMEOUT).max(PROBE_TIMEOUT));
     let mut last_claim = Instant::now();
     let (is_wanted, (sender, proofs)) = (AtomicBool::new(true), mpsc::channel());
     thread::scope(|scope| {
         let prover = scope.spawn(|| {
-            let signer = prove(cell, charter, &lines, timeout, || is_wanted.load(Relaxed));
+            let signer = prove(cell, charter, &lines, longest, || is_wanted.load(Relaxed));
             sender.send(signer).expect("the receiver outlives the scope");
         });
         // The inner option is the identity that has signed.
@@ -53,7 +61,7 @@ pub(super) fn survey(cell: &Cell, charter: Option<&Charter>, patience: Patience)
                         last_claim = Instant::now();
                     }
                     !reports.may_yet_be_proved()
-                        || patience.with_no_claim.is_some_and(|it| last_claim.elapsed() >= it)
+                        || (timeout.is_none() && last_claim.elapsed() >= UNCLAIMED_TIMEOUT)
                 }
             };
             if is_final {
