@@ -56,3 +56,10 @@ A node's manifest is refused too, so that the operator learns of the step before
 since a recovery needs the manifest and the old command needs every cell.
 
 No tool can refuse in a directory so old that it knows of one cell only, if no cell has been told of the other. That is a hazard of the upgrade to 0.4.
+
+## A run through three releases
+
+The tests play a mesh of 0.3 with 0.4's binaries, so the real ones were run once by hand, at 18edf239. Release 0.3 founded two cells. Today's
+tools refused a permit, and a new node stayed out. On 0.4's nodes, three kinds of manifest were refused until 0.4's `cell install` had run, and
+program manifests were then signed. Both cells then went to level 5 under 0.4's benchmark, with 100 programs. All 67,609 recorded calls succeeded, and `tallyguard check`
+found no violation.

@@ -50,9 +50,9 @@ pub enum AdminRequest {
     /// Any member answers with [`AdminReply::Orders`]. A cell keeps them from level 3 on.
     Orders { nonce: Hash },
     /// Any member answers with [`AdminReply::Moves`]: the first open move whose order is numbered
-    /// above `after`, if there is one. Release 0.2 does not know it.
+    /// above `after`, if there is one.
     Moves { nonce: Hash, after: u64 },
-    /// Like [`Self::Events`], with [`AdminReply::DetailedEvents`]. Release 0.2 does not know it.
+    /// Like [`Self::Events`], with [`AdminReply::DetailedEvents`].
     DetailedEvents { nonce: Hash, after: u64 },
     /// What [`Self::LogReport`] was in release 0.3. Later nodes refuse it.
     LoggedFloors,

@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 pub const HEADER_LEN: usize = 22;
 /// No admin request or reply is longer.
 pub const MAX_ADMIN: usize = 256 << 10;
-/// A probe with this route asks a gateway for a [`Kind::DatagramKey`]. To release 0.2 it is any probe.
+/// A probe with this route asks a gateway for a [`Kind::DatagramKey`].
 pub const DATAGRAMS_WANTED: Route = Route(*b"udp-key?");
-/// A probe with this route says that the answer with its tag was no good. To release 0.2 it is any probe.
+/// A probe with this route says that the answer with its tag was no good.
 pub const COMPLAINT: Route = Route(*b"no-good!");
 pub const DATAGRAM_KEY_LEN: usize = 12;
 
@@ -85,13 +85,13 @@ pub struct RoutingHint {
     /// It answers hellos.
     #[serde(rename = "greets")]
     pub answers_hellos: bool,
-    /// It takes requests. In release 0.1 only a leader does, and the highest term is the newest.
+    /// It takes requests.
     pub serves: bool,
     pub term: u64,
 }
 
 impl RoutingHint {
-    /// The term of a node whose identity is of this generation. Release 0.1 gave its Raft term.
+    /// The term of a node whose identity is of this generation.
     pub fn term_of(generation: u16) -> u64 {
         u64::from(generation) << GENERATION_SHIFT
     }

@@ -9,7 +9,7 @@ use crate::record::{Command, Record, VolumeState};
 use crate::wire::{self, Malformed};
 use serde::{Deserialize, Serialize};
 
-/// A probe with this route asks a node for short replies. To release 0.2 it is any probe.
+/// A probe with this route asks a node for short replies.
 pub const SHORT_REPLIES_WANTED: Route = Route(*b"shorter?");
 
 /// What a record holds that the advance which made it does not.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// A probe with this route asks for a [`Timing`] before each reply on its link, until the link's
-/// next probe. Release 0.1 takes it for any other probe.
+/// next probe.
 pub const TIMINGS_WANTED: Route = Route(*b"timings?");
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -116,7 +116,7 @@ impl CellRoute {
         link.offer(self.route).serves
     }
 
-    /// In a cell of release 0.1 only the leader serves, and one that was deposed may not know it.
+    /// A node of an identity that a recovery has replaced may not know it.
     /// Gateways hear of a term at different moments.
     pub fn is_outdated(&self, link: &Upstream) -> bool {
         link.role != UpstreamRole::Gateway && link.offer(self.route).term < self.hint.term

@@ -30,7 +30,7 @@ pub(super) struct Distance {
 }
 
 impl Distance {
-    /// None until a probe has come back with its tag, which a gateway of release 0.1 leaves out.
+    /// None until a probe has come back with its tag.
     pub fn get(&self) -> Option<Duration> {
         self.shortest
     }
