@@ -60,6 +60,7 @@ pub enum Bug {
     NoLeaderCountsAsLostMajority,
     RootHaltNeverExpires,
     DelegationHoldsInAnyMesh,
+    LimitedKeyNamesACell,
 }
 
 #[cfg(feature = "planted-bugs")]

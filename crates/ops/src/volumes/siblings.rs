@@ -20,7 +20,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::ids::Lineage;
-use tallyguard_protocol::order::{Action, ENTERED_ONLY};
+use tallyguard_protocol::order::{Action, ENTERED_ONLY, OTHER_CELL};
 use tallyguard_protocol::status::CellView;
 use tallyguard_serve::logging::say;
 
@@ -72,7 +72,7 @@ fn tell_of_others(
     let mut leader = Leader::of(cell.clone(), timeout)?;
     gaps::siblings_in(&leader.review()?.view).for_each(|known| _ = others.remove(&known));
     let tell = |&other: &Lineage| {
-        let record = note(format!("{}{other}", gaps::SIBLING));
+        let record = note(format!("{OTHER_CELL}{other}"));
         match elders::seniority(mesh, cell, other)? {
             Seniority::Younger(new) => tell_after(&mut leader, &record, signer, |view| {
                 elders::pass_on_floors(view, &new, signer, timeout)
@@ -121,7 +121,7 @@ pub(crate) fn prepare_for_entries(
     if ready.is_ok() || keys::check_may_sign(signer, "that", |_| false).is_err() {
         return ready;
     }
-    old_cells::check_take_entered_only(mesh)?;
+    old_cells::check_take_entered_only(mesh, timeout)?;
     for NumberRun { mut leader, view, .. } in runs {
         let cell = leader.cell().clone();
         tell_of_others(mesh, &cell, &all, signer, timeout)?;
