@@ -104,7 +104,7 @@ fn the_same_holds_with_a_vacant_seat() {
 /// Node 0 may have written, and may run on, while the others give its vote to a member that never runs.
 #[test]
 fn the_same_holds_while_a_founders_seat_is_vacated() {
-    check_every_order(&[Bounds { terms: 1, ..VACATE }, Bounds { has_write: false, ..VACATE }]);
+    check_every_order(&[VACATE, Bounds { orders: 1, has_write: false, ..VACATE }]);
 }
 
 /// However many hosts show old logs, if each of those ends before a mark in a log that is read.
@@ -139,7 +139,6 @@ fn the_same_holds_within_larger_bounds() {
     check_every_order(&[
         SWAP,
         CLAIM,
-        VACATE,
         Bounds { terms: 3, orders: 1, ..ORDERS },
         Bounds { orders: 1, has_write: false, ..SWAP },
         Bounds { terms: 3, has_write: false, ..SWAP },
