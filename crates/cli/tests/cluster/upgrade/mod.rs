@@ -5,6 +5,7 @@ mod rolling;
 pub mod running;
 mod stored;
 mod stored_by_0_1;
+mod stored_logs;
 mod stored_since_0_2;
 mod too_old;
 mod two_cells;
