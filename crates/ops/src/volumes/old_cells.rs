@@ -18,9 +18,9 @@ use std::time::Duration;
 const TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Fails unless each such cell is known to create only the volumes that are entered in it.
-pub(crate) fn check_take_entered_only(mesh: &MeshDir) -> Result<()> {
+pub(crate) fn check_take_entered_only(mesh: &MeshDir, timeout: Duration) -> Result<()> {
     for cell in in_doubt(mesh)? {
-        match gaps::review_unless_down(&cell, TIMEOUT)? {
+        match gaps::review_unless_down(&cell, timeout)? {
             Some(review) if births::takes_entered_only(&review.view) => {
                 put_in_place(&seen_path(&cell), &[], false)?
             }
@@ -56,7 +56,7 @@ pub fn check_before_upgrading(mesh: &MeshDir) -> Result<()> {
             return Ok(());
         }
     }
-    check_take_entered_only(mesh)
+    check_take_entered_only(mesh, TIMEOUT)
 }
 
 fn in_doubt(mesh: &MeshDir) -> Result<Vec<Cell>> {
