@@ -2,6 +2,8 @@
 
 use crate::*;
 
+type Route = fn(&Connection, &str) -> Result<(), Error>;
+
 const PAY: &str = "INSERT INTO t VALUES (2)";
 const SUM: &str = "SELECT sum(v) FROM t";
 
@@ -74,7 +76,6 @@ fn a_closure_whose_transaction_ends_before_it_does_writes_nothing() {
     launch.db.execute_batch(&format!("CREATE TRIGGER g {trigger}")).unwrap();
     let insert = |value| format!("INSERT INTO t VALUES ({value})");
     let clash = "INSERT OR ROLLBACK INTO t VALUES (1)";
-    type Route = fn(&Connection, &str) -> Result<(), Error>;
     let routes: [Route; 2] = [Connection::execute_batch, |tx, sql| tx.execute(sql, []).map(drop)];
     for ending in ["COMMIT", "\u{feff}COMMIT", ";/**/END", "ROLLBACK", clash, &insert(9)] {
         for (resuming, run) in ["", "BEGIN", "ROLLBACK", "SAVEPOINT s"]
@@ -106,7 +107,7 @@ fn a_closure_whose_transaction_ends_before_it_does_writes_nothing() {
 #[test]
 fn a_closure_or_a_block_ends_its_transaction_even_if_a_deferred_constraint_fails() {
     let orphan = "INSERT INTO child VALUES (9)";
-    let endings: [fn(&Connection, &str) -> Result<(), Error>; 4] = [
+    let endings: [Route; 4] = [
         |db, sql| transact(db, |tx| tx.execute_batch(sql)).wait(),
         |db, sql| db.begin().and_then(|()| db.execute_batch(sql)).and_then(|()| db.end(true)),
         |db, sql| {
