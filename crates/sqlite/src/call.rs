@@ -73,9 +73,13 @@ impl Connection {
         // An instance that has already ended can save nothing.
         let is_alive = self.check_alive().is_ok();
         let was_open = before.is_open();
+        let commits = matches!(plan, Plan::One(kind) if before.is_committed_by(kind));
         let result =
             work(&mut session).map_err(|error| of_whole_call(&mut session, was_open, error));
         if !session.trace.tells {
+            if commits {
+                session.note_commit(result.as_ref().err());
+            }
             return Withheld::new(result, None);
         }
         let is_lone = plan.is_lone(&before);
@@ -90,7 +94,11 @@ impl Connection {
             session.fail_as(after, error.clone());
             if is_undone { error.undone() } else { error }
         });
-        Withheld::new(passed.and(result), None)
+        let result = passed.and(result);
+        if commits {
+            session.note_commit(result.as_ref().err());
+        }
+        Withheld::new(result, None)
     }
 
     /// Fails if this instance knows that it has ended. It asks the mesh nothing.

@@ -174,7 +174,7 @@ impl Connection {
     }
 
     /// Ends the open transaction, if there is one. Unlike `COMMIT`, it leaves none open even if a
-    /// deferred constraint fails.
+    /// deferred constraint fails. Committing again right after a failed commit gives the same error.
     pub fn end(&self, commits: bool) -> Result<()> {
         let (kind, sql) =
             if commits { (Kind::Commit, "COMMIT") } else { (Kind::Rollback, "ROLLBACK") };
@@ -184,6 +184,7 @@ impl Connection {
                     session.end();
                     Err(error.undone())
                 }
+                None if commits => session.commit_nothing(),
                 outcome => outcome.unwrap_or(Ok(())),
             }
         })

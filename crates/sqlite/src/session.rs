@@ -23,6 +23,8 @@ pub struct Session {
     /// The closure in progress, by its number, which has the connection's turn.
     pub closure: Option<(u64, Turn)>,
     pub trace: Trace,
+    /// The error of the last call, if that was a commit which failed and left nothing open.
+    pub failed_commit: Option<Error>,
 }
 
 /// The transaction as the program knows it.
@@ -60,17 +62,28 @@ pub struct Trace {
     pub has_run: bool,
     /// It has done something that no rollback undoes.
     pub has_lasted: bool,
+    /// What the call before it left in [`Session::failed_commit`].
+    pub follows_failed_commit: Option<Error>,
 }
 
 impl Session {
     pub fn new(db: Database, options: Options) -> Self {
         db.configure(options.foreign_keys, options.for_untrusted_sql);
         let (prepared, transaction, review, trace) = Default::default();
-        Self { db, options, prepared, transaction, review, closure: None, trace }
+        Self {
+            db,
+            options,
+            prepared,
+            transaction,
+            review,
+            closure: None,
+            trace,
+            failed_commit: None,
+        }
     }
 
     pub fn start_call(&mut self) {
-        self.trace = Trace::default();
+        self.trace = Trace { follows_failed_commit: self.failed_commit.take(), ..Trace::default() };
         let context = self.db.context();
         context.hold.borrow_mut().start_call();
         context.patience.set_interrupted(false);
@@ -288,6 +301,18 @@ impl Session {
         self.end();
         let failure = nesting.is_open().then(|| cause.bare());
         self.transaction = Transaction { nesting, failure, ..Transaction::default() };
+    }
+
+    /// A commit of nothing. Right after one that failed it is a retry, and must not pass for saved.
+    pub fn commit_nothing(&mut self) -> Result<()> {
+        self.failed_commit = self.trace.follows_failed_commit.take();
+        self.failed_commit.clone().map_or(Ok(()), Err)
+    }
+
+    /// Notes how a commit has ended. No program tries again after a broken constraint.
+    pub fn note_commit(&mut self, error: Option<&Error>) {
+        let has_ended = !self.is_open();
+        self.failed_commit = error.filter(|it| has_ended && !it.is_constraint_violation()).cloned();
     }
 
     /// Rolls back whatever is open, and frees the lock.

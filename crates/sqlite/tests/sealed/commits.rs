@@ -119,6 +119,24 @@ fn without_the_mesh_nothing_is_read_and_the_connection_goes_on_afterwards() {
 }
 
 #[test]
+fn a_commit_that_is_tried_again_does_not_succeed_where_the_first_failed() {
+    each([IN_DOUBT, ROLLED_BACK], |expected| {
+        let launch = Launch::waiting(TIMEOUT);
+        launch.db.begin().unwrap();
+        launch.db.stage("INSERT INTO t VALUES (2)", []).unwrap();
+        let silent = launch.mesh.cell();
+        if expected == ROLLED_BACK {
+            assert_eq!(fate(&failure(&launch.db, "SELECT v FROM t")), ROLLED_BACK);
+        }
+        assert_eq!(fate(&failure(&launch.db, "COMMIT")), expected);
+        assert_eq!(fate(&launch.db.end(true).unwrap_err()), expected);
+        drop(silent);
+        assert_eq!(fate(&launch.db.end(true).unwrap_err()), expected);
+        launch.db.end(false).and_then(|()| launch.db.end(true)).unwrap();
+    });
+}
+
+#[test]
 fn the_journal_cannot_be_turned_off() {
     let launch = Launch::new();
     launch.db.execute_batch("ATTACH '' AS side").unwrap();
