@@ -15,6 +15,8 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Failed syncs](failed-syncs.md) | What may a boot rest on, when Linux reports an error only once? |
 | | [The disk as a witness](disk-as-witness.md) | How does a program notice that the mesh has lost writes, with no false alarm? |
 | | [Taking over from a busy owner](busy-takeover.md) | How does a claim win against an owner that never stops writing? |
+| | [One gate above SQLite](sql-engine.md) | How can no SQL call report an unsaved write, whatever the program does? |
+| | [Databases from another SQLite](other-sqlite-versions.md) | How is an index mended that no transaction could rebuild, and what else differs between versions? |
 | | [SQLite on a volume](sealed-sqlite.md) | How does a database lie in a volume, and what makes a bulk load fast? |
 | | [Refusing a SQLite call](refusing-sqlite.md) | How is every call confirmed, and what does a failure leave of a transaction? |
 | | [Many SQLite connections](sqlite-connections.md) | How do their commits share syncs, with nothing shown before its ack? |
@@ -43,11 +45,14 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Activation](activation.md) | Why is an abandoned recovery harmless, and who vouches for the list of voters? |
 | | [Succession](succession.md) | Who decides which successor serves, when any directory may be old? |
 | | [Choosing a log](choosing-a-log.md) | Which log does a recovery start from, who votes afterwards, and how many hosts may lie? |
+| | [Marks](marks.md) | How does a recovery know a log that has lost its end, or an old clone of a disk? |
+| | [A founder that never wrote](unwritten-founders.md) | Why is its empty disk no missing log? |
 | | [Following an activation](following.md) | How does a fleet come back from a recovery with nothing signed or shipped? |
 | | [The record of events](events.md) | How is an attacker named, in a record that it cannot flush? |
 | | [Formats that can change](format-versions.md) | How does a release change its formats and still open what was stored? |
 | | [Pinning a release](pinning-a-release.md) | How does a test notice that two fields were swapped? |
 | | [Changing the state with no halt](levels.md) | How does a release add to the replicated state while older nodes still vote? |
+| | [The oldest release](oldest-release.md) | What may run beside this release, and how is anything older turned away? |
 | | [A write that outruns its claim](guards.md) | Who may claim a write that only one honest log has kept? |
 | | [What comes from outside a cell](borders.md) | Why can no other cell, and no limited key, stop a cell or crowd out its volumes? |
 | Node | [Acks behind a sync](acks-behind-sync.md) | What does durability cost? |
@@ -69,6 +74,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Restarting a platform](platform-restart.md) | How do enclaves outlive it, and still die with their host? |
 | | [The volume register](volume-register.md) | Where is a volume's birthplace kept? |
 | | [Shutting out](shutting-out.md) | How is a machine revoked, a signing key limited, and a root kept in an HSM? |
+| | [Ignored flags](ignored-flags.md) | Which commands ignored a flag, or spoke of a cell from the register? |
 | | [A local mesh](local-mesh.md) | How do `dev`, `demo`, `bench` and the tests start one? |
 | Checks | [The simulator](simulator.md) | What did a million seeds find? |
 | | [A model of quorum writes](quorum-model.md) | Does the real round logic keep its promises in every order of events? |

@@ -2,7 +2,8 @@
 
 use crate::failure_detector::Heartbeat;
 use crate::links::LinkReport;
-use crate::quorum::{Question, Round, Tips, Vote};
+use crate::marks::MARKS_LEVEL;
+use crate::quorum::{Round, Tips, Vote};
 use crate::state::{Entry, Row, State, Submission};
 use crate::volume_map::Shard;
 use serde::{Deserialize, Serialize};
@@ -73,14 +74,19 @@ pub(crate) enum Message {
     WantSnapshot {
         after: u64,
     },
+    /// Between members, in place of either other heartbeat. See [`crate::marks`].
+    MarkedHeartbeat {
+        heartbeat: Heartbeat,
+        links: Option<LinkReport>,
+        mark: u64,
+    },
 }
 
 impl Message {
-    /// The level that a node must read to decode it. A new kind takes one above the last release's.
+    /// The level that a node must read to decode it. Every peer reads the kinds of release 0.4, and
+    /// a new kind takes one above the last release's.
     pub fn level(&self) -> u8 {
         match self {
-            Self::Round(Round { question: Question::StoreGuarded { .. }, .. }) => 3,
-            Self::Tips(logs) if logs.iter().any(Tips::has_guards) => 3,
             Self::Heartbeat(_)
             | Self::Admit { .. }
             | Self::Dismiss { .. }
@@ -90,11 +96,11 @@ impl Message {
             | Self::Round(_)
             | Self::Vote(_)
             | Self::WantTips
-            | Self::Tips(_) => 1,
-            Self::Submit(submission) => submission.level(),
-            Self::LateSubmission(submission) => submission.level().max(3),
-            Self::HeartbeatAndLinks(_, links) => links.level(),
-            Self::WantOutline(_)
+            | Self::Tips(_)
+            | Self::Submit(_)
+            | Self::LateSubmission(_)
+            | Self::HeartbeatAndLinks(..)
+            | Self::WantOutline(_)
             | Self::SnapshotOutline(_)
             | Self::SnapshotHints(_)
             | Self::SnapshotPatch(_)
@@ -102,7 +108,8 @@ impl Message {
             | Self::Committed(_)
             | Self::WantCommitted { .. }
             | Self::AdminRequest { .. }
-            | Self::AdminReply { .. } => 3,
+            | Self::AdminReply { .. } => 1,
+            Self::MarkedHeartbeat { .. } => MARKS_LEVEL,
         }
     }
 }
@@ -115,7 +122,12 @@ impl PeerMessage {
 
     /// A host can tell these by their timing. Tests let nothing else through.
     pub fn is_heartbeat(&self) -> bool {
-        matches!(self.0, Message::Heartbeat(_) | Message::HeartbeatAndLinks(..))
+        matches!(
+            self.0,
+            Message::Heartbeat(_)
+                | Message::HeartbeatAndLinks(..)
+                | Message::MarkedHeartbeat { .. }
+        )
     }
 
     /// It keeps a follower from campaigning, and brings it no entry.

@@ -41,6 +41,8 @@ pub enum Bug {
     OnlyNewestVotersCount,
     VacantSeatLacksItsLog,
     LeftOutLogsAreDropped,
+    MarksAreIgnored,
+    UnwrittenFounderKeepsItsVote,
     PlansShareAKey,
     OnlyTheLeaderHelps,
     LeaderJudgedBySilence,
@@ -58,6 +60,7 @@ pub enum Bug {
     NoLeaderCountsAsLostMajority,
     RootHaltNeverExpires,
     DelegationHoldsInAnyMesh,
+    LimitedKeyNamesACell,
 }
 
 #[cfg(feature = "planted-bugs")]

@@ -4,11 +4,13 @@
 
 use crate::asking::gaps;
 use crate::asking::leader::Leader;
+use crate::asking::listing::VolumePages;
 use crate::cell::Cell;
+use crate::policy::stranded::{Bar, Stranded};
+use crate::records::floor_advice::command;
 use crate::records::floor_records::{highest_in_any_cell, recorded};
 use crate::records::names::Names;
-use crate::records::register::{Register, RegisterEntry};
-use crate::records::submitted;
+use crate::records::register::Register;
 use crate::waiting::retry;
 use crate::{MeshDir, invalid};
 use anyhow::{Context, Result};
@@ -19,13 +21,14 @@ use tallyguard_protocol::order::{Action, OrderRefused};
 use tallyguard_protocol::status::CellView;
 
 /// Refuses a floor that no signed manifest meets. Otherwise says what it will do, for a question.
-pub fn describe(mesh: &MeshDir, signer: &Signer, cell: &Cell, floor: &Action) -> Result<String> {
-    let lineage = cell.rules()?.lineage();
-    let stranded = |is_below: &(dyn Fn(&RegisterEntry) -> bool + Sync)| {
-        let count =
-            Register::read(&mesh.path)?.count(|it| it.home.kept_by == lineage && is_below(it))?;
-        anyhow::Ok(format!("{count} of the cell's volumes have no manifest that meets it yet."))
-    };
+/// Only with the cell's own list of `volumes` does it say anything about them all.
+pub fn describe(
+    mesh: &MeshDir,
+    signer: &Signer,
+    (cell, volumes): (&Cell, Option<VolumePages>),
+    floor: &Action,
+) -> Result<String> {
+    let register = Register::read(&mesh.path)?;
     let effect = match *floor {
         Action::NodeFloor(version) => format!("admit a node below security version {version}."),
         Action::SignerFloor(serial) if serial > signer.delegation.unverified().serial => {
@@ -34,16 +37,13 @@ pub fn describe(mesh: &MeshDir, signer: &Signer, cell: &Cell, floor: &Action) ->
         Action::SignerFloor(serial) => format!(
             "accept what a key with a serial below {serial} has signed. Such programs stop at \
              once. {}",
-            stranded(&|entry| entry.signer_serial < serial)?
+            Stranded::count(&register, cell, volumes, Bar::Signer(serial))?
         ),
         Action::ProgramFloor { ref program, version } => {
-            check_signed(&Register::read(&mesh.path)?, program, version)?;
-            let is_below = |it: &RegisterEntry| {
-                it.program.as_ref() == Some(program) && it.security_version < version
-            };
+            check_signed(&register, program, version)?;
             format!(
                 "serve {program:?} below security version {version}. Such instances stop at once. {}",
-                stranded(&is_below)?
+                Stranded::count(&register, cell, volumes, Bar::Program(program, version))?
             )
         }
         _ => unreachable!("the caller passes a floor"),
@@ -85,22 +85,6 @@ pub(crate) fn check_move(
     ))
 }
 
-/// The command that gives `cell` this `floor`.
-pub(crate) fn command(floor: &Action, cell: &Cell, names: &Names) -> String {
-    format!("{} --cell {}", command_for_any_cell(floor, names), cell.name)
-}
-
-pub(crate) fn command_for_any_cell(floor: &Action, names: &Names) -> String {
-    let words = match floor {
-        Action::NodeFloor(version) => format!("node-floor {version}"),
-        Action::SignerFloor(serial) => format!("signer-floor {serial}"),
-        Action::ProgramFloor { program, version } => format!("program-floor {program:?} {version}"),
-        Action::RevokeMachine(machine) => format!("revoke-machine {}", names.machine(*machine)),
-        _ => unreachable!("the caller passes a floor"),
-    };
-    format!("tallyguard order {words}")
-}
-
 /// The highest floors of the other cells, given-up ones too, which a new one starts with.
 pub(crate) fn of_other_cells(
     mesh: &MeshDir,
@@ -109,27 +93,13 @@ pub(crate) fn of_other_cells(
 ) -> Result<FloorLevels> {
     gaps::check_lacks_no_cell_but(mesh, cell, timeout)?;
     let mut fleet = highest_in_any_cell(&mesh.path)?;
-    let mut unasked = mesh.cells_on_file()?;
-    unasked.retain(|it| it.name != cell.name);
     for other in mesh.cells().iter().filter(|it| it.name != cell.name && it.is_founded()) {
-        // It shows these tools no floors, and its own recorded none.
-        if other.is_of_release_0_1()? {
-            return Err(invalid!(
-                "a new cell needs every cell's floors, so upgrade cell {} from release 0.1 first",
-                other.name
-            ));
-        }
         let ask = || Leader::of(other.clone(), timeout)?.review();
         let review = match recorded(other)? {
             Some(_) => gaps::review_unless_down(other, timeout)?,
             None => Some(retry(timeout, ask).context("a new cell needs every cell's floors")?),
         };
-        if let Some(review) = &review {
-            submitted::check_view(other, &review.view)?;
-            unasked.retain(|it| it.name != other.name);
-        }
         fleet.raise_to(&review.map(|review| FloorLevels::from(&review.view)).unwrap_or_default());
     }
-    unasked.iter().try_for_each(submitted::check_unasked)?;
     Ok(fleet)
 }

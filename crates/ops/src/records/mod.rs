@@ -2,6 +2,7 @@
 
 pub mod directory;
 pub mod enrolment;
+pub(crate) mod floor_advice;
 pub mod floor_records;
 pub mod machines;
 pub(crate) mod main_key;
@@ -9,5 +10,4 @@ pub mod mesh_dir;
 pub mod names;
 pub(crate) mod receipts;
 pub mod register;
-pub(crate) mod submitted;
 pub mod unanswered;
