@@ -54,7 +54,8 @@ directory. Such a log has no marks, and nor have its peers'. If a majority's old
   is witnessed, even by a log that is old itself. With marks ignored, or with one old log unwitnessed, the model finds a loss in five steps.
   It takes the marks as given, and has no heartbeats.
 - The simulator has the heartbeats. Its signers now also sign any plan whose old logs are all witnessed, and no plan may call a whole
-  log damaged. `Bug::MarksAreIgnored` gives stale answers.
+  log damaged. `Bug::MarksAreIgnored` gives stale answers. At b3fe5a79, seeds 100,000 to 120,000 and 2,000 shrunk ones all passed. In 916 of the first, a mark
+  stopped a plan.
 - `crates/cli/tests/cluster/recovery/marks.rs` has old clones and a lost end on real nodes.
 
 ## Limits and costs
@@ -63,6 +64,6 @@ directory. Such a log has no marks, and nor have its peers'. If a majority's old
   log that is read, and any log below level 5. It is a limit, and the plan shows it to the signers.
 - If a majority's old disks stay read-only, the cell now always needs a halt and a recovery
   ([J64](bugs/J64-a-halt-beside-an-old-log-never-ended.md)). With the record it often did not.
-- A spare of a busy cell syncs about ten times a second, where it synced once.
+- A spare of a busy cell syncs about ten times a second, and from level 5 adds an empty frame after each. It synced once a second before. Its cost to a busy cell was not timed.
 - Where most hosts show old logs and an honest one outreaches them, a plan now needs `--accept-damage`. It cannot know that the
   honest log has every write.
