@@ -203,6 +203,20 @@ def test_a_querys_unacked_rows_reach_no_other_connection(mesh: Mesh, launch: Lau
     assert python("other.execute('SELECT * FROM t').fetchall()") == [(1,)]
 
 
+@pytest.mark.parametrize("again", ["db.commit()", "with db: pass"])
+def test_a_commit_that_is_repeated_after_one_in_doubt_waits_for_its_ack(
+    mesh: Mesh, launch: Launch, again: str
+) -> None:
+    python = launch(timeout=3).run(*CONNECT, "db.execute('BEGIN')", INSERT)
+    with mesh.frozen():
+        assert python.failure("db.commit()")["in_doubt"]
+        # Django sets this after every block, and would not survive its failure.
+        python.run("db.isolation_level = None")
+        assert python.failure(again)["in_doubt"]
+    mesh.wait_until_healthy()
+    assert python(again, STORED) == [1]
+
+
 def test_a_full_volume_is_not_reported_to_a_fenced_instance(launch: Launch) -> None:
     big = "db.execute('INSERT INTO t SELECT randomblob(1500000) FROM t WHERE v = 7')"
     old = launch().run(*CONNECT, "db.execute('INSERT INTO t VALUES (7)')", FILL)

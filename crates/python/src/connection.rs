@@ -307,7 +307,8 @@ impl PyConnection {
             })
         };
         let level = level.map(known).transpose()?;
-        if level.is_none() {
+        self.check(py)?;
+        if level.is_none() && self.db.in_transaction() {
             self.commit(py)?;
         }
         self.settings().isolation_level = level;
@@ -330,7 +331,7 @@ impl PyConnection {
                 return Err(PyValueError::new_err(why));
             }
         };
-        if autocommit == Some(true) {
+        if autocommit == Some(true) && self.db.in_transaction() {
             self.run(value.py(), commit)?;
         }
         self.settings().autocommit = autocommit;
@@ -415,5 +416,5 @@ impl PyConnection {
 
 /// Unlike [`Connection::end`], it leaves the transaction open if a deferred constraint fails.
 fn commit(db: &Connection) -> tallyguard_sqlite::Result<()> {
-    if db.in_transaction() || db.is_tx() { db.run("COMMIT", &[]).map(drop) } else { Ok(()) }
+    if db.in_transaction() { db.run("COMMIT", &[]).map(drop) } else { db.end(true) }
 }
