@@ -13,7 +13,7 @@ use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::planted::Bug;
 
 /// A voter that fails for this long gives its vote to a spare. A restart takes much less.
-const SPARE_AFTER: Duration = Duration::from_secs(3);
+pub(crate) const SPARE_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct FailingVoters {
@@ -30,7 +30,7 @@ impl FailingVoters {
         // would reset a link to start it afresh.
         let step = step * u32::from(failure_detector.own_heartbeat().leader.is_some());
         // A voter that names no leader may lack only its link to the leader, unless ours is poor too.
-        let needs_a_leader = !state.has_peer_help() || Bug::LeaderAloneJudgesVoters.is_planted();
+        let needs_a_leader = Bug::LeaderAloneJudgesVoters.is_planted();
         let fails = |&voter: &MemberId| match needs_a_leader || links.is_poor(voter) {
             true => !failure_detector.is_healthy(voter),
             false => !failure_detector.keeps_up(voter),

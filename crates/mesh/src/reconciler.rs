@@ -9,6 +9,7 @@ use crate::links::Links;
 use crate::newcomers::Opinion;
 use crate::state::{Change, Holder, Peer, State};
 use crate::sync_probe::{ProbeVerdict, SyncProbe};
+use crate::unwritten_founders::UnwrittenFounders;
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tallyguard_protocol::cell::{Seat, most_in_a_zone, survives_a_zone};
@@ -52,6 +53,7 @@ pub(crate) struct Reconciler<'a> {
     /// Since when a change of voters has been possible. The leader keeps it from tick to tick.
     pub change_due_since: &'a mut Option<Duration>,
     pub sync_probe: &'a mut SyncProbe,
+    pub unwritten_founders: &'a UnwrittenFounders,
 }
 
 /// Who would vote for a seat, and how little we want that.
@@ -103,7 +105,7 @@ impl<'a> Reconciler<'a> {
         }
         // One seat's host can supply nodes to admit and evict without end. Each seat has one
         // learner, so in this order that holds up no other seat.
-        (self.admission().map(ReconcileStep::Change))
+        (self.vacancy().or_else(|| self.admission()).map(ReconcileStep::Change))
             .or_else(|| self.change_voters())
             .or_else(|| self.eviction().map(ReconcileStep::Change))
             .or_else(|| self.higher_level())
@@ -161,7 +163,7 @@ impl<'a> Reconciler<'a> {
             .map(|&transferee| ReconcileStep::HandOver(transferee))
     }
 
-    /// What `voter` has lately said of newcomers. Below level 3 only the leader has a say.
+    /// What `voter` has lately said of newcomers.
     fn opinions_of(&self, voter: MemberId) -> &[Opinion] {
         if voter == self.me { self.opinions } else { self.links.opinions_of(voter) }
     }
@@ -180,10 +182,7 @@ impl<'a> Reconciler<'a> {
         let must_go = |learner: &&Holder| {
             let says_so = |voter| self.opinions_of(voter).contains(&Opinion::IsUseless(**learner));
             let has_a_rival = self.newcomers().any(|(_, seat)| seat == learner.seat);
-            let is_useless = match self.state.has_peer_help() {
-                true => membership.has_majority(says_so) && (says_so(self.me) || has_a_rival),
-                false => says_so(self.me),
-            };
+            let is_useless = membership.has_majority(says_so) && (says_so(self.me) || has_a_rival);
             is_useless || !self.state.is_admissible(learner)
         };
         membership.learners().find(must_go).map(|learner| Change::Evict(learner.peer.member))
@@ -196,6 +195,16 @@ impl<'a> Reconciler<'a> {
             let seat = self.state.seat_for_stranger(&peer, level)?;
             (displaces == self.state.voter_on(seat)).then_some((peer, seat))
         })
+    }
+
+    fn vacancy(&self) -> Option<Change> {
+        let is_lost = |founder| self.is_lost(founder);
+        self.unwritten_founders.next_change(
+            self.charter,
+            self.state,
+            self.failure_detector,
+            is_lost,
+        )
     }
 
     fn admission(&self) -> Option<Change> {
@@ -292,10 +301,9 @@ impl<'a> Reconciler<'a> {
     fn is_lost(&self, voter: MemberId) -> bool {
         let membership = &self.state.membership;
         let says_so = |other| self.opinions_of(other).contains(&Opinion::Fails(voter));
-        if self.state.level >= Opinion::FAILS_LEVEL && !Bug::LeaderAloneJudgesVoters.is_planted() {
+        if !Bug::LeaderAloneJudgesVoters.is_planted() {
             return membership.has_majority(says_so);
         }
-        // Older releases say only which of their links are poor.
         let agrees = |other| other == self.me || self.links.blames(other, voter);
         says_so(self.me) && (!self.links.is_poor(voter) || membership.has_majority(agrees))
     }

@@ -4,7 +4,6 @@ use crate::access::Shared;
 use crate::call::Plan;
 use crate::functions::{Collation, Function};
 use crate::gate::{Counts, Withheld};
-use crate::mutex::lock;
 use crate::patience::Patience;
 use crate::raw::Database;
 use crate::session::Session;
@@ -174,7 +173,7 @@ impl Connection {
     }
 
     /// Ends the open transaction, if there is one. Unlike `COMMIT`, it leaves none open even if a
-    /// deferred constraint fails.
+    /// deferred constraint fails. Committing again right after a failed commit gives the same error.
     pub fn end(&self, commits: bool) -> Result<()> {
         let (kind, sql) =
             if commits { (Kind::Commit, "COMMIT") } else { (Kind::Rollback, "ROLLBACK") };
@@ -184,6 +183,7 @@ impl Connection {
                     session.end();
                     Err(error.undone())
                 }
+                None if commits => session.commit_nothing(),
                 outcome => outcome.unwrap_or(Ok(())),
             }
         })
@@ -318,7 +318,7 @@ impl Connection {
 
     fn counts(&self) -> Counts {
         if self.is_live_tx() {
-            *lock(&self.shared.withheld_counts)
+            self.shared.withheld_counts()
         } else {
             self.shared.released.counts()
         }

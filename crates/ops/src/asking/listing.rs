@@ -1,7 +1,7 @@
 //! Reading a cell's long lists, a signed page at a time. Each shows all that was committed before
 //! the reading began.
 
-use crate::asking::leader::Leader;
+use crate::asking::leader::{Leader, check_level};
 use crate::cell::Cell;
 use anyhow::Result;
 use std::time::Duration;
@@ -42,16 +42,8 @@ fn page_of_events(
     review: &Review,
     after: u64,
 ) -> Result<(u64, Vec<DetailedEvent>)> {
-    let nonce = Hash::random();
-    if review.view.level < 3 {
-        let request = AdminRequest::Events { nonce, after };
-        let page = leader.page(&request, review.index, |reply| match reply {
-            AdminReply::Events(page) => Some(page),
-            _ => None,
-        })?;
-        return Ok((page.total, page.items.into_iter().map(DetailedEvent::from).collect()));
-    }
-    let request = AdminRequest::DetailedEvents { nonce, after };
+    check_level(&review.view)?;
+    let request = AdminRequest::DetailedEvents { nonce: Hash::random(), after };
     let page = leader.page(&request, review.index, |reply| match reply {
         AdminReply::DetailedEvents(page) => Some(page),
         _ => None,
@@ -72,6 +64,12 @@ impl VolumePages {
     pub fn open(cell: &Cell, after: Option<VolumeId>, timeout: Duration) -> Result<Self> {
         let mut leader = Leader::of(cell.clone(), timeout)?;
         Ok(Self { index: leader.review()?.index, leader, after, pages_read: 0, has_ended: false })
+    }
+
+    /// All of them, at `review` or later. It asks nothing until a page is read.
+    pub fn after(cell: &Cell, review: &Review, timeout: Duration) -> Result<Self> {
+        let leader = Leader::of(cell.clone(), timeout)?;
+        Ok(Self { index: review.index, leader, after: None, pages_read: 0, has_ended: false })
     }
 
     /// None after the last page, which may be empty.

@@ -1,8 +1,7 @@
 //! Copies, for a loader to read, of the files that kept changing under it.
 //!
-//! Nothing tells the log of a busy owner of release 0.3 from a copy that is still being made, and the
-//! log may never stand still. With a snapshot the boot knows which bytes the loader has read, so only
-//! those must stay the same.
+//! A mirror that writes its files in place, as `cp` does, may never leave them alone for a whole
+//! load. With a snapshot the boot knows which bytes the loader has read, so only those must stay the same.
 
 use super::end_of_data;
 use super::inherited::{about, create_copy};

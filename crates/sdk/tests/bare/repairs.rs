@@ -165,7 +165,7 @@ fn a_copy_that_never_stops_claims_nothing_but_an_owners_appends_keep_no_successo
     }
 }
 
-/// An owner whose state is a log of one record. Like one of release 0.3, it has no lock on it.
+/// An owner whose state is a log of one record. With no lock, that looks like a mirror's copy.
 fn owner_with_an_unlocked_log(site: &Site) -> (Owner, File) {
     let (owner, _) = site.open("disk").unwrap();
     let mut draft = owner.draft().unwrap();
