@@ -204,7 +204,7 @@ def test_a_querys_unacked_rows_reach_no_other_connection(mesh: Mesh, launch: Lau
 
 
 @pytest.mark.parametrize("again", ["db.commit()", "with db: pass"])
-def test_a_commit_that_is_repeated_after_one_in_doubt_waits_for_its_ack(
+def test_a_commit_that_is_repeated_after_one_in_doubt_does_not_succeed(
     mesh: Mesh, launch: Launch, again: str
 ) -> None:
     python = launch(timeout=3).run(*CONNECT, "db.execute('BEGIN')", INSERT)
@@ -214,7 +214,8 @@ def test_a_commit_that_is_repeated_after_one_in_doubt_waits_for_its_ack(
         python.run("db.isolation_level = None")
         assert python.failure(again)["in_doubt"]
     mesh.wait_until_healthy()
-    assert python(again, STORED) == [1]
+    assert python.failure(again)["in_doubt"]
+    assert python("db.rollback()", again, STORED) == [1]
 
 
 def test_a_full_volume_is_not_reported_to_a_fenced_instance(launch: Launch) -> None:
