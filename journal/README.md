@@ -23,6 +23,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Sealed SQLite's speed](sqlite-speed.md) | Where do a load, a commit and a closure spend their time, and which fixes helped? |
 | | [C, Python and measured scripts](other-languages.md) | How do other languages get the same promises from one SDK? |
 | | [Sealed SQL from C](sql-from-c.md) | What shape of interface is safe under coroutines and `longjmp`? |
+| | [Python's SQL driver](python-sql-driver.md) | How do the engine's rules hold under signals, greenlets, Django and SQLAlchemy? |
 | | [Many callers from C and Python](many-callers.md) | How do they share a sync on one key, and how does a scan delay nobody? |
 | | [The bare API](bare-api.md) | How can a program keep its own files, and not lock itself out? |
 | | [The SDK without a runtime](sdk-runtime.md) | How does one process hold 120,000 volumes? |
