@@ -15,6 +15,9 @@ fn main() -> std::io::Result<()> {
     let source = std::fs::read_to_string(from.join("sqlite3.c"))?;
     assert_eq!(source.matches(FORGETFUL).count(), 1, "sqlite3_value_dup has changed");
     std::fs::write(to.join("sqlite3.c"), source.replace(FORGETFUL, MINDFUL))?;
+    let version =
+        source.lines().find_map(|line| line.strip_prefix("#define SQLITE_VERSION_NUMBER "));
+    println!("cargo:rustc-env=SQLITE_VERSION_NUMBER={}", version.expect("it has a version"));
     println!("cargo:rerun-if-changed=src/raw/sqlite.c");
     cc::Build::new().file("src/raw/sqlite.c").include(to).flag("-w").compile("tallyguard_sql");
     Ok(())

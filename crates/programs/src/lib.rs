@@ -20,7 +20,7 @@ pub type EntryPoint = fn() -> ExitCode;
 const SAMPLES: [(&str, EntryPoint); 4] = [
     ("kv", || serve::main(kv::answer)),
     ("limiter", || serve::main(limiter::program())),
-    ("sql", || serve::main(sql::program())),
+    ("sql", || serve::main_of_batches(sql::program())),
     ("vault", || serve::main(vault::answer)),
 ];
 

@@ -1,12 +1,49 @@
 //! Requests from the host, one JSON object a line. No line can use more than a bounded memory.
 
 use serde::de::DeserializeOwned;
-use std::io::{self, BufRead, Read};
+use std::collections::VecDeque;
+use std::io::{self, BufRead, BufReader, Read};
 use tallyguard_sdk::Error;
 
 /// Room for the largest key and value, even with every byte escaped as `\u0000`.
 const MAX_LINE: usize = 8 << 20;
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
+/// The lines that have been read and not yet answered.
+pub struct ArrivedLines<R> {
+    pub requests: VecDeque<R>,
+    /// Of the line after those, if it is no request.
+    pub refusal: Option<Error>,
+    pub sizes: VecDeque<usize>,
+}
+
+impl<R: DeserializeOwned> ArrivedLines<R> {
+    pub fn new() -> Self {
+        Self { requests: VecDeque::new(), refusal: None, sizes: VecDeque::new() }
+    }
+
+    /// If there is none, waits for a line, and also takes those that have come with it.
+    pub fn has_more(&mut self, input: &mut BufReader<impl Read>) -> io::Result<bool> {
+        if !self.sizes.is_empty() {
+            return Ok(true);
+        }
+        while self.refusal.is_none() && (self.sizes.is_empty() || has_whole_line(input.buffer())) {
+            let Some((request, size)) = next(input)? else { break };
+            self.sizes.push_back(size);
+            self.refusal = request.map(|request| self.requests.push_back(request)).err();
+        }
+        Ok(!self.sizes.is_empty())
+    }
+}
+
+fn has_whole_line(buffer: &[u8]) -> bool {
+    let mut lines = buffer.split_inclusive(|byte| *byte == b'\n');
+    lines.any(|line| line.ends_with(b"\n") && !text_of(line).is_empty())
+}
+
+fn text_of(line: &[u8]) -> &[u8] {
+    line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line).trim_ascii()
+}
 
 /// The next request and its size, or `None` at the end of the input. Blank lines are skipped.
 pub fn next<R: DeserializeOwned>(
@@ -21,7 +58,7 @@ pub fn next<R: DeserializeOwned>(
             let found = line.len() + input.skip_until(b'\n')?;
             return Ok(Some((Err(Error::TooLarge { what: "line", found, limit: MAX_LINE }), 0)));
         }
-        let text = line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&line).trim_ascii();
+        let text = text_of(&line);
         if !text.is_empty() {
             return Ok(Some((parse(text), text.len())));
         }
@@ -57,6 +94,23 @@ mod tests {
     fn a_file_from_any_editor_gives_the_same_requests() {
         let saved = format!("\u{feff}{GET}\r\n\r\n  {GET}");
         assert_eq!(refusals::<kv::Request>(saved.as_bytes()), [None, None]);
+    }
+
+    #[test]
+    fn lines_that_have_arrived_are_taken_together_and_none_is_waited_for() {
+        struct Silent;
+        impl Read for Silent {
+            fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+                Err(io::ErrorKind::WouldBlock.into())
+            }
+        }
+        let sent = format!("{GET}\n\n{GET}\nbad\n{GET}\n\u{feff}\n \n{GET}");
+        let mut input = BufReader::new(sent.as_bytes().chain(Silent));
+        for expected in [(2, true), (1, false)] {
+            let mut arrived = ArrivedLines::<kv::Request>::new();
+            assert!(arrived.has_more(&mut input).unwrap());
+            assert_eq!((arrived.requests.len(), arrived.refusal.is_some()), expected);
+        }
     }
 
     #[test]

@@ -3,10 +3,11 @@
 //! One thread makes each call as its request arrives, and another waits for the results. So
 //! requests that wait together share a sync and a round trip.
 
-use crate::requests;
+use crate::requests::ArrivedLines;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
+use std::collections::VecDeque;
 use std::io::{self, BufReader, BufWriter, Write};
 use std::pin::Pin;
 use std::process::ExitCode;
@@ -47,7 +48,16 @@ impl PendingAnswer {
 }
 
 pub fn main<R: DeserializeOwned>(
-    program: impl FnMut(&Volume, R) -> PendingAnswer + Send + 'static,
+    mut program: impl FnMut(&Volume, R) -> PendingAnswer + Send + 'static,
+) -> ExitCode {
+    main_of_batches(move |volume, requests| {
+        requests.pop_front().map(|request| program(volume, request)).into_iter().collect()
+    })
+}
+
+/// `program` is shown the requests that have arrived. It takes and answers one or more of the first.
+pub fn main_of_batches<R: DeserializeOwned>(
+    program: impl FnMut(&Volume, &mut VecDeque<R>) -> Vec<PendingAnswer> + Send + 'static,
 ) -> ExitCode {
     let mut output = BufWriter::with_capacity(BUFFER, io::stdout());
     match serve(program, &mut output).and_then(|ended| output.flush().map(|()| ended)) {
@@ -61,7 +71,7 @@ pub fn main<R: DeserializeOwned>(
 
 /// Returns the error that ended the instance, if one did.
 fn serve<R: DeserializeOwned>(
-    mut program: impl FnMut(&Volume, R) -> PendingAnswer + Send + 'static,
+    mut program: impl FnMut(&Volume, &mut VecDeque<R>) -> Vec<PendingAnswer> + Send + 'static,
     output: &mut impl Write,
 ) -> io::Result<Option<Code>> {
     let volume = match pollster::block_on(tallyguard_sdk::open_in_enclave()) {
@@ -77,7 +87,7 @@ fn serve<R: DeserializeOwned>(
     let made = Arc::new(Mutex::new(made));
     report_ending(&volume, Arc::downgrade(&made));
     let reader = std::thread::spawn(move || {
-        make_calls(|request| program(&volume, request), &made, &released).map(|()| volume)
+        make_calls(|requests| program(&volume, requests), &made, &released).map(|()| volume)
     });
     let ended = write_answers(&answers, &release, output)?;
     if ended.is_none() {
@@ -101,18 +111,26 @@ fn report_ending(volume: &Volume, made: Weak<Mutex<Sender<PendingAnswer>>>) {
 }
 
 fn make_calls<R: DeserializeOwned>(
-    mut call: impl FnMut(R) -> PendingAnswer,
+    mut call: impl FnMut(&mut VecDeque<R>) -> Vec<PendingAnswer>,
     made: &Mutex<Sender<PendingAnswer>>,
     released: &Receiver<usize>,
 ) -> io::Result<()> {
     let (mut input, mut held) = (BufReader::with_capacity(BUFFER, io::stdin()), 0);
-    while let Some((request, bytes)) = requests::next(&mut input)? {
+    let mut arrived = ArrivedLines::new();
+    while arrived.has_more(&mut input)? {
         // Held during the call, so that no other line can pass for this request's answer.
         let sender = made.lock().expect("no holder of the lock panics");
-        let answer =
-            request.map_or_else(|error| PendingAnswer::ready(Err(error)), &mut call).holding(bytes);
-        held += answer.bytes;
-        sender.send(answer).map_err(|_| io::ErrorKind::BrokenPipe)?;
+        let answers = match arrived.requests.is_empty() {
+            true => {
+                arrived.refusal.take().map(|it| PendingAnswer::ready(Err(it))).into_iter().collect()
+            }
+            false => call(&mut arrived.requests),
+        };
+        for answer in answers {
+            let answer = answer.holding(arrived.sizes.pop_front().expect("each line has a size"));
+            held += answer.bytes;
+            sender.send(answer).map_err(|_| io::ErrorKind::BrokenPipe)?;
+        }
         drop(sender);
         while held > BUDGET {
             held -= released.recv().map_err(|_| io::ErrorKind::BrokenPipe)?;

@@ -4,9 +4,11 @@ use crate::serve::PendingAnswer;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
+use std::collections::VecDeque;
 use tallyguard_sdk::{Error, Volume};
 use tallyguard_sqlite::{
-    Connection, Error as SqlError, Kind, Options, Output, Value as SqlValue, ValueRef,
+    Connection, ConnectionOptions, Error as SqlError, Output, StatementKind, Value as SqlValue,
+    ValueRef,
 };
 
 const DATABASE: &[u8] = b"main.db";
@@ -30,43 +32,60 @@ enum Op {
     Execute,
 }
 
-pub fn program() -> impl FnMut(&Volume, Request) -> PendingAnswer {
+pub fn program() -> impl FnMut(&Volume, &mut VecDeque<Request>) -> Vec<PendingAnswer> {
     let mut opened = None;
-    move |volume, Request { op: Op::Execute, sql, params }| {
+    move |volume, requests| {
         // A second try could run the rest of a transaction whose `BEGIN` had failed here.
         let db = opened.get_or_insert_with(|| open(volume).map_err(as_failure));
-        let answer = db.clone().and_then(|db| answer(&db, &sql, params.unwrap_or_default()));
-        answer.unwrap_or_else(|error| PendingAnswer::ready(Err(error)))
+        let answers = db.clone().and_then(|db| answer(&db, requests));
+        let answers = answers.unwrap_or_else(|error| vec![PendingAnswer::ready(Err(error))]);
+        requests.drain(..answers.len());
+        answers
     }
 }
 
 fn open(volume: &Volume) -> Result<Connection, SqlError> {
-    let options =
-        Options { max_result_bytes: MAX_BYTES, for_untrusted_sql: true, ..Options::default() };
+    let options = ConnectionOptions {
+        max_result_bytes: MAX_BYTES,
+        for_untrusted_sql: true,
+        ..ConnectionOptions::default()
+    };
     let db = Connection::open(volume, DATABASE, options)?;
     db.limit(LIMIT_LENGTH, MAX_BYTES as i32).map(|_| db)
 }
 
-fn answer(db: &Connection, sql: &str, params: Vec<Box<RawValue>>) -> Result<PendingAnswer, Error> {
-    let params = params.iter().map(|param| to_sql(param.get())).collect::<Result<Vec<_>, _>>()?;
-    let (params, kind) = (params.iter().map(ValueRef::from).collect::<Vec<_>>(), Kind::of(sql));
-    if kind == Kind::Empty {
-        return Err(Error::BadRequest("the request has no statement".into()));
+/// Answers the first request, and any after it that can share its round trip.
+fn answer(db: &Connection, requests: &VecDeque<Request>) -> Result<Vec<PendingAnswer>, Error> {
+    let (sql, params) = requests[0].statement()?;
+    if !db.in_transaction() && !StatementKind::of(sql).is_control() {
+        let call = db.submit(sql, &params.iter().map(ValueRef::from).collect::<Vec<_>>());
+        let bytes = call.committed_bytes() + call.result_bytes();
+        return Ok(vec![PendingAnswer::after(async { Ok(call.await) }, fields).holding(bytes)]);
     }
-    let fields = |output: Result<Output, SqlError>| {
-        let values = output.map_err(as_failure)?.values;
-        let rows = (0..values.len()).map(|row| values.row(row).map(to_json).collect::<Value>());
-        Ok(Value::from_iter([("rows", rows.collect::<Value>())]))
+    let later = requests.iter().skip(1).map_while(|request| request.statement().ok());
+    let outcomes = db.run_together([(sql, params)].into_iter().chain(later)).map_err(as_failure)?;
+    let answer = |outcome: Result<Output, SqlError>| {
+        let bytes = outcome.as_ref().map_or(0, |output| output.values.size());
+        PendingAnswer::after(std::future::ready(Ok(outcome)), fields).holding(bytes)
     };
-    // A transaction's next request must not run before this one is known to have worked.
-    if db.in_transaction() || kind.is_control() {
-        let output = db.run(sql, &params);
-        let bytes = output.as_ref().map_or(0, |output| output.values.size());
-        return Ok(PendingAnswer::after(std::future::ready(Ok(output)), fields).holding(bytes));
+    Ok(outcomes.into_iter().map(answer).collect())
+}
+
+fn fields(outcome: Result<Output, SqlError>) -> Result<Value, Error> {
+    let values = outcome.map_err(as_failure)?.values;
+    let rows = (0..values.len()).map(|row| values.row(row).map(to_json).collect::<Value>());
+    Ok(Value::from_iter([("rows", rows.collect::<Value>())]))
+}
+
+impl Request {
+    fn statement(&self) -> Result<(&str, Vec<SqlValue>), Error> {
+        let Self { op: Op::Execute, sql, params } = self;
+        if StatementKind::of(sql) == StatementKind::Empty {
+            return Err(Error::BadRequest("the request has no statement".into()));
+        }
+        let params = params.iter().flatten().map(|param| to_sql(param.get()));
+        Ok((sql, params.collect::<Result<_, _>>()?))
     }
-    let call = db.submit(sql, &params);
-    let bytes = call.committed_bytes() + call.result_bytes();
-    Ok(PendingAnswer::after(async { Ok(call.await) }, fields).holding(bytes))
 }
 
 fn to_sql(param: &str) -> Result<SqlValue, Error> {

@@ -11,7 +11,7 @@ use pyo3::types::{PyDict, PyTuple};
 use pyo3::{PyTraverseError, PyVisit};
 use std::mem::{replace, take};
 use std::sync::{Arc, Mutex};
-use tallyguard_sqlite::{Column, Kind, Output, Outside, Values};
+use tallyguard_sqlite::{Column, Output, Outside, StatementKind, Values};
 
 /// Runs statements, and gives the rows of the last one.
 #[pyclass(name = "Cursor", module = "tallyguard.sql", frozen, subclass, weakref)]
@@ -76,7 +76,7 @@ impl PyCursor {
     ) -> PyResult<Bound<'py, Self>> {
         let (py, cursor, mut binder) = (this.py(), this.get(), Binder::new(sql));
         cursor.start(py)?;
-        if !matches!(Kind::of(sql), Kind::Write | Kind::Other) {
+        if !matches!(StatementKind::of(sql), StatementKind::Write | StatementKind::Other) {
             return Err(misuse(py, "executemany() can only execute DML statements."));
         }
         binder.add_rows(rows)?;
@@ -212,7 +212,7 @@ impl PyCursor {
         let last = LastResult {
             rows: rows.transpose()?.map(Arc::new),
             columns: Some(columns),
-            changes: (Kind::of(sql) == Kind::Write).then_some(changes),
+            changes: (StatementKind::of(sql) == StatementKind::Write).then_some(changes),
             ..LastResult::default()
         };
         let _earlier = self.change(|state| {

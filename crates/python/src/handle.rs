@@ -7,7 +7,7 @@ use pyo3::prelude::*;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
-use tallyguard_sqlite::{Connection, Options};
+use tallyguard_sqlite::{Connection, ConnectionOptions};
 
 /// A connection to a sealed database, or a closure's `tx` on one.
 #[pyclass(name = "Connection", module = "tallyguard._native", frozen, subclass, weakref)]
@@ -56,7 +56,8 @@ pub fn open(
 ) -> PyResult<PyLink> {
     let busy_timeout = Duration::try_from_secs_f64(timeout.clamp(0.0, f64::from(i32::MAX / 1000)))
         .map_err(|_| PyValueError::new_err("timeout is not a number"))?;
-    let options = Options { busy_timeout, foreign_keys: false, ..Options::default() };
+    let options =
+        ConnectionOptions { busy_timeout, foreign_keys: false, ..ConnectionOptions::default() };
     let opened = released(py, || {
         Connection::open(&tallyguard::volume_of(volume)?, name.as_bytes(), options)
     });

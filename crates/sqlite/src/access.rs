@@ -1,19 +1,20 @@
 //! Who may use a connection's session: one call at a time, and during a closure only its `tx`.
 
-use crate::gate::{Counts, Released};
+use crate::code;
+use crate::gate::Released;
 use crate::mutex::lock;
 use crate::patience::Patience;
-use crate::queue::{Queue, Turn};
-use crate::raw::{code, is_in_child};
-use crate::session::Session;
-use crate::{Result, SqlErrorKind};
+use crate::queue::{GrantedTurn, TurnQueue};
+use crate::raw::is_in_child;
+use crate::session::SqlSession;
+use crate::{ChangeCounts, Result, SqlErrorKind};
 use std::ops::{Deref, DerefMut};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard};
 use tallyguard_sdk::{Volume, check_process};
 
 /// What all handles of one connection share.
-pub struct Shared {
+pub struct SharedConnection {
     pub volume: Volume,
     pub patience: Arc<Patience>,
     pub released: Arc<Released>,
@@ -25,19 +26,19 @@ pub struct Shared {
     withheld_counts: [AtomicU64; 3],
     /// The number of the closure in progress, or 0.
     pub closure: AtomicU64,
-    turns: Arc<Queue>,
+    turns: Arc<TurnQueue>,
     /// The thread that has the session locked, or 0.
     thread: AtomicUsize,
     /// None once it is closed.
-    session: Mutex<Option<Session>>,
+    session: Mutex<Option<SqlSession>>,
 }
 
 /// The session, for one call.
 pub struct Access<'a> {
-    shared: &'a Shared,
-    session: MutexGuard<'a, Option<Session>>,
+    shared: &'a SharedConnection,
+    session: MutexGuard<'a, Option<SqlSession>>,
     /// None for a call on a `tx`, whose closure has it.
-    turn: Option<Turn>,
+    turn: Option<GrantedTurn>,
 }
 
 fn this_thread() -> usize {
@@ -45,8 +46,8 @@ fn this_thread() -> usize {
     MARK.with(|mark| std::ptr::from_ref(mark).addr())
 }
 
-impl Shared {
-    pub fn new(volume: Volume, patience: Arc<Patience>, session: Session) -> Self {
+impl SharedConnection {
+    pub fn new(volume: Volume, patience: Arc<Patience>, session: SqlSession) -> Self {
         Self {
             volume,
             patience,
@@ -85,14 +86,14 @@ impl Shared {
         Ok(access)
     }
 
-    pub fn withheld_counts(&self) -> Counts {
+    pub fn withheld_counts(&self) -> ChangeCounts {
         let [changes, total_changes, rowid] =
             self.withheld_counts.each_ref().map(|it| it.load(Relaxed));
-        Counts { changes, total_changes, last_insert_rowid: rowid as i64 }
+        ChangeCounts { changes, total_changes, last_insert_rowid: rowid as i64 }
     }
 
     /// Another call always ends, but a closure may be waiting for this one.
-    fn take_turn(&self) -> Result<Turn> {
+    fn take_turn(&self) -> Result<GrantedTurn> {
         let gives_up =
             |waited| self.closure.load(Relaxed) != 0 && waited >= self.patience.timeout();
         self.turns.acquire(gives_up).ok_or_else(|| {
@@ -103,7 +104,7 @@ impl Shared {
     }
 }
 
-impl Drop for Shared {
+impl Drop for SharedConnection {
     fn drop(&mut self) {
         // A child of `fork` may have any lock in a held state.
         if check_process().is_err() {
@@ -138,15 +139,15 @@ impl Access<'_> {
 }
 
 impl Deref for Access<'_> {
-    type Target = Session;
+    type Target = SqlSession;
 
-    fn deref(&self) -> &Session {
+    fn deref(&self) -> &SqlSession {
         self.session.as_ref().expect("no access is given to a closed connection")
     }
 }
 
 impl DerefMut for Access<'_> {
-    fn deref_mut(&mut self) -> &mut Session {
+    fn deref_mut(&mut self) -> &mut SqlSession {
         self.session.as_mut().expect("no access is given to a closed connection")
     }
 }
@@ -156,7 +157,7 @@ impl Drop for Access<'_> {
         let shared = self.shared;
         let has_closure = self.session.as_ref().is_some_and(|it| it.closure.is_some());
         if has_closure && shared.closure.load(SeqCst) != 0 {
-            let Counts { changes, total_changes, last_insert_rowid } = self.db.counts();
+            let ChangeCounts { changes, total_changes, last_insert_rowid } = self.db.counts();
             let counts = [changes, total_changes, last_insert_rowid as u64];
             shared
                 .withheld_counts
@@ -171,7 +172,7 @@ impl Drop for Access<'_> {
             }
             shared
                 .is_in_transaction
-                .store(self.session.as_ref().is_some_and(Session::is_open), Relaxed);
+                .store(self.session.as_ref().is_some_and(SqlSession::is_open), Relaxed);
         }
         let has_failed = self.session.as_ref().is_some_and(|it| it.failure().is_some());
         shared.has_failed.store(has_failed, Relaxed);

@@ -1,6 +1,6 @@
 //! Why a call failed, and what it has left.
 
-use crate::raw::{self, code};
+use crate::code;
 use std::fmt;
 use tallyguard_sdk::Code;
 
@@ -141,10 +141,6 @@ impl Error {
             Self::Volume(tallyguard_sdk::Error::BadRequest(_)) => self,
             _ => self.doubted(),
         }
-    }
-
-    pub(crate) fn sqlite(code: i32) -> Self {
-        SqlErrorKind::Sqlite(code).because(raw::describe(code))
     }
 
     pub(crate) fn refusal(why: &str) -> Self {

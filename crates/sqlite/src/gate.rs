@@ -5,31 +5,23 @@
 //! is dropped, and the error's flags follow from the call's text alone.
 
 use crate::mutex::lock;
-use crate::session::Session;
-use crate::{Error, Result};
+use crate::session::SqlSession;
+use crate::{ChangeCounts, Error, Result};
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 use tallyguard_sdk::{Pending, Volume};
 
-/// SQLite's counters for one connection.
-#[derive(Debug, Clone, Copy, Default)]
-pub(crate) struct Counts {
-    pub changes: u64,
-    pub total_changes: u64,
-    pub last_insert_rowid: i64,
-}
-
 /// A connection's counters, as the latest call that has passed the gate left them.
 #[derive(Default)]
 pub(crate) struct Released {
     /// With that call's number.
-    counts: Mutex<(u64, Counts)>,
+    counts: Mutex<(u64, ChangeCounts)>,
     calls: std::sync::atomic::AtomicU64,
 }
 
 impl Released {
-    pub fn counts(&self) -> Counts {
+    pub fn counts(&self) -> ChangeCounts {
         lock(&self.counts).1
     }
 }
@@ -38,14 +30,14 @@ pub(crate) struct Gate {
     confirmation: Pending<()>,
     /// Whether the call may take effect even if the gate fails.
     pub may_last: bool,
-    counts: (u64, Counts),
+    counts: (u64, ChangeCounts),
     released: Arc<Released>,
     bytes: usize,
 }
 
 impl Gate {
     /// For the call that `session` has just run.
-    pub fn after(session: &Session, released: &Arc<Released>, may_last: bool) -> Self {
+    pub fn after(session: &SqlSession, released: &Arc<Released>, may_last: bool) -> Self {
         let mut hold = session.db.context().hold.borrow_mut();
         let number = released.calls.fetch_add(1, std::sync::atomic::Ordering::Relaxed) + 1;
         Self {
@@ -88,14 +80,14 @@ pub struct Withheld<T> {
     result: Option<Result<T>>,
     /// None if the result depends on no data.
     gate: Option<Gate>,
-    refusal: UnseenRefusal,
+    refusal: UnseenSqlRefusal,
 }
 
 /// The volume that a refused write was meant for, until the program has learnt of that.
 #[derive(Default)]
-struct UnseenRefusal(Option<Volume>);
+struct UnseenSqlRefusal(Option<Volume>);
 
-impl Drop for UnseenRefusal {
+impl Drop for UnseenSqlRefusal {
     fn drop(&mut self) {
         let cause = || tallyguard_sdk::Error::BadRequest("a SQL write was refused".into());
         drop(self.0.take().map(|volume| volume.refused_write(cause())));
@@ -104,7 +96,7 @@ impl Drop for UnseenRefusal {
 
 impl<T> Withheld<T> {
     pub(crate) fn new(result: Result<T>, gate: Option<Gate>) -> Self {
-        Self { result: Some(result), gate, refusal: UnseenRefusal::default() }
+        Self { result: Some(result), gate, refusal: UnseenSqlRefusal::default() }
     }
 
     /// Counts this as a refused write to `volume`, if its error is one that `is_refusal`.

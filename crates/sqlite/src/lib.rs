@@ -26,14 +26,15 @@
 #![warn(missing_docs)]
 
 mod access;
-mod call;
 mod closure;
+mod code;
 mod connection;
 mod error;
 mod functions;
 mod gate;
 mod mutex;
 mod nesting;
+mod options;
 mod patience;
 mod policy;
 mod queue;
@@ -48,18 +49,19 @@ mod value;
 mod whole;
 
 pub use closure::{Closure, transact};
-pub use connection::{BlobPlace, Connection, Options, Outside};
+pub use connection::{Connection, Outside};
 pub use error::{Error, OptionalExtension, Result, SqlError, SqlErrorKind};
 pub use functions::{Aggregate, CallbackResult, Collation, Function, NewAggregate, Scalar};
 pub use gate::Withheld;
+pub use options::ConnectionOptions;
 pub use raw::{is_complete, sqlite_version};
-pub use text::{Kind, parameter_names};
+pub use text::{StatementKind, parameter_names};
 pub use typed::*;
-pub use value::{Column, Output, Value, ValueRef, Values};
+pub use value::{BlobPlace, Column, Output, Value, ValueRef, Values};
 
-use gate::Counts;
 use storage::Namespace;
 use tallyguard_sdk::Volume;
+use value::ChangeCounts;
 
 /// Opens the database called `name` in `volume`. It is empty until its first commit.
 ///
@@ -69,7 +71,7 @@ pub fn open(volume: &Volume, name: &str) -> Result<Connection> {
     if name.starts_with("file:") {
         return Err(Error::refusal(&format!("{name:?} cannot be the name of a sealed database")));
     }
-    Connection::open(volume, name.as_bytes(), Options::default())
+    Connection::open(volume, name.as_bytes(), ConnectionOptions::default())
 }
 
 /// Whether `volume` has a database of this name with a commit.

@@ -1,7 +1,7 @@
 //! The transaction and the savepoints that the program has opened. They outlast SQLite's own, so
 //! that a statement which was meant for a failed transaction cannot commit by itself.
 
-use crate::text::Kind;
+use crate::text::StatementKind;
 
 #[derive(Debug, Clone, Default)]
 pub struct Nesting {
@@ -15,28 +15,31 @@ impl Nesting {
     }
 
     /// Whether such a statement commits the open transaction.
-    pub fn is_committed_by(&self, kind: &Kind) -> bool {
+    pub fn is_committed_by(&self, kind: &StatementKind) -> bool {
         match kind {
-            Kind::Commit => self.is_open(),
-            Kind::Release(name) => !self.is_begun && self.find(name) == Some(0),
+            StatementKind::Commit => self.is_open(),
+            StatementKind::Release(name) => !self.is_begun && self.find(name) == Some(0),
             _ => false,
         }
     }
 
     /// Whether such a statement may leave something that no rollback undoes.
-    pub fn lasts(&self, kind: &Kind) -> bool {
-        let is_change = matches!(kind, Kind::Write | Kind::Explain | Kind::Other);
+    pub fn lasts(&self, kind: &StatementKind) -> bool {
+        let is_change =
+            matches!(kind, StatementKind::Write | StatementKind::Explain | StatementKind::Other);
         self.is_committed_by(kind) || is_change && !self.is_open()
     }
 
     /// Follows a statement that has succeeded.
-    pub fn follow(&mut self, kind: &Kind) {
+    pub fn follow(&mut self, kind: &StatementKind) {
         match kind {
-            Kind::Begin => self.is_begun |= !self.is_open(),
-            Kind::Commit | Kind::Rollback => *self = Self::default(),
-            Kind::Savepoint(name) => self.savepoints.push(name.clone()),
-            Kind::Release(name) if let Some(at) = self.find(name) => self.savepoints.truncate(at),
-            Kind::RollbackTo(name) if let Some(at) = self.find(name) => {
+            StatementKind::Begin => self.is_begun |= !self.is_open(),
+            StatementKind::Commit | StatementKind::Rollback => *self = Self::default(),
+            StatementKind::Savepoint(name) => self.savepoints.push(name.clone()),
+            StatementKind::Release(name) if let Some(at) = self.find(name) => {
+                self.savepoints.truncate(at)
+            }
+            StatementKind::RollbackTo(name) if let Some(at) = self.find(name) => {
                 self.savepoints.truncate(at + 1)
             }
             _ => {}

@@ -14,32 +14,32 @@ const STAY_AWAKE: Duration = Duration::from_micros(300);
 const PATIENCE_STEP: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
-pub struct Queue(Mutex<Waiters>);
+pub struct TurnQueue(Mutex<Waiters>);
 
 #[derive(Default)]
 struct Waiters {
     is_held: bool,
-    waiters: VecDeque<Arc<Waiter>>,
+    waiters: VecDeque<Arc<TurnWaiter>>,
 }
 
-struct Waiter {
+struct TurnWaiter {
     thread: Thread,
     is_next: AtomicBool,
     is_granted: AtomicBool,
 }
 
 /// Dropping it hands the lock to whoever has waited longest.
-pub struct Turn(Arc<Queue>);
+pub struct GrantedTurn(Arc<TurnQueue>);
 
-impl Queue {
+impl TurnQueue {
     /// Keeps a place in line until `gives_up`, which is told how long the wait has been.
-    pub fn acquire(self: &Arc<Self>, gives_up: impl Fn(Duration) -> bool) -> Option<Turn> {
+    pub fn acquire(self: &Arc<Self>, gives_up: impl Fn(Duration) -> bool) -> Option<GrantedTurn> {
         let mut queue = lock(&self.0);
         if !std::mem::replace(&mut queue.is_held, true) {
-            return Some(Turn(self.clone()));
+            return Some(GrantedTurn(self.clone()));
         }
         let (thread, is_next) = (std::thread::current(), queue.waiters.is_empty().into());
-        let waiter = Arc::new(Waiter { thread, is_next, is_granted: false.into() });
+        let waiter = Arc::new(TurnWaiter { thread, is_next, is_granted: false.into() });
         queue.waiters.push_back(waiter.clone());
         drop(queue);
 
@@ -47,11 +47,11 @@ impl Queue {
         if !waiter.is_granted() {
             lock(&self.0).waiters.retain(|other| !Arc::ptr_eq(other, &waiter));
         }
-        waiter.is_granted().then(|| Turn(self.clone()))
+        waiter.is_granted().then(|| GrantedTurn(self.clone()))
     }
 }
 
-impl Waiter {
+impl TurnWaiter {
     fn is_granted(&self) -> bool {
         self.is_granted.load(Ordering::Acquire)
     }
@@ -75,7 +75,7 @@ impl Waiter {
     }
 }
 
-impl Drop for Turn {
+impl Drop for GrantedTurn {
     fn drop(&mut self) {
         let mut queue = lock(&self.0.0);
         let Some(next) = queue.waiters.pop_front() else {
@@ -99,7 +99,7 @@ mod tests {
 
     #[test]
     fn writers_get_the_lock_in_the_order_in_which_they_asked() {
-        let (queue, order) = (&Arc::<Queue>::default(), &Mutex::new(Vec::new()));
+        let (queue, order) = (&Arc::<TurnQueue>::default(), &Mutex::new(Vec::new()));
         std::thread::scope(|scope| {
             let _first = queue.acquire(|_| true).unwrap();
             for place in 0..8 {

@@ -2,26 +2,27 @@
 //!
 //! What this returns is not confirmed. It notes in a [`Trace`] what the gate has to know.
 
+use crate::code;
 use crate::nesting::Nesting;
-use crate::queue::Turn;
-use crate::raw::{Database, Statement, code};
+use crate::queue::GrantedTurn;
+use crate::raw::{Database, KeptStatement, RawStatement};
 use crate::review::review;
-use crate::text::{self, Kind};
+use crate::text::{self, StatementKind};
 use crate::whole::whole_or_not_at_all;
-use crate::{Error, Options, Output, Result, SqlErrorKind, ValueRef};
+use crate::{ConnectionOptions, Error, Output, Result, SqlErrorKind, ValueRef};
 use std::rc::Rc;
 
 /// How many prepared statements a connection keeps.
 const MAX_PREPARED: usize = 256;
 
-pub struct Session {
+pub struct SqlSession {
     pub db: Database,
-    options: Options,
-    prepared: foldhash::HashMap<Box<str>, Rc<Statement>>,
-    transaction: Transaction,
-    review: Review,
+    options: ConnectionOptions,
+    prepared: foldhash::HashMap<Box<str>, KeptStatement>,
+    transaction: TransactionState,
+    review: ReviewState,
     /// The closure in progress, by its number, which has the connection's turn.
-    pub closure: Option<(u64, Turn)>,
+    pub closure: Option<(u64, GrantedTurn)>,
     pub trace: Trace,
     /// The error of the last call, if that was a commit which failed and left nothing open.
     pub failed_commit: Option<Error>,
@@ -29,7 +30,7 @@ pub struct Session {
 
 /// The transaction as the program knows it.
 #[derive(Default)]
-struct Transaction {
+struct TransactionState {
     nesting: Nesting,
     /// It takes the write lock at its first statement, and keeps it until it ends or reports a failure.
     is_for_writing: bool,
@@ -43,7 +44,7 @@ struct Transaction {
 
 /// Where this connection is with the [`review`] of the database.
 #[derive(Default)]
-struct Review {
+struct ReviewState {
     /// A function has been defined since.
     is_outdated: bool,
     /// It lacked a function for some index.
@@ -62,12 +63,12 @@ pub struct Trace {
     pub has_run: bool,
     /// It has done something that no rollback undoes.
     pub has_lasted: bool,
-    /// What the call before it left in [`Session::failed_commit`].
+    /// What the call before it left in [`SqlSession::failed_commit`].
     pub follows_failed_commit: Option<Error>,
 }
 
-impl Session {
-    pub fn new(db: Database, options: Options) -> Self {
+impl SqlSession {
+    pub fn new(db: Database, options: ConnectionOptions) -> Self {
         db.configure(options.foreign_keys, options.for_untrusted_sql);
         let (prepared, transaction, review, trace) = Default::default();
         Self {
@@ -89,6 +90,10 @@ impl Session {
         context.patience.set_interrupted(false);
     }
 
+    pub fn max_result_bytes(&self) -> usize {
+        self.options.max_result_bytes
+    }
+
     pub fn nesting(&self) -> &Nesting {
         &self.transaction.nesting
     }
@@ -104,30 +109,32 @@ impl Session {
     /// Runs one statement, and adds what it gives to `output`.
     pub fn execute(
         &mut self,
-        kind: &Kind,
+        kind: &StatementKind,
         sql: &str,
         parameters: &[ValueRef<'_>],
         output: &mut Output,
     ) -> Result<()> {
         match kind {
-            Kind::Empty => Ok(()),
+            StatementKind::Empty => Ok(()),
             _ => {
-                self.review.is_put_off = *kind == Kind::Other && text::needs_no_index(sql);
+                self.review.is_put_off = *kind == StatementKind::Other && text::needs_no_index(sql);
                 self.step(kind, |session| session.run(kind, sql, parameters, output))
             }
         }
     }
 
     /// Fails as [`Self::execute`] would before it ran the statement.
-    pub fn check(&mut self, kind: &Kind, sql: &str) -> Result<()> {
-        let has_text = *kind != Kind::Empty;
-        self.step(&Kind::Query, |it| has_text.then(|| it.prepare(kind, sql)).transpose().map(drop))
+    pub fn check(&mut self, kind: &StatementKind, sql: &str) -> Result<()> {
+        let has_text = *kind != StatementKind::Empty;
+        self.step(&StatementKind::Query, |it| {
+            has_text.then(|| it.prepare(kind, sql)).transpose().map(drop)
+        })
     }
 
     /// Runs a statement with NULL for any parameter, and drops its rows.
     pub fn control(&mut self, sql: &str) -> Result<()> {
         let nulls = vec![ValueRef::Null; text::parameter_names(sql).len()];
-        self.execute(&Kind::of(sql), sql, &nulls, &mut Output::default())
+        self.execute(&StatementKind::of(sql), sql, &nulls, &mut Output::default())
     }
 
     /// Begins a transaction that takes the write lock at its first statement.
@@ -138,12 +145,12 @@ impl Session {
     /// Does the work of one statement of this kind, by the rules of the transaction.
     pub fn step<T: Default>(
         &mut self,
-        kind: &Kind,
+        kind: &StatementKind,
         work: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
         let is_put_off = std::mem::take(&mut self.review.is_put_off);
         let commits = self.nesting().is_committed_by(kind);
-        let ends = commits || *kind == Kind::Rollback;
+        let ends = commits || *kind == StatementKind::Rollback;
         if ends && self.db.context().is_withheld.get() {
             // A body that goes on must not have the writes committed that it meant to undo.
             let refusal = SqlErrorKind::Transaction.because(
@@ -152,7 +159,7 @@ impl Session {
             );
             return Err(self.earlier_error().unwrap_or_else(|| self.fail(refusal)));
         }
-        if *kind == Kind::Rollback && self.is_open() {
+        if *kind == StatementKind::Rollback && self.is_open() {
             self.end();
             self.trace.has_run = true;
             return Ok(T::default());
@@ -191,7 +198,7 @@ impl Session {
         hold.borrow_mut().forget_generation();
         if !is_put_off {
             let outcome = review(&self.db).inspect_err(|_| hold.borrow_mut().forget_generation());
-            self.review = Review { is_incomplete: outcome?, ..Review::default() };
+            self.review = ReviewState { is_incomplete: outcome?, ..ReviewState::default() };
             hold.borrow_mut().start_statement()?;
         }
         Ok(())
@@ -256,12 +263,12 @@ impl Session {
         }
     }
 
-    fn follow(&mut self, kind: &Kind) -> Result<()> {
+    fn follow(&mut self, kind: &StatementKind) -> Result<()> {
         self.transaction.nesting.follow(kind);
         match (self.is_open(), self.db.is_in_transaction()) {
             (true, true) => Ok(()),
             (false, false) => {
-                self.transaction = Transaction::default();
+                self.transaction = TransactionState::default();
                 Ok(())
             }
             _ => {
@@ -271,10 +278,17 @@ impl Session {
         }
     }
 
-    fn after_error(&mut self, kind: &Kind, error: Error, is_fatal: bool, commits: bool) -> Error {
+    fn after_error(
+        &mut self,
+        kind: &StatementKind,
+        error: Error,
+        is_fatal: bool,
+        commits: bool,
+    ) -> Error {
         // These fail for the state of the connection or of the lock, and for no data.
-        let is_about_state = matches!(kind, Kind::Begin | Kind::Commit | Kind::Rollback)
-            && matches!(error.primary_code(), Some(code::ERROR | code::BUSY | code::INTERRUPT));
+        let is_about_state =
+            matches!(kind, StatementKind::Begin | StatementKind::Commit | StatementKind::Rollback)
+                && matches!(error.primary_code(), Some(code::ERROR | code::BUSY | code::INTERRUPT));
         self.trace.tells |= !is_about_state;
         if !self.is_open() {
             self.end();
@@ -300,7 +314,7 @@ impl Session {
     pub fn fail_as(&mut self, nesting: Nesting, cause: Error) {
         self.end();
         let failure = nesting.is_open().then(|| cause.bare());
-        self.transaction = Transaction { nesting, failure, ..Transaction::default() };
+        self.transaction = TransactionState { nesting, failure, ..TransactionState::default() };
     }
 
     /// A commit of nothing. Right after one that failed it is a retry, and must not pass for saved.
@@ -321,7 +335,7 @@ impl Session {
         let context = self.db.context();
         let _of_the_rollback = (context.take_failure(), context.take_reason());
         context.hold.borrow_mut().release();
-        self.transaction = Transaction::default();
+        self.transaction = TransactionState::default();
     }
 
     /// Makes a write, and keeps its outcome for the next call that passes the gate.
@@ -332,7 +346,9 @@ impl Session {
         // Freeing the lock would tell of an error.
         (self.transaction.has_staged, self.transaction.is_for_writing) = (true, true);
         if self.transaction.staged_error.is_none() {
-            let run = |it: &mut Self| it.run(&Kind::Write, sql, parameters, &mut Output::default());
+            let run = |it: &mut Self| {
+                it.run(&StatementKind::Write, sql, parameters, &mut Output::default())
+            };
             self.transaction.staged_error = match self.attempt(true, run) {
                 Ok(()) if self.db.is_in_transaction() => None,
                 Ok(()) => Some(Error::sqlite(code::ABORT_ROLLBACK)),
@@ -344,7 +360,7 @@ impl Session {
 
     fn run(
         &mut self,
-        kind: &Kind,
+        kind: &StatementKind,
         sql: &str,
         parameters: &[ValueRef<'_>],
         output: &mut Output,
@@ -352,7 +368,7 @@ impl Session {
         let statement = self.prepare(kind, sql)?;
         self.db.context().hold.borrow_mut().expects_write = statement.may_write();
         let (rows, max_size) = (&mut output.values, self.options.max_result_bytes);
-        match *kind == Kind::Write && self.options.for_untrusted_sql {
+        match *kind == StatementKind::Write && self.options.for_untrusted_sql {
             true => {
                 whole_or_not_at_all(&self.db, || statement.run(parameters, rows, max_size, true))?
             }
@@ -362,14 +378,14 @@ impl Session {
         if let Some(columns) = statement.columns() {
             output.columns = columns;
         }
-        output.changes += if *kind == Kind::Write { counts.changes } else { 0 };
+        output.changes += if *kind == StatementKind::Write { counts.changes } else { 0 };
         output.last_insert_rowid = counts.last_insert_rowid;
         Ok(())
     }
 
-    fn prepare(&mut self, kind: &Kind, sql: &str) -> Result<Rc<Statement>> {
+    fn prepare(&mut self, kind: &StatementKind, sql: &str) -> Result<Rc<RawStatement>> {
         if let Some(statement) = self.prepared.get(sql) {
-            return Ok(statement.clone());
+            return Ok(statement.0.clone());
         }
         let mut statements = text::statements(sql);
         let first = statements.next().unwrap_or_default();
@@ -379,18 +395,18 @@ impl Session {
         if sql.contains('\0') {
             return Err(SqlErrorKind::Text.because("the statement has a zero byte"));
         }
-        if *kind == Kind::Explain && self.options.for_untrusted_sql {
+        if *kind == StatementKind::Explain && self.options.for_untrusted_sql {
             return Err(Error::refusal(
                 "EXPLAIN shows addresses in the enclave; use EXPLAIN QUERY PLAN",
             ));
         }
-        let statement = Rc::new(Statement::prepare(&self.db, first)?);
+        let statement = Rc::new(RawStatement::prepare(&self.db, first)?);
         // A pragma may act as it is prepared, and `EXPLAIN` does not follow the schema.
-        if !matches!(kind, Kind::Other | Kind::Explain) {
+        if !matches!(kind, StatementKind::Other | StatementKind::Explain) {
             if self.prepared.len() >= MAX_PREPARED {
                 self.prepared.clear();
             }
-            self.prepared.insert(sql.into(), statement.clone());
+            self.prepared.insert(sql.into(), KeptStatement(statement.clone()));
         }
         Ok(statement)
     }

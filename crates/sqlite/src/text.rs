@@ -4,7 +4,7 @@
 /// What a statement does, by its first words. A savepoint's name is in lower case.
 #[derive(Debug, Clone, PartialEq, Eq)]
 #[expect(missing_docs, reason = "the rest are SQL's own words")]
-pub enum Kind {
+pub enum StatementKind {
     /// Only spaces, comments and semicolons.
     Empty,
     /// `SELECT` or `VALUES`, even after `WITH`.
@@ -22,7 +22,7 @@ pub enum Kind {
     Other,
 }
 
-impl Kind {
+impl StatementKind {
     /// That of the first statement in `sql`.
     pub fn of(sql: &str) -> Self {
         let mut tokens = Tokens(sql).skip_while(|token| *token == ";");
@@ -213,19 +213,19 @@ mod tests {
     #[test]
     fn a_kind_is_told_past_comments_and_in_any_case() {
         for (sql, kind) in [
-            (" ; -- SELECT", Kind::Empty),
-            ("\u{feff}/* DELETE */ -- INSERT\n select 1", Kind::Query),
-            ("WITH replace (a) AS (VALUES (1)) SELECT * FROM replace", Kind::Query),
-            ("with a as (select 1), b as (select ')') delete from t", Kind::Write),
-            ("Begin Immediate", Kind::Begin),
-            (";END", Kind::Commit),
-            ("ROLLBACK; SELECT 1 AS TO", Kind::Rollback),
-            ("rollback transaction to savepoint 'A''b'", Kind::RollbackTo("a'b".into())),
-            ("EXPLAIN COMMIT", Kind::Explain),
-            ("EXPLAIN QUERY PLAN COMMIT", Kind::Other),
-            ("SELECTED", Kind::Other),
+            (" ; -- SELECT", StatementKind::Empty),
+            ("\u{feff}/* DELETE */ -- INSERT\n select 1", StatementKind::Query),
+            ("WITH replace (a) AS (VALUES (1)) SELECT * FROM replace", StatementKind::Query),
+            ("with a as (select 1), b as (select ')') delete from t", StatementKind::Write),
+            ("Begin Immediate", StatementKind::Begin),
+            (";END", StatementKind::Commit),
+            ("ROLLBACK; SELECT 1 AS TO", StatementKind::Rollback),
+            ("rollback transaction to savepoint 'A''b'", StatementKind::RollbackTo("a'b".into())),
+            ("EXPLAIN COMMIT", StatementKind::Explain),
+            ("EXPLAIN QUERY PLAN COMMIT", StatementKind::Other),
+            ("SELECTED", StatementKind::Other),
         ] {
-            assert_eq!(Kind::of(sql), kind, "{sql}");
+            assert_eq!(StatementKind::of(sql), kind, "{sql}");
         }
     }
 

@@ -39,14 +39,14 @@ impl<'a> From<&'a Value> for ValueRef<'a> {
 /// A zero byte follows each text and blob that this gives, so C can take a text as a string.
 #[derive(Debug, Clone, Default, PartialEq)]
 pub struct Values {
-    cells: Vec<Cell>,
+    cells: Vec<PackedValue>,
     bytes: Vec<u8>,
     /// Where each row ends in `cells`.
     ends: Vec<usize>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq)]
-enum Cell {
+enum PackedValue {
     Null,
     Integer(i64),
     Real(f64),
@@ -57,7 +57,7 @@ enum Cell {
 impl Values {
     /// Adds a value to the row that [`Self::end_row`] will end.
     pub fn push(&mut self, value: ValueRef<'_>) {
-        let mut keep = |bytes: &[u8], cell: fn(usize, usize) -> Cell| {
+        let mut keep = |bytes: &[u8], cell: fn(usize, usize) -> PackedValue| {
             let start = self.bytes.len();
             self.bytes.reserve(bytes.len() + 1);
             self.bytes.extend_from_slice(bytes);
@@ -65,11 +65,11 @@ impl Values {
             cell(start, start + bytes.len())
         };
         self.cells.push(match value {
-            ValueRef::Null => Cell::Null,
-            ValueRef::Integer(integer) => Cell::Integer(integer),
-            ValueRef::Real(real) => Cell::Real(real),
-            ValueRef::Text(bytes) => keep(bytes, Cell::Text),
-            ValueRef::Blob(bytes) => keep(bytes, Cell::Blob),
+            ValueRef::Null => PackedValue::Null,
+            ValueRef::Integer(integer) => PackedValue::Integer(integer),
+            ValueRef::Real(real) => PackedValue::Real(real),
+            ValueRef::Text(bytes) => keep(bytes, PackedValue::Text),
+            ValueRef::Blob(bytes) => keep(bytes, PackedValue::Blob),
         });
     }
 
@@ -106,17 +106,17 @@ impl Values {
         self.cells_of(row).iter().map(|cell| self.value(cell))
     }
 
-    fn cells_of(&self, row: usize) -> &[Cell] {
+    fn cells_of(&self, row: usize) -> &[PackedValue] {
         &self.cells[row.checked_sub(1).map_or(0, |before| self.ends[before])..self.ends[row]]
     }
 
-    fn value(&self, cell: &Cell) -> ValueRef<'_> {
+    fn value(&self, cell: &PackedValue) -> ValueRef<'_> {
         match *cell {
-            Cell::Null => ValueRef::Null,
-            Cell::Integer(integer) => ValueRef::Integer(integer),
-            Cell::Real(real) => ValueRef::Real(real),
-            Cell::Text(start, end) => ValueRef::Text(&self.bytes[start..end]),
-            Cell::Blob(start, end) => ValueRef::Blob(&self.bytes[start..end]),
+            PackedValue::Null => ValueRef::Null,
+            PackedValue::Integer(integer) => ValueRef::Integer(integer),
+            PackedValue::Real(real) => ValueRef::Real(real),
+            PackedValue::Text(start, end) => ValueRef::Text(&self.bytes[start..end]),
+            PackedValue::Blob(start, end) => ValueRef::Blob(&self.bytes[start..end]),
         }
     }
 }
@@ -142,5 +142,24 @@ pub struct Output {
     /// How many rows an `INSERT`, `UPDATE` or `DELETE` has changed, over all of its runs. Else 0.
     pub changes: u64,
     /// The connection's last inserted rowid, after the statement.
+    pub last_insert_rowid: i64,
+}
+
+/// Where a blob is.
+#[derive(Debug, Clone, Copy)]
+#[expect(missing_docs, reason = "these are SQL's own words")]
+pub struct BlobPlace<'a> {
+    /// Such as `main`.
+    pub schema: &'a str,
+    pub table: &'a str,
+    pub column: &'a str,
+    pub rowid: i64,
+}
+
+/// SQLite's counters for one connection.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct ChangeCounts {
+    pub changes: u64,
+    pub total_changes: u64,
     pub last_insert_rowid: i64,
 }

@@ -1,7 +1,7 @@
 //! Writes that keep nothing if they fail. SQLite's own keep their earlier rows under `OR FAIL`.
 
 use crate::raw::Database;
-use crate::{Counts, Result};
+use crate::{ChangeCounts, Result};
 
 /// Runs `write` inside a savepoint. Outside a transaction, the caller rolls back after an error.
 pub fn whole_or_not_at_all(db: &Database, write: impl FnOnce() -> Result<()>) -> Result<()> {
@@ -13,7 +13,7 @@ pub fn whole_or_not_at_all(db: &Database, write: impl FnOnce() -> Result<()>) ->
         if is_inside && db.is_in_transaction() && undo().is_err() {
             db.context().fail(error.clone());
         }
-        db.set_counts(Counts { changes: 0, ..db.counts() });
+        db.set_counts(ChangeCounts { changes: 0, ..db.counts() });
     })
 }
 
@@ -21,6 +21,6 @@ pub fn whole_or_not_at_all(db: &Database, write: impl FnOnce() -> Result<()>) ->
 fn unseen(db: &Database, sql: &str) -> Result<()> {
     let before = db.counts();
     let outcome = db.query(sql, &[]).map(drop);
-    db.set_counts(Counts { total_changes: db.counts().total_changes, ..before });
+    db.set_counts(ChangeCounts { total_changes: db.counts().total_changes, ..before });
     outcome
 }

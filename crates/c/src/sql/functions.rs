@@ -160,7 +160,7 @@ pub unsafe extern "C" fn tg_sql_add_function(
 }
 
 /// One group of an aggregate.
-struct Group {
+struct ForeignGroup {
     step: tg_sql_step,
     /// None once it has been called.
     finish: tg_sql_finish,
@@ -169,7 +169,7 @@ struct Group {
     state: Box<[u128]>,
 }
 
-impl Group {
+impl ForeignGroup {
     fn result(&mut self) -> CallbackResult<Value> {
         let Some(finish) = self.finish.take() else { return Ok(Value::Null) };
         let state = self.state.as_mut_ptr().cast();
@@ -177,7 +177,7 @@ impl Group {
     }
 }
 
-impl Aggregate for Group {
+impl Aggregate for ForeignGroup {
     fn step(&mut self, arguments: &[ValueRef<'_>]) -> CallbackResult<()> {
         let Some(step) = self.step else { return Ok(()) };
         let state = self.state.as_mut_ptr().cast();
@@ -192,7 +192,7 @@ impl Aggregate for Group {
     }
 }
 
-impl Drop for Group {
+impl Drop for ForeignGroup {
     fn drop(&mut self) {
         drop(self.result());
     }
@@ -220,7 +220,7 @@ pub unsafe extern "C" fn tg_sql_add_aggregate(
             }
             let aggregate = Function::Aggregate(Box::new(move || {
                 let state = vec![0; state_size.div_ceil(size_of::<u128>())].into();
-                Ok(Box::new(Group { step, finish, context, state }))
+                Ok(Box::new(ForeignGroup { step, finish, context, state }))
             }));
             let (open, name) = (handles::get(db)?, text("name", name)?);
             Ok(open.db.define_function(name, arity, false, Some(aggregate))?)

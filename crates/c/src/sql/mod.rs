@@ -14,7 +14,7 @@ use std::ffi::c_char;
 use std::ptr::null_mut;
 use std::sync::Arc;
 use std::time::Duration;
-use tallyguard_sqlite::{Connection, Options, Outside, Values};
+use tallyguard_sqlite::{Connection, ConnectionOptions, Outside, Values};
 use values::{borrow_all, tg_sql_rows, tg_sql_value};
 
 /// A connection to a sealed SQLite database, or the `tx` of a closure on one. Any thread may use it.
@@ -50,7 +50,7 @@ pub unsafe extern "C" fn tg_sql_open(
             if name.starts_with("file:") {
                 return Err(bad_argument("a sealed database has a name, and no URI").into());
             }
-            let options = Options { foreign_keys: false, ..Options::default() };
+            let options = ConnectionOptions { foreign_keys: false, ..ConnectionOptions::default() };
             let db = Connection::open(volume.volume.pipelined(), name.as_bytes(), options)?;
             *handle = handles::issue(tg_sql { db, closure: Arc::default() });
             Ok(())

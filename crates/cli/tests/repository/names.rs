@@ -5,8 +5,19 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 /// Each of these plays one part in several places, and is named with its module where it is used.
-const REPEATED_ON_PURPOSE: [&str; 7] =
-    ["Args", "Error", "Output", "Request", "Ticket", "Verb", "Volume"];
+/// Sealed SQLite's `Row`, `Statement` and `Transaction` have the names that rusqlite's users know.
+const REPEATED_ON_PURPOSE: [&str; 10] = [
+    "Args",
+    "Error",
+    "Output",
+    "Request",
+    "Row",
+    "Statement",
+    "Ticket",
+    "Transaction",
+    "Verb",
+    "Volume",
+];
 
 fn collect_types(path: &Path, files_by_type: &mut BTreeMap<String, Vec<PathBuf>>) {
     // The copies of release 0.1's types keep that release's names.

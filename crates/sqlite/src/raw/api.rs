@@ -2,31 +2,6 @@
 
 use std::ffi::{c_char, c_int, c_uint, c_void};
 
-/// SQLite's result codes.
-pub mod code {
-    pub const OK: i32 = 0;
-    pub const ERROR: i32 = 1;
-    pub const BUSY: i32 = 5;
-    pub const NOMEM: i32 = 7;
-    pub const INTERRUPT: i32 = 9;
-    pub const IOERR: i32 = 10;
-    pub const CORRUPT: i32 = 11;
-    pub const NOTFOUND: i32 = 12;
-    pub const FULL: i32 = 13;
-    pub const CANTOPEN: i32 = 14;
-    pub const TOOBIG: i32 = 18;
-    pub const CONSTRAINT: i32 = 19;
-    pub const MISMATCH: i32 = 20;
-    pub const MISUSE: i32 = 21;
-    pub const RANGE: i32 = 25;
-    pub const NOTADB: i32 = 26;
-    pub const ROW: i32 = 100;
-    pub const DONE: i32 = 101;
-    pub const ABORT_ROLLBACK: i32 = 516;
-    pub const BUSY_SNAPSHOT: i32 = 517;
-    pub const IOERR_SHORT_READ: i32 = 522;
-}
-
 pub const UTF8: u8 = 1;
 /// In place of a destructor: the bytes outlive their use, or SQLite is to copy them.
 pub const STATIC: isize = 0;
@@ -55,7 +30,6 @@ unsafe extern "C" {
     pub fn tgs_set_changes(db: *mut Db, last: i64, total: i64);
 
     pub fn tgs_libversion() -> Text;
-    pub fn tgs_libversion_number() -> c_int;
     pub fn tgs_test_control(op: c_int, ...) -> c_int;
     pub fn tgs_complete(sql: Text) -> c_int;
     pub fn tgs_errstr(code: c_int) -> Text;

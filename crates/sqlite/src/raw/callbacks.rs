@@ -17,7 +17,7 @@ struct Defined<T> {
     callback: T,
 }
 
-type Group = Option<Box<Box<dyn Aggregate>>>;
+type GroupState = Option<Box<Box<dyn Aggregate>>>;
 
 impl Database {
     /// `None` removes it.
@@ -164,8 +164,8 @@ unsafe fn group<'a>(
     call: *mut Call,
     new: &mut NewAggregate,
 ) -> CallbackResult<&'a mut dyn Aggregate> {
-    let slot = unsafe { api::tgs_aggregate_context(call, size_of::<Group>() as c_int) };
-    match unsafe { slot.cast::<Group>().as_mut() }.ok_or("out of memory")? {
+    let slot = unsafe { api::tgs_aggregate_context(call, size_of::<GroupState>() as c_int) };
+    match unsafe { slot.cast::<GroupState>().as_mut() }.ok_or("out of memory")? {
         Some(group) => Ok(&mut ***group),
         empty => Ok(&mut ***empty.insert(Box::new(new()?))),
     }
@@ -191,8 +191,10 @@ unsafe extern "C" fn on_value(call: *mut Call) {
 
 unsafe extern "C" fn on_finish(call: *mut Call) {
     unsafe {
-        let group =
-            api::tgs_aggregate_context(call, 0).cast::<Group>().as_mut().and_then(Option::take);
+        let group = api::tgs_aggregate_context(call, 0)
+            .cast::<GroupState>()
+            .as_mut()
+            .and_then(Option::take);
         answer(call, |new: &mut NewAggregate| {
             group.map_or_else(new, |it| Ok(*it))?.finish().map(Some)
         })

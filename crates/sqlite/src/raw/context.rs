@@ -1,7 +1,8 @@
 //! What SQLite's callbacks share with the call in progress. It belongs to one connection.
 
-use super::api::{Db, code, tgs_interrupt};
+use super::api::{Db, tgs_interrupt};
 use crate::Error;
+use crate::code;
 use crate::patience::Patience;
 use crate::storage::Hold;
 use std::cell::{Cell, RefCell};

@@ -1,9 +1,10 @@
 //! Bytes that go in and out without SQL: parts of blobs, and whole databases.
 
-use super::api::{self, Blob, code};
+use super::api::{self, Blob};
 use super::database::OPEN_FLAGS;
 use super::{Database, c_string};
-use crate::storage::{STAMP_OFFSET, Stamp};
+use crate::code;
+use crate::storage::{STAMP_OFFSET, WriterStamp};
 use crate::{BlobPlace, Error, Result, SqlErrorKind};
 use std::ffi::c_int;
 use std::ptr::{null, null_mut};
@@ -102,7 +103,7 @@ impl Database {
         if let Some(versions @ [2, 2]) = image.get_mut(FORMAT_VERSIONS) {
             versions.fill(1);
         }
-        self.context().hold.borrow_mut().replacement = Some(Stamp::of(&image));
+        self.context().hold.borrow_mut().replacement = Some(WriterStamp::of(&image));
         let (mut source, main, length) = (null_mut(), c"main".as_ptr(), image.len() as i64);
         // SAFETY: the source only reads the image, and is closed before that is dropped.
         unsafe {

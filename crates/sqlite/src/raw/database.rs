@@ -1,12 +1,13 @@
 //! One connection of SQLite's.
 
-use super::api::{self, Data, Db, Text, code};
+use super::api::{self, Data, Db, Text};
 use super::context::Context;
 use super::vfs::Registration;
 use super::{bytes_of, string_of};
+use crate::code;
 use crate::patience::Patience;
 use crate::storage::Hold;
-use crate::{Counts, Error, Result, SqlErrorKind, policy};
+use crate::{ChangeCounts, Error, Result, SqlErrorKind, policy};
 use std::ffi::c_int;
 use std::ptr::null_mut;
 use std::rc::Rc;
@@ -25,9 +26,13 @@ const PROGRESS_STEPS: c_int = 200;
 
 /// Clones are the same connection, which closes with the last of them.
 #[derive(Clone)]
-pub struct Database(Rc<Open>);
+pub struct Database(Rc<OpenDatabase>);
 
-struct Open {
+// SAFETY: SQLite lets a connection change threads. Its clones and its statements all lie in one
+// session, or in that session's call, so they change threads together.
+unsafe impl Send for Database {}
+
+struct OpenDatabase {
     _vfs: Registration,
     context: Box<Context>,
 }
@@ -35,13 +40,13 @@ struct Open {
 impl Database {
     pub fn open(hold: Hold, patience: Arc<Patience>) -> Result<Self> {
         let context = Box::new(Context::new(hold, patience));
-        // SAFETY: `Open` closes the connection, and then drops the VFS before the context.
+        // SAFETY: `OpenDatabase` closes the connection, and then drops the VFS before the context.
         unsafe {
             let vfs = Registration::new(&*context);
             let name = vfs.name().as_ptr();
             let result =
                 api::tgs_open_v2(c"sealed".as_ptr(), context.db.as_ptr(), OPEN_FLAGS, name);
-            let database = Self(Rc::new(Open { _vfs: vfs, context }));
+            let database = Self(Rc::new(OpenDatabase { _vfs: vfs, context }));
             database.check(result)?;
             let (db, data) = (database.raw(), std::ptr::from_ref(database.context()) as Data);
             api::tgs_set_authorizer(db, authorize, data);
@@ -91,9 +96,9 @@ impl Database {
         }
     }
 
-    pub fn counts(&self) -> Counts {
+    pub fn counts(&self) -> ChangeCounts {
         unsafe {
-            Counts {
+            ChangeCounts {
                 changes: api::tgs_changes64(self.raw()) as u64,
                 total_changes: api::tgs_total_changes64(self.raw()) as u64,
                 last_insert_rowid: api::tgs_last_insert_rowid(self.raw()),
@@ -101,7 +106,7 @@ impl Database {
         }
     }
 
-    pub fn set_counts(&self, counts: Counts) {
+    pub fn set_counts(&self, counts: ChangeCounts) {
         unsafe {
             api::tgs_set_changes(self.raw(), counts.changes as i64, counts.total_changes as i64);
             api::tgs_set_last_insert_rowid(self.raw(), counts.last_insert_rowid);
@@ -125,7 +130,7 @@ impl Database {
     }
 }
 
-impl Drop for Open {
+impl Drop for OpenDatabase {
     fn drop(&mut self) {
         // SAFETY: each statement keeps this alive, so there is none.
         assert_eq!(unsafe { api::tgs_close(self.context.db.get()) }, code::OK);

@@ -1,8 +1,9 @@
 //! `sqlite3_file`: the sealed database, or a journal or temporary file in memory.
 
-use super::api::{Data, code};
+use super::api::Data;
 use super::context::Context;
 use crate::Error;
+use crate::code;
 use crate::storage::{BLOCK, LockRefusal, Scratch};
 use std::ffi::c_int;
 use std::ptr::null;

@@ -12,15 +12,11 @@ mod mending;
 mod statement;
 mod vfs;
 
-pub use api::code;
 pub use context::Context;
 pub use database::Database;
-pub use statement::Statement;
+pub use statement::{KeptStatement, RawStatement};
 
 use std::ffi::{CStr, CString, c_char};
-
-// SAFETY: a session has every clone of its `Rc`s, and SQLite lets a connection change threads.
-unsafe impl Send for crate::session::Session {}
 
 /// The version of the SQLite inside, such as `3.55.0`.
 pub fn sqlite_version() -> &'static str {
@@ -34,20 +30,19 @@ pub fn is_in_child() -> bool {
     unsafe { api::tgs_is_in_child() != 0 }
 }
 
-pub fn version_number() -> u32 {
-    // SAFETY: it gives a constant.
-    unsafe { api::tgs_libversion_number() as u32 }
-}
-
 /// Whether `sql` ends with a whole statement and its semicolon.
 pub fn is_complete(sql: &str) -> bool {
     // SAFETY: it only reads the string.
     CString::new(sql).is_ok_and(|sql| unsafe { api::tgs_complete(sql.as_ptr()) } == 1)
 }
 
-pub fn describe(code: i32) -> String {
-    // SAFETY: it gives a constant C string for any number.
-    unsafe { string_of(api::tgs_errstr(code)) }.unwrap_or_default()
+impl crate::Error {
+    /// With SQLite's general words for `code`.
+    pub(crate) fn sqlite(code: i32) -> Self {
+        // SAFETY: it gives a constant C string for any number.
+        let words = unsafe { string_of(api::tgs_errstr(code)) };
+        crate::SqlErrorKind::Sqlite(code).because(words.unwrap_or_default())
+    }
 }
 
 /// # Safety

@@ -112,7 +112,7 @@ EXPORT(commit_hook) EXPORT(complete) EXPORT(create_collation_v2) EXPORT(create_f
 EXPORT(create_window_function) EXPORT(db_cacheflush) EXPORT(db_config) EXPORT(deserialize)
 EXPORT(errmsg) EXPORT(errstr)
 EXPORT(extended_errcode) EXPORT(finalize) EXPORT(free) EXPORT(get_autocommit) EXPORT(interrupt)
-EXPORT(last_insert_rowid) EXPORT(libversion) EXPORT(libversion_number) EXPORT(limit)
+EXPORT(last_insert_rowid) EXPORT(libversion) EXPORT(limit)
 EXPORT(open_v2) EXPORT(prepare_v3) EXPORT(progress_handler) EXPORT(reset) EXPORT(result_blob64)
 EXPORT(result_double) EXPORT(result_error) EXPORT(result_int64) EXPORT(result_null)
 EXPORT(result_text64) EXPORT(serialize) EXPORT(set_authorizer) EXPORT(set_last_insert_rowid)

@@ -1,23 +1,32 @@
 //! A prepared statement, which only ever runs from its start to its end.
 
-use super::api::{self, RawValue, STATIC, Stmt, UTF8, code};
+use super::api::{self, RawValue, STATIC, Stmt, UTF8};
 use super::{Database, slice_of, string_of};
+use crate::code;
 use crate::{Column, Error, Result, SqlErrorKind, ValueRef, Values};
 use std::cell::RefCell;
 use std::ffi::c_int;
 use std::ptr::{null, null_mut};
+use std::rc::Rc;
 use std::sync::Arc;
 
 const STATUS_REPREPARE: c_int = 5;
 
-pub struct Statement {
+pub struct RawStatement {
     db: Database,
     raw: *mut Stmt,
     /// With the number of times that SQLite had prepared it again.
     columns: RefCell<Option<(c_int, Arc<[Column]>)>>,
 }
 
-impl Statement {
+/// A statement that its connection keeps.
+#[derive(Clone)]
+pub struct KeptStatement(pub Rc<RawStatement>);
+
+// SAFETY: as for `Database`.
+unsafe impl Send for KeptStatement {}
+
+impl RawStatement {
     /// `sql` is exactly one statement.
     pub fn prepare(db: &Database, sql: &str) -> Result<Self> {
         let length = sql.len().try_into().map_err(|_| Error::sqlite(code::TOOBIG))?;
@@ -152,11 +161,13 @@ impl Database {
     /// Runs one of the engine's own statements.
     pub fn query(&self, sql: &str, parameters: &[ValueRef<'_>]) -> Result<Values> {
         let mut rows = Values::default();
-        Statement::prepare(self, sql)?.run(parameters, &mut rows, usize::MAX, false).map(|()| rows)
+        RawStatement::prepare(self, sql)?
+            .run(parameters, &mut rows, usize::MAX, false)
+            .map(|()| rows)
     }
 }
 
-impl Drop for Statement {
+impl Drop for RawStatement {
     fn drop(&mut self) {
         // SAFETY: it is not used again, and null is allowed.
         unsafe { api::tgs_finalize(self.raw) };

@@ -1,8 +1,9 @@
 //! `sqlite3_vfs`. Each connection has its own, so that every file knows whose it is.
 
-use super::api::{self, Data, Text, code};
+use super::api::{self, Data, Text};
 use super::context::Context;
 use super::file::File;
+use crate::code;
 use std::cell::Cell;
 use std::ffi::{CStr, CString, c_char, c_int};
 use std::ptr::{null, null_mut};
@@ -14,15 +15,15 @@ const OPEN_MAIN_DB: c_int = 0x100;
 const UNIX_EPOCH_MS: i64 = 210_866_760_000_000;
 
 #[repr(C)]
-pub struct Vfs {
+pub struct RawVfs {
     version: c_int,
     file_size: c_int,
     max_path: c_int,
-    next: Cell<*mut Vfs>,
+    next: Cell<*mut RawVfs>,
     name: Text,
     /// Null in the default VFS, which opens nothing.
     context: *const Context,
-    open: unsafe extern "C" fn(*const Vfs, Text, *mut File, c_int, *mut c_int) -> c_int,
+    open: unsafe extern "C" fn(*const RawVfs, Text, *mut File, c_int, *mut c_int) -> c_int,
     delete: extern "C" fn(Data, Text, c_int) -> c_int,
     access: unsafe extern "C" fn(Data, Text, c_int, *mut c_int) -> c_int,
     full_pathname: unsafe extern "C" fn(Data, Text, c_int, *mut c_char) -> c_int,
@@ -39,7 +40,7 @@ pub struct Vfs {
 
 /// A VFS that SQLite can find by its name, until this is dropped.
 pub struct Registration {
-    raw: *mut Vfs,
+    raw: *mut RawVfs,
     name: CString,
 }
 
@@ -49,13 +50,13 @@ impl Registration {
     pub unsafe fn new(context: *const Context) -> Self {
         static SET_UP: Once = Once::new();
         SET_UP.call_once(|| {
-            let default = Box::into_raw(Vfs::new(c"none", null()));
+            let default = Box::into_raw(RawVfs::new(c"none", null()));
             assert_eq!(unsafe { api::tgs_set_up(default.cast()) }, code::OK, "SQLite cannot start");
         });
         static COUNT: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
         let number = COUNT.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
         let name = CString::new(format!("sealed-{number}")).expect("it has no zero");
-        let raw = Box::into_raw(Vfs::new(&name, context));
+        let raw = Box::into_raw(RawVfs::new(&name, context));
         unsafe { api::tgs_vfs_register(raw.cast(), 0) };
         Self { raw, name }
     }
@@ -75,13 +76,13 @@ impl Drop for Registration {
     }
 }
 
-impl Vfs {
+impl RawVfs {
     fn new(name: &CStr, context: *const Context) -> Box<Self> {
         Box::new(Self {
             version: 3,
             file_size: size_of::<File>() as c_int,
             max_path: 64,
-            next: null_mut::<Vfs>().into(),
+            next: null_mut::<RawVfs>().into(),
             name: name.as_ptr(),
             context,
             open,
@@ -101,7 +102,7 @@ impl Vfs {
 }
 
 unsafe extern "C" fn open(
-    vfs: *const Vfs,
+    vfs: *const RawVfs,
     name: Text,
     file: *mut File,
     flags: c_int,

@@ -1,8 +1,8 @@
 //! The indexes whose entries are computed, and the query that computes them.
 
-use crate::raw::{Database, Statement};
+use crate::raw::{Database, RawStatement};
 use crate::text::{Tokens, is, unquoted};
-use crate::{FromSql, Result, ValueRef, Values};
+use crate::{Result, ValueRef, Values};
 
 const ALL: &str = "SELECT list.name, own.tbl_name, own.rootpage, ifnull(own.sql, ''), tables.sql
     FROM main.sqlite_schema AS tables, pragma_index_list(tables.name, 'main') AS list
@@ -22,7 +22,7 @@ const COLUMNS: &str = "SELECT part.cid, part.desc, part.coll, ifnull(part.name, 
 const STAND_INS: &str =
     "SELECT name FROM pragma_function_list GROUP BY name HAVING min(builtin) < max(builtin)";
 
-pub struct Index {
+pub struct ComputedIndex {
     pub name: String,
     pub root_page: i32,
     pub columns: Vec<IndexColumn>,
@@ -39,7 +39,7 @@ pub struct IndexColumn {
     pub names_row: bool,
 }
 
-impl Index {
+impl ComputedIndex {
     pub fn all_computed(db: &Database) -> Result<Vec<Self>> {
         let all = db.query(ALL, &[])?;
         (0..all.len()).map(|row| Self::read(db, &all, row)).collect()
@@ -51,9 +51,9 @@ impl Index {
         let (terms, condition) = terms_of(&sql);
         let (mut columns, mut values) = (Vec::new(), Vec::new());
         for at in 0..parts.len() {
-            let is_descending = get(&parts, at, 1)?;
+            let is_descending = integer(&parts, at, 1) != 0;
             let value = match terms.get(at) {
-                Some(term) if get::<i64>(&parts, at, 0)? == -2 => {
+                Some(term) if integer(&parts, at, 0) == -2 => {
                     without_order(term, is_descending).into()
                 }
                 // With its table's name, a missing column cannot pass for a string.
@@ -63,7 +63,7 @@ impl Index {
             columns.push(IndexColumn {
                 collation: text(&parts, at, 2),
                 is_descending,
-                names_row: get(&parts, at, 4)?,
+                names_row: integer(&parts, at, 4) != 0,
             });
         }
         let entries = format!(
@@ -76,7 +76,7 @@ impl Index {
             Tokens(&sql).chain(Tokens(&table_sql)).any(|it| is(&unquoted(it), &name))
         };
         let has_stand_in = (0..stand_ins.len()).any(|at| is_named(text(&stand_ins, at, 0)));
-        Ok(Self { name, root_page: get(all, row, 2)?, columns, entries, has_stand_in })
+        Ok(Self { name, root_page: integer(all, row, 2) as i32, columns, entries, has_stand_in })
     }
 
     /// Fails if this connection lacks one of its functions or collations.
@@ -91,7 +91,7 @@ impl Index {
             self.entries,
             order.collect::<Vec<_>>().join(", ")
         );
-        Statement::prepare(db, &sql).map(drop)
+        RawStatement::prepare(db, &sql).map(drop)
     }
 }
 
@@ -99,8 +99,11 @@ pub fn quoted(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }
 
-fn get<T: FromSql>(rows: &Values, row: usize, column: usize) -> Result<T> {
-    T::column_result(rows.get(row, column).unwrap_or(ValueRef::Null))
+fn integer(rows: &Values, row: usize, column: usize) -> i64 {
+    match rows.get(row, column) {
+        Some(ValueRef::Integer(integer)) => integer,
+        _ => 0,
+    }
 }
 
 fn text(rows: &Values, row: usize, column: usize) -> String {

@@ -1,7 +1,7 @@
 //! Replaces the wrong entries of one index, through what SQLite calls an imposter table.
 
-use super::index::{Index, quoted};
-use crate::raw::{Database, Statement};
+use super::index::{ComputedIndex, quoted};
+use crate::raw::{Database, RawStatement};
 use crate::{Result, ValueRef, Values};
 use std::collections::HashMap;
 
@@ -11,7 +11,7 @@ const BATCH_BYTES: usize = 16 << 20;
 /// How many rows are mended between two looks at the transaction's size.
 const STRIDE: usize = 32;
 
-pub fn mend(db: &Database, index: &Index) -> Result<()> {
+pub fn mend(db: &Database, index: &ComputedIndex) -> Result<()> {
     let (mut columns, mut key) = (Vec::new(), Vec::new());
     for (at, column) in index.columns.iter().enumerate() {
         columns.push(format!("c{at} COLLATE {}", quoted(&column.collation)));
@@ -24,7 +24,7 @@ pub fn mend(db: &Database, index: &Index) -> Result<()> {
     })
 }
 
-fn replace_entries(db: &Database, index: &Index) -> Result<()> {
+fn replace_entries(db: &Database, index: &ComputedIndex) -> Result<()> {
     let each = |part: fn(usize) -> String, joint| {
         (0..index.columns.len()).map(part).collect::<Vec<_>>().join(joint)
     };
@@ -43,8 +43,9 @@ fn replace_entries(db: &Database, index: &Index) -> Result<()> {
     let delete =
         format!("DELETE FROM main.{IMPOSTER} WHERE {}", each(|at| format!("c{at} IS ?"), " AND "));
     let insert = format!("INSERT INTO main.{IMPOSTER} VALUES ({})", each(|_| "?".into(), ", "));
-    let (delete, insert) = (Statement::prepare(db, &delete)?, Statement::prepare(db, &insert)?);
-    let run = |statement: &Statement, entries: &Values, at: Option<usize>| {
+    let (delete, insert) =
+        (RawStatement::prepare(db, &delete)?, RawStatement::prepare(db, &insert)?);
+    let run = |statement: &RawStatement, entries: &Values, at: Option<usize>| {
         let Some(at) = at else { return Ok(()) };
         statement.run(&entries.row(at).collect::<Vec<_>>(), &mut Values::default(), 0, false)
     };
@@ -66,7 +67,11 @@ fn replace_entries(db: &Database, index: &Index) -> Result<()> {
 
 /// Each row's old entry and its new one, which change in one transaction. So even a half mended index
 /// has one entry for each row, which a connection that cannot compute it may still count.
-fn pairs(index: &Index, wrong: &Values, missing: &Values) -> Vec<(Option<usize>, Option<usize>)> {
+fn pairs(
+    index: &ComputedIndex,
+    wrong: &Values,
+    missing: &Values,
+) -> Vec<(Option<usize>, Option<usize>)> {
     let row_of = |entries: &Values, at| {
         let key = entries.row(at).zip(&index.columns).filter(|(_, column)| column.names_row);
         // A real column's whole numbers are stored as integers.

@@ -10,10 +10,11 @@
 mod index;
 mod mend;
 
-use crate::raw::{Database, code};
-use crate::storage::{Provenance, Stamp};
+use crate::code;
+use crate::raw::Database;
+use crate::storage::{Provenance, WriterStamp};
 use crate::{Error, Result, SqlErrorKind};
-use index::Index;
+use index::ComputedIndex;
 use std::sync::atomic::Ordering::SeqCst;
 
 /// Returns whether some index had to be left unchecked.
@@ -67,11 +68,11 @@ fn check_under_lock(db: &Database, provenance: &Provenance) -> Result<bool> {
 }
 
 /// The indexes that this connection is to check, and whether there are others that it cannot.
-fn due(db: &Database, provenance: &Provenance) -> Result<(Vec<Index>, bool)> {
+fn due(db: &Database, provenance: &Provenance) -> Result<(Vec<ComputedIndex>, bool)> {
     let (mut due, mut has_others) = (Vec::new(), false);
-    for index in Index::all_computed(db)? {
+    for index in ComputedIndex::all_computed(db)? {
         let known = provenance.known();
-        let Some(Stamp { is_checked, is_mended, .. }) = known.stamp else {
+        let Some(WriterStamp { is_checked, is_mended, .. }) = known.stamp else {
             unreachable!("it has been read")
         };
         let is_due = match known.checked.get(&index.name) {

@@ -10,7 +10,7 @@
 use super::block::{BLOCK, PlainBlock, blocks_in, pieces};
 use super::draft::{BlockMap, UncommittedBlocks};
 use super::shared::{Ack, SharedDatabase, Snapshot};
-use super::stamp::{self, Stamp};
+use super::stamp::{self, WriterStamp};
 use super::stored::Header;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -181,7 +181,7 @@ impl FileContents {
         self.draft.bytes()
     }
 
-    pub fn write_stamp(&mut self, stamp: Stamp) -> Result<(), Error> {
+    pub fn write_stamp(&mut self, stamp: WriterStamp) -> Result<(), Error> {
         self.change(self.length, |contents| match contents.length {
             0 => Ok(()),
             _ => contents.stage_bytes(stamp::OFFSET as u64, &stamp.to_bytes()),
@@ -189,7 +189,7 @@ impl FileContents {
     }
 
     /// Hands the transaction to the volume, if it has changed anything.
-    pub fn commit(&mut self, stamp: Stamp) -> Result<Option<SentCommit>, Error> {
+    pub fn commit(&mut self, stamp: WriterStamp) -> Result<Option<SentCommit>, Error> {
         self.failure.clone().map_or(Ok(()), Err)?;
         if !self.has_changes() {
             return Ok(None);

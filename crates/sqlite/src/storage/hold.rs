@@ -4,9 +4,9 @@ use super::contents::FileContents;
 use super::namespace::Namespace;
 use super::provenance::Provenance;
 use super::shared::{Ack, SharedDatabase};
-use super::stamp::Stamp;
+use super::stamp::WriterStamp;
 use crate::patience::Patience;
-use crate::queue::Turn;
+use crate::queue::GrantedTurn;
 use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -24,7 +24,7 @@ pub struct Hold {
     /// For as long as SQLite has any lock.
     contents: Option<FileContents>,
     /// SQLite asks for it, but only [`Self::release`] gives it up.
-    write_lock: Option<Turn>,
+    write_lock: Option<GrantedTurn>,
     /// Whether SQLite has a write transaction.
     is_writing: bool,
     /// The running statement may write, so it takes the lock before its snapshot.
@@ -32,9 +32,9 @@ pub struct Hold {
     /// The generation that this connection has reviewed. It takes no snapshot of another.
     generation: Option<u64>,
     /// The stamp as the last review left it.
-    pub reviewed_stamp: Stamp,
+    pub reviewed_stamp: WriterStamp,
     /// The stamp of the database that the next commit puts in place of this one.
-    pub replacement: Option<Stamp>,
+    pub replacement: Option<WriterStamp>,
     /// Whether the mesh has confirmed the snapshot during this call.
     is_confirmed: bool,
     /// The ack of this call's last commit, if nothing has run since.
@@ -64,7 +64,7 @@ impl Hold {
             is_writing: false,
             expects_write: false,
             generation: None,
-            reviewed_stamp: Stamp::of(&[]),
+            reviewed_stamp: WriterStamp::of(&[]),
             replacement: None,
             is_confirmed: false,
             last_ack: None,
@@ -210,7 +210,7 @@ impl Hold {
     }
 
     /// Ties this connection to the database as it is now, and gives its stamp.
-    pub fn accept_generation(&mut self) -> Result<Stamp, Error> {
+    pub fn accept_generation(&mut self) -> Result<WriterStamp, Error> {
         let mut known = self.shared.provenance.known();
         self.generation = Some(self.shared.provenance.generation());
         self.shared.stamp(&mut known).inspect(|stamp| self.reviewed_stamp = *stamp)
@@ -221,7 +221,7 @@ impl Hold {
     }
 
     /// Changes what later commits write, unless the database has been replaced meanwhile.
-    pub fn amend_stamp(&self, amend: impl FnOnce(&mut Stamp)) {
+    pub fn amend_stamp(&self, amend: impl FnOnce(&mut WriterStamp)) {
         let mut known = self.shared.provenance.known();
         known.stamp.as_mut().filter(|_| self.is_reviewed()).map(amend);
     }

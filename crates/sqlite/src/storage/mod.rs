@@ -16,4 +16,4 @@ pub use hold::{Hold, LockRefusal};
 pub use namespace::Namespace;
 pub use provenance::Provenance;
 pub use scratch::Scratch;
-pub use stamp::{OFFSET as STAMP_OFFSET, Stamp};
+pub use stamp::{OFFSET as STAMP_OFFSET, WriterStamp};

@@ -1,6 +1,6 @@
 //! A database's stamp while it is open, and how far the check of its indexes has got.
 
-use super::stamp::Stamp;
+use super::stamp::WriterStamp;
 use crate::mutex::lock;
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
@@ -19,7 +19,7 @@ pub struct Provenance {
 #[derive(Default)]
 pub struct Known {
     /// What the next commit writes. None until it has been read.
-    pub stamp: Option<Stamp>,
+    pub stamp: Option<WriterStamp>,
     /// The indexes that have been checked, and whether a function of the program's stood in for a built-in one.
     pub checked: HashMap<String, bool>,
 }

@@ -6,10 +6,10 @@
 use super::block::{BLOCK, PlainBlock, blocks_in};
 use super::draft::BlockMap;
 use super::provenance::{Known, Provenance};
-use super::stamp::Stamp;
+use super::stamp::WriterStamp;
 use super::stored::{DatabaseKeys, Header};
 use crate::mutex::lock;
-use crate::queue::Queue;
+use crate::queue::TurnQueue;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use tallyguard_sdk::{Error, Pending, Transaction, View, Volume};
@@ -18,7 +18,7 @@ pub type Ack = Pending<()>;
 
 pub struct SharedDatabase {
     pub volume: Volume,
-    pub writers: Arc<Queue>,
+    pub writers: Arc<TurnQueue>,
     pub provenance: Arc<Provenance>,
     /// Where both are needed, this is locked inside the volume's lock.
     versions: Mutex<Versions>,
@@ -74,12 +74,12 @@ impl SharedDatabase {
     }
 
     /// Reads it from the file, the first time.
-    pub fn stamp(&self, known: &mut Known) -> Result<Stamp, Error> {
+    pub fn stamp(&self, known: &mut Known) -> Result<WriterStamp, Error> {
         let read =
             |view: &View<'_>, Versions { keys, .. }: &mut Versions| match keys.header(view)?.length
             {
-                0 => Ok(Stamp::of(&[])),
-                _ => keys.block(view, 0).map(Stamp::of),
+                0 => Ok(WriterStamp::of(&[])),
+                _ => keys.block(view, 0).map(WriterStamp::of),
             };
         let stamp = known.stamp.map_or_else(|| self.with_versions(read), Ok)?;
         Ok(*known.stamp.insert(stamp))

@@ -4,11 +4,13 @@
 //! engine's commits put a stamp there instead, in the same write. So a commit by any other SQLite
 //! removes the stamp, and none of the engine's can hide that the indexes are still to be checked.
 
-use crate::raw::version_number;
-
 /// Where the four bytes lie in the file.
 pub const OFFSET: usize = 96;
 
+const OUR_VERSION: u32 = match u32::from_str_radix(env!("SQLITE_VERSION_NUMBER"), 10) {
+    Ok(version) => version,
+    Err(_) => panic!("build.rs gives a number"),
+};
 const VERSION: u32 = (1 << 24) - 1;
 const IS_OURS: u32 = 1 << 30;
 const IS_CHECKED: u32 = 1 << 29;
@@ -18,7 +20,7 @@ const HAS_SHORT_FLOATS: u32 = 1 << 27;
 const FIRST_WITH_LONG_FLOATS: u32 = 3_052_000;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Stamp {
+pub struct WriterStamp {
     /// Every index holds what this SQLite computes.
     pub is_checked: bool,
     /// Entries were replaced by what the built-in functions give. The program may have its own
@@ -28,7 +30,7 @@ pub struct Stamp {
     pub has_short_floats: bool,
 }
 
-impl Stamp {
+impl WriterStamp {
     /// That of a file which starts with these bytes. An empty one has nothing to check.
     pub fn of(file: &[u8]) -> Self {
         let field = file
@@ -37,7 +39,7 @@ impl Stamp {
             .map_or(0, |it| u32::from_be_bytes(*it));
         let has = |flag| field & flag != 0;
         if has(IS_OURS) {
-            let is_checked = has(IS_CHECKED) && field & VERSION == version_number();
+            let is_checked = has(IS_CHECKED) && field & VERSION == OUR_VERSION;
             return Self {
                 is_checked,
                 is_mended: has(IS_MENDED),
@@ -59,6 +61,6 @@ impl Stamp {
             (self.has_short_floats, HAS_SHORT_FLOATS),
         ];
         let set = flags.iter().filter(|(is_set, _)| *is_set).map(|(_, flag)| flag);
-        set.fold(IS_OURS | version_number(), |all, flag| all | flag).to_be_bytes()
+        set.fold(IS_OURS | OUR_VERSION, |all, flag| all | flag).to_be_bytes()
     }
 }

@@ -264,7 +264,8 @@ fn a_write_to_a_blob_does_not_outlive_its_closures_own_error() {
 #[test]
 fn a_failed_write_that_cannot_be_undone_fails_its_transaction() {
     let launch = Launch::new();
-    let options = tallyguard_sqlite::Options { for_untrusted_sql: true, ..Default::default() };
+    let options =
+        tallyguard_sqlite::ConnectionOptions { for_untrusted_sql: true, ..Default::default() };
     let db = Connection::open(&launch.volume, NAME.as_bytes(), options).unwrap();
     let write = "INSERT OR FAIL INTO t VALUES (2), (1)";
     db.execute_batch("BEGIN").unwrap();

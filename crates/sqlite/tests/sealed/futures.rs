@@ -83,3 +83,49 @@ fn no_call_succeeds_after_a_refused_write_was_dropped_unseen() {
         assert_eq!(launch.volume.get("key").wait(), Err(tallyguard_sdk::Error::DroppedWrite));
     }
 }
+
+fn together(db: &Connection, script: &str) -> Vec<Result<usize, Fate>> {
+    let outcomes = db.run_together(script.split("; ").map(|sql| (sql, Vec::new()))).unwrap();
+    outcomes.iter().map(|it| it.as_ref().map(|output| output.values.len()).map_err(fate)).collect()
+}
+
+#[test]
+fn statements_that_run_together_end_as_they_would_one_by_one() {
+    let launch = Launch::new();
+    let script = "BEGIN; INSERT INTO t VALUES (2); INSERT INTO t VALUES (1); SELECT v FROM t; COMMIT; \
+        SAVEPOINT s; INSERT OR ROLLBACK INTO t VALUES (1); DELETE FROM t; RELEASE s; DELETE FROM t; BEGIN";
+    let [failed, undone] = [false, true].map(|it| Err((Code::BadRequest, false, it)));
+    let expected = [Ok(0), Ok(0), failed, Ok(2), Ok(0), Ok(0), undone, undone, undone];
+    assert_eq!(together(&launch.db, script), expected);
+    assert_eq!(one::<i64>(&launch.take_over(), SUM), 3);
+}
+
+#[test]
+fn without_the_mesh_they_tell_nothing_but_what_their_texts_do() {
+    let cases = [
+        ("SELECT v FROM t", ROLLED_BACK, true),
+        ("ROLLBACK", ROLLED_BACK, false),
+        ("COMMIT", IN_DOUBT, false),
+        ("COMMIT; BEGIN", IN_DOUBT, true),
+    ];
+    each(
+        cases.into_iter().flat_map(|it| [(it, 1), (it, 2)]),
+        |((rest, expected, stays_open), value)| {
+            let launch = Launch::waiting(TIMEOUT);
+            let silent = launch.mesh.cell();
+            let outcomes = together(
+                &launch.db,
+                &format!("BEGIN; INSERT OR ROLLBACK INTO t VALUES ({value}); {rest}"),
+            );
+            assert_eq!(outcomes[0], Ok(0));
+            assert_eq!(outcomes[1..], vec![Err(expected); 2 + rest.matches(';').count()], "{rest}");
+            assert_eq!(
+                [launch.db.in_transaction(), launch.db.is_transaction_failed()],
+                [stays_open; 2]
+            );
+            drop(silent);
+            let is_saved = expected == IN_DOUBT && value == 2;
+            assert_eq!(one::<i64>(&launch.connect(), SUM), if is_saved { 3 } else { 1 });
+        },
+    );
+}

@@ -111,7 +111,7 @@ fn a_write_to_a_virtual_table_that_outgrows_the_volume_says_so() {
 fn a_write_whose_rows_are_too_large_keeps_nothing() {
     for (begin, for_untrusted_sql) in [("", false), ("BEGIN", false), ("", true), ("BEGIN", true)] {
         let launch = Launch::new();
-        let options = tallyguard_sqlite::Options {
+        let options = tallyguard_sqlite::ConnectionOptions {
             max_result_bytes: 1000,
             for_untrusted_sql,
             ..Default::default()

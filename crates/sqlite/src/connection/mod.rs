@@ -1,15 +1,21 @@
 //! A connection, and the calls that every language makes on it.
 
-use crate::access::Shared;
-use crate::call::Plan;
+mod call;
+mod together;
+
+use crate::access::SharedConnection;
 use crate::functions::{Collation, Function};
-use crate::gate::{Counts, Withheld};
+use crate::gate::Withheld;
 use crate::patience::Patience;
 use crate::raw::Database;
-use crate::session::Session;
+use crate::session::SqlSession;
 use crate::storage::Hold;
-use crate::text::{self, Kind};
-use crate::{Error, Output, Result, SqlErrorKind, ValueRef, Values};
+use crate::text::{self, StatementKind};
+use crate::{
+    BlobPlace, ChangeCounts, ConnectionOptions, Error, Output, Result, SqlErrorKind, ValueRef,
+    Values,
+};
+use call::Plan;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -21,34 +27,9 @@ use tallyguard_sdk::Volume;
 /// gives. Only a `tx` does not wait. Clones are the same connection, and any thread may use them.
 #[derive(Clone)]
 pub struct Connection {
-    pub(crate) shared: Arc<Shared>,
+    pub(crate) shared: Arc<SharedConnection>,
     /// The number of the closure whose `tx` this is.
     pub(crate) closure: Option<u64>,
-}
-
-/// How a connection is opened.
-#[derive(Debug, Clone)]
-pub struct Options {
-    /// How long a call waits for the write lock, or for a closure on its connection. 5 s by default.
-    pub busy_timeout: Duration,
-    /// Whether foreign keys are enforced, as they are by default.
-    pub foreign_keys: bool,
-    /// A result that takes more memory is `too_large`. 1 GiB by default.
-    pub max_result_bytes: usize,
-    /// For SQL from a client. It cannot then corrupt the database, as by `writable_schema`, or see
-    /// addresses by `EXPLAIN`. A write that fails keeps no row, even under `OR FAIL`.
-    pub for_untrusted_sql: bool,
-}
-
-impl Default for Options {
-    fn default() -> Self {
-        Self {
-            busy_timeout: Duration::from_secs(5),
-            foreign_keys: true,
-            max_result_bytes: 1 << 30,
-            for_untrusted_sql: false,
-        }
-    }
 }
 
 /// What [`Connection::run_many`] does if no transaction is open.
@@ -62,38 +43,27 @@ pub enum Outside {
     Begin,
 }
 
-/// Where a blob is.
-#[derive(Debug, Clone, Copy)]
-#[expect(missing_docs, reason = "these are SQL's own words")]
-pub struct BlobPlace<'a> {
-    /// Such as `main`.
-    pub schema: &'a str,
-    pub table: &'a str,
-    pub column: &'a str,
-    pub rowid: i64,
-}
-
 impl Connection {
     /// Opens the database called `name` in `volume`, and asks the mesh nothing.
-    pub fn open(volume: &Volume, name: &[u8], options: Options) -> Result<Self> {
+    pub fn open(volume: &Volume, name: &[u8], options: ConnectionOptions) -> Result<Self> {
         let patience = Arc::new(Patience::default());
         let db = Database::open(Hold::open(volume, name, patience.clone())?, patience.clone())?;
         let timeout = options.busy_timeout;
-        let shared = Shared::new(volume.clone(), patience, Session::new(db, options));
+        let shared = SharedConnection::new(volume.clone(), patience, SqlSession::new(db, options));
         let connection = Self { shared: Arc::new(shared), closure: None };
         connection.busy_timeout(timeout).map(|()| connection)
     }
 
     /// Runs one statement.
     pub fn run(&self, sql: &str, parameters: &[ValueRef<'_>]) -> Result<Output> {
-        let kind = Kind::of(sql);
+        let kind = StatementKind::of(sql);
         self.call(Plan::One(&kind), |session| run_once(session, &kind, sql, parameters))
     }
 
     /// Runs one statement now, and does not wait for the mesh. Calls that are in flight together
     /// share their syncs. It is refused inside a transaction, and cannot begin one.
     pub fn submit(&self, sql: &str, parameters: &[ValueRef<'_>]) -> Withheld<Output> {
-        let kind = Kind::of(sql);
+        let kind = StatementKind::of(sql);
         let call = self.enter().and_then(|session| {
             if session.is_open() || kind.is_control() {
                 let why =
@@ -103,19 +73,20 @@ impl Connection {
             Ok(self.call_with(session, Plan::One(&kind), |it| run_once(it, &kind, sql, parameters)))
         });
         // A broken constraint is the write's answer.
-        let is_refusal = |error: &Error| kind != Kind::Query && !error.is_constraint_violation();
+        let is_refusal =
+            |error: &Error| kind != StatementKind::Query && !error.is_constraint_violation();
         call.unwrap_or_else(|error| Withheld::new(Err(error), None))
             .refused_if(&self.shared.volume, is_refusal)
     }
 
     /// Runs one statement for each row of parameters, until a run fails. It waits for the mesh once.
     pub fn run_many(&self, sql: &str, rows: &Values, outside: Outside) -> Result<Output> {
-        let kind = Kind::of(sql);
+        let kind = StatementKind::of(sql);
         if kind.is_control() {
             let why = "a statement that begins, marks or ends a transaction must be run by itself";
             return Err(SqlErrorKind::Transaction.because(why));
         }
-        let each = |session: &mut Session| {
+        let each = |session: &mut SqlSession| {
             let (mut output, mut parameters) = (Output::default(), Vec::new());
             for row in 0..rows.len() {
                 parameters.clear();
@@ -160,7 +131,7 @@ impl Connection {
     /// error, as [rolled back](Error::rolled_back).
     pub fn stage_values(&self, sql: &str, parameters: &[ValueRef<'_>]) -> Result<()> {
         let mut session = self.enter()?;
-        if !session.is_open() || Kind::of(sql) != Kind::Write {
+        if !session.is_open() || StatementKind::of(sql) != StatementKind::Write {
             let why = "only an INSERT, UPDATE or DELETE inside a transaction can be staged";
             return Err(SqlErrorKind::Transaction.because(why));
         }
@@ -169,14 +140,17 @@ impl Connection {
 
     /// Begins a transaction that takes the write lock at its first statement.
     pub fn begin(&self) -> Result<()> {
-        self.call(Plan::One(&Kind::Begin), Session::begin_for_writing)
+        self.call(Plan::One(&StatementKind::Begin), SqlSession::begin_for_writing)
     }
 
     /// Ends the open transaction, if there is one. Unlike `COMMIT`, it leaves none open even if a
     /// deferred constraint fails. Committing again right after a failed commit gives the same error.
     pub fn end(&self, commits: bool) -> Result<()> {
-        let (kind, sql) =
-            if commits { (Kind::Commit, "COMMIT") } else { (Kind::Rollback, "ROLLBACK") };
+        let (kind, sql) = if commits {
+            (StatementKind::Commit, "COMMIT")
+        } else {
+            (StatementKind::Rollback, "ROLLBACK")
+        };
         self.call(Plan::One(&kind), |session| {
             match session.is_open().then(|| session.control(sql)) {
                 Some(Err(error)) if session.closure.is_none() => {
@@ -191,28 +165,28 @@ impl Connection {
 
     /// How many bytes a blob has.
     pub fn blob_length(&self, place: BlobPlace<'_>) -> Result<usize> {
-        self.without_sql(Kind::Query, |db| db.blob_length(place))
+        self.without_sql(StatementKind::Query, |db| db.blob_length(place))
     }
 
     /// Up to `most` bytes of a blob, from `offset` on.
     pub fn read_blob(&self, place: BlobPlace<'_>, offset: usize, most: usize) -> Result<Vec<u8>> {
-        self.without_sql(Kind::Query, |db| db.read_blob(place, offset, most))
+        self.without_sql(StatementKind::Query, |db| db.read_blob(place, offset, most))
     }
 
     /// Overwrites a part of a blob, which cannot grow.
     pub fn write_blob(&self, place: BlobPlace<'_>, offset: usize, bytes: &[u8]) -> Result<()> {
-        self.without_sql(Kind::Write, |db| db.write_blob(place, offset, bytes))
+        self.without_sql(StatementKind::Write, |db| db.write_blob(place, offset, bytes))
     }
 
     /// The bytes of a plain file with the database `schema`, such as `main`.
     pub fn serialize(&self, schema: &str) -> Result<Vec<u8>> {
-        self.without_sql(Kind::Query, |db| db.serialize(schema))
+        self.without_sql(StatementKind::Query, |db| db.serialize(schema))
     }
 
     /// Replaces the whole database with the bytes of a plain file, in one commit. It is refused
     /// inside a transaction.
     pub fn restore(&self, image: &[u8]) -> Result<()> {
-        self.without_sql(Kind::Other, |db| match db.is_in_transaction() {
+        self.without_sql(StatementKind::Other, |db| match db.is_in_transaction() {
             true => Err(SqlErrorKind::Transaction
                 .because("a database cannot be restored inside a transaction")),
             false => db.restore(image),
@@ -221,12 +195,12 @@ impl Connection {
 
     fn without_sql<T: Default>(
         &self,
-        kind: Kind,
+        kind: StatementKind,
         work: impl FnOnce(&Database) -> Result<T>,
     ) -> Result<T> {
         self.call(Plan::One(&kind), |session| {
             session.step(&kind, |session| {
-                session.db.context().hold.borrow_mut().expects_write = kind != Kind::Query;
+                session.db.context().hold.borrow_mut().expects_write = kind != StatementKind::Query;
                 work(&session.db)
             })
         })
@@ -255,7 +229,7 @@ impl Connection {
         Ok(self.enter()?.db.limit(id, value))
     }
 
-    /// Sets [`Options::busy_timeout`], as `PRAGMA busy_timeout` does.
+    /// Sets [`ConnectionOptions::busy_timeout`], as `PRAGMA busy_timeout` does.
     pub fn busy_timeout(&self, timeout: Duration) -> Result<()> {
         let session = self.enter()?;
         session.db.show_busy_timeout(timeout);
@@ -316,7 +290,7 @@ impl Connection {
         self.closure == Some(self.shared.closure.load(Relaxed))
     }
 
-    fn counts(&self) -> Counts {
+    fn counts(&self) -> ChangeCounts {
         if self.is_live_tx() {
             self.shared.withheld_counts()
         } else {
@@ -326,8 +300,8 @@ impl Connection {
 }
 
 fn run_once(
-    session: &mut Session,
-    kind: &Kind,
+    session: &mut SqlSession,
+    kind: &StatementKind,
     sql: &str,
     parameters: &[ValueRef<'_>],
 ) -> Result<Output> {

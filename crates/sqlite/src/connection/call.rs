@@ -3,16 +3,16 @@
 use crate::access::Access;
 use crate::gate::{Gate, Withheld};
 use crate::nesting::Nesting;
-use crate::session::Session;
-use crate::text::{self, Kind};
+use crate::session::SqlSession;
+use crate::text::{self, StatementKind};
 use crate::{Connection, Error, Result};
 
 /// What a call's text says that it does.
 #[derive(Clone, Copy)]
 pub enum Plan<'a> {
-    One(&'a Kind),
+    One(&'a StatementKind),
     /// The same, after a `BEGIN` if no transaction is open.
-    Begun(&'a Kind),
+    Begun(&'a StatementKind),
     Script(&'a str),
 }
 
@@ -20,7 +20,7 @@ impl Plan<'_> {
     /// What would be open after the whole call, and whether it could have left anything for good.
     fn outlook(self, mut nesting: Nesting) -> (Nesting, bool) {
         if let Self::Begun(_) = self {
-            nesting.follow(&Kind::Begin);
+            nesting.follow(&StatementKind::Begin);
         }
         let may_last = match self {
             Self::One(kind) | Self::Begun(kind) => {
@@ -29,7 +29,7 @@ impl Plan<'_> {
                 may_last
             }
             Self::Script(script) => {
-                text::statements(script).for_each(|sql| nesting.follow(&Kind::of(sql)));
+                text::statements(script).for_each(|sql| nesting.follow(&StatementKind::of(sql)));
                 true
             }
         };
@@ -46,10 +46,10 @@ impl Connection {
         self.shared.enter(self.closure)
     }
 
-    pub(crate) fn call<T>(
+    pub(super) fn call<T>(
         &self,
         plan: Plan<'_>,
-        work: impl FnOnce(&mut Session) -> Result<T>,
+        work: impl FnOnce(&mut SqlSession) -> Result<T>,
     ) -> Result<T> {
         let mut session = self.enter()?;
         match self.closure {
@@ -63,11 +63,11 @@ impl Connection {
     }
 
     /// It has waited for the gate, unless the call is a lone statement.
-    pub(crate) fn call_with<T>(
+    pub(super) fn call_with<T>(
         &self,
         mut session: Access<'_>,
         plan: Plan<'_>,
-        work: impl FnOnce(&mut Session) -> Result<T>,
+        work: impl FnOnce(&mut SqlSession) -> Result<T>,
     ) -> Withheld<T> {
         let before = session.nesting().clone();
         // An instance that has already ended can save nothing.
@@ -88,12 +88,7 @@ impl Connection {
         if is_lone {
             return Withheld::new(result, Some(gate));
         }
-        // The gate's failure fails the transaction, so no other call may come between.
-        let passed = pollster::block_on(gate).map_err(|error| {
-            let is_undone = !error.in_doubt() && (was_open || after.is_open());
-            session.fail_as(after, error.clone());
-            if is_undone { error.undone() } else { error }
-        });
+        let passed = pass(&mut session, gate, was_open, after);
         let result = passed.and(result);
         if commits {
             session.note_commit(result.as_ref().err());
@@ -107,9 +102,18 @@ impl Connection {
     }
 }
 
+/// Waits for the gate. Its failure fails the transaction, so no other call may come between.
+pub fn pass(session: &mut SqlSession, gate: Gate, was_open: bool, after: Nesting) -> Result<()> {
+    pollster::block_on(gate).map_err(|error| {
+        let is_undone = !error.in_doubt() && (was_open || after.is_open());
+        session.fail_as(after, error.clone());
+        if is_undone { error.undone() } else { error }
+    })
+}
+
 /// A volume's error with no flag says that the call did nothing, so it must tell of the call's
 /// earlier statements too.
-fn of_whole_call(session: &mut Session, was_open: bool, mut error: Error) -> Error {
+fn of_whole_call(session: &mut SqlSession, was_open: bool, mut error: Error) -> Error {
     if error.sql_kind().is_some() {
         return error;
     }
