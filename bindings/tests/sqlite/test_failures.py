@@ -511,3 +511,23 @@ def test_a_query_outlives_an_outage_of_a_write_that_changes_nothing(
     write = "db.execute('UPDATE t SET v = 2 WHERE pause()')"
     assert fail_after_pause(mesh, python, write) == (True, False)
     assert python("db.execute('UPDATE t SET v = 2').rowcount, len(rows.fetchall())") == (1, 9)
+
+
+def test_begin_is_refused_where_commit_would_not_end_its_transaction(launch: Launch) -> None:
+    python = launch().run(*CONNECT, "db.autocommit = True")
+    assert python.failure("db.begin()")["error"] == "ProgrammingError"
+    assert python("db.execute('INSERT INTO t VALUES (1)')", "db.commit()", STORED) == [1]
+
+
+@pytest.mark.parametrize(("begin", "end"), [("BEGIN", "COMMIT"), ("SAVEPOINT a", "RELEASE a")])
+@pytest.mark.parametrize(("query", "stored"), [("v", [1, 2]), ("abs(v)", [])])
+def test_a_script_whose_transaction_meets_an_outage_is_saved_whole_or_not_at_all(
+    mesh: Mesh, launch: Launch, begin: str, end: str, query: str, stored: list[int]
+) -> None:
+    python = launch(timeout=3).run(*CONNECT, "db.create_function('abs', 1, abs)")
+    # Only a function of the program's waits for the mesh in the middle of a script.
+    work = f"INSERT INTO t VALUES (1); SELECT {query} FROM t; INSERT INTO t VALUES (2)"
+    with mesh.frozen():
+        assert flags(python.failure(f"db.executescript('{begin}; {work}; {end}')")) == (True, False)
+    mesh.wait_until_healthy()
+    assert python(f"db.in_transaction, {STORED}") == (False, stored)

@@ -105,6 +105,11 @@ impl PyConnection {
 
     /// Begins a transaction that takes the write lock at its first statement.
     fn begin(&self, py: Python<'_>) -> PyResult<()> {
+        if self.settings().autocommit == Some(true) {
+            let why =
+                "under autocommit=True, commit() would not end this; execute BEGIN and COMMIT";
+            return Err(misuse(py, why));
+        }
         self.run(py, Connection::begin)
     }
 

@@ -39,7 +39,8 @@ impl StatementKind {
             _ if is_first("COMMIT") || is_first("END") => Self::Commit,
             _ if is_first("ROLLBACK") => match rest.any(|token| is(token, "TO")) {
                 true => Self::RollbackTo(name(rest.last())),
-                false => Self::Rollback,
+                false if is_whole_rollback(sql) => Self::Rollback,
+                false => Self::Other,
             },
             _ if is_first("SAVEPOINT") => Self::Savepoint(name(rest.last())),
             _ if is_first("RELEASE") => Self::Release(name(rest.last())),
@@ -78,6 +79,19 @@ impl StatementKind {
     /// Whether it only begins, ends or marks a transaction.
     pub fn is_control(&self) -> bool {
         !matches!(self, Self::Empty | Self::Query | Self::Write | Self::Explain | Self::Other)
+    }
+}
+
+/// The engine rolls back without asking SQLite, so it must leave every mistyped text to SQLite.
+fn is_whole_rollback(sql: &str) -> bool {
+    let is_name = |it: &str| it.starts_with(|c: char| c.is_alphabetic() || "_'\"`[".contains(c));
+    let has_second_statement = statements(sql).nth(1).is_some();
+    match Tokens(sql).filter(|token| *token != ";").skip(1).take(3).collect::<Vec<_>>()[..] {
+        _ if has_second_statement => false,
+        [] => true,
+        [word] => is(word, "TRANSACTION"),
+        [word, name] => is(word, "TRANSACTION") && is_name(name),
+        _ => false,
     }
 }
 
@@ -219,7 +233,8 @@ mod tests {
             ("with a as (select 1), b as (select ')') delete from t", StatementKind::Write),
             ("Begin Immediate", StatementKind::Begin),
             (";END", StatementKind::Commit),
-            ("ROLLBACK; SELECT 1 AS TO", StatementKind::Rollback),
+            ("; ROLLBACK TRANSACTION 'to' ;; -- TO", StatementKind::Rollback),
+            ("ROLLBACK; SELECT 1 AS TO", StatementKind::Other),
             ("rollback transaction to savepoint 'A''b'", StatementKind::RollbackTo("a'b".into())),
             ("EXPLAIN COMMIT", StatementKind::Explain),
             ("EXPLAIN QUERY PLAN COMMIT", StatementKind::Other),

@@ -49,6 +49,12 @@ class Dialect(SQLiteDialect_pysqlite):
             raise ArgumentError("the URL is sqlite+tallyguard:///NAME. Options go in connect_args")
         return [url.database], {"check_same_thread": False}
 
+    def connect(self, *arguments: Any, **options: Any) -> Any:
+        # The dialect begins whole transactions, which is what a program asks for with False.
+        if options.pop("autocommit", False) is True:
+            raise ArgumentError('in place of autocommit=True, use isolation_level="AUTOCOMMIT"')
+        return super().connect(*arguments, **options)
+
     def do_begin(self, db: Any) -> None:
         # The level is None under AUTOCOMMIT.
         if db.isolation_level is not None and not db.in_transaction:

@@ -3,7 +3,7 @@
 use super::call::pass;
 use crate::gate::Gate;
 use crate::text::StatementKind;
-use crate::{Connection, Output, Result, SqlErrorKind, Value, ValueRef};
+use crate::{Connection, Error, Output, Result, SqlErrorKind, Value, ValueRef};
 
 impl Connection {
     /// Runs statements in order, each as [`Self::run`] would, and waits for the mesh once. It is for
@@ -34,15 +34,23 @@ impl Connection {
             }
             let (parameters, mut output) =
                 (parameters.iter().map(ValueRef::from), Output::default());
-            let outcome = session.execute(&kind, sql, &parameters.collect::<Vec<_>>(), &mut output);
+            let mut outcome =
+                session.execute(&kind, sql, &parameters.collect::<Vec<_>>(), &mut output);
             bytes += output.values.size();
-            outcomes.push(outcome.map(|()| output));
             if session.trace.tells {
                 may_last |= nesting.lasts(&kind);
                 nesting.follow(&kind);
             } else {
-                (plain, nesting) = (outcomes.len(), session.nesting().clone());
+                (plain, nesting) = (outcomes.len() + 1, session.nesting().clone());
             }
+            // The volume has failed a `BEGIN`, and what was sent behind it must not commit alone.
+            if nesting.is_open() && !session.is_open() && matches!(outcome, Err(Error::Volume(_))) {
+                outcome = outcome.map_err(|cause| {
+                    session.fail_as(nesting.clone(), cause.clone());
+                    cause.undone()
+                });
+            }
+            outcomes.push(outcome.map(|()| output));
         }
         if session.trace.tells {
             let gate = Gate::after(&session, &self.shared.released, may_last && is_alive);

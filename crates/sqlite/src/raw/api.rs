@@ -27,6 +27,7 @@ unsafe extern "C" {
     pub fn tgs_roll_back(db: *mut Db);
     pub fn tgs_show_busy_timeout(db: *mut Db, ms: c_int);
     pub fn tgs_set_float_digits(db: *mut Db, digits: c_int);
+    pub fn tgs_set_query_only(db: *mut Db, is_on: c_int) -> c_int;
     pub fn tgs_set_changes(db: *mut Db, last: i64, total: i64);
 
     pub fn tgs_libversion() -> Text;

@@ -34,6 +34,14 @@ impl Database {
         outcome
     }
 
+    /// Runs `body` as if `PRAGMA query_only` were off.
+    pub fn with_writes_allowed(&self, body: impl FnOnce() -> Result<()>) -> Result<()> {
+        let earlier = unsafe { api::tgs_set_query_only(self.raw(), 0) };
+        let outcome = body();
+        unsafe { api::tgs_set_query_only(self.raw(), earlier) };
+        outcome
+    }
+
     /// Writes the transaction's changed pages to the file, whatever the cache's size.
     pub fn flush_cache(&self) -> Result<()> {
         self.check(unsafe { api::tgs_db_cacheflush(self.raw()) })

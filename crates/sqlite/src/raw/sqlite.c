@@ -92,6 +92,13 @@ HIDDEN void tgs_set_changes(sqlite3 *db, sqlite3_int64 last, sqlite3_int64 total
   db->nTotalChange = total;
 }
 
+/* Unlike the pragma, this cannot fail. It returns the earlier setting. */
+HIDDEN int tgs_set_query_only(sqlite3 *db, int is_on) {
+  int was_on = (db->flags & SQLITE_QueryOnly) != 0;
+  db->flags = is_on ? db->flags | SQLITE_QueryOnly : db->flags & ~(u64)SQLITE_QueryOnly;
+  return was_on;
+}
+
 HIDDEN void tgs_show_busy_timeout(sqlite3 *db, int ms) { db->busyTimeout = ms; }
 
 /* A statement may have a number's text built in, so each is prepared again. */

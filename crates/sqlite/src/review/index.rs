@@ -30,6 +30,8 @@ pub struct ComputedIndex {
     pub entries: String,
     /// Whether it may call a function of the program's that stands in for a built-in one.
     pub has_stand_in: bool,
+    /// Columns have taken every name of the rowid, so `entries` has none, and only `REINDEX` mends it.
+    pub lacks_rowid: bool,
 }
 
 pub struct IndexColumn {
@@ -49,12 +51,16 @@ impl ComputedIndex {
         let [name, table, sql, table_sql] = [0, 1, 3, 4].map(|column| text(all, row, column));
         let parts = db.query(COLUMNS, &[&name, &table].map(|it| ValueRef::Text(it.as_bytes())))?;
         let (terms, condition) = terms_of(&sql);
-        let (mut columns, mut values) = (Vec::new(), Vec::new());
+        let (mut columns, mut values, mut lacks_rowid) = (Vec::new(), Vec::new(), false);
         for at in 0..parts.len() {
             let is_descending = integer(&parts, at, 1) != 0;
             let value = match terms.get(at) {
                 Some(term) if integer(&parts, at, 0) == -2 => {
                     without_order(term, is_descending).into()
+                }
+                _ if integer(&parts, at, 0) == -1 && text(&parts, at, 3).is_empty() => {
+                    lacks_rowid = true;
+                    "NULL".into()
                 }
                 // With its table's name, a missing column cannot pass for a string.
                 _ => format!("{}.{}", quoted(&table), quoted(&text(&parts, at, 3))),
@@ -76,7 +82,8 @@ impl ComputedIndex {
             Tokens(&sql).chain(Tokens(&table_sql)).any(|it| is(&unquoted(it), &name))
         };
         let has_stand_in = (0..stand_ins.len()).any(|at| is_named(text(&stand_ins, at, 0)));
-        Ok(Self { name, root_page: integer(all, row, 2) as i32, columns, entries, has_stand_in })
+        let root_page = integer(all, row, 2) as i32;
+        Ok(Self { name, root_page, columns, entries, has_stand_in, lacks_rowid })
     }
 
     /// Fails if this connection lacks one of its functions or collations.

@@ -8,10 +8,16 @@ use std::collections::HashMap;
 const IMPOSTER: &str = r#""tallyguard's index""#;
 /// A transaction commits once it has changed this much, far below the limit on one.
 const BATCH_BYTES: usize = 16 << 20;
-/// How many rows are mended between two looks at the transaction's size.
-const STRIDE: usize = 32;
+/// About how much is changed between two looks at the transaction's size.
+const STRIDE_BYTES: usize = 4 << 20;
+/// What mending a row may change beside its entries: a largest page for each.
+const ROW_BYTES: usize = 128 << 10;
 
 pub fn mend(db: &Database, index: &ComputedIndex) -> Result<()> {
+    if index.lacks_rowid {
+        note_change(db, index);
+        return db.query(&format!("REINDEX main.{}", quoted(&index.name)), &[]).map(drop);
+    }
     let (mut columns, mut key) = (Vec::new(), Vec::new());
     for (at, column) in index.columns.iter().enumerate() {
         columns.push(format!("c{at} COLLATE {}", quoted(&column.collation)));
@@ -35,26 +41,32 @@ fn replace_entries(db: &Database, index: &ComputedIndex) -> Result<()> {
     if missing.is_empty() && wrong.is_empty() {
         return Ok(());
     }
-    let hold = &db.context().hold;
-    hold.borrow().provenance().known().checked.remove(&index.name);
-    hold.borrow()
-        .amend_stamp(|stamp| (stamp.is_checked, stamp.is_mended) = (false, !index.has_stand_in));
+    note_change(db, index);
 
     let delete =
         format!("DELETE FROM main.{IMPOSTER} WHERE {}", each(|at| format!("c{at} IS ?"), " AND "));
     let insert = format!("INSERT INTO main.{IMPOSTER} VALUES ({})", each(|_| "?".into(), ", "));
     let (delete, insert) =
         (RawStatement::prepare(db, &delete)?, RawStatement::prepare(db, &insert)?);
+    // It gives the size of the entry. Under `PRAGMA count_changes` these statements have a row.
     let run = |statement: &RawStatement, entries: &Values, at: Option<usize>| {
-        let Some(at) = at else { return Ok(()) };
-        statement.run(&entries.row(at).collect::<Vec<_>>(), &mut Values::default(), 0, false)
+        let Some(at) = at else { return Ok(0) };
+        let entry: Vec<_> = entries.row(at).collect();
+        let size = |value: &ValueRef<'_>| match value {
+            ValueRef::Text(bytes) | ValueRef::Blob(bytes) => bytes.len(),
+            _ => 0,
+        };
+        let done = statement.run(&entry, &mut Values::default(), usize::MAX, false);
+        done.map(|()| entry.iter().map(size).sum())
     };
+    let (hold, mut unflushed) = (&db.context().hold, 0);
     db.query("BEGIN", &[])?;
-    for rows in pairs(index, &wrong, &missing).chunks(STRIDE) {
-        for &(old, new) in rows {
-            run(&delete, &wrong, old)?;
-            run(&insert, &missing, new)?;
+    for (old, new) in pairs(index, &wrong, &missing) {
+        unflushed += ROW_BYTES + run(&delete, &wrong, old)? + run(&insert, &missing, new)?;
+        if unflushed < STRIDE_BYTES {
+            continue;
         }
+        unflushed = 0;
         db.flush_cache()?;
         if hold.borrow().uncommitted_bytes() > BATCH_BYTES {
             db.query("COMMIT", &[])?;
@@ -63,6 +75,13 @@ fn replace_entries(db: &Database, index: &ComputedIndex) -> Result<()> {
         }
     }
     db.query("COMMIT", &[]).map(drop)
+}
+
+fn note_change(db: &Database, index: &ComputedIndex) {
+    let hold = &db.context().hold;
+    hold.borrow().provenance().known().checked.remove(&index.name);
+    hold.borrow()
+        .amend_stamp(|stamp| (stamp.is_checked, stamp.is_mended) = (false, !index.has_stand_in));
 }
 
 /// Each row's old entry and its new one, which change in one transaction. So even a half mended index

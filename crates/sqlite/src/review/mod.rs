@@ -52,7 +52,7 @@ fn check_under_lock(db: &Database, provenance: &Provenance) -> Result<bool> {
     // Another connection may have done it meanwhile.
     let (indexes, mut has_others) = due(db, provenance)?;
     for index in &indexes {
-        match unless_impossible(db, mend::mend(db, index))? {
+        match unless_impossible(db, db.with_writes_allowed(|| mend::mend(db, index)))? {
             Some(()) => {
                 provenance.known().checked.insert(index.name.clone(), index.has_stand_in);
             }

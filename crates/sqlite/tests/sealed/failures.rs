@@ -275,3 +275,35 @@ fn a_failed_write_that_cannot_be_undone_fails_its_transaction() {
     assert!(failure(&db, write).rolled_back() && failure(&db, "COMMIT").rolled_back());
     assert_eq!(one::<i64>(&launch.db, SUM), 1, "half of the write is saved");
 }
+
+#[test]
+fn a_rollback_that_is_mistyped_is_refused_and_ends_nothing() {
+    for sql in [
+        "ROLLBACK SAVEPOINT s",
+        "ROLLBACK s",
+        "ROLLBACK TRANSACTION SAVEPOINT s",
+        "ROLLBACK TRANSACTION 7",
+        "ROLLBACK; INSERT INTO t VALUES (8)",
+    ] {
+        let launch = Launch::new();
+        let db = &launch.db;
+        db.execute_batch("BEGIN; INSERT INTO t VALUES (2); SAVEPOINT s").unwrap();
+        assert_eq!(fate(&failure(db, sql)), (Code::BadRequest, false, false), "{sql}");
+        db.execute_batch("INSERT INTO t VALUES (4); COMMIT").unwrap();
+        assert_eq!(one::<i64>(db, SUM), 7, "{sql}");
+
+        // Nor does it end a transaction that has failed, whose rest would then commit alone.
+        db.execute_batch("BEGIN; INSERT OR ROLLBACK INTO t VALUES (1)").unwrap_err();
+        failure(db, sql);
+        assert_failed(db, "COMMIT");
+    }
+}
+
+#[test]
+fn nor_does_it_end_a_transaction_that_the_mesh_fails() {
+    let launch = Launch::waiting(TIMEOUT);
+    let _silent = launch.mesh.cell();
+    let script = "BEGIN; INSERT INTO t VALUES (2); SAVEPOINT s; ROLLBACK SAVEPOINT s";
+    assert_eq!(fate(&launch.db.execute_batch(script).unwrap_err()), IN_DOUBT);
+    assert_failed(&launch.db, "COMMIT");
+}

@@ -129,3 +129,19 @@ fn without_the_mesh_they_tell_nothing_but_what_their_texts_do() {
         },
     );
 }
+
+#[test]
+fn a_begin_that_the_volume_fails_lets_none_of_its_statements_commit_alone() {
+    each(["BEGIN", "SAVEPOINT s"], |begin| {
+        let launch = Launch::with_schema(TIMEOUT, "CREATE TABLE debits (v)");
+        // The statement after so large a commit waits for its ack.
+        launch.db.execute_batch(&format!("BEGIN; {}", fill(12, 1 << 20))).unwrap();
+        let silent = launch.mesh.cell();
+        let script = format!("COMMIT; {begin}; INSERT INTO debits VALUES (1)");
+        assert_eq!(together(&launch.db, &script), [Err(IN_DOUBT); 3]);
+        drop(silent);
+        assert!(failure(&launch.db, "COMMIT").rolled_back());
+        assert_eq!(one::<i64>(&launch.db, "SELECT count(*) FROM t"), 13);
+        assert_eq!(one::<i64>(&launch.db, "SELECT count(*) FROM debits"), 0, "{begin}");
+    });
+}

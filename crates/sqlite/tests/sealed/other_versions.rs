@@ -124,7 +124,35 @@ fn a_commit_by_any_other_sqlite_has_the_indexes_checked_again() {
 }
 
 #[test]
-fn so_does_restoring_its_file_under_other_connections() {
+fn a_connections_settings_neither_stop_the_mending_nor_are_changed_by_it() {
+    for setting in ["query_only", "count_changes"] {
+        let launch = Launch::new();
+        store(&launch.volume, "old", &with_wrong_index("", 300, 20, 3_040_001));
+        let db = tallyguard_sqlite::open(&launch.volume, "old").unwrap();
+        db.execute_batch(&format!("PRAGMA {setting} = ON")).unwrap();
+        assert_eq!(one::<i64>(&db, FOUND), 300);
+        assert!(one::<bool>(&db, &format!("PRAGMA {setting}")));
+    }
+}
+
+#[test]
+fn an_index_whose_entries_are_megabytes_long_is_mended() {
+    let launch = Launch::new();
+    store(&launch.volume, "old", &with_wrong_index("", 34, 2 << 20, 3_040_001));
+    assert_eq!(one::<i64>(&tallyguard_sqlite::open(&launch.volume, "old").unwrap(), FOUND), 34);
+}
+
+#[test]
+fn so_is_one_of_a_table_whose_columns_have_taken_every_name_of_the_rowid() {
+    let launch = Launch::new();
+    let hidden = "CREATE TABLE u (rowid, oid, _rowid_, v); CREATE INDEX j ON u (upper(v));
+        INSERT INTO u VALUES (1, 1, 1, 'a'), (1, 1, 1, 'b')";
+    store(&launch.volume, "old", &with_wrong_index(hidden, 3, 20, 3_040_001));
+    assert_intact(&tallyguard_sqlite::open(&launch.volume, "old").unwrap());
+}
+
+#[test]
+fn restoring_such_a_file_has_it_checked_under_other_connections_too() {
     let launch = Launch::new();
     let [idle, begun] = [(); 2].map(|()| launch.connect());
     idle.execute_batch("SELECT * FROM t").unwrap();

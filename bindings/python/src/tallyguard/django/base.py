@@ -103,6 +103,9 @@ class DatabaseWrapper(base.DatabaseWrapper):
         params: dict[str, Any] = super().get_connection_params()
         if "volume" not in params:
             raise ImproperlyConfigured(f"DATABASES[{self.alias!r}]['OPTIONS'] needs 'volume'")
+        if "autocommit" in params:
+            # With either value, Django would report commits that the driver has not made.
+            raise ImproperlyConfigured(f"DATABASES[{self.alias!r}]['OPTIONS'] takes no 'autocommit'")
         del params["uri"]
         return params
 
