@@ -1,5 +1,6 @@
 //! What earlier releases stored, and the meshes and programs that still run release 0.4.
 
+mod new_logs;
 mod rolling;
 pub mod running;
 mod stored;
