@@ -86,8 +86,35 @@ where the real code has its corners, so it was not extended but replaced. `crate
 and records the directory at each sync and vote. It then gives the real reader every subset of the unsynced changes, with the lost blocks old or garbage, and each of those with any one fault.
 Bugs are planted in that record, so the product has no switches for them. It finds all ten.
 
-SEARCH
+With every order of three jobs, and each sync of a long script failing in turn, it judged 72,000 power cuts and 5.3 million disks in about five minutes
+(`LOG_SEARCH_DEEPER=1`). The tests take every order of two.
 
 It found nothing in the new layout. It found this in 0.4's: each frame is written over the trailer of the one before, so a power cut then, and one spoilt block, lose an acked
 frame in silence. The older test had torn only a write's first sector or all the rest, and never left garbage. Nothing can be done for logs that exist.
 Its one other alarm was its own: it stopped recording syncs a moment before it stopped recording steps.
+
+### A whole cell, on limited disks
+
+Do doubled frames lose where a disk limits bytes or operations? `lab/bench/limited-disks.py` holds each node to a rate. b3fe5a79 (trailers) and 5e945bf2 (blocks) differ only in the log,
+and ran in turn, three times each, on one quiet machine of 32 cores with five nodes and the fleet. No call failed. The last three rows have 1,500,000 records, and
+in their 15 s a node is killed and rejoins from an empty disk.
+
+| Writes a second | Limit | p50 ms, trailers | Blocks | p99 ms, trailers | Blocks |
+|---|---|---|---|---|---|
+| 100 | None | 2.0, 1.7, 2.0 | 1.5, 1.4, 1.4 | 3.2, 2.7, 4.6 | 2.6, 3.8, 2.1 |
+| 100,000 | None | 3.6, 3.3, 3.6 | 2.7, 3.0, 2.8 | 5.7, 5.8, 7.1 | 4.4, 9.0, 4.9 |
+| 100,000 | 3,000 operations | 5.2, 5.3, 5.3 | 3.0, 3.0, 3.0 | 41, 44, 42 | 17, 10, 21 |
+| 400,000 | None | 7.5, 6.6, 7.9 | 6.0, 8.2, 7.1 | 88, 83, 83 | 77, 83, 81 |
+| 400,000 | 125 MB | 7.9, 6.2, 7.8 | 5.9, 10.5, 6.5 | 75, 75, 79 | 73, 97, 77 |
+| 400,000 | 3,000 operations | 9.5, 8.1, 10.1 | 6.0, 11.1, 5.8 | 63, 52, 54 | 77, 106, 74 |
+
+The machine's host withheld 39 s of CPU from the second run of blocks, and 3 to 11 s from the others. The fleet's calls were late by a p99 of 10 to 11 ms in that run's last two rows,
+by 1.6 to 3.9 ms elsewhere at 400,000, and by 1.3 ms at most at the lower rates.
+
+- **The gain is clear up to 100,000,** at 0.3 to 0.9 ms, and over 2 ms where operations are limited. At 400,000 it is within the noise unless they are.
+- **125 MB a second did not bind either layout.** Over a run at 400,000 a node wrote 1,180 to 1,350 MB against 1,020 to 1,040, in 49,000 to 56,000 operations against 69,000 to 79,000. So the parity
+  block, which is weaker, was not built. Higher rates were not timed. Frames are then too large to be doubled, and cost what they did with trailers.
+- **A rejoin at 125 MB a second is slower:** 2.2, 2.4 and 2.2 s against 2.1, 2.0 and 2.1. The joiner now fills two segments before its first vote.
+- **The last row's p99 is worse.** It is what blocks have with no limit, while trailers did better with the limit than without. That was not traced. Every p99 at 400,000 is probably the rejoin's.
+- **Blocks still reach 3,000 operations at 100,000 writes a second,** since the kernel counts a flush as one, and frames of one block are not paced. A disk that needs no flush would not.
+- CPU for each write rose from 31 to 34 µs to 34 to 35 at 100,000, with more syncs and so more rounds, and stayed at 21 to 22 µs at 400,000.

@@ -65,7 +65,8 @@ pub fn intercept(file: impl AsFd) -> io::Result<()> {
 impl Durable {
     fn list(&self) -> BTreeMap<std::ffi::OsString, Inode> {
         let named = |entry: fs::DirEntry| Some((entry.file_name(), inode(entry.metadata().ok()?)));
-        fs::read_dir(&self.directory).unwrap().flatten().filter_map(named).collect()
+        // A log that was dropped may still be making a segment when its directory goes.
+        fs::read_dir(&self.directory).into_iter().flatten().flatten().filter_map(named).collect()
     }
 
     fn synced_files(&self) -> SyncedFiles {
