@@ -50,7 +50,8 @@ as its predecessors'. Names now carry the lineage, the generation and the cell.
 ## One sync and two copies
 
 Release 0.4 wrote a frame, synced it, wrote a trailer and synced again, so that damage to the last frame would not pass for a torn write (A08). That cost every write a
-second sync, and it only reported the damage. From level 5 a small frame is written twice in one write, and each block is sealed by itself.
+second sync, and it only reported the damage. At 100,000 writes a second the released 0.3 had a p50 of 2.8 to 3.2 ms, and 0.4 of 3.7 to 4.1. In ten more pairs of runs their median p99s
+were 4.3 and 6.0 ms, and one and three of those runs had a stall of tens or hundreds of milliseconds, whose cause is not known. From level 5 a small frame is written twice in one write, and each block is sealed by itself.
 
 Which spoilt blocks lose a last frame of six blocks in silence, and what a group's write and sync took (median µs of three runs on a busy virtual machine):
 

@@ -102,19 +102,12 @@ fn when_every_disk_fills_the_cell_stalls_says_why_and_resumes_with_the_same_memb
         eventually("the log has moved", || (log_files(&dir).len() > 3).then_some(()));
     }
 
-    // A node makes room by summing up its own log, so the filler must take that before the node does.
+    // A node makes room by summing up its own log, so the filler must take that too.
     let full = || nodes.iter().filter(|node| fault(node) == Some(DiskFault::Full));
-    std::thread::scope(|scope| {
-        let stall = scope.spawn(|| {
-            eventually("the writes stall", || {
-                let put = || kv.call(json!({"op": "put", "key": "key", "value": "in doubt"}));
-                (full().count() >= 2).then(put).filter(|answer| answer["error"] == "unavailable")
-            })
-        });
-        while !stall.is_finished() {
-            disk.fill();
-            std::thread::sleep(Duration::from_millis(1));
-        }
+    eventually("the writes stall", || {
+        disk.fill();
+        let put = || kv.call(json!({"op": "put", "key": "key", "value": "in doubt"}));
+        (full().count() >= 2).then(put).filter(|answer| answer["error"] == "unavailable")
     });
     assert!(full().count() >= 2);
     for node in full() {
