@@ -15,11 +15,15 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Failed syncs](failed-syncs.md) | What may a boot rest on, when Linux reports an error only once? |
 | | [The disk as a witness](disk-as-witness.md) | How does a program notice that the mesh has lost writes, with no false alarm? |
 | | [Taking over from a busy owner](busy-takeover.md) | How does a claim win against an owner that never stops writing? |
+| | [One gate above SQLite](sql-engine.md) | How can no SQL call report an unsaved write, whatever the program does? |
+| | [Databases from another SQLite](other-sqlite-versions.md) | How is an index mended that no transaction could rebuild, and what else differs between versions? |
 | | [SQLite on a volume](sealed-sqlite.md) | How does a database lie in a volume, and what makes a bulk load fast? |
 | | [Refusing a SQLite call](refusing-sqlite.md) | How is every call confirmed, and what does a failure leave of a transaction? |
 | | [Many SQLite connections](sqlite-connections.md) | How do their commits share syncs, with nothing shown before its ack? |
 | | [Sealed SQLite's speed](sqlite-speed.md) | Where do a load, a commit and a closure spend their time, and which fixes helped? |
 | | [C, Python and measured scripts](other-languages.md) | How do other languages get the same promises from one SDK? |
+| | [Sealed SQL from C](sql-from-c.md) | What shape of interface is safe under coroutines and `longjmp`? |
+| | [Python's SQL driver](python-sql-driver.md) | How do the engine's rules hold under signals, greenlets, Django and SQLAlchemy? |
 | | [Many callers from C and Python](many-callers.md) | How do they share a sync on one key, and how does a scan delay nobody? |
 | | [The bare API](bare-api.md) | How can a program keep its own files, and not lock itself out? |
 | | [The SDK without a runtime](sdk-runtime.md) | How does one process hold 120,000 volumes? |

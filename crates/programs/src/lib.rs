@@ -8,7 +8,6 @@ mod limiter;
 mod requests;
 mod serve;
 mod sql;
-mod sql_changes;
 mod stored;
 mod vault;
 pub mod verifier;
@@ -21,7 +20,7 @@ pub type EntryPoint = fn() -> ExitCode;
 const SAMPLES: [(&str, EntryPoint); 4] = [
     ("kv", || serve::main(kv::answer)),
     ("limiter", || serve::main(limiter::program())),
-    ("sql", || serve::main(sql::program())),
+    ("sql", || serve::main_of_batches(sql::program())),
     ("vault", || serve::main(vault::answer)),
 ];
 
