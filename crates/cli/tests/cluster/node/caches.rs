@@ -9,16 +9,10 @@ use tallyguard_dev::{CellPlan, LocalNode};
 use tallyguard_enclave::Dir;
 use tallyguard_mesh::LogRecord;
 use tallyguard_node::log::{self, LogEvent, LogHandle, LogJob, LogKeys, RecordSource, SeatMarker};
-use tallyguard_ops::files::document::Document;
 use tallyguard_ops::orders;
-use tallyguard_platform::MachineSecrets;
-use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::ids::{Lineage, MemberId, VolumeId};
-use tallyguard_protocol::keys::Secret;
-use tallyguard_protocol::manifest::SignedManifest;
 use tallyguard_protocol::order::{Action, MAX_ORDER_VOLUMES};
 use tallyguard_protocol::record::VolumeState;
-use tallyguard_protocol::token::Credentials;
 use tallyguard_protocol::wire::NODE_LOG;
 
 /// More than the parts that a leader sends before it hears of a cache.
@@ -47,15 +41,6 @@ fn node(mesh: &Local) -> &LocalNode {
     &mesh.local.nodes()[0]
 }
 
-/// What the host of that node has, once it has broken its machine.
-fn secrets(mesh: &Local) -> (Credentials, &CellCertificate) {
-    let machine = mesh.dir.join("throwaway/main-0.machine");
-    let machine = MachineSecrets::load(&machine).unwrap().into_machine();
-    let manifest = SignedManifest::load(&node(mesh).job().manifest).unwrap();
-    let credentials = machine.issue(manifest, Secret::random()).unwrap();
-    (credentials, mesh.local.charters()[0].certificate.unverified())
-}
-
 struct Pieces(Vec<LogRecord>);
 
 impl RecordSource<LogRecord> for Pieces {
@@ -74,7 +59,7 @@ impl RecordSource<LogRecord> for Pieces {
 
 /// The records of `rival`, sealed as an earlier launch in `mesh` would have sealed its own.
 fn forge(mesh: &Local, rival: &Local) -> Snapshot {
-    let ((theirs, cell), dir) = (secrets(rival), Dir::at(&node(rival).data_dir).unwrap());
+    let ((theirs, cell), dir) = (rival.first_nodes_secrets(), Dir::at(&node(rival).data_dir).unwrap());
     let (member, checkpoints) = log::members(&dir, cell).unwrap().pop_first().unwrap();
     let keys = LogKeys::new(&theirs.sealing_key, cell, member);
     let read = log::read::<LogRecord>(&dir, &keys, &checkpoints, NODE_LOG);
@@ -87,7 +72,7 @@ fn forge(mesh: &Local, rival: &Local) -> Snapshot {
         }
     };
 
-    let ((ours, cell), path, (tell, told)) = (secrets(mesh), mesh.scratch("forged"), channel());
+    let ((ours, cell), path, (tell, told)) = (mesh.first_nodes_secrets(), mesh.scratch("forged"), channel());
     fs::create_dir_all(&path).unwrap();
     let keys = LogKeys::new(&ours.sealing_key, cell, MemberId([7; 8]));
     let marker = SeatMarker::new(&ours.sealing_key, ours.identity().machine);
@@ -109,7 +94,7 @@ fn forge(mesh: &Local, rival: &Local) -> Snapshot {
 #[test]
 fn an_old_forged_damaged_or_empty_disk_changes_no_record_of_the_node_that_restarts_on_it() {
     let mesh = cell_of(0..VOLUMES);
-    let (node, (credentials, cell)) = (node(&mesh), secrets(&mesh));
+    let (node, (credentials, cell)) = (node(&mesh), mesh.first_nodes_secrets());
     let old = Snapshot::of_dir(&node.data_dir).unwrap();
     // It lacks a thousand of the cell's records, and has a thousand that the cell never made.
     let forged = forge(&mesh, &cell_of((1000..VOLUMES).chain(2 * VOLUMES..2 * VOLUMES + 1000)));

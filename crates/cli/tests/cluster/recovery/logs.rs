@@ -11,11 +11,16 @@ fn replace_files(from: &Path, to: &Path) {
     copy_files(from, to);
 }
 
+/// A segment's last block is sealed before any frame is written.
+const LAST_EDGE: usize = 4096;
+
 /// Cuts each segment in the middle of what was written, which may be followed by zeros.
 fn cut_in_half(dir: &Path) {
     for path in fs::read_dir(dir).unwrap().map(|file| file.unwrap().path()) {
         if path.extension().is_some_and(|extension| extension == "log") {
-            let written = fs::read(&path).unwrap().iter().rposition(|&byte| byte != 0).unwrap_or(0);
+            let bytes = fs::read(&path).unwrap();
+            let frames = &bytes[..bytes.len().saturating_sub(LAST_EDGE)];
+            let written = frames.iter().rposition(|&byte| byte != 0).unwrap_or(0);
             File::options().write(true).open(path).unwrap().set_len(written as u64 / 2).unwrap();
         }
     }

@@ -2,15 +2,16 @@
 
 use super::{assert_kept, load};
 use crate::support::rehearsal::Rehearsal;
-use crate::support::{Local, TIMEOUT, copy_files, eventually};
-use std::fs;
-use std::path::Path;
+use crate::support::{Local, Signal, TIMEOUT, copy_files, eventually, freeze, signal};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tallyguard_adversary::disk::Snapshot;
 use tallyguard_adversary::net::{LinkFault, Switchboard};
 use tallyguard_control::admin_client::ask;
 use tallyguard_dev::CellPlan;
+use tallyguard_enclave::Dir;
+use tallyguard_mesh::{LogRecord, ReplayedLog};
+use tallyguard_node::log::{self, LogKeys};
 use tallyguard_ops::files::document::Document;
 use tallyguard_ops::in_parallel;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
@@ -25,36 +26,38 @@ fn applied(mesh: &Local, seat: usize) -> Option<u64> {
     }
 }
 
-fn read_logs(dir: &Path) -> Vec<Vec<u8>> {
-    let files = fs::read_dir(dir).unwrap().map(|file| file.unwrap().path());
-    let logs = files.filter(|path| path.extension().is_some_and(|it| it == "log"));
-    logs.filter_map(|path| fs::read(path).ok()).collect()
-}
-
-/// How many blocks hold at least `size` bytes. A log's frames are sealed, but each starts a block, and zeros pad it.
-fn blocks_holding(size: usize, files: &[Vec<u8>]) -> usize {
-    const EMPTY: [u8; 4096] = [0; 4096];
-    let used = files.iter().flat_map(|file| file.chunks(EMPTY.len())).filter(|it| *it != EMPTY);
-    used.filter(|block| block.iter().filter(|&&byte| byte != 0).count() >= size).count()
+/// The last entry in the seat's log, and how many of its records take at least `size` bytes.
+fn logged(mesh: &Local, seat: usize, size: usize) -> (u64, usize) {
+    let ((secrets, cell), dir) = (mesh.first_nodes_secrets(), Dir::at(&mesh.disk(seat)).unwrap());
+    let (member, checkpoints) = log::members(&dir, cell).unwrap().pop_first().unwrap();
+    let keys = LogKeys::new(&secrets.sealing_key, cell, member);
+    let read = log::read::<LogRecord>(&dir, &keys, &checkpoints, wire::NODE_LOG);
+    // Its node may still be writing.
+    let records = Vec::from_iter(read.map_while(Result::ok));
+    let large = records.iter().filter(|it| wire::canonical(it).len() >= size).count();
+    let replayed = ReplayedLog::replay(member, records).unwrap();
+    (replayed.map_or(0, |log| log.summary().position.last_index), large)
 }
 
 /// Returns copies of the disks, in which a cut-off leader has entries for `requests` that will never commit.
 /// The cut must last until another leads, since its links deliver those entries when they heal.
-/// None if its log did not grow by a frame that could hold one: on a busy machine it may lose the lead first.
+/// None if its log did not grow by an entry that could hold one: on a busy machine it may lose the lead first.
 fn depose_leader(
     mesh: &Local,
     links: &Switchboard,
     requests: &[AdminRequest],
 ) -> Option<(Vec<Snapshot>, LinkFault)> {
     let (leader, mut disks) = (mesh.leader(), mesh.copy_disks());
-    let before = read_logs(&mesh.disk(leader));
+    let size = wire::canonical(&requests[0]).len();
+    let before = logged(mesh, leader, size);
     let others = (0..4).filter(|&other| other != leader);
     let cut = links.cut(others.flat_map(|other| [(leader, other), (other, leader)]));
     let address = mesh.nodes()[leader].addresses.client.to_string();
     in_parallel(requests, |request| ask(&address, request, Duration::from_millis(100)).is_ok());
-    let size = wire::canonical(&requests[0]).len();
-    let before = blocks_holding(size, &before);
-    let has_logged = || blocks_holding(size, &read_logs(&mesh.disk(leader))) > before;
+    let has_logged = || {
+        let (last_entry, large) = logged(mesh, leader, size);
+        last_entry > before.0 && large > before.1
+    };
     let asked = Instant::now();
     while !has_logged() && asked.elapsed() < Duration::from_secs(10) {
         std::thread::sleep(Duration::from_millis(20));
@@ -169,4 +172,32 @@ fn new_machines_take_the_votes_when_there_are_no_spares() {
         (2..5).all(|at| status["nodes"][at]["state"] == "voter").then_some(())
     });
     operator.shell("tallyguard order remove-seat 1; tallyguard order remove-seat 2");
+}
+
+/// The voters were only frozen. A thief of the old identity's secret could answer in the same way.
+#[test]
+fn the_answer_of_a_replaced_identity_does_not_make_its_successor_look_superseded() {
+    let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 3)]);
+    mesh.healthy();
+    let old_voters = [0, 1, 2].map(|seat| mesh.node_pid(seat));
+    old_voters.iter().for_each(|&pid| freeze(pid));
+    for seat in 0..3 {
+        mesh.nodes()[seat + 3].kill();
+        copy_files(&mesh.disk(seat), &mesh.disk(seat + 3));
+    }
+    mesh.read_logs_on(3..6);
+    mesh.plan_despite_damage(&[0, 1, 2]).ok();
+    mesh.sign_and_apply();
+    old_voters.iter().for_each(|&pid| signal(pid, Signal::CONT));
+    let challenge = tallyguard_succession::Challenge::new(Hash::random()).request();
+    let first_seat = mesh.nodes()[0].addresses.client.to_string();
+    eventually("the old identity answers again", || {
+        matches!(ask(&first_seat, &challenge, TIMEOUT), Ok(AdminReply::Inspection(_))).then_some(())
+    });
+
+    let status = mesh.operator("status --json --timeout 120").ok().json();
+    let (cell, note) = (&status["cells"][0], &status["nodes"][0]["note"]);
+    assert_eq!(cell["open"], true, "{cell:#}");
+    assert_eq!(cell["id"], mesh.cell().charter().unwrap().id().to_string());
+    assert!(note.as_str().unwrap().contains("runs under another charter"), "{status:#}");
 }

@@ -161,3 +161,17 @@ fn a_plan_marks_no_revocation_that_a_log_has() {
     let shown = mesh.sign_plan(1).ok().stderr;
     assert!(shown.contains("  the revoked machine") && !shown.contains("NO LOG"), "{shown}");
 }
+
+/// The holders have signed and confirmed a plan that does not have it.
+#[test]
+fn one_that_is_submitted_after_the_confirmation_is_named_as_it_is_carried_out() {
+    let mesh = withdrawn_unseen();
+    mesh.plan().ok();
+    [1, 3].into_iter().for_each(|root| drop(mesh.sign_plan(root).ok()));
+    assert_eq!(mesh.apply().code, Some(6));
+    [1, 3].into_iter().for_each(|root| drop(mesh.confirm(root).ok()));
+    mesh.submit_in_an_outage(1);
+    let said = mesh.apply().ok();
+    assert_eq!(mesh.revocations_in_force(), 1);
+    assert!(said.stderr.contains("revoke-machine host"), "{}{}", said.stdout, said.stderr);
+}

@@ -5,6 +5,7 @@ mod mesh;
 mod process;
 mod program;
 pub mod rehearsal;
+mod secrets;
 mod slots;
 mod small_disk;
 
