@@ -47,3 +47,15 @@ pub(crate) fn command_for_any_cell(floor: &Action, names: &Names) -> String {
     };
     format!("tallyguard order {words}")
 }
+
+pub(crate) fn shut_out_by(order: &Action) -> String {
+    match order {
+        Action::NodeFloor(node) => format!("nodes below security version {node}"),
+        Action::SignerFloor(signer) => format!("signing keys below serial {signer}"),
+        Action::ProgramFloor { program, version } => {
+            format!("{program:?} below security version {version}")
+        }
+        Action::RevokeMachine(machine) => format!("the revoked machine {machine}"),
+        _ => unreachable!("the caller passes a floor"),
+    }
+}

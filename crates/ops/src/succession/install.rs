@@ -14,7 +14,7 @@ use crate::hearsay::Hearsay;
 use crate::policy::{deciding, elders};
 use crate::records::enrolment::{self, HoldersWord};
 use crate::records::receipts::Receipts;
-use crate::records::{directory, floor_records};
+use crate::records::{directory, floor_advice, floor_records};
 use crate::succession::local_holders;
 use crate::waiting::{in_parallel, retry};
 use crate::{MeshDir, unavailable};
@@ -35,6 +35,7 @@ use tallyguard_protocol::order::Receipt;
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::status::{CellView, SeatState};
 use tallyguard_protocol::transfer::FromCell;
+use tallyguard_serve::logging::say;
 use tallyguard_succession::{
     CellDirectory, DirectoryChange, Installed, Proposal, SuccessionError, Workstation,
 };
@@ -268,8 +269,15 @@ impl Workstation for CellWorkstation<'_> {
                 true => {
                     floor_records::warn_if_still_pending(self.cell, floor, || Ok(review.clone()))?
                 }
-                false => deciding::raise_floor(&mut leader, &self.signer, floor)
-                    .context(NOT_ACTIVATED)?,
+                false => {
+                    deciding::raise_floor(&mut leader, &self.signer, floor)
+                        .context(NOT_ACTIVATED)?;
+                    say(format_args!(
+                        "note: the cell now also shuts out {}. That was pending in this directory, \
+                         and is NOT in what the holders signed",
+                        floor_advice::shut_out_by(floor)
+                    ));
+                }
             }
         }
         // The directory has all that is wanted already.

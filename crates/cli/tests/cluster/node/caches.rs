@@ -59,7 +59,8 @@ impl RecordSource<LogRecord> for Pieces {
 
 /// The records of `rival`, sealed as an earlier launch in `mesh` would have sealed its own.
 fn forge(mesh: &Local, rival: &Local) -> Snapshot {
-    let ((theirs, cell), dir) = (rival.first_nodes_secrets(), Dir::at(&node(rival).data_dir).unwrap());
+    let ((theirs, cell), dir) =
+        (rival.first_nodes_secrets(), Dir::at(&node(rival).data_dir).unwrap());
     let (member, checkpoints) = log::members(&dir, cell).unwrap().pop_first().unwrap();
     let keys = LogKeys::new(&theirs.sealing_key, cell, member);
     let read = log::read::<LogRecord>(&dir, &keys, &checkpoints, NODE_LOG);
@@ -72,7 +73,8 @@ fn forge(mesh: &Local, rival: &Local) -> Snapshot {
         }
     };
 
-    let ((ours, cell), path, (tell, told)) = (mesh.first_nodes_secrets(), mesh.scratch("forged"), channel());
+    let ((ours, cell), path, (tell, told)) =
+        (mesh.first_nodes_secrets(), mesh.scratch("forged"), channel());
     fs::create_dir_all(&path).unwrap();
     let keys = LogKeys::new(&ours.sealing_key, cell, MemberId([7; 8]));
     let marker = SeatMarker::new(&ours.sealing_key, ours.identity().machine);

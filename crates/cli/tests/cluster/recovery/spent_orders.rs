@@ -173,5 +173,5 @@ fn one_that_is_submitted_after_the_confirmation_is_named_as_it_is_carried_out() 
     mesh.submit_in_an_outage(1);
     let said = mesh.apply().ok();
     assert_eq!(mesh.revocations_in_force(), 1);
-    assert!(said.stderr.contains("revoke-machine host"), "{}{}", said.stdout, said.stderr);
+    assert!(said.stderr.contains("now also shuts out the revoked machine"), "{}", said.stderr);
 }

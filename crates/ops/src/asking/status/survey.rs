@@ -87,7 +87,9 @@ fn prove(
     let signer = |reply: &AdminReply| {
         let AdminReply::Inspection(answer) = reply else { return None };
         let (signer, seen) = answer.verify(&cell.authority).ok()?;
-        (seen.nonce == nonce && signer.lineage == lineage).then(|| signer.id())
+        // Nodes that a recovery left behind may still answer, and so may a thief of their secret.
+        let is_replaced = charter.predecessors().contains(&signer.id());
+        (seen.nonce == nonce && signer.lineage == lineage && !is_replaced).then(|| signer.id())
     };
     let (mut seats, started) = (AnySeat::new(lines.to_vec()), Instant::now());
     loop {

@@ -1,5 +1,6 @@
 //! What a root holder reads before signing a charter, or the confirmation of one.
 
+use crate::records::floor_advice::shut_out_by;
 use tallyguard_protocol::authority::Authority;
 use tallyguard_protocol::cell::RecoveryRule;
 use tallyguard_protocol::floors::FloorLevels;
@@ -137,18 +138,6 @@ fn describe_records(
         number(&operator.last_order),
     ));
     lines
-}
-
-fn shut_out_by(order: &Action) -> String {
-    match order {
-        Action::NodeFloor(node) => format!("nodes below security version {node}"),
-        Action::SignerFloor(signer) => format!("signing keys below serial {signer}"),
-        Action::ProgramFloor { program, version } => {
-            format!("{program:?} below security version {version}")
-        }
-        Action::RevokeMachine(machine) => format!("the revoked machine {machine}"),
-        _ => unreachable!("the caller passes a floor"),
-    }
 }
 
 fn describe_floors(floors: &FloorLevels, pending: &[Action]) -> Vec<String> {
