@@ -28,7 +28,7 @@ fn applied(mesh: &Local, seat: usize) -> Option<u64> {
 
 /// The last entry in the seat's log, and how many of its records take at least `size` bytes.
 fn logged(mesh: &Local, seat: usize, size: usize) -> (u64, usize) {
-    let ((secrets, cell), dir) = (mesh.first_nodes_secrets(), Dir::at(&mesh.disk(seat)).unwrap());
+    let ((secrets, cell), dir) = (mesh.first_nodes_secrets(), Dir::at(mesh.disk(seat)).unwrap());
     let (member, checkpoints) = log::members(&dir, cell).unwrap().pop_first().unwrap();
     let keys = LogKeys::new(&secrets.sealing_key, cell, member);
     let read = log::read::<LogRecord>(&dir, &keys, &checkpoints, wire::NODE_LOG);
