@@ -11,9 +11,9 @@ const PRODUCT: [&str; 19] = [
     "enclave",
     "platform",
     "sdk",
-    "vfs",
     "sqlite",
     "c",
+    "python",
     "programs",
     "succession",
     "mesh",
@@ -105,7 +105,8 @@ fn unsafe_code_is_forbidden_outside_the_modules_that_call_c() {
         let sources = root().join("crates").join(name).join("src");
         let rules: &[&str] = match name {
             "platform" => &["#[allow(unsafe_code)]\nmod sys;"],
-            "vfs" => &["#[allow(unsafe_code)]\nmod api;", "#[allow(unsafe_code)]\nmod ffi;"],
+            "sqlite" => &["#[allow(unsafe_code)]\nmod raw;"],
+            "python" => &["#[allow(unsafe_code)]\nmod interpreter;"],
             "c" => &["#![allow(unsafe_code"],
             _ => &["#![forbid(unsafe_code)]"],
         };
