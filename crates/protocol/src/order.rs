@@ -142,6 +142,12 @@ pub enum Action {
         /// Keeps two operators from each taking the receipt of one order for their own.
         nonce: Hash,
     },
+    /// Like `Enter`, and each record that it creates belongs to this program from the start.
+    EnterFor {
+        volumes: Vec<MovingVolume>,
+        program: String,
+        nonce: Hash,
+    },
 }
 
 impl Action {
@@ -152,7 +158,8 @@ impl Action {
             | Self::Resend { volumes, .. }
             | Self::SetProgram { volumes, .. }
             | Self::DestroyNamed(volumes)
-            | Self::Enter { volumes, .. } => volumes,
+            | Self::Enter { volumes, .. }
+            | Self::EnterFor { volumes, .. } => volumes,
             _ => &[],
         }
     }
@@ -181,7 +188,7 @@ impl OrderKind {
             Action::SetProgram { .. } => Self::SetProgram,
             // Kinds are in delegations, which older releases must read. These two add the same records.
             Action::Enter { to_leave: true, .. } => Self::Move,
-            Action::Enter { to_leave: false, .. } => Self::SetProgram,
+            Action::Enter { to_leave: false, .. } | Action::EnterFor { .. } => Self::SetProgram,
             Action::VolumeLimit(_) => Self::VolumeLimit,
             Action::RevokeMachine(_) => Self::RevokeMachine,
         })
@@ -199,7 +206,7 @@ impl Limits {
             | Action::Enter { volumes, .. }
             | Action::Move { volumes, .. }
             | Action::Resend { volumes, .. } => reaches(volumes),
-            Action::SetProgram { volumes, program } => {
+            Action::SetProgram { volumes, program } | Action::EnterFor { volumes, program, .. } => {
                 reaches(volumes) && self.allow_program(program)
             }
             Action::ProgramFloor { program, .. } => {

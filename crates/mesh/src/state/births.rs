@@ -31,7 +31,13 @@ impl StateMachine {
         self.awaits_entry(volume) && !is_benchmarks()
     }
 
-    pub(super) fn enter(&mut self, volumes: &[MovingVolume], to_leave: bool) -> Outcome {
+    /// It changes no record that exists, so it gives no volume away.
+    pub(super) fn enter(
+        &mut self,
+        volumes: &[MovingVolume],
+        program: Option<ProgramId>,
+        to_leave: bool,
+    ) -> Outcome {
         check_count(volumes)?;
         if let Some(stranger) = volumes.iter().find(|it| it.born_in != self.state.lineage) {
             return Err(OrderRefused::NotHere(stranger.id()));
@@ -40,9 +46,10 @@ impl StateMachine {
         if !to_leave && !self.has_room_for(volumes.iter().copied()) {
             return Err(OrderRefused::CellFull);
         }
+        let binding = Binding { program, ..Binding::default() };
         for volume in volumes {
             if self.volume_state(volume) == VolumeState::Unknown {
-                self.set(volume, Row::new(VolumeState::Live(Record::UNBORN), Binding::default()));
+                self.set(volume, Row::new(VolumeState::Live(Record::UNBORN), binding));
             }
         }
         Ok(())

@@ -47,6 +47,7 @@ fn level_of(action: &Action) -> u8 {
         | Action::RevokeMachine(_) => 2,
         Action::Skip => 3,
         Action::Enter { .. } => 4,
+        Action::EnterFor { .. } => 5,
     }
 }
 

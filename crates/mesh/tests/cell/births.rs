@@ -42,6 +42,27 @@ fn nothing_but_an_entry_creates_a_volume_even_after_a_recovery() {
 }
 
 #[test]
+fn an_entry_gives_its_program_only_the_records_that_it_creates() {
+    let mut cell = Cell::found(3, 0);
+    let (owner, record) = cell.written_volume("old");
+    cell.order(enter(named(&cell, &["unclaimed"]), false)).unwrap();
+    for (program, names) in
+        [("other", &["old", "unclaimed", "theirs"][..]), ("test", &["theirs", "ours"])]
+    {
+        let (volumes, nonce) = (named(&cell, names), Hash::random());
+        cell.order(Action::EnterFor { volumes, program: program.into(), nonce }).unwrap();
+    }
+    assert_eq!(cell.record(owner, Command::Head), record);
+    for _before_and_after_a_recovery in 0..2 {
+        let caller = cell.caller("theirs");
+        assert_eq!(ask(&mut cell, caller, claim(Record::UNBORN)), Answer::WrongProgram);
+        cell.recover(&[0, 1, 2]).unwrap();
+    }
+    cell.written_volume("unclaimed");
+    cell.written_volume("ours");
+}
+
+#[test]
 fn the_benchmark_needs_no_entry_and_no_other_program_boots_on_its_volume() {
     let mut cell = Cell::found(3, 0);
     cell.order(entered_only()).unwrap();

@@ -173,8 +173,7 @@ pub fn sign_programs(
     old_cells::check_take_entered_only(mesh, hints.timeout)?;
     find_missed_moves(mesh, volumes, hints.timeout)?;
     if hints.cell_has_them {
-        let (cell, program) =
-            (mesh.cell(hints.cell)?, claims(release, hints).then_some(&*release.program));
+        let (cell, program) = (mesh.cell(hints.cell)?, claimant(release, hints));
         named_cell::check_has_them(mesh, &cell, volumes)?;
         named_cell::adopt(mesh, &cell, (volumes, program), hints.timeout)?;
     }
@@ -237,7 +236,13 @@ fn register(
         || (hints.new && new_names::some_cell_awaits_entries(mesh, hints.timeout)?);
     let may_be_placed = !needs_entries && (hints.new || mesh.config.cells.len() == 1);
     let entered = match needs_entries && hints.new {
-        true => new_names::enter(mesh, signer, volumes, &lineages, hints.timeout)?,
+        true => new_names::enter(
+            mesh,
+            signer,
+            (volumes, claimant(release, hints)),
+            &lineages,
+            hints.timeout,
+        )?,
         false => HashMap::new(),
     };
     let enter = |register: &mut Register, volume: &String| {
@@ -264,6 +269,11 @@ fn register(
 
 fn claims(release: &Release, hints: Hints) -> bool {
     !hints.only_verifies && release.args != VERIFIER_ARGS
+}
+
+/// The program's name, unless it only verifies.
+fn claimant<'a>(release: &'a Release, hints: Hints) -> Option<&'a str> {
+    claims(release, hints).then_some(&release.program)
 }
 
 /// Those of `volumes` that the register lists with no program. It fails if any is another's.

@@ -37,22 +37,23 @@ pub fn check(mesh: &MeshDir, signing_key: &Path, names: &[String], hints: Hints)
     }
     // Release 0.4 created names in any form, perhaps from a directory that this one has never seen.
     let twins = Vec::from_iter(unlisted.iter().filter_map(|name| spelling::decomposed(name)));
-    if let Some((twin, _)) = first_in_use(mesh, &Vec::from_iter(&twins), hints.timeout)? {
+    if let Some((twin, _)) = first_rival(mesh, &Vec::from_iter(&twins), hints.timeout)? {
         NewNames::check("volume", unlisted.iter().map(|name| name.as_str()))?
             .check_against(twin)?;
     }
     // Entering a name looks for it too.
     if hints.new
         && !births::need_entries(mesh)?
-        && let Some((name, rival)) = first_in_use(mesh, &unlisted, hints.timeout)?
+        && !some_cell_awaits_entries(mesh, hints.timeout)?
+        && let Some((name, rival)) = first_rival(mesh, &unlisted, hints.timeout)?
     {
         return Err(births::not_new(mesh, name, rival));
     }
     Ok(())
 }
 
-/// It passes over a cell that is down, since a mesh of one cell signs with no network.
-fn first_in_use<'a>(
+/// The first of `names` that has a record. It passes over a cell that is down, since a mesh of one cell signs with no network.
+fn first_rival<'a>(
     mesh: &MeshDir,
     names: &[&'a String],
     timeout: Duration,
@@ -72,7 +73,7 @@ fn first_in_use<'a>(
     let names = Vec::from_iter(names.iter().map(|name| name.as_str()));
     let rivals =
         births::rivals(&cells, &mesh.birthplaces()?.into_keys().collect(), &names, timeout)?;
-    Ok(rivals.into_iter().find(|(_, it)| !it.is_unused).map(|(at, rival)| (names[at], rival)))
+    Ok(rivals.into_iter().next().map(|(at, rival)| (names[at], rival)))
 }
 
 /// Whether a cell says that it takes only entered volumes. It goes on doing so if the second cell
@@ -95,7 +96,7 @@ pub(crate) fn some_cell_awaits_entries(mesh: &MeshDir, timeout: Duration) -> Res
 pub(crate) fn enter(
     mesh: &MeshDir,
     signer: &Signer,
-    names: &[String],
+    (names, program): (&[String], Option<&str>),
     cells: &[Lineage],
     timeout: Duration,
 ) -> Result<HashMap<String, Lineage>> {
@@ -137,11 +138,16 @@ pub(crate) fn enter(
     siblings::prepare_for_entries(mesh, signer, timeout)?;
     let may_pass_over = &|volume: &MovingVolume, rival: Rival| match placed.get(&volume.name) {
         // It is the same volume, if a command that died entered it.
-        Some(_) => cells.contains(&rival.born_in) && rival.is_unused,
+        Some(_) => cells.contains(&rival.born_in) && rival.is_free_for(program),
         None => rival.born_in == volume.born_in,
     };
-    let entering =
-        Entering { volumes: &volumes, to_leave: false, needs_entered_only: true, may_pass_over };
+    let entering = Entering {
+        volumes: &volumes,
+        program,
+        to_leave: false,
+        needs_entered_only: true,
+        may_pass_over,
+    };
     let found = births::enter(mesh, signer, &entering, timeout)?;
     placed.extend(found);
     // This has used the number of any entry that an earlier command left unanswered.

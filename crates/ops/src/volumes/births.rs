@@ -26,24 +26,41 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 use tallyguard_protocol::admin::{ListedState, PAGE_ITEMS};
 use tallyguard_protocol::authority::Signer;
-use tallyguard_protocol::ids::{Hash, Lineage, VolumeId};
+use tallyguard_protocol::ids::{Hash, Lineage, ProgramId, VolumeId};
 use tallyguard_protocol::order::{Action, ENTERED_ONLY, MovingVolume, in_orders};
 use tallyguard_protocol::record::VolumeState;
 use tallyguard_protocol::status::CellView;
 
 const ATTEMPTS: u32 = 12;
+/// From this level on.
+const ENTRIES_NAME_A_PROGRAM: u8 = 5;
 
 /// A record that a name has already, under any birthplace.
 #[derive(Clone, Copy)]
 pub(crate) struct Rival {
     pub born_in: Lineage,
-    /// It was entered, and has neither been claimed nor given to a program.
-    pub is_unused: bool,
+    pub usage: Usage,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Usage {
+    /// It was entered, perhaps for a program, and no claim is on record.
+    Unclaimed(Option<ProgramId>),
+    Used,
+}
+
+impl Rival {
+    /// Whether it may be what a command that was cut off has entered for `program`.
+    pub fn is_free_for(self, program: Option<&str>) -> bool {
+        matches!(self.usage, Usage::Unclaimed(its) if its.is_none() || its == program.map(ProgramId::new))
+    }
 }
 
 /// What to enter, and on what terms.
 pub(crate) struct Entering<'a> {
     pub volumes: &'a [MovingVolume],
+    /// Whom they belong to from the start, in a cell that can record that.
+    pub program: Option<&'a str>,
     /// See [`Action::Enter`].
     pub to_leave: bool,
     /// Only the volumes that are entered before the cells refuse all others go without.
@@ -79,6 +96,7 @@ pub(crate) fn enter_for(
     let volumes = &without_record(leader.cell(), volumes, leader.timeout())?;
     let entering = Entering {
         volumes,
+        program: None,
         to_leave,
         needs_entered_only: true,
         may_pass_over: &|volume, rival| rival.born_in == volume.born_in,
@@ -109,7 +127,7 @@ pub(crate) fn enter(
     if entering.volumes.is_empty() {
         return Ok(HashMap::new());
     }
-    keys::check_may_order(signer, &entering.order(entering.volumes))
+    keys::check_may_order(signer, &entering.order(entering.volumes, ENTRIES_NAME_A_PROGRAM))
         .context("in a mesh of several cells, an order enters each new volume in its cell")?;
     // Commands in one directory take turns, so that they do not void each other's orders.
     let dir = mesh.path.join(CELLS);
@@ -128,8 +146,13 @@ pub(crate) fn enter(
 }
 
 impl Entering<'_> {
-    fn order(&self, volumes: &[MovingVolume]) -> Action {
-        Action::Enter { volumes: volumes.to_vec(), to_leave: self.to_leave, nonce: Hash::random() }
+    /// For a cell at this `level`.
+    fn order(&self, volumes: &[MovingVolume], level: u8) -> Action {
+        let (volumes, nonce) = (volumes.to_vec(), Hash::random());
+        match self.program.filter(|_| level >= ENTRIES_NAME_A_PROGRAM) {
+            Some(program) => Action::EnterFor { volumes, program: program.into(), nonce },
+            None => Action::Enter { volumes, to_leave: self.to_leave, nonce },
+        }
     }
 
     /// None if another order came between.
@@ -143,7 +166,7 @@ impl Entering<'_> {
         if self.needs_entered_only {
             check_are_ready(mesh, &runs)?;
         }
-        let empty = Vec::from_iter(runs.iter().map(|_| vec![self.order(&[])]));
+        let empty = Vec::from_iter(runs.iter().map(|run| vec![self.order(&[], run.view.level)]));
         if !NumberRun::give_all(&mut runs, signer, empty)? {
             return Ok(None);
         }
@@ -167,7 +190,7 @@ impl Entering<'_> {
                 it.born_in == run.lineage && !passed_over.contains_key(&it.name)
             };
             let due = Vec::from_iter(self.volumes.iter().filter(is_due).cloned());
-            Vec::from_iter(in_orders(&due).map(|batch| self.order(batch)))
+            Vec::from_iter(in_orders(&due).map(|batch| self.order(batch, run.view.level)))
         };
         let orders = Vec::from_iter(runs.iter().map(orders_for));
         Ok(NumberRun::give_all(&mut runs, signer, orders)?.then_some(passed_over))
@@ -208,7 +231,7 @@ pub(crate) fn rivals(
     let mut rivals = Vec::new();
     for (at, volume) in places.into_iter().zip(&volumes) {
         let id = volume.id();
-        let rival = |&is_unused| (at, Rival { born_in: volume.born_in, is_unused });
+        let rival = |&usage| (at, Rival { born_in: volume.born_in, usage });
         rivals.extend(found.iter().filter_map(|records| records.get(&id)).map(rival));
     }
     Ok(rivals)
@@ -296,20 +319,22 @@ pub(crate) fn check_are_ready(mesh: &MeshDir, runs: &[NumberRun]) -> Result<()> 
     Ok(())
 }
 
-/// Those of `volumes` that `cell` has a record of, each with whether that is [`Rival::is_unused`].
+/// Those of `volumes` that `cell` has a record of, each with its usage.
 fn records_and_use(
     cell: &Cell,
     volumes: &[MovingVolume],
     timeout: Duration,
-) -> Result<HashMap<VolumeId, bool>> {
+) -> Result<HashMap<VolumeId, Usage>> {
     let found = records(cell, volumes, timeout)?;
     // Only the counter tells: `order set-program` clears the machine, and release 0.1 kept none.
     let doubtful = volumes.iter().filter(|volume| found.get(&volume.id()) == Some(&true));
-    let (doubtful, found) = (Vec::from_iter(doubtful.cloned()), Mutex::new(found));
+    let doubtful = Vec::from_iter(doubtful.cloned());
+    let found = Mutex::new(HashMap::from_iter(found.into_keys().map(|id| (id, Usage::Used))));
     inspect_each(cell, &doubtful, timeout, |volume, seen| {
-        let is_unused = matches!(seen.volume_state, VolumeState::Live(it) if it.counter == 0)
-            && seen.program.is_none();
-        found.lock().expect("no check panics").insert(volume.id(), is_unused);
+        if matches!(seen.volume_state, VolumeState::Live(record) if record.counter == 0) {
+            let mut found = found.lock().expect("no check panics");
+            found.insert(volume.id(), Usage::Unclaimed(seen.program));
+        }
         Ok(())
     })?;
     Ok(found.into_inner().expect("no check panics"))
@@ -351,17 +376,17 @@ pub(crate) fn records(
 pub(crate) fn not_new(
     mesh: &MeshDir,
     name: &str,
-    Rival { born_in, is_unused }: Rival,
+    Rival { born_in, usage }: Rival,
 ) -> anyhow::Error {
     let place = match mesh.cell_on(born_in.route()) {
         Ok(cell) => format!("cell {}", cell.name),
         Err(_) => "a cell that has been given up".into(),
     };
-    if is_unused {
+    if let Usage::Unclaimed(_) = usage {
         return invalid!(
             "the volume {name:?} is not new: it was created in {place}, by a command that was cut \
              off or from another mesh directory, and has yet to boot. If {REGISTER} lacks it, sign \
-             it with --new and no --cell"
+             it for the program that it was created for, with --new and no --cell"
         );
     }
     invalid!(

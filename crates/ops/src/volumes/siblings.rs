@@ -143,6 +143,7 @@ fn enter_registered(mesh: &MeshDir, cell: &Cell, signer: &Signer, timeout: Durat
     let volumes = &unborn[..unborn.len().min(room)];
     let entering = Entering {
         volumes,
+        program: None,
         to_leave: false,
         needs_entered_only: false,
         may_pass_over: &|_, _| true,

@@ -108,6 +108,15 @@ fn an_order_needs_its_kind_and_every_volume_and_program_in_it_allowed() {
         assert!(!passes(&[], &enter("trial-1", to_leave)));
         assert!(!passes(&OrderKind::ALL, &enter("account-1", to_leave)));
     }
+    let enter_for = |name, program: &str| Action::EnterFor {
+        volumes: named(&[name]),
+        program: program.into(),
+        nonce,
+    };
+    assert!(passes(&[OrderKind::SetProgram], &enter_for("trial-1", "kv")));
+    assert!(!passes(&[OrderKind::Move], &enter_for("trial-1", "kv")));
+    assert!(!passes(&OrderKind::ALL, &enter_for("account-1", "kv")));
+    assert!(!passes(&OrderKind::ALL, &enter_for("trial-1", "other")));
     let any_floor = Limits { orders: [OrderKind::ProgramFloor].into(), ..Limits::default() };
     for program in [ENTERED_ONLY.into(), format!("{OTHER_CELL}{}", Hash::random())] {
         for version in [0, 1] {

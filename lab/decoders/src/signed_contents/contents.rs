@@ -40,7 +40,7 @@ impl Scene<'_> {
         let (seat, volumes) =
             (self.choices.one_of(&[0, 1, 2, 3, 4, u16::MAX]), self.some_volumes());
         let to = self.destination(self.other.charter.clone());
-        match self.choices.below(20) {
+        match self.choices.below(21) {
             0 => Action::AddSeat(self.cell.bed.seat(seat)),
             1 => Action::AddSeat(Seat { id: seat, zone: self.program(), ..self.cell.bed.seat(3) }),
             2 => Action::RemoveSeat(seat),
@@ -60,6 +60,7 @@ impl Scene<'_> {
             16 => Action::Move { volumes, to: self.destination(self.charter.clone()) },
             17 => Action::Skip,
             18 => Action::Enter { volumes, to_leave: self.choices.flip(), nonce: Hash([0; 32]) },
+            19 => Action::EnterFor { volumes, program: self.program(), nonce: Hash([0; 32]) },
             _ => Action::Move { volumes, to },
         }
     }

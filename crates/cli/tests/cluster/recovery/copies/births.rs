@@ -207,7 +207,7 @@ fn hold_entries(operator: &mut Rehearsal) -> (mpsc::Receiver<()>, mpsc::Sender<(
             }
             let body = Envelope::read(&mut &received[..]).ok()??.body;
             if let AdminRequest::Order(order) = wire::ADMIN.decode(body).ok()?
-                && let Action::Enter { volumes, .. } = &order.unverified().action
+                && let Action::EnterFor { volumes, .. } = &order.unverified().action
                 && !volumes.is_empty()
             {
                 is_held.send(()).ok();

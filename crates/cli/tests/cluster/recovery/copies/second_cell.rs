@@ -96,10 +96,15 @@ fn a_name_that_a_cell_holds_is_not_new_whatever_the_register_says() {
 }
 
 #[test]
-fn nor_is_a_name_that_has_been_given_to_a_program_and_has_yet_to_boot() {
+fn nor_is_a_name_of_another_program_that_has_yet_to_boot() {
     let mut operator = set_up();
     add_a_cell(&mut operator);
     operator.shell("cp -r mesh old; sign --new --cell second");
+    let vault = r#"tallyguard manifest program --name vault --image "$(command -v tallyguard)" \
+        --security-version 1 --volume logins --out theirs --new --mesh old"#;
+    for flags in ["", "--cell second"] {
+        fails(&mut operator, &format!("{vault} {flags}"), 2, "is not new");
+    }
     operator.shell("tallyguard order set-program kv-next --volume logins --yes");
     fails(&mut operator, &format!("sign --new --cell second {OLD}"), 2, "is not new");
 }
