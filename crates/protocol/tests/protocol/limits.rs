@@ -113,9 +113,9 @@ fn an_order_needs_its_kind_and_every_volume_and_program_in_it_allowed() {
         program: program.into(),
         nonce,
     };
-    assert!(passes(&[OrderKind::SetProgram], &enter_for("trial-1", "kv")));
-    assert!(!passes(&[OrderKind::Move], &enter_for("trial-1", "kv")));
-    assert!(!passes(&OrderKind::ALL, &enter_for("account-1", "kv")));
+    assert!(passes(&[OrderKind::SetProgram], &enter_for("trial-1", "test")));
+    assert!(!passes(&[OrderKind::Move], &enter_for("trial-1", "test")));
+    assert!(!passes(&OrderKind::ALL, &enter_for("account-1", "test")));
     assert!(!passes(&OrderKind::ALL, &enter_for("trial-1", "other")));
     let any_floor = Limits { orders: [OrderKind::ProgramFloor].into(), ..Limits::default() };
     for program in [ENTERED_ONLY.into(), format!("{OTHER_CELL}{}", Hash::random())] {
