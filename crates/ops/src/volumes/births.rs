@@ -39,11 +39,11 @@ const ENTRIES_NAME_A_PROGRAM: u8 = 5;
 #[derive(Clone, Copy)]
 pub(crate) struct Rival {
     pub born_in: Lineage,
-    pub usage: Usage,
+    pub usage: NameUse,
 }
 
 #[derive(Clone, Copy)]
-pub(crate) enum Usage {
+pub(crate) enum NameUse {
     /// It was entered, perhaps for a program, and no claim is on record.
     Unclaimed(Option<ProgramId>),
     Used,
@@ -52,7 +52,7 @@ pub(crate) enum Usage {
 impl Rival {
     /// Whether it may be what a command that was cut off has entered for `program`.
     pub fn is_free_for(self, program: Option<&str>) -> bool {
-        matches!(self.usage, Usage::Unclaimed(its) if its.is_none() || its == program.map(ProgramId::new))
+        matches!(self.usage, NameUse::Unclaimed(its) if its.is_none() || its == program.map(ProgramId::new))
     }
 }
 
@@ -324,16 +324,16 @@ fn records_and_use(
     cell: &Cell,
     volumes: &[MovingVolume],
     timeout: Duration,
-) -> Result<HashMap<VolumeId, Usage>> {
+) -> Result<HashMap<VolumeId, NameUse>> {
     let found = records(cell, volumes, timeout)?;
     // Only the counter tells: `order set-program` clears the machine, and release 0.1 kept none.
     let doubtful = volumes.iter().filter(|volume| found.get(&volume.id()) == Some(&true));
     let doubtful = Vec::from_iter(doubtful.cloned());
-    let found = Mutex::new(HashMap::from_iter(found.into_keys().map(|id| (id, Usage::Used))));
+    let found = Mutex::new(HashMap::from_iter(found.into_keys().map(|id| (id, NameUse::Used))));
     inspect_each(cell, &doubtful, timeout, |volume, seen| {
         if matches!(seen.volume_state, VolumeState::Live(record) if record.counter == 0) {
             let mut found = found.lock().expect("no check panics");
-            found.insert(volume.id(), Usage::Unclaimed(seen.program));
+            found.insert(volume.id(), NameUse::Unclaimed(seen.program));
         }
         Ok(())
     })?;
@@ -382,7 +382,7 @@ pub(crate) fn not_new(
         Ok(cell) => format!("cell {}", cell.name),
         Err(_) => "a cell that has been given up".into(),
     };
-    if let Usage::Unclaimed(_) = usage {
+    if let NameUse::Unclaimed(_) = usage {
         return invalid!(
             "the volume {name:?} is not new: it was created in {place}, by a command that was cut \
              off or from another mesh directory, and has yet to boot. If {REGISTER} lacks it, sign \
