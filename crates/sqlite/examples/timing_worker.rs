@@ -1,37 +1,71 @@
-//! Times calls from Rust, for `bindings/bench/run.py`, which describes the commands.
+//! Times calls from Rust, for `bindings/bench/workers.py`, which describes the commands.
 
-use rusqlite::{Connection, ToSql};
 use std::time::Instant;
 use tallyguard_sdk::blocking::Volume;
-use tallyguard_sqlite::Pipelined;
+use tallyguard_sqlite::{Connection, ValueRef, params_from_iter, transact};
 
 type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
 
 static BLOB: [u8; 1 << 16] = [b'v'; _];
 
 enum Database {
-    Direct(Connection),
-    Pipelined(Pipelined),
+    Plain(rusqlite::Connection),
+    Sealed(Connection),
 }
 
 impl Database {
-    fn run(&mut self, body: impl FnOnce(&Connection) -> rusqlite::Result<()>) -> Result<()> {
+    /// Runs `sql` with each of `numbers`, in the way that `command` names.
+    fn run(&self, command: &str, sql: &str, numbers: impl Iterator<Item = i64>) -> Result<()> {
         match self {
-            Self::Direct(db) => Ok(body(db)?),
-            Self::Pipelined(db) => Ok(db.run(body).wait()?),
+            Self::Plain(db) if command == "sql" => run_plain(db, sql, numbers),
+            Self::Plain(db) => {
+                db.execute_batch("BEGIN")?;
+                run_plain(db, sql, numbers)?;
+                Ok(db.execute_batch("COMMIT")?)
+            }
+            Self::Sealed(db) => Ok(run_sealed(db, command, sql, numbers)?),
         }
     }
 }
 
-fn step(db: &Connection, sql: &str, numbers: impl Iterator<Item = i64>) -> rusqlite::Result<()> {
+fn run_plain(
+    db: &rusqlite::Connection,
+    sql: &str,
+    numbers: impl Iterator<Item = i64>,
+) -> Result<()> {
     let mut statement = db.prepare_cached(sql)?;
     for number in numbers {
-        let params: [&dyn ToSql; 2] = [&number, &&BLOB[..]];
+        let params: [&dyn rusqlite::ToSql; 2] = [&number, &&BLOB[..]];
         let count = statement.parameter_count();
         let mut rows = statement.query(&params[..count])?;
         while rows.next()?.is_some() {}
     }
     Ok(())
+}
+
+fn run_sealed(
+    db: &Connection,
+    command: &str,
+    sql: &str,
+    numbers: impl Iterator<Item = i64>,
+) -> tallyguard_sqlite::Result<()> {
+    let count = usize::from(sql.contains("?1")) + usize::from(sql.contains("?2"));
+    let mut rows = numbers.map(|number| [ValueRef::Integer(number), ValueRef::Blob(&BLOB)]);
+    let mut each = |db: &Connection| rows.try_for_each(|it| db.run(sql, &it[..count]).map(drop));
+    match command {
+        "sql" => each(db),
+        "closure" => transact(db, each).wait(),
+        "each" => db.begin().and_then(|()| each(db)).and_then(|()| db.end(true)),
+        "stage" => {
+            db.begin()?;
+            rows.try_for_each(|row| db.stage_values(sql, &row[..count]))?;
+            db.end(true)
+        }
+        _ => {
+            let rows = rows.map(|row| params_from_iter(row.into_iter().take(count)));
+            db.execute_many(sql, rows).map(drop)
+        }
+    }
 }
 
 fn time(count: usize, mut call: impl FnMut() -> Result<()>) -> Result<()> {
@@ -45,7 +79,7 @@ fn time(count: usize, mut call: impl FnMut() -> Result<()>) -> Result<()> {
 
 fn main() -> Result<()> {
     let volume = Volume::open_in_enclave()?;
-    let (mut db, mut numbers) = (Database::Direct(Connection::open_in_memory()?), 1..);
+    let (mut db, mut numbers) = (Database::Plain(rusqlite::Connection::open_in_memory()?), 1..);
     for line in std::io::stdin().lines() {
         let line = line?;
         let [command, count, rest] = line.splitn(3, ' ').collect::<Vec<_>>()[..] else {
@@ -53,22 +87,15 @@ fn main() -> Result<()> {
         };
         let (count, value) = (count.parse()?, vec![b'v'; rest.parse().unwrap_or(0)]);
         match command {
-            "sealed" => db = Database::Direct(tallyguard_sqlite::open(volume.pipelined(), rest)?),
-            "pipelined" => db = Database::Pipelined(Pipelined::open(volume.pipelined(), rest)?),
-            "plain" => db = Database::Direct(Connection::open(rest)?),
-            "load" => time(1, || {
-                db.run(|db| {
-                    db.execute_batch("BEGIN")?;
-                    step(db, rest, numbers.by_ref().take(count))?;
-                    db.execute_batch("COMMIT")
-                })
-            })?,
-            "sql" => time(count, || db.run(|db| step(db, rest, numbers.by_ref().take(1))))?,
+            "sealed" => db = Database::Sealed(tallyguard_sqlite::open(volume.pipelined(), rest)?),
+            "plain" => db = Database::Plain(rusqlite::Connection::open(rest)?),
+            "sql" => time(count, || db.run(command, rest, numbers.by_ref().take(1)))?,
             "put" => time(count, || Ok(volume.put("key", &value).map(drop)?))?,
-            _ => time(count, || {
+            "get" => time(count, || {
                 assert_eq!(volume.get("key")?.map(|found| found.len()), Some(value.len()));
                 Ok(())
             })?,
+            _ => time(1, || db.run(command, rest, numbers.by_ref().take(count)))?,
         }
         println!();
     }
