@@ -1,8 +1,8 @@
 # Bugs
 
 One file for each bug that was found in release 0.3, or in the fixes to it: how it showed, its cause, the fix, its test
-and its cost. A file's `Status` line says whether it is fixed. Those that are not are the README's
-[known issues](../../README.md#known-issues), and each has a test whose name starts with `known_issue`, or that is marked as
+and its cost. A file's `Status` line says whether it is fixed. Those that are not are the manual's
+[known issues](../../docs/understand/known-issues.md), and each has a test whose name starts with `known_issue`, or that is marked as
 expected to fail. All reviews and tests were done by models.
 
 | Files | Kind |
