@@ -40,6 +40,13 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: A voter of cell {{ $labels.cell }} is down or behind, a change of voters is stuck, or the cell awaits its activation.
+      - alert: TallyguardNoMarginAfterZone
+        expr: >-
+          quantile by (cell) (0.5, clamp_max(tallyguard_failures_tolerated_after_zone, 1) and tallyguard_healthy == 1) < 1
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: A zone's loss and one crash would close cell {{ $labels.cell }}. `tallyguard status` says where to run a spare.
       - alert: TallyguardNodeDown
         expr: up{job="tallyguard-node"} == 0 or tallyguard_node_state{state="joining"} == 1
         for: 5m

@@ -7,10 +7,11 @@ use crate::files::image::ImageSource;
 use crate::manifests::node_image::{check_image, signed_image};
 use crate::records::register::Register;
 use crate::succession::founding::enrolled_seat;
-use crate::{MeshDir, invalid};
+use crate::{MeshDir, invalid, margin_advice};
 use anyhow::Result;
 use std::path::PathBuf;
-use tallyguard_protocol::cell::{VOTER_COUNTS, check_seats};
+use tallyguard_protocol::cell::{Seat, VOTER_COUNTS, check_seats};
+use tallyguard_protocol::zone_margin::{LiveSeat, ZoneLayout};
 
 /// What `tallyguard node` would launch here.
 pub struct NodeFiles {
@@ -24,7 +25,7 @@ pub struct NodeFiles {
     pub must_be_checked: bool,
 }
 
-/// One line on each cell, or else every problem found.
+/// A summary of each cell, or else every problem found.
 pub fn check(mesh: &MeshDir, node: &NodeFiles) -> Result<Vec<String>> {
     let mut findings: Vec<Result<String>> = Vec::new();
     if mesh.config.cells.is_empty() {
@@ -70,7 +71,29 @@ fn check_cell(mesh: &MeshDir, cell: &Cell) -> Result<String> {
     if exists(&cell.node_manifest_path())? {
         signed_image(cell, &cell.node_manifest_path())?;
     }
-    Ok(format!("cell {} has {} seats; it is {stage}", cell.name, seats.len()))
+    let summary = format!("cell {} has {} seats; it is {stage}", cell.name, seats.len());
+    Ok([summary].into_iter().chain(margin(cell, &seats)?).collect::<Vec<_>>().join("\n  "))
+}
+
+/// Only the cell knows who votes today, so this goes by its definition, or else by the most voters
+/// that the seats allow.
+fn margin(cell: &Cell, seats: &[Seat]) -> Result<Vec<String>> {
+    let fits = |&voters: &u8| check_seats(&Vec::from_iter(seats), voters).is_ok();
+    let defined = exists(&cell.rules_path())?.then(|| cell.rules()).transpose()?;
+    let most = VOTER_COUNTS.into_iter().rev().find(fits);
+    let Some(voters) = defined.map(|rules| rules.voters).filter(fits).or(most) else {
+        return Ok(Vec::new());
+    };
+    let mut layout = ZoneLayout { seats: Vec::new(), voters };
+    for Seat { id, zone, .. } in seats {
+        let voting = || layout.seats.iter().filter(|it| it.votes);
+        let votes = voting().count() < voters.into()
+            && voting().filter(|it| it.zone == zone).count() < (voters / 2).into();
+        layout.seats.push(LiveSeat { id: *id, zone, votes });
+    }
+    let mut lines = margin_advice::lines(&layout);
+    lines[0].insert_str(0, &format!("with {voters} voters, "));
+    Ok(lines)
 }
 
 /// Checks the node's manifest against its binary, unless this machine is known to run no such node.

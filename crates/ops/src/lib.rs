@@ -12,6 +12,7 @@ mod error;
 pub mod files;
 pub mod hearsay;
 pub mod manifests;
+mod margin_advice;
 pub mod merge;
 pub mod orders;
 pub mod policy;

@@ -37,6 +37,7 @@ pub mod timing;
 pub mod token;
 pub mod transfer;
 pub mod wire;
+pub mod zone_margin;
 
 #[cfg(doc)]
 #[doc = include_str!("wire-format.md")]

@@ -54,6 +54,7 @@ fn describe(cell: &CellStatus) -> String {
         _ => format!(": {}", cell.reason),
     };
     let mut lines = vec![format!("cell {} ({id}) {}{detail}", cell.name, cell.headline())];
+    lines.extend(cell.zone_advice.iter().cloned());
     let stuck = cell.seats(|node| node.restart_obstacle.is_some());
     if !stuck.is_empty() {
         lines.push(format!("WARNING: seats {stuck:?} would not come back after a crash"));

@@ -132,6 +132,7 @@ fn every_query_has_data_and_the_panels_and_alerts_show_an_attack_and_an_outage()
 
     prometheus.await_panel("Failures tolerated", "main", |voters| voters == 1.0);
     prometheus.await_panel("Condition", "main: open", |nodes| nodes == 3.0);
+    prometheus.await_alert("TallyguardNoMarginAfterZone");
     prometheus.await_panel("Nodes that need attention", "main", |nodes| nodes == 0.0);
     prometheus.await_panel("Relays out of reach of a cell", "relays", |relays| relays == 0.0);
     prometheus.await_panel("Volumes", "main", |volumes| volumes == 4.0);

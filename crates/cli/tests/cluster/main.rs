@@ -18,6 +18,7 @@ mod host_moves;
 mod keys;
 mod launches;
 mod listing;
+mod margins;
 mod meshes;
 mod middleman;
 mod node;

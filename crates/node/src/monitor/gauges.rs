@@ -7,6 +7,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use tallyguard_protocol::status::{CellView, Condition, NodeStatus, SeatState};
+use tallyguard_protocol::zone_margin::ZoneLayout;
 
 const STATES: [SeatState; 3] = [SeatState::Voter, SeatState::Joining, SeatState::Spare];
 const CONDITIONS: [(Condition, &str); 9] = [
@@ -33,11 +34,14 @@ const OF_THE_NODE: [GaugeSpec<NodeStatus>; 5] = [
     ("term", "The Raft term", |node| node.term),
     ("applied_index", "The last log entry that this node has applied", |node| node.applied),
 ];
-const OF_THE_CELL: [GaugeSpec<CellView>; 8] = [
+const OF_THE_CELL: [GaugeSpec<CellView>; 9] = [
     ("healthy", "1 if every voter is healthy and no change of voters is open", |cell| {
         cell.healthy.into()
     }),
     ("failures_tolerated", "How many more voters may fail", |cell| cell.failures_tolerated.into()),
+    ("failures_tolerated_after_zone", "The same after a zone's loss, with spares", |cell| {
+        ZoneLayout::of_view(cell, |_| true).margin_with_spares().min(cell.failures_tolerated).into()
+    }),
     ("permit_open", "1 while a seat has a permit to stop", |cell| cell.permit.is_some().into()),
     ("generation", "Zero at genesis, and higher after each recovery", |cell| {
         cell.generation.into()

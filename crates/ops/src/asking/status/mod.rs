@@ -31,6 +31,7 @@ pub struct MeshStatus {
     pub healthy: bool,
     /// The least of any cell.
     pub failures_tolerated: u8,
+    pub failures_tolerated_after_zone: u8,
     pub nodes: Vec<NodeReport>,
     pub cells: Vec<CellStatus>,
 }
@@ -44,6 +45,11 @@ pub struct CellStatus {
     /// Every voter is alive and in touch with the others, and no change of voters is open.
     pub healthy: bool,
     pub failures_tolerated: u8,
+    /// How many more voters may fail after the worst zone's loss, once spares have come in.
+    pub failures_tolerated_after_zone: u8,
+    /// The same in words, with advice. Empty unless it is healthy, since a repair comes first.
+    #[serde(skip)]
+    pub zone_advice: Vec<String>,
     pub condition: Condition,
     pub verdict: CellVerdict,
     /// The condition, in words.
@@ -81,10 +87,12 @@ pub enum CellVerdict {
 pub fn of_mesh(mesh: &MeshDir, timeout: Option<Duration>) -> Result<MeshStatus> {
     let cells = in_parallel(&mesh.cells(), |cell| of_cell(cell, timeout));
     let cells = cells.into_iter().collect::<Result<Vec<_>>>()?;
+    let least = |margin: fn(&CellStatus) -> u8| cells.iter().map(margin).min().unwrap_or(0);
     Ok(MeshStatus {
         mesh_id: cells.first().and_then(|cell| cell.id),
         healthy: !cells.is_empty() && cells.iter().all(|cell| cell.healthy),
-        failures_tolerated: cells.iter().map(|cell| cell.failures_tolerated).min().unwrap_or(0),
+        failures_tolerated: least(|cell| cell.failures_tolerated),
+        failures_tolerated_after_zone: least(|cell| cell.failures_tolerated_after_zone),
         nodes: cells.iter().flat_map(|cell| cell.nodes.clone()).collect(),
         cells,
     })

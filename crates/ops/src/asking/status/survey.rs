@@ -7,6 +7,7 @@ use super::{CellStatus, CellVerdict};
 use crate::asking::inquiry::AnySeat;
 use crate::asking::seat_line::SeatLine;
 use crate::cell::Cell;
+use crate::margin_advice;
 use crate::waiting::in_parallel;
 use std::io::ErrorKind;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -17,7 +18,8 @@ use tallyguard_control::admin_client::AdminError;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::{CellId, Hash};
-use tallyguard_protocol::status::{Condition, SeatState};
+use tallyguard_protocol::status::{CellView, Condition, SeatState};
+use tallyguard_protocol::zone_margin::ZoneLayout;
 use tallyguard_succession::Challenge;
 
 /// A node that takes longer to answer counts as down. The cell's answer gets at least as long.
@@ -146,6 +148,13 @@ pub(super) fn summarise(
     let healthy = open_view.is_some_and(|view| view.healthy && alive >= view.voters)
         && views.granted(|view| view.healthy)
         && views.faults.links.is_empty();
+    let failures_tolerated = margin.min(views.failures_tolerated());
+    let answers =
+        |id| cell.seats.iter().zip(probes).any(|(it, probe)| it.id == id && probe.is_ok());
+    let after_zone = |view: &CellView| ZoneLayout::of_view(view, answers).margin_with_spares();
+    let witnessed = open_view.map_or(0, after_zone);
+    let advise = |view| margin_advice::lines(&ZoneLayout::of_view(view, answers));
+    let zone_advice = open_view.filter(|_| healthy).map(advise).unwrap_or_default();
     let (verdict, reason) = match signer {
         None => (reports.verdict(), reports.reason()),
         Some(_) if healthy => (CellVerdict::Healthy, Condition::Open.to_string()),
@@ -164,7 +173,11 @@ pub(super) fn summarise(
         id: id.filter(|_| verdict != CellVerdict::Superseded),
         open,
         healthy,
-        failures_tolerated: margin.min(views.failures_tolerated()),
+        failures_tolerated,
+        failures_tolerated_after_zone: witnessed
+            .min(views.granted(after_zone))
+            .min(failures_tolerated),
+        zone_advice,
         unanswered_orders: Vec::new(),
         lacks: Vec::new(),
         condition: if open { Condition::Open } else { reports.condition() },
