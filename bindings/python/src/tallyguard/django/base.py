@@ -105,7 +105,9 @@ class DatabaseWrapper(base.DatabaseWrapper):
             raise ImproperlyConfigured(f"DATABASES[{self.alias!r}]['OPTIONS'] needs 'volume'")
         if "autocommit" in params:
             # With either value, Django would report commits that the driver has not made.
-            raise ImproperlyConfigured(f"DATABASES[{self.alias!r}]['OPTIONS'] takes no 'autocommit'")
+            raise ImproperlyConfigured(
+                f"DATABASES[{self.alias!r}]['OPTIONS'] takes no 'autocommit'"
+            )
         del params["uri"]
         return params
 
