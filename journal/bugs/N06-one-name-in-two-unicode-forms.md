@@ -22,6 +22,7 @@ when the config is read, as before: the nodes of a cell that has such twins coul
 
 **Tests.** `crates/cli/tests/cluster/spellings.rs`, and the nine pairs in `spelling.rs`.
 
-**Cost.** Signing a new name reads the whole register.
+**Cost.** Signing a new name reads the whole register. With 100,000 names in it, one command took 35 to 37 ms of CPU for an ASCII name and 161 to 187 ms for another, against 12 to 15 ms
+in release 0.4. Those are three runs each, of a test build on a busy machine.
 
 **Limit.** A look-alike in another script is caught only by a register that has the first name. A cell that has twin zones keeps them until a seat is replaced, and `config check` says so.
