@@ -52,11 +52,18 @@ fn check_under_lock(db: &Database, provenance: &Provenance) -> Result<bool> {
     // Another connection may have done it meanwhile.
     let (indexes, mut has_others) = due(db, provenance)?;
     for index in &indexes {
-        match unless_impossible(db, db.with_writes_allowed(|| mend::mend(db, index)))? {
-            Some(()) => {
-                provenance.known().checked.insert(index.name.clone(), index.has_stand_in);
+        let outcome = unless_impossible(db, db.with_writes_allowed(|| mend::mend(db, index)));
+        let mut known = provenance.known();
+        match outcome {
+            Ok(Some(())) => drop(known.checked.insert(index.name.clone(), index.has_stand_in)),
+            // A function may fail by chance, as at a signal. So its first failure is the statement's.
+            Err(error)
+                if error.sql_kind() != Some(SqlErrorKind::Callback)
+                    || known.failed_in_function.insert(index.name.clone()) =>
+            {
+                return Err(error);
             }
-            None => has_others = true,
+            _ => has_others = true,
         }
     }
     if !has_others && !indexes.is_empty() {
@@ -103,9 +110,8 @@ fn unless_impossible<T>(db: &Database, outcome: Result<T>) -> Result<Option<T>> 
 }
 
 fn is_lasting(error: &Error) -> bool {
-    error.sql_kind() == Some(SqlErrorKind::Callback)
-        || matches!(
-            error.primary_code(),
-            Some(code::ERROR | code::CORRUPT | code::NOTADB | code::CONSTRAINT)
-        )
+    matches!(
+        error.primary_code(),
+        Some(code::ERROR | code::CORRUPT | code::NOTADB | code::CONSTRAINT)
+    )
 }

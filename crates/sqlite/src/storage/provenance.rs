@@ -2,7 +2,7 @@
 
 use super::stamp::WriterStamp;
 use crate::mutex::lock;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Mutex, MutexGuard};
 
@@ -22,6 +22,8 @@ pub struct Known {
     pub stamp: Option<WriterStamp>,
     /// The indexes that have been checked, and whether a function of the program's stood in for a built-in one.
     pub checked: HashMap<String, bool>,
+    /// The indexes whose check a function or a collation of the program's has failed.
+    pub failed_in_function: HashSet<String>,
 }
 
 impl Provenance {
@@ -36,6 +38,7 @@ impl Provenance {
 
     pub fn start_generation(&self, known: &mut Known) {
         known.checked.clear();
+        known.failed_in_function.clear();
         self.generation.fetch_add(1, SeqCst);
     }
 }

@@ -125,6 +125,24 @@ fn a_refusal_of_the_volume_waits_for_the_gate_since_only_a_write_that_matched_me
 }
 
 #[test]
+fn a_commits_ack_is_no_gate_for_the_statements_after_it() {
+    let launch = Launch::waiting(TIMEOUT);
+    let other = launch.connect();
+    let endless = "WITH RECURSIVE n AS (SELECT 1 UNION ALL SELECT 1 FROM n) SELECT count(*) FROM n";
+    std::thread::scope(|scope| {
+        let script = format!("INSERT INTO t VALUES (2); {endless}");
+        let db = &launch.db;
+        let call = scope.spawn(move || db.execute_batch(&script).unwrap_err());
+        while other.query_one("SELECT sum(v) FROM t", [], |row| row.get(0)) != Ok(3) {}
+        // The script's commit is acked, and this one, which it could have seen, is not.
+        let _stopped = launch.disk.files();
+        let _unacked = other.submit("INSERT INTO t VALUES (4)", &[]);
+        db.interrupt();
+        assert_eq!(fate(&call.join().unwrap()), IN_DOUBT);
+    });
+}
+
+#[test]
 fn calls_that_tell_nothing_wait_for_nothing() {
     let launch = Launch::waiting(TIMEOUT);
     let (db, _silent) = (&launch.db, launch.mesh.cell());

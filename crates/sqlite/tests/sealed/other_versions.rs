@@ -86,6 +86,26 @@ fn an_index_on_the_programs_function_is_checked_by_the_first_connection_that_has
     assert_intact(&db);
 }
 
+#[test]
+fn a_function_that_fails_once_leaves_no_index_wrong_and_one_that_always_does_locks_nobody_out() {
+    for failures in [1, i64::MAX] {
+        let (mesh, disk) = (MemoryMesh::new(1), MemoryDisk::default());
+        let answers = store_release_0_4(&new_volume(&mesh, &disk));
+        let db = tallyguard_sqlite::open(&new_volume(&mesh, &disk), NAME).unwrap();
+        let mut left = failures;
+        // So a function in Python fails when a signal's handler raises in it.
+        let twice = move |arguments: &[ValueRef]| {
+            left -= 1;
+            let text = String::column_result(arguments[0])?.repeat(2);
+            if left < 0 { Ok(text) } else { Err(SqlErrorKind::Callback.because("a signal")) }
+        };
+        db.create_scalar_function("twice", 1, true, twice).unwrap();
+        assert_refused(failure(&db, "SELECT count(*) FROM t"), "a signal");
+        let is_computable = |(sql, _): &&(String, _)| failures == 1 || !sql.contains("twice");
+        assert_answers(&db, answers.iter().filter(is_computable));
+    }
+}
+
 /// A file whose index `i` on `upper(v)` was written by a SQLite whose `upper` does nothing.
 fn with_wrong_index(settings: &str, rows: usize, bytes: usize, version: u32) -> Vec<u8> {
     let mut file = plain_file(|plain| {
