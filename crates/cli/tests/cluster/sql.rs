@@ -277,6 +277,21 @@ fn without_a_majority_it_says_what_became_of_the_transaction_and_then_goes_on() 
     assert_eq!(rows(&mut sql, "select v from t"), json!([[100]]));
 }
 
+#[test]
+fn without_a_majority_not_even_a_begin_or_a_rollback_is_answered() {
+    let mesh = Dev::start(&["--nodes", "3"]);
+    let mut command = mesh.run_command("sql", "db", &mesh.scratch("disk"));
+    let mut sql = Program::start(command.args(["--timeout", "3"])).booted();
+    let majority = [mesh.node_pid(0), mesh.node_pid(1)];
+    majority.into_iter().for_each(freeze);
+    let answers =
+        ["begin", "rollback", "savepoint a", "commit", "commit"].map(|it| sql.call(request(it)));
+    majority.iter().for_each(|&node| signal(node, Signal::CONT));
+    for answer in answers {
+        assert_eq!(json!([answer["error"], answer["in_doubt"]]), json!(["unavailable", false]));
+    }
+}
+
 const TRANSFER: [&str; 2] = ["update t set v = v - 90", "update t set v = v + 90"];
 
 #[test]
