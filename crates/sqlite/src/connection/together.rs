@@ -8,7 +8,8 @@ use crate::{Connection, Error, Output, Result, SqlErrorKind, Value, ValueRef};
 impl Connection {
     /// Runs statements in order, each as [`Self::run`] would, and waits for the mesh once. It is for
     /// a server whose client has sent them without waiting for answers. So an error stops none of
-    /// the later ones, not even a `COMMIT`.
+    /// the later ones, not even a `COMMIT`. Every outcome is confirmed, even that of a `BEGIN`, so a
+    /// client may take any success as the ack of its earlier writes.
     ///
     /// It stops before a statement that is no part of a transaction, which [`Self::submit`] can
     /// take, and once the results are large. It gives the outcome of each that it has run. If the
@@ -25,8 +26,7 @@ impl Connection {
         let mut session = self.enter()?;
         let (mut nesting, is_alive) = (session.nesting().clone(), self.check_alive().is_ok());
         let (mut outcomes, mut bytes) = (Vec::new(), 0);
-        // The outcomes before the first that depends on data need no gate.
-        let (mut plain, mut may_last) = (0, false);
+        let (mut was_open, mut may_last) = (nesting.is_open(), false);
         for (sql, parameters) in statements {
             let kind = StatementKind::of(sql);
             if !nesting.is_open() && !kind.is_control() || bytes > session.max_result_bytes() {
@@ -41,8 +41,10 @@ impl Connection {
                 may_last |= nesting.lasts(&kind);
                 nesting.follow(&kind);
             } else {
-                (plain, nesting) = (outcomes.len() + 1, session.nesting().clone());
+                // No data has had a say yet, so the session's own state can be shown.
+                nesting = session.nesting().clone();
             }
+            was_open |= nesting.is_open();
             // The volume has failed a `BEGIN`, and what was sent behind it must not commit alone.
             if nesting.is_open() && !session.is_open() && matches!(outcome, Err(Error::Volume(_))) {
                 outcome = outcome.map_err(|cause| {
@@ -52,11 +54,9 @@ impl Connection {
             }
             outcomes.push(outcome.map(|()| output));
         }
-        if session.trace.tells {
-            let gate = Gate::after(&session, &self.shared.released, may_last && is_alive);
-            if let Err(error) = pass(&mut session, gate, true, nesting) {
-                outcomes[plain..].fill(Err(error));
-            }
+        let gate = Gate::after(&session, &self.shared.released, may_last && is_alive);
+        if let Err(error) = pass(&mut session, gate, was_open, nesting) {
+            outcomes.fill(Err(error));
         }
         Ok(outcomes)
     }

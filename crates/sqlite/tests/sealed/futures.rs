@@ -117,8 +117,7 @@ fn without_the_mesh_they_tell_nothing_but_what_their_texts_do() {
                 &launch.db,
                 &format!("BEGIN; INSERT OR ROLLBACK INTO t VALUES ({value}); {rest}"),
             );
-            assert_eq!(outcomes[0], Ok(0));
-            assert_eq!(outcomes[1..], vec![Err(expected); 2 + rest.matches(';').count()], "{rest}");
+            assert_eq!(outcomes, vec![Err(expected); 3 + rest.matches(';').count()], "{rest}");
             assert_eq!(
                 [launch.db.in_transaction(), launch.db.is_transaction_failed()],
                 [stays_open; 2]
