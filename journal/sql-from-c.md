@@ -26,3 +26,32 @@ Two failures of `PRAGMA integrity_check` looked like lost pages, and were SQLite
 
 - An image that is serialized inside a transaction lacks the terms that FTS5 has yet to write, so its index is malformed.
 - A connection that has checked an FTS5 table reports a wrong checksum if another has written to it since. That was seen with SQLite 3.55.
+
+## Speed
+
+20524f29 ran in turn with release 0.4 (cda02ae), three times each, on 32 cores with five nodes. The host withheld 0.1, 19 and 1.7 s of CPU from 0.4's runs, and
+26, 1.5 and 0.1 s from the new ones. A put took anything from 1.1 to 3.2 ms, so the ratios say more than the rates. Each cell lists its three runs.
+
+| | Release 0.4 | The engine |
+|---|---|---|
+| Rust, 10,000 rows in `BEGIN` (now by `execute_many`), times a plain file | 479, 702, 449 | 1.61, 1.26, 1.33 |
+| C | 340, 769, 364 | 0.93, 0.83, 0.78 |
+| Python | 281, 371, 321 | 0.65, 0.63, 0.74 |
+| Rust, 64 connections' lone writes a second | 724, 470, 460 | 9,554, 7,476, 9,308 |
+| Times one connection | 1.6, 2.1, 2.2 | 11.4, 14.7, 13.1 |
+| Rust, closures a second | 7,384, 5,128, 5,020 | 9,084, 7,278, 9,104 |
+| Times one connection | 11.0, 13.2, 15.2 | 11.7, 14.2, 12.0 |
+| C, lone writes, times one connection | 1.8, 1.9, 1.9 | 12.7, 14.4, 12.9 |
+| C, closures | 11.2, 13.7, 14.0 | 11.2, 13.6, 10.8 |
+| Python, lone writes | 1.7, 2.1, 2.4 | 11.9, 15.9, 11.3 |
+| Python, closures | 3.3, 3.5, 3.5 | 7.0, 7.9, 6.4 |
+| The same with `greenlet` loaded | 1.6, 2.2, 2.6 | 8.0, 7.9, 6.4 |
+| C, one write, times a put | 1.71, 1.79, 1.81 | 1.07, 1.08, 1.06 |
+| C, a query of one row, times a get | 1.09, 1.10, 1.11 | 1.08, 1.09, 1.07 |
+| Django, 64 threads' lone updates a second | 674, 278, 550 | 884, 468, 1,742 |
+| Django, `atomic` | 582, 204, 408 | 390, 304, 680 |
+| SQLAlchemy, `AUTOCOMMIT` | 738, 282, 556 | 2,024, 976, 3,772 |
+| SQLAlchemy, `begin` | 700, 312, 510 | 472, 326, 832 |
+| `asyncio`, 64 tasks' key-value transactions a second | 21,656, 10,150, 19,272 | 14,848, 19,408, 24,174 |
+
+The target for 64 connections from Rust and C was 15 times one, and is missed.
