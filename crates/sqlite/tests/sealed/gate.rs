@@ -56,6 +56,15 @@ fn a_lone_query_has_done_nothing_whatever_it_has_found() {
 }
 
 #[test]
+fn but_one_that_has_written_is_in_doubt() {
+    let segments = "CREATE VIRTUAL TABLE f USING fts4 (v);
+        INSERT INTO f VALUES ('one'); INSERT INTO f VALUES ('two')";
+    let launch = Launch::with_schema(TIMEOUT, segments);
+    let _silent = launch.mesh.cell();
+    assert_eq!(fate(&failure(&launch.db, "SELECT optimize(f) FROM f LIMIT 1")), IN_DOUBT);
+}
+
+#[test]
 fn any_statement_of_a_transaction_rolls_it_back() {
     each(["BEGIN", "SAVEPOINT s; DELETE FROM child"], |begin| {
         assert_alike(begin, &[&WRITES[..], &QUERIES].concat(), false, ROLLED_BACK, true)
