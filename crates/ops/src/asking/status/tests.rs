@@ -2,6 +2,7 @@ use super::survey::summarise;
 use super::unproved::{NoStatus, Probe, SeatReports};
 use super::*;
 use crate::files::config::Config;
+use crate::files::document::Document;
 use tallyguard_protocol::cell::Seat;
 use tallyguard_protocol::disk::DiskFault;
 use tallyguard_protocol::ids::{Lineage, MemberId};
@@ -67,6 +68,10 @@ fn unproved<const SEATS: usize>(answers: [Option<NodeStatus>; SEATS], silent: us
 }
 
 fn cell_of(seats: usize) -> Cell {
+    cell_in("".as_ref(), seats)
+}
+
+fn cell_in(mesh: &std::path::Path, seats: usize) -> Cell {
     let seat = |id| {
         format!(
             "[[cell.seat]]\nid={id}\nmachine='n{id}'\nzone='z{id}'\nclient='n{id}:1'\npeer='n{id}:2'\n"
@@ -77,7 +82,7 @@ fn cell_of(seats: usize) -> Cell {
         String::from_iter((0..seats).map(seat))
     ))
     .unwrap();
-    Cell::new("".as_ref(), &Testbed::new(1).authority, &config.cells[0])
+    Cell::new(mesh, &Testbed::new(1).authority, &config.cells[0])
 }
 
 #[test]
@@ -304,4 +309,20 @@ fn slow_disks_do_not_close_a_cell_even_during_a_change_of_voters() {
         assert_eq!(cell.condition, Condition::DisksStalled);
         assert!(cell.reason.contains("restart no node"), "{cell:?}");
     }
+}
+
+#[test]
+fn a_restarted_minority_calls_for_no_recovery_though_the_rest_refuse_the_connection() {
+    let mesh = tempfile::tempdir().unwrap();
+    let five = cell_in(mesh.path(), 5);
+    std::fs::create_dir_all(five.rules_path().parent().unwrap()).unwrap();
+    Testbed::new(1).rules(5, 0).replace(&five.rules_path()).unwrap();
+    let with_restarted = |count| {
+        let answer = |seat| (seat < count).then(|| blank(seat, Condition::NoMajority))?;
+        summarise(&five, ID, &probes(&[0, 1, 2, 3, 4].map(answer), 0), None)
+    };
+    let cell = with_restarted(2);
+    assert_eq!((cell.verdict, cell.condition), (CellVerdict::OutOfReach, Condition::NoMajority));
+    assert!(!cell.reason.contains("recover") && cell.reason.contains("firewall"), "{cell:?}");
+    assert_eq!(with_restarted(3).condition, Condition::MajorityRestarted);
 }

@@ -88,6 +88,8 @@ pub(super) struct SeatReports {
     unlisted: UnlistedSeats,
     /// How many nodes of this identity have restarted, or say that most have.
     restarted: usize,
+    /// Only a node with state knows how many there are today.
+    defined_voters: usize,
     is_founded: bool,
     has_another_identity: bool,
 }
@@ -107,6 +109,7 @@ impl SeatReports {
             seats,
             restarted: probes.iter().filter(has_restarted).count(),
             unlisted: UnlistedSeats::shown_by(cell, id, nodes()),
+            defined_voters: cell.rules().map_or(VOTER_COUNTS[0], |rules| rules.voters).into(),
             is_founded: id.is_some(),
             has_another_identity: nodes().any(|node| node.cell.is_some() && node.cell != id),
         }
@@ -121,6 +124,10 @@ impl SeatReports {
         self.count(&[Silent, Opening, LacksAMajority, WaitsForDisks, HasAMajority, TooOld, TooNew])
             + self.unlisted.seats.len()
             + if self.unlisted.is_led_elsewhere { LEAST_MAJORITY } else { 0 }
+    }
+
+    fn none_can_serve(&self) -> bool {
+        self.possible_members() + self.count(&[Refuses]) < LEAST_MAJORITY
     }
 
     pub fn claim_a_majority(&self) -> bool {
@@ -138,7 +145,9 @@ impl SeatReports {
 
     pub fn condition(&self) -> Condition {
         let is_lost = self.possible_members() < LEAST_MAJORITY;
-        let has_restarted = self.restarted >= LEAST_MAJORITY;
+        // A firewall also refuses, so a minority's restart says nothing while those seats could serve.
+        let are_most = 2 * self.restarted > self.defined_voters || self.count(&[Survivor]) > 0;
+        let has_restarted = self.restarted >= LEAST_MAJORITY && (are_most || self.none_can_serve());
         if self.is_opening() {
             Condition::AwaitingActivation
         } else if is_lost && self.count(&[Halted]) > 0 {
@@ -158,7 +167,7 @@ impl SeatReports {
         match self.condition() {
             Condition::AwaitingActivation => CellVerdict::Opening,
             Condition::Halted | Condition::MajorityRestarted | Condition::AwaitingCharter
-                if self.possible_members() + self.count(&[Refuses]) < LEAST_MAJORITY =>
+                if self.none_can_serve() =>
             {
                 CellVerdict::Closed
             }
@@ -179,6 +188,11 @@ impl SeatReports {
             (_, Condition::AwaitingActivation | Condition::DisksStalled) => condition.to_string(),
             _ if self.count(&[Silent, Refuses]) == listed.len() => "no node answers".into(),
             _ if !self.is_founded => "this mesh directory has no charter for it".into(),
+            _ if self.count(&[Refuses]) > 0 => {
+                "no majority has signed an answer. It may serve or resume, so stop no node. Where \
+                 the connection is refused, start the node or check the firewall, and ask again"
+                    .into()
+            }
             _ => "no majority has signed an answer. It may serve or resume, so stop no node".into(),
         };
         let report = |(report, seats): (&SeatReport, _)| format!("{seats:?} {}", report.words());
