@@ -69,6 +69,20 @@ fn a_call_is_in_doubt_if_another_thread_has_written_for_it() {
     }
 }
 
+/// Expected to fail: a `bad_request` is also how a body declines.
+#[test]
+#[should_panic = "a known issue"]
+fn known_issue_a_bad_request_is_in_doubt_once_the_body_has_written_a_key() {
+    let launch = Launch::new();
+    let call = transact(&launch.db, |tx| {
+        launch.volume.put("key", "value").wait()?;
+        tx.execute_batch("ATTACH 'file' AS refused")
+    });
+    let error = call.wait().unwrap_err();
+    assert_eq!(error.code(), Code::BadRequest);
+    assert!(error.in_doubt(), "a known issue");
+}
+
 #[test]
 fn a_closure_whose_transaction_ends_before_it_does_writes_nothing() {
     let launch = Launch::new();
