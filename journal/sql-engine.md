@@ -45,3 +45,42 @@ For the same reason the sample `sql` lost its emulation of `changes()`: the engi
 SQLite's source comes from `libsqlite3-sys`, which names its folder only if it compiles its own copy too. Nothing links that copy, but a first build pays for it.
 
 ## Speed
+
+### Loads
+
+The first build missed the target of 1.5 times a plain file for `stage` and closures. This is the calling thread's CPU time for 10,000 rows, in ms, with a mesh in memory on a loaded machine. Each figure is the range
+of three runs that took turns, and a plain file took 5.3 to 6.5.
+
+| Version | `execute_many` | `stage` | A closure |
+|---|---|---|---|
+| The first | 7.1 to 7.7 | 12.3 to 12.6 | 12.4 to 13.4 |
+| No system call for each row, and fewer allocations and atomics | 6.7 to 7.9 | 7.4 to 8.5 | 8.2 to 8.5 |
+
+The largest part was `getpid`, with which every call looked for a `fork`: about 17% of the profile. A flag that `pthread_atfork` sets now comes first. The smaller changes were not timed alone.
+
+### The sample `sql`
+
+The design refuses futures inside a transaction, because a `COMMIT` in flight could overtake an error. So the first port took a round trip for each piped request of a transaction, where release 0.4 had shared them.
+`run_together` now runs the requests that have already arrived behind one gate. A client that pipes a `COMMIT` has not waited for the errors anyway. These are medians of five runs in turn, in ms, on a loaded machine.
+
+| Piped requests | Release 0.4 | Now |
+|---|---|---|
+| 10,000 inserts in one transaction | 112 (75 to 126) | 69 (67 to 93) |
+| 2,000 transactions of two inserts | 218 (189 to 261) | 248 (199 to 290) |
+| 10,000 lone inserts | 592 (549 to 731) | 383 (339 to 393) |
+
+That port also answered `BEGIN` and `ROLLBACK` without the mesh, as the library does. The sample promises more: any success vouches for the earlier writes. An independent check saw a write in doubt, then a
+successful `BEGIN`, and then the write lost. So `run_together` gates every outcome.
+
+### Against release 0.4
+
+Commit 20524f29 took turns with cda02ae three times, on 32 idle cores, with `scripts/bench-bindings --only targets`. These are Rust's rows. [The manual](../docs/understand/performance.md#through-each-interface) has the current ones.
+
+| | Release 0.4 | Engine | Target |
+|---|---|---|---|
+| 10,000 rows, times a plain file | Hundreds, without a closure | 1.31 to 1.39 in the median, 1.61 at worst | 1.5 |
+| One write, times a put | 1.8 | 1.05 | No slower |
+| One query, times a get | 1.13 | 1.07 | No slower |
+| 64 connections, commits a second | 700 lone, 7,400 in closures | 9,000 to 10,800, or 11 to 14.7 times one connection | 15 times |
+
+One thread that cycles over 64 connections needs 25 µs of CPU time for each commit. With a thread for each connection a commit held the lock for about 100 µs, so most of that is the hand-over.
