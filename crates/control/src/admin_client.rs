@@ -3,14 +3,14 @@
 //! The channel is not authenticated. Verify the signatures in a reply before relying on it.
 
 use std::io::{self, Read, Write};
-use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
+use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 use tallyguard_protocol::activation;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::envelope::{Envelope, Kind, MAX_ADMIN};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::wire::{self, Malformed};
-use tallyguard_serve::connect;
+use tallyguard_serve::{Endpoint, connect};
 
 /// How long to wait before repeating a request that the node shed.
 const BUSY_PAUSE: Duration = Duration::from_millis(20);
@@ -38,14 +38,17 @@ impl From<io::Error> for AdminError {
     }
 }
 
-/// Asks the node at `address` (`host:port`), and waits at most `timeout` once the name is resolved.
+/// Asks the node at `address` (`host:port`), and waits at most `timeout` once the name has an address.
 pub fn ask(
     address: &str,
     request: &AdminRequest,
     timeout: Duration,
 ) -> Result<AdminReply, AdminError> {
-    let addresses: Vec<_> = address.to_socket_addrs().map_err(AdminError::Unreachable)?.collect();
-    ask_at(&addresses, request, timeout)
+    ask_at(&addresses_of(address)?, request, timeout)
+}
+
+fn addresses_of(text: &str) -> Result<Vec<SocketAddr>, AdminError> {
+    Endpoint::new(text).and_then(|it| it.refresh().addresses()).map_err(AdminError::Unreachable)
 }
 
 /// Asks the node at the first of `addresses` that takes a connection, and waits at most `timeout`.
@@ -63,8 +66,7 @@ pub fn ask_at(
 
 /// The node's answer to [`activation::QUERY`], which is what it tells programs.
 pub fn ask_for_activation(address: &str, timeout: Duration) -> Result<Vec<u8>, AdminError> {
-    let addresses: Vec<_> = address.to_socket_addrs().map_err(AdminError::Unreachable)?.collect();
-    exchange(&addresses, Kind::Hello, activation::QUERY, Kind::Welcome, timeout)
+    exchange(&addresses_of(address)?, Kind::Hello, activation::QUERY, Kind::Welcome, timeout)
 }
 
 /// Sends one envelope, and returns the body of the first that comes back of the `awaited` kind.

@@ -61,6 +61,9 @@ pub struct Listening {
     /// Always true. Without it, a supervisor of release 0.4 would take the node for an older one.
     #[serde(default)]
     pub voids_old_logs: bool,
+    /// A node of release 0.4 would read no more instructions after [`Instruction::Learn`].
+    #[serde(default)]
+    pub learns_addresses: bool,
 }
 
 /// The bytes by which an image shows that its node reads this level. Up to level 3 none did.
@@ -71,7 +74,7 @@ pub const fn level_mark(level: u8) -> [u8; 32] {
 }
 
 /// A message on the node's standard input, which is a Unix socket.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Instruction {
     /// What a supervisor of release 0.4 mostly sends for [`Self::ChangeDirectory`]. It means the same.
     ChangeDirectoryOf0_4,
@@ -80,6 +83,8 @@ pub enum Instruction {
     /// The next message carries the directory that now has the data directory's path. The node acks
     /// nothing until it has deleted its log in the old one.
     ChangeDirectory,
+    /// What the host last found for this `host:port`, in case the node's own lookups fail.
+    Learn(String, Vec<SocketAddr>),
 }
 
 /// All that a node sends on that socket, once it holds its seat.

@@ -1,10 +1,11 @@
 //! What a relay is told when it starts.
 
-use crate::address::UpstreamAddress;
+use crate::address::{LINKS_OF_A_NAME, UpstreamAddress};
 use crate::error::{MAX_UPSTREAMS, RelayError};
 use crate::relay::{RelayKind, UpstreamRole};
 use rand::rngs::SmallRng;
 use rand::{SeedableRng, seq::SliceRandom};
+use tallyguard_serve::Endpoint;
 
 /// The settings of an agent or a gateway. Every address is `host:port`.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -20,11 +21,11 @@ pub struct RelaySettings {
     pub metrics: Option<String>,
 }
 
-/// Checked addresses of nodes and gateways. Relays that share them share their name look-ups.
+/// Checked addresses of nodes and gateways. Each name is looked up now, before it is needed.
 #[derive(Debug, Clone)]
 pub struct Upstreams {
-    nodes: Vec<(UpstreamRole, UpstreamAddress)>,
-    gateways: Vec<(UpstreamRole, UpstreamAddress)>,
+    nodes: Vec<(UpstreamRole, Endpoint)>,
+    gateways: Vec<(UpstreamRole, Endpoint)>,
 }
 
 impl Upstreams {
@@ -35,8 +36,10 @@ impl Upstreams {
             count if count > MAX_UPSTREAMS => return Err(RelayError::TooManyUpstreams(count)),
             _ => {}
         }
-        let parse =
-            |role, text: &String| UpstreamAddress::parse(text).map(|address| (role, address));
+        let parse = |role, text: &String| match Endpoint::new(text.trim()) {
+            Ok(endpoint) => Ok((role, endpoint)),
+            Err(_) => Err(RelayError::BadAddress(text.trim().to_owned())),
+        };
         let nodes = cells.iter().enumerate().flat_map(|(cell, nodes)| {
             nodes.iter().map(move |text| parse(UpstreamRole::Node { cell }, text))
         });
@@ -47,8 +50,10 @@ impl Upstreams {
         })
     }
 
+    /// How many links may be open at once. Few gateways are, however many addresses their names have.
     pub(crate) fn count(&self) -> usize {
-        self.nodes.len() + self.gateways.len()
+        let has_names = self.gateways.iter().any(|(_, endpoint)| endpoint.is_named());
+        self.nodes.len() + self.gateways.len() + LINKS_OF_A_NAME * usize::from(has_names)
     }
 
     /// One relay's order of preference. Shuffling spreads a fleet over the gateways, and the
@@ -56,6 +61,7 @@ impl Upstreams {
     pub(crate) fn ranked(&self, seed: u64) -> (Vec<UpstreamRole>, Vec<UpstreamAddress>) {
         let mut gateways = self.gateways.clone();
         gateways.shuffle(&mut SmallRng::seed_from_u64(seed));
-        self.nodes.iter().cloned().chain(gateways).unzip()
+        let all = self.nodes.iter().cloned().chain(gateways);
+        all.map(|(role, endpoint)| (role, UpstreamAddress::whole(endpoint))).unzip()
     }
 }

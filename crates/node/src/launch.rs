@@ -188,7 +188,11 @@ fn open_ports(wanted: Addresses) -> Result<[TcpListener; 3], LaunchFailure> {
     writeln!(
         io::stdout(),
         "{}",
-        serde_json::to_string(&Listening { listening, voids_old_logs: true })?
+        serde_json::to_string(&Listening {
+            listening,
+            voids_old_logs: true,
+            learns_addresses: true
+        })?
     )?;
     Ok([client, peer, metrics])
 }

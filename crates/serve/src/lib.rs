@@ -6,6 +6,7 @@
 mod address;
 mod connect;
 mod contain;
+mod endpoint;
 mod guests;
 mod listen;
 pub mod logging;
@@ -14,6 +15,7 @@ mod monitor;
 pub use address::{port_of, resolve};
 pub use connect::connect;
 pub use contain::{contain, is_contained};
+pub use endpoint::Endpoint;
 pub use guests::serve_each;
 pub use listen::{accept, bind, raise_file_limit, send_at_once};
 pub use monitor::{Monitored, serve_monitoring};

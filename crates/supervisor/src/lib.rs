@@ -5,6 +5,7 @@
 
 pub mod data_dir;
 mod left_under_0_4;
+mod names;
 pub mod node;
 mod restart;
 pub mod supervisor;

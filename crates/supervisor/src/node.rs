@@ -1,6 +1,7 @@
 //! One launch of a node: the settings that its host gives it, and the process that results.
 
 use crate::data_dir::GivenDir;
+use crate::names::SeatNames;
 use crate::{data_dir, left_under_0_4};
 use anyhow::{Context, Result, anyhow};
 use std::collections::BTreeMap;
@@ -68,6 +69,8 @@ pub struct NodeProcess {
     pub(crate) launched: Launched,
     /// The directory that the node was last given. Whoever writes to `stdin` holds this lock.
     given: Mutex<GivenDir>,
+    /// None for a node of release 0.4.
+    names: Option<Mutex<SeatNames>>,
 }
 
 /// What a node was launched with, which the files may since have changed from.
@@ -93,6 +96,7 @@ impl NodeJob {
         let mesh = MeshDir::open(&self.mesh)?;
         let cell = mesh.cell(Some(&self.cell))?;
         let machine = mesh.machine(&cell.seat(self.seat)?.machine)?;
+        let names = SeatNames::look_up(&self.mesh, &self.cell);
         let mut settings = self.settings(&cell, start(&cell)?)?;
         let manifest = SignedManifest::load(&self.manifest)?;
         let opened = data_dir::open(&self.data_dir)?;
@@ -138,13 +142,16 @@ impl NodeJob {
 
         let mut line = String::new();
         BufReader::new(stdout).read_line(&mut line)?;
-        let Listening { listening, .. } =
+        let Listening { listening, learns_addresses, .. } =
             serde_json::from_str(&line).map_err(|_| match &self.log {
                 Some(log) => anyhow!("the node stopped before it opened its ports; see {log:?}"),
                 None => anyhow!("the node stopped before it opened its ports; its log is above"),
             })?;
         let launched = Launched { manifest, current, joins };
-        Ok(NodeProcess { enclave, listening, stdin, launched, given })
+        let names = learns_addresses.then(|| Mutex::new(names));
+        let process = NodeProcess { enclave, listening, stdin, launched, given, names };
+        process.tell_addresses();
+        Ok(process)
     }
 
     fn settings(&self, cell: &Cell, start: StartMode) -> Result<Settings> {
@@ -215,6 +222,7 @@ impl NodeProcess {
                 Err(_) if matches!(self.enclave.try_wait(), Ok(None)) => {
                     // It is tried again, and meanwhile the node says what it lacks.
                     self.follow_data_dir().ok();
+                    self.tell_addresses();
                     let obstacle = find_obstacle(joined);
                     if obstacle != reported && self.send(Instruction::Report(obstacle)).is_ok() {
                         reported = obstacle;
@@ -223,6 +231,13 @@ impl NodeProcess {
                 _ => return LaunchEnd { exit: self.enclave.wait(), joined },
             }
         }
+    }
+
+    /// A node that cannot be told has exited.
+    fn tell_addresses(&self) {
+        let Some(names) = &self.names else { return };
+        let news = names.lock().expect("no holder of the lock panics").news();
+        news.into_iter().try_for_each(|it| self.send(it)).ok();
     }
 
     fn follow_data_dir(&self) -> io::Result<()> {

@@ -1,7 +1,9 @@
 //! Real programs behind a real agent and gateways, while parts of the way fail.
 
+mod names;
+
 use crate::support::{
-    BINARY, Local, Process, Program, Signal, eventually, run, signal, tallyguard,
+    BINARY, Local, Process, Program, Signal, Slot, eventually, run, signal, tallyguard,
 };
 use serde_json::json;
 use std::io::{Read, Write};
@@ -177,16 +179,21 @@ fn a_bad_address_is_named() {
     run(tallyguard().args(args)).fails(2, "\"node-2\" is not an address");
 }
 
-/// Runs the test again, in a network of its own. Returns whether this is that run.
-fn has_own_network(test: &str) -> bool {
-    const INSIDE: &str = "TEST_HAS_OWN_NETWORK";
+/// Names a scratch directory in such a run.
+const INSIDE: &str = "TEST_HAS_OWN_NETWORK";
+
+/// Runs the test again, in a network and with mounts of its own. Returns whether this is that run.
+///
+/// The test's command comes right after the shell's words in `launch`.
+fn has_own_network(test: &str, launch: &str) -> bool {
     if std::env::var_os(INSIDE).is_some() {
         return true;
     }
+    let (_slot, scratch) = (Slot::take(), tempfile::tempdir().unwrap());
     let isolated = || {
         let mut unshare = tied_command("unshare");
-        let script = format!(r#"ip link set lo up && echo 40000 40000 > {PORTS} && exec "$@""#);
-        unshare.args(["-Urn", "sh", "-c", &script, "sh"]).env(INSIDE, "yes");
+        let script = format!(r#"ip link set lo up && {launch} "$@""#);
+        unshare.args(["-Urnm", "sh", "-c", &script, "sh"]).env(INSIDE, scratch.path());
         unshare
     };
     if isolated().arg("true").status().is_ok_and(|it| it.success()) {
@@ -195,7 +202,8 @@ fn has_own_network(test: &str) -> bool {
         let said = String::from_utf8(ran.unwrap().stdout).unwrap();
         assert!(said.contains("ok. 1 passed"), "{said}");
     } else {
-        let warning = "SKIPPED a test of ports: `unshare -Urn` cannot set up a network here\n";
+        let warning =
+            "SKIPPED a test of the network: `unshare -Urnm` cannot set up a network here\n";
         std::io::stderr().write_all(warning.as_bytes()).unwrap();
     }
     false
@@ -225,7 +233,8 @@ fn assert_leaves_the_port_free<T>(port: u16, dial: impl FnOnce(SocketAddr) -> T)
 
 #[test]
 fn no_caller_keeps_a_servers_port_by_connecting_to_itself() {
-    if !has_own_network("relays::no_caller_keeps_a_servers_port_by_connecting_to_itself") {
+    let launch = format!("echo 40000 40000 > {PORTS} && exec");
+    if !has_own_network("relays::no_caller_keeps_a_servers_port_by_connecting_to_itself", &launch) {
         return;
     }
     assert_leaves_the_port_free(40002, |agent| TcpLink::connect(agent).unwrap());
@@ -239,8 +248,8 @@ fn no_caller_keeps_a_servers_port_by_connecting_to_itself() {
             &node.to_string(),
         ]))
     });
-    for (port, ip) in [(40006, "127.0.0.1"), (40008, "0.0.0.0")] {
-        let dial = |_| tallyguard_serve::connect((ip, port), Duration::from_secs(60));
+    for (port, ip) in [(40006, [127, 0, 0, 1]), (40008, [0; 4])] {
+        let dial = |_| tallyguard_serve::connect(&[(ip, port).into()], Duration::from_secs(60));
         assert_leaves_the_port_free(port, dial);
     }
 }

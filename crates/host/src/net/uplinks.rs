@@ -4,7 +4,7 @@ use super::chatter::Chatter;
 use super::datagrams::{DatagramLane, MAX_DATAGRAM};
 use super::{Broken, check_flush, register};
 use crate::Upstreams;
-use crate::address::UpstreamAddress;
+use crate::address::{GatewayName, UpstreamAddress};
 use crate::error::MAX_UPSTREAMS;
 use crate::relay::{ClientId, LinkId, Relay, RelayKind, RelayLinks, UpstreamRole, Violation};
 use mio::event::Event;
@@ -33,13 +33,11 @@ pub(crate) trait Downlinks {
 }
 
 struct Uplink {
-    address: UpstreamAddress,
     /// The route of a probe that asks for what makes this kind of link cheaper.
     wanted: Option<Route>,
     dialled: Option<SocketAddr>,
     stream: Option<Box<Stream>>,
     lane: Option<Box<DatagramLane>>,
-    attempts: usize,
     chatter: Chatter,
     /// Its last failure has been logged, and it has not spoken since.
     reported: bool,
@@ -48,6 +46,7 @@ struct Uplink {
 /// The sockets, and the work that they are waiting for.
 struct Sockets {
     links: Vec<Uplink>,
+    addresses: Vec<UpstreamAddress>,
     first_token: usize,
     readable: Vec<LinkId>,
     readable_lanes: Vec<LinkId>,
@@ -56,6 +55,22 @@ struct Sockets {
 }
 
 impl Uplink {
+    fn new(kind: RelayKind, role: UpstreamRole) -> Self {
+        Self {
+            wanted: match (kind, role) {
+                (_, UpstreamRole::Node { .. }) => Some(SHORT_REPLIES_WANTED),
+                (RelayKind::Agent, UpstreamRole::Gateway) => Some(DATAGRAMS_WANTED),
+                // A gateway has enough requests to fill packets.
+                (RelayKind::Gateway, UpstreamRole::Gateway) => None,
+            },
+            dialled: None,
+            stream: None,
+            lane: None,
+            chatter: Chatter::new(role, Instant::now()),
+            reported: false,
+        }
+    }
+
     fn close(&mut self) {
         (self.stream, self.lane) = (None, None);
     }
@@ -64,8 +79,7 @@ impl Uplink {
 impl Sockets {
     fn connect(&mut self, id: LinkId, registry: &Registry) -> io::Result<()> {
         let link = &mut self.links[id];
-        link.attempts = link.attempts.wrapping_add(1);
-        let address = *link.dialled.insert(link.address.resolve(link.attempts)?);
+        let address = *link.dialled.insert(self.addresses[id].next()?);
         let socket = refuse_self_connection(TcpStream::connect(address)?, address)?;
         let socket = register(socket, registry, Token(self.first_token + id))?;
         let stream = link.stream.insert(Box::new(Stream::new(socket)));
@@ -135,6 +149,8 @@ impl<D: Downlinks> RelayLinks for Wiring<'_, D> {
 
 pub(crate) struct Uplinked {
     pub relay: Relay,
+    kind: RelayKind,
+    names: Vec<GatewayName>,
     sockets: Sockets,
     /// The last reply that came short.
     restored: Vec<u8>,
@@ -143,24 +159,13 @@ pub(crate) struct Uplinked {
 impl Uplinked {
     /// It takes [`UPLINK_TOKENS`], from `first_token` on.
     pub fn new(kind: RelayKind, upstreams: &Upstreams, seed: u64, first_token: usize) -> Self {
-        let (roles, addresses) = upstreams.ranked(seed);
-        let link = |(address, role): (_, &UpstreamRole)| Uplink {
-            address,
-            wanted: match (kind, role) {
-                (_, UpstreamRole::Node { .. }) => Some(SHORT_REPLIES_WANTED),
-                (RelayKind::Agent, UpstreamRole::Gateway) => Some(DATAGRAMS_WANTED),
-                // A gateway has enough requests to fill packets.
-                (RelayKind::Gateway, UpstreamRole::Gateway) => None,
-            },
-            dialled: None,
-            stream: None,
-            lane: None,
-            attempts: 0,
-            chatter: Chatter::new(*role, Instant::now()),
-            reported: false,
-        };
+        let (roles, mut addresses) = upstreams.ranked(seed);
+        let gateways = (0..roles.len()).filter(|&id| roles[id] == UpstreamRole::Gateway);
+        let names =
+            gateways.filter_map(|id| GatewayName::of(id, &mut addresses[id], seed)).collect();
         let sockets = Sockets {
-            links: addresses.into_iter().zip(&roles).map(link).collect(),
+            links: roles.iter().map(|&role| Uplink::new(kind, role)).collect(),
+            addresses,
             first_token,
             readable: Vec::new(),
             readable_lanes: Vec::new(),
@@ -169,6 +174,8 @@ impl Uplinked {
         };
         Self {
             relay: Relay::new(kind, &roles, seed, Instant::now()),
+            kind,
+            names,
             sockets,
             restored: Vec::new(),
         }
@@ -239,8 +246,20 @@ impl Uplinked {
         });
         self.sockets.readable = readable;
         self.sockets.review_lanes(registry, now);
+        self.follow_names(now);
         let (relay, mut wiring) = self.wired(registry, down);
         relay.tick(now, &mut wiring);
+    }
+
+    fn follow_names(&mut self, now: Instant) {
+        let Sockets { links, addresses, .. } = &mut self.sockets;
+        for name in &mut self.names {
+            name.deal(addresses, MAX_UPSTREAMS - addresses.len(), now);
+        }
+        while links.len() < addresses.len() {
+            links.push(Uplink::new(self.kind, UpstreamRole::Gateway));
+            self.relay.add_gateway(now);
+        }
     }
 
     pub fn flush(&mut self, now: Instant) {
@@ -275,7 +294,7 @@ impl Uplinked {
         let (_, envelopes) = stream.read(buffer)?;
         let more = stream.socket.is_readable();
         if std::mem::take(&mut link.reported) {
-            tracing::info!(upstream = %link.address, "link is up");
+            tracing::info!(upstream = %self.sockets.addresses[id], "link is up");
         }
         for envelope in envelopes {
             self.take(id, envelope, now, registry, down)?;
@@ -338,7 +357,7 @@ impl Uplinked {
         let link = &mut self.sockets.links[id];
         link.close();
         if !std::mem::replace(&mut link.reported, true) {
-            tracing::info!(upstream = %link.address, %why, "link is down");
+            tracing::info!(upstream = %self.sockets.addresses[id], %why, "link is down");
         }
         self.relay.upstream_lost(id, now);
     }

@@ -153,6 +153,12 @@ impl Relay {
         }
     }
 
+    /// Adds a link, which comes last in the order of preference.
+    pub(crate) fn add_gateway(&mut self, now: Instant) {
+        self.routes.add_gateway(now);
+        self.wake_at = now;
+    }
+
     pub fn counts(&self) -> Counts {
         self.counts
     }

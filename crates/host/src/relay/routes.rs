@@ -60,6 +60,11 @@ impl Routes {
         }
     }
 
+    pub fn add_gateway(&mut self, now: Instant) {
+        self.links.push(Upstream::new(UpstreamRole::Gateway));
+        self.replace_at.push(now);
+    }
+
     pub fn knows(&self, route: Route) -> bool {
         self.cell(route).is_some()
     }

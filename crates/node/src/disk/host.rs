@@ -1,4 +1,4 @@
-//! The socket on standard input, over which the host has its say in the disk.
+//! The socket on standard input, over which the host has its say in the disk and in addresses.
 
 use super::caretaker::Chore;
 use crate::input::Input;
@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use tallyguard_control::settings::{Instruction, JOINED};
 use tallyguard_enclave::{Dir, channel};
+use tallyguard_serve::Endpoint;
 
 pub fn listen(chores: Sender<Chore>, core: Arc<Mailbox<Input>>) -> io::Result<()> {
     let work = move || {
@@ -27,6 +28,10 @@ fn follow(chores: &Sender<Chore>, core: &Mailbox<Input>) -> io::Result<Infallibl
         match channel::receive(io::stdin())? {
             (Instruction::Report(obstacle), []) => {
                 core.post(Input::RestartObstacle(obstacle));
+                continue;
+            }
+            (Instruction::Learn(name, found), []) => {
+                Endpoint::new(&name)?.learn(found);
                 continue;
             }
             (Instruction::ChangeDirectory | Instruction::ChangeDirectoryOf0_4, []) => {}

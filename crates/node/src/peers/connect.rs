@@ -8,7 +8,7 @@ use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
 use std::time::{Duration, Instant};
-use tallyguard_serve::contain;
+use tallyguard_serve::{Endpoint, contain};
 
 /// For a connection, and for each handshake message. The kernel's own retries would be slower.
 const TIMEOUT: Duration = Duration::from_secs(1);
@@ -34,7 +34,7 @@ impl Connector {
     pub fn start(self, listener: TcpListener, addresses: Vec<String>) -> io::Result<()> {
         let connector = Arc::new(self);
         for address in addresses {
-            let connector = connector.clone();
+            let (connector, address) = (connector.clone(), Endpoint::new(&address)?);
             spawn("peer dialler", move || connector.keep_dialling(&address))?;
         }
         tallyguard_serve::serve_each("peer listener", listener, move |stream| {
@@ -53,7 +53,7 @@ impl Connector {
         Ok(())
     }
 
-    fn keep_dialling(&self, address: &str) {
+    fn keep_dialling(&self, address: &Endpoint) {
         let (mut pause, mut last_failure) = (FIRST_PAUSE, String::new());
         loop {
             match contain(|| self.dial(address)).unwrap_or(Err(AttestError::Unreadable)) {
@@ -70,7 +70,7 @@ impl Connector {
                     self.count(&rejection);
                     let why = rejection.to_string();
                     if why != last_failure {
-                        tracing::warn!(address, why, "cannot link to a peer; still trying");
+                        tracing::warn!(%address, why, "cannot link to a peer; still trying");
                         last_failure = why;
                     }
                 }
@@ -80,8 +80,8 @@ impl Connector {
         }
     }
 
-    fn dial(&self, address: &str) -> Result<(TcpStream, Attested), AttestError> {
-        let stream = tallyguard_serve::connect(address, TIMEOUT)?;
+    fn dial(&self, address: &Endpoint) -> Result<(TcpStream, Attested), AttestError> {
+        let stream = tallyguard_serve::connect(&address.refresh().addresses()?, TIMEOUT)?;
         let attested = self.attestor.initiate(patient(&stream)?)?;
         // The network may have misled this one dial, so it is a failure like any other.
         if self.is_self(&attested) {
