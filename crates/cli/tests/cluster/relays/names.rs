@@ -41,7 +41,7 @@ fn node_of(operator: &Rehearsal, seat: usize) -> Option<u32> {
 }
 
 fn await_health(operator: &mut Rehearsal) {
-    let status = "tallyguard status --cell main --json --timeout 5 || true";
+    let status = "tallyguard status --json --timeout 5 || true";
     eventually("the cell is healthy", || {
         let said: serde_json::Value = serde_json::from_str(&operator.shell(status)).ok()?;
         (said["healthy"] == true).then_some(())
