@@ -1,6 +1,7 @@
 //! What earlier releases stored, and the meshes and programs that still run release 0.4.
 
 mod left_disks;
+mod new_logs;
 mod rolling;
 pub mod running;
 mod stored;
