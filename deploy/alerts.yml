@@ -1,5 +1,6 @@
 # Prometheus rules for a mesh. docs/operate/monitoring.md says what to do about each.
-# They expect the nodes under the job `tallyguard-node`, each target with a `cell` label.
+# They expect the nodes under the job `tallyguard-node`, each target with a `cell` label,
+# and agents and gateways under the job `tallyguard-relay`, with none.
 groups:
   - name: tallyguard-availability
     rules:
@@ -99,6 +100,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: The cell of {{ $labels.instance }} will soon refuse new volumes.
+      - alert: TallyguardMemoryNearlyFull
+        expr: tallyguard_memory_used_bytes > 0.75 * tallyguard_memory_limit_bytes
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} is running out of memory. The other voters hold the same records."
       - alert: TallyguardCannotRestart
         expr: tallyguard_can_restart == 0
         for: 5m
@@ -148,11 +155,50 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is losing log lines."
       - alert: TallyguardOverloaded
-        expr: sum by (cell) (rate(tallyguard_shed_total{kind="request"}[5m])) > 100
+        # Relays hold back what a slow cell cannot take, so its nodes may shed next to nothing.
+        expr: >-
+          sum by (cell) (rate(tallyguard_shed_total{kind="request"}[5m])) > 100
+          or sum(rate(tallyguard_relay_shed_total[5m])) > 100
         for: 10m
         labels: { severity: ticket }
         annotations:
-          summary: Cell {{ $labels.cell }} is shedding requests. Move volumes to another cell.
+          summary: "{{ with $labels.cell }}Cell {{ . }} is{{ else }}The relays are{{ end }} shedding requests. Move volumes to another cell."
+
+  - name: tallyguard-relays
+    rules:
+      - alert: TallyguardCallsFailing
+        expr: >-
+          rate(tallyguard_relay_shed_total[2m])
+          / (rate(tallyguard_relay_shed_total[2m]) + rate(tallyguard_relay_answered_total[2m])) > 0.05
+        for: 3m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} answers {{ $value | humanizePercentage }} of its requests with busy."
+      # A relay remembers a cell that has been taken away, so another relay must still reach it.
+      - alert: TallyguardRelayCutOff
+        expr: >-
+          tallyguard_relay_has_leader == 0 and on (cell) tallyguard_relay_has_leader == 1
+          or on (instance) (up{job="tallyguard-relay"} == 1 unless on (instance) tallyguard_relay_has_leader == 1)
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} reaches no serving node of {{ with $labels.cell }}cell {{ . }}{{ else }}any cell{{ end }}."
+      - alert: TallyguardRelayDown
+        expr: up{job="tallyguard-relay"} == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: The relay {{ $labels.instance }} is down.
+      - alert: TallyguardRelayFull
+        expr: increase(tallyguard_relay_clients_refused_total[10m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} turns clients away. Raise its limit on open files."
+      - alert: TallyguardForgedAnswers
+        expr: increase(tallyguard_relay_complaints_total[10m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: Programs behind {{ $labels.instance }} are getting forged or damaged answers.
 
   - name: tallyguard-attacks
     rules:

@@ -92,7 +92,11 @@ impl Collector for Monitor {
             ConstCounter::new(value).encode(series)?;
         }
         for (name, help, value) in [
-            ("clients", "Programs or agents that are linked", clients.linked),
+            (
+                "clients",
+                "Programs that are linked, or agents that were lately heard",
+                clients.linked,
+            ),
             ("clients_muted", "Clients held back for sending in vain", clients.muted),
             ("unanswered", "Messages that wait for an answer", *unanswered),
         ] {

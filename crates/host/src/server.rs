@@ -159,7 +159,7 @@ impl RelayServer {
             self.drop_client(id, &why);
         }
         if let Some(monitor) = &self.monitor {
-            monitor.report(&self.uplinked.relay, self.clients.counts(), now);
+            monitor.report(&self.uplinked.relay, self.clients.counts(self.uplinked.kind, now), now);
         }
     }
 

@@ -77,7 +77,8 @@ impl CoreLoop {
             self.disk.flush(&mut self.node);
             self.disk.review(now, &mut self.node);
             self.node.note_client_traffic(self.io_threads.traffic.review(now));
-            self.reporter.show_links(self.io_threads.link_count(), self.peers.link_count());
+            self.reporter
+                .show_links(self.io_threads.heard_links.count(now), self.peers.link_count());
             self.reporter.update(now, &mut self.node);
 
             let has_work = self.peers.has_work() || !self.requests.is_empty();

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 const BACKLOG: i32 = 4096;
 /// A predecessor that was just killed may hold the port for a moment.
 const BIND_TIMEOUT: Duration = Duration::from_secs(2);
+const KEEPALIVE_AFTER: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 
 /// Lifts the soft limit on open files, whose usual 1,024 is too few, and returns the new one.
@@ -44,6 +45,12 @@ pub fn send_at_once(socket: impl AsFd) -> io::Result<()> {
     rustix::net::sockopt::set_tcp_nodelay(&socket, true)?;
     rustix::net::sockopt::set_tcp_congestion(&socket, "reno").ok();
     Ok(())
+}
+
+/// Has the kernel end a silent link whose far end has lost power, or is behind a firewall now.
+pub fn keep_alive(socket: impl AsFd) -> io::Result<()> {
+    rustix::net::sockopt::set_socket_keepalive(&socket, true)?;
+    Ok(rustix::net::sockopt::set_tcp_keepidle(&socket, KEEPALIVE_AFTER)?)
 }
 
 /// The next connection. A failure concerns one caller or a passing shortage, so it costs a pause.

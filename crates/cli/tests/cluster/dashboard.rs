@@ -136,6 +136,13 @@ fn every_query_has_data_and_the_panels_and_alerts_show_an_attack_and_an_outage()
     prometheus.await_panel("Nodes that need attention", "main", |nodes| nodes == 0.0);
     prometheus.await_panel("Relays out of reach of a cell", "relays", |relays| relays == 0.0);
     prometheus.await_panel("Volumes", "main", |volumes| volumes == 4.0);
+    let node = operator.shell("echo 127.0.0.1:7409");
+    prometheus.await_panel("Memory in use", node.trim(), |share| 0.0 < share && share < 0.75);
+    let rules = std::fs::read_to_string(ALERTS).unwrap();
+    let words = rules.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_');
+    for name in words.filter(|word| word.starts_with("tallyguard_relay_")) {
+        assert_ne!(prometheus.api(&format!("query?query={name}"))["result"], json!([]), "{name}");
+    }
     prometheus.await_panel("Requests served", "advance", |rate| rate > 0.0);
     assert_eq!(targets().len(), DASHBOARD.matches("\"expr\"").count());
     for (title, target) in targets() {
@@ -179,6 +186,11 @@ fn every_query_has_data_and_the_panels_and_alerts_show_an_attack_and_an_outage()
     prometheus.await_panel("Relays out of reach of a cell", "relays", |relays| relays == 1.0);
     prometheus.await_alert("TallyguardCellClosed");
     prometheus.await_alert("TallyguardNoLeader");
+    prometheus.await_alert("TallyguardRelayCutOff");
+    operator.shell("kv host-1 account-1 > /dev/null 2>&1 &");
+    prometheus.await_alert("TallyguardCallsFailing");
+    operator.shell("stop host-1 agent");
+    prometheus.await_alert("TallyguardRelayDown");
 }
 
 /// Seat 0 is cut off from all, the link between 1 and 2 flaps, and seat 5 of the six is dead.
@@ -266,6 +278,60 @@ fn one_host_neither_calls_for_a_recovery_nor_silences_an_alert() {
             fires_in("OneFailureFromClosing", &["degraded"]),
             fires_in("CellDegraded", &["degraded"]),
         ],
+    }]}));
+}
+
+/// Each instance is named after its trouble. No node sheds anything, and the cell `gone` was taken away.
+#[test]
+fn the_alerts_show_what_only_relays_see_and_a_node_short_of_memory() {
+    if !is_installed("promtool") {
+        return;
+    }
+    let mut series = Vec::new();
+    let mut add = |name: &str, instance: &str, labels: &str, values: &str| {
+        let name = format!(r#"{name}{{instance="{instance}",{labels}}}"#);
+        series.push(json!({"series": name, "values": values}));
+    };
+    let job = r#"job="tallyguard-relay""#;
+    add("up", "down", job, "0x20");
+    add("up", "never-linked", job, "1x20");
+    for relay in ["sound", "overloaded", "hiccup", "astray", "full", "deceived"] {
+        let rises = |only_at| if relay == only_at { "0+60000x20" } else { "0x20" };
+        let shed = if relay == "hiccup" { "0x15 9000x4" } else { rises("overloaded") };
+        add("up", relay, job, "1x20");
+        add("tallyguard_relay_answered_total", relay, job, "0+30000x20");
+        add("tallyguard_relay_shed_total", relay, job, shed);
+        add("tallyguard_relay_clients_refused_total", relay, job, rises("full"));
+        add("tallyguard_relay_complaints_total", relay, job, rises("deceived"));
+        for (cell, serves) in [("a", true), ("b", relay != "astray"), ("gone", false)] {
+            let (labels, values) =
+                (format!(r#"{job},cell="{cell}""#), format!("{}x20", u8::from(serves)));
+            add("tallyguard_relay_has_leader", relay, &labels, &values);
+        }
+    }
+    for (node, used) in [("roomy", "70x20"), ("cramped", "80x20")] {
+        add("tallyguard_memory_used_bytes", node, r#"cell="main""#, used);
+        add("tallyguard_memory_limit_bytes", node, r#"cell="main""#, "100x20");
+    }
+    let firing = [
+        ("Overloaded", ""),
+        ("CallsFailing", r#"instance="overloaded""#),
+        ("RelayCutOff", r#"instance="astray""#),
+        ("RelayCutOff", r#"instance="never-linked""#),
+        ("RelayDown", r#"instance="down""#),
+        ("RelayFull", r#"instance="full""#),
+        ("ForgedAnswers", r#"instance="deceived""#),
+        ("MemoryNearlyFull", r#"instance="cramped""#),
+    ];
+    let sample = |(alert, labels)| json!({"labels": format!(r#"{{alertname="Tallyguard{alert}",{labels}}}"#), "value": 1});
+    check_rules(&json!({"rule_files": [ALERTS], "tests": [{
+        "interval": "1m",
+        "input_series": series,
+        "promql_expr_test": [{
+            "expr": r#"sum by (alertname, instance) (ALERTS{alertstate="firing"})"#,
+            "eval_time": "17m",
+            "exp_samples": firing.map(sample),
+        }],
     }]}));
 }
 

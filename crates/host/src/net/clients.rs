@@ -3,13 +3,12 @@
 use super::allowance::Allowance;
 use super::datagrams::{DatagramBuffers, DatagramClient, DatagramPort};
 use super::{Broken, Downlinks, check_flush, register};
-use crate::RelayError;
 use crate::monitor::ClientCounts;
 use crate::relay::ClientId;
+use crate::{RelayError, RelayKind};
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Registry, Token};
-use rustix::net::sockopt;
 use std::io;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -17,9 +16,8 @@ use tallyguard_io::{ClientTable, Envelopes, MAX_UNSENT, ReadBuffer};
 use tallyguard_protocol::envelope::{DATAGRAMS_WANTED, Envelope, Kind, RoutingHint};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::wire;
+use tallyguard_serve::{HeardLinks, LastHeard};
 
-/// Frees the links of hosts that lost power.
-const KEEPALIVE_AFTER: Duration = Duration::from_secs(60);
 /// How often a muted client's allowance is looked at again.
 const MUTE_FOR: Duration = Duration::from_millis(10);
 
@@ -30,6 +28,7 @@ pub(crate) fn listen(address: &str) -> Result<std::net::TcpListener, RelayError>
 
 struct ClientState {
     peer: SocketAddr,
+    last_heard: LastHeard,
     allowance: Allowance,
     datagrams: Option<DatagramClient>,
 }
@@ -37,6 +36,7 @@ struct ClientState {
 /// The relay knows each client by its slot in the table.
 pub(crate) struct Clients {
     table: ClientTable<ClientState>,
+    heard: HeardLinks,
     port: Option<DatagramPort>,
     capacity: usize,
     datagrams: u64,
@@ -48,6 +48,7 @@ impl Clients {
     pub fn new(first_token: usize, capacity: usize) -> Self {
         Self {
             table: ClientTable::new(first_token),
+            heard: HeardLinks::new(Instant::now()),
             port: None,
             capacity,
             datagrams: 0,
@@ -85,10 +86,9 @@ impl Clients {
             }
             return Ok(None);
         }
-        sockopt::set_socket_keepalive(&socket, true)?;
-        sockopt::set_tcp_keepidle(&socket, KEEPALIVE_AFTER)?;
-        let state =
-            ClientState { peer, allowance: Allowance::new(Instant::now()), datagrams: None };
+        tallyguard_serve::keep_alive(&socket)?;
+        let (last_heard, allowance) = (self.heard.add(), Allowance::new(Instant::now()));
+        let state = ClientState { peer, last_heard, allowance, datagrams: None };
         Ok(Some(self.table.add(state, |token| register(socket, registry, token))?.slot))
     }
 
@@ -98,8 +98,13 @@ impl Clients {
         tracing::debug!(client = %client.state.peer, %why, "a client's link ended");
     }
 
-    pub fn counts(&self) -> ClientCounts {
-        let (linked, muted) = (self.table.count() as u64, self.table.paused_count() as u64);
+    /// Agents probe their gateways. A program that is idle says nothing, and shares its agent's host.
+    pub fn counts(&self, kind: RelayKind, now: Instant) -> ClientCounts {
+        let linked = match kind {
+            RelayKind::Agent => self.table.count(),
+            RelayKind::Gateway => self.heard.count(now),
+        };
+        let (linked, muted) = (linked as u64, self.table.paused_count() as u64);
         ClientCounts {
             linked,
             muted,
@@ -135,7 +140,8 @@ impl Clients {
             if !client.state.allowance.is_spent(now) {
                 let read = client.stream.read(buffer).map(|(_, envelopes)| envelopes);
                 for envelope in read.iter().cloned().flatten() {
-                    let ClientState { peer, allowance, datagrams } = &mut client.state;
+                    let ClientState { peer, last_heard, allowance, datagrams } = &mut client.state;
+                    last_heard.note(now);
                     allowance.charge(envelope, now);
                     if envelope.kind == Kind::Request {
                         datagrams.iter_mut().for_each(|client| client.forget(envelope.tag));

@@ -149,7 +149,7 @@ impl<D: Downlinks> RelayLinks for Wiring<'_, D> {
 
 pub(crate) struct Uplinked {
     pub relay: Relay,
-    kind: RelayKind,
+    pub kind: RelayKind,
     names: Vec<GatewayName>,
     sockets: Sockets,
     /// The last reply that came short.

@@ -210,13 +210,33 @@ fn wait_for_page(address: SocketAddr, path: &str, words: &str) {
 
 /// A gateway in front of one node, and where to monitor it.
 fn monitored(node: String) -> (RunningRelay, SocketAddr) {
+    monitored_as(RelayKind::default(), node)
+}
+
+fn monitored_as(kind: RelayKind, node: String) -> (RunningRelay, SocketAddr) {
     let any = String::from("127.0.0.1:0");
     let (cells, metrics) = (vec![vec![node]], Some(any.clone()));
-    let server =
-        RelayServer::bind(&RelaySettings { listen: any, cells, metrics, ..Default::default() });
+    let server = RelayServer::bind(&RelaySettings {
+        kind,
+        listen: any,
+        cells,
+        metrics,
+        ..Default::default()
+    });
     let server = server.unwrap();
     let metrics = server.metrics_addr().unwrap();
     (server.spawn().unwrap(), metrics)
+}
+
+#[test]
+fn a_gateway_does_not_count_an_agent_that_has_fallen_silent() {
+    let (gateway, metrics) = monitored_as(RelayKind::Gateway, node(leads(1)));
+    let mut agent = Link::to(&gateway);
+    for (tag, clients) in [(1, 0), (2, 1)] {
+        agent.assert_echoes(tag);
+        wait_for_page(metrics, "/metrics", &format!("tallyguard_relay_answered_total {tag}\n"));
+        wait_for_page(metrics, "/metrics", &format!("tallyguard_relay_clients {clients}\n"));
+    }
 }
 
 #[test]

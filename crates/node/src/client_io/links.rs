@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use tallyguard_io::{ClientTable, ConnectionId, Socket};
 use tallyguard_protocol::envelope::MAX_ADMIN;
 use tallyguard_protocol::handshake::MAX_HANDSHAKE;
+use tallyguard_serve::{HeardLinks, LastHeard};
 
 pub const LINK_NUMBERS: usize = 1 << 16;
 /// For all links' buffers together. Past it, the links that hold most are closed.
@@ -30,6 +31,7 @@ pub fn link_number(id: ConnectionId) -> usize {
 pub struct LinkAccount {
     pub wants_timings: bool,
     pub wants_short_replies: bool,
+    pub last_heard: LastHeard,
     last_useful: Instant,
     savings: usize,
     /// What is left of its one allowance for a long envelope, such as an order for many volumes.
@@ -41,10 +43,11 @@ pub struct LinkAccount {
 }
 
 impl LinkAccount {
-    fn new(now: Instant) -> Self {
+    fn new(last_heard: LastHeard, now: Instant) -> Self {
         Self {
             wants_timings: false,
             wants_short_replies: false,
+            last_heard,
             last_useful: now,
             savings: 0,
             gathering: MAX_ADMIN,
@@ -86,12 +89,13 @@ pub struct ClientLinks {
     capacity: usize,
     /// Raised by the listener as it hands a link over, and lowered here when the link closes.
     load: Arc<AtomicUsize>,
+    heard: HeardLinks,
     buffered: usize,
 }
 
 impl ClientLinks {
-    pub fn new(capacity: usize, load: Arc<AtomicUsize>) -> Self {
-        Self { table: ClientTable::new(0), capacity, load, buffered: 0 }
+    pub fn new(capacity: usize, load: Arc<AtomicUsize>, heard: HeardLinks) -> Self {
+        Self { table: ClientTable::new(0), capacity, load, heard, buffered: 0 }
     }
 
     /// When full, the link that has been of no use for longest makes room.
@@ -105,8 +109,11 @@ impl ClientLinks {
             let idlest = self.table.iter_mut().min_by_key(|link| link.state.last_useful)?.id;
             self.close(idlest);
         }
-        let state = LinkAccount::new(now);
-        let added = self.table.add(state, |token| Socket::from_std(stream, registry, token));
+        let state = LinkAccount::new(self.heard.add(), now);
+        let added = self.table.add(state, |token| {
+            tallyguard_serve::keep_alive(&stream)?;
+            Socket::from_std(stream, registry, token)
+        });
         if added.is_err() {
             self.load.fetch_sub(1, Ordering::Relaxed);
         }
@@ -165,7 +172,7 @@ mod tests {
     #[test]
     fn a_link_is_not_paused_within_its_first_long_envelope_but_is_within_its_second() {
         let now = Instant::now();
-        let mut account = LinkAccount::new(now);
+        let mut account = LinkAccount::new(HeardLinks::new(now).add(), now);
         let mut gathers = || {
             let charge = account.charge_for_gathering(FREE_BYTES);
             account.settle_turn(0, charge, now)

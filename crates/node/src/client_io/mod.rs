@@ -40,6 +40,7 @@ use tallyguard_protocol::frame::{Answer, SessionRoot};
 use tallyguard_protocol::handshake::Responder;
 use tallyguard_protocol::ids::{MachineTag, Route};
 use tallyguard_protocol::timing::RoundTiming;
+use tallyguard_serve::HeardLinks;
 use traffic::Traffic;
 use worker::IoThread;
 
@@ -121,6 +122,7 @@ pub struct IoThreads {
     /// Reported with the next responses, on links that ask.
     pub last_round: RoundTiming,
     pub traffic: Traffic,
+    pub heard_links: HeardLinks,
 }
 
 impl IoThreads {
@@ -132,12 +134,13 @@ impl IoThreads {
         metrics: &Arc<Metrics>,
     ) -> io::Result<Self> {
         let capacity = sizes.links / sizes.io_threads;
-        let traffic = Traffic::new(Instant::now());
+        let (traffic, heard_links) =
+            (Traffic::new(Instant::now()), HeardLinks::new(Instant::now()));
         let (mut handles, rates) = (Vec::new(), MachineRates::new(Instant::now()));
         for io_thread in 0..sizes.io_threads as u16 {
             let inbox = MailboxReceiver::new()?;
             let handle = IoThreadHandle { mailbox: inbox.mailbox.clone(), load: Arc::default() };
-            let links = ClientLinks::new(capacity, handle.load.clone());
+            let links = ClientLinks::new(capacity, handle.load.clone(), heard_links.clone());
             let admission = Admission::new(
                 io_thread,
                 route,
@@ -163,7 +166,14 @@ impl IoThreads {
         spawn("client listener", move || deal_links(&listener, &io_threads, capacity))?;
         let outboxes = handles.iter().map(|_| Vec::new()).collect();
         let handshake_pool = HandshakePool::start(sizes.handshake_threads, metrics.clone())?;
-        Ok(Self { handles, outboxes, handshake_pool, traffic, last_round: RoundTiming::default() })
+        Ok(Self {
+            handles,
+            outboxes,
+            handshake_pool,
+            traffic,
+            heard_links,
+            last_round: RoundTiming::default(),
+        })
     }
 
     pub fn admit(&mut self, sessions: SessionRoot, responder: Responder) {
@@ -219,7 +229,8 @@ impl IoThreads {
         }
     }
 
-    pub fn link_count(&self) -> usize {
+    #[cfg(test)]
+    fn link_count(&self) -> usize {
         self.handles.iter().map(IoThreadHandle::load).sum()
     }
 

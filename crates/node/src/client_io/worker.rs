@@ -74,6 +74,9 @@ impl IoThread {
                 return Some(0);
             }
         };
+        if length > 0 {
+            link.state.last_heard.note(now);
+        }
         self.admission.prefetch(envelopes.clone());
         let charge = match envelopes.clone().next() {
             Some(_) => length,

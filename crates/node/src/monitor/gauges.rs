@@ -76,7 +76,7 @@ impl Gauges {
         registry.register("node", "This launch of the node", Info::new(identity));
         let state = family(registry, "node_state", "state", "1 for the state that the node is in");
         let condition = family(registry, "cell_condition", "condition", "1 for how the cell seems");
-        let links = family(registry, "links", "kind", "Open links");
+        let links = family(registry, "links", "kind", "Links that have lately been heard from");
         let mut gauge = |name, help| series(registry, name, help, Gauge::default());
         Self {
             states: STATES.map(SeatState::as_str).map(state),

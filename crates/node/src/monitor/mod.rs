@@ -3,6 +3,7 @@
 mod disk;
 mod events;
 mod gauges;
+mod memory;
 mod metrics;
 mod probes;
 mod register;
@@ -44,6 +45,7 @@ impl Reporter {
         let mut registry = Registry::with_prefix("tallyguard");
         let gauges = Gauges::new(&mut registry, &status);
         let metrics = Arc::new(Metrics::new(&mut registry));
+        registry.register_collector(Box::new(memory::MemoryGauges));
         log_state(&status);
         let outline = outline(&status);
         let board = Arc::new(Board::new(gauges, status));

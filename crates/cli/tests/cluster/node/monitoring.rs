@@ -1,7 +1,7 @@
 //! Metrics, probes, logs, and the documents that name them.
 
 use super::{http_get, metric, total};
-use crate::support::{Local, copy_files, eventually};
+use crate::support::{Local, Signal, copy_files, eventually, freeze, signal};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use tallyguard_dev::CellPlan;
@@ -35,6 +35,21 @@ fn fencings_are_counted_and_the_alerts_and_guide_name_real_metrics() {
     let of_nodes = |text| metric_names(text).into_iter().filter(|name| !name.starts_with("relay_"));
     assert_eq!(of_nodes(GUIDE).collect::<BTreeSet<_>>(), exposed);
     of_nodes(ALERTS).for_each(|name| assert!(exposed.contains(name), "no metric {name}"));
+}
+
+/// A frozen agent's sockets stay open and silent, as they do behind a firewall that drops packets.
+#[test]
+fn a_client_link_counts_only_while_it_is_heard() {
+    let mesh = Local::start(|options| {
+        options.cells = vec![CellPlan::new(3, 0)];
+        options.gateways = 0;
+    });
+    let links = || total(mesh.local.nodes(), "links{kind=\"client\"}");
+    eventually("the agent's links count", || (links() == 3).then_some(()));
+    freeze(mesh.local.agent_pid());
+    eventually("they no longer count", || (links() == 0).then_some(()));
+    signal(mesh.local.agent_pid(), Signal::CONT);
+    eventually("they count again", || (links() == 3).then_some(()));
 }
 
 #[test]
