@@ -13,6 +13,6 @@ Four more alerts cover a relay that is down, cut off or full, and forged answers
 The thresholds are judgements, and come from no fleet's history.
 
 **Tests.** `the_alerts_show_what_only_relays_see_and_a_node_short_of_memory` in `crates/cli/tests/cluster/dashboard.rs` evaluates the rules. The first test
-there sees three of them begin on a running mesh.
+there sees two of them begin on a running mesh.
 
 **Cost.** A relay counts "busy" for all cells together, so these alerts name the relay and not the cell. One host that floods a gateway can raise them.

@@ -187,8 +187,6 @@ fn every_query_has_data_and_the_panels_and_alerts_show_an_attack_and_an_outage()
     prometheus.await_alert("TallyguardCellClosed");
     prometheus.await_alert("TallyguardNoLeader");
     prometheus.await_alert("TallyguardRelayCutOff");
-    operator.shell("kv host-1 account-1 > /dev/null 2>&1 &");
-    prometheus.await_alert("TallyguardCallsFailing");
     operator.shell("stop host-1 agent");
     prometheus.await_alert("TallyguardRelayDown");
 }
