@@ -11,6 +11,8 @@ use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
 const BETWEEN_LOOKUPS: Duration = Duration::from_secs(1);
+/// A sound name server answers within this, and a node's restart is not delayed by much.
+const FRESH_WITHIN: Duration = Duration::from_millis(50);
 /// Orders name the addresses of moves, so the names that a node meets have no bound of their own.
 const MOST_NAMES: usize = 256;
 const NO_PANIC: &str = "nothing panics with this lock";
@@ -40,6 +42,15 @@ struct HostRecord {
     looked_at: Option<Instant>,
     /// Why the last lookup failed, if it did.
     failure: Option<io::Error>,
+}
+
+/// The first address of `host:port`, for a caller that will keep it.
+///
+/// It waits for a name's first lookup. Later, the last address stands in for one that fails or is slow.
+pub fn resolve(text: &str) -> io::Result<SocketAddr> {
+    let addresses = Endpoint::new(text)?.refresh_within(FRESH_WITHIN).addresses()?;
+    let none = || io::Error::new(ErrorKind::NotFound, format!("{text} has no address"));
+    addresses.first().copied().ok_or_else(none)
 }
 
 impl Endpoint {
@@ -101,7 +112,7 @@ impl Endpoint {
     }
 
     /// Starts another lookup now, and gives it `patience` to end.
-    pub(crate) fn refresh_within(&self, patience: Duration) -> &Self {
+    fn refresh_within(&self, patience: Duration) -> &Self {
         if let Target::Named(host, _) = &self.0 {
             host.look_up_if(|_| true);
             drop(host.changed.wait_timeout_while(host.lock(), patience, |it| it.is_looking));

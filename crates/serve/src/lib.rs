@@ -13,10 +13,10 @@ mod listen;
 pub mod logging;
 mod monitor;
 
-pub use address::{port_of, resolve};
+pub use address::port_of;
 pub use connect::connect;
 pub use contain::{contain, is_contained};
-pub use endpoint::Endpoint;
+pub use endpoint::{Endpoint, resolve};
 pub use guests::serve_each;
 pub use hearing::{HeardLinks, LastHeard};
 pub use listen::{accept, bind, keep_alive, raise_file_limit, send_at_once};
