@@ -117,8 +117,7 @@ fn without_the_mesh_they_tell_nothing_but_what_their_texts_do() {
                 &launch.db,
                 &format!("BEGIN; INSERT OR ROLLBACK INTO t VALUES ({value}); {rest}"),
             );
-            assert_eq!(outcomes[0], Ok(0));
-            assert_eq!(outcomes[1..], vec![Err(expected); 2 + rest.matches(';').count()], "{rest}");
+            assert_eq!(outcomes, vec![Err(expected); 3 + rest.matches(';').count()], "{rest}");
             assert_eq!(
                 [launch.db.in_transaction(), launch.db.is_transaction_failed()],
                 [stays_open; 2]
@@ -128,4 +127,20 @@ fn without_the_mesh_they_tell_nothing_but_what_their_texts_do() {
             assert_eq!(one::<i64>(&launch.connect(), SUM), if is_saved { 3 } else { 1 });
         },
     );
+}
+
+#[test]
+fn a_begin_that_the_volume_fails_lets_none_of_its_statements_commit_alone() {
+    each(["BEGIN", "SAVEPOINT s"], |begin| {
+        let launch = Launch::with_schema(TIMEOUT, "CREATE TABLE debits (v)");
+        // The statement after so large a commit waits for its ack.
+        launch.db.execute_batch(&format!("BEGIN; {}", fill(12, 1 << 20))).unwrap();
+        let silent = launch.mesh.cell();
+        let script = format!("COMMIT; {begin}; INSERT INTO debits VALUES (1)");
+        assert_eq!(together(&launch.db, &script), [Err(IN_DOUBT); 3]);
+        drop(silent);
+        assert!(failure(&launch.db, "COMMIT").rolled_back());
+        assert_eq!(one::<i64>(&launch.db, "SELECT count(*) FROM t"), 13);
+        assert_eq!(one::<i64>(&launch.db, "SELECT count(*) FROM debits"), 0, "{begin}");
+    });
 }
