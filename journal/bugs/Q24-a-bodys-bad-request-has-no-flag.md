@@ -1,6 +1,6 @@
 # In Rust and C, a body's `bad_request` hides what it wrote elsewhere
 
-Status: open
+Status: fixed
 
 Found by: a second reading of the SQL engine's tests, before its release.
 
@@ -9,6 +9,7 @@ The closure's own transaction is rolled back. Release 0.4 said `in_doubt`, and H
 
 **Cause.** That code is also how a body declines, and the engine no longer counts a thread's writes.
 
-**Why it is left.** Nobody repeats a `bad_request`, and the repeat was H58's harm. A flag on each would put every declined call in doubt.
+**Fix.** Every error of the volume that leaves a body is in doubt, with no exception for its code. A body in Rust declines with
+`SqlErrorKind::Declined`, and one in C with `tg_sql_abort`.
 
-**Tests.** `known_issue_a_bad_request_is_in_doubt_once_the_body_has_written_a_key`, in `crates/sqlite/tests/sealed/closures.rs`.
+**Test.** `a_bad_request_is_in_doubt_once_the_body_has_written_a_key`, in `crates/sqlite/tests/sealed/closures.rs`.

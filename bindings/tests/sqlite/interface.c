@@ -152,6 +152,11 @@ static void closures(void) {
     FAILS(TG_SQL_CONSTRAINT, tg_sql_end(tx, run(tx, "INSERT INTO t VALUES (2)"), &error));
     CHECK(strstr(error.message, "t.v") && !error.in_doubt);
 
+    /* The work may have written elsewhere before the volume refused it. */
+    OK(tg_sql_begin(db, &tx, &error));
+    FAILS(TG_BAD_REQUEST, tg_sql_end(tx, run(tx, "ATTACH 'file' AS refused"), &error));
+    CHECK(error.in_doubt);
+
     /* A commit that fails ends the closure too. */
     OK(tg_sql_begin(db, &tx, &error));
     FAILS(TG_SQL_CONSTRAINT, tg_sql_end(tx, run(tx, "INSERT INTO late VALUES (99)"), &error));

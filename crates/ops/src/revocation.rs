@@ -98,15 +98,24 @@ pub fn check_others_have_it(
             done.name
         ));
     }
-    check_no_cell_was_missed(mesh, timeout)
+    others.push(done.clone());
+    check_no_cell_was_missed(mesh, &others, timeout)
 }
 
-/// Fails if a cell may not have had the order. A cell with no charter here is taken for
-/// unfounded only if most of its nodes attest that they wait to found it.
-pub fn check_no_cell_was_missed(mesh: &MeshDir, timeout: Duration) -> Result<()> {
+/// Fails if a cell may be missing from those that have `had` the order. A cell with no charter here
+/// is taken for unfounded only if most of its nodes attest that they wait to found it.
+pub fn check_no_cell_was_missed(mesh: &MeshDir, had: &[Cell], timeout: Duration) -> Result<()> {
     gaps::every_cell(mesh, None, timeout)?;
-    let unfounded = mesh.cells().into_iter().filter(|cell| !cell.is_founded());
-    let doubtful = unfounded.filter(|cell| !founding::is_awaited(cell));
+    let rest = mesh.cells().into_iter().filter(|cell| had.iter().all(|it| it.name != cell.name));
+    // A charter can arrive while the command waits, as for the operator's answer.
+    let (late, unfounded): (Vec<_>, Vec<_>) = rest.partition(Cell::is_founded);
+    if let Some(cell) = late.first() {
+        return Err(unavailable!(
+            "cell {} got its charter meanwhile; give the order again",
+            cell.name
+        ));
+    }
+    let doubtful = unfounded.into_iter().filter(|cell| !founding::is_awaited(cell));
     match doubtful.map(|cell| cell.name.to_string()).collect::<Vec<_>>() {
         names if names.is_empty() => Ok(()),
         names => Err(unavailable!(

@@ -38,7 +38,7 @@ pub fn transact<T, E: Into<Error>>(
     };
     match catch_unwind(AssertUnwindSafe(|| body(closure.tx()))) {
         Ok(Ok(value)) => closure.commit().and_then(|()| Ok(value)),
-        Ok(Err(error)) => (closure.abort().and_then(|()| Err(error.into().of_body())))
+        Ok(Err(error)) => (closure.abort().and_then(|()| Err(error.into().doubted())))
             .refused_if(volume, |error| error.sql_kind().is_none()),
         // That it panicked is a result too.
         Err(panic) => Withheld::new(closure.abort().wait().map(|()| resume_unwind(panic)), None),

@@ -39,6 +39,8 @@ pub enum SqlErrorKind {
     Sqlite(i32),
     /// A function or a collation of the program's has failed.
     Callback,
+    /// For a closure's body to roll back with, when nothing has failed.
+    Declined,
     /// An earlier error has ended this transaction, which takes only `ROLLBACK`.
     FailedTransaction,
     /// The connection is closed, or this `tx` has outlived its closure.
@@ -64,7 +66,7 @@ impl SqlError {
     pub fn result_code(&self) -> i32 {
         match self.kind {
             SqlErrorKind::Sqlite(code) => code,
-            SqlErrorKind::Callback => code::ERROR,
+            SqlErrorKind::Callback | SqlErrorKind::Declined => code::ERROR,
             SqlErrorKind::FailedTransaction => code::ABORT_ROLLBACK,
             SqlErrorKind::Parameters => code::RANGE,
             SqlErrorKind::Conversion => code::MISMATCH,
@@ -131,16 +133,6 @@ impl Error {
     /// Whether this is `SQLITE_CONSTRAINT`.
     pub fn is_constraint_violation(&self) -> bool {
         self.primary_code() == Some(code::CONSTRAINT)
-    }
-
-    /// The error of a closure whose body has failed with this one. The body may have done anything
-    /// before that, so a failure of the volume puts the whole call in doubt.
-    pub fn of_body(self) -> Self {
-        match &self {
-            // This is how a body declines.
-            Self::Volume(tallyguard_sdk::Error::BadRequest(_)) => self,
-            _ => self.doubted(),
-        }
     }
 
     pub(crate) fn refusal(why: &str) -> Self {

@@ -100,8 +100,11 @@ pub unsafe extern "C" fn tg_sql_end(
         failure => return failure,
     }
     // The work may have done anything before the volume failed it.
-    if code.is_failure_of_volume() && !error.is_null() {
-        unsafe { ((*error).in_doubt, (*error).rolled_back) = (true, false) };
+    if let Some(error) = unsafe { error.as_mut() }
+        && (code.is_failure_of_volume()
+            || (code == tg_code::TG_BAD_REQUEST && error.sqlite_code == 0))
+    {
+        (error.in_doubt, error.rolled_back) = (true, false);
     }
     code
 }

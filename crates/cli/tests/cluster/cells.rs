@@ -492,3 +492,34 @@ fn one_limited_keys_boots_leave_records_for_another() {
     assert!((0..33).any(|number| !boots(&format!("trial-{number}"), "trial.key")));
     assert!(boots("paid-1", "paid.key"), "a key that has made no volume is crowded out");
 }
+
+#[test]
+fn a_revocation_does_not_succeed_without_a_cell_whose_charter_arrives_meanwhile() {
+    let two = TwoCells::start();
+    let [first, second] = [0, 1].map(|cell| two.mesh.local.dir().cells().remove(cell));
+    let (charter, aside) = (second.charter_path(), two.mesh.scratch("charter"));
+    let machine = two.mesh.scratch("machine.secrets");
+    let mut enrol = two.operator("machine enrol leaked");
+    run(enrol
+        .arg("--platform-root")
+        .arg(two.mesh.dir.join("throwaway/platform-root.key"))
+        .arg("--out")
+        .arg(machine))
+    .ok();
+    let pids = [0, 1, 2].map(|node| two.mesh.node_pid(node));
+    std::fs::rename(&charter, &aside).unwrap();
+    pids.iter().for_each(|&pid| signal(pid, Signal::STOP));
+
+    let mut revoke = two.operator("order revoke-machine leaked --yes");
+    let revoking = std::thread::spawn(move || run(&mut revoke));
+    let pending = first.charter_path().with_file_name("floors");
+    crate::support::eventually("the order is pending", || {
+        let has_files = std::fs::read_dir(&pending).is_ok_and(|mut it| it.next().is_some());
+        (has_files || revoking.is_finished()).then_some(())
+    });
+    std::fs::rename(&aside, &charter).unwrap();
+    pids.iter().for_each(|&pid| signal(pid, Signal::CONT));
+    let outcome = revoking.join().unwrap();
+    assert_eq!(outcome.code, Some(3), "{outcome:?}");
+    assert!(outcome.stderr.contains("got its charter meanwhile"), "{outcome:?}");
+}

@@ -69,10 +69,8 @@ fn a_call_is_in_doubt_if_another_thread_has_written_for_it() {
     }
 }
 
-/// Expected to fail: a `bad_request` is also how a body declines.
 #[test]
-#[should_panic = "a known issue"]
-fn known_issue_a_bad_request_is_in_doubt_once_the_body_has_written_a_key() {
+fn a_bad_request_is_in_doubt_once_the_body_has_written_a_key() {
     let launch = Launch::new();
     let call = transact(&launch.db, |tx| {
         launch.volume.put("key", "value").wait()?;
@@ -80,7 +78,7 @@ fn known_issue_a_bad_request_is_in_doubt_once_the_body_has_written_a_key() {
     });
     let error = call.wait().unwrap_err();
     assert_eq!(error.code(), Code::BadRequest);
-    assert!(error.in_doubt(), "a known issue");
+    assert!(error.in_doubt());
 }
 
 #[test]

@@ -250,7 +250,7 @@ fn a_write_to_a_blob_does_not_outlive_its_closures_own_error() {
         let launch = Launch::new();
         let blob = BlobPlace { schema, ..BLOB };
         launch.db.execute_batch(&format!("CREATE TABLE {schema}.b AS SELECT x'00' AS v")).unwrap();
-        let refusal = Error::from(tallyguard_sdk::Error::BadRequest("the body's own".into()));
+        let refusal = tallyguard_sqlite::SqlErrorKind::Declined.because("the body's own");
         let write = transact(&launch.db, |tx| {
             tx.write_blob(blob, 0, b"x").and(Err::<(), _>(refusal.clone()))
         });

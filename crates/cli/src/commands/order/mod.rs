@@ -163,7 +163,7 @@ fn revoke(
         revocation::carry_out(mesh, signer, machine, (cells, is_for_every_cell), setting.timeout)?;
     if is_for_every_cell {
         let names = Vec::from_iter(cells.iter().map(|cell| &*cell.name));
-        revocation::check_no_cell_was_missed(mesh, setting.timeout).with_context(|| {
+        revocation::check_no_cell_was_missed(mesh, cells, setting.timeout).with_context(|| {
             format!("the cells {names:?} have revoked it, but another MAY STILL SERVE it")
         })?;
     }

@@ -83,11 +83,16 @@ pub fn replace_node(operator: &mut Rehearsal, seat: u8, binaries: &str) {
 
 /// Recovers a cell whose nodes have all stopped.
 pub fn recover(operator: &mut Rehearsal, cell: &str, seats: &[u8]) {
+    recover_with(operator, cell, seats, "");
+}
+
+pub fn recover_with(operator: &mut Rehearsal, cell: &str, seats: &[u8], plan_flags: &str) {
     for seat in seats {
         operator.shell(&format!("start node-{seat} node --start recover"));
     }
     operator.shell(&format!(
-        "tallyguard recover plan --cell {cell}; roots_sign mesh/cells/{cell}/proposal.json
+        "tallyguard recover plan --cell {cell} {plan_flags}
+        roots_sign mesh/cells/{cell}/proposal.json
         tallyguard recover apply --cell {cell} || test $? = 6
         roots_sign mesh/cells/{cell}/confirmation.json
         tallyguard recover apply --cell {cell}; publish"

@@ -2,7 +2,7 @@
 
 use super::running::{
     SET_UP, assert_says, await_level, binary_of, install, keep_both_releases, level, old_load,
-    recover, rehearse, replace_node,
+    recover_with, rehearse, replace_node,
 };
 use crate::support::eventually;
 use crate::support::rehearsal::Rehearsal;
@@ -77,7 +77,8 @@ fn a_recovery_takes_its_logs_and_raises_its_level() {
     let written = load.kill();
 
     (1..=4).for_each(|seat| install(&mut operator, seat, "today"));
-    recover(&mut operator, "main", &[1, 2, 3, 4]);
+    // Below level 4, a log that was stopped before its last trailer may be one of 0.3.
+    recover_with(&mut operator, "main", &[1, 2, 3, 4], "--accept-damage");
     await_level(&mut operator, 0, LEVEL);
     operator.shell("sign_kv 1");
     operator.assert_kept(&written);
