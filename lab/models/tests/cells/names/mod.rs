@@ -60,6 +60,8 @@ fn no_name_has_two_volumes_or_boots_empty_after_use() {
     run(LOSSY, &[]).expect(None);
     run(&[FirstCellLies, CopyLacksFirstCell], &[]).expect(None);
     run(&[LaterCellLies, OldTools], &[]).expect(None);
+    run(&[FirstCellLies, Recovery, RecoveryLosesOrders, RepeatAfterRecovery], &[]).expect(None);
+    run(&[LaterCellLies, Recovery, RecoveryLosesOrders, RepeatAfterRecovery], &[]).expect(None);
 }
 
 #[test]

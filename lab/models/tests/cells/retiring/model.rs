@@ -208,8 +208,9 @@ impl Retiring {
     /// A batch can be delivered again and again, until its receipt is back.
     fn deliver(&self, c: usize, out: &mut Steps) {
         let Some(open) = self.cells[c].open.filter(|it| self.runs(it.to)) else { return };
-        let is_barred = self.is_cordoned && self.has(Bug::CordonRefusesImports);
-        if !open.key_is_retired && !(open.to == LEAVER && is_barred) {
+        let is_barred =
+            open.to == LEAVER && self.is_cordoned && self.has(Bug::CordonRefusesImports);
+        if !open.key_is_retired && !is_barred {
             step(out, self, (open.to as u8, "imports it from", c as u8), |w| {
                 w.cells[c].open = Some(OpenMove { has_arrived: true, ..open });
                 let it = &mut w.cells[open.to];
