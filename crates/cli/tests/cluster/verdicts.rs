@@ -193,3 +193,16 @@ fn a_halt_of_survivors_waits_for_a_dark_zone_only_once() {
     let said = command(&mesh, "recover halt").fails(3, "seats [0, 1] did not answer").stdout;
     assert!(said.contains("seat 2 says that it has halted"), "{said}");
 }
+
+#[test]
+fn hosts_that_pass_the_challenge_on_to_another_cell_prove_nothing() {
+    let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 0); 2]);
+    mesh.healthy();
+    let other = mesh.local.nodes()[3].addresses.client.to_string();
+    let _middleman = Middleman::intercepting(&mesh, move |_, node, request| {
+        let is_challenge = matches!(request, AdminRequest::Inspect { .. });
+        ask(if is_challenge { &other } else { node }, request, TIMEOUT).ok()
+    });
+    let cell = cell_within(&mesh, 2);
+    assert_eq!((&cell["open"], &cell["verdict"]), (&false.into(), &"out_of_reach".into()));
+}

@@ -267,3 +267,12 @@ fn a_spare_replaces_a_failed_voter_at_every_level_and_nobody_is_sent_what_it_can
         assert_eq!(cell.node(leader).node.status().condition, Condition::Open);
     }
 }
+
+/// Founders are members from the start, so the leader admits them whatever level they say they read.
+#[test]
+fn a_founder_stays_out_of_a_cell_that_starts_below_the_oldest_level() {
+    let mut cell = Cell::open_mixed(&[3, 3, LEVEL], Default::default(), 3);
+    cell.run(1000);
+    let status = cell.node(cell.on_seat(2)).node.status();
+    assert_eq!((status.applied, status.condition), (0, Condition::CellTooOld));
+}

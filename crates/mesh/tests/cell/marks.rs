@@ -3,6 +3,7 @@
 use crate::harness::Cell;
 use crate::quorum::next_write;
 use std::collections::BTreeSet;
+use tallyguard_mesh::ReplayedLog;
 use tallyguard_protocol::founding::Marks;
 use tallyguard_protocol::ids::MemberId;
 
@@ -63,4 +64,21 @@ fn a_cell_below_level_5_has_none() {
     cell.written_volume("a");
     cell.run(1000);
     assert!(cell.members().into_iter().all(|member| marks(&cell, member).is_none()));
+}
+
+/// The peers are idle, so no later record would make up for a mark that it lacked.
+#[test]
+fn a_checkpoint_has_the_very_marks_of_the_log_that_it_replaces() {
+    let mut cell = Cell::found(3, 1);
+    cell.written_volume("a");
+    cell.run(1000);
+    for member in cell.members() {
+        cell.node(member).checkpoint = None;
+        cell.node(member).node.compact_log();
+        cell.run(100);
+        let checkpoint = cell.node(member).checkpoint.take().unwrap();
+        let alone = ReplayedLog::replay(member, [checkpoint]).unwrap().unwrap();
+        assert_eq!(alone.marks().unwrap().heard.len(), 3);
+        assert_eq!(alone.marks(), marks(&cell, member).as_ref());
+    }
 }

@@ -100,3 +100,17 @@ fn a_joiner_takes_the_vacated_seat() {
     cell.run(2000);
     assert!(voters(&cell).contains(&joiner) && cell.view().healthy);
 }
+
+/// It may come back, and a cell that serves may then need its vote.
+#[test]
+fn a_founder_that_the_activation_has_stopped_waiting_for_is_never_vacated() {
+    let (mut cell, others) = opening(5);
+    let first = cell.charter().body.bootstrap_node;
+    let way = (cell.node(others[0]).seat, cell.node(first).seat);
+    cell.held.insert(way, Default::default());
+    activate(&mut cell);
+    cell.kill(others[0]);
+    cell.run(15_000);
+    assert_eq!(cell.leader(), Some(first));
+    assert!(voters(&cell).contains(&others[0]));
+}

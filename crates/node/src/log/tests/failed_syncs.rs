@@ -174,3 +174,22 @@ fn files_of_records_lose_nothing_to_a_failed_sync_or_to_a_power_cut_before_any_s
         assert_eq!(WATCHED.lock().unwrap().take().unwrap().failed.len(), 1);
     }
 }
+
+#[test]
+fn no_vote_follows_a_move_until_the_deletion_of_the_old_log_is_synced() {
+    let _alone = ONE_TEST_AT_A_TIME.lock();
+    let (mut written, elsewhere) = (Written::honest(), tempfile::tempdir().unwrap());
+    written.append(2, 10);
+    written.log.move_to(Dir::at(elsewhere.path()).unwrap());
+    // By then nothing else syncs in the old directory.
+    written.hears([Told::Failed(ErrorKind::NotFound), Told::WantsCheckpoint]);
+    watch(&written, 0, None);
+    written.last += 1;
+    let record = (written.last, String::new());
+    written.log.submit(vec![LogJob::Replace { sequence_number: written.last, record }]);
+    await_sync(&written, "");
+    let old = WATCHED.lock().unwrap().take().unwrap();
+    let is_checkpoint = |name: &std::ffi::OsString| name.to_str().unwrap().ends_with(".checkpoint");
+    assert!(!old.names.keys().any(is_checkpoint), "{:?}", old.names);
+    assert_eq!(old.failed.len(), 1);
+}
