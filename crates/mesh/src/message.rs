@@ -4,7 +4,7 @@ use crate::failure_detector::Heartbeat;
 use crate::links::LinkReport;
 use crate::marks::MARKS_LEVEL;
 use crate::quorum::{Round, Tips, Vote};
-use crate::state::{Entry, Row, State, Submission};
+use crate::state::{Entry, Row, State, Submission, level_of_request};
 use crate::volume_map::Shard;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -107,8 +107,8 @@ impl Message {
             | Self::WantSnapshot { .. }
             | Self::Committed(_)
             | Self::WantCommitted { .. }
-            | Self::AdminRequest { .. }
             | Self::AdminReply { .. } => 1,
+            Self::AdminRequest { request, .. } => level_of_request(request),
             Self::MarkedHeartbeat { .. } => MARKS_LEVEL,
         }
     }

@@ -9,6 +9,7 @@
 use super::{Node, NodeStage};
 use crate::message::Message;
 use crate::output::Output;
+use crate::state::level_of_request;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest, Review};
@@ -80,7 +81,9 @@ impl<T> Node<T> {
         request: AdminRequest,
         ticket: u64,
     ) -> Option<AdminRequest> {
-        let is_for_the_leader = request.needs_the_leader() && ticket < FIRST_TICKET;
+        // A leader of an earlier release closes the link over a message that it cannot decode.
+        let is_readable = level_of_request(&request) <= self.cell_level();
+        let is_for_the_leader = request.needs_the_leader() && ticket < FIRST_TICKET && is_readable;
         let Some(leader) = self.other_leader().filter(|_| is_for_the_leader) else {
             return Some(request);
         };

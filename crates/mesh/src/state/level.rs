@@ -6,6 +6,7 @@
 //! effect at a level too, so that every release makes the same state of the same log.
 
 use super::{Body, Entry};
+use tallyguard_protocol::admin::AdminRequest;
 use tallyguard_protocol::order::Action;
 
 /// The highest level that this release reads.
@@ -26,6 +27,18 @@ impl Body {
             Self::RaiseLevel(level) => *level,
         }
     }
+}
+
+/// The level that a leader must read to decode `request`, when a follower passes it on.
+pub(crate) fn level_of_request(request: &AdminRequest) -> u8 {
+    let order = match request {
+        AdminRequest::Order(order) => Some(&**order),
+        AdminRequest::Import(batch) => {
+            batch.statement.unverified().order.as_ref().map(|it| &it.signed)
+        }
+        _ => None,
+    };
+    order.map_or(1, |order| level_of(&order.unverified().action))
 }
 
 fn level_of(action: &Action) -> u8 {

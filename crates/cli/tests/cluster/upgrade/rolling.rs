@@ -8,7 +8,13 @@ use crate::runbooks::{BALANCE, RUNBOOKS};
 use crate::support::rehearsal::{Rehearsal, assert_rehearsed};
 use crate::support::{Program, eventually};
 use std::path::Path;
+use std::time::Duration;
+use tallyguard_control::admin_client::ask;
 use tallyguard_mesh::LEVEL;
+use tallyguard_ops::{MeshDir, in_parallel};
+use tallyguard_protocol::admin::AdminRequest;
+use tallyguard_protocol::ids::Hash;
+use tallyguard_protocol::order::{Action, Order};
 
 #[test]
 fn every_heading_with_commands_is_rehearsed_here() {
@@ -130,4 +136,29 @@ fn status_names_an_empty_seat_that_holds_the_level_back() {
         "enrol node-9; list_seat 9 south; tallyguard order add-seat 9; new/tallyguard status",
     );
     assert_says(&said, "seats [9] have no node, and hold it at level 4", 1);
+}
+
+/// Any host can keep such an order from a cell that is upgraded already, and send it here at will.
+#[test]
+fn an_order_of_level_5_breaks_no_link_to_a_leader_of_0_4() {
+    let Some(release) = binary_of("0.4") else { return };
+    let mut operator = rehearse(&release, SET_UP);
+    keep_both_releases(&mut operator);
+    replace_node(&mut operator, 1, "today");
+    let mesh = MeshDir::open(&operator.path("mesh")).unwrap();
+    let signer = mesh.signer(Some(operator.path("signing-1.key"))).unwrap();
+    let order = Order {
+        cell: mesh.cell(None).unwrap().charter().unwrap().id(),
+        sequence: operator.shell("tallyguard order next").trim().parse().unwrap(),
+        action: Action::EnterFor { volumes: vec![], program: "kv".into(), nonce: Hash::random() },
+    };
+    let request = AdminRequest::Order(Box::new(signer.sign(order)));
+    let status = operator.status();
+    let new_node = status["nodes"][0]["address"].as_str().unwrap();
+    // A pair of nodes has two links, and says nothing until both are gone.
+    in_parallel(0..8, |_| {
+        (0..20).for_each(|_| _ = ask(new_node, &request, Duration::from_millis(50)))
+    });
+    let logs = operator.shell("cat node-[23]/node.log");
+    assert!(!logs.contains("malformed"), "{logs}");
 }

@@ -171,3 +171,37 @@ fn no_two_blocks_share_a_nonce_unless_they_are_copies() {
     }
     assert!(blocks.len() > 2600);
 }
+
+#[test]
+fn a_probe_spares_the_last_edge_of_a_segment_that_is_all_but_full() {
+    // The first edge and two empty frames take five more blocks.
+    for blocks in (6..=9).map(|fewer| SEGMENT_SIZE as usize / BLOCK - fewer) {
+        let mut log = Written::honest();
+        log.append(1, blocks * PART_LEN - 100);
+        log.commit(vec![LogJob::Probe { sequence_number: log.last }]);
+        assert_eq!(log.read(), [0, 1]);
+    }
+}
+
+/// As in a directory that the node left while a run was starting, and is now given again.
+#[test]
+fn an_excuse_for_missing_segments_does_not_outlast_the_next_run() {
+    let log = Written::honest();
+    fs::write(log.path(LogFileKind::Starting, 0), "").unwrap();
+    log.log.move_to(log.dir.clone());
+    log.hears([Told::Failed(ErrorKind::NotFound), Told::WantsCheckpoint]);
+    log.replace();
+    assert!(!log.path(LogFileKind::Starting, 0).exists());
+}
+
+#[test]
+fn a_frame_shows_that_a_restarts_checkpoint_is_lost_though_no_record_followed_it() {
+    let mut log = Written::honest();
+    log.append(1, 10);
+    let first = fs::read(log.path(LogFileKind::Checkpoint, 0)).unwrap();
+    log.last += 1;
+    log.replace();
+    fs::remove_file(log.path(LogFileKind::Checkpoint, 1)).unwrap();
+    fs::write(log.path(LogFileKind::Checkpoint, 0), first).unwrap();
+    assert_eq!(log.read_damaged(), [0, 1]);
+}
