@@ -56,6 +56,15 @@ fn a_lone_query_has_done_nothing_whatever_it_has_found() {
 }
 
 #[test]
+fn but_one_that_has_written_is_in_doubt() {
+    let segments = "CREATE VIRTUAL TABLE f USING fts4 (v);
+        INSERT INTO f VALUES ('one'); INSERT INTO f VALUES ('two')";
+    let launch = Launch::with_schema(TIMEOUT, segments);
+    let _silent = launch.mesh.cell();
+    assert_eq!(fate(&failure(&launch.db, "SELECT optimize(f) FROM f LIMIT 1")), IN_DOUBT);
+}
+
+#[test]
 fn any_statement_of_a_transaction_rolls_it_back() {
     each(["BEGIN", "SAVEPOINT s; DELETE FROM child"], |begin| {
         assert_alike(begin, &[&WRITES[..], &QUERIES].concat(), false, ROLLED_BACK, true)
@@ -122,6 +131,24 @@ fn a_refusal_of_the_volume_waits_for_the_gate_since_only_a_write_that_matched_me
         let [missed, matched] = [9, 1].map(|v| failure(&launch.db, &write(v)));
         assert_eq!((fate(&missed), &missed), (IN_DOUBT, &matched));
     }
+}
+
+#[test]
+fn a_commits_ack_is_no_gate_for_the_statements_after_it() {
+    let launch = Launch::waiting(TIMEOUT);
+    let other = launch.connect();
+    let endless = "WITH RECURSIVE n AS (SELECT 1 UNION ALL SELECT 1 FROM n) SELECT count(*) FROM n";
+    std::thread::scope(|scope| {
+        let script = format!("INSERT INTO t VALUES (2); {endless}");
+        let db = &launch.db;
+        let call = scope.spawn(move || db.execute_batch(&script).unwrap_err());
+        while other.query_one("SELECT sum(v) FROM t", [], |row| row.get(0)) != Ok(3) {}
+        // The script's commit is acked, and this one, which it could have seen, is not.
+        let _stopped = launch.disk.files();
+        let _unacked = other.submit("INSERT INTO t VALUES (4)", &[]);
+        db.interrupt();
+        assert_eq!(fate(&call.join().unwrap()), IN_DOUBT);
+    });
 }
 
 #[test]
