@@ -7,9 +7,10 @@ use std::sync::{Arc, Mutex};
 use std::thread::Thread;
 use std::time::{Duration, Instant};
 
-/// Waking a thread takes about as long as a small transaction. So the next in line is woken one turn
-/// early, and stays awake for up to this long.
-const STAY_AWAKE: Duration = Duration::from_micros(300);
+/// Waking a thread can take longer than a small transaction. So each is woken this many turns early.
+const TURNS_AHEAD: usize = 3;
+/// It then stays awake for up to this long.
+const STAY_AWAKE: Duration = Duration::from_micros(600);
 /// How often a waiter asks whether it should give up.
 const PATIENCE_STEP: Duration = Duration::from_millis(20);
 
@@ -24,7 +25,7 @@ struct Waiters {
 
 struct TurnWaiter {
     thread: Thread,
-    is_next: AtomicBool,
+    is_near: AtomicBool,
     is_granted: AtomicBool,
 }
 
@@ -38,8 +39,9 @@ impl TurnQueue {
         if !std::mem::replace(&mut queue.is_held, true) {
             return Some(GrantedTurn(self.clone()));
         }
-        let (thread, is_next) = (std::thread::current(), queue.waiters.is_empty().into());
-        let waiter = Arc::new(TurnWaiter { thread, is_next, is_granted: false.into() });
+        let (thread, is_near) =
+            (std::thread::current(), (queue.waiters.len() < TURNS_AHEAD).into());
+        let waiter = Arc::new(TurnWaiter { thread, is_near, is_granted: false.into() });
         queue.waiters.push_back(waiter.clone());
         drop(queue);
 
@@ -63,7 +65,7 @@ impl TurnWaiter {
             if gives_up(waited) {
                 return;
             }
-            if self.is_next.swap(false, Ordering::Relaxed) {
+            if self.is_near.swap(false, Ordering::Relaxed) {
                 awake_until = waited + STAY_AWAKE;
             }
             if waited < awake_until {
@@ -83,11 +85,11 @@ impl Drop for GrantedTurn {
             return;
         };
         next.is_granted.store(true, Ordering::Release);
-        let after = queue.waiters.front().cloned();
+        let after = queue.waiters.get(TURNS_AHEAD - 1).cloned();
         drop(queue);
         next.thread.unpark();
         if let Some(after) = after {
-            after.is_next.store(true, Ordering::Relaxed);
+            after.is_near.store(true, Ordering::Relaxed);
             after.thread.unpark();
         }
     }

@@ -31,6 +31,12 @@ impl<T> BodyLock<T> {
         self.holder.load(Ordering::SeqCst) != 0
     }
 
+    /// Gives the holder some tens of microseconds to finish. It is for a thread that others wait
+    /// for in line, since sleeping on the lock would take longer than that.
+    pub fn spin_while_held(&self) {
+        (0..3000).take_while(|_| self.is_held()).for_each(|_| std::hint::spin_loop());
+    }
+
     /// Fails inside the body that runs under this lock.
     pub fn check_outside(&self) -> Result<(), Error> {
         check_process()?;
