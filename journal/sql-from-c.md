@@ -54,4 +54,22 @@ Two failures of `PRAGMA integrity_check` looked like lost pages, and were SQLite
 | SQLAlchemy, `begin` | 700, 312, 510 | 472, 326, 832 |
 | `asyncio`, 64 tasks' key-value transactions a second | 21,656, 10,150, 19,272 | 14,848, 19,408, 24,174 |
 
-The target for 64 connections from Rust and C was 15 times one, and is missed.
+## What bounds 64 connections
+
+The target from Rust and C was 15 times one connection, and that missed it. The first guess was the disk, since each commit logs two pages. But key-value
+transactions of 8 KiB reached 15,300 a second, and on tmpfs SQL *fell* to 6,800. So the bound is the time under the write lock, and the waking of threads within it.
+These are lone writes and closures a second, from Rust. Each row is the median of alternate bursts against its own base.
+
+| Change | Base | With it | Kept |
+|---|---|---|---|
+| No `getpid` check and no memory statistics in SQLite, only to see their cost | 9,500 and 9,400 | 10,000 and 10,100 | No. The check guards against `fork`. |
+| A writer is woken three turns early, not one | 8,800 and 8,500 | 10,000 and 9,700 | Yes |
+| That, and every user of the volume's lock spins before it sleeps | 8,800 and 8,500 | 11,900 and 10,600 | No. It was not measured with many volumes. |
+| That, with only SQL's reads and commits spinning | 10,200 and 9,600 | 12,200 and 11,200 | Yes |
+
+The last is 15.1 and 14.3 times one connection. But one connection made 810 and 785 a second in those runs, and 875 and 835 in the base's, by which the ratios are 14.0 and 13.5.
+The ranges for one connection overlap, and the row before showed no such loss. So the target is about reached for lone writes, and not for closures. On two cores the change makes no
+difference beyond the noise. C and Python were not timed again.
+
+Not tried: sending the disk its work after the write lock is freed, and keeping SQLite's change counter out of the stored first page, which would halve the bytes. Key-value
+transactions of 4 KiB reach 18,600 a second.
