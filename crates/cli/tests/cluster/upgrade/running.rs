@@ -83,15 +83,16 @@ pub fn replace_node(operator: &mut Rehearsal, seat: u8, binaries: &str) {
 
 /// Recovers a cell whose nodes have all stopped.
 pub fn recover(operator: &mut Rehearsal, cell: &str, seats: &[u8]) {
-    recover_with(operator, cell, seats, "");
+    recover_with(operator, cell, seats, &format!("tallyguard recover plan --cell {cell}"));
 }
 
-pub fn recover_with(operator: &mut Rehearsal, cell: &str, seats: &[u8], plan_flags: &str) {
+/// The commands in `plan` make the proposal.
+pub fn recover_with(operator: &mut Rehearsal, cell: &str, seats: &[u8], plan: &str) {
     for seat in seats {
         operator.shell(&format!("start node-{seat} node --start recover"));
     }
     operator.shell(&format!(
-        "tallyguard recover plan --cell {cell} {plan_flags}
+        "{plan}
         roots_sign mesh/cells/{cell}/proposal.json
         tallyguard recover apply --cell {cell} || test $? = 6
         roots_sign mesh/cells/{cell}/confirmation.json

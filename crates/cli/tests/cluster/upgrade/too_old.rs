@@ -78,7 +78,11 @@ fn a_recovery_takes_its_logs_and_raises_its_level() {
 
     (1..=4).for_each(|seat| install(&mut operator, seat, "today"));
     // Below level 4, a log that was stopped before its last trailer may be one of 0.3.
-    recover_with(&mut operator, "main", &[1, 2, 3, 4], "--accept-damage");
+    let plan = r#"if ! said=$(tallyguard recover plan 2>&1); then
+          [[ $said == *"though no damage was found"* ]] || { echo "$said" >&2; false; }
+          tallyguard recover plan --accept-damage
+        fi"#;
+    recover_with(&mut operator, "main", &[1, 2, 3, 4], plan);
     await_level(&mut operator, 0, LEVEL);
     operator.shell("sign_kv 1");
     operator.assert_kept(&written);
