@@ -103,3 +103,8 @@ also with `damage` at be2b7f2a. A7 passed with `mount` at 569ac98a. N2, N7, N8, 
 
 SQL from C, from Rust's own API, and from `asyncio`, Django or SQLAlchemy. Halts beside dark seats, apart from N11's script. An upgrade of several cells. The simulator, the models and the fuzzers.
 `chaos.py` as an ordinary user. Any commit after a352e535, on which only the last three runs and the scripts ran.
+
+## Afterwards
+
+8cb04fbf then changed how writers wait for SQL's lock. *Bank* ran once more, at f0884b90 with seed 150 and a load of 46 to 37. It was clean, in 27,205 transactions through
+200 faults and 2 recoveries. That run is outside the totals.
