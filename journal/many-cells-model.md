@@ -73,8 +73,9 @@ In all but the last, the revocation exits 0 and **a new cell serves the machine*
 | 16 | A lying elder invents a revocation, and `cell install` orders it in the new cell. Rule 12 guarded only `order reconcile`. | An install asks about what one cell alone reports (12). | `InstallBelievesOneCell` |
 
 The steps of 11 to 16 were copied from release 0.5's tools as they stood, in `revocation.rs`, `policy/elders.rs` and
-`volumes/siblings.rs`. So those are likely to be bugs of that release too, but none was run on real processes. 11 needs only a
-charter that arrives while `revoke-machine` waits at its question. 12 to 15 each need a cell to be given up during a founding.
+`volumes/siblings.rs`. 11 needs only a charter that arrives while `revoke-machine` waits at its question. 12 to 15 each need a cell
+to be given up during a founding. On real processes, each of 12 to 15 had a revoked machine served. They are Q41 to Q44 in [the bugs](bugs/README.md), and
+are fixed without tags. 16 is Q45, and is open.
 
 ## The corrected rules
 

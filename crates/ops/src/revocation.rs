@@ -5,8 +5,8 @@ use crate::asking::leader::Leader;
 use crate::cell::Cell;
 use crate::files::keys;
 use crate::policy::{deciding, pending};
-use crate::records::floor_records;
 use crate::records::mesh_dir::CONFIG;
+use crate::records::{enrolment, floor_records};
 use crate::succession::founding;
 use crate::waiting::in_parallel;
 use crate::{MeshDir, Unavailable};
@@ -106,6 +106,7 @@ pub fn check_others_have_it(
 /// is taken for unfounded only if most of its nodes attest that they wait to found it.
 pub fn check_no_cell_was_missed(mesh: &MeshDir, had: &[Cell], timeout: Duration) -> Result<()> {
     gaps::every_cell(mesh, None, timeout)?;
+    check_one_is_in_use(mesh, had)?;
     let rest = mesh.cells().into_iter().filter(|cell| had.iter().all(|it| it.name != cell.name));
     // A charter can arrive while the command waits, as for the operator's answer.
     let (late, unfounded): (Vec<_>, Vec<_>) = rest.partition(Cell::is_founded);
@@ -124,4 +125,23 @@ pub fn check_no_cell_was_missed(mesh: &MeshDir, had: &[Cell], timeout: Duration)
              Otherwise: {HOW_TO_MERGE}"
         )),
     }
+}
+
+/// A cell that the holders have not enrolled is told of no other that is founded meanwhile. So once
+/// the older cells are given up, its word does not show that there is none.
+fn check_one_is_in_use(mesh: &MeshDir, had: &[Cell]) -> Result<()> {
+    if !gaps::has_had_several_cells(mesh)? {
+        return Ok(());
+    }
+    let mut waits = Vec::new();
+    for cell in had {
+        match enrolment::lacking(&mesh.path, cell)? {
+            0 => return Ok(()),
+            lacking => waits.push(enrolment::describe_wait(cell, lacking)),
+        }
+    }
+    Err(invalid!(
+        "no cell of this mesh directory is in use yet, so none can show that it is the only one: {}",
+        waits.join("; ")
+    ))
 }

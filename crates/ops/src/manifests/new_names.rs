@@ -6,13 +6,14 @@ use crate::asking::leader::Leader;
 use crate::files::key_memory;
 use crate::files::spelling::{self, NewNames};
 use crate::manifests::Hints;
+use crate::policy::elders;
 use crate::records::mesh_dir::has_throwaway_keys;
 use crate::records::register::{Register, RegisterEntry};
 use crate::volumes::births::{self, Entering, NumberRun, Rival};
 use crate::volumes::siblings;
 use crate::{MeshDir, orders};
 use anyhow::Result;
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::path::Path;
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
@@ -136,6 +137,11 @@ pub(crate) fn enter(
         return Ok(placed);
     }
     siblings::prepare_for_entries(mesh, signer, timeout)?;
+    for home in BTreeSet::from_iter(volumes.iter().map(|volume| volume.born_in)) {
+        let cell = mesh.cell_on(home.route())?;
+        let view = Leader::of(cell.clone(), timeout)?.review()?.view;
+        elders::check_has_common_revocations(mesh, &cell, &view)?;
+    }
     let may_pass_over = &|volume: &MovingVolume, rival: Rival| match placed.get(&volume.name) {
         // It is the same volume, if a command that died entered it.
         Some(_) => cells.contains(&rival.born_in) && rival.is_free_for(program),

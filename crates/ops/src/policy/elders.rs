@@ -12,6 +12,7 @@ use crate::records::floor_advice;
 use crate::records::floor_records;
 use crate::records::mesh_dir::has_throwaway_keys;
 use crate::records::names::Names;
+use crate::waiting::in_parallel;
 use crate::{MeshDir, invalid};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
@@ -45,7 +46,7 @@ pub(crate) fn note(mesh: &MeshDir, new: &Cell, timeout: Duration) -> Result<()> 
 /// How another cell stands to one that has no record of it yet.
 pub(crate) enum Seniority {
     Younger(Cell),
-    /// An earlier release founded them, or a merge has left the file out.
+    /// They were founded at once or by an earlier release, or a merge has left the file out.
     Unknown(Cell),
     /// It came first, or has been given up.
     OwesNothing,
@@ -59,27 +60,78 @@ pub(crate) fn seniority(mesh: &MeshDir, to: &Cell, lineage: Lineage) -> Result<S
         if cell.rules()?.lineage() == lineage {
             return Ok(match (lists(&cell, to.rules()?.lineage())?, lists(to, lineage)?) {
                 (Some(true), _) => Seniority::Younger(cell),
-                (Some(false), _) | (None, Some(true)) => Seniority::OwesNothing,
-                (None, _) => Seniority::Unknown(cell),
+                (_, Some(true)) => Seniority::OwesNothing,
+                _ => Seniority::Unknown(cell),
             });
         }
     }
     Ok(Seniority::OwesNothing)
 }
 
-/// Refuses a move from a cell whose signed view, `here`, shows that it has yet to be told of `to`.
-pub(crate) fn check_move(mesh: &MeshDir, from: &Cell, here: &CellView, to: &Cell) -> Result<()> {
+/// Refuses a move to a cell that a revocation has missed, or could miss. Each comes with its signed view.
+pub(crate) fn check_move(
+    mesh: &MeshDir,
+    (from, here): (&Cell, &CellView),
+    (to, there): (&Cell, &CellView),
+    timeout: Duration,
+) -> Result<()> {
+    check_has_common_revocations(mesh, to, there)?;
+    // Cells of `dev` keep no records of each other.
+    if has_throwaway_keys(&mesh.path) {
+        return Ok(());
+    }
+    check_knows(from, here, to)?;
+    // Any cell may be the last one left. Later moves do not ask, so that none waits for a third cell.
+    if there.volumes > 0 {
+        return Ok(());
+    }
+    let mut others = mesh.founded_cells(None)?;
+    others.retain(|it| it.name != from.name && it.name != to.name);
+    let check = |other: &Cell| {
+        let review = Leader::of(other.clone(), timeout)?.review().with_context(|| {
+            format!(
+                "cell {} must show that it knows of cell {}, before that gets its first volume",
+                other.name, to.name
+            )
+        })?;
+        check_knows(other, &review.view, to)
+    };
+    in_parallel(&others, check).into_iter().collect()
+}
+
+fn check_knows(cell: &Cell, view: &CellView, to: &Cell) -> Result<()> {
     let new = to.rules()?.lineage();
-    // Cells of `dev` keep no such records.
-    if !gaps::siblings_in(here).any(|it| it == new) && !has_throwaway_keys(&mesh.path) {
+    if !gaps::siblings_in(view).any(|it| it == new) {
         return Err(invalid!(
             "cell {} has no record of cell {1}, so a revocation could miss that, and nothing was \
              moved; run `tallyguard cell install --cell {1}` with the main signing key",
-            from.name,
+            cell.name,
             to.name
         ));
     }
     Ok(())
+}
+
+/// Fails if a `cell` that is to get volumes lacks a revocation that was meant for every cell. The
+/// elder that would have passed it on may be lost.
+pub(crate) fn check_has_common_revocations(
+    mesh: &MeshDir,
+    cell: &Cell,
+    view: &CellView,
+) -> Result<()> {
+    let common = floor_records::for_every_cell(&mesh.path)?;
+    let lacking = FloorLevels::from(view).orders_to_reach(&common);
+    if lacking.is_empty() {
+        return Ok(());
+    }
+    let names = Names::read(mesh)?;
+    let commands = Vec::from_iter(lacking.iter().map(|it| floor_advice::command(it, cell, &names)));
+    Err(invalid!(
+        "cell {} LACKS revocations that were meant for every cell, so it gets no volume. If one \
+         was a mistake, `tallyguard status` says what to delete. Otherwise first run:\n  {}",
+        cell.name,
+        commands.join("\n  ")
+    ))
 }
 
 /// For an `other` cell that may be new: fails if it is empty, and lacks a revocation in `view`. That

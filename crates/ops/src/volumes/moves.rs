@@ -163,7 +163,7 @@ pub(crate) fn check(
     check_level(&view).with_context(|| format!("nothing was moved to cell {}", to.name))?;
     floors::check_move(mesh, &needed, &to, &view)?;
     if is_move {
-        elders::check_move(mesh, from.cell(), &here, &to)?;
+        elders::check_move(mesh, (from.cell(), &here), (&to, &view), timeout)?;
     }
     let objection = if signer.serial < view.signer_floor {
         "has retired this signing key, so nothing was moved; use a newer one"

@@ -2,6 +2,7 @@
 
 mod births;
 mod late_revocations;
+mod lost_elders;
 mod merges;
 mod second_cell;
 mod second_founding;
