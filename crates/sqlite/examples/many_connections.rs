@@ -92,11 +92,14 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("{}", std::process::id());
     for line in std::io::stdin().lines() {
         let line = line?;
-        let [style, kind, callers, ms, keys, _] = line.split(' ').collect::<Vec<_>>()[..] else {
+        let [style, kind, callers, ms, keys, tune] = line.split(' ').collect::<Vec<_>>()[..] else {
             return Err("a line has six parts".into());
         };
         let (is_guess, keys_or_budget, callers) =
             (kind == "guess", keys.parse()?, callers.parse()?);
+        let tune: usize = tune.parse()?;
+        tallyguard_sqlite::AHEAD.store(tune % 100, std::sync::atomic::Ordering::Relaxed);
+        tallyguard_sqlite::SPINS.store(tune / 100, std::sync::atomic::Ordering::Relaxed);
         let until = Instant::now() + Duration::from_millis(ms.parse()?);
         let work = &Work { style, is_guess, until, keys_or_budget };
         let times: Vec<_> = std::thread::scope(|scope| {

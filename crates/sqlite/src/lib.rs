@@ -48,6 +48,7 @@ mod typed;
 mod value;
 mod whole;
 
+pub use queue::{AHEAD, SPINS};
 pub use closure::{Closure, transact};
 pub use connection::{Connection, Outside};
 pub use error::{Error, OptionalExtension, Result, SqlError, SqlErrorKind};

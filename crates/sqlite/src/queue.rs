@@ -13,6 +13,8 @@ const STAY_AWAKE: Duration = Duration::from_micros(300);
 /// How often a waiter asks whether it should give up.
 const PATIENCE_STEP: Duration = Duration::from_millis(20);
 
+pub static AHEAD: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(1);
+pub static SPINS: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(0);
 #[derive(Default)]
 pub struct TurnQueue(Mutex<Waiters>);
 
@@ -38,7 +40,7 @@ impl TurnQueue {
         if !std::mem::replace(&mut queue.is_held, true) {
             return Some(GrantedTurn(self.clone()));
         }
-        let (thread, is_next) = (std::thread::current(), queue.waiters.is_empty().into());
+        let (thread, is_next) = (std::thread::current(), (queue.waiters.len() < AHEAD.load(Ordering::Relaxed)).into());
         let waiter = Arc::new(TurnWaiter { thread, is_next, is_granted: false.into() });
         queue.waiters.push_back(waiter.clone());
         drop(queue);
@@ -64,9 +66,10 @@ impl TurnWaiter {
                 return;
             }
             if self.is_next.swap(false, Ordering::Relaxed) {
-                awake_until = waited + STAY_AWAKE;
+                awake_until = waited + STAY_AWAKE * AHEAD.load(Ordering::Relaxed) as u32;
             }
             if waited < awake_until {
+                for _ in 0..SPINS.load(Ordering::Relaxed) { if self.is_granted() { return; } std::hint::spin_loop() }
                 std::thread::yield_now()
             } else {
                 std::thread::park_timeout(PATIENCE_STEP)
@@ -83,7 +86,7 @@ impl Drop for GrantedTurn {
             return;
         };
         next.is_granted.store(true, Ordering::Release);
-        let after = queue.waiters.front().cloned();
+        let after = queue.waiters.get(AHEAD.load(Ordering::Relaxed) - 1).cloned();
         drop(queue);
         next.thread.unpark();
         if let Some(after) = after {
