@@ -71,5 +71,12 @@ The last is 15.1 and 14.3 times one connection. But one connection made 810 and 
 The ranges for one connection overlap, and the row before showed no such loss. So the target is about reached for lone writes, and not for closures. On two cores the change makes no
 difference beyond the noise. C and Python were not timed again.
 
+8d6a7335 tried other numbers of turns, with no spinning on the volume's lock. These are Rust's lone writes a second from 64 connections, in three runs from which the host
+withheld 2, 22 and 19 s of CPU. One connection made 772, 592 and 592. Nearly all of the gain has come by three turns, and spinning between yields adds nothing.
+
+| Turns early | 1 | 2 | 3 | 4 | 8 |
+|---|---|---|---|---|---|
+| Thousands a second | 9.8, 8.4, 9.2 | 10.9, 9.3, 10.6 | 11.4, 9.5, 11.3 | 11.8, 9.8, 11.4 | 11.8, 9.6, 11.7 |
+
 Not tried: sending the disk its work after the write lock is freed, and keeping SQLite's change counter out of the stored first page, which would halve the bytes. Key-value
 transactions of 4 KiB reach 18,600 a second.
