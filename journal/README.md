@@ -39,6 +39,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Rejoin](rejoin.md) | How does a node come back when its disk may be old? |
 | | [A cell that lives for years](large-cells.md) | What breaks at ten million records? |
 | | [Dormant records](dormant-records.md) | How do checkpoints and rejoins avoid the records that do not change? |
+| | [The margin after a zone's loss](zone-margin.md) | How do the tools know where a spare must go? |
 | | [One group](one-group.md) | Should a cell run several Raft groups? |
 | | [Recovery](recovery.md) | What opens a cell whose majority has restarted? |
 | | [Ending and parking](parking-model.md) | Can a recovery fork a cell whose stopped members may resume? |
@@ -84,6 +85,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Checking succession](checking-succession.md) | How do the model and the simulator run the operator's real rules? |
 | | [Simulating quorum writes](simulating-quorum-writes.md) | How is an answer audited when no log orders the writes? |
 | | [The adversarial host](adversarial-host.md) | How do we know that an attack bites? |
+| | [Whose stall was it?](benchmark-stalls.md) | How does a run tell the machine's stalls from the product's? |
 | | [The benchmark's checks](benchmark-checks.md) | How is every answer checked at full load? |
 | | [The code against its design](rule-audit.md) | What did a model that did not write it find? |
 | | [The independent check](independent-check.md) | Do the promises hold, seen from outside? |
