@@ -2,7 +2,7 @@
 //! watches the mesh and reports progress.
 
 use crate::fleet::Setup;
-use crate::machine::Canaries;
+use crate::machine::{Canaries, own_cpu};
 use crate::mesh::{OwnMesh, Span};
 use crate::options::StartAt;
 use crate::plan::PlannedFault;
@@ -115,6 +115,7 @@ impl Conductor<'_> {
         let mut results = MeshResults::default();
         self.sleep_until(zero);
         let before = self.mesh.map(OwnMesh::read_usage);
+        let own_before = own_cpu();
         let (mut time, mut counted) = (zero, self.counts());
         while time < end && self.sleep_until(end.min(time + SAMPLE)) {
             time += SAMPLE;
@@ -126,6 +127,7 @@ impl Conductor<'_> {
                 counted = self.report_progress(time - zero, counted);
             }
         }
+        results.fleet_cpu = own_cpu() - own_before;
         results
     }
 

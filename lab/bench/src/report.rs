@@ -7,6 +7,7 @@ use crate::waits::Waits;
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::Duration;
 
 const SLOWEST_IN_TEXT: usize = 3;
 
@@ -24,6 +25,7 @@ pub struct Report {
     pub baseline: Baseline,
     /// How late the fleet made its calls. It is part of each wait, and no fault of the mesh.
     pub fleet_late_p99_ms: f64,
+    pub fleet_cpu_us_per_write: f64,
     /// The slowest write of each of the worst seconds.
     pub slowest: Vec<Explained>,
     pub machine_stalls: BTreeMap<Suspect, StallTotal>,
@@ -122,9 +124,9 @@ impl Calls {
 impl Report {
     pub fn new(results: &Results) -> Self {
         let Results { fleet, mesh, baseline, .. } = results;
-        let cpu_us_per_write = match fleet.writes.acked_in_time {
+        let per_write = |cpu: Duration| match fleet.writes.acked_in_time {
             0 => 0.0,
-            writes => rounded(mesh.cpu.as_micros() as f64 / writes as f64),
+            writes => rounded(cpu.as_micros() as f64 / writes as f64),
         };
         let calls = |tally| Calls::new(tally, results.duration_s.into());
         let cells = fleet.cells.iter();
@@ -145,7 +147,7 @@ impl Report {
             },
             fenced: fleet.fenced,
             mesh: Mesh {
-                cpu_us_per_write,
+                cpu_us_per_write: per_write(mesh.cpu),
                 max_rss_mib: rounded(mesh.max_rss_mib),
                 elections: mesh.elections,
                 crashes: mesh.crashes,
@@ -158,6 +160,7 @@ impl Report {
                 p99_ms: baseline.quantile_ms(0.99),
             },
             fleet_late_p99_ms: fleet.late.quantile_ms(0.99),
+            fleet_cpu_us_per_write: per_write(mesh.fleet_cpu),
             slowest: stalls::explain(&fleet.slowest, &mesh.stalls, &results.faults),
             machine_stalls: stalls::totals(&mesh.stalls),
             breakdown: fleet.breakdown.rows(),
@@ -238,7 +241,8 @@ impl fmt::Display for Report {
         };
         let Baseline { p50_ms, p99_ms } = self.baseline;
         writeln!(f, "floor   p50 {p50_ms} ms, p99 {p99_ms} ms; host disks were {disks}")?;
-        writeln!(f, "fleet   p99 {} ms late in making its calls", self.fleet_late_p99_ms)?;
+        write!(f, "fleet   p99 {} ms late in making its calls, ", self.fleet_late_p99_ms)?;
+        writeln!(f, "{:.1} CPU-µs a write", self.fleet_cpu_us_per_write)?;
         for (suspect, StallTotal { count, total_ms, max_ms }) in &self.machine_stalls {
             write!(f, "machine {suspect} stalled {count} times, ")?;
             writeln!(f, "{total_ms:.0} ms in all, {max_ms:.0} ms at most")?;

@@ -121,6 +121,9 @@ pub struct Findings {
 pub struct MeshResults {
     /// Summed over nodes and gateways.
     pub cpu: Duration,
+    /// Of the benchmark's own process: programs, agents, checks and all.
+    #[serde(default)]
+    pub fleet_cpu: Duration,
     pub max_rss_mib: f64,
     pub elections: u64,
     /// Nodes that died although no fault killed them.
@@ -219,6 +222,7 @@ impl Results {
         }
         self.baseline.merge(&other.baseline);
         self.fleet.merge(other.fleet);
+        self.mesh.fleet_cpu += other.mesh.fleet_cpu;
         self.mesh.stalls.extend(other.mesh.stalls);
         // Each part watched the same mesh.
         self.mesh.elections = self.mesh.elections.max(other.mesh.elections);

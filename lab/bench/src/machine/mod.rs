@@ -7,3 +7,9 @@ mod interrupts;
 pub use canaries::Canaries;
 pub use cores::Cores;
 pub use interrupts::cores_of_disk;
+
+/// The processor time of all this process's threads so far.
+pub fn own_cpu() -> std::time::Duration {
+    let used = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    used.try_into().expect("it is not negative")
+}
