@@ -26,7 +26,6 @@
 //! | Test a program with no mesh | `testbed`, behind the feature of that name |
 //! | Run volumes on another disk or network | [`Volume::open`], with a [`Disk`] and a [`Link`] |
 //! | Drive a volume from a simulator | [`instance`] |
-#![forbid(unsafe_code)]
 #![warn(missing_docs, clippy::missing_errors_doc)]
 
 mod attest;
@@ -43,6 +42,7 @@ pub mod limits;
 mod options;
 mod os;
 mod pending;
+#[allow(unsafe_code)]
 mod process;
 mod recovery_watch;
 mod scan;
