@@ -141,17 +141,25 @@ impl<'a> Transaction<'a> {
     /// Its writes, if the volume can take them.
     pub(crate) fn finish(self) -> Result<Changes, Error> {
         let View { store, changes } = self.0;
-        let written = changes.entries().map(|entry| entry.encoded_len()).sum();
-        limits::check("transaction", written, MAX_TRANSACTION)?;
-        if store.live_bytes() + written > MAX_LIVE {
-            let replaced = |key| KeyChange { key, value: store.get(key) }.live_len();
-            let grow = |live, entry: KeyChange<'_>| live + entry.live_len();
-            let freed: usize = changes.entries().map(|entry| replaced(entry.key)).sum();
-            let live = changes.entries().fold(store.live_bytes() - freed, grow);
-            limits::check("volume", live, MAX_LIVE)?;
-        }
+        check_fit(changes.entries(), store)?;
         Ok(changes)
     }
+}
+
+/// Whether `store` can take these changes, each to a different key, as one write.
+pub(crate) fn check_fit<'a>(
+    changes: impl Iterator<Item = KeyChange<'a>> + Clone,
+    store: &Store,
+) -> Result<(), Error> {
+    let written = changes.clone().map(|entry| entry.encoded_len()).sum();
+    limits::check("transaction", written, MAX_TRANSACTION)?;
+    if store.live_bytes() + written > MAX_LIVE {
+        let replaced = |key| KeyChange { key, value: store.get(key) }.live_len();
+        let freed: usize = changes.clone().map(|entry| replaced(entry.key)).sum();
+        let live = changes.fold(store.live_bytes() - freed, |live, entry| live + entry.live_len());
+        limits::check("volume", live, MAX_LIVE)?;
+    }
+    Ok(())
 }
 
 impl<'a> Deref for Transaction<'a> {

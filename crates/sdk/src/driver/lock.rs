@@ -8,7 +8,8 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 #[derive(Default)]
 pub(crate) struct BodyLock<T> {
     value: Mutex<T>,
-    /// The thread that has it, or 0.
+    /// The thread that has it, or 0. It orders nothing: a thread sees its own mark, and another's once
+    /// a lock has passed between them.
     holder: AtomicUsize,
 }
 
@@ -28,7 +29,7 @@ impl<T> BodyLock<T> {
     }
 
     pub fn is_held(&self) -> bool {
-        self.holder.load(Ordering::SeqCst) != 0
+        self.holder.load(Ordering::Relaxed) != 0
     }
 
     /// Gives the holder some tens of microseconds to finish. It is for a thread that others wait
@@ -40,7 +41,7 @@ impl<T> BodyLock<T> {
     /// Fails inside the body that runs under this lock.
     pub fn check_outside(&self) -> Result<(), Error> {
         check_process()?;
-        if self.holder.load(Ordering::SeqCst) == this_thread() {
+        if self.holder.load(Ordering::Relaxed) == this_thread() {
             let why = "a body can use the volume only through its transaction or its view";
             return Err(Error::BadRequest(why.into()));
         }
@@ -51,14 +52,14 @@ impl<T> BodyLock<T> {
     pub fn lock(&self) -> Result<Locked<'_, T>, Error> {
         self.check_outside()?;
         let value = self.value.lock().unwrap_or_else(PoisonError::into_inner);
-        self.holder.store(this_thread(), Ordering::SeqCst);
+        self.holder.store(this_thread(), Ordering::Relaxed);
         Ok(Locked { holder: &self.holder, value })
     }
 }
 
 impl<T> Drop for Locked<'_, T> {
     fn drop(&mut self) {
-        self.holder.store(0, Ordering::SeqCst);
+        self.holder.store(0, Ordering::Relaxed);
     }
 }
 

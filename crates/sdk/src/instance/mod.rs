@@ -31,7 +31,9 @@ pub use ticket::Ticket;
 
 use crate::disk::{DiskOp, DiskResult, Lane};
 use crate::format::Keys;
+use crate::format::entry::KeyChange;
 use crate::limits::MAX_BACKLOG;
+use crate::transaction::check_fit;
 use crate::{Error, Options, Refusal, Stall, Transaction, View};
 use boot::DiskCheck;
 use owner::ServingStore;
@@ -259,16 +261,22 @@ impl Instance {
         &mut self,
         body: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
     ) -> Result<(Result<T, E>, Ticket), Error> {
-        let (owner, bare) = self.serving()?;
-        if owner.log.backlog_bytes() >= MAX_BACKLOG {
-            return Err(Error::Unavailable(Stall::Backlog));
-        }
+        let (owner, bare) = self.taking_writes()?;
         let mut transaction = Transaction::new(&owner.store);
         let result = body(&mut transaction).and_then(|value| Ok((value, transaction.finish()?)));
         let result = result.map(|(value, changes)| (value, owner.commit(changes, bare)));
         let wrote = matches!(result, Ok((_, true)));
         let ticket = self.take_call(if wrote { CallKind::Write } else { CallKind::Read })?;
         Ok((result.map(|(value, _)| value), ticket))
+    }
+
+    /// Like [`Self::transact`] with a body that only makes `change`, which is then not copied first.
+    pub(crate) fn set(&mut self, change: KeyChange) -> Result<(Result<(), Error>, Ticket), Error> {
+        let (owner, bare) = self.taking_writes()?;
+        let fits = check_fit(std::iter::once(change), &owner.store);
+        let result = fits.map(|()| owner.commit_one(change, bare));
+        let kind = if result.is_ok() { CallKind::Write } else { CallKind::Read };
+        Ok((result, self.take_call(kind)?))
     }
 
     /// Reads now. The result may be used only if the ticket succeeds.
@@ -330,6 +338,14 @@ impl Instance {
             Storage::Owning(owner) => Ok((owner, &mut self.bare)),
             _ => unreachable!("only an instance with a store is asked for its keys"),
         }
+    }
+
+    fn taking_writes(&mut self) -> Result<(&mut ServingStore, &mut BareInstance), Error> {
+        let (owner, bare) = self.serving()?;
+        if owner.log.backlog_bytes() >= MAX_BACKLOG {
+            return Err(Error::Unavailable(Stall::Backlog));
+        }
+        Ok((owner, bare))
     }
 
     fn ask_disk(&mut self, op: Option<DiskOp>) {

@@ -8,6 +8,7 @@ use super::ownership::Course;
 use crate::Error;
 use crate::disk::{DiskResult, Lane};
 use crate::format::chain::counter_of;
+use crate::format::entry::KeyChange;
 use crate::store::Store;
 use crate::transaction::Changes;
 use tallyguard_protocol::planted::Bug;
@@ -40,6 +41,12 @@ impl ServingStore {
             self.write(changes, bare);
         }
         writes
+    }
+
+    pub fn commit_one(&mut self, change: KeyChange, bare: &mut BareInstance) {
+        bare.ownership.taken += 1;
+        self.log.push(bare.ownership.taken, std::iter::once(change), &self.store);
+        self.store.apply(change);
     }
 
     fn write(&mut self, changes: Changes, bare: &mut BareInstance) {
