@@ -175,6 +175,9 @@ struct RunningArgs {
 }
 
 pub fn run(args: Args, output: OutputMode) -> Result<()> {
+    if matches!(args.command, None | Some(BenchVerb::Sweep { .. })) {
+        tallyguard_bench::restart_with_tuned_heap().context("cannot restart the benchmark")?;
+    }
     match args.command {
         None => {
             let workload = load(&args.file.expect("clap requires it"), args.machine.scale)?;

@@ -24,10 +24,15 @@ use crate::plan::Plan;
 use crate::results::{FleetResults, Part};
 use crate::site::Site;
 use crate::witness::{Event, Journal, SharedFile};
+use crate::workload::Workload;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 use tallyguard_adversary::net::Captured;
+
+const RECORD_OVERHEAD: usize = 64;
+/// The room that a small volume's log takes before its checkpoint.
+const USUAL_LOG: usize = 80 << 10;
 
 /// What every shard works from.
 pub struct Setup<'a> {
@@ -79,6 +84,18 @@ impl Setup<'_> {
 
     pub fn cell_of(&self, program: usize) -> usize {
         self.plan.workload.cell_of(program, self.site.cells.len())
+    }
+
+    /// About how much more memory a program and its disk take at the end of the run than at its start.
+    fn growth_of(&self, program: usize) -> usize {
+        let Workload { fleet, traffic, warmup_s, duration_s, .. } = &self.plan.workload;
+        let seconds = (warmup_s.0 + duration_s.0).as_secs_f64();
+        let writes = (self.plan.shares[program] * traffic.writes_per_s * seconds) as usize;
+        let record = fleet.value_bytes[0].midpoint(fleet.value_bytes[1]) + RECORD_OVERHEAD;
+        let live = writes.min(fleet.keys_per_volume as usize) * record;
+        // A modelled file grows by doubling.
+        let files = live + (writes * record * 3 / 2).min(live.max(USUAL_LOG));
+        live + if self.disks.real.is_some() { 0 } else { files }
     }
 
     /// Runs `hosts` from their first boot to their last.

@@ -10,6 +10,7 @@ use super::script::Step;
 use super::shard::{Chore, Context};
 use super::timers::Alarm;
 use crate::witness::{self, What};
+use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::task::Waker;
 use tallyguard_adversary::disk::Snapshot;
@@ -28,7 +29,7 @@ pub struct Program {
     pub cell: usize,
     /// The disk of the last instance to win a claim.
     pub disk: Disk,
-    pub instances: Vec<Instance>,
+    pub instances: SmallVec<[Instance; 1]>,
     /// The instance that takes the traffic.
     pub owner: Option<u32>,
     /// The highest counter at which an instance has booted.
@@ -87,7 +88,7 @@ impl Program {
             host,
             cell,
             disk,
-            instances: Vec::with_capacity(1),
+            instances: SmallVec::new(),
             owner: None,
             epoch: 0,
             launches: 0,

@@ -4,6 +4,7 @@ use super::boots::Reason;
 use super::program::Program;
 use super::script::{self, Step};
 use super::shard::Shard;
+use crate::machine::grow_heap;
 use crate::results::FleetResults;
 use anyhow::{Result, bail, ensure};
 use std::sync::atomic::Ordering::Relaxed;
@@ -17,6 +18,7 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 impl Shard<'_> {
     pub fn run(mut self) -> Result<FleetResults> {
         self.boot()?;
+        grow_heap(self.programs.iter().map(|it| self.cx.setup.growth_of(it.number)).sum());
         self.cx.setup.signals.ready.fetch_add(1, Relaxed);
         self.work_until(|shard| shard.cx.setup.signals.start.get().is_some())?;
         self.play()?;

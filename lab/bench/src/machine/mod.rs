@@ -2,10 +2,12 @@
 
 mod canaries;
 mod cores;
+mod heap;
 mod interrupts;
 
 pub use canaries::Canaries;
 pub use cores::Cores;
+pub use heap::{grow_heap, restart_with_tuned_heap};
 pub use interrupts::cores_of_disk;
 
 /// The processor time of all this process's threads so far.

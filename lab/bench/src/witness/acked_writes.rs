@@ -5,6 +5,7 @@
 //! earlier than any ack, whenever that ack arrives.
 
 use super::{Answer, Call, Content, Key, Tag};
+use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -73,7 +74,7 @@ pub struct Era {
 #[derive(Debug, Default)]
 pub struct AckedWrites {
     /// By boot counter.
-    eras: Vec<Era>,
+    eras: SmallVec<[Era; 1]>,
 }
 
 impl AckedWrites {
