@@ -125,6 +125,31 @@ impl FailureDetector {
         self.contacts.remove(&member);
     }
 
+    /// This launch now speaks for `member`, whose earlier roll calls were below `first_number`.
+    pub fn resume(&mut self, member: MemberId, first_number: u64) {
+        self.link_down(member);
+        self.me = member;
+        self.own.report.asks += first_number;
+    }
+
+    /// A linked launch has shown that it speaks for `member`.
+    pub fn rename(&mut self, launch: MemberId, member: MemberId) {
+        if let Some(mut contact) = self.contacts.remove(&launch) {
+            contact.peer.member = member;
+            self.contacts.insert(member, contact);
+        }
+    }
+
+    pub fn peer(&self, member: MemberId) -> Option<Peer> {
+        Some(self.contacts.get(&member)?.peer)
+    }
+
+    /// The level that a linked peer has said that it reads, or else zero.
+    pub fn level_of(&self, member: MemberId) -> u8 {
+        let heard = self.contacts.get(&member).and_then(|contact| contact.heartbeat);
+        heard.map_or(0, |(heartbeat, _)| heartbeat.level)
+    }
+
     pub fn linked(&self) -> impl Iterator<Item = MemberId> {
         self.contacts.keys().copied()
     }

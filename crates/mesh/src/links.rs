@@ -61,7 +61,8 @@ pub(crate) struct Links {
 impl Links {
     pub fn hear(&mut self, from: MemberId, report: LinkReport, now: Duration) {
         if let Some(link) = self.links.get_mut(&from) {
-            if report.echo > link.echoed {
+            // A later time than ours is that of this member's last launch.
+            if report.echo > link.echoed && report.echo <= now {
                 (link.echoed, link.echo_came) = (report.echo, Some(now));
                 link.lag = now.saturating_sub(report.echo + HEARTBEAT).min(link.lag + LAG_GROWTH);
             }

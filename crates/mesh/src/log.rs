@@ -1,6 +1,6 @@
-//! What a member writes to its disk. Only a recovery ever believes it.
+//! What a member writes to its disk. Only a recovery believes it, or a launch whose baton names it.
 //!
-//! It holds no terms or votes: no member outlives its process, so none can forget one.
+//! It holds no terms or votes. A member outlives its process only by a baton, which has those.
 
 use crate::quorum::{GuardsOf, Tips};
 use crate::state::{
@@ -16,6 +16,7 @@ use tallyguard_protocol::cell::Seated;
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::founding::{LogDetail, LogEnd, LogPosition, LogSummary, Marks};
 use tallyguard_protocol::ids::{MemberId, VolumeId};
+use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::VolumeState;
 use tallyguard_protocol::wire::Malformed;
 
@@ -162,47 +163,8 @@ impl ReplayedLog {
         member: MemberId,
         records: impl IntoIterator<Item = LogRecord>,
     ) -> Result<Option<Self>, Malformed> {
-        let (mut replay, mut stored) = (None, StoredRecords::default());
-        let mut marks: Option<Marks> = None;
-        for LogRecord(content) in records {
-            let stated = content.marks().cloned();
-            match (content, &mut replay) {
-                (Content::Records(piece), _) => stored.add(piece),
-                (Content::Checkpoint(it) | Content::MarkedCheckpoint(it, _), _) => {
-                    let CellCheckpoint { mut state, tail, tips, halted } = it;
-                    state.rows = stored.beneath(state.rows);
-                    let state_machine = StateMachine::from_stored(*state)?;
-                    replay = Some(LogReplay { state_machine, tail: tail.into(), tips, halted });
-                }
-                (_, None) => break,
-                (
-                    Content::Tips(accepted) | Content::MarkedTips(accepted, _),
-                    Some(LogReplay { tips, .. }),
-                ) => {
-                    accepted
-                        .iter()
-                        .for_each(|&(volume, tip)| tips.raise(volume, tip, Duration::ZERO));
-                }
-                (Content::Guards(guards), Some(LogReplay { tips, .. })) => {
-                    guards.into_iter().for_each(|guards| _ = tips.keep_guards(guards));
-                }
-                (
-                    Content::Append { entries, committed }
-                    | Content::MarkedAppend { entries, committed, .. },
-                    Some(replay),
-                ) => {
-                    if !replay.append(entries, committed)? {
-                        break;
-                    }
-                }
-            }
-            if let Some(Marks { own, heard }) = stated {
-                let marks = marks.get_or_insert_default();
-                marks.own = own;
-                marks.heard.extend(heard);
-            }
-        }
-        let Some(replayed) = replay.map(LogReplay::finish).transpose()? else { return Ok(None) };
+        let Some((replay, mut marks)) = LogReplay::of(records)? else { return Ok(None) };
+        let replayed = replay.finish()?;
         // Or a host could have its node join again and again, until no report fitted a message.
         if let Some(Marks { heard, .. }) = &mut marks {
             heard.retain(|it, _| replayed.memberships.iter().any(|of| of.members.contains_key(it)));
@@ -330,15 +292,102 @@ struct Replayed {
     pub halted: bool,
 }
 
+/// A parked member's log. It has applied only what the log shows as committed, since the rest may
+/// yet be replaced.
+#[derive(Debug)]
+pub struct ResumableLog {
+    pub(crate) state: State,
+    pub(crate) tail: Vec<Entry>,
+    pub(crate) tips: Tips,
+}
+
+impl ResumableLog {
+    /// None unless the records are a checkpoint and what follows on from it, with no halt.
+    pub fn replay(records: impl IntoIterator<Item = LogRecord>) -> Option<Self> {
+        let (replay, _) = LogReplay::of(records).ok()??;
+        let LogReplay { mut state_machine, mut tail, tips, halted, has_gap } = replay;
+        if Bug::ResumeAppliesItsTail.is_planted() {
+            tail.drain(..).try_for_each(|entry| state_machine.apply_stored(&entry)).ok()?;
+        }
+        let log = Self { state: state_machine.into_state(), tail: tail.into(), tips };
+        (!halted && !has_gap).then_some(log)
+    }
+
+    /// Its records, for a launch that joins anew after all.
+    pub fn cache(&self) -> Option<RecordCache> {
+        RecordCache::new(self.state.rows.clone())
+    }
+
+    pub(crate) fn is_readable_at(&self, level: u8) -> bool {
+        self.state.level <= level && self.tail.iter().all(|entry| entry.is_readable_at(level))
+    }
+}
+
 struct LogReplay {
     /// Has the entries known to be committed.
     state_machine: StateMachine,
     tail: VecDeque<Entry>,
     tips: Tips,
     halted: bool,
+    /// It stopped at a record that does not follow on.
+    has_gap: bool,
 }
 
 impl LogReplay {
+    /// With the log's marks. None if it has no checkpoint.
+    fn of(
+        records: impl IntoIterator<Item = LogRecord>,
+    ) -> Result<Option<(Self, Option<Marks>)>, Malformed> {
+        let (mut replay, mut stored) = (None, StoredRecords::default());
+        let mut marks: Option<Marks> = None;
+        for LogRecord(content) in records {
+            let stated = content.marks().cloned();
+            match (content, &mut replay) {
+                (Content::Records(piece), _) => stored.add(piece),
+                (Content::Checkpoint(it) | Content::MarkedCheckpoint(it, _), _) => {
+                    let CellCheckpoint { mut state, tail, tips, halted } = it;
+                    state.rows = stored.beneath(state.rows);
+                    let state_machine = StateMachine::from_stored(*state)?;
+                    replay = Some(Self {
+                        state_machine,
+                        tail: tail.into(),
+                        tips,
+                        halted,
+                        has_gap: false,
+                    });
+                }
+                (_, None) => break,
+                (
+                    Content::Tips(accepted) | Content::MarkedTips(accepted, _),
+                    Some(Self { tips, .. }),
+                ) => {
+                    accepted
+                        .iter()
+                        .for_each(|&(volume, tip)| tips.raise(volume, tip, Duration::ZERO));
+                }
+                (Content::Guards(guards), Some(Self { tips, .. })) => {
+                    guards.into_iter().for_each(|guards| _ = tips.keep_guards(guards));
+                }
+                (
+                    Content::Append { entries, committed }
+                    | Content::MarkedAppend { entries, committed, .. },
+                    Some(replay),
+                ) => {
+                    if !replay.append(entries, committed)? {
+                        replay.has_gap = true;
+                        break;
+                    }
+                }
+            }
+            if let Some(Marks { own, heard }) = stated {
+                let marks = marks.get_or_insert_default();
+                marks.own = own;
+                marks.heard.extend(heard);
+            }
+        }
+        Ok(replay.map(|replay| (replay, marks)))
+    }
+
     /// False if the entries leave a gap or rewrite what is committed.
     fn append(&mut self, entries: Vec<Entry>, committed: u64) -> Result<bool, Malformed> {
         if let Some(first) = entries.first() {

@@ -20,6 +20,8 @@ const LONGEST_WAIT: Duration = Duration::from_millis(100);
 pub(crate) struct MarkKeeper {
     /// The log has come to [`MARKS_LEVEL`].
     is_on: bool,
+    /// Added to the number of each write, so that a resumed member's marks pass all its earlier ones.
+    pub first_number: u64,
     /// The last synced write that held more than marks.
     own: Option<u64>,
     heard: BTreeMap<MemberId, u64>,
@@ -56,13 +58,13 @@ impl MarkKeeper {
     /// The marks that are new, for the write that has this `number`.
     pub fn for_write(&mut self, number: u64) -> Option<Marks> {
         let new = || self.unwritten.take().map(|(heard, _)| heard).unwrap_or_default();
-        self.is_on.then(new).map(|heard| Marks { own: number, heard })
+        self.is_on.then(new).map(|heard| Marks { own: self.first_number + number, heard })
     }
 
     /// Every member's mark, for a checkpoint of `state` and of all writes up to `number`.
     pub fn for_checkpoint(&mut self, state: &State, number: u64) -> Option<Marks> {
         self.follow(state);
         self.heard.retain(|member, _| state.membership.members.contains_key(member));
-        self.is_on.then(|| Marks { own: number, heard: self.heard.clone() })
+        self.is_on.then(|| Marks { own: self.first_number + number, heard: self.heard.clone() })
     }
 }

@@ -3,6 +3,7 @@
 use crate::failure_detector::Heartbeat;
 use crate::links::LinkReport;
 use crate::marks::MARKS_LEVEL;
+use crate::parking::SpeaksFor;
 use crate::quorum::{Round, Tips, Vote};
 use crate::state::{Entry, Row, State, Submission, level_of_request};
 use crate::volume_map::Shard;
@@ -12,6 +13,7 @@ use std::sync::Arc;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::{Hash, VolumeId};
 use tallyguard_protocol::keys::CellSecret;
+use tallyguard_protocol::parking::{PARKING_LEVEL, RollAnswer};
 use tallyguard_protocol::planted::Size;
 
 /// The most parts that a member sends past the last that was acked.
@@ -80,6 +82,10 @@ pub(crate) enum Message {
         links: Option<LinkReport>,
         mark: u64,
     },
+    /// The nonce of the sender's keeper. See [`crate::parking`].
+    CallRoll(Hash),
+    RollAnswer(Box<RollAnswer>),
+    SpeaksFor(SpeaksFor),
 }
 
 impl Message {
@@ -110,6 +116,7 @@ impl Message {
             | Self::AdminReply { .. } => 1,
             Self::AdminRequest { request, .. } => level_of_request(request),
             Self::MarkedHeartbeat { .. } => MARKS_LEVEL,
+            Self::CallRoll(_) | Self::RollAnswer(_) | Self::SpeaksFor(_) => PARKING_LEVEL,
         }
     }
 }

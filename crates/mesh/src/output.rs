@@ -12,6 +12,7 @@ use tallyguard_protocol::event::DetailedEvent;
 use tallyguard_protocol::frame::Answer;
 use tallyguard_protocol::ids::{MemberId, PublicKey};
 use tallyguard_protocol::keys::CellSecret;
+use tallyguard_protocol::parking::{Parked, ToKeeper};
 
 /// `T` is the caller's ticket for one request.
 #[derive(Debug)]
@@ -24,7 +25,7 @@ pub enum Output<T> {
     Activated(Box<SignedActivation>),
     /// The routing hint has changed.
     RoutingHint(RoutingHint),
-    /// Send this over an attested link. It may be lost.
+    /// Send this over the attested link to the launch `to`. It may be lost.
     Send {
         to: MemberId,
         message: PeerMessage,
@@ -74,6 +75,12 @@ pub enum Output<T> {
     ForgetLaunches {
         except: Vec<MemberId>,
     },
+    /// Send this over the link to the keeper. It may be lost.
+    ToKeeper(ToKeeper),
+    /// Replay this log on another thread, for [`crate::Node::take_log`].
+    ReadLog(Parked),
+    /// This launch now speaks for that member. Its first write is a checkpoint of that log.
+    Resumed(Parked),
     Exit(ExitReason),
 }
 
@@ -83,6 +90,8 @@ pub enum ExitReason {
     Replaced,
     /// An order halted the cell, and this node's memory is on its disk.
     Halted,
+    /// The majority that it was joining has gone. A new launch can resume the seat's parked voter.
+    MakesWay,
 }
 
 impl Message {

@@ -124,8 +124,8 @@ impl<'a> Reconciler<'a> {
         self.hand_over(&reached.map(|(peer, _)| peer.member).collect())
     }
 
-    /// A member is one launch, so what it has once said of its level stays true. A seat with no
-    /// member may come back on the old release, which a rise would shut out.
+    /// A seat with no member may come back on the old release, which a rise would shut out. A member
+    /// that resumes on an older release than it had said takes no entry that it cannot read.
     fn higher_level(&self) -> Option<ReconcileStep> {
         let membership = &self.state.membership;
         let founders = || self.charter.real_founders();

@@ -151,6 +151,9 @@ impl CoreLoop {
                 self.start_tips_worker()?;
                 self.serve_programs(&secret)
             }
+            Output::ToKeeper(_) | Output::ReadLog(_) | Output::Resumed(_) => {
+                unreachable!("the node was given no keeper")
+            }
             Output::Exit(reason) => return Ok(Some(reason)),
         }
         Ok(None)

@@ -75,7 +75,7 @@ pub fn main_with_hook(
     rustix::thread::set_name(c"tallyguard-node").ok();
     let enclave = platform.enter().map_err(LaunchFailure::from);
     let exit = match enclave.and_then(|enclave| run(make_hook(&enclave)?, enclave)) {
-        Ok(ExitReason::Replaced) => {
+        Ok(ExitReason::Replaced | ExitReason::MakesWay) => {
             tracing::warn!(
                 "the cell has dropped or replaced this member; start it again to rejoin"
             );

@@ -134,6 +134,16 @@ impl CellSecret {
     pub fn membership_proof(&self, member: MemberId) -> Hash {
         Hash(*self.0.derive("tallyguard member badge", &member.0).expose())
     }
+
+    /// Shows other holders of the secret that a holder made `statement`.
+    pub fn prove(&self, purpose: &str, statement: &impl Serialize) -> Hash {
+        Hash(*self.0.derive(purpose, &crate::wire::canonical(statement)).expose())
+    }
+
+    /// It takes the same time however much of `proof` is right.
+    pub fn has_proved(&self, purpose: &str, statement: &impl Serialize, proof: Hash) -> bool {
+        blake3::Hash::from(self.prove(purpose, statement).0) == proof.0
+    }
 }
 
 impl Hash {

@@ -25,6 +25,7 @@ pub mod keys;
 pub mod limits;
 pub mod manifest;
 pub mod order;
+pub mod parking;
 pub mod planted;
 pub mod record;
 pub mod short_reply;

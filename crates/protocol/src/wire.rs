@@ -22,6 +22,8 @@ pub const NODE_LOG_WITH_RECORD_FILES: Format = NODE_LOG.at(3);
 pub const NODE_LOG_IN_BLOCKS: Format = NODE_LOG.at(4);
 /// What a Raft entry holds, on a link and in the log.
 pub const LOG_ENTRY: Format = Format::new("log entry", 2);
+/// What a node and its keeper send each other.
+pub const KEEPER_LINK: Format = Format::new("keeper link", 1);
 /// Launch requests, and the handover to an enclave.
 pub const LAUNCH: Format = Format::new("launch message", 1);
 pub const MACHINE_SECRETS: Format = Format::new("machine secrets", 1);

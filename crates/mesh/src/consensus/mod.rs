@@ -79,9 +79,26 @@ pub(crate) struct Consensus {
 
 impl Consensus {
     pub fn new(me: MemberId, state: &State) -> Self {
+        Self::with_storage(me, RaftStorage::new(state))
+    }
+
+    /// For a member whose synced log has `state` as committed, and then `tail`.
+    pub fn resume(
+        me: MemberId,
+        state: &State,
+        tail: &[Entry],
+        term: u64,
+        vote: Option<MemberId>,
+    ) -> Self {
+        let storage =
+            RaftStorage::resumed(state, tail, term, vote.map_or(raft::INVALID_ID, raft_id));
+        Self { settled: state.index, ..Self::with_storage(me, storage) }
+    }
+
+    fn with_storage(me: MemberId, storage: RaftStorage) -> Self {
         let config = raft::Config {
             id: raft_id(me),
-            applied: state.index,
+            applied: storage.applied,
             heartbeat_tick: HEARTBEAT_TICKS,
             election_tick: QUORUM_TICKS,
             min_election_tick: NEVER_TICKS,
@@ -94,8 +111,7 @@ impl Consensus {
         };
         let silent = slog::Logger::root(slog::Discard, slog::o!());
         Self {
-            node: RawNode::new(&config, RaftStorage::new(state), &silent)
-                .expect("the configuration is valid"),
+            node: RawNode::new(&config, storage, &silent).expect("the configuration is valid"),
             election: Election::new(me),
             stall: NetworkStall::default(),
             unsynced: Unsynced::default(),
@@ -118,6 +134,16 @@ impl Consensus {
 
     pub fn term(&self) -> u64 {
         self.node.raft.term
+    }
+
+    /// Who has this member's vote in its term.
+    pub fn vote(&self) -> Option<MemberId> {
+        member_id(self.node.raft.vote)
+    }
+
+    /// The mark that its last write will give it.
+    pub fn last_mark(&self) -> u64 {
+        self.marks.first_number + self.unsynced.sequence_numbers().0
     }
 
     pub fn leader(&self) -> Option<MemberId> {

@@ -32,6 +32,15 @@ impl RaftStorage {
         }
     }
 
+    /// With the entries after `state`, and the term and vote that a parked member had.
+    pub fn resumed(state: &State, tail: &[Entry], term: u64, vote: u64) -> Self {
+        let mut storage = Self::new(state);
+        storage.append(tail);
+        storage.initial.hard_state.term = term.max(tail.last().map_or(state.term, |it| it.term));
+        storage.initial.hard_state.vote = vote;
+        storage
+    }
+
     /// The entries from `index` on, which must not have been trimmed.
     pub fn from(&self, index: u64) -> impl Iterator<Item = &Entry> {
         self.entries.range((index - self.base.0 - 1) as usize..)

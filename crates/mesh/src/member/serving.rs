@@ -80,6 +80,7 @@ impl<T> Member<T> {
         self.touch.review(&state.membership, failure_detector);
         let others = state.membership.voters.iter().copied().filter(|&voter| voter != self.me);
         let serves = !self.halted
+            && !self.is_catching_up()
             && state.is_active()
             && state.membership.votes(self.me)
             && self.touch.holds(others, failure_detector)

@@ -49,13 +49,14 @@ impl<T> Node<T> {
         let NodeStage::Member(me) = &self.stage else { return };
         let membership = &me.state().membership;
         if !self.forgot_dropped_launches
+            && !me.is_catching_up()
             && membership.members.contains_key(&self.me.member)
             && self.failure_detector.voter_change_is_complete(membership)
         {
             self.forgot_dropped_launches = true;
-            self.out.push(Output::ForgetLaunches {
-                except: membership.members.keys().copied().collect(),
-            });
+            let except = Vec::from_iter(membership.members.keys().copied());
+            self.forget_batons(except.clone(), false);
+            self.out.push(Output::ForgetLaunches { except });
         }
     }
 }

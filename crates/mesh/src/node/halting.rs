@@ -88,7 +88,8 @@ impl<T> Node<T> {
     ) -> Result<CellId, String> {
         let SurvivorHalt { halt, challenges } =
             order.verify(self.authority()).map_err(|why| why.to_string())?;
-        if self.stage.cell().is_some_and(|(_, state)| order.signer_serial() < state.floors.signer) {
+        let applied_floor = self.stage.cell().map_or(0, |(_, state)| state.floors.signer);
+        if order.signer_serial() < applied_floor.max(self.parking.rules.signer_floor) {
             return Err(OrderRefused::SignerRetired.to_string());
         }
         self.check_lost_majority(roll_call)?;

@@ -8,6 +8,7 @@ mod halt_challenge;
 mod halting;
 mod level;
 mod majority_in_reach;
+mod parking;
 mod revoked;
 mod stage;
 mod status;
@@ -44,6 +45,7 @@ use tallyguard_protocol::ids::{MemberId, VolumeId};
 use tallyguard_protocol::keys::{CellSecret, Secret};
 use tallyguard_protocol::manifest::Role;
 use tallyguard_protocol::order::Receipt;
+use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::signed::Untrusted;
 use tallyguard_protocol::status::RestartObstacle;
 use tallyguard_protocol::timing::RoundTiming;
@@ -95,7 +97,10 @@ pub struct Node<T> {
     configured_seats: Option<usize>,
     restart_obstacle: Option<RestartObstacle>,
     has_met_unreadable: bool,
+    parking: parking::Parking,
     exited: bool,
+    /// It has exited, and no launch may go on as its member.
+    has_left_for_good: bool,
     out: Vec<Output<T>>,
 }
 
@@ -156,7 +161,9 @@ impl<T> Node<T> {
             configured_seats: None,
             restart_obstacle: None,
             has_met_unreadable: false,
+            parking: Default::default(),
             exited: false,
+            has_left_for_good: false,
             out,
         })
     }
@@ -185,9 +192,10 @@ impl<T> Node<T> {
         node
     }
 
-    /// Call for the first link to a member.
+    /// Call for the first link to a launch.
     pub fn link_up(&mut self, peer: AttestedPeer) {
-        if peer.member != self.me.member && !self.must_cut_off(&peer) {
+        let is_itself = self.parking.speakers.member_of(peer.member) == Some(peer.member);
+        if is_itself && peer.member != self.me.member && !self.must_cut_off(&peer) {
             self.failure_detector.link_up(*peer);
             self.out.push(self.heartbeat_to(peer.member));
             if let NodeStage::Stranger(stranger) = &self.stage
@@ -198,15 +206,32 @@ impl<T> Node<T> {
         }
     }
 
-    /// Call at once when the last link to a member breaks: if it led, this starts the election.
-    pub fn link_down(&mut self, member: MemberId) {
+    /// Call at once when the last link to a launch breaks: if it led, this starts the election.
+    pub fn link_down(&mut self, launch: MemberId) {
+        if let Some(member) = self.parking.speakers.member_of(launch) {
+            self.parking.speakers.link_down(launch);
+            self.lose_member(member);
+        }
+    }
+
+    fn lose_member(&mut self, member: MemberId) {
         self.failure_detector.link_down(member);
         if let NodeStage::Member(me) = &mut self.stage {
             me.consensus.lost_link(member);
         }
     }
 
-    pub fn receive(&mut self, from: MemberId, PeerMessage(message): PeerMessage) {
+    pub fn receive(&mut self, launch: MemberId, PeerMessage(message): PeerMessage) {
+        match (message, self.parking.speakers.member_of(launch)) {
+            (_, None) => {}
+            (Message::SpeaksFor(claim), _) => self.hear_claim(launch, claim),
+            (Message::CallRoll(nonce), Some(from)) => self.answer_roll(from, nonce),
+            (Message::RollAnswer(answer), _) => self.hear_roll_answer(answer),
+            (message, Some(from)) => self.receive_from_member(from, message),
+        }
+    }
+
+    fn receive_from_member(&mut self, from: MemberId, message: Message) {
         if self.failure_detector.is_insider(from) && !self.can_read(&message) {
             return;
         }
@@ -245,6 +270,7 @@ impl<T> Node<T> {
                 );
             }
             _ if !self.failure_detector.is_insider(from) => {}
+            Message::Raft(_) if Bug::CatchesUpBeforeRaft.is_planted() && me.is_catching_up() => {}
             Message::Raft(message) => me.consensus.receive(from, message, self.now),
             Message::Snapshot(part) => me.consensus.receive_snapshot(from, part, &mut self.out),
             Message::WantOutline(name) => {
@@ -279,6 +305,9 @@ impl<T> Node<T> {
             | Message::Dismiss { .. }
             | Message::Admit { .. }
             | Message::Submit(_)
+            | Message::CallRoll(_)
+            | Message::RollAnswer(_)
+            | Message::SpeaksFor(_)
             | Message::WantTips
             | Message::Tips(_) => {}
         }
@@ -292,7 +321,7 @@ impl<T> Node<T> {
         links: Option<LinkReport>,
         mark: Option<u64>,
     ) {
-        self.receive(from, PeerMessage(Message::Heartbeat(heartbeat)));
+        self.receive_from_member(from, Message::Heartbeat(heartbeat));
         if let NodeStage::Member(me) = &mut self.stage
             && self.failure_detector.is_insider(from)
         {
@@ -355,6 +384,12 @@ impl<T> Node<T> {
 
     /// Does all pending work. Call after each burst of input, and within [`Self::wake_in`].
     pub fn poll(&mut self, host_time: Duration, out: &mut Vec<Output<T>>) {
+        let first = out.len();
+        self.take_turn(host_time, out);
+        self.address_launches(out, first.min(out.len()));
+    }
+
+    fn take_turn(&mut self, host_time: Duration, out: &mut Vec<Output<T>>) {
         let step = host_time.saturating_sub(std::mem::replace(&mut self.host_time, host_time));
         self.now += step.min(LONGEST_STEP);
         if let NodeStage::Member(me) = &mut self.stage
@@ -375,10 +410,14 @@ impl<T> Node<T> {
             }
             NodeStage::Member(me) if !me.halted => {
                 me.disk_has_failed = self.disk_fault.is_some();
-                let doubted_term = me.doubted_term;
+                let (doubted_term, had_forgotten) = (me.doubted_term, me.forgot_predecessors);
                 me.poll(self.now, &mut self.failure_detector, self.retention, out);
+                let forgets = me.forgot_predecessors && !had_forgotten;
                 if me.doubted_term != doubted_term {
                     self.heartbeat_soon();
+                }
+                if forgets {
+                    self.forget_batons(vec![self.me.member], true);
                 }
                 self.forget_dropped_launches();
             }
@@ -390,6 +429,7 @@ impl<T> Node<T> {
         {
             out.push(Output::RoutingHint(self.hint));
         }
+        self.review_parking();
         self.review_halts_by_signers();
         self.send_heartbeats(out);
         out.append(&mut self.out);
@@ -402,6 +442,7 @@ impl<T> Node<T> {
             NodeStage::Member(me) if !me.halted && !self.exited => {
                 me.next_wake().saturating_sub(self.now).min(LONGEST_SLEEP)
             }
+            _ if self.has_a_new_baton() => Duration::ZERO,
             _ => LONGEST_SLEEP,
         }
     }
@@ -450,12 +491,14 @@ impl<T> Node<T> {
     /// Turns a stranger into a member, if `secret` is its cell's.
     fn enter(&mut self, secret: CellSecret, admitted: u64, first_state: Option<State>) {
         if let NodeStage::Stranger(stranger) = &self.stage
+            && !self.is_resuming()
             && let Some(cell) = CellIdentity::new(&stranger.charter, secret)
         {
             let state = first_state.unwrap_or_else(|| stranger.state.clone());
             let mut member =
                 Member::new(self.me.member, cell, admitted, state, self.now, &mut self.out);
             member.consensus.cache = self.cache.take();
+            self.parking.resumer.start_afresh();
             self.stage = NodeStage::Member(Box::new(member));
             self.next_heartbeat = self.now;
         }
@@ -467,6 +510,7 @@ impl<T> Node<T> {
                 .drain(..)
                 .map(|ticket| Output::Admin { ticket, reply: AdminReply::Done }),
         );
+        self.has_left_for_good |= reason != ExitReason::MakesWay;
         if !std::mem::replace(&mut self.exited, true) {
             self.out.push(Output::Exit(reason));
         }

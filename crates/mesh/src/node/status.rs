@@ -109,7 +109,10 @@ impl<T> Node<T> {
         if self.now >= self.next_heartbeat {
             self.last_heartbeat = self.now;
             self.next_heartbeat = self.now + HEARTBEAT;
-            out.extend(self.failure_detector.linked().map(|peer| self.heartbeat_to(peer)));
+            for peer in self.failure_detector.linked() {
+                out.extend(self.claim_for(peer));
+                out.push(self.heartbeat_to(peer));
+            }
         }
     }
 

@@ -33,7 +33,7 @@ const FROM_ANOTHER_CELL: u64 = 0;
 
 #[derive(Default)]
 pub(super) struct ViaFollower {
-    last_number: u64,
+    pub last_number: u64,
     /// What this node has passed to a leader, by number.
     passed_on: BTreeMap<u64, PassedOn>,
     /// What followers have passed to this node: by ticket, the follower and its number.

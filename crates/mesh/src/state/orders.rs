@@ -116,7 +116,7 @@ impl StateMachine {
             action => volumes_ended_by(action),
         };
         let outcome = self.within_share(signer, volumes, |this| this.carry_out(vetted));
-        if self.state.floors.retires_more_than(&floors) {
+        if self.state.floors.retires_more_than(&floors, self.state.level) {
             self.state.rules.index = self.state.index;
         }
         self.state.decide_last_order(outcome.clone());

@@ -11,6 +11,8 @@ use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::frame::{Answer, Caller};
 use tallyguard_protocol::ids::{MachineTag, ProgramId, PublicKey, SeatId};
 use tallyguard_protocol::order::{MAX_REVOKED, OrderRefused};
+use tallyguard_protocol::parking::PARKING_LEVEL;
+use tallyguard_protocol::planted::Bug;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Floors {
@@ -48,9 +50,12 @@ impl Floors {
         (security_version < floor).then_some(Answer::VersionTooLow { floor })
     }
 
-    /// Whether these floors shut out some program that the `earlier` ones let in.
-    pub fn retires_more_than(&self, earlier: &Self) -> bool {
-        self.signer != earlier.signer
+    /// Whether these floors shut out some program that the `earlier` ones let in. In a cell whose
+    /// `level` has parking, a node counts too: a keeper must hear of its floor from any majority.
+    pub fn retires_more_than(&self, earlier: &Self, level: u8) -> bool {
+        let nodes_count = level >= PARKING_LEVEL && !Bug::NodeFloorStartsNoDrain.is_planted();
+        (nodes_count && self.node != earlier.node)
+            || self.signer != earlier.signer
             || self.programs != earlier.programs
             || self.revoked != earlier.revoked
     }

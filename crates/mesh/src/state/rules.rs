@@ -14,7 +14,7 @@ use tallyguard_protocol::transfer::Binding;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Rules {
-    /// The last entry that began a change of voters, raised a floor over programs, or revoked a machine.
+    /// The last entry that began a change of voters, raised a floor, or revoked a machine.
     pub index: u64,
     /// The last such entry whose drain is complete.
     drained: u64,
@@ -47,7 +47,8 @@ impl Rules {
 impl State {
     /// Whether a retired program's write could still be acked, or become its volume's head.
     pub fn is_closing_a_floor(&self) -> bool {
-        self.rules.is_draining() && self.floors.retires_more_than(&self.rules.closed_floors)
+        self.rules.is_draining()
+            && self.floors.retires_more_than(&self.rules.closed_floors, self.level)
     }
 
     /// Until the outgoing voters have drained their tips, an acked write may be theirs alone.

@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_protocol::admin::AdminReply;
 use tallyguard_protocol::ids::{Hash, MemberId, VolumeId};
+use tallyguard_protocol::planted::Bug;
 
 pub(crate) struct WritePath<T> {
     me: MemberId,
@@ -25,6 +26,8 @@ pub(crate) struct WritePath<T> {
     effects: Vec<Effect<T>>,
     /// The leader, term and rules index that the coordinator last saw.
     situation: (Option<MemberId>, u64, u64),
+    /// A resumed member's state may lack a freeze or a floor that it had applied.
+    sits_out: bool,
 }
 
 /// What the path borrows from its member for one call.
@@ -49,7 +52,19 @@ impl<T> WritePath<T> {
             held_votes: HeldVotes::default(),
             effects: Vec::new(),
             situation: (None, 0, 0),
+            sits_out: false,
         }
+    }
+
+    /// Takes no part in rounds until it has applied an entry of its own.
+    pub fn resume(&mut self, tips: Tips, first_number: u64) {
+        (self.tips, self.sits_out) = (tips, true);
+        self.coordinator.number_from(first_number);
+        self.coordinator.submit_own_entry();
+    }
+
+    pub fn sits_out(&self) -> bool {
+        self.sits_out && !Bug::VotesBeforeCatchingUp.is_planted()
     }
 
     pub fn coordinate(&mut self, waiter: Waiter<T>, state_machine: &StateMachine) {
@@ -63,6 +78,9 @@ impl<T> WritePath<T> {
     /// Votes in a round. A round that finds no room is ignored, and its coordinator asks again.
     pub fn vote(&mut self, from: MemberId, round: &Round, context: &mut PathContext<T>) {
         let PathContext { state_machine, consensus, now, out } = context;
+        if self.sits_out() {
+            return;
+        }
         let advances = round.question.advances();
         let is_over_its_share =
             advances.is_some() && from != self.me && !self.held_votes.has_room_for(from);
@@ -98,9 +116,13 @@ impl<T> WritePath<T> {
         if std::mem::replace(&mut self.situation, situation) != situation {
             self.coordinator.resend_now();
         }
-        if state.membership.votes(self.me) {
+        // A learner takes no requests, so its entry is all that it has to send.
+        let owes_entry =
+            self.coordinator.awaits_own_entry() && state.membership.members.contains_key(&self.me);
+        if state.membership.votes(self.me) || owes_entry {
             self.coordinator.reroute_owners(state_machine, &self.tips, *now);
             self.coordinator.poll(state_machine, &self.tips, *now, &mut self.effects);
+            self.sits_out &= self.coordinator.awaits_own_entry();
         }
     }
 

@@ -189,10 +189,12 @@ impl World {
             }
             Output::ForgetLaunches { except } => self.forget_launches(id, &except),
             Output::VotersUp(_) => {}
+            Output::ToKeeper(_) | Output::ReadLog(_) | Output::Resumed(_) => {}
             Output::Exit(reason) => {
                 match reason {
                     ExitReason::Replaced => self.audit_dismissal(id),
                     ExitReason::Halted => self.audit_halt(id),
+                    ExitReason::MakesWay => {}
                 }
                 self.end_node(id, Death::Exit);
             }

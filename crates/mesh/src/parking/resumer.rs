@@ -1,0 +1,191 @@
+//! A launch's choice between joining anew and resuming a parked member. Only progress depends on it.
+//!
+//! A launch with no vote asks to be admitted, and meanwhile has its keeper call the roll, again and
+//! again. It resumes only if the members that work are no majority.
+
+use crate::log::ResumableLog;
+use std::time::Duration;
+use tallyguard_protocol::ids::{Hash, MemberId};
+use tallyguard_protocol::parking::{Baton, Parked, Presence, RollTally};
+
+/// How often the keeper and the peers are asked again.
+const ASK_PERIOD: Duration = Duration::from_millis(50);
+/// The same for a member whose keeper holds nothing.
+const IDLE_PERIOD: Duration = Duration::from_secs(1);
+/// How long silent or leaderless voters get to show that they are a working majority.
+const GRACE: Duration = Duration::from_millis(700);
+/// After this, a log that was not the baton's is read again, and a baton that never came is given up.
+const RETRY: Duration = Duration::from_secs(1);
+
+/// What a launch without a vote is so far.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Standing {
+    Stranger,
+    Learner(MemberId),
+}
+
+pub(crate) enum ResumerStep {
+    CallRoll(u64),
+    AskPeers(Hash),
+    ReadLog(Parked),
+    Take(Parked),
+    /// A launch is never two members, so the next one must resume.
+    MakeWay,
+}
+
+#[derive(Default)]
+pub(crate) struct Resumer {
+    roll_number: u64,
+    tally: Option<Box<RollTally>>,
+    has_no_baton: bool,
+    ask_at: Duration,
+    /// Since when a majority has answered, but none that works.
+    idle_since: Option<Duration>,
+    phase: ResumerPhase,
+    /// Each log that was not its baton's, and when to read it again.
+    unreadable: Vec<(Parked, Duration)>,
+}
+
+#[derive(Default)]
+enum ResumerPhase {
+    #[default]
+    Calling,
+    Reading(Parked),
+    /// The log comes first, so that a bad disk cannot waste the baton.
+    Taking {
+        parked: Parked,
+        log: Box<ResumableLog>,
+        until: Duration,
+    },
+}
+
+impl Resumer {
+    pub fn tally(&self) -> Option<&RollTally> {
+        self.tally.as_deref()
+    }
+
+    pub fn awaits_baton(&self) -> bool {
+        matches!(self.phase, ResumerPhase::Taking { .. })
+    }
+
+    /// A keeper that has gone silent must not keep the launch from joining.
+    pub fn expects_baton(&self, now: Duration) -> bool {
+        matches!(self.phase, ResumerPhase::Taking { until, .. } if now < until)
+    }
+
+    pub fn start_afresh(&mut self) {
+        *self = Self { roll_number: self.roll_number + 1, ..Self::default() };
+    }
+
+    fn ask_now(&mut self) {
+        self.ask_at = Duration::ZERO;
+    }
+
+    pub fn hear_tally(&mut self, tally: Option<Box<RollTally>>) {
+        if tally.as_ref().is_some_and(|it| it.number != self.roll_number) {
+            return;
+        }
+        if tally.as_ref().is_some_and(|new| self.tally().is_none_or(|it| it.nonce != new.nonce)) {
+            self.ask_now();
+        }
+        (self.has_no_baton, self.tally) = (tally.is_none(), tally);
+    }
+
+    pub fn take_log(&mut self, parked: Parked, log: Option<ResumableLog>, now: Duration) {
+        if !matches!(self.phase, ResumerPhase::Reading(it) if it == parked) {
+            return;
+        }
+        self.ask_now();
+        self.phase = match log {
+            Some(log) => ResumerPhase::Taking { parked, log: Box::new(log), until: now + RETRY },
+            None => {
+                self.unreadable.push((parked, now + RETRY));
+                ResumerPhase::Calling
+            }
+        };
+    }
+
+    /// The log that `baton` names, if this launch has asked for that baton.
+    pub fn log_for(&mut self, baton: &Baton) -> Option<(Parked, Box<ResumableLog>)> {
+        let ResumerPhase::Taking { parked, log, .. } = std::mem::take(&mut self.phase) else {
+            return None;
+        };
+        let is_asked_for =
+            (parked.cell, parked.member, parked.hop) == (baton.cell, baton.member, baton.hop);
+        is_asked_for.then_some((parked, log))
+    }
+
+    pub fn poll(&mut self, standing: Standing, now: Duration) -> Vec<ResumerStep> {
+        self.unreadable.retain(|&(_, until)| now < until);
+        // A keeper that still lists the baton has not sent it, or it would have come first.
+        let has_refused =
+            |parked| self.tally().is_none_or(|it| !it.batons.contains(&(parked, Ok(()))));
+        if matches!(self.phase, ResumerPhase::Taking { parked, until, .. } if now >= until && has_refused(parked))
+        {
+            self.phase = ResumerPhase::Calling;
+        }
+        let mut steps = Vec::from_iter(self.choose(standing, now));
+        if now < self.ask_at {
+            return steps;
+        }
+        let is_idle = self.has_no_baton && standing != Standing::Stranger;
+        self.ask_at = now + if is_idle { IDLE_PERIOD } else { ASK_PERIOD };
+        if let ResumerPhase::Taking { parked, .. } = self.phase {
+            steps.push(ResumerStep::Take(parked));
+        }
+        match self.tally().filter(|it| it.number == self.roll_number) {
+            // Those members may yet stop before this launch has their vote.
+            Some(tally) if majority_works(tally) && !self.awaits_baton() => self.roll_number += 1,
+            Some(tally) => steps.push(ResumerStep::AskPeers(tally.nonce)),
+            None => {}
+        }
+        steps.push(ResumerStep::CallRoll(self.roll_number));
+        steps
+    }
+
+    fn choose(&mut self, standing: Standing, now: Duration) -> Option<ResumerStep> {
+        let may_resume = |tally: &&RollTally| {
+            !majority_works(tally) && tally.batons.iter().any(|(_, verdict)| verdict.is_ok())
+        };
+        let tally = self.tally.as_deref().filter(may_resume);
+        self.idle_since = tally.map(|_| self.idle_since.unwrap_or(now));
+        let tally = tally.filter(|_| matches!(self.phase, ResumerPhase::Calling))?;
+        let is_readable = |parked: &Parked| self.unreadable.iter().all(|(it, _)| it != parked);
+        let parked = best_batons(tally).into_iter().rfind(is_readable)?;
+        let RollTally { rules, answers, .. } = tally;
+        let is_needed = rules.votes(parked.member)
+            && !rules.has_majority(|voter| answers.get(&voter) != Some(&Presence::Parked));
+        if !is_needed && now < self.idle_since? + GRACE {
+            return None;
+        }
+        match standing {
+            Standing::Stranger => {
+                self.phase = ResumerPhase::Reading(parked);
+                Some(ResumerStep::ReadLog(parked))
+            }
+            Standing::Learner(me) => {
+                let majority_runs = rules.has_majority(|voter| {
+                    answers.get(&voter).is_some_and(|&it| it != Presence::Parked)
+                });
+                (rules.votes(parked.member) && !rules.votes(me) && !majority_runs)
+                    .then_some(ResumerStep::MakeWay)
+            }
+        }
+    }
+}
+
+fn majority_works(RollTally { rules, answers, .. }: &RollTally) -> bool {
+    rules.has_majority(|voter| answers.get(&voter) == Some(&Presence::Working))
+}
+
+/// The batons worth taking, the best last. One with no vote in the newest rules is a last resort:
+/// the members that resume may have logs that still need it.
+fn best_batons(RollTally { rules, answers, batons, .. }: &RollTally) -> Vec<Parked> {
+    let has_a_voter = batons.iter().any(|(it, _)| rules.votes(it.member));
+    let allowed = batons.iter().filter(|(_, verdict)| verdict.is_ok()).map(|&(parked, _)| parked);
+    let mut best = Vec::from_iter(allowed.filter(|it| rules.votes(it.member) || !has_a_voter));
+    best.sort_by_key(|it| {
+        !rules.has_majority(|voter| voter != it.member && answers.contains_key(&voter))
+    });
+    best
+}
