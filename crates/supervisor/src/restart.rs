@@ -16,7 +16,7 @@ use tallyguard_protocol::manifest::SignedManifest;
 use tallyguard_protocol::status::RestartObstacle;
 
 const PLATFORM_TIMEOUT: Duration = Duration::from_secs(2);
-/// A founding or an upgrade makes an obstacle for a moment, which is not worth a warning.
+/// An upgrade makes an obstacle for a moment, which is not worth a warning.
 const LOG_AFTER: Duration = Duration::from_secs(5);
 
 /// Makes the checks that a launch would, and logs each obstacle that lasts.

@@ -190,7 +190,11 @@ impl Watch {
                 identity = process.status().and_then(|status| status.cell);
             }
             check.obstacle(&self.job, process, |cell| {
-                join(cell, self.superseded)?;
+                match join(cell, self.superseded) {
+                    // A founder's charter is yet to be made, so nothing is amiss.
+                    Err(_) if !joined && identity.is_none() => return Ok(()),
+                    start => start?,
+                };
                 let charter = cell.charter()?;
                 if !joined && self.policy.restart && is_left_behind(process, &charter) {
                     tracing::info!("the cell was recovered without this node, so it starts again");

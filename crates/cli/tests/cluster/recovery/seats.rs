@@ -156,3 +156,18 @@ fn a_charter_from_before_a_recovery_is_an_obstacle_to_a_restart() {
     });
     assert_eq!(obstacle, tallyguard_protocol::status::RestartObstacle::MeshDirectory);
 }
+
+/// Such a warning would outlast the founding for a moment, and show beside a healthy cell.
+#[test]
+fn a_founder_does_not_miss_the_charter_that_is_yet_to_be_made() {
+    let mesh = super::three_nodes();
+    mesh.cut_power();
+    mesh.read_logs_on([0]);
+
+    // The manifest is checked after the charter, so this shows that the charter passed.
+    std::fs::remove_file(mesh.cell().node_manifest_path()).unwrap();
+    let obstacle = crate::support::eventually("the node warns", || {
+        mesh.nodes()[0].status(std::time::Duration::from_secs(5)).ok()?.restart_obstacle
+    });
+    assert_eq!(obstacle, tallyguard_protocol::status::RestartObstacle::Manifest);
+}
