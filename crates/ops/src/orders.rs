@@ -206,9 +206,10 @@ fn keep_behind_unsettled(cell: &Cell, order: &Order) -> Result<()> {
             (Action::SetProgram { volumes: theirs, .. }, Action::SetProgram { volumes, .. }) => {
                 (&theirs[..], &volumes[..])
             }
-            (theirs, ours) => {
-                theirs.as_move().zip(ours.as_move()).map_or((&[][..], &[][..]), |(a, b)| (a.0, b.0))
+            (theirs, ours) if theirs.as_move().and(ours.as_move()).is_some() => {
+                (theirs.named_volumes(), ours.named_volumes())
             }
+            _ => return false,
         };
         earlier.sequence < order.sequence
             && theirs.iter().any(|it| ours.iter().any(|our| our.name == it.name))

@@ -2,6 +2,7 @@
 
 use crate::activation::{RootConfirmation, SignedActivation};
 use crate::authority::{Authority, Delegated};
+use crate::census::{OpenMoveById, ReleaseCount, Whereabouts};
 use crate::disk::DiskFault;
 use crate::envelope::MAX_ADMIN;
 use crate::event::{DetailedEvent, RecordedEvent};
@@ -68,6 +69,12 @@ pub enum AdminRequest {
     LogPart { cargo: Cargo, number: u32 },
     /// Brings such a part to the node that starts the successor, once that has the charter.
     TakeLogPart(Box<Signed<LogPart>>),
+    /// Any member answers with [`AdminReply::Census`], whose total is the number of live volumes.
+    Census { nonce: Hash },
+    /// Like [`Self::Volumes`], with [`AdminReply::Whereabouts`] of at most `most` volumes.
+    Whereabouts { nonce: Hash, after: Option<VolumeId>, most: u16 },
+    /// Like [`Self::Moves`], with [`AdminReply::MovesById`], for the moves that it leaves out.
+    MovesById { nonce: Hash, after: u64 },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,6 +102,9 @@ pub enum AdminReply {
     AwaitingLogs(Vec<MemberId>),
     LogReport(Box<Signed<LogReport>>),
     LogPart(Box<Signed<LogPart>>),
+    Census(Box<FromCell<Page<ReleaseCount>>>),
+    Whereabouts(Box<FromCell<Page<(VolumeId, Whereabouts)>>>),
+    MovesById(Box<FromCell<Page<OpenMoveById>>>),
 }
 
 /// A volume's state at some moment after the nonce arrived.

@@ -1,12 +1,26 @@
 //! Comparing the security floors of cells.
 
-use crate::ids::MachineTag;
+use crate::ids::{Lineage, MachineTag};
 use crate::order::Action;
 use crate::status::CellView;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// How high each of a cell's floors stands, and which machines it has revoked.
+const LEAVER: &str = "tallyguard leaving cell ";
+
+/// Charters, views and the floors' files can take no new field. So they list a cell that is leaving
+/// among the programs, with this name and a floor of 1.
+pub fn leaver_entry(cell: Lineage) -> String {
+    format!("{LEAVER}{cell}")
+}
+
+/// The cell that `entry` stands for, if it is no program's name.
+pub fn leaver_in(entry: &str) -> Option<Lineage> {
+    entry.strip_prefix(LEAVER)?.parse().ok().filter(|&cell| leaver_entry(cell) == entry)
+}
+
+/// How high each of a cell's floors stands, which machines it has revoked, and which cells it knows
+/// to be leaving.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FloorLevels {
@@ -28,6 +42,7 @@ impl FloorLevels {
                 floors.programs.insert(program.clone(), version);
             }
             Action::RevokeMachine(machine) => _ = floors.revoked.insert(machine),
+            Action::CellLeaves(cell) => _ = floors.programs.insert(leaver_entry(cell), 1),
             _ => return None,
         }
         Some(floors)
@@ -39,12 +54,25 @@ impl FloorLevels {
         orders.extend((self.node < other.node).then_some(Action::NodeFloor(other.node)));
         orders.extend((self.signer < other.signer).then_some(Action::SignerFloor(other.signer)));
         for (program, &version) in &other.programs {
-            if self.programs.get(program).copied().unwrap_or(0) < version {
-                orders.push(Action::ProgramFloor { program: program.clone(), version });
-            }
+            let own = self.programs.get(program).copied().unwrap_or(0);
+            orders.extend(match leaver_in(program) {
+                _ if own >= version => None,
+                Some(cell) => (own == 0).then_some(Action::CellLeaves(cell)),
+                None => Some(Action::ProgramFloor { program: program.clone(), version }),
+            });
         }
         orders.extend(other.revoked.difference(&self.revoked).copied().map(Action::RevokeMachine));
         orders
+    }
+
+    pub fn is_leaving(&self, cell: Lineage) -> bool {
+        self.programs.get(&leaver_entry(cell)) > Some(&0)
+    }
+
+    /// Those that protect volumes, and so must be as high in any cell that one moves to.
+    pub fn for_a_move(mut self) -> Self {
+        self.programs.retain(|entry, _| leaver_in(entry).is_none());
+        self
     }
 
     /// Whether these shut out all that `other` does.
@@ -75,6 +103,7 @@ impl From<&CellView> for FloorLevels {
 
 impl Action {
     /// A revocation counts as one: it too shuts senders out for good, and follows their volumes.
+    /// So does the word that a cell is leaving, which foundings and recoveries must carry.
     pub fn raises_a_floor(&self) -> bool {
         FloorLevels::of(self).is_some()
     }

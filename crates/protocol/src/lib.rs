@@ -12,6 +12,7 @@ pub mod activation;
 pub mod admin;
 pub mod authority;
 pub mod cell;
+pub mod census;
 pub mod cipher;
 pub mod disk;
 pub mod envelope;

@@ -2,6 +2,7 @@
 
 use crate::authority::Delegated;
 use crate::cell::{BadRules, CellCertificate, MAX_VOLUMES, Seat};
+use crate::floors::leaver_in;
 use crate::ids::{CellId, Hash, Lineage, MachineTag, PublicKey, SeatId, VolumeId};
 use crate::limits::{Limits, OrderKind};
 use crate::planted::Bug;
@@ -148,6 +149,14 @@ pub enum Action {
         program: String,
         nonce: Hash,
     },
+    /// Like `Move`, for volumes whose names the operator may lack. It passes over any that is
+    /// neither live here nor on its way to that destination.
+    MoveById {
+        volumes: Vec<VolumeId>,
+        to: Box<Destination>,
+    },
+    /// The cell of this lineage is leaving the mesh. It creates no volume, and is sent none, ever again.
+    CellLeaves(Lineage),
 }
 
 impl Action {
@@ -165,11 +174,13 @@ impl Action {
     }
 
     /// The volumes that it lets a cell send, and where to.
-    pub fn as_move(&self) -> Option<(&[MovingVolume], &Destination)> {
-        match self {
-            Self::Move { volumes, to } | Self::Resend { volumes, to, .. } => Some((volumes, to)),
-            _ => None,
-        }
+    pub fn as_move(&self) -> Option<(impl Iterator<Item = VolumeId>, &Destination)> {
+        let (ids, to) = match self {
+            Self::Move { to, .. } | Self::Resend { to, .. } => (&[][..], to),
+            Self::MoveById { volumes, to } => (&volumes[..], to),
+            _ => return None,
+        };
+        Some((self.named_volumes().iter().map(MovingVolume::id).chain(ids.iter().copied()), &**to))
     }
 }
 
@@ -184,12 +195,12 @@ impl OrderKind {
             Action::ProgramFloor { .. } => Self::ProgramFloor,
             Action::SignerFloor(_) => Self::SignerFloor,
             Action::Destroy(_) | Action::DestroyNamed(_) => Self::Retire,
-            Action::Move { .. } | Action::Resend { .. } => Self::Move,
+            Action::Move { .. } | Action::MoveById { .. } | Action::Resend { .. } => Self::Move,
             Action::SetProgram { .. } => Self::SetProgram,
             // Kinds are in delegations, which older releases must read. These two add the same records.
             Action::Enter { to_leave: true, .. } => Self::Move,
             Action::Enter { to_leave: false, .. } | Action::EnterFor { .. } => Self::SetProgram,
-            Action::VolumeLimit(_) => Self::VolumeLimit,
+            Action::VolumeLimit(_) | Action::CellLeaves(_) => Self::VolumeLimit,
             Action::RevokeMachine(_) => Self::RevokeMachine,
         })
     }
@@ -202,6 +213,8 @@ impl Limits {
         let names_are_allowed = match action {
             // An id does not show the name that it was made from.
             Action::Destroy(_) => self.allow_volume(""),
+            Action::MoveById { .. } | Action::CellLeaves(_) => false,
+            Action::ProgramFloor { program, .. } if leaver_in(program).is_some() => false,
             Action::DestroyNamed(volumes)
             | Action::Enter { volumes, .. }
             | Action::Move { volumes, .. }
@@ -335,6 +348,8 @@ pub enum OrderRefused {
          them; use a new signing key"
     )]
     TooManyFloors,
+    #[error("that cell is being retired, and gets no more volumes")]
+    CellIsLeaving,
 }
 
 /// The order that a cell's nodes write out their memory and stop, before a recovery. Only nodes of

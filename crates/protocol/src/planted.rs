@@ -19,6 +19,7 @@ pub enum Bug {
     ReplayedReplyAccepted,
     ReportSettlesAnyFreeze,
     MoveWithoutFreeze,
+    MoveToALeavingCell,
     ClaimRefusedOutsideLog,
     HeadIgnoresRulesIndex,
     FloorNeverCloses,

@@ -171,6 +171,13 @@ pub struct CellView {
     pub revoked_machines: BTreeSet<MachineTag>,
 }
 
+impl CellView {
+    /// False for a cell that is cordoned or leaving. Tools send it no volume.
+    pub fn takes_volumes(&self) -> bool {
+        self.volume_limit > 0
+    }
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SeatView {
     pub seat: Seat,

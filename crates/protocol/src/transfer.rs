@@ -7,7 +7,7 @@ use crate::authority::Authority;
 use crate::cell::CellCertificate;
 use crate::floors::FloorLevels;
 use crate::ids::{Lineage, MachineTag, ProgramId, VolumeId};
-use crate::order::{MovingVolume, SignedOrder};
+use crate::order::SignedOrder;
 use crate::record::{Record, generation_of};
 use crate::signed::{Signed, Statement, Untrusted};
 use serde::{Deserialize, Serialize};
@@ -151,7 +151,7 @@ impl FromCell<MigrationBatch> {
             _ => self.certificate.clone(),
         };
         authority.trim(&mut highest);
-        let mut named: BTreeSet<VolumeId> = named.iter().map(MovingVolume::id).collect();
+        let mut named: BTreeSet<VolumeId> = named.collect();
         let (mut volumes, mut left_out) = (Vec::new(), None);
         for &(volume, export) in &batch.volumes {
             match export {

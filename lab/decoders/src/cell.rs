@@ -147,6 +147,9 @@ fn signed_part(reply: &AdminReply) -> Option<&dyn Claim> {
         AdminReply::DetailedEvents(signed) => Some(&**signed),
         AdminReply::Volumes(signed) => Some(&**signed),
         AdminReply::Moves(signed) => Some(&**signed),
+        AdminReply::MovesById(signed) => Some(&**signed),
+        AdminReply::Whereabouts(signed) => Some(&**signed),
+        AdminReply::Census(signed) => Some(&**signed),
         AdminReply::Orders(signed) => Some(&**signed),
         AdminReply::Status(_)
         | AdminReply::Offer(_)

@@ -207,6 +207,9 @@ fn is_believed(request: &AdminRequest) -> bool {
         | AdminRequest::Inspect { .. }
         | AdminRequest::Events { .. }
         | AdminRequest::DetailedEvents { .. }
+        | AdminRequest::MovesById { .. }
+        | AdminRequest::Whereabouts { .. }
+        | AdminRequest::Census { .. }
         | AdminRequest::Volumes { .. }
         | AdminRequest::Orders { .. }
         | AdminRequest::Moves { .. }

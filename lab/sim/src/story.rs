@@ -91,6 +91,11 @@ impl World {
     }
 
     pub fn chaos(&mut self) -> Checked {
+        self.chaos_with(Self::do_a_chore)
+    }
+
+    /// The operator does a `chore` for some cell whenever that needs no repair.
+    pub fn chaos_with(&mut self, mut chore: impl FnMut(&mut Self, usize) -> Checked) -> Checked {
         self.start_traffic(self.plan.chaos);
         self.keep_striking();
         self.schedule_upgrade();
@@ -109,7 +114,7 @@ impl World {
             } else if !self.plan.mishaps.is_empty() && self.rng.chance(0.6) {
                 self.have_a_mishap(cell)?;
             } else {
-                self.do_a_chore(cell)?;
+                chore(self, cell)?;
             }
         }
     }

@@ -8,6 +8,7 @@ use crate::state::{Body, Vetted};
 use std::sync::Arc;
 use tallyguard_protocol::activation::{Activation, RootConfirmation, SignedActivation};
 use tallyguard_protocol::admin::AdminReply;
+use tallyguard_protocol::census::ReleaseCount;
 use tallyguard_protocol::ids::{Hash, VolumeId};
 use tallyguard_protocol::order::{Action, Receipt, SignedOrder};
 use tallyguard_protocol::planted::Bug;
@@ -190,6 +191,10 @@ impl<T> Member<T> {
             }
             Ok(_) => None,
         }
+    }
+
+    pub fn census(&self) -> (u64, Vec<ReleaseCount>) {
+        self.state_machine.census()
     }
 
     /// Whether `receipt` ends one of this cell's moves. A leader then proposes that.

@@ -90,6 +90,23 @@ impl<T> Node<T> {
                     (state.next_order() - 1, Vec::from_iter(state.open_move_after(after)))
                 }))
             }
+            AdminRequest::MovesById { after, .. } => {
+                Some(self.page(&request, AdminReply::MovesById, |state| {
+                    (state.next_order() - 1, Vec::from_iter(state.open_move_by_id_after(after)))
+                }))
+            }
+            AdminRequest::Whereabouts { after, most, .. } => {
+                Some(self.page(&request, AdminReply::Whereabouts, |state| {
+                    let rows = state.rows.after(after, PAGE_ITEMS.min(most.into())).into_iter();
+                    let listed =
+                        rows.filter_map(|(volume, row)| Some((volume, row.whereabouts()?)));
+                    (state.volumes(), listed.collect())
+                }))
+            }
+            AdminRequest::Census { .. } => Some(match &self.stage {
+                NodeStage::Member(me) => self.page(&request, AdminReply::Census, |_| me.census()),
+                _ => AdminReply::NotLeader,
+            }),
             AdminRequest::Activate(order) => {
                 self.admin_proposal(AdminProposal::Activate(order, None), ticket)
             }

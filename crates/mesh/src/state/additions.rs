@@ -57,6 +57,7 @@ impl State {
         }
         if self.level >= 5 {
             self.level_5.get_or_insert_default();
+            self.close_if_leaving();
         }
     }
 }

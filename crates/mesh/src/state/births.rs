@@ -43,7 +43,7 @@ impl StateMachine {
             return Err(OrderRefused::NotHere(stranger.id()));
         }
         let volumes = Vec::from_iter(volumes.iter().map(MovingVolume::id));
-        if !to_leave && !self.has_room_for(volumes.iter().copied()) {
+        if (!to_leave || self.state.is_leaving()) && !self.has_room_for(volumes.iter().copied()) {
             return Err(OrderRefused::CellFull);
         }
         let binding = Binding { program, ..Binding::default() };

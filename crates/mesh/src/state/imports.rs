@@ -65,8 +65,8 @@ impl StateMachine {
         } else if import.signer_serial < self.state.floors.signer {
             Some(OrderRefused::SignerRetired)
         } else {
-            let missing = self.state.floors.levels().orders_to_reach(&import.floors);
-            (!missing.is_empty()).then_some(OrderRefused::FloorsLower)
+            let needed = self.state.floors_for_a_move(import.floors.clone());
+            (!self.state.floors.levels().cover(&needed)).then_some(OrderRefused::FloorsLower)
         }
     }
 

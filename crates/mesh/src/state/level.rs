@@ -61,6 +61,7 @@ fn level_of(action: &Action) -> u8 {
         Action::Skip => 3,
         Action::Enter { .. } => 4,
         Action::EnterFor { .. } => 5,
+        Action::MoveById { .. } | Action::CellLeaves(_) => 5,
     }
 }
 

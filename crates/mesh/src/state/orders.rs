@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use tallyguard_protocol::cell::MAX_VOLUMES;
+use tallyguard_protocol::floors::leaver_entry;
 use tallyguard_protocol::ids::{Hash, ProgramId, VolumeId};
 use tallyguard_protocol::limits::OrderKind;
 use tallyguard_protocol::order::{
@@ -116,6 +117,7 @@ impl StateMachine {
             action => volumes_ended_by(action),
         };
         let outcome = self.within_share(signer, volumes, |this| this.carry_out(vetted));
+        self.state.close_if_leaving();
         if self.state.floors.retires_more_than(&floors) {
             self.state.rules.index = self.state.index;
         }
@@ -124,7 +126,7 @@ impl StateMachine {
     }
 
     fn carry_out(&mut self, Vetted { signed, given_to, healthy }: &Vetted) -> Outcome {
-        let order = signed.unverified();
+        let (order, is_leaving) = (signed.unverified(), self.state.is_leaving());
         let (membership, floors) = (&mut self.state.membership, &mut self.state.floors);
         match order.action {
             Action::AddSeat(ref seat) if floors.has_revoked(seat.machine) => {
@@ -155,6 +157,14 @@ impl StateMachine {
             Action::RevokeMachine(machine) => {
                 self.state.revoke(machine, signed.delegation(), *healthy)
             }
+            Action::CellLeaves(cell) => {
+                let entry = leaver_entry(cell);
+                self.state.take_room_for_floor(signed.delegation(), &entry)?;
+                let floor = self.state.floors.program_mut(&entry);
+                *floor = 1.max(*floor);
+                Ok(())
+            }
+            Action::VolumeLimit(1..) if is_leaving => Err(OrderRefused::CellIsLeaving),
             Action::VolumeLimit(limit) if limit > MAX_VOLUMES => Err(OrderRefused::LimitTooHigh),
             Action::VolumeLimit(limit) => {
                 self.state.volume_limit = limit;
@@ -180,7 +190,7 @@ impl StateMachine {
             Action::EnterFor { ref volumes, ref program, .. } => {
                 self.enter(volumes, Some(ProgramId::new(program)), false)
             }
-            Action::Move { .. } | Action::Resend { .. } => {
+            Action::Move { .. } | Action::MoveById { .. } | Action::Resend { .. } => {
                 let move_order = MoveOrder { signed: signed.clone(), given_to: given_to.clone() };
                 self.plan_export(&move_order)
                     .map(|migration| self.export(order.sequence, migration))
@@ -221,7 +231,7 @@ impl StateMachine {
         let may_be_born = volume.born_in == self.state.lineage && !self.awaits_entry(volume.id());
         match self.volume_state(volume.id()) {
             VolumeState::Live(record) => Ok(record),
-            VolumeState::Unknown if may_be_born => Ok(Record::UNBORN),
+            VolumeState::Unknown if may_be_born && !self.state.is_leaving() => Ok(Record::UNBORN),
             _ => Err(OrderRefused::NotHere(volume.id())),
         }
     }
@@ -238,7 +248,7 @@ impl StateMachine {
 /// The volumes whose owner `action` would end or send elsewhere.
 fn volumes_ended_by(action: &Action) -> Vec<VolumeId> {
     match action {
-        Action::Destroy(volumes) => volumes.clone(),
+        Action::Destroy(volumes) | Action::MoveById { volumes, .. } => volumes.clone(),
         Action::DestroyNamed(volumes)
         | Action::SetProgram { volumes, .. }
         | Action::Move { volumes, .. } => volumes.iter().map(MovingVolume::id).collect(),

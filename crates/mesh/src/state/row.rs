@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tallyguard_protocol::admin::{ListedState, ListedVolume};
+use tallyguard_protocol::census::Whereabouts;
 use tallyguard_protocol::event::{Event, EventKind};
 use tallyguard_protocol::frame::{Caller, Request};
 use tallyguard_protocol::ids::{MachineTag, ProgramId, VolumeId};
@@ -97,6 +98,21 @@ impl Row {
             VolumeState::Moved { .. } | VolumeState::Unknown => ListedState::Moved,
         };
         ListedVolume { volume, state, program: self.binding.program, machine: self.binding.machine }
+    }
+
+    /// None for a volume that is unknown.
+    pub fn whereabouts(&self) -> Option<Whereabouts> {
+        Some(match self.volume_state {
+            VolumeState::Unknown => return None,
+            VolumeState::Live(Record { counter, .. }) => {
+                Whereabouts::Here { machine: self.binding.machine, counter }
+            }
+            VolumeState::Moved { to, moves } => {
+                let owned_at = self.exported.as_ref().and_then(|it| it.owner.map(|_| it.counter));
+                Whereabouts::Left { to: to.route, moves, owned_at }
+            }
+            VolumeState::Destroyed => Whereabouts::Destroyed,
+        })
     }
 
     /// Whether the volume is live and belongs to another program than this one.

@@ -1,5 +1,6 @@
 //! Moves between two cells, and what a cell's key can do to another cell without the operator.
 
+mod leaving;
 mod padding;
 
 use crate::harness::Cell;

@@ -43,6 +43,7 @@ pub(crate) fn command_for_any_cell(floor: &Action, names: &Names) -> String {
         Action::SignerFloor(serial) => format!("signer-floor {serial}"),
         Action::ProgramFloor { program, version } => format!("program-floor {program:?} {version}"),
         Action::RevokeMachine(machine) => format!("revoke-machine {}", names.machine(*machine)),
+        Action::CellLeaves(_) => "reconcile".into(),
         _ => unreachable!("the caller passes a floor"),
     };
     format!("tallyguard order {words}")
@@ -56,6 +57,7 @@ pub(crate) fn shut_out_by(order: &Action) -> String {
             format!("{program:?} below security version {version}")
         }
         Action::RevokeMachine(machine) => format!("the revoked machine {machine}"),
+        Action::CellLeaves(cell) => format!("moves to the retired cell {cell:.16}"),
         _ => unreachable!("the caller passes a floor"),
     }
 }

@@ -15,7 +15,7 @@ use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest, OpenMove, Review};
 use tallyguard_protocol::authority::Delegation;
 use tallyguard_protocol::floors::FloorLevels;
-use tallyguard_protocol::ids::{CellId, Hash};
+use tallyguard_protocol::ids::{CellId, Hash, VolumeId};
 use tallyguard_protocol::limits::room_for_limited_keys;
 use tallyguard_protocol::order::{Action, Destination, MovingVolume, in_orders};
 use tallyguard_protocol::record::VolumeState;
@@ -94,8 +94,11 @@ fn open_moves(leader: &mut Leader, review: &Review) -> Result<Vec<OpenMove>> {
 }
 
 /// Waits until the old cell has none of `volumes` in transit. Other volumes' moves may be stuck.
-pub(crate) fn await_arrival(from: &mut Leader, volumes: &[MovingVolume]) -> Result<()> {
-    let awaited: HashSet<_> = volumes.iter().map(MovingVolume::id).collect();
+pub(crate) fn await_arrival(
+    from: &mut Leader,
+    volumes: impl Iterator<Item = VolumeId>,
+) -> Result<()> {
+    let awaited: HashSet<_> = volumes.collect();
     retry(from.timeout(), || {
         let review = from.review()?;
         let open = open_moves(from, &review)?.into_iter().flat_map(|it| it.volumes);
@@ -136,7 +139,8 @@ pub(crate) fn check(
     signer: &Delegation,
     action: &Action,
 ) -> Result<()> {
-    let Some((volumes, to)) = action.as_move() else { return Ok(()) };
+    let Some((_, to)) = action.as_move() else { return Ok(()) };
+    let volumes = action.named_volumes();
     let named = to.certificate.unverified();
     let to = mesh.cell_on(named.lineage.route())?;
     enrolment::check(&mesh.path, &to)?;
@@ -149,7 +153,7 @@ pub(crate) fn check(
         check_serves(&to, named.id(), from.timeout())?;
     }
     let here = from.review()?.view;
-    let needed = FloorLevels::from(&here);
+    let needed = FloorLevels::from(&here).for_a_move();
     let must_answer = is_move || needed != FloorLevels::default();
     let timeout = if must_answer { from.timeout() } else { from.timeout().min(BRIEF_TIMEOUT) };
     let view = match Leader::of(to.clone(), timeout)?.review() {

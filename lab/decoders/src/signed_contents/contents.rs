@@ -40,7 +40,7 @@ impl Scene<'_> {
         let (seat, volumes) =
             (self.choices.one_of(&[0, 1, 2, 3, 4, u16::MAX]), self.some_volumes());
         let to = self.destination(self.other.charter.clone());
-        match self.choices.below(21) {
+        match self.choices.below(23) {
             0 => Action::AddSeat(self.cell.bed.seat(seat)),
             1 => Action::AddSeat(Seat { id: seat, zone: self.program(), ..self.cell.bed.seat(3) }),
             2 => Action::RemoveSeat(seat),
@@ -61,6 +61,9 @@ impl Scene<'_> {
             17 => Action::Skip,
             18 => Action::Enter { volumes, to_leave: self.choices.flip(), nonce: Hash([0; 32]) },
             19 => Action::EnterFor { volumes, program: self.program(), nonce: Hash([0; 32]) },
+            21 => Action::MoveById { volumes: volumes.iter().map(MovingVolume::id).collect(), to },
+            22 if self.choices.flip() => Action::CellLeaves(self.charter.body.rules.lineage()),
+            22 => Action::CellLeaves(to.certificate.unverified().lineage),
             _ => Action::Move { volumes, to },
         }
     }

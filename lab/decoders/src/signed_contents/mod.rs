@@ -140,6 +140,9 @@ impl<'a> Scene<'a> {
             AdminRequest::Events { nonce, after },
             AdminRequest::DetailedEvents { nonce, after },
             AdminRequest::Moves { nonce, after },
+            AdminRequest::MovesById { nonce, after },
+            AdminRequest::Whereabouts { nonce, after: Some(volume), most: after as u16 },
+            AdminRequest::Census { nonce },
             AdminRequest::Orders { nonce },
             AdminRequest::Review { nonce },
         ];

@@ -6,6 +6,8 @@ mod bad_disks;
 #[cfg(debug_assertions)]
 mod planted;
 mod progress;
+#[cfg(debug_assertions)]
+mod retirement;
 pub(crate) mod scenarios;
 mod seeds;
 #[cfg(debug_assertions)]
