@@ -198,6 +198,18 @@ impl Statement for Page<OpenMove> {
     const KIND: &'static str = "page of moves";
 }
 
+impl Statement for Page<ReleaseCount> {
+    const KIND: &'static str = "census";
+}
+
+impl Statement for Page<(VolumeId, Whereabouts)> {
+    const KIND: &'static str = "page of whereabouts";
+}
+
+impl Statement for Page<OpenMoveById> {
+    const KIND: &'static str = "page of moves by id";
+}
+
 impl AdminRequest {
     /// A follower passes these to the leader and returns its reply.
     pub fn needs_the_leader(&self) -> bool {

@@ -1,8 +1,6 @@
 //! What a cell shows of the volumes that it keeps, and of those that it no longer does.
 
-use crate::admin::Page;
 use crate::ids::{Lineage, MachineTag, ProgramId, Route, VolumeId};
-use crate::signed::Statement;
 use serde::{Deserialize, Serialize};
 
 /// How many of a cell's live volumes one release of a program has last booted on.
@@ -12,10 +10,6 @@ pub struct ReleaseCount {
     /// None for the volumes that have never booted.
     pub security_version: Option<u32>,
     pub volumes: u64,
-}
-
-impl Statement for Page<ReleaseCount> {
-    const KIND: &'static str = "census";
 }
 
 /// Where a volume is, by one cell's record of it.
@@ -36,18 +30,10 @@ pub enum Whereabouts {
     Destroyed,
 }
 
-impl Statement for Page<(VolumeId, Whereabouts)> {
-    const KIND: &'static str = "page of whereabouts";
-}
-
 /// Like [`crate::admin::OpenMove`], for an order that has no names.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OpenMoveById {
     pub sequence: u64,
     pub to: Lineage,
     pub volumes: Vec<VolumeId>,
-}
-
-impl Statement for Page<OpenMoveById> {
-    const KIND: &'static str = "page of moves by id";
 }

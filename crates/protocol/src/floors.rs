@@ -1,23 +1,11 @@
 //! Comparing the security floors of cells.
 
 use crate::ids::{Lineage, MachineTag};
+use crate::leavers::{leaver_entry, leaver_in};
 use crate::order::Action;
 use crate::status::CellView;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-
-const LEAVER: &str = "tallyguard leaving cell ";
-
-/// Charters, views and the floors' files can take no new field. So they list a cell that is leaving
-/// among the programs, with this name and a floor of 1.
-pub fn leaver_entry(cell: Lineage) -> String {
-    format!("{LEAVER}{cell}")
-}
-
-/// The cell that `entry` stands for, if it is no program's name.
-pub fn leaver_in(entry: &str) -> Option<Lineage> {
-    entry.strip_prefix(LEAVER)?.parse().ok().filter(|&cell| leaver_entry(cell) == entry)
-}
 
 /// How high each of a cell's floors stands, which machines it has revoked, and which cells it knows
 /// to be leaving.

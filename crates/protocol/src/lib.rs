@@ -23,6 +23,7 @@ pub mod frame;
 pub mod handshake;
 pub mod ids;
 pub mod keys;
+pub mod leavers;
 pub mod limits;
 pub mod manifest;
 pub mod order;

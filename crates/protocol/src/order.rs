@@ -2,8 +2,8 @@
 
 use crate::authority::Delegated;
 use crate::cell::{BadRules, CellCertificate, MAX_VOLUMES, Seat};
-use crate::floors::leaver_in;
 use crate::ids::{CellId, Hash, Lineage, MachineTag, PublicKey, SeatId, VolumeId};
+use crate::leavers::leaver_in;
 use crate::limits::{Limits, OrderKind};
 use crate::planted::Bug;
 use crate::signed::{Signed, Statement};

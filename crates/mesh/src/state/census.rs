@@ -7,10 +7,10 @@ use tallyguard_protocol::census::ReleaseCount;
 use tallyguard_protocol::ids::ProgramId;
 use tallyguard_protocol::record::VolumeState;
 
-type Release = (Option<ProgramId>, Option<u32>);
+type ProgramAndVersion = (Option<ProgramId>, Option<u32>);
 
 #[derive(Debug, Clone, Default)]
-pub(super) struct Census(BTreeMap<Release, u64>);
+pub(super) struct Census(BTreeMap<ProgramAndVersion, u64>);
 
 impl Census {
     pub fn of<'a>(rows: impl Iterator<Item = &'a Row>) -> Self {
@@ -35,7 +35,7 @@ impl Census {
     }
 }
 
-fn release_of(row: &Row) -> Option<Release> {
+fn release_of(row: &Row) -> Option<ProgramAndVersion> {
     let VolumeState::Live(record) = &row.volume_state else { return None };
     Some((row.binding.program, (record.epoch > 0).then_some(record.security_version)))
 }

@@ -5,8 +5,9 @@
 //! since a volume that has left its cell cannot be called back.
 
 use super::State;
-use tallyguard_protocol::floors::{FloorLevels, leaver_entry};
+use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::ids::{Lineage, ProgramId};
+use tallyguard_protocol::leavers::leaver_entry;
 
 impl State {
     pub(super) fn knows_to_be_leaving(&self, cell: Lineage) -> bool {

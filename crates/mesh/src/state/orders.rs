@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use tallyguard_protocol::cell::MAX_VOLUMES;
-use tallyguard_protocol::floors::leaver_entry;
 use tallyguard_protocol::ids::{Hash, ProgramId, VolumeId};
+use tallyguard_protocol::leavers::leaver_entry;
 use tallyguard_protocol::limits::OrderKind;
 use tallyguard_protocol::order::{
     Action, LISTED_ORDERS, ListedOrder, MAX_ORDER_VOLUMES, MovingVolume, OrderRefused, SignedOrder,
