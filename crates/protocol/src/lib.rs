@@ -27,6 +27,7 @@ pub mod leavers;
 pub mod limits;
 pub mod manifest;
 pub mod order;
+pub mod parking;
 pub mod planted;
 pub mod record;
 pub mod short_reply;

@@ -118,7 +118,7 @@ impl StateMachine {
         };
         let outcome = self.within_share(signer, volumes, |this| this.carry_out(vetted));
         self.state.close_if_leaving();
-        if self.state.floors.retires_more_than(&floors) {
+        if self.state.floors.retires_more_than(&floors, self.state.level) {
             self.state.rules.index = self.state.index;
         }
         self.state.decide_last_order(outcome.clone());
