@@ -13,6 +13,7 @@ from time import perf_counter
 
 from callers import time_callers, time_connections, time_frameworks
 from harness import SPEEDTEST, Guest, Program, build_c, dev_mesh
+from lone import time_lone_calls
 from targets import time_targets
 from workers import (
     BLOBS,
@@ -44,6 +45,9 @@ class Bench(Workers):
                         partial(times_ms, it, command) for it in (rust, c, python)
                     ]
                     print_row(f"{call}, {size:,} bytes", medians(bursts, rounds))
+
+    def lone(self) -> None:
+        time_lone_calls(self)
 
     def callers(self) -> None:
         time_callers(self.mesh)
@@ -156,6 +160,7 @@ def main() -> None:
     parts = (
         "targets",
         "calls",
+        "lone",
         "callers",
         "connections",
         "frameworks",

@@ -1,5 +1,6 @@
 """Times calls from Python. The commands are described in workers.py."""
 
+import asyncio
 import itertools
 import sqlite3
 import sys
@@ -9,6 +10,7 @@ from time import perf_counter_ns
 from typing import Any
 
 import tallyguard
+import tallyguard.aio
 
 
 def timed(call: Callable[[], object]) -> int:
@@ -22,6 +24,8 @@ class Worker:
         self.volume = tallyguard.Volume.open()
         self.db: Any = sqlite3.connect(":memory:")
         self.numbers = itertools.count(1)
+        self.awaited = tallyguard.aio.Volume(self.volume)
+        self.loop = asyncio.new_event_loop()
 
     def step(self, sql: str) -> None:
         self.db.execute(sql, [next(self.numbers)] if "?" in sql else []).fetchall()
@@ -48,6 +52,17 @@ class Worker:
     def get(self, size: int) -> None:
         assert len(self.volume.get(b"key") or b"") == size
 
+    async def time_awaited(self, is_put: bool, count: int, value: bytes) -> list[int]:
+        times = []
+        for _ in range(count):
+            start = perf_counter_ns()
+            if is_put:
+                await self.awaited.put(b"key", value)
+            else:
+                assert await self.awaited.get(b"key") == value
+            times.append(perf_counter_ns() - start)
+        return times
+
     def obey(self, command: str, count: int, rest: str) -> list[int]:
         call: Callable[[], object]
         match command:
@@ -58,6 +73,9 @@ class Worker:
                 return []
             case "load" | "each" | "stage" | "closure":
                 return [timed(partial(self.load, command, rest, self.rows(rest, count)))]
+            case "await-put" | "await-get":
+                calls = self.time_awaited(command == "await-put", count, b"v" * int(rest))
+                return self.loop.run_until_complete(calls)
             case "sql":
                 call = partial(self.step, rest)
             case "put":

@@ -3,6 +3,7 @@
 A worker answers each line `COMMAND COUNT REST` with the nanoseconds that each call took:
 
     put, get        COUNT calls, with a value of REST bytes
+    await-put, -get the same under `asyncio`, in Python only
     sealed, plain   opens the database REST (COUNT is 0)
     sql             COUNT runs of the statement REST, each its own transaction
     load            COUNT runs of the statement REST by `executemany`, in one transaction and time
