@@ -81,7 +81,7 @@ impl<T, E: From<Error>> Pending<T, E> {
     /// # Errors
     /// Those of the call.
     pub fn wait(self) -> Result<T, E> {
-        pollster::block_on(self)
+        self.watch().block_on(self)
     }
 
     /// For a caller that cannot leave a refusal to be read later.
@@ -108,6 +108,7 @@ impl<T, E: From<Error>> Pending<T, E> {
 
 /// Follows a call without taking its result, so that a refusal does not count as seen.
 #[doc(hidden)]
+#[derive(Clone, Default)]
 pub struct CallWatch {
     call: Option<(Arc<Driver>, Ticket)>,
     refused_by: Option<Arc<Driver>>,
@@ -117,6 +118,14 @@ impl CallWatch {
     /// If it has not, `waker` is woken when it does.
     pub fn has_ended(&self, waker: &Waker) -> bool {
         self.call.as_ref().is_none_or(|(driver, it)| driver.poll_call(*it, waker).is_ready())
+    }
+
+    /// Blocks this thread on `result`, which ends when this call does.
+    pub fn block_on<T>(&self, result: impl Future<Output = T>) -> T {
+        match &self.call {
+            Some((driver, _)) => driver.block_on(result),
+            None => pollster::block_on(result),
+        }
     }
 
     /// Says that the program will never see the result. A refused write then ends the instance.

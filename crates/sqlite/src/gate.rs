@@ -10,7 +10,7 @@ use crate::{ChangeCounts, Error, Result};
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
-use tallyguard_sdk::{Pending, Volume};
+use tallyguard_sdk::{CallWatch, Pending, Volume};
 
 /// A connection's counters, as the latest call that has passed the gate left them.
 #[derive(Default)]
@@ -48,6 +48,10 @@ impl Gate {
             released: released.clone(),
             bytes: hold.sent_bytes().unwrap_or(0),
         }
+    }
+
+    pub fn watch(&self) -> CallWatch {
+        self.confirmation.watch()
     }
 }
 
@@ -126,7 +130,7 @@ impl<T> Withheld<T> {
 
     /// Blocks this thread until the mesh has answered.
     pub fn wait(self) -> Result<T> {
-        pollster::block_on(self)
+        self.gate.as_ref().map(Gate::watch).unwrap_or_default().block_on(self)
     }
 }
 

@@ -66,13 +66,13 @@ impl Calls {
         }
     }
 
-    /// The oldest call's context and result, whether or not it has ended.
-    pub fn pop(&mut self) -> Option<(usize, CallFuture)> {
-        let Call { context, result, watch } = self.calls.pop_front()?;
+    /// The oldest call, whether or not it has ended.
+    pub fn pop(&mut self) -> Option<Call> {
+        let call = self.calls.pop_front()?;
         self.given.clear();
-        self.given.push((context, watch));
+        self.given.push((call.context, call.watch.clone()));
         self.watch_oldest();
-        Some((context, result))
+        Some(call)
     }
 
     /// Gives `take` each call that has ended, up to `room` of them.

@@ -15,7 +15,7 @@ use std::collections::HashMap;
 use std::ffi::{c_int, c_void};
 use std::ptr::{null_mut, with_exposed_provenance_mut};
 use std::sync::Mutex;
-use tallyguard_sdk::{Error, Volume};
+use tallyguard_sdk::{CallWatch, Error, Volume};
 
 /// Calls that have started and whose results have not been taken. Give it to tg_queue_free.
 pub struct tg_queue {
@@ -152,7 +152,7 @@ pub unsafe extern "C" fn tg_queue_wait(
     completion: *mut tg_completion,
     error: *mut tg_error,
 ) -> tg_code {
-    unsafe { wait(queue, completion, error, pollster::block_on) }
+    unsafe { wait(queue, completion, error, CallWatch::block_on) }
 }
 
 /// Like tg_queue_wait, for a runtime that runs one thread at a time, such as Python. While threads
@@ -172,15 +172,15 @@ unsafe fn wait(
     queue: *mut tg_queue,
     completion: *mut tg_completion,
     error: *mut tg_error,
-    block_on: fn(CallFuture) -> CallResult,
+    block_on: fn(&CallWatch, CallFuture) -> CallResult,
 ) -> tg_code {
     unsafe {
         report(error, || {
             check_not_null(completion)?;
             let oldest = lock(&handles::get(queue)?.calls).pop();
-            let (context, call) =
+            let Call { context, result, watch } =
                 oldest.ok_or_else(|| bad_argument("the queue has no call to wait for"))?;
-            completion.write(tg_completion::new(context, block_on(call)));
+            completion.write(tg_completion::new(context, block_on(&watch, result)));
             Ok(())
         })
     }

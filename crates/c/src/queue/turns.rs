@@ -12,10 +12,12 @@ use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_getcpu, sched
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::pin::pin;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock, Mutex};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
+use tallyguard_sdk::CallWatch;
 
 /// Turns go on while they take less than this on average. Any slower, and the threads would do
 /// better to contend for the runtime's lock.
@@ -37,21 +39,35 @@ static WATCHDOG: LazyLock<Option<Thread>> = LazyLock::new(|| {
 thread_local!(static HAS_WAITED: Cell<bool> = const { Cell::new(false) });
 
 /// Blocks until `call` has ended and it is this thread's turn.
-pub(super) fn block_on<F: Future>(call: F) -> F::Output {
-    if WATCHDOG.is_none() {
-        return pollster::block_on(call);
+pub(super) fn block_on<F: Future>(watch: &CallWatch, call: F) -> F::Output {
+    static WAITING: AtomicUsize = AtomicUsize::new(0);
+    let is_alone = WAITING.fetch_add(1, Ordering::Relaxed) == 0;
+    let result = if is_alone || WATCHDOG.is_none() {
+        pass_turn(gettid());
+        watch.block_on(call)
+    } else {
+        block_in_line(call)
+    };
+    WAITING.fetch_sub(1, Ordering::Relaxed);
+    result
+}
+
+fn pass_turn(from: Pid) {
+    // A stream of new threads must not keep the line waiting for one that has left.
+    if HAS_WAITED.replace(true) {
+        let next = lock(&TURNS).come_back(from, Instant::now());
+        next.into_iter().for_each(|next| next.release_on_this_core());
     }
+}
+
+fn block_in_line<F: Future>(call: F) -> F::Output {
     let sleeper = Arc::new(Sleeper::new(gettid()));
     let (mut call, waker) = (pin!(call), Waker::from(sleeper.clone()));
     loop {
         if let Poll::Ready(result) = call.as_mut().poll(&mut Context::from_waker(&waker)) {
             return result;
         }
-        // A stream of new threads must not keep the line waiting for one that has left.
-        if HAS_WAITED.replace(true) {
-            let next = lock(&TURNS).come_back(sleeper.id, Instant::now());
-            next.into_iter().for_each(|next| next.release_on_this_core());
-        }
+        pass_turn(sleeper.id);
         sleeper.sleep();
     }
 }

@@ -4,9 +4,10 @@ use super::{Driver, DriverState};
 use crate::disk::{DiskOp, DiskResult, Lane};
 use crate::recovery_watch::RecoveryWatch;
 use std::sync::Weak;
+use std::task::{Poll, Waker};
 use tallyguard_protocol::envelope::{Envelope, Kind};
 
-/// Carries a volume's envelopes to the mesh and back. No method may block.
+/// Carries a volume's envelopes to the mesh and back. Only [`Self::block_until`] may block.
 pub trait Link: Send + Sync + 'static {
     /// Called once, before anything else.
     fn attach(&mut self, inbox: Inbox);
@@ -18,6 +19,18 @@ pub trait Link: Send + Sync + 'static {
     /// Asks for one call of [`Inbox::tick`], a [`TICK`](crate::TICK) from now.
     /// A volume has at most one such request open, and an idle volume has none.
     fn request_tick(&self);
+
+    /// Blocks a caller until `has_ended`, which wakes the waker that it was last given whenever it
+    /// should be asked again. A link may use the thread to deliver, and so save a wake-up.
+    fn block_until(&self, has_ended: &mut dyn FnMut(&Waker) -> bool) {
+        sleep_until(has_ended);
+    }
+}
+
+pub(crate) fn sleep_until(has_ended: &mut dyn FnMut(&Waker) -> bool) {
+    pollster::block_on(std::future::poll_fn(|context| {
+        if has_ended(context.waker()) { Poll::Ready(()) } else { Poll::Pending }
+    }));
 }
 
 /// Carries out a volume's disk operations.

@@ -104,7 +104,7 @@ impl Connection {
 
 /// Waits for the gate. Its failure fails the transaction, so no other call may come between.
 pub fn pass(session: &mut SqlSession, gate: Gate, was_open: bool, after: Nesting) -> Result<()> {
-    pollster::block_on(gate).map_err(|error| {
+    gate.watch().block_on(gate).map_err(|error| {
         let is_undone = !error.in_doubt() && (was_open || after.is_open());
         session.fail_as(after, error.clone());
         if is_undone { error.undone() } else { error }
