@@ -241,7 +241,9 @@ impl Options {
             + match self.host_disk {
                 // Each thread has one agent.
                 HostDisk::None => threads * links,
-                HostDisk::Modelled | HostDisk::Real => fleet / self.part().of,
+                HostDisk::Modelled | HostDisk::Real => {
+                    fleet * self.part().indices().count() / self.part().of
+                }
             };
         let problem = format!(
             "the fleet needs about {needed} open files, and a process may have {limit}; \

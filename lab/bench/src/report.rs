@@ -32,6 +32,7 @@ pub struct Report {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub breakdown: Vec<breakdown::Row>,
     pub host_disk: HostDisk,
+    pub programs: BTreeMap<HostDisk, usize>,
     pub violations: u64,
     pub unbootable: u64,
     /// Why the run failed, in words. Empty if it passed.
@@ -165,6 +166,7 @@ impl Report {
             machine_stalls: stalls::totals(&mesh.stalls),
             breakdown: fleet.breakdown.rows(),
             host_disk: results.host_disk,
+            programs: results.programs.clone(),
             violations: fleet.violations.count,
             unbootable: fleet.unbootable.count,
             failures: Vec::new(),
@@ -239,8 +241,10 @@ impl fmt::Display for Report {
             HostDisk::Real => "real",
             HostDisk::None => "left out",
         };
+        let real = self.programs.get(&HostDisk::Real).filter(|_| self.programs.len() > 1);
+        let real = real.map(|count| format!(", but real for {count} programs")).unwrap_or_default();
         let Baseline { p50_ms, p99_ms } = self.baseline;
-        writeln!(f, "floor   p50 {p50_ms} ms, p99 {p99_ms} ms; host disks were {disks}")?;
+        writeln!(f, "floor   p50 {p50_ms} ms, p99 {p99_ms} ms; host disks were {disks}{real}")?;
         write!(f, "fleet   p99 {} ms late in making its calls, ", self.fleet_late_p99_ms)?;
         writeln!(f, "{:.1} CPU-µs a write", self.fleet_cpu_us_per_write)?;
         for (suspect, StallTotal { count, total_ms, max_ms }) in &self.machine_stalls {

@@ -7,6 +7,7 @@ use crate::workload::Seconds;
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
@@ -22,7 +23,11 @@ pub struct Results {
     pub run: String,
     pub duration_s: Seconds,
     pub expect: BTreeMap<String, f64>,
+    /// If the parts differ, the least real.
     pub host_disk: HostDisk,
+    /// How many programs had each kind.
+    #[serde(default)]
+    pub programs: BTreeMap<HostDisk, usize>,
     /// Which parts of the fleet are in here, and of how many.
     pub parts: Vec<Part>,
     pub faults: Vec<FaultSpan>,
@@ -32,13 +37,25 @@ pub struct Results {
     pub mesh: MeshResults,
 }
 
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, strum::EnumString)]
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    strum::EnumString,
+)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum HostDisk {
+    Real,
     #[default]
     Modelled,
-    Real,
     /// The programs are only sessions, and store nothing.
     None,
 }
@@ -48,6 +65,9 @@ pub enum HostDisk {
 pub struct Part {
     pub index: usize,
     pub of: usize,
+    /// How many of the following parts it takes too.
+    #[serde(default)]
+    pub further: usize,
 }
 
 /// When a fault was on.
@@ -156,10 +176,14 @@ struct Stored<T> {
 }
 
 impl Part {
-    pub const WHOLE: Self = Self { index: 0, of: 1 };
+    pub const WHOLE: Self = Self { index: 0, of: 1, further: 0 };
 
     pub fn has_host(self, host: usize) -> bool {
-        host % self.of == self.index
+        self.indices().contains(&(host % self.of))
+    }
+
+    pub fn indices(self) -> RangeInclusive<usize> {
+        self.index..=self.index + self.further
     }
 }
 
@@ -167,9 +191,14 @@ impl FromStr for Part {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let parse = |(index, of): (&str, &str)| Some((index.parse().ok()?, of.parse().ok()?));
-        let part = text.split_once('/').and_then(parse).map(|(index, of)| Self { index, of });
-        part.filter(|part| part.index < part.of).ok_or("write I/N, from 0/4 to 3/4 for four parts")
+        let parse = || {
+            let (indices, of) = text.split_once('/')?;
+            let (first, last) = indices.split_once('-').unwrap_or((indices, indices));
+            let [index, last, of] = [first, last, of].map(|it| it.parse::<usize>().ok());
+            let part = Self { index: index?, of: of?, further: last?.checked_sub(index?)? };
+            (last < of).then_some(part)
+        };
+        parse().ok_or("write I/N, from 0/4 to 3/4 for four parts, or 1-3/4 for the last three")
     }
 }
 
@@ -207,18 +236,18 @@ impl Results {
     fn merge(&mut self, other: Self) -> anyhow::Result<()> {
         let run = |results: &Self| {
             let split = results.parts.first().map(|part| part.of);
-            (
-                results.workload.clone(),
-                results.run.clone(),
-                results.duration_s,
-                results.host_disk,
-                split,
-            )
+            (results.workload.clone(), results.run.clone(), results.duration_s, split)
         };
         ensure!(run(self) == run(&other), "the results are not from the same run");
         for part in other.parts {
-            ensure!(!self.parts.contains(&part), "part {} is given twice", part.index);
+            for index in part.indices() {
+                ensure!(!self.has_part(index), "part {index} is given twice");
+            }
             self.parts.push(part);
+        }
+        self.host_disk = self.host_disk.max(other.host_disk);
+        for (kind, count) in other.programs {
+            *self.programs.entry(kind).or_default() += count;
         }
         self.baseline.merge(&other.baseline);
         self.fleet.merge(other.fleet);
@@ -231,7 +260,11 @@ impl Results {
 
     fn missing_parts(&self) -> Vec<usize> {
         let of = self.parts.first().map_or(0, |part| part.of);
-        (0..of).filter(|&index| !self.parts.contains(&Part { index, of })).collect()
+        (0..of).filter(|&index| !self.has_part(index)).collect()
+    }
+
+    fn has_part(&self, index: usize) -> bool {
+        self.parts.iter().any(|part| part.indices().contains(&index))
     }
 }
 

@@ -166,11 +166,14 @@ fn describe(setup: &Setup, host_disk: HostDisk) -> Results {
         at_s: fault.at_s.into(),
         for_s: fault.kind.length().as_secs_f64(),
     });
+    let hosts = (0..workload.fleet.hosts).filter(|&host| setup.part.has_host(host));
+    let programs = hosts.map(|host| workload.programs_on(host).count()).sum();
     Results {
         workload: workload.name.clone(),
         duration_s: workload.duration_s,
         expect: workload.expect.clone(),
         host_disk,
+        programs: [(host_disk, programs)].into(),
         parts: vec![setup.part],
         run: setup.run.into(),
         faults: spans.collect(),

@@ -159,7 +159,7 @@ struct RunningArgs {
     /// A name that is new to the mesh, and the same for every part. Volumes are named after it.
     #[arg(long, value_name = "NAME", requires = "mesh")]
     run: Option<Name>,
-    /// Run only this share of the hosts. Parts count from 0.
+    /// Run only this share of the hosts. Parts count from 0, and I-J/N takes several.
     #[arg(long, value_name = "I/N", requires = "mesh")]
     part: Option<Part>,
     /// Start the warm-up at this Unix time, which must leave the fleet time to boot. With `-`, boot

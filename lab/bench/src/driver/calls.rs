@@ -46,6 +46,10 @@ impl Calls {
         self.place(tag)?.take()
     }
 
+    pub fn take_all(&mut self, is_taken: impl Fn(&Call) -> bool) -> impl Iterator<Item = Call> {
+        self.calls.iter_mut().filter_map(move |call| call.take_if(|call| is_taken(call)))
+    }
+
     /// The oldest call, if it was made before `time`.
     pub fn take_older(&mut self, time: Duration) -> Option<Call> {
         while self.calls.pop_front_if(|call| call.is_none()).is_some() {

@@ -4,6 +4,7 @@
 //! agent serves all of a thread's hosts, so a node sees packets as full as a gateway's.
 
 mod calls;
+mod launches;
 mod program;
 
 use crate::fleet::{Fate, Home, Intent, Score, Setup};
@@ -23,8 +24,6 @@ use std::time::Duration;
 use tallyguard_host::Agents;
 use tallyguard_ops::Invalid;
 use tallyguard_protocol::envelope::{Envelope, Kind};
-use tallyguard_protocol::handshake::Initiator;
-use tallyguard_protocol::ids::{Digest, Route};
 use tallyguard_protocol::record::Command;
 use tallyguard_protocol::timing::{TIMINGS_WANTED, Timing};
 use tallyguard_protocol::token::Machine;
@@ -35,17 +34,17 @@ use tallyguard_sdk::TICK;
 const TURN: Duration = Duration::from_micros(200);
 /// A thread that is behind still reads its sockets after this many arrivals.
 const ARRIVALS_PER_TURN: usize = 1024;
-const BOOTS_AT_ONCE: usize = 64;
 const BOOT_TIMEOUT: Duration = Duration::from_secs(30);
-/// After the run, a new launch reads the head of one volume in this many.
-const LAST_HEAD_EVERY: usize = 16;
+/// A program whose write has waited this long sends only one request in this time, much as the SDK
+/// does. Otherwise a dead cell's requests would fill the agent that all cells share here.
+const STALL: Duration = Duration::from_millis(400);
 
 /// Refuses what only programs with volumes can do.
 pub fn check(plan: &Plan, options: &Options) -> Result<()> {
     let harms_hosts = plan.faults.iter().any(|it| it.programs.len() + it.hosts.len() > 0);
-    let problem = "with --host-disk none there are no volumes, so there can be no --history, no \
-                   recovery, and no fault that takes programs or hosts";
-    let needs_volumes = harms_hosts || plan.has_recovery() || options.history.is_some();
+    let problem = "with --host-disk none there are no volumes, so there can be no --history, \
+                   and no fault that takes programs or hosts";
+    let needs_volumes = harms_hosts || options.history.is_some();
     ensure!(!needs_volumes, Invalid(problem.into()));
     Ok(())
 }
@@ -65,7 +64,12 @@ pub struct Driver<'a> {
     calls: Calls,
     /// The tags of calls that were shed, each behind the time at which to send it again.
     shed: VecDeque<(Duration, u64)>,
+    /// Likewise, the slots of stalled programs whose last write has not been sent.
+    held: VecDeque<(Duration, usize)>,
+    to_launch: VecDeque<usize>,
     booting: usize,
+    /// How often each cell is known to have been recovered.
+    generations: Vec<u16>,
     /// Of the reply that comes next.
     timing: Option<Timing>,
     score: Score,
@@ -98,7 +102,15 @@ impl<'a> Driver<'a> {
             agents,
             calls: Calls::default(),
             shed: VecDeque::new(),
+            held: VecDeque::new(),
+            to_launch: VecDeque::new(),
             booting: 0,
+            generations: setup
+                .site
+                .cells
+                .iter()
+                .map(|it| it.certificate.unverified().generation)
+                .collect(),
             timing: None,
             score: Score::new(hosts.len(), setup.site.cells.len(), workload.fleet.timeout_s.0),
             now: setup.now(),
@@ -109,28 +121,23 @@ impl<'a> Driver<'a> {
 
     pub fn run(mut self) -> Result<FleetResults> {
         let (workload, signals) = (&self.setup.plan.workload, &self.setup.signals);
-        self.launch_every(1)?;
+        self.launch_all()?;
         signals.ready.fetch_add(1, Relaxed);
         self.work_until(|_| signals.start.get().is_some())?;
         self.start = signals.start.get().copied();
         let zero = self.start.expect("it was waited for") + workload.warmup_s.0;
         self.score.measured = zero..zero + workload.duration_s.0;
-        for host in (0..self.machines.len()).filter(|_| self.setup.breakdown) {
+        for client in (0..self.client_of(self.machines.len(), 0)).filter(|_| self.setup.breakdown) {
             let probe = Envelope { kind: Kind::Probe, route: TIMINGS_WANTED, tag: 0, body: &[] };
-            self.agents.send(0, host, probe, self.setup.clock.instant(self.now))?;
+            self.agents.send(0, client, probe, self.setup.clock.instant(self.now))?;
         }
         self.work_until(|it| it.now >= zero)?;
         let earlier_hedges = self.hedges();
         self.work_until(|it| it.traffic.next_at().is_none() && signals.calm.load(Relaxed))?;
         self.score.results.hedges = self.hedges() - earlier_hedges;
-        self.work_until(|it| it.calls.is_empty())?;
-        for program in &mut self.programs {
-            let home = program.home;
-            program
-                .take_unacked_writes()
-                .for_each(|it| self.score.record(home, it, Fate::Failed, self.now));
-        }
-        self.launch_every(LAST_HEAD_EVERY)?;
+        self.work_until(|it| it.calls.is_empty() && it.held.is_empty() && it.to_launch.is_empty())?;
+        (0..self.programs.len()).for_each(|slot| self.fail_unacked_writes(slot));
+        self.launch_all()?;
         Ok(self.score.finish())
     }
 
@@ -138,29 +145,9 @@ impl<'a> Driver<'a> {
         self.agents.counts().map(|counts| counts.hedged).sum()
     }
 
-    fn launch_every(&mut self, step: usize) -> Result<()> {
-        for slot in (0..self.programs.len()).step_by(step) {
-            self.work_until(|it| it.booting < BOOTS_AT_ONCE)?;
-            self.booting += 1;
-            self.launch(slot)?;
-        }
-        self.work_until(|it| it.booting == 0)
-    }
-
-    fn launch(&mut self, slot: usize) -> Result<()> {
-        let (Setup { site, run, .. }, program) = (self.setup, &self.programs[slot]);
-        let (name, cell) = (crate::volume_name(run, program.number), self.cell_of(slot));
-        let credentials = site.credentials(&self.machines[program.home.host], &name, cell);
-        let initiator = Initiator::new(&credentials, site.cells[cell].reference)?;
-        self.make(slot, Purpose::Handshake(Box::new(initiator)))
-    }
-
-    fn cell_of(&self, slot: usize) -> usize {
-        self.setup.plan.workload.cell_of(self.programs[slot].number, self.setup.site.cells.len())
-    }
-
-    fn route_of(&self, slot: usize) -> Route {
-        self.setup.site.cells[self.cell_of(slot)].reference.route
+    /// A recovery ends a host's calls to one cell, so the agent is told those apart.
+    fn client_of(&self, host: usize, cell: usize) -> usize {
+        host * self.generations.len() + cell
     }
 
     fn work_until(&mut self, done: impl Fn(&Self) -> bool) -> Result<()> {
@@ -184,6 +171,7 @@ impl<'a> Driver<'a> {
 
         let mut received = std::mem::take(&mut self.received);
         self.agents.turn(clock.instant(self.now), |_, _, envelope| envelope.write(&mut received));
+        self.follow_recoveries();
         let mut unread = &received[..];
         while let Some(envelope) = Envelope::read(&mut unread)? {
             self.hear(envelope)?;
@@ -194,7 +182,11 @@ impl<'a> Driver<'a> {
         while let Some((_, tag)) = self.shed.pop_front_if(|(due, _)| *due <= self.now) {
             self.send_again(tag)?;
         }
+        while let Some((_, slot)) = self.held.pop_front_if(|(due, _)| *due <= self.now) {
+            self.send_held_write(slot)?;
+        }
         self.give_up_on_old_calls()?;
+        self.launch_some()?;
         let Some(elapsed) = self.start.and_then(|start| self.now.checked_sub(start)) else {
             return Ok(());
         };
@@ -210,17 +202,39 @@ impl<'a> Driver<'a> {
         let intent = Intent { at: self.now - late, late, is_write };
         self.score.note_lateness(intent.at, self.now);
         let program = &mut self.programs[slot];
+        if program.stopped_at.is_some() {
+            self.score.record(program.home, intent, Fate::Skipped, self.now);
+            return Ok(());
+        }
         let Some(command) =
             (if is_write { program.next_write(intent) } else { Some(Command::Head) })
         else {
             self.score.record(program.home, intent, Fate::Failed, self.now);
             return Ok(());
         };
+        if is_write && self.hold_if_stalled(slot) {
+            return Ok(());
+        }
         let request = self.seal(slot, command);
         self.make(
             slot,
             if is_write { Purpose::Write(request) } else { Purpose::Read(request, intent) },
         )
+    }
+
+    fn hold_if_stalled(&mut self, slot: usize) -> bool {
+        let program = &mut self.programs[slot];
+        let is_stalled = program.waits_since().is_some_and(|since| since + STALL < self.now);
+        if is_stalled && !std::mem::replace(&mut program.holds_write, true) {
+            self.held.push_back((self.now + STALL, slot));
+        }
+        is_stalled
+    }
+
+    fn send_held_write(&mut self, slot: usize) -> Result<()> {
+        let Some(command) = self.programs[slot].take_held_write() else { return Ok(()) };
+        let request = self.seal(slot, command);
+        self.make(slot, Purpose::Write(request))
     }
 
     fn seal(&mut self, slot: usize, command: Command) -> Sealed {
@@ -230,9 +244,14 @@ impl<'a> Driver<'a> {
 
     /// Sends a hello, or the frame that was sealed last.
     fn make(&mut self, slot: usize, purpose: Purpose) -> Result<()> {
+        let tag = self.note_call(slot, purpose);
+        self.send(tag, slot)
+    }
+
+    fn note_call(&mut self, slot: usize, purpose: Purpose) -> u64 {
         let tag = self.calls.next_tag();
         self.calls.push(Call { slot, made: self.now, purpose });
-        self.send(tag, slot)
+        tag
     }
 
     fn send_again(&mut self, tag: u64) -> Result<()> {
@@ -253,13 +272,15 @@ impl<'a> Driver<'a> {
     }
 
     fn send(&mut self, tag: u64, slot: usize) -> Result<()> {
-        let (route, host) = (self.route_of(slot), self.programs[slot].home.host);
+        let Home { host, cell } = self.programs[slot].home;
+        let (route, client) =
+            (self.setup.site.cells[cell].reference.route, self.client_of(host, cell));
         let (kind, body) = match self.calls.get_mut(tag) {
             Some(Call { purpose: Purpose::Handshake(it), .. }) => (Kind::Hello, it.hello()),
             _ => (Kind::Request, &self.frame[..]),
         };
         let now = self.setup.clock.instant(self.now);
-        Ok(self.agents.send(0, host, Envelope { kind, route, tag, body }, now)?)
+        Ok(self.agents.send(0, client, Envelope { kind, route, tag, body }, now)?)
     }
 
     fn hear(&mut self, Envelope { kind, tag, body, .. }: Envelope) -> Result<()> {
@@ -287,27 +308,24 @@ impl<'a> Driver<'a> {
         }
     }
 
+    fn fail_unacked_writes(&mut self, slot: usize) {
+        let home = self.programs[slot].home;
+        let unacked = self.programs[slot].take_unacked_writes();
+        unacked.for_each(|it| self.score.record(home, it, Fate::Failed, self.now));
+    }
+
+    fn blame(&mut self, slot: usize, checked: Result<(), String>) {
+        if let Err(why) = checked {
+            let number = self.programs[slot].number;
+            self.score.results.violations.add(format!("program {number}: {why}"));
+        }
+    }
+
     fn take_answer(&mut self, call: Call, body: &[u8], timing: Option<Timing>) -> Result<()> {
-        let (program, is_first) = (&mut self.programs[call.slot], self.start.is_none());
+        let program = &mut self.programs[call.slot];
         let checked = match call.purpose {
-            Purpose::Handshake(mut initiator) => {
-                program.session = Some(initiator.finish(body)?);
-                let claim = Command::Claim { epoch: 0, digest: Digest::EMPTY };
-                let request = self.seal(call.slot, if is_first { claim } else { Command::Head });
-                return self.make(call.slot, Purpose::Boot(request));
-            }
-            Purpose::Boot(request) if is_first => {
-                if let Err(why) = program.hear(request, body) {
-                    bail!("program {} did not start: {why}", program.number);
-                }
-                self.setup.signals.booted.fetch_add(1, Relaxed);
-                self.booting -= 1;
-                Ok(())
-            }
-            Purpose::Boot(request) => {
-                self.booting -= 1;
-                program.hear_last_head(request, body)
-            }
+            Purpose::Handshake(initiator) => return self.take_welcome(call.slot, initiator, body),
+            Purpose::Boot(request) => return self.take_boot_reply(call.slot, request, body),
             Purpose::Write(request) => {
                 let checked = program.hear(request, body);
                 self.score_acked_writes(call.slot, timing);
@@ -320,11 +338,8 @@ impl<'a> Driver<'a> {
                 checked
             }
         };
-        if let Err(why) = checked {
-            let number = self.programs[call.slot].number;
-            self.score.results.violations.add(format!("program {number}: {why}"));
-        }
-        Ok(())
+        self.blame(call.slot, checked);
+        self.send_held_write(call.slot)
     }
 
     fn give_up_on_old_calls(&mut self) -> Result<()> {

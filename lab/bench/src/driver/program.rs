@@ -2,9 +2,10 @@
 
 use crate::fleet::{Home, Intent};
 use std::collections::VecDeque;
+use std::time::Duration;
 use tallyguard_protocol::frame::{Answer, Session};
 use tallyguard_protocol::ids::{Digest, Mac};
-use tallyguard_protocol::record::{Command, Record, VolumeState, WINDOW};
+use tallyguard_protocol::record::{Command, Record, VolumeState, WINDOW, generation_of};
 
 pub struct Program {
     /// In the whole fleet.
@@ -13,8 +14,13 @@ pub struct Program {
     pub home: Home,
     pub session: Option<Session>,
     serial: u64,
-    /// Where its claim put the counter, once it has claimed.
-    epoch: Option<u64>,
+    /// Since when it has been down, because its cell was recovered.
+    pub stopped_at: Option<Duration>,
+    /// Its last write has yet to be sent.
+    pub holds_write: bool,
+    /// Where its last claim put the counter, and at which digest.
+    epoch: u64,
+    claimed: Digest,
     /// The highest counters that it has sent, and that have been acked.
     sent: u64,
     acked: u64,
@@ -38,7 +44,10 @@ impl Program {
             session: None,
             unscored: VecDeque::new(),
             serial: 0,
-            epoch: None,
+            stopped_at: None,
+            holds_write: false,
+            epoch: 0,
+            claimed: Digest::EMPTY,
             sent: 0,
             acked: 0,
         }
@@ -49,8 +58,22 @@ impl Program {
         (self.sent - self.acked < WINDOW).then(|| {
             self.sent += 1;
             self.unscored.push_back(intent);
-            Command::Advance { counter: self.sent, digest: self.digest_at(self.sent) }
+            self.last_write()
         })
+    }
+
+    fn last_write(&self) -> Command {
+        Command::Advance { counter: self.sent, digest: self.digest_at(self.sent) }
+    }
+
+    /// When it made its oldest unacked write.
+    pub fn waits_since(&self) -> Option<Duration> {
+        self.unscored.front().map(|intent| intent.at + intent.late)
+    }
+
+    pub fn take_held_write(&mut self) -> Option<Command> {
+        (std::mem::take(&mut self.holds_write) && !self.unscored.is_empty())
+            .then(|| self.last_write())
     }
 
     pub fn has_written_since(&self, write: &Sealed) -> bool {
@@ -84,12 +107,21 @@ impl Program {
         }
     }
 
-    /// Checks the reply to a claim, a write or a read of the volume's owner.
+    /// Checks the reply to a claim, from which its writes then count on.
+    pub fn hear_claim(&mut self, request: Sealed, frame: &[u8]) -> Result<(), String> {
+        let Command::Claim { digest, .. } = request.command else { unreachable!("it is a claim") };
+        let Record { epoch, .. } = self.record_in(request, frame)?;
+        let is_new_generation = generation_of(epoch) > generation_of(self.epoch);
+        if epoch <= self.sent || self.stopped_at.is_some() && !is_new_generation {
+            return Err(format!("a claim got counter {epoch}, although it had used {}", self.sent));
+        }
+        (self.epoch, self.sent, self.acked, self.claimed) = (epoch, epoch, epoch, digest);
+        self.hear(request, frame)
+    }
+
+    /// Checks the reply to a write or a read of the volume's owner.
     pub fn hear(&mut self, request: Sealed, frame: &[u8]) -> Result<(), String> {
         let record = self.record_in(request, frame)?;
-        if self.epoch.is_none() {
-            (self.epoch, self.sent, self.acked) = (Some(record.epoch), record.epoch, record.epoch);
-        }
         let least = match request.command {
             Command::Advance { counter, .. } => counter,
             _ => record.epoch,
@@ -103,12 +135,13 @@ impl Program {
     }
 
     /// Checks the head that a later launch is given, which must show every acked write.
-    pub fn hear_last_head(&self, request: Sealed, frame: &[u8]) -> Result<(), String> {
-        self.check(&self.record_in(request, frame)?, self.acked)
+    pub fn hear_later_head(&self, request: Sealed, frame: &[u8]) -> Result<Record, String> {
+        let record = self.record_in(request, frame)?;
+        self.check(&record, self.acked).map(|()| record)
     }
 
     fn check(&self, record: &Record, least: u64) -> Result<(), String> {
-        let is_ours = Some(record.epoch) == self.epoch
+        let is_ours = record.epoch == self.epoch
             && (least..=self.sent).contains(&record.counter)
             && record.digest == self.digest_at(record.counter);
         is_ours.then_some(()).ok_or_else(|| {
@@ -118,8 +151,8 @@ impl Program {
 
     /// No two writes of the fleet have the same digest, and none need be remembered.
     fn digest_at(&self, counter: u64) -> Digest {
-        if Some(counter) == self.epoch {
-            return Digest::EMPTY;
+        if counter == self.epoch {
+            return self.claimed;
         }
         let mut digest = Digest([0xa5; 32]);
         digest.0[..8].copy_from_slice(&counter.to_le_bytes());
@@ -170,7 +203,7 @@ mod tests {
         }));
         let claim = Command::Claim { epoch: 0, digest: Digest::EMPTY };
         let (request, frame) = reply(&cell, &mut program, claim, CLAIMED);
-        program.hear(request, &frame).unwrap();
+        program.hear_claim(request, &frame).unwrap();
 
         let intent = Intent { at: Default::default(), late: Default::default(), is_write: true };
         let write = program.next_write(intent).unwrap();
@@ -195,7 +228,14 @@ mod tests {
 
         for (head, is_right) in [(CLAIMED, false), (written, true)] {
             let (request, frame) = reply(&cell, &mut program, Command::Head, head);
-            assert_eq!(program.hear_last_head(request, &frame).is_ok(), is_right);
+            assert_eq!(program.hear_later_head(request, &frame).is_ok(), is_right);
+        }
+        program.stopped_at = Some(Duration::ZERO);
+        let claim = Command::Claim { epoch: written.epoch, digest: written.digest };
+        for (epoch, is_right) in [(101, false), (1 << 20, false), (1 << 60, true)] {
+            let claimed = Record { epoch, counter: epoch, ..written };
+            let (request, frame) = reply(&cell, &mut program, claim, claimed);
+            assert_eq!(program.hear_claim(request, &frame).is_ok(), is_right, "{epoch}");
         }
     }
 }

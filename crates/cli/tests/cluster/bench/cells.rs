@@ -1,6 +1,6 @@
 //! Faults that name a cell, and each cell's own figures.
 
-use super::{Bench, Report, with_faults};
+use super::{ARRIVALS, Bench, Report, with_faults};
 use crate::support::run;
 
 fn two_cells(faults: &[&str]) -> String {
@@ -32,6 +32,15 @@ fn the_second_cell_is_recovered_while_the_first_serves() {
         assert_eq!(of(0) + of(1), report.get(figure));
     }
     bench.check(&["history"]);
+}
+
+#[test]
+fn sessions_with_no_volumes_come_back_from_their_cells_recovery() {
+    let recovery = r#"at_s = 0.3, kind = "cell-recovery", cell = 1, for_s = 0.2"#;
+    let bench = Bench::new(&two_cells(&[recovery]));
+    let report = Report(run(&mut bench.command(&["--host-disk", "none"])).ok().json());
+    assert_eq!((report.arrivals(), report.boots()), (ARRIVALS, [12, 0, 0]));
+    assert_eq!(report.get("cells.0.writes.failed"), 0.0);
 }
 
 #[test]

@@ -40,6 +40,24 @@ fn the_parts_of_a_fleet_merge_into_the_whole() {
 }
 
 #[test]
+fn parts_of_different_sizes_and_disks_merge() {
+    let (dev, bench) = (Dev::start(&[]), Bench::new(SMALL));
+    let mesh: &Mesh = &dev;
+    in_parallel([("0/3", "real"), ("1-2/3", "none")], |(part, disk)| {
+        run(&mut against(mesh, &bench, &["--part", part, "--host-disk", disk, "--results", disk]))
+            .ok();
+    });
+    let merge = |parts: &[&str]| run(bench.tallyguard(&["bench", "merge", "--json"]).args(parts));
+    let report = Report(merge(&["real", "none"]).ok().json());
+    assert_eq!((report.arrivals(), report.0["host_disk"].as_str()), (ARRIVALS, Some("none")));
+    assert_eq!([report.get("programs.real"), report.get("programs.none")], [8.0, 16.0]);
+    merge(&["real"]).fails(2, "parts [1, 2] are missing");
+    for part in ["2-1/3", "1-3/3"] {
+        run(&mut against(mesh, &bench, &["--part", part])).fails(2, "write I/N");
+    }
+}
+
+#[test]
 fn runs_share_a_filled_cell_and_can_be_told_their_start_once_they_have_booted() {
     let workload = SMALL.replace("zones = 3", "zones = 3\ndormant_volumes = 3000");
     let (dev, bench) = (Dev::start(&[]), Bench::new(&workload));
