@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 use tallyguard_protocol::envelope::Envelope;
 use tallyguard_sdk::blocking::{self, Volume};
 use tallyguard_sdk::enclave::{Dir, Enclave};
-use tallyguard_sdk::testbed::MemoryMesh;
+use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
 use tallyguard_sdk::{
     BootFiles, Code, Directory, DiskOp, FileKind, FileName, Fingerprint, HostSettings, Link,
-    TcpLink,
+    Options, TcpLink,
 };
 
 /// Answers `quota` envelopes on each connection, and then sends half of an envelope and hangs up.
@@ -111,6 +111,33 @@ fn no_call_fails_when_the_agent_keeps_hanging_up() {
     for n in 1..=8 {
         assert_eq!(volume.put("k", [n]).unwrap(), volume.epoch() + u64::from(n));
     }
+}
+
+#[test]
+fn no_reply_is_left_unread_as_blocked_callers_take_the_socket_and_give_it_back() {
+    let (mesh, dir) = (MemoryMesh::new(0), tempfile::tempdir().unwrap());
+    let volume = &Volume::open_in(enclave(&mesh, agent(&mesh, 200), dir.path())).unwrap();
+    let calls = |key: u8| {
+        for n in 0..=255 {
+            let (put, get) = (volume.pipelined().put([key], [n]), volume.pipelined().get([key]));
+            let got = if n % 2 == 0 { get.wait() } else { pollster::block_on(get) };
+            assert_eq!((got, put.wait().is_ok()), (Ok(Some(vec![n])), true));
+        }
+    };
+    calls(0);
+    std::thread::scope(|threads| (1..5).for_each(|key| drop(threads.spawn(move || calls(key)))));
+}
+
+#[test]
+fn a_caller_that_reads_the_socket_still_times_out() {
+    let (mesh, disk) = (MemoryMesh::new(0), MemoryDisk::default());
+    let link = TcpLink::connect(agent(&mesh, usize::MAX)).unwrap();
+    let options = Options { timeout: Duration::from_secs(5), ..Options::default() };
+    let volume = Volume::open(mesh.launch("v"), disk, link, options).unwrap();
+    let silenced = mesh.cell();
+    assert_eq!(volume.get("k").unwrap_err().code(), Code::Unavailable);
+    drop(silenced);
+    assert_eq!(volume.get("k"), Ok(None));
 }
 
 #[test]
