@@ -12,11 +12,14 @@ pub fn entry() -> Option<fn() -> ExitCode> {
     match &args[..] {
         [only] if only == shim::ARGUMENT => Some(shim::main),
         [first, name] if first == "enclave" => match name.to_str()? {
-            "node" => Some(|| tallyguard_node::main(DefaultPlatform::default())),
+            "node" => Some(|| {
+                crate::aborts::stop_the_node_in_order();
+                tallyguard_node::main(DefaultPlatform::default())
+            }),
             "verify" => Some(tallyguard_programs::verifier::main),
             name => tallyguard_programs::sample(name)
                 .or(controls::entry(name))
-                .or(test_node::entry(name)),
+                .or(test_node::entry(name).inspect(|_| crate::aborts::stop_the_node_in_order())),
         },
         _ => None,
     }

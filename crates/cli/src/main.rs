@@ -1,5 +1,6 @@
 //! The `tallyguard` command. Each subcommand is a thin file in [`commands`].
 
+mod aborts;
 mod arena;
 mod args;
 mod commands;

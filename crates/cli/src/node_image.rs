@@ -1,6 +1,8 @@
 //! `tallyguard-node`: the image that a mesh's nodes run.
 //!
-//! Every crate that this file names is measured and trusted, and a test holds it to these two.
+//! Every crate that this file names is measured and trusted, and a test holds it to a list.
+
+mod aborts;
 
 use std::process::ExitCode;
 use tallyguard_enclave::DefaultPlatform;
@@ -10,6 +12,7 @@ fn main() -> ExitCode {
     if args == ["enclave", "node"] {
         #[cfg(target_env = "gnu")]
         keep_to_built_in_resolvers();
+        aborts::stop_the_node_in_order();
         return tallyguard_node::main(DefaultPlatform::default());
     }
     if args == ["--version"] {

@@ -1,9 +1,9 @@
-//! Whether a directory has room for a node's log. The host checks before a launch, and so does the node.
+//! What both a node and its host do to a data directory.
 
 use rustix::fs::{Access, AtFlags, Mode, accessat, fstat, fstatvfs};
 use rustix::io::Errno;
 use rustix::process::geteuid;
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Write};
 use tallyguard_enclave::Dir;
 
 pub const SEGMENT_SIZE: u64 = 8 << 20;
@@ -37,4 +37,12 @@ pub fn check_writable(dir: &Dir) -> io::Result<()> {
 pub fn free(dir: &Dir) -> io::Result<u64> {
     let disk = fstatvfs(dir)?;
     Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
+}
+
+/// Makes a member's end file durable. It allocates only if it fails.
+pub fn store_end(dir: &Dir, name: &str, sealed: &[u8]) -> io::Result<()> {
+    let (names, mut file) = (dir.prepare_sync()?, dir.create(name)?);
+    file.write_all(sealed)?;
+    file.sync_data()?;
+    names.sync()
 }

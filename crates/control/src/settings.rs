@@ -4,6 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
+use std::time::Duration;
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::status::RestartObstacle;
 
@@ -11,6 +12,8 @@ use tallyguard_protocol::status::RestartObstacle;
 pub const EXIT_REPLACED: u8 = 75;
 /// The node's exit code after an order halted it. Leave it stopped until the recovery.
 pub const EXIT_HALTED: u8 = 76;
+/// How long a stopping node waits for its disk.
+pub const STOP_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The JSON in a node's launch request.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,9 +3,10 @@
 use anyhow::{Result, bail};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tallyguard_control::admin_client::ask;
 use tallyguard_control::settings::{Addresses, StartMode};
+use tallyguard_platform::Running;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::SeatId;
 use tallyguard_protocol::status::NodeStatus;
@@ -58,15 +59,10 @@ impl LocalNode {
         self.supervisor().take();
     }
 
-    /// SIGTERM, and SIGKILL after `grace`. Otherwise like [`Self::kill`].
-    pub fn stop(&self, grace: Duration) -> Result<()> {
+    /// SIGTERM, as a service manager sends it. Otherwise like [`Self::kill`].
+    pub fn stop(&self) -> Result<()> {
         let Some(supervisor) = self.supervisor().take() else { return Ok(()) };
-        supervisor.stop()?;
-        let began = Instant::now();
-        while !supervisor.has_finished() && began.elapsed() < grace {
-            std::thread::sleep(Duration::from_millis(1));
-        }
-        Ok(())
+        Ok(supervisor.stop(Running::terminate)?)
     }
 
     /// Starts the node as a joiner, on whatever [`Self::data_dir`] now holds.

@@ -153,6 +153,7 @@ pub struct ReplayedLog {
     marks: Option<Marks>,
     is_damaged: bool,
     is_unchecked: bool,
+    is_ended: bool,
 }
 
 impl ReplayedLog {
@@ -270,6 +271,7 @@ impl ReplayedLog {
             marks: None,
             is_damaged: false,
             is_unchecked: false,
+            is_ended: false,
         }
     }
 
@@ -283,6 +285,11 @@ impl ReplayedLog {
         (self.is_damaged, self.is_unchecked) = (true, true);
     }
 
+    /// Says that it is just what its member's end file names.
+    pub fn mark_ended(&mut self) {
+        self.is_ended = true;
+    }
+
     pub fn end(&self) -> LogEnd {
         let raised =
             self.committed.floors.orders_to_reach(&self.state_machine.state().floors.levels());
@@ -290,7 +297,14 @@ impl ReplayedLog {
         raised.iter().filter_map(FloorLevels::of).for_each(|floor| tail_floors.raise_to(&floor));
         let (is_damaged, is_unchecked, marks) =
             (self.is_damaged, self.is_unchecked, self.marks.clone());
-        LogEnd { committed_term: self.committed.term, tail_floors, is_damaged, is_unchecked, marks }
+        LogEnd {
+            committed_term: self.committed.term,
+            tail_floors,
+            is_damaged,
+            is_unchecked,
+            marks,
+            is_ended: self.is_ended,
+        }
     }
 
     pub fn marks(&self) -> Option<&Marks> {

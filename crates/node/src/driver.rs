@@ -4,12 +4,14 @@
 use crate::admin_queue::AdminQueue;
 use crate::client_io::{IoThreads, RequestOutcome};
 use crate::disk::NodeDisk;
+use crate::gate::Gate;
 use crate::input::{Input, Ticket};
 use crate::mailbox::{MailboxReceiver, Urgency};
 use crate::migration_sender::MigrationSender;
 use crate::monitor::{Metrics, Reporter};
 use crate::peers::attest::Attestor;
 use crate::peers::{Connector, Peers};
+use crate::stopping::Note;
 use crate::threads::{spawn, spawn_vital};
 use std::collections::VecDeque;
 use std::io;
@@ -35,6 +37,7 @@ pub struct PeerPort {
 
 pub struct CoreLoop {
     pub node: Node<Ticket>,
+    pub gate: &'static Gate<Note>,
     pub credentials: Arc<Credentials>,
     pub certificate: Option<CellCertificate>,
     pub inbox: MailboxReceiver<Input>,
@@ -64,6 +67,7 @@ impl CoreLoop {
             self.admin_queue.serve(&mut self.node, &mut self.io_threads);
 
             self.node.poll(now - started, &mut outputs);
+            self.gate.pass(|_| ());
             self.io_threads.last_round = self.node.last_round();
             for output in outputs.drain(..) {
                 if let Some(reason) = self.carry_out(output)? {
@@ -96,6 +100,7 @@ impl CoreLoop {
             Input::Admin(call) => self.admin_queue.enqueue(call),
             Input::Disk(event) => self.disk.hear(event, &mut self.node),
             Input::RestartObstacle(obstacle) => self.node.set_restart_obstacle(obstacle),
+            Input::Halt => self.node.halt_unasked(),
             Input::Linked(link) => self.peers.add(*link, self.inbox.registry(), &mut self.node),
             Input::TaskDone(result) => self.node.finish_task(*result),
             Input::Coded => {}
@@ -170,7 +175,8 @@ impl CoreLoop {
     fn enter_cell(&mut self, certificate: CellCertificate) -> io::Result<()> {
         let certificate = self.certificate.insert(certificate);
         let mailbox = self.inbox.mailbox.clone();
-        self.disk.open_log(&self.credentials, certificate)?;
+        let log = self.disk.open_log(&self.credentials, certificate)?;
+        self.gate.pass(|note| note.log = Some(log));
         let PeerPort { listener, addresses } =
             self.peer_port.take().expect("a node has one charter");
         Connector {

@@ -18,6 +18,8 @@ pub enum Input {
     Admin(AdminCall),
     Disk(DiskEvent),
     RestartObstacle(Option<RestartObstacle>),
+    /// The node is to stop, and its log is broken.
+    Halt,
     Linked(Box<NewLink>),
     /// Another thread has finished coding a peer's message.
     Coded,

@@ -9,6 +9,7 @@ use crate::mailbox::MailboxReceiver;
 use crate::migration_sender::MigrationSender;
 use crate::monitor::Reporter;
 use crate::peers::Peers;
+use crate::stopping::{self, Stopper};
 use crate::stored_logs;
 use std::io::{self, Write};
 use std::net::{SocketAddr, TcpListener};
@@ -68,13 +69,15 @@ pub fn main_with_hook(
             return tracing::error!(%panic, "the node has a bug, and dropped the message that showed it");
         }
         tracing::error!(%panic, "the node stops, because it has a bug");
-        logging::flush();
-        std::process::exit(101);
+        stopping::fail(101);
     }));
     // Or `top` would show the number of the descriptor that the platform ran.
     rustix::thread::set_name(c"tallyguard-node").ok();
-    let enclave = platform.enter().map_err(LaunchFailure::from);
-    let exit = match enclave.and_then(|enclave| run(make_hook(&enclave)?, enclave)) {
+    let launch = || {
+        let (stopper, enclave) = (Stopper::start()?, platform.enter()?);
+        run(make_hook(&enclave)?, enclave, stopper)
+    };
+    let exit = match launch() {
         Ok(ExitReason::Replaced) => {
             tracing::warn!(
                 "the cell has dropped or replaced this member; start it again to rejoin"
@@ -82,19 +85,24 @@ pub fn main_with_hook(
             ExitCode::from(EXIT_REPLACED)
         }
         Ok(ExitReason::Halted) => {
+            stopping::exit_if_signalled();
             tracing::warn!("an order halted this node, and its log is ready for a recovery");
             ExitCode::from(EXIT_HALTED)
         }
         Err(error) => {
             tracing::error!(%error, "the node cannot run");
-            ExitCode::FAILURE
+            stopping::fail(1)
         }
     };
     logging::flush();
     exit
 }
 
-fn run(after_sync: AfterSync, enclave: Enclave) -> Result<ExitReason, LaunchFailure> {
+fn run(
+    after_sync: AfterSync,
+    enclave: Enclave,
+    stopper: &'static Stopper,
+) -> Result<ExitReason, LaunchFailure> {
     static LEVEL_MARK: [u8; 32] = tallyguard_control::settings::level_mark(tallyguard_mesh::LEVEL);
     // The supervisor looks for it in the image.
     std::hint::black_box(&LEVEL_MARK);
@@ -144,6 +152,7 @@ fn run(after_sync: AfterSync, enclave: Enclave) -> Result<ExitReason, LaunchFail
     let route = credentials.identity().manifest.origin.lineage().route();
     CoreLoop {
         reporter,
+        gate: &stopper.gate,
         io_threads: IoThreads::start(client, route, sizes, mailbox, &metrics)?,
         disk: NodeDisk::start(
             (dir, lock),

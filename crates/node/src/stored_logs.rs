@@ -144,6 +144,26 @@ struct MemberLog<'a> {
 
 impl MemberLog<'_> {
     fn read(&self, member: MemberId) -> io::Result<Option<ReplayedLog>> {
+        let Some(end) = log::read_end(self.dir, &self.keys)? else { return self.read_all(member) };
+        let why = match log::read_vouched(self.dir, &self.keys, end, |all| {
+            ReplayedLog::replay(member, all)
+        }) {
+            Ok(Ok(mut log)) => {
+                log.iter_mut().for_each(ReplayedLog::mark_ended);
+                return Ok(log);
+            }
+            Ok(Err(why)) => why.to_string(),
+            Err(why) => why.to_string(),
+        };
+        let mut log = self.read_all(member)?;
+        if let Some(log) = log.as_mut().filter(|log| !log.summary().position.halted) {
+            tracing::error!(%member, why, "a log is not the one that its end file names");
+            log.mark_damaged();
+        }
+        Ok(log)
+    }
+
+    fn read_all(&self, member: MemberId) -> io::Result<Option<ReplayedLog>> {
         let read = match self.replay(wire::NODE_LOG, |all| ReplayedLog::replay(member, all)) {
             Err(CutShort::Content(Malformed::Version { found: 1, expected: wire::NODE_LOG })) => {
                 self.replay(wire::NODE_LOG.at(1), |all| ReplayedLog::replay_v1(member, all))

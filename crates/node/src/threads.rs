@@ -12,8 +12,7 @@ pub fn spawn_vital(
     let work = move || {
         if let Err(error) = work() {
             tracing::error!(part = name, %error, "the node stops, because a part of it failed");
-            tallyguard_serve::logging::flush();
-            std::process::exit(1);
+            crate::stopping::fail(1);
         }
     };
     spawn(name, work).map(drop)

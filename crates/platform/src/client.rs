@@ -196,6 +196,10 @@ impl Running {
         self.signal(Signal::TERM)
     }
 
+    pub fn interrupt(&self) -> io::Result<()> {
+        self.signal(Signal::INT)
+    }
+
     pub fn pause(&self) -> io::Result<()> {
         self.signal(Signal::STOP)
     }

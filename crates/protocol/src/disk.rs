@@ -1,6 +1,35 @@
-//! Why a node's disk does not count as durable, for people and monitors.
+//! What a node says of its disk: what it has synced there, and why it may not count as durable.
 
+use crate::ids::Hash;
 use serde::{Deserialize, Serialize};
+
+/// Names every byte of a member's log, so that no old, cut or forged copy can pass for it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SyncedLog {
+    /// The number of the checkpoint that the log starts from.
+    pub checkpoint: u64,
+    /// Of that checkpoint and its files of records.
+    pub contents: Hash,
+    /// The frames after the checkpoint lead from one of these to the other.
+    pub start: LogLink,
+    pub end: LogLink,
+}
+
+/// A place in the chain of a log's frames. Frames with no records are not part of it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogLink {
+    pub frames: u64,
+    pub hash: Hash,
+}
+
+impl LogLink {
+    pub const FIRST: Self = Self { frames: 0, hash: Hash([0; 32]) };
+
+    pub fn after(self, frame: &[u8]) -> Self {
+        let hash = Hash(blake3::keyed_hash(&self.hash.0, frame).into());
+        Self { frames: self.frames.wrapping_add(1), hash }
+    }
+}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

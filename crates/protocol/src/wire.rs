@@ -20,6 +20,8 @@ pub const NODE_LOG: Format = Format::new("node log", 2);
 pub const NODE_LOG_WITH_RECORD_FILES: Format = NODE_LOG.at(3);
 /// A checkpoint after which the log goes on in sealed blocks, or the last frame before those.
 pub const NODE_LOG_IN_BLOCKS: Format = NODE_LOG.at(4);
+/// What a member that has stopped for good says of that log.
+pub const LOG_END: Format = Format::new("log end", 1);
 /// What a Raft entry holds, on a link and in the log.
 pub const LOG_ENTRY: Format = Format::new("log entry", 2);
 /// Launch requests, and the handover to an enclave.

@@ -1,9 +1,10 @@
 //! What no enclave could check, and a plan rests on. Its signers vouch for each.
 
+use crate::proposal::Proposal;
 use std::collections::BTreeSet;
 use std::fmt;
-use tallyguard_protocol::founding::{Charter, Recovery};
-use tallyguard_protocol::ids::SeatId;
+use tallyguard_protocol::founding::{Charter, LogPosition, Recovery};
+use tallyguard_protocol::ids::{MemberId, SeatId};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Assumption {
@@ -12,7 +13,7 @@ pub enum Assumption {
     /// In place of that, under a waiver.
     NoRival,
     SeatsAreCurrent,
-    /// No log proves a halt on these seats.
+    /// No log proves that the members on these seats have stopped for good.
     SourceHasEnded {
         unproven: Vec<SeatId>,
     },
@@ -24,41 +25,56 @@ pub enum Assumption {
     },
     /// Whoever was shut out may have the key that seals logs, so one intact log is not enough.
     NoLogIsForged,
-    /// A lost end that no other log has a mark of looks just like an earlier power cut. A halted log
-    /// is known to be whole.
+    /// A lost end that no other log has a mark of looks just like an earlier power cut. A halted or
+    /// ended log is known to be whole.
     NoEndIsLostUnseen,
+    /// In place of all those about seats and logs, when the ended and halted logs alone make a plan.
+    NoEndIsForged,
 }
 
-/// Those of `charter`'s plan. A founding has none.
-pub fn assumptions(charter: &Charter) -> Vec<Assumption> {
+/// Those of `charter`'s plan. A founding has none. The `evidence` can spare signers some.
+pub fn assumptions(charter: &Charter, evidence: Option<&Proposal>) -> Vec<Assumption> {
     let Some(plan) = &charter.body.recovery else { return Vec::new() };
     let operator = plan.detail.iter().map(|detail| &detail.operator);
     let left_out: Vec<_> = operator.flat_map(|operator| &operator.without).copied().collect();
-    let mut all = vec![
-        if charter.has_waiver() { Assumption::NoRival } else { Assumption::RecordsAreTrue },
-        Assumption::SeatsAreCurrent,
-        Assumption::SourceHasEnded { unproven: without_a_halt(plan, &left_out) },
-    ];
+    let mut all =
+        vec![if charter.has_waiver() { Assumption::NoRival } else { Assumption::RecordsAreTrue }];
     let floors = charter.floors();
     let may_be_forged = !floors.revoked.is_empty() || floors.signer > 0 || floors.node > 0;
+    if evidence.is_some_and(Proposal::is_proven) {
+        all.push(if may_be_forged { Assumption::NoLogIsForged } else { Assumption::NoEndIsForged });
+        return all;
+    }
+    let stopped = evidence.map(Proposal::final_members).unwrap_or_default();
+    all.push(Assumption::SeatsAreCurrent);
+    all.push(Assumption::SourceHasEnded { unproven: unproven_seats(plan, &stopped, &left_out) });
     match plan.is_complete() {
         true if may_be_forged => {}
         true => all.push(Assumption::OneIntactLog),
         false => all.push(Assumption::NoLogIsOld { left_out }),
     }
     all.extend(may_be_forged.then_some(Assumption::NoLogIsForged));
-    let may_lack_an_end = plan.found.iter().any(|(_, log)| !log.halted);
+    let may_lack_an_end = plan.found.iter().any(|(_, log)| !is_final(log, &stopped));
     all.extend(may_lack_an_end.then_some(Assumption::NoEndIsLostUnseen));
     all
 }
 
-fn without_a_halt(plan: &Recovery, left_out: &[SeatId]) -> Vec<SeatId> {
+fn is_final(log: &LogPosition, stopped: &BTreeSet<MemberId>) -> bool {
+    log.halted || stopped.contains(&log.member)
+}
+
+fn unproven_seats(
+    plan: &Recovery,
+    stopped: &BTreeSet<MemberId>,
+    left_out: &[SeatId],
+) -> Vec<SeatId> {
     let listed = plan.detail.iter().flat_map(|detail| &detail.operator.seats).map(|seat| seat.id);
-    let is_halted = |seat: &_| plan.found.iter().any(|(at, log)| at == seat && log.halted);
-    let unhalted = plan.found.iter().filter(|(_, log)| !log.halted).map(|&(seat, _)| seat);
-    let seats: BTreeSet<_> = unhalted
+    let is_proven =
+        |seat: &_| plan.found.iter().any(|(at, log)| at == seat && is_final(log, stopped));
+    let open = plan.found.iter().filter(|(_, log)| !is_final(log, stopped)).map(|&(seat, _)| seat);
+    let seats: BTreeSet<_> = open
         .chain(plan.missing.iter().map(|voter| voter.seat))
-        .chain(listed.filter(|seat| !is_halted(seat)))
+        .chain(listed.filter(|seat| !is_proven(seat)))
         .chain(left_out.iter().copied())
         .collect();
     seats.into_iter().collect()
@@ -89,7 +105,7 @@ impl fmt::Display for Assumption {
                 match &unproven[..] {
                     // A later member on a halted member's seat may still run.
                     [] => f.write_str(" The logs prove this only of the members above."),
-                    seats => write!(f, " On seats {seats:?}, no log proves a halt."),
+                    seats => write!(f, " On seats {seats:?}, no log proves it."),
                 }
             }
             Self::OneIntactLog => f.write_str(
@@ -108,6 +124,11 @@ impl fmt::Display for Assumption {
                 "EVERY host above is honest. A machine, a signing key or a node release has been \
                  shut out, and whoever has its secrets can forge a log. One forged log can undo \
                  acked writes, however many others are intact.",
+            ),
+            Self::NoEndIsForged => f.write_str(
+                "No log above is forged, as it could be with a machine's secrets or a signing key. \
+                 The ended and halted logs then prove that no acked write is missing, and that the \
+                 old cell cannot serve again.",
             ),
             Self::NoEndIsLostUnseen => f.write_str(
                 "No acked write was only in a lost end of a log that no peer witnessed. A log that \

@@ -1,6 +1,7 @@
 //! A successor that has opened, on its way round the root holders.
 
 use crate::error::SuccessionError;
+use crate::proposal::Proposal;
 use serde::{Deserialize, Serialize};
 use std::ops::Deref;
 use tallyguard_protocol::activation::RootConfirmation;
@@ -18,6 +19,9 @@ pub struct ConfirmationRequest {
     /// A review follows a commit, so it shows that a majority has logs to recover this identity from.
     pub proof: FromCell<Review>,
     pub confirmation: Signed<RootConfirmation>,
+    /// The plan without its carried logs, if it proves that some members have stopped for good.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub plan: Option<Box<Proposal>>,
 }
 
 /// A request that has passed [`ConfirmationRequest::check`]. It may lack signatures.
@@ -27,7 +31,15 @@ pub struct CheckedConfirmation<'a>(&'a ConfirmationRequest);
 impl ConfirmationRequest {
     pub fn new(charter: Charter, proof: FromCell<Review>) -> Self {
         let confirmation = Signed::draft(RootConfirmation { cell: charter.id() });
-        Self { charter, proof, confirmation }
+        Self { charter, proof, confirmation, plan: None }
+    }
+
+    pub(crate) fn for_plan(plan: &Proposal, proof: FromCell<Review>) -> Self {
+        let mut request = Self::new(plan.charter.clone(), proof);
+        if !plan.final_members().is_empty() {
+            request.plan.insert(Box::new(plan.clone())).carried.clear();
+        }
+        request
     }
 
     /// Checks that the roots signed the plan, and that its identity has opened.
@@ -35,6 +47,12 @@ impl ConfirmationRequest {
         let origin = self.charter.body.rules.origin();
         let id = self.charter.verify(&origin)?.id();
         let (prover, review) = self.proof.verify(&origin.authority)?;
+        if let Some(plan) = &self.plan {
+            plan.check_offers()?;
+            if plan.charter.id() != id {
+                return Err(SuccessionError::NotAsOffered);
+            }
+        }
         // Two plans from the very same offers share a key, but not a generation.
         let is_its_own =
             review.view.generation >= self.charter.generation() || Bug::PlansShareAKey.is_planted();

@@ -80,7 +80,7 @@ pub fn install<W: Workstation>(workstation: &mut W) -> Result<Installed, W::Erro
         if needs_confirmation {
             // Holders may be signing the one on file, and a write would lose their signatures.
             let request = request.cloned().map(Ok).unwrap_or_else(|| {
-                let request = ConfirmationRequest::new(proposal.charter.clone(), proof);
+                let request = ConfirmationRequest::for_plan(proposal, proof);
                 workstation.write(DirectoryChange::Confirmation(&request)).map(|()| request)
             })?;
             return Ok(Installed::AwaitsConfirmation(Box::new(request)));

@@ -7,7 +7,7 @@ use std::ops::Deref;
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::founding::{
     Cargo, Charter, LogDamage, LogPart, LogReport, LoggedFloors, Offer, ReadLog, ReportedOffer,
-    damage_to, floors_in_logs, redraft,
+    damage_to, final_logs_suffice, floors_in_logs, is_final, redraft,
 };
 use tallyguard_protocol::ids::{MachineTag, MemberId, PublicKey, SeatId};
 use tallyguard_protocol::signed::Signed;
@@ -66,15 +66,22 @@ impl Proposal {
 
     /// Checks that the charter is the one that the attested offers lead to.
     pub fn check(&self) -> Result<CheckedProposal<'_>, SuccessionError> {
+        self.check_offers()?;
+        if self.succeeds.is_some() && !self.is_plan_of_earlier_release() {
+            self.check_carried()?;
+        }
+        Ok(CheckedProposal(self))
+    }
+
+    pub(crate) fn check_offers(&self) -> Result<(), SuccessionError> {
         let id = self.charter.matching_certificate()?.id();
         if redraft(&self.charter, self.succeeds.as_ref(), &self.offers)?.id() != id {
             return Err(SuccessionError::NotAsOffered);
         }
         if self.succeeds.is_some() && !self.is_plan_of_earlier_release() {
             self.check_logged_floors()?;
-            self.check_carried()?;
         }
-        Ok(CheckedProposal(self))
+        Ok(())
     }
 
     /// The floors that a plan has from its logs, whatever the mesh directory added.
@@ -88,12 +95,29 @@ impl Proposal {
         Ok(floors_in_logs(&reported, &self.cleared))
     }
 
+    fn read_logs(&self) -> Vec<ReadLog<'_>> {
+        let reported = self.offers.iter().zip(&self.reports);
+        Vec::from_iter(reported.flat_map(|(offer, report)| {
+            ReportedOffer { offer, report: report.unverified() }.read_logs()
+        }))
+    }
+
+    /// The members that are proven to have stopped for good, and whose whole logs were read.
+    pub fn final_members(&self) -> BTreeSet<MemberId> {
+        let all = self.read_logs();
+        let proven = all.iter().filter(|&&log| is_final(log, &all));
+        proven.map(|(it, _)| it.log.position.member).collect()
+    }
+
+    /// Whether those members alone show that no ack is missing, and that the old cell cannot serve.
+    pub fn is_proven(&self) -> bool {
+        let suffice = |old: &Charter| final_logs_suffice(&self.read_logs(), &old.vacant_members());
+        !self.is_plan_of_earlier_release() && self.succeeds.as_ref().is_some_and(suffice)
+    }
+
     /// The logs that are only a first part, each as its member and the machine that read it.
     pub fn damaged_logs(&self) -> Vec<(MemberId, PublicKey, LogDamage)> {
-        let reported = self.offers.iter().zip(&self.reports);
-        let all = Vec::from_iter(reported.flat_map(|(offer, report)| {
-            ReportedOffer { offer, report: report.unverified() }.read_logs()
-        }));
+        let all = self.read_logs();
         let damage = |&it: &_| Some((it, damage_to(it, &all)?));
         let name = |((it, _), damage): (ReadLog, _)| (it.log.position.member, it.machine, damage);
         all.iter().filter_map(damage).map(name).collect()

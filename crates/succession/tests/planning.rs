@@ -4,11 +4,13 @@ use tallyguard_protocol::founding::{
     DraftError, LaterIdentity, LogDetail, LogEnd, LogPosition, LogReport, LogSummary, Offer,
     VerifiedCharter, draft_genesis,
 };
-use tallyguard_protocol::ids::{Hash, MachineTag, SeatId};
+use tallyguard_protocol::ids::{Hash, MachineTag, MemberId, SeatId};
 use tallyguard_protocol::keys::SigningKey;
 use tallyguard_protocol::testbed::Testbed;
 use tallyguard_protocol::token::Credentials;
-use tallyguard_succession::{CellDirectory, PlanOptions, Proposal, SeatOffer, SuccessionError};
+use tallyguard_succession::{
+    Assumption, CellDirectory, PlanOptions, Proposal, SeatOffer, SuccessionError, assumptions,
+};
 
 const NONCE: Hash = Hash([0; 32]);
 
@@ -26,6 +28,9 @@ struct Disk {
     committed: (u64, u64),
     is_damaged: bool,
     is_unchecked: bool,
+    is_ended: bool,
+    /// It is the log of this member, which has lost the seat since.
+    of_earlier: Option<MemberId>,
     later: Option<LaterIdentity>,
     /// Its uncommitted end revokes this seat's machine.
     revokes: Option<SeatId>,
@@ -40,6 +45,8 @@ const PLAIN: Disk = Disk {
     committed: (5, 100),
     is_damaged: false,
     is_unchecked: false,
+    is_ended: false,
+    of_earlier: None,
     later: None,
     revokes: None,
     has_revoked: None,
@@ -65,7 +72,7 @@ impl Ruin {
     fn offer(&self, seat: SeatId, disk: Disk) -> SeatOffer {
         let (body, at) = (&self.old.body, usize::from(seat));
         let position = LogPosition {
-            member: body.founders[at].member,
+            member: disk.of_earlier.unwrap_or(body.founders[at].member),
             last_term: disk.last.0,
             last_index: disk.last.1,
             committed: disk.committed.1,
@@ -90,6 +97,8 @@ impl Ruin {
             committed_term,
             is_damaged,
             is_unchecked: disk.is_unchecked,
+            is_ended: disk.is_ended,
+            marks: disk.is_ended.then(Default::default),
             ..LogEnd::default()
         };
         end.tail_floors.revoked.extend(disk.revokes.map(|seat| self.machine(seat)));
@@ -149,6 +158,24 @@ fn a_damaged_log_makes_a_majority_only_on_the_operators_word() {
     assert_eq!(ruin.plan(&[damaged, PLAIN], without_the_last()), Err(DraftError::Damaged(vec![0])));
     let agreed = PlanOptions { accept_damage: true, ..without_the_last() };
     assert!(ruin.plan(&[damaged, PLAIN], agreed).is_ok());
+}
+
+#[test]
+fn signers_vouch_for_no_disk_once_a_majority_of_the_members_has_ended() {
+    let (ruin, ended) = (Ruin::new(), Disk { is_ended: true, ..PLAIN });
+    let vouched = |disks: &[Disk], options| {
+        let plan = ruin.plan(disks, options).unwrap();
+        assumptions(&plan.charter, Some(&plan))
+    };
+    let least = [Assumption::RecordsAreTrue, Assumption::NoEndIsForged];
+    assert_eq!(vouched(&[ended, ended, PLAIN], PlanOptions::default()), least);
+    assert_eq!(vouched(&[ended, ended], without_the_last()), least);
+
+    let kept = Disk { of_earlier: Some(MemberId([9; 8])), last: (5, 100), ..ended };
+    for second in [PLAIN, kept, Disk { is_damaged: true, ..ended }] {
+        let all = vouched(&[ended, second, PLAIN], PlanOptions::default());
+        assert!(all.contains(&Assumption::SourceHasEnded { unproven: vec![1, 2] }), "{all:?}");
+    }
 }
 
 #[test]

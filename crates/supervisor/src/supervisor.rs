@@ -6,14 +6,19 @@
 use crate::node::{LaunchEnd, NodeJob, NodeProcess};
 use crate::restart::RestartCheck;
 use anyhow::Result;
+use signal_hook::consts::{SIGINT, SIGTERM};
+use std::io;
+use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
+use std::process::ExitStatus;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
-use tallyguard_control::settings::{EXIT_HALTED, EXIT_REPLACED, StartMode};
+use tallyguard_control::settings::{EXIT_HALTED, EXIT_REPLACED, STOP_TIMEOUT, StartMode};
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::files::document::exists;
 use tallyguard_ops::{invalid, unavailable};
+use tallyguard_platform::Running;
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::CellId;
 use tallyguard_protocol::status::NodeStatus;
@@ -23,6 +28,7 @@ const SHORTEST_GAP: Duration = Duration::from_millis(100);
 const LONGEST_GAP: Duration = Duration::from_secs(2);
 /// A launch that lasts this long did not fail, however it ended.
 const SOUND_RUN: Duration = Duration::from_secs(10);
+pub(crate) const STOP_GRACE: Duration = STOP_TIMEOUT.saturating_add(Duration::from_secs(1));
 
 /// What the first launch is for.
 #[derive(Debug, Clone)]
@@ -111,12 +117,15 @@ impl Supervisor {
         }
     }
 
-    /// Tells the node to stop for good. [`Self::has_finished`] says when it has.
-    pub fn stop(&self) -> std::io::Result<()> {
+    /// Sends the node a `signal`, and waits for its exit. It is killed if that takes too long.
+    pub fn stop(self, signal: fn(&Running) -> io::Result<()>) -> io::Result<()> {
         let mut state = self.watch.state();
         state.stopping = true;
         self.watch.stopped.notify_all();
-        state.process.iter().try_for_each(|process| process.enclave.terminate())
+        state.process.iter().try_for_each(|process| signal(&process.enclave))?;
+        let runs = |state: &mut SupervisorState| state.process.is_some();
+        drop(self.watch.stopped.wait_timeout_while(state, STOP_GRACE, runs));
+        Ok(())
     }
 
     /// Whether the root keys have halted the node, or it has died and is not to be restarted.
@@ -211,7 +220,9 @@ impl Watch {
     fn record_ending(&self, LaunchEnd { exit, .. }: LaunchEnd) -> bool {
         let mut state = self.state();
         state.process = None;
+        self.stopped.notify_all();
         self.record_pid(None);
+        let signal = exit.as_ref().ok().and_then(ExitStatus::signal);
         match exit.as_ref().ok().and_then(|exit| u8::try_from(exit.code()?).ok()) {
             _ if state.stopping => return false,
             Some(EXIT_HALTED) => {
@@ -219,6 +230,9 @@ impl Watch {
                 return false;
             }
             Some(EXIT_REPLACED) => tracing::info!("the cell dropped or replaced the node"),
+            _ if matches!(signal, Some(SIGTERM | SIGINT)) => {
+                tracing::info!(restart = self.policy.restart, "a signal stopped the node")
+            }
             _ => {
                 state.crashes += 1;
                 let exit = exit.map_or_else(|error| error.to_string(), |exit| exit.to_string());

@@ -13,6 +13,7 @@ use tallyguard_control::settings::EXIT_HALTED;
 use tallyguard_ops::MeshDir;
 use tallyguard_ops::asking::recovery;
 use tallyguard_ops::files::config::Name;
+use tallyguard_platform::Running;
 use tallyguard_protocol::ids::SeatId;
 use tallyguard_supervisor::data_dir;
 use tallyguard_supervisor::node::{NodeJob, Ports};
@@ -81,7 +82,7 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         std::thread::sleep(Duration::from_millis(20));
     };
     tracing::info!(signal = signal_name(stop), "stopping the node");
-    Ok(())
+    Ok(supervisor.stop(if stop == SIGINT { Running::interrupt } else { Running::terminate })?)
 }
 
 /// Prints the `ready` line. Whoever waits for it may stop the next node, so a node that joins

@@ -136,10 +136,15 @@ impl<T> Node<T> {
             Ok(_) => {}
         }
         self.halt_tickets.push(ticket);
+        self.halt_unasked();
+        None
+    }
+
+    /// For a node that must exit anyway.
+    pub fn halt_unasked(&mut self) {
         match &mut self.stage {
             NodeStage::Member(me) => me.halt(self.now, &self.failure_detector, &mut self.out),
             _ => self.exit(ExitReason::Halted),
         }
-        None
     }
 }

@@ -7,9 +7,12 @@ mod room;
 pub use caretaker::lock;
 
 use crate::input::{DiskEvent, Input};
-use crate::log::{CellLabel, LogEvent, LogHandle, LogJob, LogKeys, OldLogStays, SeatMarker};
+use crate::log::{
+    CellLabel, EndSealer, LogEvent, LogHandle, LogJob, LogKeys, OldLogStays, SeatMarker,
+};
 use crate::mailbox::Mailbox;
 use crate::monitor::Metrics;
+use crate::stopping::OpenLog;
 use caretaker::{Caretaker, Chore};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -119,7 +122,7 @@ impl NodeDisk {
         &mut self,
         credentials: &Credentials,
         cell: &CellCertificate,
-    ) -> io::Result<()> {
+    ) -> io::Result<OpenLog> {
         let (core, metrics) = (self.core.clone(), self.metrics.clone());
         let mut after_sync = self.after_sync.take().expect("a launch has one log");
         let tell = move |event: LogEvent<LogRecord>| {
@@ -135,9 +138,11 @@ impl NodeDisk {
             }))
         };
         let keys = LogKeys::new(&credentials.sealing_key, cell, self.member);
+        let end = EndSealer::new(&keys);
         let log = LogHandle::start(self.dir.clone(), keys, self.marker.clone(), tell)?;
+        let note = log.note().clone();
         self.log = Some((log, CellLabel::new(cell)));
-        Ok(())
+        Ok(OpenLog { note, end, core: self.core.clone() })
     }
 
     pub fn write(&mut self, sequence_number: u64, record: LogRecord) {
@@ -244,6 +249,11 @@ impl NodeDisk {
             let volumes = node.status().view.map_or(0, |view| view.volumes);
             self.metrics.disk.needed_bytes.set(room::needed(Retention::default(), volumes) as i64);
             self.segment_budget = room::segment_budget(Retention::default(), volumes);
+            // The checkpoint that was to follow the change to blocks may have been skipped.
+            let is_unnoted = |(log, _): &(LogHandle<_>, _)| log.note().is_blank();
+            if self.uses_blocks && self.synced > 0 && self.log.as_ref().is_some_and(is_unnoted) {
+                node.compact_log();
+            }
         }
         // The core counts records, and knows nothing of sectors, copies or empty frames.
         if self.log.as_ref().is_some_and(|(log, _)| log.take_segment_bytes() >= self.segment_budget)

@@ -2,6 +2,7 @@
 
 use super::blocks::{AlignedBuffer, BLOCK, RequiredFile};
 use super::format::{Frame, FramePosition, Layout};
+use super::note::LogNote;
 use super::sealed_blocks::{Label, PART_LEN, double};
 use super::segments::{LogSizes, MAX_SPENT, Segment, Stock};
 use serde::Serialize;
@@ -25,11 +26,18 @@ pub struct Appender {
     whole_frame: Frame,
     contents: Vec<u8>,
     blocks: AlignedBuffer,
+    note: LogNote,
 }
 
 impl Appender {
     /// It has no segment yet; see [`Self::take_segment`].
-    pub fn new(stock: Stock, sizes: LogSizes, layout: Layout, next: FramePosition) -> Self {
+    pub fn new(
+        stock: Stock,
+        sizes: LogSizes,
+        layout: Layout,
+        next: FramePosition,
+        note: LogNote,
+    ) -> Self {
         Self {
             stock,
             sizes,
@@ -41,6 +49,7 @@ impl Appender {
             whole_frame: Frame::default(),
             contents: Vec::new(),
             blocks: AlignedBuffer::default(),
+            note,
         }
     }
 
@@ -110,9 +119,11 @@ impl Appender {
                 self.last_size = self.encode(records);
                 if self.last_size <= self.sizes.largest_doubled {
                     self.write_twice()?;
+                    self.note.add_frame(&self.contents);
                     self.is_closed = false;
                 } else {
                     self.write_once()?;
+                    self.note.add_frame(&self.contents);
                     self.close()?;
                 }
             }

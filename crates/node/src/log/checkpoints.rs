@@ -4,6 +4,7 @@ use super::Loggable;
 use super::blocks::{RequiredFile, create_file, sync_names, write_large};
 use super::format::{CheckpointPiece, FileCipher, Frame, FramePosition, Layout, LogKeys};
 use super::names::LogFileKind;
+use super::note::{LogNote, NotedCheckpoint, hash_all};
 use super::record_files::{PendingRecords, RecordFiles};
 use super::segments::{Recycler, Segment};
 use crate::threads::spawn;
@@ -13,6 +14,8 @@ use std::io::{self, Write};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::JoinHandle;
 use tallyguard_enclave::Dir;
+use tallyguard_protocol::disk::LogLink;
+use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::wire;
 
 /// A checkpoint is encoded, sealed and written this much at a time, so it takes little memory.
@@ -39,6 +42,8 @@ pub struct CheckpointJob<R> {
     /// One more than that of the checkpoint that it replaces.
     pub number: u64,
     pub checkpoint: NextCheckpoint<R>,
+    /// Where the chain of frames stands at its place.
+    pub start: LogLink,
     /// The segments that end before the place where the log goes on.
     pub replaces: Vec<Segment>,
     /// The log stands still until it is written.
@@ -63,11 +68,14 @@ impl<R: Loggable> Checkpointer<R> {
         recycler: Recycler,
         newest: Vec<RequiredFile>,
         mut files: RecordFiles,
+        note: LogNote,
     ) -> io::Result<Self> {
         let (queue, checkpoints) = channel();
         let (finish, finished) = channel();
-        let mut carry_out = move |CheckpointJob::<R> { number, checkpoint, replaces, awaited }| {
-            let written = write(&dir, &keys, number, checkpoint, &mut files, awaited)?;
+        let mut carry_out = move |job: CheckpointJob<R>| {
+            let CheckpointJob { number, checkpoint, start, replaces, awaited } = job;
+            let (written, noted) = write(&dir, &keys, number, checkpoint, &mut files, awaited)?;
+            note.start_from(&dir, noted, start);
             dir.remove(&keys.name(LogFileKind::Checkpoint, number - 1).to_string())?;
             // Or a power cut could bring it back, to pass for the log if this one is damaged.
             if awaited {
@@ -128,15 +136,24 @@ pub fn write<R: Loggable>(
     NextCheckpoint { record, records, resume, layout }: NextCheckpoint<R>,
     files: &mut RecordFiles,
     awaited: bool,
-) -> io::Result<Vec<RequiredFile>> {
+) -> io::Result<(Vec<RequiredFile>, NotedCheckpoint)> {
     if let Some(records) = records {
         files.update(dir, keys, number, records, awaited)?;
     }
     let name = keys.name(LogFileKind::Checkpoint, number);
+    let mut hasher = blake3::Hasher::new();
     let file = create_file(dir, name, |file| {
         let (cipher, (frame, pending)) = (keys.cipher(name), Default::default());
-        let mut pieces =
-            Pieces { file, cipher, awaited, frame, number: 0, pending, outcome: Ok(()) };
+        let mut pieces = Pieces {
+            file,
+            cipher,
+            awaited,
+            frame,
+            number: 0,
+            pending,
+            hasher: &mut hasher,
+            outcome: Ok(()),
+        };
         match (layout, &files.list()[..]) {
             (Layout::Blocks, list) => {
                 let contents = (resume, record.is_final(), list, record);
@@ -154,7 +171,8 @@ pub fn write<R: Loggable>(
     let records = keys.name(LogFileKind::Records, number);
     let file = file.inspect_err(|_| drop(dir.remove(&records.to_string())))?;
     let written = RequiredFile::new(name, &file, file.metadata()?.len())?;
-    Ok(files.required().chain([written]).collect())
+    let contents = Hash(hash_all(files.hashes().chain([hasher.finalize()])).into());
+    Ok((files.required().chain([written]).collect(), NotedCheckpoint { number, contents, layout }))
 }
 
 /// Cuts an encoding into frames. The encoder would lose an error, so this keeps the first, and
@@ -166,6 +184,7 @@ struct Pieces<'a> {
     frame: Frame,
     number: u64,
     pending: BytesMut,
+    hasher: &'a mut blake3::Hasher,
     outcome: io::Result<()>,
 }
 
@@ -174,6 +193,7 @@ impl Pieces<'_> {
     fn write_pending(&mut self, is_last: bool) {
         let bytes = self.pending.split().freeze();
         if self.outcome.is_ok() {
+            self.hasher.update(&bytes);
             self.frame.fill(&CheckpointPiece { is_last, bytes });
             let blocks = self.frame.seal(&self.cipher, self.number);
             self.number += 1;

@@ -78,12 +78,24 @@ pub struct LogKeys {
     cell: CellLabel,
     member: MemberId,
     root: Secret,
+    /// How often the member had parked before this launch.
+    hop: u16,
 }
 
 impl LogKeys {
     pub fn new(sealing_key: &Secret, cell: &CellCertificate, member: MemberId) -> Self {
         let root = sealing_key.derive("tallyguard node log", &cell.id().0);
-        Self { cell: CellLabel::new(cell), member, root }
+        Self { cell: CellLabel::new(cell), member, root, hop: 0 }
+    }
+
+    /// For a launch that resumes the member.
+    pub fn at_hop(self, hop: u16) -> Self {
+        Self { hop, ..self }
+    }
+
+    /// Of this launch's files and frames. No earlier launch came near it, so no nonce repeats.
+    pub(super) fn first_number(&self) -> u64 {
+        u64::from(self.hop) << 47
     }
 
     pub(super) fn cell(&self) -> CellLabel {
@@ -104,6 +116,10 @@ impl LogKeys {
 
     pub(super) fn cipher(&self, file: LogFileName) -> FileCipher {
         FileCipher(BlockCipher::new(&self.key(file), &[LAYOUT]))
+    }
+
+    pub(super) fn end_cipher(&self, file: LogFileName) -> BlockCipher {
+        self.cipher(file).0
     }
 
     pub(super) fn segment_cipher(&self, file: LogFileName) -> SegmentCipher {
@@ -137,7 +153,7 @@ pub enum CutShort {
     Damaged(LogFileName),
 }
 
-/// One file's key. A member is one launch and seals each frame number once, so no nonce repeats.
+/// One file's key. A member seals each frame number once, so no nonce repeats.
 pub struct FileCipher(BlockCipher);
 
 /// A frame on its way to the disk. Its buffers are used again and again.
@@ -157,6 +173,10 @@ impl Frame {
         self.contents.clear();
         format.encode_into(contents, &mut self.contents);
         self.size() as u64
+    }
+
+    pub fn hash(&self) -> blake3::Hash {
+        blake3::hash(&self.contents)
     }
 
     pub fn size(&self) -> usize {
@@ -221,7 +241,7 @@ impl FileCipher {
         format: Format,
     ) -> Result<(T, u64), NoFrame> {
         let found = self.find(file, offset, frame)?;
-        Ok((self.read_found(file, found, format, &mut Vec::new())?, found.size()))
+        Ok((format.decode(self.read_found(file, found, &mut Vec::new())?)?, found.size()))
     }
 
     pub fn find(&self, file: &File, offset: u64, frame: u64) -> Result<FoundFrame, NoFrame> {
@@ -253,16 +273,15 @@ impl FileCipher {
         Ok(FoundFrame { offset, frame, length: length as usize })
     }
 
-    pub fn read_found<T: DeserializeOwned>(
+    pub fn read_found<'a>(
         &self,
         file: &File,
         FoundFrame { offset, frame, length }: FoundFrame,
-        format: Format,
-        buffer: &mut Vec<u8>,
-    ) -> Result<T, NoFrame> {
+        buffer: &'a mut Vec<u8>,
+    ) -> Result<&'a [u8], NoFrame> {
         buffer.resize(length, 0);
         read_at(file, buffer, offset + HEADER_LEN as u64)?;
-        Ok(format.decode(self.open(BlockNumber(frame, BODY), buffer)?)?)
+        self.open(BlockNumber(frame, BODY), buffer)
     }
 }
 

@@ -5,9 +5,11 @@ use super::format::{
     CheckpointPiece, CutShort, FramePosition, Layout, LogKeys, NoFrame, RecordFile,
 };
 use super::names::{LogFileKind, LogFileName};
+use super::note::hash_all;
 use serde::de::DeserializeOwned;
 use std::io::{self, ErrorKind};
 use tallyguard_enclave::Dir;
+use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::wire::{self, Format, Malformed};
 
 const MAX_READERS: usize = 8;
@@ -18,6 +20,8 @@ pub struct OpenedCheckpoint<R> {
     pub layout: Layout,
     pub resume: FramePosition,
     pub is_final: bool,
+    /// As its member noted them. Earlier formats than that of level 3 are not hashed.
+    pub contents: Option<Hash>,
 }
 
 /// Its records, and how and where the log goes on.
@@ -67,6 +71,7 @@ impl<'a> FrameReader<'a> {
             layout: Layout::Trailers,
             resume,
             is_final: false,
+            contents: None,
         };
         if self.format.version == 1 {
             return Ok(alone(self.frame(name, 0, 0)?.0));
@@ -87,16 +92,20 @@ impl<'a> FrameReader<'a> {
         if !files.is_sorted_by(|older, newer| older.number < newer.number) {
             return Err(Malformed::Unsound("a checkpoint names each file once, in order").into());
         }
-        let mut records = Vec::new();
+        let (mut records, mut hashes) = (Vec::new(), Vec::new());
         for file in files {
             let name = self.keys.name(LogFileKind::Records, file.number);
-            records.extend(self.record_file(name, file.frames).map_err(|why| match why {
+            let pieces = self.record_file::<R>(name, file.frames).map_err(|why| match why {
                 NoFrame::Io(why) => io::Error::new(why.kind(), format!("{name}: {why}")).into(),
                 why => why,
-            })?);
+            })?;
+            hashes.push(hash_all(pieces.iter().map(|(_, hash)| *hash)));
+            records.extend(pieces.into_iter().map(|(piece, _)| piece));
         }
         records.push(checkpoint);
-        Ok(OpenedCheckpoint { records, layout, resume, is_final })
+        hashes.push(blake3::hash(&encoding));
+        let contents = Some(Hash(hash_all(hashes).into()));
+        Ok(OpenedCheckpoint { records, layout, resume, is_final, contents })
     }
 
     fn join_pieces(&self, name: LogFileName) -> Result<Vec<u8>, NoFrame> {
@@ -117,7 +126,7 @@ impl<'a> FrameReader<'a> {
         &self,
         name: LogFileName,
         frames: u64,
-    ) -> Result<Vec<R>, NoFrame> {
+    ) -> Result<Vec<(R, blake3::Hash)>, NoFrame> {
         let (file, cipher) = (self.dir.open(&name.to_string())?, self.keys.cipher(name));
         let (mut found, mut offset) = (Vec::new(), 0);
         for frame in 0..frames {
@@ -127,8 +136,11 @@ impl<'a> FrameReader<'a> {
         }
         let read = |share: &[_]| {
             let mut buffer = Vec::new();
-            let read = |&frame| cipher.read_found(&file, frame, self.format, &mut buffer);
-            share.iter().map(read).collect::<Result<Vec<R>, _>>()
+            let read = |&frame| {
+                let contents = cipher.read_found(&file, frame, &mut buffer)?;
+                Ok((self.format.decode(contents)?, blake3::hash(contents)))
+            };
+            share.iter().map(read).collect::<Result<Vec<_>, NoFrame>>()
         };
         let threads = std::thread::available_parallelism()?.get().min(MAX_READERS);
         std::thread::scope(|scope| {

@@ -9,11 +9,13 @@ mod block_reader;
 mod blocks;
 mod checkpoints;
 mod damage;
+mod end_file;
 mod format;
 mod frame_reader;
 mod left_behind;
 mod markers;
 mod names;
+mod note;
 mod opening;
 mod reader;
 mod record_files;
@@ -22,17 +24,21 @@ mod segments;
 #[cfg(test)]
 mod tests;
 mod thread;
+mod vouched;
 mod writer;
 
 pub use damage::LogEnding;
+pub use end_file::{EndSealer, SealedEnd, read_end};
 pub use format::{CutShort, LogKeys};
 pub use left_behind::OldLogStays;
 pub use markers::SeatMarker;
 pub use names::{CellLabel, LogFileKind, LogFileName};
+pub use note::{LogNote, NotedLog};
 pub use reader::{LogReader, members, read};
 pub use record_files::RecordSource;
 pub use segments::SEGMENT_SIZE;
 pub use thread::{LogEvent, LogHandle};
+pub use vouched::{NotAsNoted, read_vouched};
 pub use writer::LogJob;
 
 use tallyguard_mesh::{LogRecord, RecordUpdate};

@@ -1,5 +1,5 @@
 //! The names of log files: `ROUTE-GENERATION-CELL-MEMBER-NUMBER.log`, `.checkpoint`, `.records`,
-//! `.owner` or `.starting`.
+//! `.owner`, `.starting` or `.end`.
 
 use serde::Serialize;
 use std::io;
@@ -26,6 +26,7 @@ pub enum LogFileKind {
     Records,
     /// An empty file, which says that checkpoints from its number on have no segments yet.
     Starting,
+    End,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
@@ -62,6 +63,7 @@ impl LogFileKind {
             Self::Owner => "owner",
             Self::Records => "records",
             Self::Starting => "starting",
+            Self::End => "end",
         }
     }
 }
@@ -91,6 +93,7 @@ impl LogFileName {
             LogFileKind::Owner,
             LogFileKind::Records,
             LogFileKind::Starting,
+            LogFileKind::End,
         ];
         let kind = kinds.into_iter().find(|kind| kind.extension() == extension)?;
         let name = Self { cell, member: member.parse().ok()?, kind, number: number.parse().ok()? };

@@ -8,6 +8,7 @@ use super::blocks::{RequiredFile, sync_names};
 use super::checkpoints::{self, NextCheckpoint};
 use super::format::{FramePosition, Layout, LogKeys};
 use super::names::{LogFileKind, LogFileName};
+use super::note::LogNote;
 use super::record_files::RecordFiles;
 use std::io::{self, ErrorKind};
 use tallyguard_enclave::Dir;
@@ -22,6 +23,11 @@ pub struct Unused {
 }
 
 impl Unused {
+    pub fn from_number(first: u64) -> Self {
+        let resume = FramePosition { segment: first, offset: 0, frame: first };
+        Self { checkpoint: first, resume, starting: None }
+    }
+
     /// Whether any checkpoint may have been written.
     pub fn has_begun(&self) -> bool {
         self.checkpoint > 0
@@ -63,6 +69,7 @@ impl Opening {
         unused: &mut Unused,
         layout: Layout,
         record: impl Loggable,
+        note: &LogNote,
     ) -> io::Result<Self> {
         // A halt's checkpoint says for itself that it needs no segment.
         if !record.is_final() {
@@ -74,16 +81,18 @@ impl Opening {
         unused.resume.frame += 1;
         let (checkpoint, mut files) =
             (NextCheckpoint::whole(record, unused.resume, layout), RecordFiles::default());
-        let required = checkpoints::write(dir, keys, number, checkpoint, &mut files, true)?;
+        let (required, noted) =
+            checkpoints::write(dir, keys, number, checkpoint, &mut files, true)?;
         dir.check_in_place()?;
         required.iter().try_for_each(|file| file.check(dir))?;
+        note.start_from(dir, noted, note.end());
 
         let name = keys.name(LogFileKind::Checkpoint, number);
         let is_kept = |file: &LogFileName| match file.kind {
             LogFileKind::Owner => true,
             LogFileKind::Starting => Some(file.number) == unused.starting,
             LogFileKind::Checkpoint | LogFileKind::Records => file.number == number,
-            LogFileKind::Segment => false,
+            LogFileKind::Segment | LogFileKind::End => false,
         };
         let mut replaced = LogFileName::list(dir)?;
         replaced.retain(|file| file.is_beside(name) && !is_kept(file));

@@ -59,12 +59,13 @@ impl<'a, R: DeserializeOwned + Send> LogReader<'a, R> {
         let mut log = Self { files, records, place: None, checkpoint: 0, is_final: false, ending };
         let open = |&number| Some((number, files.checkpoint::<R>(number)?));
         if let Some((number, opened)) = checkpoints.iter().rev().find_map(open) {
-            log.place =
-                Some(opened.map(|OpenedCheckpoint { records, layout, resume, is_final }| {
+            log.place = Some(opened.map(
+                |OpenedCheckpoint { records, layout, resume, is_final, .. }| {
                     (log.records, log.checkpoint, log.is_final) =
                         (records.into_iter(), number, is_final);
                     ReadingPlace::At(layout, resume)
-                }));
+                },
+            ));
         }
         log
     }

@@ -7,6 +7,7 @@
 use super::blocks::{RequiredFile, create_file, remove_gently, write_large};
 use super::format::{FileCipher, Frame, LogKeys, RecordFile};
 use super::names::LogFileKind;
+use super::note::hash_all;
 use serde::Serialize;
 use std::collections::VecDeque;
 use std::fs::File;
@@ -68,6 +69,7 @@ fn join(some: Option<Vec<VolumeId>>, more: Option<Vec<VolumeId>>) -> Option<Vec<
 struct WrittenRecords {
     file: RecordFile,
     required: RequiredFile,
+    hash: blake3::Hash,
     /// Empty for the first file, which has them all.
     volumes: Vec<VolumeId>,
     count: usize,
@@ -94,13 +96,14 @@ impl RecordFiles {
         let (changed, source) = pending.into_changed();
         let volumes = self.take_in_smaller(changed);
         let name = keys.name(LogFileKind::Records, number);
-        let (cipher, mut frames) = (keys.cipher(name), 0);
+        let (cipher, mut pieces) = (keys.cipher(name), Vec::new());
         let file = create_file(dir, name, |file| {
-            frames = write_pieces(file, &cipher, source.pieces(volumes.as_deref()), awaited)?;
+            pieces = write_pieces(file, &cipher, source.pieces(volumes.as_deref()), awaited)?;
             Ok(())
         })?;
         self.stored.push(WrittenRecords {
-            file: RecordFile { number, frames },
+            file: RecordFile { number, frames: pieces.len() as u64 },
+            hash: hash_all(pieces),
             required: RequiredFile::new(name, &file, file.metadata()?.len())?,
             count: volumes.as_ref().map_or(source.volumes(), Vec::len),
             volumes: volumes.unwrap_or_default(),
@@ -129,6 +132,10 @@ impl RecordFiles {
         self.stored.iter().map(|stored| stored.file).collect()
     }
 
+    pub fn hashes(&self) -> impl Iterator<Item = blake3::Hash> {
+        self.stored.iter().map(|stored| stored.hash)
+    }
+
     pub fn required(&self) -> impl Iterator<Item = RequiredFile> {
         self.stored.iter().map(|stored| stored.required.clone())
     }
@@ -141,15 +148,16 @@ impl RecordFiles {
     }
 }
 
-/// Returns how many there were.
+/// Returns the hash of each.
 fn write_pieces<R: Serialize + Send>(
     file: &File,
     cipher: &FileCipher,
     pieces: impl Iterator<Item = R>,
     awaited: bool,
-) -> io::Result<u64> {
+) -> io::Result<Vec<blake3::Hash>> {
     std::thread::scope(|scope| {
-        let (mut pieces, mut sealing, mut written) = ((0..).zip(pieces), VecDeque::new(), 0);
+        let (mut pieces, mut sealing, mut written) =
+            ((0..).zip(pieces), VecDeque::new(), Vec::new());
         let mut free: Vec<Frame> = Vec::new();
         free.resize_with(if awaited { SEALERS } else { 1 }, Frame::default);
         loop {
@@ -157,13 +165,13 @@ fn write_pieces<R: Serialize + Send>(
                 sealing.push_back(std::thread::Builder::new().spawn_scoped(scope, move || {
                     frame.fill(&piece);
                     frame.seal(cipher, number);
-                    frame
+                    (frame.hash(), frame)
                 })?);
             }
             let Some(next) = sealing.pop_front() else { return Ok(written) };
-            let frame = next.join().expect("a panic ends the process");
+            let (hash, frame) = next.join().expect("a panic ends the process");
             write_large(file, frame.sealed(), WRITE_STEP, awaited)?;
-            written += 1;
+            written.push(hash);
             free.push(frame);
         }
     })

@@ -4,6 +4,7 @@ mod model;
 mod power_cuts;
 mod record_files;
 pub mod repairs;
+mod vouching;
 
 use super::blocks::BLOCK;
 use super::checkpoints::PIECE_SIZE;
@@ -265,7 +266,15 @@ fn a_checkpoint_of_many_frames_counts_only_when_it_is_whole_and_in_order() {
     let scratch = tempfile::tempdir().unwrap();
     let (dir, keys) = (Dir::at(scratch.path()).unwrap(), keys(1, &certificate(1, 0, 1), MEMBER));
     let state = vec!["x".repeat(PIECE_SIZE); 3];
-    Opening::write(&dir, &keys, &mut Default::default(), Layout::Blocks, state.clone()).unwrap();
+    Opening::write(
+        &dir,
+        &keys,
+        &mut Default::default(),
+        Layout::Blocks,
+        state.clone(),
+        &LogNote::default(),
+    )
+    .unwrap();
     let path = scratch.path().join(keys.name(LogFileKind::Checkpoint, 0).to_string());
     let (whole, frame) = (fs::read(&path).unwrap(), PIECE_SIZE + BLOCK);
     let frames: Vec<_> = whole.chunks(frame).collect();
@@ -433,11 +442,21 @@ fn a_checkpoint_whose_run_never_started_does_not_run_on_into_the_next() {
     let (dir, keys) = (Dir::at(scratch.path()).unwrap(), keys(1, &certificate(1, 0, 1), MEMBER));
     let (mut unused, record) = (Default::default(), |number| (number, String::new()));
     let first = scratch.path().join(keys.name(LogFileKind::Checkpoint, 0).to_string());
-    Opening::write(&dir, &keys, &mut unused, Layout::Blocks, record(1)).unwrap();
+    Opening::write(&dir, &keys, &mut unused, Layout::Blocks, record(1), &LogNote::default())
+        .unwrap();
     let kept = fs::read(&first).unwrap();
-    let opening = Opening::write(&dir, &keys, &mut unused, Layout::Blocks, record(5)).unwrap();
-    let mut run =
-        writer::LogWriter::start(&dir, &keys, LogSizes::default(), opening, &mut unused).unwrap();
+    let opening =
+        Opening::write(&dir, &keys, &mut unused, Layout::Blocks, record(5), &LogNote::default())
+            .unwrap();
+    let mut run = writer::LogWriter::start(
+        &dir,
+        &keys,
+        LogSizes::default(),
+        opening,
+        &mut unused,
+        &LogNote::default(),
+    )
+    .unwrap();
     run.commit(vec![LogJob::Append { sequence_number: 6, record: record(6) }], Layout::Blocks)
         .unwrap();
 

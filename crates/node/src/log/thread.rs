@@ -8,6 +8,7 @@ use super::format::{Layout, LogKeys};
 use super::left_behind::LeftLog;
 use super::markers::SeatMarker;
 use super::names::LogFileName;
+use super::note::LogNote;
 use super::opening::{Opening, Unused};
 use super::segments::LogSizes;
 use super::writer::{LogJob, LogWriter};
@@ -54,6 +55,7 @@ enum LogMessage<R> {
 pub struct LogHandle<R> {
     queue: Sender<LogMessage<R>>,
     segment_bytes: Arc<AtomicU64>,
+    note: LogNote,
 }
 
 impl<R: Loggable> LogHandle<R> {
@@ -76,7 +78,10 @@ impl<R: Loggable> LogHandle<R> {
     ) -> io::Result<Self> {
         let (queue, messages) = channel();
         let segment_bytes = Arc::<AtomicU64>::default();
+        let note = LogNote::default();
         let thread = Thread {
+            unused: Unused::from_number(keys.first_number()),
+            note: note.clone(),
             dir,
             left: Vec::new(),
             keys,
@@ -85,7 +90,6 @@ impl<R: Loggable> LogHandle<R> {
             layout: Layout::Trailers,
             tell,
             writer: None,
-            unused: Unused::default(),
             pause: FIRST_PAUSE,
             due: None,
             close_at: None,
@@ -93,7 +97,11 @@ impl<R: Loggable> LogHandle<R> {
             segment_bytes: segment_bytes.clone(),
         };
         spawn("log writer", move || thread.run(&messages))?;
-        Ok(Self { queue, segment_bytes })
+        Ok(Self { queue, segment_bytes, note })
+    }
+
+    pub fn note(&self) -> &LogNote {
+        &self.note
     }
 
     /// What the segments since the last checkpoint take, if that has changed since the last call.
@@ -131,6 +139,7 @@ struct Thread<R, F> {
     /// None after a failure, and before the first job: a node that is never admitted has no files.
     writer: Option<LogWriter<R>>,
     unused: Unused,
+    note: LogNote,
     pause: Duration,
     /// When to check the files or, with no writer, to ask for a checkpoint.
     due: Option<Instant>,
@@ -199,8 +208,8 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
         self.dir.check_in_place()?;
         self.marker.claim(&self.dir, self.keys.cell(), self.keys.member())?;
         let is_final = checkpoint.is_final();
-        let Self { dir, keys, unused, layout, .. } = self;
-        let opening = Opening::write(dir, keys, unused, *layout, checkpoint)?;
+        let Self { dir, keys, unused, layout, note, .. } = self;
+        let opening = Opening::write(dir, keys, unused, *layout, checkpoint, note)?;
         let voided = self.void_left_logs(opening.name);
         let synced = || LogEvent::Synced { sequence_number, started, appended: &[] };
         // No ack follows a halt, so an old log lacks none, and there need be no room to go on.
@@ -209,8 +218,9 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
         }
         voided?;
 
-        let Self { dir, keys, unused, sizes, .. } = self;
-        self.writer = Some(LogWriter::start(dir, keys, *sizes, opening, unused)?);
+        let Self { dir, keys, unused, sizes, note, .. } = self;
+        self.writer = Some(LogWriter::start(dir, keys, *sizes, opening, unused, note)?);
+        note.set_broken(false);
         if !is_final {
             (self.tell)(synced());
         }
@@ -262,6 +272,7 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
     }
 
     fn fail(&mut self, error: io::Error, attempt: Duration) {
+        self.note.set_broken(true);
         (self.tell)(LogEvent::Failed(error));
         if let Some(writer) = self.writer.take() {
             writer.stop(&mut self.unused);

@@ -7,6 +7,7 @@ use super::Loggable;
 use super::appender::Appender;
 use super::checkpoints::{CheckpointJob, Checkpointer, NextCheckpoint};
 use super::format::{Layout, LogKeys};
+use super::note::LogNote;
 use super::opening::{Opening, Unused};
 use super::record_files::{PendingRecords, RecordSource};
 use super::segments::{LogSizes, Stock};
@@ -37,6 +38,7 @@ pub enum LogJob<R> {
 pub struct LogWriter<R> {
     dir: Dir,
     appender: Appender,
+    note: LogNote,
     next_checkpoint: u64,
     checkpointer: Checkpointer<R>,
     /// For the next checkpoint that is not skipped.
@@ -51,22 +53,24 @@ impl<R: Loggable> LogWriter<R> {
         sizes: LogSizes,
         Opening { layout, required, files, .. }: Opening,
         unused: &mut Unused,
+        note: &LogNote,
     ) -> io::Result<Self> {
         let (stock, recycler) =
             Stock::start(dir.clone(), keys.clone(), sizes, unused.resume.segment)?;
-        let mut appender = Appender::new(stock, sizes, layout, unused.resume);
+        let mut appender = Appender::new(stock, sizes, layout, unused.resume, note.clone());
         let begin = || {
             appender.take_segment()?;
             unused.demand_segments(dir, keys)?;
             appender.close()?;
             dir.check_in_place()?;
             appender.files().chain(&required).try_for_each(|file| file.check(dir))?;
-            Checkpointer::start(dir.clone(), keys.clone(), recycler, required, files)
+            Checkpointer::start(dir.clone(), keys.clone(), recycler, required, files, note.clone())
         };
         match begin() {
             Ok(checkpointer) => Ok(Self {
                 dir: dir.clone(),
                 appender,
+                note: note.clone(),
                 next_checkpoint: unused.checkpoint,
                 checkpointer,
                 pending_records: None,
@@ -138,7 +142,14 @@ impl<R: Loggable> LogWriter<R> {
             let number = self.next_checkpoint;
             let replaces = self.appender.give_up_segments_before(checkpoint.resume.segment);
             self.next_checkpoint += 1;
-            self.checkpointer.submit(CheckpointJob { number, checkpoint, replaces, awaited });
+            let start = self.note.end();
+            self.checkpointer.submit(CheckpointJob {
+                number,
+                checkpoint,
+                start,
+                replaces,
+                awaited,
+            });
         }
         if awaited {
             self.checkpointer.wait()?;

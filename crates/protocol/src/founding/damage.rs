@@ -39,3 +39,18 @@ pub fn check_intact_logs_suffice(all: &[ReadLog], vacant: &[MemberId]) -> Result
     let intact = Vec::from_iter(intact.into_iter().map(|at| all[at].0));
     if damaged.is_empty() || choose_log(&intact, vacant).is_ok() { Ok(()) } else { Err(damaged) }
 }
+
+/// Whether a log is proven to be all that its member ever held, given `all` that the plan uses.
+pub fn is_final(log @ (offered, end): ReadLog, all: &[ReadLog]) -> bool {
+    // A report's signature covers `is_ended` only beside marks.
+    let has_ended = end.is_ended && end.marks.is_some();
+    (has_ended || offered.log.position.halted) && damage_to(log, all).is_none()
+}
+
+/// If the final logs alone would make a plan, then no ack is missing, and the old cell cannot serve.
+///
+/// It counts members and never seats, since every restart leaves an end file that a host can keep.
+pub fn final_logs_suffice(all: &[ReadLog], vacant: &[MemberId]) -> bool {
+    let proven = all.iter().filter(|&&log| is_final(log, all)).map(|(log, _)| *log);
+    choose_log(&Vec::from_iter(proven), vacant).is_ok()
+}

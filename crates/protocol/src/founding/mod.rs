@@ -20,7 +20,7 @@ pub use charter::{
     Charter, CharterBody, Line, MAX_PREDECESSORS, PlanDetail, Recovery, Safeguards, VerifiedCharter,
 };
 pub use choice::{OfferedLog, choose_log};
-pub use damage::{LogDamage, check_intact_logs_suffice, damage_to};
+pub use damage::{LogDamage, check_intact_logs_suffice, damage_to, final_logs_suffice, is_final};
 pub use logs::{LastOrder, LaterIdentity, LogDetail, LogPosition, LogSummary};
 pub use operator::OperatorRecords;
 pub use parts::{Cargo, LogPart, PART_BYTES};

@@ -47,6 +47,9 @@ pub struct LogEnd {
     pub is_unchecked: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub marks: Option<Marks>,
+    /// Its member stopped for good, and sealed a hash of just this log. It has marks, and no damage.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_ended: bool,
 }
 
 /// How far a log goes, and how far its member had heard that the others' logs go. A member numbers
@@ -68,6 +71,7 @@ enum EndOfLog<M> {
     Damaged,
     WithMarks { is_damaged: bool, marks: M },
     Unchecked,
+    Ended { marks: M },
 }
 
 impl Serialize for LogEnd {
@@ -79,6 +83,7 @@ impl Serialize for LogEnd {
             (false, None) => EndOfLog::Whole,
             (true, None) if self.is_unchecked => EndOfLog::Unchecked,
             (true, None) => EndOfLog::Damaged,
+            (false, Some(marks)) if self.is_ended => EndOfLog::Ended { marks },
             (is_damaged, Some(marks)) => EndOfLog::WithMarks { is_damaged, marks },
         };
         (self.committed_term, &self.tail_floors, last).serialize(to)
@@ -92,12 +97,14 @@ impl<'de> Deserialize<'de> for LogEnd {
         }
         let (committed_term, tail_floors, last) = Deserialize::deserialize(from)?;
         let is_unchecked = matches!(last, EndOfLog::Unchecked);
+        let is_ended = matches!(last, EndOfLog::Ended { .. });
         let (is_damaged, marks) = match last {
+            EndOfLog::Ended { marks } => (false, Some(marks)),
             EndOfLog::Whole => (false, None),
             EndOfLog::Damaged | EndOfLog::Unchecked => (true, None),
             EndOfLog::WithMarks { is_damaged, marks } => (is_damaged, Some(marks)),
         };
-        Ok(Self { committed_term, tail_floors, is_damaged, is_unchecked, marks })
+        Ok(Self { committed_term, tail_floors, is_damaged, is_unchecked, marks, is_ended })
     }
 }
 

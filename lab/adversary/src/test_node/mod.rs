@@ -1,4 +1,4 @@
-//! A node whose syncs can be slowed down or traced, for tests and benchmarks.
+//! A node whose syncs can be slowed down, traced or made to crash it, for tests and benchmarks.
 //!
 //! It is in the `tallyguard` binary and not in `tallyguard-node`. A manifest's signed arguments
 //! select it, and `manifest node` never signs those, so no host of a real mesh can reach it.
@@ -44,9 +44,25 @@ pub fn entry(name: &str) -> Option<fn() -> ExitCode> {
 
 /// Makes each of this launch's syncs take `delay` longer, until the next call.
 pub fn delay_syncs(node: &NodeProcess, delay: Duration) -> Result<()> {
-    let milliseconds = u64::try_from(delay.as_millis())?;
+    tell(node, u64::try_from(delay.as_millis())?)
+}
+
+/// How a test node can crash. Each is sent in place of a delay.
+#[derive(Debug, Clone, Copy)]
+#[repr(u64)]
+pub enum Crash {
+    Panic = u64::MAX,
+    FailedAllocation = u64::MAX - 1,
+}
+
+/// Crashes this launch just after its next sync, before the core hears of that.
+pub fn crash(node: &NodeProcess, how: Crash) -> Result<()> {
+    tell(node, how as u64)
+}
+
+fn tell(node: &NodeProcess, word: u64) -> Result<()> {
     UnixDatagram::unbound()?
-        .send_to_addr(&milliseconds.to_le_bytes(), &delay_address(node.enclave.pid())?)
+        .send_to_addr(&word.to_le_bytes(), &delay_address(node.enclave.pid())?)
         .context("only the disk of a running test node can be slowed")?;
     Ok(())
 }
@@ -60,7 +76,13 @@ fn hook(enclave: &Enclave, is_traced: bool) -> io::Result<AfterSync> {
     let member = enclave.credentials.identity().key.member_id();
     let mut trace = is_traced.then(|| Trace::new(enclave.dir.clone(), member));
     Ok(Box::new(move |appended| {
-        std::thread::sleep(Duration::from_millis(delay_ms.load(Ordering::Relaxed)));
+        match delay_ms.load(Ordering::Relaxed) {
+            it if it == Crash::Panic as u64 => panic!("the test asked for a panic"),
+            it if it == Crash::FailedAllocation as u64 => {
+                std::hint::black_box(Vec::<u8>::with_capacity(isize::MAX as usize));
+            }
+            ms => std::thread::sleep(Duration::from_millis(ms)),
+        }
         if let Some(Err(why)) = trace.as_mut().map(|trace| trace.record(appended)) {
             tracing::warn!(%why, "the trace of syncs ends here");
             trace = None;

@@ -15,8 +15,6 @@ use tallyguard_protocol::status::SeatState;
 pub(super) const POLL: Duration = Duration::from_millis(5);
 /// A node that has not rejoined by then is reported as having taken this long.
 const REJOIN_TIMEOUT: Duration = Duration::from_secs(20);
-/// A node that is told to stop is killed after this long, as a service manager would.
-const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl OwnMesh {
     /// Carries out the part of a fault that concerns the mesh, and returns the slowest rejoin.
@@ -128,7 +126,7 @@ impl OwnMesh {
         if let Some(disk) = kind.restart_disk() {
             self.read_usage();
             let ends = in_parallel(victims, |&node| match kind {
-                FaultKind::NodeStop { .. } => mesh.nodes()[node].stop(STOP_TIMEOUT),
+                FaultKind::NodeStop { .. } => mesh.nodes()[node].stop(),
                 _ => {
                     mesh.kill(node);
                     Ok(())

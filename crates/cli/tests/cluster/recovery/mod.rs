@@ -6,6 +6,7 @@ mod copies;
 mod cut_off;
 mod damage;
 mod disks;
+mod ends;
 mod floors;
 mod following;
 mod halts;

@@ -292,8 +292,15 @@ fn a_run_that_was_replaced_after_an_error_does_not_come_back_with_a_power_cut() 
     fs::remove_file(log.path(LogFileKind::Checkpoint, 0)).unwrap();
     record_history(&log);
     for number in [1, 2] {
-        Opening::write(&log.dir, &log.keys, &mut unused, Layout::Trailers, (number, String::new()))
-            .unwrap();
+        Opening::write(
+            &log.dir,
+            &log.keys,
+            &mut unused,
+            Layout::Trailers,
+            (number, String::new()),
+            &LogNote::default(),
+        )
+        .unwrap();
     }
     let files = take_history().pop().unwrap();
     Ruin { shape: "a new run".into(), files, acked: 2, has_trailers: true }.check();

@@ -71,19 +71,21 @@ pub fn describe_proposal(proposal: &Proposal) -> String {
     lines.extend(warn_of_later_identities(proposal));
     lines.extend(warn_of_unread_writes(proposal));
     lines.extend(proposal.cleared.iter().map(warn_of_a_dropped_revocation));
-    lines.extend(describe_assumptions(&proposal.charter));
+    lines.extend(describe_assumptions(&proposal.charter, Some(proposal)));
     lines.join("\n")
 }
 
 fn describe_recovery(plan: &Recovery, proposal: &Proposal) -> Vec<String> {
     let mut lines = vec![format!("It succeeds {}, whose voters' logs are:", plan.from)];
+    let stopped = proposal.final_members();
     lines.extend(plan.found.iter().map(|(seat, log)| {
+        let ended = if stopped.contains(&log.member) { ", ended" } else { "" };
         format!(
             "  seat {seat}, member {}: to entry {} of term {}{}{}{}",
             log.member,
             log.last_index,
             log.last_term,
-            if log.halted { ", from memory on a halt" } else { "" },
+            if log.halted { ", from memory on a halt" } else { ended },
             if plan.copied.contains(seat) { ", a COPY from another machine" } else { "" },
             if *log == plan.chosen { " (chosen)" } else { "" },
         )
@@ -219,8 +221,9 @@ fn warn_of_unread_writes(proposal: &Proposal) -> Vec<String> {
     lines
 }
 
-fn describe_assumptions(charter: &Charter) -> Vec<String> {
-    let mut lines: Vec<_> = assumptions(charter).iter().map(|it| format!("  - {it}")).collect();
+fn describe_assumptions(charter: &Charter, plan: Option<&Proposal>) -> Vec<String> {
+    let mut lines: Vec<_> =
+        assumptions(charter, plan).iter().map(|it| format!("  - {it}")).collect();
     if charter.body.recovery.is_none() {
         lines.extend([NO_FLOOR_IS_MISSING, NO_OTHER_FOUNDING].map(|it| format!("  - {it}")));
     }
@@ -246,6 +249,6 @@ pub(super) fn describe_confirmation(request: &ConfirmationRequest) -> String {
         ),
     ];
     lines.extend(describe_floors(&charter.floors(), &[]));
-    lines.extend(describe_assumptions(charter));
+    lines.extend(describe_assumptions(charter, request.plan.as_deref()));
     lines.join("\n")
 }
