@@ -70,7 +70,7 @@ impl SeatOffer {
         Ok(())
     }
 
-    pub(crate) fn reported(&self) -> ReportedOffer<'_> {
+    pub fn reported(&self) -> ReportedOffer<'_> {
         ReportedOffer { offer: &self.quote, report: self.report.unverified() }
     }
 

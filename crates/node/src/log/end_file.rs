@@ -9,7 +9,7 @@ use tallyguard_protocol::disk::SyncedLog;
 use tallyguard_protocol::wire::LOG_END;
 
 /// A length byte, an encoding padded with zeros, and a tag.
-pub type SealedEnd = [u8; 1 + 128 + TAG_LEN];
+pub type SealedEnd = [u8; 160 + TAG_LEN];
 
 /// Made ahead, since a stopping node cannot allocate. Each launch has its own name, and so its own key.
 pub struct EndSealer {

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::Seat;
 use tallyguard_protocol::founding::{
-    DraftError, LogPosition, LogSummary, PlanDetail, VerifiedCharter,
+    DraftError, LogEnd, LogPosition, LogSummary, PlanDetail, VerifiedCharter,
 };
 use tallyguard_protocol::ids::{Hash, SeatId};
 use tallyguard_succession::{CellDirectory, DirectoryChange, PlanOptions, Proposal, SeatOffer};
@@ -40,6 +40,8 @@ pub struct FoundLog {
     #[serde(flatten)]
     pub position: LogPosition,
     pub volumes: u64,
+    /// It is just what its member sealed as it stopped for good.
+    pub ended: bool,
 }
 
 /// Finds the identity to recover, and unless this is a dry run, makes it the current one.
@@ -175,12 +177,13 @@ pub fn survey(
     let warning =
         |(seat, later): &(_, _)| format!("seat {seat} holds logs of a later identity, {later}");
     let logs = offers.iter().flat_map(|offer| {
-        let found = |log: &LogSummary| FoundLog {
+        let found = |(log, end): (&LogSummary, &LogEnd)| FoundLog {
             on_seat: offer.seat(),
             position: log.position,
             volumes: log.volumes,
+            ended: end.is_ended,
         };
-        offer.offer().logs.iter().map(found)
+        offer.reported().logs().map(found)
     });
     let warnings = drafted.later.iter().map(warning).collect();
     let (plan, opened) = (drafted.plan, drafted.opened);

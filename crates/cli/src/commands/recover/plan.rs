@@ -142,6 +142,10 @@ fn row(log: &FoundLog) -> [String; 7] {
         log.position.last_index.to_string(),
         log.position.committed.to_string(),
         log.volumes.to_string(),
-        if log.position.halted { "memory" } else { "disk" }.into(),
+        match (log.position.halted, log.ended) {
+            (true, _) => "memory".into(),
+            (false, true) => "ended".into(),
+            (false, false) => "disk".into(),
+        },
     ]
 }
