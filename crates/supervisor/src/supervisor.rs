@@ -14,7 +14,7 @@ use std::process::ExitStatus;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
-use tallyguard_control::settings::{EXIT_HALTED, EXIT_REPLACED, STOP_TIMEOUT, StartMode};
+use tallyguard_control::settings::{EXIT_HALTED, EXIT_REPLACED, StartMode};
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::files::document::exists;
 use tallyguard_ops::{invalid, unavailable};
@@ -28,7 +28,8 @@ const SHORTEST_GAP: Duration = Duration::from_millis(100);
 const LONGEST_GAP: Duration = Duration::from_secs(2);
 /// A launch that lasts this long did not fail, however it ended.
 const SOUND_RUN: Duration = Duration::from_secs(10);
-pub(crate) const STOP_GRACE: Duration = STOP_TIMEOUT.saturating_add(Duration::from_secs(1));
+/// A node that is told to stop is killed after this long.
+pub(crate) const STOP_GRACE: Duration = Duration::from_secs(10);
 
 /// What the first launch is for.
 #[derive(Debug, Clone)]

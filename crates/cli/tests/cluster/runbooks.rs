@@ -422,6 +422,8 @@ fn a_deletion_is_proved_offline() {
 fn a_cell_is_recovered_without_a_machine() {
     let (mut operator, _) = Rehearsal::set_up();
     let written = operator.load().stop_unharmed();
+    // As after a power cut, no log has a sealed end.
+    operator.shell("for n in 1 2 3; do stop node-$n node; done; rm -f node-?/data/*.end");
     operator.turn_to(RECOVERY, "Read the logs").rest();
     operator.shell("stop node-3 node");
     let plan = operator.turn_to(RECOVERY, "If a machine is gone").rest();
