@@ -78,7 +78,7 @@ pub fn main_with_hook(
         run(make_hook(&enclave)?, enclave, stopper)
     };
     let exit = match launch() {
-        Ok(ExitReason::Replaced) => {
+        Ok(ExitReason::Replaced | ExitReason::MakesWay) => {
             tracing::warn!(
                 "the cell has dropped or replaced this member; start it again to rejoin"
             );
