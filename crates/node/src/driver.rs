@@ -4,14 +4,14 @@
 use crate::admin_queue::AdminQueue;
 use crate::client_io::{IoThreads, RequestOutcome};
 use crate::disk::NodeDisk;
-use crate::gate::Gate;
+use crate::gate::StopGate;
 use crate::input::{Input, Ticket};
 use crate::mailbox::{MailboxReceiver, Urgency};
 use crate::migration_sender::MigrationSender;
 use crate::monitor::{Metrics, Reporter};
 use crate::peers::attest::Attestor;
 use crate::peers::{Connector, Peers};
-use crate::stopping::Note;
+use crate::stopping::StopNote;
 use crate::threads::{spawn, spawn_vital};
 use std::collections::VecDeque;
 use std::io;
@@ -37,7 +37,7 @@ pub struct PeerPort {
 
 pub struct CoreLoop {
     pub node: Node<Ticket>,
-    pub gate: &'static Gate<Note>,
+    pub gate: &'static StopGate<StopNote>,
     pub credentials: Arc<Credentials>,
     pub certificate: Option<CellCertificate>,
     pub inbox: MailboxReceiver<Input>,

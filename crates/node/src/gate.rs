@@ -7,9 +7,9 @@ use crate::threads::lock;
 use std::sync::{Mutex, MutexGuard};
 
 #[derive(Default)]
-pub struct Gate<T>(Mutex<T>);
+pub struct StopGate<T>(Mutex<T>);
 
-impl<T> Gate<T> {
+impl<T> StopGate<T> {
     /// Never returns once the gate is closed. `update` must not panic, allocate or wait, or the
     /// node could not stop with its note.
     pub fn pass<R>(&self, update: impl FnOnce(&mut T) -> R) -> R {

@@ -9,7 +9,8 @@ use crate::mailbox::MailboxReceiver;
 use crate::migration_sender::MigrationSender;
 use crate::monitor::Reporter;
 use crate::peers::Peers;
-use crate::stopping::{self, Stopper};
+use crate::stop_request::stop_with;
+use crate::stopping::Stopper;
 use crate::stored_logs;
 use std::io::{self, Write};
 use std::net::{SocketAddr, TcpListener};
@@ -69,7 +70,7 @@ pub fn main_with_hook(
             return tracing::error!(%panic, "the node has a bug, and dropped the message that showed it");
         }
         tracing::error!(%panic, "the node stops, because it has a bug");
-        stopping::fail(101);
+        stop_with(101);
     }));
     // Or `top` would show the number of the descriptor that the platform ran.
     rustix::thread::set_name(c"tallyguard-node").ok();
@@ -85,13 +86,12 @@ pub fn main_with_hook(
             ExitCode::from(EXIT_REPLACED)
         }
         Ok(ExitReason::Halted) => {
-            stopping::exit_if_signalled();
             tracing::warn!("an order halted this node, and its log is ready for a recovery");
             ExitCode::from(EXIT_HALTED)
         }
         Err(error) => {
             tracing::error!(%error, "the node cannot run");
-            stopping::fail(1)
+            stop_with(1)
         }
     };
     logging::flush();
@@ -174,6 +174,11 @@ fn run(
         metrics,
     }
     .run()
+    .inspect(|reason| {
+        if *reason == ExitReason::Halted {
+            stopper.exit_if_signalled()
+        }
+    })
     .map_err(LaunchFailure::from)
 }
 

@@ -14,7 +14,7 @@
 //! | `client_io` | The I/O threads for client links: MACs, handshakes and fair budgets |
 //! | `peers` | Attested, encrypted links to other nodes |
 //! | `log`, `disk` | The sealed log, and the core's use of it through the disk's faults |
-//! | `stopping`, `gate` | Stopping in good order on a signal, a panic or a failed allocation |
+//! | `stop_request`, `stopping`, `gate` | Stopping in good order on a signal, a panic or a failed allocation |
 //! | `monitor` | Metrics, probes and the account of the node's state in its logs |
 #![forbid(unsafe_code)]
 
@@ -30,6 +30,7 @@ mod mailbox;
 mod migration_sender;
 mod monitor;
 pub mod peers;
+mod stop_request;
 mod stopping;
 mod stored_logs;
 mod threads;
@@ -37,7 +38,7 @@ mod threads;
 pub use client_io::quotas;
 pub use disk::AfterSync;
 pub use launch::{main, main_with_hook};
-pub use stopping::stop_after_abort;
+pub use stop_request::stop_after_abort;
 pub use stored_logs::read_logs;
 
 #[cfg(doc)]

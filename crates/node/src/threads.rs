@@ -12,7 +12,7 @@ pub fn spawn_vital(
     let work = move || {
         if let Err(error) = work() {
             tracing::error!(part = name, %error, "the node stops, because a part of it failed");
-            crate::stopping::fail(1);
+            crate::stop_request::stop_with(1);
         }
     };
     spawn(name, work).map(drop)

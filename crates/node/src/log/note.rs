@@ -4,14 +4,14 @@
 //! are deleted. So the note covers every vote, and the disk has every file that the note names.
 
 use super::format::Layout;
-use crate::gate::Gate;
+use crate::gate::StopGate;
 use std::sync::{Arc, MutexGuard};
 use tallyguard_enclave::Dir;
 use tallyguard_protocol::disk::{LogLink, SyncedLog};
 use tallyguard_protocol::ids::Hash;
 
 #[derive(Clone, Default)]
-pub struct LogNote(Arc<Gate<NotedLog>>);
+pub struct LogNote(Arc<StopGate<NotedLog>>);
 
 #[derive(Default)]
 pub struct NotedLog {
