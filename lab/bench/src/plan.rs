@@ -83,9 +83,15 @@ impl Plan {
         self.workload.faults.iter().map(over_at).max().unwrap_or_default()
     }
 
-    /// Deals `hosts` into `hands` that carry about the same traffic.
-    pub fn deal(&self, hosts: impl Iterator<Item = usize>, hands: usize) -> Vec<Vec<usize>> {
-        let load = |host| self.workload.programs_on(host).map(|at| self.shares[at]).sum::<f64>();
+    /// Deals `hosts` into `hands` that have about the same work, if a share of the traffic has this `cost`.
+    pub fn deal(
+        &self,
+        hosts: impl Iterator<Item = usize>,
+        hands: usize,
+        cost: impl Fn(f64) -> f64,
+    ) -> Vec<Vec<usize>> {
+        let load =
+            |host| self.workload.programs_on(host).map(|at| cost(self.shares[at])).sum::<f64>();
         let mut hosts: Vec<(f64, usize)> = hosts.map(|host| (load(host), host)).collect();
         hosts.sort_by(|a, b| b.0.total_cmp(&a.0));
         let mut dealt = vec![(0.0f64, Vec::new()); hands.min(hosts.len())];
@@ -256,7 +262,7 @@ mod tests {
     #[test]
     fn hands_carry_equal_traffic_despite_the_skew() {
         let plan = plan(include_str!("../../../workloads/keyhold.toml"));
-        for hand in plan.deal(0..2000, 16) {
+        for hand in plan.deal(0..2000, 16, |share| share) {
             let programs = hand.iter().flat_map(|&host| plan.workload.programs_on(host));
             let share: f64 = programs.map(|program| plan.shares[program]).sum();
             assert!((share * 16.0 - 1.0).abs() < 0.01);

@@ -38,7 +38,8 @@ pub fn run(workload: Workload, options: &Options) -> Result<Results> {
 fn prepare_and_play(plan: &Plan, options: &Options) -> Result<Results> {
     let (workload, running) = (&plan.workload, options.running.as_ref());
     let cores = Cores::allowed()?;
-    let (mesh_cores, fleet_cores) = cores.split(options.mesh_cores(workload, cores.count()))?;
+    let mesh_count = options.mesh_cores(workload, cores.count());
+    let (mesh_cores, fleet_cores) = cores.split(mesh_count)?;
     let history = options.open_history()?;
     let scratch = options.scratch()?;
     let interrupted = cores_of_disk(scratch.path())?;
@@ -69,7 +70,7 @@ fn prepare_and_play(plan: &Plan, options: &Options) -> Result<Results> {
         site.add_dormant(lacks, || !options.stop.load(Relaxed))?;
     }
     let hosts = (0..workload.fleet.hosts).filter(|&host| setup.part.has_host(host));
-    let hands = plan.deal(hosts, threads);
+    let hands = plan.deal(hosts, threads, |share| cost_of(share, workload, options.host_disk));
     let (gateways, threads, cores) = (site.gateways.len(), hands.len(), fleet_cores.count());
     tracing::info!("{gateways} gateways; the fleet boots on {threads} threads and {cores} cores");
     let start_at = running.and_then(|running| running.start_at);
@@ -77,8 +78,23 @@ fn prepare_and_play(plan: &Plan, options: &Options) -> Result<Results> {
         Canaries { folder: scratch.path(), mesh_cores: &mesh_cores, fleet_cores: &fleet_cores };
     let conductor =
         Conductor { setup: &setup, mesh: mesh.as_ref(), canaries, shards: threads, start_at };
-    let (fleet, mesh) = play(&conductor, &hands, options.host_disk)?;
+    // The kernel may wake a thread on a core that another is using, and leave it there for milliseconds.
+    let is_alone = mesh_count > 0 && options.host_disk != HostDisk::Real && threads <= cores;
+    let places = if is_alone {
+        fleet_cores.shared_among(threads)
+    } else {
+        vec![fleet_cores.clone(); threads]
+    };
+    let (fleet, mesh) = play(&conductor, &hands, &places, options.host_disk)?;
     Ok(Results { baseline: baseline.waits, fleet, mesh, ..describe(&setup, options.host_disk) })
+}
+
+/// A busy volume's writes share their syncs and requests, so each costs its thread less.
+fn cost_of(share: f64, workload: &Workload, host_disk: HostDisk) -> f64 {
+    const SYNC_S: f64 = 0.0004;
+    const UNSHARED: f64 = 0.15;
+    let together = 1.0 + share * workload.traffic.writes_per_s * SYNC_S;
+    share * if host_disk == HostDisk::None { 1.0 } else { UNSHARED + (1.0 - UNSHARED) / together }
 }
 
 /// Measures the baseline too, while the machine is still idle.
@@ -117,6 +133,7 @@ fn running_baseline(site: &Site, folder: &Path, running: &Running) -> Result<Bas
 fn play(
     conductor: &Conductor,
     hands: &[Vec<usize>],
+    places: &[Cores],
     host_disk: HostDisk,
 ) -> Result<(FleetResults, MeshResults)> {
     let setup = conductor.setup;
@@ -126,9 +143,13 @@ fn play(
     };
     thread::scope(|scope| {
         let mut shards = Vec::new();
-        for hosts in hands {
+        for (hosts, cores) in hands.iter().zip(places) {
             let shard = thread::Builder::new().name("fleet".into()).stack_size(SHARD_STACK);
-            shards.push(shard.spawn_scoped(scope, move || or_abort(setup, || run_hosts(hosts)))?);
+            let work = move || {
+                cores.enter()?;
+                run_hosts(hosts)
+            };
+            shards.push(shard.spawn_scoped(scope, move || or_abort(setup, work))?);
         }
         let watched = or_abort(setup, || conductor.conduct());
         let mut fleet = FleetResults::default();

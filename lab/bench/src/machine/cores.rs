@@ -29,6 +29,12 @@ impl Cores {
         Ok((Self(first.to_vec()), Self(rest.to_vec())))
     }
 
+    /// Each of `threads` gets some that no other has. There must be enough.
+    pub fn shared_among(&self, threads: usize) -> Vec<Self> {
+        let share = |first| Self(self.0.iter().copied().skip(first).step_by(threads).collect());
+        (0..threads).map(share).collect()
+    }
+
     /// Leaves out the `busy` ones, if they are few. Otherwise their work is spread thinly enough.
     pub fn clear_of(self, busy: &[usize]) -> Self {
         let (lost, kept): (Vec<_>, _) = self.0.iter().partition(|core| busy.contains(core));
