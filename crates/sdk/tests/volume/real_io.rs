@@ -5,6 +5,7 @@ use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
+use tallyguard_protocol::activation;
 use tallyguard_protocol::envelope::Envelope;
 use tallyguard_sdk::blocking::{self, Volume};
 use tallyguard_sdk::enclave::{Dir, Enclave};
@@ -32,6 +33,11 @@ fn relay(mesh: &MemoryMesh, mut stream: TcpStream, mut quota: usize) -> std::io:
     for byte in std::io::BufReader::new(stream.try_clone()?).bytes() {
         received.push(byte?);
         let Some(envelope) = Envelope::read(&mut &received[..]).unwrap() else { continue };
+        // A volume that has waited long asks whether its cell has been recovered.
+        if envelope.body == activation::QUERY {
+            received = Vec::new();
+            continue;
+        }
         let ((kind, body), mut answer) = (mesh.cell().answer(envelope).unwrap(), Vec::new());
         Envelope { kind, body: &body, ..envelope }.write(&mut answer);
         if quota == 0 {
