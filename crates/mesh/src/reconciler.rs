@@ -62,6 +62,8 @@ struct Choice<'a> {
     seat: &'a Seat,
     member: MemberId,
     cost: u32,
+    /// A spare's admission. The oldest goes first, so one that has lost its vote waits for the rest.
+    spare_since: u64,
     tenure: Tenure,
 }
 
@@ -331,7 +333,9 @@ impl<'a> Reconciler<'a> {
             Some(_) => Tenure::Ailing,
             None => Tenure::None,
         };
-        Some(Choice { seat, member, cost, tenure })
+        let is_spare = cost == cost::SPARE && !Bug::SparesGoBySeat.is_planted();
+        let spare_since = if is_spare { holder.admitted } else { 0 };
+        Some(Choice { seat, member, cost, spare_since, tenure })
     }
 }
 
@@ -347,7 +351,9 @@ fn cheapest(
     };
     let mut sets: Vec<u32> =
         (0..1u32 << choices.len()).filter(|set| set.count_ones() as usize == size).collect();
-    sets.sort_by_cached_key(|&set| chosen(set).map(|choice| choice.cost).sum::<u32>());
+    sets.sort_by_cached_key(|&set| {
+        chosen(set).fold((0, 0), |sum, it| (sum.0 + it.cost, sum.1 + it.spare_since))
+    });
     // A change that needs an ailing voter's disk waits long in the log, and its newcomers may end
     // meanwhile. So such a voter goes only if the running voters that stay are a majority without them.
     let outlasts_newcomers = |set: u32| {

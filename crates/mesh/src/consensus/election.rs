@@ -24,8 +24,6 @@ const MAX_DOUBLINGS: u32 = 4;
 const PASSED_OVER: Duration = Duration::from_millis(300);
 /// Every wait above grows with the lag between the voters, which a host can add to, up to this.
 const MAX_LAG: Duration = Duration::from_millis(250);
-/// They also grow with the time of a sync, up to this. A slower disk counts as stalled under load.
-const MAX_SYNC_TIME: Duration = Duration::from_millis(500);
 /// How long a leader that was replaced for being slow goes last.
 const DISTRUST: Duration = Duration::from_secs(60);
 
@@ -35,8 +33,8 @@ pub(super) struct Election {
     distrusted: BTreeMap<MemberId, Duration>,
     /// Differs between members, which keeps their retries apart.
     jitter: u64,
-    link_lag: Duration,
-    disk_lag: Duration,
+    /// A majority's round trip, beyond what is usual between zones. It sets every wait.
+    lag: Duration,
 }
 
 /// All that is forgotten once there is a leader.
@@ -56,20 +54,12 @@ struct Leaderless {
 
 impl Election {
     pub fn new(me: MemberId) -> Self {
-        let (leaderless, distrusted, link_lag, disk_lag) = Default::default();
-        Self { leaderless, distrusted, jitter: u64::from_le_bytes(me.0), link_lag, disk_lag }
+        let (leaderless, distrusted, lag) = Default::default();
+        Self { leaderless, distrusted, jitter: u64::from_le_bytes(me.0), lag }
     }
 
     pub fn note_lag(&mut self, lag: Duration) {
-        self.link_lag = lag.min(MAX_LAG);
-    }
-
-    /// A ballot waits for the sync that is under way and for the next. As much again allows for
-    /// their spread.
-    pub fn note_sync_time(&mut self, time: Duration) {
-        if !Bug::ElectionIgnoresDisks.is_planted() {
-            self.disk_lag = 4 * time.min(MAX_SYNC_TIME);
-        }
+        self.lag = lag.min(MAX_LAG);
     }
 
     pub fn has_leader(&mut self) {
@@ -151,22 +141,17 @@ impl Election {
         self.leaderless.due
     }
 
-    fn lag(&self) -> Duration {
-        self.link_lag + self.disk_lag
-    }
-
     fn turn(&self) -> Duration {
-        TURN + self.lag()
+        TURN + self.lag
     }
 
     fn first_round(&self) -> Duration {
-        ROUND + 2 * self.lag()
+        ROUND + 2 * self.lag
     }
 
-    /// The disks' part does not double, or the only candidate that can win could wait for minutes.
     fn passed_over(&self, earlier_votes: u32) -> Duration {
         let doubled = 1 << earlier_votes.min(MAX_DOUBLINGS);
-        (PASSED_OVER + 4 * self.link_lag) * doubled + 4 * self.disk_lag
+        (PASSED_OVER + 4 * self.lag) * doubled
     }
 
     fn round(&mut self) -> Duration {
@@ -174,23 +159,5 @@ impl Election {
         let round =
             self.first_round() + ROUND * ((1 << self.leaderless.attempts.min(MAX_DOUBLINGS)) - 1);
         round + round * u32::from(self.jitter as u8) / 512
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// A stall or a fast clock can leave a time that no later sync corrects while there is no leader.
-    #[test]
-    fn slow_syncs_add_the_same_to_each_time_that_a_candidate_is_passed_over() {
-        let (mut election, candidate) = (Election::new(MemberId([1; 8])), MemberId([2; 8]));
-        election.note_sync_time(MAX_SYNC_TIME);
-        for votes in 0..=MAX_DOUBLINGS {
-            election.voted_for(candidate, Duration::ZERO);
-            let due = PASSED_OVER * (1 << votes) + 16 * MAX_SYNC_TIME;
-            assert!(!election.hears(candidate, due - Duration::from_millis(1)), "after {votes}");
-            assert!(election.hears(candidate, due), "after {votes}");
-        }
     }
 }

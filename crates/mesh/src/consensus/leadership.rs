@@ -66,11 +66,6 @@ impl Consensus {
         self.election.note_lag(lag);
     }
 
-    /// How long the syncs take that hold up an election's ballots.
-    pub fn note_sync_time(&mut self, time: Duration) {
-        self.election.note_sync_time(time);
-    }
-
     /// If `member` is our leader, starts an election without waiting for its silence.
     pub fn forget_leader(&mut self, member: MemberId) {
         if self.leader() == Some(member) {
@@ -161,11 +156,14 @@ impl Consensus {
         self.leader().is_none() && !self.holds_term() && !self.stall.is_on() && self.may_campaign()
     }
 
-    /// The library would let a learner campaign, and panics on a campaign while a snapshot syncs.
+    /// The library would let a learner campaign, and panics if a winner's log is not all synced.
+    /// No entry reaches a candidate without making it a follower.
     pub(super) fn may_campaign(&self) -> bool {
         let log = &self.node.raft.raft_log;
         self.node.raft.promotable()
             && !self.unsynced.has_backpressure()
+            && self.unsynced_log.is_none()
+            && log.unstable_entries().is_empty()
             && self.node.snap().is_none()
             && log.applied + 1 >= log.first_index()
     }

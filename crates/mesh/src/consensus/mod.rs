@@ -52,6 +52,8 @@ pub(crate) struct Consensus {
     election: Election,
     stall: NetworkStall,
     unsynced: Unsynced,
+    /// The library's last `Ready` with entries or a snapshot, until it is synced.
+    unsynced_log: Option<u64>,
     pub marks: MarkKeeper,
     outgoing_snapshots: BTreeMap<MemberId, OutgoingSnapshot>,
     /// The members that have asked this one for a snapshot, and been sent it.
@@ -99,6 +101,7 @@ impl Consensus {
             election: Election::new(me),
             stall: NetworkStall::default(),
             unsynced: Unsynced::default(),
+            unsynced_log: None,
             marks: MarkKeeper::default(),
             outgoing_snapshots: BTreeMap::new(),
             helped: BTreeMap::new(),

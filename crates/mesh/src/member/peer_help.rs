@@ -10,7 +10,6 @@ use crate::message::{CommittedEntries, Message};
 use crate::newcomers::Opinion;
 use crate::output::Output;
 use crate::state::{Holder, Submission};
-use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_protocol::ids::MemberId;
@@ -167,7 +166,6 @@ impl<T> Member<T> {
         now: Duration,
         failure_detector: &FailureDetector,
     ) {
-        self.review_sync_times(failure_detector);
         let membership = &self.state_machine.state().membership;
         if !self.state().is_blank() {
             self.links.review(self.me, membership, now);
@@ -198,21 +196,6 @@ impl<T> Member<T> {
         if self.leader_watch.is_probe_due(judges && self.is_owed_an_entry()) {
             self.write_path.coordinator.probe();
         }
-    }
-
-    /// An election waits for the disks of the quickest majority that is still heard. So a minority
-    /// that calls itself slow delays nothing.
-    pub(super) fn review_sync_times(&mut self, failure_detector: &FailureDetector) {
-        let time_of = |voter| {
-            let time = match voter == self.me {
-                true => self.consensus.slow_sync_time().unwrap_or_default(),
-                false => self.links.sync_time_of(voter),
-            };
-            failure_detector.has_heard(voter, 4 * HEARTBEAT).then_some(Reverse(time))
-        };
-        let Reverse(time) =
-            self.state().membership.reached_by_majority(time_of).unwrap_or_default();
-        self.consensus.note_sync_time(time);
     }
 
     /// Whether we wait for an entry that no submission stands for.

@@ -20,6 +20,8 @@ pub enum Bug {
     BatonHasNoHash,
     BatonHasNoTerm,
     BatonHasNoVote,
+    VotesByItsSyncedLog,
+    AckLeavesWithTheBallots,
     VotesBeforeItNotes,
     ParkedLaunchConfirmsReads,
     RetriesAtAnotherKeeper,
@@ -95,7 +97,7 @@ fn a_resumed_member_has_forgotten_no_term_vote_or_entry() {
     use Bug::*;
     let scenario = || cell::<Raft<2>>(1, 1, 0);
     scenario().expect(None);
-    catches(scenario, LOST_ENTRY, &[TrustsItsDisk]);
+    catches(scenario, LOST_ENTRY, &[TrustsItsDisk, VotesByItsSyncedLog, AckLeavesWithTheBallots]);
     catches(
         scenario,
         TWO_LEADERS,

@@ -232,9 +232,9 @@ fn an_election_on_slow_disks_mostly_takes_one_attempt() -> Checked {
 }
 
 #[test]
-fn timers_that_ignore_the_disks_are_caught() -> Checked {
+fn ballots_that_wait_for_the_disk_are_caught() -> Checked {
     for cell in SLOW_MAJORITIES {
-        assert!(!Bug::ElectionIgnoresDisks.plant(|| mostly_takes_one_attempt(cell))?);
+        assert!(!Bug::BallotsWaitForTheDisk.plant(|| mostly_takes_one_attempt(cell))?);
     }
     Ok(())
 }
@@ -259,8 +259,7 @@ fn elect_beside_a_very_slow_follower(limit: Duration) -> Checked {
 }
 
 #[test]
-#[should_panic(expected = "no leader")]
-fn known_issue_an_election_beside_one_very_slow_follower_ends_within_30_s() {
+fn an_election_beside_one_very_slow_follower_ends_within_30_s() {
     elect_beside_a_very_slow_follower(CALM_TIMEOUT).unwrap();
 }
 
@@ -322,8 +321,7 @@ fn a_leader_whose_disk_hangs_still_makes_way_for_a_slow_voter() -> Checked {
 }
 
 #[test]
-#[should_panic(expected = "still leads")]
-fn known_issue_a_hung_leader_among_very_slow_voters_is_replaced_within_20_s() {
+fn a_hung_leader_among_very_slow_voters_is_replaced_within_20_s() {
     for seed in 0..32 {
         let mut world = slow_cell(ms(600), seed).unwrap();
         assert!(world.run_until(CALM_TIMEOUT, |world| world.leader(0).is_some()).unwrap());
@@ -339,16 +337,18 @@ fn known_issue_a_hung_leader_among_very_slow_voters_is_replaced_within_20_s() {
 /// Returns whether the spare on `sound` gets the vote.
 fn sound_spare_gets_the_vote(slow: usize, sound: usize, seed: u64) -> Checked<bool> {
     let mut world = quiet_world_with_spares(3, 4, seed, 2 * CALM_TIMEOUT)?;
-    let all = world.live_ids(0);
+    let mut all = world.live_ids(0);
+    all.sort_by_key(|&id| world.nodes[id].place.machine);
     slow_down(&mut world, &[all[0], all[slow]], Some(ms(1300)));
     world.run_until(CALM_TIMEOUT, |world| votes(world, all[sound]))
 }
 
 #[test]
-#[should_panic(expected = "trade the vote")]
-fn known_issue_a_sound_spare_gets_the_vote_that_two_slow_nodes_cannot_keep() {
+fn a_sound_spare_gets_the_vote_that_two_slow_nodes_cannot_keep() {
     assert!(sound_spare_gets_the_vote(6, 3, 0).unwrap(), "it gets none even on the lower seat");
     for seed in 0..8 {
         assert!(sound_spare_gets_the_vote(3, 6, seed).unwrap(), "they trade the vote: {seed}");
     }
+    let by_seat = |seed| Bug::SparesGoBySeat.plant(|| sound_spare_gets_the_vote(3, 6, seed));
+    assert!((0..8).any(|seed| !by_seat(seed).unwrap()));
 }
