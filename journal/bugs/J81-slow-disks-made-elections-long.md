@@ -38,3 +38,5 @@ Disks that sync within 5 ms see no change.
 **Rejected, on paper.** Leaving out a disk that is idle, since it may get the rounds just when the leader dies.
 And letting ballots pass the unsynced tips. It changes what is durable before a message leaves, and a voter whose disk
 has failed could then win.
+
+**Later.** These timers are gone, since [ballots no longer wait for the disk](../slow-disk-elections.md).

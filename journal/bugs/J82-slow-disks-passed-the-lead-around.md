@@ -1,6 +1,6 @@
 # Slow disks passed the lead around without end
 
-Status: partly fixed (a hung leader is still replaced slowly among syncs of 500 ms or more)
+Status: fixed
 Found by: a developer, in the simulator, following a tester's guess that voters and spares would keep swapping (they did not)
 
 **How it showed.** With every sync at 400 ms or more and programs writing, three voters held 3 to 12 elections in 33 s. No data was at risk.
@@ -19,4 +19,4 @@ then, and 5 to 21 s now, with one run of 16 at over 30 s. Below level 4 no voter
 **What failed.** Leaving a hung leader to the others' doubts. They doubt it only while their own disks do not stall, so at 600 ms it
 mostly stayed for over 30 s. `a_leader_whose_disk_hangs_still_makes_way_for_a_slow_voter` covers that.
 
-**Expected to fail.** `known_issue_a_hung_leader_among_very_slow_voters_is_replaced_within_20_s`, in the same file.
+**The fix that held** is in [Elections on slow disks](../slow-disk-elections.md). Its test is `a_hung_leader_among_very_slow_voters_is_replaced_within_20_s`.

@@ -1,6 +1,6 @@
 # Two slow nodes trade a vote, while a sound spare stands by
 
-Status: open (no fix has been tried)
+Status: fixed
 Found by: a tester of the fix of J83, on real processes. Release 0.3 has it too.
 
 **How it showed.** A cell had three voters, two spares and one writer. Syncs took 1.2 to 1.4 s on one follower's host and on the first spare's. The vote
@@ -13,4 +13,4 @@ J83 keeps a spare ready for longer, which may make this steadier: before it, 3 r
 
 **Ideas.** Break the tie by the time of a sync, which the leader has from `Opinion::SyncsIn`. Or prefer the spare that has been a member longest.
 
-**Expected to fail.** `known_issue_a_sound_spare_gets_the_vote_that_two_slow_nodes_cannot_keep`, in `lab/sim/src/tests/bad_disks.rs`.
+**The fix that held** is in [Elections on slow disks](../slow-disk-elections.md). Its test is `a_sound_spare_gets_the_vote_that_two_slow_nodes_cannot_keep`.

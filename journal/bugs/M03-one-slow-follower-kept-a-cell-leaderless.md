@@ -1,6 +1,6 @@
 # Beside one slow follower, the leader's death left the cell with no leader for minutes
 
-Status: open (a fix was built, and undone)
+Status: fixed
 Found by: a tester of the core, with real processes
 
 **How it showed.** Three voters had programs writing, one follower's `fdatasync` took a second or more, and the leader was killed. The other two
@@ -43,10 +43,9 @@ cause that wait by telling a false time, or by two stalls in a row that no later
   to 54 to 105 s. The votes split as often, and each split cost more.
 - No cap at all. The worst took 52 s.
 
-**Still open.** The first election can split its votes as before, and boots are slower than in release 0.3 at syncs of 1 and 1.5 s.
-
-**Expected to fail.** `known_issue_an_election_beside_one_very_slow_follower_ends_within_30_s`, in `bad_disks.rs`.
+**What that left.** The first election can split its votes as before, and boots are slower than in release 0.3 at syncs of 1 and 1.5 s.
 
 **Why it was undone.** Seed 71304601, one of 420,000, then had no leader after 30 s of calm, with syncs of 8 ms. It passes without the fix. That run warps clocks and stalls disks, so a voter most likely
-kept a false time for its syncs, which nothing corrects while there is no leader. A passing fault should not cost a sound cell its leader for so long. The test that passed with the fix went with it,
-and the `known_issue` test remains.
+kept a false time for its syncs, which nothing corrects while there is no leader. A passing fault should not cost a sound cell its leader for so long. The test that passed with the fix went with it.
+
+**The fix that held** is in [Elections on slow disks](../slow-disk-elections.md). Its test is `an_election_beside_one_very_slow_follower_ends_within_30_s`.

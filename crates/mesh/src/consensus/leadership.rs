@@ -162,6 +162,8 @@ impl Consensus {
         let log = &self.node.raft.raft_log;
         self.node.raft.promotable()
             && !self.unsynced.has_backpressure()
+            // No leader may be among the founders whose disks still look wiped.
+            && self.settled > 0
             && self.unsynced_log.is_none()
             && log.unstable_entries().is_empty()
             && self.node.snap().is_none()

@@ -326,3 +326,26 @@ fn a_disk_that_hangs_in_an_idle_cell_is_named_before_another_voter_is_stopped() 
     assert_named(&mesh, node, DiskFault::Hung);
     assert_eq!(http_get(nodes[leader].addresses.metrics, "/readyz").0, 503);
 }
+
+#[test]
+fn a_program_boots_after_the_leader_dies_among_syncs_of_two_seconds() {
+    for slow in [1, 3] {
+        let mesh = Local::with_slowable_disks(3);
+        mesh.healthy();
+        let mut writer = mesh.run_command("kv", "a", &mesh.scratch("a"));
+        writer.args(["--timeout", "60"]);
+        let load = Load::start([writer]);
+        drop(mesh.kv("b", &mesh.scratch("b")).booted());
+        let followers_first = mesh.local.nodes().iter().cycle().skip(mesh.leader() + 1);
+        followers_first.take(slow).for_each(|node| delay_syncs(node, 2000));
+        load.progress(4);
+
+        mesh.local.nodes()[mesh.leader()].kill();
+        let killed = std::time::Instant::now();
+        mesh.kv("b", &mesh.scratch("b")).booted();
+        println!("with {slow} slow disks, the boot took {:?}", killed.elapsed());
+        let running = mesh.local.nodes().iter().filter(|node| node.pid().is_some());
+        running.for_each(|node| delay_syncs(node, 0));
+        load.stop_unharmed();
+    }
+}
