@@ -100,6 +100,13 @@ pub fn to_json(error: &anyhow::Error) -> Value {
     json!({"ok": false, "error": code, "message": format!("{error:#}")})
 }
 
+/// One cell's failure, in the report of a command for several.
+pub fn of_cell(cell: &str, error: &anyhow::Error) -> Value {
+    let mut report = to_json(error);
+    report["cell"] = cell.into();
+    report
+}
+
 fn print_json(error: &anyhow::Error) {
     // Standard error has the message already, should standard output be closed.
     let _ = OutputMode::new(true).print(&to_json(error), "");

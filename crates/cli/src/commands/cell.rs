@@ -137,6 +137,11 @@ pub fn await_roots(
 }
 
 fn print_active(cell: &Cell, charter: &Charter, output: OutputMode) -> anyhow::Result<()> {
+    let report = json!({"id": charter.id(), "generation": charter.generation()});
+    Ok(output.print(&report, describe_active(cell, charter))?)
+}
+
+pub fn describe_active(cell: &Cell, charter: &Charter) -> String {
     let (id, path) = (charter.id(), cell.charter_path());
     let programs = match (&charter.body.recovery, charter.body.rules.recovery) {
         (Some(_), RecoveryRule::Allowed) => "Programs now exit, and boot on it when restarted.",
@@ -147,10 +152,9 @@ fn print_active(cell: &Cell, charter: &Charter, output: OutputMode) -> anyhow::R
         (_, None) => "\nEvery root holder must run `tallyguard root enrol`.",
         _ => "",
     };
-    let text = format!(
+    format!(
         "cell {} is now {id}\nCopy {path:?} to each node's machine: no node can restart without it.\n\
          {programs}{holders}",
         cell.name
-    );
-    Ok(output.print(&json!({"id": id, "generation": charter.generation()}), text)?)
+    )
 }

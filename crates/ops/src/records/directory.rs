@@ -44,6 +44,10 @@ pub(crate) fn refusal_name(holder: PublicKey) -> String {
     format!("{REFUSAL}{holder:.16}.json")
 }
 
+pub(crate) fn is_refusal(path: &Path) -> bool {
+    path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(REFUSAL))
+}
+
 pub fn read(cell: &Cell) -> Result<CellDirectory> {
     Ok(CellDirectory { proposal: load_if_there(&cell.proposal_path())?, ..read_records(cell)? })
 }

@@ -10,106 +10,132 @@ use tallyguard_ops::asking::progress::{self, NextStep};
 use tallyguard_ops::asking::recovery;
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::succession::planning::{self, Survey};
-use tallyguard_ops::succession::{install, signing};
+use tallyguard_ops::succession::{bundle, install, signing};
 use tallyguard_ops::{MeshDir, unavailable};
 use tallyguard_protocol::founding::{Charter, DraftError};
+use tallyguard_protocol::ids::{CellId, SeatId};
 use tallyguard_serve::logging;
+use tallyguard_succession::Installed;
 
-pub fn run(args: &Args, mesh: &MeshDir, cell: &Cell, output: OutputMode) -> Result<()> {
-    let step = progress::next_step(cell, &args.plan.without, args.plan.waiver)?;
-    take(step, args, mesh, cell, output)
+/// Where a recovery has stopped, for the operator or the holders.
+pub enum Stage {
+    Serves(CellId),
+    /// These seats still run, with no majority.
+    Halt(Vec<SeatId>),
+    /// A plan awaits its signatures. One that was just drafted comes with its description.
+    Planned(Box<Charter>, Option<String>),
+    NoPlan(Box<Survey>),
+    Installed(Installed),
 }
 
-fn take(
-    step: NextStep,
-    args: &Args,
-    mesh: &MeshDir,
-    cell: &Cell,
-    output: OutputMode,
-) -> Result<()> {
+pub fn run(args: &Args, mesh: &MeshDir, cell: &Cell, output: OutputMode) -> Result<()> {
+    match advance(args, mesh, cell)? {
+        Stage::Serves(id) => {
+            let text = format!("cell {} serves as {id}, and needs no recovery", cell.name);
+            Ok(output.print(&json!({"id": id}), text)?)
+        }
+        Stage::Halt(seats) => {
+            args.confirm.ask(&describe_halt(cell, &seats), "halt")?;
+            halt(args, mesh, cell, &seats).map(drop)
+        }
+        Stage::Planned(plan, description) => {
+            description.iter().for_each(|it| logging::say(format_args!("{it}")));
+            ask_for_signatures(cell, &plan, output)
+        }
+        Stage::NoPlan(survey) => plan::print(cell, &survey, false, output),
+        Stage::Installed(installed) => print_installed(cell, &installed, output),
+    }
+}
+
+/// Takes every step that needs nobody's word.
+pub fn advance(args: &Args, mesh: &MeshDir, cell: &Cell) -> Result<Stage> {
+    bundle::take_back(mesh, cell)?;
+    take(progress::next_step(cell, &args.plan.without, args.plan.waiver)?, args, mesh, cell)
+}
+
+fn take(step: NextStep, args: &Args, mesh: &MeshDir, cell: &Cell) -> Result<Stage> {
     let (timeout, on_file) = (args.timeout.timeout, progress::signatures_on_file(cell)?);
     if matches!(step, NextStep::SignPlan(_) | NextStep::Apply)
         && let Some(survey) =
             planning::redraft_with_more_logs(mesh, cell, args.plan.accept_damage, timeout)?
     {
-        logging::say(format_args!("The saved plan lacks the logs of a seat that now offers them."));
-        announce_void_signatures(on_file, &survey);
-        return present(cell, &survey, output);
+        logging::say(format_args!(
+            "The saved plan lacks the logs of a seat that now offers them, in cell {}.",
+            cell.name
+        ));
+        return drafted(cell, on_file, survey);
     }
     match step {
-        NextStep::Nothing(id) => {
-            let text = format!("cell {} serves as {id}, and needs no recovery", cell.name);
-            Ok(output.print(&json!({"id": id}), text)?)
-        }
-        NextStep::Halt(seats) => {
-            let meaning = format!(
-                "Seats {seats:?} of cell {} still run, with no majority. If the others are only \
-                 paused or cut off, bring them back instead, and the cell resumes. After a halt, \
-                 only the root holders can open it. Only seats {:?} were asked, so check that the \
-                 cell has no others, which could be serving.",
-                cell.name,
-                Vec::from_iter(cell.seats.iter().map(|seat| seat.id))
-            );
-            args.confirm.ask(&meaning, "halt")?;
-            let mut halted = recovery::halt_survivors(cell, &args.signer.load(mesh)?, timeout)?;
-            for (seat, halting) in halted.seats.iter().filter(|(seat, _)| seats.contains(seat)) {
-                logging::say(format_args!("seat {seat} {halting}"));
-            }
-            logging::say(format_args!(
-                "If a seat goes on saying that it runs after its node has ended, name it with --without."
-            ));
-            halted.disregard(&args.plan.without);
-            halted.check_memory_is_saved()?;
-            Err(ask_for_nodes(cell, &[]))
-        }
+        NextStep::Nothing(id) => Ok(Stage::Serves(id)),
+        NextStep::Halt(seats) => Ok(Stage::Halt(seats)),
         NextStep::Plan => {
             // The nodes of a later identity may be running, and then the next step is another.
             if plan::take_up_source(cell, &args.plan, false)? {
-                return run(args, mesh, cell, output);
+                return advance(args, mesh, cell);
             }
             if on_file.is_some() {
                 let trial = plan::draft(mesh, cell, &args.plan, true, timeout)?;
                 match &trial.plan {
                     Ok(fresh) if let Some(step) = progress::step_instead_of(cell, fresh)? => {
-                        return take(step, args, mesh, cell, output);
+                        return take(step, args, mesh, cell);
                     }
-                    Err(_) if trial.opened.is_none() => return present(cell, &trial, output),
+                    Err(_) if trial.opened.is_none() => return drafted(cell, on_file, trial),
                     _ => {}
                 }
             }
-            let survey = plan::draft(mesh, cell, &args.plan, false, timeout)?;
-            announce_void_signatures(on_file, &survey);
-            present(cell, &survey, output)
+            drafted(cell, on_file, plan::draft(mesh, cell, &args.plan, false, timeout)?)
         }
-        NextStep::SignPlan(charter) => ask_for_signatures(cell, &charter, output),
+        NextStep::SignPlan(charter) => Ok(Stage::Planned(charter, None)),
         NextStep::Apply => {
-            let installed = install::install(mesh, cell, &args.signer.path(mesh)?, timeout)?;
-            print_installed(cell, &installed, output)
+            install::install(mesh, cell, &args.signer.path(mesh)?, timeout).map(Stage::Installed)
         }
     }
 }
 
-fn announce_void_signatures(on_file: Option<usize>, survey: &Survey) {
-    if on_file > Some(0) && survey.plan.is_ok() {
-        logging::say(format_args!(
-            "The saved plan no longer fits the flags, the nodes that run or the mesh directory. It \
-             has been replaced, and its signatures are void."
-        ));
-    }
+pub fn describe_halt(cell: &Cell, seats: &[SeatId]) -> String {
+    format!(
+        "Seats {seats:?} of cell {} still run, with no majority. If the others are only paused or \
+         cut off, bring them back instead, and the cell resumes. After a halt, only the root \
+         holders can open it. Only seats {:?} were asked, so check that the cell has no others, \
+         which could be serving.",
+        cell.name,
+        Vec::from_iter(cell.seats.iter().map(|seat| seat.id))
+    )
 }
 
-fn present(cell: &Cell, survey: &Survey, output: OutputMode) -> Result<()> {
+/// It ends in an error even if it succeeds, since the recovery then waits for nodes.
+pub fn halt(args: &Args, mesh: &MeshDir, cell: &Cell, seats: &[SeatId]) -> Result<Stage> {
+    let signer = args.signer.load(mesh)?;
+    let mut halted = recovery::halt_survivors(cell, &signer, args.timeout.timeout)?;
+    for (seat, halting) in halted.seats.iter().filter(|(seat, _)| seats.contains(seat)) {
+        logging::say(format_args!("in cell {}, seat {seat} {halting}", cell.name));
+    }
+    logging::say(format_args!(
+        "If a seat goes on saying that it runs after its node has ended, name it with --without."
+    ));
+    halted.disregard(&args.plan.without);
+    halted.check_memory_is_saved()?;
+    Err(ask_for_nodes(cell, &[]))
+}
+
+/// `on_file` counts the signatures of the plan that a new one has replaced.
+fn drafted(cell: &Cell, on_file: Option<usize>, survey: Survey) -> Result<Stage> {
     match &survey.plan {
         Ok(plan) => {
-            for absent in &survey.absent {
-                logging::say(format_args!("no offer from {absent}"));
+            if on_file > Some(0) {
+                logging::say(format_args!(
+                    "The saved plan no longer fits the flags, the nodes that run or the mesh \
+                     directory. It has been replaced, and its signatures are void, in cell {}.",
+                    cell.name
+                ));
             }
-            logging::say(format_args!("{}", signing::describe_proposal(plan)));
-            ask_for_signatures(cell, &plan.charter, output)
+            let absent = survey.absent.iter().map(|absent| format!("no offer from {absent}\n"));
+            let description = String::from_iter(absent.chain([signing::describe_proposal(plan)]));
+            Ok(Stage::Planned(Box::new(plan.charter.clone()), Some(description)))
         }
         Err(_) if survey.opened.is_some() => Err(ask_for_nodes(cell, &[])),
         Err(DraftError::NoOffer(_)) => Err(ask_for_nodes(cell, &survey.absent)),
-        Err(_) => plan::print(cell, survey, false, output),
+        Err(_) => Ok(Stage::NoPlan(Box::new(survey))),
     }
 }
 

@@ -1,4 +1,5 @@
 mod guide;
+mod many;
 mod plan;
 
 use super::cell::print_installed;
@@ -11,7 +12,7 @@ use std::path::PathBuf;
 use tallyguard_ops::asking::recovery::{self, Halted, Halting};
 use tallyguard_ops::files::document::Document;
 use tallyguard_ops::files::keys::ForRoots;
-use tallyguard_ops::succession::install;
+use tallyguard_ops::succession::{bundle, install};
 use tallyguard_serve::logging;
 
 /// Reopen a cell whose majority has restarted, under a new identity.
@@ -23,6 +24,12 @@ use tallyguard_serve::logging;
 pub struct Args {
     #[command(flatten)]
     cell: CellArg,
+    /// Recover every cell that needs it, with one bundle for the holders to sign in each round.
+    #[arg(long, conflicts_with_all = ["flag", "cells"])]
+    all: bool,
+    /// The same, for these cells only.
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',', conflicts_with = "flag")]
+    cells: Vec<String>,
     #[command(flatten)]
     timeout: TimeoutArg,
     #[command(flatten)]
@@ -74,6 +81,9 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
                    only `recover` by itself and `recover plan` take them";
         return Err(Failure::usage(why).into());
     }
+    if args.all || !args.cells.is_empty() {
+        return run_many(&args, output);
+    }
     let ((mesh, cell), timeout) = (args.cell.open()?, args.timeout.timeout);
     let Some(verb) = args.verb else { return guide::run(&args, &mesh, &cell, output) };
     match verb {
@@ -99,10 +109,24 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             plan::print(&cell, &survey, dry_run, output)
         }
         Verb::Apply => {
+            bundle::take_back(&mesh, &cell)?;
             let installed = install::install(&mesh, &cell, &args.signer.path(&mesh)?, timeout)?;
             print_installed(&cell, &installed, output)
         }
     }
+}
+
+fn run_many(args: &Args, output: OutputMode) -> anyhow::Result<()> {
+    if args.verb.is_some() || args.plan != PlanArgs::default() {
+        let why = "--all and --cells take no subcommand, and no flag that shapes a plan. Draft such \
+                   a plan with --cell, and the next bundle will have it";
+        return Err(Failure::usage(why).into());
+    }
+    let mesh = args.cell.mesh.open()?;
+    args.cells.iter().try_for_each(|name| mesh.cell(Some(name)).map(drop))?;
+    let mut cells = mesh.cells();
+    cells.retain(|cell| (args.all && cell.is_founded()) || args.cells.contains(&cell.name.to_string()));
+    many::run(args, &mesh, &cells, output)
 }
 
 fn print_halted(halted: &Halted, output: OutputMode) -> anyhow::Result<()> {

@@ -2,6 +2,7 @@
 
 mod abandoned;
 mod benchmark;
+mod bundles;
 mod copies;
 mod cut_off;
 mod damage;

@@ -1,5 +1,6 @@
 //! What a root holder reads before signing a charter, or the confirmation of one.
 
+use super::RootDocument;
 use crate::records::floor_advice::shut_out_by;
 use tallyguard_protocol::authority::Authority;
 use tallyguard_protocol::cell::RecoveryRule;
@@ -27,11 +28,6 @@ pub fn describe_proposal(proposal: &Proposal) -> String {
     let Authority { roots, platform_root, .. } = &body.rules.authority;
     let needed = proposal.charter.signatures_needed();
     let occasion = if body.recovery.is_some() { "The recovery of a cell" } else { "A new cell" };
-    let recoverable = match body.rules.recovery {
-        RecoveryRule::Forbidden => "forbidden for ever",
-        RecoveryRule::Allowed => "allowed; programs follow a successor once it is activated",
-        RecoveryRule::WithNewManifests => "allowed; programs need new manifests for a successor",
-    };
     let mut lines = vec![
         format!("{occasion}."),
         format!("  mesh           {}", body.rules.authority.fingerprint()),
@@ -42,7 +38,7 @@ pub fn describe_proposal(proposal: &Proposal) -> String {
         format!("  roots          {needed} of these must sign"),
     ];
     lines.extend(roots.iter().map(|root| format!("                 {root}")));
-    lines.push(format!("  recovery       {recoverable}"));
+    lines.push(format!("  recovery       {}", describe_rule(body.rules.recovery)));
     if body.recovery.is_none() {
         lines.push(format!("Its seats, of which the first {} vote:", body.rules.voters));
         lines.extend(body.rules.seats.iter().map(|seat| {
@@ -68,9 +64,7 @@ pub fn describe_proposal(proposal: &Proposal) -> String {
         lines.push(format!("Its first voters are seats {voters:?}."));
     }
     lines.extend(describe_floors(&proposal.charter.floors(), &pending_floors(proposal)));
-    lines.extend(warn_of_later_identities(proposal));
-    lines.extend(warn_of_unread_writes(proposal));
-    lines.extend(proposal.cleared.iter().map(warn_of_a_dropped_revocation));
+    lines.extend(warnings(proposal));
     lines.extend(describe_assumptions(&proposal.charter));
     lines.join("\n")
 }
@@ -160,12 +154,56 @@ fn describe_floors(floors: &FloorLevels, pending: &[Action]) -> Vec<String> {
 }
 
 /// What a plan has from the mesh directory alone.
-fn pending_floors(plan: &Proposal) -> Vec<Action> {
+pub(super) fn pending_floors(plan: &Proposal) -> Vec<Action> {
     let (Some(earlier), Ok(mut known)) = (&plan.succeeds, plan.floors_in_logs()) else {
         return Vec::new();
     };
     known.raise_to(&earlier.floors());
     known.orders_to_reach(&plan.charter.floors())
+}
+
+pub(super) fn warnings(proposal: &Proposal) -> Vec<String> {
+    let dropped = proposal.cleared.iter().map(warn_of_a_dropped_revocation).collect();
+    [warn_of_later_identities(proposal), warn_of_unread_writes(proposal), dropped].concat()
+}
+
+/// What a recovery's document says that other cells' may say too.
+pub(super) fn notes(document: &RootDocument) -> Vec<String> {
+    let Some(charter) = document.charter() else { return Vec::new() };
+    let rules = &charter.body.rules;
+    let mut notes = vec![format!("It is in the mesh {}.", rules.authority.fingerprint())];
+    if let RootDocument::Proposal(proposal) = document {
+        notes.push(format!("Recovery is {}.", describe_rule(rules.recovery)));
+        notes.push(
+            "Every seat made an offer from the machine that the chosen log names, and that log ends \
+             its orders where the operator's receipts do."
+                .into(),
+        );
+        notes.extend(proposal.offers.iter().map(|offer| {
+            let node = offer.token.unverified();
+            format!(
+                "Nodes start it with image {}, security version {}, signer serial {}.",
+                node.manifest.image, node.manifest.security_version, node.signer_serial
+            )
+        }));
+    } else {
+        notes.push(
+            "The successor has opened. Once enough roots have signed, it can serve, and the cell can \
+             never go back to an earlier identity."
+                .into(),
+        );
+    }
+    notes.push(describe_floors(&charter.floors(), &[]).join("\n"));
+    notes.extend(assumptions(charter).iter().map(|it| format!("A signer vouches: {it}")));
+    notes
+}
+
+fn describe_rule(rule: RecoveryRule) -> &'static str {
+    match rule {
+        RecoveryRule::Forbidden => "forbidden for ever",
+        RecoveryRule::Allowed => "allowed; programs follow a successor once it is activated",
+        RecoveryRule::WithNewManifests => "allowed; programs need new manifests for a successor",
+    }
 }
 
 /// A host can make up such a file, so only a plan with a waiver is refused for one.

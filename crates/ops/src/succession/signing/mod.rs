@@ -1,9 +1,11 @@
 //! The documents that root keys sign, and what each signature vouches for.
 
 mod charters;
+mod digest;
 mod statements;
 
 pub use charters::{NO_OTHER_FOUNDING, describe_proposal};
+pub use digest::describe_bundle;
 
 use crate::error::unreadable;
 use crate::files::document::{Document, create_file, format_of};
@@ -68,6 +70,26 @@ impl RootDocument {
             Self::Delegation(_) | Self::Halt(_) => {}
         }
         Ok(document)
+    }
+
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Self::Delegation(_) => ForRoots::<Delegation>::FORMAT,
+            Self::Halt(_) => ForRoots::<RootHalt>::FORMAT,
+            Self::Proposal(_) => Proposal::FORMAT,
+            Self::Confirmation(_) => ConfirmationRequest::FORMAT,
+        }
+    }
+
+    /// Adds those of `copy`'s signatures that hold for this document. True if any was new.
+    pub(crate) fn take_signatures(&mut self, copy: &Self) -> bool {
+        let (before, roots) = (self.signatures(), self.authority().roots.clone());
+        for &root in &roots {
+            if let Some(signature) = with_statement!(copy, |signed| signed.signature_by(root)) {
+                with_statement!(self, mut |signed| signed.attach(signature, &roots));
+            }
+        }
+        self.signatures() > before
     }
 
     /// The charter that it proposes or confirms.

@@ -1,7 +1,11 @@
+mod bundles;
+
 use crate::args::{CellArg, Confirm, TimeoutArg};
 use crate::output::OutputMode;
 use anyhow::Context;
+use bundles::Ceremony;
 use serde_json::json;
+use tallyguard_ops::succession::bundle;
 use std::path::PathBuf;
 use tallyguard_ops::asking::gaps;
 use tallyguard_ops::files::document::{Document, ensure_absent};
@@ -59,9 +63,9 @@ impl OutsideHolderArgs {
 enum Verb {
     /// Write a new root key to FILE, its public half to FILE.pub, and its records to FILE.record.
     New { file: PathBuf },
-    /// Check a delegation, a proposal, a confirmation or a halt order, and say what signing it would mean.
+    /// Check a delegation, a proposal, a confirmation, a bundle or a halt order, and say what signing it would mean.
     Show { document: PathBuf },
-    /// Show a document, then add one root's signature to it, if the holder's records allow that.
+    /// Show a document or a bundle, then add one root's signature to it, if the holder's records allow that.
     Sign {
         document: PathBuf,
         /// The root key to sign with.
@@ -102,6 +106,7 @@ enum Verb {
         document: PathBuf,
         #[command(flatten)]
         holder: OutsideHolderArgs,
+        /// For a bundle, a new directory, which gets a file for each cell.
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
         #[command(flatten)]
@@ -110,7 +115,7 @@ enum Verb {
     /// Check an outside signer's signature, and add it to the document.
     Attach {
         document: PathBuf,
-        /// The raw 64 bytes.
+        /// The raw 64 bytes. For a bundle, a directory with such a file for each cell.
         #[arg(long, value_name = "FILE")]
         signature: PathBuf,
         #[command(flatten)]
@@ -129,14 +134,18 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             );
             Ok(output.print(&json!({"key": key}), text)?)
         }
+        Verb::Show { document } if bundle::is_one(&document)? => Ceremony::load(&document)?.show(output),
         Verb::Show { document } => {
             let document = RootDocument::load(&document)?;
             print_tally(&document, &(document.describe() + "\n"), output)
         }
         Verb::Sign { document: path, key, record, confirm } => {
-            let mut document = RootDocument::load(&path)?;
             let secret = RootKey::load(&key)?.key();
             let holder = RootHolder::of_secret(secret.public(), &key, record.path);
+            if bundle::is_one(&path)? {
+                return Ceremony::load(&path)?.sign(&holder, &secret, &confirm, output);
+            }
+            let mut document = RootDocument::load(&path)?;
             document.check_for(&holder, &path)?;
             confirm.ask(&document.describe_for(Some(&holder))?, "sign")?;
             document.sign(&holder, &secret)?;
@@ -180,6 +189,9 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             let text = format!("root key {key}\nGive {out:?} to `init`.");
             Ok(output.print(&json!({"key": key}), text)?)
         }
+        Verb::Request { document, holder, out, confirm } if bundle::is_one(&document)? => {
+            Ceremony::load(&document)?.request(holder.open()?.as_ref(), &out, &confirm, output)
+        }
         Verb::Request { document: path, holder, out, confirm } => {
             let document = RootDocument::load(&path)?;
             let holder = holder.open()?;
@@ -196,6 +208,9 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
                 advice(&document, holder.as_ref())?
             );
             Ok(output.print(&json!({"message": message}), text)?)
+        }
+        Verb::Attach { document, signature, holder } if bundle::is_one(&document)? => {
+            Ceremony::load(&document)?.attach(holder.open()?.as_ref(), &signature, output)
         }
         Verb::Attach { document: path, signature, holder } => {
             let mut document = RootDocument::load(&path)?;
