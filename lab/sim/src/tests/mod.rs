@@ -6,6 +6,7 @@ mod bad_disks;
 #[cfg(debug_assertions)]
 mod planted;
 mod progress;
+mod rare_states;
 #[cfg(debug_assertions)]
 mod retirement;
 pub(crate) mod scenarios;

@@ -43,7 +43,8 @@ pub fn run(args: &Args, mesh: &MeshDir, cells: &[Cell], output: OutputMode) -> R
     }));
 
     let lines = cells.iter().zip(&rows);
-    let lines = lines.map(|(cell, row)| [cell.name.to_string(), row.state.into(), row.detail.clone()]);
+    let lines =
+        lines.map(|(cell, row)| [cell.name.to_string(), row.state.into(), row.detail.clone()]);
     let mut text = vec![table(["CELL", "STATE", "DETAIL"], lines)];
     text.extend(rows.iter().filter_map(|row| row.advice.clone()));
     let awaits_roots = rows.iter().any(|row| row.exit == EXIT_AWAITS_ROOTS);

@@ -125,7 +125,9 @@ fn run_many(args: &Args, output: OutputMode) -> anyhow::Result<()> {
     let mesh = args.cell.mesh.open()?;
     args.cells.iter().try_for_each(|name| mesh.cell(Some(name)).map(drop))?;
     let mut cells = mesh.cells();
-    cells.retain(|cell| (args.all && cell.is_founded()) || args.cells.contains(&cell.name.to_string()));
+    cells.retain(|cell| {
+        (args.all && cell.is_founded()) || args.cells.contains(&cell.name.to_string())
+    });
     many::run(args, &mesh, &cells, output)
 }
 

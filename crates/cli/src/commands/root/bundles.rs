@@ -99,20 +99,36 @@ impl Ceremony {
         let row = |item: &Bundled| {
             let (charter, document) = (item.charter(), &item.document);
             let plan = charter.body.recovery.as_ref().expect("a bundle holds only recoveries");
+            let seats = plan.detail.iter().flat_map(|detail| &detail.operator.seats);
             [
                 item.cell.clone(),
-                format!("{}{}", document.kind(), if document.is_unusual() { ", UNUSUAL" } else { "" }),
+                format!(
+                    "{}{}",
+                    document.kind(),
+                    if document.is_unusual() { ", UNUSUAL" } else { "" }
+                ),
                 format!("{:.16}", charter.body.rules.lineage()),
                 format!("{:.16}", plan.from),
                 format!("{:.16}", charter.id()),
                 charter.generation().to_string(),
                 plan.volumes.to_string(),
+                Vec::from_iter(seats.map(|seat| seat.id.to_string())).join(","),
                 format!("{} of {}", plan.found.len(), plan.found.len() + plan.missing.len()),
                 format!("{} of {}", document.signatures(), document.signatures_needed()),
             ]
         };
-        let heading =
-            ["CELL", "DOCUMENT", "LINEAGE", "FROM", "TO", "GENERATION", "VOLUMES", "LOGS", "SIGNED"];
+        let heading = [
+            "CELL",
+            "DOCUMENT",
+            "LINEAGE",
+            "FROM",
+            "TO",
+            "GENERATION",
+            "VOLUMES",
+            "SEATS",
+            "LOGS",
+            "SIGNED",
+        ];
         table(heading, self.items.iter().map(row))
     }
 
@@ -138,5 +154,7 @@ impl Ceremony {
 }
 
 fn no_holder() -> Failure {
-    Failure::usage("a recovery is signed only with the holder's record; name its public key with --key")
+    Failure::usage(
+        "a recovery is signed only with the holder's record; name its public key with --key",
+    )
 }

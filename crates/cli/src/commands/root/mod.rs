@@ -5,12 +5,12 @@ use crate::output::OutputMode;
 use anyhow::Context;
 use bundles::Ceremony;
 use serde_json::json;
-use tallyguard_ops::succession::bundle;
 use std::path::PathBuf;
 use tallyguard_ops::asking::gaps;
 use tallyguard_ops::files::document::{Document, ensure_absent};
 use tallyguard_ops::files::keys::{self, RootKey};
 use tallyguard_ops::records::enrolment;
+use tallyguard_ops::succession::bundle;
 use tallyguard_ops::succession::holder::RootHolder;
 use tallyguard_ops::succession::signing::{NO_OTHER_FOUNDING, RootDocument};
 use tallyguard_serve::logging::say;
@@ -134,7 +134,9 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             );
             Ok(output.print(&json!({"key": key}), text)?)
         }
-        Verb::Show { document } if bundle::is_one(&document)? => Ceremony::load(&document)?.show(output),
+        Verb::Show { document } if bundle::is_one(&document)? => {
+            Ceremony::load(&document)?.show(output)
+        }
         Verb::Show { document } => {
             let document = RootDocument::load(&document)?;
             print_tally(&document, &(document.describe() + "\n"), output)

@@ -1,13 +1,12 @@
 //! One ceremony for the recoveries of several cells.
 
-use crate::support::{Load, Local, Outcome, Signal, copy_files, run, signal, tallyguard};
+use crate::support::{BINARY, Load, Local, Outcome, Signal, copy_files, run, signal, tallyguard};
+use ed25519_dalek::{Signer, SigningKey};
 use serde_json::{Value, json};
 use std::fs;
 use std::path::{Path, PathBuf};
 use tallyguard_dev::{CellPlan, LocalNode};
-use tallyguard_ops::files::document::Document;
-use tallyguard_ops::files::keys::RootKey;
-use tallyguard_protocol::ids::Hash;
+use tallyguard_protocol::keys::Secret;
 use tallyguard_supervisor::supervisor::FirstLaunch;
 
 fn cells(count: usize) -> Local {
@@ -39,6 +38,15 @@ fn closed_cells(count: usize) -> Local {
     mesh
 }
 
+fn volume_in(mesh: &Local, cell: &str) -> String {
+    let name = format!("in-{cell}");
+    let mut sign =
+        mesh.command(&["manifest", "program", "--new", "--cell", cell, "--volume", &name]);
+    sign.args(["--name=kv", "--security-version=1", "--out=manifests", "--image", BINARY]);
+    run(sign.args(["--", "enclave", "kv"])).ok();
+    name
+}
+
 fn bundle(mesh: &Local) -> PathBuf {
     mesh.dir.join("bundle")
 }
@@ -50,7 +58,11 @@ fn column(outcome: &Outcome, field: &str) -> Value {
 #[track_caller]
 fn recover(mesh: &Local, flags: &str, exit: i32, states: &[&str]) -> Outcome {
     let outcome = mesh.operator(&format!("recover --json {flags}"));
-    assert_eq!((outcome.code, column(&outcome, "state")), (Some(exit), json!(states)), "{outcome:?}");
+    assert_eq!(
+        (outcome.code, column(&outcome, "state")),
+        (Some(exit), json!(states)),
+        "{outcome:?}"
+    );
     outcome
 }
 
@@ -69,9 +81,11 @@ fn root(verb: &str, bundle: &Path) -> std::process::Command {
 #[test]
 fn two_rounds_of_one_bundle_recover_three_cells_beside_one_that_serves() {
     let mesh = cells(4);
-    let volumes = Vec::from_iter((0..4).map(|cell| VOLUME_IN));
+    let volumes =
+        Vec::from_iter(["main", "cell1", "cell2", "cell3"].map(|cell| volume_in(&mesh, cell)));
     let writer = |name: &String| mesh.run_command("kv", name, &mesh.scratch(name));
-    let (lost, spared) = (Load::start(volumes[..3].iter().map(writer)), Load::start([writer(&volumes[3])]));
+    let (lost, spared) =
+        (Load::start(volumes[..3].iter().map(writer)), Load::start([writer(&volumes[3])]));
     lost.progress(20);
     (0..3).for_each(|cell| cut_power(&mesh, cell));
     let written = lost.kill();
@@ -130,10 +144,13 @@ fn a_refusal_holds_up_only_its_cell_and_travels_back_in_the_bundle() {
 fn an_outside_signer_signs_a_file_for_each_cell() {
     let mesh = closed_cells(2);
     let keys = &mesh.local.keys().dir;
-    let (secret, public) = (RootKey::load(&keys.join("root-2.key")).unwrap(), keys.join("root-2.key.pub"));
+    let file: Value = serde_json::from_slice(&fs::read(keys.join("root-2.key")).unwrap()).unwrap();
+    let seed: Secret = serde_json::from_value(file["body"].clone()).unwrap();
+    let (signer, public) = (SigningKey::from_bytes(seed.expose()), keys.join("root-2.key.pub"));
     for round in ["planned", "opened"] {
         recover(&mesh, "--all", 6, &[round, round]);
-        let (messages, signatures) = (mesh.scratch(round), mesh.scratch(&format!("{round}.signed")));
+        let (messages, signatures) =
+            (mesh.scratch(round), mesh.scratch(&format!("{round}.signed")));
         let request = || {
             let mut request = root("request", &bundle(&mesh));
             request.args(["--yes", "--out"]).arg(&messages);
@@ -144,8 +161,8 @@ fn an_outside_signer_signs_a_file_for_each_cell() {
 
         fs::create_dir(&signatures).unwrap();
         for (cell, attached) in [("cell1", [true, false]), ("main", [true, true])] {
-            let message = Hash(fs::read(messages.join(cell)).unwrap().try_into().unwrap());
-            fs::write(signatures.join(cell), secret.key().sign(&message).0).unwrap();
+            let signature = signer.sign(&fs::read(messages.join(cell)).unwrap());
+            fs::write(signatures.join(cell), signature.to_bytes()).unwrap();
             let mut attach = root("attach", &bundle(&mesh));
             attach.args(["--json", "--key"]).arg(&public).arg("--signature").arg(&signatures);
             assert_eq!(column(&run(&mut attach), "ok"), json!(attached));
