@@ -121,7 +121,24 @@ impl Message {
     }
 }
 
+/// What a message binds its sender to, for audits.
+#[derive(Debug, Clone, Copy)]
+pub enum Pledge {
+    Round(u64),
+    Vote,
+    Mark(u64),
+}
+
 impl PeerMessage {
+    pub fn pledge(&self) -> Option<Pledge> {
+        match &self.0 {
+            Message::Round(round) => Some(Pledge::Round(round.number)),
+            Message::Vote(_) => Some(Pledge::Vote),
+            Message::MarkedHeartbeat { mark, .. } => Some(Pledge::Mark(*mark)),
+            _ => None,
+        }
+    }
+
     /// The level that a node must read to decode it.
     pub fn level(&self) -> u8 {
         self.0.level()

@@ -25,6 +25,7 @@
 //! | Programs | The same kills, cuts, pauses, clocks and disks as nodes; syncs that fail as on Linux; clones in one directory or on a copy; old, damaged and foreign disks |
 //! | The operator's actions | Permits, seats, the number of voters, upgrades, floors, revoked machines, destruction, moves, halts and recoveries; replayed orders and halts; a stolen signing key, and one of another mesh |
 //! | Releases, in every eighth seed | Cells of level 2 or 3, most of which are upgraded one node at a time in the chaos |
+//! | Keepers, in half of the seeds of each kind | Nodes stopped at any turn, alone, all at once or in an unpaced rollout; killed, cloned, hidden, withheld and retired keepers; replayed batons; old disks and old releases for a resuming launch; recoveries beside parked members, which hosts then resume |
 //! | The operator's mistakes, in every fourth seed | Foundings and recoveries cut off or abandoned at any step, with their nodes left running; a second laptop, and copied or restored directories; lost holders' records; revocations while the cell is closed; restored logs and old backups; seats left out; retired machines that answer; power cuts during an order |
 //!
 //! # Checks
@@ -50,13 +51,16 @@
 //!   cut logs that others' marks show up.
 //! - No node with all its links obeys a signing key's halt, and none obeys a halt that the roots have
 //!   withdrawn or that is over a day old. No cell obeys a key of another mesh.
+//! - A baton goes to one launch, never of a lower release, and never beside its member's end file. A
+//!   resumed member has forgotten no term or vote, uses no number twice, and votes in no round by an
+//!   older state. No retired key gets the secret, and no cell resumes once it has a successor.
 //! - No node is sent a message above the level that it reads.
 //! - A program ends with an alarm only for a cause. The last owner's disk is never refused.
 //! - In the calm, a cell with a live majority regains all its voters by itself, and one without
 //!   recovers from honest disks. Every move ends, and every volume boots and takes a write. In half
 //!   of the seeds it must do that with a minority of the nodes out for good.
 //! - In half of the ordinary seeds only a minority is ever dead at once. There the cell must never
-//!   close.
+//!   close, however many of its nodes park.
 #![forbid(unsafe_code)]
 
 mod audit;
@@ -67,6 +71,7 @@ mod hard;
 mod keys;
 mod mesh;
 mod operator;
+mod parking;
 mod plan;
 mod rng;
 mod shrunk;

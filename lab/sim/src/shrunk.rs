@@ -33,10 +33,14 @@ fn draw_overlapping_drains(rng: &mut SeededRng) -> Plan {
     }
 }
 
-pub fn run(seed: u64) -> Run {
-    Size::shrink_all(|| match seed {
-        _ if seed % 4 == 3 => run_with(seed, draw_overlapping_drains),
-        _ if begins_lower(seed) => run_with(seed, |rng| draw(rng).on_an_earlier_release(rng)),
-        _ => run_with(seed, draw),
-    })
+pub fn run_as(seed: u64, has_keepers: bool) -> Run {
+    let plan = |rng: &mut SeededRng| {
+        let plan = match seed {
+            _ if seed % 4 == 3 => draw_overlapping_drains(rng),
+            _ if begins_lower(seed) => draw(rng).on_an_earlier_release(rng),
+            _ => draw(rng),
+        };
+        if has_keepers { plan.with_keepers(rng) } else { plan }
+    };
+    Size::shrink_all(|| run_with(seed, plan))
 }

@@ -35,16 +35,28 @@ pub fn begins_lower(seed: u64) -> bool {
     seed % 8 == 5
 }
 
-pub fn run(seed: u64) -> Run {
-    match seed {
-        _ if is_harsh(seed) => run_with(seed, Plan::draw_harsh),
-        _ if fails_syncs(seed) => run_with(seed, Plan::draw_with_failing_syncs),
-        _ if begins_lower(seed) => run_with(seed, |rng| Plan::draw(rng).on_an_earlier_release(rng)),
-        _ => run_with(seed, Plan::draw),
-    }
+/// In half of the seeds of each kind, the machines run keepers.
+pub fn has_keepers(seed: u64) -> bool {
+    seed / 8 % 2 == 1
 }
 
-pub fn run_with(seed: u64, draw: fn(&mut SeededRng) -> Plan) -> Run {
+pub fn run(seed: u64) -> Run {
+    run_as(seed, has_keepers(seed))
+}
+
+pub fn run_as(seed: u64, has_keepers: bool) -> Run {
+    run_with(seed, |rng| {
+        let plan = match seed {
+            _ if is_harsh(seed) => Plan::draw_harsh(rng),
+            _ if fails_syncs(seed) => Plan::draw_with_failing_syncs(rng),
+            _ if begins_lower(seed) => Plan::draw(rng).on_an_earlier_release(rng),
+            _ => Plan::draw(rng),
+        };
+        if has_keepers { plan.with_keepers(rng) } else { plan }
+    })
+}
+
+pub fn run_with(seed: u64, draw: impl FnOnce(&mut SeededRng) -> Plan) -> Run {
     let mut rng = SeededRng::new(seed);
     let mut world = World::new(draw(&mut rng), rng);
     log!(world, "seed {seed}: {:?}", world.plan);

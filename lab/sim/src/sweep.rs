@@ -1,7 +1,7 @@
 //! Many seeds, on all the cores that the process may use.
 
 use crate::hard::Hard;
-use crate::story::{Run, run};
+use crate::story::{Run, has_keepers, run_as};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt;
@@ -39,9 +39,19 @@ pub struct Summary {
 
 /// Runs every seed. `progress` hears of each, with the totals so far.
 pub fn sweep(seeds: Range<u64>, limits: Limits, progress: impl Fn(&Summary) + Sync) -> Summary {
+    sweep_as(seeds, limits, has_keepers, progress)
+}
+
+/// The same, with keepers in just those seeds for which `has_keepers` holds.
+pub(crate) fn sweep_as(
+    seeds: Range<u64>,
+    limits: Limits,
+    has_keepers: fn(u64) -> bool,
+    progress: impl Fn(&Summary) + Sync,
+) -> Summary {
     let run = match limits {
-        Limits::Usual => run,
-        Limits::Shrunk => crate::shrunk::run,
+        Limits::Usual => run_as,
+        Limits::Shrunk => crate::shrunk::run_as,
     };
     let hard_states = Hard::ALL.iter().map(|&state| (state, 0)).collect();
     let (seeds, summary) =
@@ -51,7 +61,7 @@ pub fn sweep(seeds: Range<u64>, limits: Limits, progress: impl Fn(&Summary) + Sy
         for _ in 0..std::thread::available_parallelism().map_or(1, usize::from) {
             scope.spawn(|| {
                 while let Some(seed) = next_seed() {
-                    let run = run(seed);
+                    let run = run(seed, has_keepers(seed));
                     let mut summary = summary.lock().unwrap();
                     summary.add(seed, run);
                     progress(&summary);

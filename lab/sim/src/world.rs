@@ -4,6 +4,7 @@ use crate::audit::Audit;
 use crate::fleet::{Connection, Program, Relay, Volume};
 use crate::hard::Hard;
 use crate::mesh::{AdminCaller, Cell, Process};
+use crate::parking::KeeperProcess;
 use crate::plan::{FaultRates, Plan};
 use crate::rng::{SeededRng, ms};
 use std::cmp::Reverse;
@@ -31,9 +32,10 @@ pub struct World {
     /// No fault outlasts this.
     pub calm_at: Duration,
     pub cells: Vec<Cell>,
-    /// Every launch of a node or a program, dead or alive.
+    /// Every launch of a node, a program or a keeper, dead or alive.
     pub nodes: Vec<Process>,
     pub programs: Vec<Program>,
+    pub keepers: Vec<KeeperProcess>,
     pub volumes: Vec<Volume>,
     pub relays: Vec<Relay>,
     pub connections: Vec<Connection>,
@@ -64,6 +66,7 @@ impl World {
             cells: Vec::new(),
             nodes: Vec::new(),
             programs: Vec::new(),
+            keepers: Vec::new(),
             volumes: Vec::new(),
             relays: Vec::new(),
             connections: Vec::new(),

@@ -12,6 +12,12 @@ impl<T> Node<T> {
         (me.consensus.leads() && !me.halted).then(|| me.consensus.term())
     }
 
+    /// A member's term, and who has its vote in that term.
+    pub fn ballot(&self) -> Option<(u64, Option<MemberId>)> {
+        let NodeStage::Member(me) = &self.stage else { return None };
+        Some((me.consensus.term(), me.consensus.vote()))
+    }
+
     /// The term and index of the last entry that it has applied.
     pub fn last_applied(&self) -> (u64, u64) {
         self.stage.cell().map_or((0, 0), |(_, state)| (state.term, state.index))

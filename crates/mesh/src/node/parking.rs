@@ -263,21 +263,21 @@ impl<T> Node<T> {
         if !self.failure_detector.is_linked(asker) {
             return;
         }
-        if let NodeStage::Member(me) = &self.stage
-            && !me.halted
-        {
-            let own = me.heartbeat(self.now);
-            let presence = match own.syncing && own.leader.is_some() {
-                true => Presence::Working,
-                false => Presence::Waiting,
-            };
-            let rules = &self.parking.rules;
-            let answer = RollAnswer::new(&me.cell.secret, nonce, self.me.member, presence, rules);
-            self.out.push(Message::RollAnswer(Box::new(answer)).to(asker));
-        }
+        let answer = self.roll_answer(nonce).map(Box::new);
+        self.out.extend(answer.map(|answer| Message::RollAnswer(answer).to(asker)));
         if let Some((charter, _)) = self.stage.cell() {
             self.tell_keeper(ToKeeper::Answer { cell: charter.id(), nonce, asker });
         }
+    }
+
+    /// What this member says to any attested launch that brings `nonce`.
+    pub fn roll_answer(&self, nonce: Hash) -> Option<RollAnswer> {
+        let NodeStage::Member(me) = &self.stage else { return None };
+        let own = me.heartbeat(self.now);
+        let works = own.syncing && own.leader.is_some();
+        let presence = if works { Presence::Working } else { Presence::Waiting };
+        let (member, rules) = (self.me.member, &self.parking.rules);
+        (!me.halted).then(|| RollAnswer::new(&me.cell.secret, nonce, member, presence, rules))
     }
 
     pub(super) fn hear_roll_answer(&mut self, answer: Box<RollAnswer>) {

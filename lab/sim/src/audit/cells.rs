@@ -76,7 +76,7 @@ impl World {
             .filter_map(|node| node.log.in_memory())
             .max_by_key(|log| log.summary().position.rank());
         if furthest.is_some_and(|log| {
-            log.summary().voter_sets[0].iter().any(|voter| voter.member == leaver.peer.member)
+            log.summary().voter_sets[0].iter().any(|voter| voter.member == leaver.member())
         }) {
             self.violate(format!("node {id} was dismissed, though it is a voter"));
         }

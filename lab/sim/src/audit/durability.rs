@@ -22,7 +22,7 @@ pub struct Syncs {
 impl World {
     pub fn audit_sync(&mut self, id: NodeId, record: &LogRecord) {
         for &(volume, tip) in record.advances() {
-            let held = self.audit.syncs.tips.entry((self.nodes[id].peer.member, volume));
+            let held = self.audit.syncs.tips.entry((self.nodes[id].member(), volume));
             let held = held.or_default();
             *held = Rank(tip.ballot.moves, tip.counter).max(*held);
         }
@@ -116,7 +116,7 @@ impl World {
 
     /// What the member has synced.
     fn logs_of(&self, member: MemberId) -> impl Iterator<Item = ReplayedLog> {
-        let launches = self.nodes.iter().filter(move |node| node.peer.member == member);
+        let launches = self.nodes.iter().filter(move |node| node.member() == member);
         launches.filter_map(|node| node.log.on_disk())
     }
 

@@ -1,6 +1,6 @@
 //! Which programs and machines each cell must shut out: by its receipt, or by a confirmed charter.
 
-use crate::mesh::NodeId;
+use crate::mesh::{NodeId, Place};
 use crate::world::World;
 use std::collections::{BTreeMap, BTreeSet};
 use tallyguard_protocol::floors::FloorLevels;
@@ -42,6 +42,13 @@ impl World {
         self.audit.floors.have_revoked(node.place.cell, MachineTag::new(node.peer.machine))
     }
 
+    /// Whether the cell's recorded floors exclude a node or a keeper of `release` there.
+    pub fn is_shut_out(&self, place: Place, release: u32) -> bool {
+        self.audit.floors.recorded.get(&place.cell).is_some_and(|floors| {
+            release < floors.node.max(floors.signer) || floors.revoked.contains(&place.tag())
+        })
+    }
+
     pub fn may_be_revoked(&self, machine: MachineTag) -> bool {
         self.audit.floors.named.contains(&machine)
     }
@@ -69,6 +76,7 @@ impl World {
         let ordered = self.audit.floors.ordered.get(&receipt.subject).cloned();
         if let Some(floors) = ordered.filter(|_| receipt.outcome.is_ok()) {
             self.audit_recorded(cell, &floors);
+            self.rob_keepers(cell);
         }
     }
 }

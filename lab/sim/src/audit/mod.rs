@@ -9,6 +9,7 @@
 //! | `orders` | A refusal is final |
 //! | `events` | The record of claims, fencings and refusals |
 //! | `identities` | One line of identities serves, and none lets in a node that was shut out |
+//! | `members` | A member that parks and resumes forgets nothing, and is never two |
 //! | `cells` | Recovery plans, dismissals, and where volumes end up |
 
 mod answers;
@@ -17,6 +18,7 @@ mod durability;
 mod events;
 mod floors;
 mod identities;
+mod members;
 mod orders;
 mod records;
 
@@ -30,6 +32,7 @@ pub struct Audit {
     syncs: durability::Syncs,
     floors: floors::Floors,
     identities: identities::Identities,
+    members: members::Members,
     orders: orders::Orders,
     events: events::Events,
     /// The furthest term and index that an identity had applied when it told anyone anything.

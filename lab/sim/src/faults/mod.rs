@@ -4,6 +4,7 @@ mod nodes;
 mod programs;
 mod relays;
 
+use crate::parking::ParkingFault;
 use crate::rng::ms;
 use crate::world::World;
 pub use nodes::NodeFault;
@@ -15,6 +16,7 @@ pub enum Fault {
     Node(NodeFault),
     Program(ProgramFault),
     Relay(RelayFault),
+    Parking(ParkingFault),
 }
 
 impl Fault {
@@ -87,6 +89,12 @@ impl World {
                 if let Some(id) = self.choose_victim(cell) {
                     let until = self.spell_end();
                     self.strike_node(id, fault, until);
+                }
+            }
+            Some(Fault::Parking(fault)) => {
+                if let Some(id) = self.choose_victim(cell) {
+                    let until = self.spell_end();
+                    self.strike_parking(id, fault, until);
                 }
             }
             Some(Fault::Program(fault)) => {

@@ -103,9 +103,7 @@ impl World {
     /// Returns whether it died. A careful run spares a node that its cell cannot do without.
     pub fn try_kill(&mut self, id: NodeId, death: Death) -> bool {
         let place = self.nodes[id].place;
-        if self.is_whole(place.cell) {
-            self.cells[place.cell].wounded.clear();
-        }
+        self.forget_old_wounds(place.cell);
         let allowed = !self.plan.careful || self.cells[place.cell].can_bear(place.machine);
         if allowed {
             self.end_node(id, death);
@@ -115,6 +113,7 @@ impl World {
 
     pub fn blackout(&mut self, cell: usize) {
         self.live_ids(cell).into_iter().for_each(|id| self.end_node(id, Death::PowerLoss));
+        self.kill_keepers_where(|place| place.cell == cell);
     }
 
     fn partition(&mut self, cell: usize, until: Duration) {

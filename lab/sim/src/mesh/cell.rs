@@ -3,6 +3,7 @@
 use super::{Cut, Forgery, HiddenCommit, NodeId, Process};
 use crate::keys;
 use crate::operator::Office;
+use crate::parking::KeeperId;
 use crate::plan::Plan;
 use crate::world::World;
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,6 +11,7 @@ use std::time::Duration;
 use tallyguard_protocol::cell::{Origin, Seated};
 use tallyguard_protocol::founding::{Charter, LogSummary};
 use tallyguard_protocol::ids::{MemberId, Route};
+use tallyguard_protocol::parking::RollAnswer;
 use tallyguard_protocol::status::{CellView, SeatState, SeatView};
 
 /// A machine of a cell. Its number is also its seat's.
@@ -37,6 +39,12 @@ pub struct Machine {
     pub hidden_commit: Option<HiddenCommit>,
     pub is_hidden_from_relays: bool,
     pub forgery: Option<Forgery>,
+    /// The one that its host shows to nodes.
+    pub keeper: Option<KeeperId>,
+    /// Until this, its host holds all that nodes and keepers send each other.
+    pub keeper_withheld_until: Duration,
+    /// Until this, its host shows a resuming launch an old disk.
+    pub bad_disk_until: Duration,
 }
 
 pub struct Cell {
@@ -59,6 +67,10 @@ pub struct Cell {
     pub wanted_voters: Option<u8>,
     /// Machines that have lost a node since the cell was last seen whole.
     pub wounded: BTreeSet<usize>,
+    /// Not all of those nodes have parked.
+    pub has_lost_a_member: bool,
+    /// The first answer to a roll call that a thief has had from each member.
+    pub stolen_answers: BTreeMap<MemberId, RollAnswer>,
     /// So many members are dead that this identity must never answer again.
     pub doomed: bool,
     /// This identity has answered somebody.
@@ -81,6 +93,8 @@ impl Cell {
             fewest_voters: plan.voters,
             wanted_voters: Some(plan.voters),
             wounded: BTreeSet::new(),
+            has_lost_a_member: false,
+            stolen_answers: BTreeMap::new(),
             doomed: false,
             has_served: false,
         }
@@ -92,6 +106,11 @@ impl Cell {
 
     pub fn majority(&self) -> usize {
         usize::from(self.fewest_voters) / 2 + 1
+    }
+
+    pub fn wound(&mut self, machine: usize) {
+        self.wounded.insert(machine);
+        self.has_lost_a_member = true;
     }
 
     /// Whether it keeps a majority even if `machine` loses its node too.
@@ -155,7 +174,14 @@ impl World {
         };
         self.live(cell).all(|(_, node)| node.untold == 0)
             && self.view(cell).is_some_and(|view| view.healthy && view.seats.iter().all(is_filled))
-            && matches!(&self.voter_sets(cell, |_| true)[..], [voters] if voters.iter().all(|voter| self.is_alive(cell, voter.member)))
+            && matches!(&self.voter_sets(cell)[..], [voters] if voters.iter().all(|voter| self.is_alive(cell, voter.member)))
+    }
+
+    pub fn forget_old_wounds(&mut self, cell: usize) {
+        if self.is_whole(cell) {
+            self.cells[cell].wounded.clear();
+            self.cells[cell].has_lost_a_member = false;
+        }
     }
 
     /// A view hides a joiner on a voter's seat. One that has just died may still be given the vote.
@@ -168,33 +194,58 @@ impl World {
     /// Whether half of some set of voters is dead or revoked. Only then may a cell stay closed.
     /// A learner may know that a set no longer counts, but it cannot tell the voters so.
     pub fn has_lost_majority(&self, cell: usize) -> bool {
-        let details =
-            self.live(cell).filter_map(|(_, node)| node.log.in_memory()?.summary().detail.clone());
+        let holders = self.holders(cell);
+        let logs = Vec::from_iter(holders.iter().filter_map(|&id| self.summary_of(id)));
+        let details = logs.iter().filter_map(|log| log.detail.clone());
         let revoked: BTreeSet<_> = details.flat_map(|detail| detail.revoked).collect();
-        let is_alive =
-            |voter: &&Seated| self.is_alive(cell, voter.member) && !revoked.contains(&voter.seat);
-        let votes = |log: &LogSummary| {
+        let is_alive = |voter: &&Seated| {
+            holders.iter().any(|&id| self.nodes[id].member() == voter.member)
+                && !revoked.contains(&voter.seat)
+        };
+        let votes = |log: &&LogSummary| {
             log.voter_sets.iter().flatten().any(|voter| voter.member == log.position.member)
         };
-        [self.voter_sets(cell, |_| true), self.voter_sets(cell, votes)].iter().any(|voter_sets| {
-            voter_sets.is_empty()
-                || voter_sets
-                    .iter()
-                    .any(|half| 2 * half.iter().filter(is_alive).count() <= half.len())
-        })
+        [furthest_voter_sets(logs.iter()), furthest_voter_sets(logs.iter().filter(votes))]
+            .iter()
+            .any(|voter_sets| {
+                voter_sets.is_empty()
+                    || voter_sets
+                        .iter()
+                        .any(|half| 2 * half.iter().filter(is_alive).count() <= half.len())
+            })
     }
 
     fn is_alive(&self, cell: usize, member: MemberId) -> bool {
-        self.live(cell).any(|(_, node)| node.peer.member == member)
+        self.live(cell).any(|(_, node)| node.member() == member)
     }
 
-    /// The sets of voters that an election needs, by the furthest live log of those that `count`.
-    fn voter_sets(&self, cell: usize, count: impl Fn(&LogSummary) -> bool) -> Vec<Vec<Seated>> {
-        let logs =
-            self.live(cell).filter_map(|(_, node)| Some(node.log.in_memory()?.summary().clone()));
-        let furthest =
-            logs.filter(count).max_by_key(|log| (log.position.rank(), log.position.committed));
-        furthest.map(|log| log.voter_sets).unwrap_or_default()
+    /// The live nodes, and the last to write for each member that could resume or just has.
+    fn holders(&self, cell: usize) -> Vec<NodeId> {
+        let identity = self.cells[cell].charter().id();
+        let shown = self.places(cell).filter_map(|it| self.cells[cell].machines[it.machine].keeper);
+        let batons = shown.flat_map(|keeper| self.keepers[keeper].batons_of(identity));
+        let resuming = self.live(cell).filter_map(|(_, node)| node.running().resumed_from());
+        let members = BTreeSet::from_iter(batons.chain(resuming).map(|parked| parked.member));
+        let last_writer = |&member: &MemberId| {
+            self.nodes.iter().rposition(|node| node.member() == member && node.log.records() > 0)
+        };
+        members.iter().filter_map(last_writer).chain(self.live_ids(cell)).collect()
+    }
+
+    fn summary_of(&self, id: NodeId) -> Option<LogSummary> {
+        Some(self.nodes[id].log.in_memory()?.summary().clone())
+    }
+
+    /// The sets of voters that an election needs, by the furthest live log.
+    fn voter_sets(&self, cell: usize) -> Vec<Vec<Seated>> {
+        let logs = Vec::from_iter(self.live(cell).filter_map(|(id, _)| self.summary_of(id)));
+        furthest_voter_sets(logs.iter())
+    }
+
+    pub fn review_doom(&mut self, cell: usize) {
+        if !self.cells[cell].in_operators_hands {
+            self.cells[cell].doomed |= self.is_doomed(cell);
+        }
     }
 
     /// Whether too few machines hold a member for any set of voters to have a majority again.
@@ -202,9 +253,17 @@ impl World {
         let founders = &self.cells[cell].charter().body.founders;
         let members = self.live(cell).map(|(_, node)| node).filter(|node| {
             node.sessions.is_some()
+                || node.was_given_baton
                 || founders.iter().any(|founder| founder.member == node.peer.member)
         });
-        let machines: BTreeSet<usize> = members.map(|node| node.place.machine).collect();
-        machines.len() < self.cells[cell].majority()
+        let identity = self.cells[cell].charter().id();
+        let keepers = self.keepers.iter().filter(|it| !it.batons_of(identity).is_empty());
+        let places = members.map(|node| node.place).chain(keepers.map(|keeper| keeper.place));
+        BTreeSet::from_iter(places.map(|place| place.machine)).len() < self.cells[cell].majority()
     }
+}
+
+fn furthest_voter_sets<'a>(logs: impl Iterator<Item = &'a LogSummary>) -> Vec<Vec<Seated>> {
+    let furthest = logs.max_by_key(|log| (log.position.rank(), log.position.committed));
+    furthest.map(|log| log.voter_sets.clone()).unwrap_or_default()
 }

@@ -7,7 +7,7 @@ use crate::world::{World, log};
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
-use tallyguard_mesh::{LogRecord, Node, RecordCache, RecordUpdate, ReplayedLog};
+use tallyguard_mesh::{LogRecord, Node, RecordCache, RecordUpdate, ReplayedLog, ResumableLog};
 use tallyguard_protocol::disk::DiskFault::Full;
 use tallyguard_protocol::ids::MemberId;
 
@@ -26,7 +26,9 @@ fn read<'a>(written: impl Iterator<Item = &'a Written>) -> impl Iterator<Item = 
 }
 
 pub struct Log {
-    member: MemberId,
+    pub member: MemberId,
+    /// An end file says that its member stopped after this many records.
+    pub ends_after: Option<usize>,
     /// Each with the time of its sync. What a checkpoint replaced is kept, as a backup would.
     synced: Vec<(Duration, Written)>,
     unsynced: VecDeque<(Option<u64>, Written)>,
@@ -44,6 +46,7 @@ impl Log {
         let (synced, unsynced) = Default::default();
         Self {
             member,
+            ends_after: None,
             synced,
             unsynced,
             record_files: Rc::default(),
@@ -92,6 +95,10 @@ impl Log {
     /// What the first `records` that were synced hold.
     pub fn cut_to(&self, records: usize) -> Option<ReplayedLog> {
         ReplayedLog::replay(self.member, read(self.first(records))).unwrap()
+    }
+
+    pub fn resumable(&self, records: usize) -> Option<ResumableLog> {
+        ResumableLog::replay(read(self.first(records)))
     }
 
     pub fn store_records(&mut self, update: &RecordUpdate) {
@@ -169,6 +176,7 @@ impl World {
             world.on_node(id, move |world| {
                 let sequence_number = world.make_durable(id, covered);
                 world.nodes[id].log.is_syncing = false;
+                world.forget_own_earlier_logs(id);
                 world.start_sync(id);
                 world.feed(id, move |core| {
                     sequence_number
@@ -202,8 +210,20 @@ impl World {
         }
     }
 
+    /// A resumed launch's first checkpoint stands for all that its member wrote before.
+    fn forget_own_earlier_logs(&mut self, id: NodeId) {
+        if let Some(parked) = self.nodes[id].resumed_from {
+            for node in self.nodes[..id].iter_mut().filter(|it| it.member() == parked.member) {
+                node.log.deleted_at.get_or_insert(self.now);
+            }
+        }
+    }
+
     pub fn forget_predecessors(&mut self, id: NodeId) {
-        for predecessor in std::mem::take(&mut self.nodes[id].log.predecessors) {
+        let own = self.nodes[id].resumed_from.map(|parked| parked.member);
+        let mut predecessors = std::mem::take(&mut self.nodes[id].log.predecessors);
+        predecessors.retain(|&it| Some(self.nodes[it].member()) != own);
+        for predecessor in predecessors {
             log!(self, "node {id} deletes the log of node {predecessor}");
             self.nodes[predecessor].log.deleted_at.get_or_insert(self.now);
         }

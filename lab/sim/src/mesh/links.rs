@@ -56,7 +56,11 @@ impl World {
     }
 
     pub fn dial_all(&mut self, id: NodeId) {
-        for other in self.live_ids(self.nodes[id].place.cell) {
+        let (cell, is_abandoned) = (self.nodes[id].place.cell, self.nodes[id].is_abandoned);
+        // Hosts that resume a dead cell find each other.
+        let finds_all = is_abandoned && self.plan.parking.is_some();
+        let others = self.running_nodes(cell).filter(|(_, it)| finds_all || !it.is_abandoned);
+        for other in Vec::from_iter(others.map(|(other, _)| other)) {
             if other != id && self.nodes[other].identity == self.nodes[id].identity {
                 let delay = 3 * self.hop();
                 self.after(delay, move |world| world.dial(id, other));

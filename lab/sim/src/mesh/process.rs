@@ -1,20 +1,22 @@
 //! One launch of a node: the shell that feeds the real core and carries out what it asks.
 
 use super::disk::Log;
-use super::{Death, Place, Ticket};
+use super::{Place, Ticket};
 use crate::fleet::ConnectionId;
 use crate::hard::Hard;
+use crate::parking::KeeperLink;
 use crate::rng::ms;
 use crate::world::{Event, World, log};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tallyguard_mesh::{AttestedPeer, ExitReason, Node, Output};
+use tallyguard_mesh::{AttestedPeer, ExitReason, Node, Note, Output};
 use tallyguard_node::quotas::Quotas;
 use tallyguard_protocol::activation::SignedActivation;
 use tallyguard_protocol::envelope::{Kind, RoutingHint};
 use tallyguard_protocol::frame::SessionRoot;
 use tallyguard_protocol::ids::{CellId, MemberId};
 use tallyguard_protocol::keys::CellSecret;
+use tallyguard_protocol::parking::Parked;
 use tallyguard_protocol::status::NodeStatus;
 
 pub type NodeId = usize;
@@ -51,6 +53,11 @@ pub struct Process {
     /// What has piled up since it was paused.
     pub held: Option<Vec<Event>>,
     pub next_poll: Duration,
+    pub keeper: Option<KeeperLink>,
+    /// What it would do if it were stopped now.
+    pub note: Note,
+    pub was_given_baton: bool,
+    pub resumed_from: Option<Parked>,
 }
 
 /// What the host tells the node of the time.
@@ -72,6 +79,10 @@ impl Clock {
 impl Process {
     pub fn is_alive(&self) -> bool {
         self.core.is_some()
+    }
+
+    pub fn member(&self) -> MemberId {
+        self.log.member
     }
 
     pub fn running(&self) -> &Node<Ticket> {
@@ -139,7 +150,11 @@ impl World {
         core.set_wall_clock((host_time.as_millis() / 100) as u32);
         core.poll(host_time, &mut outputs);
         let sleep = core.wake_in().max(Duration::from_micros(50));
+        if !self.pass_gate(id) {
+            return;
+        }
         self.poll_within(id, sleep);
+        self.audit_turn(id, &outputs);
         self.note_leadership(id);
         self.audit_progress(id);
         for output in outputs {
@@ -189,14 +204,16 @@ impl World {
             }
             Output::ForgetLaunches { except } => self.forget_launches(id, &except),
             Output::VotersUp(_) => {}
-            Output::ToKeeper(_) | Output::ReadLog(_) | Output::Resumed(_) => {}
+            Output::ToKeeper(message) => self.send_to_keeper(id, message),
+            Output::ReadLog(parked) => self.read_parked_log(id, parked),
+            Output::Resumed(parked) => self.resumed(id, parked),
             Output::Exit(reason) => {
                 match reason {
                     ExitReason::Replaced => self.audit_dismissal(id),
                     ExitReason::Halted => self.audit_halt(id),
-                    ExitReason::MakesWay => {}
+                    ExitReason::MakesWay => self.reach(Hard::MadeWay),
                 }
-                self.end_node(id, Death::Exit);
+                self.stop_node(id);
             }
         }
     }
@@ -204,6 +221,7 @@ impl World {
     fn admitted(&mut self, id: NodeId, secret: CellSecret) {
         log!(self, "node {id} has the cell's state");
         self.audit_admission(id);
+        self.audit_caught_up(id);
         let node = &mut self.nodes[id];
         node.sessions = Some(SessionRoot::new(&secret));
         node.secret = Some(secret);

@@ -2,7 +2,7 @@
 
 use super::Mishap;
 use crate::hard::Hard;
-use crate::mesh::{NodeId, Place};
+use crate::mesh::{NodeId, Place, Process};
 use crate::world::World;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -181,8 +181,10 @@ impl World {
 
     fn show_logs(&mut self, disk: Place, old: CellId, attempt: &mut Attempt) -> Vec<ReplayedLog> {
         let mut logs = Vec::new();
-        for node in self.nodes.iter().filter(|it| it.place == disk && it.identity == Some(old)) {
-            let whole = node.log.records();
+        let launches =
+            || self.nodes.iter().filter(|it| it.place == disk && it.identity == Some(old));
+        for node in launches() {
+            let whole = node.log.ends_after.unwrap_or(node.log.records());
             let shown = match attempt.lies.get(&disk.machine) {
                 Some(&Lie::AsOf(time)) => node.log.records_at(time),
                 _ if whole == 0 || (node.log.is_deleted() && !attempt.restores_logs) => 0,
@@ -190,12 +192,22 @@ impl World {
                 Some(Lie::Cut) => self.rng.within(0..whole),
                 None => whole,
             };
-            if let Some(log) = node.log.cut_to(shown) {
-                attempt.shortened.extend((shown < whole).then_some(node.peer.member));
-                self.reached.extend(node.log.is_deleted().then_some(Hard::RecoveredFromBackups));
-                logs.push(log);
+            let Some(mut log) = node.log.cut_to(shown.min(whole)) else { continue };
+            let has_ended = node.log.ends_after.is_some() && shown >= whole;
+            if has_ended {
+                log.mark_ended();
             }
+            self.reached.extend(node.log.is_deleted().then_some(Hard::RecoveredFromBackups));
+            // Of one member's files, a reader takes those that an end file names, or else the newest.
+            let rank =
+                |it: &Process| (it.log.ends_after.is_some(), it.resumed_from.map(|it| it.hop));
+            let own = launches().filter(|it| it.member() == node.member() && it.log.records() > 0);
+            let is_short = shown < whole || own.map(rank).max() > Some(rank(node));
+            logs.push((node.member(), rank(node), is_short, log));
         }
-        logs
+        let ranks = Vec::from_iter(logs.iter().map(|it| (it.0, it.1)));
+        logs.retain(|it| !ranks.iter().any(|&(member, rank)| member == it.0 && rank > it.1));
+        attempt.shortened.extend(logs.iter().filter(|it| it.2).map(|it| it.0));
+        logs.into_iter().map(|(.., log)| log).collect()
     }
 }

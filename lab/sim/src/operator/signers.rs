@@ -23,6 +23,9 @@ impl World {
             return false;
         }
         let plan = charter.body.recovery.as_ref().expect("it is a recovery");
+        if self.plan.parking.is_some() && proposal.is_proven() {
+            return true;
+        }
         let is_true = match plan.is_complete() {
             true if attempt.lies.is_empty() => true,
             true => self.has_honest_holders(cell, plan, attempt),
@@ -49,7 +52,7 @@ impl World {
         };
         let counted_log = |node: &Process| {
             let log = node.log.on_disk()?;
-            let votes = log.summary().voter_sets[0].iter().any(|it| it.member == node.peer.member);
+            let votes = log.summary().voter_sets[0].iter().any(|it| it.member == node.member());
             (votes || self.places(cell).any(|listed| listed == node.place)).then_some(log)
         };
         let kept: Vec<_> = self.nodes.iter().filter(is_kept).filter_map(counted_log).collect();

@@ -4,6 +4,8 @@
 #[cfg(debug_assertions)]
 mod bad_disks;
 #[cfg(debug_assertions)]
+mod parking;
+#[cfg(debug_assertions)]
 mod planted;
 mod progress;
 pub(crate) mod scenarios;
@@ -13,3 +15,11 @@ mod shrunk;
 
 /// Just over 2,000 ordinary seeds, and a third as many harsh ones.
 const SEEDS: std::ops::Range<u64> = 0..2700;
+const NEED_KEEPERS: std::ops::RangeInclusive<crate::Hard> =
+    crate::Hard::Resumed..=crate::Hard::ResumeTriedAfterRecovery;
+
+/// A seed's story without keepers. `parking` plays those with them.
+#[cfg(debug_assertions)]
+fn run(seed: u64) -> crate::Run {
+    crate::story::run_as(seed, false)
+}

@@ -1,14 +1,14 @@
 //! Each deliberate bug must be caught, and for the right reason.
 
-use super::SEEDS;
+use super::{SEEDS, run};
 use crate::faults::{Fault, NodeFault};
+use crate::keys;
 use crate::mesh::Place;
 use crate::operator::Chore;
 use crate::plan::{FaultRates, Plan};
 use crate::rng::{SeededRng, ms};
 use crate::story::{Run, fails_syncs, is_harsh, run_with};
 use crate::world::World;
-use crate::{keys, run};
 use tallyguard_mesh::Node;
 use tallyguard_protocol::planted::Bug;
 

@@ -1,10 +1,11 @@
-use super::SEEDS;
+use super::{NEED_KEEPERS, SEEDS};
 use crate::fleet::Program;
 use crate::keys::{RELEASES, TESTBED};
 use crate::plan::Plan;
 use crate::rng::SeededRng;
+use crate::sweep::sweep_as;
 use crate::world::{Checked, World};
-use crate::{Hard, Limits, run, sweep};
+use crate::{Hard, Limits, run};
 use tallyguard_protocol::admin::AdminRequest;
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::limits::{Limits as KeyLimits, OrderKind};
@@ -13,9 +14,10 @@ use tallyguard_protocol::planted::Bug;
 
 #[test]
 fn thousands_of_seeds_keep_every_promise_and_reach_every_hard_state() {
-    let summary = sweep(SEEDS, Limits::Usual, |_| {});
+    let summary = sweep_as(SEEDS, Limits::Usual, |_| false, |_| {});
     assert!(summary.failures.is_empty(), "{summary}");
-    assert!(Hard::ALL.iter().all(|state| summary.hard_states[state] > 0), "{summary}");
+    let mut states = Hard::ALL.iter().filter(|&state| !NEED_KEEPERS.contains(state));
+    assert!(states.all(|state| summary.hard_states[state] > 0), "{summary}");
 }
 
 #[test]

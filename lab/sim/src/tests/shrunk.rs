@@ -1,8 +1,9 @@
 //! The seeds with shrunk limits, and the planted bugs that only they can reach.
 
 use super::planted::is_caught_when_run;
-use crate::shrunk::run;
-use crate::{Limits, sweep};
+use crate::Limits;
+use crate::shrunk::run_as;
+use crate::sweep::sweep_as;
 use std::ops::Range;
 use tallyguard_protocol::planted::Bug;
 
@@ -10,13 +11,13 @@ const SEEDS: Range<u64> = 0..300;
 
 #[test]
 fn hundreds_of_seeds_keep_every_promise() {
-    let summary = sweep(SEEDS, Limits::Shrunk, |_| {});
+    let summary = sweep_as(SEEDS, Limits::Shrunk, |_| false, |_| {});
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
 }
 
 /// Searches the seeds that the test of the real code runs.
 fn is_caught(bug: Bug, symptom: &str) {
-    is_caught_when_run(run, SEEDS, bug, symptom);
+    is_caught_when_run(|seed| run_as(seed, false), SEEDS, bug, symptom);
 }
 
 #[test]
