@@ -221,9 +221,14 @@ impl World {
 
     /// The live nodes, and the last to write for each member that could resume or just has.
     fn holders(&self, cell: usize) -> Vec<NodeId> {
-        let identity = self.cells[cell].charter().id();
-        let shown = self.places(cell).filter_map(|it| self.cells[cell].machines[it.machine].keeper);
-        let batons = shown.flat_map(|keeper| self.keepers[keeper].batons_of(identity));
+        let its = &self.cells[cell];
+        // A seat runs one node, so its old and its new voter never both count.
+        let has_a_voter =
+            |place| self.live(cell).any(|(_, it)| it.place == place && it.running().has_a_vote());
+        let supervised =
+            self.places(cell).filter(|&it| !its.in_operators_hands && !has_a_voter(it));
+        let shown = supervised.filter_map(|place| its.machines[place.machine].keeper);
+        let batons = shown.flat_map(|keeper| self.keepers[keeper].batons_of(its.charter().id()));
         let resuming = self.live(cell).filter_map(|(_, node)| node.running().resumed_from());
         let members = BTreeSet::from_iter(batons.chain(resuming).map(|parked| parked.member));
         let last_writer = |&member: &MemberId| {

@@ -88,7 +88,8 @@ impl World {
         let delay = self.rng.up_to(ms(longest));
         self.after(delay, move |world| {
             let (launch, whole) = named_by(parked.log);
-            let shown = match world.now < world.machine(world.nodes[id].place).bad_disk_until {
+            let bad_until = world.machine(world.nodes[id].place).bad_disk_until;
+            let shown = match world.now < bad_until {
                 true => world.rng.within(0..whole),
                 // Only a host that resumes a dead cell has kept a copy.
                 false if world.nodes[launch].log.is_deleted() && !world.nodes[id].is_abandoned => 0,

@@ -4,6 +4,7 @@ use crate::calm::CALM_TIMEOUT;
 use crate::faults::NodeFault;
 use crate::hard::Hard;
 use crate::mesh::{Cut, Death, NodeId};
+use crate::parking::ParkingPlan;
 use crate::plan::{FaultRates, Plan};
 use crate::rng::{SeededRng, ms};
 use crate::world::{Checked, World};
@@ -29,6 +30,16 @@ pub(crate) fn quiet_world_with_spares(
     seed: u64,
     traffic: Duration,
 ) -> Checked<World> {
+    quiet_world_with(None, voters, spares, seed, traffic)
+}
+
+pub(super) fn quiet_world_with(
+    parking: Option<ParkingPlan>,
+    voters: u8,
+    spares: u8,
+    seed: u64,
+    traffic: Duration,
+) -> Checked<World> {
     let mut rng = SeededRng::new(seed);
     let plan = Plan {
         cells: 1,
@@ -44,6 +55,7 @@ pub(crate) fn quiet_world_with_spares(
         careful: true,
         ends_crippled: false,
         liar: None,
+        parking,
         ..Plan::draw(&mut rng)
     };
     let mut world = World::new(plan, rng);
