@@ -8,6 +8,8 @@ mod parking;
 #[cfg(debug_assertions)]
 mod planted;
 mod progress;
+#[cfg(debug_assertions)]
+mod retirement;
 pub(crate) mod scenarios;
 mod seeds;
 #[cfg(debug_assertions)]
