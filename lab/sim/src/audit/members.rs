@@ -3,7 +3,7 @@
 use crate::mesh::NodeId;
 use crate::world::World;
 use std::collections::BTreeMap;
-use tallyguard_mesh::{Output, Pledge};
+use tallyguard_mesh::{Note, Output, Pledge};
 use tallyguard_protocol::ids::{CellId, MemberId};
 use tallyguard_protocol::parking::Parked;
 
@@ -24,6 +24,8 @@ struct Life {
     parked_by: Option<NodeId>,
     has_ended: bool,
     ballot: (u64, Option<MemberId>),
+    /// On nodes and on signers.
+    floors: [u32; 2],
     /// What its launches had reached when the last one parked, and what they have now.
     earlier: Reached,
     latest: Reached,
@@ -80,6 +82,16 @@ impl World {
         }
         if let Some(fault) = fault {
             self.violate(format!("the member of node {id} {fault}"));
+        }
+    }
+
+    /// Its answers to roll calls have the same rules as its note.
+    pub fn audit_note(&mut self, id: NodeId, note: &Note) {
+        let Note::Park { baton, .. } = note else { return };
+        let floors = [baton.rules.node_floor, baton.rules.signer_floor];
+        let earlier = std::mem::replace(&mut self.life(baton.member).floors, floors);
+        if floors[0] < earlier[0] || floors[1] < earlier[1] {
+            self.violate(format!("the member of node {id} has forgotten a floor"));
         }
     }
 

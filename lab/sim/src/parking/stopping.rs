@@ -31,6 +31,7 @@ impl World {
             return false;
         }
         if let Some(note) = note {
+            self.audit_note(id, &note);
             self.nodes[id].note = note;
         }
         if is_struck {

@@ -27,7 +27,6 @@ macro_rules! caught_by_seeds {
 caught_by_seeds! {
     a_baton_without_the_term: BatonHasNoTerm, "forgotten its term";
     a_baton_without_the_vote: BatonHasNoVote, "forgotten its vote";
-    a_baton_without_the_logs_hash: BatonHasNoHash, "stale answer";
     a_keeper_that_takes_replays: KeeperTakesReplays, "another launch has had";
     a_keeper_that_gives_a_baton_twice: KeeperReleasesTwice, "another launch has had";
     a_keeper_that_keeps_an_ended_baton: KeeperKeepsTheBaton, "has an end file";
@@ -35,7 +34,6 @@ caught_by_seeds! {
     a_keeper_that_forgets_an_ended_members_hop: KeeperForgetsTheHop, "has an end file";
     a_node_that_both_parks_and_ends: FallsBackOnItsEnd, "has an end file";
     signers_who_believe_an_empty_keeper: EmptyKeeperIsProof, "has forked its cell";
-    a_launch_below_the_one_that_parked: LaunchMayGoDown, "of a later release";
     applying_the_uncommitted_tail: ResumeAppliesItsTail, "another entry than a peer";
     voting_before_its_own_entry: VotesBeforeCatchingUp, "by an older state";
     awaiting_its_own_entry_before_raft: CatchesUpBeforeRaft, "has no leader";
@@ -44,10 +42,10 @@ caught_by_seeds! {
     a_roll_call_without_a_nonce: RollCallHasNoNonce, LEAK;
 }
 
-fn leaks_only_with(bug: Bug, scenario: impl Fn() -> Checked) {
+fn fails_only_with(bug: Bug, symptom: &str, scenario: impl Fn() -> Checked) {
     assert_eq!(scenario(), Ok(()));
     let played = bug.plant(scenario);
-    assert!(played.as_ref().is_err_and(|it| it.contains(LEAK)), "{played:?}");
+    assert!(played.as_ref().is_err_and(|it| it.contains(symptom)), "{played:?}");
 }
 
 /// The node parks, and its host then keeps that keeper from all later launches.
@@ -64,7 +62,7 @@ fn retire_the_first_release(world: &mut World) -> Checked {
 
 #[test]
 fn a_floor_on_nodes_that_starts_no_drain() {
-    leaks_only_with(Bug::NodeFloorStartsNoDrain, || {
+    fails_only_with(Bug::NodeFloorStartsNoDrain, LEAK, || {
         let mut world = kept_world(3, 0, 0, ms(0))?;
         let follower = (leader(&world) + 1) % 3;
         world.machine(world.nodes[follower].place).down_until = CALM_TIMEOUT;
@@ -76,7 +74,7 @@ fn a_floor_on_nodes_that_starts_no_drain() {
 /// The first seat's keeper hears of the later voters from the second's, and must then ask those.
 #[test]
 fn a_roll_call_that_counts_the_batons_own_voters() {
-    leaks_only_with(Bug::RollCallCountsOldVoters, || {
+    fails_only_with(Bug::RollCallCountsOldVoters, LEAK, || {
         let mut world = kept_world(3, 0, 0, ms(0))?;
         for id in 0..2 {
             park_and_hide(&mut world, id);
@@ -88,7 +86,7 @@ fn a_roll_call_that_counts_the_batons_own_voters() {
 
 #[test]
 fn adopting_a_keeper_without_an_entry() {
-    leaks_only_with(Bug::AnyAttestedKeeperWillDo, || {
+    fails_only_with(Bug::AnyAttestedKeeperWillDo, LEAK, || {
         let mut world = kept_world(3, 0, 0, ms(0))?;
         let cut_off = (leader(&world) + 1) % 3;
         world.strike_node(cut_off, NodeFault::Pause, world.now + ms(500));
@@ -103,11 +101,45 @@ fn adopting_a_keeper_without_an_entry() {
     });
 }
 
-/// Two of the three voters that drain for a floor have not synced it, and then resume.
+#[test]
+fn a_baton_without_the_logs_hash() {
+    fails_only_with(Bug::BatonHasNoHash, "stale answer", || {
+        let mut world = kept_world(3, 0, 0, ms(3000))?;
+        world.run_for(ms(3000))?;
+        let until = world.now + ms(500);
+        world.cells[0].machines.iter_mut().for_each(|machine| machine.bad_disk_until = until);
+        stop_all(&mut world);
+        (0..2).for_each(|volume| {
+            world.running(volume).into_iter().for_each(|it| world.cut_power(it))
+        });
+        world.finish()
+    });
+}
+
+#[test]
+fn a_launch_below_the_one_that_parked() {
+    fails_only_with(Bug::LaunchMayGoDown, "the baton of a later release", || {
+        let mut world = kept_world(3, 0, 0, ms(0))?;
+        for release in [2, 1] {
+            world.release = release;
+            stop_all(&mut world);
+            world.run_for(ms(2000))?;
+        }
+        Ok(())
+    });
+}
+
+/// A voter applies a floor that it has not synced, and then resumes.
 #[test]
 fn answering_the_roll_from_the_replayed_log() {
-    leaks_only_with(Bug::AnswersFromItsReplayedLog, || {
-        let mut world = kept_world(5, 0, 0, ms(0))?;
+    fails_only_with(Bug::AnswersFromItsReplayedLog, "has forgotten a floor", || {
+        let mut world = kept_world(3, 0, 0, ms(0))?;
+        world.release = 2;
+        world.kill_keepers_where(|_| true);
+        await_keepers(&mut world)?;
+        let [stalled, absent] = [1, 2].map(|step| (leader(&world) + step) % 3);
+        world.cells[0].machines[stalled].stalled_until = world.now + ms(200);
+        world.cells[0].machines[absent].down_until = CALM_TIMEOUT;
         retire_the_first_release(&mut world)?;
         stop_all(&mut world);
         world.run_for(ms(2000))
