@@ -68,7 +68,7 @@ byte_names! {
     VolumeId[16];
     /// One launch of a program.
     OwnerId[16];
-    /// One launch of a node. It is never used again.
+    /// One launch of a node, and the member that it may become. Only a baton passes that on.
     MemberId[8];
     /// The start of a machine's platform key, for sharing capacity fairly.
     MachineTag[8];

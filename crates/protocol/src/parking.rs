@@ -3,7 +3,7 @@
 //! Keepers outlive releases, so every type here is frozen. A later release puts what it adds in
 //! [`Baton::memory`], which no keeper reads.
 
-use crate::cell::Seated;
+use crate::cell::{CellCertificate, Seated};
 use crate::disk::SyncedLog;
 use crate::ids::{CellId, Hash, MachineTag, MemberId, SeatId};
 use crate::keys::CellSecret;
@@ -17,7 +17,7 @@ pub const PARKING_LEVEL: u8 = 5;
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Baton {
     pub cell: CellId,
-    pub generation: u16,
+    pub certificate: CellCertificate,
     pub member: MemberId,
     /// How often the member has parked, this time included.
     pub hop: u32,
@@ -28,6 +28,13 @@ pub struct Baton {
     pub rules: CellRules,
     /// Raft's term and vote, in a format that any release of the rules' level reads.
     pub memory: Vec<u8>,
+}
+
+impl Baton {
+    /// Any launch that attests can send a baton, but only a member has its cell's secret.
+    pub fn is_genuine(&self) -> bool {
+        self.certificate.id() == self.cell && self.certificate.key == self.secret.signing().public()
+    }
 }
 
 /// Who votes in a cell, and who may hold its secret.

@@ -27,7 +27,8 @@ pub const PEER_MESSAGE: Target = Target {
     samples: || {
         assert!(RECORDING.messages.iter().any(PeerMessage::is_bulky), "no snapshot was sent");
         // One of each kind and length. The kind follows the version.
-        let messages = RECORDING.messages.iter().chain(&REJOIN.messages);
+        let resuming = crate::parking::peer_messages();
+        let messages = RECORDING.messages.iter().chain(&REJOIN.messages).chain(&resuming);
         let encoded = messages.map(|message| wire::PEER_LINK.encode(message));
         let by_shape: BTreeMap<_, _> = encoded.map(|it| ((it[1], it.len()), it)).collect();
         by_shape.into_values().collect()

@@ -10,6 +10,7 @@ mod instant_cell;
 mod node;
 mod operator;
 mod papers;
+mod parking;
 mod program;
 mod recording;
 mod rejoin;
@@ -44,6 +45,9 @@ pub const TARGETS: &[Target] = &[
     cell::LOG_RECORDS,
     cell::LOG_RECORDS_V1,
     rejoin::RECORD_CACHE,
+    parking::TO_KEEPER,
+    parking::FROM_KEEPER,
+    parking::PARKED_LOG,
     cell::SIGNED_OFFER,
     cell::ADMIN_REPLY,
     program::BARE_FILES,

@@ -145,7 +145,7 @@ impl<T> Node<T> {
         };
         Box::new(Baton {
             cell: cell.charter.id(),
-            generation: cell.certificate().generation,
+            certificate: cell.certificate().clone(),
             member: self.me.member,
             hop: self.hop() + 1,
             security_version: self.me.security_version,

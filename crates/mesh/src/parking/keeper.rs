@@ -72,6 +72,7 @@ impl Keeper {
             return None;
         }
         match message {
+            ToKeeper::Park { baton, .. } if !baton.is_genuine() => None,
             ToKeeper::Park { baton, log, end_file } => {
                 self.keep(KeptBaton { baton, log, end_file });
                 None
@@ -98,7 +99,7 @@ impl Keeper {
             ToKeeper::Forget { cell, except, generations_below } => {
                 self.kept.retain(|KeptBaton { baton, .. }| match baton.cell == cell {
                     true => except.contains(&baton.member),
-                    false => baton.generation >= generations_below,
+                    false => baton.certificate.generation >= generations_below,
                 });
                 None
             }

@@ -12,8 +12,10 @@ use tallyguard_protocol::parking::{Baton, Parked, Presence, RollTally};
 const ASK_PERIOD: Duration = Duration::from_millis(50);
 /// The same for a member whose keeper holds nothing.
 const IDLE_PERIOD: Duration = Duration::from_secs(1);
-/// How long silent or leaderless voters get to show that they are a working majority.
-const GRACE: Duration = Duration::from_millis(700);
+/// How long silent voters get to show that a majority runs.
+const TIME_TO_ANSWER: Duration = Duration::from_secs(1);
+/// How long a majority that runs gets to elect a leader, and its disks to catch up.
+const TIME_TO_WORK: Duration = Duration::from_secs(3);
 /// After this, a log that was not the baton's is read again, and a baton that never came is given up.
 const RETRY: Duration = Duration::from_secs(1);
 
@@ -155,7 +157,10 @@ impl Resumer {
         let RollTally { rules, answers, .. } = tally;
         let is_needed = rules.votes(parked.member)
             && !rules.has_majority(|voter| answers.get(&voter) != Some(&Presence::Parked));
-        if !is_needed && now < self.idle_since? + GRACE {
+        let runs = |voter| answers.get(&voter).is_some_and(|&it| it != Presence::Parked);
+        let majority_runs = rules.has_majority(runs);
+        let patience = if majority_runs { TIME_TO_WORK } else { TIME_TO_ANSWER };
+        if !is_needed && now < self.idle_since? + patience {
             return None;
         }
         match standing {
@@ -164,9 +169,6 @@ impl Resumer {
                 Some(ResumerStep::ReadLog(parked))
             }
             Standing::Learner(me) => {
-                let majority_runs = rules.has_majority(|voter| {
-                    answers.get(&voter).is_some_and(|&it| it != Presence::Parked)
-                });
                 (rules.votes(parked.member) && !rules.votes(me) && !majority_runs)
                     .then_some(ResumerStep::MakeWay)
             }

@@ -50,7 +50,7 @@ impl World {
                 let id = self.launch_node(self.keepers[keeper].place, Start::Join(old.clone()));
                 self.nodes[id].is_abandoned = true;
                 self.link_to_keeper(id, keeper);
-                self.after(ms(1500), move |world| world.stop_node(id));
+                self.after(ms(2000), move |world| world.stop_node(id));
             }
         }
     }
