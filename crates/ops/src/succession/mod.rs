@@ -1,6 +1,5 @@
 //! Founding and recovering a cell, and the root holders' part in both.
 
-pub mod bundle;
 pub mod founding;
 pub mod holder;
 pub mod install;

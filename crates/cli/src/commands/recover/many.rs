@@ -10,7 +10,7 @@ use anyhow::Result;
 use serde_json::{Value, json};
 use tallyguard_ops::MeshDir;
 use tallyguard_ops::cell::Cell;
-use tallyguard_ops::succession::bundle;
+use tallyguard_ops::succession::signing::bundle;
 use tallyguard_ops::waiting::in_parallel;
 use tallyguard_protocol::founding::Charter;
 use tallyguard_succession::Installed;

@@ -8,8 +8,8 @@ use anyhow::Result;
 use serde_json::json;
 use std::path::Path;
 use tallyguard_ops::files::document::{create_dir, ensure_absent};
-use tallyguard_ops::succession::bundle::{self, Bundled};
 use tallyguard_ops::succession::holder::RootHolder;
+use tallyguard_ops::succession::signing::bundle::{self, Bundled};
 use tallyguard_ops::succession::signing::describe_bundle;
 use tallyguard_protocol::keys::SigningKey;
 

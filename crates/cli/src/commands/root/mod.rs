@@ -10,8 +10,8 @@ use tallyguard_ops::asking::gaps;
 use tallyguard_ops::files::document::{Document, ensure_absent};
 use tallyguard_ops::files::keys::{self, RootKey};
 use tallyguard_ops::records::enrolment;
-use tallyguard_ops::succession::bundle;
 use tallyguard_ops::succession::holder::RootHolder;
+use tallyguard_ops::succession::signing::bundle;
 use tallyguard_ops::succession::signing::{NO_OTHER_FOUNDING, RootDocument};
 use tallyguard_serve::logging::say;
 

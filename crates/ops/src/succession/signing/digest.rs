@@ -1,7 +1,7 @@
 //! What a root holder reads of a bundle, beside its rows: what cells share, and each unusual plan.
 
+use super::bundle::Bundled;
 use super::{RootDocument, charters};
-use crate::succession::bundle::Bundled;
 use tallyguard_succession::Proposal;
 
 /// Each statement once, under the cells that it holds for. Then the unusual plans, in full.

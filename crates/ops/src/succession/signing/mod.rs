@@ -1,5 +1,6 @@
 //! The documents that root keys sign, and what each signature vouches for.
 
+pub mod bundle;
 mod charters;
 mod digest;
 mod statements;

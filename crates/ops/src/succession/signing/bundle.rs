@@ -2,12 +2,12 @@
 //!
 //! Each is signed and recorded by itself. The directory only carries them, and names their cells.
 
+use super::RootDocument;
 use crate::cell::Cell;
 use crate::files::document::{
     Document, create_dir, exists, is_directory, list, list_documents, sync_parent,
 };
 use crate::records::directory;
-use crate::succession::signing::RootDocument;
 use crate::{MeshDir, invalid};
 use anyhow::{Context, Result};
 use std::path::{Path, PathBuf};
