@@ -164,6 +164,10 @@ impl PeerMessage {
         matches!(self.0, Message::Committed(_) | Message::LateSubmission(_))
     }
 
+    pub fn is_submission(&self) -> bool {
+        matches!(self.0, Message::Submit(_) | Message::LateSubmission(_))
+    }
+
     /// It may hold thousands of volumes, so encoding it takes a while.
     pub fn is_bulky(&self) -> bool {
         match &self.0 {

@@ -43,6 +43,8 @@ pub(crate) struct Resumer {
     ask_at: Duration,
     /// Since when a majority has answered, but none that works.
     idle_since: Option<Duration>,
+    /// Since when a majority has answered this roll call, but none that runs.
+    short_since: Option<Duration>,
     phase: ResumerPhase,
     /// Each log that was not its baton's, and when to read it again.
     unreadable: Vec<(Parked, Duration)>,
@@ -137,7 +139,7 @@ impl Resumer {
         }
         match self.tally().filter(|it| it.number == self.roll_number) {
             // Those members may yet stop before this launch has their vote.
-            Some(tally) if majority_works(tally) && !self.awaits_baton() => self.roll_number += 1,
+            Some(tally) if majority_runs(tally) && !self.awaits_baton() => self.roll_number += 1,
             Some(tally) => steps.push(ResumerStep::AskPeers(tally.nonce)),
             None => {}
         }
@@ -150,17 +152,19 @@ impl Resumer {
             !majority_works(tally) && tally.batons.iter().any(|(_, verdict)| verdict.is_ok())
         };
         let tally = self.tally.as_deref().filter(may_resume);
-        self.idle_since = tally.map(|_| self.idle_since.unwrap_or(now));
+        let is_well = self.tally().is_none_or(majority_works);
+        self.idle_since = self.idle_since.or(tally.map(|_| now)).filter(|_| !is_well);
+        self.short_since =
+            tally.filter(|it| !majority_runs(it)).map(|_| self.short_since.unwrap_or(now));
         let tally = tally.filter(|_| matches!(self.phase, ResumerPhase::Calling))?;
         let is_readable = |parked: &Parked| self.unreadable.iter().all(|(it, _)| it != parked);
         let parked = best_batons(tally).into_iter().rfind(is_readable)?;
         let RollTally { rules, answers, .. } = tally;
         let is_needed = rules.votes(parked.member)
             && !rules.has_majority(|voter| answers.get(&voter) != Some(&Presence::Parked));
-        let runs = |voter| answers.get(&voter).is_some_and(|&it| it != Presence::Parked);
-        let majority_runs = rules.has_majority(runs);
-        let patience = if majority_runs { TIME_TO_WORK } else { TIME_TO_ANSWER };
-        if !is_needed && now < self.idle_since? + patience {
+        let has_waited = now >= self.idle_since? + TIME_TO_WORK && majority_runs(tally)
+            || self.short_since.is_some_and(|since| now >= since + TIME_TO_ANSWER);
+        if !is_needed && !has_waited {
             return None;
         }
         match standing {
@@ -169,11 +173,15 @@ impl Resumer {
                 Some(ResumerStep::ReadLog(parked))
             }
             Standing::Learner(me) => {
-                (rules.votes(parked.member) && !rules.votes(me) && !majority_runs)
+                (rules.votes(parked.member) && !rules.votes(me) && !majority_runs(tally))
                     .then_some(ResumerStep::MakeWay)
             }
         }
     }
+}
+
+fn majority_runs(RollTally { rules, answers, .. }: &RollTally) -> bool {
+    rules.has_majority(|voter| answers.get(&voter).is_some_and(|&it| it != Presence::Parked))
 }
 
 fn majority_works(RollTally { rules, answers, .. }: &RollTally) -> bool {

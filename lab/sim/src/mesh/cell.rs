@@ -34,6 +34,8 @@ pub struct Machine {
     pub slow_sync: Option<Duration>,
     /// Until this, its node gets nothing of the log from any peer but the leader.
     pub unhelped_until: Duration,
+    /// Until this, its node's submissions are lost.
+    pub unsubmitted_until: Duration,
     /// What its host adds to the time that a message takes to each other machine, and from it.
     pub link_delays: BTreeMap<usize, [Duration; 2]>,
     pub hidden_commit: Option<HiddenCommit>,

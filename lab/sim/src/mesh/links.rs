@@ -100,7 +100,10 @@ impl World {
             None => self.now,
         };
         let unhelped_until = self.machine(self.nodes[to].place).unhelped_until;
-        if message.is_peer_help() && self.now < unhelped_until {
+        let unsubmitted_until = self.machine(self.nodes[from].place).unsubmitted_until;
+        if (message.is_peer_help() && self.now < unhelped_until)
+            || (message.is_submission() && self.now < unsubmitted_until)
+        {
             return;
         }
         if message.is_bulky() && self.nodes[to].sessions.is_some() {

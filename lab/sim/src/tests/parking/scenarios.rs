@@ -204,3 +204,31 @@ fn a_keeper_below_a_floor_is_given_up_and_its_successor_adopted() -> Checked {
     world.kill_keepers_where(|_| true);
     await_keepers(&mut world)
 }
+
+#[test]
+fn a_joiner_stops_counting_a_voter_that_answered_its_roll_call_and_then_died() -> Checked {
+    let mut world = kept_world(3, 0, 0, ms(4000))?;
+    let [parked, killed] = [1, 2].map(|step| (leader(&world) + step) % 3);
+    world.stop_node(parked);
+    world.cells[0].machines[parked].stalled_until = world.calm_at;
+    world.run_for(ms(200))?;
+    // The two that run lose their leader, so the roll shows no majority that works.
+    world.cut_where(0, world.calm_at, |from, to| from != parked && to != parked);
+    world.run_for(ms(2000))?;
+    world.end_node(killed, Death::PowerLoss);
+    world.finish()
+}
+
+#[test]
+fn a_joiner_gets_no_vote_before_it_has_adopted_its_keeper() -> Checked {
+    let mut world = kept_world(3, 0, 0, ms(1000))?;
+    let old = (leader(&world) + 1) % 3;
+    world.stop_node(old);
+    world.cells[0].machines[old].unsubmitted_until = world.now + ms(400);
+    let joiner = world.launch_joiner(world.nodes[old].place);
+    while !world.nodes[joiner].running().has_a_vote() {
+        assert!(world.step(CALM_TIMEOUT)?, "the joiner gets no vote");
+    }
+    assert!(world.would_park(joiner));
+    world.finish()
+}
