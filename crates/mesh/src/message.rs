@@ -121,7 +121,24 @@ impl Message {
     }
 }
 
+/// What a message binds its sender to, for audits.
+#[derive(Debug, Clone, Copy)]
+pub enum Pledge {
+    Round(u64),
+    Vote,
+    Mark(u64),
+}
+
 impl PeerMessage {
+    pub fn pledge(&self) -> Option<Pledge> {
+        match &self.0 {
+            Message::Round(round) => Some(Pledge::Round(round.number)),
+            Message::Vote(_) => Some(Pledge::Vote),
+            Message::MarkedHeartbeat { mark, .. } => Some(Pledge::Mark(*mark)),
+            _ => None,
+        }
+    }
+
     /// The level that a node must read to decode it.
     pub fn level(&self) -> u8 {
         self.0.level()
@@ -145,6 +162,10 @@ impl PeerMessage {
     /// It goes round the leader's own links. Tests drop these to keep a voter behind.
     pub fn is_peer_help(&self) -> bool {
         matches!(self.0, Message::Committed(_) | Message::LateSubmission(_))
+    }
+
+    pub fn is_submission(&self) -> bool {
+        matches!(self.0, Message::Submit(_) | Message::LateSubmission(_))
     }
 
     /// It may hold thousands of volumes, so encoding it takes a while.
