@@ -37,7 +37,7 @@ struct Shared {
     wire: Mutex<Wire>,
     inbox: OnceLock<Inbox>,
     /// Whoever has it reads the socket. Nobody waits for it.
-    reading: Mutex<Reading>,
+    reading: Mutex<SocketReader>,
     /// That of the reader's poll, which is itself a source of the pump's.
     sockets: Registry,
     pump: Registry,
@@ -56,7 +56,7 @@ struct Wire {
     dropped: bool,
 }
 
-struct Reading {
+struct SocketReader {
     poll: Poll,
     events: Events,
     buffer: ReadBuffer,
@@ -92,7 +92,7 @@ impl TcpLink {
             pump: poll.registry().try_clone()?,
             pump_waker: mio::Waker::new(poll.registry(), WAKE)?,
             bell: Arc::new(CallerBell { waker, may_sleep: AtomicBool::new(false) }),
-            reading: Mutex::new(Reading {
+            reading: Mutex::new(SocketReader {
                 poll: sockets,
                 events: Events::with_capacity(4),
                 buffer: ReadBuffer::new(READ_SIZE, MAX_HANDSHAKE),
@@ -140,7 +140,7 @@ impl Link for TcpLink {
             if has_ended(&waker) {
                 break;
             }
-            let Reading { poll, events, .. } = &mut *reading;
+            let SocketReader { poll, events, .. } = &mut *reading;
             wait(poll, events, None);
             may_sleep.swap(false, Ordering::AcqRel);
             self.0.serve(&mut reading);
@@ -184,7 +184,7 @@ impl Shared {
             if events.iter().any(|event| event.token() == SOCKET)
                 && let Ok(mut reading) = self.reading.try_lock()
             {
-                let Reading { poll, events, .. } = &mut *reading;
+                let SocketReader { poll, events, .. } = &mut *reading;
                 wait(poll, events, Some(Duration::ZERO));
                 self.serve(&mut reading);
             }
@@ -202,7 +202,7 @@ impl Shared {
         }
     }
 
-    fn serve(&self, reading: &mut Reading) {
+    fn serve(&self, reading: &mut SocketReader) {
         if self.exchange(&reading.events, &mut reading.buffer).is_err() {
             self.hang_up();
         }
