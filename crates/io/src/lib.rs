@@ -15,4 +15,4 @@ pub use dial::refuse_self_connection;
 pub use rate_limit::RateLimit;
 pub use socket::Socket;
 pub use stream::{Envelopes, ReadBuffer, ReadError, Stream};
-pub use threads::{PoolSender, spawn, spawn_pool};
+pub use threads::{spawn, spawn_pool};

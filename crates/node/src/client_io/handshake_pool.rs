@@ -12,9 +12,9 @@ use crate::monitor::Metrics;
 use crate::threads::lock;
 use std::collections::HashSet;
 use std::io;
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::time::{Duration, Instant};
-use tallyguard_io::{PoolSender, spawn_pool};
+use tallyguard_io::spawn_pool;
 use tallyguard_protocol::handshake::{Creation, Responder};
 use tallyguard_protocol::ids::{MachineTag, OwnerId};
 use tallyguard_serve::contain;
@@ -53,7 +53,7 @@ pub struct HandshakeDone {
 /// The queues to the threads that all I/O threads share.
 #[derive(Clone)]
 pub struct HandshakePool {
-    lanes: [PoolSender<Hello>; 2],
+    lanes: [mpsc::Sender<Hello>; 2],
     pool_state: Arc<PoolState>,
 }
 

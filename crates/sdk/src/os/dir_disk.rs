@@ -5,15 +5,14 @@ use super::signals::with_signals_blocked;
 use crate::{Completion, Disk, DiskOp, Lane};
 use std::io;
 use std::sync::Arc;
-use std::sync::mpsc::SendError;
+use std::sync::mpsc::{self, Sender};
 use tallyguard_enclave::Dir;
-use tallyguard_io::PoolSender;
 
 type DiskJob = (Arc<Directory>, DiskOp, Completion);
 
 /// Threads that any number of volumes may share. They end when the last disk is dropped.
 #[derive(Clone)]
-pub struct DiskThreads(PoolSender<DiskJob>);
+pub struct DiskThreads(Sender<DiskJob>);
 
 impl DiskThreads {
     /// A volume keeps at most two busy.
@@ -55,7 +54,7 @@ impl DirDisk {
 impl Disk for DirDisk {
     fn submit(&self, op: DiskOp, done: Completion) {
         let threads = if done.lane == Lane::Main { &self.main } else { &self.background };
-        if let Err(SendError((.., done))) = threads.0.send((self.files.clone(), op, done)) {
+        if let Err(mpsc::SendError((.., done))) = threads.0.send((self.files.clone(), op, done)) {
             done.finish(Err(io::Error::other("no disk thread is running")));
         }
     }
