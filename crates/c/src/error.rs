@@ -23,6 +23,8 @@ pub enum tg_code {
     TG_UNAVAILABLE = 5,
     /// A newer instance owns the volume. Stop.
     TG_FENCED = 6,
+    /// The account is locked, or its limit is used up. Nothing was spent.
+    TG_LIMITED = 7,
     /// A statement failed as it would on any file. The next three are such failures too.
     TG_SQL_ERROR = 50,
     TG_SQL_CONSTRAINT = 51,
@@ -129,6 +131,8 @@ pub(crate) enum CallFailure {
     /// A write passed a limit, and the mesh has not confirmed the figures.
     OverLimit,
     Sql(SqlError),
+    /// A code, its name and a message, of a call that changed nothing.
+    Harmless(tg_code, &'static str, String),
 }
 
 impl From<tallyguard_sqlite::Error> for CallFailure {
@@ -184,6 +188,7 @@ impl From<CallFailure> for tg_error {
                 &format!("the condition at index {index} does not hold"),
             ),
             CallFailure::Sql(error) => error.into(),
+            CallFailure::Harmless(code, name, message) => Self::harmless(code, name, &message),
             CallFailure::OverLimit => Self::harmless(
                 tg_code::TG_TOO_LARGE,
                 Code::TooLarge.as_str(),

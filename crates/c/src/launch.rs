@@ -8,10 +8,12 @@ use std::ffi::c_char;
 use std::sync::Mutex;
 use tallyguard_sdk::enclave::Enclave;
 use tallyguard_sdk::{Error, HostSettings, check_process};
+use tallyguard_time::TimeServers;
 
 struct EnteredEnclave {
     /// Copied out, because opening the volume uses the enclave up.
     settings: BTreeMap<String, String>,
+    time_servers: Result<TimeServers, Error>,
     enclave: Option<Enclave>,
 }
 
@@ -20,7 +22,7 @@ static LAUNCH: Mutex<Option<EnteredEnclave>> = Mutex::new(None);
 fn enter() -> Result<EnteredEnclave, Error> {
     let enclave = tallyguard_sdk::enter()?;
     let settings = HostSettings::all_in(&enclave.settings)?;
-    Ok(EnteredEnclave { settings, enclave: Some(enclave) })
+    Ok(EnteredEnclave { settings, time_servers: TimeServers::of(&enclave), enclave: Some(enclave) })
 }
 
 fn with_launch<T>(take: impl FnOnce(&mut EnteredEnclave) -> T) -> Result<T, Error> {
@@ -34,6 +36,10 @@ fn with_launch<T>(take: impl FnOnce(&mut EnteredEnclave) -> T) -> Result<T, Erro
 pub(crate) fn take_enclave() -> Result<Enclave, Error> {
     let reused = || Error::BadLaunch("this launch has already opened its volume".into());
     with_launch(|launch| launch.enclave.take())?.ok_or_else(reused)
+}
+
+pub(crate) fn time_servers() -> Result<TimeServers, Error> {
+    with_launch(|launch| launch.time_servers.clone())?
 }
 
 /// Gives the value of `tallyguard run --set NAME=VALUE`. Its `data` is NULL if the host gave none.

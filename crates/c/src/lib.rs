@@ -6,6 +6,7 @@
 
 mod bare;
 mod batch;
+mod channel;
 mod error;
 mod handles;
 mod launch;
@@ -13,6 +14,7 @@ mod memory;
 mod queue;
 mod scan;
 mod sql;
+mod time;
 mod transaction;
 mod unwinding;
 mod volume;

@@ -3,10 +3,12 @@
 mod arena;
 mod args;
 mod commands;
+mod dev_time;
 mod enclave;
 mod failure;
 mod launcher;
 mod table;
+mod trust;
 
 use clap::Parser;
 use std::process::ExitCode;

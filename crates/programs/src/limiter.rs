@@ -1,15 +1,22 @@
 //! A secret behind a PIN, with a budget of attempts that no restart or old disk can refill.
 //!
-//! It has no clock, because the host owns the clock.
+//! An account has a timer only while it has no attempts left, so every refill clears it.
 
+use crate::args::{self, LimiterArgs};
 use crate::serve::PendingAnswer;
+use crate::service::{SampleService, ServiceLaunch};
 use crate::stored::Stored;
+use crate::turns::AccountTurns;
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::{Value, json};
 use std::num::NonZeroU32;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 use tallyguard_sdk::protocol::Hash;
-use tallyguard_sdk::{Error, Volume};
+use tallyguard_sdk::{Error, Transaction, View, Volume};
+use tallyguard_time::{Timer, TimerState};
 
 #[derive(Deserialize)]
 #[serde(tag = "op", rename_all = "snake_case", deny_unknown_fields)]
@@ -47,65 +54,151 @@ impl Stored for Account {
     const KIND: &'static str = "account";
 }
 
-pub fn program() -> impl FnMut(&Volume, Request) -> PendingAnswer {
-    let mut is_in_doubt = false;
-    move |volume, request| match request {
-        Request::Enrol { account: name, pin, secret, attempts } => {
-            let attempts = attempts.get();
-            let account = Account { pin: hash(&pin), secret, attempts, remaining: attempts };
-            let saved = volume.transact(|tx| account.save_new(tx, &name));
-            PendingAnswer::after(saved, move |_| Ok(json!({"remaining": attempts})))
-        }
-        // Guesses are not pipelined: a right one restores the budget that the next one draws on.
-        Request::Guess { account, pin } => {
-            let verdict = guess(volume, &account, &pin, &mut is_in_doubt);
-            let secret = verdict.as_ref().ok().and_then(|fields| fields["secret"].as_str());
-            let bytes = secret.map_or(0, str::len);
-            PendingAnswer::ready(verdict).holding(bytes)
-        }
-        Request::Remaining { account } => {
-            let read = volume.read(|view| Account::load(view, &account).map(|it| it.remaining));
-            PendingAnswer::after(read, |remaining| Ok(json!({"remaining": remaining?})))
+pub struct PinLimiter {
+    volume: Volume,
+    /// Without it, a lockout never ends.
+    lockout: Option<Timer>,
+    turns: AccountTurns,
+    is_in_doubt: AtomicBool,
+}
+
+enum Standing {
+    Open(Account),
+    /// With the time that is left, if the lockout will end.
+    Locked(Option<Duration>),
+}
+
+pub fn boot() -> Result<(PinLimiter, ServiceLaunch), Error> {
+    let LimiterArgs { lockout, service } = args::own()?;
+    let launch = ServiceLaunch::boot(service, lockout.is_some())?;
+    let timer = launch.clock.as_ref().zip(lockout).map(|(clock, it)| Timer::new(clock, "lock", it));
+    Ok((PinLimiter::new(launch.volume.clone(), timer.transpose()?), launch))
+}
+
+impl SampleService for PinLimiter {
+    type Request = Request;
+
+    fn answer(self: &Arc<Self>, request: Request) -> PendingAnswer {
+        match request {
+            Request::Enrol { account: name, pin, secret, attempts } => {
+                let attempts = attempts.get();
+                let account = Account { pin: hash(&pin), secret, attempts, remaining: attempts };
+                let saved = self.volume.transact(|tx| account.save_new(tx, &name));
+                PendingAnswer::after(saved, move |_| Ok(json!({"remaining": attempts})))
+            }
+            Request::Guess { account, pin } => {
+                let limiter = self.clone();
+                PendingAnswer::in_steps(async move { limiter.guess(&account, &pin).await })
+            }
+            Request::Remaining { account } => {
+                let read =
+                    self.volume.read(|view| self.standing(view, &account).map(|it| it.fields()));
+                PendingAnswer::after(read, |fields| fields)
+            }
         }
     }
 }
 
-/// Looks at the guess only once the charge is acked. Any earlier, and a host that watched the
-/// enclave's timing could kill it before each wrong guess was counted.
-fn guess(volume: &Volume, name: &str, pin: &str, is_in_doubt: &mut bool) -> Result<Value, Error> {
-    // Every charge of an outage would land at its end, though nobody had looked at the guesses.
-    if *is_in_doubt {
-        volume.read(|_| ()).wait()?;
+impl PinLimiter {
+    fn new(volume: Volume, lockout: Option<Timer>) -> Self {
+        Self { volume, lockout, turns: AccountTurns::default(), is_in_doubt: false.into() }
     }
-    let verdict = charge(volume, name).and_then(|charged| match charged {
-        Some(account) => judge(volume, name, pin, account),
-        None => Ok(json!({"verdict": "locked", "remaining": 0})),
-    });
-    *is_in_doubt = verdict.as_ref().is_err_and(Error::in_doubt);
-    verdict
+
+    /// Looks at the guess only once the charge is acked. Any earlier, and a host that watched the
+    /// enclave's timing could kill it before each wrong guess was counted.
+    async fn guess(&self, name: &str, pin: &str) -> Result<Value, Error> {
+        // Every charge of an outage would land at its end, though nobody had looked at the guesses.
+        let _turn = loop {
+            let turn = self.turns.take(name).await;
+            if !self.is_in_doubt.load(Ordering::SeqCst) {
+                break turn;
+            }
+            drop(turn);
+            self.volume.read(|_| ()).await?;
+            self.is_in_doubt.store(false, Ordering::SeqCst);
+        };
+        let verdict = match self.charge(name).await {
+            Ok(Standing::Open(account)) => self.judge(name, pin, account).await,
+            other => other.map(|locked| with_verdict("locked", &locked)),
+        };
+        if verdict.as_ref().is_err_and(Error::in_doubt) {
+            self.is_in_doubt.store(true, Ordering::SeqCst);
+        }
+        verdict
+    }
+
+    async fn judge(&self, name: &str, pin: &str, mut account: Account) -> Result<Value, Error> {
+        if !constant_time_eq::constant_time_eq_32(&hash(pin).0, &account.pin.0) {
+            return Ok(with_verdict("wrong", &Standing::Open(account)));
+        }
+        account.remaining = account.attempts;
+        // The charge has landed, so no failure may say that the guess changed nothing.
+        let doubted =
+            |error: Error| if error.in_doubt() { error } else { Error::InDoubt(error.into()) };
+        self.volume.transact(|tx| self.save(tx, name, &account)).await.map_err(doubted)?;
+        Ok(json!({"verdict": "right", "remaining": account.remaining, "secret": account.secret}))
+    }
+
+    /// Takes one attempt, if there is one left.
+    async fn charge(&self, name: &str) -> Result<Standing, Error> {
+        let mut is_locked = false;
+        let charged = self.volume.transact(|tx| {
+            let mut standing = self.standing(tx, name)?;
+            is_locked = true;
+            if let Standing::Open(account) = &mut standing {
+                account.remaining -= 1;
+                is_locked = account.remaining == 0;
+                self.save(tx, name, account)?;
+            }
+            Ok::<_, Error>(standing)
+        });
+        // A call of its own, so that a full volume refuses only this. The next guess tries it again.
+        if let Some(lockout) = self.lockout.as_ref().filter(|_| is_locked) {
+            let _ = self.volume.transact(|tx| start_if_locked(lockout, tx, name)).await;
+        }
+        Ok(charged.await?.value)
+    }
+
+    fn standing(&self, view: &View, name: &str) -> Result<Standing, Error> {
+        let account = Account::load(view, name)?;
+        if account.remaining > 0 {
+            return Ok(Standing::Open(account));
+        }
+        Ok(match self.lockout.as_ref().map(|it| it.state(view, name)).transpose()? {
+            Some(TimerState::Over) => {
+                Standing::Open(Account { remaining: account.attempts, ..account })
+            }
+            Some(TimerState::Running(left)) => Standing::Locked(Some(left)),
+            Some(TimerState::Unset) | None => Standing::Locked(None),
+        })
+    }
+
+    fn save(&self, tx: &mut Transaction, name: &str, account: &Account) -> Result<(), Error> {
+        account.save(tx, name)?;
+        self.lockout.as_ref().map_or(Ok(()), |lockout| lockout.clear(tx, name))
+    }
 }
 
-fn judge(volume: &Volume, name: &str, pin: &str, mut account: Account) -> Result<Value, Error> {
-    if !constant_time_eq::constant_time_eq_32(&hash(pin).0, &account.pin.0) {
-        return Ok(json!({"verdict": "wrong", "remaining": account.remaining}));
-    }
-    account.remaining = account.attempts;
-    // The charge has landed, so no failure may say that the guess changed nothing.
-    let doubted =
-        |error: Error| if error.in_doubt() { error } else { Error::InDoubt(error.into()) };
-    volume.transact(|tx| account.save(tx, name)).wait().map_err(doubted)?;
-    Ok(json!({"verdict": "right", "remaining": account.remaining, "secret": account.secret}))
+fn start_if_locked(lockout: &Timer, tx: &mut Transaction, name: &str) -> Result<(), Error> {
+    let is_due =
+        Account::load(tx, name)?.remaining == 0 && lockout.state(tx, name)? == TimerState::Unset;
+    if is_due { lockout.start(tx, name) } else { Ok(()) }
 }
 
-/// Takes one attempt, if there is one left.
-fn charge(volume: &Volume, name: &str) -> Result<Option<Account>, Error> {
-    let charged = volume.transact(|tx| {
-        let account = Account::load(tx, name)?;
-        let Some(remaining) = account.remaining.checked_sub(1) else { return Ok(None) };
-        let account = Account { remaining, ..account };
-        account.save(tx, name).map(|()| Some(account))
-    });
-    Ok(charged.wait()?.value)
+impl Standing {
+    fn fields(&self) -> Value {
+        match self {
+            Self::Open(account) => json!({"remaining": account.remaining}),
+            Self::Locked(None) => json!({"remaining": 0}),
+            Self::Locked(Some(left)) => json!({"remaining": 0, "retry_after_s": left.as_secs()}),
+        }
+    }
+}
+
+fn with_verdict(verdict: &str, standing: &Standing) -> Value {
+    let mut fields = standing.fields();
+    fields["verdict"] = verdict.into();
+    fields
 }
 
 fn hash(pin: &str) -> Hash {
@@ -115,7 +208,7 @@ fn hash(pin: &str) -> Hash {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::time::Duration;
+    use pollster::block_on;
     use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
     use tallyguard_sdk::{Code, Options};
 
@@ -123,30 +216,32 @@ mod tests {
         Account { pin: hash("1234"), secret: "s".into(), attempts, remaining }
     }
 
-    fn enrolled(mesh: &MemoryMesh, disk: &MemoryDisk) -> Volume {
+    fn enrolled(mesh: &MemoryMesh, disk: &MemoryDisk) -> PinLimiter {
         let options = Options { timeout: Duration::from_secs(2), ..Options::default() };
         let volume = Volume::open(mesh.launch("pins"), disk.clone(), mesh.link(), options);
-        let volume = pollster::block_on(volume).unwrap();
+        let volume = block_on(volume).unwrap();
         volume.transact(|tx| account(3, 3).save(tx, "a")).wait().unwrap();
-        volume
+        PinLimiter::new(volume, None)
     }
 
     #[test]
     fn a_guess_that_fails_after_its_charge_is_in_doubt() {
         let (mesh, disk) = (MemoryMesh::new(0), MemoryDisk::default());
-        let volume = enrolled(&mesh, &disk);
-        let charged = charge(&volume, "a").unwrap().unwrap();
+        let limiter = enrolled(&mesh, &disk);
+        let Ok(Standing::Open(charged)) = block_on(limiter.charge("a")) else {
+            panic!("no charge")
+        };
         let _successor = mesh.open("pins", &disk).unwrap();
-        volume.ended().wait();
-        let failure = judge(&volume, "a", "1234", charged).unwrap_err();
+        limiter.volume.ended().wait();
+        let failure = block_on(limiter.judge("a", "1234", charged)).unwrap_err();
         assert_eq!((failure.code(), failure.in_doubt()), (Code::Fenced, true));
     }
 
     #[test]
     fn an_outage_costs_one_attempt_however_often_the_guess_is_repeated() {
         let mesh = MemoryMesh::new(0);
-        let (volume, mut is_in_doubt) = (enrolled(&mesh, &MemoryDisk::default()), false);
-        let mut ask = |pin| guess(&volume, "a", pin, &mut is_in_doubt);
+        let limiter = enrolled(&mesh, &MemoryDisk::default());
+        let ask = |pin| block_on(limiter.guess("a", pin));
         let silent_mesh = mesh.cell();
         assert_eq!([(); 3].map(|()| ask("1234").unwrap_err().in_doubt()), [true, false, false]);
         drop(silent_mesh);

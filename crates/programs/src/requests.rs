@@ -41,7 +41,7 @@ fn has_whole_line(buffer: &[u8]) -> bool {
     lines.any(|line| line.ends_with(b"\n") && !text_of(line).is_empty())
 }
 
-fn text_of(line: &[u8]) -> &[u8] {
+pub fn text_of(line: &[u8]) -> &[u8] {
     line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line).trim_ascii()
 }
 
@@ -65,7 +65,7 @@ pub fn next<R: DeserializeOwned>(
     }
 }
 
-fn parse<R: DeserializeOwned>(text: &[u8]) -> Result<R, Error> {
+pub fn parse<R: DeserializeOwned>(text: &[u8]) -> Result<R, Error> {
     // Serde would take an array for a struct.
     if !text.starts_with(b"{") {
         return Err(Error::BadRequest("a request is one JSON object, on one line".into()));

@@ -15,6 +15,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex, Weak};
 use std::task::{Context, Poll, Waker};
 use tallyguard_sdk::{Code, Error, Volume};
+use tallyguard_time::LimitError;
 
 /// Reading pauses while unanswered requests hold this many bytes. It is well below the volume's
 /// own backlog limit, so a long pipe is slowed down and not refused.
@@ -23,10 +24,15 @@ const BUDGET: usize = 16 << 20;
 const OVERHEAD: usize = 4 << 10;
 const BUFFER: usize = 64 << 10;
 
-/// The fields of a successful answer, once the mesh has vouched for them.
+/// Those of a successful answer, or why there is none.
+pub type Fields = Result<Value, LimitError>;
+
+/// An answer, once the mesh has vouched for it.
 pub struct PendingAnswer {
-    fields: Pin<Box<dyn Future<Output = Result<Value, Error>> + Send>>,
+    pub fields: Pin<Box<dyn Future<Output = Fields> + Send>>,
     bytes: usize,
+    /// It has calls to make yet, which it makes only as it is polled.
+    has_steps: bool,
 }
 
 impl PendingAnswer {
@@ -34,11 +40,28 @@ impl PendingAnswer {
         Self::after(std::future::ready(fields), Ok)
     }
 
-    pub fn after<T>(
-        call: impl Future<Output = Result<T, Error>> + Send + 'static,
-        fields: impl FnOnce(T) -> Result<Value, Error> + Send + 'static,
+    pub fn after<T, E: Into<LimitError>>(
+        call: impl Future<Output = Result<T, E>> + Send + 'static,
+        fields: impl FnOnce(T) -> Result<Value, E> + Send + 'static,
     ) -> Self {
-        Self { fields: Box::pin(async move { fields(call.await?) }), bytes: OVERHEAD }
+        let fields = Box::pin(async move { call.await.and_then(fields).map_err(E::into) });
+        Self { fields, bytes: OVERHEAD, has_steps: false }
+    }
+
+    /// For an answer that takes several calls, one after another.
+    pub fn in_steps(steps: impl Future<Output = Result<Value, Error>> + Send + 'static) -> Self {
+        Self { has_steps: true, ..Self::after(steps, Ok) }
+    }
+
+    /// Takes any steps now, so that the next line's calls come after them.
+    pub fn in_order(self) -> Self {
+        if !self.has_steps {
+            return self;
+        }
+        let fields = pollster::block_on(self.fields);
+        let texts = fields.iter().filter_map(Value::as_object).flat_map(|it| it.values());
+        let bytes = texts.filter_map(Value::as_str).map(str::len).sum();
+        Self::after(std::future::ready(fields), Ok).holding(bytes)
     }
 
     /// Counts memory that stays in use until the answer is written.
@@ -48,19 +71,49 @@ impl PendingAnswer {
 }
 
 pub fn main<R: DeserializeOwned>(
-    mut program: impl FnMut(&Volume, R) -> PendingAnswer + Send + 'static,
+    program: impl FnMut(&Volume, R) -> PendingAnswer + Send + 'static,
 ) -> ExitCode {
-    main_of_batches(move |volume, requests| {
-        requests.pop_front().map(|request| program(volume, request)).into_iter().collect()
-    })
+    with_volume(|volume| lines(volume, program))
 }
 
 /// `program` is shown the requests that have arrived. It takes and answers one or more of the first.
 pub fn main_of_batches<R: DeserializeOwned>(
     program: impl FnMut(&Volume, &mut VecDeque<R>) -> Vec<PendingAnswer> + Send + 'static,
 ) -> ExitCode {
+    with_volume(|volume| batches(volume, program))
+}
+
+fn with_volume(run: impl FnOnce(Volume) -> ExitCode) -> ExitCode {
+    pollster::block_on(tallyguard_sdk::open_in_enclave()).map_or_else(|it| refuse_boot(&it), run)
+}
+
+pub fn refuse_boot(error: &Error) -> ExitCode {
+    exit_code(write_line(&mut io::stdout(), false, boot_failure(error)).and(Ok(Some(error.code()))))
+}
+
+pub fn greeting(volume: &Volume) -> Value {
+    json!({"counter": volume.epoch(), "pid": std::process::id()})
+}
+
+pub fn lines<R: DeserializeOwned>(
+    volume: Volume,
+    mut program: impl FnMut(&Volume, R) -> PendingAnswer + Send + 'static,
+) -> ExitCode {
+    batches(volume, move |volume, requests| {
+        requests.pop_front().map(|request| program(volume, request)).into_iter().collect()
+    })
+}
+
+fn batches<R: DeserializeOwned>(
+    volume: Volume,
+    program: impl FnMut(&Volume, &mut VecDeque<R>) -> Vec<PendingAnswer> + Send + 'static,
+) -> ExitCode {
     let mut output = BufWriter::with_capacity(BUFFER, io::stdout());
-    match serve(program, &mut output).and_then(|ended| output.flush().map(|()| ended)) {
+    exit_code(serve(volume, program, &mut output).and_then(|ended| output.flush().map(|()| ended)))
+}
+
+fn exit_code(ended: io::Result<Option<Code>>) -> ExitCode {
+    match ended {
         Ok(ended) => ended.map_or(0, Code::exit_code).into(),
         Err(error) => {
             eprintln!("error: cannot talk to the host: {error}");
@@ -71,17 +124,11 @@ pub fn main_of_batches<R: DeserializeOwned>(
 
 /// Returns the error that ended the instance, if one did.
 fn serve<R: DeserializeOwned>(
+    volume: Volume,
     mut program: impl FnMut(&Volume, &mut VecDeque<R>) -> Vec<PendingAnswer> + Send + 'static,
     output: &mut impl Write,
 ) -> io::Result<Option<Code>> {
-    let volume = match pollster::block_on(tallyguard_sdk::open_in_enclave()) {
-        Ok(volume) => volume,
-        Err(error) => {
-            write_line(output, false, boot_failure(&error))?;
-            return Ok(Some(error.code()));
-        }
-    };
-    write_line(output, true, json!({"counter": volume.epoch(), "pid": std::process::id()}))?;
+    write_line(output, true, greeting(&volume))?;
 
     let ((made, answers), (release, released)) = (mpsc::channel(), mpsc::channel());
     let made = Arc::new(Mutex::new(made));
@@ -150,22 +197,35 @@ fn write_answers(
             Ok(answer) => Some(answer),
             Err(_) => output.flush().map(|()| answers.recv().ok())?,
         };
-        let Some(PendingAnswer { mut fields, bytes }) = next else { return Ok(None) };
+        let Some(PendingAnswer { mut fields, bytes, .. }) = next else { return Ok(None) };
         let result = match fields.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
             Poll::Ready(result) => result,
             Poll::Pending => output.flush().map(|()| pollster::block_on(fields))?,
         };
-        match result {
-            Ok(fields) => write_line(output, true, fields)?,
-            Err(error) => {
-                write_line(output, false, failure(&error))?;
-                if error.is_fatal() {
-                    return Ok(Some(error.code()));
-                }
-            }
+        let ended = match &result {
+            Err(LimitError::Volume(error)) if error.is_fatal() => Some(error.code()),
+            _ => None,
+        };
+        write_answer(output, result)?;
+        if ended.is_some() {
+            return Ok(ended);
         }
         // The reader stops listening at the end of the input.
         let _ = release.send(bytes);
+    }
+}
+
+pub fn write_answer(output: &mut impl Write, fields: Fields) -> io::Result<()> {
+    match fields {
+        Ok(fields) => write_line(output, true, fields),
+        Err(LimitError::Volume(error)) => write_line(output, false, failure(&error)),
+        Err(limited @ LimitError::Limited { retry_after }) => {
+            let (seconds, message) = (retry_after.as_secs(), limited.to_string());
+            let fields = json!({
+                "error": "limited", "in_doubt": false, "message": message, "retry_after_s": seconds
+            });
+            write_line(output, false, fields)
+        }
     }
 }
 
@@ -209,6 +269,6 @@ mod tests {
         // It asks the mesh once, as it does on hearing of another cell's recovery.
         drop(idle.pipelined().usage());
         let last = answers.recv_timeout(Duration::from_secs(60)).unwrap();
-        assert_eq!(pollster::block_on(last.fields), Err(Error::Fenced));
+        assert_eq!(pollster::block_on(last.fields), Err(Error::Fenced.into()));
     }
 }

@@ -6,6 +6,7 @@ use crate::ids::{Hash, VolumeId};
 use crate::limits::Limits;
 use crate::signed::{Statement, Untrusted};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -64,7 +65,19 @@ impl Statement for Manifest {
 
 pub type SignedManifest = Delegated<Manifest>;
 
+/// One hash of all that a program runs. An image alone may be only an interpreter.
+pub fn digest(image: Hash, files: &[MeasuredFile], args: &[String]) -> Hash {
+    // Their order decides nothing, since arguments refer to them by name.
+    let files = BTreeSet::from_iter(files.iter().map(|file| (&file.name, file.hash)));
+    Hash::of("tallyguard release", &(image, files, args))
+}
+
 impl Manifest {
+    /// See [`digest`].
+    pub fn release(&self) -> Hash {
+        digest(self.image, self.files(), &self.args)
+    }
+
     pub fn program(&self) -> Result<&Program, Untrusted> {
         match &self.role {
             Role::Program(program) | Role::ProgramWithFiles(program, _) => Ok(program),

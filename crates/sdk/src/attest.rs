@@ -5,13 +5,13 @@ use tallyguard_protocol::authority::Authority;
 use tallyguard_protocol::ids::{CellId, Hash, Lineage};
 use tallyguard_protocol::manifest::Manifest;
 use tallyguard_protocol::signed::{Signed, Statement, Untrusted};
-use tallyguard_protocol::token::{Credentials, EnclaveSigned};
+use tallyguard_protocol::token::{Credentials, EnclaveSigned, VerifiedToken};
 
 /// A program's word that it owned its volume after it had seen `challenge`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Attestation {
-    /// The client's fresh nonce, and whatever else the program binds, such as its TLS key.
+    /// The client's fresh nonce, and whatever else the program binds.
     pub challenge: Vec<u8>,
 }
 
@@ -110,9 +110,17 @@ impl<Cell: ExpectedCell> Expected<'_, Cell> {
         challenge: &[u8],
     ) -> Result<&'q Manifest, BadAttestation> {
         let (identity, attestation) = quote.verify(self.authority)?;
+        if attestation.challenge != challenge {
+            return Err(BadAttestation::Unexpected("challenge"));
+        }
+        self.admit(&identity)
+    }
+
+    /// For the attested channel, which has verified the token under the same authority.
+    #[doc(hidden)]
+    pub fn admit<'q>(&self, identity: &VerifiedToken<'q>) -> Result<&'q Manifest, BadAttestation> {
         let (manifest, program) = (identity.manifest, identity.manifest.program()?);
         let checks = [
-            ("challenge", attestation.challenge == challenge),
             ("cell", self.cell.matches(manifest)),
             ("program", program.name == self.program),
             ("volume", program.volume == self.volume),

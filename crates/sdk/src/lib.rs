@@ -23,6 +23,7 @@
 //! | Read the host's settings, such as a port | [`enter`] and [`setting`] |
 //! | Stop as soon as a newer instance takes over | [`Volume::ended`] |
 //! | Prove the program to its clients | [`Volume::attest`] and [`Expected`] |
+//! | End lockouts on time, or serve attested TLS | The crates `tallyguard-time`, `tallyguard-channel` and `tallyguard-https` |
 //! | Test a program with no mesh | `testbed`, behind the feature of that name |
 //! | Run volumes on another disk or network | [`Volume::open`], with a [`Disk`] and a [`Link`] |
 //! | Drive a volume from a simulator | [`instance`] |
@@ -85,12 +86,15 @@ pub mod protocol {
     pub use tallyguard_protocol::authority::Authority;
     pub use tallyguard_protocol::cell::CellRef;
     pub use tallyguard_protocol::envelope::{Envelope, Kind};
+    pub use tallyguard_protocol::floors::FloorLevels;
     pub use tallyguard_protocol::frame::Session;
     pub use tallyguard_protocol::handshake::HandshakeError;
-    pub use tallyguard_protocol::ids::{CellId, Hash, Lineage, PublicKey, Route, VolumeId};
+    pub use tallyguard_protocol::ids::{
+        CellId, Hash, Lineage, MachineTag, PublicKey, Route, VolumeId,
+    };
     pub use tallyguard_protocol::keys::Secret;
     pub use tallyguard_protocol::manifest::Manifest;
-    pub use tallyguard_protocol::signed::Untrusted;
+    pub use tallyguard_protocol::signed::{Statement, Untrusted};
     pub use tallyguard_protocol::token::{Credentials, EnclaveSigned};
 }
 

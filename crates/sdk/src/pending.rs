@@ -189,7 +189,10 @@ impl Driver {
     }
 
     /// Releases what `sign` makes once the mesh has confirmed the owner and acked that counter.
-    fn sign_as_owner<T>(self: &Arc<Self>, sign: impl FnOnce(&Credentials, u64) -> T) -> Pending<T> {
+    pub fn sign_as_owner<T>(
+        self: &Arc<Self>,
+        sign: impl FnOnce(&Credentials, u64) -> T,
+    ) -> Pending<T> {
         let taken = self
             .step(|state| Ok((state.credentials()?, state.instance.take_call(CallKind::Read)?)));
         let signed = |(credentials, ticket): (Arc<Credentials>, Ticket)| {

@@ -1,7 +1,9 @@
 //! Enclave programs as their host sees them: things to launch, talk to, pause and kill.
 
+use crate::caller::{Caller, Conversation};
 use crate::disk::Snapshot;
-use anyhow::{Result, bail};
+use crate::net::TimeRelay;
+use anyhow::{Context, Result, bail};
 use serde_json::Value;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, PipeWriter, Write};
@@ -10,6 +12,7 @@ use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::Duration;
+use tallyguard_channel::{TlsIdentity, Trust};
 use tallyguard_dev::{LocalMesh, ProgramHost};
 use tallyguard_ops::manifests::{self, Release};
 use tallyguard_platform::{LaunchSpec, Running};
@@ -27,6 +30,9 @@ pub struct Program {
     pub image: PathBuf,
     pub files: Vec<PathBuf>,
     pub release: Release,
+    /// The program's own, which the host gives at each launch.
+    settings: Vec<(&'static str, String)>,
+    caller: Option<TlsIdentity>,
 }
 
 impl Program {
@@ -34,7 +40,13 @@ impl Program {
         let (program, hash) = ("guest".into(), manifests::measure(image)?);
         let release =
             Release { program, image: hash, args, files: Vec::new(), security_version: 1 };
-        Ok(Self { image: image.into(), files: Vec::new(), release })
+        Ok(Self {
+            image: image.into(),
+            files: Vec::new(),
+            release,
+            settings: Vec::new(),
+            caller: None,
+        })
     }
 
     /// The same program, with the further files that its arguments name.
@@ -43,9 +55,32 @@ impl Program {
         Ok(Self { files, ..self })
     }
 
+    /// The same program, told to serve HTTPS on loopback to a new caller.
+    pub fn serving_https(mut self) -> Result<Self> {
+        let caller = TlsIdentity::generate(&["caller"])?;
+        for arg in &mut self.release.args {
+            *arg = arg.replace("{caller-certificate}", &caller.certificate_pem());
+        }
+        self.release.args.push(format!("--caller={}", caller.pin()));
+        self.settings.push(("listen", "127.0.0.1:0".into()));
+        Ok(Self { caller: Some(caller), ..self })
+    }
+
+    /// The same program, told to believe the servers behind `relay`.
+    pub fn timed_by(mut self, relay: &TimeRelay) -> Self {
+        self.release.args.extend(relay.keys().map(|key| format!("--time-key={key}")));
+        self.settings.push(("time", relay.address().to_string()));
+        self
+    }
+
     /// A sample or a control, in the `tallyguard` binary at `image`.
     pub fn built_in(image: &Path, name: &str) -> Result<Self> {
-        Self::new(image, vec!["enclave".into(), name.into()])
+        let args: &[&str] = match name {
+            "https-limiter" => &["enclave", "limiter", "--lockout=15m"],
+            "https-vault" => &["enclave", "vault", "--daily-limit=3"],
+            _ => &["enclave", name],
+        };
+        Self::new(image, args.iter().map(|&arg| arg.into()).collect())
     }
 }
 
@@ -53,8 +88,7 @@ impl Program {
 #[derive(Debug, Clone)]
 pub struct Guest {
     pub settings: HostSettings,
-    image: PathBuf,
-    files: Vec<PathBuf>,
+    program: Program,
     manifest: SignedManifest,
     machine: PublicKey,
     home: PathBuf,
@@ -69,8 +103,7 @@ impl Guest {
         std::fs::create_dir_all(&home)?;
         Ok(Self {
             settings: HostSettings { agent: mesh.agent(), timeout_s: None },
-            image: program.image.clone(),
-            files: program.files.clone(),
+            program: program.clone(),
             manifest: mesh.signer().sign(manifest),
             machine: ProgramHost::of(mesh.dir())?.machine,
             home,
@@ -112,12 +145,16 @@ impl Guest {
     pub fn launch_in(&self, dir: &Path) -> Result<Instance> {
         let ((its_stdin, stdin), (stdout, its_stdout)) = (io::pipe()?, io::pipe()?);
         let log = File::options().create(true).append(true).open(self.log())?;
+        let mut settings = serde_json::to_value(self.settings)?;
+        for (name, value) in &self.program.settings {
+            settings[name] = value.as_str().into();
+        }
         let launch = LaunchSpec {
             manifest: &self.manifest,
-            image: &self.image,
-            files: &self.files,
+            image: &self.program.image,
+            files: &self.program.files,
             dir,
-            settings: &serde_json::to_vec(&self.settings)?,
+            settings: &serde_json::to_vec(&settings)?,
             stdio: [its_stdin.as_fd(), its_stdout.as_fd(), log.as_fd()],
             timeout: Duration::from_secs(60),
         };
@@ -129,7 +166,19 @@ impl Guest {
                 .map(|line| String::from_utf8_lossy(&line).trim().into())
                 .try_for_each(|line| said.send(line))
         });
-        Ok(Instance { enclave, dir: dir.into(), stdin, lines })
+        let mut instance = Instance { enclave, dir: dir.into(), stdin, lines, https: None };
+        if let Some(caller) = self.caller() {
+            let (conversation, lines) = caller.converse(instance.lines);
+            (instance.https, instance.lines) = (Some(conversation), lines);
+        }
+        Ok(instance)
+    }
+
+    /// None unless the program serves HTTPS.
+    pub fn caller(&self) -> Option<Caller> {
+        let (identity, manifest) = (self.program.caller.clone()?, self.manifest.unverified());
+        let mut trust = Trust::in_any_program(manifest.origin.authority.clone());
+        trust.pin(manifest).ok().map(|()| Caller { identity, trust })
     }
 
     /// Where every guest of the mesh writes its standard error.
@@ -145,6 +194,7 @@ pub struct Instance {
     pub dir: PathBuf,
     stdin: PipeWriter,
     lines: Receiver<String>,
+    https: Option<Conversation>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -157,7 +207,29 @@ pub enum Heard {
 impl Instance {
     /// If the program has exited, [`Self::hear`] will say so.
     pub fn send(&self, line: impl std::fmt::Display) {
+        match &self.https {
+            Some(conversation) => drop(conversation.requests.send(line.to_string())),
+            None => self.type_in(line),
+        }
+    }
+
+    /// Writes to its standard input, even if it serves HTTPS.
+    pub fn type_in(&self, line: impl std::fmt::Display) {
         let _ = (&self.stdin).write_all(format!("{line}\n").as_bytes());
+    }
+
+    /// Where it serves HTTPS, once it has greeted.
+    pub fn address(&self) -> Result<SocketAddr> {
+        let address = self.https.as_ref().and_then(|it| it.address.get().copied());
+        address.context("its greeting has no https://127.0.0.1:PORT")
+    }
+
+    /// What a program that serves HTTPS has printed since its greeting, or since the last call.
+    pub fn printed(&self) -> String {
+        self.https
+            .iter()
+            .map(|it| it.output.lock().unwrap().try_iter().collect::<String>())
+            .collect()
     }
 
     pub fn hear(&self, timeout: Duration) -> Heard {

@@ -1,7 +1,7 @@
 //! The manual names tests and attacks, which must not drift from the code.
 
 use std::path::PathBuf;
-use tallyguard_adversary::attack::ATTACKS;
+use tallyguard_adversary::attack::all_attacks;
 
 fn read_from_docs(path: &str) -> String {
     let path = PathBuf::from_iter([env!("CARGO_MANIFEST_DIR"), "../../docs/understand", path]);
@@ -26,7 +26,7 @@ fn each_attack_on_a_promise_names_tests_that_exist() {
 #[test]
 fn the_guide_lists_every_attack_and_shows_the_real_script() {
     let guide = read_from_docs("../write/adversary.md");
-    for attack in ATTACKS {
+    for attack in all_attacks() {
         assert!(guide.contains(&format!("`{}`", attack.name)), "{}", attack.name);
     }
     assert!(guide.contains(include_str!("../scripts/kv.toml")));

@@ -45,10 +45,18 @@ class Conflict(Error):
     """The condition's place among the batch's steps."""
 
 
+class Limited(Error):
+    """The account is locked, or its limit is used up. Nothing was spent."""
+
+    retry_after: int
+    """About how many seconds the caller should wait."""
+
+
 _KINDS: dict[str, type[Error]] = {
     "unavailable": Unavailable,
     "fenced": Fenced,
     "conflict": Conflict,
+    "limited": Limited,
 }
 
 

@@ -57,18 +57,24 @@ class Bytes(ctypes.Structure):
         return self.take() if self.data else None
 
 
+def memory_file(name: str, content: bytes) -> int:
+    """The descriptor of a file that is on no disk."""
+    # Portable builds of Python, such as conda's, have no `os.memfd_create`.
+    file: int = ctypes.CDLL(None, use_errno=True).memfd_create(name.encode(), _MFD_CLOEXEC)
+    if file < 0:
+        raise OSError(ctypes.get_errno(), f"no memory file could be made for {name}")
+    with os.fdopen(file, "wb", closefd=False) as opened:
+        opened.write(content)
+    return file
+
+
 def _load() -> ctypes.CDLL:
     packaged = resources.files(__package__) / "libtallyguard.so"
     if isinstance(packaged, Path):
         return ctypes.CDLL(str(packaged))
     # The package is in an archive. A copy in a temporary file would be the host's to replace.
     # The copy stays open, because the loader knows each library by its path.
-    # Portable builds of Python, such as conda's, have no `os.memfd_create`.
-    copy = ctypes.CDLL(None, use_errno=True).memfd_create(b"libtallyguard.so", _MFD_CLOEXEC)
-    if copy < 0:
-        raise OSError(ctypes.get_errno(), "no memory file could be made for libtallyguard.so")
-    with os.fdopen(copy, "wb", closefd=False) as file:
-        file.write(packaged.read_bytes())
+    copy = memory_file("libtallyguard.so", packaged.read_bytes())
     return ctypes.CDLL(f"/proc/self/fd/{copy}")
 
 
@@ -140,6 +146,13 @@ def as_counter(number: int) -> int:
     """ctypes would drop the bits that do not fit, and so name another state."""
     if not 0 <= number < 1 << 64:
         raise OverflowError(f"{number} is not a counter")
+    return number
+
+
+def as_unsigned(number: int, bits: int) -> int:
+    """ctypes would drop the bits that do not fit."""
+    if not 0 <= number < 1 << bits:
+        raise OverflowError(f"{number} does not fit in {bits} unsigned bits")
     return number
 
 

@@ -7,9 +7,7 @@ use clap::builder::{PossibleValue, PossibleValuesParser};
 use serde_json::json;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
-use tallyguard_adversary::attack::{
-    ATTACKS, Attack, AttackRun, BadScript, Finding, Script, Verdict,
-};
+use tallyguard_adversary::attack::{AttackRun, BadScript, Finding, Script, Verdict, all_attacks};
 use tallyguard_adversary::guest::Program;
 use tallyguard_ops::files::document::read_text;
 use tallyguard_platform::OWN_IMAGE;
@@ -19,8 +17,8 @@ use tallyguard_platform::OWN_IMAGE;
 /// It exits 0 only if everything held, and leaves nothing running or on disk.
 #[derive(clap::Args)]
 pub struct Args {
-    /// Your program's executable, with --script. Without: kv, limiter, sql, vault, or one of the two
-    /// that are wrong on purpose, careless-kv and sealed-limiter.
+    /// Your program's executable, with --script. Without: kv, limiter, sql, vault, https-limiter,
+    /// https-vault, or one of the two that are wrong on purpose, careless-kv and sealed-limiter.
     program: PathBuf,
     /// A TOML file that says how to write to your program, and how to probe its state.
     #[arg(long, value_name = "FILE")]
@@ -43,11 +41,17 @@ pub struct Args {
 }
 
 fn attack_names() -> PossibleValuesParser {
-    ATTACKS.iter().map(|attack| PossibleValue::new(attack.name).help(attack.about)).into()
+    all_attacks().map(|attack| PossibleValue::new(attack.name).help(attack.about)).into()
 }
 
 pub fn run(args: Args, output: OutputMode) -> Result<()> {
     let (program, script) = args.subject()?;
+    let mut attacks = script.attacks();
+    if let Some(name) = args.only.iter().find(|&name| attacks.iter().all(|it| it.name != name)) {
+        let why = format!("{name} does not apply: the script has no `https`, or no `[time]`");
+        return Err(Failure::usage(why).into());
+    }
+    attacks.retain(|attack| args.only.is_empty() || args.only.contains(&attack.name.into()));
     let arena = Arena::new(output)?;
     let mut attack_run = AttackRun::lay(&arena.mesh_dir(), Path::new(OWN_IMAGE), program, script)
         .map_err(|error| {
@@ -56,9 +60,7 @@ pub fn run(args: Args, output: OutputMode) -> Result<()> {
     attack_run.timeout = args.patience;
     attack_run.seed = args.seed;
 
-    let is_chosen =
-        |attack: &&Attack| args.only.is_empty() || args.only.contains(&attack.name.into());
-    let findings: Vec<Finding> = (ATTACKS.iter().filter(is_chosen))
+    let findings: Vec<Finding> = (attacks.into_iter())
         .map(|attack| attack_run.play(attack))
         .inspect(|finding| arena.narrate(&describe(finding)))
         .collect();

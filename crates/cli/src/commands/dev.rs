@@ -1,3 +1,4 @@
+use crate::dev_time;
 use crate::failure::Failure;
 use crate::output::OutputMode;
 use serde_json::json;
@@ -55,11 +56,12 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     }
     let mut signals = Signals::new([SIGINT, SIGTERM])?;
     let mesh = if args.recover { LocalMesh::recover(options) } else { LocalMesh::found(options) }?;
+    let time = dev_time::start(&args.dir)?;
     starting.store(false, Ordering::SeqCst);
 
     let (id, nodes) = (mesh.charters()[0].id(), mesh.nodes().len());
     output.announce(
-        &json!({"ready": true, "mesh_id": id, "nodes": nodes, "agent": mesh.agent()}),
+        &json!({"ready": true, "mesh_id": id, "nodes": nodes, "agent": mesh.agent(), "time": time}),
         format_args!("ready: mesh {id:.16} has {nodes} nodes, and an agent on {}", mesh.agent()),
     )?;
     if !output.json {

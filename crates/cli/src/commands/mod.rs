@@ -1,6 +1,7 @@
 //! One file for each command. Each has its `Args`, and a `run` that calls into a library.
 
 mod attack;
+mod attest;
 mod bench;
 mod cell;
 mod check;
@@ -37,6 +38,7 @@ pub enum CliCommand {
     Status(status::Args),
     Events(events::Args),
     Volume(volume::Args),
+    Attest(attest::Args),
     Proof(proof::Args),
     Root(root::Args),
     Machine(machine::Args),
@@ -75,6 +77,7 @@ impl CliCommand {
             Self::Status(args) => status::run(args, output),
             Self::Events(args) => events::run(args, output),
             Self::Volume(args) => volume::run(args, output),
+            Self::Attest(args) => attest::run(args, output),
             Self::Proof(args) => proof::run(args, output),
             Self::Root(args) => root::run(args, output),
             Self::Machine(args) => machine::run(args, output),

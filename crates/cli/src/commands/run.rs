@@ -1,4 +1,5 @@
 use crate::args::{MachineArg, MeshArg, seconds};
+use crate::dev_time;
 use crate::failure::{self, Exit, Failure};
 use crate::launcher::Launcher;
 use crate::output::OutputMode;
@@ -50,7 +51,7 @@ pub struct Args {
     /// A setting for the program, such as `port=8080`. It is not signed. Repeat it for more.
     #[arg(long = "set", value_name = "NAME=VALUE", value_parser = setting)]
     settings: Vec<(String, String)>,
-    /// Your program's arguments, for a `dev` mesh to sign. A manifest brings its own.
+    /// The program's arguments, for a `dev` mesh to sign. A manifest brings its own.
     #[arg(last = true, conflicts_with = "manifest")]
     args: Vec<String>,
 }
@@ -82,7 +83,9 @@ pub fn run(args: Args, _: OutputMode) -> Result<()> {
 
 fn launch(args: &Args) -> Result<Running> {
     let mesh = args.mesh.open()?;
-    let launcher = Launcher::new(&mesh, &args.machine, args.timeout)?.with(&args.settings)?;
+    let mut settings = args.settings.clone();
+    dev_time::add_setting(&mesh.path, &mut settings)?;
+    let launcher = Launcher::new(&mesh, &args.machine, args.timeout)?.with(&settings)?;
     let manifest = match (&args.manifest, &args.volume) {
         (Some(path), volume) => load(path, &args.program, volume.as_deref())?,
         (None, volume) => sign(&mesh, args, volume.clone().unwrap_or_default())?,
@@ -110,10 +113,14 @@ fn load(path: &Path, program: &ProgramArg, volume: Option<&str>) -> Result<Signe
         (_, Some(volume)) if volume != signed_volume => {
             disagree(format!("{path:?} is for the volume {signed_volume:?}, not {volume:?}"))
         }
-        (ProgramArg::Sample(name), _) if manifest.args != ["enclave", name] => disagree(format!(
-            "{path:?} has the arguments {:?}, which do not start {name}",
-            manifest.args
-        )),
+        (ProgramArg::Sample(name), _)
+            if !manifest.args.starts_with(&["enclave".into(), name.clone()]) =>
+        {
+            disagree(format!(
+                "{path:?} has the arguments {:?}, which do not start {name}",
+                manifest.args
+            ))
+        }
         _ => Ok(signed),
     }
 }
@@ -147,10 +154,17 @@ impl ProgramArg {
 
     fn release(&self, args: &[String], files: &[PathBuf]) -> Result<Release> {
         match self {
-            Self::Sample(name) if !args.is_empty() || !files.is_empty() => {
-                Err(Failure::usage(format!("{name} takes no arguments and no files")).into())
+            Self::Sample(name) if !files.is_empty() => {
+                Err(Failure::usage(format!("{name} takes no files")).into())
             }
-            Self::Sample(name) => sample_release(name, self.image()),
+            Self::Sample(name) => {
+                tallyguard_programs::check_args(name, args).map_err(|why| {
+                    Failure::usage(why.to_string().trim_start_matches("error: ").trim_end())
+                })?;
+                let mut release = sample_release(name, self.image())?;
+                release.args.extend_from_slice(args);
+                Ok(release)
+            }
             Self::Image(path) => Ok(Release {
                 program: path.file_name().unwrap_or_default().to_string_lossy().into(),
                 image: manifests::measure(path)?,

@@ -101,6 +101,29 @@ fn a_careful_program_holds_against_every_attack() {
 }
 
 #[test]
+fn the_limiter_holds_over_https() {
+    let only =
+        "rollback,clone,pause,channel-read,channel-stranger,channel-redirect,channel-impostor";
+    tidy(&["attack", "https-limiter", "--only", only, "--only", "time-withhold,time-lie"]).ok();
+}
+
+#[test]
+fn the_vaults_daily_limit_holds_against_old_and_late_time() {
+    tidy(&["attack", "https-vault", "--only", "time-replay,time-reorder"]).ok();
+    tidy(&["attack", "vault", "--only", "time-lie"]).fails(2, "does not apply");
+}
+
+#[test]
+fn a_program_that_believes_one_time_server_is_caught() {
+    let script =
+        concat!(env!("CARGO_MANIFEST_DIR"), "/../../lab/adversary/scripts/https-limiter.toml");
+    let attack = ["attack", BINARY, "--only=time-lie", "--patience=30", "--script", script, "--"];
+    let outcome =
+        tidy(&[&attack[..], &["enclave", "limiter", "--lockout=15m", "--time-quorum=1"]].concat());
+    assert!(outcome.stdout.contains("it granted 4 within 900 s"), "{outcome:#?}");
+}
+
+#[test]
 fn a_program_that_serves_from_a_cache_is_caught() {
     let broken = broken_by("careless-kv", "crash,rollback,clone,pause,replay,no-majority");
     assert_eq!(broken, "clone,pause,replay,no-majority");

@@ -15,6 +15,7 @@ mod flags;
 mod further_files;
 mod growth;
 mod host_moves;
+mod https;
 mod keys;
 mod launches;
 mod listing;

@@ -5,13 +5,16 @@ use std::path::{Path, PathBuf};
 use toml::Table;
 
 /// A crate may use only those before it. The trusted ones end with `node`.
-const PRODUCT: [&str; 19] = [
+const PRODUCT: [&str; 22] = [
     "protocol",
     "io",
     "enclave",
     "platform",
     "sdk",
     "sqlite",
+    "time",
+    "channel",
+    "https",
     "c",
     "python",
     "programs",
@@ -53,7 +56,10 @@ fn each_crate_of_the_product_uses_only_those_below_it() {
 
 #[test]
 fn the_samples_use_only_the_sdk_and_the_checker_none_of_the_product() {
-    assert_eq!(siblings(&root().join("crates/programs")), ["sdk", "sqlite"]);
+    assert_eq!(
+        siblings(&root().join("crates/programs")),
+        ["channel", "https", "sdk", "sqlite", "time"]
+    );
     assert_eq!(siblings(&root().join("lab/check")), [""; 0]);
 }
 

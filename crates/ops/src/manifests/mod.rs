@@ -18,8 +18,8 @@ use crate::waiting::in_parallel;
 use crate::{MeshDir, invalid};
 use anyhow::{Context, Result};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use std::collections::HashMap;
 use std::collections::btree_map::{self, BTreeMap};
-use std::collections::{BTreeSet, HashMap};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -27,6 +27,7 @@ use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::cell::{CellRef, Origin};
 use tallyguard_protocol::handshake::{MAX_HANDSHAKE, fits_in_a_hello};
 use tallyguard_protocol::ids::{CellId, Hash};
+pub use tallyguard_protocol::manifest::digest;
 use tallyguard_protocol::manifest::{
     MAX_FILES, Manifest, MeasuredFile, Program, Role, SignedManifest,
 };
@@ -133,13 +134,6 @@ pub fn measure_files(paths: &[PathBuf], args: &[String]) -> Result<Vec<MeasuredF
         Ok(MeasuredFile { name: name.clone(), hash })
     };
     paths.iter().map(measure).collect()
-}
-
-/// One hash of all that a program runs. An image alone may be only an interpreter.
-pub fn digest(image: Hash, files: &[MeasuredFile], args: &[String]) -> Hash {
-    // Their order decides nothing, since arguments refer to them by name.
-    let files = BTreeSet::from_iter(files.iter().map(|file| (&file.name, file.hash)));
-    Hash::of("tallyguard release", &(image, files, args))
 }
 
 /// Signs an image to run with `args` as a node of `cell`.

@@ -1,5 +1,6 @@
-//! Every attack, played against any program that speaks lines. `docs/write/adversary.md` is the guide.
+//! Every attack, played against any program that speaks lines or HTTPS. `docs/write/adversary.md` is the guide.
 
+mod channel;
 mod disks;
 mod instances;
 mod messages;
@@ -7,6 +8,7 @@ mod nodes;
 mod recoveries;
 mod rehearsal;
 mod script;
+mod time;
 mod trial;
 
 pub use script::{BadScript, Script};
@@ -14,6 +16,7 @@ pub use script::{BadScript, Script};
 use crate::disk::Damage;
 use crate::guest::{Guest, LONG_WAIT, Program};
 use crate::mesh::{HostileMesh, NodeDisk, Wiring};
+use crate::net::{TimeRelay, TimeTrick};
 use anyhow::Result;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -73,6 +76,38 @@ pub const ATTACKS: &[Attack] = &[
     attack("recover-replaced", "offers the logs of an identity that was replaced", recoveries::replaced_identity),
 ];
 
+#[rustfmt::skip]
+pub const CHANNEL_ATTACKS: &[Attack] = &[
+    attack("channel-read", "records and replays a caller's connection", channel::read),
+    attack("channel-stranger", "calls it without a caller's key", channel::stranger),
+    attack("channel-redirect", "leads a caller to another volume, or an old clone", channel::redirect),
+    attack("channel-impostor", "answers a caller itself, with genuine quotes", channel::impersonate),
+];
+
+#[rustfmt::skip]
+pub const TIME_ATTACKS: &[Attack] = &[
+    attack("time-withhold", "keeps the time from it, and restarts it", time::withhold),
+    attack("time-replay", "repeats what its time servers said long ago", time::replay),
+    attack("time-reorder", "delivers the time late, and out of order", time::reorder),
+    attack("time-lie", "has one of three time servers lie", time::lie),
+];
+
+/// Every attack that some script can ask for.
+pub fn all_attacks() -> impl Iterator<Item = &'static Attack> {
+    ATTACKS.iter().chain(CHANNEL_ATTACKS).chain(TIME_ATTACKS)
+}
+
+impl Script {
+    /// The attacks that apply to its program. Recoveries come last, since they change the mesh.
+    pub fn attacks(&self) -> Vec<&'static Attack> {
+        let on_channel = CHANNEL_ATTACKS.iter().filter(|_| self.https);
+        on_channel
+            .chain(TIME_ATTACKS.iter().filter(|_| self.time.is_some()))
+            .chain(ATTACKS)
+            .collect()
+    }
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Verdict {
@@ -95,6 +130,7 @@ pub struct AttackRun {
     mesh: HostileMesh,
     program: Program,
     script: Script,
+    time: Option<TimeRelay>,
     trials: u64,
     rehearsed: Rehearsed,
     /// How long an instance must stay silent to count as stalled.
@@ -108,12 +144,32 @@ impl AttackRun {
 
     /// Founds a mesh in `dir` from the `tallyguard` binary, and tries the script with no attack.
     /// If that fails, the error is a [`BadScript`].
-    pub fn lay(dir: &Path, tallyguard: &Path, program: Program, script: Script) -> Result<Self> {
+    pub fn lay(
+        dir: &Path,
+        tallyguard: &Path,
+        mut program: Program,
+        script: Script,
+    ) -> Result<Self> {
+        let time = script.time.as_ref().map(|_| TimeRelay::open()).transpose()?;
+        if let Some(relay) = &time {
+            program = program.timed_by(relay);
+        }
+        if script.https {
+            program = program.serving_https()?;
+        }
         let wiring = Wiring::cuttable();
         let mesh = HostileMesh::found(LocalOptions::new(dir, tallyguard), wiring)?;
         let rehearsed = Rehearsed::default();
-        let mut attack_run =
-            Self { mesh, program, script, trials: 0, rehearsed, timeout: Self::TIMEOUT, seed: 1 };
+        let mut attack_run = Self {
+            mesh,
+            program,
+            script,
+            time,
+            trials: 0,
+            rehearsed,
+            timeout: Self::TIMEOUT,
+            seed: 1,
+        };
         let mut trial = attack_run.trial()?;
         attack_run.rehearsed = match rehearse(&mut trial) {
             Ok(rehearsed) => rehearsed,
@@ -139,12 +195,14 @@ impl AttackRun {
     fn trial(&mut self) -> Result<Trial<'_>> {
         self.mesh.wait_healthy(LONG_WAIT)?;
         self.trials += 1;
+        self.time.iter().for_each(|relay| relay.play(TimeTrick::None));
         let guest =
             |name| Guest::new(&self.mesh, &self.program, &format!("{name}-{}", self.trials));
         Ok(Trial {
             mesh: &self.mesh,
             script: &self.script,
             program: &self.program,
+            time: self.time.as_ref(),
             guest: guest("volume")?,
             neighbour: guest("neighbour")?,
             // A program must not pass for silent while it starts.

@@ -1,6 +1,7 @@
 //! How to talk to a program that the adversary knows nothing about.
 
 use serde::Deserialize;
+use std::num::{NonZeroU32, NonZeroUsize};
 
 /// Why a script cannot be used with its program.
 #[derive(Debug, thiserror::Error)]
@@ -23,18 +24,42 @@ pub struct Script {
     pub(super) writes: Vec<String>,
     /// Changes nothing. Its answer depends on the state alone, and tells the states apart.
     pub(super) probe: String,
+    /// Each line is the body of a POST to the URL in the greeting.
+    #[serde(default)]
+    pub(super) https: bool,
+    pub(super) time: Option<TimeScript>,
+}
+
+/// A lockout or a sliding limit of the program's.
+#[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct TimeScript {
+    /// Uses up one of `allowed`, and does not change the probe's answer.
+    pub spend: String,
+    /// Text in the answer to each spend that was not refused, and in no other.
+    pub granted: String,
+    pub allowed: NonZeroUsize,
+    pub seconds: NonZeroU32,
 }
 
 impl Script {
     pub fn parse(toml: &str) -> Result<Self, BadScript> {
         let script: Self = toml::from_str(toml).map_err(|error| BadScript(error.to_string()))?;
-        let mut lines =
-            script.setup.iter().chain(&script.writes).chain(std::iter::once(&script.probe));
+        let spend = script.time.iter().map(|time| &time.spend);
+        let mut lines = script
+            .setup
+            .iter()
+            .chain(&script.writes)
+            .chain(std::iter::once(&script.probe))
+            .chain(spend);
         if let Some(line) = lines.find(|line| line.trim().is_empty() || line.contains('\n')) {
             return Err(BadScript(format!("each request must be exactly one line, not {line:?}")));
         }
         if script.writes.is_empty() || script.success.is_empty() {
             return Err(BadScript("`writes` and `success` must not be empty".into()));
+        }
+        if script.https && !script.greets {
+            return Err(BadScript("with `https`, the program must greet with its URL".into()));
         }
         Ok(script)
     }
@@ -47,6 +72,8 @@ impl Script {
                 include_str!("../../scripts/limiter.toml")
             }
             "vault" => include_str!("../../scripts/vault.toml"),
+            "https-limiter" => include_str!("../../scripts/https-limiter.toml"),
+            "https-vault" => include_str!("../../scripts/https-vault.toml"),
             "sql" => include_str!("../../scripts/sql.toml"),
             _ => return None,
         };

@@ -7,7 +7,7 @@ use super::rehearsal::Rehearsed;
 use crate::disk::Snapshot;
 use crate::guest::{Guest, Heard, Instance, LONG_WAIT, Program};
 use crate::mesh::HostileMesh;
-use crate::net::Tap;
+use crate::net::{Tap, TimeRelay};
 use anyhow::Result;
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -26,6 +26,7 @@ pub struct Trial<'a> {
     pub mesh: &'a HostileMesh,
     pub script: &'a Script,
     pub program: &'a Program,
+    pub time: Option<&'a TimeRelay>,
     pub guest: Guest,
     /// The same program on another volume.
     pub neighbour: Guest,

@@ -1,0 +1,89 @@
+//! Accepting connections, until the instance ends.
+
+use crate::connection::Frontend;
+use bytes::Bytes;
+use http::{Request, Response};
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+use tallyguard_channel::{KeyPin, ProgramChannel};
+use tallyguard_sdk::{Ending, Error};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::oneshot;
+use tokio::time::sleep;
+
+/// Connections that have shown no known key. One more pushes out the oldest, so strangers cannot
+/// keep callers out by staying.
+const MAX_STRANGERS: usize = 256;
+const BACKLOG: u32 = 1024;
+/// For the answers that say why the instance has ended, and after a failure to accept.
+const PAUSE: Duration = Duration::from_millis(200);
+
+/// A server that is listening.
+#[derive(Debug)]
+pub struct HttpsServer {
+    listener: TcpListener,
+    address: SocketAddr,
+    channel: ProgramChannel,
+    ending: Ending,
+    callers: Vec<KeyPin>,
+    runtime: Runtime,
+}
+
+impl HttpsServer {
+    pub(crate) fn new(
+        socket: TcpSocket,
+        channel: ProgramChannel,
+        ending: Ending,
+        callers: Vec<KeyPin>,
+    ) -> io::Result<Self> {
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let listener = runtime.block_on(async { socket.listen(BACKLOG) })?;
+        Ok(Self { address: listener.local_addr()?, listener, channel, ending, callers, runtime })
+    }
+
+    /// With the port that the system chose, if it was asked to.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Serves on this thread until the instance ends, and returns why it did.
+    ///
+    /// `handler` runs on Tokio, so it must not block. Its future runs to its end even if the caller
+    /// hangs up. The request's extensions have the caller's [`KeyPin`].
+    pub fn serve<F: Future<Output = Response<Bytes>> + Send + 'static>(
+        self,
+        handler: impl Fn(Request<Bytes>) -> F + Send + Sync + 'static,
+    ) -> Error {
+        let Self { listener, channel, mut ending, callers, runtime, .. } = self;
+        let frontend = Arc::new(Frontend::new(channel, callers, handler));
+        runtime.block_on(async {
+            let mut strangers: VecDeque<oneshot::Sender<()>> = VecDeque::new();
+            let ended = loop {
+                let accepted = tokio::select! {
+                    ended = &mut ending => break ended,
+                    accepted = listener.accept() => accepted,
+                };
+                let Ok((socket, _)) = accepted else {
+                    sleep(PAUSE).await;
+                    continue;
+                };
+                strangers.retain(|place| !place.is_closed());
+                if strangers.len() == MAX_STRANGERS {
+                    strangers.pop_front();
+                }
+                let (place, pushed_out) = oneshot::channel();
+                strangers.push_back(place);
+                tokio::spawn(frontend.clone().converse(socket, pushed_out));
+                // Lets the one that was pushed out close, and handshakes go on during a flood.
+                tokio::task::yield_now().await;
+            };
+            drop(listener);
+            sleep(PAUSE).await;
+            ended
+        })
+    }
+}
