@@ -34,7 +34,7 @@ fn main() -> Result<()> {
     }
     let length = Duration::from_secs(args.iter().find_map(|arg| arg.parse().ok()).unwrap_or(5));
     let (dir, relay) = (tempfile::tempdir()?, TimeRelay::open()?);
-    let mesh = LocalMesh::found(LocalOptions::new(&dir.path().join("mesh"), BINARY))?;
+    let mesh = LocalMesh::found(LocalOptions::new(dir.path().join("mesh"), BINARY))?;
     let limiter = Program::built_in(Path::new(BINARY), "https-limiter")?.timed_by(&relay);
     let in_memory = Program::new(&std::env::current_exe()?, Vec::new())?;
     for (number, traffic) in TRAFFIC.into_iter().enumerate() {

@@ -18,6 +18,7 @@ pub fn entry() -> Option<fn() -> ExitCode> {
                 .or(controls::entry(name))
                 .or(test_node::entry(name)),
         },
+        [first, name, ..] if first == "enclave" => tallyguard_programs::sample(name.to_str()?),
         _ => None,
     }
 }

@@ -60,11 +60,13 @@ pub struct TrustArgs {
 }
 
 impl TrustArgs {
+    pub fn authority(&self) -> PathBuf {
+        self.authority.clone().unwrap_or(self.mesh.mesh.join("authority.json"))
+    }
+
     pub fn load(&self) -> Result<Trust> {
-        let authority = self.authority.clone().unwrap_or(self.mesh.mesh.join("authority.json"));
-        let mut trust = Trust::in_any_program(Authority::load(&authority)?);
+        let mut trust = Trust::in_any_program(Authority::load(&self.authority())?);
         trust.floors = floors_in(&self.mesh.mesh)?;
-        trust.add_floors_beside(&authority).map_err(Failure::usage)?;
         for key in &self.revoked_machines {
             trust.floors.revoked.insert(MachineTag::new(PublicKey::load(key)?));
         }

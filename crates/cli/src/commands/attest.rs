@@ -41,7 +41,8 @@ struct AttestReport {
 }
 
 pub fn run(args: Args, output: OutputMode) -> Result<()> {
-    let trust = args.trust.load()?;
+    let mut trust = args.trust.load()?;
+    trust.add_floors_beside(&args.trust.authority()).map_err(Failure::usage)?;
     let server = attest(&args.url, &trust, args.timeout.timeout).map_err(|why| match why {
         AttestError::BadArgument(_) => Failure::usage(why).into(),
         AttestError::NoQuote(_) => Failure::new(why.code(), why).into(),

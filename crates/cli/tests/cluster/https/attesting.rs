@@ -72,17 +72,30 @@ fn a_manifest_pins_the_channel_and_a_proof() {
     let proof = vault.demand(json!({"op": "prove_deleted", "key": "k", "nonce": "n"}));
     fs::write(mesh.scratch("proof"), proof.to_string()).unwrap();
 
-    let sign = ["manifest", "program", "vault", "--volume=keys", "--image", BINARY];
+    let sign = [
+        "manifest",
+        "program",
+        "--name=vault",
+        "--security-version=1",
+        "--volume=keys",
+        "--image",
+        BINARY,
+    ];
     for (out, args) in [("same", vec![caller_flag()]), ("open", vec![])] {
         run(mesh.command(&sign).args(["--out", out, "--", "enclave", "vault"]).args(args)).ok();
     }
     for command in [&["attest", &vault.url][..], &["proof", "check", "proof"]] {
-        run(mesh.command(command).arg("--manifest=same")).ok();
-        run(mesh.command(command).arg("--manifest=open"))
+        run(mesh.command(command).arg("--manifest=same/keys.manifest")).ok();
+        run(mesh.command(command).arg("--manifest=open/keys.manifest"))
             .fails(1, "another image, file or argument");
     }
-    let mut again =
-        launch(&mesh, "vault", "keys", &["--manifest=same", "--set=listen=127.0.0.1:0"], &[]);
+    let mut again = launch(
+        &mesh,
+        "vault",
+        "keys",
+        &["--manifest=same/keys.manifest", "--set=listen=127.0.0.1:0"],
+        &[],
+    );
     let again = Service::attested(&mesh, &mut again, "vault", "keys");
     assert_eq!(again.demand(json!({"op": "list"}))["keys"], json!(["k"]));
 }
