@@ -80,6 +80,7 @@ struct Deletion {
     public_key: PublicKey,
     nonce: String,
     /// It came from outside, where copies may remain.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
     imported: bool,
 }
 

@@ -42,7 +42,7 @@ fn attest_gives_a_pin_only_for_the_expected_program() {
     fs::create_dir_all(&floors).unwrap();
     fs::copy(mesh.dir.join("authority.json"), &authority).unwrap();
     let mut foreign = Trust::load(&authority, "limiter", "pins").unwrap();
-    foreign.authority.nonce = None;
+    foreign.authority.nonce = zeros.parse().ok();
     assert!(matches!(attest(&limiter.url, &foreign, TIMEOUT), Err(AttestError::Untrusted(_))));
     let machine = MachineTag::new(limiter.server.quote.token.unverified().machine);
     for (order, words) in [
