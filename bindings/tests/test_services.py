@@ -8,10 +8,9 @@ from http.client import HTTPSConnection
 from pathlib import Path
 
 import pytest
-from harness import STRICT, Mesh, Program, build_c, build_python
-
 import tallyguard
 from evaluated import Python
+from harness import STRICT, Mesh, Program, build_c, build_python
 from tallyguard.channel import attest
 
 HERE = Path(__file__).parent

@@ -34,9 +34,7 @@ def _remaining_after(spend: Callable[..., None], *arguments: object) -> int:
 class Lockout:
     """Allows each account `attempts`, and then none until `seconds` have surely passed."""
 
-    def __init__(
-        self, volume: Volume, name: str, *, attempts: int, seconds: int
-    ) -> None:
+    def __init__(self, volume: Volume, name: str, *, attempts: int, seconds: int) -> None:
         """`name` keeps its records apart from those of the volume's other lockouts."""
         self._handle = HANDLE()
         numbers = as_unsigned(attempts, 32), as_unsigned(seconds, 32)
