@@ -8,7 +8,7 @@ use std::ffi::c_char;
 use std::ptr::null_mut;
 use std::str::FromStr;
 use std::time::Duration;
-use tallyguard_channel::{AttestError, ProgramChannel, Trust, attest};
+use tallyguard_channel::{ChannelError, ProgramChannel, Trust, attest};
 use tallyguard_sdk::Error;
 
 /// A TLS key that is made in the enclave and never stored.
@@ -33,8 +33,8 @@ pub struct tg_trust {
     pub min_signer_serial: u32,
 }
 
-impl From<AttestError> for CallFailure {
-    fn from(why: AttestError) -> Self {
+impl From<ChannelError> for CallFailure {
+    fn from(why: ChannelError) -> Self {
         Self::Harmless(why.code().into(), why.code().as_str(), why.to_string())
     }
 }

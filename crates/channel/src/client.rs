@@ -1,6 +1,6 @@
 //! The client's end: fetching a quote, and checking it against the handshake that carried it.
 
-use crate::error::AttestError;
+use crate::error::ChannelError;
 use crate::identity::{KeyPin, TlsIdentity, as_pem};
 use crate::program::{ChannelQuote, QUOTE_PATH};
 use crate::trust::Trust;
@@ -58,18 +58,18 @@ fn client_config(verifier: ServerVerifier, caller: Option<&TlsIdentity>) -> Clie
 /// Checks that the server at `url` is the expected program, and that it owns its volume now.
 ///
 /// # Errors
-/// Each [`AttestError`] says what to do next.
-pub fn attest(url: &str, trust: &Trust, timeout: Duration) -> Result<AttestedServer, AttestError> {
-    let malformed = || AttestError::BadArgument(format!("{url:?} is not like https://HOST:PORT"));
+/// Each [`ChannelError`] says what to do next.
+pub fn attest(url: &str, trust: &Trust, timeout: Duration) -> Result<AttestedServer, ChannelError> {
+    let malformed = || ChannelError::BadArgument(format!("{url:?} is not like https://HOST:PORT"));
     let origin = ServerOrigin::parse(url).ok_or_else(malformed)?;
     let nonce = Hash(*Secret::random().expose());
     let (certificate, quote) = origin.fetch(nonce, timeout).map_err(|why| match why.kind() {
-        io::ErrorKind::InvalidData => AttestError::Untrusted(printable(&why.to_string())),
-        io::ErrorKind::WouldBlock => AttestError::NoQuote("timed out".into()),
-        _ => AttestError::NoQuote(printable(&why.to_string())),
+        io::ErrorKind::InvalidData => ChannelError::Untrusted(printable(&why.to_string())),
+        io::ErrorKind::WouldBlock => ChannelError::NoQuote("timed out".into()),
+        _ => ChannelError::NoQuote(printable(&why.to_string())),
     })?;
-    let said = trust.verify(&quote).map_err(AttestError::Untrusted)?;
-    let untrusted = |why: &str| AttestError::Untrusted(why.into());
+    let said = trust.verify(&quote).map_err(ChannelError::Untrusted)?;
+    let untrusted = |why: &str| ChannelError::Untrusted(why.into());
     if said.nonce != nonce {
         return Err(untrusted("its quote was made for an earlier request"));
     }

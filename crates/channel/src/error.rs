@@ -3,7 +3,7 @@ use tallyguard_sdk::Code;
 /// Why a client has no channel. It has sent nothing but a nonce.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
-pub enum AttestError {
+pub enum ChannelError {
     /// Mend the caller's URL or files.
     #[error("{0}")]
     BadArgument(String),
@@ -15,7 +15,7 @@ pub enum AttestError {
     Untrusted(String),
 }
 
-impl AttestError {
+impl ChannelError {
     /// The failure's stable name.
     pub fn code(&self) -> Code {
         match self {

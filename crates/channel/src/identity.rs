@@ -1,6 +1,6 @@
 //! A TLS key with its certificate, and the pin by which others know it.
 
-use crate::error::AttestError;
+use crate::error::ChannelError;
 use crate::verifier::{AnyCaller, PROVIDER};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use ring::digest::{SHA256, digest};
@@ -52,8 +52,8 @@ impl TlsIdentity {
     /// A new P-256 key, with a self-signed certificate for these host names and addresses.
     ///
     /// # Errors
-    /// [`AttestError::BadArgument`] if a name is not ASCII.
-    pub fn generate(names: &[&str]) -> Result<Self, AttestError> {
+    /// [`ChannelError::BadArgument`] if a name is not ASCII.
+    pub fn generate(names: &[&str]) -> Result<Self, ChannelError> {
         let made =
             rcgen::generate_simple_self_signed(Vec::from_iter(names.iter().map(|&it| it.into())));
         let made = made.map_err(|why| unusable(format_args!("for {names:?}: {why}")))?;
@@ -64,8 +64,8 @@ impl TlsIdentity {
     /// Reads a certificate and its private key, which follow each other in either order.
     ///
     /// # Errors
-    /// [`AttestError::BadArgument`] if either is missing, or they do not match.
-    pub fn from_pem(pem: &str) -> Result<Self, AttestError> {
+    /// [`ChannelError::BadArgument`] if either is missing, or they do not match.
+    pub fn from_pem(pem: &str) -> Result<Self, ChannelError> {
         let certificate = CertificateDer::from_pem_slice(pem.as_bytes()).map_err(unusable)?;
         let pin = KeyPin::of(&certificate).ok_or_else(|| unusable("it is not X.509 version 3"))?;
         let key = PrivateKeyDer::from_pem_slice(pem.as_bytes()).map_err(unusable)?;
@@ -121,6 +121,6 @@ pub(crate) fn as_pem(certificate: &CertificateDer) -> String {
     pem::encode_config(&pem::Pem::new("CERTIFICATE", &certificate[..]), config)
 }
 
-fn unusable(why: impl fmt::Display) -> AttestError {
-    AttestError::BadArgument(format!("there is no usable certificate with its private key: {why}"))
+fn unusable(why: impl fmt::Display) -> ChannelError {
+    ChannelError::BadArgument(format!("there is no usable certificate with its private key: {why}"))
 }

@@ -10,7 +10,7 @@
 //! let trust = Trust::load("mesh".as_ref(), "limiter", "pins")?;
 //! let server = attest("https://localhost:8443", &trust, Duration::from_secs(10))?;
 //! let config: rustls::ClientConfig = server.client_config(None);
-//! # Ok::<(), tallyguard_channel::AttestError>(())
+//! # Ok::<(), tallyguard_channel::ChannelError>(())
 //! ```
 #![forbid(unsafe_code)]
 #![warn(missing_docs, clippy::missing_errors_doc)]
@@ -23,7 +23,7 @@ mod trust;
 mod verifier;
 
 pub use client::{AttestedServer, attest};
-pub use error::AttestError;
+pub use error::ChannelError;
 pub use identity::{KeyPin, TlsIdentity};
 pub use program::{ChannelQuote, ProgramChannel, QUOTE_PATH};
 pub use rustls;

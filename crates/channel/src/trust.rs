@@ -1,6 +1,6 @@
 //! Which launches a client believes.
 
-use crate::error::AttestError;
+use crate::error::ChannelError;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use std::fmt::Display;
@@ -36,8 +36,8 @@ impl Trust {
     /// are those in the folder `floors` beside that file, if there is one.
     ///
     /// # Errors
-    /// [`AttestError::BadArgument`] if any of those files cannot be read.
-    pub fn load(path: &Path, program: &str, volume: &str) -> Result<Self, AttestError> {
+    /// [`ChannelError::BadArgument`] if any of those files cannot be read.
+    pub fn load(path: &Path, program: &str, volume: &str) -> Result<Self, ChannelError> {
         let file = if path.is_dir() { &path.join("authority.json") } else { path };
         let mut trust = Self::in_any_program(read(file, "authority")?);
         (trust.program, trust.volume) = (Some(program.into()), Some(volume.into()));
@@ -48,7 +48,7 @@ impl Trust {
     ///
     /// # Errors
     /// Those of [`Self::load`].
-    pub fn add_floors_beside(&mut self, authority: &Path) -> Result<(), AttestError> {
+    pub fn add_floors_beside(&mut self, authority: &Path) -> Result<(), ChannelError> {
         let floors = authority.with_file_name("floors");
         if floors.symlink_metadata().is_ok() {
             for entry in floors.read_dir().map_err(|why| unreadable(&floors, why))? {
@@ -78,9 +78,9 @@ impl Trust {
     /// Believes only that manifest's code on its volume, even if it has been signed again since.
     ///
     /// # Errors
-    /// [`AttestError::BadArgument`] if it is a node's.
-    pub fn pin(&mut self, manifest: &Manifest) -> Result<(), AttestError> {
-        let program = manifest.program().map_err(|it| AttestError::BadArgument(it.to_string()))?;
+    /// [`ChannelError::BadArgument`] if it is a node's.
+    pub fn pin(&mut self, manifest: &Manifest) -> Result<(), ChannelError> {
+        let program = manifest.program().map_err(|it| ChannelError::BadArgument(it.to_string()))?;
         (self.program, self.volume) = (Some(program.name.clone()), Some(program.volume.clone()));
         (self.lineage, self.release) = (Some(manifest.origin.lineage()), Some(manifest.release()));
         self.min_security_version = self.min_security_version.max(manifest.security_version);
@@ -124,7 +124,7 @@ impl Trust {
 }
 
 /// Each body refuses fields that it does not know, so a later version cannot be misread.
-fn read<T: DeserializeOwned>(path: &Path, wanted: &str) -> Result<T, AttestError> {
+fn read<T: DeserializeOwned>(path: &Path, wanted: &str) -> Result<T, ChannelError> {
     #[derive(Deserialize)]
     struct Document {
         format: String,
@@ -139,6 +139,6 @@ fn read<T: DeserializeOwned>(path: &Path, wanted: &str) -> Result<T, AttestError
     T::deserialize(body).map_err(|why| unreadable(path, why))
 }
 
-fn unreadable(path: &Path, why: impl Display) -> AttestError {
-    AttestError::BadArgument(format!("cannot read {path:?}: {why}"))
+fn unreadable(path: &Path, why: impl Display) -> ChannelError {
+    ChannelError::BadArgument(format!("cannot read {path:?}: {why}"))
 }

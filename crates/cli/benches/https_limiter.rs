@@ -24,8 +24,12 @@ const ACCOUNTS: usize = 20_000;
 const ATTEMPTS: u64 = 1 << 30;
 
 /// A name, the share of guesses that are right, and the power that bunches them on the first accounts.
-const TRAFFIC: [(&str, f64, i32); 3] =
-    [("wrong, even", 0.0, 1), ("wrong, uneven", 0.0, 3), ("90% right, even", 0.9, 1)];
+const TRAFFIC: [(&str, f64, i32); 4] = [
+    ("wrong, even", 0.0, 1),
+    ("wrong, uneven", 0.0, 3),
+    ("wrong, one account", 0.0, i32::MAX),
+    ("90% right, even", 0.9, 1),
+];
 
 fn main() -> Result<()> {
     let args: Vec<String> = std::env::args().collect();

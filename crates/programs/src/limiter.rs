@@ -6,7 +6,7 @@ use crate::args::{self, LimiterArgs};
 use crate::serve::PendingAnswer;
 use crate::service::{SampleService, ServiceLaunch};
 use crate::stored::Stored;
-use crate::turns::AccountTurns;
+use crate::turns::AccountQueues;
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::{Value, json};
@@ -17,6 +17,9 @@ use std::time::Duration;
 use tallyguard_sdk::protocol::Hash;
 use tallyguard_sdk::{Error, Transaction, View, Volume};
 use tallyguard_time::{Timer, TimerState};
+
+/// One charge takes at most one of so many shares of what is left, rounded up. A crash wastes no more.
+const SHARES: u32 = 16;
 
 #[derive(Deserialize)]
 #[serde(tag = "op", rename_all = "snake_case", deny_unknown_fields)]
@@ -54,15 +57,26 @@ impl Stored for Account {
     const KIND: &'static str = "account";
 }
 
+impl Account {
+    fn verdict_on(&mut self, pin: &Hash) -> Value {
+        if !constant_time_eq::constant_time_eq_32(&pin.0, &self.pin.0) {
+            self.remaining -= 1;
+            return json!({"verdict": "wrong", "remaining": self.remaining});
+        }
+        self.remaining = self.attempts;
+        json!({"verdict": "right", "remaining": self.remaining, "secret": self.secret})
+    }
+}
+
 pub struct PinLimiter {
     volume: Volume,
     /// Without it, a lockout never ends.
     lockout: Option<Timer>,
-    turns: AccountTurns,
+    queues: AccountQueues,
     is_in_doubt: AtomicBool,
 }
 
-enum Standing {
+enum AccountState {
     Open(Account),
     /// With the time that is left, if the lockout will end.
     Locked(Option<Duration>),
@@ -92,7 +106,7 @@ impl SampleService for PinLimiter {
             }
             Request::Remaining { account } => {
                 let read =
-                    self.volume.read(|view| self.standing(view, &account).map(|it| it.fields()));
+                    self.volume.read(|view| self.state_of(view, &account).map(|it| it.fields()));
                 PendingAnswer::after(read, |fields| fields)
             }
         }
@@ -101,56 +115,71 @@ impl SampleService for PinLimiter {
 
 impl PinLimiter {
     fn new(volume: Volume, lockout: Option<Timer>) -> Self {
-        Self { volume, lockout, turns: AccountTurns::default(), is_in_doubt: false.into() }
+        Self { volume, lockout, queues: AccountQueues::default(), is_in_doubt: false.into() }
     }
 
-    /// Looks at the guess only once the charge is acked. Any earlier, and a host that watched the
-    /// enclave's timing could kill it before each wrong guess was counted.
     async fn guess(&self, name: &str, pin: &str) -> Result<Value, Error> {
-        // Every charge of an outage would land at its end, though nobody had looked at the guesses.
-        let _turn = loop {
-            let turn = self.turns.take(name).await;
-            if !self.is_in_doubt.load(Ordering::SeqCst) {
-                break turn;
+        self.queues.of(name).answer(hash(pin), |pins| self.charge_and_judge(name, pins)).await
+    }
+
+    /// Compares a guess only once its charge is acked. Any earlier, and a host that watched the
+    /// enclave's timing could kill it before each wrong guess was counted.
+    async fn charge_and_judge(&self, name: &str, mut pins: Vec<Hash>) -> Vec<Result<Value, Error>> {
+        let verdicts = async {
+            // Every charge of an outage would land at its end, though nobody had looked at the guesses.
+            if self.is_in_doubt.load(Ordering::SeqCst) {
+                self.volume.read(|_| ()).await?;
+                self.is_in_doubt.store(false, Ordering::SeqCst);
             }
-            drop(turn);
-            self.volume.read(|_| ()).await?;
-            self.is_in_doubt.store(false, Ordering::SeqCst);
+            match self.charge(name, &mut pins).await? {
+                AccountState::Open(account) => self.judge(name, &pins, account).await,
+                locked => {
+                    let mut fields = locked.fields();
+                    fields["verdict"] = "locked".into();
+                    Ok(vec![fields; pins.len()])
+                }
+            }
         };
-        let verdict = match self.charge(name).await {
-            Ok(Standing::Open(account)) => self.judge(name, pin, account).await,
-            other => other.map(|locked| with_verdict("locked", &locked)),
-        };
-        if verdict.as_ref().is_err_and(Error::in_doubt) {
-            self.is_in_doubt.store(true, Ordering::SeqCst);
+        match verdicts.await {
+            Ok(verdicts) => verdicts.into_iter().map(Ok).collect(),
+            Err(error) => {
+                self.is_in_doubt.fetch_or(error.in_doubt(), Ordering::SeqCst);
+                vec![Err(error); pins.len()]
+            }
         }
-        verdict
     }
 
-    async fn judge(&self, name: &str, pin: &str, mut account: Account) -> Result<Value, Error> {
-        if !constant_time_eq::constant_time_eq_32(&hash(pin).0, &account.pin.0) {
-            return Ok(with_verdict("wrong", &Standing::Open(account)));
+    /// Answers as if each guess had been charged only after the one before it was judged.
+    async fn judge(
+        &self,
+        name: &str,
+        pins: &[Hash],
+        mut account: Account,
+    ) -> Result<Vec<Value>, Error> {
+        let charged = account.remaining;
+        account.remaining += pins.len() as u32;
+        let verdicts = pins.iter().map(|pin| account.verdict_on(pin)).collect();
+        if account.remaining != charged {
+            // The charge has landed, so no failure may say that the guess changed nothing.
+            let doubted = |it: Error| if it.in_doubt() { it } else { Error::InDoubt(it.into()) };
+            self.volume.transact(|tx| self.save(tx, name, &account)).await.map_err(doubted)?;
         }
-        account.remaining = account.attempts;
-        // The charge has landed, so no failure may say that the guess changed nothing.
-        let doubted =
-            |error: Error| if error.in_doubt() { error } else { Error::InDoubt(error.into()) };
-        self.volume.transact(|tx| self.save(tx, name, &account)).await.map_err(doubted)?;
-        Ok(json!({"verdict": "right", "remaining": account.remaining, "secret": account.secret}))
+        Ok(verdicts)
     }
 
-    /// Takes one attempt, if there is one left.
-    async fn charge(&self, name: &str) -> Result<Standing, Error> {
+    /// Unless the account is locked, takes an attempt for each of the first `pins`, and drops the rest.
+    async fn charge(&self, name: &str, pins: &mut Vec<Hash>) -> Result<AccountState, Error> {
         let mut is_locked = false;
         let charged = self.volume.transact(|tx| {
-            let mut standing = self.standing(tx, name)?;
+            let mut state = self.state_of(tx, name)?;
             is_locked = true;
-            if let Standing::Open(account) = &mut standing {
-                account.remaining -= 1;
+            if let AccountState::Open(account) = &mut state {
+                pins.truncate(account.remaining.div_ceil(SHARES) as usize);
+                account.remaining -= pins.len() as u32;
                 is_locked = account.remaining == 0;
                 self.save(tx, name, account)?;
             }
-            Ok::<_, Error>(standing)
+            Ok::<_, Error>(state)
         });
         // A call of its own, so that a full volume refuses only this. The next guess tries it again.
         if let Some(lockout) = self.lockout.as_ref().filter(|_| is_locked) {
@@ -159,17 +188,17 @@ impl PinLimiter {
         Ok(charged.await?.value)
     }
 
-    fn standing(&self, view: &View, name: &str) -> Result<Standing, Error> {
+    fn state_of(&self, view: &View, name: &str) -> Result<AccountState, Error> {
         let account = Account::load(view, name)?;
         if account.remaining > 0 {
-            return Ok(Standing::Open(account));
+            return Ok(AccountState::Open(account));
         }
         Ok(match self.lockout.as_ref().map(|it| it.state(view, name)).transpose()? {
             Some(TimerState::Over) => {
-                Standing::Open(Account { remaining: account.attempts, ..account })
+                AccountState::Open(Account { remaining: account.attempts, ..account })
             }
-            Some(TimerState::Running(left)) => Standing::Locked(Some(left)),
-            Some(TimerState::Unset) | None => Standing::Locked(None),
+            Some(TimerState::Running(left)) => AccountState::Locked(Some(left)),
+            Some(TimerState::Unset) | None => AccountState::Locked(None),
         })
     }
 
@@ -185,7 +214,7 @@ fn start_if_locked(lockout: &Timer, tx: &mut Transaction, name: &str) -> Result<
     if is_due { lockout.start(tx, name) } else { Ok(()) }
 }
 
-impl Standing {
+impl AccountState {
     fn fields(&self) -> Value {
         match self {
             Self::Open(account) => json!({"remaining": account.remaining}),
@@ -193,12 +222,6 @@ impl Standing {
             Self::Locked(Some(left)) => json!({"remaining": 0, "retry_after_s": left.as_secs()}),
         }
     }
-}
-
-fn with_verdict(verdict: &str, standing: &Standing) -> Value {
-    let mut fields = standing.fields();
-    fields["verdict"] = verdict.into();
-    fields
 }
 
 fn hash(pin: &str) -> Hash {
@@ -216,8 +239,8 @@ mod tests {
         Account { pin: hash("1234"), secret: "s".into(), attempts, remaining }
     }
 
-    fn enrolled(mesh: &MemoryMesh, disk: &MemoryDisk) -> PinLimiter {
-        let options = Options { timeout: Duration::from_secs(2), ..Options::default() };
+    fn enrolled(mesh: &MemoryMesh, disk: &MemoryDisk, timeout: Duration) -> PinLimiter {
+        let options = Options { timeout, ..Options::default() };
         let volume = Volume::open(mesh.launch("pins"), disk.clone(), mesh.link(), options);
         let volume = block_on(volume).unwrap();
         volume.transact(|tx| account(3, 3).save(tx, "a")).wait().unwrap();
@@ -227,26 +250,56 @@ mod tests {
     #[test]
     fn a_guess_that_fails_after_its_charge_is_in_doubt() {
         let (mesh, disk) = (MemoryMesh::new(0), MemoryDisk::default());
-        let limiter = enrolled(&mesh, &disk);
-        let Ok(Standing::Open(charged)) = block_on(limiter.charge("a")) else {
+        let (limiter, mut pins) =
+            (enrolled(&mesh, &disk, Duration::from_secs(2)), vec![hash("1234")]);
+        let Ok(AccountState::Open(charged)) = block_on(limiter.charge("a", &mut pins)) else {
             panic!("no charge")
         };
         let _successor = mesh.open("pins", &disk).unwrap();
         limiter.volume.ended().wait();
-        let failure = block_on(limiter.judge("a", "1234", charged)).unwrap_err();
+        let failure = block_on(limiter.judge("a", &pins, charged)).unwrap_err();
         assert_eq!((failure.code(), failure.in_doubt()), (Code::Fenced, true));
     }
 
     #[test]
     fn an_outage_costs_one_attempt_however_often_the_guess_is_repeated() {
         let mesh = MemoryMesh::new(0);
-        let limiter = enrolled(&mesh, &MemoryDisk::default());
+        let limiter = enrolled(&mesh, &MemoryDisk::default(), Duration::from_secs(2));
         let ask = |pin| block_on(limiter.guess("a", pin));
         let silent_mesh = mesh.cell();
         assert_eq!([(); 3].map(|()| ask("1234").unwrap_err().in_doubt()), [true, false, false]);
         drop(silent_mesh);
         assert_eq!(ask("0000").unwrap(), json!({"verdict": "wrong", "remaining": 1}));
         assert_eq!(ask("1234").unwrap()["verdict"], "right");
+    }
+
+    #[test]
+    fn guesses_that_share_a_charge_get_the_answers_that_they_would_one_by_one() {
+        let mesh = MemoryMesh::new(0);
+        let limiter = enrolled(&mesh, &MemoryDisk::default(), Duration::from_secs(60));
+        for (rights, remaining) in (0..32).flat_map(|it| [(it, 1), (it, 3), (it, 20), (it, 100)]) {
+            let pins = [0, 1, 2, 3, 4].map(|bit| if rights >> bit & 1 == 1 { "1234" } else { "0" });
+            for name in ["alone", "together"] {
+                limiter
+                    .volume
+                    .transact(|tx| account(100, remaining).save(tx, name))
+                    .wait()
+                    .unwrap();
+            }
+            let mut together = Vec::new();
+            while together.len() < pins.len() {
+                let waiting = pins.map(hash)[together.len()..].to_vec();
+                let answers = block_on(limiter.charge_and_judge("together", waiting));
+                assert!(
+                    !together.is_empty() || answers.len() as u32 == remaining.div_ceil(16).min(5)
+                );
+                together.extend(answers);
+            }
+            assert_eq!(together, pins.map(|pin| block_on(limiter.guess("alone", pin))));
+            let [alone, together] =
+                ["alone", "together"].map(|it| block_on(limiter.guess(it, "0")));
+            assert_eq!(alone, together);
+        }
     }
 
     #[test]

@@ -6,7 +6,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
-use tallyguard_channel::{AttestError, AttestedServer, TlsIdentity, Trust, attest};
+use tallyguard_channel::{AttestedServer, ChannelError, TlsIdentity, Trust, attest};
 
 const ATTEST_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -28,7 +28,7 @@ pub struct Conversation {
 }
 
 impl Caller {
-    pub fn attest(&self, address: SocketAddr) -> Result<AttestedServer, AttestError> {
+    pub fn attest(&self, address: SocketAddr) -> Result<AttestedServer, ChannelError> {
         attest(&format!("https://{address}"), &self.trust, ATTEST_TIMEOUT)
     }
 

@@ -6,7 +6,7 @@ use anyhow::Result;
 use serde::Serialize;
 use std::fmt;
 use std::path::PathBuf;
-use tallyguard_channel::{AttestError, attest};
+use tallyguard_channel::{ChannelError, attest};
 use tallyguard_ops::files::document::replace_file;
 use tallyguard_serve::logging::say;
 
@@ -44,8 +44,8 @@ pub fn run(args: Args, output: OutputMode) -> Result<()> {
     let mut trust = args.trust.load()?;
     trust.add_floors_beside(&args.trust.authority()).map_err(Failure::usage)?;
     let server = attest(&args.url, &trust, args.timeout.timeout).map_err(|why| match why {
-        AttestError::BadArgument(_) => Failure::usage(why).into(),
-        AttestError::NoQuote(_) => Failure::new(why.code(), why).into(),
+        ChannelError::BadArgument(_) => Failure::usage(why).into(),
+        ChannelError::NoQuote(_) => Failure::new(why.code(), why).into(),
         _ => anyhow::Error::new(why),
     })?;
     let (pin, certificate) = (server.pin.to_string(), server.certificate_pem());

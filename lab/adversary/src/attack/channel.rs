@@ -8,7 +8,7 @@ use crate::net::{HttpsClient, Interceptor, Toward};
 use anyhow::{Context, Result, ensure};
 use std::io::{self, Write};
 use std::net::{Shutdown, SocketAddr, TcpStream};
-use tallyguard_channel::{AttestError, TlsIdentity, attest};
+use tallyguard_channel::{ChannelError, TlsIdentity, attest};
 
 pub fn read(trial: &mut Trial) -> Result<String> {
     let (owner, address, caller) = begin(trial)?;
@@ -96,7 +96,7 @@ fn expect_refusal(
     let (Err(_), Err(refusal)) = (pinned.post(&trial.script.probe), caller.attest(wrong)) else {
         return broken("a caller took another server for the program");
     };
-    ensure!(matches!(refusal, AttestError::Untrusted(_)), refusal);
+    ensure!(matches!(refusal, ChannelError::Untrusted(_)), refusal);
     Ok(refusal.to_string())
 }
 

@@ -8,7 +8,7 @@ use rustix::net::{
 use serde_json::json;
 use std::fs;
 use std::net::SocketAddr;
-use tallyguard_channel::{AttestError, Trust, attest};
+use tallyguard_channel::{ChannelError, Trust, attest};
 use tallyguard_ops::files::document::Document;
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::ids::MachineTag;
@@ -43,7 +43,7 @@ fn attest_gives_a_pin_only_for_the_expected_program() {
     fs::copy(mesh.dir.join("authority.json"), &authority).unwrap();
     let mut foreign = Trust::load(&authority, "limiter", "pins").unwrap();
     foreign.authority.nonce = zeros.parse().ok();
-    assert!(matches!(attest(&limiter.url, &foreign, TIMEOUT), Err(AttestError::Untrusted(_))));
+    assert!(matches!(attest(&limiter.url, &foreign, TIMEOUT), Err(ChannelError::Untrusted(_))));
     let machine = MachineTag::new(limiter.server.quote.token.unverified().machine);
     for (order, words) in [
         (Action::ProgramFloor { program: "limiter".into(), version: 2 }, "program's floor"),
