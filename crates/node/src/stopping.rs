@@ -1,0 +1,99 @@
+//! How a node stops, on a signal, a panic or a failed allocation.
+//!
+//! One thread waits for that. It closes the gates, and works only from the notes under them: the
+//! core's state may be half changed, and there may be no memory to allocate.
+
+use crate::gate::StopGate;
+use crate::input::Input;
+use crate::log::{EndSealer, LogNote};
+use crate::mailbox::Mailbox;
+use crate::stop_request::{EXIT_ABORTED, StopRequest};
+use crate::threads::spawn;
+use signal_hook::low_level;
+use std::io;
+use std::sync::Arc;
+use tallyguard_control::data_dir::store_end;
+use tallyguard_control::settings::STOP_TIMEOUT;
+use tallyguard_serve::logging;
+
+pub struct Stopper {
+    /// The core passes it after it has decided a turn's output, and before it sends any.
+    pub gate: StopGate<StopNote>,
+    request: &'static StopRequest,
+}
+
+#[derive(Default)]
+pub struct StopNote {
+    pub log: Option<OpenLog>,
+}
+
+pub struct OpenLog {
+    pub note: LogNote,
+    pub end: EndSealer,
+    pub core: Arc<Mailbox<Input>>,
+}
+
+enum LastAct {
+    /// It had no log of level 5, or it halted.
+    Vanished,
+    Ended(io::Result<()>),
+}
+
+impl Stopper {
+    /// A process has one.
+    pub fn start() -> io::Result<&'static Self> {
+        let stopper = Self { gate: StopGate::default(), request: StopRequest::listen()? };
+        let stopper = &*Box::leak(Box::new(stopper));
+        spawn("stopping", || stopper.run())?;
+        Ok(stopper)
+    }
+
+    /// Call when the core has halted. It returns only if an order did that.
+    pub fn exit_if_signalled(&self) {
+        if self.request.signal().is_some() {
+            tracing::info!("the node has written out its memory");
+            self.exit(LastAct::Vanished)
+        }
+    }
+
+    fn run(&self) {
+        self.request.wait();
+        if self.request.exit_code().is_none() {
+            self.halt_if_the_log_is_broken();
+        }
+        let note = self.gate.close();
+        let Some(log) = &note.log else { self.exit(LastAct::Vanished) };
+        let noted = log.note.close();
+        let Some((synced, dir)) = &noted.synced else { self.exit(LastAct::Vanished) };
+        self.exit(LastAct::Ended(store_end(dir, &log.end.name, &log.end.seal(*synced))))
+    }
+
+    /// A halt writes out memory, and so repairs a log that an end file could only expose.
+    fn halt_if_the_log_is_broken(&self) {
+        let broken = |note: &mut StopNote| {
+            note.log.as_ref().filter(|log| log.note.is_broken()).map(|log| log.core.clone())
+        };
+        let Some(core) = self.gate.pass(broken) else { return };
+        tracing::warn!("the node's log is broken, so it tries to write out its memory first");
+        core.post(Input::Halt);
+        std::thread::sleep(STOP_TIMEOUT);
+        tracing::error!("the node stops, and its disk may not hold all that it acked");
+        self.exit(LastAct::Vanished)
+    }
+
+    fn exit(&self, last_act: LastAct) -> ! {
+        let exit_code = self.request.exit_code();
+        if exit_code != Some(EXIT_ABORTED) {
+            match last_act {
+                LastAct::Vanished => {}
+                LastAct::Ended(Ok(())) => tracing::info!("the node has sealed the end of its log"),
+                LastAct::Ended(Err(why)) => tracing::warn!(%why, "cannot seal the end of the log"),
+            }
+            logging::flush();
+        }
+        if let (None, Some(signal)) = (exit_code, self.request.signal()) {
+            low_level::emulate_default_handler(signal).ok();
+        }
+        low_level::exit(exit_code.unwrap_or(1))
+    }
+}
