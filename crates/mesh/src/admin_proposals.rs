@@ -7,8 +7,10 @@ use crate::output::Output;
 use crate::state::{Body, Entry, Outcome, State};
 use crate::view::cell_view;
 use std::collections::VecDeque;
+use std::sync::Arc;
 use tallyguard_protocol::admin::{AdminReply, Review};
 use tallyguard_protocol::ids::Hash;
+use tallyguard_protocol::naming::SignedEntry;
 use tallyguard_protocol::order::{OrderRefused, Receipt};
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::status::Condition;
@@ -33,6 +35,11 @@ pub(crate) enum PendingReply {
     },
     /// The entry holds only a part of what was asked for.
     Refusal(String),
+    /// The receipt says what holds once the log has come this far, whichever copy made it so.
+    EntryReceipt {
+        subject: Hash,
+        signed: Arc<SignedEntry>,
+    },
 }
 
 struct ProposalInFlight {
@@ -85,6 +92,13 @@ impl AdminProposals {
         true
     }
 
+    /// Whether a copy of this entry of volumes is on its way through the log.
+    pub fn has_entry(&self, subject: Hash) -> bool {
+        self.0.iter().any(|flight| {
+            matches!(flight.pending_reply, PendingReply::EntryReceipt { subject: it, .. } if it == subject)
+        })
+    }
+
     /// Answers whoever can be answered, now that `state` has applied `entry` with this outcome.
     pub fn applied<T>(
         &mut self,
@@ -132,6 +146,14 @@ impl AdminProposals {
                     })
                 }
                 PendingReply::Refusal(ref why) => Some(AdminReply::Refused(why.clone())),
+                PendingReply::EntryReceipt { subject, ref signed } => {
+                    Some(match state.plan_entry(signed) {
+                        Ok(missing) if !missing.is_empty() => AdminReply::NotLeader,
+                        planned => AdminReply::Receipt(
+                            cell.sign(Receipt { subject, outcome: planned.map(drop) }),
+                        ),
+                    })
+                }
                 // The identity may yet be abandoned, and a receipt would then promise what is not so.
                 PendingReply::OrderReceipt { .. } if !state.is_active() => {
                     Some(AdminReply::Refused(match outcome {

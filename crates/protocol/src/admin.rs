@@ -9,6 +9,7 @@ use crate::founding::{
     Cargo, Charter, DraftError, LogPart, LogReport, LoggedFloors, Offer, OperatorRecords,
 };
 use crate::ids::{Hash, Lineage, MachineTag, MemberId, ProgramId, Signature, VolumeId};
+use crate::naming::{NamingReport, SignedEntry};
 use crate::order::{Halt, ListedOrder, MovingVolume, Receipt, RootHalt, SignedOrder, SurvivorHalt};
 use crate::record::VolumeState;
 use crate::signed::{Signed, Statement};
@@ -68,6 +69,10 @@ pub enum AdminRequest {
     LogPart { cargo: Cargo, number: u32 },
     /// Brings such a part to the node that starts the successor, once that has the charter.
     TakeLogPart(Box<Signed<LogPart>>),
+    /// The leader answers with [`AdminReply::Receipt`]. It may be repeated at any time.
+    Enter(Box<SignedEntry>),
+    /// Any member that has a leader answers with [`AdminReply::Naming`].
+    Naming { nonce: Hash },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,6 +100,7 @@ pub enum AdminReply {
     AwaitingLogs(Vec<MemberId>),
     LogReport(Box<Signed<LogReport>>),
     LogPart(Box<Signed<LogPart>>),
+    Naming(Box<FromCell<NamingReport>>),
 }
 
 /// A volume's state at some moment after the nonce arrived.
@@ -195,6 +201,7 @@ impl AdminRequest {
             self,
             Self::Inspect { .. }
                 | Self::Order(_)
+                | Self::Enter(_)
                 | Self::Import(_)
                 | Self::Review { .. }
                 | Self::Activate(_)
@@ -206,6 +213,7 @@ impl AdminRequest {
     pub fn trim(&mut self, authority: &Authority) {
         match self {
             Self::Order(order) => order.trim(authority),
+            Self::Enter(entry) => entry.trim(authority),
             Self::Import(batch) => batch.trim(authority),
             Self::Activate(activation) => activation.trim(authority),
             Self::ActivateSuccessor(activation, confirmation) => {

@@ -24,6 +24,7 @@ pub mod ids;
 pub mod keys;
 pub mod limits;
 pub mod manifest;
+pub mod naming;
 pub mod order;
 pub mod planted;
 pub mod record;

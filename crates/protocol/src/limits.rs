@@ -38,9 +38,12 @@ pub enum OrderKind {
     Move,
     SetProgram,
     VolumeLimit,
+    Restrict,
+    Tag,
 }
 
 impl OrderKind {
+    /// Those that a limited key can be allowed.
     pub const ALL: [Self; 10] = [
         Self::Permit,
         Self::Seats,
@@ -66,6 +69,8 @@ impl OrderKind {
             Self::Move => "move",
             Self::SetProgram => "set-program",
             Self::VolumeLimit => "volume-limit",
+            Self::Restrict => "restrict",
+            Self::Tag => "tag",
         }
     }
 

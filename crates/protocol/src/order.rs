@@ -21,8 +21,7 @@ pub const PROGRAM_FLOOR_BYTES: usize = 16 << 10;
 pub const ENTERED_ONLY: &str = "tallyguard entered volumes only";
 /// A cell's record of another is a program floor of 0, named with this and that cell's lineage.
 pub const OTHER_CELL: &str = "tallyguard cell ";
-/// The program of the benchmark's volumes. Its claim needs no entry, since that binds the record to
-/// it, and so no real program can boot there.
+/// The program of the benchmark's volumes. Until a cell is restricted, its claim needs no entry.
 pub const BENCHMARK_PROGRAM: &str = "tallyguard benchmark";
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -142,11 +141,11 @@ pub enum Action {
         /// Keeps two operators from each taking the receipt of one order for their own.
         nonce: Hash,
     },
-    /// Like `Enter`, and each record that it creates belongs to this program from the start.
-    EnterFor {
-        volumes: Vec<MovingVolume>,
-        program: String,
-        nonce: Hash,
+    /// From now on only a [`crate::naming::VolumeEntry`] creates a volume, and `Enter` is refused.
+    Restrict,
+    /// Gives this identity of a restricted cell its one [`crate::naming::Tag`].
+    Tag {
+        salt: Hash,
     },
 }
 
@@ -158,8 +157,7 @@ impl Action {
             | Self::Resend { volumes, .. }
             | Self::SetProgram { volumes, .. }
             | Self::DestroyNamed(volumes)
-            | Self::Enter { volumes, .. }
-            | Self::EnterFor { volumes, .. } => volumes,
+            | Self::Enter { volumes, .. } => volumes,
             _ => &[],
         }
     }
@@ -188,7 +186,9 @@ impl OrderKind {
             Action::SetProgram { .. } => Self::SetProgram,
             // Kinds are in delegations, which older releases must read. These two add the same records.
             Action::Enter { to_leave: true, .. } => Self::Move,
-            Action::Enter { to_leave: false, .. } | Action::EnterFor { .. } => Self::SetProgram,
+            Action::Enter { to_leave: false, .. } => Self::SetProgram,
+            Action::Restrict => Self::Restrict,
+            Action::Tag { .. } => Self::Tag,
             Action::VolumeLimit(_) => Self::VolumeLimit,
             Action::RevokeMachine(_) => Self::RevokeMachine,
         })
@@ -206,7 +206,7 @@ impl Limits {
             | Action::Enter { volumes, .. }
             | Action::Move { volumes, .. }
             | Action::Resend { volumes, .. } => reaches(volumes),
-            Action::SetProgram { volumes, program } | Action::EnterFor { volumes, program, .. } => {
+            Action::SetProgram { volumes, program } => {
                 reaches(volumes) && self.allow_program(program)
             }
             Action::ProgramFloor { program, .. } => {
@@ -214,6 +214,7 @@ impl Limits {
                     program.starts_with(OTHER_CELL) && !Bug::LimitedKeyNamesACell.is_planted();
                 !names_a_cell && program != ENTERED_ONLY && self.allow_program(program)
             }
+            Action::Restrict | Action::Tag { .. } => false,
             Action::AddSeat(_)
             | Action::RemoveSeat(_)
             | Action::SetVoters(_)
@@ -335,6 +336,12 @@ pub enum OrderRefused {
          them; use a new signing key"
     )]
     TooManyFloors,
+    #[error("the cell creates only names that end in its tag; see `tallyguard volume name`")]
+    NotItsTag,
+    #[error("a cell takes a tag only once it is restricted, and only one for each identity")]
+    NoTagIsDue,
+    #[error("volume {0} is not new, so none was created")]
+    NotNew(VolumeId),
 }
 
 /// The order that a cell's nodes write out their memory and stop, before a recovery. Only nodes of

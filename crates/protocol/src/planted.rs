@@ -23,6 +23,8 @@ pub enum Bug {
     HeadIgnoresRulesIndex,
     FloorNeverCloses,
     RefusalLeavesNumberFree,
+    EntryIgnoresTheTag,
+    RestrictedCellTakesOldEntries,
     RecoveryIgnoresLaterBallot,
     RecoveryDropsGuards,
     CacheIsTrusted,

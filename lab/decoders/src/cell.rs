@@ -147,6 +147,7 @@ fn signed_part(reply: &AdminReply) -> Option<&dyn Claim> {
         AdminReply::DetailedEvents(signed) => Some(&**signed),
         AdminReply::Volumes(signed) => Some(&**signed),
         AdminReply::Moves(signed) => Some(&**signed),
+        AdminReply::Naming(signed) => Some(&**signed),
         AdminReply::Orders(signed) => Some(&**signed),
         AdminReply::Status(_)
         | AdminReply::Offer(_)

@@ -17,6 +17,7 @@ use tallyguard_protocol::ids::{Hash, VolumeId};
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::limits::{Limits, OrderKind};
 use tallyguard_protocol::manifest::{Manifest, MeasuredFile, Role, SignedManifest};
+use tallyguard_protocol::naming::VolumeEntry;
 use tallyguard_protocol::order::{Action, Halt, Order, RootHalt, SurvivorHalt};
 use tallyguard_protocol::record::Record;
 use tallyguard_protocol::signed::Signed;
@@ -158,6 +159,11 @@ fn batch() -> MigrationBatch {
     }
 }
 
+fn entry() -> VolumeEntry {
+    let (names, program) = (vec!["a@0123456789abcdef".into()], Some("a".into()));
+    VolumeEntry { cell: FIXTURE.cell.charter.id(), names, program, nonce: Hash([4; 32]) }
+}
+
 fn admin_requests() -> Vec<AdminRequest> {
     let (bed, cell) = (&FIXTURE.bed, &FIXTURE.cell);
     let offer = Offer {
@@ -185,6 +191,7 @@ fn admin_requests() -> Vec<AdminRequest> {
         AdminRequest::RootHalt(root_halt),
         AdminRequest::Activate(Box::new(bed.signer.sign(Activation::of(&cell.charter)))),
         AdminRequest::Order(Box::new(bed.signer.sign(order()))),
+        AdminRequest::Enter(Box::new(bed.signer.sign(entry()))),
         AdminRequest::Import(Box::new(FromCell {
             certificate: cell.charter.certificate.clone(),
             statement,
@@ -209,6 +216,7 @@ fn is_believed(request: &AdminRequest) -> bool {
         | AdminRequest::DetailedEvents { .. }
         | AdminRequest::Volumes { .. }
         | AdminRequest::Orders { .. }
+        | AdminRequest::Naming { .. }
         | AdminRequest::Moves { .. }
         | AdminRequest::Review { .. } => Some(true),
         AdminRequest::Install { charter, offers } => {
@@ -232,6 +240,7 @@ fn is_believed(request: &AdminRequest) -> bool {
             verified.ok().map(|it| *it == Activation::of(genuine))
         }
         AdminRequest::Order(signed) => signed.verify(authority).ok().map(|it| *it == order()),
+        AdminRequest::Enter(signed) => signed.verify(authority).ok().map(|it| *it == entry()),
         AdminRequest::Import(signed) => signed.verify(authority).ok().map(|(_, it)| *it == batch()),
     };
     assert_ne!(is_genuine, Some(false), "a forgery passed");

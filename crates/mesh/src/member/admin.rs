@@ -9,6 +9,7 @@ use std::sync::Arc;
 use tallyguard_protocol::activation::{Activation, RootConfirmation, SignedActivation};
 use tallyguard_protocol::admin::AdminReply;
 use tallyguard_protocol::ids::{Hash, VolumeId};
+use tallyguard_protocol::naming::SignedEntry;
 use tallyguard_protocol::order::{Action, Receipt, SignedOrder};
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::signed::{Signed, Statement, Untrusted};
@@ -21,6 +22,7 @@ pub(crate) enum AdminProposal {
     Review { nonce: Hash },
     Activate(Box<SignedActivation>, Option<Signed<RootConfirmation>>),
     Order(Box<SignedOrder>),
+    Enter(Box<SignedEntry>),
     Import(Box<FromCell<MigrationBatch>>),
 }
 
@@ -71,6 +73,7 @@ impl<T> Member<T> {
                 self.vet_order(&order, failure_detector)
                     .map(|(body, subject)| (body, PendingReply::OrderReceipt { subject, sequence }))
             }
+            AdminProposal::Enter(entry) => self.vet_entry(entry.into()),
             AdminProposal::Import(batch) => match self.vet_import(&batch) {
                 Ok(vetted) => Ok(vetted),
                 Err(refusal) => return Some(AdminReply::Refused(refusal)),
@@ -153,6 +156,19 @@ impl<T> Member<T> {
         let given_to = self.cell.charter.certificate.clone();
         let vetted = Vetted { signed: signed.clone(), given_to, healthy };
         Ok((Body::Order(Arc::new(vetted)), order.hash()))
+    }
+
+    /// Anyone can replay an entry, so the log gets it only if it would create something.
+    fn vet_entry(&self, signed: Arc<SignedEntry>) -> Result<(Body, PendingReply), Untrusted> {
+        let entry = signed.verify(self.cell.authority())?;
+        if entry.cell != self.cell.certificate().id() {
+            return Err(Untrusted::OtherCell("entry of volumes"));
+        }
+        let subject = entry.hash();
+        let is_news = !self.admin_proposals.has_entry(subject)
+            && self.state().plan_entry(&signed).is_ok_and(|new| !new.is_empty());
+        let body = if is_news { Body::Enter(signed.clone()) } else { Body::Empty };
+        Ok((body, PendingReply::EntryReceipt { subject, signed }))
     }
 
     /// The sender repeats what is refused, so a refusal from a state that lags does no harm.

@@ -4,8 +4,11 @@ use super::{Node, NodeStage};
 use crate::member::AdminProposal;
 use crate::output::Output;
 use crate::state::State;
+use crate::view::cell_view;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest, PAGE_ITEMS, Page};
 use tallyguard_protocol::founding::LaterIdentity;
+use tallyguard_protocol::ids::Hash;
+use tallyguard_protocol::naming::NamingReport;
 use tallyguard_protocol::signed::Statement;
 use tallyguard_protocol::status::Condition;
 use tallyguard_protocol::transfer::FromCell;
@@ -97,6 +100,8 @@ impl<T> Node<T> {
                 self.admin_proposal(AdminProposal::Activate(order, Some(confirmation)), ticket)
             }
             AdminRequest::Order(order) => self.admin_proposal(AdminProposal::Order(order), ticket),
+            AdminRequest::Enter(entry) => self.admin_proposal(AdminProposal::Enter(entry), ticket),
+            AdminRequest::Naming { nonce } => Some(self.report_naming(nonce)),
             AdminRequest::Import(batch) => {
                 self.admin_proposal(AdminProposal::Import(batch), ticket)
             }
@@ -119,6 +124,26 @@ impl<T> Node<T> {
             NodeStage::Member(me) if !me.state().is_blank() => {
                 let (index, (total, items)) = (me.state().index, read(me.state()));
                 reply(me.cell.sign(Page { request: request.hash(), index, total, items }))
+            }
+            _ => AdminReply::NotLeader,
+        }
+    }
+
+    /// Tools give new names to the cells that answer, so a member with no leader does not.
+    fn report_naming(&self, nonce: Hash) -> AdminReply {
+        match &self.stage {
+            NodeStage::Member(me)
+                if !me.state().is_blank() && !me.halted && me.consensus.leader().is_some() =>
+            {
+                let (state, naming) =
+                    (me.state(), me.state().naming().cloned().unwrap_or_default());
+                let view = cell_view(state, &self.failure_detector);
+                AdminReply::Naming(me.cell.sign(NamingReport {
+                    nonce,
+                    index: state.index,
+                    naming,
+                    view,
+                }))
             }
             _ => AdminReply::NotLeader,
         }

@@ -14,8 +14,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest, Review};
 use tallyguard_protocol::ids::{Hash, MemberId, PublicKey};
+use tallyguard_protocol::naming::SignedEntry;
 use tallyguard_protocol::order::{Receipt, SignedOrder};
-use tallyguard_protocol::signed::Statement;
+use tallyguard_protocol::signed::{Statement, Untrusted};
 use tallyguard_protocol::transfer::FromCell;
 
 /// A follower then sends the caller elsewhere. The request may still take effect.
@@ -50,6 +51,8 @@ enum PacedKind {
     Reviews(MemberId),
     /// For this key's orders that have the next number.
     Orders(PublicKey),
+    /// For this key's entries that would create a volume.
+    Entries(PublicKey),
     /// For one batch of volumes that the cell has yet to import.
     Import(Hash),
     Other(MemberId),
@@ -90,7 +93,7 @@ impl<T> Node<T> {
         match &request {
             AdminRequest::Review { nonce } => self.via_follower.reviewers.push((ticket, *nonce)),
             // The leader checks orders beyond our allowance, and must not be sent junk to check.
-            AdminRequest::Order(order) if let Err(why) = order.verify(self.authority()) => {
+            _ if let Err(why) = self.check_signer_of(&request) => {
                 self.out
                     .push(Output::Admin { ticket, reply: AdminReply::Refused(why.to_string()) });
             }
@@ -100,6 +103,14 @@ impl<T> Node<T> {
             }
         }
         None
+    }
+
+    fn check_signer_of(&self, request: &AdminRequest) -> Result<(), Untrusted> {
+        match request {
+            AdminRequest::Order(order) => order.verify(self.authority()).map(drop),
+            AdminRequest::Enter(entry) => entry.verify(self.authority()).map(drop),
+            _ => Ok(()),
+        }
     }
 
     fn other_leader(&self) -> Option<MemberId> {
@@ -149,6 +160,9 @@ impl<T> Node<T> {
             AdminRequest::Order(it) if self.is_next_order(it) => {
                 PacedKind::Orders(it.delegation().key)
             }
+            AdminRequest::Enter(it) if self.would_create(it) => {
+                PacedKind::Entries(it.delegation().key)
+            }
             AdminRequest::Import(it) if it.verify(self.authority()).is_ok() => {
                 PacedKind::Import(it.statement.unverified().hash())
             }
@@ -170,6 +184,13 @@ impl<T> Node<T> {
         self.stage.cell().is_some_and(|(charter, state)| {
             (order.sequence, order.cell) == (state.next_order(), charter.id())
                 && signed.verify(self.authority()).is_ok()
+        })
+    }
+
+    fn would_create(&self, signed: &SignedEntry) -> bool {
+        self.stage.cell().is_some_and(|(_, state)| {
+            signed.verify(self.authority()).is_ok()
+                && state.plan_entry(signed).is_ok_and(|new| !new.is_empty())
         })
     }
 

@@ -12,6 +12,7 @@ use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::{BTreeMap, VecDeque};
 use tallyguard_protocol::ids::{OwnerId, PublicKey};
+use tallyguard_protocol::naming::Naming;
 use tallyguard_protocol::wire::Format;
 
 /// Each level's additions are a byte string, so a release can decode a state of a later level far
@@ -40,7 +41,9 @@ pub(crate) struct Level4 {
 
 /// What level 5 adds to the state.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Level5 {}
+pub(crate) struct Level5 {
+    pub(super) naming: Naming,
+}
 
 impl State {
     /// The only way in which the level changes. A field that starts from the older state gets its

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tallyguard_protocol::activation::SignedActivation;
 use tallyguard_protocol::cell::CellCertificate;
+use tallyguard_protocol::naming::SignedEntry;
 use tallyguard_protocol::order::SignedOrder;
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::transfer::Import;
@@ -37,6 +38,8 @@ pub(crate) enum Body {
     RaiseLevel(u8),
     /// The time on the leader's host, for the events that have none yet.
     StampEvents(tallyguard_protocol::event::UnixTime),
+    /// The leader has checked its signatures, and that it names this identity.
+    Enter(Arc<SignedEntry>),
 }
 
 impl Entry {

@@ -24,6 +24,7 @@ impl Body {
             | Self::Activate(_) => 1,
             Self::Order(vetted) => level_of(&vetted.signed.unverified().action),
             Self::StampEvents(_) => 3,
+            Self::Enter(_) => 5,
             Self::RaiseLevel(level) => *level,
         }
     }
@@ -33,6 +34,7 @@ impl Body {
 pub(crate) fn level_of_request(request: &AdminRequest) -> u8 {
     let order = match request {
         AdminRequest::Order(order) => Some(&**order),
+        AdminRequest::Enter(_) => return 5,
         AdminRequest::Import(batch) => {
             batch.statement.unverified().order.as_ref().map(|it| &it.signed)
         }
@@ -60,7 +62,7 @@ fn level_of(action: &Action) -> u8 {
         | Action::RevokeMachine(_) => 2,
         Action::Skip => 3,
         Action::Enter { .. } => 4,
-        Action::EnterFor { .. } => 5,
+        Action::Restrict | Action::Tag { .. } => 5,
     }
 }
 

@@ -110,9 +110,7 @@ impl StateMachine {
         let floors = self.state.floors.clone();
         let (signer, order) = (vetted.signed.delegation(), vetted.signed.unverified());
         let volumes = match &order.action {
-            Action::Enter { volumes, .. } | Action::EnterFor { volumes, .. } => {
-                volumes.iter().map(MovingVolume::id).collect()
-            }
+            Action::Enter { volumes, .. } => volumes.iter().map(MovingVolume::id).collect(),
             action => volumes_ended_by(action),
         };
         let outcome = self.within_share(signer, volumes, |this| this.carry_out(vetted));
@@ -176,10 +174,12 @@ impl StateMachine {
             Action::SetProgram { ref volumes, ref program } => {
                 self.plan_set_program(volumes, program).and_then(|rows| self.set_all(rows))
             }
-            Action::Enter { ref volumes, to_leave, .. } => self.enter(volumes, None, to_leave),
-            Action::EnterFor { ref volumes, ref program, .. } => {
-                self.enter(volumes, Some(ProgramId::new(program)), false)
+            Action::Enter { ref volumes, to_leave, .. } => self.enter_by_order(volumes, to_leave),
+            Action::Restrict => {
+                self.state.restrict();
+                Ok(())
             }
+            Action::Tag { .. } => self.state.take_tag(signed),
             Action::Move { .. } | Action::Resend { .. } => {
                 let move_order = MoveOrder { signed: signed.clone(), given_to: given_to.clone() };
                 self.plan_export(&move_order)

@@ -38,6 +38,18 @@ impl State {
         (total.saturating_add(new) <= self.room_for_limited_keys()).then_some(total)
     }
 
+    /// What the key's orders would have added in all with `new` more. None if that is not counted.
+    pub(super) fn share_after(
+        &self,
+        signer: &Delegation,
+        new: u64,
+    ) -> Result<Option<u64>, OrderRefused> {
+        let is_counted = signer.limits.is_some() && new > 0;
+        let Some(level_3) = self.level_3.as_ref().filter(|_| is_counted) else { return Ok(None) };
+        let added = self.total_within_share(&level_3.records_added, signer.key, new);
+        added.map(Some).ok_or(OrderRefused::ShareOfRecordsUsed)
+    }
+
     fn may_boot_another(&self, key: PublicKey) -> bool {
         let added = self.level_4.as_ref();
         added.and_then(|it| self.total_within_share(&it.records_booted, key, 1)).is_some()
@@ -84,15 +96,9 @@ impl StateMachine {
         volumes: Vec<VolumeId>,
         carry_out: impl FnOnce(&mut Self) -> Outcome,
     ) -> Outcome {
-        let new = self.state.count_new(volumes);
-        let is_counted = signer.limits.is_some() && new > 0;
-        let Some(level_3) = self.state.level_3.as_ref().filter(|_| is_counted) else {
-            return carry_out(self);
-        };
-        let added = self.state.total_within_share(&level_3.records_added, signer.key, new);
-        let added = added.ok_or(OrderRefused::ShareOfRecordsUsed)?;
+        let added = self.state.share_after(signer, self.state.count_new(volumes))?;
         carry_out(self)?;
-        if let Some(level_3) = &mut self.state.level_3 {
+        if let (Some(added), Some(level_3)) = (added, &mut self.state.level_3) {
             level_3.records_added.insert(signer.key, added);
         }
         Ok(())

@@ -1,4 +1,4 @@
-//! A cell that creates only the volumes that are entered in it.
+//! A cell that creates only the volumes that are entered in it by a numbered order, as in release 0.4.
 
 use crate::harness::Cell;
 use crate::moves::move_to;
@@ -42,28 +42,7 @@ fn nothing_but_an_entry_creates_a_volume_even_after_a_recovery() {
 }
 
 #[test]
-fn an_entry_gives_its_program_only_the_records_that_it_creates() {
-    let mut cell = Cell::found(3, 0);
-    let (owner, record) = cell.written_volume("old");
-    cell.order(enter(named(&cell, &["unclaimed"]), false)).unwrap();
-    for (program, names) in
-        [("other", &["old", "unclaimed", "theirs"][..]), ("test", &["theirs", "ours"])]
-    {
-        let (volumes, nonce) = (named(&cell, names), Hash::random());
-        cell.order(Action::EnterFor { volumes, program: program.into(), nonce }).unwrap();
-    }
-    assert_eq!(cell.record(owner, Command::Head), record);
-    for _before_and_after_a_recovery in 0..2 {
-        let caller = cell.caller("theirs");
-        assert_eq!(ask(&mut cell, caller, claim(Record::UNBORN)), Answer::WrongProgram);
-        cell.recover(&[0, 1, 2]).unwrap();
-    }
-    cell.written_volume("unclaimed");
-    cell.written_volume("ours");
-}
-
-#[test]
-fn the_benchmark_needs_no_entry_and_no_other_program_boots_on_its_volume() {
+fn the_benchmark_needs_no_entry_until_the_cell_is_restricted() {
     let mut cell = Cell::found(3, 0);
     cell.order(entered_only()).unwrap();
     let real = cell.caller("scratch");
@@ -71,6 +50,9 @@ fn the_benchmark_needs_no_entry_and_no_other_program_boots_on_its_volume() {
     let claimed = cell.record(benchmark, claim(Record::UNBORN));
     assert_eq!(claimed.owner, Some(benchmark.sender.owner));
     assert_eq!(ask(&mut cell, real, claim(claimed)), Answer::WrongProgram);
+    cell.order(Action::Restrict).unwrap();
+    let benchmark = Caller { program: benchmark.program, ..cell.caller("later") };
+    assert_eq!(ask(&mut cell, benchmark, claim(Record::UNBORN)), Answer::NotEntered);
 }
 
 #[test]

@@ -14,6 +14,7 @@ use tallyguard_protocol::admin::{AdminReply, AdminRequest, Inspection, Page, Rev
 use tallyguard_protocol::authority::Authority;
 use tallyguard_protocol::founding::VerifiedCharter;
 use tallyguard_protocol::ids::{CellId, Hash, VolumeId};
+use tallyguard_protocol::naming::{Naming, NamingReport, TAGS_FROM_LEVEL};
 use tallyguard_protocol::order::{OrderRefused, Receipt};
 use tallyguard_protocol::signed::{Signed, Statement};
 use tallyguard_protocol::status::{CellView, Condition, OLDEST_LEVEL};
@@ -122,6 +123,26 @@ impl Leader {
         self.ask(request, |this, reply| {
             let page = this.believe(page_in(reply)?)?;
             (page.request == request.hash() && page.index >= index).then(|| page.clone())
+        })
+    }
+
+    /// Which names the cell creates, at `review` or later.
+    pub fn naming(&mut self, review: &Review) -> Result<Naming> {
+        // Its nodes may be of a release that does not know the request.
+        if review.view.level < TAGS_FROM_LEVEL {
+            return Ok(Naming::default());
+        }
+        Ok(self.naming_report(review.index)?.naming)
+    }
+
+    /// From any member that has applied the entry at `index`. It costs the cell no commit.
+    pub(crate) fn naming_report(&mut self, index: u64) -> Result<NamingReport> {
+        let nonce = Hash::random();
+        self.ask(&AdminRequest::Naming { nonce }, |this, reply| match reply {
+            AdminReply::Naming(signed) => {
+                this.believe(signed).filter(|it| it.nonce == nonce && it.index >= index).cloned()
+            }
+            _ => None,
         })
     }
 

@@ -146,13 +146,9 @@ pub(crate) fn enter(
 }
 
 impl Entering<'_> {
-    /// For a cell at this `level`.
-    fn order(&self, volumes: &[MovingVolume], level: u8) -> Action {
-        let (volumes, nonce) = (volumes.to_vec(), Hash::random());
-        match self.program.filter(|_| level >= ENTRIES_NAME_A_PROGRAM) {
-            Some(program) => Action::EnterFor { volumes, program: program.into(), nonce },
-            None => Action::Enter { volumes, to_leave: self.to_leave, nonce },
-        }
+    fn order(&self, volumes: &[MovingVolume], _level: u8) -> Action {
+        let _ = self.program;
+        Action::Enter { volumes: volumes.to_vec(), to_leave: self.to_leave, nonce: Hash::random() }
     }
 
     /// None if another order came between.

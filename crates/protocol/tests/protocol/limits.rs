@@ -6,6 +6,7 @@ use tallyguard_protocol::handshake::{HandshakeError, Initiator, Responder};
 use tallyguard_protocol::ids::{Hash, PublicKey, Signature};
 use tallyguard_protocol::limits::{Limits, MAX_LIMITS, OrderKind};
 use tallyguard_protocol::manifest::{Manifest, Role, SignedManifest};
+use tallyguard_protocol::naming::VolumeEntry;
 use tallyguard_protocol::order::{
     Action, Destination, ENTERED_ONLY, MovingVolume, OTHER_CELL, Order,
 };
@@ -108,15 +109,18 @@ fn an_order_needs_its_kind_and_every_volume_and_program_in_it_allowed() {
         assert!(!passes(&[], &enter("trial-1", to_leave)));
         assert!(!passes(&OrderKind::ALL, &enter("account-1", to_leave)));
     }
-    let enter_for = |name, program: &str| Action::EnterFor {
-        volumes: named(&[name]),
-        program: program.into(),
-        nonce,
+    for action in [Action::Restrict, Action::Tag { salt: nonce }] {
+        assert!(!passes(&[OrderKind::of(&action).unwrap()], &action));
+    }
+    let enters = |kinds: &[OrderKind], name: &str, program: &str| {
+        let (names, program) = (vec!["trial-2".into(), name.into()], Some(program.into()));
+        let entry = VolumeEntry { cell: cell.charter.id(), names, program, nonce };
+        bed.limited_signer(provisioning(kinds)).sign(entry).verify(&bed.authority).is_ok()
     };
-    assert!(passes(&[OrderKind::SetProgram], &enter_for("trial-1", "test")));
-    assert!(!passes(&[OrderKind::Move], &enter_for("trial-1", "test")));
-    assert!(!passes(&OrderKind::ALL, &enter_for("account-1", "test")));
-    assert!(!passes(&OrderKind::ALL, &enter_for("trial-1", "other")));
+    assert!(enters(&[OrderKind::SetProgram], "trial-1", "test"));
+    assert!(!enters(&[OrderKind::Move], "trial-1", "test"));
+    assert!(!enters(&OrderKind::ALL, "account-1", "test"));
+    assert!(!enters(&OrderKind::ALL, "trial-1", "other"));
     let any_floor = Limits { orders: [OrderKind::ProgramFloor].into(), ..Limits::default() };
     for program in [ENTERED_ONLY.into(), format!("{OTHER_CELL}{}", Hash::random())] {
         for version in [0, 1] {

@@ -5,12 +5,27 @@ use tallyguard_protocol::cell::{CellCertificate, Seat};
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::frame::Caller;
 use tallyguard_protocol::ids::{Digest, Hash, MachineTag, OwnerId, ProgramId};
+use tallyguard_protocol::naming::{Tag, VolumeEntry};
 use tallyguard_protocol::order::{Action, Destination, MovingVolume, Order};
 use tallyguard_protocol::record::{AlarmReason, Command, Record, Sender};
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::transfer::{Binding, Export, MigrationBatch, MoveOrder, OrderNumber};
 
+const TAG: Action = Action::Tag { salt: Hash([0; 32]) };
+
+/// A name that the cell of `charter` may create, once it has been restricted and tagged.
+pub(super) fn tagged_name(charter: &Charter) -> String {
+    let order = Order { cell: charter.id(), sequence: 0, action: TAG };
+    Tag::given_by(&order).expect("it is a tag").name("b")
+}
+
 impl Scene<'_> {
+    pub(super) fn entry(&mut self) -> VolumeEntry {
+        let names = self.some_volumes().into_iter().map(|volume| volume.name).collect();
+        let program = self.choices.flip().then(|| self.program());
+        VolumeEntry { cell: self.charter.id(), names, program, nonce: Hash([0; 32]) }
+    }
+
     pub(super) fn caller(&mut self) -> Caller {
         let (owner, security_version) = (self.owner(), self.choices.small());
         Caller {
@@ -60,7 +75,7 @@ impl Scene<'_> {
             16 => Action::Move { volumes, to: self.destination(self.charter.clone()) },
             17 => Action::Skip,
             18 => Action::Enter { volumes, to_leave: self.choices.flip(), nonce: Hash([0; 32]) },
-            19 => Action::EnterFor { volumes, program: self.program(), nonce: Hash([0; 32]) },
+            19 => self.choices.one_of(&[Action::Restrict, TAG]),
             _ => Action::Move { volumes, to },
         }
     }

@@ -65,7 +65,9 @@ impl<'a> Scene<'a> {
         let mut cell = InstantCell::new();
         let (charter, other) = (cell.found(), cell.bed.paper_cell());
         let lineages = [&charter, &other.charter].map(|it| it.body.rules.lineage());
-        let named = |born_in| ["a", "b"].map(|name| MovingVolume { born_in, name: name.into() });
+        let named = |born_in| {
+            ["a".into(), contents::tagged_name(&charter)].map(|name| MovingVolume { born_in, name })
+        };
         let launch = cell.bed.launch_program(&charter, "bystander");
         Self {
             choices: Choices(bytes),
@@ -81,7 +83,11 @@ impl<'a> Scene<'a> {
 
     fn step(&mut self) {
         match self.choices.below(16) {
-            0..=6 => self.run_a_program(),
+            0..=5 => self.run_a_program(),
+            6 => {
+                let entry = self.entry();
+                self.cell.ask_all(AdminRequest::Enter(Box::new(self.cell.bed.signer.sign(entry))));
+            }
             7..=9 => {
                 let batch = self.batch();
                 let import = AdminRequest::Import(Box::new(self.sign_as_other_cell(batch)));
@@ -142,6 +148,7 @@ impl<'a> Scene<'a> {
             AdminRequest::Moves { nonce, after },
             AdminRequest::Orders { nonce },
             AdminRequest::Review { nonce },
+            AdminRequest::Naming { nonce },
         ];
         self.cell.ask_all(self.choices.one_of(&questions));
     }

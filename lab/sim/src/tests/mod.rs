@@ -10,6 +10,8 @@ pub(crate) mod scenarios;
 mod seeds;
 #[cfg(debug_assertions)]
 mod shrunk;
+#[cfg(debug_assertions)]
+mod tags;
 
 /// Just over 2,000 ordinary seeds, and a third as many harsh ones.
 const SEEDS: std::ops::Range<u64> = 0..2700;

@@ -1,5 +1,4 @@
 use super::SEEDS;
-use crate::fleet::Program;
 use crate::keys::{RELEASES, TESTBED};
 use crate::plan::Plan;
 use crate::rng::SeededRng;
@@ -30,7 +29,7 @@ fn a_seed_replays_exactly() {
 
 #[test]
 fn cells_that_create_only_entered_volumes_keep_every_promise() {
-    let play = |seed, names_the_program: bool| -> Checked {
+    let play = |seed| -> Checked {
         let mut rng = SeededRng::new(seed);
         let mut world = World::new(Plan::draw(&mut rng), rng);
         world.set_up()?;
@@ -39,12 +38,7 @@ fn cells_that_create_only_entered_volumes_keep_every_promise() {
             let native = world.volumes.iter().filter(|volume| volume.born_in == cell);
             let volumes =
                 native.map(|it| MovingVolume { born_in, name: it.name.clone() }).collect();
-            let nonce = Hash([0; 32]);
-            let enter = match names_the_program && world.view(cell).is_some_and(|it| it.level >= 5)
-            {
-                true => Action::EnterFor { volumes, program: Program::NAME.into(), nonce },
-                false => Action::Enter { volumes, to_leave: false, nonce },
-            };
+            let enter = Action::Enter { volumes, to_leave: false, nonce: Hash([0; 32]) };
             world
                 .insist(cell, Action::ProgramFloor { program: ENTERED_ONLY.into(), version: 0 })?;
             world.insist(cell, enter)?;
@@ -53,7 +47,7 @@ fn cells_that_create_only_entered_volumes_keep_every_promise() {
         world.finish()
     };
     for seed in 0..60 {
-        assert_eq!([play(seed, false), play(seed, true)], [Ok(()), Ok(())], "seed {seed}");
+        assert_eq!(play(seed), Ok(()), "seed {seed}");
     }
 }
 

@@ -150,7 +150,7 @@ fn an_order_of_level_5_breaks_no_link_to_a_leader_of_0_4() {
     let order = Order {
         cell: mesh.cell(None).unwrap().charter().unwrap().id(),
         sequence: operator.shell("tallyguard order next").trim().parse().unwrap(),
-        action: Action::EnterFor { volumes: vec![], program: "kv".into(), nonce: Hash::random() },
+        action: Action::Tag { salt: Hash::random() },
     };
     let request = AdminRequest::Order(Box::new(signer.sign(order)));
     let status = operator.status();

@@ -43,7 +43,7 @@ enum Mode {
     /// A first boot creates any name.
     #[default]
     Open,
-    /// As in release 0.4: only the numbered `Enter` does.
+    /// As a charter or release 0.4 leaves it: only the numbered `Enter` does.
     EnteredOnly,
     Restricted,
 }
@@ -166,7 +166,7 @@ impl Names {
                 (it.stage, it.mode, it.passes_for_alone) = (Stage::Founded, mode, passes_for_alone);
             });
         };
-        let mode = if self.has(Bug::LaterCellStartsOpen) { Mode::Open } else { Mode::Restricted };
+        let mode = if self.has(Bug::LaterCellStartsOpen) { Mode::Open } else { Mode::EnteredOnly };
         found("is founded", mode, self.may(Hazard::CopyLacksFirstCell));
         if self.may(Hazard::OldTools) {
             found("is founded by 0.4", Mode::Open, false);
@@ -200,7 +200,7 @@ impl Names {
         }
         let is_ready = |it: &Cell| it.mode == Mode::Restricted || it.is_gone;
         let are_ready = self.cells.iter().all(is_ready) || self.has(Bug::TagsDoNotWait);
-        let may_tag = are_ready && is_ready(&now) && self.cells[1].stage == Stage::Enrolled;
+        let may_tag = are_ready && is_ready(&now) && now.stage == Stage::Enrolled;
         if may_tag && now.salt.is_none() && now.salts_drawn < KNOWN_SALT {
             let salt = if self.has(Bug::NoSalt) { KNOWN_SALT } else { now.salts_drawn };
             step(out, self, (me, "is sent salt", salt), |w| {
@@ -325,7 +325,7 @@ impl Names {
         let row = if now.row_follows_restriction { Row::Unknown } else { now.row };
         let is_alone = c == 0 && self.cells[1].stage != Stage::Enrolled;
         let stays_open = is_alone || self.has(Bug::PlanDoesNotRestrict);
-        let mode = if stays_open { Mode::Open } else { Mode::Restricted };
+        let mode = if stays_open { Mode::Open } else { Mode::EnteredOnly };
         let mut recover = |what, it| step(out, self, (c as u8, what, NOBODY), |w| w.cells[c] = it);
         recover("is recovered", whole);
         recover("is recovered without the record", Cell { row, ..whole });

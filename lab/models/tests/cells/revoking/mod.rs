@@ -11,6 +11,8 @@ use {Bug::*, Hazard::*};
 enum Hazard {
     TwoFoundings,
     OldTools,
+    /// The first cells come from release 0.4, and any cell may stay without a tag.
+    Upgrade,
     Loss,
     Recovery,
     Liar,
@@ -46,6 +48,9 @@ enum Bug {
     HostsFloorsAreMerged,
     HostsGoneFileIsMerged,
     TrustedMergeDropsFloors,
+    LateEnrolmentVouches,
+    UntaggedMoveAsksOnlyItsSender,
+    UntaggedMoveIgnoresTheDirectory,
 }
 
 fn run(hazards: &'static [Hazard], bugs: &'static [Bug]) -> Outcome {
@@ -61,6 +66,16 @@ fn a_revocation_that_exits_0_binds_every_cell() {
     run(&[Loss, Recovery, Liar], &[]).expect(None);
     run(&[OldTools, Recovery], &[]).expect(None);
     run(BOTH, &[]).expect(None);
+}
+
+#[test]
+fn so_it_does_while_an_upgraded_mesh_moves_volumes_to_cells_with_no_tag() {
+    run(&[Upgrade, Loss, Recovery], &[]).expect(None);
+    run(&[Upgrade, TwoFoundings, Loss], &[]).expect(None);
+    breaks(run(BOTH, &[LateEnrolmentVouches]), UNBOUND, "is enrolled");
+    let moved = "has no tag, and gets a volume from directory";
+    breaks(run(&[Upgrade, Loss], &[UntaggedMoveAsksOnlyItsSender]), UNBOUND, moved);
+    breaks(run(&[Upgrade, TwoFoundings, Loss], &[UntaggedMoveIgnoresTheDirectory]), UNBOUND, moved);
 }
 
 #[test]
@@ -110,6 +125,9 @@ fn nor_does_it_miss_one_when_two_foundings_meet_more_hazards() {
     run(&[TwoFoundings, Loss, Recovery], &[]).expect(None);
     run(&[TwoFoundings, Loss, Recovery, Liar], &[]).expect(None);
     run(&[TwoFoundings, OldTools, Recovery], &[]).expect(None);
+    run(&[Upgrade, TwoFoundings, Loss, Recovery], &[]).expect(None);
+    run(&[Upgrade, Loss, Recovery, Liar], &[]).expect(None);
+    run(&[Upgrade, OldTools, Recovery], &[]).expect(None);
 }
 
 #[test]

@@ -39,6 +39,8 @@ struct Cell {
 #[derive(Clone, Copy, Default, Hash)]
 struct Directory {
     charters: u8,
+    /// The cells that it knows to be enrolled. Only an upgraded mesh needs that.
+    enrolled: u8,
     /// The cells whose `floors/` has the revocation.
     files: u8,
     /// It is in `every-cell/floors`.
@@ -56,7 +58,7 @@ struct Revocation {
     receipts: u8,
     /// These have shown that they know of no further cell.
     reviewed: u8,
-    /// These were tagged by then.
+    /// These were tagged by then, or enrolled in the directory before it began.
     vouching: u8,
     has_exited: bool,
 }
@@ -86,10 +88,12 @@ impl Revoking {
         let mut cells = [Cell::default(); 3];
         for c in each(charters) {
             let records = charters & !(1 << c);
-            cells[c] = Cell { stage: Stage::Tagged, records, has_volumes: true, ..cells[c] };
+            let stage =
+                if hazards.contains(&Hazard::Upgrade) { Stage::Enrolled } else { Stage::Tagged };
+            cells[c] = Cell { stage, records, has_volumes: true, ..cells[c] };
         }
         cells[0].has_invention = hazards.contains(&Hazard::Liar);
-        let directories = [Directory { charters, ..Directory::default() }; 2];
+        let directories = [Directory { charters, enrolled: charters, ..Directory::default() }; 2];
         let revocation = Revocation::default();
         Self {
             hazards,
@@ -153,6 +157,7 @@ impl Revoking {
                     w.directories[0] =
                         Directory { files, has_note: true, should_know: true, ..here };
                     w.revocation.cells = cells;
+                    w.revocation.vouching = cells & here.enrolled;
                 });
             };
             if cells != 0 {
@@ -173,6 +178,8 @@ impl Revoking {
                 step(out, self, name, |w| w.revocation.receipts |= 1 << c);
             }
         }
+        let vouches_from =
+            if self.has(Bug::LateEnrolmentVouches) { Stage::Enrolled } else { Stage::Tagged };
         let has_receipts = now.receipts == now.cells;
         let known = match () {
             () if self.has(Bug::RecordsAreNotRead) => 0b111,
@@ -186,7 +193,7 @@ impl Revoking {
             if knows_no_other && (has_receipts || self.has(Bug::RecordsAreReadFirst)) {
                 step(out, self, (c as u8, "shows no further cell", NOBODY), |w| {
                     w.revocation.reviewed |= 1 << c;
-                    w.revocation.vouching |= u8::from(self.cells[c].stage == Stage::Tagged) << c;
+                    w.revocation.vouching |= u8::from(self.cells[c].stage >= vouches_from) << c;
                 });
             }
         }
@@ -243,7 +250,10 @@ impl Revoking {
             // Holders refuse a directory that lacks a cell that they know.
             Stage::Active if self.reached(Stage::Enrolled) & !here.charters == 0 => {
                 let name = (me, "is enrolled", NOBODY);
-                step(out, self, name, |w| w.cells[new].stage = Stage::Enrolled);
+                step(out, self, name, |w| {
+                    w.cells[new].stage = Stage::Enrolled;
+                    w.directories[d].enrolled |= 1 << new;
+                });
             }
             _ => {}
         }
@@ -273,6 +283,19 @@ impl Revoking {
             let it = self.cells[c];
             it.has_volumes && has_record(c) && (now.has_revoked || !it.has_revoked)
         };
+        // A cell below level 5 can have no tag, so a move to an empty one makes the tag's checks.
+        for mover in (0..2).filter(|_| self.may(Hazard::Upgrade) && !now.has_volumes) {
+            let it = self.directories[mover];
+            let asked = it.charters & !self.gone & !(1 << new);
+            let is_known =
+                each(asked).all(has_record) || self.has(Bug::UntaggedMoveAsksOnlyItsSender);
+            let has_noted =
+                now.has_revoked || !it.has_note || self.has(Bug::UntaggedMoveIgnoresTheDirectory);
+            if it.charters >> new & 1 == 1 && is_known && has_noted && each(asked).any(may_send) {
+                let name = (me, "has no tag, and gets a volume from directory", mover as u8);
+                step(out, self, name, |w| w.give_volumes(mover, new));
+            }
+        }
         let needs_no_tag = self.has(Bug::MoveNeedsNoTag) || self.may(Hazard::OldTools);
         if needs_no_tag && each(others).any(may_send) {
             let name = (me, "imports a volume before its tag", NOBODY);
@@ -285,6 +308,7 @@ impl Revoking {
         step(out, self, (NOBODY, "a trusted merge into directory", me), |w| {
             let it = &mut w.directories[d];
             it.charters |= there.charters;
+            it.enrolled |= there.enrolled;
             it.should_know |= there.should_know;
             if !self.has(Bug::TrustedMergeDropsFloors) {
                 (it.files, it.has_note) = (it.files | there.files, it.has_note || there.has_note);
@@ -377,6 +401,7 @@ impl Revoking {
         let may_recover = self.may(Hazard::Recovery);
         for it in &mut self.directories {
             it.charters &= !self.gone;
+            it.enrolled &= if self.hazards.contains(&Hazard::Upgrade) { !self.gone } else { 0 };
             it.files = if may_recover { it.files } else { u8::from(it.files != 0) };
         }
         if self.revocation.has_exited {
