@@ -29,6 +29,7 @@ pub static RECORDING: LazyLock<Recording> = LazyLock::new(|| {
     cell.ask_all(AdminRequest::Status);
     cell.ask_all(AdminRequest::Inspect { volume, nonce: NONCE });
     cell.ask_all(AdminRequest::Review { nonce: NONCE });
+    cell.ask_all(AdminRequest::Naming { nonce: NONCE });
     cell.ask_all(AdminRequest::Events { nonce: NONCE, after: 0 });
     cell.ask_all(AdminRequest::Volumes { nonce: NONCE, after: None });
     cell.ask_all(AdminRequest::Moves { nonce: NONCE, after: 0 });

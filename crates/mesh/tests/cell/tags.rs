@@ -10,6 +10,7 @@ use tallyguard_protocol::limits::{Limits, OrderKind};
 use tallyguard_protocol::naming::{Naming, Tag, VolumeEntry};
 use tallyguard_protocol::order::{Action, OrderRefused};
 use tallyguard_protocol::record::{Command, Record};
+use tallyguard_protocol::wire;
 
 fn naming(cell: &mut Cell) -> Naming {
     match cell.admin(cell.followers()[0], AdminRequest::Naming { nonce: Hash::random() }) {
@@ -113,14 +114,13 @@ fn replays_and_refusals_stay_out_of_the_log() {
     let names = Vec::from_iter(names.iter().map(String::as_str));
     let refused = entry(&cell, "test", &[&names[..], &["plain"]].concat());
     let (taken, leader) = (entry(&cell, "test", &names), cell.leader().unwrap());
-    cell.node(leader).bytes_sent = Some(0);
     for request in [&refused, &taken, &taken] {
         (0..5).for_each(|ticket| cell.node(leader).node.admin(request.clone(), ticket));
         cell.run(20);
     }
     assert_eq!(cell.view().volumes, 500);
-    let copies = cell.node(leader).bytes_sent.unwrap() / names.concat().len();
-    assert_eq!(copies, 2, "one for each follower");
+    let logged = wire::NODE_LOG.encode(cell.disk_of(leader)).len();
+    assert_eq!(logged / names.concat().len(), 1, "the log has one copy");
 }
 
 #[test]

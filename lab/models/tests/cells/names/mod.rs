@@ -34,6 +34,7 @@ enum Bug {
     CellIgnoresTheTag,
     TakesTheOldEnter,
     RegisteredNamesAreNotEntered,
+    SaltAwaitsOnlyItsOwnEnrolment,
     LaterCellStartsOpen,
     TagsDoNotWait,
     NoSalt,
@@ -84,6 +85,12 @@ fn each_rule_is_needed() {
     breaks(run(&[], &[OldestCellKeepsPlainNames]), TWO_VOLUMES, "is given up");
     breaks(run(STALE, &[CellIgnoresTheTag]), TWO_VOLUMES, "takes the stolen key's entry");
     breaks(run(&[OldTools], &[TakesTheOldEnter]), TWO_VOLUMES, "takes 0.4's Enter");
+    let lossy = &[OldTools, Recovery, RecoveryLosesOrders];
+    breaks(
+        run(lossy, &[SaltAwaitsOnlyItsOwnEnrolment]),
+        BOOTS_EMPTY,
+        "is recovered without its orders",
+    );
     breaks(run(&[], &[RegisteredNamesAreNotEntered]), NEVER_BOOTS, "is restricted");
     breaks(run(&[CopyLacksFirstCell], &[LaterCellStartsOpen]), TWO_VOLUMES, "is founded");
     breaks(run(&[OldTools], &[TagsDoNotWait]), TWO_VOLUMES, "gets a manifest from 0.4");

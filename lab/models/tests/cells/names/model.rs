@@ -200,7 +200,9 @@ impl Names {
         }
         let is_ready = |it: &Cell| it.mode == Mode::Restricted || it.is_gone;
         let are_ready = self.cells.iter().all(is_ready) || self.has(Bug::TagsDoNotWait);
-        let may_tag = are_ready && is_ready(&now) && now.stage == Stage::Enrolled;
+        let awaited =
+            if self.has(Bug::SaltAwaitsOnlyItsOwnEnrolment) { now } else { self.cells[1] };
+        let may_tag = are_ready && is_ready(&now) && awaited.stage == Stage::Enrolled;
         if may_tag && now.salt.is_none() && now.salts_drawn < KNOWN_SALT {
             let salt = if self.has(Bug::NoSalt) { KNOWN_SALT } else { now.salts_drawn };
             step(out, self, (me, "is sent salt", salt), |w| {

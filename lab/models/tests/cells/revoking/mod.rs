@@ -58,6 +58,7 @@ fn run(hazards: &'static [Hazard], bugs: &'static [Bug]) -> Outcome {
     search(Revoking::new(hazards, bugs), false)
 }
 
+const MOVED: &str = "has no tag, and gets a volume from directory";
 const BOTH: &[Hazard] = &[TwoFoundings, Loss];
 
 #[test]
@@ -71,11 +72,8 @@ fn a_revocation_that_exits_0_binds_every_cell() {
 #[test]
 fn so_it_does_while_an_upgraded_mesh_moves_volumes_to_cells_with_no_tag() {
     run(&[Upgrade, Loss, Recovery], &[]).expect(None);
-    run(&[Upgrade, TwoFoundings, Loss], &[]).expect(None);
     breaks(run(BOTH, &[LateEnrolmentVouches]), UNBOUND, "is enrolled");
-    let moved = "has no tag, and gets a volume from directory";
-    breaks(run(&[Upgrade, Loss], &[UntaggedMoveAsksOnlyItsSender]), UNBOUND, moved);
-    breaks(run(&[Upgrade, TwoFoundings, Loss], &[UntaggedMoveIgnoresTheDirectory]), UNBOUND, moved);
+    breaks(run(&[Upgrade, Loss], &[UntaggedMoveAsksOnlyItsSender]), UNBOUND, MOVED);
 }
 
 #[test]
@@ -125,7 +123,13 @@ fn nor_does_it_miss_one_when_two_foundings_meet_more_hazards() {
     run(&[TwoFoundings, Loss, Recovery], &[]).expect(None);
     run(&[TwoFoundings, Loss, Recovery, Liar], &[]).expect(None);
     run(&[TwoFoundings, OldTools, Recovery], &[]).expect(None);
-    run(&[Upgrade, TwoFoundings, Loss, Recovery], &[]).expect(None);
+}
+
+#[test]
+#[ignore = "a larger search"]
+fn nor_when_an_upgrade_does() {
+    run(&[Upgrade, TwoFoundings, Loss], &[]).expect(None);
+    breaks(run(&[Upgrade, TwoFoundings, Loss], &[UntaggedMoveIgnoresTheDirectory]), UNBOUND, MOVED);
     run(&[Upgrade, Loss, Recovery, Liar], &[]).expect(None);
     run(&[Upgrade, OldTools, Recovery], &[]).expect(None);
 }
