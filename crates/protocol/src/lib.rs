@@ -26,6 +26,7 @@ pub mod limits;
 pub mod manifest;
 pub mod naming;
 pub mod order;
+pub mod parking;
 pub mod planted;
 pub mod record;
 pub mod short_reply;
