@@ -34,8 +34,8 @@ impl Hearsay {
         use AdminReply::*;
         self.0.as_ref().ok().filter(|reply| match reply {
             Offer(_) | LoggedFloors(_) | Inspection(_) | Receipt(_) | Review(_) | Events(_)
-| Naming(_)            | Volumes(_) | Orders(_) | Moves(_) | DetailedEvents(_) | LogReport(_) | LogPart(_)
-            | Census(_) | Whereabouts(_) | MovesById(_) => true,
+            | Naming(_) | Volumes(_) | Orders(_) | Moves(_) | DetailedEvents(_) | LogReport(_)
+            | LogPart(_) | Census(_) | Whereabouts(_) | MovesById(_) => true,
             Status(_) | Done | NotLeader | Refused(_) | HaltedInMemory(_) | HaltChallenge(_)
             | AwaitingLogs(_) => false,
         })

@@ -12,7 +12,6 @@ use crate::files::config::{CellConfig, Config, Name};
 use crate::files::document::{Document, create_dir, exists, is_directory, list, parent, read_text};
 use crate::files::document::{create_file, replace_file, version_of};
 use crate::files::file_lock::FileLock;
-use crate::policy::elders;
 use crate::records::enrolment::{self, EnrolledHolder, HoldersWord};
 use crate::records::floor_advice;
 use crate::records::mesh_dir::{AUTHORITY, CELLS, CONFIG, MACHINES};
@@ -343,8 +342,6 @@ impl Merge {
         let (name, manifest) = (&ours.name, theirs.node_manifest_path());
         let what = format!("the node manifest of cell {name}");
         self.take_file(what, &manifest, ours.node_manifest_path())?;
-        let what = format!("the list of the cells that came before cell {name}");
-        self.take_file(what, &elders::path(theirs), elders::path(ours))?;
         // A receipt's signature does not cover its order's number.
         let last = |cell| Receipts::of(cell).last_order_file();
         if let Some((number, path)) = last(theirs)?

@@ -9,7 +9,7 @@ use crate::policy::order_checks::{pending_effect, stranded_by};
 use crate::policy::{deciding, pending};
 use crate::records::floor_records;
 use crate::records::unanswered::{self, Fate};
-use crate::volumes::{births, moves};
+use crate::volumes::moves;
 use crate::{MeshDir, invalid, unavailable, volumes};
 use anyhow::{Context, Result, anyhow};
 use std::time::Duration;
@@ -40,7 +40,6 @@ pub fn give(
         for (cell, action) in drafts {
             let mut leader = Leader::of(cell.clone(), timeout)?;
             moves::check(mesh, &mut leader, signer.delegation.unverified(), &action)?;
-            births::enter_for(mesh, &mut leader, signer, &action)?;
             let outcome =
                 pending::around(&cell, &action, || deciding::order(&mut leader, signer, &action));
             accepted.extend(outcome.as_ref().ok().cloned());

@@ -4,9 +4,10 @@
 //! cell is restricted to the names that end in its own [`Tag`], and a [`VolumeEntry`] creates those.
 
 use crate::authority::{Authority, Delegated};
+use crate::floors::FloorLevels;
 use crate::ids::{CellId, Hash, PublicKey, prefix};
 use crate::limits::{Limits, OrderKind};
-use crate::order::{Action, Order, SignedOrder};
+use crate::order::{Action, ENTERED_ONLY, Order, SignedOrder};
 use crate::signed::Statement;
 use crate::status::CellView;
 use serde::{Deserialize, Serialize};
@@ -104,6 +105,24 @@ impl Naming {
     }
 }
 
+impl CellView {
+    /// Whether a first boot creates nothing. A restricted cell awaits entries, and so may another.
+    pub fn awaits_entries(&self) -> bool {
+        self.program_floors.iter().any(|(name, _)| name == ENTERED_ONLY)
+    }
+}
+
+impl FloorLevels {
+    /// A charter with these floors awaits entries from its first moment, whatever its logs have lost.
+    pub fn await_entries(&mut self) {
+        self.programs.entry(ENTERED_ONLY.into()).or_default();
+    }
+
+    pub fn awaits_entries(&self) -> bool {
+        self.programs.contains_key(ENTERED_ONLY)
+    }
+}
+
 /// All that a tool needs to place new volumes, as one member has it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NamingReport {
@@ -112,6 +131,8 @@ pub struct NamingReport {
     pub index: u64,
     pub naming: Naming,
     pub view: CellView,
+    /// How many of its records are neither redirects nor tombstones.
+    pub live: u64,
 }
 
 impl Statement for NamingReport {

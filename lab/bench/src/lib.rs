@@ -10,6 +10,7 @@
 pub mod baseline;
 pub mod breakdown;
 mod conductor;
+mod creation;
 mod dormant;
 mod driver;
 mod fleet;

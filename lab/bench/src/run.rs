@@ -43,13 +43,14 @@ fn prepare_and_play(plan: &Plan, options: &Options) -> Result<Results> {
     let scratch = options.scratch()?;
     let interrupted = cores_of_disk(scratch.path())?;
     let [mesh_cores, fleet_cores] = [mesh_cores, fleet_cores].map(|it| it.clear_of(&interrupted));
-    let (baseline, mesh, site) =
+    let (baseline, mesh, mut site) =
         find_mesh(workload, options, scratch.path(), mesh_cores.clone(), &fleet_cores)?;
     fleet_cores.enter()?;
     let threads = options.threads(workload, fleet_cores.count());
     options.make_room_for_files(workload, &site, threads)?;
 
     let (journal, past) = running.map(Running::open_journal).transpose()?.unwrap_or_default();
+    site.find_tags(running)?;
     let setup = Setup {
         plan,
         site: &site,
@@ -67,6 +68,9 @@ fn prepare_and_play(plan: &Plan, options: &Options) -> Result<Results> {
         tracing::info!("filling each cell to {volumes} records with dormant volumes");
         let lacks = |cell: &site::Cell| volumes.saturating_sub(cell.volumes() as usize);
         site.add_dormant(lacks, || !options.stop.load(Relaxed))?;
+    }
+    if setup.past.is_none() {
+        setup.create_volumes()?;
     }
     let hosts = (0..workload.fleet.hosts).filter(|&host| setup.part.has_host(host));
     let hands = plan.deal(hosts, threads);

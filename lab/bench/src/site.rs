@@ -13,6 +13,7 @@ use tallyguard_protocol::cell::{CellCertificate, CellRef, Origin};
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::keys::{Secret, SigningKey};
 use tallyguard_protocol::manifest::SignedManifest;
+use tallyguard_protocol::naming::Tag;
 use tallyguard_protocol::order::BENCHMARK_PROGRAM;
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::status::NodeStatus;
@@ -22,6 +23,7 @@ use tallyguard_protocol::token::{Credentials, Machine};
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub struct Site {
+    pub dir: MeshDir,
     pub cells: Vec<Cell>,
     pub gateways: Vec<String>,
     /// What the agents of each zone are told. Zones past the end wrap round.
@@ -39,6 +41,8 @@ pub struct Cell {
     pub certificate: Signed<CellCertificate>,
     /// The nodes' client ports.
     pub nodes: Vec<String>,
+    /// What ends the names of the run's volumes, in a mesh of several cells.
+    pub tag: Option<Tag>,
     origin: Origin,
 }
 
@@ -54,6 +58,7 @@ impl Site {
                 reference,
                 certificate: charter.certificate,
                 origin,
+                tag: None,
                 nodes: cell.client_addresses(),
             })
         };
@@ -67,6 +72,7 @@ impl Site {
         let release =
             Release { program, image, args: Vec::new(), files: Vec::new(), security_version: 1 };
         Ok(Self {
+            dir: mesh.clone(),
             cells,
             gateways,
             upstreams: vec![upstreams],
@@ -89,9 +95,10 @@ impl Site {
         issued.expect("the keys were checked against the mesh and the run's names")
     }
 
-    pub fn manifest(&self, volume: &str, cell: usize) -> SignedManifest {
+    pub fn manifest(&self, stem: &str, cell: usize) -> SignedManifest {
         let cell = &self.cells[cell];
-        self.signer.sign(self.release.manifest(volume, cell.origin.clone(), cell.reference))
+        let volume = cell.tag.map_or(stem.into(), |tag| tag.name(stem));
+        self.signer.sign(self.release.manifest(&volume, cell.origin.clone(), cell.reference))
     }
 
     /// Each cell's newest term. Every election starts one.

@@ -1,6 +1,7 @@
-use crate::args::{CellArg, SignerArg, TimeoutArg};
+use crate::args::{CellArg, Confirm, SignerArg, TimeoutArg};
 use crate::failure::{EXIT_AWAITS_ROOTS, Exit};
 use crate::output::OutputMode;
+use anyhow::Context;
 use serde_json::json;
 use std::path::Path;
 use tallyguard_ops::cell::Cell;
@@ -46,13 +47,15 @@ enum Verb {
     },
     /// Draft a charter for the roots to sign, from nodes started with `node --start found`.
     Propose,
-    /// Hand the signed charter to those nodes, make it current, activate the cell, and tell the
-    /// other cells of it.
+    /// Hand the signed charter to those nodes, make it current, activate the cell, tell the other
+    /// cells of it, and give each its tag.
     ///
     /// It enrols the holders who signed on this workstation. If it is cut off, run it again.
     Install {
         #[command(flatten)]
         signer: SignerArg,
+        #[command(flatten)]
+        confirm: Confirm,
     },
 }
 
@@ -81,10 +84,15 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
                 text,
             )?)
         }
-        Verb::Install { signer } => {
+        Verb::Install { signer, confirm } => {
             let (key, timeout) = (signer.path(&mesh)?, args.timeout.timeout);
             let installed = install::install(&mesh, &cell, &key, timeout)?;
-            for untold in siblings::introduce(&mesh, &cell, &signer.load(&mesh)?, timeout)? {
+            let approve = |question: &str| {
+                let answer = confirm.ask(question, "raise");
+                answer.context("the cell is installed, but has not been introduced to the others")
+            };
+            for untold in siblings::introduce(&mesh, &cell, &signer.load(&mesh)?, approve, timeout)?
+            {
                 say(format_args!("warning: {untold}"));
             }
             if let lacking @ 1.. = enrolment::lacking(&mesh.path, &cell)? {

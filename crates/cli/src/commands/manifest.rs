@@ -2,10 +2,8 @@ use crate::args::{CellArg, SignerArg, TimeoutArg, VolumesArg};
 use crate::output::OutputMode;
 use serde_json::json;
 use std::path::PathBuf;
-use tallyguard_ops::asking::latest;
 use tallyguard_ops::files::image::NODE_ARGS;
-use tallyguard_ops::manifests::{self, Hints, Release};
-use tallyguard_ops::manifests::{below_floors, new_names};
+use tallyguard_ops::manifests::{self, Hints, Release, below_floors};
 use tallyguard_ops::volumes::old_cells;
 use tallyguard_protocol::ids::CellId;
 use tallyguard_serve::logging;
@@ -33,12 +31,11 @@ enum Verb {
     },
     /// Sign a program once for each volume, pinned to the current identity of the volume's cell.
     ///
-    /// With --new, new volumes go to --cell, or else to whichever cells have the fewest in the
-    /// register. Without --new, --cell must have every volume, and is asked for those that the
-    /// register lacks.
+    /// With --new, each new volume is created in the cell whose tag ends its name. Without --new,
+    /// --cell must have every volume, and is asked for those that the register lacks.
     ///
     /// The register records each one's birthplace and program, and no other program is signed for it. It asks
-    /// each cell whether it has been recovered since this mesh directory was written. If one does not
+    /// each of their cells whether it has been recovered since this mesh directory was written. If one does not
     /// answer, it needs --identity, unless this key has seen that identity serve and the program's
     /// security version stays as it was.
     Program {
@@ -56,7 +53,7 @@ enum Verb {
         // register would give a used name an empty volume. Turn it on to create volumes. See
         // journal/volume-register.md.
         /// The volumes that the register lacks are new, and one that is in use is refused. A mesh of
-        /// several cells needs to be told, and each must answer.
+        /// several cells needs this, and names from `volume name`.
         #[arg(long)]
         new: bool,
         // Gains a second program for a volume; nothing to measure. Off, so that a wrong name is
@@ -120,20 +117,18 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
                 (manifests::measure(&image.path)?, image.security_version);
             let files = manifests::measure_files(&files, &args)?;
             let release = Release { program: name, image: hash, args, files, security_version };
-            let signing = (release.program.as_str(), security_version);
             let hints = Hints {
                 new,
                 cell,
                 // An exported variable must not keep a release from other cells' volumes.
-                cell_has_them: !new && is_cell_flagged,
+                cell_is_binding: is_cell_flagged,
+                signing_key: Some(&key),
+                vouched: &identities,
                 only_verifies: verifier,
                 earlier_manifests: Some(&out),
                 timeout: timeout.timeout,
             };
             let volumes = volumes.read()?;
-            let doubts = latest::check_before_pinning(&mesh, &key, signing, &identities)?;
-            new_names::check(&mesh, &key, &volumes, hints)?;
-            doubts.iter().for_each(|doubt| logging::say(format_args!("note: {doubt}")));
             let signed = manifests::sign_programs(&mesh, &signer, &release, &volumes, hints)?;
             if let count @ 1.. = below_floors::check_programs(&mesh, &signed, &out)? {
                 logging::say(format_args!(

@@ -160,6 +160,7 @@ impl<T> Node<T> {
                     index: state.index,
                     naming,
                     view,
+                    live: me.census().0,
                 }))
             }
             _ => AdminReply::NotLeader,

@@ -7,8 +7,9 @@ use crate::asking::leader::Leader;
 use crate::asking::recovery::Statuses;
 use crate::cell::Cell;
 use crate::files::document::{exists, is_directory, list};
-use crate::records::mesh_dir::{CELLS, CONFIG};
+use crate::records::mesh_dir::{CELLS, CONFIG, has_throwaway_keys};
 use crate::records::register::Register;
+use crate::records::{enrolment, tags};
 use crate::waiting::in_parallel;
 use crate::{MeshDir, invalid};
 use anyhow::Result;
@@ -121,6 +122,35 @@ pub(crate) fn has_had_several_cells(mesh: &MeshDir) -> Result<bool> {
     Ok(mesh.birthplaces()?.len() > 1 || !in_gone_files(mesh)?.is_empty())
 }
 
+/// Whether a cell has been given up, or is missing from the config.
+pub(crate) fn has_lost_a_cell(mesh: &MeshDir) -> Result<bool> {
+    Ok(!in_gone_files(mesh)?.is_empty() || !former_birthplaces(mesh)?.is_empty())
+}
+
+/// Whether new names must bear a tag. A `dev` mesh has one directory, so it needs none until it has some.
+pub fn needs_tags(mesh: &MeshDir) -> Result<bool> {
+    let (cells, mut in_use) = (mesh.cells(), 0);
+    for cell in &cells {
+        if tags::has_had_one(cell)? {
+            return Ok(true);
+        }
+    }
+    if has_throwaway_keys(&mesh.path) {
+        return Ok(false);
+    }
+    for cell in cells.iter().filter(|cell| cells.len() > 1 && cell.is_founded()) {
+        in_use += usize::from(enrolment::lacking(&mesh.path, cell)? == 0);
+    }
+    Ok(in_use > 1 || has_lost_a_cell(mesh)?)
+}
+
+/// Whether the next charter of `cell` must keep it from creating a volume at a first boot.
+pub(crate) fn is_one_of_several(mesh: &MeshDir, cell: &Cell) -> Result<bool> {
+    let is_another = |other: &Cell| other.name != cell.name && other.is_founded();
+    Ok(needs_tags(mesh)?
+        || (!has_throwaway_keys(&mesh.path) && mesh.cells().iter().any(is_another)))
+}
+
 /// A file's name may be all that is left of a cell, so zeros stand for the digits that it lacks.
 pub(crate) fn in_gone_files(mesh: &MeshDir) -> Result<Vec<Lineage>> {
     let named = |path: PathBuf| {
@@ -169,8 +199,8 @@ pub(crate) fn lacks_cell(mesh: &MeshDir, witness: &str, lineage: Lineage) -> any
     invalid!(
         "this mesh directory is out of date: {witness} knows of a cell with the lineage \
          {lineage:.16}, which it lacks. {HOW_TO_MERGE}. If that cell is gone for good, or a \
-         limited key made the record up under release 0.4, you can give it up. That restricts the \
-         names of new volumes from then on. To do so, create the empty file {:?}",
+         limited key made the record up under release 0.4, you can give it up. To do so, \
+         create the empty file {:?}",
         gone_path(mesh, lineage)
     )
 }

@@ -9,8 +9,6 @@ use crate::files::config::SeatConfig;
 use crate::files::key_memory::KeyMemory;
 use crate::hearsay::Hearsay;
 use crate::records::directory;
-use crate::records::register::Register;
-use crate::waiting::in_parallel;
 use crate::{MeshDir, invalid, unavailable};
 use anyhow::Result;
 use std::path::Path;
@@ -31,68 +29,60 @@ pub(crate) const SLOW_LINK: Duration = Duration::from_secs(10);
 pub const HOW_TO_CATCH_UP: &str = "With `tallyguard config merge`, merge in the directory from which \
     the cell was last recovered. If that is lost, have the holders run `tallyguard root report`, and run `tallyguard recover`";
 
-/// Refuses to pin a `release`, which is a program and its security version, to any current charter
-/// that is not shown to be the latest.
-///
-/// A cell's fresh answer shows that, and so does the operator's word in `vouched`. Failing both, the
-/// key's own memory will do, and a line is returned to say so. It will not do for a security fix,
-/// which is how a leaked identity is shut out: another key may have made that recovery.
-pub fn check_before_pinning(
-    mesh: &MeshDir,
-    signing_key: &Path,
-    release: (&str, u32),
-    vouched: &[CellId],
-) -> Result<Vec<String>> {
-    let cells: Vec<Cell> = mesh.cells().into_iter().filter(Cell::is_founded).collect();
-    let charters = cells.iter().map(Cell::verified_charter).collect::<Result<Vec<_>>>()?;
-    if let Some(other) = vouched.iter().find(|&&id| charters.iter().all(|it| it.id() != id)) {
-        return Err(invalid!(
+/// Refuses an identity that the operator has `vouched` for, if no cell has it here.
+pub(crate) fn check_are_current(mesh: &MeshDir, vouched: &[CellId]) -> Result<()> {
+    let cells = mesh.cells().into_iter().filter(|cell| !vouched.is_empty() && cell.is_founded());
+    let current = cells.map(|cell| Ok(cell.charter()?.id())).collect::<Result<Vec<_>>>()?;
+    match vouched.iter().find(|id| !current.contains(id)) {
+        Some(other) => Err(invalid!(
             "no cell of this mesh directory has the identity {other:.16}. If that is a cell's \
              latest, this mesh directory is out of date. {HOW_TO_CATCH_UP}"
-        ));
+        )),
+        None => Ok(()),
     }
-    let answers = in_parallel(&cells, check).into_iter().collect::<Result<Vec<_>>>()?;
-    let mut unconfirmed = Vec::new();
-    for ((cell, charter), serves) in cells.iter().zip(&charters).zip(answers) {
-        let (id, memory) = (charter.id(), KeyMemory::of(signing_key, charter));
-        let remembered = memory.latest()?;
-        if let Some(later) = remembered.as_ref().filter(|it| it.predecessors.contains(&id)) {
-            return Err(invalid!(
-                "this mesh directory is out of date: it has cell {} as {id:.16}, and this signing \
-                 key knows that {:.16} has replaced that. {HOW_TO_CATCH_UP}",
-                cell.name,
-                later.cell
-            ));
-        }
-        memory.check_is_related(charter)?;
-        if serves || vouched.contains(&id) {
-            // A key on a read-only disk still signs, whenever its cells answer.
-            let forgotten = memory.remember(charter).err();
-            unconfirmed.extend(forgotten.map(|why| {
-                format!("this signing key cannot remember cell {}: {why:#}", cell.name)
-            }));
-            continue;
-        }
-        let silence = format!("cell {} did not answer as {id:.16}", cell.name);
-        let doubt = if remembered.is_none_or(|it| it.cell != id) {
-            "this signing key has not seen that identity serve"
-        } else if raises_security_version(mesh, release)? {
-            "a higher security version must not be pinned to one that has been replaced"
-        } else {
-            unconfirmed.push(format!("{silence}, which is the last that this signing key saw"));
-            continue;
-        };
-        return Err(unavailable!(
-            "{silence}, and {doubt}. Sign where the cell can be reached, or run `tallyguard status \
-             --json` there and give the cell's id to --identity"
-        ));
-    }
-    Ok(unconfirmed)
 }
 
-fn raises_security_version(mesh: &MeshDir, (program, new): (&str, u32)) -> Result<bool> {
-    let is_lower = |(name, version)| name == program && version < new;
-    Ok(Register::read(&mesh.path)?.releases().any(is_lower))
+/// Refuses to pin a release to the cell's current charter, unless that is shown to be the latest.
+///
+/// The cell's fresh answer shows that, and so does the operator's word in `vouched`. Failing both, the
+/// key's own memory will do, and a line is returned to say so. It will not do for a security fix,
+/// which is how a leaked identity is shut out: another key may have made that recovery.
+pub(crate) fn check_before_pinning(
+    cell: &Cell,
+    signing_key: &Path,
+    is_a_fix: bool,
+    vouched: &[CellId],
+) -> Result<Option<String>> {
+    let (charter, serves) = (cell.verified_charter()?, check(cell)?);
+    let (id, memory) = (charter.id(), KeyMemory::of(signing_key, &charter));
+    let remembered = memory.latest()?;
+    if let Some(later) = remembered.as_ref().filter(|it| it.predecessors.contains(&id)) {
+        return Err(invalid!(
+            "this mesh directory is out of date: it has cell {} as {id:.16}, and this signing \
+             key knows that {:.16} has replaced that. {HOW_TO_CATCH_UP}",
+            cell.name,
+            later.cell
+        ));
+    }
+    memory.check_is_related(&charter)?;
+    if serves || vouched.contains(&id) {
+        // A key on a read-only disk still signs, whenever its cells answer.
+        let forgotten = memory.remember(&charter).err();
+        return Ok(forgotten
+            .map(|why| format!("this signing key cannot remember cell {}: {why:#}", cell.name)));
+    }
+    let silence = format!("cell {} did not answer as {id:.16}", cell.name);
+    let doubt = if remembered.is_none_or(|it| it.cell != id) {
+        "this signing key has not seen that identity serve"
+    } else if is_a_fix {
+        "a higher security version must not be pinned to one that has been replaced"
+    } else {
+        return Ok(Some(format!("{silence}, which is the last that this signing key saw")));
+    };
+    Err(unavailable!(
+        "{silence}, and {doubt}. Sign where the cell can be reached, or run `tallyguard status \
+         --json` there and give the cell's id to --identity"
+    ))
 }
 
 /// Refuses to go on with a founding if the signing key or a seat shows that another was finished.

@@ -16,6 +16,12 @@ pub fn read(path: &Path) -> Result<Vec<String>> {
     parse(&read_text(path)?).map_err(|why| invalid!("{path:?}, {why}"))
 }
 
+/// `name`, in quotes if a list needs them.
+pub fn line_for(name: &str) -> String {
+    let mut spellings = ["", "\"", "'"].into_iter().map(|quote| format!("{quote}{name}{quote}"));
+    spellings.find(|line| name_on(line) == Ok(Some(name))).unwrap_or_else(|| name.into())
+}
+
 fn parse(text: &str) -> Result<Vec<String>, String> {
     let lines = text.lines().flat_map(|line| line.split('\r'));
     let name = |(number, line): (usize, &str)| {

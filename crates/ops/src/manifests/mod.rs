@@ -3,23 +3,25 @@
 pub mod below_floors;
 pub(crate) mod first_program;
 mod named_cell;
-pub mod new_names;
+mod new_names;
 pub mod node_image;
+mod pins;
 
 use crate::cell::Cell;
 use crate::error::unreadable;
 use crate::files::document::{Document, create_dir, exists, put_in_place, sync_dir};
 use crate::files::image::check_executable;
 use crate::files::keys::{check_may_sign, check_name, version_to_hold};
-use crate::records::register::{Home, REGISTER, Register, RegisterEntry};
-use crate::records::{enrolment, main_key};
-use crate::volumes::{births, find_missed_moves, old_cells};
+use crate::records::main_key;
+use crate::records::register::{Home, Register, RegisterEntry};
+use crate::volumes::{find_missed_moves, old_cells};
 use crate::waiting::in_parallel;
 use crate::{MeshDir, invalid};
 use anyhow::{Context, Result};
+use new_names::Birthplaces;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
-use std::collections::btree_map::{self, BTreeMap};
-use std::collections::{BTreeSet, HashMap};
+use pins::Pins;
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -80,10 +82,14 @@ impl Release {
 pub struct Hints<'a> {
     /// The operator says that unlisted names are new. An old register would look just the same.
     pub new: bool,
-    /// New volumes are born here, or else spread over every founded cell.
+    /// A `dev` mesh creates plain names here, or else spreads them over its cells.
     pub cell: Option<&'a str>,
-    /// The operator says that every volume is in `cell` or was created there, so none is new.
-    pub cell_has_them: bool,
+    /// The operator says that every volume is in `cell`, or was or is to be created there.
+    pub cell_is_binding: bool,
+    /// Without it, the cells are not asked whether the directory is out of date.
+    pub signing_key: Option<&'a Path>,
+    /// The present identities of cells that cannot be reached.
+    pub vouched: &'a [CellId],
     /// The program never claims, so it need not be the volumes' own.
     pub only_verifies: bool,
     /// Manifests here show the program of a volume that has none on record.
@@ -95,12 +101,13 @@ pub struct Hints<'a> {
 impl Hints<'_> {
     /// For a mesh with one directory, whose register has every name.
     pub fn all_new(timeout: Duration) -> Self {
-        let (cell_has_them, only_verifies) = (false, false);
         Self {
             new: true,
             cell: None,
-            cell_has_them,
-            only_verifies,
+            cell_is_binding: false,
+            signing_key: None,
+            vouched: &[],
+            only_verifies: false,
             earlier_manifests: None,
             timeout,
         }
@@ -172,27 +179,30 @@ pub fn sign_programs(
     Register::read(&mesh.path)?.check_spelling_of_program(&release.program)?;
     old_cells::check_take_entered_only(mesh, hints.timeout)?;
     find_missed_moves(mesh, volumes, hints.timeout)?;
-    if hints.cell_has_them {
+    let mut pins = Pins::new(mesh, signer, release, hints)?;
+    if hints.cell_is_binding && !hints.new {
         let (cell, program) = (mesh.cell(hints.cell)?, claimant(release, hints));
         named_cell::check_has_them(mesh, &cell, volumes)?;
         named_cell::adopt(mesh, &cell, (volumes, program), hints.timeout)?;
     }
-    Register::read(&mesh.path)?.check_spelling_of_volumes(volumes)?;
+    let mut register = Register::read(&mesh.path)?;
+    let unlisted = register.unlisted(volumes)?;
+    register.check_spelling_of_volumes(&unlisted)?;
+    let birthplaces = Birthplaces::of(mesh, &unlisted, hints)?;
+    pins.check_are_latest(&mut register, volumes, &birthplaces)?;
+    if let Some(signing_key) = hints.signing_key {
+        birthplaces.check_plain_names(mesh, signing_key, &unlisted, hints)?;
+    }
+    if hints.new {
+        new_names::check_can_boot(mesh, volumes, hints.timeout)?;
+    }
     if claims(release, hints) {
-        let unassigned = without_program(mesh, release, volumes, hints)?;
+        let unassigned = without_program(&mut register, release, volumes, hints)?;
         first_program::assign(mesh, signer, (&unassigned, &release.program), hints.timeout)?;
     }
-    let homes = register(mesh, signer, release, volumes, hints)?;
-    let mut pins = BTreeMap::new();
-    for &home in &homes {
-        if let btree_map::Entry::Vacant(pin) = pins.entry(home) {
-            let born_in = mesh.birthplace(home.born_in)?;
-            let bootstrap_node = mesh.cell_on(home.kept_by.route())?;
-            enrolment::check(&mesh.path, &bootstrap_node)?;
-            main_key::check_covers(&bootstrap_node, signer)?;
-            pin.insert((born_in, bootstrap_node.charter()?.reference()));
-        }
-    }
+    birthplaces.enter(mesh, signer, claimant(release, hints), hints.timeout)?;
+    let homes = enter_in_register(mesh, signer, release, volumes, &birthplaces, hints)?;
+    let pins = pins.of(&homes)?;
     let placed: Vec<_> = volumes.iter().zip(&homes).collect();
     Ok(on_all_cores(&placed, |&(volume, home)| {
         let (born_in, cell) = pins[home].clone();
@@ -221,36 +231,21 @@ fn check_size(
     ))
 }
 
-fn register(
+fn enter_in_register(
     mesh: &MeshDir,
     signer: &Signer,
     release: &Release,
     volumes: &[String],
+    birthplaces: &Birthplaces,
     hints: Hints,
 ) -> Result<Vec<Home>> {
-    let cells = enrolment::cells_in_use(mesh, hints.cell)?;
-    let lineage = |cell: &Cell| Ok(cell.charter()?.body.rules.lineage());
-    let lineages = cells.iter().map(lineage).collect::<Result<Vec<_>>>()?;
-    // With one cell, a name has one possible birthplace, whatever the register has lost.
-    let needs_entries = births::need_entries(mesh)?
-        || (hints.new && new_names::some_cell_awaits_entries(mesh, hints.timeout)?);
-    let may_be_placed = !needs_entries && (hints.new || mesh.config.cells.len() == 1);
-    let entered = match needs_entries && hints.new {
-        true => new_names::enter(
-            mesh,
-            signer,
-            (volumes, claimant(release, hints)),
-            &lineages,
-            hints.timeout,
-        )?,
-        false => HashMap::new(),
-    };
     let enter = |register: &mut Register, volume: &String| {
-        let mut entry = match (register.get(volume)?, entered.get(volume)) {
-            (Some(entry), _) => entry,
-            (None, Some(&cell)) => RegisterEntry::new(Home { born_in: cell, kept_by: cell }),
-            (None, None) if may_be_placed => RegisterEntry::new(register.emptiest(&lineages)),
-            (None, None) => return Err(not_listed(volume)),
+        let mut entry = match register.get(volume)? {
+            Some(entry) => entry,
+            None => match &birthplaces.for_name(volume)[..] {
+                [] => return Err(new_names::not_listed(volume)),
+                cells => RegisterEntry::new(register.emptiest(cells)),
+            },
         };
         if claims(release, hints) {
             check_program(release, volume, entry.program, hints)?;
@@ -278,12 +273,12 @@ fn claimant<'a>(release: &'a Release, hints: Hints) -> Option<&'a str> {
 
 /// Those of `volumes` that the register lists with no program. It fails if any is another's.
 fn without_program(
-    mesh: &MeshDir,
+    register: &mut Register,
     release: &Release,
     volumes: &[String],
     hints: Hints,
 ) -> Result<Vec<String>> {
-    let (mut register, mut found) = (Register::read(&mesh.path)?, Vec::new());
+    let mut found = Vec::new();
     for volume in volumes {
         if let Some(RegisterEntry { program, .. }) = register.get(volume)? {
             found.extend(program.is_none().then(|| volume.clone()));
@@ -310,14 +305,6 @@ fn check_program(
         }
         _ => Ok(()),
     }
-}
-
-fn not_listed(volume: &str) -> anyhow::Error {
-    invalid!(
-        "{REGISTER} does not list the volume {volume:?}. If it has never had a manifest, add --new. \
-         If it has, this copy is out of date, and would make it a second, empty volume: merge a \
-         newer one in, or name the volume's cell with --cell"
-    )
 }
 
 /// Anyone may have written the file, so it can be a reason to refuse and nothing more.

@@ -1,6 +1,6 @@
 //! Signing volumes that the operator says are in a certain cell, whatever the register knows of them.
 
-use crate::asking::gaps;
+use crate::asking::{gaps, latest};
 use crate::cell::Cell;
 use crate::manifests::first_program::check_is_free;
 use crate::records::register::{Home, Register, RegisterEntry};
@@ -38,7 +38,12 @@ pub(super) fn adopt(
     timeout: Duration,
 ) -> Result<()> {
     let unlisted = Register::read(&mesh.path)?.unlisted(names)?;
-    if unlisted.is_empty() || gaps::review_unless_down(cell, timeout)?.is_none() {
+    if unlisted.is_empty() {
+        return Ok(());
+    }
+    // A replaced identity would pass for a slow one.
+    latest::check(cell)?;
+    if gaps::review_unless_down(cell, timeout)?.is_none() {
         return Ok(());
     }
     let (from, mut volumes) = (cell.rules()?.lineage(), Vec::new());
@@ -46,7 +51,7 @@ pub(super) fn adopt(
         volumes.extend(unlisted.iter().map(|&name| MovingVolume { born_in, name: name.clone() }));
     }
     let (recorded, mut seen) = (births::records(cell, &volumes, timeout)?, HashSet::new());
-    volumes.retain(|volume| recorded.contains_key(&volume.id()));
+    volumes.retain(|volume| recorded.contains(&volume.id()));
     if let Some(MovingVolume { name, .. }) = volumes.iter().find(|it| !seen.insert(&it.name)) {
         return Err(invalid!(
             "cell {} has two volumes {name:?}. {}",

@@ -1,7 +1,7 @@
 //! Having a cell decide an order, and keeping its floors and revocations in force.
 
+pub(crate) mod admission;
 pub(crate) mod deciding;
-pub(crate) mod elders;
 pub mod floors;
 pub mod order_checks;
 pub(crate) mod pending;

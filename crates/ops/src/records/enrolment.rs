@@ -119,7 +119,8 @@ pub fn describe_wait(cell: &Cell, lacking: usize) -> String {
     format!(
         "cell {0} gets no volume until {lacking} more of the root holders have run `tallyguard root \
          enrol --cell {0}`, which shows that they know of no other founding. If they did so in \
-         another copy of the mesh directory, merge that in with `tallyguard config merge --trust`",
+         another copy of the mesh directory, merge that in with `tallyguard config merge --trust`. \
+         In a mesh of several cells, then run `tallyguard cell install --cell {0}` again",
         cell.name
     )
 }

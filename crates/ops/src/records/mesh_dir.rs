@@ -5,7 +5,7 @@
 //! floors/           every-cell/floors/
 //! cells/NAME/       rules.json  node.manifest  proposal.json  charter.json  charter-N.json
 //!                   confirmation.json  refusal-KEY.json  floors/  receipts/  succession/
-//!                   enrolment.json  enrolled-KEY.json  signed-by-KEY.json
+//!                   enrolment.json  enrolled-KEY.json  signed-by-KEY.json  tag@TAG.json
 //! ```
 
 use crate::cell::{Cell, RULES};

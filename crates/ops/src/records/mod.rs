@@ -10,4 +10,5 @@ pub mod mesh_dir;
 pub mod names;
 pub(crate) mod receipts;
 pub mod register;
+pub mod tags;
 pub mod unanswered;

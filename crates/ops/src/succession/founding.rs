@@ -3,6 +3,7 @@
 //! Fresh nodes make offers, a [`Proposal`] is drafted from them, and the roots sign it.
 //! Then [`crate::succession::install`] starts it on those same nodes.
 
+use crate::asking::gaps;
 use crate::cell::{ANSWER_TIMEOUT, Cell};
 use crate::files::config::SeatConfig;
 use crate::files::document::{Document, create_dir, exists};
@@ -66,6 +67,9 @@ pub fn propose(mesh: &MeshDir, cell: &Cell, timeout: Duration) -> Result<Proposa
         ));
     }
     directory.floors.raise_to(&floors::of_other_cells(mesh, cell, timeout)?);
+    if gaps::is_one_of_several(mesh, cell)? {
+        directory.floors.await_entries();
+    }
     retry(timeout, || {
         let (offers, absent) = collect_offers(cell, &directory.rules);
         match directory.found(offers) {

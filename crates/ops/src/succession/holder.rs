@@ -7,6 +7,7 @@ use crate::files::document::{Document, exists, format_of, parent};
 use crate::files::keys::{HolderFile, RootKey, records_path};
 use crate::records::directory;
 use crate::records::enrolment::{self, EnrolledHolder};
+use crate::records::mesh_dir::has_throwaway_keys;
 use crate::{MeshDir, invalid};
 use anyhow::{Context, Result};
 use std::fs::File;
@@ -137,6 +138,28 @@ impl RootHolder {
             }
         }
         Ok(())
+    }
+
+    /// Refuses a plan whose successor could create a name that another cell has.
+    pub(crate) fn check_is_alone_or_restricted(
+        &self,
+        records: &HolderRecords,
+        plan: &Charter,
+    ) -> Result<()> {
+        let is_of_dev = self.path.ancestors().nth(2).is_some_and(has_throwaway_keys);
+        if plan.body.recovery.is_none() || plan.floors().awaits_entries() || is_of_dev {
+            return Ok(());
+        }
+        let (own, mut cells) = (&plan.body.rules, records.confirmed().map(|it| &it.body.rules));
+        match cells.find(|it| it.authority == own.authority && it.lineage() != own.lineage()) {
+            Some(other) => Err(invalid!(
+                "the plan takes its cell for the only one, and this holder knows of a cell with \
+                 the lineage {0:.16}. Plan again with this release, after `tallyguard config merge` \
+                 of any machine's copy that has that cell, or with its file gone-{0:.16}",
+                other.lineage()
+            )),
+            None => Ok(()),
+        }
     }
 
     /// Leaves the record of `cell` in its directory, as a refusal does. Returns what it confirmed.

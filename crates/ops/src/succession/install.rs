@@ -11,11 +11,12 @@ use crate::files::file_lock::FileLock;
 use crate::files::key_memory::KeyMemory;
 use crate::files::keys;
 use crate::hearsay::Hearsay;
-use crate::policy::{deciding, elders};
+use crate::policy::{deciding, floors};
 use crate::records::enrolment::{self, HoldersWord};
 use crate::records::receipts::Receipts;
 use crate::records::{directory, floor_advice, floor_records};
 use crate::succession::local_holders;
+use crate::volumes::tagging;
 use crate::waiting::{in_parallel, retry};
 use crate::{MeshDir, unavailable};
 use anyhow::{Context, Result, bail};
@@ -65,7 +66,7 @@ pub fn install(
     Receipts::of(cell).prepare()?;
     latest::check_before_founding(cell, signing_key)?;
     if !cell.is_founded() {
-        elders::note(mesh, cell, timeout)?;
+        floor_records::record(cell, &floors::of_other_cells(mesh, cell, timeout)?)?;
     }
     let unenrolled = unenrolled_founding(mesh, cell)?;
     if let Some(founding) = &unenrolled {
@@ -81,6 +82,17 @@ pub fn install(
         .map_err(|error| name_overtaken_plan(cell, error))?;
     if unenrolled.is_some() {
         local_holders::enrol(mesh, cell, timeout)?;
+    }
+    if let Installed::Active(charter) = &installed
+        && charter.body.recovery.is_some()
+        && charter.floors().awaits_entries()
+        && let Err(why) = tagging::tag_successor(cell, &workstation.signer, timeout)
+    {
+        say(format_args!(
+            "warning: cell {0} serves, but creates no volume until `tallyguard cell install --cell \
+             {0}` has tagged it ({why:#})",
+            cell.name
+        ));
     }
     Ok(installed)
 }
@@ -280,8 +292,12 @@ impl Workstation for CellWorkstation<'_> {
                 }
             }
         }
-        // The directory has all that is wanted already.
-        Ok(enforced)
+        // Later cells start with what is kept, so a floor that only the cell reports is not.
+        let mut kept = charter.floors();
+        let on_file = FloorLevels::default().orders_to_reach(wanted);
+        let on_file = on_file.iter().filter_map(FloorLevels::of);
+        on_file.filter(|floor| enforced.cover(floor)).for_each(|floor| kept.raise_to(&floor));
+        Ok(kept)
     }
 
     fn activate(

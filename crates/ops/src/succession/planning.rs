@@ -1,5 +1,6 @@
 //! Drafting a plan: finding the identity to recover, and asking the recovery nodes for its logs.
 
+use crate::asking::gaps;
 use crate::asking::latest;
 use crate::cell::{ANSWER_TIMEOUT, Cell};
 use crate::files::document::Document;
@@ -52,12 +53,20 @@ pub fn take_up_source(
         // A directory that turns out to be old is mended by a merge.
         floor_records::split_single_file(cell)?;
     }
-    let directory = directory::read_for_drafting(cell)?;
+    let directory = with_restriction(cell, directory::read_for_drafting(cell)?)?;
     let source = if waiver { directory.source_under_waiver() } else { directory.source() }?;
     if !dry_run && source.id() != cell.charter()?.id() {
         make_current(cell, &source)?;
     }
     Ok((directory, source))
+}
+
+/// The logs may have lost the order that restricted the cell.
+fn with_restriction(cell: &Cell, mut directory: CellDirectory) -> Result<CellDirectory> {
+    if gaps::is_one_of_several(&MeshDir::open(cell.mesh_path())?, cell)? {
+        directory.floors.await_entries();
+    }
+    Ok(directory)
 }
 
 fn make_current(cell: &Cell, source: &VerifiedCharter) -> Result<()> {
@@ -97,7 +106,8 @@ pub fn redraft_with_more_logs(
     accept_damage: bool,
     timeout: Duration,
 ) -> Result<Option<Survey>> {
-    let (directory, old) = (directory::read(cell)?, cell.verified_charter()?);
+    let (directory, old) =
+        (with_restriction(cell, directory::read(cell)?)?, cell.verified_charter()?);
     let Some(saved) = &directory.proposal else { return Ok(None) };
     let detail = saved.charter.body.recovery.as_ref().and_then(|plan| plan.detail.as_ref());
     let is_unsent = directory.sent.iter().all(|sent| sent.id() != saved.charter.id());

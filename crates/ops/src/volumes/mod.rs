@@ -1,12 +1,13 @@
 //! Finding volumes by name, and the orders that retire them or change their program.
 
-pub(crate) mod births;
+pub mod births;
+pub mod full_names;
 mod heirs;
-pub(crate) mod lost_names;
 pub mod move_harm;
 pub mod moves;
 pub mod old_cells;
 pub mod siblings;
+pub mod tagging;
 
 use crate::asking::gaps;
 use crate::asking::leader::Leader;

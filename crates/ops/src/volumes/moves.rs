@@ -3,7 +3,7 @@
 use crate::asking::gaps;
 use crate::asking::leader::{Leader, check_level};
 use crate::cell::Cell;
-use crate::policy::{elders, floors};
+use crate::policy::{admission, floors};
 use crate::records::enrolment;
 use crate::volumes::{correct_register, in_batches, inspect_each, registered};
 use crate::waiting::retry;
@@ -167,7 +167,7 @@ pub(crate) fn check(
     check_level(&view).with_context(|| format!("nothing was moved to cell {}", to.name))?;
     floors::check_move(mesh, &needed, &to, &view)?;
     if is_move {
-        elders::check_move(mesh, (from.cell(), &here), (&to, &view), timeout)?;
+        admission::check_move(mesh, (from.cell(), &here), (&to, &view), timeout)?;
     }
     let objection = if signer.serial < view.signer_floor {
         "has retired this signing key, so nothing was moved; use a newer one"

@@ -7,9 +7,9 @@
 use crate::asking::gaps;
 use crate::cell::Cell;
 use crate::files::document::{exists, put_in_place};
-use crate::policy::elders::{self, Seniority};
 use crate::records::enrolment::HoldersWord;
-use crate::volumes::births;
+use crate::records::mesh_dir::has_throwaway_keys;
+use crate::records::tags;
 use crate::{MeshDir, invalid, unavailable};
 use anyhow::Result;
 use std::path::PathBuf;
@@ -21,7 +21,7 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) fn check_take_entered_only(mesh: &MeshDir, timeout: Duration) -> Result<()> {
     for cell in in_doubt(mesh)? {
         match gaps::review_unless_down(&cell, timeout)? {
-            Some(review) if births::takes_entered_only(&review.view) => {
+            Some(review) if review.view.awaits_entries() => {
                 put_in_place(&seen_path(&cell), &[], false)?
             }
             Some(_) => {
@@ -60,24 +60,26 @@ pub fn check_before_upgrading(mesh: &MeshDir) -> Result<()> {
 }
 
 fn in_doubt(mesh: &MeshDir) -> Result<Vec<Cell>> {
-    if !births::need_entries(mesh)? {
-        return Ok(Vec::new());
-    }
-    let (founded, mut doubted) = (gaps::founded_lineages(mesh)?, Vec::new());
-    let has_lost_one =
-        !gaps::former_birthplaces(mesh)?.is_empty() || !gaps::in_gone_files(mesh)?.is_empty();
-    for cell in mesh.cells().into_iter().filter(Cell::is_founded) {
-        if HoldersWord::was_needed(&cell)? || exists(&seen_path(&cell))? {
+    let founded = Vec::from_iter(mesh.cells().into_iter().filter(Cell::is_founded));
+    let mut doubted = Vec::new();
+    for cell in founded.iter().filter(|_| !has_throwaway_keys(&mesh.path)) {
+        if tags::has_had_one(cell)? || HoldersWord::was_needed(cell)? || exists(&seen_path(cell))? {
             continue;
         }
-        let (own, mut has_had_a_peer) = (cell.rules()?.lineage(), has_lost_one);
-        for &other in founded.iter().filter(|&&other| other != own) {
-            has_had_a_peer |=
-                matches!(elders::seniority(mesh, &cell, other)?, Seniority::Unknown(_));
+        let mut has_had_a_peer = gaps::has_lost_a_cell(mesh)?;
+        for other in founded.iter().filter(|other| other.name != cell.name) {
+            has_had_a_peer |= !was_added_since_0_4(other)?;
         }
-        doubted.extend(has_had_a_peer.then_some(cell));
+        doubted.extend((has_had_a_peer && !was_added_since_0_4(cell)?).then(|| cell.clone()));
     }
     Ok(doubted)
+}
+
+/// Release 0.4 left that file in the directory of each cell but the first.
+fn was_added_since_0_4(cell: &Cell) -> Result<bool> {
+    let charter = cell.charter()?;
+    Ok((charter.body.recovery.is_none() && charter.floors().awaits_entries())
+        || exists(&cell.dir.join("elders.json"))?)
 }
 
 /// An empty file, which lets the directory sign with no network from then on.

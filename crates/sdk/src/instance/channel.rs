@@ -248,7 +248,7 @@ impl MeshChannel {
             )),
             Answer::NotEntered => Err(Refusal::NotAttested.because(
                 "the volume is new to its cell, and its name may be in use in another; have the \
-                 operator sign it again, with `tallyguard manifest program --new`",
+                 operator create a volume under a name from `tallyguard volume name`",
             )),
             Answer::WrongProgram => Err(Refusal::WrongProgram.because(
                 "the volume belongs to another program; launch that one, or have the operator \

@@ -7,7 +7,9 @@ use std::time::Duration;
 use tallyguard_ops::asking::leader::Leader;
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::{MeshDir, orders};
+use tallyguard_protocol::ids::PublicKey;
 use tallyguard_protocol::limits::OrderKind;
+use tallyguard_protocol::naming::EnteredByKey;
 use tallyguard_protocol::order::ListedOrder;
 
 pub fn run(
@@ -49,8 +51,18 @@ pub fn run(
              none that it took while it had a node of release 0.2."
         ),
     };
-    Ok(output
-        .print(&json!({"orders": orders, "unlisted": unlisted, "next": history.next}), text)?)
+    let review = leader.review()?;
+    let entered = leader.naming(&review)?.entered;
+    let count = |(key, it): (&PublicKey, &EnteredByKey)| {
+        format!("\nKey {key:.16}, of serial {}, has entered {} volumes.", it.serial, it.volumes)
+    };
+    let text = text + &String::from_iter(entered.iter().map(count));
+    let entries = Vec::from_iter(entered.iter().map(
+        |(key, it)| json!({"signer": key, "signer_serial": it.serial, "volumes": it.volumes}),
+    ));
+    let report =
+        json!({"orders": orders, "unlisted": unlisted, "next": history.next, "entries": entries});
+    Ok(output.print(&report, text)?)
 }
 
 fn outcome(order: &ListedOrder) -> &'static str {

@@ -1,4 +1,5 @@
 mod list;
+mod name;
 
 use crate::args::{MachineArg, MeshArg, SignerArg, TimeoutArg};
 use crate::failure::Failure;
@@ -21,7 +22,7 @@ use tallyguard_protocol::manifest::SignedManifest;
 use tallyguard_protocol::record::VolumeState;
 use tallyguard_serve::logging::say;
 
-/// Look at volumes without disturbing their owners. To retire or move one, see `order`.
+/// Name new volumes, and look at others without disturbing their owners. To retire or move one, see `order`.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -35,6 +36,7 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Verb {
     List(list::Args),
+    Name(name::Args),
     /// Show the volume's counter, digest, owner, program and machine, with its cell's signature.
     Inspect {
         /// Its name, or its id from a node's log.
@@ -65,6 +67,7 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let (mesh, timeout) = (args.mesh.open()?, args.timeout.timeout);
     match args.verb {
         Verb::List(args) => list::run(&mesh, args, timeout, output),
+        Verb::Name(args) => name::run(&mesh, args, timeout, output),
         Verb::Inspect { name } => {
             let registered = Names::read(&mesh)?.find_volume(&name)?;
             let name = registered.as_ref().unwrap_or(&name);

@@ -140,11 +140,29 @@ impl RegisterFiles {
         &self,
         pick: impl Fn(&str, &RegisterEntry) -> Option<T> + Sync,
     ) -> Result<Vec<T>> {
+        self.scan_files(|_| true, pick)
+    }
+
+    /// The same, but it may pass over names that are plain ASCII, and so need parse few shards.
+    pub fn scan_beyond_ascii<T: Send>(
+        &self,
+        pick: impl Fn(&str, &RegisterEntry) -> Option<T> + Sync,
+    ) -> Result<Vec<T>> {
+        let is_plain = |text: Vec<u8>| text.is_ascii() && !text.contains(&b'\\');
+        self.scan_files(|path| !std::fs::read(path).is_ok_and(is_plain), pick)
+    }
+
+    fn scan_files<T: Send>(
+        &self,
+        is_wanted: impl Fn(&Path) -> bool + Sync,
+        pick: impl Fn(&str, &RegisterEntry) -> Option<T> + Sync,
+    ) -> Result<Vec<T>> {
         let pick_from = |shard: &RegisterShard| -> Vec<T> {
             shard.0.iter().filter_map(|(name, entry)| pick(name, entry)).collect()
         };
         let of_shard = |&number: &u8| match self.loaded.get(&number) {
             Some(shard) => Ok(pick_from(shard)),
+            None if !is_wanted(&path_of(&self.mesh, number)) => Ok(Vec::new()),
             None => load(&self.mesh, &self.index, number).map(|shard| pick_from(&shard)),
         };
         let numbers = Vec::from_iter(0..=u8::MAX);

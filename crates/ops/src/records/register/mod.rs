@@ -119,14 +119,18 @@ impl Register {
         Ok(picked.into_iter().collect())
     }
 
-    /// Refuses a volume's name that it lacks, if that could pass for another.
-    pub(crate) fn check_spelling_of_volumes(&mut self, names: &[String]) -> Result<()> {
-        let unlisted = self.unlisted(names)?;
+    /// Refuses volumes' names that it lacks, if one could pass for another.
+    pub(crate) fn check_spelling_of_volumes(&self, unlisted: &[&String]) -> Result<()> {
         if unlisted.is_empty() {
             return Ok(());
         }
-        let new = NewNames::check("volume", unlisted.into_iter().map(String::as_str))?;
-        self.0.scan(|known, _| new.check_against(known).err())?.pop().map_or(Ok(()), Err)
+        let new = NewNames::check("volume", unlisted.iter().map(|name| name.as_str()))?;
+        let twin = |known: &str, _: &RegisterEntry| new.check_against(known).err();
+        let twins = match unlisted.iter().all(|name| name.is_ascii()) {
+            true => self.0.scan_beyond_ascii(twin),
+            false => self.0.scan(twin),
+        };
+        twins?.pop().map_or(Ok(()), Err)
     }
 
     /// The same for a program's name. A twin would escape the program's floors.

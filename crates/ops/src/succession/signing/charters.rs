@@ -156,6 +156,11 @@ fn describe_floors(floors: &FloorLevels, pending: &[Action]) -> Vec<String> {
         false => "From its first moment it shuts out:",
     };
     lines.insert(0, heading.into());
+    lines.extend(
+        floors
+            .awaits_entries()
+            .then(|| "It is one of several cells, so no first boot creates a volume.".into()),
+    );
     lines
 }
 

@@ -105,6 +105,9 @@ impl RootDocument {
         }
         let Some(charter) = self.charter() else { return Ok(()) };
         let mut records = holder.records()?;
+        if matches!(self, Self::Proposal(_)) {
+            holder.check_is_alone_or_restricted(&records, charter)?;
+        }
         self.enter_in(&mut records).map_err(|why| holder.report_refusal(why, charter, path))
     }
 

@@ -206,10 +206,7 @@ fn hold_entries(operator: &mut Rehearsal) -> (mpsc::Receiver<()>, mpsc::Sender<(
                 received.extend_from_slice(&chunk[..length]);
             }
             let body = Envelope::read(&mut &received[..]).ok()??.body;
-            if let AdminRequest::Order(order) = wire::ADMIN.decode(body).ok()?
-                && let Action::EnterFor { volumes, .. } = &order.unverified().action
-                && !volumes.is_empty()
-            {
+            if let AdminRequest::Enter(_) = wire::ADMIN.decode(body).ok()? {
                 is_held.send(()).ok();
                 released.lock().unwrap().recv().ok();
             }
