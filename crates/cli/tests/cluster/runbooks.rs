@@ -208,6 +208,8 @@ fn with_no_gateways_a_program_follows_its_volume_to_a_new_cell() {
     operator.shell("sed -i /^gateways/d mesh/tallyguard.toml; publish");
     operator.shell("ssh host-1 systemctl restart tallyguard-agent");
     operator.list_second_cell().turn_to(RUNBOOKS, "Add a cell").rest();
+    operator.turn_to(RUNBOOKS, "Create volumes in a mesh of several cells").rest();
+    operator.shell(r#"kv host-1 "$(cat logins.name)"; kv host-1 "$(tail -1 tenants.txt)""#);
     operator.turn_to(RUNBOOKS, "Move volumes between cells").next_block();
     operator.skip_rest();
     assert_says(&operator.shell(BALANCE), &[r#""value":"100""#]);

@@ -18,7 +18,7 @@ use tallyguard_protocol::order::{Action, Order};
 
 #[test]
 fn every_heading_with_commands_is_rehearsed_here() {
-    assert_rehearsed(PAGE, include_str!("rolling.rs"));
+    assert_rehearsed(PAGE, concat!(include_str!("rolling.rs"), include_str!("two_cells.rs")));
 }
 
 #[test]

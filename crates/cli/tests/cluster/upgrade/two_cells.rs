@@ -48,14 +48,29 @@ fn finish_the_old_install(operator: &mut Rehearsal) {
     });
 }
 
+const INSTALL: &str = "new/tallyguard cell install --cell main";
+
+fn revoke(operator: &mut Rehearsal, machine: &str) {
+    operator
+        .shell(&format!("enrol {machine}; new/tallyguard order revoke-machine {machine} --yes"));
+}
+
+fn create(tool: &str, volume: &str) -> String {
+    format!(
+        "{tool} manifest program --name kv --image $old --security-version 1 --out manifests --new \
+         --volume {volume} -- enclave kv"
+    )
+}
+
 #[test]
 fn two_loaded_cells_of_0_4_are_upgraded_with_no_failed_call_and_then_recovered() {
     let Some(release) = binary_of("0.4") else { return };
     let mut operator = set_up(&release, "");
     finish_the_old_install(&mut operator);
-    operator.shell("tallyguard order move --to second --volume account-300");
+    operator.shell("new/tallyguard order move --to second --volume account-300");
     let load = old_load(&operator, &release);
 
+    revoke(&mut operator, "host-7");
     upgrade(&mut operator, "main", "1 2 3");
     await_level(&mut operator, 0, LEVEL);
     assert_eq!(level(&mut operator, 1), Some(4));
@@ -64,12 +79,24 @@ fn two_loaded_cells_of_0_4_are_upgraded_with_no_failed_call_and_then_recovered()
         "tallyguard order move --to second --volume account-1 --volume account-2
         tallyguard order move --to main --volume account-1 --volume account-300",
     );
+    revoke(&mut operator, "host-8");
+    // This restricts no cell yet, so the old tools go on creating plain names.
+    assert_says(&operator.shell(&format!("{INSTALL} 2>&1")), "nodes of an older release", 1);
+    operator.shell(&create("$old", "plain"));
     load.progress(50);
     upgrade(&mut operator, "second", "11 12 13");
     await_level(&mut operator, 1, LEVEL);
     operator.shell(
         "for cell in main second; do tallyguard order node-floor 2 --cell $cell --yes; done",
     );
+    revoke(&mut operator, "host-9");
+    operator.shell("tallyguard order move --to second --volume plain --volume account-1");
+    operator.turn_to(PAGE, "Tag the cells").rest();
+    let said = operator.shell(&format!("{} 2>&1 || true", create("$old", "late --timeout 2")));
+    assert!(!operator.path("manifests/late.manifest").exists(), "{said}");
+    operator
+        .shell(&format!("name=$(tallyguard volume name late); {}", create("tallyguard", "$name")));
+    operator.shell("tallyguard order move --to main --volume plain --volume $name");
     assert_old_programs_kept(&operator, &release, &load.stop_unharmed());
 
     let load = old_load(&operator, &release);
@@ -116,7 +143,8 @@ fn no_manifest_is_signed_for_cells_from_before_0_4_until_that_releases_cell_inst
     await_level(&mut operator, 0, LEVEL);
     finish_the_old_install(&mut operator);
     operator.shell("cp -r mesh unaware");
-    signings.iter().for_each(|command| _ = operator.shell(command));
+    assert_refused(&mut operator, &signings[1], "ends in its cell's tag", 2);
+    [&signings[0], &signings[2]].into_iter().for_each(|command| _ = operator.shell(command));
 
     // A directory that has seen this once needs no cell to sign a registered name.
     operator.shell("rm signed/*; for n in 11 12 13; do stop node-$n node; done");

@@ -2,8 +2,10 @@
 
 use super::second_cell::{LAPTOP, OLD, PUT, add_a_cell, fails, set_up};
 use crate::runbooks::{RUNBOOKS, assert_says};
-use crate::support::eventually;
 use crate::support::rehearsal::{Rehearsal, blocks};
+use crate::support::{TIMEOUT, eventually};
+use tallyguard_ops::MeshDir;
+use tallyguard_ops::asking::leader::Leader;
 
 /// Leaves the second cell active and unknown to the first.
 fn introduce_too_late() -> Rehearsal {
@@ -37,24 +39,22 @@ fn revoke_before_the_introduction() -> Rehearsal {
     operator
 }
 
-fn finish_the_install(operator: &mut Rehearsal) {
-    // It gives each cell five seconds, and then says to run it again.
-    eventually("every cell is told", || {
-        let said = operator.shell("tallyguard cell install --cell second 2>&1");
-        (!said.contains("while all serve")).then_some(())
-    });
+fn finish_the_install(operator: &mut Rehearsal, flags: &str) {
+    let said = operator.shell(&format!("tallyguard cell install --cell second {flags} 2>&1"));
+    assert!(!said.contains("while all serve"), "{said}");
 }
 
 /// How many machines the second cell has revoked, and its node floor.
-fn floors_of_second(operator: &mut Rehearsal) -> (usize, u64) {
-    let view = &operator.status()["cells"][1]["view"];
-    (view["revoked_machines"].as_array().unwrap().len(), view["node_floor"].as_u64().unwrap())
+fn floors_of_second(operator: &mut Rehearsal) -> (usize, u32) {
+    let cell = MeshDir::open(&operator.path("mesh")).unwrap().cell(Some("second")).unwrap();
+    let view = Leader::of(cell, TIMEOUT).unwrap().review().unwrap().view;
+    (view.revoked_machines.len(), view.node_floor)
 }
 
 #[test]
 fn a_repeated_install_gives_the_new_cell_what_it_has_missed_and_nothing_later() {
     let mut operator = revoke_before_the_introduction();
-    finish_the_install(&mut operator);
+    finish_the_install(&mut operator, "--yes");
     assert_eq!(floors_of_second(&mut operator), (1, 1));
 
     operator.enrol("host-3");
@@ -67,18 +67,26 @@ fn a_repeated_install_gives_the_new_cell_what_it_has_missed_and_nothing_later() 
 }
 
 #[test]
-fn so_does_the_first_new_name() {
+fn what_one_cell_alone_reports_is_asked_about_and_the_new_cell_gets_no_name_until_then() {
     let mut operator = revoke_before_the_introduction();
-    operator.shell(&format!("sign --new --cell second; {PUT}"));
+    let install = "tallyguard cell install --cell second";
+    // An install of the cell that reports them does not make them the directory's own.
+    for command in [install, "tallyguard cell install --cell main", install] {
+        fails(&mut operator, command, 2, "revoke-machine host-2 --cell second");
+    }
+    fails(&mut operator, "create second", 2, "cell second has no tag");
+    assert_eq!(floors_of_second(&mut operator), (0, 0));
+    finish_the_install(&mut operator, "--yes");
+    operator.shell(&format!("create second; {PUT}"));
     assert_eq!(floors_of_second(&mut operator), (1, 1));
 }
 
 #[test]
-fn and_so_it_does_from_a_merged_directory() {
+fn a_directory_that_has_them_on_file_passes_them_on_unasked() {
     let mut operator = revoke_before_the_introduction();
-    operator.shell(&format!(
-        "tallyguard config merge mesh --trust --yes {OLD}; sign --new --cell second {LAPTOP}; {PUT}"
-    ));
+    operator.shell(&format!("tallyguard config merge mesh --trust --yes {OLD}"));
+    finish_the_install(&mut operator, LAPTOP);
+    operator.shell(&format!("create second {OLD}; {PUT}"));
     assert_eq!(floors_of_second(&mut operator), (1, 1));
 }
 
@@ -111,22 +119,8 @@ fn no_volume_moves_to_a_cell_that_its_own_has_no_record_of() {
     let mut operator = introduce_too_late();
     let order = "tallyguard order move --to second --volume account-1";
     fails(&mut operator, order, 2, "has no record of cell second");
-    operator.shell("rm mesh/cells/second/elders.json");
-    fails(&mut operator, order, 2, "has no record of cell second");
-    finish_the_install(&mut operator);
+    finish_the_install(&mut operator, "");
     operator.shell(order);
-}
-
-#[test]
-fn a_directory_that_does_not_know_the_elder_introduces_no_empty_cell_that_lacks_a_revocation() {
-    let mut operator = revoke_before_the_introduction();
-    // A merge without --trust leaves it out.
-    operator.shell("rm mesh/cells/second/elders.json");
-    fails(&mut operator, "sign --new --cell second", 2, "revoke-machine host-2 --cell second");
-    assert_eq!(floors_of_second(&mut operator).0, 0);
-    operator.shell(&format!(
-        "tallyguard order revoke-machine host-2 --cell second --yes; sign --new --cell second; {PUT}"
-    ));
 }
 
 /// How many floors and revocations `status` says that each cell lacks.

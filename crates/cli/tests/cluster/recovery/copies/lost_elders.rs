@@ -40,12 +40,6 @@ give_up_main() {
   find mesh/cells/main -mindepth 1 -maxdepth 1 ! -name rules.json ! -name floors -exec rm -r {} +
   touch "mesh/$({ tallyguard volume list 2>&1 || true; } | grep -o 'gone-[0-9a-f]\+')"
 }
-volume=logins
-create_in() {
-  volume=logins$({ sign --new --cell "$1" 2>&1 || true; } | grep -om1 '\.after-loss-[0-9a-f]\+' || true)
-  tallyguard manifest program --name kv --image "$(command -v tallyguard)" --security-version 1 \
-    --volume "$volume" --out manifests --new --cell "$1" -- enclave kv
-}
 publish() {
   for machine in node-1 node-2 host-1 host-2; do
     rm -r $machine/mesh; rsync -r mesh/ $machine:/etc/tallyguard
@@ -71,17 +65,15 @@ fn refusal(operator: &mut Rehearsal, command: &str) -> Option<String> {
 fn assert_only_the_revoked_machine_is_refused(operator: &mut Rehearsal) {
     operator.shell("publish");
     let put = r#"echo '{"op": "put", "key": "attempts", "value": "0"}' | kv"#;
-    let refused = refusal(operator, &format!("{put} host-2 $volume"));
+    let refused = refusal(operator, &format!("{put} host-2 $logins"));
     assert_says(&refused.expect("the revoked machine is served"), &["revoked"]);
-    operator.shell(&format!("{put} host-1 $volume"));
+    operator.shell(&format!("{put} host-1 $logins"));
 }
 
-/// Creates a volume in the third cell, which may first ask for the revocation.
+/// The third cell has no tag until its install is finished.
 fn create_in_third(operator: &mut Rehearsal) {
-    if let Some(why) = refusal(operator, "create_in third") {
-        assert_says(&why, &["revoke-machine host-2 --cell third"]);
-        operator.shell(&format!("{REVOKE} --cell third; create_in third"));
-    }
+    fails(operator, "create third", 2, "cell third has no tag");
+    operator.shell("tallyguard cell install --cell third --yes; create third");
 }
 
 #[test]
@@ -90,10 +82,10 @@ fn a_volume_moves_to_a_new_cell_only_once_every_other_knows_of_that() {
     add_a_cell(&mut operator);
     let load = operator.load();
     operator.shell(
-        "sign --new --cell main; cp -r mesh old; list_third; propose_third
+        "create main; cp -r mesh old; list_third; propose_third
         cut_off 1; tallyguard cell install --cell third",
     );
-    let order = "tallyguard order move --volume logins --to third";
+    let order = "tallyguard order move --volume $logins --to third";
     if let Some(why) = refusal(&mut operator, &format!("{order} --timeout 5")) {
         assert_says(&why, &["cell second must show that it knows of cell third"]);
         operator.shell("reconnect");
@@ -136,11 +128,11 @@ fn nor_does_one_move_there_from_a_cell_that_lacks_it_too() {
     let mut operator = set_up_for_a_third_cell();
     operator.shell("cp -r mesh old");
     add_a_cell(&mut operator);
-    operator.shell("sign --new --cell second; list_third; propose_third");
+    operator.shell("create second; list_third; propose_third");
     operator.shell("tallyguard cell install --cell third");
     fails(&mut operator, &format!("{REVOKE} {LAPTOP}"), 2, "MAY STILL SERVE");
     operator.shell("tallyguard config merge old --trust --yes");
-    let order = "tallyguard order move --volume logins --to third --yes";
+    let order = "tallyguard order move --volume $logins --to third --yes";
     fails(&mut operator, order, 2, "revoke-machine host-2 --cell third");
     operator.shell(&format!("{REVOKE} --cell third; {order}; sign"));
     assert_only_the_revoked_machine_is_refused(&mut operator);
@@ -173,7 +165,7 @@ fn of_two_cells_that_were_founded_at_once_neither_is_spared_the_others_revocatio
 #[test]
 fn a_revocation_does_not_succeed_on_the_word_of_a_cell_that_nobody_has_enrolled() {
     let mut operator = found_two_at_once();
-    operator.shell("sign --new --cell second; lose_main; give_up_main; swap; give_up_main; swap");
+    operator.shell("create second; lose_main; give_up_main; swap; give_up_main; swap");
     if let Some(why) = refusal(&mut operator, &format!("{REVOKE} {LAPTOP}")) {
         assert_says(&why, &["MAY STILL SERVE", "root enrol"]);
         operator.shell(REVOKE);
@@ -193,17 +185,4 @@ fn an_install_refuses_a_founding_whose_signers_did_not_see_an_elders_revocation(
         2,
         "lacks a floor or a revocation",
     );
-}
-
-/// To this directory, a revocation that another gave to one cell looks just like one that the cell made up.
-#[test]
-#[should_panic(expected = "took one cell's word")]
-fn known_issue_an_install_asks_before_it_copies_what_one_cell_alone_reports() {
-    let mut operator = set_up_for_a_third_cell();
-    revoke_during_the_founding(&mut operator, "--cell main");
-    refusal(&mut operator, "tallyguard cell install --cell third");
-    let revoked = eventually("the new cell shows its state", || {
-        operator.status()["cells"][1]["view"]["revoked_machines"].as_array().map(Vec::len)
-    });
-    assert_eq!(revoked, 0, "the install took one cell's word");
 }

@@ -16,6 +16,9 @@ fn install(flags: &str) -> String {
     format!("tallyguard cell install --cell second {flags}")
 }
 
+/// For a cell whose holders have enrolled since it was installed.
+const TAG_AND_CREATE: &str = "tallyguard cell install --cell second; create second";
+
 fn enrol(holder: u8, flags: &str) -> String {
     format!("tallyguard root enrol --cell second --key offline/root-{holder}.key.pub {flags}")
 }
@@ -61,7 +64,7 @@ fn an_abandoned_founding_is_not_finished_if_the_key_or_one_seat_knows_better() {
     // Once it has been finished all the same, whoever knows the other founding still refuses it.
     operator.shell("sed -i 's/.13:7401/.13:7501/' old/tallyguard.toml");
     operator.shell(&format!("tallyguard root enrol --key offline/root-1.key; {}", install(LAPTOP)));
-    fails(&mut operator, &format!("sign --new {OLD}"), 2, "this signing key knows the cell as");
+    fails(&mut operator, &format!("sign --new --cell second {OLD}"), 2, WAITS);
     let enrol = format!("tallyguard root enrol --key offline/root-1.key {OLD}");
     fails(&mut operator, &enrol, 2, "the cell has been founded");
     fails(&mut operator, "tallyguard config merge old", 2, "has been founded twice");
@@ -88,15 +91,16 @@ fn an_abandoned_founding_gets_no_volume_though_no_record_is_at_hand() {
         fails(&mut operator, &enrol(1, OLD), 2, "that this holder signed is another");
     }
     operator.shell(&format!("{}; {}; {}", enrol(3, OLD), enrol(1, ""), enrol(2, "")));
-    operator.shell(&format!("sign --new --cell second; {PUT}"));
+    operator.shell(&format!("{TAG_AND_CREATE}; {PUT}"));
     for holder in [1, 2] {
         fails(&mut operator, &enrol(holder, OLD), 2, "the cell has been founded");
     }
 
     // One holder's word is no quorum, however often it is given.
     operator.shell(&format!("{}; {}", enrol(3, OLD), install(LAPTOP)));
-    let sign = |flags| format!("sign --new --cell second --signing-key laptop.key {flags}");
+    let sign = |flags| format!("tallyguard volume name logins --cell second {flags}");
     fails(&mut operator, &sign(OLD), 2, WAITS);
+    fails(&mut operator, &format!("logins=plain sign --new --cell second {LAPTOP}"), 2, WAITS);
     let order = format!("tallyguard order move --volume account-1 --to second {LAPTOP}");
     fails(&mut operator, &order, 2, WAITS);
 
@@ -115,7 +119,7 @@ fn an_abandoned_founding_gets_no_volume_though_no_record_is_at_hand() {
 #[test]
 fn an_abandoned_founding_gets_no_volume_if_the_cell_was_defined_anew() {
     let mut operator = abandon_a_founding("", true);
-    operator.shell(&format!("sign --new --cell second; {PUT}"));
+    operator.shell(&format!("create second; {PUT}"));
     // The other cell would tell.
     operator.shell("for n in 1 2 3; do stop node-$n node; done");
     fails(&mut operator, &install(LAPTOP), 2, "knows of a cell with the lineage");
@@ -138,7 +142,7 @@ fn public_keys_alone_enrol_no_twin_and_a_holder_without_a_record_signs_first() {
     operator.shell(
         "tallyguard root sign mesh/cells/second/founding.json --key offline/root-3.key --yes",
     );
-    operator.shell(&format!("{}; sign --new --cell second", enrol(3, "")));
+    operator.shell(&format!("{}; {TAG_AND_CREATE}", enrol(3, "")));
 }
 
 #[test]
@@ -153,7 +157,7 @@ fn holders_who_signed_only_an_abandoned_founding_enrol_with_the_retry() {
         SIGN_ELSEWHERE.replace("in 1 2", "in 2 3"),
         install("")
     ));
-    operator.shell(&format!("{}; {}; sign --new --cell second", enrol(1, ""), enrol(3, "")));
+    operator.shell(&format!("{}; {}; {TAG_AND_CREATE}", enrol(1, ""), enrol(3, "")));
 }
 
 #[test]
@@ -167,19 +171,19 @@ fn holders_may_enrol_in_copies_of_their_own() {
     operator.shell("tallyguard config merge first --trust; tallyguard config merge third");
     fails(&mut operator, moved, 2, "until 1 more of the root holders");
     // A new volume would otherwise go to the emptier cell.
-    let seen = operator.shell(&format!("sign --new; {PUT}; tallyguard volume inspect logins"));
+    let seen = operator.shell(&format!("sign --new; {PUT}; tallyguard volume inspect $logins"));
     assert_says(&seen, &["is live in cell main"]);
 
     operator.shell(&format!("tallyguard config merge third --trust; {moved}"));
     operator.shell(&format!("tallyguard config merge mesh --trust {OLD}"));
-    operator.shell(&format!("tallyguard order move --volume logins --to second {OLD}"));
+    operator.shell(&format!("tallyguard order move --volume $logins --to second {OLD}"));
 }
 
 /// Only their records knew that these holders had enrolled with the other founding.
 #[test]
 fn holders_who_have_lost_their_records_are_told_what_they_vouch_for() {
     let mut operator = abandon_a_founding(SIGN_ELSEWHERE, false);
-    operator.shell(&format!("{}; {}; sign --new --cell second; {PUT}", enrol(1, ""), enrol(2, "")));
+    operator.shell(&format!("{}; {}; {TAG_AND_CREATE}; {PUT}", enrol(1, ""), enrol(2, "")));
     operator.shell(&install(LAPTOP));
     for holder in [1, 2] {
         let key = format!("offline/root-{holder}.key");

@@ -2,7 +2,7 @@
 
 use super::super::second_cell::{PUT, fails};
 use super::given_up::{give_up_second, with_three_cells};
-use super::{SIGN_ONLY, give_up, mark, with_two_cells};
+use super::{give_up, with_two_cells};
 use crate::runbooks::assert_says;
 use crate::support::rehearsal::Rehearsal;
 use crate::support::{TIMEOUT, eventually};
@@ -41,11 +41,12 @@ fn record_of(lineage: Lineage) -> Action {
 fn a_live_record_in_one_cell_does_not_outrank_a_tombstone_in_another() {
     let mut operator = with_three_cells();
     operator.shell(&format!(
-        "sign --new --cell second; {PUT}; cp -r mesh other; cp manifests/logins.manifest before
-        tallyguard order move --volume logins --to main --mesh other"
+        "create second; {PUT}; cp -r mesh other; cp manifests/$logins.manifest before
+        tallyguard order move --volume $logins --to main --mesh other"
     ));
-    let entry = Register::read(&operator.path("mesh")).unwrap().get("logins").unwrap().unwrap();
-    let id = VolumeId::new(entry.home.born_in, "logins");
+    let name = operator.shell("echo $logins");
+    let entry = Register::read(&operator.path("mesh")).unwrap().get(name.trim()).unwrap().unwrap();
+    let id = VolumeId::new(entry.home.born_in, name.trim());
     send(&mut operator, "laptop.key", "third", Action::Destroy(vec![id])).unwrap();
     let by_id = format!("tallyguard volume inspect {id} --mesh old");
     operator.shell("cp -r mesh/{tallyguard.toml,cells,machines} old");
@@ -54,13 +55,13 @@ fn a_live_record_in_one_cell_does_not_outrank_a_tombstone_in_another() {
     give_up_second(&mut operator);
     for command in [
         "sign",
-        "tallyguard volume inspect logins",
-        "tallyguard order move --volume logins --to main",
-        "tallyguard order set-program kv-next --volume logins --yes",
+        "tallyguard volume inspect $logins",
+        "tallyguard order move --volume $logins --to main",
+        "tallyguard order set-program kv-next --volume $logins --yes",
     ] {
         fails(&mut operator, command, 2, "destroyed in cell third, yet cell main claims");
     }
-    operator.shell("cmp manifests/logins.manifest before");
+    operator.shell("cmp manifests/$logins.manifest before");
 }
 
 #[test]
@@ -71,7 +72,7 @@ fn a_limited_key_cannot_tell_a_cell_of_another() {
         roots_sign team.key.delegation",
     );
     let forged = send(&mut operator, "team.key", "main", record_of(Lineage([7; 32])));
-    operator.shell(&format!("sign --new; {PUT}; tallyguard volume list"));
+    operator.shell(&format!("create main; {PUT}; tallyguard volume list"));
     assert_says(&forged.unwrap_err(), &["limits"]);
     let floor = Action::ProgramFloor { program: "team".into(), version: 1 };
     send(&mut operator, "team.key", "main", floor).unwrap();
@@ -82,9 +83,7 @@ fn a_limited_key_cannot_tell_a_cell_of_another() {
 fn a_record_that_was_forged_earlier_is_excused_like_a_cell_that_is_gone() {
     let mut operator = with_two_cells();
     send(&mut operator, "laptop.key", "main", record_of(Lineage([7; 32]))).unwrap();
-    fails(&mut operator, "sign --new", 2, "a limited key made the record up");
-    give_up(&mut operator, "sign --new");
-    operator.shell(SIGN_ONLY);
-    let name = format!("fresh{}", mark(&mut operator, ""));
-    operator.shell(&format!("sign_only {name} --new; kv host-1 {name}; tallyguard volume list"));
+    fails(&mut operator, "tallyguard volume list", 2, "a limited key made the record up");
+    give_up(&mut operator, "tallyguard volume list");
+    operator.shell(&format!("create main; {PUT}; tallyguard volume list"));
 }

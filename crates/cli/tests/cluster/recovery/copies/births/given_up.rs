@@ -1,12 +1,12 @@
 //! What is left when a cell is given up, by a directory that has missed some of its last days.
 
 use super::super::second_cell::{LAPTOP, PUT, fails, set_up};
-use super::{SIGN_ONLY, give_up, mark, with_two_cells};
+use super::{SIGN_ONLY, give_up, with_two_cells};
 use crate::runbooks::{RUNBOOKS, assert_says};
 use crate::support::rehearsal::{Rehearsal, blocks};
 use tallyguard_ops::MeshDir;
 
-const GET: &str = r#"echo '{"op": "get", "key": "attempts"}' | kv host-1 logins"#;
+const GET: &str = r#"echo '{"op": "get", "key": "attempts"}' | kv host-1 $logins"#;
 const LOST: &str = "was lost with a cell";
 
 /// Gives up the cell `second` in the directory `mesh`, and keeps any that was added after it.
@@ -31,24 +31,25 @@ fn elsewhere(operator: &mut Rehearsal, orders: &[&str]) {
 fn a_volume_whose_move_the_register_missed_outlives_the_cell_that_it_left() {
     let mut operator = with_two_cells();
     operator.shell(&format!(
-        "{SIGN_ONLY}; sign --new --cell second; {PUT}
-        for name in stayed retired given ordered; do sign_only $name --new --cell second; done
-        sign_only left --new --cell main; tallyguard order move --volume left --to second"
+        "{SIGN_ONLY}; create second; {PUT}
+        for name in stayed retired given ordered; do create_as $name second; done
+        create_as left main; tallyguard order move --volume $left --to second"
     ));
-    let moved = "move --to main --volume logins --volume retired --volume given --volume ordered";
-    elsewhere(&mut operator, &[moved, "retire --yes --volume retired"]);
+    let moved =
+        "move --to main --volume $logins --volume $retired --volume $given --volume $ordered";
+    elsewhere(&mut operator, &[moved, "retire --yes --volume $retired"]);
     give_up_second(&mut operator);
 
-    assert_says(&operator.shell("tallyguard volume inspect logins"), &["is live in cell main"]);
-    assert_says(&operator.shell("tallyguard volume inspect retired"), &["is destroyed"]);
-    operator.shell("tallyguard volume verify logins --machine host-1 --disk host-1/logins; sign");
+    assert_says(&operator.shell("tallyguard volume inspect $logins"), &["is live in cell main"]);
+    assert_says(&operator.shell("tallyguard volume inspect $retired"), &["is destroyed"]);
+    operator.shell("tallyguard volume verify $logins --machine host-1 --disk host-1/$logins; sign");
     assert_says(&operator.shell(GET), &[r#""value":"0""#]);
     operator.shell(
-        "tallyguard order set-program kv-next --volume given --yes
-        tallyguard order move --volume ordered --to main",
+        "tallyguard order set-program kv-next --volume $given --yes
+        tallyguard order move --volume $ordered --to main",
     );
     // The cell that `left` came from still has its last record, which must not serve again.
-    for name in ["stayed", "left"] {
+    for name in ["$stayed", "$left"] {
         for command in [
             "sign_only NAME",
             "sign_only NAME --new --cell main",
@@ -75,8 +76,8 @@ pub(super) fn with_three_cells() -> Rehearsal {
 /// Moves `logins` from `main` by way of these cells, unseen by the register, and gives up `second`.
 fn move_unseen_through(cells: &[&str]) -> Rehearsal {
     let mut operator = with_three_cells();
-    operator.shell(&format!("sign --new --cell main; {PUT}"));
-    let moves = Vec::from_iter(cells.iter().map(|to| format!("move --volume logins --to {to}")));
+    operator.shell(&format!("create main; {PUT}"));
+    let moves = Vec::from_iter(cells.iter().map(|to| format!("move --volume $logins --to {to}")));
     elsewhere(&mut operator, &Vec::from_iter(moves.iter().map(String::as_str)));
     give_up_second(&mut operator);
     operator
@@ -96,8 +97,8 @@ fn signing_again_is_enough_however_many_moves_the_register_missed() {
 #[test]
 fn a_volume_is_found_beyond_a_given_up_cell_that_the_register_never_saw_it_in() {
     let mut operator = move_unseen_through(&["second", "third"]);
-    assert_says(&operator.shell("tallyguard volume inspect logins"), &["is live in cell third"]);
-    operator.shell("tallyguard order move --volume logins --to third; sign");
+    assert_says(&operator.shell("tallyguard volume inspect $logins"), &["is live in cell third"]);
+    operator.shell("tallyguard order move --volume $logins --to third; sign");
     assert_says(&operator.shell(GET), &[r#""value":"0""#]);
 }
 
@@ -105,8 +106,8 @@ fn a_volume_is_found_beyond_a_given_up_cell_that_the_register_never_saw_it_in() 
 fn a_merge_takes_the_names_and_rules_of_a_given_up_cell_and_does_not_bring_it_back() {
     let mut operator = with_two_cells();
     operator.shell(&format!(
-        "sign --new --cell second --mesh old; {PUT}
-        tallyguard order move --volume logins --to main --mesh old"
+        "create second --mesh old; {PUT}
+        tallyguard order move --volume $logins --to main --mesh old"
     ));
     give_up_second(&mut operator);
     operator.shell("rm -r mesh/cells/second; cp mesh/tallyguard.toml alone.toml");
@@ -122,23 +123,21 @@ fn a_merge_takes_the_names_and_rules_of_a_given_up_cell_and_does_not_bring_it_ba
 #[test]
 fn a_name_with_data_is_not_new_when_one_cell_is_left() {
     let mut operator = with_two_cells();
-    operator.shell(&format!("{SIGN_ONLY}; sign --new --cell main; {PUT}"));
+    operator.shell(&format!("{SIGN_ONLY}; create main; {PUT}"));
     give_up_second(&mut operator);
     operator.shell("mv old before; cp -r mesh old; rm -r old/volumes*; cp -r before/volumes* old");
     fails(&mut operator, &format!("sign {LAPTOP} --new"), 2, "is not new");
     operator.shell(&format!("sign {LAPTOP} --cell main"));
 
     // A command that was cut off is still finished by running it again.
-    let name = format!("fresh{}", mark(&mut operator, ""));
-    operator.shell(&format!("sign_only {name} --new; sign_only {name} {LAPTOP} --new"));
+    operator.shell(&format!("create_as fresh main; sign_only $fresh {LAPTOP} --new"));
 }
 
 #[test]
 fn a_volume_that_has_left_a_given_up_cell_still_needs_its_rules() {
     let mut operator = with_two_cells();
-    operator.shell(&format!(
-        "sign --new --cell second; {PUT}; tallyguard order move --volume logins --to main"
-    ));
+    operator
+        .shell(&format!("create second; {PUT}; tallyguard order move --volume $logins --to main"));
     give_up_second(&mut operator);
     operator.shell("mv mesh/cells/second aside");
     fails(&mut operator, "sign", 2, "put that file back");
@@ -229,7 +228,7 @@ fn the_signers_are_told_that_the_next_cell_lacks_what_only_an_unmerged_copy_know
 #[test]
 fn a_given_up_cells_name_is_refused_for_a_later_one() {
     let mut operator = with_two_cells();
-    operator.shell("sign --new --cell second");
+    operator.shell("create second");
     give_up_second(&mut operator);
     operator.shell("cp old/tallyguard.toml mesh");
     fails(&mut operator, "tallyguard cell define --cell second --voters 3", 2, "another name");
