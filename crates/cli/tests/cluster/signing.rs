@@ -6,6 +6,7 @@ use serde_json::json;
 use std::fs;
 use std::process::Command;
 use tallyguard_dev::CellPlan;
+use tallyguard_protocol::order::ENTERED_ONLY;
 
 fn one_cell() -> Local {
     Local::start(|options| options.cells = vec![CellPlan::new(3, 0)])
@@ -208,7 +209,7 @@ fn a_new_cell_starts_with_the_floors_of_the_others_even_of_one_that_is_down() {
     let main = tallyguard_ops::MeshDir::open(&operator.path("mesh")).unwrap().cell(Some("main"));
     let record = format!("tallyguard cell {}", main.unwrap().rules().unwrap().lineage());
     floors[2].as_array_mut().unwrap().sort_by_key(|floor| floor.to_string());
-    assert_eq!(floors, [json!(1), json!(1), json!([["kv", 1], [record, 0]])]);
+    assert_eq!(floors, [json!(1), json!(1), json!([["kv", 1], [record, 0], [ENTERED_ONLY, 0]])]);
 }
 
 #[test]

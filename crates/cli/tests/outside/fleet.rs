@@ -143,13 +143,16 @@ impl Fleet {
         let sample = format!("{} -- enclave {}", env!("CARGO_BIN_EXE_tallyguard"), program.name());
         let image = program.other_build(number).map_or(sample, |words| words.join(" "));
         let program = program.name();
+        let full = self.run(&format!("volume name {name} --cell {}", self.cells[0]));
+        let full = full.trim();
         self.run(&format!(
-            "manifest program --new --cell {} --name {program} --security-version 1 \
-             --volume {name} --out manifests --image {image}",
-            self.cells[0]
+            "manifest program --new --name {program} --security-version 1 --volume {full} \
+             --out manifests --image {image}"
         ));
+        let [from, to] = [full, name].map(|it| self.site.join(format!("manifests/{it}.manifest")));
+        fs::rename(from, to).unwrap();
         let list = self.site.join("volumes.txt");
-        fs::write(&list, fs::read_to_string(&list).unwrap_or_default() + name + "\n").unwrap();
+        fs::write(&list, fs::read_to_string(&list).unwrap_or_default() + full + "\n").unwrap();
     }
 
     /// Returns once both cells are healthy again.

@@ -175,6 +175,7 @@ pub fn sign_programs(
         let what = format_args!("the program {:?} for the volume {volume:?}", release.program);
         check_may_sign(signer, what, |limits| limits.allow_launch(&release.program, volume))?;
     }
+    hints.cell.map(|name| mesh.cell(Some(name))).transpose()?;
     check_size(mesh, signer, release, volumes)?;
     Register::read(&mesh.path)?.check_spelling_of_program(&release.program)?;
     old_cells::check_take_entered_only(mesh, hints.timeout)?;

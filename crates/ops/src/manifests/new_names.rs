@@ -1,7 +1,7 @@
 //! Where the names that the register lacks are created, and whether they are really new. In an old
 //! register a used name looks just the same, and a second birthplace would make it a second volume.
 
-use crate::asking::gaps;
+use crate::asking::{gaps, latest};
 use crate::cell::Cell;
 use crate::files::key_memory;
 use crate::files::spelling::{self, NewNames};
@@ -41,7 +41,7 @@ impl Birthplaces {
             match tag {
                 // With one cell, a name has one possible birthplace, whatever the register has lost.
                 None if (hints.new || mesh.config.cells.len() == 1) && !gaps::needs_tags(mesh)? => {
-                    for cell in enrolment::cells_in_use(mesh, hints.cell)? {
+                    for cell in cells_in_use(mesh, hints.cell)? {
                         found.open.insert(cell.charter()?.body.rules.lineage(), cell);
                     }
                 }
@@ -115,6 +115,14 @@ impl Birthplaces {
         }
         self.open.values().try_for_each(|cell| check_are_unused(cell, unlisted, hints))
     }
+}
+
+fn cells_in_use(mesh: &MeshDir, only: Option<&str>) -> Result<Vec<Cell>> {
+    enrolment::cells_in_use(mesh, only).or_else(|unenrolled| {
+        // Nobody must be told to enrol with a founding that another has replaced.
+        mesh.founded_cells(only)?.iter().try_for_each(|cell| latest::check(cell).map(drop))?;
+        Err(unenrolled)
+    })
 }
 
 /// It passes if `cell` is down, since a mesh of one cell signs with no network.

@@ -12,7 +12,8 @@ use crate::asking::leader::Leader;
 use crate::cell::Cell;
 use crate::policy::deciding;
 use crate::records::names::Names;
-use crate::records::{floor_advice, floor_records};
+use crate::records::register::Register;
+use crate::records::{floor_advice, floor_records, tags};
 use crate::volumes::tagging::{self, SeenCell};
 use crate::waiting::in_parallel;
 use crate::{MeshDir, unavailable};
@@ -71,7 +72,7 @@ pub fn introduce(
 struct Introduction<'a> {
     /// What every cell must have on record, since a volume may move there and outlive all the others.
     all: BTreeSet<Lineage>,
-    /// Those that did not show whether they are tagged.
+    /// Those that did not answer, and may be new.
     silent: BTreeSet<Lineage>,
     /// Each cell that has never had a tag, with the floors that it may be given. It gets one at a time.
     untagged: BTreeMap<Lineage, Mutex<(&'a Cell, FloorLevels)>>,
@@ -116,8 +117,16 @@ impl<'a> Introduction<'a> {
         if !doubtful.is_empty() {
             approve(&describe(mesh, &doubtful)?)?;
         }
-        let mut silent = gaps::founded_lineages(mesh)?;
-        seen.iter().for_each(|it| _ = silent.remove(&it.lineage));
+        let mut silent = BTreeSet::new();
+        for cell in mesh.founded_cells(None)? {
+            let lineage = cell.rules()?.lineage();
+            if seen.iter().all(|it| it.lineage != lineage)
+                && !tags::has_had_one(&cell)?
+                && Register::read(&mesh.path)?.count(|it| it.home.born_in == lineage)? == 0
+            {
+                silent.insert(lineage);
+            }
+        }
         Ok(Self { all, silent, untagged, for_every_cell, signer, timeout })
     }
 

@@ -252,10 +252,11 @@ fn an_identity_that_was_made_current_and_never_noted_is_not_gone_back_on() {
 fn an_old_copy_of_the_directory_pins_nothing_to_the_replaced_identity() {
     let mesh = two_cells();
     mesh.sign_volume(&["--new", "--cell", OTHER]);
+    mesh.sign_volume(&["--new", "--cell=main", "--volume=w"]);
     mesh.copy_directory();
     mesh.cut_power();
     let sign = format!(
-        "manifest program --name kv --security-version 1 --volume v --out m --image {BINARY}"
+        "manifest program --name kv --security-version 1 --volume w --out m --image {BINARY}"
     );
     assert!(mesh.in_copy(&sign).ok().stderr.contains("cell main did not answer as"));
     mesh.plan().ok();

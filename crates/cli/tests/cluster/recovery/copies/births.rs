@@ -121,7 +121,9 @@ fn a_lone_cell_takes_stems_for_names_and_none_that_ends_like_a_tag() {
 #[test]
 fn a_recovery_gives_its_cell_a_new_tag_though_the_other_is_down() {
     let mut operator = with_two_cells();
-    operator.shell(&format!("create main; {PUT}; kept=$logins; name_in main"));
+    operator.shell(&format!(
+        "create main; {PUT}; kept=$logins; logins=$(tallyguard volume name late --cell main)"
+    ));
     operator
         .shell("for n in 1 2 3 11 12 13; do stop node-$n node; done; export TALLYGUARD_CELL=main");
     operator.turn_to("recovery.md", "Read the logs").rest();
