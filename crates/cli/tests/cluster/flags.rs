@@ -39,7 +39,7 @@ fn arguments(verb: &str) -> String {
         "order submit" => "skip.order".into(),
         "manifest node" => image,
         "manifest program" => format!("{image} --name kv --volume here --out manifests"),
-        "volume inspect" => "here".into(),
+        "volume inspect" | "volume name" => "here".into(),
         "volume verify" => "here --disk .".into(),
         "config merge" | "recover draft-halt" => "other".into(),
         "signer new" => "new.key --serial 1".into(),
