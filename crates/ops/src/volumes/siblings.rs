@@ -49,7 +49,7 @@ pub fn introduce(
             Err(why) => untold.push((cell, why)),
         }
     }
-    let introduction = Introduction::plan(mesh, new, &seen, approve, (signer, timeout))?;
+    let introduction = CellIntroduction::plan(mesh, new, &seen, approve, (signer, timeout))?;
     let told = in_parallel(&seen, |it| Some((&it.cell, introduction.tell(it).err()?)));
     untold.extend(told.into_iter().flatten());
     let line = |(cell, why): (&Cell, anyhow::Error)| {
@@ -69,7 +69,7 @@ pub fn introduce(
     ))
 }
 
-struct Introduction<'a> {
+struct CellIntroduction<'a> {
     /// What every cell must have on record, since a volume may move there and outlive all the others.
     all: BTreeSet<Lineage>,
     /// Those that did not answer, and may be new.
@@ -81,7 +81,7 @@ struct Introduction<'a> {
     timeout: Duration,
 }
 
-impl<'a> Introduction<'a> {
+impl<'a> CellIntroduction<'a> {
     fn plan(
         mesh: &MeshDir,
         new: &Cell,
