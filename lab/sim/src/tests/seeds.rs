@@ -1,4 +1,3 @@
-use super::SEEDS;
 use super::rare_states::RARE;
 use super::{NEED_KEEPERS, SEEDS};
 use crate::keys::{RELEASES, TESTBED};
