@@ -10,6 +10,7 @@ use crate::founding::{
     Cargo, Charter, DraftError, LogPart, LogReport, LoggedFloors, Offer, OperatorRecords,
 };
 use crate::ids::{Hash, Lineage, MachineTag, MemberId, ProgramId, Signature, VolumeId};
+use crate::naming::{NamingReport, SignedEntry};
 use crate::order::{Halt, ListedOrder, MovingVolume, Receipt, RootHalt, SignedOrder, SurvivorHalt};
 use crate::record::VolumeState;
 use crate::signed::{Signed, Statement};
@@ -69,6 +70,10 @@ pub enum AdminRequest {
     LogPart { cargo: Cargo, number: u32 },
     /// Brings such a part to the node that starts the successor, once that has the charter.
     TakeLogPart(Box<Signed<LogPart>>),
+    /// The leader answers with [`AdminReply::Receipt`]. It may be repeated at any time.
+    Enter(Box<SignedEntry>),
+    /// Any member that has a leader answers with [`AdminReply::Naming`].
+    Naming { nonce: Hash },
     /// Any member answers with [`AdminReply::Census`], whose total is the number of live volumes.
     Census { nonce: Hash },
     /// Like [`Self::Volumes`], with [`AdminReply::Whereabouts`] of at most `most` volumes.
@@ -102,6 +107,7 @@ pub enum AdminReply {
     AwaitingLogs(Vec<MemberId>),
     LogReport(Box<Signed<LogReport>>),
     LogPart(Box<Signed<LogPart>>),
+    Naming(Box<FromCell<NamingReport>>),
     Census(Box<FromCell<Page<ReleaseCount>>>),
     Whereabouts(Box<FromCell<Page<(VolumeId, Whereabouts)>>>),
     MovesById(Box<FromCell<Page<OpenMoveById>>>),
@@ -217,6 +223,7 @@ impl AdminRequest {
             self,
             Self::Inspect { .. }
                 | Self::Order(_)
+                | Self::Enter(_)
                 | Self::Import(_)
                 | Self::Review { .. }
                 | Self::Activate(_)
@@ -228,6 +235,7 @@ impl AdminRequest {
     pub fn trim(&mut self, authority: &Authority) {
         match self {
             Self::Order(order) => order.trim(authority),
+            Self::Enter(entry) => entry.trim(authority),
             Self::Import(batch) => batch.trim(authority),
             Self::Activate(activation) => activation.trim(authority),
             Self::ActivateSuccessor(activation, confirmation) => {
