@@ -206,14 +206,13 @@ impl<'a> Driver<'a> {
             self.score.record(program.home, intent, Fate::Skipped, self.now);
             return Ok(());
         }
-        let Some(command) =
-            (if is_write { program.next_write(intent) } else { Some(Command::Head) })
-        else {
-            self.score.record(program.home, intent, Fate::Failed, self.now);
-            return Ok(());
-        };
-        if is_write && self.hold_if_stalled(slot) {
-            return Ok(());
+        let mut command = Command::Head;
+        if is_write {
+            program.take_write(intent);
+            if self.hold_if_stalled(slot) || !self.programs[slot].can_advance() {
+                return Ok(());
+            }
+            command = self.programs[slot].advance();
         }
         let request = self.seal(slot, command);
         self.make(

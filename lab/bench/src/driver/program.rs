@@ -21,10 +21,11 @@ pub struct Program {
     /// Where its last claim put the counter, and at which digest.
     epoch: u64,
     claimed: Digest,
-    /// The highest counters that it has sent, and that have been acked.
+    /// The highest counters that it has taken, that it has sent, and that have been acked.
+    taken: u64,
     sent: u64,
     acked: u64,
-    /// The writes that have not been scored. The last has the counter `sent`.
+    /// The writes that have not been scored. The last has the counter `taken`.
     unscored: VecDeque<Intent>,
 }
 
@@ -48,22 +49,25 @@ impl Program {
             holds_write: false,
             epoch: 0,
             claimed: Digest::EMPTY,
+            taken: 0,
             sent: 0,
             acked: 0,
         }
     }
 
-    /// None while a whole window of its writes is unacked.
-    pub fn next_write(&mut self, intent: Intent) -> Option<Command> {
-        (self.sent - self.acked < WINDOW).then(|| {
-            self.sent += 1;
-            self.unscored.push_back(intent);
-            self.last_write()
-        })
+    pub fn take_write(&mut self, intent: Intent) {
+        self.taken += 1;
+        self.unscored.push_back(intent);
     }
 
-    fn last_write(&self) -> Command {
+    /// The advance to its last write. As in the SDK, writes past the window wait for an ack.
+    pub fn advance(&mut self) -> Command {
+        self.sent = self.taken.min(self.acked + WINDOW);
         Command::Advance { counter: self.sent, digest: self.digest_at(self.sent) }
+    }
+
+    pub fn can_advance(&self) -> bool {
+        self.sent < self.taken.min(self.acked + WINDOW)
     }
 
     /// When it made its oldest unacked write.
@@ -72,8 +76,8 @@ impl Program {
     }
 
     pub fn take_held_write(&mut self) -> Option<Command> {
-        (std::mem::take(&mut self.holds_write) && !self.unscored.is_empty())
-            .then(|| self.last_write())
+        let is_due = std::mem::take(&mut self.holds_write) || self.can_advance();
+        (is_due && !self.unscored.is_empty()).then(|| self.advance())
     }
 
     pub fn has_written_since(&self, write: &Sealed) -> bool {
@@ -81,7 +85,7 @@ impl Program {
     }
 
     pub fn take_acked_write(&mut self) -> Option<Intent> {
-        let is_acked = self.unscored.len() as u64 > self.sent - self.acked;
+        let is_acked = self.unscored.len() as u64 > self.taken - self.acked;
         self.unscored.pop_front_if(|_| is_acked)
     }
 
@@ -115,7 +119,8 @@ impl Program {
         if epoch <= self.sent || self.stopped_at.is_some() && !is_new_generation {
             return Err(format!("a claim got counter {epoch}, although it had used {}", self.sent));
         }
-        (self.epoch, self.sent, self.acked, self.claimed) = (epoch, epoch, epoch, digest);
+        [self.epoch, self.taken, self.sent, self.acked] = [epoch; 4];
+        self.claimed = digest;
         self.hear(request, frame)
     }
 
@@ -191,6 +196,18 @@ mod tests {
     }
 
     #[test]
+    fn writes_past_the_window_wait_for_an_ack() {
+        let mut program = Program::new(3, Home { host: 0, cell: 0 });
+        let intent = Intent { at: Duration::ZERO, late: Duration::ZERO, is_write: true };
+        (0..WINDOW + 5).for_each(|_| program.take_write(intent));
+        assert!(matches!(program.advance(), Command::Advance { counter: WINDOW, .. }));
+        assert_eq!(program.take_held_write(), None);
+        program.acked = 9;
+        assert!(program.take_held_write().is_some() && program.sent == WINDOW + 5);
+        assert_eq!(std::iter::from_fn(|| program.take_acked_write()).count(), 9);
+    }
+
+    #[test]
     fn only_the_right_record_under_the_right_mac_is_an_ack() {
         let cell = SessionRoot::new(&CellSecret::new(Secret::random()));
         let mut program = Program::new(3, Home { host: 0, cell: 0 });
@@ -206,7 +223,8 @@ mod tests {
         program.hear_claim(request, &frame).unwrap();
 
         let intent = Intent { at: Default::default(), late: Default::default(), is_write: true };
-        let write = program.next_write(intent).unwrap();
+        program.take_write(intent);
+        let write = program.advance();
         let written = Record { counter: 101, digest: program.digest_at(101), ..CLAIMED };
         for wrong in [
             CLAIMED,
