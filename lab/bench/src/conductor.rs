@@ -54,6 +54,7 @@ impl Conductor<'_> {
             let mut results = self.watch(zero, end);
             let stalls = canaries.join().expect("a canary does not panic");
             results.stalls = stalls.context("cannot watch the machine for stalls")?;
+            results.stalls.iter_mut().for_each(|stall| stall.part = setup.part.index);
             for fault in faults {
                 let rejoin = fault.join().expect("a fault does not panic")?;
                 results.slowest_rejoin = results.slowest_rejoin.max(rejoin);

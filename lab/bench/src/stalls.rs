@@ -34,6 +34,9 @@ pub enum Suspect {
 /// Times count from the start of the measured time.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Stall {
+    /// Of the fleet, whose machine it was.
+    #[serde(default)]
+    pub part: usize,
     pub suspect: Suspect,
     pub within: Range<Duration>,
     pub length: Duration,
@@ -89,9 +92,15 @@ impl SlowCall {
     fn explain(&self, stalls: &[Stall], faults: &[FaultSpan]) -> Explained {
         let end = self.at + self.wait;
         let mut stalled = BTreeMap::from([(Suspect::FleetThread, self.late)]);
-        for Stall { suspect, within, length } in stalls {
+        let mut by_machine = BTreeMap::<_, Duration>::new();
+        for Stall { part, suspect, within, length } in stalls {
             let shared = within.end.min(end).saturating_sub(within.start.max(self.at));
-            *stalled.entry(*suspect).or_default() += shared.min(*length);
+            *by_machine.entry((*suspect, part)).or_default() += shared.min(*length);
+        }
+        // Added up, the small stalls of many machines would excuse any wait.
+        for ((suspect, _), time) in by_machine {
+            let longest = stalled.entry(suspect).or_default();
+            *longest = time.max(*longest);
         }
         stalled.retain(|_, time| *time >= self.wait / 4);
         let was_on = |fault: &&FaultSpan| {
@@ -134,6 +143,7 @@ mod tests {
         let ms = Duration::from_millis;
         let call = |at, wait, late| SlowCall { at: ms(at), wait: ms(wait), late: ms(late) };
         let stall = |suspect, from, to, length| Stall {
+            part: 0,
             suspect,
             within: ms(from)..ms(to),
             length: ms(length),
@@ -143,6 +153,7 @@ mod tests {
             stall(Suspect::Disk, 950, 1060, 110),
             stall(Suspect::Disk, 1070, 1090, 20),
             stall(Suspect::Hypervisor, 1000, 1050, 20),
+            Stall { part: 1, ..stall(Suspect::Hypervisor, 1000, 1050, 20) },
             stall(Suspect::MeshCores, 9000, 9995, 995),
         ];
         let faults = [FaultSpan { kind: "node-kill".into(), at_s: 10.0, for_s: 1.0 }];

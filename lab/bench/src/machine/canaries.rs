@@ -86,7 +86,7 @@ impl<F: Fn() -> bool> Watch<'_, F> {
             step()?;
             let within = began..self.elapsed();
             let length = within.end - within.start;
-            stalls.extend((length > LONG).then_some(Stall { suspect, within, length }));
+            stalls.extend((length > LONG).then_some(Stall { part: 0, suspect, within, length }));
             thread::sleep(rest);
         }
         Ok(stalls)
@@ -103,7 +103,8 @@ impl<F: Fn() -> bool> Watch<'_, F> {
             let ticks = rises.max().unwrap_or(0) as f64;
             let length =
                 Duration::from_secs_f64(ticks / rustix::param::clock_ticks_per_second() as f64);
-            let stall = Stall { suspect: Suspect::Hypervisor, within: before.0..now.0, length };
+            let stall =
+                Stall { part: 0, suspect: Suspect::Hypervisor, within: before.0..now.0, length };
             stalls.extend((length > LONG).then_some(stall));
             before = now;
         }
