@@ -29,6 +29,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Many callers from C and Python](many-callers.md) | How do they share a sync on one key, and how does a scan delay nobody? |
 | | [The bare API](bare-api.md) | How can a program keep its own files, and not lock itself out? |
 | | [The SDK without a runtime](sdk-runtime.md) | How does one process hold 120,000 volumes? |
+| | [A lone call](lone-call.md) | What does the program's own half add to one put or get? |
 | Protocol | [Sessions](sessions.md) | How is an answer authenticated with no handshake at a failover? |
 | | [Confirmed reads](confirmed-reads.md) | Through the log, or by quorum rounds? |
 | | [Moves](moves.md) | How does a volume change cells with never two answering? |
@@ -92,6 +93,8 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Simulating quorum writes](simulating-quorum-writes.md) | How is an answer audited when no log orders the writes? |
 | | [The adversarial host](adversarial-host.md) | How do we know that an attack bites? |
 | | [Whose stall was it?](benchmark-stalls.md) | How does a run tell the machine's stalls from the product's? |
+| | [What the fleet costs](fleet-cost.md) | Which savings were the SDK's, and which only the benchmark's? |
+| | [A fleet for ten cells](ten-cell-fleet.md) | How are 400,000 programs run and checked through a cell's recovery? |
 | | [The benchmark's checks](benchmark-checks.md) | How is every answer checked at full load? |
 | | [The code against its design](rule-audit.md) | What did a model that did not write it find? |
 | | [The independent check](independent-check.md) | Do the promises hold, seen from outside? |
