@@ -4,6 +4,7 @@ use crate::output::OutputMode;
 use serde_json::{Value, json};
 use std::fmt::Display;
 use std::io;
+use tallyguard_ops::asking::attendance::Missing;
 use tallyguard_ops::manifests::WrongProgram;
 use tallyguard_ops::{Invalid, Unavailable};
 use tallyguard_platform::LaunchError;
@@ -54,6 +55,32 @@ pub fn report(error: &anyhow::Error, output: OutputMode) -> u8 {
         print_json(error);
     }
     classify(error).0
+}
+
+/// Prints what some cells gave, and then fails if others are `missing`.
+pub fn print_partial(
+    mut report: Value,
+    text: impl Display,
+    missing: &Missing,
+    output: OutputMode,
+) -> anyhow::Result<()> {
+    report["missing"] = json!(missing.names());
+    print_beside(report, text, missing.check(), output)
+}
+
+/// Prints a result, and then fails if `outcome` is an error, whose fields the JSON gets too.
+pub fn print_beside(
+    mut report: Value,
+    text: impl Display,
+    outcome: anyhow::Result<()>,
+    output: OutputMode,
+) -> anyhow::Result<()> {
+    let error = outcome.err();
+    if let Some(Value::Object(fields)) = error.as_ref().map(to_json) {
+        fields.into_iter().for_each(|(field, value)| report[field] = value);
+    }
+    output.print(&report, text)?;
+    error.map_or(Ok(()), |error| Err(Exit(self::report(&error, OutputMode::new(false))).into()))
 }
 
 pub fn exit_on_bad_arguments(error: clap::Error) -> ! {

@@ -7,7 +7,7 @@ use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 use tallyguard_protocol::activation;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
-use tallyguard_protocol::envelope::{Envelope, Kind, MAX_ADMIN};
+use tallyguard_protocol::envelope::{Envelope, Kind, MAX_ADMIN, RoutingHint};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::wire::{self, Malformed};
 use tallyguard_serve::{Endpoint, connect};
@@ -101,18 +101,51 @@ fn await_reply(
     received: &mut Vec<u8>,
     deadline: Instant,
 ) -> Result<Option<Vec<u8>>, AdminError> {
+    loop {
+        match read_envelope(stream, received, deadline)? {
+            (kind, _, body) if kind == awaited => return Ok(Some(body)),
+            (Kind::Busy, ..) => return Ok(None),
+            _ => {}
+        }
+    }
+}
+
+/// What a gateway tells its agents of the cells that it reaches.
+pub struct RoutingHints {
+    stream: TcpStream,
+    received: Vec<u8>,
+    opened: Instant,
+}
+
+impl RoutingHints {
+    pub fn of(gateway: &str, timeout: Duration) -> Result<Self, AdminError> {
+        let stream = connect(&addresses_of(gateway)?, timeout).map_err(AdminError::Unreachable)?;
+        Ok(Self { stream, received: Vec::new(), opened: Instant::now() })
+    }
+
+    /// The next, if it comes within `timeout` of the link's opening.
+    pub fn next_within(&mut self, timeout: Duration) -> Result<(Route, RoutingHint), AdminError> {
+        loop {
+            let next = read_envelope(&mut self.stream, &mut self.received, self.opened + timeout)?;
+            if let (Kind::RoutingHint, route, body) = next {
+                return Ok((route, wire::ENVELOPE.decode(&body)?));
+            }
+        }
+    }
+}
+
+fn read_envelope(
+    stream: &mut TcpStream,
+    received: &mut Vec<u8>,
+    deadline: Instant,
+) -> Result<(Kind, Route, Vec<u8>), AdminError> {
     let mut chunk = [0; 16 << 10];
     loop {
         let mut unread = received.as_slice();
-        if let Some(envelope) = Envelope::read(&mut unread)? {
-            let kind = envelope.kind;
-            if kind == awaited {
-                return Ok(Some(envelope.body.to_vec()));
-            }
+        if let Some(Envelope { kind, route, body, .. }) = Envelope::read(&mut unread)? {
+            let body = body.to_vec();
             received.drain(..received.len() - unread.len());
-            if kind == Kind::Busy {
-                return Ok(None);
-            }
+            return Ok((kind, route, body));
         } else {
             stream.set_read_timeout(Some(time_until(deadline)?))?;
             match stream.read(&mut chunk) {

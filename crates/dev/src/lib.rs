@@ -129,7 +129,7 @@ impl LocalMesh {
     }
 
     pub fn wait_healthy(&self, timeout: Duration) -> Result<MeshStatus> {
-        Ok(with_local_details(&self.dir, status::when_healthy(&self.dir, timeout)?))
+        Ok(with_local_details(&self.dir, status::when_healthy(&self.dir.cells(), timeout)?))
     }
 }
 

@@ -15,6 +15,7 @@ pub mod manifests;
 mod margin_advice;
 pub mod merge;
 pub mod orders;
+pub mod placement;
 pub mod policy;
 pub mod records;
 pub mod revocation;

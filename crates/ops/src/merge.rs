@@ -20,6 +20,7 @@ use crate::records::names::Names;
 use crate::records::receipts::Receipts;
 use crate::records::register::Register;
 use crate::records::{directory, floor_records, main_key};
+use crate::volumes::redirects;
 use crate::{Invalid, MeshDir, invalid};
 use anyhow::{Context, Result};
 use std::fs::File;
@@ -73,6 +74,7 @@ pub fn plan(mesh: &MeshDir, copy: &Path, is_trusted: bool) -> Result<Merge> {
         }
     }
     merge.floors_of_former_cells(mesh, copy)?;
+    merge.redirects(mesh, copy)?;
     merge.config(mesh, copy)?;
     merge.register(mesh, copy)?;
     Ok(merge)
@@ -103,6 +105,16 @@ impl Merge {
             self.take_if_trusted(what, move || {
                 create_dir(parent(&to))?;
                 create_file(&to, text.as_bytes(), false)
+            });
+        }
+        Ok(())
+    }
+
+    fn redirects(&mut self, mesh: &MeshDir, copy: &Path) -> Result<()> {
+        let lacking = if self.is_trusted { redirects::only_in(copy, mesh)? } else { Vec::new() };
+        for (path, content) in lacking {
+            self.take(format!("{path:?}"), move || {
+                create_dir(parent(&path)).and_then(|()| create_file(&path, &content, false))
             });
         }
         Ok(())

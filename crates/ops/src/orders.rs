@@ -1,7 +1,7 @@
 //! Giving a cell orders, and waiting for their effects.
 
-use crate::asking::latest;
 use crate::asking::leader::Leader;
+use crate::asking::{gaps, latest};
 use crate::cell::Cell;
 use crate::files::document::Document;
 use crate::files::keys;
@@ -49,7 +49,7 @@ pub fn give(
             keep_behind_unsettled(&cell, &order)?;
             // One resend that is stuck must not keep the others from correcting their addresses.
             match action {
-                Action::Resend { .. } => resends.push((leader, action)),
+                Action::Resend { .. } | Action::MoveById { .. } => resends.push((leader, action)),
                 _ => await_effect(&mut leader, &action)?,
             }
         }
@@ -248,18 +248,25 @@ pub fn move_volumes(
     // The register notes a move once it is accepted, so these may still be on their way.
     let mut noted = volumes::registered(mesh, names)?;
     noted.retain(|(_, entry)| entry.home.kept_by == lineage);
-    let mut done = Vec::new();
+    let awaited = Vec::from_iter(noted.iter().map(|(volume, _)| volume.clone()));
+    let (mut done, have_arrived) = (Vec::new(), moves::have_arrived(&awaited, to, timeout)?);
     for from in mesh.cells().into_iter().filter(|cell| cell.name != to.name && cell.is_founded()) {
         let source = Some(from.rules()?.lineage());
-        // Release 0.1 did not note where a volume came from, so a plain repeat asks every cell.
-        let sent = noted.iter().filter(|(_, entry)| entry.came_from == source || drafts.is_empty());
+        // Release 0.1 did not note where a volume came from, so any cell may hold one up.
+        let may_be_anywhere = drafts.is_empty() && !have_arrived;
+        let sent = noted.iter().filter(|(_, entry)| entry.came_from == source || may_be_anywhere);
         let sent: Vec<MovingVolume> = sent.map(|(volume, _)| volume.clone()).collect();
-        if !sent.is_empty() && Leader::of(from.clone(), timeout)?.review()?.view.moving > 0 {
+        let review = match have_arrived {
+            _ if sent.is_empty() => continue,
+            // Only its receipt can be missing.
+            true => gaps::review_unless_down(&from, timeout)?,
+            false => Some(Leader::of(from.clone(), timeout)?.review()?),
+        };
+        if review.is_some_and(|review| review.view.moving > 0) {
             done.extend(give(mesh, signer, moves::resends_of(&from, &sent, to, false)?, timeout)?);
         }
     }
-    let noted: Vec<MovingVolume> = noted.into_iter().map(|(volume, _)| volume).collect();
-    moves::check_all_held(mesh, &noted, to, timeout)?;
+    moves::check_all_held(mesh, &awaited, to, timeout)?;
     done.extend(give(mesh, signer, drafts, timeout)?);
     Ok(done)
 }

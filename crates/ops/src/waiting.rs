@@ -5,15 +5,17 @@ use anyhow::Result;
 use std::thread;
 use std::time::{Duration, Instant};
 
-const PAUSE: Duration = Duration::from_millis(25);
+/// Pauses double from the first to the last, since most waits are for one entry of a log.
+const PAUSES: [Duration; 2] = [Duration::from_millis(3), Duration::from_millis(25)];
 
 /// Repeats `attempt` for as long as it is [`Unavailable`] and time remains.
 pub fn retry<T>(timeout: Duration, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
-    let started = Instant::now();
+    let (started, [mut pause, longest]) = (Instant::now(), PAUSES);
     loop {
         match attempt() {
             Err(error) if error.is::<Unavailable>() && started.elapsed() < timeout => {
-                thread::sleep(PAUSE);
+                thread::sleep(pause);
+                pause = longest.min(2 * pause);
             }
             outcome => return outcome,
         }

@@ -1,3 +1,4 @@
+use super::placement;
 use crate::args::{CellArg, SignerArg, TimeoutArg};
 use crate::failure::{EXIT_AWAITS_ROOTS, Exit};
 use crate::output::OutputMode;
@@ -13,7 +14,9 @@ use tallyguard_protocol::founding::Charter;
 use tallyguard_serve::logging::say;
 use tallyguard_succession::Installed;
 
-/// Found a cell: define it, start its nodes, propose a charter, have it signed, and install it.
+/// Found a cell, move volumes to it or off it, or retire it.
+///
+/// To found one, define it, start its nodes, propose a charter, have it signed, and install it.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -21,7 +24,7 @@ pub struct Args {
     #[command(flatten)]
     timeout: TimeoutArg,
     #[command(subcommand)]
-    verb: Verb,
+    verb: AnyVerb,
 }
 
 #[derive(clap::Subcommand)]
@@ -56,9 +59,23 @@ enum Verb {
     },
 }
 
+#[derive(clap::Subcommand)]
+enum AnyVerb {
+    #[command(flatten)]
+    Founding(Verb),
+    #[command(flatten)]
+    Placement(placement::Verb),
+}
+
 pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
+    let verb = match args.verb {
+        AnyVerb::Founding(verb) => verb,
+        AnyVerb::Placement(verb) => {
+            return placement::run(verb, &args.cell, args.timeout.timeout, output);
+        }
+    };
     let (mesh, cell) = args.cell.open()?;
-    match args.verb {
+    match verb {
         Verb::Define { voters, forbid_recovery, require_resigning } => {
             let recovery = match (forbid_recovery, require_resigning) {
                 (true, _) => RecoveryRule::Forbidden,

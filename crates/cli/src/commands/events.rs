@@ -1,23 +1,23 @@
 use crate::args::{CellArg, TimeoutArg};
-use crate::failure::Failure;
+use crate::failure::{self, Failure};
 use crate::output::OutputMode;
 use crate::table::{or_dash, table};
 use serde::Serialize;
 use std::fmt;
 use std::time::{Duration, UNIX_EPOCH};
-use tallyguard_ops::MeshDir;
-use tallyguard_ops::asking::gaps;
+use tallyguard_ops::asking::attendance::Attendance;
 use tallyguard_ops::asking::listing;
 use tallyguard_ops::files::config::Name;
 use tallyguard_ops::records::names::{self, Names};
 use tallyguard_ops::records::register::Register;
+use tallyguard_ops::{MeshDir, volumes};
 use tallyguard_protocol::event::{DetailedEvent, RecordedEvent};
 use tallyguard_protocol::ids::{MachineTag, OwnerId, VolumeId};
 
 /// Show refused boots, fencings and claims, with the machine that each came from.
 ///
 /// Each cell's events are listed in turn, the newest last. A cell keeps a bounded number, and makes
-/// room at the cost of the machine that has the most.
+/// room at the cost of the machine that has the most. If a cell is down, it lists the others' and exits 3.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -63,16 +63,24 @@ struct NamedEvent {
 
 pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let mesh = args.cell.mesh.open()?;
-    let cells = gaps::every_cell(&mesh, args.cell.flag(), args.timeout.timeout)?;
+    let (only, timeout) = (args.cell.flag(), args.timeout.timeout);
+    let volume = args.filter.volume.as_ref().filter(|_| only.is_none() && mesh.cells().len() > 1);
+    let visited = volume.map(|name| volumes::cells_visited(&mesh, name, timeout)).transpose()?;
+    let cells = match visited.flatten() {
+        Some(cells) => Attendance::of(cells, timeout)?,
+        None => Attendance::of_mesh(&mesh, only, timeout)?,
+    };
+    let cells = cells.ask(|cell, review| listing::events(cell, &review, timeout))?;
     let (mut report, mut listed) = (EventsReport::default(), Vec::new());
-    for cell in &cells {
-        let of_cell = listing::events(cell, args.timeout.timeout)?;
+    for (cell, of_cell) in &cells.present {
         report.dropped += of_cell.dropped;
-        listed.extend(of_cell.events.into_iter().map(|event| (&cell.name, event)));
+        listed.extend(of_cell.events.iter().map(|&event| (&cell.name, event)));
     }
     let mut names = Names::read(&mesh)?;
     let all = Vec::from_iter(listed.iter().map(|&(_, event)| event));
-    let wanted = args.filter.resolve(&mesh, &mut names, &all)?;
+    // A missing cell may be the one that knows the name.
+    let wanted = args.filter.resolve(&mesh, &mut names, &all);
+    let wanted = wanted.or_else(|unknown| cells.missing.check().and(Err(unknown)))?;
     listed.retain(|(_, event)| wanted.admits(event));
     names.look_up_volumes(listed.iter().map(|(_, it)| it.recorded.event.volume))?;
     let named = |(cell, DetailedEvent { recorded, taken_from, time }): (&Name, _)| {
@@ -92,7 +100,7 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         }
     };
     report.events = listed.into_iter().map(named).collect();
-    Ok(output.print(&report, &report)?)
+    failure::print_partial(serde_json::json!(report), &report, &cells.missing, output)
 }
 
 /// A filter, with ids in place of names.

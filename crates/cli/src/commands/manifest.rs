@@ -130,7 +130,11 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
                 earlier_manifests: Some(&out),
                 timeout: timeout.timeout,
             };
-            let volumes = volumes.read()?;
+            let volumes = tallyguard_ops::volumes::without_long_destroyed(
+                &mesh,
+                volumes.read()?,
+                timeout.timeout,
+            )?;
             let doubts = latest::check_before_pinning(&mesh, &key, signing, &identities)?;
             new_names::check(&mesh, &key, &volumes, hints)?;
             doubts.iter().for_each(|doubt| logging::say(format_args!("note: {doubt}")));

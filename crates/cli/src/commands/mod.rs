@@ -14,6 +14,7 @@ mod machine;
 mod manifest;
 mod node;
 mod order;
+mod placement;
 mod proof;
 mod recover;
 mod relay;

@@ -1,11 +1,12 @@
-use crate::args::{MeshArg, seconds};
+use crate::args::{CellArg, seconds};
 use crate::output::OutputMode;
 use crate::table::{or_dash, table};
 use std::time::Duration;
 use tallyguard_dev::{Throwaway, with_local_details};
 use tallyguard_mesh::LEVEL;
-use tallyguard_ops::asking::status::{self, CellStatus, CellVerdict, NodeReport};
+use tallyguard_ops::asking::status::{self, CellStatus, CellVerdict, NodeReport, Placement};
 use tallyguard_protocol::ids::MachineTag;
+use tallyguard_protocol::leavers::leaver_in;
 use tallyguard_protocol::status::{CellView, Condition, OLDEST_LEVEL, SeatState, SeatView};
 
 /// Show every cell's nodes, and how many more failures it can take.
@@ -14,7 +15,7 @@ use tallyguard_protocol::status::{CellView, Condition, OLDEST_LEVEL, SeatState, 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    mesh: MeshArg,
+    cell: CellArg,
     /// First wait until every cell is healthy, and exit 3 if one is not by --timeout.
     #[arg(long)]
     wait: bool,
@@ -24,17 +25,36 @@ pub struct Args {
 }
 
 pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
-    let mesh = args.mesh.open()?;
+    let mesh = args.cell.mesh.open()?;
+    let cells = match args.cell.flag() {
+        None => mesh.cells(),
+        name => vec![mesh.cell(name)?],
+    };
     let mut status = match args.wait {
-        true => status::when_healthy(&mesh, args.timeout.unwrap_or(status::DEFAULT_TIMEOUT))?,
-        false => status::of_mesh(&mesh, args.timeout)?,
+        true => status::when_healthy(&cells, args.timeout.unwrap_or(status::DEFAULT_TIMEOUT))?,
+        false => status::of_cells(&cells, args.timeout)?,
     };
     if Throwaway::is_in(&mesh.path) {
         status = with_local_details(&mesh, status);
     }
-    let cells: Vec<String> = status.cells.iter().map(describe).collect();
+    let mut cells: Vec<String> = status.cells.iter().map(describe).collect();
+    if cells.len() > 1 {
+        let heading = ["CELL", "VERDICT", "CAN LOSE", "LIVE VOLUMES", "MOVING OUT", "PLACEMENT"];
+        cells.push(table(heading, status.cells.iter().map(summary)));
+    }
     let text = if cells.is_empty() { "the config has no cell".into() } else { cells.join("\n\n") };
     Ok(output.print(&status, text)?)
+}
+
+fn summary(cell: &CellStatus) -> [String; 6] {
+    [
+        cell.name.to_string(),
+        cell.headline().trim_start_matches("is ").replace("gave ", ""),
+        cell.failures_tolerated.to_string(),
+        or_dash(cell.live_volumes),
+        or_dash(cell.view.as_ref().map(|view| view.moving)),
+        or_dash(cell.placement.map(Placement::as_str)),
+    ]
 }
 
 fn describe(cell: &CellStatus) -> String {
@@ -67,7 +87,7 @@ fn describe(cell: &CellStatus) -> String {
     }
     lines.extend(cell.lacks.iter().map(|what| format!("WARNING: {what}")));
     lines.extend(cell.view.iter().flat_map(warnings));
-    lines.extend(cell.view.iter().map(facts));
+    lines.extend(cell.view.iter().map(|view| facts(cell, view)));
     let heading = ["SEAT", "ZONE", "STATE", "MEMBER", "VERSION", "ADDRESS", "PID", "NOTE"];
     lines.push(table(heading, cell.nodes.iter().map(|node| row(node, cell.view.as_ref()))));
     lines.join("\n")
@@ -104,7 +124,7 @@ fn warnings(view: &CellView) -> Vec<String> {
     below_a_floor.into_iter().chain(empty).chain(too_old).collect()
 }
 
-fn facts(view: &CellView) -> String {
+fn facts(cell: &CellStatus, view: &CellView) -> String {
     let mut facts = vec![
         format!("volumes {}", view.volumes),
         format!("generation {}", view.generation),
@@ -113,7 +133,10 @@ fn facts(view: &CellView) -> String {
         format!("signer floor {}", view.signer_floor),
     ];
     let floor = |(program, floor): &(String, u32)| format!("floor of {program:?} {floor}");
-    facts.extend(view.program_floors.iter().filter(|(_, floor)| *floor > 0).map(floor));
+    let is_a_floor = |(entry, floor): &&(String, u32)| *floor > 0 && leaver_in(entry).is_none();
+    facts.extend(view.program_floors.iter().filter(is_a_floor).map(floor));
+    facts.extend(cell.live_volumes.map(|live| format!("live {live}")));
+    facts.extend(cell.placement.filter(|&it| it != Placement::Open).map(|it| it.as_str().into()));
     let revoked = view.revoked_machines.len();
     facts.extend((revoked > 0).then(|| format!("revoked machines {revoked}")));
     facts.extend((view.moving > 0).then(|| format!("moving out {}", view.moving)));

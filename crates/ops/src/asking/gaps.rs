@@ -57,6 +57,16 @@ pub(crate) fn check_lacks_no_cell_but(mesh: &MeshDir, new: &Cell, timeout: Durat
     check_against(mesh, others, known, |cell| review_unless_down(cell, timeout))
 }
 
+/// The same, by what some cells have signed already.
+pub(crate) fn check_lacks_none_that_these_know(
+    mesh: &MeshDir,
+    reviews: &[(Cell, Review)],
+) -> Result<()> {
+    check_against(mesh, mesh.cells(), founded_lineages(mesh)?, |cell| {
+        Ok(reviews.iter().find(|(it, _)| it.name == cell.name).map(|(_, review)| review.clone()))
+    })
+}
+
 fn check_against(
     mesh: &MeshDir,
     cells: Vec<Cell>,

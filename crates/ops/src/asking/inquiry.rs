@@ -5,11 +5,15 @@ use crate::asking::seat_line::SeatLine;
 use crate::cell::Cell;
 use crate::files::config::SeatConfig;
 use crate::hearsay::Hearsay;
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::cell::VOTER_COUNTS;
+use tallyguard_protocol::ids::SeatId;
+use tallyguard_protocol::status::SeatState;
 
 /// How long a seat has a request to itself, while no seat is known to answer.
 const FIRST_HEAD_START: Duration = Duration::from_millis(50);
@@ -19,6 +23,9 @@ const HEAD_START: Duration = Duration::from_millis(500);
 const REPEAT_AFTER: Duration = Duration::from_secs(2);
 /// Between a seat's useless reply and the next request to it.
 const PAUSE: Duration = Duration::from_millis(25);
+
+/// For a seat that its peers call down, which may run and be cut off from them.
+pub(crate) const CUT_OFF_SEATS: Duration = Duration::from_millis(300);
 
 /// Each seat's latest reply, in the config's order.
 pub(crate) type Replies = [Option<Hearsay>];
@@ -123,6 +130,16 @@ pub(crate) fn ask_all_until<'a>(
     is_enough: impl Fn(&Replies, Duration) -> bool,
 ) -> Vec<(&'a SeatConfig, Hearsay)> {
     let lines = Vec::from_iter(cell.seats.iter().map(SeatLine::open));
+    cell.seats.iter().zip(ask_lines_until(&lines, request, timeout, is_enough)).collect()
+}
+
+/// The same, for a caller that asks again and again.
+pub(crate) fn ask_lines_until(
+    lines: &[SeatLine],
+    request: &AdminRequest,
+    timeout: Duration,
+    is_enough: impl Fn(&Replies, Duration) -> bool,
+) -> Vec<Hearsay> {
     let (request, (sender, arrivals)) = (Arc::new(request.clone()), mpsc::channel());
     for (seat, line) in lines.iter().cloned().enumerate() {
         let (request, sender) = (request.clone(), sender.clone());
@@ -137,7 +154,38 @@ pub(crate) fn ask_all_until<'a>(
             replies[seat] = Some(reply);
         }
     }
-    cell.seats.iter().zip(replies.into_iter().map(or_late)).collect()
+    replies.into_iter().map(or_late).collect()
+}
+
+/// Once the replies `would_do`, gives the other seats as long again as those took, and `grace`.
+pub(crate) fn with_grace(
+    grace: Duration,
+    would_do: impl Fn(&Replies) -> bool,
+) -> impl Fn(&Replies, Duration) -> bool {
+    let took = OnceCell::new();
+    move |replies, waited| would_do(replies) && waited >= 2 * *took.get_or_init(|| waited) + grace
+}
+
+/// Whether each seat that has given no status `is_excused`, or is down in every view, of which most
+/// voters have given theirs.
+pub(crate) fn only_dark_seats_are_silent(
+    cell: &Cell,
+    statuses: &Replies,
+    is_excused: impl Fn(SeatId) -> bool,
+) -> bool {
+    let views = Vec::from_iter(statuses.iter().flatten().filter_map(|reply| {
+        match reply.believe_because("it takes a majority to end the wait") {
+            Ok(AdminReply::Status(node)) => node.view.as_ref(),
+            _ => None,
+        }
+    }));
+    let voters = views.iter().map(|view| view.voters).fold(VOTER_COUNTS[0], u8::max);
+    let is_down = |seat: SeatId| {
+        let mut seen = views.iter().flat_map(|view| &view.seats).filter(|it| it.seat.id == seat);
+        2 * views.len() > voters.into() && seen.all(|it| it.state == SeatState::Down)
+    };
+    let mut silent = cell.seats.iter().zip(statuses).filter(|(_, reply)| reply.is_none());
+    silent.all(|(seat, _)| is_excused(seat.id) || is_down(seat.id))
 }
 
 fn or_late(reply: Option<Hearsay>) -> Hearsay {

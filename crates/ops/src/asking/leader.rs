@@ -12,6 +12,7 @@ use std::time::Duration;
 use tallyguard_protocol::activation::{RootConfirmation, SignedActivation};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest, Inspection, Page, Review};
 use tallyguard_protocol::authority::Authority;
+use tallyguard_protocol::census::ReleaseCount;
 use tallyguard_protocol::founding::VerifiedCharter;
 use tallyguard_protocol::ids::{CellId, Hash, VolumeId};
 use tallyguard_protocol::order::{OrderRefused, Receipt};
@@ -119,9 +120,30 @@ impl Leader {
     where
         Page<T>: Statement,
     {
+        Ok(self.signed_page(request, index, page_in)?.statement.unverified().clone())
+    }
+
+    pub(crate) fn signed_page<T: Clone>(
+        &mut self,
+        request: &AdminRequest,
+        index: u64,
+        page_in: fn(&AdminReply) -> Option<&FromCell<Page<T>>>,
+    ) -> Result<FromCell<Page<T>>>
+    where
+        Page<T>: Statement,
+    {
         self.ask(request, |this, reply| {
-            let page = this.believe(page_in(reply)?)?;
-            (page.request == request.hash() && page.index >= index).then(|| page.clone())
+            let signed = page_in(reply)?;
+            let page = this.believe(signed)?;
+            (page.request == request.hash() && page.index >= index).then(|| this.trimmed(signed))
+        })
+    }
+
+    /// The live volumes, counted by a member that has applied the entry at `index`. From level 5.
+    pub(crate) fn census(&mut self, index: u64) -> Result<Page<ReleaseCount>> {
+        self.page(&AdminRequest::Census { nonce: Hash::random() }, index, |reply| match reply {
+            AdminReply::Census(page) => Some(page),
+            _ => None,
         })
     }
 

@@ -4,8 +4,12 @@
 use crate::asking::leader::{Leader, check_level};
 use crate::cell::Cell;
 use anyhow::Result;
+use std::collections::BTreeMap;
 use std::time::Duration;
-use tallyguard_protocol::admin::{AdminReply, AdminRequest, ListedVolume, PAGE_ITEMS, Review};
+use tallyguard_protocol::admin::{
+    AdminReply, AdminRequest, ListedState, ListedVolume, PAGE_ITEMS, Review,
+};
+use tallyguard_protocol::census::ReleaseCount;
 use tallyguard_protocol::event::DetailedEvent;
 use tallyguard_protocol::ids::{Hash, VolumeId};
 
@@ -20,13 +24,12 @@ pub struct CellEvents {
     pub dropped: u64,
 }
 
-pub fn events(cell: &Cell, timeout: Duration) -> Result<CellEvents> {
+pub fn events(cell: &Cell, review: &Review, timeout: Duration) -> Result<CellEvents> {
     let mut leader = Leader::of(cell.clone(), timeout)?;
-    let review = leader.review()?;
     let (mut events, mut end) = (Vec::<DetailedEvent>::new(), None);
     loop {
         let after = events.last().map_or(0, |event| event.recorded.number);
-        let (total, items) = page_of_events(&mut leader, &review, after)?;
+        let (total, items) = page_of_events(&mut leader, review, after)?;
         // A flood may add events faster than they are read, so the first page fixes the end.
         let (end, before) = (*end.get_or_insert(total), events.len());
         events.extend(items.into_iter().filter(|event| event.recorded.number <= end));
@@ -51,6 +54,32 @@ fn page_of_events(
     Ok((page.total, page.items))
 }
 
+/// How many live volumes each release has, at `review` or later.
+pub fn releases(cell: &Cell, review: &Review, timeout: Duration) -> Result<Vec<ReleaseCount>> {
+    if review.view.level >= 5
+        && let census = Leader::of(cell.clone(), timeout)?.census(review.index)?
+        && census.items.len() < PAGE_ITEMS
+    {
+        return Ok(census.items);
+    }
+    let (mut pages, mut counts) = (VolumePages::after(cell, review, timeout)?, BTreeMap::new());
+    while let Some(page) = pages.next_page()? {
+        for listed in page {
+            if let ListedState::Live { security_version } = listed.state {
+                let has_booted = listed.machine.is_some() || security_version > 0;
+                let release = (listed.program, has_booted.then_some(security_version));
+                *counts.entry(release).or_default() += 1;
+            }
+        }
+    }
+    let count = |((program, security_version), volumes)| ReleaseCount {
+        program,
+        security_version,
+        volumes,
+    };
+    Ok(counts.into_iter().map(count).collect())
+}
+
 /// A cell's volumes, in an order that their ids fix. One that is created meanwhile may be missed.
 pub struct VolumePages {
     leader: Leader,
@@ -70,6 +99,11 @@ impl VolumePages {
     pub fn after(cell: &Cell, review: &Review, timeout: Duration) -> Result<Self> {
         let leader = Leader::of(cell.clone(), timeout)?;
         Ok(Self { index: review.index, leader, after: None, pages_read: 0, has_ended: false })
+    }
+
+    /// Leaves out the volumes up to this one.
+    pub fn skipping_to(self, after: Option<VolumeId>) -> Self {
+        Self { after, ..self }
     }
 
     /// None after the last page, which may be empty.

@@ -1,5 +1,6 @@
 //! Asking a cell's nodes, and what their answers prove.
 
+pub mod attendance;
 pub mod gaps;
 pub(crate) mod inquiry;
 pub mod latest;
@@ -10,3 +11,4 @@ pub mod recovery;
 pub(crate) mod seat_line;
 pub mod status;
 pub(crate) mod unlisted;
+pub(crate) mod whereabouts;

@@ -31,7 +31,7 @@ pub enum NextStep {
 /// A plan on file is kept only if it leaves out the seats in `without`, and has any `waiver` asked for.
 pub fn next_step(cell: &Cell, without: &[SeatId], waiver: bool) -> Result<NextStep> {
     let (directory, current) = (directory::read(cell)?, cell.verified_charter()?);
-    let mut nodes = Statuses::ask(cell);
+    let mut nodes = Statuses::ask(cell, without);
     let proposal = directory.proposal.as_ref();
     if let Some(proposal) = proposal.filter(|it| is_as_asked(cell, it, without, waiver))
         && let Some(step) = step_for(&directory, proposal)
@@ -43,7 +43,7 @@ pub fn next_step(cell: &Cell, without: &[SeatId], waiver: bool) -> Result<NextSt
         if can_go_on(&nodes) {
             return Ok(step);
         }
-        nodes = Statuses::ask_patiently(cell);
+        nodes = Statuses::ask_patiently(cell, without);
         if can_go_on(&nodes) {
             return Ok(step);
         }

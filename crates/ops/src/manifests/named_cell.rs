@@ -58,8 +58,8 @@ pub(super) fn adopt(
     let mut entries = Vec::new();
     for ((volume, _), (_, end)) in trails.iter().zip(follow_all(mesh, &trails, timeout)?) {
         let end = end.unless_in_transit(&volume.name)?;
-        if let Some(program) = program {
-            check_is_free(mesh, volume, end.signed.statement.unverified(), program)?;
+        if let Some((program, signed)) = program.zip(end.signed.as_ref()) {
+            check_is_free(mesh, volume, signed.statement.unverified(), program)?;
         }
         let home = Home { born_in: volume.born_in, kept_by: end.cell.rules()?.lineage() };
         let entry =

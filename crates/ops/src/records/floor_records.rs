@@ -25,7 +25,7 @@ pub(crate) const EVERY_CELL: &str = "every-cell";
 /// Of its content's hash, in a file's name.
 const DIGITS: usize = 32;
 /// Release 0.2 kept them all in this one file.
-const SINGLE_FILE: &str = "floors.json";
+pub(crate) const SINGLE_FILE: &str = "floors.json";
 
 impl Document for FloorLevels {
     const FORMAT: &'static str = "floors";

@@ -1,7 +1,9 @@
 //! Drafting a plan: finding the identity to recover, and asking the recovery nodes for its logs.
 
+use crate::asking::inquiry::{ask_all_until, with_grace};
 use crate::asking::latest;
 use crate::cell::{ANSWER_TIMEOUT, Cell};
+use crate::files::config::SeatConfig;
 use crate::files::document::Document;
 use crate::hearsay::Hearsay;
 use crate::records::{directory, floor_records};
@@ -19,6 +21,9 @@ use tallyguard_protocol::founding::{
 };
 use tallyguard_protocol::ids::{Hash, SeatId};
 use tallyguard_succession::{CellDirectory, DirectoryChange, PlanOptions, Proposal, SeatOffer};
+
+/// How much longer than the others a seat that is left out may take, to begin its offer.
+const NAMED_SEATS: Duration = Duration::from_millis(500);
 
 /// What the recovery nodes found, and the plan that follows from it, if any does.
 pub struct Survey {
@@ -107,8 +112,13 @@ pub fn redraft_with_more_logs(
     };
     let (read, without) = (machines(saved), Vec::from_iter(operator.without.iter().copied()));
     let unread = operator.seats.iter().filter(|seat| !read.contains(&seat.machine));
-    let offers_logs = |seat| offer_of(cell, &old, seat).is_ok_and(|it| !it.offer().logs.is_empty());
-    if !in_parallel(unread, offers_logs).contains(&true) {
+    let unread = Vec::from_iter(unread.map(|seat| seat.id));
+    let offers_logs = |(seat, offer): (SeatId, Result<SeatOffer, _>)| {
+        unread.contains(&seat) && offer.is_ok_and(|it| !it.offer().logs.is_empty())
+    };
+    if unread.is_empty()
+        || !offers_of(cell, &old, &operator.seats, &operator.without).into_iter().any(offers_logs)
+    {
         return Ok(None);
     }
     let options = options(mesh, cell, &without, saved.charter.has_waiver())?;
@@ -150,7 +160,7 @@ pub fn survey(
     let mut answers = Vec::new();
     // Whatever has come when the time is up is all that the plan has.
     let _ = retry(timeout, || {
-        answers = in_parallel(&options.seats, |seat| (seat.id, offer_of(cell, old, seat)));
+        answers = offers_of(cell, old, &options.seats, &options.without);
         match answers.iter().all(|(seat, offer)| offer.is_ok() || options.without.contains(seat)) {
             true => Ok(()),
             false => Err(unavailable!("some are absent")),
@@ -198,9 +208,35 @@ fn advise_on_a_doubted_revocation(seat: SeatId) -> String {
     )
 }
 
-fn offer_of(cell: &Cell, old: &VerifiedCharter, seat: &Seat) -> Result<SeatOffer, String> {
-    let (nonce, config) = (Hash::random(), cell.seat(seat.id).map_err(|why| why.to_string())?);
-    let reply = Hearsay::ask(&config.client, &AdminRequest::Offer { nonce }, ANSWER_TIMEOUT);
+/// A seat that is left out may have the only log of an acked write. So it is waited out, unless most
+/// seats have offered logs.
+fn offers_of(
+    cell: &Cell,
+    old: &VerifiedCharter,
+    seats: &[Seat],
+    without: &BTreeSet<SeatId>,
+) -> Vec<(SeatId, Result<SeatOffer, String>)> {
+    let is_enough = with_grace(NAMED_SEATS, |replies| {
+        let has_logs = |reply: &AdminReply| matches!(reply, AdminReply::Offer(offer) if !offer.statement.unverified().logs.is_empty());
+        let mut silent = cell.seats.iter().zip(replies).filter(|(_, reply)| reply.is_none());
+        silent.all(|(seat, _)| without.contains(&seat.id))
+            && Hearsay::majority(replies.iter().flatten(), replies.len(), has_logs)
+    });
+    let nonce = Hash::random();
+    let replies = ask_all_until(cell, &AdminRequest::Offer { nonce }, ANSWER_TIMEOUT, is_enough);
+    in_parallel(seats, |seat| {
+        let reply = replies.iter().find(|(config, _)| config.id == seat.id);
+        let reply = reply.ok_or_else(|| "the config does not list it".to_owned());
+        (seat.id, reply.and_then(|(config, reply)| offer_in(reply, nonce, old, (seat, config))))
+    })
+}
+
+fn offer_in(
+    reply: &Hearsay,
+    nonce: Hash,
+    old: &VerifiedCharter,
+    (seat, config): (&Seat, &SeatConfig),
+) -> Result<SeatOffer, String> {
     let Some(AdminReply::Offer(offer)) = reply.signed().cloned() else { return Err(reply.note()) };
     let reply = Hearsay::ask(&config.client, &AdminRequest::LogReport, ANSWER_TIMEOUT);
     match reply.signed().cloned() {

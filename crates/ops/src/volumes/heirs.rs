@@ -7,22 +7,35 @@
 use crate::asking::gaps;
 use crate::asking::leader::Leader;
 use crate::cell::Cell;
+use crate::files::document::exists;
+use crate::records::floor_records;
+use crate::volumes::redirects::{LOST, former_cell};
 use crate::waiting::in_parallel;
 use crate::{MeshDir, invalid};
 use anyhow::{Context, Result};
 use std::time::Duration;
+use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::ids::{Route, VolumeId};
+use tallyguard_protocol::leavers::leaver_in;
 use tallyguard_protocol::record::VolumeState;
 
-/// The remaining cell that has the volume, or that has sent it on to another of them.
-pub(super) fn find(mesh: &MeshDir, id: VolumeId, timeout: Duration) -> Result<Cell> {
+/// The remaining cell that has the volume, or that has sent it on to another of them. The trail
+/// has led to the cell on `gone`, of which no redirects are on file.
+pub(super) fn find(mesh: &MeshDir, id: VolumeId, gone: Route, timeout: Duration) -> Result<Cell> {
     let (mut cells, given_up) = (mesh.founded_cells(None)?, gaps::given_up(mesh)?);
+    let is_lost = former_cell(mesh, gone)?.map_or(Ok(false), |it| exists(&it.dir.join(LOST)))?;
+    let check = |floors| if is_lost { Ok(()) } else { check_was_not_leaving(gone, floors) };
+    check(floor_records::for_every_cell(&mesh.path)?)?;
     let ask = |cell: &Cell| {
-        let seen = Leader::of(cell.clone(), timeout)?.inspect(id)?;
-        Ok((cell.rules()?.lineage().route(), seen.statement.unverified().volume_state))
+        let mut leader = Leader::of(cell.clone(), timeout)?;
+        let floors = if is_lost { None } else { Some(FloorLevels::from(&leader.review()?.view)) };
+        let seen = leader.inspect(id)?;
+        Ok((floors, (cell.rules()?.lineage().route(), seen.statement.unverified().volume_state)))
     };
-    let claims = in_parallel(&cells, ask).into_iter().collect::<Result<Vec<_>>>();
-    let claims = claims.context("every cell must answer, to find what has left a given-up one")?;
+    let answers = in_parallel(&cells, ask).into_iter().collect::<Result<(Vec<_>, Vec<_>)>>();
+    let (floors, claims) =
+        answers.context("every cell must answer, to find what has left a given-up one")?;
+    floors.into_iter().flatten().try_for_each(check)?;
     match last_word(&claims, &given_up) {
         Ok(Some(at)) => Ok(cells.swap_remove(at)),
         Err([one, other]) => Err(conflict([one, other].map(|at| (&cells[at], claims[at].1)))),
@@ -33,6 +46,19 @@ pub(super) fn find(mesh: &MeshDir, id: VolumeId, timeout: Duration) -> Result<Ce
             ))
         }
     }
+}
+
+/// A retired cell's tombstones are only on file. Without them, a compromised cell's claim would
+/// bring a destroyed volume back.
+fn check_was_not_leaving(gone: Route, floors: FloorLevels) -> Result<()> {
+    if floors.programs.keys().filter_map(|it| leaver_in(it)).any(|it| it.route() == gone) {
+        return Err(invalid!(
+            "this mesh directory lacks the redirects of the retired cell {gone}. {}. Only if that \
+             cell was lost before its retirement ended, create the empty file cells/NAME/{LOST}",
+            gaps::HOW_TO_MERGE
+        ));
+    }
+    Ok(())
 }
 
 /// The error for two cells' claims that cannot both be true.

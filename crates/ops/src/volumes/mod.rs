@@ -6,8 +6,11 @@ pub(crate) mod lost_names;
 pub mod move_harm;
 pub mod moves;
 pub mod old_cells;
+pub(crate) mod redirects;
 pub mod siblings;
+pub(crate) mod trails;
 
+use crate::asking::attendance::Attendance;
 use crate::asking::gaps;
 use crate::asking::leader::Leader;
 use crate::cell::Cell;
@@ -16,13 +19,14 @@ use crate::records::register::{Home, Register, RegisterEntry};
 use crate::waiting::in_parallel;
 use crate::{MeshDir, invalid, unavailable};
 use anyhow::{Context, Result};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Mutex;
 use std::time::Duration;
 use tallyguard_protocol::admin::Inspection;
+use tallyguard_protocol::census::Whereabouts;
 use tallyguard_protocol::ids::{Lineage, VolumeId};
 use tallyguard_protocol::order::{Action, MovingVolume, OrderRefused, in_orders};
-use tallyguard_protocol::record::VolumeState;
+use tallyguard_protocol::record::{Record, VolumeState};
 use tallyguard_protocol::transfer::FromCell;
 use tallyguard_serve::logging::say;
 
@@ -35,8 +39,8 @@ pub struct Located {
     /// The cell whose move led to `cell`, if one was followed.
     pub sender: Option<Cell>,
     pub volume_state: VolumeState,
-    /// The cell's word on it, which has been verified.
-    pub signed: FromCell<Inspection>,
+    /// The cell's word on it, which has been verified. None for a tombstone in a retired cell.
+    pub signed: Option<FromCell<Inspection>>,
 }
 
 /// Where the register has the volume, or else the only cell.
@@ -74,7 +78,8 @@ pub fn locate(mesh: &MeshDir, name: &str, timeout: Duration) -> Result<Located> 
 /// For a volume that the register lacks. None if no cell has it. Nothing shows where its trail starts,
 /// so every cell is asked, and none's claim outranks another's.
 pub fn locate_by_id(mesh: &MeshDir, id: VolumeId, timeout: Duration) -> Result<Option<Located>> {
-    let cells = mesh.founded_cells(None)?;
+    let Attendance { present, missing } = Attendance::of(mesh.founded_cells(None)?, timeout)?;
+    let cells = Vec::from_iter(present.into_iter().map(|(cell, _)| cell));
     let trails = in_parallel(&cells, |cell| follow(mesh, id, cell.rules()?.lineage(), timeout));
     let (mut ends, mut failures) = (Vec::<Located>::new(), Vec::new());
     for (cell, trail) in cells.iter().zip(trails) {
@@ -87,6 +92,7 @@ pub fn locate_by_id(mesh: &MeshDir, id: VolumeId, timeout: Duration) -> Result<O
     ends.sort_by_key(|end| (end.volume_state != VolumeState::Destroyed, !end.is_live()));
     let mut ends = ends.into_iter();
     let Some(found) = ends.next() else {
+        missing.check()?;
         return match failures.into_iter().next() {
             Some((_, why)) => Err(why),
             None => gaps::every_cell(mesh, None, timeout).map(|_| None),
@@ -95,10 +101,26 @@ pub fn locate_by_id(mesh: &MeshDir, id: VolumeId, timeout: Duration) -> Result<O
     if let Some(rival) = ends.find(|end| end.is_live() && end.cell.name != found.cell.name) {
         return Err(heirs::conflict([&found, &rival].map(|end| (&end.cell, end.volume_state))));
     }
+    for name in missing.names() {
+        say(format_args!("warning: cell {name} may know otherwise, and does not answer"));
+    }
     for (name, why) in failures {
         say(format_args!("warning: cell {name} may know otherwise: {why:#}"));
     }
     found.unless_in_transit(&id.to_string()).map(Some)
+}
+
+/// Every cell that the registered volume of this name has been in, if its record shows which.
+pub fn cells_visited(mesh: &MeshDir, name: &str, timeout: Duration) -> Result<Option<Vec<Cell>>> {
+    let Some(entry) = Register::read(&mesh.path)?.get(name)? else { return Ok(None) };
+    let Ok(found) = locate(mesh, name, timeout.min(moves::BRIEF_TIMEOUT)) else { return Ok(None) };
+    Ok(match (found.volume_state, mesh.cell_on(entry.home.born_in.route())) {
+        (VolumeState::Live(Record { moves: 0, .. }), _) => Some(vec![found.cell]),
+        (VolumeState::Live(Record { moves: 1, .. }), Ok(first)) if first.is_founded() => {
+            Some(vec![first, found.cell])
+        }
+        _ => None,
+    })
 }
 
 impl Located {
@@ -130,8 +152,23 @@ fn follow(mesh: &MeshDir, id: VolumeId, from: Lineage, timeout: Duration) -> Res
     let (mut next, mut sender, mut moves_seen) = (from.route(), None, 0);
     for _ in 0..MAX_HOPS {
         let cell = if given_up.contains(&next) {
+            if let Some((cell, saved)) = redirects::of_retired(mesh, next)? {
+                match saved.rows().find(|&(volume, _)| volume == id) {
+                    Some((_, Whereabouts::Left { to, moves, .. })) if moves > moves_seen => {
+                        (next, sender, moves_seen) = (to, Some(cell), moves);
+                        continue;
+                    }
+                    Some((_, Whereabouts::Destroyed)) => {
+                        let volume_state = VolumeState::Destroyed;
+                        return Ok(Located { id, cell, sender, volume_state, signed: None });
+                    }
+                    _ => {
+                        return Err(invalid!("cell {} was retired without volume {id}", cell.name));
+                    }
+                }
+            }
             (sender, moves_seen) = (None, 0);
-            heirs::find(mesh, id, timeout)?
+            heirs::find(mesh, id, next, timeout)?
         } else {
             mesh.cell_on(next)?
         };
@@ -141,7 +178,9 @@ fn follow(mesh: &MeshDir, id: VolumeId, from: Lineage, timeout: Duration) -> Res
             VolumeState::Moved { to, moves } if moves > moves_seen => {
                 (next, sender, moves_seen) = (to.route, Some(cell), moves);
             }
-            volume_state => return Ok(Located { id, cell, sender, volume_state, signed }),
+            volume_state => {
+                return Ok(Located { id, cell, sender, volume_state, signed: Some(signed) });
+            }
         }
     }
     Err(unavailable!(
@@ -156,35 +195,69 @@ pub fn find_stranded(mesh: &MeshDir, names: &[String], timeout: Duration) -> Res
     if given_up.is_empty() {
         return Ok(());
     }
-    let (mut register, mut stranded) = (Register::read(&mesh.path)?, Vec::new());
-    for name in names {
-        let home = register.get(name)?.map(|entry| entry.home);
-        let home = home.filter(|home| given_up.contains(&home.kept_by.route()));
-        stranded.extend(
-            home.map(|it| (MovingVolume { born_in: it.born_in, name: name.clone() }, it.kept_by)),
-        );
-    }
-    correct_register(mesh, &stranded, timeout).map(drop)
+    let stranded = || homes_of(mesh, names, |home| given_up.contains(&home.kept_by.route()));
+    trails::correct_register(mesh, &stranded()?, timeout)?;
+    let lost =
+        |(name, home): (String, Home)| (MovingVolume { born_in: home.born_in, name }, home.kept_by);
+    correct_register(mesh, &Vec::from_iter(stranded()?.into_iter().map(lost)), timeout).map(drop)
 }
 
-/// Once a cell has been given up, a trail may break there. So this corrects the register for those of
-/// `names` that have left their registered cell, unless that is down.
+/// Corrects the register for those of `names` that have left their registered cell, unless that is
+/// down. Another copy of the directory may have moved them.
 pub fn find_missed_moves(mesh: &MeshDir, names: &[String], timeout: Duration) -> Result<()> {
-    if gaps::given_up(mesh)?.is_empty() {
-        return Ok(());
+    if gaps::has_had_several_cells(mesh)? {
+        trails::correct_register(mesh, &homes_of(mesh, names, |_| true)?, timeout)?;
     }
-    let (mut register, mut listed) = (Register::read(&mesh.path)?, Vec::new());
-    for name in names {
-        listed.extend(register.get(name)?.map(|_| name.clone()));
+    find_stranded(mesh, names, timeout)
+}
+
+/// Leaves out, with a note, the volumes whose tombstones went with a retired cell. No cell could
+/// answer a manifest or an order for one.
+pub fn without_long_destroyed(
+    mesh: &MeshDir,
+    mut names: Vec<String>,
+    timeout: Duration,
+) -> Result<Vec<String>> {
+    let given_up = gaps::given_up(mesh)?;
+    if !given_up.is_empty() {
+        trails::correct_register(mesh, &homes_of(mesh, &names, |_| true)?, timeout)?;
     }
-    find_stranded(mesh, &listed, timeout)?;
-    for (lineage, volumes) in by_keeper(mesh, &listed)? {
-        let cell = mesh.cell_on(lineage.route())?;
-        if gaps::review_unless_down(&cell, timeout)?.is_some() {
-            follow_those_that_left(mesh, &cell, &volumes, timeout)?;
+    for route in given_up {
+        let kept = homes_of(mesh, &names, |home| home.kept_by.route() == route)?;
+        if !kept.is_empty()
+            && let Some((cell, saved)) = redirects::of_retired(mesh, route)?
+        {
+            let tombstones = saved.rows().filter(|&(_, row)| row == Whereabouts::Destroyed);
+            let tombstones: HashSet<_> = tombstones.map(|(volume, _)| volume).collect();
+            let is_destroyed = |(name, home): &(String, Home)| {
+                tombstones.contains(&VolumeId::new(home.born_in, name))
+            };
+            let destroyed = BTreeMap::from_iter(kept.into_iter().filter(is_destroyed));
+            if let Some(name) = destroyed.keys().next() {
+                say(format_args!(
+                    "note: {} volumes, such as {name:?}, were destroyed in cell {}, and are left out",
+                    destroyed.len(),
+                    cell.name
+                ));
+            }
+            names.retain(|name| !destroyed.contains_key(name));
         }
     }
-    Ok(())
+    Ok(names)
+}
+
+/// Those of `names` that the register has in a home that is `wanted`.
+fn homes_of(
+    mesh: &MeshDir,
+    names: &[String],
+    wanted: impl Fn(&Home) -> bool,
+) -> Result<Vec<(String, Home)>> {
+    let (mut register, mut found) = (Register::read(&mesh.path)?, Vec::new());
+    for name in names {
+        let home = register.get(name)?.map(|entry| entry.home).filter(&wanted);
+        found.extend(home.map(|home| (name.clone(), home)));
+    }
+    Ok(found)
 }
 
 /// Corrects the register for those of `volumes` that `cell` has sent on, and counts them.

@@ -2,6 +2,7 @@
 
 use crate::asking::gaps;
 use crate::asking::leader::{Leader, check_level};
+use crate::asking::status::Placement;
 use crate::cell::Cell;
 use crate::policy::{elders, floors};
 use crate::records::enrolment;
@@ -11,18 +12,23 @@ use crate::{MeshDir, invalid, unavailable};
 use anyhow::{Context, Result, bail};
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
-use tallyguard_protocol::admin::{AdminReply, AdminRequest, OpenMove, Review};
+use tallyguard_protocol::admin::{AdminReply, AdminRequest, OpenMove, Page, Review};
 use tallyguard_protocol::authority::Delegation;
+use tallyguard_protocol::census::OpenMoveById;
 use tallyguard_protocol::floors::FloorLevels;
-use tallyguard_protocol::ids::{CellId, Hash, VolumeId};
+use tallyguard_protocol::ids::{CellId, Hash, Lineage, VolumeId};
 use tallyguard_protocol::limits::room_for_limited_keys;
-use tallyguard_protocol::order::{Action, Destination, MovingVolume, in_orders};
+use tallyguard_protocol::order::{Action, Destination, MovingVolume, PER_ORDER, in_orders};
 use tallyguard_protocol::record::VolumeState;
+use tallyguard_protocol::status::CellView;
 use tallyguard_serve::logging::say;
 
 /// How long a new cell is given to answer, where a move can do without that.
 pub(crate) const BRIEF_TIMEOUT: Duration = Duration::from_secs(2);
+
+const PROMPT_MOVE: Duration = Duration::from_millis(50);
 
 /// The orders that bring these volumes to the cell `to`, each with the cell that it is for.
 pub fn drafts(mesh: &MeshDir, names: &[String], to: &Cell) -> Result<Vec<(Cell, Action)>> {
@@ -54,43 +60,63 @@ pub fn resends_of_all(
 ) -> Result<Vec<(Cell, Action)>> {
     let mut leader = Leader::of(from.clone(), timeout)?;
     let review = leader.review()?;
-    let open = open_moves(&mut leader, &review)?;
-    let mut by_destination = BTreeMap::<_, Vec<MovingVolume>>::new();
-    open.into_iter().for_each(|it| by_destination.entry(it.to).or_default().extend(it.volumes));
+    let (named, by_ids) =
+        (open_moves(&mut leader, &review)?, open_moves_by_id(&mut leader, &review)?);
+    let mut by_destination = BTreeMap::<_, (Vec<MovingVolume>, Vec<VolumeId>)>::new();
+    named.into_iter().for_each(|it| by_destination.entry(it.to).or_default().0.extend(it.volumes));
+    by_ids.into_iter().for_each(|it| by_destination.entry(it.to).or_default().1.extend(it.volumes));
     let (mut orders, given_up) = (Vec::new(), gaps::given_up(mesh)?);
-    for (to, volumes) in by_destination {
+    for (to, (volumes, ids)) in by_destination {
         if given_up.contains(&to.route()) {
             say(format_args!(
                 "warning: {} volumes were on their way to a cell that has been given up, and are \
                  not sent again",
-                volumes.len()
+                volumes.len() + ids.len()
             ));
             continue;
         }
-        orders.extend(resends_of(from, &volumes, &mesh.cell_on(to.route())?, false)?);
+        let to = mesh.cell_on(to.route())?;
+        orders.extend(resends_of(from, &volumes, &to, false)?);
+        for ids in ids.chunks(PER_ORDER) {
+            orders.push((from.clone(), by_id(ids.to_vec(), &to)?));
+        }
     }
     Ok(orders)
 }
 
-/// What the cell has in transit, at `review` or later.
+/// What the cell has in transit under orders with names, at `review` or later.
 fn open_moves(leader: &mut Leader, review: &Review) -> Result<Vec<OpenMove>> {
     check_level(&review.view)?;
-    if review.view.moving == 0 {
-        return Ok(Vec::new());
-    }
-    let mut open = Vec::<OpenMove>::new();
-    loop {
-        let after = open.last().map_or(0, |last| last.sequence);
+    all_open(review.view.moving > 0, |last: Option<&OpenMove>| {
+        let after = last.map_or(0, |last| last.sequence);
         let request = AdminRequest::Moves { nonce: Hash::random(), after };
-        let page = leader.page(&request, review.index, |reply| match reply {
+        leader.page(&request, review.index, |reply| match reply {
             AdminReply::Moves(page) => Some(page),
             _ => None,
-        })?;
-        if page.items.is_empty() {
-            return Ok(open);
-        }
-        open.extend(page.items);
+        })
+    })
+}
+
+fn open_moves_by_id(leader: &mut Leader, review: &Review) -> Result<Vec<OpenMoveById>> {
+    all_open(review.view.moving > 0 && review.view.level >= 5, |last: Option<&OpenMoveById>| {
+        let after = last.map_or(0, |last| last.sequence);
+        let request = AdminRequest::MovesById { nonce: Hash::random(), after };
+        leader.page(&request, review.index, |reply| match reply {
+            AdminReply::MovesById(page) => Some(page),
+            _ => None,
+        })
+    })
+}
+
+fn all_open<T>(
+    may_have_any: bool,
+    mut page_after: impl FnMut(Option<&T>) -> Result<Page<T>>,
+) -> Result<Vec<T>> {
+    let mut open = Vec::new();
+    while may_have_any && let Some(next) = page_after(open.last())?.items.pop() {
+        open.push(next);
     }
+    Ok(open)
 }
 
 /// Waits until the old cell has none of `volumes` in transit. Other volumes' moves may be stuck.
@@ -99,10 +125,34 @@ pub(crate) fn await_arrival(
     volumes: impl Iterator<Item = VolumeId>,
 ) -> Result<()> {
     let awaited: HashSet<_> = volumes.collect();
+    await_arrival_of(from, |_, volume| awaited.contains(&volume))
+}
+
+/// The same for each volume that `is_awaited`, which is also told the volume's destination.
+pub(crate) fn await_arrival_of(
+    from: &mut Leader,
+    is_awaited: impl Fn(Lineage, VolumeId) -> bool,
+) -> Result<()> {
+    // Most moves end in a few milliseconds, and listing them would only hold them up.
+    let have_all_ended = retry(PROMPT_MOVE, || match from.review() {
+        Ok(review) if review.view.moving > 0 => Err(unavailable!("some are in transit")),
+        review => Ok(review),
+    });
+    if let Ok(review) = have_all_ended {
+        return review.map(drop);
+    }
     retry(from.timeout(), || {
         let review = from.review()?;
-        let open = open_moves(from, &review)?.into_iter().flat_map(|it| it.volumes);
-        match open.filter(|it| awaited.contains(&it.id())).count() {
+        let (named, by_ids) = (open_moves(from, &review)?, open_moves_by_id(from, &review)?);
+        // Meanwhile an order with names may have taken a move by id over.
+        let later = from.review()?;
+        let is_current = later.view.next_order == review.view.next_order;
+        let taken_over = if is_current { Vec::new() } else { open_moves(from, &later)? };
+        let named = named.iter().chain(&taken_over);
+        let named = named.flat_map(|open| open.volumes.iter().map(|it| (open.to, it.id())));
+        let by_ids = by_ids.iter().flat_map(|open| open.volumes.iter().map(|&id| (open.to, id)));
+        let open = named.chain(by_ids).filter(|&(to, volume)| is_awaited(to, volume));
+        match open.collect::<HashSet<_>>().len() {
             0 => Ok(()),
             in_transit => Err(unavailable!(
                 "the new cell has not yet confirmed {in_transit} volumes, and the old leader's log \
@@ -110,6 +160,20 @@ pub(crate) fn await_arrival(
             )),
         }
     })
+}
+
+pub(crate) fn by_id(volumes: Vec<VolumeId>, to: &Cell) -> Result<Action> {
+    Ok(Action::MoveById { volumes, to: destination(to)? })
+}
+
+pub(crate) fn check_takes_volumes(cell: &Cell, view: &CellView) -> Result<()> {
+    match Placement::of(cell.rules()?.lineage(), view) {
+        Placement::Open => Ok(()),
+        Placement::Leaving => Err(invalid!("cell {} is being retired", cell.name)),
+        Placement::Cordoned => {
+            Err(invalid!("cell {} is cordoned; see `tallyguard cell uncordon`", cell.name))
+        }
+    }
 }
 
 pub(crate) fn resends_of(
@@ -125,7 +189,7 @@ pub(crate) fn resends_of(
     Ok(in_orders(volumes).map(resend).collect())
 }
 
-fn destination(to: &Cell) -> Result<Box<Destination>> {
+pub(crate) fn destination(to: &Cell) -> Result<Box<Destination>> {
     Ok(Box::new(Destination {
         certificate: to.charter()?.certificate,
         addresses: to.client_addresses(),
@@ -139,6 +203,18 @@ pub(crate) fn check(
     signer: &Delegation,
     action: &Action,
 ) -> Result<()> {
+    // The only moves by id that come this way repeat open ones.
+    check_as(mesh, from, signer, action, matches!(action, Action::Move { .. }))
+}
+
+/// A resend gives up nothing. If it `is_move`, it cannot be called back.
+pub(crate) fn check_as(
+    mesh: &MeshDir,
+    from: &mut Leader,
+    signer: &Delegation,
+    action: &Action,
+    is_move: bool,
+) -> Result<()> {
     let Some((_, to)) = action.as_move() else { return Ok(()) };
     let volumes = action.named_volumes();
     let named = to.certificate.unverified();
@@ -147,8 +223,6 @@ pub(crate) fn check(
     if matches!(action, Action::Resend { delivered_too: true, .. }) {
         check_were_last_sent(mesh, from, volumes, &to)?;
     }
-    // A resend gives up nothing, but a move cannot be called back.
-    let is_move = matches!(action, Action::Move { .. });
     if is_move {
         check_serves(&to, named.id(), from.timeout())?;
     }
@@ -167,6 +241,7 @@ pub(crate) fn check(
     check_level(&view).with_context(|| format!("nothing was moved to cell {}", to.name))?;
     floors::check_move(mesh, &needed, &to, &view)?;
     if is_move {
+        check_takes_volumes(&to, &view).context("nothing was moved")?;
         elders::check_move(mesh, (from.cell(), &here), (&to, &view), timeout)?;
     }
     let objection = if signer.serial < view.signer_floor {
@@ -253,6 +328,21 @@ pub(crate) fn check_arrived(mesh: &MeshDir, action: &Action, timeout: Duration) 
     let Action::Move { volumes, to } = action else { return Ok(()) };
     let to = mesh.cell_on(to.certificate.unverified().lineage.route())?;
     check_all_held(mesh, volumes, &to, timeout)
+}
+
+/// Whether `cell` has each of these volumes, live or destroyed.
+pub(crate) fn have_arrived(
+    volumes: &[MovingVolume],
+    cell: &Cell,
+    timeout: Duration,
+) -> Result<bool> {
+    let has_all = AtomicBool::new(true);
+    inspect_each(cell, volumes, timeout, |_, seen| {
+        let is_here = matches!(seen.volume_state, VolumeState::Live(_) | VolumeState::Destroyed);
+        has_all.fetch_and(is_here, Ordering::Relaxed);
+        Ok(())
+    })?;
+    Ok(has_all.into_inner())
 }
 
 /// Checks that `cell` holds these volumes, as the register says. For those that it has sent on, the

@@ -118,7 +118,7 @@ pub fn draft(verb: OrderVerb, setting: &Setting, signer: &Signer) -> Result<Draf
     let &Setting { ref mesh, timeout, .. } = setting;
     let plain = |action| Ok(DraftedOrders::of(vec![(setting.cell()?, action)]));
     let found = |volumes: VolumesArg| {
-        let names = volumes.read()?;
+        let names = volumes::without_long_destroyed(mesh, volumes.read()?, timeout)?;
         volumes::find_stranded(mesh, &names, timeout).map(|()| names)
     };
     match verb {

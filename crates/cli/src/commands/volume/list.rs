@@ -2,11 +2,12 @@ use crate::failure::{self, Exit, Failure};
 use crate::output::OutputMode;
 use crate::table::{or_dash, printable};
 use serde::Serialize;
+use serde_json::json;
 use std::io::{self, BufWriter, StdoutLock, Write};
 use std::num::NonZeroUsize;
 use std::time::Duration;
 use tallyguard_ops::MeshDir;
-use tallyguard_ops::asking::gaps;
+use tallyguard_ops::asking::attendance::{Attendance, Missing};
 use tallyguard_ops::asking::listing::VolumePages;
 use tallyguard_ops::files::config::Name;
 use tallyguard_ops::records::names::Names;
@@ -17,6 +18,8 @@ use tallyguard_protocol::ids::VolumeId;
 const BATCH: usize = 1 << 20;
 
 /// List the volumes that each cell has a record of, in an order that their ids fix.
+///
+/// If a cell is down, it lists the others' and exits 3.
 #[derive(clap::Args)]
 pub struct Args {
     /// Only this cell's.
@@ -44,23 +47,27 @@ pub fn run(
     timeout: Duration,
     output: OutputMode,
 ) -> anyhow::Result<()> {
-    let mut cells = gaps::every_cell(mesh, args.cell.as_deref(), timeout)?;
-    if let Some((name, _)) = &args.after {
-        let unknown =
-            || Failure::usage(format!("the cursor is for cell {name}, which is not listed"));
-        cells.drain(..cells.iter().position(|cell| cell.name == *name).ok_or_else(unknown)?);
-    }
-    let mut after = args.after.map(|(_, id)| id);
-    let cells =
-        cells.iter().map(|it| Ok((&it.name, VolumePages::open(it, after.take(), timeout)?)));
+    let mut cells = mesh.founded_cells(args.cell.as_deref())?;
+    let Attendance { present, mut missing } = match &args.after {
+        None => Attendance::of_mesh(mesh, args.cell.as_deref(), timeout)?,
+        Some((name, _)) => {
+            let unknown =
+                || Failure::usage(format!("the cursor is for cell {name}, which is not listed"));
+            cells.drain(..cells.iter().position(|cell| cell.name == *name).ok_or_else(unknown)?);
+            Attendance::of(cells, timeout)?
+        }
+    };
+    let cells = present.iter().map(|(cell, review)| {
+        let after = args.after.as_ref().filter(|(name, _)| *name == cell.name).map(|&(_, id)| id);
+        Ok((&cell.name, VolumePages::after(cell, review, timeout)?.skipping_to(after)))
+    });
     let cells = cells.collect::<anyhow::Result<Vec<_>>>()?;
     let limit = args.limit.map_or(usize::MAX, usize::from);
     let (mut names, mut printer) = (Names::read(mesh)?, Printer::start(output)?);
-    let listed = list(cells, limit, &mut names, &mut printer);
-    let printed = match &listed {
-        Ok(next) => printer.finish(next.as_deref()),
-        Err(error) => printer.abort(error),
-    };
+    let listed = list(cells, limit, &mut missing, &mut names, &mut printer);
+    let next = listed.as_ref().ok().cloned().flatten();
+    let listed = listed.and(missing.check());
+    let printed = printer.finish(next, &missing, listed.as_ref().err());
     match (listed, printed) {
         // A reader such as `head` has had all that it wants.
         (_, Err(error)) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
@@ -73,6 +80,7 @@ pub fn run(
 fn list(
     cells: Vec<(&Name, VolumePages)>,
     limit: usize,
+    missing: &mut Missing,
     names: &mut Names,
     printer: &mut Printer,
 ) -> anyhow::Result<Option<String>> {
@@ -85,7 +93,7 @@ fn list(
     };
     let mut room = limit;
     for (cell, mut pages) in cells {
-        while let Some(page) = pages.next_page()? {
+        while let Some(page) = missing.note(cell, pages.next_page())?.flatten() {
             for listed in page {
                 if room == 0 {
                     let next = batch.last().map(|(cell, last)| format!("{cell}:{}", last.volume));
@@ -179,19 +187,19 @@ impl Printer {
         Ok(serde_json::to_writer(&mut self.out, line).map_err(io::Error::from)?)
     }
 
-    fn finish(&mut self, next: Option<&str>) -> io::Result<()> {
-        match next {
-            next if self.json => writeln!(self.out, r#"],"next":{}}}"#, serde_json::json!(next))?,
-            Some(next) => writeln!(self.out, "there are more; go on with --after {next}")?,
-            None => {}
-        }
-        self.out.flush()
-    }
-
-    /// Ends the object that has been begun with the fields of a failure.
-    fn abort(&mut self, error: &anyhow::Error) -> io::Result<()> {
+    /// With an `error`, the object ends with the fields of a failure too.
+    fn finish(
+        &mut self,
+        next: Option<String>,
+        missing: &Missing,
+        error: Option<&anyhow::Error>,
+    ) -> io::Result<()> {
         if self.json {
-            writeln!(self.out, "],{}", &failure::to_json(error).to_string()[1..])?;
+            let mut rest = error.map_or(json!({}), failure::to_json);
+            (rest["next"], rest["missing"]) = (json!(next), json!(missing.names()));
+            writeln!(self.out, "],{}", &rest.to_string()[1..])?;
+        } else if let Some(next) = next {
+            writeln!(self.out, "there are more; go on with --after {next}")?;
         }
         self.out.flush()
     }

@@ -1,4 +1,5 @@
 mod list;
+mod versions;
 
 use crate::args::{MachineArg, MeshArg, SignerArg, TimeoutArg};
 use crate::failure::Failure;
@@ -35,6 +36,7 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Verb {
     List(list::Args),
+    Versions(versions::Args),
     /// Show the volume's counter, digest, owner, program and machine, with its cell's signature.
     Inspect {
         /// Its name, or its id from a node's log.
@@ -65,6 +67,7 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let (mesh, timeout) = (args.mesh.open()?, args.timeout.timeout);
     match args.verb {
         Verb::List(args) => list::run(&mesh, args, timeout, output),
+        Verb::Versions(args) => versions::run(&mesh, args, timeout, output),
         Verb::Inspect { name } => {
             let registered = Names::read(&mesh)?.find_volume(&name)?;
             let name = registered.as_ref().unwrap_or(&name);
@@ -87,14 +90,16 @@ fn inspect(mesh: &MeshDir, found: &Located, name: &str, output: OutputMode) -> a
         VolumeState::Destroyed => ("destroyed", json!({})),
         VolumeState::Unknown | VolumeState::Moved { .. } => ("unknown", json!({})),
     };
-    let (certificate, statement) = (found.signed.certificate.unverified(), &found.signed.statement);
-    if let VolumeState::Live(_) = found.volume_state {
-        let (names, seen) = (Names::read(mesh)?, statement.unverified());
-        report["program"] = json!(seen.program.map(|id| names.program(id)));
-        report["machine"] = json!(seen.machine.map(|id| names.machine(id)));
+    if let Some(signed) = &found.signed {
+        let (certificate, statement) = (signed.certificate.unverified(), &signed.statement);
+        if let VolumeState::Live(_) = found.volume_state {
+            let (names, seen) = (Names::read(mesh)?, statement.unverified());
+            report["program"] = json!(seen.program.map(|id| names.program(id)));
+            report["machine"] = json!(seen.machine.map(|id| names.machine(id)));
+        }
+        report["signed_by"] = json!(certificate.key);
+        report["signature"] = json!(statement.signature_by(certificate.key));
     }
-    report["signed_by"] = json!(certificate.key);
-    report["signature"] = json!(statement.signature_by(certificate.key));
     let mut lines =
         vec![format!("volume {name:?} ({}) is {state} in cell {}", found.id, found.cell.name)];
     let fields = report.as_object().into_iter().flatten();

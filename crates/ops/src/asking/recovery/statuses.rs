@@ -1,6 +1,8 @@
 //! What the seats say of their own nodes. Any one host can lie.
 
-use crate::asking::inquiry::{Replies, ask_all_until};
+use crate::asking::inquiry::{
+    CUT_OFF_SEATS, Replies, ask_all_until, only_dark_seats_are_silent, with_grace,
+};
 use crate::asking::latest;
 use crate::asking::unlisted::UnlistedSeats;
 use crate::cell::Cell;
@@ -24,8 +26,16 @@ pub(crate) struct Statuses {
 }
 
 impl Statuses {
-    pub fn ask(cell: &Cell) -> Self {
-        Self::of(cell.ask_all(&AdminRequest::Status, ANSWER_TIMEOUT))
+    /// It does not wait out the seats in `without`, nor those that most voters see as down.
+    pub fn ask(cell: &Cell, without: &[SeatId]) -> Self {
+        Self::ask_all_but(cell, without, ANSWER_TIMEOUT)
+    }
+
+    fn ask_all_but(cell: &Cell, without: &[SeatId], timeout: Duration) -> Self {
+        let is_enough = with_grace(CUT_OFF_SEATS, |replies| {
+            only_dark_seats_are_silent(cell, replies, |seat| without.contains(&seat))
+        });
+        Self::of(ask_all_until(cell, &AdminRequest::Status, timeout, is_enough))
     }
 
     /// Any seat may hold the only memory of a write, so each gets all of `timeout`, unless most of
@@ -53,15 +63,18 @@ impl Statuses {
     }
 
     /// For a caller that must not take even one slow node for one that has gone.
-    pub fn ask_patiently(cell: &Cell) -> Self {
-        Self::of(cell.ask_all(&AdminRequest::Status, latest::SLOW_LINK))
+    pub fn ask_patiently(cell: &Cell, without: &[SeatId]) -> Self {
+        Self::ask_all_but(cell, without, latest::SLOW_LINK)
     }
 
     /// For a caller that must not take a slow cell for one that is down.
     pub fn ask_even_if_slow(cell: &Cell) -> Self {
-        Self::of(latest::ask_even_if_slow(cell, &AdminRequest::Status, latest::SLOW_LINK, |_| {
-            false
-        }))
+        Self::ask_within(cell, latest::SLOW_LINK)
+    }
+
+    /// Silent seats get all of `timeout` only if they could be a majority.
+    pub fn ask_within(cell: &Cell, timeout: Duration) -> Self {
+        Self::of(latest::ask_even_if_slow(cell, &AdminRequest::Status, timeout, |_| false))
     }
 
     fn of(replies: Vec<(&SeatConfig, Hearsay)>) -> Self {

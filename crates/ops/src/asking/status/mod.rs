@@ -12,6 +12,7 @@ pub use node_report::NodeReport;
 pub use survey::DEFAULT_TIMEOUT;
 pub(crate) use survey::why_silent;
 
+use crate::asking::leader::Leader;
 use crate::cell::Cell;
 use crate::files::config::Name;
 use crate::records::floor_advice;
@@ -21,8 +22,12 @@ use crate::{MeshDir, unavailable};
 use anyhow::Result;
 use serde::Serialize;
 use std::time::{Duration, Instant};
-use tallyguard_protocol::ids::{CellId, SeatId};
+use tallyguard_protocol::floors::FloorLevels;
+use tallyguard_protocol::ids::{CellId, Lineage, SeatId};
 use tallyguard_protocol::status::{CellView, Condition, SeatState};
+
+/// Any member of a cell that has just answered can give its census.
+const CENSUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Clone, Serialize)]
 pub struct MeshStatus {
@@ -60,6 +65,9 @@ pub struct CellStatus {
     pub faulty_links: Vec<[SeatId; 2]>,
     /// The leader's, or another voter's if no leader answers.
     pub view: Option<CellView>,
+    /// Its records, less the redirects and tombstones. None below level 5, or if it is not open.
+    pub live_volumes: Option<u64>,
+    pub placement: Option<Placement>,
     /// The numbers of the orders from this mesh directory whose outcome it has not learnt.
     pub unanswered_orders: Vec<u64>,
     /// A warning for each floor or revocation that this mesh directory has for it, and `view` lacks.
@@ -83,9 +91,40 @@ pub enum CellVerdict {
     Closed,
 }
 
-/// Each cell has until `timeout` to sign an answer.
+/// Whether a cell gets further volumes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Placement {
+    Open,
+    Cordoned,
+    Leaving,
+}
+
+impl Placement {
+    pub fn of(cell: Lineage, view: &CellView) -> Self {
+        match view.takes_volumes() {
+            _ if FloorLevels::from(view).is_leaving(cell) => Self::Leaving,
+            true => Self::Open,
+            false => Self::Cordoned,
+        }
+    }
+
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Open => "open",
+            Self::Cordoned => "cordoned",
+            Self::Leaving => "leaving",
+        }
+    }
+}
+
 pub fn of_mesh(mesh: &MeshDir, timeout: Option<Duration>) -> Result<MeshStatus> {
-    let cells = in_parallel(&mesh.cells(), |cell| of_cell(cell, timeout));
+    of_cells(&mesh.cells(), timeout)
+}
+
+/// Each cell has until `timeout` to sign an answer.
+pub fn of_cells(cells: &[Cell], timeout: Option<Duration>) -> Result<MeshStatus> {
+    let cells = in_parallel(cells, |cell| of_cell(cell, timeout));
     let cells = cells.into_iter().collect::<Result<Vec<_>>>()?;
     let least = |margin: fn(&CellStatus) -> u8| cells.iter().map(margin).min().unwrap_or(0);
     Ok(MeshStatus {
@@ -99,10 +138,10 @@ pub fn of_mesh(mesh: &MeshDir, timeout: Option<Duration>) -> Result<MeshStatus> 
 }
 
 /// Waits until every cell is healthy, and every node that runs has its place.
-pub fn when_healthy(mesh: &MeshDir, timeout: Duration) -> Result<MeshStatus> {
+pub fn when_healthy(cells: &[Cell], timeout: Duration) -> Result<MeshStatus> {
     let started = Instant::now();
     retry(timeout, || {
-        let status = of_mesh(mesh, Some(timeout.saturating_sub(started.elapsed())))?;
+        let status = of_cells(cells, Some(timeout.saturating_sub(started.elapsed())))?;
         let unsettled = |cell: &&CellStatus| {
             !cell.healthy || cell.nodes.iter().any(|node| node.state == SeatState::Joining)
         };
@@ -120,7 +159,14 @@ fn of_cell(cell: &Cell, timeout: Option<Duration>) -> Result<CellStatus> {
     let unanswered_orders = unanswered::of_cell(cell)?.iter().map(|it| it.sequence).collect();
     let status = survey::survey(cell, charter.as_ref(), timeout);
     let lacks = status.view.iter().flat_map(|view| floor_advice::lacking(cell, view)).collect();
-    Ok(CellStatus { unanswered_orders, lacks, ..status })
+    let seen = charter.as_ref().zip(status.view.as_ref());
+    let placement = seen.map(|(charter, view)| Placement::of(charter.body.rules.lineage(), view));
+    let counts = seen.filter(|(_, view)| status.open && view.level >= 5);
+    let census = counts.and_then(|(charter, _)| {
+        Leader::of_identity(cell.clone(), charter.id(), CENSUS_TIMEOUT).census(0).ok()
+    });
+    let live_volumes = census.map(|census| census.total);
+    Ok(CellStatus { unanswered_orders, lacks, live_volumes, placement, ..status })
 }
 
 impl CellStatus {

@@ -4,11 +4,12 @@ use super::node_report::{NodeReport, report};
 use super::node_views::NodeViews;
 use super::unproved::{NoStatus, Probe, SeatReports};
 use super::{CellStatus, CellVerdict};
-use crate::asking::inquiry::AnySeat;
+use crate::asking::inquiry::{
+    AnySeat, CUT_OFF_SEATS, ask_lines_until, only_dark_seats_are_silent, with_grace,
+};
 use crate::asking::seat_line::SeatLine;
 use crate::cell::Cell;
 use crate::margin_advice;
-use crate::waiting::in_parallel;
 use std::io::ErrorKind;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc;
@@ -37,7 +38,9 @@ pub(super) fn survey(
     timeout: Option<Duration>,
 ) -> CellStatus {
     let lines = Vec::from_iter(cell.seats.iter().map(SeatLine::open));
-    let Some(charter) = charter else { return summarise(cell, None, &probe_all(&lines), None) };
+    let Some(charter) = charter else {
+        return summarise(cell, None, &probe_all(cell, &lines), None);
+    };
     let (id, longest) = (Some(charter.id()), timeout.unwrap_or(DEFAULT_TIMEOUT).max(PROBE_TIMEOUT));
     let mut last_claim = Instant::now();
     let (is_wanted, (sender, proofs)) = (AtomicBool::new(true), mpsc::channel());
@@ -50,7 +53,7 @@ pub(super) fn survey(
         let mut outcome = None;
         loop {
             let had_ended = outcome.is_some();
-            let probes = probe_all(&lines);
+            let probes = probe_all(cell, &lines);
             outcome = outcome.or_else(|| proofs.try_recv().ok());
             let status = summarise(cell, id, &probes, outcome.flatten());
             let is_final = match outcome {
@@ -106,16 +109,17 @@ fn prove(
 
 /// For the error of a command that got no answer. None if some node says that nothing is amiss.
 pub(crate) fn why_silent(cell: &Cell, id: CellId) -> Option<String> {
-    let probes = probe_all(&Vec::from_iter(cell.seats.iter().map(SeatLine::open)));
+    let probes = probe_all(cell, &Vec::from_iter(cell.seats.iter().map(SeatLine::open)));
     let status = summarise(cell, Some(id), &probes, None);
     let is_unexplained = status.condition == Condition::NoMajority
         && SeatReports::new(cell, Some(id), &probes).claim_a_majority();
     (!is_unexplained).then(|| format!("{}: {}", status.headline().to_lowercase(), status.reason))
 }
 
-fn probe_all(lines: &[SeatLine]) -> Vec<Probe> {
-    in_parallel(lines, |line| {
-        let reply = line.ask(&AdminRequest::Status, PROBE_TIMEOUT);
+fn probe_all(cell: &Cell, lines: &[SeatLine]) -> Vec<Probe> {
+    let is_enough = with_grace(CUT_OFF_SEATS, |it| only_dark_seats_are_silent(cell, it, |_| false));
+    let replies = ask_lines_until(lines, &AdminRequest::Status, PROBE_TIMEOUT, is_enough);
+    let probes = replies.iter().map(|reply| {
         match reply.believe_because("the summary weighs it against the others") {
             Ok(AdminReply::Status(status)) => Ok((**status).clone()),
             Err(AdminError::Unreachable(why)) if why.kind() == ErrorKind::ConnectionRefused => {
@@ -123,7 +127,8 @@ fn probe_all(lines: &[SeatLine]) -> Vec<Probe> {
             }
             _ => Err(NoStatus::Silent),
         }
-    })
+    });
+    probes.collect()
 }
 
 /// The mesh directory names `id`, and `signer` has answered a fresh challenge.
@@ -180,6 +185,8 @@ pub(super) fn summarise(
             .min(views.granted(after_zone))
             .min(failures_tolerated),
         zone_advice,
+        live_volumes: None,
+        placement: None,
         unanswered_orders: Vec::new(),
         lacks: Vec::new(),
         condition: if open { Condition::Open } else { reports.condition() },

@@ -169,6 +169,11 @@ impl Register {
         })
     }
 
+    /// The volumes that any of these cells keeps. It reads the whole register.
+    pub(crate) fn kept_by(&self, cells: &[Lineage]) -> Result<Vec<(String, Home)>> {
+        self.0.scan(|name, it| cells.contains(&it.home.kept_by).then(|| (name.into(), it.home)))
+    }
+
     /// Adds what `other` has and this lacks. Where the two disagree, this one stays as it is.
     pub(crate) fn unite(&mut self, other: &Self) -> Result<United> {
         let mut united = United::default();
