@@ -1,6 +1,6 @@
 # A program that was idle during a move is stranded once the old cell stops
 
-Status: open
+Status: fixed
 
 Found by: a tester of the operator's tools
 
@@ -9,8 +9,11 @@ Found by: a tester of the operator's tools
 
 **Cause.** An instance learns of a move only from the old cell's answer to a call. Its manifest names no other cell, and only the old cell can attest where the volume went.
 
-**What was done.** The runbook has the moved programs restarted before the old cell stops. That is a rule for operators, and no fix.
+**Fix.** `cell give-up` refuses while a volume that had an owner when it left has been neither booted nor written since, and lists each with its machine.
+The old cell's redirect has the counter at which the volume left, so any higher one shows that its program has followed.
 
 **Not built.** The old cell would have to tell each owner unasked, which is a new message through gateways and agents. That would still miss an instance that is cut off just then.
 
-**Test.** `known_issue_a_program_that_is_idle_during_a_move_outlives_the_old_cell`, in `crates/cli/tests/cluster/runbooks.rs`, is expected to fail.
+**What remains.** An operator who stops the cell's nodes first, or wrongly says `--idle-are-stopped`, still stalls such a program until it is restarted. So does a cell that is lost.
+
+**Tests.** `cells_are_rebalanced_drained_and_retired_and_an_idle_program_is_not_stranded` in `crates/cli/tests/cluster/runbooks.rs`, and the first in `placement/retiring.rs`.

@@ -143,8 +143,11 @@ pub fn run(verb: Verb, named: &CellArg, timeout: Duration, output: OutputMode) -
             let news = format!("Cell {} is empty, and stays cordoned.", cell.name);
             print_plan(&mover.drain(&cell, &to)?, Some(&news), output)
         }
-        Verb::Rebalance { .. } if named.flag().is_some() => {
-            Err(Failure::usage("`rebalance` takes no --cell; name its cells with --among").into())
+        Verb::Rebalance { .. } if let Some(name) = named.flag() => {
+            let why = format!(
+                "`rebalance` is for several cells; leave --cell {name} out, or use --among"
+            );
+            Err(Failure::usage(why).into())
         }
         Verb::Rebalance { among, moving } => {
             let mover = moving.mover(&mesh, timeout)?;

@@ -111,7 +111,7 @@ fn no_verb_passes_over_a_flag_of_its_group() {
                 code != Some(0) && refusals.iter().any(|it| stderr.contains(it)),
                 "{words}: {stderr}"
             );
-            if flag == "--cell" && name != "order revoke-machine" {
+            if flag == "--cell" && !["order revoke-machine", "cell rebalance"].contains(&&*name) {
                 let mut exported = command(&mesh, &format!("{name} {}", arguments(&name)));
                 run(exported.env("TALLYGUARD_CELL", "nonesuch")).fails(2, "nonesuch");
             }

@@ -304,21 +304,44 @@ fn a_cell_is_added_and_volumes_move_to_it() {
 
 /// Only the old cell can tell an instance of a move, and it does so only in answer to a call.
 #[test]
-#[should_panic(expected = "the idle program is stranded")]
-fn known_issue_a_program_that_is_idle_during_a_move_outlives_the_old_cell() {
-    let (mut operator, _) = Rehearsal::set_up();
-    operator.list_second_cell().turn_to(RUNBOOKS, "Add a cell").rest();
-    operator.shell(
-        r#"mkfifo requests answers; kv host-1 account-1 < requests > answers &
-        exec 7> requests 8< answers; read -r <&8; grep -q '"ok":true' <<< "$REPLY""#,
-    );
-    operator.turn_to(RUNBOOKS, "Move volumes between cells").rest();
-    let answer = operator.shell(
-        r#"for n in 1 2 3; do stop node-$n node; done
-        echo '{"op": "get", "key": "balance"}' >&7; head -n 1 <&8"#,
-    );
-    assert_says(&operator.shell(&format!("publish; {BALANCE}")), &[r#""value":"100""#]);
-    assert!(!answer.contains(r#""error":"unavailable""#), "the idle program is stranded");
+fn cells_are_rebalanced_drained_and_retired_and_an_idle_program_is_not_stranded() {
+    under_load(|operator| {
+        operator.list_second_cell().turn_to(RUNBOOKS, "Add a cell").rest();
+        assert_says(
+            &operator.turn_to(RUNBOOKS, "Rebalance the cells").rest(),
+            &["500 volumes have"],
+        );
+        assert_says(&operator.turn_to(RUNBOOKS, "Drain a cell").rest(), &["500 volumes have"]);
+        operator.shell(
+            r#"mkfifo requests answers; kv host-1 account-1 < requests > answers &
+            idle=$!; exec 7> requests 8< answers; read -r <&8; grep -q '"ok":true' <<< "$REPLY"
+            cp "$(command -v tallyguard)" host-1/program"#,
+        );
+        assert_says(
+            &operator.turn_to(RUNBOOKS, "Retire a cell").next_block(),
+            &["1000 volumes have"],
+        );
+        // The three busy programs write within moments.
+        let left = operator.shell(
+            r#"check() { tallyguard cell give-up --cell main --dry-run 2>&1 || echo "exit $?"; }
+            while check > left; grep -q 'and [234] volumes' left; do sleep 0.1; done; cat left
+            exec 7>&-; wait $idle"#,
+        );
+        assert_says(&left, &["restart  host-1   account-1", "exit 3"]);
+        operator.rest();
+        assert_says(&operator.shell(BALANCE), &[r#""value":"100""#]);
+        assert_eq!(operator.status()["cells"][1], Value::Null);
+    });
+}
+
+#[test]
+fn a_lost_cell_is_given_up() {
+    under_load(|operator| {
+        operator.list_second_cell().turn_to(RUNBOOKS, "Add a cell").rest();
+        operator.shell("for n in 11 12 13; do stop node-$n node; done");
+        operator.turn_to(RUNBOOKS, "Give a cell up").rest();
+        operator.shell("tallyguard events; tallyguard order revoke-machine node-11 --yes");
+    });
 }
 
 #[test]

@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex};
 use tallyguard_control::admin_client::ask;
 use tallyguard_dev::CellPlan;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_supervisor::supervisor::FirstLaunch;
 
 fn three_nodes() -> Local {
     let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 0)]);
@@ -205,4 +206,22 @@ fn hosts_that_pass_the_challenge_on_to_another_cell_prove_nothing() {
     });
     let cell = cell_within(&mesh, 2);
     assert_eq!((&cell["open"], &cell["verdict"]), (&false.into(), &"out_of_reach".into()));
+}
+
+/// The others report on their logs only while the dark seat's offer is still awaited.
+#[test]
+fn a_plan_does_not_wait_out_a_dark_seat_that_it_leaves_out() {
+    let (mesh, dark) = (three_nodes(), DarkSeats::new(1));
+    let charter = Box::new(mesh.local.charters()[0].clone());
+    mesh.local.nodes().iter().for_each(|node| node.kill());
+    for node in &mesh.local.nodes()[1..] {
+        node.start_to(FirstLaunch::Recover(charter.clone())).unwrap();
+    }
+    let seen = dark.clone();
+    let _middleman = Middleman::intercepting(&mesh, move |_, node, request| {
+        let is_served = seen.awaited() > 0 || *request != AdminRequest::LogReport;
+        is_served.then(|| ask(node, request, TIMEOUT).ok())?
+    });
+    dark.take_seats_of(&mesh);
+    command(&mesh, "recover plan --without 0").ok();
 }

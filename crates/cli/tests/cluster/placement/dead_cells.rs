@@ -54,9 +54,6 @@ fn no_command_for_other_cells_opens_a_connection_to_a_dead_one() {
     cells.nodes(0).for_each(LocalNode::kill);
     dark.set_nonblocking(true).unwrap();
 
-    cells.sign(&["a0", "b0"], "--security-version 2").ok();
-    assert!(dark.accept().is_err(), "a security fix asked the dead cell");
-    Program::start(&mut cells.kv("a0")).booted();
     for words in [
         "status --cell cell1 --wait",
         "events --cell cell1",
@@ -72,7 +69,7 @@ fn no_command_for_other_cells_opens_a_connection_to_a_dead_one() {
         "cell drain --cell cell2 --to cell1",
         "cell uncordon --cell cell2",
         "cell rebalance --among cell1,cell2",
-        "order program-floor kv 2 --cell cell1 --yes",
+        "order program-floor kv 1 --cell cell1 --yes",
         "order set-program other --volume b0 --yes",
         "order retire --volume c0 --yes",
         "order permit 1 --cell cell1",

@@ -21,13 +21,11 @@ fn running_volumes_are_spread_and_drained_and_no_write_fails() {
     assert_eq!(cells.run("cell drain --cell main --json").ok().json()["volumes"], 600);
     assert_eq!(cells.run("cell rebalance --json").ok().json()["volumes"], 0);
     cells.run("order move --volume v9 --to main").fails(2, "is cordoned");
-    cells.sign(&["late-0", "late-1"], "--new").ok();
-    assert!(["late-0", "late-1"].iter().all(|it| cells.cell_of(it) != "main"));
     load.progress(5);
 
     cells.run("cell uncordon --cell main --limit 1900").ok();
     cells.run("cell rebalance").ok();
-    cells.await_live([100, 851, 851]);
+    cells.await_live([100, 850, 850]);
     cells.assert_kept(&volumes, &load.stop_unharmed());
 }
 

@@ -50,6 +50,8 @@ impl ThreeCells {
     fn create(&self, stem: &str, count: usize, cell: &str) -> Vec<String> {
         let names = Vec::from_iter((0..count).map(|number| format!("{stem}{number}")));
         self.sign(&names, &format!("--new --cell {cell}")).ok();
+        // In a local mesh, they would get their records only at their first boots.
+        self.run("order set-program kv --volumes volumes.txt --yes").ok();
         names
     }
 

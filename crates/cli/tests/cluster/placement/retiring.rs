@@ -1,11 +1,13 @@
 use super::ThreeCells;
 use crate::middleman::Middleman;
-use crate::support::{Process, Program, TIMEOUT};
+use crate::support::{Process, Program, TIMEOUT, eventually};
 use serde_json::json;
 use std::fs;
 use tallyguard_control::admin_client::ask;
 use tallyguard_dev::LocalNode;
-use tallyguard_protocol::admin::AdminRequest;
+use tallyguard_ops::files::document::Document;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::order::OrderRefused;
 
 #[test]
 fn a_cell_is_given_up_only_once_no_manifest_or_idle_program_needs_it() {
@@ -58,17 +60,15 @@ fn a_retirement_ends_an_open_move_to_the_cell_and_voids_one_that_was_held_back()
 
     let next = cells.run("order next --cell cell1").ok().stdout;
     cells.run(&format!("order move --volume v1 --to main --sequence {next} --out held")).ok();
-    let held = tallyguard_ops::files::document::Document::load(&cells.0.scratch("held")).unwrap();
+    let held = Document::load(&cells.0.scratch("held")).unwrap();
     let (request, node) = (AdminRequest::Order(Box::new(held)), cells.nodes(1).next().unwrap());
-    let outcome = crate::support::eventually("the cell decides it", || {
+    let outcome = eventually("the cell decides it", || {
         match ask(&node.addresses.client.to_string(), &request, TIMEOUT).ok()? {
-            tallyguard_protocol::admin::AdminReply::Receipt(it) => {
-                Some(it.statement.unverified().outcome.clone())
-            }
+            AdminReply::Receipt(it) => Some(it.statement.unverified().outcome.clone()),
             _ => None,
         }
     });
-    assert_eq!(outcome, Err(tallyguard_protocol::order::OrderRefused::CellIsLeaving));
+    assert_eq!(outcome, Err(OrderRefused::CellIsLeaving));
     cells.assert_kept(&volumes, &written);
 }
 
@@ -115,7 +115,7 @@ fn a_cell_that_is_lost_in_its_retirement_is_given_up_and_what_had_left_is_found(
     cells.run("order move --volume v0 --to cell1 --mesh copy").ok();
     let slow = Process::spawn(&mut cells.command("cell retire --cell main --rate 1 --yes"));
     let has_begun = || (cells.of_cells("live_volumes")[0].as_u64()? < 299).then_some(());
-    crate::support::eventually("the drain has begun", has_begun);
+    eventually("the drain has begun", has_begun);
     drop(slow);
     cells.nodes(0).for_each(LocalNode::kill);
     cells.run("cell give-up --cell main --yes").fails(2, "add --lost");
