@@ -249,7 +249,7 @@ pub fn move_volumes(
     let mut noted = volumes::registered(mesh, names)?;
     noted.retain(|(_, entry)| entry.home.kept_by == lineage);
     let awaited = Vec::from_iter(noted.iter().map(|(volume, _)| volume.clone()));
-    let (mut done, have_arrived) = (Vec::new(), moves::have_arrived(&awaited, to, timeout)?);
+    let (mut done, have_arrived) = (Vec::new(), moves::have_arrived(&awaited, to, timeout));
     for from in mesh.cells().into_iter().filter(|cell| cell.name != to.name && cell.is_founded()) {
         let source = Some(from.rules()?.lineage());
         // Release 0.1 did not note where a volume came from, so any cell may hold one up.

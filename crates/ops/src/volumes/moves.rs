@@ -12,9 +12,8 @@ use crate::{MeshDir, invalid, unavailable};
 use anyhow::{Context, Result, bail};
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
-use tallyguard_protocol::admin::{AdminReply, AdminRequest, OpenMove, Page, Review};
+use tallyguard_protocol::admin::{AdminReply, AdminRequest, Inspection, OpenMove, Page, Review};
 use tallyguard_protocol::authority::Delegation;
 use tallyguard_protocol::census::OpenMoveById;
 use tallyguard_protocol::floors::FloorLevels;
@@ -330,19 +329,13 @@ pub(crate) fn check_arrived(mesh: &MeshDir, action: &Action, timeout: Duration) 
     check_all_held(mesh, volumes, &to, timeout)
 }
 
-/// Whether `cell` has each of these volumes, live or destroyed.
-pub(crate) fn have_arrived(
-    volumes: &[MovingVolume],
-    cell: &Cell,
-    timeout: Duration,
-) -> Result<bool> {
-    let has_all = AtomicBool::new(true);
-    inspect_each(cell, volumes, timeout, |_, seen| {
-        let is_here = matches!(seen.volume_state, VolumeState::Live(_) | VolumeState::Destroyed);
-        has_all.fetch_and(is_here, Ordering::Relaxed);
-        Ok(())
-    })?;
-    Ok(has_all.into_inner())
+/// Whether `cell` shows that it has each of these volumes, live or destroyed.
+pub(crate) fn have_arrived(volumes: &[MovingVolume], cell: &Cell, timeout: Duration) -> bool {
+    let check = |_: &_, seen: &Inspection| match seen.volume_state {
+        VolumeState::Live(_) | VolumeState::Destroyed => Ok(()),
+        VolumeState::Unknown | VolumeState::Moved { .. } => bail!("it is not there"),
+    };
+    inspect_each(cell, volumes, timeout, check).is_ok()
 }
 
 /// Checks that `cell` holds these volumes, as the register says. For those that it has sent on, the

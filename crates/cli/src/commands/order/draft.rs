@@ -162,7 +162,6 @@ pub fn draft(verb: OrderVerb, setting: &Setting, signer: &Signer) -> Result<Draf
             if setting.is_offline {
                 return Ok(DraftedOrders::of(moves::drafts(mesh, &names, &to)?));
             }
-            volumes::find_missed_moves(mesh, &names, timeout)?;
             let orders = moves::drafts(mesh, &names, &to)?;
             let harm = move_harm::describe(mesh, &orders, timeout)?;
             let draft = DraftedOrders::of(orders).asking(harm, "move");
