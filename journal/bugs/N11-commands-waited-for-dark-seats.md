@@ -31,8 +31,7 @@ Seconds, on two cells of three with one dark seat each. These are single runs on
 
 The signing key's halt beside two dark seats of three takes 5.4 s of a timeout of 10 s.
 
-**Waits that stay.** The last three rows report on the dark seat itself, or want what it holds. A seat that is named with `--without` may be
-slow and honest, and have the only log of acked writes ([A05](A05-an-honest-log-is-left-out.md)).
+**The last three rows** report on the dark seat itself, or want what it holds. They were shortened later: see [a cell's life](../a-cells-life.md#dead-cells-and-dark-seats).
 
 **Rejected, on paper.** Asking every seat at once. Each follower passes the request on, so the leader would log every order and review
 once for each seat.

@@ -19,6 +19,7 @@ pub mod placement;
 pub mod policy;
 pub mod records;
 pub mod revocation;
+pub mod rollout;
 pub mod succession;
 pub mod volumes;
 pub mod waiting;

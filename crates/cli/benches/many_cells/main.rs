@@ -45,9 +45,11 @@ fn main() -> Result<()> {
     let take = |command| take_step(command, &flags, &mesh.dir().path, volumes);
     let steps = COMMANDS.into_iter().map(take).collect::<Result<Vec<_>>>()?;
     let (report, writes) = fleet.finish()?;
+    // A volume's first write after its move takes a handshake, however much later it comes.
+    let stays = Vec::from_iter((0..volumes).map(|it| steps.iter().all(|step| !step.has_moved[it])));
     for step in &steps {
         ensure!(writes.iter().any(|it| it.start_ns > step.during.end), "the fleet ended too early");
-        println!("{}", describe(step, &writes));
+        println!("{}", describe(step, &stays, &writes));
     }
     let fields =
         ["/writes/acked", "/writes/failed", "/violations", "/unbootable", "/fleet_late_p99_ms"];
@@ -77,24 +79,23 @@ fn keepers(mesh: &Path, volumes: usize) -> Result<Vec<Option<Lineage>>> {
     (0..volumes).map(|it| Ok(register.get(&fleet::volume(it))?.map(|it| it.home.kept_by))).collect()
 }
 
-fn describe(Step { command, during, has_moved }: &Step, writes: &[Write]) -> Value {
-    let wait_ms = |during: &Range<u64>, of_the_moved: bool, share: f64| {
-        let is_meant =
-            |it: &&Write| during.contains(&it.start_ns) && has_moved[it.program] == of_the_moved;
+fn describe(Step { command, during, has_moved }: &Step, stays: &[bool], writes: &[Write]) -> Value {
+    let wait_ms = |during: &Range<u64>, whose: &[bool], share: f64| {
+        let is_meant = |it: &&Write| during.contains(&it.start_ns) && whose[it.program];
         let mut waits = Vec::from_iter(writes.iter().filter(is_meant).map(|it| it.wait_ns));
         waits.sort();
         let at = (waits.len().saturating_sub(1) as f64 * share) as usize;
         waits.get(at).map_or(0.0, |&ns| (ns / 1000) as f64 / 1e3)
     };
-    let before = wait_ms(&(during.start - CALM.as_nanos() as u64..during.start), false, 0.99);
+    let before = wait_ms(&(during.start - CALM.as_nanos() as u64..during.start), stays, 0.99);
     let (others, seconds) =
-        (wait_ms(during, false, 0.99), (during.end - during.start) as f64 / 1e9);
+        (wait_ms(during, stays, 0.99), (during.end - during.start) as f64 / 1e9);
     let moved = has_moved.iter().filter(|&&it| it).count();
     json!({
         "command": command,
         "moved": moved,
         "per_s": (moved as f64 / seconds).round(),
         "others_p99_ms": {"before": before, "during": others, "ratio": (100.0 * others / before).round() / 100.0},
-        "moved_ms": {"p99": wait_ms(during, true, 0.99), "max": wait_ms(during, true, 1.0)},
+        "moved_ms": {"p99": wait_ms(during, has_moved, 0.99), "max": wait_ms(during, has_moved, 1.0)},
     })
 }

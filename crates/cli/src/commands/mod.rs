@@ -18,6 +18,7 @@ mod placement;
 mod proof;
 mod recover;
 mod relay;
+mod rollout;
 mod root;
 mod run;
 mod signer;
@@ -53,6 +54,7 @@ pub enum CliCommand {
     /// Run a gateway, which packs the requests of many agents. It uses one core; run several.
     Gateway(relay::Args),
     Order(order::Args),
+    Rollout(rollout::Args),
     Recover(recover::Args),
     Bench(Box<bench::Args>),
     Check(check::Args),
@@ -89,6 +91,7 @@ impl CliCommand {
             Self::Agent(args) => relay::run(relay::RelayKind::Agent, args, output),
             Self::Gateway(args) => relay::run(relay::RelayKind::Gateway, args, output),
             Self::Order(args) => order::run(args, output),
+            Self::Rollout(args) => rollout::run(args, output),
             Self::Recover(args) => recover::run(args, output),
             Self::Bench(args) => bench::run(*args, output),
             Self::Check(args) => check::run(args, output),

@@ -335,6 +335,22 @@ fn cells_are_rebalanced_drained_and_retired_and_an_idle_program_is_not_stranded(
 }
 
 #[test]
+fn a_release_is_rolled_over_two_cells() {
+    under_load(|operator| {
+        operator.list_second_cell().turn_to(RUNBOOKS, "Add a cell").rest();
+        // The hook has a shell of its own, whose jobs the nodes are not.
+        operator.fetch_new_release().shell(
+            r#"stop() { local pid=$(cat "$1/$2.pid"); kill $pid; tail --pid=$pid -s 0.05 -f /dev/null; }
+            export -f $(compgen -A function)"#,
+        );
+        operator.turn_to(RUNBOOKS, "Upgrade the nodes of many cells").rest();
+        let has_rolled =
+            || (of_nodes(&operator.status(), "security_version") == [2; 6]).then_some(());
+        crate::support::eventually("every node shows the new version", has_rolled);
+    });
+}
+
+#[test]
 fn a_lost_cell_is_given_up() {
     under_load(|operator| {
         operator.list_second_cell().turn_to(RUNBOOKS, "Add a cell").rest();

@@ -154,17 +154,9 @@ impl Mover<'_> {
         Ok(())
     }
 
-    /// The cells of these names, or else all that are founded.
-    pub(super) fn cells_named(&self, names: &[String]) -> Result<Vec<Cell>> {
-        names.iter().try_for_each(|name| self.mesh.cell(Some(name))?.charter().map(drop))?;
-        let mut cells = self.mesh.founded_cells(None)?;
-        cells.retain(|cell| names.is_empty() || names.iter().any(|name| **name == *cell.name));
-        Ok(cells)
-    }
-
     /// The cells that can take volumes, from `source` if there is one. All that are `named` must.
     fn takers(&self, named: &[String], source: Option<&ReviewedCell>) -> Result<Vec<ReviewedCell>> {
-        let mut cells = self.cells_named(named)?;
+        let mut cells = self.mesh.founded_cells_among(named)?;
         cells.retain(|cell| source.is_none_or(|source| source.cell.name != cell.name));
         let Attendance { present, missing } = Attendance::of(cells, self.timeout)?;
         let (mut takers, mut objections) = (Vec::new(), Vec::from_iter(missing.check().err()));

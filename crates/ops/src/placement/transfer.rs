@@ -61,7 +61,7 @@ impl Mover<'_> {
 
     /// Returns once the volumes of [`Self::plan_rebalance`] have arrived.
     pub fn rebalance(&self, among: &[String]) -> Result<MovePlan> {
-        let cells = Attendance::of(self.cells_named(among)?, self.timeout)?.present;
+        let cells = Attendance::of(self.mesh.founded_cells_among(among)?, self.timeout)?.present;
         // No cell counts a volume that is in transit.
         in_parallel(&cells, |(cell, review)| self.resend_what_is_stuck(cell, review));
         let plan = self.plan_rebalance(among)?;

@@ -107,6 +107,14 @@ impl MeshDir {
         if name.is_some() || founded.is_empty() { Ok(vec![self.cell(name)?]) } else { Ok(founded) }
     }
 
+    /// The cells of these names in the config's order, or with none, every one that has a charter here.
+    pub fn founded_cells_among(&self, names: &[String]) -> Result<Vec<Cell>> {
+        names.iter().try_for_each(|name| self.cell(Some(name))?.charter().map(drop))?;
+        let mut cells = self.founded_cells(None)?;
+        cells.retain(|cell| names.is_empty() || names.iter().any(|name| **name == *cell.name));
+        Ok(cells)
+    }
+
     /// The cell whose lineage starts with `route`.
     pub fn cell_on(&self, route: Route) -> Result<Cell> {
         let mut problem = invalid!(

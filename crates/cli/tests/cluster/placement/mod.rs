@@ -1,8 +1,10 @@
-//! Three cells: spreading volumes over them, retiring one, and working beside one that is dead.
+//! Three cells: spreading volumes over them, retiring one, rolling a release over them, and working
+//! beside one that is dead.
 
 mod dead_cells;
 mod draining;
 mod retiring;
+mod rolling;
 
 use crate::support::{BINARY, Load, Local, Outcome, Program, Written, eventually, run, tallyguard};
 use serde_json::{Value, json};

@@ -12,7 +12,6 @@ pub use node_report::NodeReport;
 pub use survey::DEFAULT_TIMEOUT;
 pub(crate) use survey::why_silent;
 
-use crate::asking::leader::Leader;
 use crate::cell::Cell;
 use crate::files::config::Name;
 use crate::records::floor_advice;
@@ -25,9 +24,6 @@ use std::time::{Duration, Instant};
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::ids::{CellId, Lineage, SeatId};
 use tallyguard_protocol::status::{CellView, Condition, SeatState};
-
-/// Any member of a cell that has just answered can give its census.
-const CENSUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Clone, Serialize)]
 pub struct MeshStatus {
@@ -162,10 +158,7 @@ fn of_cell(cell: &Cell, timeout: Option<Duration>) -> Result<CellStatus> {
     let seen = charter.as_ref().zip(status.view.as_ref());
     let placement = seen.map(|(charter, view)| Placement::of(charter.body.rules.lineage(), view));
     let counts = seen.filter(|(_, view)| status.open && view.level >= 5);
-    let census = counts.and_then(|(charter, _)| {
-        Leader::of_identity(cell.clone(), charter.id(), CENSUS_TIMEOUT).census(0).ok()
-    });
-    let live_volumes = census.map(|census| census.total);
+    let live_volumes = counts.and_then(|(charter, _)| survey::live_volumes(cell, charter.id()));
     Ok(CellStatus { unanswered_orders, lacks, live_volumes, placement, ..status })
 }
 

@@ -107,6 +107,18 @@ fn prove(
     }
 }
 
+/// By any one member of the identity `id`, which may lag a little.
+pub(super) fn live_volumes(cell: &Cell, id: CellId) -> Option<u64> {
+    let request = AdminRequest::Census { nonce: Hash::random() };
+    let total = |reply: &AdminReply| {
+        let AdminReply::Census(signed) = reply else { return None };
+        let (signer, page) = signed.verify(&cell.authority).ok()?;
+        (signer.id() == id && page.request == request.hash()).then_some(page.total)
+    };
+    let mut seats = AnySeat::new(cell.seats.iter().map(SeatLine::open).collect());
+    seats.ask(&request, 2 * PROBE_TIMEOUT, || true, total).ok()
+}
+
 /// For the error of a command that got no answer. None if some node says that nothing is amiss.
 pub(crate) fn why_silent(cell: &Cell, id: CellId) -> Option<String> {
     let probes = probe_all(cell, &Vec::from_iter(cell.seats.iter().map(SeatLine::open)));

@@ -1,0 +1,58 @@
+# A cell's life
+
+With ten cells, nothing rebalanced, a drained cell got every new volume, and removing one took edits by hand. One dead cell emptied
+`events` and `volume list`. This page is how rules 9 and 15 to 20 of [the model](many-cells-model.md) were built.
+
+## Where the leaving order lives
+
+Foundings and recoveries must carry it, as they carry floors. But a charter's floors, a cell's view and a batch of volumes are frozen types.
+
+| Option | Verdict |
+|---|---|
+| A set in level 5's state, with its own request, files and charter field | It would repeat every path that floors take, and bugs have been found in each of those |
+| A program floor of 0, like a cell's record of another | Floors of 0 follow no founding |
+| **Its own order, `CellLeaves`, which `FloorLevels` lists as a reserved program at 1** | Chosen. Filing, passing on and recovering needed no new code. The spelling is known only to `leavers.rs`. |
+
+A leaving cell sets its own limit on records to 0, so every path that asks for room is closed at no cost to a write. Two paths ask for none, and are
+refused by name: an entry that is about to leave, and a move of a volume that never booted.
+
+The simulator retires a cell in the usual chaos while moves to it keep coming (`lab/sim/src/tests/retirement.rs`). With the refusal planted out, it finds a stranded volume.
+
+## Moving 40,000 volumes
+
+- **By id.** No one register has every name. An order by id passes over a volume that is not live, where an order by name is refused whole. Otherwise one
+  program that destroys its volume would fail a drain.
+- **Checks once for each pair of cells.** `order move` checks the destination before each order, and inspects every volume afterwards.
+- **No file of progress.** A rerun lists the cells again. The register is corrected at the end from the old cells' redirects, so that covers a run that was killed too.
+  Taking the plan's word for it would be wrong for a volume that was passed over.
+- **One volume first.** A volume in transit is out of service, and the old cell may have no route to the new one. So the first order between two cells takes the smallest
+  group, and each waits for the last to arrive.
+- **Live volumes are counted as rows change.** Anyone may ask a node, so a pass over two million rows for each `status` would hold up writes.
+
+## Giving a cell up
+
+An idle program learns of a move only from the old cell ([L71](bugs/L71-an-idle-program-is-stranded-by-a-drained-cell.md)). The redirect keeps the counter at which the
+volume left, so a higher one shows that its program has followed. A stopped program looks like an idle one, which is why the operator can overrule that check.
+No cell knows which manifest a host has. The command reads the directories that it is given, and otherwise asks.
+
+## Dead cells and dark seats
+
+A list gives a silent cell one second, and three more for any of its nodes to claim a majority. Only then does it get the whole timeout. A wrong guess costs an exit 3.
+
+`status` and `recover` stop waiting for a seat once most voters have answered and all of them call it down. It still gets as long again as they took, and 300 ms,
+since it may run and be cut off. A seat that its peers vouch for is waited for as before: otherwise a slow link to the workstation would make a healthy cell look degraded.
+
+A seat that is named with `--without` may have the only true log ([A05](bugs/A05-an-honest-log-is-left-out.md)). It gets 500 ms more than the others if most seats have
+offered logs, and the old 5 s if not. If it answers later, the guided recovery drafts again.
+
+## Rolling a release
+
+A cell's view shows security versions, but no image. So a rollout cannot tell from the cells what is done, and keeps an empty file for each seat. A seat is marked only after the
+canary's watch, or a rerun would skip that.
+
+## Wrong guesses
+
+- I had `order move` follow missed moves first, as `manifest program` now does. It then moved a volume out of a cell that the operator had not known it to be in. Two
+  tests said so, and it fails and corrects the register as before.
+- The driver first counted as "others" the volumes that an earlier command had moved. Their first writes take a handshake however late they come, which
+  inflated the baseline. It now counts only volumes that never move.
