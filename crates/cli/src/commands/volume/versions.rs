@@ -19,7 +19,7 @@ pub struct Args {
 }
 
 #[derive(Serialize)]
-struct Line {
+struct VersionLine {
     program: Option<String>,
     security_version: Option<u32>,
     volumes: u64,
@@ -42,9 +42,9 @@ pub fn run(
         }
     }
     let lines = Vec::from_iter(releases.into_iter().map(|((program, security_version), cells)| {
-        Line { program, security_version, volumes: cells.values().sum(), cells }
+        VersionLine { program, security_version, volumes: cells.values().sum(), cells }
     }));
-    let row = |line: &Line| {
+    let row = |line: &VersionLine| {
         [
             or_dash(line.program.as_ref()),
             line.security_version.map_or("never booted".into(), |it| it.to_string()),
