@@ -26,6 +26,7 @@ pub mod keys;
 pub mod leavers;
 pub mod limits;
 pub mod manifest;
+pub mod naming;
 pub mod order;
 pub mod parking;
 pub mod planted;

@@ -1,13 +1,14 @@
 //! Finding volumes by name, and the orders that retire them or change their program.
 
-pub(crate) mod births;
+pub mod births;
+pub mod full_names;
 mod heirs;
-pub(crate) mod lost_names;
 pub mod move_harm;
 pub mod moves;
 pub mod old_cells;
 pub(crate) mod redirects;
 pub mod siblings;
+pub mod tagging;
 pub(crate) mod trails;
 
 use crate::asking::attendance::Attendance;

@@ -4,7 +4,7 @@ use crate::asking::gaps;
 use crate::asking::leader::{Leader, check_level};
 use crate::asking::status::Placement;
 use crate::cell::Cell;
-use crate::policy::{elders, floors};
+use crate::policy::{admission, floors};
 use crate::records::enrolment;
 use crate::volumes::{correct_register, in_batches, inspect_each, registered};
 use crate::waiting::retry;
@@ -241,7 +241,7 @@ pub(crate) fn check_as(
     floors::check_move(mesh, &needed, &to, &view)?;
     if is_move {
         check_takes_volumes(&to, &view).context("nothing was moved")?;
-        elders::check_move(mesh, (from.cell(), &here), (&to, &view), timeout)?;
+        admission::check_move(mesh, (from.cell(), &here), (&to, &view), timeout)?;
     }
     let objection = if signer.serial < view.signer_floor {
         "has retired this signing key, so nothing was moved; use a newer one"
