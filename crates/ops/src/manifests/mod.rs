@@ -21,7 +21,6 @@ use anyhow::{Context, Result};
 use new_names::Birthplaces;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use pins::Pins;
-use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -29,6 +28,7 @@ use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::cell::{CellRef, Origin};
 use tallyguard_protocol::handshake::{MAX_HANDSHAKE, fits_in_a_hello};
 use tallyguard_protocol::ids::{CellId, Hash};
+pub use tallyguard_protocol::manifest::digest;
 use tallyguard_protocol::manifest::{
     MAX_FILES, Manifest, MeasuredFile, Program, Role, SignedManifest,
 };
@@ -140,13 +140,6 @@ pub fn measure_files(paths: &[PathBuf], args: &[String]) -> Result<Vec<MeasuredF
         Ok(MeasuredFile { name: name.clone(), hash })
     };
     paths.iter().map(measure).collect()
-}
-
-/// One hash of all that a program runs. An image alone may be only an interpreter.
-pub fn digest(image: Hash, files: &[MeasuredFile], args: &[String]) -> Hash {
-    // Their order decides nothing, since arguments refer to them by name.
-    let files = BTreeSet::from_iter(files.iter().map(|file| (&file.name, file.hash)));
-    Hash::of("tallyguard release", &(image, files, args))
 }
 
 /// Signs an image to run with `args` as a node of `cell`.
