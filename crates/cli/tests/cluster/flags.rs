@@ -13,13 +13,15 @@ use tallyguard_dev::CellPlan;
 const IF_NEEDED: [&str; 6] = ["--help", "--json", "--log", "--yes", "--timeout", "--signing-key"];
 
 /// Each other flag that a group may have, with a value that no verb can pass over.
-const PROBES: [(&str, &str); 8] = [
+const PROBES: [(&str, &str); 10] = [
     ("--mesh", "--mesh nonesuch"),
     ("--cell", "--cell nonesuch"),
     ("--out", "--sequence 1 --out nonesuch/order"),
     ("--sequence", "--sequence 1 --out nonesuch/order"),
     ("--without", "--without 99"),
     ("--revocation-withdrawn", "--revocation-withdrawn 99"),
+    ("--all", "--all"),
+    ("--cells", "--cells main"),
     ("--waiver", "--waiver"),
     ("--accept-damage", "--accept-damage"),
 ];
@@ -98,15 +100,16 @@ fn no_verb_passes_over_a_flag_of_its_group() {
             let (_, probe) = probe.unwrap_or_else(|| panic!("`{group} {flag}` needs a probe"));
             let (name, is_for_plans) =
                 (format!("{group} {verb}"), group == "recover" && !probe.contains("nonesuch"));
-            if is_for_plans && verb == "plan" {
+            let picks_cells = ["--cell", "--cells", "--all"].contains(&flag.as_str());
+            if is_for_plans && !picks_cells && verb == "plan" {
                 continue;
             }
-            let cell =
-                if flags.contains("--cell") && flag != "--cell" { "--cell main" } else { "" };
+            let cell = if flags.contains("--cell") && !picks_cells { "--cell main" } else { "" };
             let words = format!("{group} {cell} {probe} {verb} {}", arguments(&name));
             let Outcome { code, stderr, .. } = run(&mut command(&mesh, &words));
             // It has used the value, or has refused the flag by name.
-            let refusals = ["nonesuch", "no --out", "--out writes", "shape a plan"];
+            let refusals =
+                ["nonesuch", "no --out", "--out writes", "shape a plan", "no subcommand"];
             assert!(
                 code != Some(0) && refusals.iter().any(|it| stderr.contains(it)),
                 "{words}: {stderr}"
