@@ -32,6 +32,8 @@ choices, and what the simulator made of them. [The manual](../docs/understand/pa
 - **An open change of voters.** The old set may need a seat's parked member while the new set needs its joiner. Five of the first 1,500
   seeds closed so, each after other members had been killed outright. One seat runs one node, so this stays a limit. It needs as many
   losses as closed a cell before parking.
+- **Two seats in one change.** Beside one lost voter of five, each set needs one of those seats. Each seat chose by itself, and both took
+  their new member (seed 1008380). They now work out one seating for the whole cell, and a voter that it leaves out makes way.
 
 ## Planted bugs
 

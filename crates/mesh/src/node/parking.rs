@@ -187,11 +187,12 @@ impl<T> Node<T> {
 
     /// None once the launch has no reason to call the roll.
     fn standing(&self) -> Option<Standing> {
-        let me = self.me.member;
+        let (me, rules) = (self.me.member, &self.parking.rules);
+        let is_settled = rules.votes(me) && rules.voter_sets.len() == 1;
         match &self.stage {
-            _ if self.exited || self.parking.rules.votes(me) || self.has_a_new_baton() => None,
+            _ if self.exited || is_settled || self.has_a_new_baton() => None,
             NodeStage::Stranger(_) if !self.took_part_in_founding => Some(Standing::Stranger),
-            NodeStage::Member(member) if !member.halted => Some(Standing::Learner(me)),
+            NodeStage::Member(member) if !member.halted => Some(Standing::Member(me)),
             _ => None,
         }
     }
@@ -219,6 +220,9 @@ impl<T> Node<T> {
             for step in self.parking.resumer.poll(standing, self.now) {
                 self.carry_out_step(step);
             }
+        } else if self.parking.resumer.tally().is_some() {
+            // It would be stale by the next change of voters.
+            self.parking.resumer.start_afresh();
         }
     }
 

@@ -4,8 +4,10 @@
 //! again. It resumes only if the members that work are no majority.
 
 use crate::log::ResumableLog;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tallyguard_protocol::ids::{Hash, MemberId};
+use tallyguard_protocol::cell::MAX_SEATS;
+use tallyguard_protocol::ids::{Hash, MemberId, SeatId};
 use tallyguard_protocol::parking::{Baton, Parked, Presence, RollTally};
 
 /// How often the keeper and the peers are asked again.
@@ -19,11 +21,12 @@ const TIME_TO_WORK: Duration = Duration::from_secs(3);
 /// After this, a log that was not the baton's is read again, and a baton that never came is given up.
 const RETRY: Duration = Duration::from_secs(1);
 
-/// What a launch without a vote is so far.
+/// What a launch that calls the roll is so far.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Standing {
     Stranger,
-    Learner(MemberId),
+    /// A learner, or a voter during a change of voters.
+    Member(MemberId),
 }
 
 pub(crate) enum ResumerStep {
@@ -172,9 +175,12 @@ impl Resumer {
                 self.phase = ResumerPhase::Reading(parked);
                 Some(ResumerStep::ReadLog(parked))
             }
-            Standing::Learner(me) => {
-                (rules.votes(parked.member) && !rules.votes(me) && !majority_runs(tally))
-                    .then_some(ResumerStep::MakeWay)
+            Standing::Member(me) => {
+                let is_better = match rules.votes(me) {
+                    true => seating(tally).contains(&parked.member),
+                    false => rules.votes(parked.member),
+                };
+                (is_better && !majority_runs(tally)).then_some(ResumerStep::MakeWay)
             }
         }
     }
@@ -190,12 +196,33 @@ fn majority_works(RollTally { rules, answers, .. }: &RollTally) -> bool {
 
 /// The batons worth taking, the best last. One with no vote in the newest rules is a last resort:
 /// the members that resume may have logs that still need it.
-fn best_batons(RollTally { rules, answers, batons, .. }: &RollTally) -> Vec<Parked> {
+fn best_batons(tally @ RollTally { rules, batons, .. }: &RollTally) -> Vec<Parked> {
     let has_a_voter = batons.iter().any(|(it, _)| rules.votes(it.member));
     let allowed = batons.iter().filter(|(_, verdict)| verdict.is_ok()).map(|&(parked, _)| parked);
     let mut best = Vec::from_iter(allowed.filter(|it| rules.votes(it.member) || !has_a_voter));
-    best.sort_by_key(|it| {
-        !rules.has_majority(|voter| voter != it.member && answers.contains_key(&voter))
-    });
+    let seated = seating(tally);
+    best.sort_by_key(|it| seated.contains(&it.member));
     best
+}
+
+/// One voter for each seat, such that every set has its majority. It is empty if there is no way.
+///
+/// In a change of voters a seat may have two, and runs only one. Every seat that has the same
+/// answers finds the same way, which stops the fewest running members.
+fn seating(RollTally { rules, answers, .. }: &RollTally) -> BTreeSet<MemberId> {
+    let mut by_seat = BTreeMap::<SeatId, [MemberId; 2]>::new();
+    for voter in rules.voter_sets.iter().flatten().filter(|it| answers.contains_key(&it.member)) {
+        by_seat.entry(voter.seat).or_insert([voter.member; 2])[1] = voter.member;
+    }
+    let (single, double): (Vec<_>, Vec<_>) =
+        by_seat.into_values().take(MAX_SEATS).partition(|[new, old]| new == old);
+    let way = |choice: usize| {
+        let chosen = double.iter().enumerate().map(|(at, both)| both[choice >> at & 1]);
+        BTreeSet::from_iter(chosen.chain(single.iter().map(|both| both[0])))
+    };
+    let running = || answers.iter().filter(|&(_, &it)| it != Presence::Parked);
+    let ways = (0..1 << double.len()).map(way);
+    ways.filter(|way| rules.has_majority(|voter| way.contains(&voter)))
+        .min_by_key(|way| running().filter(|(member, _)| !way.contains(member)).count())
+        .unwrap_or_default()
 }

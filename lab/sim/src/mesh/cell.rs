@@ -180,7 +180,8 @@ impl World {
     }
 
     pub fn forget_old_wounds(&mut self, cell: usize) {
-        if self.is_whole(cell) {
+        let may_get_a_vote = || self.plan.parking.is_some() && self.has_a_dead_member(cell);
+        if self.is_whole(cell) && !may_get_a_vote() {
             self.cells[cell].wounded.clear();
             self.cells[cell].has_lost_a_member = false;
         }
@@ -207,14 +208,26 @@ impl World {
         let votes = |log: &&LogSummary| {
             log.voter_sets.iter().flatten().any(|voter| voter.member == log.position.member)
         };
-        [furthest_voter_sets(logs.iter()), furthest_voter_sets(logs.iter().filter(votes))]
-            .iter()
-            .any(|voter_sets| {
-                voter_sets.is_empty()
-                    || voter_sets
-                        .iter()
-                        .any(|half| 2 * half.iter().filter(is_alive).count() <= half.len())
-            })
+        let can_elect = |voter_sets: Vec<Vec<Seated>>| {
+            // A seat runs one node, so its old and its new voter both count only as clones.
+            let alive = BTreeSet::from_iter(voter_sets.iter().flatten().filter(is_alive).copied());
+            let are_rivals = |pair: &[&Seated; 2]| {
+                pair[0].seat == pair[1].seat
+                    && !pair.iter().all(|it| self.is_alive(cell, it.member))
+            };
+            let pairs = alive.iter().zip(alive.iter().skip(1)).map(<[_; 2]>::from);
+            let rivals = Vec::from_iter(pairs.filter(are_rivals));
+            let elects = |choice: usize| {
+                let is_out = |voter: &Seated| {
+                    (0..).zip(&rivals).any(|(at, it)| it[choice >> at & 1] == voter)
+                };
+                let counts = |&voter: &&Seated| alive.contains(voter) && !is_out(voter);
+                voter_sets.iter().all(|half| 2 * half.iter().filter(counts).count() > half.len())
+            };
+            !voter_sets.is_empty() && (0..1 << rivals.len()).any(elects)
+        };
+        !can_elect(furthest_voter_sets(logs.iter()))
+            || !can_elect(furthest_voter_sets(logs.iter().filter(votes)))
     }
 
     fn is_alive(&self, cell: usize, member: MemberId) -> bool {
@@ -224,11 +237,7 @@ impl World {
     /// The live nodes, and the last to write for each member that could resume or just has.
     fn holders(&self, cell: usize) -> Vec<NodeId> {
         let its = &self.cells[cell];
-        // A seat runs one node, so its old and its new voter never both count.
-        let has_a_voter =
-            |place| self.live(cell).any(|(_, it)| it.place == place && it.running().has_a_vote());
-        let supervised =
-            self.places(cell).filter(|&it| !its.in_operators_hands && !has_a_voter(it));
+        let supervised = self.places(cell).filter(|_| !its.in_operators_hands);
         let shown = supervised.filter_map(|place| its.machines[place.machine].keeper);
         let batons = shown.flat_map(|keeper| self.keepers[keeper].batons_of(its.charter().id()));
         let resuming = self.live(cell).filter_map(|(_, node)| node.running().resumed_from());

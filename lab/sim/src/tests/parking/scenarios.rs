@@ -232,3 +232,26 @@ fn a_joiner_gets_no_vote_before_it_has_adopted_its_keeper() -> Checked {
     assert!(world.would_park(joiner));
     world.finish()
 }
+
+/// Each set of voters then needs one of the two seats, so they must resume different members.
+#[test]
+fn two_seats_in_one_swap_share_out_their_members_beside_a_lost_voter() -> Checked {
+    for stops_the_rest in [false, true] {
+        let mut world = kept_world(5, 0, 0, ms(1000))?;
+        let [first, second, killed] = [1, 2, 3].map(|step| (leader(&world) + step) % 5);
+        let joiners = [first, second].map(|id| {
+            world.stop_node(id);
+            world.launch_joiner(world.nodes[id].place)
+        });
+        while !joiners.iter().all(|&id| world.nodes[id].running().has_a_vote()) {
+            assert!(world.step(CALM_TIMEOUT)?, "the joiners get no vote");
+        }
+        world.end_node(killed, Death::PowerLoss);
+        if stops_the_rest {
+            stop_all(&mut world);
+        }
+        world.finish()?;
+        assert!(world.reached.contains(&Hard::Resumed));
+    }
+    Ok(())
+}
