@@ -21,6 +21,7 @@ pub fn entry() -> Option<fn() -> ExitCode> {
                 .or(controls::entry(name))
                 .or(test_node::entry(name).inspect(|_| crate::aborts::stop_the_node_in_order())),
         },
+        [first, name, ..] if first == "enclave" => tallyguard_programs::sample(name.to_str()?),
         _ => None,
     }
 }
