@@ -23,6 +23,7 @@ mod margins;
 mod meshes;
 mod middleman;
 mod node;
+mod placement;
 mod proofs;
 mod recovery;
 mod relays;
