@@ -25,8 +25,6 @@ const DATAGRAM_BATCHES_A_TURN: usize = 16;
 const PORTS_TRIED: usize = 32;
 const ACCEPTS_A_TURN: usize = 16;
 const EVENTS_A_TURN: usize = 4096;
-/// A busy relay reads its clients at least this often, however long its next packet may wait.
-const LONGEST_TURN: Duration = Duration::from_micros(1600);
 /// The wait after a failed accept, which usually means that the machine is short of files or memory.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(250);
 /// Open files that clients cannot take: the process's own, and the monitoring port's connections.
@@ -105,10 +103,9 @@ impl RelayServer {
     /// Serves on this thread until the process ends.
     pub fn run(mut self) -> Result<(), RelayError> {
         let mut events = Events::with_capacity(EVENTS_A_TURN);
-        let mut last_turn = Instant::now();
         loop {
             let timeout =
-                if self.sleep_while_busy(last_turn)? { Duration::ZERO } else { self.idle_time() };
+                if self.sleep_while_busy()? { Duration::ZERO } else { self.idle_time() };
             match self.poll.poll(&mut events, Some(timeout)) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 polled => polled?,
@@ -124,15 +121,14 @@ impl RelayServer {
                 }
             }
             self.turn(now);
-            last_turn = now;
         }
     }
 
     /// Waking for each request costs more than relaying it, and gains nothing while a packet
     /// gathers. So only an answer or that packet's time ends this sleep. Returns whether it slept.
-    fn sleep_while_busy(&self, last_turn: Instant) -> io::Result<bool> {
+    fn sleep_while_busy(&self) -> io::Result<bool> {
         let Some(due) = self.uplinked.relay.next_packet_at() else { return Ok(false) };
-        let rest = due.min(last_turn + LONGEST_TURN).saturating_duration_since(Instant::now());
+        let rest = due.saturating_duration_since(Instant::now());
         if !rest.is_zero() {
             self.uplinked.wait_for_answers(rest.min(self.idle_time()))?;
         }

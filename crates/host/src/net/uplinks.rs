@@ -208,10 +208,10 @@ impl Uplinked {
     /// When the next turn is due. That is now if a link has more to read than the last one took.
     pub fn wake_at(&self, now: Instant) -> Instant {
         let Sockets { links, readable, readable_lanes, unflushed, .. } = &self.sockets;
-        let held = unflushed.iter().filter_map(|&id| self.relay.held_until(id));
+        let held = unflushed.first().map(|_| self.relay.next_packet_at().unwrap_or(now));
         let late = links.iter().filter_map(|link| link.lane.as_ref()?.deadline());
         let has_read_all = readable.is_empty() && readable_lanes.is_empty();
-        if has_read_all { held.chain(late).fold(self.relay.wake_at(), Instant::min) } else { now }
+        if has_read_all { late.chain(held).fold(self.relay.wake_at(), Instant::min) } else { now }
     }
 
     /// Sleeps until a node or gateway has sent something, or for `limit`, which is under a second.

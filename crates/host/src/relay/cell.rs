@@ -6,7 +6,6 @@ use super::budget::HedgeBudget;
 use super::distance::is_near;
 use super::distrust::Distrust;
 use super::hellos::HelloWindow;
-use super::pace::Load;
 use super::path::Path;
 use super::upstream::{Upstream, UpstreamRole};
 use std::cmp::Reverse;
@@ -36,9 +35,6 @@ pub(super) struct CellRoute {
     turn: LinkId,
     /// The node that was last given a new request.
     in_turn: Option<LinkId>,
-    /// When the last packet left, and on which link.
-    last_packet: Instant,
-    last_link: LinkId,
 }
 
 impl CellRoute {
@@ -53,8 +49,6 @@ impl CellRoute {
             hellos: HelloWindow::new(now),
             turn,
             in_turn: None,
-            last_packet: now,
-            last_link: turn,
         }
     }
 
@@ -253,31 +247,11 @@ impl CellRoute {
         Some(near.min_by_key(order)?.link)
     }
 
-    /// A packet has left on `link`. A lone probe or hedge does not put off the next.
-    pub fn end_turn(&mut self, link: LinkId, was_hurried: bool, now: Instant) {
-        let was_in_turn = self.in_turn.take_if(|node| *node == link).is_some();
-        if was_in_turn {
+    /// A packet has left on `link`.
+    pub fn end_turn(&mut self, link: LinkId) {
+        if self.in_turn.take_if(|node| *node == link).is_some() {
             self.turn = link + 1;
         }
-        if was_in_turn || !was_hurried && self.path(link).is_some() {
-            (self.last_packet, self.last_link) = (now, link);
-        }
-    }
-
-    /// None if `link` does not lead to this cell.
-    pub fn load(&self, link: LinkId, links: &[Upstream]) -> Option<Load> {
-        let path = self.paths.iter().find(|path| path.link == link)?;
-        Some(Load {
-            owed: self.paths.iter().map(|path| links[path.link].owed).sum(),
-            best: path.best_latency(),
-            queueing: path.queueing(),
-            last_packet: self.last_packet,
-        })
-    }
-
-    /// When the next packet must leave, if the cell is busy.
-    pub fn next_packet_at(&self, links: &[Upstream]) -> Option<Instant> {
-        self.load(self.last_link, links).filter(|load| load.is_busy()).map(Load::deadline)
     }
 
     /// Tells each path what its best rival has been taking, allowing for a longer way.

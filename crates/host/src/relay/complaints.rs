@@ -20,7 +20,7 @@ impl Relay {
         let upstream = &mut self.routes.links[link];
         let is_gateway = upstream.role == UpstreamRole::Gateway;
         if is_gateway && upstream.is_responsive() {
-            upstream.pace.hurry();
+            upstream.is_hurried = true;
             out.send_up(link, Envelope::complaint(answer.upstream_tag));
         }
         self.counts.complaints += 1;

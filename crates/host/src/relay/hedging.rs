@@ -148,7 +148,7 @@ impl Relay {
         self.table.note_copy(slot);
         // What stalled one link may have stalled the next.
         self.routes.doubt(link, now, out);
-        self.routes.links[link].pace.hurry();
+        self.routes.links[link].is_hurried = true;
         let overtaken = self.recall(slot);
         self.table.entry(slot).earlier.extend(overtaken);
         self.send(slot, link, route, now, out);
@@ -178,7 +178,7 @@ impl Relay {
         path.start_trial(SentRequest { tag, at: now });
         path.window.sent(tag, false, now);
         self.counts.hedged += 1;
-        links[path.link].pace.hurry();
+        links[path.link].is_hurried = true;
         out.send_up(path.link, Envelope { kind: Kind::Request, route, tag, body: &entry.body });
         self.table.note_copy(slot);
     }

@@ -164,18 +164,14 @@ impl Relay {
     }
 
     /// Whether the envelopes sent on `link` should leave now, as one packet. If not, ask again
-    /// after more have been sent, or at [`Self::held_until`]. Nodes take turns by the packet.
+    /// after more have been sent, or at [`Self::next_packet_at`]. Nodes take turns by the packet.
     pub fn release(&mut self, link: LinkId, now: Instant) -> bool {
         self.routes.release(link, now)
     }
 
-    pub fn held_until(&self, link: LinkId) -> Option<Instant> {
-        self.routes.links[link].pace.held_until()
-    }
-
-    /// When the next packet to a busy cell must leave. Requests gain nothing by being read earlier.
+    /// When a busy relay's next packets must leave. Requests gain nothing by being read earlier.
     pub fn next_packet_at(&self) -> Option<Instant> {
-        self.routes.cells.iter().filter_map(|cell| cell.next_packet_at(&self.routes.links)).min()
+        self.routes.pace.held_until(self.routes.in_flight())
     }
 
     pub fn unanswered(&self) -> usize {
@@ -394,6 +390,7 @@ impl Relay {
         out: &mut impl RelayLinks,
     ) {
         self.routes.links[link].sent(self.table.get(slot).kind == Kind::Hello, now);
+        self.routes.pace.count_request();
         self.assign(slot, Attempt { link, sent: now });
         let has_pass = self.has_pass(slot, link, now);
         if has_pass {

@@ -75,8 +75,6 @@ pub(super) struct Path {
     latency: Option<Latency>,
     /// The lowest mean since the link last won several races in a row.
     usual: Duration,
-    /// The lowest mean ever.
-    best: Duration,
     /// Oldest first. A request is overtaken once a much later one is answered.
     waiting: VecDeque<SentRequest>,
     /// A link that answers others is seldom the reason that these are slow, so they say nothing
@@ -115,7 +113,6 @@ impl Path {
             },
             latency: None,
             usual: Duration::MAX,
-            best: Duration::MAX,
             waiting: VecDeque::new(),
             overtaken: VecDeque::new(),
             answered_through: None,
@@ -190,15 +187,6 @@ impl Path {
         self.latency.filter(|it| it.is_fresh(now) && !self.is_ejected()).map(|it| it.mean)
     }
 
-    /// Its lowest mean latency ever. It is as long as can be until an answer has been timed.
-    pub fn best_latency(&self) -> Duration {
-        self.best
-    }
-
-    pub fn queueing(&self) -> Duration {
-        self.latency.map_or(Duration::ZERO, |latency| latency.mean.saturating_sub(self.best))
-    }
-
     /// How long a request waits here before it is also sent elsewhere.
     pub fn timeout(&self, now: Instant) -> Duration {
         match (self.latency.filter(|it| it.is_fresh(now) || self.rival.is_none()), self.rival) {
@@ -239,7 +227,6 @@ impl Path {
         let latency = self.latency.get_or_insert(Latency::new(now - sent, now));
         latency.add(now - sent, now);
         self.usual = self.usual.min(latency.mean);
-        self.best = self.best.min(latency.mean);
     }
 
     /// Drops the oldest requests that no longer wait here.

@@ -3,6 +3,7 @@
 use super::cell::CellRoute;
 use super::distrust::Distrust;
 use super::holding::{Holding, is_sure};
+use super::pace::Pace;
 use super::path::Path;
 use super::upstream::{Due, Upstream, UpstreamRole};
 use super::{LinkId, RelayLinks};
@@ -33,6 +34,7 @@ pub(super) struct Routes {
     /// The cells in the settings that no node has named yet.
     unnamed: Vec<usize>,
     pub holding: Holding,
+    pub pace: Pace,
     /// For each link, when it may next replace a cell.
     replace_at: Vec<Instant>,
     /// When a hint that was held back may be announced.
@@ -53,6 +55,7 @@ impl Routes {
             probe_route: NO_CELL,
             unnamed: roles.iter().filter_map(cell_of).collect(),
             holding: Holding::new(seed, now),
+            pace: Pace::new(now),
             replace_at: vec![now; roles.len()],
             announce_at: None,
             next_responder: seed as usize,
@@ -147,14 +150,16 @@ impl Routes {
 
     /// Whether `link` should send what it has gathered. If so, the next node has its turn.
     pub fn release(&mut self, link: LinkId, now: Instant) -> bool {
-        let loads = self.cells.iter().filter_map(|cell| cell.load(link, &self.links));
-        let load = loads.max_by_key(|load| load.queueing);
-        let was_hurried = self.links[link].pace.is_hurried();
-        let released = self.links[link].pace.release(load, now);
+        let released = self.pace.release(self.in_flight(), now) || self.links[link].is_hurried;
         if released {
-            self.cells.iter_mut().for_each(|cell| cell.end_turn(link, was_hurried, now));
+            (self.links[link].gathered, self.links[link].is_hurried) = (0, false);
+            self.cells.iter_mut().for_each(|cell| cell.end_turn(link));
         }
         released
+    }
+
+    pub fn in_flight(&self) -> u32 {
+        self.links.iter().map(|link| link.owed.saturating_sub(link.gathered)).sum()
     }
 
     /// Handshakes are costly, so all the nodes share them, near or far. The one that owes fewest gets

@@ -1,7 +1,6 @@
 //! One link to a node or gateway: what it offers, and whether it can be relied on.
 
 use super::distance::Distance;
-use super::pace::PacketPacer;
 use super::probe_times::ProbeTimes;
 use std::time::{Duration, Instant};
 use tallyguard_protocol::envelope::RoutingHint;
@@ -72,7 +71,10 @@ pub(super) struct Upstream {
     pub has_stalled: bool,
     pub distance: Distance,
     pub probe_times: ProbeTimes,
-    pub pace: PacketPacer,
+    /// How many envelopes wait for its next packet.
+    pub gathered: u32,
+    /// That packet must not wait, since it holds a probe or a hedge.
+    pub is_hurried: bool,
     /// The last that it sent, with the tag of the reply that it is for.
     pub timing: Option<(u64, Timing)>,
     state: UpstreamState,
@@ -99,7 +101,8 @@ impl Upstream {
             hellos_owed: 0,
             has_stalled: false,
             distance: Distance::default(),
-            pace: PacketPacer::default(),
+            gathered: 0,
+            is_hurried: false,
             timing: None,
             state: UpstreamState::Unused,
             hints: Vec::new(),
@@ -185,7 +188,7 @@ impl Upstream {
         {
             *quiet_since = now;
         }
-        self.pace.gather();
+        self.gathered += 1;
         let is_in_a_storm = self.hellos_owed > 0 || self.last_welcome_was_slow;
         if is_hello && owed_no_request && is_in_a_storm {
             self.useless_at = Some(now + USELESS_IN_A_STORM_AFTER);
@@ -264,7 +267,7 @@ impl Upstream {
     /// Returns the probe's tag.
     pub fn probed(&mut self, now: Instant) -> u64 {
         self.state = UpstreamState::Probed { at: now };
-        self.pace.hurry();
+        self.is_hurried = true;
         self.distance.probe(now)
     }
 

@@ -273,8 +273,8 @@ impl World {
             if !gathered.is_empty() && core.release(link, now) {
                 let (connection, packet) = (*connection, std::mem::take(gathered));
                 self.send_up(connection, packet);
-            } else if let Some(until) = core.held_until(link).filter(|_| !gathered.is_empty()) {
-                wake_at = wake_at.min(until);
+            } else if !gathered.is_empty() {
+                wake_at = wake_at.min(core.next_packet_at().unwrap_or(now));
             }
         }
         wake_at
