@@ -5,10 +5,12 @@ use super::backlog::HeldRequests;
 use super::budget::HedgeBudget;
 use super::distance::is_near;
 use super::distrust::Distrust;
+use super::ejection::FIRST_BACKOFF;
+use super::hedging::Hedging;
 use super::hellos::HelloWindow;
-use super::path::Path;
+use super::latency::{Latency, margin};
+use super::path::{Path, is_much_slower};
 use super::upstream::{Upstream, UpstreamRole};
-use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 use tallyguard_protocol::envelope::RoutingHint;
 use tallyguard_protocol::ids::Route;
@@ -19,6 +21,8 @@ const BETWEEN_HINTS: Duration = Duration::from_millis(50);
 const BETWEEN_DOUBTFUL_HINTS: Duration = Duration::from_secs(1);
 /// So the first few are not put off.
 const HINTS_AHEAD: Duration = Duration::from_secs(2);
+/// Each race of a slow link gives up this fraction of the hope that another is as quick as the cell was.
+const RESIGNATION: u32 = 32;
 
 #[derive(Debug)]
 pub(super) struct CellRoute {
@@ -29,8 +33,13 @@ pub(super) struct CellRoute {
     /// One for each link that has named the cell.
     pub paths: Vec<Path>,
     pub budget: HedgeBudget,
+    pub hedging: Hedging,
     pub hellos: HelloWindow,
     pub backlog: HeldRequests,
+    /// What its answers take, less the way there and back, and the least that this has been.
+    usual: Option<(Latency, Duration)>,
+    /// When a slow link may next be raced.
+    pub race_at: Instant,
     /// Equally near nodes take turns, a packet at a time. The first from this link on has its turn.
     turn: LinkId,
     /// The node that was last given a new request.
@@ -47,6 +56,9 @@ impl CellRoute {
             backlog: HeldRequests::default(),
             budget: HedgeBudget::new(now),
             hellos: HelloWindow::new(now),
+            hedging: Hedging::default(),
+            usual: None,
+            race_at: now,
             turn,
             in_turn: None,
         }
@@ -143,8 +155,6 @@ impl CellRoute {
     }
 
     /// The best link for a hedge, of those that are `eligible`.
-    ///
-    /// Hedges that start together go to different links, since a standby may have failed too.
     pub fn challenger(
         &self,
         links: &[Upstream],
@@ -155,7 +165,7 @@ impl CellRoute {
         let is_fit = |path: &Path| {
             self.is_served_by(&links[path.link]) && !self.is_barred(path, links, distrust, now)
         };
-        let rank = |path: &Path| (path.hedged_at.map(Reverse), path.outrun_at);
+        let rank = |path: &Path| path.outrun_at;
         self.best(links, distrust, now, |path| eligible(path) && is_fit(path), rank)
     }
 
@@ -175,41 +185,6 @@ impl CellRoute {
         distrust.is_forger(path.link, now) && self.paths.iter().any(is_trusted)
     }
 
-    /// When `path` is to be probed, for owing an answer and saying nothing.
-    pub fn doubts_at(path: &Path, links: &[Upstream]) -> Option<Instant> {
-        Some(links[path.link].quiet_at()?.max(path.unexplained_at()?))
-    }
-
-    /// When `path` counts as stalled, unless its link speaks first: frozen, cut off or far slower
-    /// than it was. Its probe is then overdue by twice what another link's usually are, so one that
-    /// flaps is given no longer. A relay that keeps moving its requests goes by the other's slowest
-    /// probe instead, if the two are alike, so links that are all overloaded are not abandoned in turn.
-    pub fn stalls_at(&self, path: &Path, links: &[Upstream], now: Instant) -> Option<Instant> {
-        let link = &links[path.link];
-        let overdue = link.overdue_at().filter(|_| !link.has_stalled)?;
-        if now < overdue {
-            return Some(overdue);
-        }
-        let doubted_at = link.doubted_at()?;
-        let rivals = self.paths.iter().filter(|other| {
-            let link = &links[other.link];
-            // One that has been as silent, and owes answers too, may share the trouble.
-            let seems_well =
-                link.has_spoken_since(doubted_at) || !other.has_waited_since(doubted_at);
-            seems_well && self.is_served_by(link) && !link.is_overdue(now)
-        });
-        let jitter = |rival: &Path| {
-            let Upstream { probe_times, distance, .. } = &links[rival.link];
-            let is_as_erratic = 2 * probe_times.longest() >= link.probe_times.longest();
-            let took = match is_as_erratic && self.budget.has_moved_too_much() {
-                true => probe_times.longest(),
-                false => probe_times.usual(),
-            };
-            took.saturating_sub(distance.get().unwrap_or_default())
-        };
-        Some(overdue + 2 * rivals.map(jitter).min()?)
-    }
-
     /// Healthy links that the host trusts come first, then nodes before gateways, then the nearest, then
     /// those that are not late, then the lowest `rank`. Of what is left, nodes take turns and
     /// gateways keep their order.
@@ -226,7 +201,8 @@ impl CellRoute {
             let link = &links[path.link];
             let is_ejected = path.is_ejected() || link.is_shunned();
             // Quick forgeries win races, so an ejection counts for less than the host's own word.
-            let standing = (link.has_stalled, distrust.of(path.link, now), is_ejected);
+            let is_silent = is_ejected && link.is_overdue(now);
+            let standing = (is_silent, distrust.of(path.link, now), is_ejected);
             (
                 self.is_barred(path, links, distrust, now),
                 standing,
@@ -254,23 +230,34 @@ impl CellRoute {
         }
     }
 
-    /// Tells each path what its best rival has been taking, allowing for a longer way.
-    pub fn compare_paths(&mut self, links: &[Upstream], now: Instant) {
-        let distance = |path: &Path| links[path.link].distance.get().unwrap_or_default();
-        let mut quickest = [None; 2];
-        for path in &self.paths {
-            let mut found = path.recent_latency(now).map(|it| (it, path.link, distance(path)));
-            for place in &mut quickest {
-                if found.is_some() && place.is_none_or(|known| Some(known) > found) {
-                    std::mem::swap(place, &mut found);
-                }
-            }
-        }
+    /// An answer `took` this long on a link at this `distance`. Returns whether it was the first.
+    pub fn time(&mut self, took: Duration, distance: Duration, now: Instant) -> bool {
+        let (sample, is_first) = (took.saturating_sub(distance), self.usual.is_none());
+        let (usual, least) = self.usual.get_or_insert((Latency::new(sample, now), sample));
+        // A stall must not soon seem usual, or small differences of delay would seem decisive.
+        usual.add(sample.min(usual.mean + margin(usual.mean) / 4), now);
+        *least = usual.mean.min(*least);
+        is_first
+    }
+
+    /// Tells each path what its answers should take.
+    pub fn set_expectations(&mut self, links: &[Upstream]) {
+        let Some((usual, _)) = self.usual else { return };
         for path in &mut self.paths {
-            let rival = quickest.iter().flatten().find(|rival| rival.1 != path.link);
-            path.rival = rival.map(|&(latency, _, its_distance)| {
-                latency + distance(path).saturating_sub(its_distance)
-            });
+            path.expect(usual.mean + links[path.link].distance.get().unwrap_or_default());
         }
+    }
+
+    /// Whether `link` is much slower than the cell has been, and no such link has lately been raced.
+    pub fn starts_a_race(&mut self, link: LinkId, links: &[Upstream], now: Instant) -> bool {
+        let mean = self.path(link).map_or(Duration::ZERO, |path| path.mean());
+        let Some((_, least)) = &mut self.usual else { return false };
+        let hoped_for = *least + links[link].distance.get().unwrap_or_default();
+        let starts = is_much_slower(mean, hoped_for) && self.race_at <= now && self.hedging.is_calm();
+        if starts {
+            *least += (mean - hoped_for) / RESIGNATION;
+            self.race_at = now + FIRST_BACKOFF;
+        }
+        starts
     }
 }

@@ -1,28 +1,45 @@
 //! Sending a request on a second link while the first still has it. Duplicates do no harm.
 //!
-//! [`super::path`] says when to. Copies are paid for from the cell's budget, unless their link has
-//! stalled. A real failure then costs little time, whatever jitter has done to the budget.
+//! There is one rule: **a late request is copied to a link with at most a third of its delay**. If
+//! the copy is then answered first, and that much sooner, the late link is ejected. So a relay soon
+//! leaves a link that has failed. But a stall that all links share draws only a copy or two on each,
+//! and then no link qualifies. More would turn a hiccup into an overload.
 
-use super::cell::CellRoute;
+use super::budget::Purpose;
 use super::distrust::Offence;
-use super::path::SentRequest;
-use super::table::{Attempt, PendingRequest, RequestTable};
+use super::latency::LEAST_MARGIN;
+use super::path::{SentRequest, is_much_slower};
+use super::table::{Attempt, PendingRequest};
 use super::{LinkId, Relay, RelayLinks, UpstreamRole};
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 use tallyguard_protocol::envelope::{Envelope, Kind};
 use tallyguard_protocol::ids::Route;
 
+const DECISIVE_RATIO: u32 = 3;
 /// A tick that comes later than this shows that the relay itself was held up.
 const PAUSE: Duration = Duration::from_millis(5);
-/// A hedge can make its new link's older requests late at once. They wait this long for their turn.
-const SOON: Duration = Duration::from_micros(100);
+/// Late requests are looked at again this often, and this many of a cell's at a time.
+const BETWEEN_REVIEWS: Duration = Duration::from_millis(2);
+const MOST_REVIEWED: usize = 256;
+/// A request whose delay is longer is left to the [sweep](super::sweep).
+const LONGEST_DELAY: Duration = Duration::from_millis(150);
 
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Cost {
-    Budgeted,
-    /// From the upper part of the budget alone.
-    Spare,
-    Free,
+/// One cell's requests that are late, and its links that have just been ejected.
+#[derive(Debug, Default)]
+pub(super) struct Hedging {
+    /// By their tags, whether they have been copied or not.
+    late: VecDeque<u64>,
+    review_at: Option<Instant>,
+    /// When to copy all that each of these links holds, and the delay that it was ejected for.
+    reliefs: Vec<(Instant, LinkId, Duration)>,
+    excused_until: Option<Instant>,
+}
+
+impl Hedging {
+    pub fn is_calm(&self) -> bool {
+        self.late.is_empty()
+    }
 }
 
 impl Relay {
@@ -31,127 +48,146 @@ impl Relay {
     pub(super) fn allow_for_pause(&mut self, now: Instant) {
         let pause = now - self.wake_at();
         if !std::mem::replace(&mut self.was_paused, pause > PAUSE) && pause > PAUSE {
-            let paths = self.routes.cells.iter_mut().flat_map(|cell| &mut cell.paths);
-            paths.for_each(|path| path.postpone_races(pause, now));
-            self.routes.links.iter_mut().for_each(|link| link.excuse(now));
+            for cell in &mut self.routes.cells {
+                let timeouts = cell.paths.iter().map(|path| path.timeout);
+                cell.hedging.excused_until = Some(now + timeouts.fold(pause, Duration::min));
+            }
         }
     }
 
     /// Sends the copies that are due, and returns when more may be.
     pub(super) fn hedge(&mut self, now: Instant, out: &mut impl RelayLinks) -> Option<Instant> {
-        while let Some((route, link)) = self.ejected.pop() {
-            self.relieve(route, link, Cost::Budgeted, now, out);
-        }
-        self.race_late(now, out);
-        self.eject_stalled(now, out);
-        let paths = self.routes.cells.iter().flat_map(|cell| &cell.paths);
-        let races = paths
-            .flat_map(|path| {
-                [
-                    path.deadline(now),
-                    path.overtaken_deadline(),
-                    CellRoute::doubts_at(path, &self.routes.links),
-                ]
-            })
-            .flatten();
-        let stalls = self.routes.stalls(now).map(|(at, _)| at);
-        races.chain(stalls).min().map(|at| at.max(now + SOON))
+        (0..self.routes.cells.len()).filter_map(|cell| self.hedge_for(cell, now, out)).min()
     }
 
-    /// Hedges a few of each link's late requests, and probes it if it is quiet too.
-    fn race_late(&mut self, now: Instant, out: &mut impl RelayLinks) {
-        let waits_on = |link, table: &RequestTable, sent: SentRequest| {
-            let attempt = table.find(sent.tag).and_then(|slot| table.get(slot).latest);
-            attempt == Some(Attempt { link, sent: sent.at })
-        };
-        let (mut late, mut overtaken, mut doubted) = (Vec::new(), Vec::new(), Vec::new());
-        for cell in &mut self.routes.cells {
-            cell.budget.fade(now);
-            cell.compare_paths(&self.routes.links, now);
-            for path in &mut cell.paths {
-                let (link, table) = (path.link, &self.table);
-                path.prune(|sent| waits_on(link, table, sent));
-                if path.deadline(now).is_some_and(|deadline| deadline <= now) {
-                    let reluctance = cell.budget.reluctance();
-                    late.extend(
-                        path.start_races(reluctance, now, |sent| waits_on(link, table, sent)),
-                    );
-                }
-                let due = std::iter::from_fn(|| path.take_overtaken(now));
-                overtaken.extend(due.filter(|&sent| waits_on(link, table, sent)));
-                if CellRoute::doubts_at(path, &self.routes.links).is_some_and(|at| at <= now) {
-                    path.probed(now);
-                    doubted.push(link);
-                }
-            }
+    fn hedge_for(&mut self, at: usize, now: Instant, out: &mut impl RelayLinks) -> Option<Instant> {
+        let cell = &mut self.routes.cells[at];
+        cell.budget.fade(now);
+        cell.set_expectations(&self.routes.links);
+        if Some(now) < cell.hedging.excused_until {
+            return cell.hedging.excused_until;
         }
-        doubted.into_iter().for_each(|link| self.routes.doubt(link, now, out));
-        for (requests, cost) in [(late, Cost::Budgeted), (overtaken, Cost::Spare)] {
-            for sent in requests {
-                self.copy(self.table.find(sent.tag).expect("it is waiting"), cost, now, out);
+        let route = cell.route;
+        for (_, link, delay) in Vec::from_iter(cell.hedging.reliefs.extract_if(.., |it| it.0 <= now))
+        {
+            self.relieve(route, link, delay, now, out);
+        }
+        self.review_late(at, now, out);
+        self.find_late(at, now, out);
+        let cell = &mut self.routes.cells[at];
+        if !cell.hedging.late.is_empty() {
+            cell.hedging.review_at.get_or_insert(now + BETWEEN_REVIEWS);
+        }
+        let deadlines = cell.paths.iter().filter_map(|path| path.deadline());
+        let reliefs = cell.hedging.reliefs.iter().map(|relief| relief.0);
+        deadlines.chain(reliefs).chain(cell.hedging.review_at).min()
+    }
+
+    fn find_late(&mut self, cell: usize, now: Instant, out: &mut impl RelayLinks) {
+        for at in 0..self.routes.cells[cell].paths.len() {
+            let link = self.routes.cells[cell].paths[at].link;
+            while let Some(tag) = self.routes.cells[cell].paths[at].take_late(now, |sent| {
+                let entry = self.table.find(sent.tag).map(|slot| self.table.get(slot));
+                entry.is_some_and(|it| it.attempts().any(|it| it == Attempt { link, sent: sent.at }))
+            }) {
+                let slot = self.table.find(tag).expect("it is waiting");
+                self.copy_if_late(slot, now, out);
+                self.routes.cells[cell].hedging.late.push_back(tag);
             }
         }
     }
 
-    fn eject_stalled(&mut self, now: Instant, out: &mut impl RelayLinks) {
-        let stalled = self.routes.stalls(now).filter(|&(at, _)| at <= now);
-        for (_, link) in Vec::from_iter(stalled) {
-            self.routes.links[link].has_stalled = true;
-            for at in 0..self.routes.cells.len() {
-                let cell = &mut self.routes.cells[at];
-                let route = cell.route;
-                let Some(path) = cell.path(link) else { continue };
-                if !path.is_ejected() {
-                    path.eject(now);
-                    self.counts.ejections += 1;
-                }
-                self.relieve(route, link, Cost::Free, now, out);
+    fn review_late(&mut self, cell: usize, now: Instant, out: &mut impl RelayLinks) {
+        let Hedging { late, review_at, .. } = &mut self.routes.cells[cell].hedging;
+        if review_at.take_if(|at| *at <= now).is_none() {
+            return;
+        }
+        let unanswered = std::iter::from_fn(|| late.pop_front()).filter_map(|it| self.table.find(it));
+        let slots = Vec::from_iter(unanswered.take(MOST_REVIEWED));
+        if slots.is_empty() {
+            late.shrink_to_fit();
+        }
+        for slot in slots {
+            if self.copy_if_late(slot, now, out).is_some_and(|delay| delay < LONGEST_DELAY) {
+                self.routes.cells[cell].hedging.late.push_back(self.table.tag(slot));
             }
         }
     }
 
-    /// Sends an envelope to one more link, if it can be paid for and some link is not late itself.
-    pub(super) fn copy(
+    /// Returns the request's delay on the link that owed its answer, if any did.
+    pub(super) fn copy_if_late(
         &mut self,
         slot: usize,
-        cost: Cost,
+        now: Instant,
+        out: &mut impl RelayLinks,
+    ) -> Option<Duration> {
+        let entry = self.table.get(slot);
+        let Attempt { link, sent } = entry.latest?;
+        let path = self.routes.path(entry.route, link)?;
+        let own = path.delay_of(sent, now);
+        // A copy has waited once already, and its first link's trouble may be this one's too.
+        let delay = if entry.earlier.is_empty() { own } else { own.max(path.delay(now)) };
+        if delay >= LEAST_MARGIN / 2 {
+            let purpose = if path.has_overtaken(sent) { Purpose::Overtaken } else { Purpose::Late };
+            self.copy(slot, delay, purpose, now, out);
+        }
+        Some(own)
+    }
+
+    /// Sends an envelope to one more link, if one has far less than its `delay`.
+    fn copy(
+        &mut self,
+        slot: usize,
+        delay: Duration,
+        purpose: Purpose,
         now: Instant,
         out: &mut impl RelayLinks,
     ) {
-        let links = &self.routes.links;
-        let is_full = !self.table.get(slot).has_room_for_an_attempt();
-        if is_full && cost == Cost::Free {
-            self.table.entry(slot).earlier.remove(0);
-        }
-        let entry = self.table.get(slot);
-        let route = entry.route;
-        let Some(cell) = self.routes.cells.iter_mut().find(|cell| cell.route == route) else {
+        let (entry, links) = (self.table.get(slot), &self.routes.links);
+        let (route, distrust) = (entry.route, self.distrust.of(entry.client));
+        let cell = self.routes.cell(route).filter(|_| self.table.may_copy(slot));
+        let challenger = cell.and_then(|cell| {
+            cell.challenger(links, distrust, now, |path| {
+                !entry.has_tried(path.link)
+                    && DECISIVE_RATIO * path.delay(now) <= delay
+                    && !path.awaits_a_verdict(now)
+                    && !links[path.link].is_overdue(now)
+                    && cell.has_room(path, now)
+            })
+        });
+        let Some(link) = challenger.filter(|_| self.pay_for_a_copy(slot, purpose, now, out)) else {
             return;
         };
-        let link = cell.challenger(links, self.distrust.of(entry.client), now, |path| {
-            let is_fit = match cost {
-                Cost::Budgeted | Cost::Spare => !path.is_suspect(now),
-                // A link that is late is still better than one that has stalled.
-                Cost::Free => !links[path.link].is_overdue(now),
-            };
-            is_fit && !entry.has_tried(path.link) && cell.has_room(path, now)
-        });
-        let is_allowed = entry.has_room_for_an_attempt() && self.table.may_copy(slot);
-        let mut pay = || match cost {
-            Cost::Budgeted => cell.budget.spend(),
-            Cost::Spare => cell.budget.spend_on_the_overtaken(),
-            Cost::Free => cell.budget.spend_on_a_move(),
-        };
-        let Some(link) = link.filter(|_| is_allowed && pay()) else { return };
-        cell.path(link).into_iter().for_each(|path| _ = path.hedged_at.get_or_insert(now));
+        self.routes.path(route, link).into_iter().for_each(|path| path.copied(now));
         self.counts.hedged += 1;
         self.table.note_copy(slot);
-        // What stalled one link may have stalled the next.
-        self.routes.doubt(link, now, out);
         self.routes.links[link].is_hurried = true;
         let overtaken = self.recall(slot);
         self.table.entry(slot).earlier.extend(overtaken);
         self.send(slot, link, route, now, out);
+    }
+
+    /// Jitter can use up the budget, which must not slow a failover. So a relay that has none left
+    /// probes the late link, and leaves it for free if it does not even answer that.
+    fn pay_for_a_copy(
+        &mut self,
+        slot: usize,
+        purpose: Purpose,
+        now: Instant,
+        out: &mut impl RelayLinks,
+    ) -> bool {
+        let entry = self.table.get(slot);
+        let Attempt { link, sent } = entry.latest.expect("only what a link owes is copied");
+        let is_free = purpose == Purpose::Late && self.routes.links[link].is_overdue(now);
+        let cell = self.routes.cell_mut(entry.route).expect("it has a challenger");
+        if is_free || entry.has_room_for_an_attempt() && cell.budget.spend(purpose) {
+            return true;
+        }
+        // So each probe for one request follows the last after twice as long.
+        if purpose == Purpose::Late && self.routes.links[link].quiet_for(now) >= (now - sent) / 2 {
+            self.routes.probe(link, now, out);
+        }
+        false
     }
 
     /// Copies a new request to an ejected link that is due a trial. No answer waits on that link.
@@ -162,8 +198,8 @@ impl Relay {
             return;
         };
         let due = cell.paths.iter().position(|path| {
-            path.is_due_a_trial(now)
-                && links[path.link].overdue_at().is_none()
+            path.standing.is_due_a_trial(now)
+                && !links[path.link].is_overdue(now)
                 && cell.is_served_by(&links[path.link])
                 && !entry.has_tried(path.link)
                 && cell.has_room(path, now)
@@ -171,11 +207,11 @@ impl Relay {
         });
         // Junk is never answered, so it would fail every trial.
         let is_likely_sound = !self.table.has_unanswered_copies(entry.client);
-        let Some(at) = due.filter(|_| is_likely_sound && cell.budget.spend_on_a_trial()) else {
+        let Some(at) = due.filter(|_| is_likely_sound && cell.budget.spend(Purpose::Trial)) else {
             return;
         };
         let path = &mut cell.paths[at];
-        path.start_trial(SentRequest { tag, at: now });
+        path.standing.start_trial(SentRequest { tag, at: now });
         path.window.sent(tag, false, now);
         self.counts.hedged += 1;
         links[path.link].is_hurried = true;
@@ -183,7 +219,18 @@ impl Relay {
         self.table.note_copy(slot);
     }
 
-    /// Learns from the first reply to a request, and ejects the links that have now lost too often.
+    /// A link that has grown slow by degrees is never late, so now and then it races a new request.
+    pub(super) fn race_if_slow(&mut self, slot: usize, now: Instant, out: &mut impl RelayLinks) {
+        let (entry, links) = (self.table.get(slot), &self.routes.links);
+        let cell = self.routes.cells.iter_mut().find(|cell| cell.route == entry.route);
+        if !self.table.is_booting(entry.client)
+            && cell.zip(entry.link()).is_some_and(|(it, link)| it.starts_a_race(link, links, now))
+        {
+            self.copy(slot, LEAST_MARGIN, Purpose::Trial, now, out);
+        }
+    }
+
+    /// Learns from the first reply to a request, and ejects the links that it has clearly beaten.
     pub(super) fn judge(
         &mut self,
         slot: usize,
@@ -192,8 +239,8 @@ impl Relay {
         out: &mut impl RelayLinks,
     ) {
         let entry = self.table.get(slot);
-        let route = entry.route;
-        let Some(cell) = self.routes.cell_mut(route) else { return };
+        let distance = self.routes.links[from].distance.get().unwrap_or_default();
+        let Some(cell) = self.routes.cell_mut(entry.route) else { return };
         cell.budget.earn();
         // These say nothing of how long a write takes. A resent one's answer may be to either sending.
         if entry.timeouts > 0 || self.table.is_booting(entry.client) {
@@ -201,56 +248,102 @@ impl Relay {
         }
         let Some(winner) = entry.attempts().find(|attempt| attempt.link == from) else { return };
         let Some(path) = cell.path(from) else { return };
-        if path.recent_latency(now).is_none() {
-            // Its other requests' deadlines rest on a guess, which this answer replaces.
+        if !entry.earlier.is_empty() {
+            path.outrun_at = None;
+            path.standing.reinstate(now);
+        }
+        let expected = path.expected;
+        if path.answered(winner.sent, now) && cell.time(now - winner.sent, distance, now) {
+            // The other requests' deadlines rest on a guess, which this answer replaces.
             self.wake_at = now;
         }
-        path.answered(winner.sent, now);
         if entry.earlier.is_empty() {
             return;
         }
-        path.won(winner.sent, now);
         for later in entry.attempts().skip_while(|&it| it != winner).skip(1) {
             cell.path(later.link).into_iter().for_each(|path| path.outrun_at = Some(now));
         }
-        let losers: Vec<Attempt> = entry.attempts().take_while(|&it| it != winner).collect();
-        for Attempt { link, sent } in losers {
-            // If it has gone silent, all that it holds can soon be moved at no cost to the budget.
-            self.routes.probe(link, now, out);
-            let is_node = self.routes.links[link].role != UpstreamRole::Gateway;
-            let Some(path) = self.routes.path(route, link) else { continue };
+        let took = now - winner.sent;
+        for loser in Vec::from_iter(entry.attempts().take_while(|&it| it != winner)) {
+            self.judge_loser(slot, loser, (took, took.saturating_sub(expected)), now, out);
+        }
+    }
+
+    /// Another link got the request after `loser` did and answered first, in this time and delay.
+    fn judge_loser(
+        &mut self,
+        slot: usize,
+        loser: Attempt,
+        (took, winners_delay): (Duration, Duration),
+        now: Instant,
+        out: &mut impl RelayLinks,
+    ) {
+        let (PendingRequest { route, client, .. }, Attempt { link, sent }) =
+            (self.table.get(slot), loser);
+        let is_node = self.routes.links[link].role != UpstreamRole::Gateway;
+        let Some(path) = self.routes.path(*route, link) else { return };
+        let delay = path.delay_of(sent, now);
+        // When a stall of the whole cell ends, whichever link is read first wins by a hair.
+        if delay < DECISIVE_RATIO * winners_delay
+            || !is_much_slower(path.mean().max(now - sent), took)
+        {
+            return;
+        }
+        if path.has_answered_since(sent) {
             // A gateway is often held up by one of its nodes, and deals with that itself.
-            if is_node && path.has_dropped(sent, now - winner.sent, now) {
-                self.distrust.of_mut(entry.client).blame(link, Offence::Refusal, sent, now);
+            if is_node {
+                self.distrust.of_mut(*client).blame(link, Offence::Refusal, sent, now);
             }
-            if path.lost(sent, now - winner.sent, now) {
-                self.counts.ejections += 1;
-                self.ejected.push((route, link));
-                self.wake_at = now;
+        } else if !path.is_ejected() {
+            path.standing.eject(now);
+            self.counts.ejections += 1;
+            if delay >= LEAST_MARGIN / 2 {
+                self.plan_relief(*route, link, delay, now, out);
+            } else if let Some(cell) = self.routes.cell_mut(*route) {
+                // The link that takes over may be as slow.
+                cell.race_at = now;
             }
         }
     }
 
-    /// Hedges all that a newly ejected link holds. The newest go first, in case the budget runs out:
+    /// If the link turns out to be silent too, a second relief takes what the first had to leave.
+    fn plan_relief(
+        &mut self,
+        route: Route,
+        link: LinkId,
+        delay: Duration,
+        now: Instant,
+        out: &mut impl RelayLinks,
+    ) {
+        self.routes.probe(link, now, out);
+        let times = [Some(now), self.routes.links[link].overdue_at()].into_iter().flatten();
+        let hedging = &mut self.routes.cell_mut(route).expect("it has a path").hedging;
+        hedging.reliefs.extend(times.map(|at| (at, link, delay)));
+        self.wake_at = now;
+    }
+
+    /// Copies all that an ejected link holds. The newest go first, in case the budget runs out:
     /// they cover their programs' older writes.
     fn relieve(
         &mut self,
         route: Route,
         link: LinkId,
-        cost: Cost,
+        delay: Duration,
         now: Instant,
         out: &mut impl RelayLinks,
     ) {
         // A link that still speaks is left to finish its handshakes.
-        let is_moved = |entry: &PendingRequest| cost == Cost::Free || !entry.is_handshake();
-        let held = self
-            .table
-            .select(|entry| (entry.route, entry.link()) == (route, Some(link)) && is_moved(entry));
+        let is_silent = self.routes.links[link].is_overdue(now);
+        let Some(path) = self.routes.path(route, link).filter(|it| it.is_ejected()) else { return };
+        let held = self.table.select(|entry| {
+            let is_its = |it: Attempt| it.link == link && match entry.is_handshake() {
+                true => is_silent,
+                false => !path.has_overtaken(it.sent) || now < it.sent + LONGEST_DELAY,
+            };
+            entry.route == route && entry.latest.is_some_and(is_its)
+        });
         for slot in held.into_iter().rev() {
-            let sent = self.table.get(slot).latest.expect("the link holds it").sent;
-            let is_likely_junk =
-                self.routes.path(route, link).is_some_and(|path| path.has_long_passed_over(sent));
-            self.copy(slot, if is_likely_junk { Cost::Spare } else { cost }, now, out);
+            self.copy(slot, delay, Purpose::Late, now, out);
         }
     }
 }

@@ -13,6 +13,7 @@ mod cell;
 mod complaints;
 mod distance;
 mod distrust;
+mod ejection;
 mod hedging;
 mod hellos;
 mod holding;
@@ -20,7 +21,6 @@ mod latency;
 mod pace;
 mod pass;
 mod path;
-mod probe_times;
 mod recent_answers;
 mod refusals;
 mod routes;
@@ -126,8 +126,6 @@ pub struct Relay {
     answered_at_last_sweep: u64,
     /// Until then, envelopes stay with a gateway that is alive, since it resends them itself.
     patient_until: Instant,
-    /// Links that have just been ejected from a cell, and still hold its requests.
-    ejected: Vec<(Route, LinkId)>,
     /// The last tick came late.
     was_paused: bool,
     timed_clients: HashSet<ClientId>,
@@ -147,7 +145,6 @@ impl Relay {
             sweep_at: None,
             answered_at_last_sweep: 0,
             patient_until: now,
-            ejected: Vec::new(),
             was_paused: false,
             timed_clients: HashSet::default(),
         }
@@ -342,6 +339,7 @@ impl Relay {
                 }
                 if envelope.kind == Kind::Request {
                     self.try_ejected(slot, now, out);
+                    self.race_if_slow(slot, now, out);
                 }
                 self.sweep_by(now + SWEEP_EVERY);
             }
@@ -377,7 +375,23 @@ impl Relay {
         entry.earlier.retain(|attempt| attempt.link != link && failed.contains(&attempt.link));
         self.counts.resent += u64::from(std::mem::replace(&mut entry.was_sent, true));
         self.send(slot, link, route, now, out);
+        self.watch(slot, link, now);
         true
+    }
+
+    /// Has a request hedged if it is late. A boot is slow on every link, and would spend the copies
+    /// that writes need.
+    fn watch(&mut self, slot: usize, link: LinkId, now: Instant) {
+        let PendingRequest { kind, route, client, .. } = *self.table.get(slot);
+        if kind == Kind::Request
+            && !self.table.is_booting(client)
+            && self.table.may_copy(slot)
+            && let Some(path) = self.routes.path(route, link)
+        {
+            path.watch(SentRequest { tag: self.table.tag(slot), at: now });
+            let late = now + path.timeout;
+            self.hedge_at = Some(self.hedge_at.map_or(late, |at| at.min(late)));
+        }
     }
 
     /// Makes `link` the one that owes the answer to an envelope that none owes.
@@ -398,15 +412,8 @@ impl Relay {
         }
         let (tag, entry) = (self.table.tag(slot), self.table.get(slot));
         self.wake_at = self.wake_at.min(now + QUIET_WHILE_OWING);
-        // A boot is slow on every link, and its races would spend the hedges that writes need.
-        let is_watched = !self.table.is_booting(entry.client) && self.table.may_copy(slot);
         if let Some(path) = self.routes.path(route, link).filter(|_| entry.kind == Kind::Request) {
             path.window.sent(tag, has_pass, now);
-            if is_watched {
-                path.sent(SentRequest { tag, at: now });
-                let late = now + path.timeout(now).min(path.probe_after());
-                self.hedge_at = Some(self.hedge_at.map_or(late, |at| at.min(late)));
-            }
         }
         out.send_up(link, Envelope { kind: entry.kind, route, tag, body: &entry.body });
     }
@@ -422,9 +429,7 @@ impl Relay {
     ) {
         let mut was_asked = slot.is_some();
         if let Some(path) = self.routes.path(envelope.route, from) {
-            path.hedged_at = None;
-            path.end_trial(envelope.tag, now);
-            was_asked |= envelope.kind == Kind::Reply && path.window.replied(envelope.tag, now);
+            was_asked |= envelope.kind == Kind::Reply && path.replied(envelope.tag, now);
         }
         if was_asked {
             self.routes.links[from].served();

@@ -7,9 +7,9 @@
 use std::time::{Duration, Instant};
 
 /// The next beat may come this long after the last, if something has woken the relay anyway.
-const SHORTEST_BEAT: Duration = Duration::from_micros(300);
+const SHORTEST_BEAT: Duration = Duration::from_micros(400);
 /// The relay wakes for it after this long.
-const LONGEST_BEAT: Duration = Duration::from_micros(500);
+const LONGEST_BEAT: Duration = Duration::from_micros(800);
 /// Fewer requests than this, in a beat or in flight, are not worth a wait.
 const FEW: u32 = 4;
 
@@ -64,7 +64,7 @@ mod tests {
     #[test]
     fn only_requests_that_come_thick_behind_unanswered_ones_wait() {
         assert_eq!(packets(10, FEW - 1), 3000);
-        assert_eq!(packets(200, 100_000), 3000);
+        assert_eq!(packets(300, 100_000), 3000);
         assert!(packets(10, FEW) < 150);
     }
 

@@ -3,7 +3,6 @@
 //! Any node's host can forge those, so one link's word is not enough: the envelope is offered to others.
 
 use super::distrust::Offence;
-use super::hedging::Cost;
 use super::table::PendingRequest;
 use super::{GRACE, LinkId, Relay, RelayLinks};
 use std::time::Instant;
@@ -33,7 +32,7 @@ impl Relay {
         {
             self.assign(slot, attempt);
             if kind == Kind::Request {
-                self.copy(slot, Cost::Budgeted, now, out);
+                self.copy_if_late(slot, now, out);
             }
             return;
         }

@@ -20,6 +20,8 @@ const CELLS_OF_A_NODE: usize = 32;
 const BETWEEN_NEW_CELLS: Duration = Duration::from_secs(1);
 /// A node has one cell, though its address may pass to another. Its host could invent any number.
 const DOUBTFUL_CELLS_OF_A_NODE: usize = 7;
+/// A link that owes answers and has been quiet for this long is not probed for its distance alone.
+const IN_DOUBT_AFTER: Duration = Duration::from_millis(5);
 /// A gateway that says "busy" has asked a majority of the nodes, unless it lies.
 const BUSY_GATEWAYS_BELIEVED: usize = 2;
 
@@ -208,11 +210,6 @@ impl Routes {
     }
 
     pub fn heard(&mut self, link: LinkId, now: Instant) {
-        let upstream = &self.links[link];
-        if let Some(doubted_at) = upstream.doubted_at().filter(|_| upstream.is_overdue(now)) {
-            let paths = self.cells.iter_mut().filter_map(|cell| cell.path(link));
-            paths.for_each(|path| path.end_silence(doubted_at, now));
-        }
         let revived = self.links[link].heard(now);
         self.changed |= revived;
         // Its silence explains the races that it lost. A node may also have fallen behind its peers.
@@ -220,7 +217,7 @@ impl Routes {
             self.cells
                 .iter_mut()
                 .filter_map(|cell| cell.path(link))
-                .for_each(|path| path.revived(now));
+                .for_each(|path| path.standing.revived(now));
         }
     }
 
@@ -236,7 +233,7 @@ impl Routes {
             self.cell_mut(route).expect("it is known").paths.push(Path::new(link, role));
         }
         if !hint.serves {
-            self.path(route, link).into_iter().for_each(Path::stopped_serving);
+            self.path(route, link).into_iter().for_each(|path| path.standing.stopped_serving());
         }
         self.unnamed.retain(|&cell| role != UpstreamRole::Node { cell });
         self.changed |= self.links[link].note(route, hint, now);
@@ -306,10 +303,9 @@ impl Routes {
             match link.due(now) {
                 Some(Due::Dial) => dial(id, link, self.probe_route, now, out),
                 Some(Due::Probe) => {
-                    let is_in_doubt = link.owed > 0 && link.is_quiet(now);
+                    let is_in_doubt = link.owed > 0 && link.quiet_for(now) >= IN_DOUBT_AFTER;
                     probe(id, link, self.probe_route, now, out);
                     if is_in_doubt {
-                        link.doubt(now);
                         doubt |= link.lengthen_quiet() && link.role == UpstreamRole::Gateway;
                     }
                 }
@@ -379,23 +375,6 @@ impl Routes {
             if wanted(self.links[id].role) {
                 self.probe(id, now, out);
             }
-        }
-    }
-
-    /// When each link that is in doubt counts as stalled.
-    pub fn stalls(&self, now: Instant) -> impl Iterator<Item = (Instant, LinkId)> {
-        self.cells.iter().flat_map(move |cell| {
-            let stall =
-                move |path: &Path| Some((cell.stalls_at(path, &self.links, now)?, path.link));
-            cell.paths.iter().filter_map(stall)
-        })
-    }
-
-    /// Asks for a sign of life, if the link has been quiet.
-    pub fn doubt(&mut self, id: LinkId, now: Instant, out: &mut impl RelayLinks) {
-        if self.links[id].is_quiet(now) {
-            self.probe(id, now, out);
-            self.links[id].doubt(now);
         }
     }
 

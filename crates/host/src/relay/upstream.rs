@@ -1,7 +1,6 @@
 //! One link to a node or gateway: what it offers, and whether it can be relied on.
 
 use super::distance::Distance;
-use super::probe_times::ProbeTimes;
 use std::time::{Duration, Instant};
 use tallyguard_protocol::envelope::RoutingHint;
 use tallyguard_protocol::ids::Route;
@@ -18,9 +17,8 @@ const SILENT_AFTER: Duration = Duration::from_millis(100);
 /// A link that has lately been slow to speak gets twice that long, up to this. Otherwise overloaded
 /// links would be passed over in turn, and each move would double their work.
 const LONGEST_SILENCE: Duration = Duration::from_secs(1);
-/// A link with a late request is probed if it has also been quiet for this long.
-const QUIET_WHILE_LATE: Duration = Duration::from_millis(5);
-/// That probe is overdue after two round trips and this much.
+const SILENCE_REMEMBERED_FOR: Duration = Duration::from_secs(5);
+/// A probe is overdue after two round trips and this much.
 const PROBE_MARGIN: Duration = Duration::from_millis(3);
 const HANG_UP_AFTER: Duration = Duration::from_secs(3);
 /// A gateway that answers probes but no envelope for this long is a last resort until it does.
@@ -67,10 +65,7 @@ pub(super) struct Upstream {
     pub owed: u32,
     /// How many of those are hellos.
     pub hellos_owed: u32,
-    /// Its envelopes have been moved for want of a sign of life, and it has not spoken since.
-    pub has_stalled: bool,
     pub distance: Distance,
-    pub probe_times: ProbeTimes,
     /// How many envelopes wait for its next packet.
     pub gathered: u32,
     /// That packet must not wait, since it holds a probe or a hedge.
@@ -81,9 +76,8 @@ pub(super) struct Upstream {
     hints: Vec<(Route, RoutingHint)>,
     /// Dials that have failed since it last spoke.
     failures: u32,
-    heard_at: Option<Instant>,
-    /// When it was probed for being quiet while it owed answers, if it has not spoken since.
-    doubted_at: Option<Instant>,
+    /// The longest that it has lately taken to speak after a probe, and when that was.
+    longest_silence: Option<(Duration, Instant)>,
     /// While it owes some request, and while it owes only hellos. A host in a storm gets prompt
     /// answers to its writes all along.
     allowed_quiet: [Duration; 2],
@@ -99,7 +93,6 @@ impl Upstream {
             role,
             owed: 0,
             hellos_owed: 0,
-            has_stalled: false,
             distance: Distance::default(),
             gathered: 0,
             is_hurried: false,
@@ -107,9 +100,7 @@ impl Upstream {
             state: UpstreamState::Unused,
             hints: Vec::new(),
             failures: 0,
-            probe_times: ProbeTimes::default(),
-            heard_at: None,
-            doubted_at: None,
+            longest_silence: None,
             allowed_quiet: [QUIET_WHILE_OWING; 2],
             last_welcome_was_slow: false,
             astray_since: None,
@@ -168,16 +159,14 @@ impl Upstream {
     pub fn heard(&mut self, now: Instant) -> bool {
         let revived = !self.is_responsive();
         if let UpstreamState::Probed { at } | UpstreamState::Silent { probed_at: at } = self.state {
-            self.probe_times.add(now.saturating_duration_since(at), now);
+            let kept = self.longest_silence.filter(|it| now < it.1 + SILENCE_REMEMBERED_FOR);
+            self.longest_silence = kept.max(Some((now - at, now)));
         }
         self.state = UpstreamState::Open { quiet_since: now };
-        self.heard_at = Some(now);
         if self.hints.is_empty() {
             self.astray_since.get_or_insert(now);
         }
         self.failures = 0;
-        self.doubted_at = None;
-        self.has_stalled = false;
         revived
     }
 
@@ -202,48 +191,22 @@ impl Upstream {
         self.owed == self.hellos_owed
     }
 
-    pub fn is_quiet(&self, now: Instant) -> bool {
+    /// Since it last spoke, or began to owe answers. It is as long as can be once it has been probed.
+    pub fn quiet_for(&self, now: Instant) -> Duration {
         match self.state {
-            UpstreamState::Open { quiet_since } => quiet_since + QUIET_WHILE_LATE <= now,
-            _ => true,
+            UpstreamState::Open { quiet_since } => now - quiet_since,
+            _ => Duration::MAX,
         }
     }
 
-    /// When it may next be doubted, unless it speaks first. None if it is in doubt already.
-    pub fn quiet_at(&self) -> Option<Instant> {
-        match self.state {
-            _ if self.doubted_at.is_some() => None,
-            UpstreamState::Open { quiet_since } => Some(quiet_since + QUIET_WHILE_LATE),
-            UpstreamState::Probed { at } => Some(at),
-            _ => None,
-        }
-    }
-
-    /// It has a probe to answer, and should have spoken by now.
-    pub fn doubt(&mut self, now: Instant) {
-        self.doubted_at.get_or_insert(now);
-    }
-
-    /// The relay was held up, so its probe may only just have left.
-    pub fn excuse(&mut self, now: Instant) {
-        self.doubted_at = self.doubted_at.map(|_| now);
-    }
-
-    /// When a link that is in doubt should have answered its probe, on a calm network.
+    /// When it should have answered its probe, on a calm network.
     pub fn overdue_at(&self) -> Option<Instant> {
-        Some(self.doubted_at? + 2 * self.distance.get()? + PROBE_MARGIN)
+        let UpstreamState::Probed { at } = self.state else { return None };
+        Some(at + 2 * self.distance.get()? + PROBE_MARGIN)
     }
 
     pub fn is_overdue(&self, now: Instant) -> bool {
         self.overdue_at().is_some_and(|at| at <= now)
-    }
-
-    pub fn doubted_at(&self) -> Option<Instant> {
-        self.doubted_at
-    }
-
-    pub fn has_spoken_since(&self, time: Instant) -> bool {
-        self.heard_at >= Some(time)
     }
 
     /// It was probed for no other reason than its quiet. Returns whether that is out of the ordinary.
@@ -324,7 +287,8 @@ impl Upstream {
             }
             UpstreamState::Open { .. } => self.distance.next_probe()?,
             UpstreamState::Probed { at } => {
-                at + (2 * self.probe_times.longest()).clamp(SILENT_AFTER, LONGEST_SILENCE)
+                let longest = self.longest_silence.map_or(Duration::ZERO, |it| it.0);
+                at + (2 * longest).clamp(SILENT_AFTER, LONGEST_SILENCE)
             }
             UpstreamState::Silent { probed_at } => probed_at + HANG_UP_AFTER,
         })

@@ -138,30 +138,36 @@ impl RequestWindow {
         }
     }
 
-    /// Returns whether the reply is to a request that was queued.
-    pub fn replied(&mut self, tag: u64, now: Instant) -> bool {
+    /// When the oldest and the newest of the queued requests were sent.
+    pub fn queued_between(&self) -> Option<(Instant, Instant)> {
+        Some((self.queued.front()?.at, self.queued.back()?.at))
+    }
+
+    /// Returns how long the reply took, if it is to a request that was queued.
+    pub fn replied(&mut self, tag: u64, now: Instant) -> Option<Duration> {
         self.in_vain = (self.in_vain - 1.0).max(0.0);
-        let was_queued = self.tags.contains_key(&tag);
+        let (was_queued, mut took) = (self.tags.contains_key(&tag), None);
         while was_queued && let Some(oldest) = self.queued.pop_front() {
             self.forget(&oldest);
             if oldest.tag == tag {
-                self.time(&oldest, now);
+                took = Some(self.time(&oldest, now));
                 break;
             }
         }
         (self.earned, self.replied_at) = (self.earned(now) + f64::from(self.is_prompt), Some(now));
-        was_queued
+        took
     }
 
     /// A cell may have become slow for good, and keeps its throughput only if many requests wait
     /// together. That is believed by steps, so one stall does not pass for it.
-    fn time(&mut self, request: &QueuedRequest, now: Instant) {
+    fn time(&mut self, request: &QueuedRequest, now: Instant) -> Duration {
         let (took, (usual, raised_at)) = (now - request.at, &mut self.unqueued);
         if took > *usual && request.had_few_ahead && *raised_at < Some(request.at) {
             (*usual, *raised_at) = (2 * *usual + SHORT_QUEUE / 2, Some(now));
         }
         *usual = took.min(*usual);
         self.is_prompt = took < *usual + *usual / 2 + SHORT_QUEUE;
+        took
     }
 
     /// Whether the link has answered since a request was `sent`, and has yet to come to it.

@@ -170,3 +170,24 @@ fn hedges_add_little_to_an_overload() {
         assert!(network.ends.waits.len() as u64 >= 3 * capacity * 85 / 100, "{counts:?}");
     }
 }
+
+/// A packet costs a gateway as much as a write does, so many more would make the hiccup last.
+#[test]
+fn a_hiccup_of_all_gateways_draws_few_extra_packets() {
+    for (delay, lasts) in [(15, 20), (20, 100), (40, 300)] {
+        let [_, mut agent, _] = relays();
+        let mut packets = 0;
+        for _ in 0..10 {
+            agent.run(ms(5000));
+            agent.forget();
+            for (link, gateway) in (0..).zip(&mut agent.ends.upstreams) {
+                gateway.round_trip = ms(delay) - ms(delay) * link / 8;
+            }
+            agent.run(ms(lasts));
+            agent.ends.upstreams.iter_mut().for_each(|gateway| gateway.round_trip = NEAR);
+            packets += agent.ends.upstreams.iter().map(|it| it.packets).sum::<u64>();
+        }
+        let (writes, counts) = (10 * agent.writes_per_s * lasts / 1000, agent.relay.counts());
+        assert!(packets - writes <= 10 * 6, "{packets} for {writes}: {counts:?}");
+    }
+}

@@ -1,5 +1,6 @@
-//! The agent's end. It uses the lane only after a ping has come back, and leaves it at the first
-//! request that is late. So a network that drops datagrams costs a few pings and nothing else.
+//! The agent's end. It uses the lane only after a ping has come back, and repeats late requests
+//! over TCP. It leaves the lane if it has to do so twice with no datagram in between. So a network
+//! that drops datagrams costs a few pings, and a hiccup does not move a whole fleet to TCP.
 
 use super::{DatagramKey, MAX_DATAGRAM, WINDOW, has_room};
 use crate::relay::Latency;
@@ -17,9 +18,9 @@ const FIRST_BACKOFF: u32 = 8;
 const LONGEST_BACKOFF: u32 = 1024;
 /// A lane that has carried this many replies since it opened was of use.
 const USEFUL_REPLIES: u32 = 32;
-/// The wait for a reply before any has been timed.
-const FIRST_TIMEOUT: Duration = Duration::from_millis(20);
-const LONGEST_TIMEOUT: Duration = Duration::from_millis(40);
+/// A request is repeated once it has taken this much longer than usual. By then it has been hedged,
+/// if some other gateway is doing better.
+const MARGIN: Duration = Duration::from_millis(20);
 /// An idle lane closes, since a firewall on the way may forget it.
 const IDLE_AFTER: Duration = Duration::from_secs(2);
 
@@ -35,6 +36,8 @@ pub(crate) struct DatagramLane {
     key: DatagramKey,
     socket: Option<UdpSocket>,
     is_open: bool,
+    /// Requests have been repeated since the last datagram came.
+    is_doubted: bool,
     unsent: Vec<u8>,
     /// Oldest first.
     unanswered: VecDeque<Unanswered>,
@@ -52,6 +55,7 @@ impl DatagramLane {
             key,
             socket: None,
             is_open: false,
+            is_doubted: false,
             unsent: Vec::new(),
             unanswered: VecDeque::new(),
             latency: None,
@@ -96,6 +100,7 @@ impl DatagramLane {
     pub fn read<'a>(&mut self, buffer: &'a mut [u8; MAX_DATAGRAM]) -> Option<Envelopes<'a>> {
         let length = self.socket.as_ref()?.recv(buffer).ok()?;
         let envelopes = buffer[..length].strip_prefix(&self.key);
+        self.is_doubted &= envelopes.is_none();
         if envelopes.is_some_and(<[u8]>::is_empty) && !self.is_open {
             (self.is_open, self.replies) = (true, 0);
         }
@@ -125,10 +130,10 @@ impl DatagramLane {
     }
 
     fn timeout(&self) -> Duration {
-        self.latency.map_or(FIRST_TIMEOUT, |latency| latency.late_after())
+        self.latency.map_or(MARGIN, |latency| latency.mean + MARGIN)
     }
 
-    /// Closes the lane if a request is late or it is idle, and sends a ping if one is due.
+    /// Repeats late requests, closes an idle lane, and sends a ping if one is due.
     /// Returns whether it has given `stream` anything to send.
     pub fn review(
         &mut self,
@@ -138,9 +143,12 @@ impl DatagramLane {
         now: Instant,
     ) -> bool {
         if self.deadline().is_some_and(|deadline| deadline <= now) {
-            self.close();
+            if std::mem::replace(&mut self.is_doubted, true) {
+                self.close();
+            }
             // The cell may have grown slower for good, and a late reply is never timed.
-            self.latency = Some(Latency::new(self.timeout().min(LONGEST_TIMEOUT), now));
+            let waited = self.timeout();
+            self.latency.get_or_insert(Latency::new(waited, now)).add(waited, now);
             self.unsent.clear();
             // The gateway takes a copy of a request that it still has for the request itself.
             self.unanswered.drain(..).for_each(|it| stream.socket.unsent.extend(it.envelope));
