@@ -174,7 +174,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} answers {{ $value | humanizePercentage }} of its requests with busy."
-      # A relay remembers a cell that has been taken away, so another relay must still reach it.
+      # An agent behind gateways remembers a cell that has been taken away, so another relay must still reach it.
       - alert: TallyguardRelayCutOff
         expr: >-
           tallyguard_relay_has_leader == 0 and on (cell) tallyguard_relay_has_leader == 1

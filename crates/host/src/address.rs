@@ -2,8 +2,10 @@
 //!
 //! A node's name is one machine. A gateway's name may be several, so it gets a link for each.
 
-use crate::relay::LinkId;
+use crate::error::MAX_UPSTREAMS;
+use crate::relay::{LinkId, UpstreamRole};
 use foldhash::quality::FixedState;
+use slab::Slab;
 use std::hash::BuildHasher;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -16,7 +18,8 @@ const REVIEW_EVERY: Duration = Duration::from_millis(5);
 
 #[derive(Debug)]
 pub(crate) struct UpstreamAddress {
-    endpoint: Endpoint,
+    pub role: UpstreamRole,
+    pub endpoint: Endpoint,
     /// For a gateway's name, this link's part of it. An IPv4 and an IPv6 address may be one
     /// machine, or of a kind that this host cannot reach, so a link has one of each.
     share: Option<[Option<SocketAddr>; 2]>,
@@ -24,8 +27,8 @@ pub(crate) struct UpstreamAddress {
 }
 
 impl UpstreamAddress {
-    pub fn whole(endpoint: Endpoint) -> Self {
-        Self { endpoint, share: None, dials: 0 }
+    pub fn whole(role: UpstreamRole, endpoint: Endpoint) -> Self {
+        Self { role, endpoint, share: None, dials: 0 }
     }
 
     /// Successive dials try each of the link's addresses, as last looked up.
@@ -68,9 +71,13 @@ impl GatewayName {
         Some(Self { endpoint, ranking, dealt: Vec::new(), links: vec![id], review_at })
     }
 
-    /// Follows a change of the name's addresses, with up to `room` more links at the end of `all`.
+    pub fn first_link(&self) -> LinkId {
+        self.links[0]
+    }
+
+    /// Follows a change of the name's addresses, and notes the links that it has `added` to `all`.
     /// A link keeps an address that the name still has, so no two links lead to one gateway.
-    pub fn deal(&mut self, all: &mut Vec<UpstreamAddress>, room: usize, now: Instant) {
+    pub fn deal(&mut self, all: &mut Slab<UpstreamAddress>, added: &mut Vec<LinkId>, now: Instant) {
         if now < self.review_at {
             return;
         }
@@ -86,7 +93,7 @@ impl GatewayName {
                 place.take_if(|address| !found.contains(address));
             }
         }
-        let most = LINKS_OF_A_NAME.min(self.links.len() + room);
+        let most = LINKS_OF_A_NAME.min(self.links.len() + MAX_UPSTREAMS - all.len());
         for address in found {
             let kind = usize::from(address.is_ipv6());
             let holder = |wanted| {
@@ -97,9 +104,11 @@ impl GatewayName {
                 Some(id) => id,
                 None if self.links.len() >= most => continue,
                 None => {
-                    self.links.push(all.len());
-                    all.push(UpstreamAddress::whole(self.endpoint.clone()));
-                    all.len() - 1
+                    let endpoint = self.endpoint.clone();
+                    let id = all.insert(UpstreamAddress::whole(UpstreamRole::Gateway, endpoint));
+                    self.links.push(id);
+                    added.push(id);
+                    id
                 }
             };
             all[id].share.get_or_insert_default()[kind] = Some(address);
@@ -117,7 +126,8 @@ mod tests {
         // The first lookup must have ended, or it would replace the answers.
         let endpoint = Endpoint::new(&format!("127.{seed}:7403")).unwrap();
         endpoint.addresses().unwrap();
-        let mut all = vec![UpstreamAddress::whole(endpoint.clone())];
+        let mut all =
+            Slab::from_iter([(0, UpstreamAddress::whole(UpstreamRole::Gateway, endpoint.clone()))]);
         let mut name = GatewayName::of(0, &mut all[0], seed).unwrap();
         for answer in answers {
             endpoint.learn(
@@ -126,9 +136,9 @@ mod tests {
                     .map(|ip| (ip.parse::<std::net::IpAddr>().unwrap(), 0).into())
                     .collect(),
             );
-            name.deal(&mut all, usize::MAX / 2, name.review_at);
+            name.deal(&mut all, &mut Vec::new(), name.review_at);
         }
-        let ips = |link: &UpstreamAddress| {
+        let ips = |(_, link): (_, &UpstreamAddress)| {
             link.share.iter().flatten().flatten().map(|it| it.ip().to_string()).collect()
         };
         all.iter().map(ips).collect()

@@ -14,11 +14,12 @@ mod error;
 mod monitor;
 mod net;
 pub mod relay;
+mod roster;
 mod server;
 mod settings;
 
 pub use agents::{AgentId, Agents};
 pub use error::RelayError;
 pub use relay::RelayKind;
-pub use server::{RelayServer, RunningRelay};
+pub use server::{RelayServer, Reloader, RunningRelay};
 pub use settings::{RelaySettings, Upstreams};

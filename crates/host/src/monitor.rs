@@ -1,20 +1,36 @@
 //! What a relay shows of itself. A scrape reads the last report, and never waits for the relay.
 
-use crate::relay::{Counts, Relay};
+use crate::relay::{CellReport, Counts, Relay};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::{MetricType, counter::ConstCounter, gauge::ConstGauge};
 use prometheus_client::registry::Registry;
+use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use std::{fmt, io};
-use tallyguard_protocol::envelope::RoutingHint;
 use tallyguard_protocol::ids::Route;
 use tallyguard_serve::{Monitored, serve_monitoring};
 
 /// An idle relay still wakes every few seconds, to probe its links.
 const MAX_STALL: Duration = Duration::from_secs(15);
+
+type CellSeries = (&'static str, &'static str, MetricType, fn(&CellReport) -> u64);
+
+const CELL_SERIES: [CellSeries; 4] = [
+    (
+        "has_leader",
+        "1 if a node that serves the cell's requests is in reach",
+        MetricType::Gauge,
+        |it| it.serves.into(),
+    ),
+    ("cell_answered", "The cell's replies and welcomes", MetricType::Counter, |it| it.answered),
+    ("cell_shed", "Its messages that were answered with busy", MetricType::Counter, |it| it.shed),
+    ("cell_unanswered", "The room that its waiting messages take", MetricType::Gauge, |it| {
+        it.unanswered
+    }),
+];
 
 /// The state of the links to a relay's clients.
 #[derive(Debug, Clone, Copy, Default)]
@@ -32,20 +48,22 @@ struct RelayReport {
     counts: Counts,
     clients: ClientCounts,
     unanswered: u64,
-    cells: Vec<(Route, RoutingHint)>,
+    cells: Vec<CellReport>,
+    names: BTreeMap<Route, String>,
 }
 
 #[derive(Debug, Clone)]
 pub(crate) struct Monitor(Arc<Mutex<RelayReport>>);
 
 impl Monitor {
-    pub fn start(listener: TcpListener) -> io::Result<Self> {
+    pub fn start(listener: TcpListener, names: &BTreeMap<Route, String>) -> io::Result<Self> {
         let monitor = Self(Arc::new(Mutex::new(RelayReport {
             made: Instant::now(),
             counts: Counts::default(),
             clients: ClientCounts::default(),
             unanswered: 0,
             cells: Vec::new(),
+            names: names.clone(),
         })));
         let mut registry = Registry::with_prefix("tallyguard_relay");
         registry.register_collector(Box::new(monitor.clone()));
@@ -61,7 +79,11 @@ impl Monitor {
         report.clients = clients;
         report.unanswered = relay.unanswered() as u64;
         report.cells.clear();
-        report.cells.extend(relay.hints());
+        report.cells.extend(relay.cells());
+    }
+
+    pub fn name_cells(&self, names: &BTreeMap<Route, String>) {
+        self.latest().names = names.clone();
     }
 
     fn latest(&self) -> MutexGuard<'_, RelayReport> {
@@ -71,7 +93,7 @@ impl Monitor {
 
 impl Collector for Monitor {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        let RelayReport { counts, clients, unanswered, cells, .. } = &*self.latest();
+        let RelayReport { counts, clients, unanswered, cells, names, .. } = &*self.latest();
         for (name, help, value) in [
             ("answered", "Replies and welcomes passed on", counts.answered),
             ("shed", "Messages answered with busy, here or further up", counts.shed),
@@ -103,12 +125,19 @@ impl Collector for Monitor {
             let series = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
             ConstGauge::new(value).encode(series)?;
         }
-        let help = "1 if a node that serves the cell's requests is in reach";
-        let mut family = encoder.encode_descriptor("has_leader", help, None, MetricType::Gauge)?;
-        cells.iter().try_for_each(|(route, hint)| {
-            let labels = [("cell", route.to_string())];
-            ConstGauge::new(u64::from(hint.serves)).encode(family.encode_family(&labels)?)
-        })
+        for (name, help, kind, value) in CELL_SERIES {
+            let mut family = encoder.encode_descriptor(name, help, None, kind)?;
+            for cell in cells {
+                let name = names.get(&cell.route).cloned();
+                let labels = [("cell", name.unwrap_or_else(|| cell.route.to_string()))];
+                let series = family.encode_family(&labels)?;
+                match kind {
+                    MetricType::Counter => ConstCounter::new(value(cell)).encode(series)?,
+                    _ => ConstGauge::new(value(cell)).encode(series)?,
+                }
+            }
+        }
+        Ok(())
     }
 }
 
@@ -123,7 +152,7 @@ impl Monitored for Monitor {
     /// One cell is enough, so that its neighbour's failure takes no gateway out of service.
     fn ready(&self) -> Result<(), String> {
         self.live()?;
-        let serves = self.latest().cells.iter().any(|(_, hint)| hint.serves);
+        let serves = self.latest().cells.iter().any(|cell| cell.serves);
         if serves { Ok(()) } else { Err("no node that serves requests is in reach".into()) }
     }
 }

@@ -8,12 +8,13 @@ use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Registry, Token, Waker};
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 use tallyguard_io::ReadBuffer;
 
 const LISTENER: Token = Token(UPLINK_TOKENS);
-const STOP: Token = Token(UPLINK_TOKENS + 1);
+const ORDERS: Token = Token(UPLINK_TOKENS + 1);
 const DATAGRAMS: Token = Token(UPLINK_TOKENS + 2);
 const FIRST_CLIENT: usize = UPLINK_TOKENS + 3;
 
@@ -32,12 +33,19 @@ const RESERVED_FILES: usize = 64;
 /// Likewise for each node or gateway: its two sockets, and the look-up of its name.
 const FILES_OF_AN_UPSTREAM: usize = 4;
 
+/// What another thread asks of the relay.
+enum Order {
+    Stop,
+    Reload { upstreams: Upstreams, most_clients: usize },
+}
+
 pub struct RelayServer {
     poll: Poll,
+    orders: mpsc::Receiver<Order>,
+    reloader: Reloader,
     listener: TcpListener,
     address: SocketAddr,
     metrics_address: Option<SocketAddr>,
-    monitor: Option<Monitor>,
     /// When to look for new clients.
     accept_at: Option<Instant>,
     clients: Clients,
@@ -50,12 +58,8 @@ pub struct RelayServer {
 impl RelayServer {
     pub fn bind(settings: &RelaySettings) -> Result<Self, RelayError> {
         let upstreams = Upstreams::new(&settings.cells, &settings.gateways)?;
-        let limit = usize::try_from(tallyguard_serve::raise_file_limit()?).unwrap_or(usize::MAX);
-        let reserved = RESERVED_FILES + FILES_OF_AN_UPSTREAM * upstreams.count();
-        if limit <= reserved {
-            return Err(RelayError::TooFewFiles { limit, reserved });
-        }
-        let (poll, mut clients) = (Poll::new()?, Clients::new(FIRST_CLIENT, limit - reserved));
+        let (poll, mut clients) =
+            (Poll::new()?, Clients::new(FIRST_CLIENT, most_clients(&upstreams)?));
         let listener = listen(settings, &mut clients, poll.registry())?;
         listener.set_nonblocking(true)?;
         let (address, mut listener) = (listener.local_addr()?, TcpListener::from_std(listener));
@@ -70,12 +74,16 @@ impl RelayServer {
             listening => listening?,
         };
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
+        let metrics_address = monitoring.as_ref().map(|it| it.local_addr()).transpose()?;
+        let monitor = monitoring.map(|it| Monitor::start(it, &settings.cell_names)).transpose()?;
+        let (waker, (sender, orders)) = (Waker::new(poll.registry(), ORDERS)?, mpsc::channel());
         Ok(Self {
             poll,
+            orders,
+            reloader: Reloader { orders: sender, waker: Arc::new(waker), monitor },
             address,
             listener,
-            metrics_address: monitoring.as_ref().map(|it| it.local_addr()).transpose()?,
-            monitor: monitoring.map(Monitor::start).transpose()?,
+            metrics_address,
             accept_at: None,
             clients,
             uplinked: Uplinked::new(settings.kind, &upstreams, rand::random(), 0),
@@ -93,32 +101,40 @@ impl RelayServer {
         self.metrics_address
     }
 
+    pub fn reloader(&self) -> Reloader {
+        self.reloader.clone()
+    }
+
     /// Serves on a thread of its own.
     pub fn spawn(self) -> Result<RunningRelay, RelayError> {
-        let (address, stop) = (self.address, Waker::new(self.poll.registry(), STOP)?);
+        let (address, reloader) = (self.address, self.reloader());
         let thread = thread::Builder::new().name("relay".into()).spawn(|| self.run())?;
-        Ok(RunningRelay { address, stop, thread: Some(thread) })
+        Ok(RunningRelay { address, reloader, thread: Some(thread) })
     }
 
     /// Serves on this thread until the process ends.
     pub fn run(mut self) -> Result<(), RelayError> {
         let mut events = Events::with_capacity(EVENTS_A_TURN);
         loop {
-            let timeout =
-                if self.sleep_while_busy()? { Duration::ZERO } else { self.idle_time() };
+            let timeout = if self.sleep_while_busy()? { Duration::ZERO } else { self.idle_time() };
             match self.poll.poll(&mut events, Some(timeout)) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 polled => polled?,
             }
-            let now = Instant::now();
+            let (now, mut has_orders) = (Instant::now(), false);
             for event in &events {
                 match event.token() {
-                    STOP => return Ok(()),
+                    ORDERS => has_orders = true,
                     LISTENER => self.accept_at = self.accept_at.or(Some(now)),
                     DATAGRAMS => self.clients.port_ready(),
                     Token(FIRST_CLIENT..) => self.clients.ready(event),
                     _ => self.uplinked.ready(event),
                 }
+            }
+            while has_orders && let Ok(order) = self.orders.try_recv() {
+                let Order::Reload { upstreams, most_clients } = order else { return Ok(()) };
+                self.clients.capacity = most_clients;
+                self.uplinked.reload(&upstreams, now, self.poll.registry(), &mut self.clients);
             }
             self.turn(now);
         }
@@ -154,7 +170,7 @@ impl RelayServer {
         while let Some((id, why)) = self.clients.flush_until_broken() {
             self.drop_client(id, &why);
         }
-        if let Some(monitor) = &self.monitor {
+        if let Some(monitor) = &self.reloader.monitor {
             monitor.report(&self.uplinked.relay, self.clients.counts(self.uplinked.kind, now), now);
         }
     }
@@ -216,6 +232,16 @@ impl RelayServer {
     }
 }
 
+fn most_clients(upstreams: &Upstreams) -> Result<usize, RelayError> {
+    let limit = usize::try_from(tallyguard_serve::raise_file_limit()?).unwrap_or(usize::MAX);
+    let reserved = RESERVED_FILES + FILES_OF_AN_UPSTREAM * upstreams.count();
+    if limit > reserved {
+        Ok(limit - reserved)
+    } else {
+        Err(RelayError::TooFewFiles { limit, reserved })
+    }
+}
+
 /// Opens the TCP port, and a gateway's UDP port of the same number.
 fn listen(
     settings: &RelaySettings,
@@ -240,10 +266,33 @@ fn listen(
     }
 }
 
+/// Gives a running relay new settings, from any thread.
+#[derive(Clone)]
+pub struct Reloader {
+    orders: mpsc::Sender<Order>,
+    waker: Arc<Waker>,
+    monitor: Option<Monitor>,
+}
+
+impl Reloader {
+    /// The relay goes on listening where it did. After an error, nothing has changed.
+    pub fn reload(&self, settings: &RelaySettings) -> Result<(), RelayError> {
+        let upstreams = Upstreams::new(&settings.cells, &settings.gateways)?;
+        self.give(Order::Reload { most_clients: most_clients(&upstreams)?, upstreams })?;
+        self.monitor.iter().for_each(|monitor| monitor.name_cells(&settings.cell_names));
+        Ok(())
+    }
+
+    fn give(&self, order: Order) -> io::Result<()> {
+        // A relay that has stopped needs no orders.
+        self.orders.send(order).map_or(Ok(()), |()| self.waker.wake())
+    }
+}
+
 /// A relay on its own thread. Dropping this stops it and closes its links.
 pub struct RunningRelay {
     address: SocketAddr,
-    stop: Waker,
+    reloader: Reloader,
     thread: Option<JoinHandle<Result<(), RelayError>>>,
 }
 
@@ -255,7 +304,7 @@ impl RunningRelay {
 
 impl Drop for RunningRelay {
     fn drop(&mut self) {
-        if let (Ok(()), Some(thread)) = (self.stop.wake(), self.thread.take())
+        if let (Ok(()), Some(thread)) = (self.reloader.give(Order::Stop), self.thread.take())
             && let Ok(Err(error)) = thread.join()
         {
             tracing::error!(%error, "the relay had stopped");

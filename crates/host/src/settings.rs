@@ -1,10 +1,10 @@
-//! What a relay is told when it starts.
+//! What a relay is told.
 
-use crate::address::{LINKS_OF_A_NAME, UpstreamAddress};
+use crate::address::LINKS_OF_A_NAME;
 use crate::error::{MAX_UPSTREAMS, RelayError};
-use crate::relay::{RelayKind, UpstreamRole};
-use rand::rngs::SmallRng;
-use rand::{SeedableRng, seq::SliceRandom};
+use crate::relay::RelayKind;
+use std::collections::BTreeMap;
+use tallyguard_protocol::ids::Route;
 use tallyguard_serve::Endpoint;
 
 /// The settings of an agent or a gateway. Every address is `host:port`.
@@ -19,13 +19,15 @@ pub struct RelaySettings {
     pub gateways: Vec<String>,
     /// Where to serve `/metrics`, `/livez` and `/readyz`.
     pub metrics: Option<String>,
+    /// What the metrics call each cell. One that is not here goes by its route.
+    pub cell_names: BTreeMap<Route, String>,
 }
 
 /// Checked addresses of nodes and gateways. Each name is looked up now, before it is needed.
 #[derive(Debug, Clone)]
 pub struct Upstreams {
-    nodes: Vec<(UpstreamRole, Endpoint)>,
-    gateways: Vec<(UpstreamRole, Endpoint)>,
+    pub(crate) cells: Vec<Vec<Endpoint>>,
+    pub(crate) gateways: Vec<Endpoint>,
 }
 
 impl Upstreams {
@@ -36,32 +38,20 @@ impl Upstreams {
             count if count > MAX_UPSTREAMS => return Err(RelayError::TooManyUpstreams(count)),
             _ => {}
         }
-        let parse = |role, text: &String| match Endpoint::new(text.trim()) {
-            Ok(endpoint) => Ok((role, endpoint)),
-            Err(_) => Err(RelayError::BadAddress(text.trim().to_owned())),
+        let parse = |text: &String| {
+            Endpoint::new(text.trim()).map_err(|_| RelayError::BadAddress(text.trim().to_owned()))
         };
-        let nodes = cells.iter().enumerate().flat_map(|(cell, nodes)| {
-            nodes.iter().map(move |text| parse(UpstreamRole::Node { cell }, text))
-        });
-        let gateways = gateways.iter().map(|text| parse(UpstreamRole::Gateway, text));
+        let parse_all = |texts: &[String]| texts.iter().map(parse).collect::<Result<Vec<_>, _>>();
         Ok(Self {
-            nodes: nodes.collect::<Result<_, _>>()?,
-            gateways: gateways.collect::<Result<_, _>>()?,
+            cells: cells.iter().map(|nodes| parse_all(nodes)).collect::<Result<_, _>>()?,
+            gateways: parse_all(gateways)?,
         })
     }
 
     /// How many links may be open at once. Few gateways are, however many addresses their names have.
     pub(crate) fn count(&self) -> usize {
-        let has_names = self.gateways.iter().any(|(_, endpoint)| endpoint.is_named());
-        self.nodes.len() + self.gateways.len() + LINKS_OF_A_NAME * usize::from(has_names)
-    }
-
-    /// One relay's order of preference. Shuffling spreads a fleet over the gateways, and the
-    /// agents of a failed gateway over all the others.
-    pub(crate) fn ranked(&self, seed: u64) -> (Vec<UpstreamRole>, Vec<UpstreamAddress>) {
-        let mut gateways = self.gateways.clone();
-        gateways.shuffle(&mut SmallRng::seed_from_u64(seed));
-        let all = self.nodes.iter().cloned().chain(gateways);
-        all.map(|(role, endpoint)| (role, UpstreamAddress::whole(endpoint))).unzip()
+        let has_names = self.gateways.iter().any(Endpoint::is_named);
+        let nodes: usize = self.cells.iter().map(Vec::len).sum();
+        nodes + self.gateways.len() + LINKS_OF_A_NAME * usize::from(has_names)
     }
 }

@@ -36,7 +36,7 @@ fn watch(stops: &[c_int]) -> io::Result<()> {
 fn handle(number: c_int) {
     let signal = signal_name(number);
     if RELOAD.contains(&number) {
-        tracing::warn!(signal, "ignoring a signal: nothing is reloaded, and SIGTERM stops");
+        tracing::warn!(signal, "ignoring a signal: none reloads anything, and SIGTERM stops");
     } else {
         tracing::info!(signal, "stopping");
         tallyguard_serve::logging::flush();

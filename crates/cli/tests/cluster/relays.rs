@@ -1,6 +1,7 @@
 //! Real programs behind a real agent and gateways, while parts of the way fail.
 
 mod names;
+mod reload;
 
 use crate::support::{
     BINARY, Local, Process, Program, Signal, Slot, eventually, run, signal, tallyguard,

@@ -38,7 +38,8 @@ pub(crate) struct Clients {
     table: ClientTable<ClientState>,
     heard: HeardLinks,
     port: Option<DatagramPort>,
-    capacity: usize,
+    /// Lowering it drops nobody.
+    pub capacity: usize,
     datagrams: u64,
     cut: u64,
     refused: u64,

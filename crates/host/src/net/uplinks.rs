@@ -4,9 +4,9 @@ use super::chatter::Chatter;
 use super::datagrams::{DatagramLane, MAX_DATAGRAM};
 use super::{Broken, check_flush, register};
 use crate::Upstreams;
-use crate::address::{GatewayName, UpstreamAddress};
 use crate::error::MAX_UPSTREAMS;
 use crate::relay::{ClientId, LinkId, Relay, RelayKind, RelayLinks, UpstreamRole, Violation};
+use crate::roster::{Changes, Roster};
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Registry, Token};
@@ -46,7 +46,7 @@ struct Uplink {
 /// The sockets, and the work that they are waiting for.
 struct Sockets {
     links: Vec<Uplink>,
-    addresses: Vec<UpstreamAddress>,
+    roster: Roster,
     first_token: usize,
     readable: Vec<LinkId>,
     readable_lanes: Vec<LinkId>,
@@ -61,7 +61,7 @@ impl Uplink {
                 (_, UpstreamRole::Node { .. }) => Some(SHORT_REPLIES_WANTED),
                 (RelayKind::Agent, UpstreamRole::Gateway) => Some(DATAGRAMS_WANTED),
                 // A gateway has enough requests to fill packets.
-                (RelayKind::Gateway, UpstreamRole::Gateway) => None,
+                (RelayKind::Gateway, UpstreamRole::Gateway) | (_, UpstreamRole::Vacant) => None,
             },
             dialled: None,
             stream: None,
@@ -79,7 +79,7 @@ impl Uplink {
 impl Sockets {
     fn connect(&mut self, id: LinkId, registry: &Registry) -> io::Result<()> {
         let link = &mut self.links[id];
-        let address = *link.dialled.insert(self.addresses[id].next()?);
+        let address = *link.dialled.insert(self.roster.links[id].next()?);
         let socket = refuse_self_connection(TcpStream::connect(address)?, address)?;
         let socket = register(socket, registry, Token(self.first_token + id))?;
         let stream = link.stream.insert(Box::new(Stream::new(socket)));
@@ -150,7 +150,6 @@ impl<D: Downlinks> RelayLinks for Wiring<'_, D> {
 pub(crate) struct Uplinked {
     pub relay: Relay,
     pub kind: RelayKind,
-    names: Vec<GatewayName>,
     sockets: Sockets,
     /// The last reply that came short.
     restored: Vec<u8>,
@@ -159,25 +158,44 @@ pub(crate) struct Uplinked {
 impl Uplinked {
     /// It takes [`UPLINK_TOKENS`], from `first_token` on.
     pub fn new(kind: RelayKind, upstreams: &Upstreams, seed: u64, first_token: usize) -> Self {
-        let (roles, mut addresses) = upstreams.ranked(seed);
-        let gateways = (0..roles.len()).filter(|&id| roles[id] == UpstreamRole::Gateway);
-        let names =
-            gateways.filter_map(|id| GatewayName::of(id, &mut addresses[id], seed)).collect();
+        let (mut roster, now) = (Roster::new(seed), Instant::now());
+        let Changes { added, .. } = roster.follow(upstreams);
         let sockets = Sockets {
-            links: roles.iter().map(|&role| Uplink::new(kind, role)).collect(),
-            addresses,
+            links: Vec::new(),
+            roster,
             first_token,
             readable: Vec::new(),
             readable_lanes: Vec::new(),
             unflushed: Vec::new(),
             broken: Vec::new(),
         };
-        Self {
-            relay: Relay::new(kind, &roles, seed, Instant::now()),
-            kind,
-            names,
-            sockets,
-            restored: Vec::new(),
+        let relay = Relay::new(kind, &[], seed, now);
+        let mut uplinked = Self { relay, kind, sockets, restored: Vec::new() };
+        uplinked.add_links(added, now);
+        uplinked
+    }
+
+    /// Follows a change of the settings.
+    pub fn reload(
+        &mut self,
+        upstreams: &Upstreams,
+        now: Instant,
+        registry: &Registry,
+        down: &mut impl Downlinks,
+    ) {
+        let Changes { removed, added } = self.sockets.roster.follow(upstreams);
+        let (relay, mut wiring) = self.wired(registry, down);
+        removed.into_iter().for_each(|id| relay.remove_link(id, now, &mut wiring));
+        self.add_links(added, now);
+    }
+
+    fn add_links(&mut self, added: Vec<LinkId>, now: Instant) {
+        let Sockets { links, roster, .. } = &mut self.sockets;
+        for id in added {
+            let vacant = || Uplink::new(self.kind, UpstreamRole::Vacant);
+            links.resize_with(links.len().max(id + 1), vacant);
+            links[id] = Uplink::new(self.kind, roster.links[id].role);
+            self.relay.add_link(id, roster.links[id].role, now);
         }
     }
 
@@ -246,20 +264,10 @@ impl Uplinked {
         });
         self.sockets.readable = readable;
         self.sockets.review_lanes(registry, now);
-        self.follow_names(now);
+        let added = self.sockets.roster.follow_names(now);
+        self.add_links(added, now);
         let (relay, mut wiring) = self.wired(registry, down);
         relay.tick(now, &mut wiring);
-    }
-
-    fn follow_names(&mut self, now: Instant) {
-        let Sockets { links, addresses, .. } = &mut self.sockets;
-        for name in &mut self.names {
-            name.deal(addresses, MAX_UPSTREAMS - addresses.len(), now);
-        }
-        while links.len() < addresses.len() {
-            links.push(Uplink::new(self.kind, UpstreamRole::Gateway));
-            self.relay.add_gateway(now);
-        }
     }
 
     pub fn flush(&mut self, now: Instant) {
@@ -294,7 +302,7 @@ impl Uplinked {
         let (_, envelopes) = stream.read(buffer)?;
         let more = stream.socket.is_readable();
         if std::mem::take(&mut link.reported) {
-            tracing::info!(upstream = %self.sockets.addresses[id], "link is up");
+            tracing::info!(upstream = %self.sockets.roster.links[id], "link is up");
         }
         for envelope in envelopes {
             self.take(id, envelope, now, registry, down)?;
@@ -357,7 +365,7 @@ impl Uplinked {
         let link = &mut self.sockets.links[id];
         link.close();
         if !std::mem::replace(&mut link.reported, true) {
-            tracing::info!(upstream = %self.sockets.addresses[id], %why, "link is down");
+            tracing::info!(upstream = %self.sockets.roster.links[id], %why, "link is down");
         }
         self.relay.upstream_lost(id, now);
     }

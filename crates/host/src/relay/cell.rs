@@ -30,6 +30,8 @@ pub(super) struct CellRoute {
     /// What clients were last told.
     pub hint: RoutingHint,
     hints_paid_at: Instant,
+    pub answered: u64,
+    pub shed: u64,
     /// One for each link that has named the cell.
     pub paths: Vec<Path>,
     pub budget: HedgeBudget,
@@ -52,6 +54,8 @@ impl CellRoute {
             route,
             hint: RoutingHint::default(),
             hints_paid_at: now,
+            answered: 0,
+            shed: 0,
             paths: Vec::new(),
             backlog: HeldRequests::default(),
             budget: HedgeBudget::new(now),
@@ -253,7 +257,8 @@ impl CellRoute {
         let mean = self.path(link).map_or(Duration::ZERO, |path| path.mean());
         let Some((_, least)) = &mut self.usual else { return false };
         let hoped_for = *least + links[link].distance.get().unwrap_or_default();
-        let starts = is_much_slower(mean, hoped_for) && self.race_at <= now && self.hedging.is_calm();
+        let starts =
+            is_much_slower(mean, hoped_for) && self.race_at <= now && self.hedging.is_calm();
         if starts {
             *least += (mean - hoped_for) / RESIGNATION;
             self.race_at = now + FIRST_BACKOFF;

@@ -68,7 +68,8 @@ impl Relay {
             return cell.hedging.excused_until;
         }
         let route = cell.route;
-        for (_, link, delay) in Vec::from_iter(cell.hedging.reliefs.extract_if(.., |it| it.0 <= now))
+        for (_, link, delay) in
+            Vec::from_iter(cell.hedging.reliefs.extract_if(.., |it| it.0 <= now))
         {
             self.relieve(route, link, delay, now, out);
         }
@@ -88,7 +89,8 @@ impl Relay {
             let link = self.routes.cells[cell].paths[at].link;
             while let Some(tag) = self.routes.cells[cell].paths[at].take_late(now, |sent| {
                 let entry = self.table.find(sent.tag).map(|slot| self.table.get(slot));
-                entry.is_some_and(|it| it.attempts().any(|it| it == Attempt { link, sent: sent.at }))
+                entry
+                    .is_some_and(|it| it.attempts().any(|it| it == Attempt { link, sent: sent.at }))
             }) {
                 let slot = self.table.find(tag).expect("it is waiting");
                 self.copy_if_late(slot, now, out);
@@ -102,7 +104,8 @@ impl Relay {
         if review_at.take_if(|at| *at <= now).is_none() {
             return;
         }
-        let unanswered = std::iter::from_fn(|| late.pop_front()).filter_map(|it| self.table.find(it));
+        let unanswered =
+            std::iter::from_fn(|| late.pop_front()).filter_map(|it| self.table.find(it));
         let slots = Vec::from_iter(unanswered.take(MOST_REVIEWED));
         if slots.is_empty() {
             late.shrink_to_fit();
@@ -336,9 +339,12 @@ impl Relay {
         let is_silent = self.routes.links[link].is_overdue(now);
         let Some(path) = self.routes.path(route, link).filter(|it| it.is_ejected()) else { return };
         let held = self.table.select(|entry| {
-            let is_its = |it: Attempt| it.link == link && match entry.is_handshake() {
-                true => is_silent,
-                false => !path.has_overtaken(it.sent) || now < it.sent + LONGEST_DELAY,
+            let is_its = |it: Attempt| {
+                it.link == link
+                    && match entry.is_handshake() {
+                        true => is_silent,
+                        false => !path.has_overtaken(it.sent) || now < it.sent + LONGEST_DELAY,
+                    }
             };
             entry.route == route && entry.latest.is_some_and(is_its)
         });

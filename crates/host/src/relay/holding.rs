@@ -5,10 +5,11 @@ use super::distance::is_near;
 use super::distrust::Distrust;
 use super::upstream::{Upstream, UpstreamRole};
 use std::time::{Duration, Instant};
+use tallyguard_protocol::ids::Route;
 
 /// One gateway in use, and two ready to take over without a handshake of TCP's.
 const GATEWAYS_HELD: usize = 3;
-/// When a cell is down no gateway looks sound, and a fleet must not then link to them all.
+/// When a cell stalls no gateway may look sound, and a fleet must not then link to them all.
 const MOST_GATEWAYS_HELD: usize = 5;
 /// A survey measures the distance to at most this many gateways, in the order of preference.
 const MOST_SURVEYED: usize = 16;
@@ -17,15 +18,26 @@ const SURVEY_LASTS: Duration = Duration::from_millis(300);
 /// The gap between surveys starts at up to twice this, and grows fourfold each time.
 const FIRST_GAP: Duration = Duration::from_secs(1);
 const LONGEST_GAP: Duration = Duration::from_secs(1000);
-/// While the held gateways are no way to some cell, the others are tried one at a time, for this long.
-const SCOUT_FOR: Duration = Duration::from_millis(300);
+/// While the held gateways are no way to some cell, the others are tried one at a time. The cell is
+/// ever more likely to be down, so each is given half as long as that has lasted, within these limits.
+const SHORTEST_SCOUTING: Duration = Duration::from_millis(300);
+const LONGEST_SCOUTING: Duration = Duration::from_secs(60);
+/// A program that waits for its cell asks again sooner than this.
+const LACK_ENDS_AFTER: Duration = Duration::from_secs(10);
+
+/// A cell that envelopes have found no way to, and when they first and last did not.
+#[derive(Debug)]
+struct Lack {
+    route: Route,
+    first: Instant,
+    last: Instant,
+}
 
 #[derive(Debug)]
 pub(super) struct Holding {
     survey_at: Instant,
     gap: Duration,
-    /// Until then, some envelope is taken to have no way to its cell.
-    lacking_until: Instant,
+    lacks: Vec<Lack>,
     /// When the next gateway is tried.
     scout_at: Option<Instant>,
     /// The gateway that was tried last, and whether it still is being.
@@ -42,22 +54,35 @@ impl Holding {
     pub fn new(seed: u64, now: Instant) -> Self {
         let thousandths = (seed.wrapping_mul(0x9e37_79b9) % 1000) as u32;
         let gap = FIRST_GAP + FIRST_GAP * thousandths / 1000;
-        Self { survey_at: now, gap, lacking_until: now, scout_at: None, scout: (0, false) }
+        Self { survey_at: now, gap, lacks: Vec::new(), scout_at: None, scout: (0, false) }
     }
 
-    /// The held gateways are no way to some cell, which is taken to be so for a `time`.
-    pub fn look_further(&mut self, time: Duration, now: Instant) {
-        self.lacking_until = self.lacking_until.max(now + time);
-        self.scout_at.get_or_insert(now + SCOUT_FOR);
+    /// The held gateways are no way to this cell.
+    pub fn look_further(&mut self, route: Route, now: Instant) {
+        self.lacks.retain(|lack| now < lack.last + LACK_ENDS_AFTER);
+        if let Some(lack) = self.lacks.iter_mut().find(|lack| lack.route == route) {
+            return lack.last = now;
+        }
+        self.lacks.push(Lack { route, first: now, last: now });
+        self.scout_at = self.scout_at.into_iter().chain([now + SHORTEST_SCOUTING]).min();
+    }
+
+    /// The cell has just been lost, however long it was lacking before.
+    pub fn start_afresh(&mut self, route: Route) {
+        self.lacks.retain(|lack| lack.route != route);
     }
 
     fn review_scout(&mut self, links: &[Upstream], now: Instant) {
         if self.scout_at.take_if(|at| *at <= now).is_some() {
+            self.lacks.retain(|lack| now < lack.last + LACK_ENDS_AFTER);
+            let lasted = self.lacks.iter().map(|lack| now - lack.first).min();
             let in_turn = (1..=links.len()).map(|step| (self.scout.0 + step) % links.len());
-            let is_lacking = now < self.lacking_until;
-            let next = in_turn.filter(|_| is_lacking).find(|&id| links[id].is_unused());
-            self.scout = (next.unwrap_or(self.scout.0), next.is_some());
-            self.scout_at = is_lacking.then_some(now + SCOUT_FOR);
+            let next = in_turn
+                .filter(|&id| lasted.is_some() && links[id].role == UpstreamRole::Gateway)
+                .find(|&id| links[id].is_unused());
+            self.scout = (next.unwrap_or(self.scout.0), lasted.is_some());
+            self.scout_at =
+                lasted.map(|lasted| now + (lasted / 2).clamp(SHORTEST_SCOUTING, LONGEST_SCOUTING));
         }
     }
 
@@ -78,8 +103,9 @@ impl Holding {
             self.gap = LONGEST_GAP.min(4 * self.gap);
         }
         let mut wanted: Vec<bool> =
-            links.iter().map(|link| link.role != UpstreamRole::Gateway).collect();
-        let mut gateways: Vec<LinkId> = (0..links.len()).filter(|&id| !wanted[id]).collect();
+            links.iter().map(|link| matches!(link.role, UpstreamRole::Node { .. })).collect();
+        let mut gateways: Vec<LinkId> =
+            (0..links.len()).filter(|&id| links[id].role == UpstreamRole::Gateway).collect();
         let Some(&first) = gateways.first() else { return wanted };
         let is_within = |id: LinkId, nearest| match links[id].distance.get() {
             Some(distance) => is_near(distance, nearest),
@@ -98,10 +124,11 @@ impl Holding {
         let (mut sound, mut responsive) = (0, 0);
         // While one gateway serves, the next is given time to answer before another is dialled.
         // Otherwise each failure would have a fleet dial all of its gateways at once.
-        let can_wait = gateways.iter().any(|&id| links[id].is_sound(now));
+        let can_wait = gateways.iter().any(|&id| links[id].is_sound(links, now));
         for &id in &gateways {
             wanted[id] |= sound < GATEWAYS_HELD && responsive < MOST_GATEWAYS_HELD;
-            sound += usize::from(links[id].is_sound(now) || can_wait && links[id].is_unused());
+            sound +=
+                usize::from(links[id].is_sound(links, now) || can_wait && links[id].is_unused());
             responsive += usize::from(links[id].is_responsive());
         }
         // One that was found to serve a cell is kept until a gateway that is wanted anyway does so.

@@ -11,6 +11,7 @@ mod budget;
 mod busy;
 mod cell;
 mod complaints;
+mod counts;
 mod distance;
 mod distrust;
 mod ejection;
@@ -30,6 +31,8 @@ mod timings;
 mod upstream;
 mod window;
 
+pub(crate) use counts::CellReport;
+pub use counts::Counts;
 pub(crate) use latency::Latency;
 pub(crate) use routes::MAX_CELLS;
 pub use sweep::LIFETIME;
@@ -53,15 +56,13 @@ use upstream::QUIET_WHILE_OWING;
 
 /// A downstream link: a program's to its agent, or an agent's to a gateway. Keep the numbers small.
 pub type ClientId = usize;
-/// An upstream link: its place in the list that the relay was made with.
+/// An upstream link: its place in the list that the relay was made with, or the number that it was added as.
 pub type LinkId = usize;
 
 /// How long a hint that is about to change, or that others will soon confirm, is given.
 const GRACE: Duration = Duration::from_millis(10);
 /// A busy relay reviews its timers this early. Most are for requests that have been answered since.
 const LOOK_AHEAD: Duration = Duration::from_millis(1);
-/// A program that is shown the wrong cell tries again sooner than this.
-const BETWEEN_HELLOS: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum RelayKind {
@@ -94,24 +95,6 @@ pub enum Violation {
     Flood,
 }
 
-/// Totals since the relay started.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct Counts {
-    pub answered: u64,
-    /// Envelopes answered with "busy", by this relay or from further up.
-    pub shed: u64,
-    /// Envelopes sent again because their link had failed, refused them or lost them.
-    pub resent: u64,
-    /// Copies of requests sent while another link still had them.
-    pub hedged: u64,
-    /// How often a link was taken out of use for answering later than others.
-    pub ejections: u64,
-    /// Answers that clients have called no good.
-    pub complaints: u64,
-    /// Links that had been working, and closed.
-    pub links_lost: u64,
-}
-
 #[derive(Debug)]
 pub struct Relay {
     kind: RelayKind,
@@ -134,9 +117,9 @@ pub struct Relay {
 impl Relay {
     /// `upstreams` lists nodes, then gateways in order of preference.
     pub fn new(kind: RelayKind, upstreams: &[UpstreamRole], seed: u64, now: Instant) -> Self {
-        Self {
+        let mut relay = Self {
             kind,
-            routes: Routes::new(upstreams, seed, now),
+            routes: Routes::new(seed, now),
             table: RequestTable::new(seed),
             distrust: DistrustByHost::new(kind),
             counts: Counts::default(),
@@ -147,17 +130,22 @@ impl Relay {
             patient_until: now,
             was_paused: false,
             timed_clients: HashSet::default(),
-        }
+        };
+        upstreams.iter().enumerate().for_each(|(link, &role)| relay.add_link(link, role, now));
+        relay
     }
 
-    /// Adds a link, which comes last in the order of preference.
-    pub(crate) fn add_gateway(&mut self, now: Instant) {
-        self.routes.add_gateway(now);
+    /// No link may have that number. Gateways with lower ones are preferred.
+    pub fn add_link(&mut self, link: LinkId, role: UpstreamRole, now: Instant) {
+        self.routes.add_link(link, role, now);
         self.wake_at = now;
     }
 
-    pub fn counts(&self) -> Counts {
-        self.counts
+    /// Hangs up for good. What the link holds goes to the others.
+    pub fn remove_link(&mut self, link: LinkId, now: Instant, out: &mut impl RelayLinks) {
+        out.hang_up(link);
+        self.withdraw_all(link, now);
+        self.routes.remove_link(link, out);
     }
 
     /// Whether the envelopes sent on `link` should leave now, as one packet. If not, ask again
@@ -282,12 +270,16 @@ impl Relay {
 
     /// The link closed, or could not be opened.
     pub fn upstream_lost(&mut self, link: LinkId, now: Instant) {
+        self.withdraw_all(link, now);
+        self.counts.links_lost += u64::from(self.routes.links[link].is_responsive());
+        self.routes.lost(link, now);
+    }
+
+    fn withdraw_all(&mut self, link: LinkId, now: Instant) {
         for slot in self.table.select(|entry| entry.attempts().any(|it| it.link == link)) {
             self.withdraw(slot, link);
             self.sweep_by(now);
         }
-        self.counts.links_lost += u64::from(self.routes.links[link].is_responsive());
-        self.routes.lost(link, now);
         self.wake_at = now;
     }
 
@@ -325,9 +317,9 @@ impl Relay {
         now: Instant,
         out: &mut impl RelayLinks,
     ) {
-        let account = if self.routes.knows(envelope.route) { envelope.route } else { NO_CELL };
+        let account = self.routes.account_of(envelope.route);
         if account == NO_CELL {
-            self.routes.holding.look_further(BETWEEN_HELLOS, now);
+            self.routes.holding.look_further(NO_CELL, now);
             self.wake_at = self.wake_at.min(self.routes.holding.deadline(now));
         }
         match self.table.insert(client, envelope, account, now) {
@@ -345,7 +337,7 @@ impl Relay {
             }
             Err(InsertError::Duplicate) => {}
             Err(InsertError::NoRoom) => {
-                self.counts.shed += 1;
+                self.count_shed(envelope.route);
                 out.send_down(client, Envelope { kind: Kind::Busy, body: &[], ..envelope });
             }
         }
@@ -441,8 +433,8 @@ impl Relay {
             self.judge(slot, from, now, out);
             self.send_timing(slot, from, now, out);
         }
-        self.counts.answered += 1;
         let entry = self.answer(slot, envelope.kind, envelope.body, out);
+        self.count_answer(entry.route);
         let attempt = entry.attempts().find(|attempt| attempt.link == from);
         // A welcome from another cell is meant to be refused, so it is nobody's fault.
         let given = self.routes.knows(entry.route).then(|| GivenAnswer {
@@ -525,7 +517,7 @@ impl Relay {
 
     /// The program backs off, not the relay: only it can merge its next writes into one advance.
     fn shed(&mut self, slot: usize, out: &mut impl RelayLinks) {
-        self.counts.shed += 1;
-        self.answer(slot, Kind::Busy, &[], out);
+        let entry = self.answer(slot, Kind::Busy, &[], out);
+        self.count_shed(entry.route);
     }
 }

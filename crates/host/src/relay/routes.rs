@@ -27,7 +27,7 @@ const BUSY_GATEWAYS_BELIEVED: usize = 2;
 
 #[derive(Debug)]
 pub(super) struct Routes {
-    /// Nodes, then gateways in order of preference.
+    /// Gateways are in order of preference.
     pub links: Vec<Upstream>,
     /// The cells that upstreams have named. One that is down stays known.
     pub cells: Vec<CellRoute>,
@@ -46,28 +46,50 @@ pub(super) struct Routes {
 }
 
 impl Routes {
-    pub fn new(roles: &[UpstreamRole], seed: u64, now: Instant) -> Self {
-        let cell_of = |role: &UpstreamRole| match *role {
-            UpstreamRole::Node { cell } => Some(cell),
-            UpstreamRole::Gateway => None,
-        };
+    pub fn new(seed: u64, now: Instant) -> Self {
         Self {
-            links: roles.iter().copied().map(Upstream::new).collect(),
+            links: Vec::new(),
             cells: Vec::new(),
             probe_route: NO_CELL,
-            unnamed: roles.iter().filter_map(cell_of).collect(),
+            unnamed: Vec::new(),
             holding: Holding::new(seed, now),
             pace: Pace::new(now),
-            replace_at: vec![now; roles.len()],
+            replace_at: Vec::new(),
             announce_at: None,
             next_responder: seed as usize,
             changed: true,
         }
     }
 
-    pub fn add_gateway(&mut self, now: Instant) {
-        self.links.push(Upstream::new(UpstreamRole::Gateway));
-        self.replace_at.push(now);
+    pub fn add_link(&mut self, link: LinkId, role: UpstreamRole, now: Instant) {
+        while self.links.len() <= link {
+            self.links.push(Upstream::new(UpstreamRole::Vacant));
+            self.replace_at.push(now);
+        }
+        assert_eq!(self.links[link].role, UpstreamRole::Vacant, "link {link} is taken");
+        if let UpstreamRole::Node { cell } = role
+            && self.links.iter().all(|other| other.role != role)
+        {
+            self.unnamed.push(cell);
+        }
+        self.links[link] = Upstream::new(role);
+    }
+
+    /// The link must owe nothing. A cell that no other link has named is forgotten.
+    pub fn remove_link(&mut self, link: LinkId, out: &mut impl RelayLinks) {
+        self.links[link] = Upstream::new(UpstreamRole::Vacant);
+        let links = &self.links;
+        self.unnamed.retain(|&cell| links.iter().any(|it| it.role == UpstreamRole::Node { cell }));
+        self.cells.iter_mut().for_each(|cell| cell.paths.retain(|path| path.link != link));
+        for gone in self.cells.extract_if(.., |cell| cell.paths.is_empty()) {
+            out.announce(gone.route, RoutingHint::default());
+        }
+        self.changed = true;
+    }
+
+    /// Clients can name any number of cells, so the unknown ones count as one.
+    pub fn account_of(&self, route: Route) -> Route {
+        if self.knows(route) { route } else { NO_CELL }
     }
 
     pub fn knows(&self, route: Route) -> bool {
@@ -125,7 +147,7 @@ impl Routes {
     }
 
     pub fn has_gateways(&self) -> bool {
-        self.links.last().is_some_and(|link| link.role == UpstreamRole::Gateway)
+        self.links.iter().any(|link| link.role == UpstreamRole::Gateway)
     }
 
     /// Whether a link that has done no wrong would take such an envelope.
@@ -144,7 +166,7 @@ impl Routes {
     pub fn refusals_to_believe(&self, route: Route, link: LinkId) -> usize {
         match self.links[link].role {
             UpstreamRole::Gateway => BUSY_GATEWAYS_BELIEVED,
-            UpstreamRole::Node { .. } => {
+            UpstreamRole::Node { .. } | UpstreamRole::Vacant => {
                 self.cell(route).map_or(0, |cell| cell.paths.len() / 2 + 1)
             }
         }
@@ -200,7 +222,7 @@ impl Routes {
         }
         let handshake_done =
             |link: &Upstream| link.offers().iter().find(|it| it.1.answers_hellos).map(|it| it.0);
-        if self.links.iter().any(|link| link.role == UpstreamRole::Gateway) {
+        if self.has_gateways() {
             let asked = |link: &Upstream| {
                 link.role == UpstreamRole::Gateway && handshake_done(link).is_some()
             };
@@ -245,7 +267,7 @@ impl Routes {
         let named = self.cells.iter().filter(|cell| is_its(cell)).count();
         let has_room = match self.links[link].role {
             UpstreamRole::Gateway => named < MAX_CELLS,
-            UpstreamRole::Node { .. } => {
+            UpstreamRole::Node { .. } | UpstreamRole::Vacant => {
                 named < CELLS_OF_A_NODE
                     && (self.knows(route)
                         || self.doubtful_cells_of(link) < DOUBTFUL_CELLS_OF_A_NODE)
@@ -353,6 +375,7 @@ impl Routes {
                 out.announce(cell.route, hint);
             }
             if old.serves && !hint.serves {
+                self.holding.start_afresh(cell.route);
                 self.ask_around(now, out);
             }
         }

@@ -39,12 +39,7 @@ impl Relay {
             }
         }
         self.move_stranded(now, out);
-        let (routes, distrust) = (&self.routes, self.distrust.of_own_host());
-        let is_lost =
-            |it: &PendingRequest| !routes.has_a_sure_way(it.kind, it.route, distrust, now);
-        if routes.has_gateways() && self.table.entries().any(is_lost) {
-            self.routes.holding.look_further(2 * SWEEP_EVERY, now);
-        }
+        self.look_for_ways(now);
         self.resend_overdue(now, out);
         if self.kind == RelayKind::Agent {
             for cell in 0..self.routes.cells.len() {
@@ -54,6 +49,18 @@ impl Relay {
         self.table.shrink();
         let next = if now < self.patient_until { self.patient_until } else { now + SWEEP_EVERY };
         self.sweep_at = (self.table.len() > 0).then_some(next);
+    }
+
+    /// Has other gateways tried for each cell that envelopes wait for in vain.
+    fn look_for_ways(&mut self, now: Instant) {
+        if !self.routes.has_gateways() {
+            return;
+        }
+        for &PendingRequest { kind, route, .. } in self.table.entries() {
+            if !self.routes.has_a_sure_way(kind, route, self.distrust.of_own_host(), now) {
+                self.routes.holding.look_further(self.routes.account_of(route), now);
+            }
+        }
     }
 
     fn is_about_to_be_answered(&self, slot: usize, now: Instant) -> bool {

@@ -241,6 +241,10 @@ impl RequestTable {
         entry.was_copied || copied < MOST_COPIES.min(FIRST_COPIES + answers / ANSWERS_PER_COPY)
     }
 
+    pub fn room_taken_by(&self, cell: Route) -> usize {
+        self.usage.0.iter().find(|it| it.0 == cell).map_or(0, |it| it.1)
+    }
+
     /// How much room in this envelope's cell its client has taken for others.
     pub fn room_taken_beside(&self, slot: usize) -> usize {
         let entry = &self.entries[slot];

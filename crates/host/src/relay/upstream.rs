@@ -34,11 +34,13 @@ const SLOWEST_REDIAL: Duration = Duration::from_millis(500);
 /// What is at the far end of an upstream link.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum UpstreamRole {
-    /// A node of the cell at this place in the settings.
+    /// A node of the cell that has this number in the relay.
     Node {
         cell: usize,
     },
     Gateway,
+    /// Nothing, since the settings no longer list it.
+    Vacant,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -123,8 +125,13 @@ impl Upstream {
     }
 
     /// Whether an agent that holds this gateway need look no further.
-    pub fn is_sound(&self, now: Instant) -> bool {
-        let astray = self.astray_since.is_some_and(|since| since + ASTRAY_AFTER <= now);
+    /// A cell that none of the `others` reaches either is most likely down, and is not held against it.
+    pub fn is_sound(&self, others: &[Self], now: Instant) -> bool {
+        let has_lost = |&(route, hint): &(Route, RoutingHint)| {
+            hint.serves && !self.offer(route).serves && (self.hints.is_empty() || self.names(route))
+        };
+        let astray = self.astray_since.is_some_and(|since| since + ASTRAY_AFTER <= now)
+            && others.iter().flat_map(Self::offers).any(has_lost);
         self.is_responsive() && !self.is_shunned() && !astray
     }
 

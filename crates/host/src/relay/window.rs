@@ -89,7 +89,7 @@ impl RequestWindow {
             cell_is_behind || self.queued.front().is_some_and(|it| it.at + BEHIND_AFTER <= now);
         let (least, earned) = (if is_behind { NARROW } else { WIDE }, self.earned(now));
         let trickle = match self.role {
-            UpstreamRole::Node { .. } => NODES_TRICKLE,
+            UpstreamRole::Node { .. } | UpstreamRole::Vacant => NODES_TRICKLE,
             UpstreamRole::Gateway => GATEWAYS_TRICKLE,
         };
         self.queued.len() - self.passes < least + earned as usize

@@ -28,3 +28,27 @@ fn an_agent_finds_and_keeps_the_one_gateway_that_works() {
         assert_eq!(rig.held()[7], 1);
     }
 }
+
+/// How many links an agent with 80 gateways opens in a minute, and how many it then holds.
+fn links_beside_a_dead_cell(needs_it: bool) -> (u32, usize) {
+    let mut rig = Rig::new(&[(Gateway, &[(NORTH, leads(0)), (SOUTH, leads(0))][..]); 80]);
+    // The surveys of distances have grown rare by then.
+    rig.wait(200_000);
+    let dials = |rig: &Rig| rig.world.far.iter().map(|far| far.dials).sum::<u32>();
+    let before = dials(&rig);
+    (0..80).for_each(|link| rig.turn_into(link, SOUTH, FOLLOWS));
+    for tag in 0..60 {
+        if needs_it {
+            rig.send(0, Request, SOUTH, tag);
+        }
+        rig.wait(1000);
+    }
+    (dials(&rig) - before, rig.world.far.iter().filter(|far| far.linked).count())
+}
+
+#[test]
+fn an_agent_backs_off_from_a_dead_cell_and_ignores_one_that_it_does_not_need() {
+    assert_eq!(links_beside_a_dead_cell(false), (0, 3));
+    let (opened, held) = links_beside_a_dead_cell(true);
+    assert!(opened <= 14 && held <= 4, "{opened} opened, {held} held");
+}

@@ -328,3 +328,23 @@ fn an_agent_whose_gateway_freezes_dials_one_more_and_not_all() {
     rig.wait(200);
     assert_eq!(dials(&rig), before + 1);
 }
+
+#[test]
+fn a_removed_link_hands_its_requests_over_and_its_cell_goes_with_the_last() {
+    let mut rig = Rig::new(&[(NODE, &[(NORTH, leads(0))][..]); 2]);
+    rig.send(0, Request, NORTH, 1);
+    let holder = rig.held().iter().position(|&held| held == 1).unwrap();
+    rig.relay.remove_link(holder, rig.now, &mut rig.world);
+    rig.wait(0);
+    assert_eq!(rig.held()[1 - holder], 1);
+
+    rig.relay.remove_link(1 - holder, rig.now, &mut rig.world);
+    rig.wait(1000);
+    assert_eq!((linked(&rig), rig.relay.hints().count()), (vec![false; 2], 0));
+    assert_eq!(rig.world.announced.last(), Some(&(NORTH, RoutingHint::default())));
+
+    rig.relay.add_link(holder, SOUTH_NODE, rig.now);
+    rig.wait(2);
+    rig.respond(holder, |_| Reply);
+    assert_eq!(rig.delivered(), [(0, Reply, 1)]);
+}
