@@ -444,7 +444,6 @@ fn programs_come_back_after_a_recovery_on_new_machines() {
     );
     operator.sign_and_apply("mesh");
     operator.shell("publish; tallyguard status --wait");
-    operator.turn_to(RECOVERY, "If the plan has new seats").rest();
     assert_says(&operator.shell(BALANCE), &[r#""value":"100""#]);
 }
 

@@ -6,18 +6,22 @@
 use std::time::{Duration, Instant};
 
 const EARNED_BY_AN_ANSWER: f64 = 1.0 / 20.0;
-/// So a relay has saved about a tenth of a second of its traffic.
-const FADES_OVER: Duration = Duration::from_secs(2);
+/// So a relay has saved about a fifth of a second of its traffic.
+const FADES_OVER: Duration = Duration::from_secs(4);
 /// What an idle relay's savings settle at.
 const IDLE_SAVINGS: f64 = 8.0;
+const KEPT_FOR_THE_URGENT: f64 = 0.3;
 const KEPT_FROM_TRIALS: f64 = 0.5;
 const KEPT_FROM_THE_OVERTAKEN: f64 = 0.8;
-/// A quiet relay has too little to keep any of it from the overtaken.
+/// A quiet relay has too little to keep that much from the overtaken.
 const NEVER_KEPT: f64 = 40.0;
 
 /// Why a request is copied.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Purpose {
+    /// It is very late, or its link has been ejected.
+    Urgent,
+    /// It may only be a boot, so it leaves some savings for the urgent.
     Late,
     /// To compare two links. That can wait, so it leaves savings for requests that cannot.
     Trial,
@@ -55,10 +59,12 @@ impl HedgeBudget {
 
     /// Returns whether there was enough for one copy.
     pub fn spend(&mut self, purpose: Purpose) -> bool {
+        let for_the_urgent = KEPT_FOR_THE_URGENT * self.earnings;
         let kept = match purpose {
-            Purpose::Late => 0.0,
+            Purpose::Urgent => 0.0,
+            Purpose::Late => for_the_urgent,
             Purpose::Trial => KEPT_FROM_TRIALS * self.earnings,
-            Purpose::Overtaken => KEPT_FROM_THE_OVERTAKEN * (self.earnings - NEVER_KEPT),
+            Purpose::Overtaken => for_the_urgent.max(KEPT_FROM_THE_OVERTAKEN * (self.earnings - NEVER_KEPT)),
         };
         let enough = self.savings >= kept.max(1.0);
         self.savings -= f64::from(u8::from(enough));

@@ -17,6 +17,7 @@ use tallyguard_protocol::envelope::{Envelope, Kind};
 use tallyguard_protocol::ids::Route;
 
 const DECISIVE_RATIO: u32 = 3;
+const URGENT_DELAY: Duration = Duration::from_millis(25);
 /// A tick that comes later than this shows that the relay itself was held up.
 const PAUSE: Duration = Duration::from_millis(5);
 /// Late requests are looked at again this often, and this many of a cell's at a time.
@@ -131,7 +132,11 @@ impl Relay {
         // A copy has waited once already, and its first link's trouble may be this one's too.
         let delay = if entry.earlier.is_empty() { own } else { own.max(path.delay(now)) };
         if delay >= LEAST_MARGIN / 2 {
-            let purpose = if path.has_overtaken(sent) { Purpose::Overtaken } else { Purpose::Late };
+            let purpose = match path.delay_of(entry.arrived, now) {
+                _ if path.has_overtaken(sent) => Purpose::Overtaken,
+                in_all if in_all < URGENT_DELAY => Purpose::Late,
+                _ => Purpose::Urgent,
+            };
             self.copy(slot, delay, purpose, now, out);
         }
         Some(own)
@@ -181,13 +186,14 @@ impl Relay {
     ) -> bool {
         let entry = self.table.get(slot);
         let Attempt { link, sent } = entry.latest.expect("only what a link owes is copied");
-        let is_free = purpose == Purpose::Late && self.routes.links[link].is_overdue(now);
+        let blames_the_link = matches!(purpose, Purpose::Urgent | Purpose::Late);
+        let is_free = blames_the_link && self.routes.links[link].is_overdue(now);
         let cell = self.routes.cell_mut(entry.route).expect("it has a challenger");
         if is_free || entry.has_room_for_an_attempt() && cell.budget.spend(purpose) {
             return true;
         }
         // So each probe for one request follows the last after twice as long.
-        if purpose == Purpose::Late && self.routes.links[link].quiet_for(now) >= (now - sent) / 2 {
+        if blames_the_link && self.routes.links[link].quiet_for(now) >= (now - sent) / 2 {
             self.routes.probe(link, now, out);
         }
         false
@@ -349,7 +355,7 @@ impl Relay {
             entry.route == route && entry.latest.is_some_and(is_its)
         });
         for slot in held.into_iter().rev() {
-            self.copy(slot, delay, Purpose::Late, now, out);
+            self.copy(slot, delay, Purpose::Urgent, now, out);
         }
     }
 }
