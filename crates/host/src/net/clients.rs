@@ -10,7 +10,7 @@ use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Registry, Token};
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 use tallyguard_io::{ClientTable, Envelopes, MAX_UNSENT, ReadBuffer};
 use tallyguard_protocol::envelope::{DATAGRAMS_WANTED, Envelope, Kind, RoutingHint};
@@ -28,6 +28,7 @@ pub(crate) fn listen(address: &str) -> Result<std::net::TcpListener, RelayError>
 
 struct ClientState {
     peer: SocketAddr,
+    dialled: IpAddr,
     last_heard: LastHeard,
     allowance: Allowance,
     datagrams: Option<DatagramClient>,
@@ -89,7 +90,8 @@ impl Clients {
         }
         tallyguard_serve::keep_alive(&socket)?;
         let (last_heard, allowance) = (self.heard.add(), Allowance::new(Instant::now()));
-        let state = ClientState { peer, last_heard, allowance, datagrams: None };
+        let dialled = socket.local_addr()?.ip();
+        let state = ClientState { peer, dialled, last_heard, allowance, datagrams: None };
         Ok(Some(self.table.add(state, |token| register(socket, registry, token))?.slot))
     }
 
@@ -141,13 +143,16 @@ impl Clients {
             if !client.state.allowance.is_spent(now) {
                 let read = client.stream.read(buffer).map(|(_, envelopes)| envelopes);
                 for envelope in read.iter().cloned().flatten() {
-                    let ClientState { peer, last_heard, allowance, datagrams } = &mut client.state;
+                    let ClientState { peer, dialled, last_heard, allowance, datagrams } =
+                        &mut client.state;
                     last_heard.note(now);
                     allowance.charge(envelope, now);
                     if envelope.kind == Kind::Request {
                         datagrams.iter_mut().for_each(|client| client.forget(envelope.tag));
                     } else if envelope.route == DATAGRAMS_WANTED && self.port.is_some() {
-                        let key = datagrams.get_or_insert(DatagramClient::new(id.slot, *peer)).key;
+                        let key = datagrams
+                            .get_or_insert(DatagramClient::new(id.slot, *peer, *dialled))
+                            .key;
                         client.stream.push(Envelope {
                             kind: Kind::DatagramKey,
                             body: &key,

@@ -64,7 +64,9 @@ impl HedgeBudget {
             Purpose::Urgent => 0.0,
             Purpose::Late => for_the_urgent,
             Purpose::Trial => KEPT_FROM_TRIALS * self.earnings,
-            Purpose::Overtaken => for_the_urgent.max(KEPT_FROM_THE_OVERTAKEN * (self.earnings - NEVER_KEPT)),
+            Purpose::Overtaken => {
+                for_the_urgent.max(KEPT_FROM_THE_OVERTAKEN * (self.earnings - NEVER_KEPT))
+            }
         };
         let enough = self.savings >= kept.max(1.0);
         self.savings -= f64::from(u8::from(enough));

@@ -1,7 +1,7 @@
 //! The envelopes that have not been answered yet, and each client's share of the room for them.
 
 use super::pass::WindowPass;
-use super::recent_answers::{GivenAnswer, RecentAnswers};
+use super::recent_answers::{AnswerNumber, GivenAnswer, RecentAnswers};
 use super::{ClientId, LinkId};
 use foldhash::{HashMap, quality::FixedState};
 use slab::Slab;
@@ -113,7 +113,7 @@ struct ClientSlots {
     hellos: usize,
     copied: usize,
     answers: usize,
-    recent: RecentAnswers,
+    latest_answer: Option<AnswerNumber>,
     pass: WindowPass,
     /// How many more answers its boot needs, if it is a program.
     boot_steps: u8,
@@ -123,6 +123,7 @@ struct ClientSlots {
 pub(super) struct RequestTable {
     entries: Slab<PendingRequest>,
     clients: Vec<ClientSlots>,
+    recent: RecentAnswers,
     usage: Usage,
     serial: u32,
     hasher: FixedState,
@@ -138,6 +139,7 @@ impl RequestTable {
         Self {
             entries: Slab::new(),
             clients: Vec::new(),
+            recent: RecentAnswers::default(),
             usage: Usage::default(),
             serial: 0,
             hasher: FixedState::with_seed(seed),
@@ -214,12 +216,14 @@ impl RequestTable {
     }
 
     pub fn take_recent_answer(&mut self, client: ClientId, tag: u64) -> Option<GivenAnswer> {
-        self.clients.get_mut(client)?.recent.take(tag)
+        self.recent.take(self.clients.get(client)?.latest_answer, tag)
     }
 
     pub fn note_answer(&mut self, client: ClientId, given: Option<GivenAnswer>) {
         let client = &mut self.clients[client];
-        given.into_iter().for_each(|answer| client.recent.push(answer));
+        if let Some(answer) = given {
+            client.latest_answer = Some(self.recent.push(answer, client.latest_answer));
+        }
         client.answers += 1;
         client.pass = WindowPass::default();
         client.boot_steps = client.boot_steps.saturating_sub(1);

@@ -4,11 +4,11 @@ use crate::rig::Owned;
 use crate::sockets::{FORGED, Link, TIMEOUT, gateway, node, packed, relay};
 use crate::{NORTH, leads};
 use std::io::{ErrorKind, Write};
-use std::net::{TcpListener, UdpSocket};
+use std::net::{SocketAddr, TcpListener, TcpStream, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::thread;
-use tallyguard_host::RunningRelay;
+use tallyguard_host::{RelayKind, RelayServer, RelaySettings, RunningRelay};
 use tallyguard_protocol::envelope::{DATAGRAM_KEY_LEN, DATAGRAMS_WANTED, Envelope, Kind};
 use tallyguard_protocol::wire;
 
@@ -19,9 +19,9 @@ struct Host {
     socket: UdpSocket,
 }
 
-fn socket_to(gateway: &RunningRelay, from: &str) -> UdpSocket {
+fn socket_to(gateway: SocketAddr, from: &str) -> UdpSocket {
     let socket = UdpSocket::bind((from, 0)).unwrap();
-    socket.connect(gateway.local_addr()).unwrap();
+    socket.connect(gateway).unwrap();
     socket.set_read_timeout(Some(TIMEOUT)).unwrap();
     socket
 }
@@ -35,7 +35,11 @@ fn has_nothing(socket: &UdpSocket) -> bool {
 
 impl Host {
     fn of(gateway: &RunningRelay) -> Self {
-        let (mut link, mut probe) = (Link::to(gateway), Vec::new());
+        Self::at(gateway.local_addr())
+    }
+
+    fn at(gateway: SocketAddr) -> Self {
+        let (mut link, mut probe) = (Link::new(TcpStream::connect(gateway).unwrap()), Vec::new());
         Envelope { kind: Kind::Probe, route: DATAGRAMS_WANTED, tag: 0, body: &[] }
             .write(&mut probe);
         link.socket.write_all(&probe).unwrap();
@@ -74,9 +78,22 @@ fn a_reply_goes_back_the_way_that_its_request_came() {
 }
 
 #[test]
+fn a_gateway_on_the_wildcard_address_answers_from_the_address_that_was_dialled() {
+    let has_ipv6 = TcpListener::bind("[::1]:0").is_ok();
+    for listen in ["0.0.0.0:0"].into_iter().chain(has_ipv6.then_some("[::]:0")) {
+        let (kind, cells) = (RelayKind::Gateway, vec![vec![node(leads(1))]]);
+        let settings = RelaySettings { kind, listen: listen.into(), cells, ..Default::default() };
+        let gateway = RelayServer::bind(&settings).unwrap().spawn().unwrap();
+        for last in [2, 3] {
+            Host::at(([127, 0, 0, last], gateway.local_addr().port()).into()).assert_echoes(1);
+        }
+    }
+}
+
+#[test]
 fn only_requests_with_the_links_key_and_from_its_machine_draw_an_answer() {
     let gateway = gateway(&[node(leads(1))]);
-    let (host, elsewhere) = (Host::of(&gateway), socket_to(&gateway, "127.0.0.2"));
+    let (host, elsewhere) = (Host::of(&gateway), socket_to(gateway.local_addr(), "127.0.0.2"));
     let request = host.datagram(Kind::Request, 1, b"ping");
     elsewhere.send(&request).unwrap();
     elsewhere.send(&host.key).unwrap();

@@ -8,10 +8,14 @@ use super::{DatagramKey, MAX_DATAGRAM, WINDOW, has_room};
 use crate::relay::ClientId;
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
-use nix::sys::socket::{MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg, sendmmsg};
+use nix::cmsg_space;
+use nix::libc::{in_addr, in_pktinfo, in6_addr, in6_pktinfo};
+use nix::sys::socket::{
+    ControlMessage, MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg, sendmmsg,
+};
 use rustix::net::sockopt;
 use std::io::{self, IoSlice, IoSliceMut};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::time::{Duration, Instant};
 use tallyguard_io::{Envelopes, RateLimit};
@@ -44,6 +48,8 @@ pub(crate) struct DatagramClient {
     pub key: DatagramKey,
     /// Its machine is the link's, and its port the last datagram's.
     address: SocketAddr,
+    /// The address that it dialled. It takes datagrams from no other.
+    dialled: IpAddr,
     /// The unanswered requests that came as datagrams. Their responses go back the same way.
     tags: Vec<u64>,
     /// Where in the port's queue its last datagram was put.
@@ -51,10 +57,10 @@ pub(crate) struct DatagramClient {
 }
 
 impl DatagramClient {
-    pub fn new(id: ClientId, address: SocketAddr) -> Self {
+    pub fn new(id: ClientId, address: SocketAddr, dialled: IpAddr) -> Self {
         let mut key: DatagramKey = rand::random();
         key[..4].copy_from_slice(&(id as u32).to_le_bytes());
-        Self { key, address, tags: Vec::new(), place: 0 }
+        Self { key, address, dialled, tags: Vec::new(), place: 0 }
     }
 
     /// The client that a datagram says that it is from.
@@ -84,13 +90,19 @@ impl DatagramClient {
     }
 }
 
+struct Outgoing {
+    from: IpAddr,
+    to: SocketAddr,
+    bytes: Vec<u8>,
+}
+
 pub(crate) struct DatagramPort {
     socket: UdpSocket,
     readable: bool,
     junk: RateLimit,
     deaf_until: Option<Instant>,
     /// Only the first `queued` wait to be sent. The rest are kept for their memory.
-    queue: Vec<(SockaddrStorage, Vec<u8>)>,
+    queue: Vec<Outgoing>,
     queued: usize,
 }
 
@@ -171,36 +183,57 @@ impl DatagramPort {
         let last = self.queue[..self.queued].get(client.place);
         let is_own =
             |bytes: &[u8]| bytes.len() > client.key.len() && bytes.starts_with(&client.key);
-        if !last.is_some_and(|(_, bytes)| is_own(bytes) && has_room(bytes, response)) {
+        if !last.is_some_and(|Outgoing { bytes, .. }| is_own(bytes) && has_room(bytes, response)) {
             client.place = self.start_datagram(client);
         }
-        response.write(&mut self.queue[client.place].1);
+        response.write(&mut self.queue[client.place].bytes);
         true
     }
 
     fn start_datagram(&mut self, client: &DatagramClient) -> usize {
+        let (from, to) = (client.dialled, client.address);
         if self.queue.len() == self.queued {
-            self.queue.push((client.address.into(), Vec::new()));
+            self.queue.push(Outgoing { from, to, bytes: Vec::new() });
         }
-        let (address, bytes) = &mut self.queue[self.queued];
-        *address = client.address.into();
-        bytes.clear();
-        bytes.extend(client.key);
+        let datagram = &mut self.queue[self.queued];
+        (datagram.from, datagram.to) = (from, to);
+        datagram.bytes.clear();
+        datagram.bytes.extend(client.key);
         self.queued += 1;
         self.queued - 1
     }
 
     /// A datagram that the socket refuses is lost.
     pub fn flush(&mut self) {
-        let mut rest = &self.queue[..std::mem::take(&mut self.queued)];
-        while !rest.is_empty() {
-            let batch = &rest[..rest.len().min(BATCH)];
-            let mut headers = MultiHeaders::preallocate(batch.len(), None);
-            let slices = Vec::from_iter(batch.iter().map(|(_, bytes)| [IoSlice::new(bytes)]));
-            let to = Vec::from_iter(batch.iter().map(|(address, _)| Some(*address)));
-            let sent =
-                sendmmsg(self.socket.as_raw_fd(), &mut headers, &slices, to, [], MsgFlags::empty());
-            rest = &rest[sent.map_or(0, Iterator::count).max(1)..];
+        let queue = &mut self.queue[..std::mem::take(&mut self.queued)];
+        queue.sort_by_key(|datagram| datagram.from);
+        for mut rest in queue.chunk_by(|one, next| one.from == next.from) {
+            while !rest.is_empty() {
+                let sent = send_batch(&self.socket, &rest[..rest.len().min(BATCH)]);
+                rest = &rest[sent.max(1)..];
+            }
         }
     }
+}
+
+/// Returns how many were sent. All must be from one address. A socket on the wildcard address would
+/// otherwise choose that by its routes.
+fn send_batch(socket: &UdpSocket, batch: &[Outgoing]) -> usize {
+    let (v4, v6);
+    let (source, room) = match batch[0].from {
+        IpAddr::V4(ip) => {
+            let address = in_addr { s_addr: u32::from_ne_bytes(ip.octets()) };
+            v4 = in_pktinfo { ipi_ifindex: 0, ipi_spec_dst: address, ipi_addr: address };
+            (ControlMessage::Ipv4PacketInfo(&v4), cmsg_space!(in_pktinfo))
+        }
+        IpAddr::V6(ip) => {
+            v6 = in6_pktinfo { ipi6_ifindex: 0, ipi6_addr: in6_addr { s6_addr: ip.octets() } };
+            (ControlMessage::Ipv6PacketInfo(&v6), cmsg_space!(in6_pktinfo))
+        }
+    };
+    let mut headers = MultiHeaders::preallocate(batch.len(), Some(room));
+    let slices = Vec::from_iter(batch.iter().map(|it| [IoSlice::new(&it.bytes)]));
+    let to = Vec::from_iter(batch.iter().map(|it| Some(SockaddrStorage::from(it.to))));
+    let sent = sendmmsg(socket.as_raw_fd(), &mut headers, &slices, to, [source], MsgFlags::empty());
+    sent.map_or(0, Iterator::count)
 }
