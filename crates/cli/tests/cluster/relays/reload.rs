@@ -1,14 +1,13 @@
 //! A real gateway whose config changes while programs write through it.
 
 use super::{point_programs_at, start_relay};
-use crate::support::{
-    BINARY, Load, Local, Signal, copy_files, eventually, run, signal, tallyguard,
-};
+use crate::support::{BINARY, Load, Local, Signal, eventually, run, signal, tallyguard};
 use std::fs;
 use std::io::Write;
 use std::net::{SocketAddr, TcpStream};
 use std::process::Command;
 use tallyguard_dev::{CellPlan, Reserved};
+use tallyguard_ops::cell::Cell;
 use tallyguard_ops::files::config::Config;
 
 fn metrics(address: SocketAddr) -> String {
@@ -31,10 +30,11 @@ fn a_cell_is_added_and_taken_away_with_no_restart_and_a_broken_config_changes_no
     }
 
     let copy = mesh.scratch("gateway");
-    fs::create_dir_all(copy.join("cells")).unwrap();
-    fs::copy(mesh.dir.join("authority.json"), copy.join("authority.json")).unwrap();
-    for cell in [&first, &second] {
-        copy_files(&mesh.dir.join("cells").join(cell), &copy.join("cells").join(cell));
+    let dir = mesh.local.dir();
+    for file in dir.cells().iter().map(Cell::rules_path).chain([dir.path.join("authority.json")]) {
+        let to = copy.join(file.strip_prefix(&dir.path).unwrap());
+        fs::create_dir_all(to.parent().unwrap()).unwrap();
+        fs::copy(file, to).unwrap();
     }
     let write = |text: &str| fs::write(copy.join("tallyguard.toml"), text).unwrap();
     let list = |count: usize| {
