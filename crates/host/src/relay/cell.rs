@@ -5,11 +5,10 @@ use super::backlog::HeldRequests;
 use super::budget::HedgeBudget;
 use super::distance::is_near;
 use super::distrust::Distrust;
-use super::ejection::FIRST_BACKOFF;
 use super::hedging::Hedging;
 use super::hellos::HelloWindow;
-use super::latency::{Latency, margin};
-use super::path::{Path, is_much_slower};
+use super::path::Path;
+use super::speed::CellSpeed;
 use super::upstream::{Upstream, UpstreamRole};
 use std::time::{Duration, Instant};
 use tallyguard_protocol::envelope::RoutingHint;
@@ -21,8 +20,6 @@ const BETWEEN_HINTS: Duration = Duration::from_millis(50);
 const BETWEEN_DOUBTFUL_HINTS: Duration = Duration::from_secs(1);
 /// So the first few are not put off.
 const HINTS_AHEAD: Duration = Duration::from_secs(2);
-/// Each race of a slow link gives up this fraction of the hope that another is as quick as the cell was.
-const RESIGNATION: u32 = 32;
 
 #[derive(Debug)]
 pub(super) struct CellRoute {
@@ -38,10 +35,8 @@ pub(super) struct CellRoute {
     pub hedging: Hedging,
     pub hellos: HelloWindow,
     pub backlog: HeldRequests,
-    /// What its answers take, less the way there and back, and the least that this has been.
-    usual: Option<(Latency, Duration)>,
-    /// When a slow link may next be raced.
-    pub race_at: Instant,
+    /// None until an answer has been timed.
+    pub speed: Option<CellSpeed>,
     /// Equally near nodes take turns, a packet at a time. The first from this link on has its turn.
     turn: LinkId,
     /// The node that was last given a new request.
@@ -61,8 +56,7 @@ impl CellRoute {
             budget: HedgeBudget::new(now),
             hellos: HelloWindow::new(now),
             hedging: Hedging::default(),
-            usual: None,
-            race_at: now,
+            speed: None,
             turn,
             in_turn: None,
         }
@@ -236,33 +230,24 @@ impl CellRoute {
 
     /// An answer `took` this long on a link at this `distance`. Returns whether it was the first.
     pub fn time(&mut self, took: Duration, distance: Duration, now: Instant) -> bool {
-        let (sample, is_first) = (took.saturating_sub(distance), self.usual.is_none());
-        let (usual, least) = self.usual.get_or_insert((Latency::new(sample, now), sample));
-        // A stall must not soon seem usual, or small differences of delay would seem decisive.
-        usual.add(sample.min(usual.mean + margin(usual.mean) / 4), now);
-        *least = usual.mean.min(*least);
+        let (sample, is_first) = (took.saturating_sub(distance), self.speed.is_none());
+        self.speed.get_or_insert_with(|| CellSpeed::new(sample, now)).add(sample, now);
         is_first
     }
 
     /// Tells each path what its answers should take.
     pub fn set_expectations(&mut self, links: &[Upstream]) {
-        let Some((usual, _)) = self.usual else { return };
+        let Some(speed) = &self.speed else { return };
         for path in &mut self.paths {
-            path.expect(usual.mean + links[path.link].distance.get().unwrap_or_default());
+            path.expect(speed.usual() + links[path.link].distance.get().unwrap_or_default());
         }
     }
 
-    /// Whether `link` is much slower than the cell has been, and no such link has lately been raced.
+    /// Whether a new request on `link` should be raced, since that link has grown slow.
     pub fn starts_a_race(&mut self, link: LinkId, links: &[Upstream], now: Instant) -> bool {
         let mean = self.path(link).map_or(Duration::ZERO, |path| path.mean());
-        let Some((_, least)) = &mut self.usual else { return false };
-        let hoped_for = *least + links[link].distance.get().unwrap_or_default();
-        let starts =
-            is_much_slower(mean, hoped_for) && self.race_at <= now && self.hedging.is_calm();
-        if starts {
-            *least += (mean - hoped_for) / RESIGNATION;
-            self.race_at = now + FIRST_BACKOFF;
-        }
-        starts
+        let takes = mean.saturating_sub(links[link].distance.get().unwrap_or_default());
+        let speed = self.speed.as_mut().filter(|_| self.hedging.is_calm());
+        speed.is_some_and(|speed| speed.starts_a_race(takes, now))
     }
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 /// The wait between an ejected link's trials. It grows if the link is soon ejected again, since
 /// each return to a link that flaps costs some requests a wait.
-pub(super) const FIRST_BACKOFF: Duration = Duration::from_millis(50);
+const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 const BACKOFF_GROWTH: u32 = 8;
 const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
 /// A link returns once it has been well for longer than it was ill, or for this long.
@@ -45,10 +45,12 @@ impl Standing {
         self.ejection.is_some()
     }
 
-    pub fn eject(&mut self, now: Instant) {
+    /// One that was only slow has had no hiccup, and its trials wait until others have set the pace.
+    pub fn eject(&mut self, was_late: bool, now: Instant) {
         self.backoff = match Some(now) < self.probation_until {
             true => LONGEST_BACKOFF.min(BACKOFF_GROWTH * self.backoff),
-            false => FIRST_BACKOFF,
+            false if was_late => FIRST_BACKOFF,
+            false => BACKOFF_GROWTH * FIRST_BACKOFF,
         };
         let next_trial = now + self.backoff;
         self.ejection = Some(Ejection { since: now, next_trial, trial: None, well_since: None });

@@ -37,6 +37,15 @@ pub(super) struct Hedging {
     excused_until: Option<Instant>,
 }
 
+/// How quick the first answer to a copied request was.
+#[derive(Clone, Copy)]
+struct Win {
+    took: Duration,
+    delay: Duration,
+    /// It was much slower than the cell has been.
+    is_slow: bool,
+}
+
 impl Hedging {
     pub fn is_calm(&self) -> bool {
         self.late.is_empty()
@@ -273,17 +282,20 @@ impl Relay {
             cell.path(later.link).into_iter().for_each(|path| path.outrun_at = Some(now));
         }
         let took = now - winner.sent;
+        let is_slow =
+            cell.speed.as_ref().is_some_and(|it| it.is_slow(took.saturating_sub(distance)));
+        let win = Win { took, delay: took.saturating_sub(expected), is_slow };
         for loser in Vec::from_iter(entry.attempts().take_while(|&it| it != winner)) {
-            self.judge_loser(slot, loser, (took, took.saturating_sub(expected)), now, out);
+            self.judge_loser(slot, loser, win, now, out);
         }
     }
 
-    /// Another link got the request after `loser` did and answered first, in this time and delay.
+    /// Another link got the request after `loser` did and answered first.
     fn judge_loser(
         &mut self,
         slot: usize,
         loser: Attempt,
-        (took, winners_delay): (Duration, Duration),
+        Win { took, delay: winners_delay, is_slow: is_slow_too }: Win,
         now: Instant,
         out: &mut impl RelayLinks,
     ) {
@@ -298,19 +310,17 @@ impl Relay {
         {
             return;
         }
+        let was_late = delay >= LEAST_MARGIN / 2;
         if path.has_answered_since(sent) {
             // A gateway is often held up by one of its nodes, and deals with that itself.
             if is_node {
                 self.distrust.of_mut(*client).blame(link, Offence::Refusal, sent, now);
             }
-        } else if !path.is_ejected() {
-            path.standing.eject(now);
+        } else if !path.is_ejected() && (was_late || !is_slow_too) {
+            path.standing.eject(was_late, now);
             self.counts.ejections += 1;
-            if delay >= LEAST_MARGIN / 2 {
+            if was_late {
                 self.plan_relief(*route, link, delay, now, out);
-            } else if let Some(cell) = self.routes.cell_mut(*route) {
-                // The link that takes over may be as slow.
-                cell.race_at = now;
             }
         }
     }

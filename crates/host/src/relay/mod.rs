@@ -25,6 +25,7 @@ mod path;
 mod recent_answers;
 mod refusals;
 mod routes;
+mod speed;
 mod sweep;
 mod table;
 mod timings;
