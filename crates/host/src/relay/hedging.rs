@@ -99,8 +99,9 @@ impl Relay {
             let link = self.routes.cells[cell].paths[at].link;
             while let Some(tag) = self.routes.cells[cell].paths[at].take_late(now, |sent| {
                 let entry = self.table.find(sent.tag).map(|slot| self.table.get(slot));
-                entry
-                    .is_some_and(|it| it.attempts().any(|it| it == Attempt { link, sent: sent.at }))
+                entry.is_some_and(|it| {
+                    it.was_copied || it.latest == Some(Attempt { link, sent: sent.at })
+                })
             }) {
                 let slot = self.table.find(tag).expect("it is waiting");
                 self.copy_if_late(slot, now, out);

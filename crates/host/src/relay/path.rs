@@ -135,7 +135,7 @@ impl Path {
         Some(self.watched.front()?.at + self.timeout)
     }
 
-    /// The next request that is late, and that still `waits` for this link.
+    /// The next request that is late, and that still `waits` for this link or for a copy.
     pub fn take_late(&mut self, now: Instant, waits: impl Fn(SentRequest) -> bool) -> Option<u64> {
         while self.watched.pop_front_if(|sent| !waits(*sent)).is_some() {}
         if self.watched.capacity() > QUEUE_KEPT.max(8 * self.watched.len()) {

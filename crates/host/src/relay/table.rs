@@ -54,7 +54,7 @@ pub(super) struct PendingRequest {
     pub timeouts: u8,
     /// The attempts that were turned away since it last had to wait.
     pub refusals: Vec<Attempt>,
-    was_copied: bool,
+    pub was_copied: bool,
     /// Tells this entry from earlier ones in its slot.
     serial: u32,
     hash: u64,

@@ -348,3 +348,21 @@ fn a_removed_link_hands_its_requests_over_and_its_cell_goes_with_the_last() {
     rig.respond(holder, |_| Reply);
     assert_eq!(rig.delivered(), [(0, Reply, 1)]);
 }
+
+#[test]
+fn a_copy_is_still_hedged_once_its_first_link_has_given_the_request_up() {
+    let mut rig = gateways();
+    rig.send(0, Request, NORTH, 0);
+    rig.respond(0, |_| Reply);
+    rig.send(0, Request, NORTH, 1);
+    rig.wait(9);
+    rig.send(0, Request, NORTH, 2);
+    rig.wait(1);
+    // That ejects the first gateway, so the other request is copied before it is late.
+    rig.respond(1, |_| Reply);
+    rig.wait(0);
+    assert_eq!(rig.held(), [2, 1, 0, 0]);
+    rig.respond(0, |_| Redirect);
+    rig.wait(15);
+    assert_eq!(rig.held()[2], 1);
+}
