@@ -354,6 +354,7 @@ fn a_copy_is_still_hedged_once_its_first_link_has_given_the_request_up() {
     let mut rig = gateways();
     rig.send(0, Request, NORTH, 0);
     rig.respond(0, |_| Reply);
+    rig.wait(1);
     rig.send(0, Request, NORTH, 1);
     rig.wait(9);
     rig.send(0, Request, NORTH, 2);
