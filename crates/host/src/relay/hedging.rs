@@ -169,6 +169,7 @@ impl Relay {
                 !entry.has_tried(path.link)
                     && DECISIVE_RATIO * path.delay(now) <= delay
                     && !path.awaits_a_verdict(now)
+                    && !(path.is_refusing && distrust.of(path.link, now).is_some())
                     && !links[path.link].is_overdue(now)
                     && cell.has_room(path, now)
             })

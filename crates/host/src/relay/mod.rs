@@ -255,6 +255,7 @@ impl Relay {
             Kind::Busy | Kind::Redirect => {
                 if let Some(path) = self.routes.path(envelope.route, link) {
                     path.window.refused(envelope.tag);
+                    path.is_refusing = true;
                 }
                 // Without a slot, the envelope has been answered meanwhile.
                 if let Some(slot) = slot {

@@ -19,7 +19,7 @@ const REORDERING: Duration = Duration::from_millis(5);
 const NOISE: Duration = Duration::from_millis(1);
 /// A link that was late is passed over until it answers, or for this long.
 const SUSPECT_FOR: Duration = Duration::from_millis(30);
-/// A link that has been sent nothing for this long may hold only junk, so it is not taken for late.
+/// A gateway that has been sent nothing for this long is not taken for late any more.
 const FORGIVEN_AFTER: Duration = Duration::from_millis(100);
 /// An emptied queue keeps no more room than this.
 const QUEUE_KEPT: usize = 64;
@@ -43,6 +43,8 @@ pub(super) struct Path {
     pub standing: Standing,
     /// When it last failed to answer a copy first. Others get the next ones.
     pub outrun_at: Option<Instant>,
+    /// It has turned a request away, and has not replied since.
+    pub is_refusing: bool,
     /// What an answer should take here, going by the whole cell's.
     pub expected: Duration,
     /// How long a request waits here before it is late.
@@ -67,6 +69,7 @@ impl Path {
             window: RequestWindow::new(role),
             standing: Standing::default(),
             outrun_at: None,
+            is_refusing: false,
             expected: FIRST_TIMEOUT * 9 / 10,
             timeout: FIRST_TIMEOUT,
             is_gateway: role == UpstreamRole::Gateway,
@@ -121,7 +124,9 @@ impl Path {
 
     /// That of the oldest request in its queue, or what is left of its last replies'.
     pub fn delay(&self, now: Instant) -> Duration {
-        let queued = self.window.queued_between().filter(|&(_, last)| now < last + FORGIVEN_AFTER);
+        // An idle link may hold only junk, or a boot. It costs little to ask a node again.
+        let patience = if self.is_gateway { FORGIVEN_AFTER } else { self.timeout };
+        let queued = self.window.queued_between().filter(|&(_, last)| now < last + patience);
         let replied = self.delayed_until.map(|until| (until - now) / 2);
         queued.map(|(first, _)| self.delay_of(first, now)).max(replied).unwrap_or_default()
     }
@@ -152,7 +157,7 @@ impl Path {
 
     /// Takes any reply, the first to its request or not. Returns whether the request was queued.
     pub fn replied(&mut self, tag: u64, now: Instant) -> bool {
-        self.copied_at = None;
+        (self.copied_at, self.is_refusing) = (None, false);
         if let Some(sent) = self.standing.take_trial(tag) {
             let verdict = match self.delay_of(sent, now) {
                 delay if delay <= self.expected / 4 + NOISE / 2 => Verdict::Quick,

@@ -255,3 +255,21 @@ fn one_cells_being_busy_is_not_believed_of_another() {
     }
     assert_eq!(rig.delivered(), [(0, Busy, 1)]);
 }
+
+#[test]
+fn late_requests_are_not_copied_again_and_again_to_a_link_that_turns_them_away() {
+    for refusal in [Busy, Redirect] {
+        let (mut rig, mut copies) = (relay(UpstreamRole::Gateway, 2), 0);
+        for tag in 0..400 {
+            rig.send(0, Request, NORTH, tag);
+            for _ in 0..if tag % 10 == 9 { 30 } else { 1 } {
+                rig.wait(1);
+                copies += rig.held()[1];
+                rig.respond(1, |_| refusal);
+            }
+            rig.respond(0, |_| Reply);
+            rig.wait(10);
+        }
+        assert!((1..10).contains(&copies), "{copies} met with {refusal:?}");
+    }
+}

@@ -185,3 +185,15 @@ fn an_agent_spends_no_hedge_on_a_boot_but_does_on_the_writes_after_it() {
         (0..3).for_each(|link| rig.respond(link, |_| Reply));
     }
 }
+
+#[test]
+fn a_boot_that_every_node_is_slow_with_does_not_keep_a_write_from_being_hedged() {
+    let mut rig = gateway();
+    rig.send(0, Request, NORTH, 0);
+    rig.respond(holder(&rig), |_| Reply);
+    for (client, wait) in [(1, 20), (2, 20)] {
+        rig.send(client, Request, NORTH, client as u64);
+        rig.wait(wait);
+    }
+    assert_eq!(rig.held(), [2; 3]);
+}
