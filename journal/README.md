@@ -21,6 +21,8 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Refusing a SQLite call](refusing-sqlite.md) | How is every call confirmed, and what does a failure leave of a transaction? |
 | | [Many SQLite connections](sqlite-connections.md) | How do their commits share syncs, with nothing shown before its ack? |
 | | [Sealed SQLite's speed](sqlite-speed.md) | Where do a load, a commit and a closure spend their time, and which fixes helped? |
+| | [Time that no host can hurry](trusted-time.md) | How does a lockout end, when the host owns the clock? |
+| | [Programs as HTTPS services](https-services.md) | How does a client know the program, and what does a sealed guess cost? |
 | | [C, Python and measured scripts](other-languages.md) | How do other languages get the same promises from one SDK? |
 | | [Sealed SQL from C](sql-from-c.md) | What shape of interface is safe under coroutines and `longjmp`? |
 | | [Python's SQL driver](python-sql-driver.md) | How do the engine's rules hold under signals, greenlets, Django and SQLAlchemy? |
@@ -81,6 +83,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [A local mesh](local-mesh.md) | How do `dev`, `demo`, `bench` and the tests start one? |
 | Checks | [The simulator](simulator.md) | What did a million seeds find? |
 | | [A model of quorum writes](quorum-model.md) | Does the real round logic keep its promises in every order of events? |
+| | [Tagged names](tagged-names.md) | How does creating a volume touch one cell, and where does its time go? |
 | | [Modelling many cells](many-cells-model.md) | Do the planned names, retirements and revocations survive old directories, recoveries and a lying cell? |
 | | [A harsh owner for the simulator](harsh-owner.md) | Why did a million clean seeds miss four rollbacks? |
 | | [Elections on slow disks](slow-disk-elections.md) | Why did a vote wait for a disk that it is never written to? |

@@ -24,6 +24,8 @@ pub enum Bug {
     HeadIgnoresRulesIndex,
     FloorNeverCloses,
     RefusalLeavesNumberFree,
+    EntryIgnoresTheTag,
+    RestrictedCellTakesOldEntries,
     RecoveryIgnoresLaterBallot,
     RecoveryDropsGuards,
     CacheIsTrusted,
