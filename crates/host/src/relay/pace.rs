@@ -7,9 +7,9 @@
 use std::time::{Duration, Instant};
 
 /// The next beat may come this long after the last, if something has woken the relay anyway.
-const SHORTEST_BEAT: Duration = Duration::from_micros(500);
+const SHORTEST_BEAT: Duration = Duration::from_micros(600);
 /// The relay wakes for it after this long.
-const LONGEST_BEAT: Duration = Duration::from_micros(900);
+const LONGEST_BEAT: Duration = Duration::from_millis(1);
 /// Fewer requests than this, in a beat or in flight, are not worth a wait.
 const FEW: u32 = 4;
 
