@@ -166,10 +166,11 @@ impl Relay {
         let cell = self.routes.cell(route).filter(|_| self.table.may_copy(slot));
         let challenger = cell.and_then(|cell| {
             cell.challenger(links, distrust, now, |path| {
+                let will_refuse = path.is_refusing && distrust.of(path.link, now).is_some();
                 !entry.has_tried(path.link)
                     && DECISIVE_RATIO * path.delay(now) <= delay
                     && !path.awaits_a_verdict(now)
-                    && !(path.is_refusing && distrust.of(path.link, now).is_some())
+                    && !will_refuse
                     && !links[path.link].is_overdue(now)
                     && cell.has_room(path, now)
             })
