@@ -12,7 +12,7 @@ use tallyguard_serve::Endpoint;
 
 /// A link that is in both has passed to another far end.
 #[derive(Debug, Default)]
-pub(crate) struct Changes {
+pub(crate) struct LinkChanges {
     pub removed: Vec<LinkId>,
     pub added: Vec<LinkId>,
 }
@@ -32,7 +32,7 @@ impl Roster {
     }
 
     /// Links to far ends that are still listed stay as they are, unless a new gateway displaces one.
-    pub fn follow(&mut self, upstreams: &Upstreams) -> Changes {
+    pub fn follow(&mut self, upstreams: &Upstreams) -> LinkChanges {
         let mut gateways = upstreams.gateways.clone();
         gateways.shuffle(&mut self.rng);
         let mut listed = self.number_cells(&upstreams.cells);
@@ -44,7 +44,7 @@ impl Roster {
         let keys = Vec::from_iter(listed.iter().map(key));
         // A name's further links must not take the numbers that listed ones need.
         let may_overflow = self.links.len() + listed.len() > MAX_UPSTREAMS;
-        let mut changes = Changes::default();
+        let mut changes = LinkChanges::default();
         self.links.retain(|id, link| {
             let stays = keys.contains(&key(link)) && !(may_overflow && is_a_gateways_name(link));
             changes.removed.extend((!stays).then_some(id));
@@ -90,7 +90,7 @@ impl Roster {
     }
 
     /// If every agent ranked a new gateway last, it would take none of the load.
-    fn rank_at_random(&mut self, new: LinkId, changes: &mut Changes) {
+    fn rank_at_random(&mut self, new: LinkId, changes: &mut LinkChanges) {
         let is_alike = |link: &UpstreamAddress| {
             link.role == UpstreamRole::Gateway && !is_a_gateways_name(link)
         };

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use tallyguard_io::ReadBuffer;
 
 const LISTENER: Token = Token(UPLINK_TOKENS);
-const ORDERS: Token = Token(UPLINK_TOKENS + 1);
+const COMMANDS: Token = Token(UPLINK_TOKENS + 1);
 const DATAGRAMS: Token = Token(UPLINK_TOKENS + 2);
 const FIRST_CLIENT: usize = UPLINK_TOKENS + 3;
 
@@ -34,14 +34,14 @@ const RESERVED_FILES: usize = 64;
 const FILES_OF_AN_UPSTREAM: usize = 4;
 
 /// What another thread asks of the relay.
-enum Order {
+enum ServerCommand {
     Stop,
     Reload { upstreams: Upstreams, most_clients: usize },
 }
 
 pub struct RelayServer {
     poll: Poll,
-    orders: mpsc::Receiver<Order>,
+    commands: mpsc::Receiver<ServerCommand>,
     reloader: Reloader,
     listener: TcpListener,
     address: SocketAddr,
@@ -76,11 +76,11 @@ impl RelayServer {
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
         let metrics_address = monitoring.as_ref().map(|it| it.local_addr()).transpose()?;
         let monitor = monitoring.map(|it| Monitor::start(it, &settings.cell_names)).transpose()?;
-        let (waker, (sender, orders)) = (Waker::new(poll.registry(), ORDERS)?, mpsc::channel());
+        let (waker, (sender, commands)) = (Waker::new(poll.registry(), COMMANDS)?, mpsc::channel());
         Ok(Self {
             poll,
-            orders,
-            reloader: Reloader { orders: sender, waker: Arc::new(waker), monitor },
+            commands,
+            reloader: Reloader { commands: sender, waker: Arc::new(waker), monitor },
             address,
             listener,
             metrics_address,
@@ -121,18 +121,20 @@ impl RelayServer {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 polled => polled?,
             }
-            let (now, mut has_orders) = (Instant::now(), false);
+            let (now, mut has_commands) = (Instant::now(), false);
             for event in &events {
                 match event.token() {
-                    ORDERS => has_orders = true,
+                    COMMANDS => has_commands = true,
                     LISTENER => self.accept_at = self.accept_at.or(Some(now)),
                     DATAGRAMS => self.clients.port_ready(),
                     Token(FIRST_CLIENT..) => self.clients.ready(event),
                     _ => self.uplinked.ready(event),
                 }
             }
-            while has_orders && let Ok(order) = self.orders.try_recv() {
-                let Order::Reload { upstreams, most_clients } = order else { return Ok(()) };
+            while has_commands && let Ok(command) = self.commands.try_recv() {
+                let ServerCommand::Reload { upstreams, most_clients } = command else {
+                    return Ok(());
+                };
                 self.clients.capacity = most_clients;
                 self.uplinked.reload(&upstreams, now, self.poll.registry(), &mut self.clients);
             }
@@ -269,7 +271,7 @@ fn listen(
 /// Gives a running relay new settings, from any thread.
 #[derive(Clone)]
 pub struct Reloader {
-    orders: mpsc::Sender<Order>,
+    commands: mpsc::Sender<ServerCommand>,
     waker: Arc<Waker>,
     monitor: Option<Monitor>,
 }
@@ -278,14 +280,14 @@ impl Reloader {
     /// The relay goes on listening where it did. After an error, nothing has changed.
     pub fn reload(&self, settings: &RelaySettings) -> Result<(), RelayError> {
         let upstreams = Upstreams::new(&settings.cells, &settings.gateways)?;
-        self.give(Order::Reload { most_clients: most_clients(&upstreams)?, upstreams })?;
+        self.give(ServerCommand::Reload { most_clients: most_clients(&upstreams)?, upstreams })?;
         self.monitor.iter().for_each(|monitor| monitor.name_cells(&settings.cell_names));
         Ok(())
     }
 
-    fn give(&self, order: Order) -> io::Result<()> {
-        // A relay that has stopped needs no orders.
-        self.orders.send(order).map_or(Ok(()), |()| self.waker.wake())
+    fn give(&self, command: ServerCommand) -> io::Result<()> {
+        // A relay that has stopped needs no commands.
+        self.commands.send(command).map_or(Ok(()), |()| self.waker.wake())
     }
 }
 
@@ -304,7 +306,8 @@ impl RunningRelay {
 
 impl Drop for RunningRelay {
     fn drop(&mut self) {
-        if let (Ok(()), Some(thread)) = (self.reloader.give(Order::Stop), self.thread.take())
+        if let (Ok(()), Some(thread)) =
+            (self.reloader.give(ServerCommand::Stop), self.thread.take())
             && let Ok(Err(error)) = thread.join()
         {
             tracing::error!(%error, "the relay had stopped");

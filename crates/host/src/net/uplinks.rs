@@ -6,7 +6,7 @@ use super::{Broken, check_flush, register};
 use crate::Upstreams;
 use crate::error::MAX_UPSTREAMS;
 use crate::relay::{ClientId, LinkId, Relay, RelayKind, RelayLinks, UpstreamRole, Violation};
-use crate::roster::{Changes, Roster};
+use crate::roster::{LinkChanges, Roster};
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Registry, Token};
@@ -159,7 +159,7 @@ impl Uplinked {
     /// It takes [`UPLINK_TOKENS`], from `first_token` on.
     pub fn new(kind: RelayKind, upstreams: &Upstreams, seed: u64, first_token: usize) -> Self {
         let (mut roster, now) = (Roster::new(seed), Instant::now());
-        let Changes { added, .. } = roster.follow(upstreams);
+        let LinkChanges { added, .. } = roster.follow(upstreams);
         let sockets = Sockets {
             links: Vec::new(),
             roster,
@@ -183,7 +183,7 @@ impl Uplinked {
         registry: &Registry,
         down: &mut impl Downlinks,
     ) {
-        let Changes { removed, added } = self.sockets.roster.follow(upstreams);
+        let LinkChanges { removed, added } = self.sockets.roster.follow(upstreams);
         let (relay, mut wiring) = self.wired(registry, down);
         removed.into_iter().for_each(|id| relay.remove_link(id, now, &mut wiring));
         self.add_links(added, now);

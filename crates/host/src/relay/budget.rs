@@ -18,7 +18,7 @@ const NEVER_KEPT: f64 = 40.0;
 
 /// Why a request is copied.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Purpose {
+pub(super) enum CopyReason {
     /// It is very late, or its link has been ejected.
     Urgent,
     /// It may only be a boot, so it leaves some savings for the urgent.
@@ -58,13 +58,13 @@ impl HedgeBudget {
     }
 
     /// Returns whether there was enough for one copy.
-    pub fn spend(&mut self, purpose: Purpose) -> bool {
+    pub fn spend(&mut self, reason: CopyReason) -> bool {
         let for_the_urgent = KEPT_FOR_THE_URGENT * self.earnings;
-        let kept = match purpose {
-            Purpose::Urgent => 0.0,
-            Purpose::Late => for_the_urgent,
-            Purpose::Trial => KEPT_FROM_TRIALS * self.earnings,
-            Purpose::Overtaken => {
+        let kept = match reason {
+            CopyReason::Urgent => 0.0,
+            CopyReason::Late => for_the_urgent,
+            CopyReason::Trial => KEPT_FROM_TRIALS * self.earnings,
+            CopyReason::Overtaken => {
                 for_the_urgent.max(KEPT_FROM_THE_OVERTAKEN * (self.earnings - NEVER_KEPT))
             }
         };

@@ -3,7 +3,7 @@
 //! One that is ejected gets no new requests, but now and then a *trial*: the copy of one. It returns
 //! once it has been answering those in good time.
 
-use super::path::SentRequest;
+use super::table::SentRequest;
 use std::time::{Duration, Instant};
 
 /// The wait between an ejected link's trials. It grows if the link is soon ejected again, since
@@ -16,7 +16,7 @@ const LONGEST_HOLD_DOWN: Duration = Duration::from_millis(700);
 const PROBATION: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Verdict {
+pub(super) enum TrialResult {
     Quick,
     /// That is no pass, but no relapse either.
     Middling,
@@ -33,14 +33,14 @@ struct Ejection {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Standing {
+pub(super) struct PathStanding {
     ejection: Option<Ejection>,
     /// That of its latest ejection.
     backoff: Duration,
     probation_until: Option<Instant>,
 }
 
-impl Standing {
+impl PathStanding {
     pub fn is_ejected(&self) -> bool {
         self.ejection.is_some()
     }
@@ -92,10 +92,10 @@ impl Standing {
         Some(self.ejection.as_mut()?.trial.take_if(|trial| trial.tag == tag)?.at)
     }
 
-    pub fn end_trial(&mut self, verdict: Verdict, now: Instant) {
+    pub fn end_trial(&mut self, verdict: TrialResult, now: Instant) {
         let Some(ejection) = &mut self.ejection else { return };
-        if verdict != Verdict::Quick {
-            ejection.well_since.take_if(|_| verdict == Verdict::Late);
+        if verdict != TrialResult::Quick {
+            ejection.well_since.take_if(|_| verdict == TrialResult::Late);
             return;
         }
         let well_since = *ejection.well_since.get_or_insert(now);

@@ -5,11 +5,11 @@
 //! leaves a link that has failed. But a stall that all links share draws only a copy or two on each,
 //! and then no link qualifies. More would turn a hiccup into an overload.
 
-use super::budget::Purpose;
+use super::budget::CopyReason;
 use super::distrust::Offence;
 use super::latency::LEAST_MARGIN;
-use super::path::{SentRequest, is_much_slower};
-use super::table::{Attempt, PendingRequest};
+use super::path::is_much_slower;
+use super::table::{Attempt, PendingRequest, SentRequest};
 use super::{LinkId, Relay, RelayLinks, UpstreamRole};
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -142,12 +142,12 @@ impl Relay {
         // A copy has waited once already, and its first link's trouble may be this one's too.
         let delay = if entry.earlier.is_empty() { own } else { own.max(path.delay(now)) };
         if delay >= LEAST_MARGIN / 2 {
-            let purpose = match path.delay_of(entry.arrived, now) {
-                _ if path.has_overtaken(sent) => Purpose::Overtaken,
-                in_all if in_all < URGENT_DELAY => Purpose::Late,
-                _ => Purpose::Urgent,
+            let reason = match path.delay_of(entry.arrived, now) {
+                _ if path.has_overtaken(sent) => CopyReason::Overtaken,
+                in_all if in_all < URGENT_DELAY => CopyReason::Late,
+                _ => CopyReason::Urgent,
             };
-            self.copy(slot, delay, purpose, now, out);
+            self.copy(slot, delay, reason, now, out);
         }
         Some(own)
     }
@@ -157,7 +157,7 @@ impl Relay {
         &mut self,
         slot: usize,
         delay: Duration,
-        purpose: Purpose,
+        reason: CopyReason,
         now: Instant,
         out: &mut impl RelayLinks,
     ) {
@@ -175,7 +175,7 @@ impl Relay {
                     && cell.has_room(path, now)
             })
         });
-        let Some(link) = challenger.filter(|_| self.pay_for_a_copy(slot, purpose, now, out)) else {
+        let Some(link) = challenger.filter(|_| self.pay_for_a_copy(slot, reason, now, out)) else {
             return;
         };
         self.routes.path(route, link).into_iter().for_each(|path| path.copied(now));
@@ -192,16 +192,16 @@ impl Relay {
     fn pay_for_a_copy(
         &mut self,
         slot: usize,
-        purpose: Purpose,
+        reason: CopyReason,
         now: Instant,
         out: &mut impl RelayLinks,
     ) -> bool {
         let entry = self.table.get(slot);
         let Attempt { link, sent } = entry.latest.expect("only what a link owes is copied");
-        let blames_the_link = matches!(purpose, Purpose::Urgent | Purpose::Late);
+        let blames_the_link = matches!(reason, CopyReason::Urgent | CopyReason::Late);
         let is_free = blames_the_link && self.routes.links[link].is_overdue(now);
         let cell = self.routes.cell_mut(entry.route).expect("it has a challenger");
-        if is_free || entry.has_room_for_an_attempt() && cell.budget.spend(purpose) {
+        if is_free || entry.has_room_for_an_attempt() && cell.budget.spend(reason) {
             return true;
         }
         // So each probe for one request follows the last after twice as long.
@@ -228,7 +228,8 @@ impl Relay {
         });
         // Junk is never answered, so it would fail every trial.
         let is_likely_sound = !self.table.has_unanswered_copies(entry.client);
-        let Some(at) = due.filter(|_| is_likely_sound && cell.budget.spend(Purpose::Trial)) else {
+        let Some(at) = due.filter(|_| is_likely_sound && cell.budget.spend(CopyReason::Trial))
+        else {
             return;
         };
         let path = &mut cell.paths[at];
@@ -247,7 +248,7 @@ impl Relay {
         if !self.table.is_booting(entry.client)
             && cell.zip(entry.link()).is_some_and(|(it, link)| it.starts_a_race(link, links, now))
         {
-            self.copy(slot, LEAST_MARGIN, Purpose::Trial, now, out);
+            self.copy(slot, LEAST_MARGIN, CopyReason::Trial, now, out);
         }
     }
 
@@ -368,7 +369,7 @@ impl Relay {
             entry.route == route && entry.latest.is_some_and(is_its)
         });
         for slot in held.into_iter().rev() {
-            self.copy(slot, delay, Purpose::Urgent, now, out);
+            self.copy(slot, delay, CopyReason::Urgent, now, out);
         }
     }
 }

@@ -43,12 +43,11 @@ pub use upstream::UpstreamRole;
 
 use distrust::DistrustByHost;
 use foldhash::HashSet;
-use path::SentRequest;
 use recent_answers::GivenAnswer;
 use routes::{NO_CELL, Routes};
 use std::time::{Duration, Instant};
 use sweep::SWEEP_EVERY;
-use table::{Attempt, InsertError, PendingRequest, RequestTable};
+use table::{Attempt, InsertError, PendingRequest, RequestTable, SentRequest};
 use tallyguard_protocol::envelope::{COMPLAINT, Envelope, Kind, RoutingHint};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::timing::TIMINGS_WANTED;

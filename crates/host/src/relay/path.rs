@@ -1,7 +1,8 @@
 //! One link's record with one cell: what it owes, and how late it is.
 
-use super::ejection::{Standing, Verdict};
+use super::ejection::{PathStanding, TrialResult};
 use super::latency::{Latency, margin};
+use super::table::SentRequest;
 use super::window::RequestWindow;
 use super::{LinkId, UpstreamRole};
 use std::collections::VecDeque;
@@ -29,18 +30,11 @@ pub(super) fn is_much_slower(slow: Duration, quick: Duration) -> bool {
     slow > quick + quick / 2 + NOISE
 }
 
-/// A request as it was sent on one link.
-#[derive(Debug, Clone, Copy)]
-pub(super) struct SentRequest {
-    pub tag: u64,
-    pub at: Instant,
-}
-
 #[derive(Debug)]
 pub(super) struct Path {
     pub link: LinkId,
     pub window: RequestWindow,
-    pub standing: Standing,
+    pub standing: PathStanding,
     /// When it last failed to answer a copy first. Others get the next ones.
     pub outrun_at: Option<Instant>,
     /// It has turned a request away, and has not replied since.
@@ -67,7 +61,7 @@ impl Path {
         Self {
             link,
             window: RequestWindow::new(role),
-            standing: Standing::default(),
+            standing: PathStanding::default(),
             outrun_at: None,
             is_refusing: false,
             expected: FIRST_TIMEOUT * 9 / 10,
@@ -160,9 +154,9 @@ impl Path {
         (self.copied_at, self.is_refusing) = (None, false);
         if let Some(sent) = self.standing.take_trial(tag) {
             let verdict = match self.delay_of(sent, now) {
-                delay if delay <= self.expected / 4 + NOISE / 2 => Verdict::Quick,
-                delay if delay <= margin(self.expected) => Verdict::Middling,
-                _ => Verdict::Late,
+                delay if delay <= self.expected / 4 + NOISE / 2 => TrialResult::Quick,
+                delay if delay <= margin(self.expected) => TrialResult::Middling,
+                _ => TrialResult::Late,
             };
             self.standing.end_trial(verdict, now);
             self.latency = Some(Latency::new(now - sent, now));

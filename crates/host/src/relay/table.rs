@@ -29,6 +29,13 @@ const SLOTS_KEPT: usize = 64;
 /// A request is with at most this many links at once, so two may fail together.
 const MOST_ATTEMPTS: usize = 3;
 
+/// A request as it was sent on one link.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct SentRequest {
+    pub tag: u64,
+    pub at: Instant,
+}
+
 /// One sending of an envelope.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) struct Attempt {

@@ -90,7 +90,7 @@ impl DatagramClient {
     }
 }
 
-struct Outgoing {
+struct QueuedDatagram {
     from: IpAddr,
     to: SocketAddr,
     bytes: Vec<u8>,
@@ -102,7 +102,7 @@ pub(crate) struct DatagramPort {
     junk: RateLimit,
     deaf_until: Option<Instant>,
     /// Only the first `queued` wait to be sent. The rest are kept for their memory.
-    queue: Vec<Outgoing>,
+    queue: Vec<QueuedDatagram>,
     queued: usize,
 }
 
@@ -183,7 +183,9 @@ impl DatagramPort {
         let last = self.queue[..self.queued].get(client.place);
         let is_own =
             |bytes: &[u8]| bytes.len() > client.key.len() && bytes.starts_with(&client.key);
-        if !last.is_some_and(|Outgoing { bytes, .. }| is_own(bytes) && has_room(bytes, response)) {
+        if !last
+            .is_some_and(|QueuedDatagram { bytes, .. }| is_own(bytes) && has_room(bytes, response))
+        {
             client.place = self.start_datagram(client);
         }
         response.write(&mut self.queue[client.place].bytes);
@@ -193,7 +195,7 @@ impl DatagramPort {
     fn start_datagram(&mut self, client: &DatagramClient) -> usize {
         let (from, to) = (client.dialled, client.address);
         if self.queue.len() == self.queued {
-            self.queue.push(Outgoing { from, to, bytes: Vec::new() });
+            self.queue.push(QueuedDatagram { from, to, bytes: Vec::new() });
         }
         let datagram = &mut self.queue[self.queued];
         (datagram.from, datagram.to) = (from, to);
@@ -218,7 +220,7 @@ impl DatagramPort {
 
 /// Returns how many were sent. All must be from one address. A socket on the wildcard address would
 /// otherwise choose that by its routes.
-fn send_batch(socket: &UdpSocket, batch: &[Outgoing]) -> usize {
+fn send_batch(socket: &UdpSocket, batch: &[QueuedDatagram]) -> usize {
     let (v4, v6);
     let (source, room) = match batch[0].from {
         IpAddr::V4(ip) => {
