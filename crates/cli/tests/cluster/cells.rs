@@ -283,7 +283,7 @@ fn with_another_directory() -> (Local, [String; 3]) {
     let names = [0, 1, 2].map(|cell| mesh.local.dir().cells()[cell].name.to_string());
     let sign = "manifest program --name kv --security-version 1 --volume v --out manifests --new";
     in_directory(&mesh, "mesh", &format!("{sign} --cell {} --image {BINARY}", names[0])).ok();
-    run(Command::new("cp").arg("-r").arg(&mesh.dir).arg(mesh.scratch("other"))).ok();
+    mesh.copy_to("other");
     (mesh, names)
 }
 
@@ -390,7 +390,7 @@ fn a_move_succeeds_only_if_the_volume_is_then_in_that_cell() {
     let cells = TwoCells { mesh, names };
     cells.sign(&["mover"], &["--cell", "main"]);
     for copy in ["laptop", "offline"] {
-        run(Command::new("cp").arg("-r").arg(&cells.mesh.dir).arg(cells.mesh.scratch(copy))).ok();
+        cells.mesh.copy_to(copy);
     }
     let in_copy = |copy: &str, words: &str| {
         let mut command = tallyguard();

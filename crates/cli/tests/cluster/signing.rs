@@ -137,7 +137,7 @@ fn a_program_floor_is_checked_against_what_was_signed_and_asks_first() {
 #[test]
 fn a_floors_question_counts_the_volumes_that_only_the_cell_knows() {
     let mesh = one_cell();
-    run(Command::new("cp").arg("-r").arg(&mesh.dir).arg(mesh.scratch("before"))).ok();
+    mesh.copy_to("before");
     run(&mut sign(&mesh, "kv", "--volume theirs --volume retired --security-version 1")).ok();
     run(&mut sign(&mesh, "vault", "--volume keys --security-version 1")).ok();
     for (program, volume) in [("kv", "theirs"), ("kv", "retired"), ("vault", "keys")] {

@@ -32,7 +32,7 @@ fn running_volumes_are_spread_and_drained_and_no_write_fails() {
 #[test]
 fn a_drain_that_was_killed_is_finished_from_a_directory_that_has_no_names() {
     let cells = ThreeCells::start();
-    cells.copy_directory();
+    cells.0.copy_to("copy");
     let volumes = cells.create("v", 1000, "main");
     let load = cells.load(&volumes[..2]);
     let slow = Process::spawn(&mut cells.command("cell drain --cell main --rate 5"));

@@ -74,12 +74,6 @@ impl ThreeCells {
         }
     }
 
-    /// Makes the mesh directory `copy`.
-    fn copy_directory(&self) {
-        let script = "mkdir copy && tar -C mesh --exclude ./nodes -c . | tar -C copy -x";
-        run(Command::new("sh").args(["-c", script]).current_dir(self.0.scratch("."))).ok();
-    }
-
     fn nodes(&self, cell: usize) -> impl Iterator<Item = &LocalNode> {
         self.0.local.nodes().iter().filter(move |node| node.cell == cell)
     }

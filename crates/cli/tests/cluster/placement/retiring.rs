@@ -77,7 +77,7 @@ fn an_old_directory_follows_the_saved_redirects_and_never_polls_without_them() {
     let cells = ThreeCells::start();
     let volumes = cells.create("v", 2, "main");
     let written = cells.load(&volumes[..1]).stop_unharmed();
-    cells.copy_directory();
+    cells.0.copy_to("copy");
     cells.run("order retire --volume v1 --yes").ok();
     cells.run("cell retire --cell main --to cell1 --yes").ok();
     cells.run("order move --volume v0 --to cell2").ok();
@@ -111,7 +111,7 @@ fn a_cell_that_is_lost_in_its_retirement_is_given_up_and_what_had_left_is_found(
     let cells = ThreeCells::start();
     let volumes = cells.create("v", 300, "main");
     let written = cells.load(&volumes[..1]).stop_unharmed();
-    cells.copy_directory();
+    cells.0.copy_to("copy");
     cells.run("order move --volume v0 --to cell1 --mesh copy").ok();
     let slow = Process::spawn(&mut cells.command("cell retire --cell main --rate 1 --yes"));
     let has_begun = || (cells.of_cells("live_volumes")[0].as_u64()? < 299).then_some(());

@@ -20,7 +20,7 @@ use tallyguard_supervisor::supervisor::FirstLaunch;
 impl Local {
     /// Copies the mesh directory as it is now, with a signing key of its own.
     pub(super) fn copy_directory(&self) {
-        run(Command::new("cp").arg("-r").arg(&self.dir).arg(self.scratch("copy"))).ok();
+        self.copy_to("copy");
     }
 
     pub(super) fn in_copy(&self, words: &str) -> Outcome {
