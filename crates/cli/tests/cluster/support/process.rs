@@ -85,7 +85,7 @@ impl Process {
 
     #[track_caller]
     pub fn expect_ready(mut self) -> Self {
-        let line = self.read_line();
+        let line = std::iter::from_fn(|| self.read_line()).find(|it| !it.starts_with("waiting:"));
         assert!(line.as_ref().is_some_and(|line| line.starts_with("ready")), "{line:?}");
         self
     }
