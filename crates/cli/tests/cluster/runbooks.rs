@@ -335,6 +335,21 @@ fn cells_are_rebalanced_drained_and_retired_and_an_idle_program_is_not_stranded(
         operator.rest();
         assert_says(&operator.shell(BALANCE), &[r#""value":"100""#]);
         assert_eq!(operator.status()["cells"][1], Value::Null);
+
+        // A later cell knows of the retirement from its start.
+        ["node-21", "node-22", "node-23"].into_iter().for_each(|it| operator.enrol(it));
+        let founding =
+            Vec::from(blocks(RUNBOOKS, "Add a cell")).concat().replace("second", "third");
+        operator.shell(&format!(
+            r#"printf '\n[[cell]]\nname = "third"\n' >> mesh/tallyguard.toml
+            list_seat 21 east; list_seat 22 west; list_seat 23 north
+            {}tallyguard cell rebalance"#,
+            founding.replace("node-11 node-12 node-13", "node-21 node-22 node-23")
+        ));
+        assert_says(
+            &operator.shell("tallyguard status --cell third --wait --json"),
+            &["leaving cell"],
+        );
     });
 }
 

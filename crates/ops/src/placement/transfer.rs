@@ -38,13 +38,13 @@ impl Mover<'_> {
     /// Cordons `cell`, and returns once no volume is live there or on its way out.
     pub fn drain(&self, cell: &Cell, to: &[String]) -> Result<MovePlan> {
         let (mut leader, mut done) = (Leader::of(cell.clone(), self.timeout)?, MovePlan::default());
-        let mut plan = self.plan_drain(cell, to)?;
         let review = leader.review()?;
+        self.resend_what_is_stuck(cell, &review);
+        let mut plan = self.plan_drain(cell, to)?;
         if review.view.takes_volumes() {
             let cordon = vec![(cell.clone(), Action::VolumeLimit(0))];
             orders::give(self.mesh, &self.signer, cordon, self.timeout)?;
         }
-        self.resend_what_is_stuck(cell, &review);
         loop {
             self.carry_out(&plan)?;
             done.0.append(&mut plan.0);
@@ -62,7 +62,6 @@ impl Mover<'_> {
     /// Returns once the volumes of [`Self::plan_rebalance`] have arrived.
     pub fn rebalance(&self, among: &[String]) -> Result<MovePlan> {
         let cells = Attendance::of(self.mesh.founded_cells_among(among)?, self.timeout)?.present;
-        // No cell counts a volume that is in transit.
         in_parallel(&cells, |(cell, review)| self.resend_what_is_stuck(cell, review));
         let plan = self.plan_rebalance(among)?;
         self.carry_out(&plan)?;
@@ -71,6 +70,7 @@ impl Mover<'_> {
     }
 
     /// Gives late moves the config's addresses and this key. One that stays stuck holds up no other.
+    /// Call it before planning, since no cell counts a volume that is in transit.
     pub(super) fn resend_what_is_stuck(&self, cell: &Cell, review: &Review) {
         let resend = || {
             let mut leader = Leader::of(cell.clone(), self.timeout.min(BRIEF_TIMEOUT))?;

@@ -114,7 +114,9 @@ pub fn locate_by_id(mesh: &MeshDir, id: VolumeId, timeout: Duration) -> Result<O
 /// Every cell that the registered volume of this name has been in, if its record shows which.
 pub fn cells_visited(mesh: &MeshDir, name: &str, timeout: Duration) -> Result<Option<Vec<Cell>>> {
     let Some(entry) = Register::read(&mesh.path)?.get(name)? else { return Ok(None) };
-    let Ok(found) = locate(mesh, name, timeout.min(moves::BRIEF_TIMEOUT)) else { return Ok(None) };
+    let Ok(keeper) = mesh.cell_on(entry.home.kept_by.route()) else { return Ok(None) };
+    let answers = gaps::review_unless_down(&keeper, timeout).is_ok_and(|it| it.is_some());
+    let Some(Ok(found)) = answers.then(|| locate(mesh, name, timeout)) else { return Ok(None) };
     Ok(match (found.volume_state, mesh.cell_on(entry.home.born_in.route())) {
         (VolumeState::Live(Record { moves: 0, .. }), _) => Some(vec![found.cell]),
         (VolumeState::Live(Record { moves: 1, .. }), Ok(first)) if first.is_founded() => {

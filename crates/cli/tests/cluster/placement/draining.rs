@@ -1,6 +1,6 @@
 use super::ThreeCells;
 use crate::middleman::Middleman;
-use crate::support::{Process, TIMEOUT, eventually};
+use crate::support::{Process, Signal, TIMEOUT, eventually, signal};
 use serde_json::json;
 use tallyguard_control::admin_client::ask;
 use tallyguard_dev::{LocalNode, Reserved};
@@ -40,6 +40,8 @@ fn a_drain_that_was_killed_is_finished_from_a_directory_that_has_no_names() {
         (cells.of_cells("live_volumes")[0].as_u64()? < 998).then_some(())
     });
     drop(slow);
+    // Its last order could otherwise arrive after the next plan, and make the shares uneven.
+    cells.run("order withdraw --cell main").ok();
     let rest = cells.run("cell drain --cell main --mesh copy --json").ok().json()["volumes"].take();
     assert!((1..998).contains(&rest.as_u64().unwrap()), "{rest}");
     cells.await_live([0, 500, 500]);
@@ -47,6 +49,26 @@ fn a_drain_that_was_killed_is_finished_from_a_directory_that_has_no_names() {
     assert_eq!(cells.run("cell drain --cell main --json").ok().json()["volumes"], 0);
     let register = Register::read(&cells.0.dir).unwrap();
     assert_eq!(register.count(|it| it.home.kept_by != it.home.born_in).unwrap(), 1000);
+    cells.assert_kept(&volumes, &load.stop_unharmed());
+}
+
+#[test]
+fn a_drain_goes_on_while_both_cells_leaders_die() {
+    let cells = ThreeCells::start();
+    let volumes = cells.create("v", 600, "main");
+    let load = cells.load(&volumes[..4]);
+    let mut drain = Process::spawn(
+        &mut cells.command("cell drain --cell main --to cell1 --rate 100 --timeout 100"),
+    );
+    let leaders = eventually("some have moved", || {
+        let status = cells.0.status();
+        let leaders = status["nodes"].as_array()?[..6].iter().filter(|it| it["leader"] == true);
+        let leaders = Vec::from_iter(leaders.filter_map(|it| it["pid"].as_u64()));
+        (status["cells"][1]["live_volumes"].as_u64()? > 1 && leaders.len() == 2).then_some(leaders)
+    });
+    leaders.into_iter().for_each(|pid| signal(pid as u32, Signal::KILL));
+    assert_eq!(drain.finish(), Some(0));
+    cells.await_live([0, 600, 0]);
     cells.assert_kept(&volumes, &load.stop_unharmed());
 }
 
