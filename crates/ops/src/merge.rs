@@ -1,9 +1,8 @@
 //! Adding to a mesh directory what another copy of it knows. Nothing that it holds is lost.
 //!
-//! The copy may be a hostile host's. So from it come only charters that the roots signed, the word
-//! of a cell that it was activated, and floors, which bear no signature and which the operator
-//! approves. The rest is taken only from a copy that the operator trusts. Holders' refusals, notes
-//! of unanswered orders and half-signed documents are never taken.
+//! The copy may be a hostile host's. So from it come only charters that the roots signed, and the
+//! word of a cell that it was activated. The rest is taken only from a copy that the operator trusts.
+//! Holders' refusals, notes of unanswered orders and half-signed documents are never taken.
 
 use crate::asking::gaps;
 use crate::cell::Cell;
@@ -13,6 +12,7 @@ use crate::files::document::{Document, create_dir, exists, is_directory, list, p
 use crate::files::document::{create_file, replace_file, version_of};
 use crate::files::file_lock::FileLock;
 use crate::records::enrolment::{self, EnrolledHolder, HoldersWord};
+use crate::records::exported::EXPORTED;
 use crate::records::floor_advice;
 use crate::records::mesh_dir::{AUTHORITY, CELLS, CONFIG, MACHINES};
 use crate::records::names::Names;
@@ -60,6 +60,9 @@ pub fn plan(mesh: &MeshDir, copy: &Path, is_trusted: bool) -> Result<Merge> {
     if Authority::load(&copy.join(AUTHORITY))? != mesh.authority {
         return Err(invalid!("{copy:?} is the directory of another mesh"));
     }
+    if is_trusted && exists(&copy.join(EXPORTED))? {
+        return Err(invalid!("{copy:?} is a machine's copy, so leave --trust out"));
+    }
     let mut merge = Merge { is_trusted, ..Merge::default() };
     merge.machines(mesh, copy)?;
     for dir in list(&copy.join(CELLS))? {
@@ -72,6 +75,7 @@ pub fn plan(mesh: &MeshDir, copy: &Path, is_trusted: bool) -> Result<Merge> {
         }
     }
     merge.floors_of_former_cells(mesh, copy)?;
+    merge.gone_files(mesh, copy)?;
     merge.config(mesh, copy)?;
     merge.register(mesh, copy)?;
     Ok(merge)
@@ -287,7 +291,9 @@ impl Merge {
         let mut signed = own.clone();
         signed.raise_to(&successor.map(|charter| charter.floors()).unwrap_or_default());
         let mut all: FloorLevels = signed.clone();
-        all.raise_to(&floor_records::recorded(theirs)?.unwrap_or_default());
+        if self.is_trusted {
+            all.raise_to(&floor_records::recorded(theirs)?.unwrap_or_default());
+        }
         let names = Names::read(mesh)?;
         let commands = signed.orders_to_reach(&all);
         self.unsigned_floors
@@ -303,9 +309,14 @@ impl Merge {
 
     /// Takes the copy's remaining floors, such as those of a cell that has been given up.
     fn floors_of_former_cells(&mut self, mesh: &MeshDir, copy: &Path) -> Result<()> {
-        let here = floor_records::all_on_file(&mesh.path)?;
-        let mut known = here.clone();
+        let mut known = floor_records::all_on_file(&mesh.path)?;
         known.raise_to(&self.floors_of_cells);
+        if !self.is_trusted {
+            if !floor_records::all_on_file(copy).is_ok_and(|theirs| known.cover(&theirs)) {
+                self.left_out.push("floors and revocations, which only --trust takes".into());
+            }
+            return Ok(());
+        }
         let names = Names::read(mesh)?;
         for order in known.orders_to_reach(&floor_records::all_on_file(copy)?) {
             let command = floor_advice::command_for_any_cell(&order, &names);
@@ -321,8 +332,8 @@ impl Merge {
             self.unsigned_floors.push(command);
         }
         let (path, theirs) = (mesh.path.clone(), floor_records::for_every_cell(copy)?);
-        if self.is_trusted && !floor_records::for_every_cell(&path)?.cover(&theirs) {
-            let what = "the revocations that were meant for every cell".into();
+        if !floor_records::for_every_cell(&path)?.cover(&theirs) {
+            let what = "the floors and revocations that were meant for every cell".into();
             self.take(what, move || floor_records::record_for_every_cell(&path, &theirs));
         }
         // The rest are on file or asked about already, but perhaps only in a cell's directory.
@@ -330,10 +341,7 @@ impl Merge {
         let orders = own.orders_to_reach(&floor_records::for_later_cells(copy)?);
         for floor in orders.iter().filter_map(FloorLevels::of).filter(|it| known.cover(it)) {
             let (what, path) = ("a floor or revocation for later cells".into(), mesh.path.clone());
-            // Nobody is asked about one that is here already, and it may be only pending.
-            let may_be_pending = here.cover(&floor);
-            let step = move || floor_records::record_for_later_cells(&path, &floor);
-            if may_be_pending { self.take_if_trusted(what, step) } else { self.take(what, step) }
+            self.take(what, move || floor_records::record_for_later_cells(&path, &floor));
         }
         Ok(())
     }
@@ -355,6 +363,28 @@ impl Merge {
         {
             let (cell, what) = (ours.clone(), format!("the main key's serial in cell {name}"));
             self.take_if_trusted(what, move || main_key::raise(&cell, serial));
+        }
+        Ok(())
+    }
+
+    /// Each excuses a cell from revocations, so none comes from a host.
+    fn gone_files(&mut self, mesh: &MeshDir, copy: &Path) -> Result<()> {
+        let theirs = MeshDir { path: copy.into(), ..mesh.clone() };
+        for gone in gaps::in_gone_files(&theirs)? {
+            match mesh.cell_on(gone.route()).ok().filter(Cell::is_founded) {
+                Some(cell) => self.left_out.push(format!(
+                    "the giving up of cell {}, which is still in {CONFIG}; give it up here too",
+                    cell.name
+                )),
+                None => {
+                    let what = format!("the giving up of the cell {}", gaps::short(gone));
+                    self.take_file(
+                        what,
+                        &gaps::gone_path(&theirs, gone),
+                        gaps::gone_path(mesh, gone),
+                    )?
+                }
+            }
         }
         Ok(())
     }
@@ -387,7 +417,7 @@ impl Merge {
 
     fn register(&mut self, mesh: &MeshDir, copy: &Path) -> Result<()> {
         let (theirs, path) = (Register::read(copy)?, mesh.path.clone());
-        let united = Register::read(&path)?.unite(&theirs)?;
+        let mut united = Register::read(&path)?.unite(&theirs)?;
         if let Some(name) = united.born_twice.first().filter(|_| self.is_trusted) {
             return Err(invalid!(
                 "{} names, such as {name:?}, were created in one cell here and in another in the \
@@ -396,20 +426,31 @@ impl Merge {
                 united.born_twice.len()
             ));
         }
-        if united.differing > 0 {
-            self.left_out.push(format!(
-                "{} volumes' present cell or program, which differ; `order move` and `order \
-                 set-program` set them",
-                united.differing
-            ));
-        }
+        united.differing.sort();
+        self.left_out.extend(united.differing.iter().map(|name| {
+            format!(
+                "the present cell or program of the volume {name:?}, which differs; `order move` and \
+                 `order set-program` set it"
+            )
+        }));
         if united.changed > 0 {
+            let (added, moved) = (listed("new", united.added), listed("moved", united.moved));
             self.take_if_trusted(
-                format!("{} entries of the register", united.changed),
+                format!("{} entries of the register{added}{moved}", united.changed),
                 move || Register::update(&path, |register| register.unite(&theirs).map(drop)),
             );
         }
         Ok(())
+    }
+}
+
+fn listed(kind: &str, mut names: Vec<String>) -> String {
+    const SHOWN: usize = 20;
+    names.sort();
+    match names.len() {
+        0 => String::new(),
+        count @ ..=SHOWN => format!("; {count} {kind} volumes: {names:?}"),
+        count => format!("; {count} {kind} volumes: {:?} and more", &names[..SHOWN]),
     }
 }
 

@@ -1,17 +1,17 @@
-//! Shutting a machine out of every cell.
+//! Shutting a machine out of every cell, or raising a floor in them all.
 
 use crate::asking::gaps::{self, HOW_TO_MERGE};
 use crate::asking::leader::Leader;
 use crate::cell::Cell;
 use crate::files::keys;
-use crate::policy::{deciding, pending};
+use crate::policy::{admission, deciding, pending};
 use crate::records::mesh_dir::CONFIG;
 use crate::records::{enrolment, floor_records};
 use crate::succession::founding;
 use crate::waiting::in_parallel;
 use crate::{MeshDir, Unavailable};
 use crate::{invalid, unavailable};
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::floors::FloorLevels;
@@ -33,42 +33,61 @@ pub fn describe(mesh: &MeshDir, name: &str, cells: &[Cell]) -> Result<String> {
     Ok(meaning)
 }
 
-/// Gives all of `cells` the order at once, so that one which is down keeps no other serving.
+/// Gives all of `cells` a floor or a revocation at once, so that one which is down holds up no other.
+///
+/// If it `is_for_every_cell`, it succeeds only once they have shown that there is no other.
 pub fn carry_out(
     mesh: &MeshDir,
     signer: &Signer,
-    machine: MachineTag,
+    action: &Action,
     (cells, is_for_every_cell): (&[Cell], bool),
     timeout: Duration,
 ) -> Result<Vec<Order>> {
-    let action = Action::RevokeMachine(machine);
-    keys::check_may_order(signer, &action)?;
-    let outcomes = in_parallel(cells, |cell| {
-        pending::around(cell, &action, || {
-            deciding::order(&mut Leader::of(cell.clone(), timeout)?, signer, &action)
+    keys::check_may_order(signer, action)?;
+    let floor = FloorLevels::of(action).expect("the caller passes a floor");
+    let (has, lacks) = match action {
+        Action::RevokeMachine(_) => ("revoked the machine", "MAY STILL SERVE the machine"),
+        _ => ("raised the floor", "MAY STILL LACK the floor"),
+    };
+    let give = || {
+        in_parallel(cells, |cell| {
+            pending::around(cell, action, || {
+                deciding::order(&mut Leader::of(cell.clone(), timeout)?, signer, action)
+            })
         })
-    });
+    };
+    // With one cell, its own file says as much, and is all that a mistake leaves to delete.
+    let outcomes = match is_for_every_cell && cells.len() > 1 {
+        true => pending::around_every_cell(&mesh.path, action, give)?,
+        false => give(),
+    };
     let (mut done, mut report, mut may_pass) = (Vec::new(), Vec::new(), true);
     for (cell, outcome) in cells.iter().zip(outcomes) {
         match outcome {
             Ok(order) => {
                 done.push(order);
-                report.push(format!("cell {} has revoked the machine", cell.name));
+                report.push(format!("cell {} has {has}", cell.name));
             }
             Err(error) => {
                 may_pass &= error.is::<Unavailable>();
-                report.push(format!("cell {} MAY STILL SERVE the machine: {error:#}", cell.name));
+                report.push(format!("cell {} {lacks}: {error:#}", cell.name));
             }
         }
     }
     if is_for_every_cell && !done.is_empty() {
-        note_for_every_cell(mesh, machine)?;
+        floor_records::record_for_every_cell(&mesh.path, &floor)?;
     }
     match report.join("\n") {
-        _ if done.len() == cells.len() => Ok(done),
-        report if may_pass => Err(Unavailable(report).into()),
-        report => Err(anyhow!(report)),
+        _ if done.len() == cells.len() => {}
+        report if may_pass => return Err(Unavailable(report).into()),
+        report => return Err(anyhow!(report)),
     }
+    if is_for_every_cell {
+        let names = Vec::from_iter(cells.iter().map(|cell| &*cell.name));
+        check_no_cell_was_missed(mesh, cells, timeout)
+            .with_context(|| format!("the cells {names:?} have {has}, but another {lacks}"))?;
+    }
+    Ok(done)
 }
 
 fn note_for_every_cell(mesh: &MeshDir, machine: MachineTag) -> Result<()> {
@@ -104,10 +123,14 @@ pub fn check_others_have_it(
 
 /// Fails if a cell may be missing from those that have `had` the order. A cell with no charter here
 /// is taken for unfounded only if most of its nodes attest that they wait to found it.
-pub fn check_no_cell_was_missed(mesh: &MeshDir, had: &[Cell], timeout: Duration) -> Result<()> {
+fn check_no_cell_was_missed(mesh: &MeshDir, had: &[Cell], timeout: Duration) -> Result<()> {
     gaps::every_cell(mesh, None, timeout)?;
-    check_one_is_in_use(mesh, had)?;
-    let rest = mesh.cells().into_iter().filter(|cell| had.iter().all(|it| it.name != cell.name));
+    check_one_is_in_use(mesh, had, timeout)?;
+    // A merge may have changed the config too.
+    let rest = MeshDir::open(&mesh.path)?
+        .cells()
+        .into_iter()
+        .filter(|cell| had.iter().all(|it| it.name != cell.name));
     // A charter can arrive while the command waits, as for the operator's answer.
     let (late, unfounded): (Vec<_>, Vec<_>) = rest.partition(Cell::is_founded);
     if let Some(cell) = late.first() {
@@ -129,7 +152,7 @@ pub fn check_no_cell_was_missed(mesh: &MeshDir, had: &[Cell], timeout: Duration)
 
 /// A cell that the holders have not enrolled is told of no other that is founded meanwhile. So once
 /// the older cells are given up, its word does not show that there is none.
-fn check_one_is_in_use(mesh: &MeshDir, had: &[Cell]) -> Result<()> {
+fn check_one_is_in_use(mesh: &MeshDir, had: &[Cell], timeout: Duration) -> Result<()> {
     if !gaps::has_had_several_cells(mesh)? {
         return Ok(());
     }
@@ -137,6 +160,7 @@ fn check_one_is_in_use(mesh: &MeshDir, had: &[Cell]) -> Result<()> {
     for cell in had {
         match enrolment::lacking(&mesh.path, cell)? {
             0 => return Ok(()),
+            _ if admission::was_tagged(cell, timeout)? => return Ok(()),
             lacking => waits.push(enrolment::describe_wait(cell, lacking)),
         }
     }

@@ -4,7 +4,8 @@ use serde_json::json;
 use std::path::{Path, PathBuf};
 use tallyguard_dev::Throwaway;
 use tallyguard_ops::checkup::{self, NodeFiles};
-use tallyguard_ops::{MeshDir, merge};
+use tallyguard_ops::files::config::Name;
+use tallyguard_ops::{MeshDir, export, merge};
 
 /// Check tallyguard.toml and the documents beside it, or bring them up to date.
 #[derive(clap::Args)]
@@ -26,14 +27,22 @@ enum Verb {
         #[command(flatten)]
         node: NodeFilesArg,
     },
+    /// Write what machines need of the mesh directory. That has no volume's name and no floor.
+    Export {
+        /// A new directory, or an earlier export.
+        target: PathBuf,
+        /// Add this machine's public key, which it needs to launch programs. Seats' machines always have theirs.
+        #[arg(long = "machine", value_name = "NAME")]
+        machines: Vec<Name>,
+    },
     /// Add what another copy of the mesh directory knows. Nothing here is lost.
     ///
-    /// It takes the charters that were signed and activated, and asks before it takes new floors.
+    /// It takes the charters that were signed and activated. With --trust, it asks before it takes new floors.
     Merge {
         copy: PathBuf,
         // Gains a whole merge; nothing to measure. Off, since a host could forge those files. Turn
         // it on for a colleague's copy. See journal/bugs/A19-the-merge-believed-a-host.md.
-        /// No host can have written to the copy, so also take its machines, cells and register.
+        /// No host can have written to the copy, so also take its machines, cells, floors and register.
         #[arg(long)]
         trust: bool,
         #[command(flatten)]
@@ -45,6 +54,11 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let mesh = args.mesh.open()?;
     match args.verb {
         Verb::Check { machine, node } => check(mesh, machine, node, output),
+        Verb::Export { target, machines } => {
+            let files = export::export(&mesh, &target, &machines)?;
+            let text = format!("{target:?} has the {files} files that a machine needs");
+            Ok(output.print(&json!({"ok": true, "files": files}), text)?)
+        }
         Verb::Merge { copy, trust, confirm } => merge(&mesh, &copy, trust, &confirm, output),
     }
 }

@@ -305,9 +305,11 @@ fn an_order_for_a_volume_that_has_left_corrects_the_register() {
 }
 
 #[test]
-#[should_panic(expected = "signs for the old cell")]
-fn known_issue_an_offline_directory_learns_of_its_move_from_a_merge() {
+fn an_offline_directory_learns_of_its_move_from_a_merge() {
     let (mesh, [from, to, _]) = with_another_directory();
+    let dir = tallyguard_ops::MeshDir::open(&mesh.dir).unwrap();
+    let (signer, timeout) = (dir.signer(None).unwrap(), crate::support::TIMEOUT);
+    tallyguard_ops::volumes::tagging::tag_local_mesh(&dir, &signer, timeout).unwrap();
     let next = in_directory(&mesh, "mesh", &format!("order next --cell {from}")).ok().stdout;
     let offline = format!("--yes --sequence {} --out move.order", next.trim());
     in_directory(&mesh, "other", &format!("order move --volume v --to {to} {offline}")).ok();

@@ -41,7 +41,7 @@ fn arguments(verb: &str) -> String {
         "manifest program" => format!("{image} --name kv --volume here --out manifests"),
         "volume inspect" | "volume name" => "here".into(),
         "volume verify" => "here --disk .".into(),
-        "config merge" | "recover draft-halt" => "other".into(),
+        "config export" | "config merge" | "recover draft-halt" => "other".into(),
         "signer new" => "new.key --serial 1".into(),
         _ => String::new(),
     }
@@ -111,7 +111,9 @@ fn no_verb_passes_over_a_flag_of_its_group() {
                 code != Some(0) && refusals.iter().any(|it| stderr.contains(it)),
                 "{words}: {stderr}"
             );
-            if flag == "--cell" && name != "order revoke-machine" {
+            if flag == "--cell"
+                && !["order revoke-machine", "order reconcile"].contains(&name.as_str())
+            {
                 let mut exported = command(&mesh, &format!("{name} {}", arguments(&name)));
                 run(exported.env("TALLYGUARD_CELL", "nonesuch")).fails(2, "nonesuch");
             }

@@ -130,10 +130,8 @@ pub(crate) fn has_lost_a_cell(mesh: &MeshDir) -> Result<bool> {
 /// Whether new names must bear a tag. A `dev` mesh has one directory, so it needs none until it has some.
 pub fn needs_tags(mesh: &MeshDir) -> Result<bool> {
     let (cells, mut in_use) = (mesh.cells(), 0);
-    for cell in &cells {
-        if tags::has_had_one(cell)? {
-            return Ok(true);
-        }
+    if tags::are_in(&mesh.path)? {
+        return Ok(true);
     }
     if has_throwaway_keys(&mesh.path) {
         return Ok(false);

@@ -9,9 +9,10 @@ mod pins;
 
 use crate::cell::Cell;
 use crate::error::unreadable;
-use crate::files::document::{Document, create_dir, exists, put_in_place, sync_dir};
+use crate::files::document::{Document, create_dir, exists, sync_dir};
 use crate::files::image::check_executable;
 use crate::files::keys::{check_may_sign, check_name, version_to_hold};
+use crate::files::many_files;
 use crate::records::main_key;
 use crate::records::register::{Home, Register, RegisterEntry};
 use crate::volumes::{find_missed_moves, old_cells};
@@ -32,6 +33,7 @@ use tallyguard_protocol::ids::{CellId, Hash};
 use tallyguard_protocol::manifest::{
     MAX_FILES, Manifest, MeasuredFile, Program, Role, SignedManifest,
 };
+use tallyguard_protocol::naming::Tag;
 
 const MAX_FILE_STEM: usize = 200;
 const ESCAPED_BY_RELEASE_0_1: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
@@ -245,7 +247,11 @@ fn enter_in_register(
             Some(entry) => entry,
             None => match &birthplaces.for_name(volume)[..] {
                 [] => return Err(new_names::not_listed(volume)),
-                cells => RegisterEntry::new(register.emptiest(cells)),
+                cells => RegisterEntry {
+                    // Its cell has just said so.
+                    program: Tag::ending(volume).and(claimant(release, hints)).map(String::from),
+                    ..RegisterEntry::new(register.emptiest(cells))
+                },
             },
         };
         if claims(release, hints) {
@@ -330,17 +336,23 @@ pub fn write_node(path: &Path, manifest: &SignedManifest) -> Result<()> {
 /// Writes each program manifest to its own file in `dir`, in place of any earlier release's.
 pub fn write_all(dir: &Path, manifests: &[SignedManifest]) -> Result<()> {
     create_dir(dir)?;
-    let write = |manifest: &SignedManifest| {
+    many_files::replace_all(dir, manifests, |manifest| {
+        let path = path_in(dir, &manifest.unverified().program()?.volume);
+        Ok((path, std::mem::take(&mut *manifest.to_text())))
+    })?;
+    let mut has_removed = false;
+    for manifest in manifests {
         let volume = &manifest.unverified().program()?.volume;
-        let (path, outdated) = (path_in(dir, volume), released_path_in(dir, volume));
-        put_in_place(&path, manifest.to_text().as_bytes(), false)?;
-        if outdated != path && exists(&outdated)? {
+        if Tag::ending(volume).is_none()
+            && let outdated = released_path_in(dir, volume)
+            && outdated != path_in(dir, volume)
+            && exists(&outdated)?
+        {
             fs::remove_file(&outdated).with_context(|| format!("cannot remove {outdated:?}"))?;
+            has_removed = true;
         }
-        Ok(())
-    };
-    on_all_cores(manifests, write).into_iter().collect::<Result<()>>()?;
-    sync_dir(dir)
+    }
+    if has_removed { sync_dir(dir) } else { Ok(()) }
 }
 
 /// The file for `volume`'s manifest. No name can lead out of `dir`, or share a file.

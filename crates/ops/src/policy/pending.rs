@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::order::{Action, Order, OrderRefused};
 
 /// Runs `give`, which gives `cell` the order. If that is a floor, only a refusal takes it out of the
@@ -43,6 +44,26 @@ pub(crate) fn around_signed<T>(
     }
 }
 
+/// Runs `give`, which gives every cell the order, with the note of that on file from the start. It
+/// takes the note out again only if `give` says that they all refused.
+pub(crate) fn around_every_cell<T>(
+    mesh: &Path,
+    action: &Action,
+    give: impl FnOnce() -> Vec<Result<T>>,
+) -> Result<Vec<Result<T>>> {
+    let file = floor_records::file_in(&mesh.join(floor_records::EVERY_CELL), action);
+    let note = file.map(|(floor, path)| PendingFloor::put(&floor, path, || Ok(()))).transpose()?;
+    let outcomes = give();
+    if outcomes.iter().all(|outcome| outcome.as_ref().is_err_and(is_a_refusal)) {
+        note.map(|note| note.take_back()).transpose()?;
+    }
+    Ok(outcomes)
+}
+
+fn is_a_refusal(error: &anyhow::Error) -> bool {
+    error.is::<OrderRefused>() || error.is::<NotSent>()
+}
+
 struct PendingFloor {
     path: PathBuf,
     /// The file, unless it was there before. Each command replaces it, so while it is still this
@@ -53,19 +74,27 @@ struct PendingFloor {
 impl PendingFloor {
     fn write(cell: &Cell, action: &Action) -> Result<Option<Self>> {
         let Some((floor, path)) = floor_records::file_for(cell, action) else { return Ok(None) };
+        Self::put(&floor, path, || floor_records::record(cell, &floor)).map(Some)
+    }
+
+    fn put(
+        floor: &FloorLevels,
+        path: PathBuf,
+        record: impl FnOnce() -> Result<()>,
+    ) -> Result<Self> {
         let _lock = lock_dir_of(&path)?;
         let is_new = !exists(&path)?;
-        floor_records::record(cell, &floor)?;
+        record()?;
         floor.replace(&path)?;
         let created = is_new.then(|| File::open(&path)).transpose();
         let created = created.with_context(|| format!("cannot read {path:?}"))?;
-        Ok(Some(Self { path, created }))
+        Ok(Self { path, created })
     }
 
     /// Adds to the order's `error` what is left of it.
     fn settle(self, error: anyhow::Error) -> anyhow::Error {
         let path = &self.path;
-        if !error.is::<OrderRefused>() && !error.is::<NotSent>() {
+        if !is_a_refusal(&error) {
             return error.context(format!(
                 "the order is only pending in this directory, in {path:?}. It holds once this \
                  command succeeds, or a recovery that was planned here is confirmed"

@@ -10,6 +10,7 @@ use crate::files::document::{
     Document, create_dir, exists, is_directory, list, list_documents, sync_dir,
 };
 use crate::invalid;
+use crate::records::exported::check_is_whole;
 use anyhow::Result;
 use std::path::{Path, PathBuf};
 use tallyguard_protocol::admin::Review;
@@ -54,7 +55,7 @@ pub(crate) fn record_for_later_cells(mesh: &Path, floors: &FloorLevels) -> Resul
     write_in(mesh, floors)
 }
 
-/// Notes revocations that were meant for every cell, so that `status` warns of any that lacks one.
+/// Notes floors that were meant for every cell, so that `status` warns of any that lacks one.
 pub(crate) fn record_for_every_cell(mesh: &Path, floors: &FloorLevels) -> Result<()> {
     write_in(&mesh.join(EVERY_CELL), floors)
 }
@@ -111,7 +112,7 @@ pub(crate) fn file_for(cell: &Cell, order: &Action) -> Option<(FloorLevels, Path
     file_in(&cell.dir, order)
 }
 
-fn file_in(parent: &Path, order: &Action) -> Option<(FloorLevels, PathBuf)> {
+pub(crate) fn file_in(parent: &Path, order: &Action) -> Option<(FloorLevels, PathBuf)> {
     let (floor, kind) = (FloorLevels::of(order)?, OrderKind::of(order)?.as_str());
     let path = parent.join(DIR).join(format!("{kind}-{}.json", digest(&floor)));
     Some((floor, path))
@@ -164,6 +165,7 @@ pub(crate) fn recorded(cell: &Cell) -> Result<Option<FloorLevels>> {
 /// The highest floors, and all the revocations, that the mesh directory at `mesh` holds, also for
 /// cells that have been given up.
 pub fn highest_in_any_cell(mesh: &Path) -> Result<FloorLevels> {
+    check_is_whole(mesh)?;
     for dir in list(&mesh.join("cells"))? {
         if is_directory(&dir)? && list(&dir)?.is_empty() {
             return Err(invalid!("{dir:?} is empty; mount it, or remove it if it is no cell's"));

@@ -2,6 +2,7 @@
 
 pub mod directory;
 pub mod enrolment;
+pub(crate) mod exported;
 pub(crate) mod floor_advice;
 pub mod floor_records;
 pub mod machines;

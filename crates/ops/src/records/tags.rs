@@ -3,10 +3,10 @@
 //! They are only a cache: the cell shows its own to whoever asks.
 
 use crate::cell::Cell;
-use crate::files::document::{Document, exists};
+use crate::files::document::{Document, exists, is_directory, list};
 use crate::invalid;
 use anyhow::Result;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use tallyguard_protocol::ids::CellId;
 use tallyguard_protocol::naming::Tag;
 use tallyguard_protocol::order::SignedOrder;
@@ -37,4 +37,18 @@ pub(crate) fn identity_with(cell: &Cell, tag: Tag) -> Result<Option<CellId>> {
 
 pub(crate) fn has_had_one(cell: &Cell) -> Result<bool> {
     Ok(!cell.documents(&format!("{PREFIX}@"))?.is_empty())
+}
+
+/// Whether the mesh directory at `mesh` has any cell's tag.
+pub(crate) fn are_in(mesh: &Path) -> Result<bool> {
+    let is_a_tag = |path: &PathBuf| {
+        path.file_name()
+            .is_some_and(|name| name.to_string_lossy().starts_with(&format!("{PREFIX}@")))
+    };
+    for dir in list(&mesh.join("cells"))? {
+        if is_directory(&dir)? && list(&dir)?.iter().any(is_a_tag) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

@@ -5,6 +5,7 @@ use crate::asking::latest;
 use crate::cell::{ANSWER_TIMEOUT, Cell};
 use crate::files::document::Document;
 use crate::hearsay::Hearsay;
+use crate::records::exported;
 use crate::records::{directory, floor_records};
 use crate::succession::founding::enrolled_seat;
 use crate::waiting::{in_parallel, retry};
@@ -63,8 +64,9 @@ pub fn take_up_source(
     Ok((directory, source))
 }
 
-/// The logs may have lost the order that restricted the cell.
+/// The logs may have lost any order, such as the one that restricted the cell.
 fn with_restriction(cell: &Cell, mut directory: CellDirectory) -> Result<CellDirectory> {
+    exported::check_is_whole(cell.mesh_path())?;
     if gaps::is_one_of_several(&MeshDir::open(cell.mesh_path())?, cell)? {
         directory.floors.await_entries();
     }

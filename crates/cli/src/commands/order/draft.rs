@@ -2,6 +2,7 @@
 
 use super::Setting;
 use crate::args::VolumesArg;
+use crate::failure::Failure;
 use anyhow::Result;
 use tallyguard_ops::asking::gaps;
 use tallyguard_ops::asking::listing::VolumePages;
@@ -12,7 +13,7 @@ use tallyguard_ops::policy::order_checks::check_running_nodes;
 use tallyguard_ops::records::register::Register;
 use tallyguard_ops::succession::founding;
 use tallyguard_ops::volumes::{move_harm, moves};
-use tallyguard_ops::{revocation, volumes};
+use tallyguard_ops::{in_parallel, revocation, volumes};
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::ids::{MachineTag, SeatId};
 use tallyguard_protocol::order::Action;
@@ -34,11 +35,24 @@ pub enum OrderVerb {
     /// Refuse new volumes once the cell holds this many records, so that its nodes' memory lasts.
     VolumeLimit { records: u64 },
     /// Admit no node below this security version, ever again. Upgrade every node first.
-    NodeFloor { version: u32 },
+    NodeFloor {
+        version: u32,
+        #[command(flatten)]
+        reach: Reach,
+    },
     /// Serve no release of this program below this security version, ever again.
-    ProgramFloor { program: String, version: u32 },
+    ProgramFloor {
+        program: String,
+        version: u32,
+        #[command(flatten)]
+        reach: Reach,
+    },
     /// Retire every signing key with a lower serial. Programs signed by one stop at once.
-    SignerFloor { serial: u32 },
+    SignerFloor {
+        serial: u32,
+        #[command(flatten)]
+        reach: Reach,
+    },
     /// Serve no program or node on this machine, ever again: in every cell, or only in --cell.
     RevokeMachine { name: Name },
     /// Destroy volumes for ever, such as one whose disk is lost. Their names cannot be used again.
@@ -88,6 +102,15 @@ pub enum OrderVerb {
     Withdraw,
 }
 
+#[derive(clap::Args)]
+pub struct Reach {
+    // Gains cells whose floors stay level; nothing to measure. Off, since a floor never falls, and
+    // one cell should have it first. Turn it on after that. See journal/floors-in-many-cells.md.
+    /// Raise it in every cell at once.
+    #[arg(long)]
+    all_cells: bool,
+}
+
 pub struct DraftedOrders {
     /// Each with the cell that it is for.
     pub orders: Vec<(Cell, Action)>,
@@ -98,8 +121,8 @@ pub struct DraftedOrders {
 
 pub enum Sending {
     InTurn,
-    /// To all of the cells at once.
-    Revocation(MachineTag),
+    /// One floor or revocation, to every cell or to --cell.
+    AtOnce(Action),
     /// Also finishes earlier moves of these volumes.
     Move(Vec<String>, Box<Cell>),
 }
@@ -131,11 +154,15 @@ pub fn draft(verb: OrderVerb, setting: &Setting, signer: &Signer) -> Result<Draf
         OrderVerb::RemoveSeat { seat } => plain(Action::RemoveSeat(seat)),
         OrderVerb::Voters { count } => plain(Action::SetVoters(count)),
         OrderVerb::VolumeLimit { records } => plain(Action::VolumeLimit(records)),
-        OrderVerb::NodeFloor { version } => floor(setting, signer, Action::NodeFloor(version)),
-        OrderVerb::ProgramFloor { program, version } => {
-            floor(setting, signer, Action::ProgramFloor { program, version })
+        OrderVerb::NodeFloor { version, reach } => {
+            floor(setting, signer, reach, Action::NodeFloor(version))
         }
-        OrderVerb::SignerFloor { serial } => floor(setting, signer, Action::SignerFloor(serial)),
+        OrderVerb::ProgramFloor { program, version, reach } => {
+            floor(setting, signer, reach, Action::ProgramFloor { program, version })
+        }
+        OrderVerb::SignerFloor { serial, reach } => {
+            floor(setting, signer, reach, Action::SignerFloor(serial))
+        }
         OrderVerb::RevokeMachine { name } => revoke(setting, &name),
         OrderVerb::Retire { volumes } => {
             let names = found(volumes)?;
@@ -185,18 +212,36 @@ pub fn draft(verb: OrderVerb, setting: &Setting, signer: &Signer) -> Result<Draf
     }
 }
 
-fn floor(setting: &Setting, signer: &Signer, floor: Action) -> Result<DraftedOrders> {
-    let cell = setting.cell()?;
+fn floor(setting: &Setting, signer: &Signer, reach: Reach, floor: Action) -> Result<DraftedOrders> {
+    let (cells, sending) = match reach.all_cells {
+        true if setting.is_offline || setting.named.flag().is_some() => {
+            return Err(Failure::usage("--all-cells goes with neither --cell nor --out").into());
+        }
+        true => (setting.mesh.founded_cells(None)?, Sending::AtOnce(floor.clone())),
+        false => (vec![setting.cell()?], Sending::InTurn),
+    };
+    let meanings = in_parallel(&cells, |cell| describe_floor(setting, signer, cell, &floor));
+    let meaning = meanings.into_iter().collect::<Result<Vec<_>>>()?.join("\n");
+    let orders = cells.into_iter().map(|cell| (cell, floor.clone())).collect();
+    Ok(DraftedOrders { orders, question: Some((meaning, "raise")), sending })
+}
+
+fn describe_floor(
+    setting: &Setting,
+    signer: &Signer,
+    cell: &Cell,
+    floor: &Action,
+) -> Result<String> {
     // With no question to put, the floor must be pending before any node is asked.
     let review = match setting.is_offline || setting.confirm.yes {
         true => None,
-        false => gaps::review_unless_down(&cell, setting.timeout)?,
+        false => gaps::review_unless_down(cell, setting.timeout)?,
     };
-    let volumes = review.as_ref().map(|it| VolumePages::after(&cell, it, setting.timeout));
-    let meaning = floors::describe(&setting.mesh, signer, (&cell, volumes.transpose()?), &floor)?;
+    let volumes = review.as_ref().map(|it| VolumePages::after(cell, it, setting.timeout));
+    let meaning = floors::describe(&setting.mesh, signer, (cell, volumes.transpose()?), floor)?;
     // This only saves a question. The order checks again.
-    review.iter().try_for_each(|review| check_running_nodes(&floor, &review.view))?;
-    Ok(DraftedOrders::of(vec![(cell, floor)]).asking(Some(meaning), "raise"))
+    review.iter().try_for_each(|review| check_running_nodes(floor, &review.view))?;
+    Ok(meaning)
 }
 
 fn revoke(setting: &Setting, name: &Name) -> Result<DraftedOrders> {
@@ -206,7 +251,7 @@ fn revoke(setting: &Setting, name: &Name) -> Result<DraftedOrders> {
     let meaning = revocation::describe(mesh, name, &cells)?;
     let orders = cells.into_iter().map(|cell| (cell, Action::RevokeMachine(machine))).collect();
     let draft = DraftedOrders::of(orders).asking(Some(meaning), "revoke");
-    Ok(DraftedOrders { sending: Sending::Revocation(machine), ..draft })
+    Ok(DraftedOrders { sending: Sending::AtOnce(Action::RevokeMachine(machine)), ..draft })
 }
 
 fn listed(names: &[String]) -> String {

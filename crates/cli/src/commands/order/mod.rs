@@ -1,5 +1,6 @@
 mod draft;
 mod list;
+mod reconcile;
 
 use crate::args::{CellArg, Confirm, SignerArg, TimeoutArg};
 use crate::failure::Failure;
@@ -16,7 +17,6 @@ use tallyguard_ops::files::keys;
 use tallyguard_ops::volumes::move_harm;
 use tallyguard_ops::{MeshDir, orders, revocation, volumes};
 use tallyguard_protocol::authority::Signer;
-use tallyguard_protocol::ids::MachineTag;
 use tallyguard_protocol::order::{Action, Order, SignedOrder};
 
 /// Give a cell a signed order, check its receipt, and wait until it has taken effect.
@@ -50,6 +50,10 @@ enum Verb {
     List,
     /// Show the cell's next order number, as the cell signs for it, for --sequence.
     Next,
+    /// Give each cell, or only --cell, the floors and revocations that it lacks and that this mesh directory has for it.
+    ///
+    /// It also shows those that only other cells have, and orders none of them.
+    Reconcile,
     /// Submit an order that was written with --out.
     Submit { file: PathBuf },
 }
@@ -104,10 +108,12 @@ pub fn run(args: Args, output: OutputMode) -> Result<()> {
             give(verb, &setting, &signer.load(&setting.mesh)?, offline, output)
         }
         (_, Some(_)) => {
-            let why = "`list`, `next` and `submit` sign no order, so they take no --out";
+            let why =
+                "`list`, `next`, `reconcile` and `submit` need the cell, so they take no --out";
             Err(Failure::usage(why).into())
         }
         (Verb::Submit { file }, None) => submit(&setting, &file, output),
+        (Verb::Reconcile, None) => reconcile::run(&setting, &signer, output),
         (Verb::List, None) => list::run(&setting.mesh, &setting.cell()?, timeout, output),
         (Verb::Next, None) => {
             let next = Leader::of(setting.cell()?, timeout)?.review()?.view.next_order;
@@ -125,7 +131,9 @@ fn give(
 ) -> Result<()> {
     let &Setting { ref mesh, timeout, .. } = setting;
     let DraftedOrders { orders, question, sending } = draft::draft(verb, setting, signer)?;
-    setting.check_cell_of(&orders)?;
+    if !matches!(sending, Sending::AtOnce(_)) {
+        setting.check_cell_of(&orders)?;
+    }
     if let Some((meaning, word)) = question {
         setting.confirm.ask(&meaning, word)?;
     }
@@ -144,30 +152,13 @@ fn give(
         Sending::Move(names, to) => {
             orders::move_volumes(mesh, signer, orders, &names, &to, timeout)?
         }
-        Sending::Revocation(machine) => {
+        Sending::AtOnce(action) => {
             let cells = Vec::from_iter(orders.into_iter().map(|(cell, _)| cell));
-            revoke(setting, signer, machine, &cells)?
+            let is_for_every_cell = setting.named.flag().is_none();
+            revocation::carry_out(mesh, signer, &action, (&cells, is_for_every_cell), timeout)?
         }
     };
     print_done(&done, output)
-}
-
-fn revoke(
-    setting: &Setting,
-    signer: &Signer,
-    machine: MachineTag,
-    cells: &[Cell],
-) -> Result<Vec<Order>> {
-    let (mesh, is_for_every_cell) = (&setting.mesh, setting.named.flag().is_none());
-    let done =
-        revocation::carry_out(mesh, signer, machine, (cells, is_for_every_cell), setting.timeout)?;
-    if is_for_every_cell {
-        let names = Vec::from_iter(cells.iter().map(|cell| &*cell.name));
-        revocation::check_no_cell_was_missed(mesh, cells, setting.timeout).with_context(|| {
-            format!("the cells {names:?} have revoked it, but another MAY STILL SERVE it")
-        })?;
-    }
-    Ok(done)
 }
 
 fn sign_offline(

@@ -1,6 +1,7 @@
 //! Hosts keep every old log, and an operator has an old copy of the mesh directory.
 
 mod births;
+mod drift;
 mod late_revocations;
 mod lost_elders;
 mod merges;

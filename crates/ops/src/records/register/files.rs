@@ -6,12 +6,14 @@
 use super::{Home, RegisterEntry};
 use crate::files::document::{Document, create_dir, exists, format_of, sync_dir};
 use crate::records::register::REGISTER;
+use crate::records::tags;
 use crate::waiting::in_parallel;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::time::UNIX_EPOCH;
 use tallyguard_protocol::ids::{Hash, Lineage};
 
 pub const SHARDS: &str = "volumes";
@@ -47,6 +49,11 @@ struct Group {
 
 impl Document for RegisterShard {
     const FORMAT: &'static str = "volume register shard";
+    const VERSION: u32 = 2;
+
+    fn version(&self) -> u32 {
+        if self.0.values().any(|entry| entry.moved_at.is_some()) { 2 } else { 1 }
+    }
 }
 
 /// The whole register in one file, as release 0.1 kept it.
@@ -71,6 +78,8 @@ pub struct RegisterFiles {
     saved_index: Option<Index>,
     loaded: BTreeMap<u8, RegisterShard>,
     changed: BTreeSet<u8>,
+    /// One for all of a command's moves, so that their volumes still share an entry.
+    time_of_moves: OnceLock<Option<u64>>,
 }
 
 impl RegisterFiles {
@@ -87,6 +96,7 @@ impl RegisterFiles {
             saved_index: None,
             loaded: BTreeMap::new(),
             changed: BTreeSet::new(),
+            time_of_moves: OnceLock::new(),
         };
         if format_of(&path).context("cannot load the volume register")? == SingleFile::FORMAT {
             files.absorb(SingleFile::load(&path)?)?;
@@ -122,7 +132,15 @@ impl RegisterFiles {
         Ok(self.shard(shard_of(volume))?.0.get(volume).map(|entry| RegisterEntry::clone(entry)))
     }
 
-    pub fn set(&mut self, volume: &str, entry: RegisterEntry) -> Result<()> {
+    pub fn set(&mut self, volume: &str, mut entry: RegisterEntry) -> Result<()> {
+        if let Some(before) = self.get(volume)?
+            && entry.moved_at <= before.moved_at
+        {
+            entry.moved_at = match entry.home == before.home {
+                true => before.moved_at,
+                false => self.time_of_moves().max(before.moved_at.map(|it| it.saturating_add(1))),
+            };
+        }
         let (number, entry) = (shard_of(volume), Arc::new(entry));
         let before = self.shard(number)?.0.insert(volume.into(), entry.clone());
         if before.as_ref() != Some(&entry) || !self.index.shards.contains(&number) {
@@ -190,6 +208,15 @@ impl RegisterFiles {
             return self.index.replace(&self.mesh.join(REGISTER));
         }
         sync_dir(&self.mesh)
+    }
+
+    /// None until a cell has a tag, since release 0.4's tools create the volumes until then, and
+    /// could not read it.
+    fn time_of_moves(&self) -> Option<u64> {
+        *self.time_of_moves.get_or_init(|| {
+            let now = UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
+            tags::are_in(&self.mesh).unwrap_or(false).then_some(now)
+        })
     }
 
     fn shard(&mut self, number: u8) -> Result<&mut RegisterShard> {

@@ -7,6 +7,7 @@
 mod files;
 
 use crate::files::spelling::NewNames;
+use crate::records::exported::check_is_whole;
 use anyhow::{Context, Result};
 use files::RegisterFiles;
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,10 @@ pub struct RegisterEntry {
     pub home: Home,
     /// The cell that it last moved from.
     pub came_from: Option<Lineage>,
+    /// When a directory learnt of that move, in Unix milliseconds, but always later than the move before.
+    /// A merge goes by it. If a clock misleads that, the cells' redirects still lead to the volume.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub moved_at: Option<u64>,
     /// None if only release 0.1 or a verifier has had a manifest for it.
     pub program: Option<String>,
     /// The highest that a manifest of its program has had.
@@ -41,7 +46,14 @@ pub struct RegisterEntry {
 
 impl RegisterEntry {
     pub fn new(home: Home) -> Self {
-        Self { home, came_from: None, program: None, security_version: 0, signer_serial: 0 }
+        Self {
+            home,
+            came_from: None,
+            moved_at: None,
+            program: None,
+            security_version: 0,
+            signer_serial: 0,
+        }
     }
 }
 
@@ -53,8 +65,11 @@ pub struct Register(RegisterFiles);
 pub(crate) struct United {
     /// How many entries, of volumes or programs, it added or raised.
     pub changed: usize,
-    /// How many volumes have another present cell or program in the other register.
-    pub differing: usize,
+    pub added: Vec<String>,
+    /// The volumes of which the other register has a later move.
+    pub moved: Vec<String>,
+    /// Those that still have another present cell or program there.
+    pub differing: Vec<String>,
     /// The names that have another birthplace there.
     pub born_twice: Vec<String>,
 }
@@ -74,6 +89,7 @@ impl Register {
 
     /// Changes the register durably, one process at a time. A `change` that fails is not kept.
     pub fn update<T>(mesh: &Path, change: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        check_is_whole(mesh)?;
         let lock = File::open(mesh).and_then(|dir| dir.lock().map(|()| dir));
         let _lock = lock.with_context(|| format!("cannot lock {mesh:?}"))?;
         let mut register = Self::read(mesh)?;
@@ -183,13 +199,21 @@ impl Register {
                 united.born_twice.push(name);
                 continue;
             }
+            united.added.extend(own.is_none().then(|| name.clone()));
+            if theirs.moved_at > entry.moved_at {
+                united.moved.extend((entry.home != theirs.home).then(|| name.clone()));
+                let RegisterEntry { home, came_from, moved_at, .. } = theirs;
+                entry = RegisterEntry { home, came_from, moved_at, ..entry };
+            }
             entry.program = entry.program.or_else(|| theirs.program.clone());
             if entry.program == theirs.program {
                 entry.security_version = entry.security_version.max(theirs.security_version);
                 entry.signer_serial = entry.signer_serial.max(theirs.signer_serial);
             }
             let is_anothers = theirs.program.is_some() && theirs.program != entry.program;
-            united.differing += usize::from(is_anothers || entry.home != theirs.home);
+            united
+                .differing
+                .extend((is_anothers || entry.home != theirs.home).then(|| name.clone()));
             if own.as_ref() != Some(&entry) {
                 united.changed += 1;
                 self.set(&name, entry)?;

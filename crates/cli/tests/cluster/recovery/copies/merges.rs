@@ -58,15 +58,15 @@ fn a_hosts_copy_gives_the_latest_charter_and_nothing_that_is_unsigned() {
 
     let emptied = mesh.in_copys_cell("floors").join(pending_file.file_name());
     FloorLevels::default().create(&emptied).unwrap();
-    mesh.merge(" --yes").fails(2, "has been altered");
+    mesh.merge(" --trust --yes").fails(2, "has been altered");
     fs::remove_file(&emptied).unwrap();
     std::os::unix::fs::symlink("/dev/zero", &emptied).unwrap();
     mesh.merge(" --yes").fails(2, "neither a plain file nor a directory");
     fs::remove_file(&emptied).unwrap();
     let invented = mesh.in_copys_cell("floors/invented.json");
     FloorLevels { signer: 9, ..Default::default() }.create(&invented).unwrap();
-    mesh.merge("").fails(2, "order signer-floor 9 --cell main");
-    fs::remove_file(invented).unwrap();
+    mesh.merge(" --trust").fails(2, "order signer-floor 9 --cell main");
+    fs::write(mesh.scratch("copy/gone-0123456789abcdef"), "").unwrap();
     assert_same(&mesh.cell().dir, &before);
 
     make_up_a_refusal(&mesh.in_copys_cell(""));
@@ -75,8 +75,9 @@ fn a_hosts_copy_gives_the_latest_charter_and_nothing_that_is_unsigned() {
     fs::write(mesh.in_copys_cell("receipts/order-99.json"), renumbered).unwrap();
     fs::copy(mesh.scratch("copy/machines/host.pub"), mesh.scratch("copy/machines/next.pub"))
         .unwrap();
-    let merged = mesh.merge("").ok().stdout;
+    let merged = mesh.merge(" --yes").ok().stdout;
     assert!(merged.contains("LEFT OUT machine next"), "{merged}");
+    assert!(merged.contains("LEFT OUT floors") && !mesh.dir.join("gone-0123456789abcdef").exists());
     assert!(mesh.merge("").ok().stdout.contains("nothing to take"));
     assert_eq!(mesh.cell().charter().unwrap().id(), latest);
     assert_eq!(highest_in_any_cell(&mesh.dir).unwrap(), pending);

@@ -193,8 +193,8 @@ fn a_merge_brings_the_floors_of_a_given_up_cell_to_the_next() {
     assert_next_cell_inherits(&format!(
         "cp -r mesh other; {elsewhere}; rm -rf other/floors; {LOSE_MAIN}; GONE
         rm -r mesh/cells/main
-        tallyguard config merge other && false || test $? = 2
-        tallyguard config merge other --yes; tallyguard config merge other"
+        tallyguard config merge other --trust && false || test $? = 2
+        tallyguard config merge other --trust --yes; tallyguard config merge other --trust"
     ));
 }
 
@@ -219,7 +219,7 @@ fn the_signers_are_told_that_the_next_cell_lacks_what_only_an_unmerged_copy_know
     assert_says(&printed, &["It starts with no floor and no revoked machine"]);
 
     // A late merge leaves a warning, until the order has been given.
-    operator.shell("mv other/cells/{main,lost}; tallyguard config merge other --yes");
+    operator.shell("mv other/cells/{main,lost}; tallyguard config merge other --trust --yes");
     assert_says(&operator.shell("tallyguard status"), &["revoke-machine host-2 --cell main"]);
     operator.shell("tallyguard order revoke-machine host-2 --yes");
     assert!(!operator.shell("tallyguard status").contains("lacks"));
