@@ -82,6 +82,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | Checks | [The simulator](simulator.md) | What did a million seeds find? |
 | | [A model of quorum writes](quorum-model.md) | Does the real round logic keep its promises in every order of events? |
 | | [Tagged names](tagged-names.md) | How does creating a volume touch one cell, and where does its time go? |
+| | [Floors in many cells](floors-in-many-cells.md) | How do cells and directories stay in step, when neither a cell nor a host is believed? |
 | | [Modelling many cells](many-cells-model.md) | Do the planned names, retirements and revocations survive old directories, recoveries and a lying cell? |
 | | [A harsh owner for the simulator](harsh-owner.md) | Why did a million clean seeds miss four rollbacks? |
 | | [Elections on slow disks](slow-disk-elections.md) | Why did a vote wait for a disk that it is never written to? |

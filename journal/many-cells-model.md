@@ -5,7 +5,7 @@ rules was meant to mend that: a new name ends in its cell's tag, so creating it 
 It had only been reasoned. So before any of it is built, `lab/models/tests/cells` searches every state of three small models.
 
 **The design broke in all three.** This page has each counterexample, and [the corrected rules](#the-corrected-rules), with
-which no search finds a violation. Build from those. Of the rules, only parts of 6, 11, 13 and 18 exist in the product.
+which no search finds a violation. [Tagged names](tagged-names.md) and [floors in many cells](floors-in-many-cells.md) say how rules 1 to 14 were built, and where the build differs.
 
 ```sh
 cargo test -p tallyguard-models --test cells -- --nocapture --test-threads 1   # prints each counterexample
@@ -75,7 +75,7 @@ In all but the last, the revocation exits 0 and **a new cell serves the machine*
 The steps of 11 to 16 were copied from release 0.5's tools as they stood, in `revocation.rs`, `policy/elders.rs` and
 `volumes/siblings.rs`. 11 needs only a charter that arrives while `revoke-machine` waits at its question. 12 to 15 each need a cell
 to be given up during a founding. On real processes, each of 12 to 15 had a revoked machine served. They are Q41 to Q44 in [the bugs](bugs/README.md), and
-are fixed without tags. 16 is Q45, and is open.
+are fixed without tags. 16 is Q45.
 
 ## The corrected rules
 
@@ -132,7 +132,7 @@ What is new is in bold.
 - A cell that is down holds up a new cell's tag until it is back or given up. It holds up no creation in a tagged cell.
 - A cell that is lost in the middle of its retirement has no saved rows. The operator needs a way to say so, and to allow the poll.
 - Until `cell install` has run, an upgraded mesh of several cells has no tags. By rules 13 and 16 it could then neither finish a revocation nor move a volume.
-  Counting a cell that already has records as tagged should do, but was not modelled.
+  [The answer](tagged-names.md#an-upgrade-has-no-tags) was modelled later.
 
 ## Limits that remain
 

@@ -1,6 +1,6 @@
 # An offline directory never learns of a move that it signed
 
-Status: open
+Status: fixed
 Found by: a tester of the operator's tools
 
 **How it showed.** A move was signed in an offline copy of the mesh directory, and submitted from another, which was merged back with `--trust`.
@@ -8,9 +8,7 @@ The offline copy went on signing for the old cell. Its manifests could not boot 
 
 **Cause.** A register does not say how often a volume has moved, so a merge cannot tell which of two cells is the later.
 
-**Not built.** A move number in each entry would mend it, but changes the register's format. Noting a move when it is signed would be wrong
-for one that is never submitted. Comparing where each entry came from fails once a volume has gone round three cells.
+**Fix.** Each entry says when its volume moved, and a trusted merge takes the later move. [The journal](../floors-in-many-cells.md#which-move-is-the-later)
+has the options. A directory notes the time only once its cells are tagged, so a move from before that is still only named.
 
-**Way out.** Take the key's own mesh directory to the network, and run `order submit` there.
-
-**Expected to fail.** `known_issue_an_offline_directory_learns_of_its_move_from_a_merge`, in `crates/cli/tests/cluster/cells.rs`.
+**Test.** `an_offline_directory_learns_of_its_move_from_a_merge` and `a_trusted_merge_takes_the_later_move_and_names_each_volume`.

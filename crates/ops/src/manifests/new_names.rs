@@ -22,6 +22,8 @@ use tallyguard_protocol::naming::Tag;
 use tallyguard_protocol::order::MovingVolume;
 use tallyguard_serve::logging::say;
 
+const KEPT_FOR_TAGS: &str = "in a mesh of one cell, no new name ends in @ and 16 hex digits";
+
 /// The cells in which a command creates volumes.
 #[derive(Default)]
 pub(super) struct Birthplaces {
@@ -48,7 +50,12 @@ impl Birthplaces {
                 _ if !hints.new => return Err(not_listed(name)),
                 None => return Err(needs_a_tag(name)),
                 Some(tag) => {
-                    let cell = full_names::cell_with(mesh, (name, tag), hints.timeout)?;
+                    let cell = match full_names::cell_with(mesh, (name, tag), hints.timeout) {
+                        Err(why) if !gaps::needs_tags(mesh)? => {
+                            return Err(why.context(KEPT_FOR_TAGS));
+                        }
+                        found => found?,
+                    };
                     if let Some(other) =
                         hints.cell.filter(|&it| hints.cell_is_binding && *cell.name != *it)
                     {

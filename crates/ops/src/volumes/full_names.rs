@@ -6,6 +6,7 @@ use crate::asking::leader::Leader;
 use crate::cell::Cell;
 use crate::files::keys::check_name;
 use crate::files::spelling::NewNames;
+use crate::policy::admission::check_has_common_revocations;
 use crate::records::{enrolment, tags};
 use crate::{MeshDir, Unavailable, invalid, unavailable};
 use anyhow::Result;
@@ -91,13 +92,17 @@ impl Poll {
         }
     }
 
-    /// None at the `deadline`, or once no cell is awaited.
-    fn next(&mut self, deadline: Option<Instant>) -> Option<TaggedCell> {
+    /// The next that passes `check`. None at the `deadline`, or once no cell is awaited.
+    fn next(
+        &mut self,
+        deadline: Option<Instant>,
+        check: impl Fn(&TaggedCell) -> Result<()>,
+    ) -> Option<TaggedCell> {
         while !self.awaited.is_empty() {
             let left = deadline.map(|it| it.saturating_duration_since(Instant::now()));
             let (name, answer) = self.answers.recv_timeout(left.unwrap_or(Duration::MAX)).ok()?;
             self.awaited.retain(|other| *other != name);
-            match answer {
+            match answer.and_then(|tagged| check(&tagged).map(|()| tagged)) {
                 Ok(tagged) => return Some(tagged),
                 Err(why) => self.failures.push(why),
             }
@@ -131,7 +136,7 @@ pub fn choose(
             return Ok(stems.iter().map(|stem| (stem.clone(), cell.name.to_string())).collect());
         }
     }
-    let mut cells = with_room(mesh.founded_cells(only)?, stems.len(), timeout)?;
+    let mut cells = with_room(mesh, mesh.founded_cells(only)?, stems.len(), timeout)?;
     let place = |stem: &String| {
         let open = cells.iter_mut().filter(|it| it.room() > 0);
         let chosen = open.min_by_key(|it| it.rank()).expect("they have room for all");
@@ -154,15 +159,21 @@ fn check_stem(stem: &str) -> Result<()> {
 
 /// Some of `cells` that have room for `count` volumes between them. It asks two at random for each
 /// volume, which keeps the cells level, and the rest only if those will not do.
-fn with_room(mut cells: Vec<Cell>, count: usize, timeout: Duration) -> Result<Vec<TaggedCell>> {
+fn with_room(
+    mesh: &MeshDir,
+    mut cells: Vec<Cell>,
+    count: usize,
+    timeout: Duration,
+) -> Result<Vec<TaggedCell>> {
     cells.sort_by_cached_key(|_| Hash::random());
     let mut rest = cells.split_off(cells.len().min(2 * count));
     let grace = MAX_GRACE.min(GRACE + GRACE_FOR_A_NAME * u32::try_from(count)?);
     let (mut poll, mut found, mut room) = (Poll::new(), Vec::new(), 0u64);
     poll.ask(cells, timeout);
+    let is_fit = |it: &TaggedCell| check_has_common_revocations(mesh, &it.cell, &it.report.view);
     let widen_at = Instant::now() + grace;
     while room < count as u64 {
-        match poll.next((!rest.is_empty()).then_some(widen_at)) {
+        match poll.next((!rest.is_empty()).then_some(widen_at), is_fit) {
             Some(tagged) => {
                 room = room.saturating_add(tagged.room());
                 found.push(tagged);
@@ -176,7 +187,7 @@ fn with_room(mut cells: Vec<Cell>, count: usize, timeout: Duration) -> Result<Ve
         }
     }
     let deadline = Instant::now() + grace;
-    found.extend(std::iter::from_fn(|| poll.next(Some(deadline))));
+    found.extend(std::iter::from_fn(|| poll.next(Some(deadline), is_fit)));
     poll.failures.iter().for_each(|why| say(format_args!("note: {why:#}")));
     poll.awaited
         .iter()
@@ -209,7 +220,7 @@ pub(crate) fn cell_with(
     }
     let mut poll = Poll::new();
     poll.ask(cells, timeout);
-    match std::iter::from_fn(|| poll.next(None)).find(|tagged| tagged.tag == tag) {
+    match std::iter::from_fn(|| poll.next(None, |_| Ok(()))).find(|tagged| tagged.tag == tag) {
         Some(tagged) => Ok(tagged.cell),
         None => Err(poll.error(&format!(
             "no cell of this mesh directory shows the tag of {name:?}. {HOW_TO_MERGE}. {IF_RECOVERED}"

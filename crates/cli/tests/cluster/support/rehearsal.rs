@@ -143,7 +143,10 @@ impl Rehearsal {
     #[track_caller]
     fn runbook_with(&mut self, heading: &str, values: &str) {
         let blocks = blocks("runbooks.md", heading);
-        self.shell(&format!("{values}\n{}", blocks[0].split_once('\n').unwrap().1));
+        // The tools on the path may be an earlier release's.
+        let block =
+            blocks[0].replace("tallyguard config export", &format!("{BINARY} config export"));
+        self.shell(&format!("{values}\n{}", block.split_once('\n').unwrap().1));
     }
 
     #[track_caller]

@@ -33,7 +33,7 @@ fn floors(operator: &Rehearsal) -> [usize; 2] {
 fn reconcile_orders_what_a_cell_missed_and_only_shows_what_another_alone_reports() {
     let mut operator = with_two_cells();
     operator.shell(&format!(
-        "tallyguard order revoke-machine host-3 --cell main --yes {LAPTOP}; {HIDE_SECOND}"
+        "name_in second; tallyguard order revoke-machine host-3 --cell main --yes {LAPTOP}; {HIDE_SECOND}"
     ));
     for order in ["revoke-machine host-2", "program-floor kv 1 --all-cells"] {
         let order = format!("tallyguard order {order} --yes --timeout 3");
@@ -43,6 +43,8 @@ fn reconcile_orders_what_a_cell_missed_and_only_shows_what_another_alone_reports
     operator.shell(RECONNECT);
     fails(&mut operator, "tallyguard order reconcile", 2, "revoke-machine host-2 --cell second");
     assert_eq!(floors(&operator), [3, 0]);
+    fails(&mut operator, "sign --new", 2, "cell second LACKS revocations");
+    assert_says(&operator.shell("tallyguard volume name other --json"), &["main"]);
 
     let said = operator.shell("TALLYGUARD_CELL=main tallyguard order reconcile --yes 2>&1");
     assert_says(&said, &[r#"only the cells ["main"]"#, "host-3 --cell second", "after 2 orders"]);
