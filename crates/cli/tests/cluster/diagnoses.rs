@@ -33,6 +33,7 @@ fn a_node_that_could_not_restart_is_named_before_it_crashes() {
     let printed = operator.shell(&format!("{check} || echo \"exit $?\""));
     assert!(printed.contains("does not match the binary") && printed.ends_with("exit 2\n"));
     operator.shell(&format!("{check} --image release-2"));
+    operator.shell("cp mesh/machines/host-1.pub node-1/mesh/machines");
     operator.shell("tallyguard config check --mesh node-1/mesh --machine host-1");
     assert_eq!(can_restart_given(&mut operator, json!("manifest")), 0);
     let printed = operator.shell("tallyguard status");
