@@ -123,7 +123,11 @@ pub fn check_others_have_it(
 
 /// Fails if a cell may be missing from those that have `had` the order. A cell with no charter here
 /// is taken for unfounded only if most of its nodes attest that they wait to found it.
-fn check_no_cell_was_missed(mesh: &MeshDir, had: &[Cell], timeout: Duration) -> Result<()> {
+pub(crate) fn check_no_cell_was_missed(
+    mesh: &MeshDir,
+    had: &[Cell],
+    timeout: Duration,
+) -> Result<()> {
     gaps::every_cell(mesh, None, timeout)?;
     check_one_is_in_use(mesh, had, timeout)?;
     // A merge may have changed the config too.

@@ -115,7 +115,7 @@ fn no_verb_passes_over_a_flag_of_its_group() {
                 "{words}: {stderr}"
             );
             if flag == "--cell"
-                && !["order revoke-machine", "order reconcile"].contains(&name.as_str())
+                && !["order revoke-machine", "order reconcile", "cell rebalance"].contains(&&*name)
             {
                 let mut exported = command(&mesh, &format!("{name} {}", arguments(&name)));
                 run(exported.env("TALLYGUARD_CELL", "nonesuch")).fails(2, "nonesuch");

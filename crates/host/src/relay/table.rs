@@ -1,7 +1,7 @@
 //! The envelopes that have not been answered yet, and each client's share of the room for them.
 
 use super::pass::WindowPass;
-use super::recent_answers::{GivenAnswer, RecentAnswers};
+use super::recent_answers::{AnswerNumber, GivenAnswer, RecentAnswers};
 use super::{ClientId, LinkId};
 use foldhash::{HashMap, quality::FixedState};
 use slab::Slab;
@@ -29,6 +29,13 @@ const SLOTS_KEPT: usize = 64;
 /// A request is with at most this many links at once, so two may fail together.
 const MOST_ATTEMPTS: usize = 3;
 
+/// A request as it was sent on one link.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct SentRequest {
+    pub tag: u64,
+    pub at: Instant,
+}
+
 /// One sending of an envelope.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) struct Attempt {
@@ -54,7 +61,7 @@ pub(super) struct PendingRequest {
     pub timeouts: u8,
     /// The attempts that were turned away since it last had to wait.
     pub refusals: Vec<Attempt>,
-    was_copied: bool,
+    pub was_copied: bool,
     /// Tells this entry from earlier ones in its slot.
     serial: u32,
     hash: u64,
@@ -113,7 +120,7 @@ struct ClientSlots {
     hellos: usize,
     copied: usize,
     answers: usize,
-    recent: RecentAnswers,
+    latest_answer: Option<AnswerNumber>,
     pass: WindowPass,
     /// How many more answers its boot needs, if it is a program.
     boot_steps: u8,
@@ -123,6 +130,7 @@ struct ClientSlots {
 pub(super) struct RequestTable {
     entries: Slab<PendingRequest>,
     clients: Vec<ClientSlots>,
+    recent: RecentAnswers,
     usage: Usage,
     serial: u32,
     hasher: FixedState,
@@ -138,6 +146,7 @@ impl RequestTable {
         Self {
             entries: Slab::new(),
             clients: Vec::new(),
+            recent: RecentAnswers::default(),
             usage: Usage::default(),
             serial: 0,
             hasher: FixedState::with_seed(seed),
@@ -214,12 +223,14 @@ impl RequestTable {
     }
 
     pub fn take_recent_answer(&mut self, client: ClientId, tag: u64) -> Option<GivenAnswer> {
-        self.clients.get_mut(client)?.recent.take(tag)
+        self.recent.take(self.clients.get(client)?.latest_answer, tag)
     }
 
     pub fn note_answer(&mut self, client: ClientId, given: Option<GivenAnswer>) {
         let client = &mut self.clients[client];
-        given.into_iter().for_each(|answer| client.recent.push(answer));
+        if let Some(answer) = given {
+            client.latest_answer = Some(self.recent.push(answer, client.latest_answer));
+        }
         client.answers += 1;
         client.pass = WindowPass::default();
         client.boot_steps = client.boot_steps.saturating_sub(1);
@@ -239,6 +250,10 @@ impl RequestTable {
         let entry = &self.entries[slot];
         let ClientSlots { copied, answers, .. } = self.clients[entry.client];
         entry.was_copied || copied < MOST_COPIES.min(FIRST_COPIES + answers / ANSWERS_PER_COPY)
+    }
+
+    pub fn room_taken_by(&self, cell: Route) -> usize {
+        self.usage.0.iter().find(|it| it.0 == cell).map_or(0, |it| it.1)
     }
 
     /// How much room in this envelope's cell its client has taken for others.

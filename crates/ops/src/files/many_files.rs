@@ -12,7 +12,7 @@ use tempfile::TempPath;
 /// Up to this many get a sync each, since one of the whole filesystem also waits for others' files.
 const FEW: usize = 256;
 /// The directory's lock admits one at a time, so more would only spin.
-const THREADS: usize = 8;
+const THREADS: usize = 4;
 const MODE: u32 = 0o644;
 
 /// Writes the file of each item into `dir`, durably.

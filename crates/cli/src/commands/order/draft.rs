@@ -141,7 +141,7 @@ pub fn draft(verb: OrderVerb, setting: &Setting, signer: &Signer) -> Result<Draf
     let &Setting { ref mesh, timeout, .. } = setting;
     let plain = |action| Ok(DraftedOrders::of(vec![(setting.cell()?, action)]));
     let found = |volumes: VolumesArg| {
-        let names = volumes.read()?;
+        let names = volumes::without_long_destroyed(mesh, volumes.read()?, timeout)?;
         volumes::find_stranded(mesh, &names, timeout).map(|()| names)
     };
     match verb {
@@ -189,7 +189,6 @@ pub fn draft(verb: OrderVerb, setting: &Setting, signer: &Signer) -> Result<Draf
             if setting.is_offline {
                 return Ok(DraftedOrders::of(moves::drafts(mesh, &names, &to)?));
             }
-            volumes::find_missed_moves(mesh, &names, timeout)?;
             let orders = moves::drafts(mesh, &names, &to)?;
             let harm = move_harm::describe(mesh, &orders, timeout)?;
             let draft = DraftedOrders::of(orders).asking(harm, "move");
