@@ -23,3 +23,37 @@ can wait between the two.
 hyper closes a connection whose head is slow without a word, and closing on an unread body resets the connection and can
 lose a 413. The server takes the stream back from hyper, to say 408 and to drain it.
 
+Three flaws were put in, one at a time. `channel-impostor` caught a client that did not tie the quote to the certificate,
+and one that skipped the handshake's signature. `channel-stranger` caught a server that took any caller's key.
+
+## Speed
+
+The target was half of what the same server does with no volume, with 64 connections. `benches/https_limiter.rs` ran on
+32 cores of an AMD EPYC, with five nodes and real syncs on one disk. Each cell has three runs of 3 s, taken in turn, in
+thousands of guesses a second, with the worst p99 in ms. The host withheld at most 0.24 s of CPU in a run.
+
+| Guesses | One at a time for each account (282b8e3b) | Sharing a charge (382e6bdc) | The same, on four threads |
+|---|---|---|---|
+| No volume | 44.7, 40.9, 45.1 (2.2) | 42.2, 39.5, 44.0 (2.3) | 105.7, 98.1, 97.6 (1.2) |
+| Wrong, even | 21.2, 20.8, 18.8 (5.1) | 20.4, 18.9, 18.2 (5.9) | 21.3, 19.9, 20.6 (5.7) |
+| Wrong, 3.7% at the busiest account | 13.1, 13.3, 12.7 (63) | 18.5, 19.2, 18.8 (6.1) | 20.7, 20.4, 21.0 (5.8) |
+| Wrong, one account | 0.85, 0.85, 0.82 (91) | 15.1, 15.3, 12.9 (7.6) | 23.9, 19.3, 21.3 (5.3) |
+| 90% right, even | 14.0, 13.1, 13.5 (8.4) | 13.1, 13.1, 13.2 (6.9) | 14.5, 13.2, 14.2 (7.1) |
+
+The second commit also has half an hour of other changes to main. The third column only changes the runtime in
+`server.rs` to `new_multi_thread().worker_threads(4)`.
+
+**The target is missed: the ratio is 0.41 to 0.48.** The limiter is bound by its wait. A lone write takes 1.17 ms there,
+so 64 callers in perfect step could make 55,000 a second. Out of step, each also waits for the syncs that are under way
+at the host and at the nodes, and takes 2.9 ms even with threads to spare.
+
+**The ratio says as much about the server as about the volume.** Four threads gain the limiter 8% on even traffic and the
+bare server 140%, and so give the hand-made service's fifth. One thread stays, since that gain is small for the cores
+that it takes. Traffic with a handshake for each request would want more, and was not measured.
+
+**A wrong guess:** that one guess at a time for each account is enough, since real budgets are small. Uneven traffic
+lost a third, and its p99 was twelve times as long. Now whoever has an account's turn charges for those that wait, and
+judges them in order. Simply overlapping them was rejected, because right guesses in flight would show the account as
+locked. A charge takes at most a sixteenth of what is left, so a crash still costs a small budget only one attempt.
+
+Answering a right guess before its refill is acked would halve its wait, but would report a budget that is not saved.

@@ -41,3 +41,17 @@ It uses `Timer`, and not `Lockout`. Moving the count out of its accounts would n
 not have, and a 0.4 manifest would then see a stale count and give the attempts again. The timer starts in a
 transaction of its own, made right behind the charge, so that a full volume refuses only the lockout's end.
 
+## Do the attacks bite?
+
+The adversary's three servers run on a clock that moves only when it says so. One rule judges both kinds of limit: no
+more than the allowed number of grants within the period, in true time. Each flaw below was put in by itself.
+
+| Flaw | Caught by |
+|---|---|
+| The Merkle root is not compared, so any old answer passes | `time-replay` |
+| A stamp covers all that the record holds when the answer comes | `time-reorder` |
+| `--time-quorum 1`, which a test keeps as the control | `time-lie` |
+
+Against two real servers on loopback, one on IPv4 and one on IPv6, a lockout of 4 s ended after 14 to 15 s: their radius
+is 5 s. That run also showed `retry_after_s` standing at 4 for ten seconds, because it was capped at the period. It now
+includes the radii. The real client accepts the answers of `dev`'s server.

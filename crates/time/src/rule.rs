@@ -7,6 +7,8 @@ use tallyguard_sdk::protocol::Hash;
 use tallyguard_sdk::{Error, Transaction, View, Volume};
 
 const PREFIX: &str = "tallyguard.time/";
+/// An estimate that is longer than the period by more than this comes from a missing or false time.
+const MAX_RADII: u64 = 60;
 
 #[derive(Clone)]
 pub struct TimedRule {
@@ -65,7 +67,8 @@ impl TimedRule {
     pub fn refuse(&self, key: String, stamp: u64) -> Duration {
         self.ask_for_stamp(key);
         let left = stamp.saturating_add(self.period).saturating_sub(self.clock.0.agenda.estimate());
-        Duration::from_secs(left.clamp(1, self.period))
+        let is_plausible = left <= self.period.saturating_add(MAX_RADII);
+        Duration::from_secs(if is_plausible { left.max(1) } else { self.period })
     }
 
     pub fn clear(&self, tx: &mut Transaction, account: &[u8]) -> Result<(), Error> {

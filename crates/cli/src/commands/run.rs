@@ -159,6 +159,9 @@ impl ProgramArg {
             }
             Self::Sample(name) => {
                 tallyguard_programs::check_args(name, args).map_err(|why| {
+                    if !why.use_stderr() {
+                        why.exit();
+                    }
                     Failure::usage(why.to_string().trim_start_matches("error: ").trim_end())
                 })?;
                 let mut release = sample_release(name, self.image())?;
