@@ -11,8 +11,10 @@ mod budget;
 mod busy;
 mod cell;
 mod complaints;
+mod counts;
 mod distance;
 mod distrust;
+mod ejection;
 mod hedging;
 mod hellos;
 mod holding;
@@ -20,16 +22,18 @@ mod latency;
 mod pace;
 mod pass;
 mod path;
-mod probe_times;
 mod recent_answers;
 mod refusals;
 mod routes;
+mod speed;
 mod sweep;
 mod table;
 mod timings;
 mod upstream;
 mod window;
 
+pub(crate) use counts::CellReport;
+pub use counts::Counts;
 pub(crate) use latency::Latency;
 pub(crate) use routes::MAX_CELLS;
 pub use sweep::LIFETIME;
@@ -39,12 +43,11 @@ pub use upstream::UpstreamRole;
 
 use distrust::DistrustByHost;
 use foldhash::HashSet;
-use path::SentRequest;
 use recent_answers::GivenAnswer;
 use routes::{NO_CELL, Routes};
 use std::time::{Duration, Instant};
 use sweep::SWEEP_EVERY;
-use table::{Attempt, InsertError, PendingRequest, RequestTable};
+use table::{Attempt, InsertError, PendingRequest, RequestTable, SentRequest};
 use tallyguard_protocol::envelope::{COMPLAINT, Envelope, Kind, RoutingHint};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::timing::TIMINGS_WANTED;
@@ -53,15 +56,13 @@ use upstream::QUIET_WHILE_OWING;
 
 /// A downstream link: a program's to its agent, or an agent's to a gateway. Keep the numbers small.
 pub type ClientId = usize;
-/// An upstream link: its place in the list that the relay was made with.
+/// An upstream link: its place in the list that the relay was made with, or the number that it was added as.
 pub type LinkId = usize;
 
 /// How long a hint that is about to change, or that others will soon confirm, is given.
 const GRACE: Duration = Duration::from_millis(10);
 /// A busy relay reviews its timers this early. Most are for requests that have been answered since.
 const LOOK_AHEAD: Duration = Duration::from_millis(1);
-/// A program that is shown the wrong cell tries again sooner than this.
-const BETWEEN_HELLOS: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum RelayKind {
@@ -94,24 +95,6 @@ pub enum Violation {
     Flood,
 }
 
-/// Totals since the relay started.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct Counts {
-    pub answered: u64,
-    /// Envelopes answered with "busy", by this relay or from further up.
-    pub shed: u64,
-    /// Envelopes sent again because their link had failed, refused them or lost them.
-    pub resent: u64,
-    /// Copies of requests sent while another link still had them.
-    pub hedged: u64,
-    /// How often a link was taken out of use for answering later than others.
-    pub ejections: u64,
-    /// Answers that clients have called no good.
-    pub complaints: u64,
-    /// Links that had been working, and closed.
-    pub links_lost: u64,
-}
-
 #[derive(Debug)]
 pub struct Relay {
     kind: RelayKind,
@@ -126,8 +109,6 @@ pub struct Relay {
     answered_at_last_sweep: u64,
     /// Until then, envelopes stay with a gateway that is alive, since it resends them itself.
     patient_until: Instant,
-    /// Links that have just been ejected from a cell, and still hold its requests.
-    ejected: Vec<(Route, LinkId)>,
     /// The last tick came late.
     was_paused: bool,
     timed_clients: HashSet<ClientId>,
@@ -136,9 +117,9 @@ pub struct Relay {
 impl Relay {
     /// `upstreams` lists nodes, then gateways in order of preference.
     pub fn new(kind: RelayKind, upstreams: &[UpstreamRole], seed: u64, now: Instant) -> Self {
-        Self {
+        let mut relay = Self {
             kind,
-            routes: Routes::new(upstreams, seed, now),
+            routes: Routes::new(seed, now),
             table: RequestTable::new(seed),
             distrust: DistrustByHost::new(kind),
             counts: Counts::default(),
@@ -147,35 +128,35 @@ impl Relay {
             sweep_at: None,
             answered_at_last_sweep: 0,
             patient_until: now,
-            ejected: Vec::new(),
             was_paused: false,
             timed_clients: HashSet::default(),
-        }
+        };
+        upstreams.iter().enumerate().for_each(|(link, &role)| relay.add_link(link, role, now));
+        relay
     }
 
-    /// Adds a link, which comes last in the order of preference.
-    pub(crate) fn add_gateway(&mut self, now: Instant) {
-        self.routes.add_gateway(now);
+    /// No link may have that number. Gateways with lower ones are preferred.
+    pub fn add_link(&mut self, link: LinkId, role: UpstreamRole, now: Instant) {
+        self.routes.add_link(link, role, now);
         self.wake_at = now;
     }
 
-    pub fn counts(&self) -> Counts {
-        self.counts
+    /// Hangs up for good. What the link holds goes to the others.
+    pub fn remove_link(&mut self, link: LinkId, now: Instant, out: &mut impl RelayLinks) {
+        out.hang_up(link);
+        self.withdraw_all(link, now);
+        self.routes.remove_link(link, out);
     }
 
     /// Whether the envelopes sent on `link` should leave now, as one packet. If not, ask again
-    /// after more have been sent, or at [`Self::held_until`]. Nodes take turns by the packet.
+    /// after more have been sent, or at [`Self::next_packet_at`]. Nodes take turns by the packet.
     pub fn release(&mut self, link: LinkId, now: Instant) -> bool {
         self.routes.release(link, now)
     }
 
-    pub fn held_until(&self, link: LinkId) -> Option<Instant> {
-        self.routes.links[link].pace.held_until()
-    }
-
-    /// When the next packet to a busy cell must leave. Requests gain nothing by being read earlier.
+    /// When a busy relay's next packets must leave. Requests gain nothing by being read earlier.
     pub fn next_packet_at(&self) -> Option<Instant> {
-        self.routes.cells.iter().filter_map(|cell| cell.next_packet_at(&self.routes.links)).min()
+        self.routes.pace.held_until(self.routes.in_flight())
     }
 
     pub fn unanswered(&self) -> usize {
@@ -273,6 +254,7 @@ impl Relay {
             Kind::Busy | Kind::Redirect => {
                 if let Some(path) = self.routes.path(envelope.route, link) {
                     path.window.refused(envelope.tag);
+                    path.is_refusing = true;
                 }
                 // Without a slot, the envelope has been answered meanwhile.
                 if let Some(slot) = slot {
@@ -289,12 +271,16 @@ impl Relay {
 
     /// The link closed, or could not be opened.
     pub fn upstream_lost(&mut self, link: LinkId, now: Instant) {
+        self.withdraw_all(link, now);
+        self.counts.links_lost += u64::from(self.routes.links[link].is_responsive());
+        self.routes.lost(link, now);
+    }
+
+    fn withdraw_all(&mut self, link: LinkId, now: Instant) {
         for slot in self.table.select(|entry| entry.attempts().any(|it| it.link == link)) {
             self.withdraw(slot, link);
             self.sweep_by(now);
         }
-        self.counts.links_lost += u64::from(self.routes.links[link].is_responsive());
-        self.routes.lost(link, now);
         self.wake_at = now;
     }
 
@@ -332,9 +318,9 @@ impl Relay {
         now: Instant,
         out: &mut impl RelayLinks,
     ) {
-        let account = if self.routes.knows(envelope.route) { envelope.route } else { NO_CELL };
+        let account = self.routes.account_of(envelope.route);
         if account == NO_CELL {
-            self.routes.holding.look_further(BETWEEN_HELLOS, now);
+            self.routes.holding.look_further(NO_CELL, now);
             self.wake_at = self.wake_at.min(self.routes.holding.deadline(now));
         }
         match self.table.insert(client, envelope, account, now) {
@@ -346,12 +332,13 @@ impl Relay {
                 }
                 if envelope.kind == Kind::Request {
                     self.try_ejected(slot, now, out);
+                    self.race_if_slow(slot, now, out);
                 }
                 self.sweep_by(now + SWEEP_EVERY);
             }
             Err(InsertError::Duplicate) => {}
             Err(InsertError::NoRoom) => {
-                self.counts.shed += 1;
+                self.count_shed(envelope.route);
                 out.send_down(client, Envelope { kind: Kind::Busy, body: &[], ..envelope });
             }
         }
@@ -381,7 +368,23 @@ impl Relay {
         entry.earlier.retain(|attempt| attempt.link != link && failed.contains(&attempt.link));
         self.counts.resent += u64::from(std::mem::replace(&mut entry.was_sent, true));
         self.send(slot, link, route, now, out);
+        self.watch(slot, link, now);
         true
+    }
+
+    /// Has a request hedged if it is late. A boot is slow on every link, and would spend the copies
+    /// that writes need.
+    fn watch(&mut self, slot: usize, link: LinkId, now: Instant) {
+        let PendingRequest { kind, route, client, .. } = *self.table.get(slot);
+        if kind == Kind::Request
+            && !self.table.is_booting(client)
+            && self.table.may_copy(slot)
+            && let Some(path) = self.routes.path(route, link)
+        {
+            path.watch(SentRequest { tag: self.table.tag(slot), at: now });
+            let late = now + path.timeout;
+            self.hedge_at = Some(self.hedge_at.map_or(late, |at| at.min(late)));
+        }
     }
 
     /// Makes `link` the one that owes the answer to an envelope that none owes.
@@ -394,6 +397,7 @@ impl Relay {
         out: &mut impl RelayLinks,
     ) {
         self.routes.links[link].sent(self.table.get(slot).kind == Kind::Hello, now);
+        self.routes.pace.count_request();
         self.assign(slot, Attempt { link, sent: now });
         let has_pass = self.has_pass(slot, link, now);
         if has_pass {
@@ -401,15 +405,8 @@ impl Relay {
         }
         let (tag, entry) = (self.table.tag(slot), self.table.get(slot));
         self.wake_at = self.wake_at.min(now + QUIET_WHILE_OWING);
-        // A boot is slow on every link, and its races would spend the hedges that writes need.
-        let is_watched = !self.table.is_booting(entry.client) && self.table.may_copy(slot);
         if let Some(path) = self.routes.path(route, link).filter(|_| entry.kind == Kind::Request) {
             path.window.sent(tag, has_pass, now);
-            if is_watched {
-                path.sent(SentRequest { tag, at: now });
-                let late = now + path.timeout(now).min(path.probe_after());
-                self.hedge_at = Some(self.hedge_at.map_or(late, |at| at.min(late)));
-            }
         }
         out.send_up(link, Envelope { kind: entry.kind, route, tag, body: &entry.body });
     }
@@ -425,9 +422,7 @@ impl Relay {
     ) {
         let mut was_asked = slot.is_some();
         if let Some(path) = self.routes.path(envelope.route, from) {
-            path.hedged_at = None;
-            path.end_trial(envelope.tag, now);
-            was_asked |= envelope.kind == Kind::Reply && path.window.replied(envelope.tag, now);
+            was_asked |= envelope.kind == Kind::Reply && path.replied(envelope.tag, now);
         }
         if was_asked {
             self.routes.links[from].served();
@@ -439,8 +434,8 @@ impl Relay {
             self.judge(slot, from, now, out);
             self.send_timing(slot, from, now, out);
         }
-        self.counts.answered += 1;
         let entry = self.answer(slot, envelope.kind, envelope.body, out);
+        self.count_answer(entry.route);
         let attempt = entry.attempts().find(|attempt| attempt.link == from);
         // A welcome from another cell is meant to be refused, so it is nobody's fault.
         let given = self.routes.knows(entry.route).then(|| GivenAnswer {
@@ -523,7 +518,7 @@ impl Relay {
 
     /// The program backs off, not the relay: only it can merge its next writes into one advance.
     fn shed(&mut self, slot: usize, out: &mut impl RelayLinks) {
-        self.counts.shed += 1;
-        self.answer(slot, Kind::Busy, &[], out);
+        let entry = self.answer(slot, Kind::Busy, &[], out);
+        self.count_shed(entry.route);
     }
 }
