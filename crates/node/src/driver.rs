@@ -1,5 +1,5 @@
-//! The core's thread. Each turn gathers input, polls the state machine and carries out its output.
-//! It waits in one place only, and never for a disk, a peer or a client.
+//! One turn of the core: it gathers input, polls the state machine and carries out its output.
+//! It never waits for a disk, a peer or a client. [`crate::turns`] says which thread takes it.
 
 use crate::admin_queue::AdminQueue;
 use crate::client_io::{IoThreads, RequestOutcome};
@@ -11,6 +11,7 @@ use crate::monitor::{Metrics, Reporter};
 use crate::peers::attest::Attestor;
 use crate::peers::{Connector, Peers};
 use crate::threads::{spawn, spawn_vital};
+use crate::turns::Sleep;
 use std::collections::VecDeque;
 use std::io;
 use std::net::TcpListener;
@@ -49,43 +50,65 @@ pub struct CoreLoop {
     pub metrics: Arc<Metrics>,
     pub reporter: Reporter,
     pub has_served: bool,
+    pub started: Instant,
+    pub last_turn: Instant,
+}
+
+/// They are empty between turns, and kept for their memory.
+#[derive(Default)]
+pub struct TurnBuffers {
+    inputs: Vec<Input>,
+    outputs: Vec<Output<Ticket>>,
 }
 
 impl CoreLoop {
-    pub fn run(mut self) -> io::Result<ExitReason> {
-        let started = Instant::now();
-        let (mut inputs, mut outputs) = (Vec::new(), Vec::new());
-        loop {
-            let now = Instant::now();
-            self.inbox.collect(&mut inputs);
-            self.peers.receive(now, &mut self.node);
-            inputs.drain(..).for_each(|input| self.take(input));
-            self.start_requests();
-            self.admin_queue.serve(&mut self.node, &mut self.io_threads);
+    /// Returns why the node must exit, if it must.
+    pub fn turn(&mut self, buffers: &mut TurnBuffers) -> io::Result<Option<ExitReason>> {
+        let TurnBuffers { inputs, outputs } = buffers;
+        self.inbox.ready_sockets()?.iter().for_each(|event| self.peers.note(event));
+        let now = Instant::now();
+        self.io_threads.read_held(now)?;
+        self.inbox.collect(inputs);
+        self.peers.receive(now, &mut self.node);
+        inputs.drain(..).for_each(|input| self.take(input));
+        self.start_requests();
+        self.admin_queue.serve(&mut self.node, &mut self.io_threads);
 
-            self.node.poll(now - started, &mut outputs);
-            self.io_threads.last_round = self.node.last_round();
-            for output in outputs.drain(..) {
-                if let Some(reason) = self.carry_out(output)? {
-                    self.io_threads.drain();
-                    return Ok(reason);
-                }
+        self.node.poll(now - self.started, outputs);
+        self.io_threads.last_round = self.node.last_round();
+        for output in outputs.drain(..) {
+            if let Some(reason) = self.carry_out(output)? {
+                self.io_threads.drain();
+                return Ok(Some(reason));
             }
-            // The followers' syncs start two hops later than our own, so their messages go first.
-            self.io_threads.flush();
-            self.peers.flush(now, &mut self.node);
-            self.disk.flush(&mut self.node);
-            self.disk.review(now, &mut self.node);
-            self.node.note_client_traffic(self.io_threads.traffic.review(now));
-            self.reporter
-                .show_links(self.io_threads.heard_links.count(now), self.peers.link_count());
-            self.reporter.update(now, &mut self.node);
+        }
+        // The other voters' syncs start a hop later than our own, so their messages go first.
+        self.io_threads.flush();
+        self.peers.flush(now, &mut self.node);
+        self.disk.flush(&mut self.node);
+        self.io_threads.answer_held(now);
+        self.disk.review(now, &mut self.node);
+        self.node.note_client_traffic(self.io_threads.traffic.review(now));
+        self.reporter.show_links(self.io_threads.heard_links.count(now), self.peers.link_count());
+        self.reporter.update(now, &mut self.node);
+        self.last_turn = now;
+        Ok(None)
+    }
 
-            let has_work = self.peers.has_work() || !self.requests.is_empty();
-            let sleep = if has_work { Duration::ZERO } else { self.node.wake_in() };
-            // While a batch is gathering, more requests can wait in the mailbox just as well.
-            let least = if self.node.is_gathering() { Urgency::Urgent } else { Urgency::Routine };
-            self.inbox.wait(Some(sleep), least)?.iter().for_each(|event| self.peers.note(event));
+    /// What must bring the next turn. From now on, the mailboxes ring for it.
+    pub fn plan_sleep(&mut self) -> Sleep {
+        // While a round gathers, more requests can wait in their sockets or the mailbox just as well.
+        let gathering = self.node.gathers_for().filter(|_| tallyguard_protocol::knob!("deaf", 1) == 1);
+        let least = if gathering.is_some() { Urgency::Urgent } else { Urgency::Routine };
+        let has_work = self.peers.has_work() || !self.requests.is_empty();
+        let rest = match has_work || !self.inbox.listen(least) {
+            true => Duration::ZERO,
+            false => self.node.wake_in().min(gathering.unwrap_or(Duration::MAX)),
+        };
+        let until = self.last_turn + rest;
+        match gathering {
+            Some(_) => Sleep { until, doors: 0 },
+            None => self.io_threads.listen_to_held(self.last_turn, until),
         }
     }
 

@@ -14,6 +14,7 @@ use std::io::{self, Write};
 use std::net::{SocketAddr, TcpListener};
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::time::Instant;
 use tallyguard_control::data_dir::check_writable;
 use tallyguard_control::settings::{
     Addresses, EXIT_HALTED, EXIT_REPLACED, Listening, Settings, StartMode,
@@ -158,6 +159,8 @@ fn run(after_sync: AfterSync, enclave: Enclave) -> Result<ExitReason, LaunchFail
         admin_queue: AdminQueue::new(),
         certificate: None,
         has_served: false,
+        started: Instant::now(),
+        last_turn: Instant::now(),
         node,
         credentials,
         inbox,

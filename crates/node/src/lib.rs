@@ -10,7 +10,8 @@
 //! | Module | Job |
 //! |---|---|
 //! | `launch` | From the host's settings to running threads |
-//! | `driver` | The core's thread: feeds the state machine and carries out what it says |
+//! | `driver` | One turn of the core: feeds the state machine and carries out what it says |
+//! | `turns` | Which thread takes the next turn, and when |
 //! | `client_io` | The I/O threads for client links: MACs, handshakes and fair budgets |
 //! | `peers` | Attested, encrypted links to other nodes |
 //! | `log`, `disk` | The sealed log, and the core's use of it through the disk's faults |
@@ -30,6 +31,7 @@ mod monitor;
 pub mod peers;
 mod stored_logs;
 mod threads;
+mod turns;
 
 pub use client_io::quotas;
 pub use disk::AfterSync;

@@ -4,14 +4,9 @@
 
 use crate::threads::lock;
 use mio::{Events, Poll, Registry, Token, Waker};
-use rustix::event::{PollFd, PollFlags, Timespec};
 use std::io;
-use std::os::fd::AsFd;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
-
-/// The shortest wait that a [`Poll`] can time.
-const POLL_STEP: Duration = Duration::from_millis(1);
 
 /// How much a message matters, and how much it takes to wake a thread.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,11 +27,21 @@ struct MailboxState<T> {
 pub struct Mailbox<T> {
     contents: Mutex<MailboxState<T>>,
     waker: Waker,
+    /// Does the owner's work on the caller's thread, or returns false.
+    stand_in: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
 }
 
 impl<T> Mailbox<T> {
     pub fn post(&self, message: T) {
         self.deliver(Urgency::Urgent, |messages| messages.push(message));
+    }
+
+    /// As [`Self::post`], but the sender does the owner's work itself if it may, and wakes nobody.
+    pub fn post_and_stand_in(&self, message: T) {
+        lock(&self.contents).messages.push(message);
+        if !self.stand_in.get().is_some_and(|stand_in| stand_in()) {
+            self.deliver(Urgency::Urgent, |_| {});
+        }
     }
 
     /// Leaves `batch` empty. Its buffer is swapped where it can be, so nothing is copied.
@@ -56,8 +61,13 @@ impl<T> Mailbox<T> {
         let must_ring = contents.wakes_for.take_if(|least| urgency >= *least).is_some();
         drop(contents);
         if must_ring {
-            self.waker.wake().expect("an open eventfd takes a write");
+            self.ring();
         }
+    }
+
+    /// Ends the owner's sleep, or its next one.
+    pub fn ring(&self) {
+        self.waker.wake().expect("an open eventfd takes a write");
     }
 }
 
@@ -73,7 +83,8 @@ impl<T> MailboxReceiver<T> {
         let poll = Poll::new()?;
         let contents =
             Mutex::new(MailboxState { messages: Vec::new(), highest: None, wakes_for: None });
-        let mailbox = Mailbox { contents, waker: Waker::new(poll.registry(), Token(usize::MAX))? };
+        let waker = Waker::new(poll.registry(), Token(usize::MAX))?;
+        let mailbox = Mailbox { contents, waker, stand_in: OnceLock::new() };
         Ok(Self { mailbox: Arc::new(mailbox), poll, events: Events::with_capacity(1024) })
     }
 
@@ -88,30 +99,41 @@ impl<T> MailboxReceiver<T> {
         contents.highest = None;
     }
 
-    /// Sleeps until a socket is ready, a message as urgent as `least` is waiting, or `timeout`
-    /// ends.
-    pub fn wait(&mut self, timeout: Option<Duration>, least: Urgency) -> io::Result<&Events> {
+    /// See [`Mailbox::post_and_stand_in`].
+    pub fn allow_stand_in(&self, stand_in: impl Fn() -> bool + Send + Sync + 'static) {
+        self.mailbox.stand_in.get_or_init(|| Box::new(stand_in));
+    }
+
+    /// Has the next message as urgent as `least` ring. False if one is waiting already.
+    pub fn listen(&self, least: Urgency) -> bool {
         let mut contents = lock(&self.mailbox.contents);
-        let timeout = if contents.highest >= Some(least) { Some(Duration::ZERO) } else { timeout };
-        contents.wakes_for = (timeout != Some(Duration::ZERO)).then_some(least);
-        drop(contents);
+        contents.wakes_for = (contents.highest < Some(least)).then_some(least);
+        contents.wakes_for.is_some()
+    }
+
+    /// Sleeps until a socket is ready, a message as urgent as `least` is waiting, or `timeout`
+    /// ends, which it rounds up to milliseconds.
+    pub fn wait(&mut self, timeout: Option<Duration>, least: Urgency) -> io::Result<&Events> {
+        match timeout != Some(Duration::ZERO) && self.listen(least) {
+            true => self.poll(timeout),
+            false => self.ready_sockets(),
+        }
+    }
+
+    /// Stops listening, and does not sleep.
+    pub fn ready_sockets(&mut self) -> io::Result<&Events> {
+        self.poll(Some(Duration::ZERO))
+    }
+
+    fn poll(&mut self, timeout: Option<Duration>) -> io::Result<&Events> {
         // After a signal it polls again, so that a thread that was frozen reads its sockets
         // before it looks at its timers.
-        while let Err(error) = self.poll_once(timeout) {
+        while let Err(error) = self.poll.poll(&mut self.events, timeout) {
             if error.kind() != io::ErrorKind::Interrupted {
                 return Err(error);
             }
         }
         lock(&self.mailbox.contents).wakes_for = None;
         Ok(&self.events)
-    }
-
-    fn poll_once(&mut self, mut timeout: Option<Duration>) -> io::Result<()> {
-        if let Some(short) = timeout.as_mut().filter(|wait| !wait.is_zero() && **wait < POLL_STEP) {
-            let wait = Timespec { tv_sec: 0, tv_nsec: std::mem::take(short).subsec_nanos().into() };
-            let polled = PollFd::from_borrowed_fd(self.poll.registry().as_fd(), PollFlags::IN);
-            rustix::event::poll(&mut [polled], Some(&wait))?;
-        }
-        self.poll.poll(&mut self.events, timeout)
     }
 }

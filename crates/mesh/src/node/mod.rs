@@ -406,9 +406,12 @@ impl<T> Node<T> {
         }
     }
 
-    /// Whether more requests would only join a round that is not yet due, and so need no poll.
-    pub fn is_gathering(&self) -> bool {
-        matches!(&self.stage, NodeStage::Member(me) if me.is_gathering())
+    /// For so long, new requests would only join a round that has yet to start. They need no poll
+    /// of their own, if they are handed over before any other.
+    pub fn gathers_for(&self) -> Option<Duration> {
+        let NodeStage::Member(me) = &self.stage else { return None };
+        let until = me.write_path.coordinator.gathers_until()?;
+        (until > self.now).then(|| until - self.now)
     }
 
     /// There is one from [`Output::Admitted`] on. Running it is optional.

@@ -1,14 +1,18 @@
 //! Client I/O: the links from gateways, agents and operators' tools, none of them trusted.
 //!
-//! Each I/O thread has its own links and budgets. It checks MACs, sheds what does not fit
-//! and seals replies, so however hard the port is hit, the core sees a bounded stream of true
-//! requests.
+//! Each *door* has its own links and budgets. It checks MACs, sheds what does not fit and seals
+//! replies, so however hard the port is hit, the core sees a bounded stream of true requests.
+//!
+//! Each door has an I/O thread. But two wake-ups for each batch cost more than an ordinary load's
+//! MACs, so the core *holds* the doors and serves them in its own turns, until the clients are busy.
 
 mod admission;
+mod door_thread;
 mod handshake_pool;
 mod hello_queue;
 mod launch_pace;
 mod links;
+mod load;
 mod machine_rates;
 pub mod quotas;
 mod repeats;
@@ -22,10 +26,13 @@ mod worker;
 use crate::input::{Input, ReturnAddress, Ticket};
 use crate::mailbox::{Mailbox, MailboxReceiver, Urgency};
 use crate::monitor::Metrics;
-use crate::threads::{spawn, spawn_vital};
+use crate::threads::spawn;
+use crate::turns::Sleep;
 use admission::Admission;
+use door_thread::DoorThread;
 use handshake_pool::{HandshakeDone, HandshakePool};
 use links::ClientLinks;
+use load::Load;
 use machine_rates::MachineRates;
 use prometheus_client::metrics::counter::Counter;
 use std::io;
@@ -42,12 +49,14 @@ use tallyguard_protocol::ids::{MachineTag, Route};
 use tallyguard_protocol::timing::RoundTiming;
 use tallyguard_serve::HeardLinks;
 use traffic::Traffic;
-use worker::IoThread;
+use worker::{Door, DoorBuffers};
 
 /// Machines are budgeted under this many numbers. Their tags are attested, so none picks its own.
 const MACHINE_NUMBERS: usize = 1 << 14;
 /// How far past an I/O thread's capacity the listener may run while the I/O thread makes room.
 const HANDOVER_SLACK: usize = 16;
+/// A door with more links stays on its thread, since a new routing hint goes to them all at once.
+const MAX_HELD_LINKS: usize = 64;
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
 fn machine_number(machine: MachineTag) -> usize {
@@ -97,6 +106,7 @@ enum IoMessage {
     /// The answer to a query for the activation.
     Activated(Vec<u8>),
     Flush(mpsc::Sender<()>),
+    GoToCore,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -117,6 +127,8 @@ struct IoThreadHandle {
 /// The core's side of the I/O threads. What it says is held until [`Self::flush`].
 pub struct IoThreads {
     handles: Vec<IoThreadHandle>,
+    threads: Vec<DoorThread>,
+    load: Load,
     outboxes: Vec<Vec<IoMessage>>,
     handshake_pool: HandshakePool,
     /// Reported with the next responses, on links that ask.
@@ -137,6 +149,7 @@ impl IoThreads {
         let (traffic, heard_links) =
             (Traffic::new(Instant::now()), HeardLinks::new(Instant::now()));
         let (mut handles, rates) = (Vec::new(), MachineRates::new(Instant::now()));
+        let (mut threads, load) = (Vec::new(), Load::new(Instant::now()));
         for io_thread in 0..sizes.io_threads as u16 {
             let inbox = MailboxReceiver::new()?;
             let handle = IoThreadHandle { mailbox: inbox.mailbox.clone(), load: Arc::default() };
@@ -150,16 +163,18 @@ impl IoThreads {
             );
             let (core, metrics) = (core.clone(), metrics.clone());
             let heard = traffic.heard.clone();
-            let worker = IoThread {
+            let door = Door {
                 inbox,
                 core,
                 metrics,
                 links,
                 admission,
                 heard,
+                load: load.meter.clone(),
                 round: RoundTiming::default(),
+                buffers: DoorBuffers::new(),
             };
-            spawn_vital("client io", move || worker.run())?;
+            threads.push(DoorThread::start(Box::new(door))?);
             handles.push(handle);
         }
         let io_threads = handles.clone();
@@ -168,6 +183,8 @@ impl IoThreads {
         let handshake_pool = HandshakePool::start(sizes.handshake_threads, metrics.clone())?;
         Ok(Self {
             handles,
+            threads,
+            load,
             outboxes,
             handshake_pool,
             traffic,
@@ -219,11 +236,49 @@ impl IoThreads {
         }
     }
 
+    pub fn is_busy(&self) -> bool {
+        self.load.is_busy()
+    }
+
+    /// Each is readable when its door has news.
+    pub fn polls(&self) -> impl Iterator<Item = &mio::Registry> {
+        self.threads.iter().map(|thread| &thread.poll)
+    }
+
+    /// Takes or gives back doors, as the load asks, and reads those that the core then holds.
+    pub fn read_held(&mut self, now: Instant) -> io::Result<()> {
+        self.load.review(now);
+        for (thread, handle) in self.threads.iter_mut().zip(&self.handles) {
+            thread.move_door(!self.load.is_busy() && handle.load() <= MAX_HELD_LINKS && tallyguard_protocol::knob!("hold", 1) == 1);
+            thread.held().map_or(Ok(()), |door| door.poll_and_read(now))?;
+        }
+        Ok(())
+    }
+
+    /// Call after [`Self::flush`].
+    pub fn answer_held(&mut self, now: Instant) {
+        self.threads.iter_mut().filter_map(DoorThread::held).for_each(|door| _ = door.answer(now));
+    }
+
+    /// A sleep up to `until` that ends when a held door has something to do.
+    pub fn listen_to_held(&mut self, now: Instant, until: Instant) -> Sleep {
+        let mut sleep = Sleep { until, doors: 0 };
+        for (number, thread) in self.threads.iter_mut().enumerate() {
+            let Some(door) = thread.held() else { continue };
+            let has_no_mail = door.inbox.listen(Urgency::Routine);
+            let due = if has_no_mail { door.links.table.wake_at(now) } else { Some(now) };
+            sleep.until = sleep.until.min(due.unwrap_or(until));
+            sleep.doors |= 1 << number;
+        }
+        sleep
+    }
+
     /// Gives the I/O threads a moment to send their last replies, before the process exits.
     pub fn drain(&mut self) {
         let (flushed, confirmations) = mpsc::channel();
         self.tell_all(|| IoMessage::Flush(flushed.clone()));
         self.flush();
+        self.answer_held(Instant::now());
         for _ in &self.handles {
             confirmations.recv_timeout(FLUSH_TIMEOUT).ok();
         }

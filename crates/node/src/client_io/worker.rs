@@ -1,13 +1,15 @@
-//! One I/O thread. It reads its links in turn, and writes back what the core and handshake threads
-//! say.
+//! One door: some of the client links, with budgets of their own. It reads them in turn, and writes
+//! back what the core and handshake threads say.
 
 use super::admission::Admission;
 use super::links::{ClientLinks, PAUSE};
+use super::load::{CALL_WEIGHT, LoadMeter};
 use super::{IoMessage, RequestOutcome};
 use crate::input::{Input, ReturnAddress};
 use crate::mailbox::{Mailbox, MailboxReceiver, Urgency};
 use crate::monitor::Metrics;
 use std::io;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
@@ -20,53 +22,95 @@ use tallyguard_protocol::wire;
 /// The most that a link may say before the others get their turn.
 const TURN_BYTES: usize = 16 << 10;
 /// A round ends after this much, so that replies and the core do not wait behind a long queue.
-const ROUND_BYTES: usize = 32 << 10;
+const ROUND_WEIGHT: usize = 64 << 10;
 
-pub struct IoThread {
+pub struct Door {
     pub inbox: MailboxReceiver<IoMessage>,
     pub core: Arc<Mailbox<Input>>,
     pub metrics: Arc<Metrics>,
     pub links: ClientLinks,
     pub admission: Admission,
     pub heard: Arc<AtomicBool>,
+    pub load: LoadMeter,
     pub round: RoundTiming,
+    pub buffers: DoorBuffers,
 }
 
-impl IoThread {
-    pub fn run(mut self) -> io::Result<()> {
-        let (mut messages, mut buffer) = (Vec::new(), ReadBuffer::new(TURN_BYTES, MAX_ADMIN));
+pub struct DoorBuffers {
+    read: ReadBuffer,
+    messages: Vec<IoMessage>,
+}
+
+impl DoorBuffers {
+    pub fn new() -> Self {
+        Self { read: ReadBuffer::new(TURN_BYTES, MAX_ADMIN), messages: Vec::new() }
+    }
+}
+
+impl Door {
+    /// Serves on this thread, until the core asks for the door.
+    pub fn run(&mut self) -> io::Result<()> {
         loop {
             let idle = Instant::now();
             let timeout = self.links.table.wake_at(idle).map(|at| at - idle);
             let events = self.inbox.wait(timeout, Urgency::Routine)?;
-            let now = Instant::now();
             events.iter().for_each(|event| self.links.table.note(event));
-
-            let mut read = 0;
-            while read < ROUND_BYTES
-                && let Some(length) = self.take_turn(&mut buffer, now)
-            {
-                read += length;
+            let now = Instant::now();
+            self.read(now);
+            if self.answer(now).is_break() {
+                return Ok(());
             }
-            self.heard.fetch_or(read > 0, Relaxed);
-            self.core.post_all(&mut self.admission.admitted, Urgency::Routine);
-
-            self.inbox.collect(&mut messages);
-            self.time_oldest(&messages, now);
-            messages.drain(..).for_each(|message| self.open(message, now));
-            self.core.post_all(&mut self.admission.admitted, Urgency::Routine);
-            for sender in self.admission.start_handshakes(now) {
-                self.respond(sender, Kind::Busy, &[]);
-            }
-            self.flush();
         }
     }
 
+    /// As [`Self::read`], for a thread that does its sleeping elsewhere.
+    pub fn poll_and_read(&mut self, now: Instant) -> io::Result<()> {
+        self.inbox.ready_sockets()?.iter().for_each(|event| self.links.table.note(event));
+        self.read(now);
+        Ok(())
+    }
+
+    /// Reads the links that have something to say, and posts their requests to the core.
+    fn read(&mut self, now: Instant) {
+        let mut weight = 0;
+        while weight < ROUND_WEIGHT
+            && let Some(length) = self.take_turn(now)
+        {
+            weight += CALL_WEIGHT + length;
+            if length > 0 {
+                self.heard.store(true, Relaxed);
+            }
+        }
+        self.load.add(weight);
+        self.core.post_all(&mut self.admission.admitted, Urgency::Routine);
+    }
+
+    /// Sends what has been posted to this door. Breaks if the core has asked for it.
+    pub fn answer(&mut self, now: Instant) -> ControlFlow<()> {
+        let mut messages = std::mem::take(&mut self.buffers.messages);
+        self.inbox.collect(&mut messages);
+        self.time_oldest(&messages, now);
+        let mut flow = ControlFlow::Continue(());
+        for message in messages.drain(..) {
+            if matches!(message, IoMessage::GoToCore) {
+                flow = ControlFlow::Break(());
+            }
+            self.open(message, now);
+        }
+        self.buffers.messages = messages;
+        self.core.post_all(&mut self.admission.admitted, Urgency::Routine);
+        for sender in self.admission.start_handshakes(now) {
+            self.respond(sender, Kind::Busy, &[]);
+        }
+        self.flush();
+        flow
+    }
+
     /// Reads the next link that has something to say, and returns how much that was.
-    fn take_turn(&mut self, buffer: &mut ReadBuffer, now: Instant) -> Option<usize> {
+    fn take_turn(&mut self, now: Instant) -> Option<usize> {
         let link = self.links.table.next_turn(now)?;
         let id = link.id;
-        let (length, envelopes) = match link.stream.read(buffer) {
+        let (length, envelopes) = match link.stream.read(&mut self.buffers.read) {
             Ok(read) => read,
             Err(error) => {
                 self.metrics.malformed.inc_by(matches!(error, ReadError::Malformed(_)).into());
@@ -163,7 +207,9 @@ impl IoThread {
             IoMessage::AdminReply { to, reply } => {
                 self.respond(to, Kind::AdminReply, &wire::ADMIN.encode(&reply));
             }
+            IoMessage::GoToCore => {}
             IoMessage::Link(stream) => {
+                self.load.add(4 * CALL_WEIGHT);
                 if let Some(link) = self.links.add(stream, self.inbox.registry(), now) {
                     self.announce(link);
                 }

@@ -123,7 +123,7 @@ impl NodeDisk {
         let (core, metrics) = (self.core.clone(), self.metrics.clone());
         let mut after_sync = self.after_sync.take().expect("a launch has one log");
         let tell = move |event: LogEvent<LogRecord>| {
-            core.post(Input::Disk(match event {
+            core.post_and_stand_in(Input::Disk(match event {
                 LogEvent::Synced { sequence_number, started, appended } => {
                     after_sync(appended);
                     metrics.sync_seconds.observe(started.elapsed().as_secs_f64());

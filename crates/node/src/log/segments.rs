@@ -36,7 +36,7 @@ pub struct LogSizes {
 
 impl Default for LogSizes {
     fn default() -> Self {
-        Self { segment: SEGMENT_SIZE, largest_doubled: 32 << 10, least_sector: BLOCK as u64 }
+        Self { segment: SEGMENT_SIZE, largest_doubled: tallyguard_protocol::knob!("doubled", 128) << 10, least_sector: BLOCK as u64 }
     }
 }
 

@@ -21,10 +21,6 @@ use tallyguard_enclave::Dir;
 
 /// How often every file is checked, even with nothing to write.
 const CHECK_PERIOD: Duration = Duration::from_millis(250);
-/// After a sync of more than a block, the next starts no sooner than this after it began. A quick disk
-/// would otherwise sync each round by itself, and each sync wakes threads all over the cell. Rounds
-/// leave with a sync's votes, so this paces them too.
-const BUSY_SYNC_PERIOD: Duration = Duration::from_micros(850);
 /// So long after the last records an empty frame follows them, which would expose their loss.
 const CLOSING_DELAY: Duration = Duration::from_millis(20);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
@@ -184,7 +180,7 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
                 self.segment_bytes.store(self.segments as u64 * self.sizes.segment, Relaxed);
             }
             if appender.last_size() > BLOCK as u64 {
-                std::thread::sleep(BUSY_SYNC_PERIOD.saturating_sub(started.elapsed()));
+                std::thread::sleep(Duration::from_micros(tallyguard_protocol::knob!("period", 0)).saturating_sub(started.elapsed()));
             }
         }
         Ok(())

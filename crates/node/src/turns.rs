@@ -1,0 +1,101 @@
+//! Which thread takes the core's next turn, and when.
+//!
+//! Waking a thread costs as much as dozens of writes, and delays them all. So the thread that has
+//! the news takes the turn: the main thread for packets and timers, and the log's thread when a sync
+//! ends. That one then finds its next batch waiting, and under load sleeps only on the disk.
+
+use crate::driver::{CoreLoop, TurnBuffers};
+use crate::threads::lock;
+use mio::Registry;
+use rustix::event::{PollFd, PollFlags, Timespec};
+use std::io;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+use tallyguard_mesh::ExitReason;
+
+/// A timer may be this late, rather than wake the main thread only to set it.
+const TIMER_SLACK: Duration = Duration::from_micros(500);
+
+/// What wakes the main thread, besides its peers and its mailbox.
+#[derive(Debug, Clone, Copy)]
+pub struct Sleep {
+    pub until: Instant,
+    /// A bit for each door whose clients do.
+    pub doors: u32,
+}
+
+impl Sleep {
+    fn ends_in_time_for(self, wanted: Self) -> bool {
+        wanted.doors & !self.doors == 0 && self.until <= wanted.until + TIMER_SLACK
+    }
+
+    /// `polls` has the core's, and then each door's.
+    fn take(self, polls: &[Registry]) -> io::Result<()> {
+        let rest = self.until - Instant::now();
+        if rest.is_zero() {
+            return Ok(());
+        }
+        let heard = self.doors << 1 | 1;
+        let heard = polls.iter().enumerate().filter(|(at, _)| heard >> at & 1 == 1);
+        let mut heard: Vec<_> = heard.map(|(_, poll)| PollFd::new(poll, PollFlags::IN)).collect();
+        let rest = Timespec::try_from(rest).expect("the core sleeps for milliseconds");
+        match rustix::event::poll(&mut heard, Some(&rest)) {
+            Ok(_) | Err(rustix::io::Errno::INTR) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+}
+
+struct Turns {
+    core: CoreLoop,
+    buffers: TurnBuffers,
+    /// The main thread's.
+    sleep: Option<Sleep>,
+    /// No turn follows the one that set this.
+    end: Option<io::Result<ExitReason>>,
+    has_ended: bool,
+}
+
+impl Turns {
+    /// None if the node must exit.
+    fn take(&mut self) -> Option<Sleep> {
+        if !self.has_ended {
+            self.end = self.core.turn(&mut self.buffers).transpose();
+            self.has_ended = self.end.is_some();
+        }
+        (!self.has_ended).then(|| self.core.plan_sleep())
+    }
+
+    /// A busy node's turns are long, and the disk must not stand idle for them.
+    fn stand_in(&mut self) -> bool {
+        if self.core.io_threads.is_busy() && tallyguard_protocol::knob!("standin", 1) < 2 || tallyguard_protocol::knob!("standin", 1) == 0 {
+            return false;
+        }
+        if !self.take().zip(self.sleep).is_some_and(|(wanted, it)| it.ends_in_time_for(wanted)) {
+            self.core.inbox.mailbox.ring();
+        }
+        true
+    }
+}
+
+impl CoreLoop {
+    pub fn run(self) -> io::Result<ExitReason> {
+        let polls = [self.inbox.registry()].into_iter().chain(self.io_threads.polls());
+        let polls = polls.map(Registry::try_clone).collect::<io::Result<Vec<_>>>()?;
+        let (buffers, sleep, end, has_ended) = Default::default();
+        let turns = Arc::new(Mutex::new(Turns { core: self, buffers, sleep, end, has_ended }));
+        let lent = Arc::downgrade(&turns);
+        lock(&turns).core.inbox.allow_stand_in(move || {
+            lent.upgrade().is_some_and(|turns| turns.try_lock().is_ok_and(|mut it| it.stand_in()))
+        });
+        loop {
+            let mut turns = lock(&turns);
+            turns.sleep = turns.take();
+            let Some(sleep) = turns.sleep else {
+                return turns.end.take().expect("only this thread takes it");
+            };
+            drop(turns);
+            sleep.take(&polls)?;
+        }
+    }
+}
