@@ -53,7 +53,7 @@ pub(super) struct HeldBack {
 
 #[derive(Debug, Clone)]
 pub(super) struct NearMajority {
-    me: MemberId,
+    pub me: MemberId,
     delays: BTreeMap<MemberId, Delay>,
 }
 
