@@ -29,6 +29,7 @@ def sample(root):
 for arg in sys.argv[1:]:
     load, knobs = arg.split(":")
     open("/tmp/tallyguard-trial", "w").write(knobs)
+    open("/dev/shm/tallyguard-trial.log", "w").close()
     name, flags = LOADS[load]
     secs = int(os.environ.get("SECS", 4))
     text = re.sub(r"duration_s = \d+", f"duration_s = {secs}", open(f"workloads/{name}.toml").read())
@@ -45,4 +46,9 @@ for arg in sys.argv[1:]:
     w = r["writes"]
     print(f"{arg} {w['p50_ms']:.2f} {w['p99_ms']:.1f} {w['max_ms']:.0f} cpu {r['mesh']['cpu_us_per_write']:.1f} late {r['fleet_late_p99_ms']:.1f} fl {r['floor']['p50_ms']:.2f} {use}" + f" FAILED {w['failed']}" * bool(w["failed"]) + " ELECTION" * r["mesh"]["elections"] + " VIOLATION" * r["violations"], flush=True)
     for row in r.get("breakdown", [])[:2]: print("  ", " ".join(f"{k[:1]+k[-3:]} {v:.2f}" for k, v in row["stages_ms"].items() if v > .01))
+    busy = [x[0] for x, y in zip(samples, samples[1:]) if y[1]["tips"][0] - x[1]["tips"][0] > (b["tips"][0] - a["tips"][0]) / 8]
+    slow = collections.defaultdict(list)
+    for at, pid, what, took, cpu in map(str.split, open("/dev/shm/tallyguard-trial.log")):
+        if busy and busy[0] < float(at) < busy[-1] + .5: slow[what].append((int(took), int(cpu), float(at) - busy[0]))
+    if slow: print("  ", "; ".join(f"{k} n{len(v)} sum{sum(x[0] for x in v)} " + " ".join(f"{t}c{c}@{at:.1f}" for t, c, at in sorted(v)[-2:]) for k, v in slow.items()))
 os.remove("/tmp/tallyguard-trial")

@@ -67,6 +67,7 @@ impl CoreLoop {
         let TurnBuffers { inputs, outputs } = buffers;
         self.inbox.ready_sockets()?.iter().for_each(|event| self.peers.note(event));
         let now = Instant::now();
+        let slow = crate::Slow::watch("in");
         self.io_threads.read_held(now)?;
         self.inbox.collect(inputs);
         self.peers.receive(now, &mut self.node);
@@ -74,7 +75,11 @@ impl CoreLoop {
         self.start_requests();
         self.admin_queue.serve(&mut self.node, &mut self.io_threads);
 
+        drop(slow);
+        let slow = crate::Slow::watch("poll");
         self.node.poll(now - self.started, outputs);
+        drop(slow);
+        let _slow = crate::Slow::watch("out");
         self.io_threads.last_round = self.node.last_round();
         for output in outputs.drain(..) {
             if let Some(reason) = self.carry_out(output)? {

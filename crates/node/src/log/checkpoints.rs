@@ -67,7 +67,10 @@ impl<R: Loggable> Checkpointer<R> {
         let (queue, checkpoints) = channel();
         let (finish, finished) = channel();
         let mut carry_out = move |CheckpointJob::<R> { number, checkpoint, replaces, awaited }| {
+            let slow = crate::Slow::watch("ckpt");
             let written = write(&dir, &keys, number, checkpoint, &mut files, awaited)?;
+            drop(slow);
+            let _slow = crate::Slow::watch("rm");
             dir.remove(&keys.name(LogFileKind::Checkpoint, number - 1).to_string())?;
             // Or a power cut could bring it back, to pass for the log if this one is damaged.
             if awaited {

@@ -54,6 +54,7 @@ pub struct Segment {
 impl Segment {
     /// Writes and syncs.
     pub fn put(&self, blocks: &[u8], offset: u64) -> io::Result<()> {
+        let _slow = crate::Slow::watch("put");
         let file = self.file.as_ref().expect("the latest segments are open");
         file.write_all_at(blocks, offset)?;
         sync_data(file)
@@ -115,6 +116,7 @@ impl Stock {
     }
 
     pub fn next(&self) -> io::Result<Segment> {
+        let _slow = crate::Slow::watch("stock");
         self.ready.recv().map_err(io::Error::other)?
     }
 
