@@ -23,7 +23,7 @@ def sample(root):
         for t in glob.glob(f"/proc/{pid}/task/*"):
             try: name, f = open(t + "/comm").read().strip(), open(t + "/schedstat").read().split()
             except OSError: continue
-            name = {"tallyguard-node": "core", "client io": "io", "log writer": "log", "tallyguard": "gw"}.get(name, name)
+            name = {"tallyguard-node": "core", "client io": "io", "log writer": "log", "tallyguard": "gw"}.get(name, "gw" if name.isdigit() else name)
             s[name][0] += int(f[0]); s[name][1] += int(f[2])
     return time.time(), s
 for arg in sys.argv[1:]:
