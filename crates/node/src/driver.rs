@@ -111,9 +111,11 @@ impl CoreLoop {
             false => self.node.wake_in().min(gathering.unwrap_or(Duration::MAX)),
         };
         let until = self.last_turn + rest;
+        let nap = tallyguard_protocol::knob!("nap", 0);
+        let peers = !(self.disk.is_syncing() && !self.io_threads.is_busy() && (nap == 2 || nap == 1 && !self.node.has_open_round()));
         match gathering {
-            Some(_) => Sleep { until, doors: 0 },
-            None => self.io_threads.listen_to_held(self.last_turn, until),
+            Some(_) => Sleep { until, doors: 0, peers },
+            None => Sleep { peers, ..self.io_threads.listen_to_held(self.last_turn, until) },
         }
     }
 

@@ -9,6 +9,7 @@ use crate::threads::lock;
 use mio::Registry;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use std::io;
+use std::os::fd::OwnedFd;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use tallyguard_mesh::ExitReason;
@@ -22,24 +23,29 @@ pub struct Sleep {
     pub until: Instant,
     /// A bit for each door whose clients do.
     pub doors: u32,
+    pub peers: bool,
 }
 
 impl Sleep {
     fn ends_in_time_for(self, wanted: Self) -> bool {
-        wanted.doors & !self.doors == 0 && self.until <= wanted.until + TIMER_SLACK
+        wanted.doors & !self.doors == 0 && wanted.peers <= self.peers && self.until <= wanted.until + TIMER_SLACK
     }
 
     /// `polls` has the core's, and then each door's.
-    fn take(self, polls: &[Registry]) -> io::Result<()> {
+    fn take(self, polls: &[Registry], bell: &OwnedFd) -> io::Result<()> {
         let rest = self.until - Instant::now();
         if rest.is_zero() {
             return Ok(());
         }
-        let heard = self.doors << 1 | 1;
+        let heard = self.doors << 1 | u32::from(self.peers);
         let heard = polls.iter().enumerate().filter(|(at, _)| heard >> at & 1 == 1);
         let mut heard: Vec<_> = heard.map(|(_, poll)| PollFd::new(poll, PollFlags::IN)).collect();
+        heard.push(PollFd::new(bell, PollFlags::IN));
         let rest = Timespec::try_from(rest).expect("the core sleeps for milliseconds");
         match rustix::event::poll(&mut heard, Some(&rest)) {
+            Ok(_) if heard.last().is_some_and(|it| !it.revents().is_empty()) => {
+                Ok(_ = rustix::io::read(bell, &mut [0; 8])?)
+            }
             Ok(_) | Err(rustix::io::Errno::INTR) => Ok(()),
             Err(error) => Err(error.into()),
         }
@@ -49,6 +55,7 @@ impl Sleep {
 struct Turns {
     core: CoreLoop,
     buffers: TurnBuffers,
+    bell: Arc<OwnedFd>,
     /// The main thread's.
     sleep: Option<Sleep>,
     /// No turn follows the one that set this.
@@ -72,7 +79,7 @@ impl Turns {
             return false;
         }
         if !self.take().zip(self.sleep).is_some_and(|(wanted, it)| it.ends_in_time_for(wanted)) {
-            self.core.inbox.mailbox.ring();
+            rustix::io::write(&self.bell, &1u64.to_ne_bytes()).expect("an open eventfd takes a write");
         }
         true
     }
@@ -83,7 +90,8 @@ impl CoreLoop {
         let polls = [self.inbox.registry()].into_iter().chain(self.io_threads.polls());
         let polls = polls.map(Registry::try_clone).collect::<io::Result<Vec<_>>>()?;
         let (buffers, sleep, end, has_ended) = Default::default();
-        let turns = Arc::new(Mutex::new(Turns { core: self, buffers, sleep, end, has_ended }));
+        let bell = Arc::new(rustix::event::eventfd(0, rustix::event::EventfdFlags::CLOEXEC)?);
+        let turns = Arc::new(Mutex::new(Turns { core: self, bell: bell.clone(), buffers, sleep, end, has_ended }));
         let lent = Arc::downgrade(&turns);
         lock(&turns).core.inbox.allow_stand_in(move || {
             lent.upgrade().is_some_and(|turns| turns.try_lock().is_ok_and(|mut it| it.stand_in()))
@@ -95,7 +103,7 @@ impl CoreLoop {
                 return turns.end.take().expect("only this thread takes it");
             };
             drop(turns);
-            sleep.take(&polls)?;
+            sleep.take(&polls, &bell)?;
         }
     }
 }

@@ -414,6 +414,10 @@ impl<T> Node<T> {
         (until > self.now).then(|| until - self.now)
     }
 
+    pub fn has_open_round(&self) -> bool {
+        matches!(&self.stage, NodeStage::Member(me) if me.write_path.coordinator.gathers_until().is_some())
+    }
+
     /// There is one from [`Output::Admitted`] on. Running it is optional.
     pub fn tips_worker(&self) -> Option<crate::TipsWorker> {
         let NodeStage::Member(me) = &self.stage else { return None };

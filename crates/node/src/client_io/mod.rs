@@ -262,7 +262,7 @@ impl IoThreads {
 
     /// A sleep up to `until` that ends when a held door has something to do.
     pub fn listen_to_held(&mut self, now: Instant, until: Instant) -> Sleep {
-        let mut sleep = Sleep { until, doors: 0 };
+        let mut sleep = Sleep { until, doors: 0, peers: true };
         for (number, thread) in self.threads.iter_mut().enumerate() {
             let Some(door) = thread.held() else { continue };
             let has_no_mail = door.inbox.listen(Urgency::Routine);

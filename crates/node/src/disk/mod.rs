@@ -151,6 +151,10 @@ impl NodeDisk {
         });
     }
 
+    pub fn is_syncing(&self) -> bool {
+        self.synced < self.issued && self.waited < Duration::from_millis(2)
+    }
+
     pub fn compact(&mut self, checkpoint: LogRecord) {
         self.batch.push(LogJob::Compact(checkpoint));
     }

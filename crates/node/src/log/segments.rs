@@ -57,6 +57,7 @@ impl Segment {
         let _slow = crate::Slow::watch("put");
         let file = self.file.as_ref().expect("the latest segments are open");
         file.write_all_at(blocks, offset)?;
+        (0..2).for_each(|_| std::thread::sleep(std::time::Duration::from_micros(tallyguard_protocol::knob!("fake", 0) / 2)));
         sync_data(file)
     }
 }
