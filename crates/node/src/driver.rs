@@ -112,7 +112,8 @@ impl CoreLoop {
         };
         let until = self.last_turn + rest;
         let nap = tallyguard_protocol::knob!("nap", 0);
-        let peers = !(self.disk.is_syncing() && !self.io_threads.is_busy() && (nap == 2 || nap == 1 && !self.node.has_open_round()));
+        let peers = !(self.disk.is_syncing() && !self.io_threads.is_busy() && (nap == 2 || nap == 1 && !self.node.has_open_round() || nap > 2 && self.node.most_votes() + 2 < nap as usize));
+        let until = if peers || !self.node.has_open_round() { until } else { until.min(self.last_turn + Duration::from_micros(tallyguard_protocol::knob!("napmax", 5000))) };
         match gathering {
             Some(_) => Sleep { until, doors: 0, peers },
             None => Sleep { peers, ..self.io_threads.listen_to_held(self.last_turn, until) },

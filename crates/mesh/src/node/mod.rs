@@ -414,6 +414,10 @@ impl<T> Node<T> {
         (until > self.now).then(|| until - self.now)
     }
 
+    pub fn most_votes(&self) -> usize {
+        if let NodeStage::Member(me) = &self.stage { me.write_path.coordinator.most_votes() } else { 0 }
+    }
+
     pub fn has_open_round(&self) -> bool {
         matches!(&self.stage, NodeStage::Member(me) if me.write_path.coordinator.gathers_until().is_some())
     }
