@@ -111,7 +111,7 @@ impl CoreLoop {
             false => self.node.wake_in().min(gathering.unwrap_or(Duration::MAX)),
         };
         let until = self.last_turn + rest;
-        let nap = tallyguard_protocol::knob!("nap", 0);
+        let nap = tallyguard_protocol::knob!("nap", 2);
         let peers = !(self.disk.is_syncing() && !self.io_threads.is_busy() && (nap == 2 || nap == 1 && !self.node.has_open_round() || nap > 2 && self.node.most_votes() + 2 < nap as usize));
         let until = if peers || !self.node.has_open_round() { until } else { until.min(self.last_turn + Duration::from_micros(tallyguard_protocol::knob!("napmax", 5000))) };
         match gathering {

@@ -410,7 +410,7 @@ impl<T> Node<T> {
     /// of their own, if they are handed over before any other.
     pub fn gathers_for(&self) -> Option<Duration> {
         let NodeStage::Member(me) = &self.stage else { return None };
-        let until = me.write_path.coordinator.gathers_until()?;
+        let until = me.write_path.coordinator.next_round()?;
         (until > self.now).then(|| until - self.now)
     }
 

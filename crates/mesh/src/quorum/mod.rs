@@ -17,7 +17,7 @@
 //! | `coordinator` | Where each request goes next, and the one way out for an ack |
 //! | `owner_request` | The record that would ack a request in a round |
 //! | `rounds` | Gathering requests into rounds, and counting votes |
-//! | `near_majority` | Which voters a large round goes to first |
+//! | `near_majority`, `flow` | Which voters a round goes to first, under a heavy load |
 //! | `acceptor`, `tips` | A voter's part in a round, and what it keeps |
 //! | `submitter` | What this voter asks the leader to put in the log |
 
@@ -25,6 +25,7 @@ mod acceptor;
 mod coordinator;
 mod drain;
 mod effect;
+mod flow;
 mod messages;
 mod near_majority;
 mod owner_request;
