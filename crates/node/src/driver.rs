@@ -4,13 +4,15 @@
 use crate::admin_queue::AdminQueue;
 use crate::client_io::{IoThreads, RequestOutcome};
 use crate::disk::NodeDisk;
+use crate::gate::StopGate;
 use crate::input::{Input, Ticket};
 use crate::mailbox::{MailboxReceiver, Urgency};
 use crate::migration_sender::MigrationSender;
 use crate::monitor::{Metrics, Reporter};
 use crate::peers::attest::Attestor;
 use crate::peers::{Connector, Peers};
-use crate::threads::{spawn, spawn_vital};
+use crate::stopping::StopNote;
+use crate::threads::{spawn_background, spawn_vital};
 use crate::turns::Sleep;
 use std::collections::VecDeque;
 use std::io;
@@ -36,6 +38,7 @@ pub struct PeerPort {
 
 pub struct CoreLoop {
     pub node: Node<Ticket>,
+    pub gate: &'static StopGate<StopNote>,
     pub credentials: Arc<Credentials>,
     pub certificate: Option<CellCertificate>,
     pub inbox: MailboxReceiver<Input>,
@@ -78,6 +81,7 @@ impl CoreLoop {
         drop(slow);
         let slow = crate::Slow::watch("poll");
         self.node.poll(now - self.started, outputs);
+        self.gate.pass(|_| ());
         drop(slow);
         let _slow = crate::Slow::watch("out");
         self.io_threads.last_round = self.node.last_round();
@@ -127,6 +131,7 @@ impl CoreLoop {
             Input::Admin(call) => self.admin_queue.enqueue(call),
             Input::Disk(event) => self.disk.hear(event, &mut self.node),
             Input::RestartObstacle(obstacle) => self.node.set_restart_obstacle(obstacle),
+            Input::Halt => self.node.halt_unasked(),
             Input::Linked(link) => self.peers.add(*link, self.inbox.registry(), &mut self.node),
             Input::TaskDone(result) => self.node.finish_task(*result),
             Input::Coded => {}
@@ -182,6 +187,9 @@ impl CoreLoop {
                 self.start_tips_worker()?;
                 self.serve_programs(&secret)
             }
+            Output::ToKeeper(_) | Output::ReadLog(_) | Output::Resumed(_) => {
+                unreachable!("the node was given no keeper")
+            }
             Output::Exit(reason) => return Ok(Some(reason)),
         }
         Ok(None)
@@ -191,7 +199,7 @@ impl CoreLoop {
     fn start_task(&self, task: SnapshotTask) {
         let core = self.inbox.mailbox.clone();
         if let Err(why) =
-            spawn("snapshot task", move || core.post(Input::TaskDone(Box::new(task.run()))))
+            spawn_background("snapshot task", move || core.post(Input::TaskDone(Box::new(task.run()))))
         {
             tracing::warn!(%why, "cannot work on a snapshot yet");
         }
@@ -201,7 +209,8 @@ impl CoreLoop {
     fn enter_cell(&mut self, certificate: CellCertificate) -> io::Result<()> {
         let certificate = self.certificate.insert(certificate);
         let mailbox = self.inbox.mailbox.clone();
-        self.disk.open_log(&self.credentials, certificate)?;
+        let log = self.disk.open_log(&self.credentials, certificate)?;
+        self.gate.pass(|note| note.log = Some(log));
         let PeerPort { listener, addresses } =
             self.peer_port.take().expect("a node has one charter");
         Connector {

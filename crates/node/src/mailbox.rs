@@ -3,10 +3,15 @@
 //! Waking a thread costs more than checking a dozen MACs, so a sender rings only if it must.
 
 use crate::threads::lock;
-use mio::{Events, Poll, Registry, Token, Waker};
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Registry, Token};
+use rustix::event::{EventfdFlags, eventfd};
 use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
+
+const BELL: Token = Token(usize::MAX);
 
 /// How much a message matters, and how much it takes to wake a thread.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,7 +31,7 @@ struct MailboxState<T> {
 /// Senders bound what they post by their own budgets.
 pub struct Mailbox<T> {
     contents: Mutex<MailboxState<T>>,
-    waker: Waker,
+    bell: OwnedFd,
     /// Does the owner's work on the caller's thread, or returns false.
     stand_in: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
 }
@@ -67,7 +72,12 @@ impl<T> Mailbox<T> {
 
     /// Ends the owner's sleep, or its next one.
     pub fn ring(&self) {
-        self.waker.wake().expect("an open eventfd takes a write");
+        rustix::io::write(&self.bell, &1u64.to_ne_bytes()).expect("an open eventfd takes a write");
+    }
+
+    /// It is readable from a ring until the owner next polls.
+    pub fn bell(&self) -> &OwnedFd {
+        &self.bell
     }
 }
 
@@ -83,8 +93,9 @@ impl<T> MailboxReceiver<T> {
         let poll = Poll::new()?;
         let contents =
             Mutex::new(MailboxState { messages: Vec::new(), highest: None, wakes_for: None });
-        let waker = Waker::new(poll.registry(), Token(usize::MAX))?;
-        let mailbox = Mailbox { contents, waker, stand_in: OnceLock::new() };
+        let bell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        poll.registry().register(&mut SourceFd(&bell.as_raw_fd()), BELL, Interest::READABLE)?;
+        let mailbox = Mailbox { contents, bell, stand_in: OnceLock::new() };
         Ok(Self { mailbox: Arc::new(mailbox), poll, events: Events::with_capacity(1024) })
     }
 
@@ -134,6 +145,9 @@ impl<T> MailboxReceiver<T> {
             }
         }
         lock(&self.mailbox.contents).wakes_for = None;
+        if self.events.iter().any(|event| event.token() == BELL) {
+            rustix::io::read(&self.mailbox.bell, &mut [0; 8])?;
+        }
         Ok(&self.events)
     }
 }

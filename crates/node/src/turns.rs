@@ -43,9 +43,6 @@ impl Sleep {
         heard.push(PollFd::new(bell, PollFlags::IN));
         let rest = Timespec::try_from(rest).expect("the core sleeps for milliseconds");
         match rustix::event::poll(&mut heard, Some(&rest)) {
-            Ok(_) if heard.last().is_some_and(|it| !it.revents().is_empty()) => {
-                Ok(_ = rustix::io::read(bell, &mut [0; 8])?)
-            }
             Ok(_) | Err(rustix::io::Errno::INTR) => Ok(()),
             Err(error) => Err(error.into()),
         }
@@ -55,7 +52,6 @@ impl Sleep {
 struct Turns {
     core: CoreLoop,
     buffers: TurnBuffers,
-    bell: Arc<OwnedFd>,
     /// The main thread's.
     sleep: Option<Sleep>,
     /// No turn follows the one that set this.
@@ -79,7 +75,7 @@ impl Turns {
             return false;
         }
         if !self.take().zip(self.sleep).is_some_and(|(wanted, it)| it.ends_in_time_for(wanted)) {
-            rustix::io::write(&self.bell, &1u64.to_ne_bytes()).expect("an open eventfd takes a write");
+            self.core.inbox.mailbox.ring();
         }
         true
     }
@@ -90,8 +86,8 @@ impl CoreLoop {
         let polls = [self.inbox.registry()].into_iter().chain(self.io_threads.polls());
         let polls = polls.map(Registry::try_clone).collect::<io::Result<Vec<_>>>()?;
         let (buffers, sleep, end, has_ended) = Default::default();
-        let bell = Arc::new(rustix::event::eventfd(0, rustix::event::EventfdFlags::CLOEXEC)?);
-        let turns = Arc::new(Mutex::new(Turns { core: self, bell: bell.clone(), buffers, sleep, end, has_ended }));
+        let mailbox = self.inbox.mailbox.clone();
+        let turns = Arc::new(Mutex::new(Turns { core: self, buffers, sleep, end, has_ended }));
         let lent = Arc::downgrade(&turns);
         lock(&turns).core.inbox.allow_stand_in(move || {
             lent.upgrade().is_some_and(|turns| turns.try_lock().is_ok_and(|mut it| it.stand_in()))
@@ -103,7 +99,7 @@ impl CoreLoop {
                 return turns.end.take().expect("only this thread takes it");
             };
             drop(turns);
-            sleep.take(&polls, &bell)?;
+            sleep.take(&polls, mailbox.bell())?;
         }
     }
 }

@@ -2,7 +2,7 @@
 //! in slices, so a snapshot in transit does not hold up the core.
 
 use super::channel::EncryptedChannel;
-use crate::threads::spawn;
+use crate::threads::spawn_background;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::collections::VecDeque;
@@ -191,7 +191,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> MessageLink<M> {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> io::Result<Receiver<T>> {
         let ((finish, result), wake_core) = (channel(), self.wake_core.clone());
-        spawn("peer coder", move || {
+        spawn_background("peer coder", move || {
             finish.send(work()).ok();
             wake_core();
         })?;
