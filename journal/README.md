@@ -43,6 +43,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [One group](one-group.md) | Should a cell run several Raft groups? |
 | | [Recovery](recovery.md) | What opens a cell whose majority has restarted? |
 | | [Ending and parking](parking-model.md) | Can a recovery fork a cell whose stopped members may resume? |
+| | [Parking in the core](parking.md) | When does a launch resume a member, and which of its bugs does the simulator catch? |
 | | [An interrupted recovery](interrupted-recovery.md) | What if that is itself cut off? |
 | | [Activation](activation.md) | Why is an abandoned recovery harmless, and who vouches for the list of voters? |
 | | [Succession](succession.md) | Who decides which successor serves, when any directory may be old? |
@@ -80,8 +81,11 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [A local mesh](local-mesh.md) | How do `dev`, `demo`, `bench` and the tests start one? |
 | Checks | [The simulator](simulator.md) | What did a million seeds find? |
 | | [A model of quorum writes](quorum-model.md) | Does the real round logic keep its promises in every order of events? |
+| | [Tagged names](tagged-names.md) | How does creating a volume touch one cell, and where does its time go? |
 | | [Modelling many cells](many-cells-model.md) | Do the planned names, retirements and revocations survive old directories, recoveries and a lying cell? |
 | | [A harsh owner for the simulator](harsh-owner.md) | Why did a million clean seeds miss four rollbacks? |
+| | [Elections on slow disks](slow-disk-elections.md) | Why did a vote wait for a disk that it is never written to? |
+| | [One ceremony for many cells](bundles.md) | How do holders sign ten recoveries, and still read the one that matters? |
 | | [Checking succession](checking-succession.md) | How do the model and the simulator run the operator's real rules? |
 | | [Simulating quorum writes](simulating-quorum-writes.md) | How is an answer audited when no log orders the writes? |
 | | [The adversarial host](adversarial-host.md) | How do we know that an attack bites? |

@@ -18,7 +18,7 @@ use tallyguard_protocol::order::{Action, Order};
 
 #[test]
 fn every_heading_with_commands_is_rehearsed_here() {
-    assert_rehearsed(PAGE, include_str!("rolling.rs"));
+    assert_rehearsed(PAGE, concat!(include_str!("rolling.rs"), include_str!("two_cells.rs")));
 }
 
 #[test]
@@ -150,7 +150,7 @@ fn an_order_of_level_5_breaks_no_link_to_a_leader_of_0_4() {
     let order = Order {
         cell: mesh.cell(None).unwrap().charter().unwrap().id(),
         sequence: operator.shell("tallyguard order next").trim().parse().unwrap(),
-        action: Action::EnterFor { volumes: vec![], program: "kv".into(), nonce: Hash::random() },
+        action: Action::Tag { salt: Hash::random() },
     };
     let request = AdminRequest::Order(Box::new(signer.sign(order)));
     let status = operator.status();
