@@ -70,7 +70,6 @@ impl CoreLoop {
         let TurnBuffers { inputs, outputs } = buffers;
         self.inbox.ready_sockets()?.iter().for_each(|event| self.peers.note(event));
         let now = Instant::now();
-        let slow = crate::Slow::watch("in");
         self.io_threads.read_held(now)?;
         self.inbox.collect(inputs);
         self.peers.receive(now, &mut self.node);
@@ -78,12 +77,8 @@ impl CoreLoop {
         self.start_requests();
         self.admin_queue.serve(&mut self.node, &mut self.io_threads);
 
-        drop(slow);
-        let slow = crate::Slow::watch("poll");
         self.node.poll(now - self.started, outputs);
         self.gate.pass(|_| ());
-        drop(slow);
-        let _slow = crate::Slow::watch("out");
         self.io_threads.last_round = self.node.last_round();
         for output in outputs.drain(..) {
             if let Some(reason) = self.carry_out(output)? {
@@ -107,21 +102,21 @@ impl CoreLoop {
     /// What must bring the next turn. From now on, the mailboxes ring for it.
     pub fn plan_sleep(&mut self) -> Sleep {
         // While a round gathers, more requests can wait in their sockets or the mailbox just as well.
-        let gathering = self.node.gathers_for().filter(|_| tallyguard_protocol::knob!("deaf", 1) == 1);
+        let gathering = self.node.gathers_for();
         let least = if gathering.is_some() { Urgency::Urgent } else { Urgency::Routine };
         let has_work = self.peers.has_work() || !self.requests.is_empty();
         let rest = match has_work || !self.inbox.listen(least) {
             true => Duration::ZERO,
             false => self.node.wake_in().min(gathering.unwrap_or(Duration::MAX)),
         };
-        let until = self.last_turn + rest;
-        let nap = tallyguard_protocol::knob!("nap", 2);
-        let peers = !(self.disk.is_syncing() && !self.io_threads.is_busy() && (nap == 2 || nap == 1 && !self.node.has_open_round() || nap > 2 && self.node.most_votes() + 2 < nap as usize));
-        let until = if peers || !self.node.has_open_round() { until } else { until.min(self.last_turn + Duration::from_micros(tallyguard_protocol::knob!("napmax", 5000))) };
-        match gathering {
-            Some(_) => Sleep { until, doors: 0, peers },
-            None => Sleep { peers, ..self.io_threads.listen_to_held(self.last_turn, until) },
+        // Likewise, the peers' rounds cannot be written before the sync ends, which brings a turn.
+        let turn_is_near = self.disk.ends_a_sync_soon() && !self.io_threads.is_busy();
+        let peers = !turn_is_near || self.node.expects_votes();
+        let mut sleep = Sleep { until: self.last_turn + rest, doors: 0, peers };
+        if gathering.is_none() {
+            self.io_threads.listen_to_held(self.last_turn, &mut sleep);
         }
+        sleep
     }
 
     fn take(&mut self, input: Input) {
@@ -198,9 +193,9 @@ impl CoreLoop {
     /// With no thread to be had the task is lost, and its snapshot starts again.
     fn start_task(&self, task: SnapshotTask) {
         let core = self.inbox.mailbox.clone();
-        if let Err(why) =
-            spawn_background("snapshot task", move || core.post(Input::TaskDone(Box::new(task.run()))))
-        {
+        if let Err(why) = spawn_background("snapshot task", move || {
+            core.post(Input::TaskDone(Box::new(task.run())))
+        }) {
             tracing::warn!(%why, "cannot work on a snapshot yet");
         }
     }

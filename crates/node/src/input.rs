@@ -2,6 +2,7 @@
 
 use crate::peers::NewLink;
 use std::io;
+use std::time::Duration;
 use tallyguard_enclave::Dir;
 use tallyguard_io::ConnectionId;
 use tallyguard_mesh::TaskResult;
@@ -52,7 +53,10 @@ pub struct AdminCall {
 
 /// What the disk's threads tell the core.
 pub enum DiskEvent {
-    Synced(u64),
+    Synced {
+        sequence_number: u64,
+        took: Duration,
+    },
     Failed(io::Error),
     WantsCheckpoint,
     Working,

@@ -46,26 +46,3 @@ pub use stored_logs::read_logs;
 #[cfg(doc)]
 #[doc = include_str!("formats.md")]
 pub mod formats {}
-
-/// For trials: notes a stretch of work that takes long, with the processor time that it had.
-struct Slow(&'static str, std::time::Instant, Option<rustix::time::Timespec>);
-
-impl Slow {
-    fn watch(what: &'static str) -> Self {
-        let cpu = || rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
-        Self(what, std::time::Instant::now(), (tallyguard_protocol::knob!("slow", 0) > 0).then(cpu))
-    }
-}
-
-impl Drop for Slow {
-    fn drop(&mut self) {
-        let took = self.1.elapsed().as_millis() as u64;
-        if let Some(before) = self.2 && took >= tallyguard_protocol::knob!("slow", 0) {
-            let cpu = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime) - before;
-            let at = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
-            let line = format!("{at:.3} {} {} {took} {}\n", std::process::id(), self.0, cpu.tv_sec * 1000 + cpu.tv_nsec / 1_000_000);
-            let file = std::fs::File::options().append(true).open("/dev/shm/tallyguard-trial.log");
-            std::io::Write::write_all(&mut file.unwrap(), line.as_bytes()).ok();
-        }
-    }
-}

@@ -17,7 +17,7 @@ use tallyguard_mesh::ExitReason;
 /// A timer may be this late, rather than wake the main thread only to set it.
 const TIMER_SLACK: Duration = Duration::from_micros(500);
 
-/// What wakes the main thread, besides its peers and its mailbox.
+/// What wakes the main thread, besides its mailbox.
 #[derive(Debug, Clone, Copy)]
 pub struct Sleep {
     pub until: Instant,
@@ -28,7 +28,9 @@ pub struct Sleep {
 
 impl Sleep {
     fn ends_in_time_for(self, wanted: Self) -> bool {
-        wanted.doors & !self.doors == 0 && wanted.peers <= self.peers && self.until <= wanted.until + TIMER_SLACK
+        wanted.doors & !self.doors == 0
+            && wanted.peers <= self.peers
+            && self.until <= wanted.until + TIMER_SLACK
     }
 
     /// `polls` has the core's, and then each door's.
@@ -71,7 +73,7 @@ impl Turns {
 
     /// A busy node's turns are long, and the disk must not stand idle for them.
     fn stand_in(&mut self) -> bool {
-        if self.core.io_threads.is_busy() && tallyguard_protocol::knob!("standin", 1) < 2 || tallyguard_protocol::knob!("standin", 1) == 0 {
+        if self.core.io_threads.is_busy() {
             return false;
         }
         if !self.take().zip(self.sleep).is_some_and(|(wanted, it)| it.ends_in_time_for(wanted)) {

@@ -46,16 +46,3 @@ pub mod zone_margin;
 #[cfg(doc)]
 #[doc = include_str!("wire-format.md")]
 pub mod wire_format {}
-
-/// A setting for trials, from words such as `gap=1000` in a file.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            let text = std::fs::read_to_string("/tmp/tallyguard-trial").unwrap_or_default();
-            let mut words = text.split([',', ' ', '\n']);
-            words.find_map(|it| it.strip_prefix(concat!($name, "="))?.parse().ok()).unwrap_or($default)
-        });
-        *VALUE
-    }};
-}

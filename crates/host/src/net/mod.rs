@@ -4,7 +4,6 @@ mod allowance;
 mod chatter;
 mod clients;
 mod datagrams;
-mod fan_out;
 mod uplinks;
 
 pub(crate) use clients::{Clients, listen};

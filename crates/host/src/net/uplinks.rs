@@ -52,7 +52,6 @@ struct Sockets {
     readable_lanes: Vec<LinkId>,
     unflushed: Vec<LinkId>,
     broken: Vec<(LinkId, Broken)>,
-    fan_out: super::fan_out::FanOut,
 }
 
 impl Uplink {
@@ -123,9 +122,6 @@ impl<D: Downlinks> RelayLinks for Wiring<'_, D> {
     }
 
     fn send_up(&mut self, link: LinkId, envelope: Envelope) {
-        if self.sockets.links[link].wanted == Some(SHORT_REPLIES_WANTED) {
-            self.sockets.fan_out.note(link, envelope);
-        }
         let Uplink { stream: Some(stream), lane, chatter, .. } = &mut self.sockets.links[link]
         else {
             return;
@@ -175,7 +171,6 @@ impl Uplinked {
             readable_lanes: Vec::new(),
             unflushed: Vec::new(),
             broken: Vec::new(),
-            fan_out: Default::default(),
         };
         Self {
             relay: Relay::new(kind, &roles, seed, Instant::now()),
@@ -278,14 +273,6 @@ impl Uplinked {
             if released && let Err(why) = flush(stream) {
                 self.close(id, &why, now);
             }
-            if released && let Some((copies, others)) = self.sockets.fan_out.take_copies(id) {
-                for other in others {
-                    let Uplink { stream: Some(stream), chatter, .. } = &mut self.sockets.links[other] else { continue };
-                    tallyguard_io::Envelopes(&copies).for_each(|it| chatter.asked(it.kind));
-                    stream.socket.unsent.extend_from_slice(&copies);
-                    flush(stream).ok();
-                }
-            }
             !released
         });
         self.sockets.unflushed = unflushed;
@@ -361,7 +348,6 @@ impl Uplinked {
             return Ok(());
         }
         link.lane.iter_mut().for_each(|lane| lane.note(envelope, now));
-        let Some(id) = self.sockets.fan_out.count(id, envelope) else { return Ok(()) };
         let envelope = restore(envelope, &self.relay, &mut self.restored);
         let mut wiring = Wiring { sockets: &mut self.sockets, registry, down };
         Ok(self.relay.upstream_sent(id, envelope, now, &mut wiring)?)

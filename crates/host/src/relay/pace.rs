@@ -39,7 +39,7 @@ impl Load {
     }
 
     fn usual_gap(self) -> Duration {
-        Duration::from_micros(tallyguard_protocol::knob!("relay", USUAL_GAP.as_micros() as u64)).min(self.best.saturating_add(self.queueing) / PACKETS_IN_FLIGHT)
+        USUAL_GAP.min(self.best.saturating_add(self.queueing) / PACKETS_IN_FLIGHT)
     }
 
     /// When the next packet may leave.

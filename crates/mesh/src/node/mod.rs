@@ -455,12 +455,9 @@ impl<T> Node<T> {
         (until > self.now).then(|| until - self.now)
     }
 
-    pub fn most_votes(&self) -> usize {
-        if let NodeStage::Member(me) = &self.stage { me.write_path.coordinator.most_votes() } else { 0 }
-    }
-
-    pub fn has_open_round(&self) -> bool {
-        matches!(&self.stage, NodeStage::Member(me) if me.write_path.coordinator.gathers_until().is_some())
+    /// Whether a peer's next message may well let it answer a program.
+    pub fn expects_votes(&self) -> bool {
+        matches!(&self.stage, NodeStage::Member(me) if me.write_path.coordinator.expects_votes())
     }
 
     /// There is one from [`Output::Admitted`] on. Running it is optional.

@@ -17,7 +17,7 @@ pub(super) struct Flow {
 impl Flow {
     pub fn count(&mut self, requests: usize, now: Duration) {
         if now - self.since >= WINDOW {
-            let is_heavy = Duration::from_millis(1) * self.requests >= (now - self.since) * tallyguard_protocol::knob!("heavy", HEAVY.into()) as u32;
+            let is_heavy = Duration::from_millis(1) * self.requests >= (now - self.since) * HEAVY;
             *self = Self { since: now, requests: 0, is_heavy };
         }
         self.requests = self.requests.saturating_add(requests as u32);

@@ -53,7 +53,7 @@ pub(super) struct HeldBack {
 
 #[derive(Debug, Clone)]
 pub(super) struct NearMajority {
-    pub me: MemberId,
+    me: MemberId,
     delays: BTreeMap<MemberId, Delay>,
 }
 

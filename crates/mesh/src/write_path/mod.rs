@@ -107,7 +107,7 @@ impl<T> WritePath<T> {
         while let Some(HeldVote { since, coordinator, vote, .. }) = self.held_votes.release(synced)
         {
             self.send_vote(coordinator, Vote { sync: (*now - since).into(), ..vote }, out);
-            self.coordinator.note_sync_end(*now);
+            self.coordinator.note_sync_end();
         }
         let state = state_machine.state();
         let situation = (consensus.leader(), consensus.term(), state.rules.index);

@@ -249,7 +249,7 @@ impl IoThreads {
     pub fn read_held(&mut self, now: Instant) -> io::Result<()> {
         self.load.review(now);
         for (thread, handle) in self.threads.iter_mut().zip(&self.handles) {
-            thread.move_door(!self.load.is_busy() && handle.load() <= MAX_HELD_LINKS && tallyguard_protocol::knob!("hold", 1) == 1);
+            thread.move_door(!self.load.is_busy() && handle.load() <= MAX_HELD_LINKS);
             thread.held().map_or(Ok(()), |door| door.poll_and_read(now))?;
         }
         Ok(())
@@ -260,17 +260,15 @@ impl IoThreads {
         self.threads.iter_mut().filter_map(DoorThread::held).for_each(|door| _ = door.answer(now));
     }
 
-    /// A sleep up to `until` that ends when a held door has something to do.
-    pub fn listen_to_held(&mut self, now: Instant, until: Instant) -> Sleep {
-        let mut sleep = Sleep { until, doors: 0, peers: true };
+    /// Has `sleep` end when a held door has something to do.
+    pub fn listen_to_held(&mut self, now: Instant, sleep: &mut Sleep) {
         for (number, thread) in self.threads.iter_mut().enumerate() {
             let Some(door) = thread.held() else { continue };
             let has_no_mail = door.inbox.listen(Urgency::Routine);
             let due = if has_no_mail { door.links.table.wake_at(now) } else { Some(now) };
-            sleep.until = sleep.until.min(due.unwrap_or(until));
+            sleep.until = sleep.until.min(due.unwrap_or(sleep.until));
             sleep.doors |= 1 << number;
         }
-        sleep
     }
 
     /// Gives the I/O threads a moment to send their last replies, before the process exits.

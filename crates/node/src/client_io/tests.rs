@@ -579,3 +579,34 @@ fn only_new_attested_launches_earn_a_link_the_fast_lane() {
     // Four launches earned 16 places, and three of those are spent.
     assert_eq!(shake_hands(&vec![first; 20]), 2 + 7);
 }
+
+#[test]
+fn no_request_or_answer_is_lost_while_the_door_moves_between_the_core_and_its_thread() {
+    let mut rig = Rig::leading();
+    let (mut client, session) = (rig.connect(), rig.session(1));
+    let move_door = |rig: &mut Rig, to_core| {
+        let thread = &mut rig.io_threads.threads[0];
+        while thread.held().is_some() != to_core {
+            thread.move_door(to_core);
+            std::thread::yield_now();
+        }
+    };
+    for serial in 0..40 {
+        client.stream.write_all(&heads(&session, [serial])).unwrap();
+        move_door(&mut rig, serial & 1 == 0);
+        let (request, ticket) = loop {
+            if let Some(door) = rig.io_threads.threads[0].held() {
+                door.poll_and_read(Instant::now()).unwrap();
+            }
+            if let [admitted] = rig.admitted()[..] {
+                break admitted;
+            }
+        };
+        assert_eq!(request.serial, serial);
+        rig.io_threads.respond(ticket, RequestOutcome::Answer(UNKNOWN));
+        rig.io_threads.flush();
+        move_door(&mut rig, serial & 2 == 0);
+        rig.io_threads.answer_held(Instant::now());
+        assert_eq!(session.open_reply(&client.receive().unwrap().1).unwrap().serial, serial);
+    }
+}

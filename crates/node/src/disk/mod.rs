@@ -25,6 +25,8 @@ use tallyguard_protocol::disk::DiskFault;
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::token::Credentials;
 
+/// The peers may go unread during a sync that is shorter than this.
+const QUICK: Duration = Duration::from_millis(2);
 /// A disk that finishes no write for this long is named as hung.
 const HUNG: Duration = Duration::from_secs(1);
 /// A checkpoint gets this much longer for each volume, which allows for 25 MB a second.
@@ -61,6 +63,8 @@ pub struct NodeDisk {
     checkpoint: (u64, Duration),
     /// How long the disk has had work and finished none.
     waited: Duration,
+    /// How long its last sync took.
+    last_wait: Duration,
     /// When a disk that stays idle is tried. None while that is under way.
     next_probe: Option<Instant>,
     last_turn: Instant,
@@ -108,6 +112,7 @@ impl NodeDisk {
             synced: 0,
             checkpoint: (0, Duration::ZERO),
             waited: Duration::ZERO,
+            last_wait: Duration::MAX,
             next_probe: Some(Instant::now()),
             last_turn: Instant::now(),
             next_sizing: Instant::now(),
@@ -129,8 +134,9 @@ impl NodeDisk {
             core.post_and_stand_in(Input::Disk(match event {
                 LogEvent::Synced { sequence_number, started, appended } => {
                     after_sync(appended);
-                    metrics.sync_seconds.observe(started.elapsed().as_secs_f64());
-                    DiskEvent::Synced(sequence_number)
+                    let took = started.elapsed();
+                    metrics.sync_seconds.observe(took.as_secs_f64());
+                    DiskEvent::Synced { sequence_number, took }
                 }
                 LogEvent::Failed(error) => DiskEvent::Failed(error),
                 LogEvent::WantsCheckpoint => DiskEvent::WantsCheckpoint,
@@ -156,8 +162,9 @@ impl NodeDisk {
         });
     }
 
-    pub fn is_syncing(&self) -> bool {
-        self.synced < self.issued && self.waited < Duration::from_millis(2)
+    /// Whether a sync is under way, on a disk that has just been quick.
+    pub fn ends_a_sync_soon(&self) -> bool {
+        self.synced < self.issued && self.waited.max(self.last_wait) < QUICK
     }
 
     pub fn compact(&mut self, checkpoint: LogRecord) {
@@ -210,7 +217,7 @@ impl NodeDisk {
 
     pub fn hear<T>(&mut self, event: DiskEvent, node: &mut Node<T>) {
         match event {
-            DiskEvent::Synced(sequence_number) => {
+            DiskEvent::Synced { sequence_number, took } => {
                 assert!(
                     sequence_number <= self.issued,
                     "a sync covers only what was written before it"
@@ -224,7 +231,7 @@ impl NodeDisk {
                     );
                 }
                 self.synced = sequence_number;
-                self.waited = Duration::ZERO;
+                (self.waited, self.last_wait) = (Duration::ZERO, took);
                 self.next_probe = Some(self.last_turn + PROBE_PERIOD);
                 node.synced(sequence_number);
             }

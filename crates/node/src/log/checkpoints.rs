@@ -76,7 +76,6 @@ impl<R: Loggable> Checkpointer<R> {
             let CheckpointJob { number, checkpoint, start, replaces, awaited } = job;
             let (written, noted) = write(&dir, &keys, number, checkpoint, &mut files, awaited)?;
             note.start_from(&dir, noted, start);
-            let _slow = crate::Slow::watch("rm");
             dir.remove(&keys.name(LogFileKind::Checkpoint, number - 1).to_string())?;
             // Or a power cut could bring it back, to pass for the log if this one is damaged.
             if awaited {

@@ -29,14 +29,15 @@ const AWAITED: u64 = 2;
 #[derive(Debug, Clone, Copy)]
 pub struct LogSizes {
     pub segment: u64,
-    /// A larger frame is written once, or a disk that limits bytes would hold the cell back.
+    /// A larger frame is written once, or a disk that limits bytes would hold the cell back. That
+    /// takes a second sync, which makes the next frame larger still, so no usual load may reach it.
     pub largest_doubled: u64,
     pub least_sector: u64,
 }
 
 impl Default for LogSizes {
     fn default() -> Self {
-        Self { segment: SEGMENT_SIZE, largest_doubled: tallyguard_protocol::knob!("doubled", 128) << 10, least_sector: BLOCK as u64 }
+        Self { segment: SEGMENT_SIZE, largest_doubled: 512 << 10, least_sector: BLOCK as u64 }
     }
 }
 
@@ -54,10 +55,8 @@ pub struct Segment {
 impl Segment {
     /// Writes and syncs.
     pub fn put(&self, blocks: &[u8], offset: u64) -> io::Result<()> {
-        let _slow = crate::Slow::watch("put");
         let file = self.file.as_ref().expect("the latest segments are open");
         file.write_all_at(blocks, offset)?;
-        (0..2).for_each(|_| std::thread::sleep(std::time::Duration::from_micros(tallyguard_protocol::knob!("fake", 0) / 2)));
         sync_data(file)
     }
 }
@@ -117,7 +116,6 @@ impl Stock {
     }
 
     pub fn next(&self) -> io::Result<Segment> {
-        let _slow = crate::Slow::watch("stock");
         self.ready.recv().map_err(io::Error::other)?
     }
 

@@ -22,6 +22,9 @@ use tallyguard_enclave::Dir;
 
 /// How often every file is checked, even with nothing to write.
 const CHECK_PERIOD: Duration = Duration::from_millis(250);
+/// The end of each sync sends packets all over the cell. So a disk that is nearly as quick as memory
+/// counts as this slow, once a sync has more than a block. See `journal/one-batching-rule.md`.
+const SHORTEST_BUSY_SYNC: Duration = Duration::from_micros(400);
 /// So long after the last records an empty frame follows them, which would expose their loss.
 const CLOSING_DELAY: Duration = Duration::from_millis(20);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
@@ -189,7 +192,7 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
                 self.segment_bytes.store(self.segments as u64 * self.sizes.segment, Relaxed);
             }
             if appender.last_size() > BLOCK as u64 {
-                std::thread::sleep(Duration::from_micros(tallyguard_protocol::knob!("period", 0)).saturating_sub(started.elapsed()));
+                std::thread::sleep(SHORTEST_BUSY_SYNC.saturating_sub(started.elapsed()));
             }
         }
         Ok(())

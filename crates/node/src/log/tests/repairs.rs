@@ -98,9 +98,9 @@ fn a_bad_sector_is_passed_over_only_if_its_frame_is_whole_without_it() {
 #[test]
 fn a_large_frame_is_written_once_and_its_damage_is_reported() {
     let mut log = Written::honest();
-    let [records, _] = log.append_and_close(9);
-    assert_eq!(records.len(), 9);
-    log.wipe(&records[8..]);
+    let [records, _] = log.append_and_close(129);
+    assert_eq!(records.len(), 129);
+    log.wipe(&records[128..]);
     assert_eq!(log.read_damaged(), [0]);
 }
 
