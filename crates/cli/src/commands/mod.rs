@@ -1,6 +1,7 @@
 //! One file for each command. Each has its `Args`, and a `run` that calls into a library.
 
 mod attack;
+mod attest;
 mod bench;
 mod cell;
 mod check;
@@ -14,9 +15,11 @@ mod machine;
 mod manifest;
 mod node;
 mod order;
+mod placement;
 mod proof;
 mod recover;
 mod relay;
+mod rollout;
 mod root;
 mod run;
 mod signer;
@@ -37,6 +40,7 @@ pub enum CliCommand {
     Status(status::Args),
     Events(events::Args),
     Volume(volume::Args),
+    Attest(attest::Args),
     Proof(proof::Args),
     Root(root::Args),
     Machine(machine::Args),
@@ -52,6 +56,7 @@ pub enum CliCommand {
     /// Run a gateway, which packs the requests of many agents. It uses one core; run several.
     Gateway(relay::Args),
     Order(order::Args),
+    Rollout(rollout::Args),
     Recover(recover::Args),
     Bench(Box<bench::Args>),
     Check(check::Args),
@@ -75,6 +80,7 @@ impl CliCommand {
             Self::Status(args) => status::run(args, output),
             Self::Events(args) => events::run(args, output),
             Self::Volume(args) => volume::run(args, output),
+            Self::Attest(args) => attest::run(args, output),
             Self::Proof(args) => proof::run(args, output),
             Self::Root(args) => root::run(args, output),
             Self::Machine(args) => machine::run(args, output),
@@ -88,6 +94,7 @@ impl CliCommand {
             Self::Agent(args) => relay::run(relay::RelayKind::Agent, args, output),
             Self::Gateway(args) => relay::run(relay::RelayKind::Gateway, args, output),
             Self::Order(args) => order::run(args, output),
+            Self::Rollout(args) => rollout::run(args, output),
             Self::Recover(args) => recover::run(args, output),
             Self::Bench(args) => bench::run(*args, output),
             Self::Check(args) => check::run(args, output),
