@@ -112,5 +112,6 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Targets met and missed](scorecards.md) | How do the published figures stand against the targets, and against release 0.1? |
 | | [What limits a node](write-path.md) | Why did writes queue on half-idle machines, and which designs helped? |
 | | [Fewer wake-ups for each write](pacing-a-node.md) | Lanes, threads that stand in for the core, or fewer syncs and packets? |
+| | [One rule for batching](one-batching-rule.md) | What does each stage of a write cost at least, and which shape of the path is best? |
 | | [A journal for a host](host-journal.md) | Should a host's programs share their syncs? |
 | | [etcd as a peer](etcd-peer.md) | How is the comparison made fair? |
