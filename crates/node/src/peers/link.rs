@@ -54,6 +54,8 @@ pub struct MessageLink<M> {
     outgoing: VecDeque<Outgoing>,
     /// How much of the first of `outgoing` has been encrypted.
     taken: usize,
+    /// The emptied buffer of the last small messages, for the next.
+    spare: Vec<u8>,
     incoming: Vec<u8>,
     /// What is still to come of a message that is being passed over.
     unwanted: usize,
@@ -62,15 +64,18 @@ pub struct MessageLink<M> {
 
 impl<M: Serialize + DeserializeOwned + Send + 'static> MessageLink<M> {
     pub fn new(channel: EncryptedChannel, wake_core: Wake) -> Self {
-        let (outgoing, incoming) = Default::default();
+        let (outgoing, spare, incoming) = Default::default();
         let decoding = VecDeque::new();
-        Self { channel, wake_core, outgoing, taken: 0, incoming, unwanted: 0, decoding }
+        Self { channel, wake_core, outgoing, taken: 0, spare, incoming, unwanted: 0, decoding }
     }
 
     pub fn send(&mut self, message: &M) {
         match self.outgoing.back_mut() {
             Some(Outgoing::Small(bytes)) if bytes.len() < SLICE => encode(message, bytes),
-            _ => self.outgoing.push_back(Outgoing::Small(encoded(message))),
+            _ => {
+                encode(message, &mut self.spare);
+                self.outgoing.push_back(Outgoing::Small(std::mem::take(&mut self.spare)));
+            }
         }
     }
 
@@ -97,7 +102,11 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> MessageLink<M> {
                     self.channel.write(&bytes[self.taken..end], now);
                     self.taken = end;
                     if end == bytes.len() {
-                        self.outgoing.pop_front();
+                        if let Some(Outgoing::Small(spent)) = self.outgoing.pop_front() {
+                            self.spare = spent;
+                            self.spare.clear();
+                            self.spare.shrink_to(SLICE);
+                        }
                         self.taken = 0;
                     }
                 }
