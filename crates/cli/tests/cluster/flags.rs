@@ -43,7 +43,7 @@ fn arguments(verb: &str) -> String {
         "manifest program" => format!("{image} --name kv --volume here --out manifests"),
         "volume inspect" | "volume name" => "here".into(),
         "volume verify" => "here --disk .".into(),
-        "config merge" | "recover draft-halt" => "other".into(),
+        "config export" | "config merge" | "recover draft-halt" => "other".into(),
         "signer new" => "new.key --serial 1".into(),
         _ => String::new(),
     }
@@ -114,7 +114,9 @@ fn no_verb_passes_over_a_flag_of_its_group() {
                 code != Some(0) && refusals.iter().any(|it| stderr.contains(it)),
                 "{words}: {stderr}"
             );
-            if flag == "--cell" && !["order revoke-machine", "cell rebalance"].contains(&&*name) {
+            if flag == "--cell"
+                && !["order revoke-machine", "order reconcile", "cell rebalance"].contains(&&*name)
+            {
                 let mut exported = command(&mesh, &format!("{name} {}", arguments(&name)));
                 run(exported.env("TALLYGUARD_CELL", "nonesuch")).fails(2, "nonesuch");
             }
