@@ -11,7 +11,7 @@
 //! |---|---|
 //! | `launch` | From the host's settings to running threads |
 //! | `driver` | One turn of the core: feeds the state machine and carries out what it says |
-//! | `turns` | Which thread takes the next turn, and when |
+//! | `turns`, `sleep` | Which thread takes the next turn, and when |
 //! | `client_io` | The I/O threads for client links: MACs, handshakes and fair budgets |
 //! | `peers` | Attested, encrypted links to other nodes |
 //! | `log`, `disk` | The sealed log, and the core's use of it through the disk's faults |
@@ -31,6 +31,7 @@ mod mailbox;
 mod migration_sender;
 mod monitor;
 pub mod peers;
+mod sleep;
 mod stop_request;
 mod stopping;
 mod stored_logs;

@@ -5,53 +5,14 @@
 //! ends. That one then finds its next batch waiting, and under load sleeps only on the disk.
 
 use crate::driver::{CoreLoop, TurnBuffers};
+use crate::sleep::Sleep;
 use crate::threads::lock;
 use mio::Registry;
-use rustix::event::{PollFd, PollFlags, Timespec};
 use std::io;
-use std::os::fd::OwnedFd;
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
 use tallyguard_mesh::ExitReason;
 
-/// A timer may be this late, rather than wake the main thread only to set it.
-const TIMER_SLACK: Duration = Duration::from_micros(500);
-
-/// What wakes the main thread, besides its mailbox.
-#[derive(Debug, Clone, Copy)]
-pub struct Sleep {
-    pub until: Instant,
-    /// A bit for each door whose clients do.
-    pub doors: u32,
-    pub peers: bool,
-}
-
-impl Sleep {
-    fn ends_in_time_for(self, wanted: Self) -> bool {
-        wanted.doors & !self.doors == 0
-            && wanted.peers <= self.peers
-            && self.until <= wanted.until + TIMER_SLACK
-    }
-
-    /// `polls` has the core's, and then each door's.
-    fn take(self, polls: &[Registry], bell: &OwnedFd) -> io::Result<()> {
-        let rest = self.until - Instant::now();
-        if rest.is_zero() {
-            return Ok(());
-        }
-        let heard = self.doors << 1 | u32::from(self.peers);
-        let heard = polls.iter().enumerate().filter(|(at, _)| heard >> at & 1 == 1);
-        let mut heard: Vec<_> = heard.map(|(_, poll)| PollFd::new(poll, PollFlags::IN)).collect();
-        heard.push(PollFd::new(bell, PollFlags::IN));
-        let rest = Timespec::try_from(rest).expect("the core sleeps for milliseconds");
-        match rustix::event::poll(&mut heard, Some(&rest)) {
-            Ok(_) | Err(rustix::io::Errno::INTR) => Ok(()),
-            Err(error) => Err(error.into()),
-        }
-    }
-}
-
-struct Turns {
+struct CoreTurns {
     core: CoreLoop,
     buffers: TurnBuffers,
     /// The main thread's.
@@ -61,7 +22,7 @@ struct Turns {
     has_ended: bool,
 }
 
-impl Turns {
+impl CoreTurns {
     /// None if the node must exit.
     fn take(&mut self) -> Option<Sleep> {
         if !self.has_ended {
@@ -89,7 +50,7 @@ impl CoreLoop {
         let polls = polls.map(Registry::try_clone).collect::<io::Result<Vec<_>>>()?;
         let (buffers, sleep, end, has_ended) = Default::default();
         let mailbox = self.inbox.mailbox.clone();
-        let turns = Arc::new(Mutex::new(Turns { core: self, buffers, sleep, end, has_ended }));
+        let turns = Arc::new(Mutex::new(CoreTurns { core: self, buffers, sleep, end, has_ended }));
         let lent = Arc::downgrade(&turns);
         lock(&turns).core.inbox.allow_stand_in(move || {
             lent.upgrade().is_some_and(|turns| turns.try_lock().is_ok_and(|mut it| it.stand_in()))

@@ -9,7 +9,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 
-enum Place {
+enum DoorPlace {
     OnItsThread,
     AskedFor,
     WithTheCore(Box<Door>),
@@ -18,7 +18,7 @@ enum Place {
 pub struct DoorThread {
     /// It is readable when the door has news.
     pub poll: Registry,
-    place: Place,
+    place: DoorPlace,
     mailbox: Arc<Mailbox<IoMessage>>,
     from_thread: Receiver<Box<Door>>,
     to_thread: Sender<Box<Door>>,
@@ -38,26 +38,26 @@ impl DoorThread {
                 door = returned;
             }
         })?;
-        Ok(Self { poll, place: Place::OnItsThread, mailbox, from_thread, to_thread })
+        Ok(Self { poll, place: DoorPlace::OnItsThread, mailbox, from_thread, to_thread })
     }
 
     pub fn held(&mut self) -> Option<&mut Door> {
-        if let Place::WithTheCore(door) = &mut self.place { Some(door) } else { None }
+        if let DoorPlace::WithTheCore(door) = &mut self.place { Some(door) } else { None }
     }
 
     /// Takes the door a step toward the core or its own thread. It never waits.
     pub fn move_door(&mut self, to_core: bool) {
-        self.place = match (std::mem::replace(&mut self.place, Place::AskedFor), to_core) {
-            (Place::OnItsThread, true) => {
+        self.place = match (std::mem::replace(&mut self.place, DoorPlace::AskedFor), to_core) {
+            (DoorPlace::OnItsThread, true) => {
                 self.mailbox.post(IoMessage::GoToCore);
-                Place::AskedFor
+                DoorPlace::AskedFor
             }
-            (Place::AskedFor, _) => {
-                self.from_thread.try_recv().map_or(Place::AskedFor, Place::WithTheCore)
+            (DoorPlace::AskedFor, _) => {
+                self.from_thread.try_recv().map_or(DoorPlace::AskedFor, DoorPlace::WithTheCore)
             }
-            (Place::WithTheCore(door), false) => {
+            (DoorPlace::WithTheCore(door), false) => {
                 self.to_thread.send(door).expect("the thread waits for its door");
-                Place::OnItsThread
+                DoorPlace::OnItsThread
             }
             (place, _) => place,
         };

@@ -23,13 +23,13 @@ impl LoadMeter {
     }
 }
 
-pub struct Load {
+pub struct ClientLoad {
     pub meter: LoadMeter,
     window_start: Instant,
     is_busy: bool,
 }
 
-impl Load {
+impl ClientLoad {
     pub fn new(now: Instant) -> Self {
         Self { meter: LoadMeter::default(), window_start: now, is_busy: false }
     }
@@ -55,7 +55,7 @@ mod tests {
     #[test]
     fn a_flood_counts_at_once_and_only_a_calm_window_ends_it() {
         let mut now = Instant::now();
-        let mut load = Load::new(now);
+        let mut load = ClientLoad::new(now);
         let mut is_busy_after = |time, weight| {
             now += time;
             load.meter.add(weight);

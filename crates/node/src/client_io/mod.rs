@@ -26,13 +26,13 @@ mod worker;
 use crate::input::{Input, ReturnAddress, Ticket};
 use crate::mailbox::{Mailbox, MailboxReceiver, Urgency};
 use crate::monitor::Metrics;
+use crate::sleep::Sleep;
 use crate::threads::spawn;
-use crate::turns::Sleep;
 use admission::Admission;
 use door_thread::DoorThread;
 use handshake_pool::{HandshakeDone, HandshakePool};
 use links::ClientLinks;
-use load::Load;
+use load::ClientLoad;
 use machine_rates::MachineRates;
 use prometheus_client::metrics::counter::Counter;
 use std::io;
@@ -128,7 +128,7 @@ struct IoThreadHandle {
 pub struct IoThreads {
     handles: Vec<IoThreadHandle>,
     threads: Vec<DoorThread>,
-    load: Load,
+    load: ClientLoad,
     outboxes: Vec<Vec<IoMessage>>,
     handshake_pool: HandshakePool,
     /// Reported with the next responses, on links that ask.
@@ -149,7 +149,7 @@ impl IoThreads {
         let (traffic, heard_links) =
             (Traffic::new(Instant::now()), HeardLinks::new(Instant::now()));
         let (mut handles, rates) = (Vec::new(), MachineRates::new(Instant::now()));
-        let (mut threads, load) = (Vec::new(), Load::new(Instant::now()));
+        let (mut threads, load) = (Vec::new(), ClientLoad::new(Instant::now()));
         for io_thread in 0..sizes.io_threads as u16 {
             let inbox = MailboxReceiver::new()?;
             let handle = IoThreadHandle { mailbox: inbox.mailbox.clone(), load: Arc::default() };
