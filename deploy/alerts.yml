@@ -112,6 +112,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} would not come back after a crash. Mend that before you stop it."
+      - alert: TallyguardNoKeeper
+        expr: tallyguard_can_park == 0 and tallyguard_applied_index > 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has no keeper, and could not resume if most nodes crashed together."
       - alert: TallyguardCoreStuck
         expr: tallyguard_core_stuck == 1
         for: 1m

@@ -6,4 +6,5 @@
 
 pub mod admin_client;
 pub mod data_dir;
+pub mod keeper;
 pub mod settings;

@@ -67,6 +67,9 @@ pub struct Listening {
     /// A node of release 0.4 would read no more instructions after [`Instruction::Learn`].
     #[serde(default)]
     pub learns_addresses: bool,
+    /// The same for [`Instruction::LinkToKeeper`].
+    #[serde(default)]
+    pub parks: bool,
 }
 
 /// The bytes by which an image shows that its node reads this level. Up to level 3 none did.
@@ -88,6 +91,8 @@ pub enum Instruction {
     ChangeDirectory,
     /// What the host last found for this `host:port`, in case the node's own lookups fail.
     Learn(String, Vec<SocketAddr>),
+    /// The next message carries a socket that leads to this machine's keeper.
+    LinkToKeeper,
 }
 
 /// All that a node sends on that socket, once it holds its seat.

@@ -63,10 +63,18 @@ impl LocalMesh {
         };
         // A cell that has lost a voter's machine to a revocation may never be healthy again.
         match mesh.nodes.iter().all(|node| node.supervisor().is_some()) {
-            true => _ = mesh.wait_healthy(STARTUP_TIMEOUT)?,
+            true => retry(STARTUP_TIMEOUT, || mesh.check_can_park())?,
             false => retry(STARTUP_TIMEOUT, || mesh.check_is_open())?,
         }
         Ok(mesh)
+    }
+
+    fn check_can_park(&self) -> Result<()> {
+        let status = self.wait_healthy(STARTUP_TIMEOUT)?;
+        match status.nodes.iter().find(|node| node.has_keeper == Some(false)) {
+            Some(node) => Err(unavailable!("seat {} of {} has no keeper", node.seat, node.cell)),
+            None => Ok(()),
+        }
     }
 
     fn check_is_open(&self) -> Result<()> {
@@ -213,5 +221,6 @@ fn seat_node(
         job,
         policy: Policy { restart: options.restart, pid_file: Some(home.join(seat::PID)) },
         supervisor: Mutex::new(None),
+        keeper: Mutex::new(None),
     })
 }

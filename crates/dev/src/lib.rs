@@ -35,7 +35,9 @@ use tallyguard_ops::cell::Cell;
 use tallyguard_ops::{MeshDir, invalid, unavailable};
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::founding::Charter;
+use tallyguard_protocol::status::SeatState;
 use tallyguard_protocol::token::Machine;
+use tallyguard_supervisor::keeper::KeeperState;
 
 /// Generous, since a test machine may be starting many meshes on two cores.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
@@ -167,5 +169,12 @@ fn describe(mesh: &MeshDir, node: &mut NodeReport) {
     if Lock::is_held(&mesh.path) {
         let text = std::fs::read_to_string(home.join(seat::PID)).unwrap_or_default();
         node.pid = text.strip_suffix('\n').and_then(|pid| pid.parse().ok());
+        let text = std::fs::read(home.join(seat::KEEPER)).unwrap_or_default();
+        if let Ok(Some(KeeperState { pid, parked })) = serde_json::from_slice(&text) {
+            node.keeper_pid = Some(pid);
+            if node.pid.is_none() && !parked.is_empty() {
+                (node.state, node.member) = (SeatState::Parked, parked.last().copied());
+            }
+        }
     }
 }

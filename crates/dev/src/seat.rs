@@ -1,6 +1,7 @@
 //! One seat of a local mesh, with a host's powers over its node.
 
 use anyhow::{Result, bail};
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -10,12 +11,15 @@ use tallyguard_platform::Running;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::SeatId;
 use tallyguard_protocol::status::NodeStatus;
+use tallyguard_supervisor::keeper::KeeperSupervisor;
 use tallyguard_supervisor::node::{NodeJob, NodeProcess, Ports};
 use tallyguard_supervisor::supervisor::{FirstLaunch, Policy, Supervisor};
 
 pub(super) const DATA: &str = "data";
 pub(super) const PID: &str = "pid";
 pub(super) const LOG: &str = "node.log";
+/// Holds the keeper's state, or null.
+pub(super) const KEEPER: &str = "keeper.json";
 
 pub struct LocalNode {
     /// An index into [`super::LocalMesh::charters`].
@@ -30,6 +34,7 @@ pub struct LocalNode {
     pub(super) job: NodeJob,
     pub(super) policy: Policy,
     pub(super) supervisor: Mutex<Option<Supervisor>>,
+    pub(super) keeper: Mutex<Option<KeeperSupervisor>>,
 }
 
 impl LocalNode {
@@ -74,8 +79,35 @@ impl LocalNode {
     pub fn start_to(&self, purpose: FirstLaunch) -> Result<()> {
         let mut supervisor = self.supervisor();
         *supervisor = None;
+        self.start_keeper()?;
         *supervisor = Some(Supervisor::start(self.job.clone(), purpose, self.policy.clone())?);
         Ok(())
+    }
+
+    /// Starts the seat's keeper, unless it runs. It outlives the node's launches.
+    pub fn start_keeper(&self) -> Result<()> {
+        let (mut keeper, file) = (self.keeper(), self.log.with_file_name(KEEPER));
+        if keeper.is_none() {
+            let job = NodeJob { log: Some(self.log.with_file_name("keeper.log")), ..self.job() };
+            *keeper = Some(KeeperSupervisor::start(job, move |state| {
+                let (text, draft) =
+                    (serde_json::json!(state).to_string(), file.with_extension("new"));
+                if let Err(error) = fs::write(&draft, text).and_then(|()| fs::rename(&draft, &file))
+                {
+                    tracing::warn!(%error, ?file, "cannot record the keeper's state");
+                }
+            })?);
+        }
+        Ok(())
+    }
+
+    /// The seat has no keeper from now until the next start. Dropping the result kills this one.
+    pub fn take_keeper(&self) -> Option<KeeperSupervisor> {
+        self.keeper().take()
+    }
+
+    fn keeper(&self) -> MutexGuard<'_, Option<KeeperSupervisor>> {
+        self.keeper.lock().expect("no holder of the lock panics")
     }
 
     /// Launches one more node on this seat's machine, with ports of its own and no supervisor.

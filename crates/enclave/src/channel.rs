@@ -2,6 +2,7 @@
 //!
 //! Each is a four-byte length, which carries the files, then its [`wire`] encoding.
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
@@ -43,6 +44,12 @@ pub fn receive<T: DeserializeOwned, const FILES: usize>(
 pub fn is_hang_up(error: &io::Error) -> bool {
     use ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
     matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof)
+}
+
+/// Whether the other end has gone, or either has shut the socket. It does not wait.
+pub fn has_hung_up(socket: impl AsFd) -> bool {
+    let mut polled = [PollFd::new(&socket, PollFlags::RDHUP)];
+    poll(&mut polled, Some(&Timespec::default())) == Ok(1)
 }
 
 fn send_all(socket: BorrowedFd, mut bytes: &[u8], mut files: &[BorrowedFd]) -> io::Result<()> {

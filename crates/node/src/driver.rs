@@ -6,9 +6,11 @@ use crate::client_io::{IoThreads, RequestOutcome};
 use crate::disk::NodeDisk;
 use crate::gate::StopGate;
 use crate::input::{Input, Ticket};
+use crate::log::LogKeys;
 use crate::mailbox::{MailboxReceiver, Urgency};
 use crate::migration_sender::MigrationSender;
 use crate::monitor::{Metrics, Reporter};
+use crate::parking::KeeperSide;
 use crate::peers::attest::Attestor;
 use crate::peers::{Connector, Peers};
 use crate::stopping::StopNote;
@@ -38,6 +40,7 @@ pub struct PeerPort {
 pub struct CoreLoop {
     pub node: Node<Ticket>,
     pub gate: &'static StopGate<StopNote>,
+    pub keeper: KeeperSide,
     pub credentials: Arc<Credentials>,
     pub certificate: Option<CellCertificate>,
     pub inbox: MailboxReceiver<Input>,
@@ -67,7 +70,7 @@ impl CoreLoop {
             self.admin_queue.serve(&mut self.node, &mut self.io_threads);
 
             self.node.poll(now - started, &mut outputs);
-            self.gate.pass(|_| ());
+            self.pass_gate()?;
             self.io_threads.last_round = self.node.last_round();
             for output in outputs.drain(..) {
                 if let Some(reason) = self.carry_out(output)? {
@@ -93,6 +96,28 @@ impl CoreLoop {
         }
     }
 
+    /// Notes all that this turn's output rests on. It never returns if the node is stopping.
+    fn pass_gate(&mut self) -> io::Result<()> {
+        if self.node.resumed_from().is_some() {
+            self.open_log()?;
+        }
+        let (plan, keeper) = (self.node.take_note(), self.keeper.link.clone());
+        self.gate.pass(|note| {
+            note.keeper = keeper;
+            plan.into_iter().for_each(|plan| note.plan = plan);
+        });
+        Ok(())
+    }
+
+    fn open_log(&mut self) -> io::Result<()> {
+        if !self.disk.has_log() {
+            let cell = self.certificate.as_ref().expect("the charter comes first");
+            let log = self.disk.open_log(&self.credentials, cell, self.node.resumed_from())?;
+            self.gate.pass(|note| note.log = Some(log));
+        }
+        Ok(())
+    }
+
     fn take(&mut self, input: Input) {
         match input {
             Input::Request(request, ticket) => self.requests.push_back((request, ticket)),
@@ -101,6 +126,7 @@ impl CoreLoop {
             Input::Disk(event) => self.disk.hear(event, &mut self.node),
             Input::RestartObstacle(obstacle) => self.node.set_restart_obstacle(obstacle),
             Input::Halt => self.node.halt_unasked(),
+            Input::Keeper(event) => self.keeper.hear(*event, &mut self.node),
             Input::Linked(link) => self.peers.add(*link, self.inbox.registry(), &mut self.node),
             Input::TaskDone(result) => self.node.finish_task(*result),
             Input::Coded => {}
@@ -152,12 +178,19 @@ impl CoreLoop {
             Output::VotersUp(voters) => self.io_threads.share_launches_among(voters),
             Output::Chartered(certificate) => self.enter_cell(certificate)?,
             Output::Activated(activation) => self.io_threads.show_activation(&activation),
+            Output::ToKeeper(message) => self.keeper.send(&message),
+            Output::ReadLog(parked) => {
+                let cell = self.certificate.as_ref().expect("the charter comes first");
+                let keys = LogKeys::new(&self.credentials.sealing_key, cell, parked.member);
+                self.keeper.read_log(parked, self.disk.dir().clone(), keys)
+            }
+            Output::Resumed(parked) => {
+                tracing::info!(member = %parked.member, parked.hop, "resuming the parked member")
+            }
             Output::Admitted(secret) => {
+                self.open_log()?;
                 self.start_tips_worker()?;
                 self.serve_programs(&secret)
-            }
-            Output::ToKeeper(_) | Output::ReadLog(_) | Output::Resumed(_) => {
-                unreachable!("the node was given no keeper")
             }
             Output::Exit(reason) => return Ok(Some(reason)),
         }
@@ -174,12 +207,10 @@ impl CoreLoop {
         }
     }
 
-    /// Starts the log and the peer links, which are both bound to the cell's identity.
+    /// Starts the peer links, which are bound to the cell's identity.
     fn enter_cell(&mut self, certificate: CellCertificate) -> io::Result<()> {
         let certificate = self.certificate.insert(certificate);
         let mailbox = self.inbox.mailbox.clone();
-        let log = self.disk.open_log(&self.credentials, certificate)?;
-        self.gate.pass(|note| note.log = Some(log));
         let PeerPort { listener, addresses } =
             self.peer_port.take().expect("a node has one charter");
         Connector {

@@ -1,14 +1,17 @@
 //! What other threads tell the core.
 
+use crate::keeper_link::KeeperLink;
 use crate::peers::NewLink;
 use std::io;
+use std::sync::Arc;
 use tallyguard_enclave::Dir;
 use tallyguard_io::ConnectionId;
-use tallyguard_mesh::TaskResult;
+use tallyguard_mesh::{ResumableLog, TaskResult};
 use tallyguard_protocol::frame::AuthenticatedRequest;
 use tallyguard_protocol::handshake::Creation;
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::order::Receipt;
+use tallyguard_protocol::parking::{FromKeeper, Parked};
 use tallyguard_protocol::status::RestartObstacle;
 use tallyguard_protocol::transfer::FromCell;
 
@@ -20,6 +23,7 @@ pub enum Input {
     RestartObstacle(Option<RestartObstacle>),
     /// The node is to stop, and its log is broken.
     Halt,
+    Keeper(Box<KeeperEvent>),
     Linked(Box<NewLink>),
     /// Another thread has finished coding a peer's message.
     Coded,
@@ -58,4 +62,12 @@ pub enum DiskEvent {
     Working,
     /// The host has handed over another directory, and this node has locked it.
     Moved(Dir),
+}
+
+/// What the threads that deal with the keeper tell the core.
+pub enum KeeperEvent {
+    Linked(Arc<KeeperLink>),
+    Heard(Arc<KeeperLink>, FromKeeper),
+    Lost(Arc<KeeperLink>),
+    LogRead(Parked, Option<Box<ResumableLog>>),
 }

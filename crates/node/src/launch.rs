@@ -8,6 +8,7 @@ use crate::input::Input;
 use crate::mailbox::MailboxReceiver;
 use crate::migration_sender::MigrationSender;
 use crate::monitor::Reporter;
+use crate::parking::{KeeperSide, keeper};
 use crate::peers::Peers;
 use crate::stop_request::stop_with;
 use crate::stopping::Stopper;
@@ -17,6 +18,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::process::ExitCode;
 use std::sync::Arc;
 use tallyguard_control::data_dir::check_writable;
+use tallyguard_control::keeper::KEEPER_SETTINGS;
 use tallyguard_control::settings::{
     Addresses, EXIT_HALTED, EXIT_REPLACED, Listening, Settings, StartMode,
 };
@@ -76,16 +78,24 @@ pub fn main_with_hook(
     rustix::thread::set_name(c"tallyguard-node").ok();
     let launch = || {
         let (stopper, enclave) = (Stopper::start()?, platform.enter()?);
-        run(make_hook(&enclave)?, enclave, stopper)
+        if enclave.settings == KEEPER_SETTINGS {
+            return Ok(keeper::run(enclave.credentials).map(|()| None)?);
+        }
+        run(make_hook(&enclave)?, enclave, stopper).map(Some)
     };
     let exit = match launch() {
-        Ok(ExitReason::Replaced | ExitReason::MakesWay) => {
+        Ok(None) => ExitCode::SUCCESS,
+        Ok(Some(ExitReason::MakesWay)) => {
+            tracing::warn!("the cell has lost its majority, so the node starts again to resume");
+            stop_with(EXIT_REPLACED.into())
+        }
+        Ok(Some(ExitReason::Replaced)) => {
             tracing::warn!(
                 "the cell has dropped or replaced this member; start it again to rejoin"
             );
             ExitCode::from(EXIT_REPLACED)
         }
-        Ok(ExitReason::Halted) => {
+        Ok(Some(ExitReason::Halted)) => {
             tracing::warn!("an order halted this node, and its log is ready for a recovery");
             ExitCode::from(EXIT_HALTED)
         }
@@ -152,6 +162,7 @@ fn run(
     let route = credentials.identity().manifest.origin.lineage().route();
     CoreLoop {
         reporter,
+        keeper: KeeperSide::new(mailbox.clone()),
         gate: &stopper.gate,
         io_threads: IoThreads::start(client, route, sizes, mailbox, &metrics)?,
         disk: NodeDisk::start(
@@ -205,7 +216,8 @@ fn open_ports(wanted: Addresses) -> Result<[TcpListener; 3], LaunchFailure> {
         serde_json::to_string(&Listening {
             listening,
             voids_old_logs: true,
-            learns_addresses: true
+            learns_addresses: true,
+            parks: true
         })?
     )?;
     Ok([client, peer, metrics])

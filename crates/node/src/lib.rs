@@ -15,6 +15,7 @@
 //! | `peers` | Attested, encrypted links to other nodes |
 //! | `log`, `disk` | The sealed log, and the core's use of it through the disk's faults |
 //! | `stop_request`, `stopping`, `gate` | Stopping in good order on a signal, a panic or a failed allocation |
+//! | `parking`, `keeper_link` | The keeper, and a node's link to it |
 //! | `monitor` | Metrics, probes and the account of the node's state in its logs |
 #![forbid(unsafe_code)]
 
@@ -24,11 +25,13 @@ mod disk;
 mod driver;
 mod gate;
 mod input;
+mod keeper_link;
 mod launch;
 pub mod log;
 mod mailbox;
 mod migration_sender;
 mod monitor;
+mod parking;
 pub mod peers;
 mod stop_request;
 mod stopping;

@@ -36,8 +36,8 @@ impl Hearsay {
             Offer(_) | LoggedFloors(_) | Inspection(_) | Receipt(_) | Review(_) | Events(_)
             | Volumes(_) | Orders(_) | Moves(_) | DetailedEvents(_) | LogReport(_) | LogPart(_)
             | Census(_) | Whereabouts(_) | MovesById(_) => true,
-            Status(_) | Done | NotLeader | Refused(_) | HaltedInMemory(_) | HaltChallenge(_)
-            | AwaitingLogs(_) => false,
+            Status(_) | Parking(_) | Done | NotLeader | Refused(_) | HaltedInMemory(_)
+            | HaltChallenge(_) | AwaitingLogs(_) => false,
         })
     }
 

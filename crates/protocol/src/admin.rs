@@ -13,7 +13,7 @@ use crate::ids::{Hash, Lineage, MachineTag, MemberId, ProgramId, Signature, Volu
 use crate::order::{Halt, ListedOrder, MovingVolume, Receipt, RootHalt, SignedOrder, SurvivorHalt};
 use crate::record::VolumeState;
 use crate::signed::{Signed, Statement};
-use crate::status::{CellView, NodeStatus};
+use crate::status::{CellView, NodeStatus, ParkingStatus};
 use crate::token::EnclaveSigned;
 use crate::transfer::{FromCell, MigrationBatch};
 use crate::wire;
@@ -75,6 +75,8 @@ pub enum AdminRequest {
     Whereabouts { nonce: Hash, after: Option<VolumeId>, most: u16 },
     /// Like [`Self::Moves`], with [`AdminReply::MovesById`], for the moves that it leaves out.
     MovesById { nonce: Hash, after: u64 },
+    /// Any node answers with [`AdminReply::Parking`].
+    Parking,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,6 +107,7 @@ pub enum AdminReply {
     Census(Box<FromCell<Page<ReleaseCount>>>),
     Whereabouts(Box<FromCell<Page<(VolumeId, Whereabouts)>>>),
     MovesById(Box<FromCell<Page<OpenMoveById>>>),
+    Parking(ParkingStatus),
 }
 
 /// A volume's state at some moment after the nonce arrived.

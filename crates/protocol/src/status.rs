@@ -3,6 +3,7 @@
 use crate::cell::Seat;
 use crate::disk::DiskFault;
 use crate::ids::{CellId, Lineage, MachineTag, MemberId, SeatId};
+use crate::parking::BatonRefused;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -29,9 +30,34 @@ pub struct NodeStatus {
     pub restart_obstacle: Option<RestartObstacle>,
     /// None until the node has the cell's state. A seat is down in it if this node cannot reach it.
     pub view: Option<CellView>,
+    /// It is asked for by itself, since release 0.4 reads the rest.
+    #[serde(skip)]
+    pub parking: Option<ParkingStatus>,
+}
+
+/// What a node knows of keepers and batons.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ParkingStatus {
+    /// It would park if it stopped now.
+    pub has_keeper: bool,
+    /// How often its member has resumed.
+    pub hop: u32,
+    /// The voter that is parked with this launch's keeper.
+    pub parked: Option<MemberId>,
+    /// The running and parked voters that have answered this launch are a majority.
+    pub can_resume: bool,
+    /// Why its keeper gives it no baton, though it holds one.
+    pub refusal: Option<BatonRefused>,
+    /// Its disk does not hold the log that the baton names.
+    pub lacks_log: bool,
 }
 
 impl NodeStatus {
+    /// The voter that this launch could resume.
+    pub fn parked(&self) -> Option<MemberId> {
+        self.parking?.parked
+    }
+
     /// Whether a rollout may go on: this node has its place, and the cell can spare a voter.
     pub fn readiness(&self) -> Result<(), String> {
         if let Some(fault) = self.disk {
@@ -59,6 +85,8 @@ pub enum SeatState {
     Joining,
     Spare,
     Down,
+    /// Only the tools say this, since peers cannot tell it from down.
+    Parked,
 }
 
 impl SeatState {
@@ -68,6 +96,7 @@ impl SeatState {
             Self::Joining => "joining",
             Self::Spare => "spare",
             Self::Down => "down",
+            Self::Parked => "parked",
         }
     }
 }

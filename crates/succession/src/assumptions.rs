@@ -100,7 +100,8 @@ impl fmt::Display for Assumption {
             Self::SourceHasEnded { unproven } => {
                 f.write_str(
                     "Every node of the identity being recovered halted or died before its log was \
-                     read, even if that identity never served.",
+                     read, even if that identity never served. None is parked: where no recovery node \
+                     ran beside a seat's keeper, that keeper died first, and then the node.",
                 )?;
                 match &unproven[..] {
                     // A later member on a halted member's seat may still run.

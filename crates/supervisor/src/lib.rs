@@ -4,6 +4,8 @@
 #![forbid(unsafe_code)]
 
 pub mod data_dir;
+pub mod keeper;
+mod keeper_socket;
 mod left_under_0_4;
 mod names;
 pub mod node;

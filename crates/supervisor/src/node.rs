@@ -1,6 +1,7 @@
 //! One launch of a node: the settings that its host gives it, and the process that results.
 
 use crate::data_dir::GivenDir;
+use crate::keeper_socket::KeeperSocket;
 use crate::names::SeatNames;
 use crate::{data_dir, left_under_0_4};
 use anyhow::{Context, Result, anyhow};
@@ -8,9 +9,9 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
@@ -27,7 +28,7 @@ use tallyguard_ops::waiting::retry;
 use tallyguard_ops::{MeshDir, unavailable};
 use tallyguard_platform::{LaunchError, LaunchSpec, Measurer, Running};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
-use tallyguard_protocol::ids::{CellId, SeatId};
+use tallyguard_protocol::ids::{CellId, PublicKey, SeatId};
 use tallyguard_protocol::manifest::SignedManifest;
 use tallyguard_protocol::status::{NodeStatus, RestartObstacle};
 
@@ -71,6 +72,9 @@ pub struct NodeProcess {
     given: Mutex<GivenDir>,
     /// None for a node of release 0.4.
     names: Option<Mutex<SeatNames>>,
+    pub(crate) keeper: KeeperSocket,
+    /// A copy of the link that the node was last given, to see it close. None for release 0.4.
+    keeper_link: Option<Mutex<Option<UnixStream>>>,
 }
 
 /// What a node was launched with, which the files may since have changed from.
@@ -100,8 +104,11 @@ impl NodeJob {
         let mut settings = self.settings(&cell, start(&cell)?)?;
         let manifest = SignedManifest::load(&self.manifest)?;
         let opened = data_dir::open(&self.data_dir)?;
+        let keeper = KeeperSocket::of(self, machine)?;
         // A recovery needs the logs on a disk that takes no more writes, too.
-        if matches!(settings.start, StartMode::Recover(_)) {
+        if let StartMode::Recover(old) = &settings.start {
+            // Or a parked majority could resume beside the successor.
+            keeper.end(old.id());
             settings.left_under_0_4 = left_under_0_4::may_be_left(&self.data_dir, &opened);
         } else {
             data_dir::sync_path(&self.data_dir)
@@ -120,38 +127,44 @@ impl NodeJob {
         stdin.set_read_timeout(Some(DIRECTORY_CHECK_PERIOD))?;
         let log = self.open_log()?;
         let stdio = [its_stdin.as_fd(), its_stdout.as_fd(), log.as_fd()];
-        let image = self.image.find(manifest.unverified().image, &mut Measurer::default());
-        let launch = LaunchSpec {
-            manifest: &manifest,
-            image: &image,
-            files: &[],
-            dir: &self.data_dir,
-            settings: &settings,
-            stdio,
-            timeout: PLATFORM_TIMEOUT,
-        };
-        let enclave =
-            retry(PLATFORM_TIMEOUT, || match tallyguard_platform::launch(machine, launch) {
-                Err(error @ LaunchError::NoPlatform(_)) => {
-                    Err(unavailable!("{error}; start `tallyguard platform` there"))
-                }
-                Err(error @ LaunchError::NoAnswer(_)) => Err(unavailable!("{error}")),
-                launched => launched.with_context(|| format!("cannot launch {:?}", self.manifest)),
-            })?;
+        let enclave = self.launch_image(machine, &manifest, &self.data_dir, &settings, stdio)?;
         drop(its_stdout);
 
         let mut line = String::new();
         BufReader::new(stdout).read_line(&mut line)?;
-        let Listening { listening, learns_addresses, .. } =
-            serde_json::from_str(&line).map_err(|_| match &self.log {
+        let Listening { listening, learns_addresses, parks, .. } = serde_json::from_str(&line)
+            .map_err(|_| match &self.log {
                 Some(log) => anyhow!("the node stopped before it opened its ports; see {log:?}"),
                 None => anyhow!("the node stopped before it opened its ports; its log is above"),
             })?;
         let launched = Launched { manifest, current, joins };
         let names = learns_addresses.then(|| Mutex::new(names));
-        let process = NodeProcess { enclave, listening, stdin, launched, given, names };
+        let keeper_link = parks.then(Mutex::default);
+        let process =
+            NodeProcess { enclave, listening, stdin, launched, given, names, keeper, keeper_link };
+        process.link_to_keeper().ok();
         process.tell_addresses();
         Ok(process)
+    }
+
+    pub(crate) fn launch_image(
+        &self,
+        machine: PublicKey,
+        manifest: &SignedManifest,
+        dir: &Path,
+        settings: &[u8],
+        stdio: [BorrowedFd; 3],
+    ) -> Result<Running> {
+        let image = &self.image.find(manifest.unverified().image, &mut Measurer::default());
+        let timeout = PLATFORM_TIMEOUT;
+        let launch = LaunchSpec { manifest, image, files: &[], dir, settings, stdio, timeout };
+        retry(timeout, || match tallyguard_platform::launch(machine, launch) {
+            Err(error @ LaunchError::NoPlatform(_)) => {
+                Err(unavailable!("{error}; start `tallyguard platform` there"))
+            }
+            Err(error @ LaunchError::NoAnswer(_)) => Err(unavailable!("{error}")),
+            launched => launched.with_context(|| format!("cannot launch {:?}", self.manifest)),
+        })
     }
 
     fn settings(&self, cell: &Cell, start: StartMode) -> Result<Settings> {
@@ -173,7 +186,7 @@ impl NodeJob {
         Ok(Settings { start, listen, peers: peers.collect(), left_under_0_4: false })
     }
 
-    fn open_log(&self) -> io::Result<OwnedFd> {
+    pub(crate) fn open_log(&self) -> io::Result<OwnedFd> {
         match &self.log {
             Some(path) => Ok(File::options().create(true).append(true).open(path)?.into()),
             None => io::stderr().as_fd().try_clone_to_owned(),
@@ -222,6 +235,7 @@ impl NodeProcess {
                 Err(_) if matches!(self.enclave.try_wait(), Ok(None)) => {
                     // It is tried again, and meanwhile the node says what it lacks.
                     self.follow_data_dir().ok();
+                    self.link_to_keeper().ok();
                     self.tell_addresses();
                     let obstacle = find_obstacle(joined);
                     if obstacle != reported && self.send(Instruction::Report(obstacle)).is_ok() {
@@ -238,6 +252,17 @@ impl NodeProcess {
         let Some(names) = &self.names else { return };
         let news = names.lock().expect("no holder of the lock panics").news();
         news.into_iter().try_for_each(|it| self.send(it)).ok();
+    }
+
+    fn link_to_keeper(&self) -> io::Result<()> {
+        let Some(link) = &self.keeper_link else { return Ok(()) };
+        let mut link = link.lock().expect("no holder of the lock panics");
+        if link.as_ref().is_none_or(channel::has_hung_up) {
+            let (socket, _sending) = (link.insert(self.keeper.link()?), self.given());
+            channel::send(&self.stdin, &Instruction::LinkToKeeper, &[])?;
+            channel::send(&self.stdin, &(), &[socket.as_fd()])?;
+        }
+        Ok(())
     }
 
     fn follow_data_dir(&self) -> io::Result<()> {

@@ -195,7 +195,7 @@ impl Watch {
 
     fn attend(&self, process: &NodeProcess, check: &mut RestartCheck) -> LaunchEnd {
         let mut identity = process.launched.joins;
-        process.attend(|joined| {
+        let ending = process.attend(|joined| {
             if joined && identity.is_none() {
                 identity = process.status().and_then(|status| status.cell);
             }
@@ -218,7 +218,12 @@ impl Watch {
                     )),
                 }
             })
-        })
+        });
+        // A halt also stops a member that an earlier launch parked here.
+        if ending.exit.as_ref().is_ok_and(|exit| exit.code() == Some(EXIT_HALTED.into())) {
+            identity.into_iter().for_each(|cell| process.keeper.end(cell));
+        }
+        ending
     }
 
     /// Says whether to launch another.

@@ -10,6 +10,7 @@ mod demo;
 mod dev;
 mod events;
 mod init;
+mod keeper;
 mod machine;
 mod manifest;
 mod node;
@@ -47,6 +48,7 @@ pub enum CliCommand {
     Manifest(manifest::Args),
     Platform(platform::Args),
     Node(node::Args),
+    Keeper(keeper::Args),
     /// Run a host's agent, which takes its programs' requests to the mesh.
     Agent(relay::Args),
     /// Run a gateway, which packs the requests of many agents. It uses one core; run several.
@@ -62,7 +64,7 @@ pub enum CliCommand {
 impl CliCommand {
     pub fn run(self, output: OutputMode) -> anyhow::Result<()> {
         match self {
-            Self::Node(_) => signals::survive_strays()?,
+            Self::Node(_) | Self::Keeper(_) => signals::survive_strays()?,
             Self::Agent(_) | Self::Gateway(_) => signals::stop_only_when_told()?,
             Self::Dev(_) | Self::Run(_) => signals::survive_strays_but_hang_up()?,
             _ => {}
@@ -85,6 +87,7 @@ impl CliCommand {
             Self::Manifest(args) => manifest::run(args, output),
             Self::Platform(args) => platform::run(args, output),
             Self::Node(args) => node::run(args, output),
+            Self::Keeper(args) => keeper::run(args, output),
             Self::Agent(args) => relay::run(relay::RelayKind::Agent, args, output),
             Self::Gateway(args) => relay::run(relay::RelayKind::Gateway, args, output),
             Self::Order(args) => order::run(args, output),

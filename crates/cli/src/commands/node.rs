@@ -24,22 +24,15 @@ const EXPLAIN_AFTER: Duration = Duration::from_secs(3);
 
 /// Run this machine's node, and restart it at once whenever it dies.
 ///
-/// Every restart is a new member, which takes its state from its peers. Get a permit before
-/// stopping a voter: a cell whose majority is down at once stays closed until it is recovered.
+/// SIGTERM parks the node with its keeper, and SIGINT ends it for good. Get a permit before stopping
+/// a voter's machine: a cell that loses a majority of its nodes and their keepers needs a recovery.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    cell: CellArg,
-    #[command(flatten)]
-    machine: MachineArg,
+    seat: SeatArgs,
     /// What the first launch is for. Every later one joins.
     #[arg(long, value_enum, default_value = "join", env = "TALLYGUARD_START")]
     start: StartArg,
-    /// The directory for the sealed logs, which no other node may share. Its parent must exist.
-    #[arg(long, value_name = "DIR", env = "TALLYGUARD_DATA_DIR")]
-    data_dir: Option<PathBuf>,
-    #[command(flatten)]
-    files: NodeFilesArg,
     /// Listen on this address, and not on the one that others dial.
     #[arg(long, value_name = "IP", env = "TALLYGUARD_BIND")]
     bind: Option<IpAddr>,
@@ -56,8 +49,7 @@ enum StartArg {
 }
 
 pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
-    let (mesh, start) = (args.cell.mesh.open()?, args.start);
-    let job = job(&mesh, args)?;
+    let ((mesh, job), start) = (args.seat.job(args.bind)?, args.start);
     let purpose = match start {
         StartArg::Join => FirstLaunch::Join,
         StartArg::Found => FirstLaunch::Found,
@@ -130,22 +122,40 @@ impl StartUp {
     }
 }
 
-fn job(mesh: &MeshDir, args: Args) -> anyhow::Result<NodeJob> {
-    let machine = mesh.this_machine(args.machine.machine)?;
-    let (cell, seat) = mesh.seat_on(&machine, args.cell.name().as_deref())?;
-    let config = &mesh.config.node;
-    let data_dir = mesh.choose_path(args.data_dir, &config.data_dir).ok_or_else(|| {
-        Failure::usage("name the node's disk, with --data-dir or `data_dir` under [node]")
-    })?;
-    Ok(NodeJob {
-        mesh: mesh.path.clone(),
-        seat,
-        image: args.files.image(mesh)?,
-        manifest: args.files.manifest(mesh).unwrap_or_else(|| cell.node_manifest_path()),
-        cell: cell.name,
-        data_dir,
-        ports: Ports::Configured(args.bind.or(config.bind)),
-        detours: Default::default(),
-        log: None,
-    })
+/// The flags that a node and its keeper share.
+#[derive(clap::Args)]
+pub struct SeatArgs {
+    #[command(flatten)]
+    cell: CellArg,
+    #[command(flatten)]
+    machine: MachineArg,
+    /// The directory for the sealed logs, which no other node may share. Its parent must exist.
+    #[arg(long, value_name = "DIR", env = "TALLYGUARD_DATA_DIR")]
+    data_dir: Option<PathBuf>,
+    #[command(flatten)]
+    files: NodeFilesArg,
+}
+
+impl SeatArgs {
+    pub fn job(self, bind: Option<IpAddr>) -> anyhow::Result<(MeshDir, NodeJob)> {
+        let mesh = self.cell.mesh.open()?;
+        let machine = mesh.this_machine(self.machine.machine)?;
+        let (cell, seat) = mesh.seat_on(&machine, self.cell.name().as_deref())?;
+        let config = &mesh.config.node;
+        let data_dir = mesh.choose_path(self.data_dir, &config.data_dir).ok_or_else(|| {
+            Failure::usage("name the node's disk, with --data-dir or `data_dir` under [node]")
+        })?;
+        let job = NodeJob {
+            mesh: mesh.path.clone(),
+            seat,
+            image: self.files.image(&mesh)?,
+            manifest: self.files.manifest(&mesh).unwrap_or_else(|| cell.node_manifest_path()),
+            cell: cell.name,
+            data_dir,
+            ports: Ports::Configured(bind.or(config.bind)),
+            detours: Default::default(),
+            log: None,
+        };
+        Ok((mesh, job))
+    }
 }

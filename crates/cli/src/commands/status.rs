@@ -6,6 +6,7 @@ use tallyguard_dev::{Throwaway, with_local_details};
 use tallyguard_mesh::LEVEL;
 use tallyguard_ops::asking::status::{self, CellStatus, CellVerdict, NodeReport};
 use tallyguard_protocol::ids::MachineTag;
+use tallyguard_protocol::parking::PARKING_LEVEL;
 use tallyguard_protocol::status::{CellView, Condition, OLDEST_LEVEL, SeatState, SeatView};
 
 /// Show every cell's nodes, and how many more failures it can take.
@@ -58,6 +59,14 @@ fn describe(cell: &CellStatus) -> String {
     let stuck = cell.seats(|node| node.restart_obstacle.is_some());
     if !stuck.is_empty() {
         lines.push(format!("WARNING: seats {stuck:?} would not come back after a crash"));
+    }
+    let unkept =
+        cell.seats(|node| node.has_keeper == Some(false) && node.state == SeatState::Voter);
+    if !unkept.is_empty() && cell.view.as_ref().is_some_and(|view| view.level >= PARKING_LEVEL) {
+        lines.push(format!(
+            "WARNING: seats {unkept:?} have no keeper, and could not resume if most nodes stopped \
+             together; start `tallyguard keeper` there, or restart it if a floor has risen"
+        ));
     }
     if !cell.unanswered_orders.is_empty() {
         lines.push(format!(
@@ -137,6 +146,7 @@ fn row(node: &NodeReport, view: Option<&CellView>) -> [String; 8] {
         node.note
             .as_deref()
             .or(permitted.then_some("has the permit to stop"))
+            .or((node.resumes > 0).then_some("has resumed"))
             .unwrap_or_default()
             .into(),
     ]

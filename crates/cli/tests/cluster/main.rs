@@ -22,6 +22,7 @@ mod margins;
 mod meshes;
 mod middleman;
 mod node;
+mod parking;
 mod proofs;
 mod recovery;
 mod relays;

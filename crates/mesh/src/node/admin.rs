@@ -34,6 +34,7 @@ impl<T> Node<T> {
                 self.status_tickets.push_back((ticket, roll_call));
                 None
             }
+            AdminRequest::Parking => Some(AdminReply::Parking(self.parking_status())),
             AdminRequest::Offer { nonce } => {
                 Some(self.as_founder(|node| AdminReply::Offer(Box::new(node.offer(nonce)))))
             }

@@ -8,13 +8,14 @@ use crate::member::Member;
 use crate::message::Message;
 use crate::output::{ExitReason, Output};
 use crate::parking::{
-    Adoption, BATON_MEMORY, BatonMemory, KnownRules, MAX_HOP, Note, ParkingStatus, Resumer,
-    ResumerStep, Speakers, SpeaksFor, Standing, first_number,
+    Adoption, BATON_MEMORY, BatonMemory, KnownRules, MAX_HOP, Note, Resumer, ResumerStep, Speakers,
+    SpeaksFor, Standing, first_number,
 };
 use tallyguard_protocol::ids::{Hash, MemberId};
 use tallyguard_protocol::parking::{
     Baton, FromKeeper, PARKING_LEVEL, Parked, Presence, RollAnswer, ToKeeper,
 };
+use tallyguard_protocol::status::ParkingStatus;
 
 #[derive(Default)]
 pub(super) struct Parking {
@@ -26,6 +27,8 @@ pub(super) struct Parking {
     /// Between the baton's coming and the member's first turn.
     arrival: Option<Box<BatonArrival>>,
     noted: Gist,
+    /// The last log that was read was not its baton's.
+    lacks_log: bool,
 }
 
 struct BatonArrival {
@@ -93,6 +96,7 @@ impl<T> Node<T> {
     /// bytes that were replayed.
     pub fn take_log(&mut self, parked: Parked, log: Option<ResumableLog>) {
         let log = log.filter(|log| log.is_readable_at(self.failure_detector.level));
+        self.parking.lacks_log = log.is_none();
         self.parking.resumer.take_log(parked, log, self.now);
     }
 
@@ -111,11 +115,12 @@ impl<T> Node<T> {
         let has_keeper = matches!(self.gist(), Gist::Park { .. });
         let status = ParkingStatus { has_keeper, hop: self.hop(), ..ParkingStatus::default() };
         let Some(tally) = self.standing().and(self.parking.resumer.tally()) else { return status };
-        let parked = tally.answers.iter().filter(|&(_, &presence)| presence == Presence::Parked);
+        let held = tally.batons.iter().rfind(|(it, _)| tally.rules.votes(it.member));
         ParkingStatus {
-            parked: parked.map(|(&member, _)| member).collect(),
+            parked: held.map(|(it, _)| it.member),
+            lacks_log: self.parking.lacks_log,
             can_resume: tally.rules.has_majority(|voter| tally.answers.contains_key(&voter)),
-            refusal: tally.batons.last().and_then(|(_, verdict)| verdict.err()),
+            refusal: held.and_then(|(_, verdict)| verdict.err()),
             ..status
         }
     }

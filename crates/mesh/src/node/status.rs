@@ -141,6 +141,7 @@ impl<T> Node<T> {
             disk: self.disk_fault.map(|(fault, _)| fault),
             restart_obstacle: self.restart_obstacle,
             view: None,
+            parking: Some(self.parking_status()),
         };
         let Some((charter, state)) = self.stage.cell() else { return status };
         let seats = self.configured_seats.unwrap_or(state.membership.seats.len());
@@ -150,6 +151,11 @@ impl<T> Node<T> {
         status.condition = view::condition(self.me, &state.membership, failure_detector, seats);
         if self.is_opening(charter, state, status.condition) {
             status.condition = Condition::AwaitingActivation;
+        }
+        if status.condition == Condition::MajorityRestarted
+            && status.parking.is_some_and(|it| it.can_resume)
+        {
+            status.condition = Condition::NoMajority;
         }
         status.condition = self.release_mismatch().unwrap_or(status.condition);
         // A floor may rise over a running node, and its host does not learn the floors.

@@ -60,21 +60,6 @@ pub enum Note {
     Park { keeper: MemberId, baton: Box<Baton> },
 }
 
-/// What a node knows of keepers and batons, for people and monitors.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub struct ParkingStatus {
-    /// It would park if it stopped now.
-    pub has_keeper: bool,
-    /// How often its member has resumed.
-    pub hop: u32,
-    /// The members whose keepers have answered this launch's roll call.
-    pub parked: Vec<MemberId>,
-    /// Those and the running members that have answered are a majority.
-    pub can_resume: bool,
-    /// Why its keeper gives it no baton, though it holds one.
-    pub refusal: Option<BatonRefused>,
-}
-
 fn check_launch(rules: &CellRules, launch: &Peer) -> Result<(), BatonRefused> {
     let Peer { machine, security_version, signer_serial, .. } = *launch;
     rules.check_launch(MachineTag::new(machine), security_version, signer_serial)

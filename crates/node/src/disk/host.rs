@@ -1,8 +1,9 @@
-//! The socket on standard input, over which the host has its say in the disk and in addresses.
+//! The socket on standard input, over which the host has its say in the disk, addresses and the keeper.
 
 use super::caretaker::Chore;
 use crate::input::Input;
 use crate::mailbox::Mailbox;
+use crate::parking::link_to_keeper;
 use crate::threads::spawn;
 use rustix::net::SendFlags;
 use std::convert::Infallible;
@@ -11,11 +12,16 @@ use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use tallyguard_control::settings::{Instruction, JOINED};
 use tallyguard_enclave::{Dir, channel};
+use tallyguard_protocol::token::Credentials;
 use tallyguard_serve::Endpoint;
 
-pub fn listen(chores: Sender<Chore>, core: Arc<Mailbox<Input>>) -> io::Result<()> {
+pub fn listen(
+    chores: Sender<Chore>,
+    credentials: Arc<Credentials>,
+    core: Arc<Mailbox<Input>>,
+) -> io::Result<()> {
     let work = move || {
-        let Err(why) = follow(&chores, &core);
+        let Err(why) = follow(&chores, &credentials, &core);
         if !channel::is_hang_up(&why) {
             tracing::warn!(%why, "the node takes no more instructions on standard input");
         }
@@ -23,7 +29,11 @@ pub fn listen(chores: Sender<Chore>, core: Arc<Mailbox<Input>>) -> io::Result<()
     spawn("host", work).map(drop)
 }
 
-fn follow(chores: &Sender<Chore>, core: &Mailbox<Input>) -> io::Result<Infallible> {
+fn follow(
+    chores: &Sender<Chore>,
+    credentials: &Arc<Credentials>,
+    core: &Arc<Mailbox<Input>>,
+) -> io::Result<Infallible> {
     loop {
         match channel::receive(io::stdin())? {
             (Instruction::Report(obstacle), []) => {
@@ -32,6 +42,11 @@ fn follow(chores: &Sender<Chore>, core: &Mailbox<Input>) -> io::Result<Infallibl
             }
             (Instruction::Learn(name, found), []) => {
                 Endpoint::new(&name)?.learn(found);
+                continue;
+            }
+            (Instruction::LinkToKeeper, []) => {
+                let ((), [socket]) = channel::receive(io::stdin())?;
+                link_to_keeper(socket.into(), credentials.clone(), core.clone());
                 continue;
             }
             (Instruction::ChangeDirectory | Instruction::ChangeDirectoryOf0_4, []) => {}

@@ -23,6 +23,7 @@ use tallyguard_mesh::{LogRecord, Node, RecordUpdate, Retention};
 use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::disk::DiskFault;
 use tallyguard_protocol::ids::MemberId;
+use tallyguard_protocol::parking::Parked;
 use tallyguard_protocol::token::Credentials;
 
 /// A disk that finishes no write for this long is named as hung.
@@ -49,7 +50,7 @@ pub struct NodeDisk {
     core: Arc<Mailbox<Input>>,
     metrics: Arc<Metrics>,
     chores: Sender<Chore>,
-    /// The log is bound to the cell's identity, so it comes with the charter.
+    /// It comes once the launch knows which member it is.
     log: Option<(LogHandle<LogRecord>, CellLabel)>,
     /// This turn's jobs, which will share a sync.
     batch: Vec<LogJob<LogRecord>>,
@@ -76,7 +77,7 @@ pub struct NodeDisk {
 impl NodeDisk {
     pub fn start(
         (dir, lock): (Dir, DirLock),
-        credentials: &Credentials,
+        credentials: &Arc<Credentials>,
         after_sync: AfterSync,
         core: Arc<Mailbox<Input>>,
         metrics: Arc<Metrics>,
@@ -92,7 +93,7 @@ impl NodeDisk {
             metrics: metrics.clone(),
         }
         .start()?;
-        host::listen(chores.clone(), core.clone())?;
+        host::listen(chores.clone(), credentials.clone(), core.clone())?;
         Ok(Self {
             dir,
             marker,
@@ -118,10 +119,19 @@ impl NodeDisk {
         })
     }
 
+    pub fn dir(&self) -> &Dir {
+        &self.dir
+    }
+
+    pub fn has_log(&self) -> bool {
+        self.log.is_some()
+    }
+
     pub fn open_log(
         &mut self,
         credentials: &Credentials,
         cell: &CellCertificate,
+        resumed: Option<Parked>,
     ) -> io::Result<OpenLog> {
         let (core, metrics) = (self.core.clone(), self.metrics.clone());
         let mut after_sync = self.after_sync.take().expect("a launch has one log");
@@ -137,12 +147,15 @@ impl NodeDisk {
                 LogEvent::Working => DiskEvent::Working,
             }))
         };
-        let keys = LogKeys::new(&credentials.sealing_key, cell, self.member);
+        self.member = resumed.map_or(self.member, |parked| parked.member);
+        let keys = LogKeys::new(&credentials.sealing_key, cell, self.member)
+            .at_hop(resumed.map_or(0, |parked| parked.hop));
         let end = EndSealer::new(&keys);
         let log = LogHandle::start(self.dir.clone(), keys, self.marker.clone(), tell)?;
         let note = log.note().clone();
+        resumed.inspect(|parked| note.inherit(parked.log, self.dir.clone()));
         self.log = Some((log, CellLabel::new(cell)));
-        Ok(OpenLog { note, end, core: self.core.clone() })
+        Ok(OpenLog { note, parcel: end.parcel(), end, core: self.core.clone() })
     }
 
     pub fn write(&mut self, sequence_number: u64, record: LogRecord) {
@@ -166,7 +179,7 @@ impl NodeDisk {
 
     pub fn flush<T>(&mut self, node: &mut Node<T>) {
         if !self.batch.is_empty() {
-            let (log, _) = self.log.as_ref().expect("the charter comes before any write");
+            let (log, _) = self.log.as_ref().expect("admission comes before any write");
             if !self.uses_blocks && node.cell_level() >= BLOCKS_LEVEL {
                 self.uses_blocks = true;
                 log.use_blocks();
@@ -197,7 +210,7 @@ impl NodeDisk {
     }
 
     fn cell(&self) -> CellLabel {
-        self.log.as_ref().expect("the charter comes before admission").1
+        self.log.as_ref().expect("only a member forgets logs").1
     }
 
     fn ask(&self, chore: Chore) {

@@ -23,7 +23,25 @@ impl EndSealer {
         Self { name: name.to_string(), cipher: keys.end_cipher(name) }
     }
 
-    /// Call it once.
+    /// Room for [`Self::pack`].
+    pub fn parcel(&self) -> Vec<u8> {
+        Vec::with_capacity(self.name.len() + 1 + size_of::<SealedEnd>())
+    }
+
+    /// Seals the file for a keeper, after its name and a line break.
+    pub fn pack(&self, log: SyncedLog, mut parcel: Vec<u8>) -> Vec<u8> {
+        for part in [self.name.as_bytes(), b"\n", &self.seal(log)] {
+            parcel.extend_from_slice(part);
+        }
+        parcel
+    }
+
+    pub fn unpack(parcel: &[u8]) -> Option<(String, Vec<u8>)> {
+        let (name, rest) = parcel.split_at(parcel.iter().position(|&byte| byte == b'\n')?);
+        Some((String::from_utf8(name.into()).ok()?, rest[1..].into()))
+    }
+
+    /// A launch seals one.
     pub fn seal(&self, log: SyncedLog) -> SealedEnd {
         let mut sealed: SealedEnd = [0; _];
         let (text, tag) = sealed.split_last_chunk_mut::<TAG_LEN>().expect("it has room for a tag");

@@ -79,7 +79,7 @@ pub struct LogKeys {
     member: MemberId,
     root: Secret,
     /// How often the member had parked before this launch.
-    hop: u16,
+    hop: u32,
 }
 
 impl LogKeys {
@@ -89,13 +89,13 @@ impl LogKeys {
     }
 
     /// For a launch that resumes the member.
-    pub fn at_hop(self, hop: u16) -> Self {
+    pub fn at_hop(self, hop: u32) -> Self {
         Self { hop, ..self }
     }
 
     /// Of this launch's files and frames. No earlier launch came near it, so no nonce repeats.
     pub(super) fn first_number(&self) -> u64 {
-        u64::from(self.hop) << 47
+        u64::from(self.hop) << 44
     }
 
     pub(super) fn cell(&self) -> CellLabel {

@@ -25,7 +25,13 @@ const CONDITIONS: [(Condition, &str); 9] = [
 /// The name and help of a gauge, and how to read it.
 type GaugeSpec<T> = (&'static str, &'static str, fn(&T) -> u64);
 
-const OF_THE_NODE: [GaugeSpec<NodeStatus>; 5] = [
+const OF_THE_NODE: [GaugeSpec<NodeStatus>; 7] = [
+    ("can_park", "1 if this node would park with a keeper if it stopped", |node| {
+        node.parking.is_some_and(|it| it.has_keeper).into()
+    }),
+    ("member_resumes", "How often this node's member has parked and resumed", |node| {
+        node.parking.map_or(0, |it| it.hop.into())
+    }),
     ("can_restart", "0 if the host could not launch this node again", |node| {
         node.restart_obstacle.is_none().into()
     }),

@@ -117,6 +117,7 @@ mod tests {
             disk: None,
             restart_obstacle: None,
             view: None,
+            parking: None,
         };
         let mut registry = Registry::default();
         let board = Board::new(Gauges::new(&mut registry, &status), status);

@@ -10,7 +10,7 @@ use tallyguard_protocol::handshake::MAX_HANDSHAKE;
 use tallyguard_protocol::ids::CellId;
 use tallyguard_protocol::signed::Untrusted;
 use tallyguard_protocol::token::{Credentials, Token};
-use tallyguard_protocol::wire::{self, Malformed};
+use tallyguard_protocol::wire::{self, Format, Malformed};
 
 const PATTERN: &str = "Noise_XX_25519_AESGCM_SHA256";
 const PROLOGUE: &[u8] = b"tallyguard peer link 2";
@@ -52,18 +52,40 @@ pub struct Attestor {
 }
 
 impl Attestor {
+    pub fn initiate(&self, stream: impl Read + Write) -> Result<Attested, AttestError> {
+        self.terms().initiate(stream)
+    }
+
+    pub fn respond(&self, stream: impl Read + Write) -> Result<Attested, AttestError> {
+        self.terms().respond(stream)
+    }
+
+    fn terms(&self) -> LinkTerms<'_> {
+        let prologue = [PROLOGUE, &self.cell.0].concat();
+        LinkTerms { credentials: &self.credentials, prologue, format: wire::PEER_LINK }
+    }
+}
+
+/// One side of a handshake between two launches of a node's image.
+pub(crate) struct LinkTerms<'a> {
+    pub credentials: &'a Credentials,
+    pub prologue: Vec<u8>,
+    pub format: Format,
+}
+
+impl LinkTerms<'_> {
     pub fn initiate(&self, mut stream: impl Read + Write) -> Result<Attested, AttestError> {
         let mut noise = self.start(|builder| builder.build_initiator());
         send(&mut noise, &mut stream, &[])?;
         let peer = self.receive_token(&mut noise, &mut stream)?;
-        send(&mut noise, &mut stream, &wire::PEER_LINK.encode(&self.credentials.token))?;
+        send(&mut noise, &mut stream, &self.format.encode(&self.credentials.token))?;
         Ok(Attested { peer, noise: noise.into_transport_mode()? })
     }
 
     pub fn respond(&self, mut stream: impl Read + Write) -> Result<Attested, AttestError> {
         let mut noise = self.start(|builder| builder.build_responder());
         receive(&mut noise, &mut stream)?;
-        send(&mut noise, &mut stream, &wire::PEER_LINK.encode(&self.credentials.token))?;
+        send(&mut noise, &mut stream, &self.format.encode(&self.credentials.token))?;
         let peer = self.receive_token(&mut noise, &mut stream)?;
         Ok(Attested { peer, noise: noise.into_transport_mode()? })
     }
@@ -72,11 +94,10 @@ impl Attestor {
         &self,
         build: impl FnOnce(snow::Builder) -> Result<HandshakeState, snow::Error>,
     ) -> HandshakeState {
-        let (key, prologue) =
-            (self.credentials.launch_key.exchange(), [PROLOGUE, &self.cell.0].concat());
+        let key = self.credentials.launch_key.exchange();
         snow::Builder::new(PATTERN.parse().expect("snow knows the pattern"))
             .local_private_key(&*key)
-            .and_then(|builder| builder.prologue(&prologue))
+            .and_then(|builder| builder.prologue(&self.prologue))
             .and_then(build)
             .expect("the pattern has its keys, each set once")
     }
@@ -86,7 +107,7 @@ impl Attestor {
         noise: &mut HandshakeState,
         stream: &mut impl Read,
     ) -> Result<AttestedPeer, AttestError> {
-        let token: Token = wire::PEER_LINK.decode(&receive(noise, stream)?)?;
+        let token: Token = self.format.decode(&receive(noise, stream)?)?;
         let origin = &self.credentials.identity().manifest.origin;
         Ok(AttestedPeer::attest(&token, origin, noise.get_remote_static())?)
     }

@@ -4,7 +4,8 @@
 use crate::files::config::SeatConfig;
 use crate::hearsay::Hearsay;
 use std::time::Duration;
-use tallyguard_protocol::admin::AdminRequest;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::status::NodeStatus;
 use tallyguard_serve::Endpoint;
 
 /// The way to one seat's node.
@@ -19,6 +20,14 @@ impl SeatLine {
     /// Whether a request would leave at once.
     pub fn is_looked_up(&self) -> bool {
         !self.0.is_awaited()
+    }
+
+    /// Adds what a node says of parking to its status. One of release 0.4 says nothing.
+    pub fn ask_about_parking(&self, status: &mut NodeStatus, timeout: Duration) {
+        let reply = self.ask(&AdminRequest::Parking, timeout);
+        if let Ok(AdminReply::Parking(it)) = reply.believe_because("it is part of a status") {
+            status.parking = Some(*it);
+        }
     }
 
     /// Waits for the first lookup, and then at most `timeout` for the reply.

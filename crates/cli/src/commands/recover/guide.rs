@@ -17,6 +17,9 @@ use tallyguard_serve::logging;
 
 pub fn run(args: &Args, mesh: &MeshDir, cell: &Cell, output: OutputMode) -> Result<()> {
     let step = progress::next_step(cell, &args.plan.without, args.plan.waiver)?;
+    if matches!(step, NextStep::Halt(_) | NextStep::Plan) && !args.cannot_resume {
+        recovery::check_cannot_resume(cell)?;
+    }
     take(step, args, mesh, cell, output)
 }
 
@@ -51,7 +54,12 @@ fn take(
                 Vec::from_iter(cell.seats.iter().map(|seat| seat.id))
             );
             args.confirm.ask(&meaning, "halt")?;
-            let mut halted = recovery::halt_survivors(cell, &args.signer.load(mesh)?, timeout)?;
+            let mut halted = recovery::halt_survivors(
+                cell,
+                &args.signer.load(mesh)?,
+                args.cannot_resume,
+                timeout,
+            )?;
             for (seat, halting) in halted.seats.iter().filter(|(seat, _)| seats.contains(seat)) {
                 logging::say(format_args!("seat {seat} {halting}"));
             }

@@ -31,6 +31,9 @@ pub struct Args {
     plan: PlanArgs,
     #[command(flatten)]
     confirm: Confirm,
+    /// Go on though the running and parked voters are a majority, as when their disks are lost.
+    #[arg(long, global = true)]
+    cannot_resume: bool,
     #[command(subcommand)]
     verb: Option<Verb>,
 }
@@ -91,7 +94,10 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         }
         Verb::Halt { file: None } => {
             let signer = args.signer.load(&mesh)?;
-            print_halted(&recovery::halt_survivors(&cell, &signer, timeout)?, output)
+            print_halted(
+                &recovery::halt_survivors(&cell, &signer, args.cannot_resume, timeout)?,
+                output,
+            )
         }
         Verb::Plan { plan, dry_run } => {
             let plan = plan.and(args.plan);

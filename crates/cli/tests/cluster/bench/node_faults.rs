@@ -26,6 +26,19 @@ fn a_leader_rejoins_a_growing_cell_whose_snapshot_has_many_parts() {
 }
 
 #[test]
+fn a_large_cell_resumes_when_every_node_stops_though_two_lose_their_disks() {
+    let workload = with_faults(&[
+        r#"at_s = 0.5, kind = "node-stop", target = 0, count = 3, for_s = 0.3"#,
+        r#"at_s = 0.5, kind = "node-stop", target = 3, for_s = 0.3, disk = "old""#,
+        r#"at_s = 0.5, kind = "node-stop", target = 4, for_s = 0.3, disk = "empty""#,
+    ]);
+    let workload = workload.replace("zones = 3", "zones = 3\ndormant_volumes = 100000");
+    let report = Bench::new(&workload).passes(&[]);
+    assert_eq!((report.arrivals(), report.boots()), (ARRIVALS, [0, 0, 0]));
+    assert_eq!(report.get("mesh.volumes"), 100_024.0);
+}
+
+#[test]
 fn a_paused_leader_is_replaced() {
     let report = play(&[r#"at_s = 0.2, kind = "node-pause", target = "leader", for_s = 3"#]);
     assert!(report.get("mesh.elections") >= 1.0);

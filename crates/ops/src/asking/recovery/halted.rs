@@ -22,8 +22,9 @@ pub enum Halting {
     Done,
     /// It takes no more part, but its memory has yet to reach its disk.
     InMemory(DiskFault),
-    /// Its node has not joined.
+    /// Its node has not joined, and no voter is parked with its keeper.
     NothingToSave,
+    Parked,
     /// Its machine answers, and no node listens there.
     NoNode,
     Refused(String),
@@ -42,6 +43,7 @@ impl fmt::Display for Halting {
             Self::NothingToSave => {
                 f.write_str("says that it has not joined, and has nothing to save")
             }
+            Self::Parked => f.write_str("has a parked voter, which its recovery node will end"),
             Self::NoNode => f.write_str("has no node that listens"),
             Self::Refused(why) => write!(f, "still runs, and refused: {why}"),
             Self::Silent(why) => write!(f, "did not confirm: {why}"),
@@ -58,6 +60,7 @@ struct Witnesses {
 pub struct Halted {
     pub seats: Vec<(SeatId, Halting)>,
     voters: usize,
+    may_park: bool,
     unlisted: UnlistedSeats,
     witnesses: Witnesses,
 }
@@ -75,6 +78,7 @@ impl Halted {
             let halting = match reply.believe_because("each seat speaks of itself") {
                 Ok(AdminReply::Done) => Halting::Done,
                 Ok(AdminReply::HaltedInMemory(fault)) => Halting::InMemory(*fault),
+                Ok(_) if before.parked().contains(&seat.id) => Halting::Parked,
                 Ok(_) if before.without_state().contains(&seat.id) => Halting::NothingToSave,
                 Ok(_) | Err(AdminError::Malformed(_)) => Halting::Refused(reply.note()),
                 Err(AdminError::Unreachable(why))
@@ -92,7 +96,7 @@ impl Halted {
         let seats = replies.into_iter().map(outcome).chain(unasked).collect();
         let witnesses =
             Witnesses { answered: before.answered(), with_state: before.members_of(charter.id()) };
-        Self { seats, voters, unlisted, witnesses }
+        Self { seats, voters, may_park: before.may_park(), unlisted, witnesses }
     }
 
     fn those(&self, test: impl Fn(&Halting) -> bool) -> Vec<SeatId> {
@@ -143,6 +147,10 @@ impl Halted {
         self.check_memory_is_saved()?;
         let silent = self.those(|it| matches!(it, Halting::Silent(_)));
         let unreached = self.those(|it| matches!(it, Halting::Silent(_) | Halting::NoNode));
+        let resumable = self.those(|it| match it {
+            Halting::NoNode => self.may_park,
+            other => matches!(other, Halting::Silent(_) | Halting::Parked),
+        });
         if unreached.len() == self.seats.len() {
             Err(unavailable!("no node answered. Unless they are all dead, check the network"))
         } else if 2 * silent.len() > self.voters {
@@ -152,6 +160,13 @@ impl Halted {
             ))
         } else if self.unlisted.is_led_elsewhere {
             Err(unavailable!("{}", self.unlisted.describe().unwrap_or_default()))
+        } else if 2 * resumable.len() > self.voters {
+            self.check_seats_are_known()?;
+            Err(unavailable!(
+                "seats {resumable:?} may be parked, and could resume as a majority. Start a recovery \
+                 node on each, which ends a parked member. Leave a seat out only if you know that \
+                 its keeper has died, and after it any node"
+            ))
         } else {
             self.check_seats_are_known()
         }

@@ -74,7 +74,7 @@ impl HaltTime {
     }
 
     fn ask_for_statuses(&self, cell: &Cell) -> Statuses {
-        Statuses::ask_before_a_halt(cell, self.for_dark_seats())
+        Statuses::ask_before_a_halt(cell, self.for_dark_seats()).with_parking(cell)
     }
 
     fn left(&self) -> Duration {
@@ -117,8 +117,20 @@ pub fn halt(cell: &Cell, order: Signed<RootHalt>, timeout: Duration) -> Result<H
     Ok(Halted::new(cell, &charter, &before, replies))
 }
 
+/// Fails while the running and parked voters are a majority.
+pub fn check_cannot_resume(cell: &Cell) -> Result<()> {
+    Statuses::ask_before_a_halt(cell, statuses::STRAGGLERS)
+        .with_parking(cell)
+        .check_cannot_resume(cell)
+}
+
 /// Halts the survivors of a cell that has lost its majority. This needs no root key.
-pub fn halt_survivors(cell: &Cell, signer: &Signer, timeout: Duration) -> Result<Halted> {
+pub fn halt_survivors(
+    cell: &Cell,
+    signer: &Signer,
+    cannot_resume: bool,
+    timeout: Duration,
+) -> Result<Halted> {
     keys::check_may_sign(signer, "a halt order", |_| false)?;
     let charter = recoverable(cell)?;
     let time = HaltTime::from_now(timeout);
@@ -134,6 +146,9 @@ pub fn halt_survivors(cell: &Cell, signer: &Signer, timeout: Duration) -> Result
         false => Ok(time.ask_for_statuses(cell)),
     })?;
     before.check_majority_is_lost(cell)?;
+    if !cannot_resume {
+        before.check_cannot_resume(cell)?;
+    }
     let give = || {
         let replies = before.ask_next(cell, &AdminRequest::HaltChallenge, time.left());
         let challenges = replies.iter().filter_map(|(_, reply)| challenge_in(reply)).collect();

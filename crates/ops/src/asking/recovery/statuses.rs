@@ -2,15 +2,18 @@
 
 use crate::asking::inquiry::{Replies, ask_all_until};
 use crate::asking::latest;
+use crate::asking::seat_line::SeatLine;
 use crate::asking::unlisted::UnlistedSeats;
 use crate::cell::Cell;
 use crate::files::config::SeatConfig;
 use crate::hearsay::Hearsay;
+use crate::waiting::in_parallel;
 use anyhow::{Result, bail};
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::{CellId, MemberId, SeatId};
-use tallyguard_protocol::status::{Condition, NodeStatus};
+use tallyguard_protocol::parking::PARKING_LEVEL;
+use tallyguard_protocol::status::{Condition, NodeStatus, SeatState};
 
 /// How long a node is given to say what it is.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -73,6 +76,40 @@ impl Statuses {
         };
         let dark = replies.iter().filter(|(_, reply)| reply.timed_out()).map(|(seat, _)| seat.id);
         Self { dark: dark.collect(), nodes: replies.into_iter().filter_map(status).collect() }
+    }
+
+    /// Only a node with no vote can be waiting to resume one.
+    pub fn with_parking(mut self, cell: &Cell) -> Self {
+        let unseated = self.nodes.iter_mut().filter(|(_, node)| node.state != SeatState::Voter);
+        in_parallel(unseated, |(seat, node)| {
+            cell.seat(*seat).map(|seat| SeatLine::open(seat).ask_about_parking(node, STRAGGLERS))
+        });
+        self
+    }
+
+    pub(super) fn parked(&self) -> Vec<SeatId> {
+        self.seats_that(|node| node.parked().is_some())
+    }
+
+    /// Whether a seat with no node may have a parked member.
+    pub(super) fn may_park(&self) -> bool {
+        let mut levels = self.nodes.iter().filter_map(|(_, node)| Some(node.view.as_ref()?.level));
+        levels.any(|level| level >= PARKING_LEVEL)
+    }
+
+    /// A recovery would end a cell that needs only sound nodes and disks.
+    pub fn check_cannot_resume(&self, cell: &Cell) -> Result<()> {
+        let (parked, running) = (self.parked(), self.seats_that(|it| it.state == SeatState::Voter));
+        let voters = self.fewest_voters().map_or_else(|| cell.rules().map(|it| it.voters), Ok)?;
+        if !parked.is_empty() && 2 * (parked.len() + running.len()) > voters.into() {
+            bail!(
+                "cell {} can resume with no recovery: seats {parked:?} say that they are parked, and \
+                 with the voters that run they are a majority. Mend what `tallyguard status` names, \
+                 and restart no keeper. If that cannot be done, add --cannot-resume",
+                cell.name
+            );
+        }
+        Ok(())
     }
 
     fn seats_that(&self, test: impl Fn(&NodeStatus) -> bool) -> Vec<SeatId> {

@@ -104,7 +104,11 @@ pub fn when_healthy(mesh: &MeshDir, timeout: Duration) -> Result<MeshStatus> {
     retry(timeout, || {
         let status = of_mesh(mesh, Some(timeout.saturating_sub(started.elapsed())))?;
         let unsettled = |cell: &&CellStatus| {
-            !cell.healthy || cell.nodes.iter().any(|node| node.state == SeatState::Joining)
+            !cell.healthy
+                || cell
+                    .nodes
+                    .iter()
+                    .any(|node| matches!(node.state, SeatState::Joining | SeatState::Parked))
         };
         match status.cells.iter().find(unsettled) {
             None => Ok(status),

@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use tallyguard_protocol::disk::DiskFault;
 use tallyguard_protocol::ids::{CellId, MachineTag, MemberId, SeatId};
-use tallyguard_protocol::status::{Condition, RestartObstacle, SeatState, SeatView};
+use tallyguard_protocol::status::{Condition, ParkingStatus, RestartObstacle, SeatState, SeatView};
 
 #[derive(Debug, Clone, Serialize)]
 pub struct NodeReport {
@@ -27,7 +27,12 @@ pub struct NodeReport {
     pub note: Option<String>,
     pub disk: Option<DiskFault>,
     pub restart_obstacle: Option<RestartObstacle>,
+    /// Whether it would park if it stopped. None unless it has the state, and says.
+    pub has_keeper: Option<bool>,
+    /// How often its member has parked and resumed.
+    pub resumes: u32,
     pub pid: Option<u32>,
+    pub keeper_pid: Option<u32>,
     pub data_dir: Option<PathBuf>,
     pub metrics_url: Option<String>,
 }
@@ -62,6 +67,9 @@ pub(super) fn report(
         (Some(node), _) if node.condition == Condition::CellTooOld => {
             (SeatState::Down, Some("runs a release that is too new for the cell"))
         }
+        (Some(node), None) if view.is_none() && node.parked().is_some() => {
+            (SeatState::Parked, None)
+        }
         (Some(_), None) if view.is_some() => (SeatState::Down, Some("is not a seat of the cell")),
         (Some(node), None) => (node.state, Some(SeatReport::of(probe).words())),
         (Some(node), Some(seen)) if seen.member != Some(node.member) => (SeatState::Joining, None),
@@ -73,12 +81,17 @@ pub(super) fn report(
         }
         (Some(_), Some(seen)) => (seen.state, seen.retired.then_some("is being removed")),
     };
-    let member = answer.map(|node| node.member).or(seen.and_then(|seen| seen.member));
+    let parking = answer.and_then(|node| node.parking);
+    let parked = parking.filter(|_| state == SeatState::Parked);
+    let member = parked
+        .map_or(answer.map(|node| node.member), |it| it.parked)
+        .or(seen.and_then(|seen| seen.member));
     let lost = views.faults.lost_by(seat.id);
     let disk = answer.and_then(|node| node.disk);
     let restart_obstacle = answer.and_then(|node| node.restart_obstacle);
     let notes = [
         note.map(String::from),
+        parked.map(why_still_parked),
         (!lost.is_empty()).then(|| format!("has cut or slow links to seats {lost:?}")),
         disk.map(|fault| fault.to_string()),
         restart_obstacle.map(|obstacle| obstacle.to_string()),
@@ -97,9 +110,22 @@ pub(super) fn report(
         note: notes.into_iter().flatten().reduce(|first, next| format!("{first}; {next}")),
         disk,
         restart_obstacle,
+        has_keeper: answer.filter(|it| it.view.is_some()).and(parking).map(|it| it.has_keeper),
+        resumes: parking.map_or(0, |it| it.hop),
         pid: None,
+        keeper_pid: None,
         data_dir: None,
         metrics_url: seat.metrics.map(|address| metrics_url(address, &seat.client)),
+    }
+}
+
+fn why_still_parked(parking: ParkingStatus) -> String {
+    match parking.refusal {
+        Some(refusal) => format!("cannot resume yet: {refusal}"),
+        None if parking.lacks_log => {
+            "cannot resume: its disk lacks the log that it parked with; put that disk back".into()
+        }
+        None => "is resuming".into(),
     }
 }
 

@@ -117,7 +117,11 @@ fn probe_all(lines: &[SeatLine]) -> Vec<Probe> {
     in_parallel(lines, |line| {
         let reply = line.ask(&AdminRequest::Status, PROBE_TIMEOUT);
         match reply.believe_because("the summary weighs it against the others") {
-            Ok(AdminReply::Status(status)) => Ok((**status).clone()),
+            Ok(AdminReply::Status(status)) => {
+                let mut status = (**status).clone();
+                line.ask_about_parking(&mut status, PROBE_TIMEOUT);
+                Ok(status)
+            }
             Err(AdminError::Unreachable(why)) if why.kind() == ErrorKind::ConnectionRefused => {
                 Err(NoStatus::Refused)
             }

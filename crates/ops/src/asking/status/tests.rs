@@ -34,6 +34,7 @@ fn answer(seat: SeatId, states: [SeatState; 3]) -> Option<NodeStatus> {
         ..CellView::default()
     };
     Some(NodeStatus {
+        parking: None,
         lineage: Lineage([0; 32]),
         cell: ID,
         member: member(seat),

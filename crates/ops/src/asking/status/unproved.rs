@@ -29,6 +29,7 @@ pub(super) enum SeatReport {
     Refuses,
     AwaitsCharter,
     Restarted,
+    Parked,
     HearsOfALeader,
     Opening,
     Halted,
@@ -58,6 +59,7 @@ impl SeatReport {
             (Condition::DisksStalled, _) => WaitsForDisks,
             (Condition::Open, true) => HasAMajority,
             (Condition::Open, false) => HearsOfALeader,
+            _ if node.parked().is_some() => Parked,
             (Condition::NoMajority | Condition::MajorityRestarted, false) => Restarted,
             (Condition::NoMajority, true) => LacksAMajority,
             (Condition::MajorityRestarted, true) => Survivor,
@@ -70,6 +72,7 @@ impl SeatReport {
             Refuses => "connection refused",
             AwaitsCharter => "waiting for a charter",
             Restarted => "started anew, with no state",
+            Parked => "parked, with a node that waits to resume",
             HearsOfALeader => "no state, but word of a leader",
             Opening => "waiting for the activation",
             Halted => "halted",
@@ -90,6 +93,8 @@ pub(super) struct SeatReports {
     restarted: usize,
     /// Only a node with state knows how many there are today.
     defined_voters: usize,
+    /// Some node says that the running and parked voters are a majority.
+    is_said_to_resume: bool,
     is_founded: bool,
     has_another_identity: bool,
 }
@@ -110,6 +115,7 @@ impl SeatReports {
             restarted: probes.iter().filter(has_restarted).count(),
             unlisted: UnlistedSeats::shown_by(cell, id, nodes()),
             defined_voters: cell.rules().map_or(VOTER_COUNTS[0], |rules| rules.voters).into(),
+            is_said_to_resume: nodes().any(|node| node.parking.is_some_and(|it| it.can_resume)),
             is_founded: id.is_some(),
             has_another_identity: nodes().any(|node| node.cell.is_some() && node.cell != id),
         }
@@ -122,8 +128,15 @@ impl SeatReports {
     /// How many seats may run a member that serves or will resume, if those that refuse run none.
     fn possible_members(&self) -> usize {
         self.count(&[Silent, Opening, LacksAMajority, WaitsForDisks, HasAMajority, TooOld, TooNew])
+            + if self.may_resume() { self.count(&[Parked, Survivor]) } else { 0 }
             + self.unlisted.seats.len()
             + if self.unlisted.is_led_elsewhere { LEAST_MAJORITY } else { 0 }
+    }
+
+    /// A survivor takes the launches that wait to resume for restarted ones.
+    fn may_resume(&self) -> bool {
+        let voters = self.count(&[Parked, Survivor, LacksAMajority, Silent, Refuses]);
+        self.count(&[Parked]) > 0 && (self.is_said_to_resume || 2 * voters > self.defined_voters)
     }
 
     fn none_can_serve(&self) -> bool {
