@@ -152,6 +152,10 @@ impl<T> Node<T> {
         if self.is_opening(charter, state, status.condition) {
             status.condition = Condition::AwaitingActivation;
         }
+        // Its vote counts towards the majority that it waits for.
+        if self.hop() > 0 && status.condition != Condition::Open && self.has_a_vote() {
+            status.state = SeatState::Voter;
+        }
         if status.condition == Condition::MajorityRestarted
             && status.parking.is_some_and(|it| it.can_resume)
         {
