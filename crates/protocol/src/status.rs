@@ -55,7 +55,9 @@ pub struct ParkingStatus {
 impl NodeStatus {
     /// The voter that this launch could resume.
     pub fn parked(&self) -> Option<MemberId> {
-        self.parking?.parked
+        let ParkingStatus { parked, hop, .. } = self.parking?;
+        // It may have resumed between the two questions.
+        parked.or((hop > 0 && self.view.is_none()).then_some(self.member))
     }
 
     /// Whether a rollout may go on: this node has its place, and the cell can spare a voter.

@@ -181,7 +181,10 @@ fn every_query_has_data_and_the_panels_and_alerts_show_an_attack_and_an_outage()
     }
     operator.assert_kept(&load.stop_unharmed());
 
-    operator.shell("start node-2 platform; stop node-2 node; start node-1 node; start node-2 node");
+    operator.shell(
+        "start node-2 platform; stop node-2 node; stop node-1 keeper; stop node-2 keeper
+        start node-1 node; start node-2 node",
+    );
     prometheus.await_panel("Condition", "main: majority_restarted", |nodes| nodes >= 1.0);
     prometheus.await_panel("Relays out of reach of a cell", "relays", |relays| relays == 1.0);
     prometheus.await_alert("TallyguardCellClosed");

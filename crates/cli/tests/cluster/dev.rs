@@ -48,7 +48,7 @@ fn nothing_outlives_dev_however_it_ends() {
     for how in [Signal::INT, Signal::KILL] {
         let mut dev = Dev::start(&["--nodes", "3"]);
         let family = descendants(dev.process.pid());
-        assert_eq!(family.len(), 2 * 3 + 4 + 1, "nodes with their shims, platforms and the agent");
+        assert_eq!(family.len(), 4 * 3 + 4 + 1, "nodes, keepers, shims, platforms and the agent");
         signal(dev.node_pid(0), Signal::STOP);
         signal(dev.process.pid(), how);
         dev.process.finish();

@@ -13,7 +13,7 @@ use tallyguard_dev::CellPlan;
 const IF_NEEDED: [&str; 6] = ["--help", "--json", "--log", "--yes", "--timeout", "--signing-key"];
 
 /// Each other flag that a group may have, with a value that no verb can pass over.
-const PROBES: [(&str, &str); 8] = [
+const PROBES: [(&str, &str); 9] = [
     ("--mesh", "--mesh nonesuch"),
     ("--cell", "--cell nonesuch"),
     ("--out", "--sequence 1 --out nonesuch/order"),
@@ -22,6 +22,7 @@ const PROBES: [(&str, &str); 8] = [
     ("--revocation-withdrawn", "--revocation-withdrawn 99"),
     ("--waiver", "--waiver"),
     ("--accept-damage", "--accept-damage"),
+    ("--cannot-resume", "--cannot-resume"),
 ];
 
 /// What each verb needs besides.
@@ -98,7 +99,7 @@ fn no_verb_passes_over_a_flag_of_its_group() {
             let (_, probe) = probe.unwrap_or_else(|| panic!("`{group} {flag}` needs a probe"));
             let (name, is_for_plans) =
                 (format!("{group} {verb}"), group == "recover" && !probe.contains("nonesuch"));
-            if is_for_plans && verb == "plan" {
+            if is_for_plans && verb == if flag == "--cannot-resume" { "halt" } else { "plan" } {
                 continue;
             }
             let cell =
@@ -106,7 +107,8 @@ fn no_verb_passes_over_a_flag_of_its_group() {
             let words = format!("{group} {cell} {probe} {verb} {}", arguments(&name));
             let Outcome { code, stderr, .. } = run(&mut command(&mesh, &words));
             // It has used the value, or has refused the flag by name.
-            let refusals = ["nonesuch", "no --out", "--out writes", "shape a plan"];
+            let refusals =
+                ["nonesuch", "no --out", "--out writes", "shape a plan", "allows a halt"];
             assert!(
                 code != Some(0) && refusals.iter().any(|it| stderr.contains(it)),
                 "{words}: {stderr}"

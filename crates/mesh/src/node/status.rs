@@ -157,7 +157,7 @@ impl<T> Node<T> {
             status.state = SeatState::Voter;
         }
         if status.condition == Condition::MajorityRestarted
-            && status.parking.is_some_and(|it| it.can_resume)
+            && status.parking.is_some_and(|it| it.can_resume || it.parked.is_some())
         {
             status.condition = Condition::NoMajority;
         }

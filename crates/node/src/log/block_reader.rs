@@ -7,11 +7,15 @@ use super::blocks::BLOCK;
 use super::format::{CutShort, FramePosition, LogKeys};
 use super::names::{LogFileKind, LogFileName};
 use super::sealed_blocks::{Edge, Label, PART_LEN, SegmentCipher};
+use rustix::fs::{Advice, fadvise};
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;
 use std::io::{self, ErrorKind};
+use std::num::NonZero;
 use std::os::unix::fs::FileExt;
 use tallyguard_enclave::Dir;
+
+const FETCH_STEP: u64 = 256 << 10;
 
 pub struct BlockReader<'a> {
     dir: &'a Dir,
@@ -104,6 +108,17 @@ impl<'a> BlockReader<'a> {
         Ok(())
     }
 
+    /// Segments are written past the cache, so the disk would otherwise idle while one is opened.
+    fn fetch_next_segment(&self) {
+        let name = |&number| self.keys.name(LogFileKind::Segment, number).to_string();
+        if let Some(Ok(file)) = self.segments.get(1).map(|number| self.dir.open(&name(number))) {
+            // The kernel takes each such hint only as far as one request to the disk goes.
+            for offset in (0..self.segment_size).step_by(FETCH_STEP as usize) {
+                fadvise(&file, offset, NonZero::new(FETCH_STEP), Advice::WillNeed).ok();
+            }
+        }
+    }
+
     /// Reads the next block that can be read, and names its file.
     fn read_block(&mut self, block: &mut [u8; BLOCK]) -> Result<Option<LogFileName>, CutShort> {
         while let Some(&number) = self.segments.front() {
@@ -111,6 +126,7 @@ impl<'a> BlockReader<'a> {
             if self.open.is_none() {
                 let opened = OpenSegment::open(self.dir, self.keys, name);
                 self.open = opened.map_err(|why| CutShort::Io(name, why))?;
+                self.fetch_next_segment();
             }
             while let Some(segment) = self.open.as_ref().filter(|_| self.offset < self.segment_size)
             {

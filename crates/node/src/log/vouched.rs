@@ -6,9 +6,15 @@ use super::frame_reader::FrameReader;
 use super::names::{LogFileKind, LogFileName};
 use super::segments::SEGMENT_SIZE;
 use serde::de::DeserializeOwned;
+use std::io;
+use std::sync::mpsc;
+use std::thread::{self, Scope};
 use tallyguard_enclave::Dir;
 use tallyguard_protocol::disk::{LogLink, SyncedLog};
 use tallyguard_protocol::wire::NODE_LOG;
+
+const BATCH_BYTES: usize = 1 << 20;
+const BATCHES_AHEAD: usize = 8;
 
 /// Why the disk does not hold the log that was noted.
 #[derive(Debug, thiserror::Error)]
@@ -19,6 +25,8 @@ pub enum NotAsNoted {
     Short(u64),
     #[error("the log's frames have been altered")]
     Altered,
+    #[error("cannot start a thread to read the log: {0}")]
+    NoThread(io::Error),
     #[error(transparent)]
     Unreadable(#[from] CutShort),
 }
@@ -36,31 +44,68 @@ pub fn read_vouched<R: DeserializeOwned + Send, T>(
         .filter(|it| it.contents == Some(noted.contents))
         .ok_or(NotAsNoted::Checkpoint(keys.name(LogFileKind::Checkpoint, noted.checkpoint)))?;
     let blocks = files.blocks_from(checkpoint.resume)?;
-    let (mut chain, mut failure) = (Chain { blocks, at: noted.start, end: noted.end }, None);
-    let frames = std::iter::from_fn(|| chain.next().map_err(|why| failure = Some(why)).ok()?);
-    let mut records = checkpoint.records.into_iter().chain(frames.fuse().flatten());
-    let replayed = replay(&mut records);
-    records.for_each(drop);
-    failure.map_or(Ok(replayed), Err)
+    // A cell that is resuming waits for this, so the frames are opened, decoded and replayed on three threads.
+    thread::scope(|scope| {
+        let count = noted.end.frames.saturating_sub(noted.start.frames);
+        let opened = run_ahead(scope, open_frames(blocks, count))?;
+        let mut decoded = run_ahead(scope, decode_frames::<R>(opened, noted.start))?;
+        let mut reached = Ok(noted.start);
+        let batches = std::iter::from_fn(|| {
+            let records;
+            (records, reached) = match decoded.next()? {
+                Ok((records, link)) => (Some(records), Ok(link)),
+                Err(why) => (None, Err(why)),
+            };
+            records
+        });
+        let mut records = checkpoint.records.into_iter().chain(batches.fuse().flatten());
+        let replayed = replay(&mut records);
+        records.for_each(drop);
+        if reached? == noted.end { Ok(replayed) } else { Err(NotAsNoted::Altered) }
+    })
 }
 
-struct Chain<'a> {
-    blocks: BlockReader<'a>,
-    at: LogLink,
-    end: LogLink,
+/// The next `count` frames that have records, in batches.
+fn open_frames(
+    mut blocks: BlockReader,
+    mut count: u64,
+) -> impl Iterator<Item = Result<Vec<Vec<u8>>, NotAsNoted>> {
+    let empty = NODE_LOG.encode::<[()]>(&[]);
+    let mut next_batch = move || {
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        while count > 0 && bytes < BATCH_BYTES {
+            let frame = blocks.next_frame()?.ok_or(NotAsNoted::Short(count))?;
+            if frame != empty {
+                (count, bytes) = (count - 1, bytes + frame.len());
+                batch.push(frame);
+            }
+        }
+        Ok((!batch.is_empty()).then_some(batch))
+    };
+    std::iter::from_fn(move || next_batch().transpose())
 }
 
-impl Chain<'_> {
-    fn next<R: DeserializeOwned>(&mut self) -> Result<Option<Vec<R>>, NotAsNoted> {
-        let left = self.end.frames.saturating_sub(self.at.frames);
-        if left == 0 {
-            return if self.at == self.end { Ok(None) } else { Err(NotAsNoted::Altered) };
+/// The records of each batch, and the link that they lead to.
+fn decode_frames<R: DeserializeOwned>(
+    batches: impl Iterator<Item = Result<Vec<Vec<u8>>, NotAsNoted>>,
+    mut link: LogLink,
+) -> impl Iterator<Item = Result<(Vec<R>, LogLink), NotAsNoted>> {
+    batches.map(move |frames| {
+        let mut records = Vec::new();
+        for frame in frames? {
+            link = link.after(&frame);
+            records.append(&mut NODE_LOG.decode(&frame).map_err(CutShort::from)?);
         }
-        let frame = self.blocks.next_frame()?.ok_or(NotAsNoted::Short(left))?;
-        let records: Vec<R> = NODE_LOG.decode(&frame).map_err(CutShort::from)?;
-        if !records.is_empty() {
-            self.at = self.at.after(&frame);
-        }
-        Ok(Some(records))
-    }
+        Ok((records, link))
+    })
+}
+
+fn run_ahead<'scope, T: Send + 'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    mut items: impl Iterator<Item = T> + Send + 'scope,
+) -> Result<mpsc::IntoIter<T>, NotAsNoted> {
+    let (sender, receiver) = mpsc::sync_channel(BATCHES_AHEAD);
+    let work = move || _ = items.try_for_each(|item| sender.send(item));
+    thread::Builder::new().spawn_scoped(scope, work).map_err(NotAsNoted::NoThread)?;
+    Ok(receiver.into_iter())
 }

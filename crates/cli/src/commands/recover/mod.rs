@@ -77,6 +77,10 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
                    only `recover` by itself and `recover plan` take them";
         return Err(Failure::usage(why).into());
     }
+    if args.cannot_resume && !matches!(args.verb, None | Some(Verb::Halt { .. })) {
+        let why = "--cannot-resume allows a halt, so only `recover` and `recover halt` take it";
+        return Err(Failure::usage(why).into());
+    }
     let ((mesh, cell), timeout) = (args.cell.open()?, args.timeout.timeout);
     let Some(verb) = args.verb else { return guide::run(&args, &mesh, &cell, output) };
     match verb {
