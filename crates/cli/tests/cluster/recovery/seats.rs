@@ -55,7 +55,7 @@ fn a_follower_that_was_paused_halts_with_an_old_state_and_is_outreached() {
     let written = load.kill();
     signal(paused, Signal::CONT);
 
-    mesh.operator("recover draft-halt halt.json").ok();
+    mesh.operator("recover draft-halt halt.json").fails(3, "may be parked");
     for root in 1..=2 {
         let sign = format!("root sign halt.json --yes --key mesh/throwaway/root-{root}.key");
         let mut command = crate::support::tallyguard();
