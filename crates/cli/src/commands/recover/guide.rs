@@ -111,7 +111,8 @@ pub fn describe_halt(cell: &Cell, seats: &[SeatId]) -> String {
 /// It ends in an error even if it succeeds, since the recovery then waits for nodes.
 pub fn halt(args: &Args, mesh: &MeshDir, cell: &Cell, seats: &[SeatId]) -> Result<Stage> {
     let signer = args.signer.load(mesh)?;
-    let mut halted = recovery::halt_survivors(cell, &signer, args.timeout.timeout)?;
+    let mut halted =
+        recovery::halt_survivors(cell, &signer, args.cannot_resume, args.timeout.timeout)?;
     for (seat, halting) in halted.seats.iter().filter(|(seat, _)| seats.contains(seat)) {
         logging::say(format_args!("in cell {}, seat {seat} {halting}", cell.name));
     }
