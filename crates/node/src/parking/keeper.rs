@@ -10,9 +10,10 @@ use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 use tallyguard_control::keeper::{KeeperOrder, KeeperReport};
 use tallyguard_enclave::channel;
-use tallyguard_mesh::Keeper;
+use tallyguard_mesh::{AttestedPeer, Keeper};
 use tallyguard_protocol::ids::{CellId, MemberId};
 use tallyguard_protocol::keys::Secret;
+use tallyguard_protocol::parking::{FromKeeper, ToKeeper};
 use tallyguard_protocol::token::Credentials;
 
 struct KeeperProcess {
@@ -61,7 +62,7 @@ impl KeeperProcess {
             Err(why) => return tracing::warn!(%why, "a node did not link to the keeper"),
         };
         link.receive_all(|message| {
-            if let Some(reply) = self.change(|keeper| keeper.receive(&link.peer, message)) {
+            if let Some(reply) = self.receive(&link.peer, message) {
                 link.send(&reply).ok();
             }
         });
@@ -69,22 +70,28 @@ impl KeeperProcess {
     }
 
     fn end(&self, cell: Option<CellId>) -> io::Result<()> {
-        let files = self.change(|keeper| keeper.end(cell));
+        let mut keeper = lock(&self.keeper);
+        let files = keeper.end(cell);
+        if cell.is_some() {
+            report(&KeeperReport::Holds(held(&keeper)))?;
+        }
         let files = files.iter().filter_map(|file| EndSealer::unpack(&file.sealed)).collect();
-        let _reporting = lock(&self.keeper);
         report(&KeeperReport::Ended(files))
     }
 
-    fn change<T>(&self, work: impl FnOnce(&mut Keeper) -> T) -> T {
-        let held = |it: &Keeper| Vec::<MemberId>::from_iter(it.parked().iter().map(|it| it.member));
+    fn receive(&self, from: &AttestedPeer, message: ToKeeper) -> Option<FromKeeper> {
         let mut keeper = lock(&self.keeper);
-        let (before, outcome) = (held(&keeper), work(&mut keeper));
+        let (before, reply) = (held(&keeper), keeper.receive(from, message));
         if held(&keeper) != before {
             // A host that has gone takes the keeper with it.
             report(&KeeperReport::Holds(held(&keeper))).ok();
         }
-        outcome
+        reply
     }
+}
+
+fn held(keeper: &Keeper) -> Vec<MemberId> {
+    keeper.parked().iter().map(|parked| parked.member).collect()
 }
 
 fn report(report: &KeeperReport) -> io::Result<()> {
