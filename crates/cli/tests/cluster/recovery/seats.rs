@@ -55,13 +55,13 @@ fn a_follower_that_was_paused_halts_with_an_old_state_and_is_outreached() {
     let written = load.kill();
     signal(paused, Signal::CONT);
 
-    mesh.operator("recover draft-halt halt.json").fails(3, "may be parked");
+    mesh.operator("recover draft-halt halt.json").ok();
     for root in 1..=2 {
         let sign = format!("root sign halt.json --yes --key mesh/throwaway/root-{root}.key");
         let mut command = crate::support::tallyguard();
         crate::support::run(command.args(sign.split(' ')).current_dir(mesh.scratch(""))).ok();
     }
-    mesh.operator("recover halt halt.json").ok();
+    mesh.operator("recover halt halt.json").fails(3, "may be parked");
     let plan = mesh.plan().ok().json();
     let logs = plan["logs"].as_array().unwrap();
     assert!(logs.iter().any(|log| log["on_seat"] == follower && log["halted"] == true), "{plan:#}");
