@@ -2,6 +2,7 @@
 
 use crate::keeper_socket::{KeeperSocket, check_user};
 use crate::node::NodeJob;
+use crate::supervisor::STOP_GRACE;
 use anyhow::{Context, Result};
 use rustix::event::{PollFd, PollFlags, poll};
 use serde::{Deserialize, Serialize};
@@ -16,8 +17,9 @@ use tallyguard_control::data_dir::store_end;
 use tallyguard_control::keeper::{EndFiles, KEEPER_SETTINGS, KeeperOrder, KeeperReport};
 use tallyguard_control::settings::STOP_TIMEOUT;
 use tallyguard_enclave::{Dir, channel};
-use tallyguard_ops::MeshDir;
 use tallyguard_ops::files::document::Document;
+use tallyguard_ops::waiting::retry;
+use tallyguard_ops::{MeshDir, unavailable};
 use tallyguard_platform::Running;
 use tallyguard_protocol::ids::{MemberId, PublicKey};
 use tallyguard_protocol::manifest::SignedManifest;
@@ -62,8 +64,12 @@ impl KeeperSupervisor {
     ) -> Result<Self> {
         let mesh = MeshDir::open(&job.mesh)?;
         let machine = mesh.machine(&mesh.cell(Some(&job.cell))?.seat(job.seat)?.machine)?;
-        let listener = (KeeperSocket::of(&job, machine)?.listen())
-            .with_context(|| format!("another keeper may be running for {:?}", job.data_dir))?;
+        let socket = KeeperSocket::of(&job, machine)?;
+        // An earlier keeper's address outlives it in any child that its process was just starting.
+        let listener = retry(STOP_GRACE, || {
+            let taken = |why| unavailable!("another keeper runs for {:?} ({why})", job.data_dir);
+            socket.listen().map_err(taken)
+        })?;
         let (stop, its_stop) = UnixStream::pair()?;
         its_stop.set_read_timeout(Some(RETRY_PAUSE))?;
         let host = KeeperHost { job, machine, listener, stop: its_stop, show, stored: [].into() };
