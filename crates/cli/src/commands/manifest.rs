@@ -128,7 +128,11 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
                 earlier_manifests: Some(&out),
                 timeout: timeout.timeout,
             };
-            let volumes = volumes.read()?;
+            let volumes = tallyguard_ops::volumes::without_long_destroyed(
+                &mesh,
+                volumes.read()?,
+                timeout.timeout,
+            )?;
             let signed = manifests::sign_programs(&mesh, &signer, &release, &volumes, hints)?;
             if let count @ 1.. = below_floors::check_programs(&mesh, &signed, &out)? {
                 logging::say(format_args!(

@@ -24,6 +24,7 @@ mod meshes;
 mod middleman;
 mod node;
 mod parking;
+mod placement;
 mod proofs;
 mod recovery;
 mod relays;
