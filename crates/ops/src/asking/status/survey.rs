@@ -10,6 +10,7 @@ use crate::asking::inquiry::{
 use crate::asking::seat_line::SeatLine;
 use crate::cell::Cell;
 use crate::margin_advice;
+use crate::waiting::in_parallel;
 use std::io::ErrorKind;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc;
@@ -131,7 +132,7 @@ pub(crate) fn why_silent(cell: &Cell, id: CellId) -> Option<String> {
 fn probe_all(cell: &Cell, lines: &[SeatLine]) -> Vec<Probe> {
     let is_enough = with_grace(CUT_OFF_SEATS, |it| only_dark_seats_are_silent(cell, it, |_| false));
     let replies = ask_lines_until(lines, &AdminRequest::Status, PROBE_TIMEOUT, is_enough);
-    let probes = replies.iter().map(|reply| {
+    in_parallel(lines.iter().zip(&replies), |(line, reply)| {
         match reply.believe_because("the summary weighs it against the others") {
             Ok(AdminReply::Status(status)) => {
                 let mut status = (**status).clone();
@@ -143,8 +144,7 @@ fn probe_all(cell: &Cell, lines: &[SeatLine]) -> Vec<Probe> {
             }
             _ => Err(NoStatus::Silent),
         }
-    });
-    probes.collect()
+    })
 }
 
 /// The mesh directory names `id`, and `signer` has answered a fresh challenge.
