@@ -4,6 +4,7 @@ use crate::keeper_link::KeeperLink;
 use crate::peers::NewLink;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 use tallyguard_enclave::Dir;
 use tallyguard_io::ConnectionId;
 use tallyguard_mesh::{ResumableLog, TaskResult};
@@ -56,7 +57,10 @@ pub struct AdminCall {
 
 /// What the disk's threads tell the core.
 pub enum DiskEvent {
-    Synced(u64),
+    Synced {
+        sequence_number: u64,
+        took: Duration,
+    },
     Failed(io::Error),
     WantsCheckpoint,
     Working,
