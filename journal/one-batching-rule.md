@@ -97,3 +97,14 @@ With `--scale 5 --mesh-cores 14 --gateways 0 --host-disk none --threads 16`:
 | 128 KiB, with the logs in memory | 2.7 | 6.5 | 5.8 |
 
 A larger frame takes two syncs. That makes the next frame larger, so a log that crosses the limit once stays beyond it. The price is bytes: above 1,000,000 writes a second a node writes up to twice as many.
+
+Each node also wrote a checkpoint about once a second, which took up to 0.4 s. They now come as seldom as the disk's documented budget allows, which at 200,000 busy volumes is 2.4 times less often.
+Checkpoints and snapshots also run at the handshakes' low priority. Neither change was timed by itself. Folding was left alone, since no trace showed it.
+
+### The run with an election and 2,979 failed writes
+
+The failures were the benchmark's. Its driver failed a write when that program had 16,384 unacked, where the SDK makes it wait. The hottest program writes 38,000 times a second, so 2,979 failures mean one stall of 0.51 s.
+With release 0.4, a program as hot and a majority paused for 0.5 s, 3,125 writes failed. With a pause of 0.19 s none did. The driver now waits too.
+
+The stall itself did not recur. It is as long as [those of the machine](benchmark-stalls.md), and a leader that stands still for 0.1 s is replaced, so that is the likely cause of both.
+An election alone does not explain it: with the leader paused for 0.3 s at 1,000,000 writes a second, the longest wait was 29 ms. In three traced runs at 2,000,000 no part of a turn took over 13 ms.

@@ -8,6 +8,7 @@ use mio::Registry;
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::Duration;
 
 enum DoorPlace {
     OnItsThread,
@@ -43,6 +44,15 @@ impl DoorThread {
 
     pub fn held(&mut self) -> Option<&mut Door> {
         if let DoorPlace::WithTheCore(door) = &mut self.place { Some(door) } else { None }
+    }
+
+    /// A door that is on its way to the core is served by nobody.
+    pub fn finish_move(&mut self, timeout: Duration) {
+        if matches!(self.place, DoorPlace::AskedFor)
+            && let Ok(door) = self.from_thread.recv_timeout(timeout)
+        {
+            self.place = DoorPlace::WithTheCore(door);
+        }
     }
 
     /// Takes the door a step toward the core or its own thread. It never waits.

@@ -273,6 +273,7 @@ impl IoThreads {
 
     /// Gives the I/O threads a moment to send their last replies, before the process exits.
     pub fn drain(&mut self) {
+        self.threads.iter_mut().for_each(|thread| thread.finish_move(FLUSH_TIMEOUT));
         let (flushed, confirmations) = mpsc::channel();
         self.tell_all(|| IoMessage::Flush(flushed.clone()));
         self.flush();

@@ -610,3 +610,18 @@ fn no_request_or_answer_is_lost_while_the_door_moves_between_the_core_and_its_th
         assert_eq!(session.open_reply(&client.receive().unwrap().1).unwrap().serial, serial);
     }
 }
+
+#[test]
+fn the_last_replies_leave_by_a_door_that_is_on_its_way_to_the_core() {
+    let mut rig = Rig::leading();
+    let mut client = rig.connect();
+    client.exchange(&heads(&rig.session(1), [1]));
+    let (_, ticket) = std::iter::repeat_with(|| rig.admitted()).flatten().next().unwrap();
+    rig.io_threads.threads[0].move_door(true);
+    // The thread rings once it has let go of the door.
+    rig.core.wait(None, Urgency::Urgent).unwrap();
+    rig.io_threads.respond(ticket, RequestOutcome::Redirect);
+    rig.io_threads.drain();
+    drop(rig);
+    assert_eq!(client.receive(), Some((Kind::Redirect, Vec::new())));
+}
