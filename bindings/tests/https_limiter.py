@@ -1,6 +1,7 @@
 """A limiter on the attested channel, with nothing but Python's own HTTP server.
 
 Its first argument is its caller's certificate. With --careless it obeys anybody, and logs requests.
+With --canned it gives every client the same quote.
 """
 
 import json
@@ -9,12 +10,13 @@ import sys
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import tallyguard
-from tallyguard.channel import Channel
+from tallyguard.channel import QUOTE_PATH, Channel
 
 volume = tallyguard.Volume.open()
 channel = Channel(volume)
 lockout = tallyguard.Lockout(volume, "pins", attempts=3, seconds=900)
 is_careless = "--careless" in sys.argv
+canned_quote = "--canned" in sys.argv and channel.quote(QUOTE_PATH + "0" * 64)
 
 
 def answer(request: str) -> bytes:
@@ -30,7 +32,7 @@ def answer(request: str) -> bytes:
 
 class Handler(BaseHTTPRequestHandler):
     def do_GET(self) -> None:
-        self.respond(200, channel.quote(self.path))
+        self.respond(200, canned_quote or channel.quote(self.path))
 
     def do_POST(self) -> None:
         request = self.rfile.read(int(self.headers["content-length"])).decode()

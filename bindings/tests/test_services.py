@@ -95,6 +95,16 @@ def test_clients_attest_the_vault(mesh: Mesh, in_c: Path, volume: str, tmp_path:
             call(other_url, context)
 
 
+def test_an_old_quote_is_refused(mesh: Mesh, volume: str, tmp_path: Path) -> None:
+    subprocess.check_output(["sh", "-ec", MAKE_CALLER], cwd=tmp_path)
+    caller = subprocess.check_output(["openssl", "x509", "-in", tmp_path / "app.pem"], text=True)
+    program = build_python(HERE / "https_limiter.py", mesh.folder / "canned.pyz")
+    guest = mesh.launch([*program, caller, "--canned", *time_key(mesh)], volume, "--timeout=60")
+    url, name = json.loads(guest.receive())["ok"], Path(program[0]).name
+    with pytest.raises(tallyguard.Error, match="an earlier request"):
+        attest(url, mesh.folder / "mesh", program=name, volume=volume, timeout=60)
+
+
 @pytest.mark.parametrize(
     ("flag", "attacks", "verdict"),
     [

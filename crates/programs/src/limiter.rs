@@ -234,6 +234,7 @@ mod tests {
     use pollster::block_on;
     use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
     use tallyguard_sdk::{Code, Options};
+    use tallyguard_time::{Clock, TimeServers};
 
     fn account(attempts: u32, remaining: u32) -> Account {
         Account { pin: hash("1234"), secret: "s".into(), attempts, remaining }
@@ -300,6 +301,26 @@ mod tests {
                 ["alone", "together"].map(|it| block_on(limiter.guess(it, "0")));
             assert_eq!(alone, together);
         }
+    }
+
+    #[test]
+    fn a_volume_with_no_room_for_a_timer_still_judges_the_last_attempt() {
+        let mesh = MemoryMesh::new(0);
+        let volume = enrolled(&mesh, &MemoryDisk::default(), Duration::from_secs(120)).volume;
+        let mut keys = (0u32..).map(u32::to_be_bytes);
+        for size in (0..=20).rev().map(|bits| 1 << bits) {
+            while volume.put(keys.next().unwrap(), vec![0; size]).wait().is_ok() {}
+        }
+        let silent = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        let (key, address) = ("11".repeat(32).parse().unwrap(), silent.local_addr().unwrap());
+        let servers = TimeServers::new(&[key], None, &address.to_string()).unwrap();
+        let clock = Clock::start(servers, &volume).unwrap();
+        let limiter =
+            PinLimiter::new(volume, Some(Timer::new(&clock, "lock", Duration::MAX).unwrap()));
+        let ask = |pin| block_on(limiter.guess("a", pin)).unwrap();
+        let verdicts = ["0", "0", "1234", "0", "0", "0"].map(|pin| ask(pin)["verdict"] == "right");
+        assert_eq!(verdicts, [false, false, true, false, false, false]);
+        assert_eq!(ask("1234"), json!({"verdict": "locked", "remaining": 0}));
     }
 
     #[test]
