@@ -86,6 +86,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [A model of quorum writes](quorum-model.md) | Does the real round logic keep its promises in every order of events? |
 | | [A cell's life](a-cells-life.md) | How are cells rebalanced, drained and retired, and what does a command do beside a dead one? |
 | | [Tagged names](tagged-names.md) | How does creating a volume touch one cell, and where does its time go? |
+| | [Floors in many cells](floors-in-many-cells.md) | How do cells and directories stay in step, when neither a cell nor a host is believed? |
 | | [Modelling many cells](many-cells-model.md) | Do the planned names, retirements and revocations survive old directories, recoveries and a lying cell? |
 | | [A harsh owner for the simulator](harsh-owner.md) | Why did a million clean seeds miss four rollbacks? |
 | | [Elections on slow disks](slow-disk-elections.md) | Why did a vote wait for a disk that it is never written to? |
@@ -115,5 +116,6 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Targets met and missed](scorecards.md) | How do the published figures stand against the targets, and against release 0.1? |
 | | [What limits a node](write-path.md) | Why did writes queue on half-idle machines, and which designs helped? |
 | | [Fewer wake-ups for each write](pacing-a-node.md) | Lanes, threads that stand in for the core, or fewer syncs and packets? |
+| | [One rule for batching](one-batching-rule.md) | What does each stage of a write cost at least, and which shape of the path is best? |
 | | [A journal for a host](host-journal.md) | Should a host's programs share their syncs? |
 | | [etcd as a peer](etcd-peer.md) | How is the comparison made fair? |

@@ -16,6 +16,7 @@ use std::io::{self, Write};
 use std::net::{SocketAddr, TcpListener};
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::time::Instant;
 use tallyguard_control::data_dir::check_writable;
 use tallyguard_control::settings::{
     Addresses, EXIT_HALTED, EXIT_REPLACED, Listening, Settings, StartMode,
@@ -167,6 +168,8 @@ fn run(
         admin_queue: AdminQueue::new(),
         certificate: None,
         has_served: false,
+        started: Instant::now(),
+        last_turn: Instant::now(),
         node,
         credentials,
         inbox,

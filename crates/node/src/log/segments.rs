@@ -29,14 +29,15 @@ const AWAITED: u64 = 2;
 #[derive(Debug, Clone, Copy)]
 pub struct LogSizes {
     pub segment: u64,
-    /// A larger frame is written once, or a disk that limits bytes would hold the cell back.
+    /// A larger frame is written once, or a disk that limits bytes would hold the cell back. That
+    /// takes a second sync, which makes the next frame larger still, so no usual load may reach it.
     pub largest_doubled: u64,
     pub least_sector: u64,
 }
 
 impl Default for LogSizes {
     fn default() -> Self {
-        Self { segment: SEGMENT_SIZE, largest_doubled: 32 << 10, least_sector: BLOCK as u64 }
+        Self { segment: SEGMENT_SIZE, largest_doubled: 512 << 10, least_sector: BLOCK as u64 }
     }
 }
 
