@@ -46,7 +46,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [One group](one-group.md) | Should a cell run several Raft groups? |
 | | [Recovery](recovery.md) | What opens a cell whose majority has restarted? |
 | | [Ending and parking](parking-model.md) | Can a recovery fork a cell whose stopped members may resume? |
-| [Stopping, keepers and resuming](keepers.md) | The gates, the outage after every node stops, and the cost to a write |
+| | [Keepers](keepers.md) | How soon does a cell resume after all its nodes stop, and what does that cost a write? |
 | | [Parking in the core](parking.md) | When does a launch resume a member, and which of its bugs does the simulator catch? |
 | | [An interrupted recovery](interrupted-recovery.md) | What if that is itself cut off? |
 | | [Activation](activation.md) | Why is an abandoned recovery harmless, and who vouches for the list of voters? |

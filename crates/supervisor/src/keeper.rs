@@ -64,7 +64,7 @@ impl KeeperSupervisor {
     ) -> Result<Self> {
         let mesh = MeshDir::open(&job.mesh)?;
         let machine = mesh.machine(&mesh.cell(Some(&job.cell))?.seat(job.seat)?.machine)?;
-        let socket = KeeperSocket::of(&job, machine)?;
+        let socket = KeeperSocket::of(&job.data_dir, machine)?;
         // An earlier keeper's address outlives it in any child that its process was just starting.
         let listener = retry(STOP_GRACE, || {
             let taken = |why| unavailable!("another keeper runs for {:?} ({why})", job.data_dir);

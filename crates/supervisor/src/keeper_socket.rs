@@ -1,13 +1,12 @@
 //! Where a node's supervisor finds its keeper's. Each connection starts with a [`KeeperOrder`].
 
-use crate::node::NodeJob;
-use crate::supervisor::STOP_GRACE;
 use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, socket_with, sockopt};
 use std::io::{self, ErrorKind};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use tallyguard_control::keeper::KeeperOrder;
+use tallyguard_control::settings::STOP_TIMEOUT;
 use tallyguard_enclave::channel;
 use tallyguard_protocol::ids::{CellId, Hash, PublicKey};
 
@@ -16,9 +15,9 @@ use tallyguard_protocol::ids::{CellId, Hash, PublicKey};
 pub(crate) struct KeeperSocket(String);
 
 impl KeeperSocket {
-    pub fn of(job: &NodeJob, machine: PublicKey) -> io::Result<Self> {
+    pub fn of(data_dir: &Path, machine: PublicKey) -> io::Result<Self> {
         // Links are not followed, since the disk behind them may be changed.
-        let path = PathBuf::from_iter(std::path::absolute(&job.data_dir)?.components());
+        let path = PathBuf::from_iter(std::path::absolute(data_dir)?.components());
         let name = Hash::of("tallyguard keeper", &(machine, path.as_os_str().as_encoded_bytes()));
         Ok(Self(format!("tallyguard/keeper/{name}")))
     }
@@ -36,7 +35,7 @@ impl KeeperSocket {
     pub fn end(&self, cell: CellId) {
         let end = || {
             let keeper = self.give(KeeperOrder::End(cell))?;
-            keeper.set_read_timeout(Some(STOP_GRACE))?;
+            keeper.set_read_timeout(Some(2 * STOP_TIMEOUT))?;
             channel::receive::<(), 0>(&keeper)
         };
         if let Some(why) = end().err().filter(|why| why.kind() != ErrorKind::ConnectionRefused) {

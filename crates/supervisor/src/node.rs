@@ -104,7 +104,7 @@ impl NodeJob {
         let mut settings = self.settings(&cell, start(&cell)?)?;
         let manifest = SignedManifest::load(&self.manifest)?;
         let opened = data_dir::open(&self.data_dir)?;
-        let keeper = KeeperSocket::of(self, machine)?;
+        let keeper = KeeperSocket::of(&self.data_dir, machine)?;
         // A recovery needs the logs on a disk that takes no more writes, too.
         if let StartMode::Recover(old) = &settings.start {
             // Or a parked majority could resume beside the successor.
