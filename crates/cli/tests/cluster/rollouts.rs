@@ -103,6 +103,7 @@ fn systemd_hears_that_a_node_is_ready_only_once_it_has_joined() {
     let (mut operator, _) = Rehearsal::set_up();
     let systemd = UnixDatagram::bind(operator.path("notify")).unwrap();
     systemd.set_nonblocking(true).unwrap();
+    operator.shell("stop node-2 keeper; stop node-3 keeper");
     // With its peers paused, it cannot join.
     let peers = ["node-2", "node-3"].map(|machine| {
         let platform = std::fs::read_to_string(operator.path(machine).join("platform.pid"));

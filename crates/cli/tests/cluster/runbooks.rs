@@ -481,7 +481,9 @@ fn a_cell_is_recovered_without_a_machine() {
     let (mut operator, _) = Rehearsal::set_up();
     let written = operator.load().stop_unharmed();
     // As after a power cut, no log has a sealed end.
-    operator.shell("for n in 1 2 3; do stop node-$n node; done; rm -f node-?/data/*.end");
+    operator.shell(
+        "for n in 1 2 3; do stop node-$n node; stop node-$n keeper; done; rm -f node-?/data/*.end",
+    );
     operator.turn_to(RECOVERY, "Read the logs").rest();
     operator.shell("stop node-3 node");
     let plan = operator.turn_to(RECOVERY, "If a machine is gone").rest();
@@ -552,7 +554,9 @@ fn a_volume_whose_writes_a_recovery_lost_is_found_and_retired() {
         r#"cp -r host-1/account-1 old-volume
         for n in 1 2 3; do cp -r node-$n/data old-$n; done
         echo '{"op": "put", "key": "balance", "value": "0"}' | kv host-1 account-1
-        for n in 1 2 3; do stop node-$n node; rm -r node-$n/data; mv old-$n node-$n/data; done"#,
+        for n in 1 2 3; do
+          stop node-$n node; stop node-$n keeper; rm -r node-$n/data; mv old-$n node-$n/data
+        done"#,
     );
     operator.turn_to(RECOVERY, "Read the logs").rest();
     operator.turn_to(RECOVERY, "Sign and apply the plan").rest();
