@@ -29,6 +29,26 @@ The simulator retires a cell in the usual chaos while moves to it keep coming (`
   group, and each waits for the last to arrive.
 - **Live volumes are counted as rows change.** Anyone may ask a node, so a pass over two million rows for each `status` would hold up writes.
 
+## What it measured
+
+The target was 5,000 volumes a second, with no failed write, and the others' p99 within 1.25 times. **The last was missed.**
+[The figures](../docs/understand/performance.md#moving-volumes-between-cells) are from c28e22ff. The driver's eleventh cell is founded before the run, and its fleet has 2,000 hosts.
+
+| Run | `fleet_late_p99_ms` | Withheld by the host | The others' p99 in ms, before and during: rebalance, drain, retire |
+|---|---|---|---|
+| 1 | 5.2 | 294 s | 6.7 to 6.6, 6.4 to 10.7, 6.8 to 18.7 |
+| 2 | 1.1 | 3 s | 2.9 to 4.9, 3.4 to 4.7, 3.7 to 6.7 |
+| 3 | 1.6 | 8 s | 3.1 to 4.2, 4.6 to 5.4, 4.5 to 7.9 |
+
+The moves themselves kept to about 9,700 a second, of the default `--rate` of 10,000. Listing and the register took the other one to two seconds.
+
+The rise has not been profiled. A whole run, boots included, kept 21 to 23 of the 32 cores busy, so some of it may be the machine's. These are the suspects, none yet tried:
+
+- The tool rewrites the register on eight threads, and the fleet makes a handshake for each moved volume, on the nodes' cores. The driver pins nothing.
+- A node serves no write while it fills a page of 2,048 rows. The register's correction lists every cell again, though only the old cells' redirects are needed.
+- Every node of the new cell checks each batch of 512, and the leader checks it again for each follower that passes it on.
+- A `--rate` of 7,500 should still give 5,000 a second overall.
+
 ## Giving a cell up
 
 An idle program learns of a move only from the old cell ([L71](bugs/L71-an-idle-program-is-stranded-by-a-drained-cell.md)). The redirect keeps the counter at which the
@@ -54,5 +74,6 @@ canary's watch, or a rerun would skip that.
 
 - I had `order move` follow missed moves first, as `manifest program` now does. It then moved a volume out of a cell that the operator had not known it to be in. Two
   tests said so, and it fails and corrects the register as before.
+- One early run on three cells showed no rise in the others' p99, from baselines of 6 to 15 ms. I took the target for met, and measured ten cells too late to work on it.
 - The driver first counted as "others" the volumes that an earlier command had moved. Their first writes take a handshake however late they come, which
   inflated the baseline. It now counts only volumes that never move.
