@@ -47,7 +47,7 @@ impl HedgeBudget {
         self.earnings += EARNED_BY_AN_ANSWER;
     }
 
-    /// Call this at each tick.
+    /// Call this now and then.
     pub fn fade(&mut self, now: Instant) {
         let elapsed = now - std::mem::replace(&mut self.updated, now);
         // Unlike an exponential, this gives the same bits on every machine.

@@ -20,7 +20,8 @@ const DECISIVE_RATIO: u32 = 3;
 const URGENT_DELAY: Duration = Duration::from_millis(25);
 /// A tick that comes later than this shows that the relay itself was held up.
 const PAUSE: Duration = Duration::from_millis(5);
-/// Late requests are looked at again this often, and this many of a cell's at a time.
+/// Late requests are looked at again this often until they are urgent, and then ever more seldom. So
+/// a slow cell takes little time from the others.
 const BETWEEN_REVIEWS: Duration = Duration::from_millis(2);
 const MOST_REVIEWED: usize = 256;
 /// A request whose delay is longer is left to the [sweep](super::sweep).
@@ -50,6 +51,12 @@ impl Hedging {
     pub fn is_calm(&self) -> bool {
         self.late.is_empty()
     }
+
+    fn review_later(&mut self, tag: u64, delay: Duration, now: Instant) {
+        let at = now + BETWEEN_REVIEWS.max(delay.saturating_sub(URGENT_DELAY) / 2);
+        self.review_at = Some(self.review_at.map_or(at, |planned| planned.min(at)));
+        self.late.push_back(tag);
+    }
 }
 
 impl Relay {
@@ -72,8 +79,6 @@ impl Relay {
 
     fn hedge_for(&mut self, at: usize, now: Instant, out: &mut impl RelayLinks) -> Option<Instant> {
         let cell = &mut self.routes.cells[at];
-        cell.budget.fade(now);
-        cell.set_expectations(&self.routes.links);
         if Some(now) < cell.hedging.excused_until {
             return cell.hedging.excused_until;
         }
@@ -85,10 +90,7 @@ impl Relay {
         }
         self.review_late(at, now, out);
         self.find_late(at, now, out);
-        let cell = &mut self.routes.cells[at];
-        if !cell.hedging.late.is_empty() {
-            cell.hedging.review_at.get_or_insert(now + BETWEEN_REVIEWS);
-        }
+        let cell = &self.routes.cells[at];
         let deadlines = cell.paths.iter().filter_map(|path| path.deadline());
         let reliefs = cell.hedging.reliefs.iter().map(|relief| relief.0);
         deadlines.chain(reliefs).chain(cell.hedging.review_at).min()
@@ -105,7 +107,7 @@ impl Relay {
             }) {
                 let slot = self.table.find(tag).expect("it is waiting");
                 self.copy_if_late(slot, now, out);
-                self.routes.cells[cell].hedging.late.push_back(tag);
+                self.routes.cells[cell].hedging.review_later(tag, Duration::ZERO, now);
             }
         }
     }
@@ -118,12 +120,14 @@ impl Relay {
         let unanswered =
             std::iter::from_fn(|| late.pop_front()).filter_map(|it| self.table.find(it));
         let slots = Vec::from_iter(unanswered.take(MOST_REVIEWED));
+        *review_at = (!late.is_empty()).then_some(now + BETWEEN_REVIEWS);
         if slots.is_empty() {
             late.shrink_to_fit();
         }
         for slot in slots {
-            if self.copy_if_late(slot, now, out).is_some_and(|delay| delay < LONGEST_DELAY) {
-                self.routes.cells[cell].hedging.late.push_back(self.table.tag(slot));
+            if let Some(delay) = self.copy_if_late(slot, now, out).filter(|&it| it < LONGEST_DELAY)
+            {
+                self.routes.cells[cell].hedging.review_later(self.table.tag(slot), delay, now);
             }
         }
     }

@@ -291,6 +291,14 @@ impl Relay {
             return;
         }
         self.allow_for_pause(now);
+        if now + ahead >= self.wake_at {
+            self.keep_house(now, out);
+        }
+        self.hedge_at = self.hedge(now, out);
+    }
+
+    /// It is due every few dozen milliseconds while requests flow.
+    fn keep_house(&mut self, now: Instant, out: &mut impl RelayLinks) {
         for link in self.routes.watch(now, out) {
             out.hang_up(link);
             self.upstream_lost(link, now);
@@ -299,7 +307,10 @@ impl Relay {
         if self.routes.settle(now, out) || self.sweep_at.is_some_and(|at| at <= now) {
             self.sweep(now, out);
         }
-        self.hedge_at = self.hedge(now, out);
+        for cell in &mut self.routes.cells {
+            cell.budget.fade(now);
+            cell.set_expectations(&self.routes.links);
+        }
         self.wake_at = self.sweep_at.into_iter().fold(self.routes.deadline(now), Instant::min);
     }
 
