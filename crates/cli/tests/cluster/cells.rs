@@ -283,7 +283,7 @@ fn with_another_directory() -> (Local, [String; 3]) {
     let names = [0, 1, 2].map(|cell| mesh.local.dir().cells()[cell].name.to_string());
     let sign = "manifest program --name kv --security-version 1 --volume v --out manifests --new";
     in_directory(&mesh, "mesh", &format!("{sign} --cell {} --image {BINARY}", names[0])).ok();
-    run(Command::new("cp").arg("-r").arg(&mesh.dir).arg(mesh.scratch("other"))).ok();
+    mesh.copy_to("other");
     (mesh, names)
 }
 
@@ -305,9 +305,11 @@ fn an_order_for_a_volume_that_has_left_corrects_the_register() {
 }
 
 #[test]
-#[should_panic(expected = "signs for the old cell")]
-fn known_issue_an_offline_directory_learns_of_its_move_from_a_merge() {
+fn an_offline_directory_learns_of_its_move_from_a_merge() {
     let (mesh, [from, to, _]) = with_another_directory();
+    let dir = tallyguard_ops::MeshDir::open(&mesh.dir).unwrap();
+    let (signer, timeout) = (dir.signer(None).unwrap(), crate::support::TIMEOUT);
+    tallyguard_ops::volumes::tagging::tag_local_mesh(&dir, &signer, timeout).unwrap();
     let next = in_directory(&mesh, "mesh", &format!("order next --cell {from}")).ok().stdout;
     let offline = format!("--yes --sequence {} --out move.order", next.trim());
     in_directory(&mesh, "other", &format!("order move --volume v --to {to} {offline}")).ok();
@@ -390,7 +392,7 @@ fn a_move_succeeds_only_if_the_volume_is_then_in_that_cell() {
     let cells = TwoCells { mesh, names };
     cells.sign(&["mover"], &["--cell", "main"]);
     for copy in ["laptop", "offline"] {
-        run(Command::new("cp").arg("-r").arg(&cells.mesh.dir).arg(cells.mesh.scratch(copy))).ok();
+        cells.mesh.copy_to(copy);
     }
     let in_copy = |copy: &str, words: &str| {
         let mut command = tallyguard();

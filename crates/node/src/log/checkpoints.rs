@@ -7,7 +7,7 @@ use super::names::LogFileKind;
 use super::note::{LogNote, NotedCheckpoint, hash_all};
 use super::record_files::{PendingRecords, RecordFiles};
 use super::segments::{Recycler, Segment};
-use crate::threads::spawn;
+use crate::threads::spawn_background;
 use bytes::BytesMut;
 use std::fs::File;
 use std::io::{self, Write};
@@ -85,7 +85,7 @@ impl<R: Loggable> Checkpointer<R> {
             replaces.into_iter().try_for_each(|segment| recycler.recycle(segment))?;
             Ok(written)
         };
-        let thread = spawn("log checkpoints", move || {
+        let thread = spawn_background("log checkpoints", move || {
             for checkpoint in checkpoints {
                 let outcome = carry_out(checkpoint);
                 let failed = outcome.is_err();
