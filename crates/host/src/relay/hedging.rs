@@ -82,6 +82,9 @@ impl Relay {
         if Some(now) < cell.hedging.excused_until {
             return cell.hedging.excused_until;
         }
+        if !cell.hedging.is_calm() {
+            cell.set_expectations(&self.routes.links);
+        }
         let route = cell.route;
         for (_, link, delay) in
             Vec::from_iter(cell.hedging.reliefs.extract_if(.., |it| it.0 <= now))
