@@ -39,6 +39,8 @@ One run of 4 s each, with the nodes of a7bef00c. The host withheld under a secon
 
 The fleet's p99 was 0.2 to 0.3 ms late, but 2.5 ms in the smaller run at 500 to 800. We expected a quick beat to pay, and wrote 300 µs first. It only moved the wait to the node's next sync.
 
+The beat starts at a lower rate than the old gap did. With 10,000 writes a second at each gateway and the logs in memory, the median was up to 0.2 ms longer than that of release 0.4.
+
 We also thought of sending once the gathered requests' waits add up to a packet's price, which is the best rule if waits and CPU trade linearly. It gives a gateway with ten cells fuller
 packets. But it needs a second rule for lone requests, and was not built.
 

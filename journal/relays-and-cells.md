@@ -1,0 +1,36 @@
+# Relays beside cells that come, go and die
+
+## Following the config
+
+Adding a seat or a cell took a restart of every relay. A relay now reads its config twice a second, and takes a change once two readings agree.
+
+| Option | Why not |
+|---|---|
+| Reload on SIGHUP | Somebody must signal 20,000 agents, and the services ignore that signal on purpose. |
+| inotify | It misses network file systems, and needs care when the file or a link to it is replaced. |
+| Start a new relay inside the process | It would drop every link, also to the cells that have not changed. |
+
+Links to far ends that are still listed are left alone. An added gateway swaps places with a random one, or it would be every agent's last choice and take no load.
+
+## A dead cell
+
+An agent held a gateway to be astray if it did not serve every cell that it named. So one dead cell made all of them astray, and each agent dialled all that it knew. One whose
+programs needed that cell also tried another gateway every 300 ms, for ever.
+
+A gateway is now astray only if another link does reach the cell. And each further gateway is given half as long as the search has lasted. On the made-up clock,
+with 80 gateways, an agent opens at most 14 links in the first minute, and none if it does not need the cell.
+
+## What the other cells feel
+
+Ten cells of three, 4,000 programs on 200 hosts and 10,000 writes a second through 8 gateways, with the logs in memory. The machine was busy, and the runs had real-time priority. This is the
+other nine cells' p99 in ms, in one run each.
+
+| | Calm spells | One cell frozen | Its syncs take 300 ms |
+|---|---|---|---|
+| At first | 2.3, 2.6, 2.7 | 2.8 | 8.4 |
+| **With rarer reviews** | 9.2, 2.4, 3.7 | 2.9 | 4.3 |
+
+Each late request had its agent review all of its links and cells every 2 ms, for 150 ms. Reviews now grow rarer after 25 ms, and touch only the hedges. A hundred agents share a thread here, which real ones do not.
+
+A frozen cell is at about the target of 1.2 times. A slow one is probably still above it, but the calm spells vary too much to say. In the second in which the frozen cell woke, the others' p99 was 20 ms.
+A killed cell was not measured, nor one that is overloaded by its own traffic. That traffic would put its gateways on [their beat](relay-beat.md), and so add up to 1 ms for every cell.
