@@ -13,7 +13,7 @@ use tallyguard_dev::CellPlan;
 const IF_NEEDED: [&str; 6] = ["--help", "--json", "--log", "--yes", "--timeout", "--signing-key"];
 
 /// Each other flag that a group may have, with a value that no verb can pass over.
-const PROBES: [(&str, &str); 10] = [
+const PROBES: [(&str, &str); 11] = [
     ("--mesh", "--mesh nonesuch"),
     ("--cell", "--cell nonesuch"),
     ("--out", "--sequence 1 --out nonesuch/order"),
@@ -24,6 +24,7 @@ const PROBES: [(&str, &str); 10] = [
     ("--cells", "--cells main"),
     ("--waiver", "--waiver"),
     ("--accept-damage", "--accept-damage"),
+    ("--cannot-resume", "--cannot-resume"),
 ];
 
 /// What each verb needs besides.
@@ -101,15 +102,22 @@ fn no_verb_passes_over_a_flag_of_its_group() {
             let (name, is_for_plans) =
                 (format!("{group} {verb}"), group == "recover" && !probe.contains("nonesuch"));
             let picks_cells = ["--cell", "--cells", "--all"].contains(&flag.as_str());
-            if is_for_plans && !picks_cells && verb == "plan" {
+            let taker = if flag == "--cannot-resume" { "halt" } else { "plan" };
+            if is_for_plans && !picks_cells && verb == taker {
                 continue;
             }
             let cell = if flags.contains("--cell") && !picks_cells { "--cell main" } else { "" };
             let words = format!("{group} {cell} {probe} {verb} {}", arguments(&name));
             let Outcome { code, stderr, .. } = run(&mut command(&mesh, &words));
             // It has used the value, or has refused the flag by name.
-            let refusals =
-                ["nonesuch", "no --out", "--out writes", "shape a plan", "no subcommand"];
+            let refusals = [
+                "nonesuch",
+                "no --out",
+                "--out writes",
+                "shape a plan",
+                "no subcommand",
+                "allows a halt",
+            ];
             assert!(
                 code != Some(0) && refusals.iter().any(|it| stderr.contains(it)),
                 "{words}: {stderr}"

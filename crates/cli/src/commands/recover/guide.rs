@@ -51,7 +51,11 @@ pub fn run(args: &Args, mesh: &MeshDir, cell: &Cell, output: OutputMode) -> Resu
 /// Takes every step that needs nobody's word.
 pub fn advance(args: &Args, mesh: &MeshDir, cell: &Cell) -> Result<Stage> {
     bundle::take_back(mesh, cell)?;
-    take(progress::next_step(cell, &args.plan.without, args.plan.waiver)?, args, mesh, cell)
+    let step = progress::next_step(cell, &args.plan.without, args.plan.waiver)?;
+    if matches!(step, NextStep::Halt(_) | NextStep::Plan) && !args.cannot_resume {
+        recovery::check_cannot_resume(cell)?;
+    }
+    take(step, args, mesh, cell)
 }
 
 fn take(step: NextStep, args: &Args, mesh: &MeshDir, cell: &Cell) -> Result<Stage> {
@@ -107,7 +111,8 @@ pub fn describe_halt(cell: &Cell, seats: &[SeatId]) -> String {
 /// It ends in an error even if it succeeds, since the recovery then waits for nodes.
 pub fn halt(args: &Args, mesh: &MeshDir, cell: &Cell, seats: &[SeatId]) -> Result<Stage> {
     let signer = args.signer.load(mesh)?;
-    let mut halted = recovery::halt_survivors(cell, &signer, args.timeout.timeout)?;
+    let mut halted =
+        recovery::halt_survivors(cell, &signer, args.cannot_resume, args.timeout.timeout)?;
     for (seat, halting) in halted.seats.iter().filter(|(seat, _)| seats.contains(seat)) {
         logging::say(format_args!("in cell {}, seat {seat} {halting}", cell.name));
     }
