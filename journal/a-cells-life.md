@@ -17,6 +17,7 @@ A leaving cell sets its own limit on records to 0, so every path that asks for r
 refused by name: an entry that is about to leave, and a move of a volume that never booted.
 
 The simulator retires a cell in the usual chaos while moves to it keep coming (`lab/sim/src/tests/retirement.rs`). With the refusal planted out, it finds a stranded volume.
+A longer run passed 1,301 seeds and then failed. The retired cell held only a tombstone, which a later order by name was copying out, and the check took that for a moving volume. It now allows for tombstones.
 
 ## Moving 40,000 volumes
 

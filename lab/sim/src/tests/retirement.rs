@@ -5,6 +5,7 @@ use crate::plan::Plan;
 use crate::rng::{SeededRng, ms};
 use crate::world::{Checked, World};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest, Review};
+use tallyguard_protocol::census::Whereabouts;
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::order::{Action, Destination, MovingVolume};
@@ -40,6 +41,17 @@ impl World {
         Ok(after.map(|after| census.total + after.view.moving))
     }
 
+    /// A later order by name can send out a copy of a tombstone, which counts as moving too.
+    fn has_stranded_one(&mut self) -> Checked<bool> {
+        let Some(left @ 1..) = self.left_in_the_leaver()? else { return Ok(false) };
+        let request = AdminRequest::Whereabouts { nonce: NONCE, after: None, most: u16::MAX };
+        let reply = self.ask_leader(0, &request)?;
+        let Some(AdminReply::Whereabouts(page)) = reply else { return Ok(false) };
+        let rows = || page.statement.unverified().items.iter().map(|&(_, row)| row);
+        let tombstones = rows().filter(|&row| row == Whereabouts::Destroyed).count() as u64;
+        Ok(left > tombstones || rows().any(|row| matches!(row, Whereabouts::Here { .. })))
+    }
+
     fn retire_further(&mut self, stage: Stage) -> Checked<Stage> {
         let (is_done, next) = match stage {
             Stage::Telling(cell) => {
@@ -60,7 +72,7 @@ impl World {
                 self.run_for(ms(30))?;
                 (self.left_in_the_leaver()? == Some(0), Stage::Retired)
             }
-            Stage::Retired if self.left_in_the_leaver()? > Some(0) => return Err(STRANDED.into()),
+            Stage::Retired if self.has_stranded_one()? => return Err(STRANDED.into()),
             Stage::Retired => (true, Stage::Retired),
         };
         Ok(if is_done { next } else { stage })
