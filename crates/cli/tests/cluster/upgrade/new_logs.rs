@@ -37,8 +37,8 @@ fn release_0_4_refuses_it_from_either_checkpoint_and_this_release_reads_it_from_
     }
 
     install(&mut operator, 1, "today");
-    // The plan then needs the first seat's log.
-    operator.shell("rm node-2/data/*.checkpoint");
+    // The plan then needs the first seat's log, whose end file would name the newer checkpoint.
+    operator.shell("rm node-2/data/*.checkpoint; rm -f node-1/data/*.end");
     recover(&mut operator, "main", &[1, 2, 3]);
     assert_old_programs_kept(&operator, &release, &written);
 }
