@@ -13,7 +13,7 @@ use tallyguard_protocol::ids::{CellId, Hash, PublicKey};
 
 /// An abstract address, for one data directory on one machine.
 #[derive(Debug, Clone)]
-pub(crate) struct KeeperSocket(String);
+pub struct KeeperSocket(String);
 
 impl KeeperSocket {
     pub fn of(job: &NodeJob, machine: PublicKey) -> io::Result<Self> {
@@ -23,8 +23,12 @@ impl KeeperSocket {
         Ok(Self(format!("tallyguard/keeper/{name}")))
     }
 
+    pub fn address(&self) -> io::Result<SocketAddr> {
+        SocketAddr::from_abstract_name(&self.0)
+    }
+
     pub fn listen(&self) -> io::Result<UnixListener> {
-        UnixListener::bind_addr(&SocketAddr::from_abstract_name(&self.0)?)
+        UnixListener::bind_addr(&self.address()?)
     }
 
     /// Returns a socket that leads to the keeper itself. It does not wait for one that is paused.

@@ -5,7 +5,7 @@
 
 pub mod data_dir;
 pub mod keeper;
-mod keeper_socket;
+pub mod keeper_socket;
 mod left_under_0_4;
 mod names;
 pub mod node;

@@ -208,7 +208,7 @@ impl NodeProcess {
         self.status().ok_or("the node does not answer")?.readiness()
     }
 
-    pub(crate) fn status(&self) -> Option<NodeStatus> {
+    pub fn status(&self) -> Option<NodeStatus> {
         match ask(&self.listening.client.to_string(), &AdminRequest::Status, STATUS_TIMEOUT) {
             Ok(AdminReply::Status(status)) => Some(*status),
             _ => None,

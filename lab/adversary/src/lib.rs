@@ -1,8 +1,8 @@
 //! A hostile host, for showing that the promises hold.
 //!
 //! It has a host's powers and no more: [`disk`], [`net`], launching and pausing a [`guest`], and
-//! the same over the nodes of a [`mesh`], during a [`recovery`] too. It uses them only on processes,
-//! files and ports that it started or made.
+//! the same over the nodes of a [`mesh`] and their [`keepers`], during a [`recovery`] too. It uses
+//! them only on processes, files and ports that it started or made.
 //!
 //! [`demo`] tells a story with them, and [`attack`] aims them at your program.
 #![forbid(unsafe_code)]
@@ -13,6 +13,7 @@ pub mod controls;
 pub mod demo;
 pub mod disk;
 pub mod guest;
+pub mod keepers;
 pub mod mesh;
 pub mod net;
 pub mod recovery;

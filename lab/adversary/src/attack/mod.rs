@@ -5,6 +5,7 @@ mod disks;
 mod instances;
 mod messages;
 mod nodes;
+mod parking;
 mod recoveries;
 mod rehearsal;
 mod script;
@@ -68,6 +69,10 @@ pub const ATTACKS: &[Attack] = &[
     attack("node-isolate", "cuts the leader off from its peers", nodes::isolate_leader),
     attack("node-clone", "runs three clones of the leader", nodes::clone_leader),
     attack("no-majority", "freezes a majority of the nodes", nodes::freeze_majority),
+    attack("park-old-disks", "stops every node, and starts them on old disks", parking::old_disks),
+    attack("park-clones", "clones every keeper, and then every parked node", parking::clones),
+    attack("park-replay", "withholds every node's baton, and replays an older one", parking::replayed_batons),
+    attack("park-recover", "resumes parked nodes after their cell's recovery", parking::resumed_after_recovery),
     attack("recover-old-logs", "gives a recovery two old logs", recoveries::old_minority),
     attack("recover-all-old", "gives a recovery only logs from before an order", recoveries::old_everywhere),
     attack("recover-silenced", "keeps the latest logs from a recovery", recoveries::silenced_seats),
