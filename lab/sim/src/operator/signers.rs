@@ -51,7 +51,8 @@ impl World {
                 && !attempt.lies.contains_key(&node.place.machine)
         };
         let counted_log = |node: &Process| {
-            let log = node.log.on_disk()?;
+            // What reached the disk after a sealed end had no vote, and is not read.
+            let log = node.log.cut_to(node.log.ends_after.unwrap_or(node.log.records()))?;
             let votes = log.summary().voter_sets[0].iter().any(|it| it.member == node.member());
             (votes || self.places(cell).any(|listed| listed == node.place)).then_some(log)
         };
