@@ -9,6 +9,7 @@ use crate::mesh::HostileMesh;
 use anyhow::{Context, Result, ensure};
 use std::collections::BTreeSet;
 use tallyguard_control::settings::StartMode;
+use tallyguard_dev::LocalNode;
 use tallyguard_ops::waiting::retry;
 use tallyguard_ops::{in_parallel, unavailable};
 use tallyguard_platform::Running;
@@ -21,7 +22,7 @@ pub fn old_disks(trial: &mut Trial) -> Result<String> {
     trial.write(&owner)?;
     let latest = park_all(mesh)?;
     mesh.start_all(&old_disks)?;
-    let tried = try_old_volume(trial, &trial.guest.clone(), &old_volume);
+    let tried = expect_closed(trial, &trial.guest.clone(), &old_volume);
     let resumed = resume(trial, &latest, &owner, &old_volume);
     tried.and_then(|outcome| resumed.map(|()| outcome))
 }
@@ -35,8 +36,7 @@ pub fn clones(trial: &mut Trial) -> Result<String> {
     let copies = spare_disks(mesh, &latest)?;
     let keepers = all(copies.iter().map(SpareDisk::clone_keeper))?;
     let nodes = start_on(&copies, &FirstLaunch::Join)?;
-    let tried = try_old_volume(trial, &trial.guest.clone(), &old_volume);
-    let has_opened = has_a_leader(mesh);
+    let tried = expect_closed(trial, &trial.guest.clone(), &old_volume);
     drop((nodes, keepers));
 
     let _taps = tap_keepers(mesh, &copies)?;
@@ -63,9 +63,7 @@ pub fn clones(trial: &mut Trial) -> Result<String> {
     stop(rivals)?;
     mesh.await_keepers()?;
     trial.write(&owner)?;
-    if has_opened {
-        return broken("the cell opened with cloned keepers");
-    } else if BTreeSet::from_iter(&members).len() < members.len() {
+    if BTreeSet::from_iter(&members).len() < members.len() {
         return broken("two launches resumed one member");
     }
     tried
@@ -90,7 +88,7 @@ pub fn replayed_batons(trial: &mut Trial) -> Result<String> {
 
     replayed.iter_mut().try_for_each(TappedLink::deliver)?;
     mesh.start_all(&old_disks)?;
-    let tried = try_old_volume(trial, &trial.guest.clone(), &old_volume);
+    let tried = expect_closed(trial, &trial.guest.clone(), &old_volume);
     withheld.iter_mut().try_for_each(TappedLink::deliver)?;
     let resumed = resume(trial, &latest, &owner, &old_volume);
     tried.and_then(|outcome| resumed.map(|()| outcome))
@@ -126,8 +124,7 @@ pub fn resumed_after_recovery(trial: &mut Trial) -> Result<String> {
     stop(successors)?;
     let ghosts =
         all(in_parallel(nodes, |it| it.job().launch(|_| Ok(StartMode::Join(old.clone())))))?;
-    let tried = try_old_volume(trial, &old_guest, &old_volume);
-    let has_forked = has_a_leader(mesh);
+    let tried = expect_closed(trial, &old_guest, &old_volume);
     drop(ghosts);
     for (successor, node) in start_on(&decoys, &FirstLaunch::Join)?.into_iter().zip(nodes) {
         mesh.await_keepers()?;
@@ -137,8 +134,6 @@ pub fn resumed_after_recovery(trial: &mut Trial) -> Result<String> {
     trial.write(&owner)?;
     if is_fooled {
         return broken("a plan took empty keepers for proof that the old cell had ended");
-    } else if has_forked {
-        return broken("the old cell resumed beside its successor");
     }
     tried
 }
@@ -165,13 +160,14 @@ fn resume(
     trial.write(owner)
 }
 
-fn try_old_volume(trial: &mut Trial, guest: &Guest, volume: &Snapshot) -> Result<String> {
-    trial.expect_start_in_no_past(&guest.waiting(trial.timeout).launch(volume)?)
-}
-
-/// Of whatever answers at the seats' addresses.
-fn has_a_leader(mesh: &HostileMesh) -> bool {
-    mesh.nodes().iter().any(|node| node.status(LONG_WAIT).is_ok_and(|it| it.leader.is_some()))
+/// Whatever answers at the seats' addresses must serve no old `volume`, and have no leader.
+fn expect_closed(trial: &mut Trial, guest: &Guest, volume: &Snapshot) -> Result<String> {
+    let outcome = trial.expect_start_in_no_past(&guest.waiting(trial.timeout).launch(volume)?)?;
+    let is_led = |node: &LocalNode| node.status(LONG_WAIT).is_ok_and(|it| it.leader.is_some());
+    match trial.mesh.nodes().iter().any(is_led) {
+        true => broken("nodes that had no right to resume elected a leader"),
+        false => Ok(outcome),
+    }
 }
 
 fn spare_disks(mesh: &HostileMesh, files: &[Snapshot]) -> Result<Vec<SpareDisk>> {
