@@ -34,6 +34,12 @@ choices, and what the simulator made of them. [The manual](../docs/understand/pa
   losses as closed a cell before parking.
 - **Two seats in one change.** Beside one lost voter of five, each set needs one of those seats. Each seat chose by itself, and both took
   their new member (seed 1008380). They now work out one seating for the whole cell, and a voter that it leaves out makes way.
+- **A change that only the batons show as over.** The seats then resumed their new members, whose logs still needed the old ones (seed
+  2029530). The rules now name their entry's term, and a resumed member takes that entry as committed if it has it.
+
+One seed lost a write (2001243), and that was the simulator's fault. Two of three voters showed a recovery old logs, so the plan's
+assumption was false. The simulated signers signed all the same, since they counted a record that had reached an honest disk after its
+log's sealed end, with no vote.
 
 ## Planted bugs
 

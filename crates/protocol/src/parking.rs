@@ -40,8 +40,9 @@ impl Baton {
 /// Who votes in a cell, and who may hold its secret.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CellRules {
-    /// An entry of the log after which these held. The higher it is, the newer they are.
+    /// A committed entry after which these held. The higher it is, the newer they are.
     pub index: u64,
+    pub term: u64,
     pub level: u8,
     pub node_floor: u32,
     pub signer_floor: u32,

@@ -55,7 +55,7 @@ impl Consensus {
 
     /// Learns that an entry which our log already holds is committed, so that an election keeps no
     /// voter behind its peers. The log does not change. The library learns the same from votes.
-    fn note_commit(&mut self, index: u64, term: u64) -> bool {
+    pub fn note_commit(&mut self, index: u64, term: u64) -> bool {
         let (raft, known) = (&self.node.raft, self.committed());
         // A candidate counts its votes among the voters that it began with.
         let keeps_voters = || {

@@ -207,7 +207,9 @@ impl<T> Node<T> {
         if let Some(arrival) = self.parking.arrival.take_if(|it| it.is_announced) {
             let BatonArrival { cell, memory, log, .. } = *arrival;
             let (me, hop) = (self.me.member, self.hop());
-            let member = Member::resume(me, cell, hop, memory, log, self.now, &mut self.out);
+            let mut member = Member::resume(me, cell, hop, memory, log, self.now, &mut self.out);
+            // Or it could wait for old voters, whose seats go by these rules and resume their new ones.
+            member.consensus.note_commit(self.parking.rules.index, self.parking.rules.term);
             self.stage = NodeStage::Member(Box::new(member));
             self.next_heartbeat = self.now;
         } else if let Some(arrival) = &mut self.parking.arrival {

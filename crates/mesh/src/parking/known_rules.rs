@@ -38,11 +38,12 @@ impl Deref for KnownRules {
     }
 }
 
-fn rules_of(State { index, level, membership, floors, .. }: &State) -> CellRules {
+fn rules_of(State { index, term, level, membership, floors, .. }: &State) -> CellRules {
     let seats = membership.seats.values().map(|seat| (seat.id, MachineTag::new(seat.machine)));
     let machines = seats.clone().map(|(_, machine)| machine);
     CellRules {
         index: *index,
+        term: *term,
         level: *level,
         node_floor: floors.node,
         signer_floor: floors.signer,

@@ -255,3 +255,21 @@ fn two_seats_in_one_swap_share_out_their_members_beside_a_lost_voter() -> Checke
     }
     Ok(())
 }
+
+/// The batons may show that the swap is over while no log does.
+#[test]
+fn a_voter_is_lost_and_the_rest_stop_at_every_step_of_a_swap_of_two_seats() -> Checked {
+    let restart_two = |world: &mut World| {
+        for id in [1, 2].map(|step| (leader(world) + step) % 5) {
+            world.stop_node(id);
+            world.launch_joiner(world.nodes[id].place);
+        }
+    };
+    let is_over = |world: &World| world.nodes.iter().any(|node| node.log.is_deleted());
+    let reached = at_every_step(5, restart_two, is_over, |world| {
+        world.end_node((leader(world) + 3) % 5, Death::PowerLoss);
+        everyone_stops(world)
+    })?;
+    assert!(reached.contains(&Hard::ResumedInSwap));
+    Ok(())
+}
