@@ -5,11 +5,11 @@ use super::backlog::HeldRequests;
 use super::budget::HedgeBudget;
 use super::distance::is_near;
 use super::distrust::Distrust;
+use super::hedging::Hedging;
 use super::hellos::HelloWindow;
-use super::pace::Load;
 use super::path::Path;
+use super::speed::CellSpeed;
 use super::upstream::{Upstream, UpstreamRole};
-use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 use tallyguard_protocol::envelope::RoutingHint;
 use tallyguard_protocol::ids::Route;
@@ -27,18 +27,20 @@ pub(super) struct CellRoute {
     /// What clients were last told.
     pub hint: RoutingHint,
     hints_paid_at: Instant,
+    pub answered: u64,
+    pub shed: u64,
     /// One for each link that has named the cell.
     pub paths: Vec<Path>,
     pub budget: HedgeBudget,
+    pub hedging: Hedging,
     pub hellos: HelloWindow,
     pub backlog: HeldRequests,
+    /// None until an answer has been timed.
+    pub speed: Option<CellSpeed>,
     /// Equally near nodes take turns, a packet at a time. The first from this link on has its turn.
     turn: LinkId,
     /// The node that was last given a new request.
     in_turn: Option<LinkId>,
-    /// When the last packet left, and on which link.
-    last_packet: Instant,
-    last_link: LinkId,
 }
 
 impl CellRoute {
@@ -47,14 +49,16 @@ impl CellRoute {
             route,
             hint: RoutingHint::default(),
             hints_paid_at: now,
+            answered: 0,
+            shed: 0,
             paths: Vec::new(),
             backlog: HeldRequests::default(),
             budget: HedgeBudget::new(now),
             hellos: HelloWindow::new(now),
+            hedging: Hedging::default(),
+            speed: None,
             turn,
             in_turn: None,
-            last_packet: now,
-            last_link: turn,
         }
     }
 
@@ -149,8 +153,6 @@ impl CellRoute {
     }
 
     /// The best link for a hedge, of those that are `eligible`.
-    ///
-    /// Hedges that start together go to different links, since a standby may have failed too.
     pub fn challenger(
         &self,
         links: &[Upstream],
@@ -161,7 +163,7 @@ impl CellRoute {
         let is_fit = |path: &Path| {
             self.is_served_by(&links[path.link]) && !self.is_barred(path, links, distrust, now)
         };
-        let rank = |path: &Path| (path.hedged_at.map(Reverse), path.outrun_at);
+        let rank = |path: &Path| path.outrun_at;
         self.best(links, distrust, now, |path| eligible(path) && is_fit(path), rank)
     }
 
@@ -181,41 +183,6 @@ impl CellRoute {
         distrust.is_forger(path.link, now) && self.paths.iter().any(is_trusted)
     }
 
-    /// When `path` is to be probed, for owing an answer and saying nothing.
-    pub fn doubts_at(path: &Path, links: &[Upstream]) -> Option<Instant> {
-        Some(links[path.link].quiet_at()?.max(path.unexplained_at()?))
-    }
-
-    /// When `path` counts as stalled, unless its link speaks first: frozen, cut off or far slower
-    /// than it was. Its probe is then overdue by twice what another link's usually are, so one that
-    /// flaps is given no longer. A relay that keeps moving its requests goes by the other's slowest
-    /// probe instead, if the two are alike, so links that are all overloaded are not abandoned in turn.
-    pub fn stalls_at(&self, path: &Path, links: &[Upstream], now: Instant) -> Option<Instant> {
-        let link = &links[path.link];
-        let overdue = link.overdue_at().filter(|_| !link.has_stalled)?;
-        if now < overdue {
-            return Some(overdue);
-        }
-        let doubted_at = link.doubted_at()?;
-        let rivals = self.paths.iter().filter(|other| {
-            let link = &links[other.link];
-            // One that has been as silent, and owes answers too, may share the trouble.
-            let seems_well =
-                link.has_spoken_since(doubted_at) || !other.has_waited_since(doubted_at);
-            seems_well && self.is_served_by(link) && !link.is_overdue(now)
-        });
-        let jitter = |rival: &Path| {
-            let Upstream { probe_times, distance, .. } = &links[rival.link];
-            let is_as_erratic = 2 * probe_times.longest() >= link.probe_times.longest();
-            let took = match is_as_erratic && self.budget.has_moved_too_much() {
-                true => probe_times.longest(),
-                false => probe_times.usual(),
-            };
-            took.saturating_sub(distance.get().unwrap_or_default())
-        };
-        Some(overdue + 2 * rivals.map(jitter).min()?)
-    }
-
     /// Healthy links that the host trusts come first, then nodes before gateways, then the nearest, then
     /// those that are not late, then the lowest `rank`. Of what is left, nodes take turns and
     /// gateways keep their order.
@@ -232,7 +199,8 @@ impl CellRoute {
             let link = &links[path.link];
             let is_ejected = path.is_ejected() || link.is_shunned();
             // Quick forgeries win races, so an ejection counts for less than the host's own word.
-            let standing = (link.has_stalled, distrust.of(path.link, now), is_ejected);
+            let is_silent = is_ejected && link.is_overdue(now);
+            let standing = (is_silent, distrust.of(path.link, now), is_ejected);
             (
                 self.is_barred(path, links, distrust, now),
                 standing,
@@ -253,50 +221,33 @@ impl CellRoute {
         Some(near.min_by_key(order)?.link)
     }
 
-    /// A packet has left on `link`. A lone probe or hedge does not put off the next.
-    pub fn end_turn(&mut self, link: LinkId, was_hurried: bool, now: Instant) {
-        let was_in_turn = self.in_turn.take_if(|node| *node == link).is_some();
-        if was_in_turn {
+    /// A packet has left on `link`.
+    pub fn end_turn(&mut self, link: LinkId) {
+        if self.in_turn.take_if(|node| *node == link).is_some() {
             self.turn = link + 1;
         }
-        if was_in_turn || !was_hurried && self.path(link).is_some() {
-            (self.last_packet, self.last_link) = (now, link);
-        }
     }
 
-    /// None if `link` does not lead to this cell.
-    pub fn load(&self, link: LinkId, links: &[Upstream]) -> Option<Load> {
-        let path = self.paths.iter().find(|path| path.link == link)?;
-        Some(Load {
-            owed: self.paths.iter().map(|path| links[path.link].owed).sum(),
-            best: path.best_latency(),
-            queueing: path.queueing(),
-            last_packet: self.last_packet,
-        })
+    /// An answer `took` this long on a link at this `distance`. Returns whether it was the first.
+    pub fn time(&mut self, took: Duration, distance: Duration, now: Instant) -> bool {
+        let (sample, is_first) = (took.saturating_sub(distance), self.speed.is_none());
+        self.speed.get_or_insert_with(|| CellSpeed::new(sample, now)).add(sample, now);
+        is_first
     }
 
-    /// When the next packet must leave, if the cell is busy.
-    pub fn next_packet_at(&self, links: &[Upstream]) -> Option<Instant> {
-        self.load(self.last_link, links).filter(|load| load.is_busy()).map(Load::deadline)
-    }
-
-    /// Tells each path what its best rival has been taking, allowing for a longer way.
-    pub fn compare_paths(&mut self, links: &[Upstream], now: Instant) {
-        let distance = |path: &Path| links[path.link].distance.get().unwrap_or_default();
-        let mut quickest = [None; 2];
-        for path in &self.paths {
-            let mut found = path.recent_latency(now).map(|it| (it, path.link, distance(path)));
-            for place in &mut quickest {
-                if found.is_some() && place.is_none_or(|known| Some(known) > found) {
-                    std::mem::swap(place, &mut found);
-                }
-            }
-        }
+    /// Tells each path what its answers should take.
+    pub fn set_expectations(&mut self, links: &[Upstream]) {
+        let Some(speed) = &self.speed else { return };
         for path in &mut self.paths {
-            let rival = quickest.iter().flatten().find(|rival| rival.1 != path.link);
-            path.rival = rival.map(|&(latency, _, its_distance)| {
-                latency + distance(path).saturating_sub(its_distance)
-            });
+            path.expect(speed.usual() + links[path.link].distance.get().unwrap_or_default());
         }
+    }
+
+    /// Whether a new request on `link` should be raced, since that link has grown slow.
+    pub fn starts_a_race(&mut self, link: LinkId, links: &[Upstream], now: Instant) -> bool {
+        let mean = self.path(link).map_or(Duration::ZERO, |path| path.mean());
+        let takes = mean.saturating_sub(links[link].distance.get().unwrap_or_default());
+        let speed = self.speed.as_mut().filter(|_| self.hedging.is_calm());
+        speed.is_some_and(|speed| speed.starts_a_race(takes, now))
     }
 }

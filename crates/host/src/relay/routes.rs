@@ -3,6 +3,7 @@
 use super::cell::CellRoute;
 use super::distrust::Distrust;
 use super::holding::{Holding, is_sure};
+use super::pace::Pace;
 use super::path::Path;
 use super::upstream::{Due, Upstream, UpstreamRole};
 use super::{LinkId, RelayLinks};
@@ -19,12 +20,14 @@ const CELLS_OF_A_NODE: usize = 32;
 const BETWEEN_NEW_CELLS: Duration = Duration::from_secs(1);
 /// A node has one cell, though its address may pass to another. Its host could invent any number.
 const DOUBTFUL_CELLS_OF_A_NODE: usize = 7;
+/// A link that owes answers and has been quiet for this long is not probed for its distance alone.
+const IN_DOUBT_AFTER: Duration = Duration::from_millis(5);
 /// A gateway that says "busy" has asked a majority of the nodes, unless it lies.
 const BUSY_GATEWAYS_BELIEVED: usize = 2;
 
 #[derive(Debug)]
 pub(super) struct Routes {
-    /// Nodes, then gateways in order of preference.
+    /// Gateways are in order of preference.
     pub links: Vec<Upstream>,
     /// The cells that upstreams have named. One that is down stays known.
     pub cells: Vec<CellRoute>,
@@ -33,6 +36,7 @@ pub(super) struct Routes {
     /// The cells in the settings that no node has named yet.
     unnamed: Vec<usize>,
     pub holding: Holding,
+    pub pace: Pace,
     /// For each link, when it may next replace a cell.
     replace_at: Vec<Instant>,
     /// When a hint that was held back may be announced.
@@ -42,27 +46,50 @@ pub(super) struct Routes {
 }
 
 impl Routes {
-    pub fn new(roles: &[UpstreamRole], seed: u64, now: Instant) -> Self {
-        let cell_of = |role: &UpstreamRole| match *role {
-            UpstreamRole::Node { cell } => Some(cell),
-            UpstreamRole::Gateway => None,
-        };
+    pub fn new(seed: u64, now: Instant) -> Self {
         Self {
-            links: roles.iter().copied().map(Upstream::new).collect(),
+            links: Vec::new(),
             cells: Vec::new(),
             probe_route: NO_CELL,
-            unnamed: roles.iter().filter_map(cell_of).collect(),
+            unnamed: Vec::new(),
             holding: Holding::new(seed, now),
-            replace_at: vec![now; roles.len()],
+            pace: Pace::new(now),
+            replace_at: Vec::new(),
             announce_at: None,
             next_responder: seed as usize,
             changed: true,
         }
     }
 
-    pub fn add_gateway(&mut self, now: Instant) {
-        self.links.push(Upstream::new(UpstreamRole::Gateway));
-        self.replace_at.push(now);
+    pub fn add_link(&mut self, link: LinkId, role: UpstreamRole, now: Instant) {
+        while self.links.len() <= link {
+            self.links.push(Upstream::new(UpstreamRole::Vacant));
+            self.replace_at.push(now);
+        }
+        assert_eq!(self.links[link].role, UpstreamRole::Vacant, "link {link} is taken");
+        if let UpstreamRole::Node { cell } = role
+            && self.links.iter().all(|other| other.role != role)
+        {
+            self.unnamed.push(cell);
+        }
+        self.links[link] = Upstream::new(role);
+    }
+
+    /// The link must owe nothing. A cell that no other link has named is forgotten.
+    pub fn remove_link(&mut self, link: LinkId, out: &mut impl RelayLinks) {
+        self.links[link] = Upstream::new(UpstreamRole::Vacant);
+        let links = &self.links;
+        self.unnamed.retain(|&cell| links.iter().any(|it| it.role == UpstreamRole::Node { cell }));
+        self.cells.iter_mut().for_each(|cell| cell.paths.retain(|path| path.link != link));
+        for gone in self.cells.extract_if(.., |cell| cell.paths.is_empty()) {
+            out.announce(gone.route, RoutingHint::default());
+        }
+        self.changed = true;
+    }
+
+    /// Clients can name any number of cells, so the unknown ones count as one.
+    pub fn account_of(&self, route: Route) -> Route {
+        if self.knows(route) { route } else { NO_CELL }
     }
 
     pub fn knows(&self, route: Route) -> bool {
@@ -120,7 +147,7 @@ impl Routes {
     }
 
     pub fn has_gateways(&self) -> bool {
-        self.links.last().is_some_and(|link| link.role == UpstreamRole::Gateway)
+        self.links.iter().any(|link| link.role == UpstreamRole::Gateway)
     }
 
     /// Whether a link that has done no wrong would take such an envelope.
@@ -139,7 +166,7 @@ impl Routes {
     pub fn refusals_to_believe(&self, route: Route, link: LinkId) -> usize {
         match self.links[link].role {
             UpstreamRole::Gateway => BUSY_GATEWAYS_BELIEVED,
-            UpstreamRole::Node { .. } => {
+            UpstreamRole::Node { .. } | UpstreamRole::Vacant => {
                 self.cell(route).map_or(0, |cell| cell.paths.len() / 2 + 1)
             }
         }
@@ -147,14 +174,16 @@ impl Routes {
 
     /// Whether `link` should send what it has gathered. If so, the next node has its turn.
     pub fn release(&mut self, link: LinkId, now: Instant) -> bool {
-        let loads = self.cells.iter().filter_map(|cell| cell.load(link, &self.links));
-        let load = loads.max_by_key(|load| load.queueing);
-        let was_hurried = self.links[link].pace.is_hurried();
-        let released = self.links[link].pace.release(load, now);
+        let released = self.pace.release(self.in_flight(), now) || self.links[link].is_hurried;
         if released {
-            self.cells.iter_mut().for_each(|cell| cell.end_turn(link, was_hurried, now));
+            (self.links[link].gathered, self.links[link].is_hurried) = (0, false);
+            self.cells.iter_mut().for_each(|cell| cell.end_turn(link));
         }
         released
+    }
+
+    pub fn in_flight(&self) -> u32 {
+        self.links.iter().map(|link| link.owed.saturating_sub(link.gathered)).sum()
     }
 
     /// Handshakes are costly, so all the nodes share them, near or far. The one that owes fewest gets
@@ -193,7 +222,7 @@ impl Routes {
         }
         let handshake_done =
             |link: &Upstream| link.offers().iter().find(|it| it.1.answers_hellos).map(|it| it.0);
-        if self.links.iter().any(|link| link.role == UpstreamRole::Gateway) {
+        if self.has_gateways() {
             let asked = |link: &Upstream| {
                 link.role == UpstreamRole::Gateway && handshake_done(link).is_some()
             };
@@ -203,11 +232,6 @@ impl Routes {
     }
 
     pub fn heard(&mut self, link: LinkId, now: Instant) {
-        let upstream = &self.links[link];
-        if let Some(doubted_at) = upstream.doubted_at().filter(|_| upstream.is_overdue(now)) {
-            let paths = self.cells.iter_mut().filter_map(|cell| cell.path(link));
-            paths.for_each(|path| path.end_silence(doubted_at, now));
-        }
         let revived = self.links[link].heard(now);
         self.changed |= revived;
         // Its silence explains the races that it lost. A node may also have fallen behind its peers.
@@ -215,7 +239,7 @@ impl Routes {
             self.cells
                 .iter_mut()
                 .filter_map(|cell| cell.path(link))
-                .for_each(|path| path.revived(now));
+                .for_each(|path| path.standing.revived(now));
         }
     }
 
@@ -231,7 +255,7 @@ impl Routes {
             self.cell_mut(route).expect("it is known").paths.push(Path::new(link, role));
         }
         if !hint.serves {
-            self.path(route, link).into_iter().for_each(Path::stopped_serving);
+            self.path(route, link).into_iter().for_each(|path| path.standing.stopped_serving());
         }
         self.unnamed.retain(|&cell| role != UpstreamRole::Node { cell });
         self.changed |= self.links[link].note(route, hint, now);
@@ -243,7 +267,7 @@ impl Routes {
         let named = self.cells.iter().filter(|cell| is_its(cell)).count();
         let has_room = match self.links[link].role {
             UpstreamRole::Gateway => named < MAX_CELLS,
-            UpstreamRole::Node { .. } => {
+            UpstreamRole::Node { .. } | UpstreamRole::Vacant => {
                 named < CELLS_OF_A_NODE
                     && (self.knows(route)
                         || self.doubtful_cells_of(link) < DOUBTFUL_CELLS_OF_A_NODE)
@@ -301,10 +325,9 @@ impl Routes {
             match link.due(now) {
                 Some(Due::Dial) => dial(id, link, self.probe_route, now, out),
                 Some(Due::Probe) => {
-                    let is_in_doubt = link.owed > 0 && link.is_quiet(now);
+                    let is_in_doubt = link.owed > 0 && link.quiet_for(now) >= IN_DOUBT_AFTER;
                     probe(id, link, self.probe_route, now, out);
                     if is_in_doubt {
-                        link.doubt(now);
                         doubt |= link.lengthen_quiet() && link.role == UpstreamRole::Gateway;
                     }
                 }
@@ -352,6 +375,7 @@ impl Routes {
                 out.announce(cell.route, hint);
             }
             if old.serves && !hint.serves {
+                self.holding.start_afresh(cell.route);
                 self.ask_around(now, out);
             }
         }
@@ -374,23 +398,6 @@ impl Routes {
             if wanted(self.links[id].role) {
                 self.probe(id, now, out);
             }
-        }
-    }
-
-    /// When each link that is in doubt counts as stalled.
-    pub fn stalls(&self, now: Instant) -> impl Iterator<Item = (Instant, LinkId)> {
-        self.cells.iter().flat_map(move |cell| {
-            let stall =
-                move |path: &Path| Some((cell.stalls_at(path, &self.links, now)?, path.link));
-            cell.paths.iter().filter_map(stall)
-        })
-    }
-
-    /// Asks for a sign of life, if the link has been quiet.
-    pub fn doubt(&mut self, id: LinkId, now: Instant, out: &mut impl RelayLinks) {
-        if self.links[id].is_quiet(now) {
-            self.probe(id, now, out);
-            self.links[id].doubt(now);
         }
     }
 

@@ -58,6 +58,16 @@ pub(crate) fn check_lacks_no_cell_but(mesh: &MeshDir, new: &Cell, timeout: Durat
     check_against(mesh, others, known, |cell| review_unless_down(cell, timeout))
 }
 
+/// The same, by what some cells have signed already.
+pub(crate) fn check_lacks_none_that_these_know(
+    mesh: &MeshDir,
+    reviews: &[(Cell, Review)],
+) -> Result<()> {
+    check_against(mesh, mesh.cells(), founded_lineages(mesh)?, |cell| {
+        Ok(reviews.iter().find(|(it, _)| it.name == cell.name).map(|(_, review)| review.clone()))
+    })
+}
+
 fn check_against(
     mesh: &MeshDir,
     cells: Vec<Cell>,
@@ -130,10 +140,8 @@ pub(crate) fn has_lost_a_cell(mesh: &MeshDir) -> Result<bool> {
 /// Whether new names must bear a tag. A `dev` mesh has one directory, so it needs none until it has some.
 pub fn needs_tags(mesh: &MeshDir) -> Result<bool> {
     let (cells, mut in_use) = (mesh.cells(), 0);
-    for cell in &cells {
-        if tags::has_had_one(cell)? {
-            return Ok(true);
-        }
+    if tags::are_in(&mesh.path)? {
+        return Ok(true);
     }
     if has_throwaway_keys(&mesh.path) {
         return Ok(false);

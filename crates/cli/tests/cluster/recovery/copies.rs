@@ -1,6 +1,7 @@
 //! Hosts keep every old log, and an operator has an old copy of the mesh directory.
 
 mod births;
+mod drift;
 mod late_revocations;
 mod lost_elders;
 mod merges;
@@ -20,7 +21,7 @@ use tallyguard_supervisor::supervisor::FirstLaunch;
 impl Local {
     /// Copies the mesh directory as it is now, with a signing key of its own.
     pub(super) fn copy_directory(&self) {
-        run(Command::new("cp").arg("-r").arg(&self.dir).arg(self.scratch("copy"))).ok();
+        self.copy_to("copy");
     }
 
     pub(super) fn in_copy(&self, words: &str) -> Outcome {
