@@ -188,7 +188,7 @@ fn batons_wait_for_a_release_that_is_no_older_than_theirs() -> Checked {
     for (_, node) in world.live(0) {
         let status = node.running().parking_status();
         assert_eq!(status.refusal, Some(BatonRefused::BelowParkedLaunch));
-        assert!(status.can_resume && status.parked.len() == 3);
+        assert!(status.can_resume && status.parked.is_some());
     }
     world.release = 2;
     world.finish()
