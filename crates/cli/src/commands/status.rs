@@ -6,8 +6,8 @@ use tallyguard_dev::{Throwaway, with_local_details};
 use tallyguard_mesh::LEVEL;
 use tallyguard_ops::asking::status::{self, CellStatus, CellVerdict, NodeReport, Placement};
 use tallyguard_protocol::ids::MachineTag;
-use tallyguard_protocol::parking::PARKING_LEVEL;
 use tallyguard_protocol::leavers::leaver_in;
+use tallyguard_protocol::parking::PARKING_LEVEL;
 use tallyguard_protocol::status::{CellView, Condition, OLDEST_LEVEL, SeatState, SeatView};
 
 /// Show every cell's nodes, and how many more failures it can take.
