@@ -9,7 +9,7 @@ use super::launch_pace::LaunchPace;
 use crate::input::ReturnAddress;
 use crate::mailbox::Mailbox;
 use crate::monitor::Metrics;
-use crate::threads::lock;
+use crate::threads::{lock, yield_to_writes};
 use std::collections::HashSet;
 use std::io;
 use std::sync::{Arc, Mutex, OnceLock, mpsc};
@@ -22,8 +22,6 @@ use tallyguard_serve::contain;
 const PAUSE_AFTER_WASTE: Duration = Duration::from_millis(1);
 /// At least this many launches are remembered as having shaken hands, so that a replay is no new one.
 const REMEMBERED: usize = 100_000;
-/// Handshake threads yield a busy core to the threads that serve writes.
-const NICENESS: i32 = 5;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum HandshakeLane {
@@ -115,8 +113,7 @@ impl HandshakePool {
 
 impl PoolState {
     fn serve(&self, lane: HandshakeLane, hellos: impl Iterator<Item = Hello>) {
-        // On Linux this lowers only the calling thread. Failing that, it runs as it is.
-        rustix::process::nice(NICENESS).ok();
+        yield_to_writes();
         for Hello { body, from, arrived, programs_are_running, io_thread } in hellos {
             let answered = contain(|| self.responder.wait().answer(&body).ok());
             let (welcome, caller) = answered.flatten().unzip();
