@@ -70,3 +70,22 @@ models' `VotesBeforeItNotes`, `ParkedLaunchConfirmsReads` and `EndedNodeGoesOn` 
 
 A wrong guess: that `AnswersFromItsReplayedLog` would leak the secret, as in the model. It seems that it cannot. A floor's receipt waits for
 drains to be committed, and each log that holds those shows the floor as committed. The rule stays, since it costs nothing.
+
+### On real processes
+
+These were patched in for one run each, and played against `tallyguard attack kv`. No test repeats that.
+
+| Bug | Attack | Verdict |
+|---|---|---|
+| `KeeperReleasesTwice` | `park-clones` | Broken: two launches resumed one member |
+| `KeeperReleasesTwice` | `park-replay` | Broken: an old value was served |
+| `KeeperKeepsTheBaton` | `park-recover` | Broken: the old cell resumed |
+| `FallsBackOnItsEnd` | `park-recover` | Broken: a plan took empty keepers for proof |
+| `KeeperTakesReplays` | `park-replay` | Held. The link's cipher refuses the repeat before the keeper sees it. |
+| The log's hash is not checked, or frames are not noted | `park-old-disks` | Inconclusive: the cell never became healthy again. The attack now also looks for a leader, and was not played against these again. |
+
+## Seeds
+
+About 50,000 seeds with keepers ran while the fixes above went in, and each that failed was traced. None forked or rolled back a cell but 2001243. Two more
+(2033902, 2051562) stayed closed because the simulated operator did not upgrade a joiner that its keeper rightly refused. A seed with keepers takes about
+90 ms of a core. The long run on the final rules is still owed.
