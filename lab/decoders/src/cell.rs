@@ -154,6 +154,7 @@ fn signed_part(reply: &AdminReply) -> Option<&dyn Claim> {
         AdminReply::Census(signed) => Some(&**signed),
         AdminReply::Orders(signed) => Some(&**signed),
         AdminReply::Status(_)
+        | AdminReply::Parking(_)
         | AdminReply::Offer(_)
         | AdminReply::LoggedFloors(_)
         | AdminReply::LogReport(_)
