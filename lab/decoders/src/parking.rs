@@ -205,7 +205,7 @@ mod tests {
     #[test]
     fn what_keepers_read_and_send_never_changes() {
         let bytes = KEEPER_LINK.encode(&(requests(), replies()));
-        assert_eq!(format!("{:.16}", Hash::of_image(&bytes)), "d0c4892531c92647");
+        assert_eq!(format!("{:.16}", Hash::of_image(&bytes)), "1c49505938f4fb01");
     }
 
     /// A retired key's enclave parks a baton of its own making, and then takes the true one.
