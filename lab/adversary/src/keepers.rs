@@ -81,8 +81,8 @@ impl HostileMesh {
         let job = self.nodes()[node].job();
         let machine =
             self.dir().machine(&self.dir().cell(Some(&job.cell))?.seat(job.seat)?.machine)?;
-        let listener = Arc::new(KeeperSocket::of(&disk.job, machine)?.listen()?);
-        let keeper = KeeperSocket::of(&job, machine)?.address()?;
+        let listener = Arc::new(KeeperSocket::of(&disk.job.data_dir, machine)?.listen()?);
+        let keeper = KeeperSocket::of(&job.data_dir, machine)?.address()?;
         let tap = KeeperTap { listener: listener.clone(), links: Arc::default() };
         let links = tap.links.clone();
         thread::spawn(move || {

@@ -204,7 +204,6 @@ fn is_believed(request: &AdminRequest) -> bool {
     let (authority, genuine) = (FIXTURE.authority(), &FIXTURE.cell.charter);
     let is_genuine = match request {
         AdminRequest::Status
-        | AdminRequest::Parking
         | AdminRequest::HaltChallenge
         | AdminRequest::RootHaltChallenge
         | AdminRequest::LoggedFloors
