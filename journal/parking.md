@@ -88,4 +88,4 @@ These were patched in for one run each, and played against `tallyguard attack kv
 
 About 50,000 seeds with keepers ran while the fixes above went in, and each that failed was traced. None forked or rolled back a cell but 2001243. Two more
 (2033902, 2051562) stayed closed because the simulated operator did not upgrade a joiner that its keeper rightly refused. A seed with keepers takes about
-90 ms of a core. The long run on the final rules is still owed.
+90 ms of a core. Only 5,000 ran on the final rules, and all passed. The long run is still owed.
