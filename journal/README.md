@@ -95,6 +95,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [A harsh owner for the simulator](harsh-owner.md) | Why did a million clean seeds miss four rollbacks? |
 | | [Elections on slow disks](slow-disk-elections.md) | Why did a vote wait for a disk that it is never written to? |
 | | [One ceremony for many cells](bundles.md) | How do holders sign ten recoveries, and still read the one that matters? |
+| | [A node's memory](node-memory.md) | Does it stop growing under steady boots? |
 | | [Checking succession](checking-succession.md) | How do the model and the simulator run the operator's real rules? |
 | | [Simulating quorum writes](simulating-quorum-writes.md) | How is an answer audited when no log orders the writes? |
 | | [The adversarial host](adversarial-host.md) | How do we know that an attack bites? |
