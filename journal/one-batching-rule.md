@@ -108,3 +108,21 @@ With release 0.4, a program as hot and a majority paused for 0.5 s, 3,125 writes
 
 The stall itself did not recur. It is as long as [those of the machine](benchmark-stalls.md), and a leader that stands still for 0.1 s is replaced, so that is the likely cause of both.
 An election alone does not explain it: with the leader paused for 0.3 s at 1,000,000 writes a second, the longest wait was 29 ms. In three traced runs at 2,000,000 no part of a turn took over 13 ms.
+
+## The result
+
+cda02ae and 3e28f7bb ran in turn, for 5 s each. The host withheld 1, 2 and 10 s from 0.4's three sets of runs, and 10, 5 and 69 s from the new ones. No write failed, and there was no election.
+
+| | Release 0.4 | Now | Ratio of medians | Target |
+|---|---|---|---|---|
+| Full: p50 ms | 5.4, 5.5, 6.7 | 4.9, 4.0, 6.6 | 0.90 | 0.5, **missed** |
+| p99 | 42, 25, 51 | 13, 7.5, 21 | 0.31 | 0.5 |
+| The fleet's lateness at p99 | 8.2, 2.5, 7.6 | 0.9, 0.3, 1.5 | | |
+| CPU-µs a write | 23.4, 23.7, 23.9 | 24.0, 24.4, 23.4 | 1.01 | 1 |
+| Quarter: p50 | 3.6, 3.5, 3.6 | 2.7, 2.4, 2.8 | 0.76 | 0.6, **missed** |
+| CPU-µs a write | 40.7, 39.4, 40.8 | 41.5, 39.2, 41.9 | 1.02 | 1 |
+| 2,000,000 a second: p99 | 12, 30, 18 | 14, 35, 287 | | 10 ms, **missed** |
+| CPU-µs a write | 4.7, 5.1, 4.9 | 5.3, 5.4, 5.0 | 1.08 | |
+
+The full load's p99 is partly the gain of a cheaper fleet, so it does not show that the mesh met its target. At 2,000,000 the tail is no better than 0.4's, and may be worse. In the run with 287 ms the fleet was 141 ms late.
+Within 0.4's processor time, five streams of rounds cannot gather much less. One coordinator is the next thing to build.
