@@ -26,8 +26,14 @@ fn members(operator: &mut Rehearsal) -> Vec<Value> {
 fn stray_signals_end_no_process_and_a_stop_is_logged() {
     let (mut operator, _) = Rehearsal::set_up();
     let (load, before) = (operator.load(), members(&mut operator));
-    let services =
-        ["node-1/node", "node-1/platform", "node-1/gateway", "host-1/platform", "host-1/agent"];
+    let services = [
+        "node-1/node",
+        "node-1/keeper",
+        "node-1/platform",
+        "node-1/gateway",
+        "host-1/platform",
+        "host-1/agent",
+    ];
     let mut pids = services.map(|service| pid_of(&operator, service)).to_vec();
     pids.extend(pids.clone().into_iter().flat_map(descendants));
     assert!(pids.len() >= services.len() + 8, "a node and three programs, each with its shim");
@@ -64,7 +70,10 @@ fn killing_every_platform_costs_no_node_and_each_still_dies_with_its_supervisor(
 
     assert!(!launched.is_empty() && launched.iter().all(|&pid| is_alive(pid)));
     signal(pid_of(&operator, "node-1/node"), Signal::KILL);
-    eventually("its node is gone", || (!launched.iter().any(|&pid| is_alive(pid))).then_some(()));
+    let alive = || launched.iter().filter(|&&pid| is_alive(pid)).count();
+    eventually("its node and shim are gone", || (alive() == launched.len() - 2).then_some(()));
+    signal(pid_of(&operator, "node-1/keeper"), Signal::KILL);
+    eventually("so is its keeper", || (alive() == 0).then_some(()));
     operator.shell("start node-1 node; tallyguard status --wait");
     operator.assert_kept(&load.stop_unharmed());
 }

@@ -39,6 +39,9 @@ pub struct Args {
     plan: PlanArgs,
     #[command(flatten)]
     confirm: Confirm,
+    /// Go on though the running and parked voters are a majority, as when their disks are lost.
+    #[arg(long, global = true)]
+    cannot_resume: bool,
     #[command(subcommand)]
     verb: Option<Verb>,
 }
@@ -82,6 +85,10 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
                    only `recover` by itself and `recover plan` take them";
         return Err(Failure::usage(why).into());
     }
+    if args.cannot_resume && !matches!(args.verb, None | Some(Verb::Halt { .. })) {
+        let why = "--cannot-resume allows a halt, so only `recover` and `recover halt` take it";
+        return Err(Failure::usage(why).into());
+    }
     if args.all || !args.cells.is_empty() {
         return run_many(&args, output);
     }
@@ -102,7 +109,10 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         }
         Verb::Halt { file: None } => {
             let signer = args.signer.load(&mesh)?;
-            print_halted(&recovery::halt_survivors(&cell, &signer, timeout)?, output)
+            print_halted(
+                &recovery::halt_survivors(&cell, &signer, args.cannot_resume, timeout)?,
+                output,
+            )
         }
         Verb::Plan { plan, dry_run } => {
             let plan = plan.and(args.plan);
