@@ -26,6 +26,9 @@ to run today's benchmark against each release's mesh with `--mesh`. The SDK's th
 What is left is 32% kernel, for a packet each way and the thread's naps, 20% agents, 13% SDK, 13% harness and modelled disks, 4% allocator and 3%
 cryptography. Most of the time outside the kernel looks like cache misses, since a usual program writes three times a second.
 
+The harness then gave each thread its own core, and dealt hosts by their cost, since a busy volume's writes share syncs. On another such machine the fleet
+was 0.9, 0.3 and 1.5 ms late, with 10, 5 and 69 s withheld. The agents had changed too, so those two steps were not timed by themselves.
+
 ## Wrong guesses
 
 - On a machine that was compiling, the same changes took a write from 40 to 27 µs. A quiet one gained under half of that.
