@@ -46,6 +46,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [One group](one-group.md) | Should a cell run several Raft groups? |
 | | [Recovery](recovery.md) | What opens a cell whose majority has restarted? |
 | | [Ending and parking](parking-model.md) | Can a recovery fork a cell whose stopped members may resume? |
+| | [Keepers](keepers.md) | How soon does a cell resume after all its nodes stop, and what does that cost a write? |
 | | [Parking in the core](parking.md) | When does a launch resume a member, and which of its bugs does the simulator catch? |
 | | [An interrupted recovery](interrupted-recovery.md) | What if that is itself cut off? |
 | | [Activation](activation.md) | Why is an abandoned recovery harmless, and who vouches for the list of voters? |
@@ -74,6 +75,9 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Hedging](hedging.md) | How does a relay get round a failure in milliseconds, and not feed an overload? |
 | | [Transport](transport.md) | TCP or batched datagrams? |
 | | [Gateways' turns](gateway-turns.md) | How often should a gateway wake and send? |
+| | [A fixed beat](relay-beat.md) | What does a packet cost a gateway, and how long should it gather one? |
+| | [Hedging storms](hedging-storms.md) | Where do a bad day's longest waits come from? |
+| | [Relays and many cells](relays-and-cells.md) | How does a relay follow its config, and keep a dead cell from costing the others? |
 | | [Short replies](short-replies.md) | Must an ack repeat its request? |
 | Machines | [The stand-in enclave](stand-in-enclave.md) | How are keys kept from the host with no hardware? |
 | | [The node's image](node-image.md) | How is the measured code kept small, static and reproducible, with one `cargo build`? |

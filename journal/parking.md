@@ -34,6 +34,12 @@ choices, and what the simulator made of them. [The manual](../docs/understand/pa
   losses as closed a cell before parking.
 - **Two seats in one change.** Beside one lost voter of five, each set needs one of those seats. Each seat chose by itself, and both took
   their new member (seed 1008380). They now work out one seating for the whole cell, and a voter that it leaves out makes way.
+- **A change that only the batons show as over.** The seats then resumed their new members, whose logs still needed the old ones (seed
+  2029530). The rules now name their entry's term, and a resumed member takes that entry as committed if it has it.
+
+One seed lost a write (2001243), and that was the simulator's fault. Two of three voters showed a recovery old logs, so the plan's
+assumption was false. The simulated signers signed all the same, since they counted a record that had reached an honest disk after its
+log's sealed end, with no vote.
 
 ## Planted bugs
 
@@ -64,3 +70,22 @@ models' `VotesBeforeItNotes`, `ParkedLaunchConfirmsReads` and `EndedNodeGoesOn` 
 
 A wrong guess: that `AnswersFromItsReplayedLog` would leak the secret, as in the model. It seems that it cannot. A floor's receipt waits for
 drains to be committed, and each log that holds those shows the floor as committed. The rule stays, since it costs nothing.
+
+### On real processes
+
+These were patched in for one run each, and played against `tallyguard attack kv`. No test repeats that.
+
+| Bug | Attack | Verdict |
+|---|---|---|
+| `KeeperReleasesTwice` | `park-clones` | Broken: two launches resumed one member |
+| `KeeperReleasesTwice` | `park-replay` | Broken: an old value was served |
+| `KeeperKeepsTheBaton` | `park-recover` | Broken: the old cell resumed |
+| `FallsBackOnItsEnd` | `park-recover` | Broken: a plan took empty keepers for proof |
+| `KeeperTakesReplays` | `park-replay` | Held. The link's cipher refuses the repeat before the keeper sees it. |
+| The log's hash is not checked, or frames are not noted | `park-old-disks` | Inconclusive: the cell never became healthy again. The attack now also looks for a leader, and was not played against these again. |
+
+## Seeds
+
+About 50,000 seeds with keepers ran while the fixes above went in, and each that failed was traced. None forked or rolled back a cell but 2001243. Two more
+(2033902, 2051562) stayed closed because the simulated operator did not upgrade a joiner that its keeper rightly refused. A seed with keepers takes about
+90 ms of a core. Only 5,000 ran on the final rules, and all passed. The long run is still owed.

@@ -236,7 +236,8 @@ fn the_signing_key_halts_survivors_but_not_a_cell_that_serves() {
     mesh.nodes()[..2].iter().for_each(|node| node.kill());
     let written = load.kill();
 
-    assert_eq!(mesh.operator("recover halt --json").ok().json()["seats"][2]["halted"], true);
+    let halt = mesh.operator("recover halt --json").fails(3, "seats [0, 1] may be parked");
+    assert_eq!(halt.json()["seats"][2]["halted"], true);
     let plan = mesh.plan().ok().json();
     let logs = plan["logs"].as_array().unwrap();
     assert!(logs.iter().any(|log| log["on_seat"] == 2 && log["halted"] == true), "{plan:#}");

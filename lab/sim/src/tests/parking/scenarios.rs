@@ -188,7 +188,7 @@ fn batons_wait_for_a_release_that_is_no_older_than_theirs() -> Checked {
     for (_, node) in world.live(0) {
         let status = node.running().parking_status();
         assert_eq!(status.refusal, Some(BatonRefused::BelowParkedLaunch));
-        assert!(status.can_resume && status.parked.len() == 3);
+        assert!(status.can_resume && status.parked.is_some());
     }
     world.release = 2;
     world.finish()
@@ -253,5 +253,23 @@ fn two_seats_in_one_swap_share_out_their_members_beside_a_lost_voter() -> Checke
         world.finish()?;
         assert!(world.reached.contains(&Hard::Resumed));
     }
+    Ok(())
+}
+
+/// The batons may show that the swap is over while no log does.
+#[test]
+fn a_voter_is_lost_and_the_rest_stop_at_every_step_of_a_swap_of_two_seats() -> Checked {
+    let restart_two = |world: &mut World| {
+        for id in [1, 2].map(|step| (leader(world) + step) % 5) {
+            world.stop_node(id);
+            world.launch_joiner(world.nodes[id].place);
+        }
+    };
+    let is_over = |world: &World| world.nodes.iter().any(|node| node.log.is_deleted());
+    let reached = at_every_step(5, restart_two, is_over, |world| {
+        world.end_node((leader(world) + 3) % 5, Death::PowerLoss);
+        everyone_stops(world)
+    })?;
+    assert!(reached.contains(&Hard::ResumedInSwap));
     Ok(())
 }
