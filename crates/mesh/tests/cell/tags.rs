@@ -4,6 +4,7 @@ use crate::harness::Cell;
 use crate::moves::move_to;
 use crate::programs::{ask, claim, named};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::frame::Answer;
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::limits::{Limits, OrderKind};
@@ -157,4 +158,13 @@ fn an_entry_reaches_the_leader_through_a_follower() {
     let (mut cell, tag) = tagged_cell();
     let reply = cell.admin(cell.followers()[0], entry(&cell, "test", &[&tag.name("a")]));
     assert!(matches!(reply, AdminReply::Receipt(_)) && cell.view().volumes == 1);
+}
+
+#[test]
+fn a_charter_alone_keeps_a_first_boot_from_creating_a_volume() {
+    let (mut cell, mut floors) = (Cell::found(3, 0), FloorLevels::default());
+    floors.await_entries();
+    cell.found_anew(floors);
+    let caller = cell.caller("plain");
+    assert_eq!(ask(&mut cell, caller, claim(Record::UNBORN)), Answer::NotEntered);
 }

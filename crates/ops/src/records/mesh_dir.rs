@@ -1,4 +1,4 @@
-//! The mesh directory: the config and the public documents, which every machine has a copy of.
+//! The mesh directory: the config and the public documents. Machines get an export of it.
 //!
 //! ```text
 //! tallyguard.toml   authority.json   volumes.json   volumes/XX.json   machines/NAME.pub

@@ -2,7 +2,7 @@
 //!
 //! A host can keep such an order, and deliver it at any time until another uses its number. Each is
 //! noted before it is sent, so that neither a timeout nor a killed command hides it. The notes hold
-//! no signature, because the directory is copied to every host.
+//! no signature, because a copy of the directory may reach a host.
 
 use crate::cell::Cell;
 use crate::files::document::{Document, create_dir, exists, list_documents};

@@ -1,11 +1,13 @@
 //! Fleets in parts, against a mesh that is running already.
 
 use super::{ARRIVALS, Bench, Report, SMALL, with_faults};
-use crate::support::{Dev, Mesh, Outcome, Process, eventually, run, tallyguard};
+use crate::support::{Dev, Local, Mesh, Outcome, Process, TIMEOUT, eventually, run, tallyguard};
 use std::fs;
 use std::process::Command;
 use tallyguard_adversary::disk::Snapshot;
+use tallyguard_dev::CellPlan;
 use tallyguard_ops::in_parallel;
+use tallyguard_ops::volumes::tagging::tag_local_mesh;
 
 const JOURNALLED: [&str; 4] = ["--host-disk", "real", "--journal", "journal"];
 
@@ -157,4 +159,15 @@ fn a_fleet_that_lost_power_is_checked_against_the_acks_before() {
     let (violations, _, failures) = findings(resume());
     assert!(violations > 20.0 && failures.contains("a boot shows neither"), "{failures}");
     assert_eq!(run(&mut bench.tallyguard(&["check", "history"])).code, Some(1));
+}
+
+#[test]
+fn a_run_enters_its_volumes_in_tagged_cells_and_resumes_on_the_same() {
+    let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 0); 2]);
+    tag_local_mesh(mesh.local.dir(), mesh.local.signer(), TIMEOUT).unwrap();
+    let bench = Bench::new(SMALL);
+    run(&mut against(&mesh, &bench, &JOURNALLED)).ok();
+    let report = Report(run(against(&mesh, &bench, &JOURNALLED).arg("--resume")).ok().json());
+    assert_eq!((report.arrivals(), report.boots()), (ARRIVALS, [24, 0, 0]));
+    run(&mut against(&mesh, &bench, &[])).fails(2, "an earlier run used");
 }

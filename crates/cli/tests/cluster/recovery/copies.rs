@@ -320,3 +320,17 @@ fn nor_does_the_directory_of_a_founding_that_was_begun_again_elsewhere() {
     );
     mesh.in_copy(&sign).fails(2, "this mesh directory is out of date");
 }
+
+#[test]
+fn a_fix_that_was_signed_for_one_cell_is_still_not_pinned_to_another_that_is_silent() {
+    let mesh = two_cells();
+    mesh.sign_volume(&["--new", "--cell", OTHER]);
+    mesh.sign_volume(&["--new", "--cell=main", "--volume=w"]);
+    mesh.cut_power();
+    let fix = |volume| {
+        let what = format!("--name kv --volume {volume} --out m --image {BINARY}");
+        mesh.operator(&format!("manifest program --security-version 2 {what}"))
+    };
+    fix("v").ok();
+    fix("w").fails(3, "a higher security version must not be pinned");
+}

@@ -93,7 +93,8 @@ impl Revoking {
             cells[c] = Cell { stage, records, has_volumes: true, ..cells[c] };
         }
         cells[0].has_invention = hazards.contains(&Hazard::Liar);
-        let directories = [Directory { charters, enrolled: charters, ..Directory::default() }; 2];
+        let enrolled = if hazards.contains(&Hazard::Upgrade) { charters } else { 0 };
+        let directories = [Directory { charters, enrolled, ..Directory::default() }; 2];
         let revocation = Revocation::default();
         Self {
             hazards,
