@@ -39,3 +39,35 @@ and 2.7 million with two foundings. Three planted bugs each bring one back. A te
 
 Only the last was built. A batch asks two cells for each name, so a large one asks them all, and waits up to 2 s. The question goes to any member and commits
 nothing, since a follower passes on only eight reviews a second.
+
+## Speed
+
+```sh
+TMPDIR=/dev/shm cargo bench -p tallyguard --bench creation
+```
+
+It founds ten cells of five nodes with 400,000 volumes, of which 4,000 more write 10,000 times a second. The nodes' logs are in memory, and the jobs' directories on ext4.
+Each of eight jobs has a limited key and its own directory, and runs `volume name` and `manifest program --new` for each volume.
+
+These runs had 20 of 32 cores at real-time priority, **beside compilers and tests, at a load of 100 to 190**. No quiet machine has run it.
+
+| What | Target | Three runs at 9aaf27df |
+|---|---|---|
+| One at a time | 100 a second | 81, 73, 74: **missed** |
+| While a cell is frozen | 50 a second | 79, 86, 73 |
+| 100,000 at once, beside the jobs | 15 s | 7.8, 11.0, 10.7 |
+
+No write failed, and the cells ended within 4 records of each other. The fleet was 6 to 14 ms late at p99. One job alone took 9 ms for the name and 58 ms for the manifest,
+with 53 ms of CPU time in all. It hashes a 35 MB image, reads the register for twins, and syncs seven times. Those are the next places to look.
+
+| Change | Gain |
+|---|---|
+| One `syncfs` for many manifests, and no temporary file for a new one | With a sync for each, 62,000 had been written when the run was cut off after about half a minute. The 400,000 in memory fell from 28 s to 11 s, with the look-ups for old manifests dropped too. |
+| The search for twins parses only shards that are not plain ASCII | Not timed alone. Each new name used to parse all 400,000. |
+| More threads to create files | None: 51 to 59 µs a file with 1 to 8, since the directory has one lock. A first pass took 125 to 228 µs, so this varies. One run of 100,000 with 8 threads took 18.7 s. |
+
+## Wrong guesses
+
+- I took an enrolled cell's word for as good as a tagged one's. In the model, a merge during the revocation let a cell enrol late, and vouch for a list that lacked another.
+- I let the first cell take its tag before the second was enrolled, to shorten the pause. The holders could then still vouch that it was alone, a recovery reopened it,
+  and a used name booted empty. Instead the first cell stays as it is until the enrolment.

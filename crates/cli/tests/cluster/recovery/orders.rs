@@ -348,3 +348,17 @@ fn an_install_with_no_receipt_takes_no_slow_or_silent_cell_for_an_inactive_one()
     drop(link);
     mesh.kv("v", &mesh.scratch("v")).booted();
 }
+
+#[test]
+fn status_does_not_say_that_a_cell_lacks_a_floor_on_the_word_of_nodes_that_lag() {
+    let mesh = super::three_nodes();
+    mesh.operator("order node-floor 1 --yes").ok();
+    let _middleman = Middleman::new(&mesh, |_, _, mut reply| {
+        if let AdminReply::Status(status) = &mut reply {
+            status.view.iter_mut().for_each(|view| view.node_floor = 0);
+        }
+        reply
+    });
+    let cell = mesh.operator("status --wait").ok().json()["cells"][0].take();
+    assert_eq!(cell["lacks"], serde_json::json!([]));
+}

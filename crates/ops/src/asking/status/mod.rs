@@ -12,6 +12,8 @@ pub use node_report::NodeReport;
 pub use survey::DEFAULT_TIMEOUT;
 pub(crate) use survey::why_silent;
 
+use crate::asking::latest::SLOW_LINK;
+use crate::asking::leader::Leader;
 use crate::cell::Cell;
 use crate::files::config::Name;
 use crate::records::floor_advice;
@@ -154,7 +156,14 @@ fn of_cell(cell: &Cell, timeout: Option<Duration>) -> Result<CellStatus> {
     let charter = cell.is_founded().then(|| cell.charter()).transpose()?;
     let unanswered_orders = unanswered::of_cell(cell)?.iter().map(|it| it.sequence).collect();
     let status = survey::survey(cell, charter.as_ref(), timeout);
-    let lacks = status.view.iter().flat_map(|view| floor_advice::lacking(cell, view)).collect();
+    let mut lacks = status.view.as_ref().map_or(Vec::new(), |it| floor_advice::lacking(cell, it));
+    // A node may have yet to apply an order that the cell has signed for.
+    if status.open
+        && !lacks.is_empty()
+        && let Ok(review) = Leader::of(cell.clone(), SLOW_LINK)?.review()
+    {
+        lacks = floor_advice::lacking(cell, &review.view);
+    }
     let seen = charter.as_ref().zip(status.view.as_ref());
     let placement = seen.map(|(charter, view)| Placement::of(charter.body.rules.lineage(), view));
     let counts = seen.filter(|(_, view)| status.open && view.level >= 5);
