@@ -335,6 +335,21 @@ fn cells_are_rebalanced_drained_and_retired_and_an_idle_program_is_not_stranded(
         operator.rest();
         assert_says(&operator.shell(BALANCE), &[r#""value":"100""#]);
         assert_eq!(operator.status()["cells"][1], Value::Null);
+
+        // A later cell knows of the retirement from its start.
+        ["node-21", "node-22", "node-23"].into_iter().for_each(|it| operator.enrol(it));
+        let founding =
+            Vec::from(blocks(RUNBOOKS, "Add a cell")).concat().replace("second", "third");
+        operator.shell(&format!(
+            r#"printf '\n[[cell]]\nname = "third"\n' >> mesh/tallyguard.toml
+            list_seat 21 east; list_seat 22 west; list_seat 23 north
+            {}tallyguard cell rebalance"#,
+            founding.replace("node-11 node-12 node-13", "node-21 node-22 node-23")
+        ));
+        assert_says(
+            &operator.shell("tallyguard status --cell third --wait --json"),
+            &["leaving cell"],
+        );
     });
 }
 
@@ -466,7 +481,9 @@ fn a_cell_is_recovered_without_a_machine() {
     let (mut operator, _) = Rehearsal::set_up();
     let written = operator.load().stop_unharmed();
     // As after a power cut, no log has a sealed end.
-    operator.shell("for n in 1 2 3; do stop node-$n node; done; rm -f node-?/data/*.end");
+    operator.shell(
+        "for n in 1 2 3; do stop node-$n node; stop node-$n keeper; done; rm -f node-?/data/*.end",
+    );
     operator.turn_to(RECOVERY, "Read the logs").rest();
     operator.shell("stop node-3 node");
     let plan = operator.turn_to(RECOVERY, "If a machine is gone").rest();
@@ -537,7 +554,9 @@ fn a_volume_whose_writes_a_recovery_lost_is_found_and_retired() {
         r#"cp -r host-1/account-1 old-volume
         for n in 1 2 3; do cp -r node-$n/data old-$n; done
         echo '{"op": "put", "key": "balance", "value": "0"}' | kv host-1 account-1
-        for n in 1 2 3; do stop node-$n node; rm -r node-$n/data; mv old-$n node-$n/data; done"#,
+        for n in 1 2 3; do
+          stop node-$n node; stop node-$n keeper; rm -r node-$n/data; mv old-$n node-$n/data
+        done"#,
     );
     operator.turn_to(RECOVERY, "Read the logs").rest();
     operator.turn_to(RECOVERY, "Sign and apply the plan").rest();
