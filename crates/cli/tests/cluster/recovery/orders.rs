@@ -359,6 +359,6 @@ fn status_does_not_say_that_a_cell_lacks_a_floor_on_the_word_of_nodes_that_lag()
         }
         reply
     });
-    let cell = mesh.operator("status --wait").ok().json()["cells"][0].take();
+    let cell = mesh.operator("status --wait --json").ok().json()["cells"][0].take();
     assert_eq!(cell["lacks"], serde_json::json!([]));
 }

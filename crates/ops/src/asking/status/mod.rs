@@ -12,8 +12,6 @@ pub use node_report::NodeReport;
 pub use survey::DEFAULT_TIMEOUT;
 pub(crate) use survey::why_silent;
 
-use crate::asking::latest::SLOW_LINK;
-use crate::asking::leader::Leader;
 use crate::cell::Cell;
 use crate::files::config::Name;
 use crate::records::floor_advice;
@@ -164,9 +162,9 @@ fn of_cell(cell: &Cell, timeout: Option<Duration>) -> Result<CellStatus> {
     // A node may have yet to apply an order that the cell has signed for.
     if status.open
         && !lacks.is_empty()
-        && let Ok(review) = Leader::of(cell.clone(), SLOW_LINK)?.review()
+        && let Some(view) = charter.as_ref().and_then(|it| survey::signed_view(cell, it.id()))
     {
-        lacks = floor_advice::lacking(cell, &review.view);
+        lacks = floor_advice::lacking(cell, &view);
     }
     let seen = charter.as_ref().zip(status.view.as_ref());
     let placement = seen.map(|(charter, view)| Placement::of(charter.body.rules.lineage(), view));

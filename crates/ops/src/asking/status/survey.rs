@@ -7,6 +7,7 @@ use super::{CellStatus, CellVerdict};
 use crate::asking::inquiry::{
     AnySeat, CUT_OFF_SEATS, ask_lines_until, only_dark_seats_are_silent, with_grace,
 };
+use crate::asking::latest::SLOW_LINK;
 use crate::asking::seat_line::SeatLine;
 use crate::cell::Cell;
 use crate::margin_advice;
@@ -118,6 +119,17 @@ pub(super) fn live_volumes(cell: &Cell, id: CellId) -> Option<u64> {
     };
     let mut seats = AnySeat::new(cell.seats.iter().map(SeatLine::open).collect());
     seats.ask(&request, 2 * PROBE_TIMEOUT, || true, total).ok()
+}
+
+pub(super) fn signed_view(cell: &Cell, id: CellId) -> Option<CellView> {
+    let nonce = Hash::random();
+    let view = |reply: &AdminReply| {
+        let AdminReply::Review(signed) = reply else { return None };
+        let (signer, review) = signed.verify(&cell.authority).ok()?;
+        (signer.id() == id && review.nonce == nonce).then(|| review.view.clone())
+    };
+    let mut seats = AnySeat::new(cell.seats.iter().map(SeatLine::open).collect());
+    seats.ask(&AdminRequest::Review { nonce }, SLOW_LINK, || true, view).ok()
 }
 
 /// For the error of a command that got no answer. None if some node says that nothing is amiss.
