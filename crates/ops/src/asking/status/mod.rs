@@ -158,7 +158,14 @@ fn of_cell(cell: &Cell, timeout: Option<Duration>) -> Result<CellStatus> {
     let charter = cell.is_founded().then(|| cell.charter()).transpose()?;
     let unanswered_orders = unanswered::of_cell(cell)?.iter().map(|it| it.sequence).collect();
     let status = survey::survey(cell, charter.as_ref(), timeout);
-    let lacks = status.view.iter().flat_map(|view| floor_advice::lacking(cell, view)).collect();
+    let mut lacks = status.view.as_ref().map_or(Vec::new(), |it| floor_advice::lacking(cell, it));
+    // A node may have yet to apply an order that the cell has signed for.
+    if status.open
+        && !lacks.is_empty()
+        && let Some(view) = charter.as_ref().and_then(|it| survey::signed_view(cell, it.id()))
+    {
+        lacks = floor_advice::lacking(cell, &view);
+    }
     let seen = charter.as_ref().zip(status.view.as_ref());
     let placement = seen.map(|(charter, view)| Placement::of(charter.body.rules.lineage(), view));
     let counts = seen.filter(|(_, view)| status.open && view.level >= 5);
