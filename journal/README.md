@@ -110,6 +110,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [The check of the cell](checking-the-cell.md) | Can poor links, datagrams, large rounds or a cached disk give a wrong answer, or one host stall the rest? |
 | | [Checking the interfaces](checking-the-interfaces.md) | Can a closure commit half of itself, or a fenced instance still read through SQLite? |
 | | [The check as a new user](new-user-check.md) | Do the upgrade and the guides work, and can SQLite or a decoder be fooled? |
+| | [A second reading of many cells](reading-many-cells.md) | Can a name, a drain, a bundle or a clock be turned against the promises? |
 | | [How long CI takes](ci-time.md) | Which steps can overlap, without starving real nodes? |
 | | [Reading the manual cold](reading-the-manual.md) | What does a model that knows nothing else get wrong? |
 | Speed | [The baseline](baseline.md) | How fast was it before any tuning? |

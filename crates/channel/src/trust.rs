@@ -4,7 +4,7 @@ use crate::error::ChannelError;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use std::fmt::Display;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use tallyguard_sdk::protocol::{
     Authority, EnclaveSigned, FloorLevels, Hash, Lineage, MachineTag, Manifest, Statement,
 };
@@ -33,10 +33,11 @@ pub struct Trust {
 
 impl Trust {
     /// `path` is the mesh's `authority.json`, or a directory that holds it. The floors and revocations
-    /// are those in the folder `floors` beside that file, if there is one.
+    /// are those in the folder `floors` beside that file, if there is one, and in each cell's.
     ///
     /// # Errors
-    /// [`ChannelError::BadArgument`] if any of those files cannot be read.
+    /// [`ChannelError::BadArgument`] if any of those files cannot be read, or if it is a machine's copy
+    /// of the mesh directory that has not been given `floors`.
     pub fn load(path: &Path, program: &str, volume: &str) -> Result<Self, ChannelError> {
         let file = if path.is_dir() { &path.join("authority.json") } else { path };
         let mut trust = Self::in_any_program(read(file, "authority")?);
@@ -50,13 +51,19 @@ impl Trust {
     /// Those of [`Self::load`].
     pub fn add_floors_beside(&mut self, authority: &Path) -> Result<(), ChannelError> {
         let floors = authority.with_file_name("floors");
-        if floors.symlink_metadata().is_ok() {
-            for entry in floors.read_dir().map_err(|why| unreadable(&floors, why))? {
-                let file = entry.map_err(|why| unreadable(&floors, why))?.path();
-                if file.extension().is_some_and(|it| it == "json") {
-                    self.floors.raise_to(&read(&file, "floors")?);
-                }
-            }
+        if is_there(&authority.with_file_name("exported")) && !is_there(&floors) {
+            let why =
+                "a machine's copy of the mesh directory has none; copy the workstation's there";
+            return Err(unreadable(&floors, why));
+        }
+        let mut files = entries(&floors)?;
+        // A mesh directory has pending orders, and those of early releases, only under their cells.
+        for cell in entries(&authority.with_file_name("cells"))? {
+            files.extend(entries(&cell.join("floors"))?);
+            files.extend(Some(cell.join("floors.json")).filter(|it| is_there(it)));
+        }
+        for file in files.iter().filter(|file| file.extension().is_some_and(|it| it == "json")) {
+            self.floors.raise_to(&read(file, "floors")?);
         }
         Ok(())
     }
@@ -121,6 +128,19 @@ impl Trust {
         ];
         checks.iter().find(|(holds, _)| !holds).map_or(Ok(statement), |(_, why)| Err((*why).into()))
     }
+}
+
+fn is_there(path: &Path) -> bool {
+    path.symlink_metadata().is_ok()
+}
+
+/// A folder that is not there has none.
+fn entries(dir: &Path) -> Result<Vec<PathBuf>, ChannelError> {
+    if !is_there(dir) {
+        return Ok(Vec::new());
+    }
+    let paths = dir.read_dir().and_then(|all| all.map(|entry| Ok(entry?.path())).collect());
+    paths.map_err(|why| unreadable(dir, why))
 }
 
 /// Each body refuses fields that it does not know, so a later version cannot be misread.

@@ -3,6 +3,7 @@
 //! No step keeps a state of its own. Each finds what is left to do from the cells, so a command that
 //! was cut off is resumed by running it again, from any copy of the mesh directory.
 
+mod claims;
 mod gateways;
 pub mod giving_up;
 mod plan;

@@ -239,6 +239,7 @@ impl Mover<'_> {
             moves::check_as(self.mesh, &mut from, signer, &moves::by_id(Vec::new(), to)?, true)
         };
         in_parallel(&plan.0, check).into_iter().collect::<Result<()>>()?;
+        self.check_claims(&plan)?;
         gateways::check_reach(self.mesh, plan.0.iter().map(|it| &it.to), self.timeout)?;
         Ok(plan)
     }

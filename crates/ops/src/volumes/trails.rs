@@ -12,6 +12,7 @@ use crate::waiting::in_parallel;
 use anyhow::Result;
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
+use tallyguard_protocol::admin::Review;
 use tallyguard_protocol::census::Whereabouts;
 use tallyguard_protocol::ids::{Route, VolumeId};
 use tallyguard_protocol::record::{Record, VolumeState};
@@ -76,10 +77,20 @@ fn rows_in(mesh: &MeshDir, at: Route, volumes: &[VolumeId], timeout: Duration) -
     let Some(review) = gaps::review_unless_down(&cell, timeout)? else {
         return Ok(RowsById::new());
     };
+    rows_of(&cell, &review, volumes, timeout)
+}
+
+/// What `cell` has of `volumes`, and perhaps of others, as of its `review` or later.
+pub(crate) fn rows_of(
+    cell: &Cell,
+    review: &Review,
+    volumes: &[VolumeId],
+    timeout: Duration,
+) -> Result<RowsById> {
     if review.view.level >= 5 && review.view.volumes < ROWS_PER_INSPECTION * volumes.len() as u64 {
-        return Ok(SignedRows::read(&cell, review.index, timeout)?.rows().collect());
+        return Ok(SignedRows::read(cell, review.index, timeout)?.rows().collect());
     }
-    inspect(&cell, volumes, timeout)
+    inspect(cell, volumes, timeout)
 }
 
 /// Unlike a list, this shows the latest counters. It does not show who owned a volume that has left.

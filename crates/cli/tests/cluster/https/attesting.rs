@@ -1,13 +1,14 @@
 //! What a client believes, through the command and through the library.
 
 use super::{Service, caller_flag, enrol, launch};
-use crate::support::{BINARY, Dev, Program, TIMEOUT, freeze, run};
+use crate::support::{BINARY, Dev, Program, TIMEOUT, freeze, run, tallyguard};
 use rustix::net::{
     AddressFamily, SocketFlags, SocketType, bind, getsockname, socket_with, sockopt,
 };
 use serde_json::json;
 use std::fs;
 use std::net::SocketAddr;
+use std::path::Path;
 use tallyguard_channel::{ChannelError, Trust, attest};
 use tallyguard_ops::files::document::Document;
 use tallyguard_protocol::floors::FloorLevels;
@@ -61,6 +62,29 @@ fn attest_gives_a_pin_only_for_the_expected_program() {
     }
     (0..3).map(|node| mesh.node_pid(node)).collect::<Vec<_>>().into_iter().for_each(freeze);
     check(&["--timeout=1"]).fails(3, "gave no quote");
+}
+
+#[test]
+fn a_client_takes_no_mesh_directory_for_one_without_floors() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    let limiter = Service::start(&mesh, "limiter", "pins", &[]);
+    let check = |dir: &Path| {
+        run(tallyguard()
+            .args(["attest", &limiter.url, "--authority"])
+            .arg(dir.join("authority.json")))
+    };
+    run(&mut mesh.command(&["config", "export", "host"])).ok();
+    check(&mesh.scratch("host")).fails(2, "a machine's copy");
+    fs::create_dir(mesh.scratch("host/floors")).unwrap();
+    check(&mesh.scratch("host")).ok();
+
+    let floor = FloorLevels::of(&Action::SignerFloor(9)).unwrap();
+    fs::create_dir_all(mesh.dir.join("cells/main/floors")).unwrap();
+    for file in ["cells/main/floors/pending.json", "cells/main/floors.json"] {
+        floor.create(&mesh.dir.join(file)).unwrap();
+        check(&mesh.dir).fails(1, "retired");
+        fs::remove_file(mesh.dir.join(file)).unwrap();
+    }
 }
 
 #[test]

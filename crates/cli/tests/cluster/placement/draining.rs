@@ -5,7 +5,9 @@ use serde_json::json;
 use tallyguard_control::admin_client::ask;
 use tallyguard_dev::{LocalNode, Reserved};
 use tallyguard_ops::records::register::Register;
-use tallyguard_protocol::admin::AdminRequest;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::ids::VolumeId;
+use tallyguard_protocol::order::{Action, Order};
 
 #[test]
 fn running_volumes_are_spread_and_drained_and_no_write_fails() {
@@ -50,6 +52,41 @@ fn a_drain_that_was_killed_is_finished_from_a_directory_that_has_no_names() {
     let register = Register::read(&cells.0.dir).unwrap();
     assert_eq!(register.count(|it| it.home.kept_by != it.home.born_in).unwrap(), 1000);
     cells.assert_kept(&volumes, &load.stop_unharmed());
+}
+
+/// To the tools, `main` is just like a compromised cell that lists a volume which it never had.
+#[test]
+fn no_order_names_a_volume_on_the_word_of_its_cell_against_anothers() {
+    let cells = ThreeCells::start();
+    cells.0.copy_to("copy");
+    cells.create("v", 1, "cell1");
+    cells.create("w", 5, "main");
+    cells.run("order move --volume v0 --to cell2").ok();
+    cells.run("order move --volume v0 --to main").ok();
+    let drain = "cell drain --cell main --to cell1 --mesh copy";
+    assert_eq!(cells.run(&format!("{drain} --dry-run --json")).ok().json()["volumes"], 6);
+
+    let (mesh, charters) = (cells.0.local.dir(), cells.0.local.charters());
+    let volumes =
+        (0..5).map(|it| VolumeId::new(charters[0].body.rules.lineage(), &format!("w{it}")));
+    let sequence = cells.run("order next --cell cell2").ok().stdout.trim().parse().unwrap();
+    let order =
+        Order { cell: charters[2].id(), sequence, action: Action::Destroy(volumes.collect()) };
+    let request = AdminRequest::Order(Box::new(mesh.signer(None).unwrap().sign(order)));
+    let node = cells.nodes(2).next().unwrap().addresses.client.to_string();
+    let outcome =
+        eventually("cell2 has tombstones", || match ask(&node, &request, TIMEOUT).ok()? {
+            AdminReply::Receipt(it) => Some(it.statement.unverified().outcome.clone()),
+            _ => None,
+        });
+    assert_eq!(outcome, Ok(()));
+    for words in [drain, "cell rebalance --mesh copy", "cell retire --cell main --yes --mesh copy"]
+    {
+        cells.run(words).fails(2, "another cell's record says otherwise");
+    }
+    cells.await_live([6, 0, 0]);
+    cells.nodes(2).for_each(LocalNode::kill);
+    cells.run(drain).fails(3, "every cell must be asked");
 }
 
 #[test]
