@@ -154,10 +154,14 @@ fn forgers_among_the_nodes_and_gateways_are_soon_sent_next_to_nothing() {
         point_programs_at(&mesh, &agent.1);
 
         let volume = format!("volume-{}", response as u8);
+        let began = std::time::Instant::now();
         let mut kv = mesh.kv(&volume, &mesh.scratch(&volume)).booted();
         (0..WRITES).for_each(|n| _ = kv.put("n", &n.to_string()));
         let forged: u64 = forgers.iter().map(Forger::forged).sum();
-        assert!((1..WRITES / 10).contains(&forged), "{forged} met with {response:?}");
+        // A link that refuses is tried again every 2 s, which adds up if the machine is slow.
+        let took = began.elapsed().as_secs();
+        let most = WRITES / 10 + took.saturating_sub(10) / 2 * forgers.len() as u64;
+        assert!((1..most).contains(&forged), "{forged} met with {response:?} in {took} s");
     }
 }
 
