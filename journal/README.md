@@ -48,6 +48,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Ending and parking](parking-model.md) | Can a recovery fork a cell whose stopped members may resume? |
 | | [Keepers](keepers.md) | How soon does a cell resume after all its nodes stop, and what does that cost a write? |
 | | [Parking in the core](parking.md) | When does a launch resume a member, and which of its bugs does the simulator catch? |
+| | [A second reading](parking-second-reading.md) | Does a rare sequence break parking, the new loop or prompt ballots? |
 | | [An interrupted recovery](interrupted-recovery.md) | What if that is itself cut off? |
 | | [Activation](activation.md) | Why is an abandoned recovery harmless, and who vouches for the list of voters? |
 | | [Succession](succession.md) | Who decides which successor serves, when any directory may be old? |

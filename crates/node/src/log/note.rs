@@ -5,6 +5,7 @@
 
 use super::format::Layout;
 use crate::gate::StopGate;
+use std::io::{self, ErrorKind};
 use std::sync::{Arc, MutexGuard};
 use tallyguard_enclave::Dir;
 use tallyguard_protocol::disk::{LogLink, SyncedLog};
@@ -19,6 +20,8 @@ pub struct NotedLog {
     end: Option<LogLink>,
     /// None until the first checkpoint of level 5.
     pub synced: Option<(SyncedLog, Dir)>,
+    /// An earlier launch wrote it, and this one has touched none of its files.
+    is_inherited: bool,
     /// The disk has failed since, and may no longer hold it.
     pub is_broken: bool,
 }
@@ -33,7 +36,7 @@ pub(super) struct NotedCheckpoint {
 impl LogNote {
     /// For a launch that goes on from an earlier one's log.
     pub fn inherit(&self, log: SyncedLog, dir: Dir) {
-        self.0.pass(|note| note.synced = Some((log, dir)));
+        self.0.pass(|note| (note.synced, note.is_inherited) = (Some((log, dir)), true));
     }
 
     pub fn is_blank(&self) -> bool {
@@ -70,6 +73,7 @@ impl LogNote {
         let was_blank = self.is_blank();
         self.0.pass(|note| {
             let end = note.end.unwrap_or(start);
+            note.is_inherited = false;
             note.synced =
                 Some((SyncedLog { checkpoint: number, contents, start, end }, dir.clone()))
         });
@@ -78,8 +82,14 @@ impl LogNote {
         }
     }
 
-    pub(super) fn set_broken(&self, is_broken: bool) {
-        self.0.pass(|note| note.is_broken = is_broken);
+    /// An inherited log outlasts a failure to write the next one, so its member can still park.
+    pub(super) fn mark_failed(&self, error: &io::Error) {
+        let is_lost = error.kind() == ErrorKind::NotFound;
+        self.0.pass(|note| note.is_broken |= is_lost || !note.is_inherited);
+    }
+
+    pub(super) fn mark_working(&self) {
+        self.0.pass(|note| note.is_broken = false);
     }
 }
 

@@ -78,6 +78,8 @@ impl<R: Loggable> LogHandle<R> {
         let (queue, messages) = channel();
         let segment_bytes = Arc::<AtomicU64>::default();
         let note = LogNote::default();
+        // A member parks only with blocks, though its log may not show their level as committed.
+        let layout = if keys.first_number() > 0 { Layout::Blocks } else { Layout::Trailers };
         let thread = Thread {
             unused: Unused::from_number(keys.first_number()),
             note: note.clone(),
@@ -86,7 +88,7 @@ impl<R: Loggable> LogHandle<R> {
             keys,
             marker,
             sizes,
-            layout: Layout::Trailers,
+            layout,
             tell,
             writer: None,
             pause: FIRST_PAUSE,
@@ -219,7 +221,7 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
 
         let Self { dir, keys, unused, sizes, note, .. } = self;
         self.writer = Some(LogWriter::start(dir, keys, *sizes, opening, unused, note)?);
-        note.set_broken(false);
+        note.mark_working();
         if !is_final {
             (self.tell)(synced());
         }
@@ -271,7 +273,7 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
     }
 
     fn fail(&mut self, error: io::Error, attempt: Duration) {
-        self.note.set_broken(true);
+        self.note.mark_failed(&error);
         (self.tell)(LogEvent::Failed(error));
         if let Some(writer) = self.writer.take() {
             writer.stop(&mut self.unused);

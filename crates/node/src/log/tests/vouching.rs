@@ -97,3 +97,50 @@ fn an_end_file_opens_only_whole_and_for_its_member() {
     log.edit(LogFileKind::End, 0).set_len(100).unwrap();
     assert_eq!(read_end(&log.dir, &log.keys).unwrap(), None);
 }
+
+/// A launch that has resumed a member with only a checkpoint, and has yet to write.
+fn resumed() -> Written {
+    let (parked, scratch) = (Written::honest(), tempfile::tempdir().unwrap());
+    let (dir, keys) = (Dir::at(scratch.path()).unwrap(), parked.keys.clone().at_hop(1));
+    let (report, told) = channel();
+    let tell = move |event: LogEvent<Loggable>| _ = report.send(Told::of(event));
+    let log = LogHandle::start(dir.clone(), keys.clone(), marker(1), tell).unwrap();
+    log.note().inherit(parked.noted(), dir.clone());
+    let log = Written { scratch, dir, keys, log, told, last: 7 };
+    let [from, to] = [&parked, &log].map(|it| it.path(LogFileKind::Checkpoint, 0));
+    fs::copy(from, to).unwrap();
+    log
+}
+
+fn replace_in_vain(log: &Written) {
+    log.log.submit(vec![LogJob::Replace { sequence_number: 0, record: (0, String::new()) }]);
+    assert!(matches!(log.told.recv().unwrap(), Told::Failed(_)));
+    log.hears([Told::WantsCheckpoint]);
+}
+
+#[test]
+fn an_inherited_log_is_broken_by_the_loss_of_its_directory_but_not_by_a_failed_write() {
+    let log = resumed();
+    fs::create_dir(log.path(LogFileKind::Checkpoint, log.keys.first_number())).unwrap();
+    replace_in_vain(&log);
+    assert!(!log.log.note().is_broken());
+    assert_eq!(log.read_as(log.noted()).unwrap(), [0]);
+
+    let elsewhere = tempfile::tempdir().unwrap();
+    fs::rename(log.scratch.path(), elsewhere.path()).unwrap();
+    replace_in_vain(&log);
+    assert!(log.log.note().is_broken());
+}
+
+/// The log that it replayed may not show level 5 as committed.
+#[test]
+fn a_resumed_launch_notes_its_first_checkpoint_without_being_told_the_level() {
+    let log = resumed();
+    log.replace();
+    log.hears([Told::Working]);
+    assert_eq!(log.read_as(log.noted()).unwrap(), [7]);
+
+    fs::create_dir(log.path(LogFileKind::Checkpoint, log.keys.first_number() + 1)).unwrap();
+    replace_in_vain(&log);
+    assert!(log.log.note().is_broken());
+}
