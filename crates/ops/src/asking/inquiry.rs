@@ -24,8 +24,9 @@ const REPEAT_AFTER: Duration = Duration::from_secs(2);
 /// Between a seat's useless reply and the next request to it.
 const PAUSE: Duration = Duration::from_millis(25);
 
-/// For a seat that its peers call down, which may run and be cut off from them.
-pub(crate) const CUT_OFF_SEATS: Duration = Duration::from_millis(300);
+/// For a seat that its peers call down, which may run and be cut off from them. Such a node spends
+/// half a second on its roll call before it answers.
+pub(crate) const CUT_OFF_SEATS: Duration = Duration::from_millis(900);
 
 /// Each seat's latest reply, in the config's order.
 pub(crate) type Replies = [Option<Hearsay>];

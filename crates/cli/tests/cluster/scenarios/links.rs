@@ -99,7 +99,7 @@ fn status_waits_out_an_election_and_never_calls_it_a_closed_cell() {
     let scene = Scene::new();
     for _ in 0..3 {
         let leader = scene.mesh.leader().unwrap();
-        // A vote waits for the disk, so these make the election slow.
+        // These delay the next leader's first commit.
         let slow = |node| scene.mesh.slow_disk(node, Duration::from_millis(30)).unwrap();
         let slow_disks = Vec::from_iter(scene.all_but(leader).into_iter().map(slow));
         scene.mesh.kill(leader);
