@@ -60,7 +60,7 @@ No cell knows which manifest a host has. The command reads the directories that 
 
 A list gives a silent cell one second, and three more for any of its nodes to claim a majority. Only then does it get the whole timeout. A wrong guess costs an exit 3.
 
-`status` and `recover` stop waiting for a seat once most voters have answered and all of them call it down. It still gets as long again as they took, and 300 ms,
+`status` and `recover` stop waiting for a seat once most voters have answered and all of them call it down. It still gets as long again as they took, and 900 ms ([R82](bugs/R82-status-gave-up-on-a-cut-off-node.md)),
 since it may run and be cut off. A seat that its peers vouch for is waited for as before: otherwise a slow link to the workstation would make a healthy cell look degraded.
 
 A seat that is named with `--without` may have the only true log ([A05](bugs/A05-an-honest-log-is-left-out.md)). It gets 500 ms more than the others if most seats have
