@@ -98,9 +98,11 @@ fn a_host_is_revoked_under_load_and_stays_so_in_a_new_cell_and_after_a_move() {
     assert_says(&operator.shell(unasked), &["add --yes", "exit 2", "host-9 is not known here"]);
 
     operator.turn_to(PAGE, "If a host's secrets leak").next_block();
+    // Four acks may be from before the receipt. A fifth write is sent after it, and must fail.
+    load.progress(5);
+    let written = load.stop();
     let printed = operator.shell(BOOT);
     assert_says(&printed, &[r#""error":"revoked""#, "refused with exit code 5"]);
-    let written = load.stop();
     let errors: Vec<_> =
         written.iter().map(|it| it.failure.as_ref().unwrap()["error"].clone()).collect();
     assert_eq!(errors, ["revoked"; 3]);
