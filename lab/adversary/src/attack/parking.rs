@@ -10,10 +10,12 @@ use anyhow::{Context, Result, ensure};
 use std::collections::BTreeSet;
 use tallyguard_control::settings::StartMode;
 use tallyguard_dev::LocalNode;
+use tallyguard_ops::cell::Cell;
 use tallyguard_ops::waiting::retry;
 use tallyguard_ops::{in_parallel, unavailable};
 use tallyguard_platform::Running;
-use tallyguard_supervisor::node::{NodeJob, Ports};
+use tallyguard_protocol::status::SeatState;
+use tallyguard_supervisor::node::{NodeJob, NodeProcess, Ports};
 use tallyguard_supervisor::supervisor::{FirstLaunch, Policy, Supervisor};
 
 pub fn old_disks(trial: &mut Trial) -> Result<String> {
@@ -45,28 +47,50 @@ pub fn clones(trial: &mut Trial) -> Result<String> {
         Supervisor::start(job, FirstLaunch::Join, Policy::default())
     };
     let rivals = all(in_parallel(&copies, rival))?;
-    mesh.start_all(&latest)?;
-    let resumed = || {
+    // Three seats start late, so that their rivals win.
+    mesh.start_all(&latest[..2])?;
+    let resumed = |late: &[NodeProcess]| {
         let seated = mesh.nodes().iter().filter_map(|node| node.process());
         let launches = seated.chain(rivals.iter().filter_map(Supervisor::process));
-        let statuses = launches.filter_map(|launch| launch.status());
-        let members = Vec::from_iter(statuses.filter(|it| it.applied > 0).map(|it| it.member));
+        let statuses = launches.map(|it| it.status()).chain(late.iter().map(NodeProcess::status));
+        let members =
+            Vec::from_iter(statuses.flatten().filter(|it| it.applied > 0).map(|it| it.member));
         match 2 * members.len() > rivals.len() {
             true => Ok(members),
             false => Err(unavailable!("no majority has resumed")),
         }
     };
-    retry(LONG_WAIT, resumed)?;
+    retry(LONG_WAIT, || resumed(&[]))?;
+    let join = |cell: &Cell| Ok(StartMode::Join(Box::new(cell.charter()?)));
+    let late = all(in_parallel(&mesh.nodes()[2..], |node| node.job().launch(join)))?;
     // The losers get time to take a baton too.
     std::thread::sleep(trial.timeout);
-    let members = retry(LONG_WAIT, resumed)?;
-    stop(rivals)?;
+    let members = retry(LONG_WAIT, || resumed(&late))?;
+    drop(late);
+    for ((node, rival), copy) in mesh.nodes().iter().zip(rivals).zip(&copies) {
+        hand_back(node, rival, copy)?;
+    }
     mesh.await_keepers()?;
     trial.write(&owner)?;
     if BTreeSet::from_iter(&members).len() < members.len() {
         return broken("two launches resumed one member");
     }
     tried
+}
+
+/// Stops a seat's rival, and waits until its own node votes. A rival's baton fits only its own disk.
+fn hand_back(node: &LocalNode, rival: Supervisor, disk: &SpareDisk) -> Result<()> {
+    let votes = || node.status(LONG_WAIT).is_ok_and(|it| it.state == SeatState::Voter);
+    rival.stop(Running::terminate)?;
+    if !votes() {
+        node.kill();
+        disk.snapshot()?.restore(&node.data_dir)?;
+        node.start()?;
+    }
+    retry(LONG_WAIT, || match votes() {
+        true => Ok(()),
+        false => Err(unavailable!("seat {} has not got its vote back", node.seat)),
+    })
 }
 
 /// The cell parks twice. The hosts withhold the second batons, and replay the first with their disks.
