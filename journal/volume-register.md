@@ -27,3 +27,9 @@ One file for each manifest, since each goes to a different host. The first versi
 2.2, 2.6 and 2.3 s for new volumes, and 1.9, 1.8 and 1.8 s over existing files. The builds and loads differ, so that is no measure of the sync alone.
 
 One file for all names made signing one manifest take 2.4 s and 1.6 GiB at 4,000,000 names. The register is now 256 shards, picked by a hash of the name, and the same signing takes 0.04 s.
+
+## Signing in a large register
+
+The register is split into 256 files under `volumes/`, and signing one manifest reads only one of them. With 4,000,000
+volumes registered, release 0.3's `manifest program` took 0.03 to 0.04 s in five runs (release build, a busy 32-core AMD EPYC virtual
+machine). Converting a register of that size from release 0.1 takes 7 s, once.

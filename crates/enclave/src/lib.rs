@@ -26,7 +26,7 @@ pub type DefaultPlatform = stand_in::StandIn;
 /// Whatever measures an enclave, vouches for it and keeps its memory from the host.
 ///
 /// Only the stand-in implements it. A port to hardware needs more than this trait, as
-/// `docs/understand/porting.md` explains.
+/// `crates/enclave/porting.md` explains.
 pub trait Platform {
     /// Collects this launch's credentials. Call it once, from the main thread, before anything
     /// reads standard input. It must call [`is_launched_process`], which binds them to this process.

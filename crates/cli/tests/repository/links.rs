@@ -6,9 +6,19 @@ use std::path::{Path, PathBuf};
 
 const MANUAL: [&str; 4] = ["docs/understand", "docs/write", "docs/operate", "docs/contribute"];
 const OTHER_FOLDERS: [&str; 5] = [".", "docs", "journal", "peers/etcd", "workloads"];
-/// Each has the specification of a format, which its crate's rustdoc includes.
-const SPECIFICATIONS: [&str; 4] =
-    ["crates/node/src", "crates/ops/src/files", "crates/protocol/src", "crates/sdk/src/format"];
+/// Each has a format's specification or a mechanism's design, beside its code.
+const BESIDE_CODE: [&str; 10] = [
+    "crates/enclave",
+    "crates/host/src",
+    "crates/mesh/src",
+    "crates/mesh/src/parking",
+    "crates/node/src",
+    "crates/ops/src/files",
+    "crates/protocol/src",
+    "crates/sdk/src/format",
+    "lab/adversary",
+    "lab/bench",
+];
 
 fn pages(folder: &str) -> Vec<PathBuf> {
     // The check of a release names its unpacked archive here.
@@ -52,7 +62,7 @@ fn resolves(page: &Path, link: &str) -> bool {
 #[test]
 fn every_relative_link_resolves() {
     let mut broken = Vec::new();
-    for page in MANUAL.into_iter().chain(OTHER_FOLDERS).chain(SPECIFICATIONS).flat_map(pages) {
+    for page in MANUAL.into_iter().chain(OTHER_FOLDERS).chain(BESIDE_CODE).flat_map(pages) {
         let dead = relative_links(&page).into_iter().filter(|link| !resolves(&page, link));
         broken.extend(dead.map(|link| format!("{}: {link}", page.display())));
     }
