@@ -1,8 +1,8 @@
 //! The host's side: asking for a launch, and steering the process that results.
 
 use crate::messages::{
-    Exited, FurtherFile, LaunchError, LaunchReply, LaunchRequest, NoHandover, ProcessHandle,
-    SignerFloor, address,
+    Exited, FurtherFile, LaunchError, LaunchReply, LaunchReport, LaunchRequest, NoHandover,
+    ProcessHandle, ReportWanted, ShimsReport, SignerFloor, address,
 };
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
@@ -75,7 +75,8 @@ pub fn launch(machine: PublicKey, launch: LaunchSpec) -> Result<Running, LaunchE
 
 /// Whether the platform of `machine` runs here, and answers. It gives its signer floor, or else zero.
 pub fn ping(machine: PublicKey, timeout: Duration) -> Result<u32, LaunchError> {
-    knock(machine, Instant::now() + timeout).map_err(|error| explain(machine, error))
+    let answer = knock(machine, Instant::now() + timeout);
+    answer.map(|(floor, _)| floor).map_err(|error| explain(machine, error))
 }
 
 fn explain(machine: PublicKey, error: io::Error) -> LaunchError {
@@ -86,13 +87,15 @@ fn explain(machine: PublicKey, error: io::Error) -> LaunchError {
     }
 }
 
-fn knock(machine: PublicKey, deadline: Instant) -> io::Result<u32> {
+/// The signer floor, and whether its shims report.
+fn knock(machine: PublicKey, deadline: Instant) -> io::Result<(u32, bool)> {
     let platform = connect(machine, deadline)?;
     platform.shutdown(Shutdown::Write)?;
-    match channel::receive(&platform) {
-        Err(why) if channel::is_hang_up(&why) => Ok(0),
-        answer => answer.map(|(SignerFloor(floor), [])| floor),
-    }
+    let (SignerFloor(floor), []) = match channel::receive(&platform) {
+        Err(why) if channel::is_hang_up(&why) => return Ok((0, false)),
+        answer => answer?,
+    };
+    Ok((floor, matches!(channel::receive(&platform), Ok((ShimsReport, [])))))
 }
 
 fn ask(
@@ -104,7 +107,7 @@ fn ask(
 ) -> io::Result<Result<Running, LaunchError>> {
     // Files that wait in a stopped platform's queue stay open, and whoever reads our output would
     // wait for its end. So first see that the platform runs.
-    knock(machine, deadline)?;
+    let (_, shim_reports) = knock(machine, deadline)?;
     let platform = connect(machine, deadline)?;
     channel::send(&platform, request, files)?;
     FurtherFile::send_all(&platform, further)?;
@@ -114,7 +117,7 @@ fn ask(
     };
     let (ProcessHandle, [handle]) = channel::receive(&platform)?;
     platform.set_read_timeout(Some(EXIT_STATUS_TIMEOUT))?;
-    Ok(Ok(Running { pid, handle, platform, end: OnceLock::new() }))
+    Ok(Ok(Running { pid, handle, platform, shim_reports, end: OnceLock::new() }))
 }
 
 /// Past the deadline, this and each use of the socket fail with [`ErrorKind::WouldBlock`].
@@ -145,13 +148,14 @@ pub struct Running {
     pid: u32,
     handle: OwnedFd,
     platform: UnixStream,
+    shim_reports: bool,
     end: OnceLock<EnclaveEnd>,
 }
 
 #[derive(Debug, Clone, Copy)]
 struct EnclaveEnd {
     status: ExitStatus,
-    was_cut_short: bool,
+    had_credentials: bool,
 }
 
 impl Running {
@@ -167,7 +171,22 @@ impl Running {
     /// Waits, and says whether it is known to have been killed before it had its credentials, its
     /// directory and its input. A platform that stops during a launch causes that.
     pub fn was_cut_short(&self) -> io::Result<bool> {
-        Ok(self.end()?.was_cut_short)
+        let end = self.end()?;
+        Ok(end.status.signal() == Some(Signal::KILL.as_raw()) && !end.had_credentials)
+    }
+
+    /// Waits. It is false only if the enclave is known to have ended without them.
+    pub fn had_credentials(&self) -> io::Result<bool> {
+        Ok(self.end()?.had_credentials)
+    }
+
+    /// None if the enclave has ended, or its shim does not say.
+    pub fn report(&self) -> Option<LaunchReport> {
+        let (answers, its_end) = self.shim_reports.then(UnixStream::pair)?.ok()?;
+        answers.set_read_timeout(Some(EXIT_STATUS_TIMEOUT)).ok()?;
+        channel::send(&self.platform, &ReportWanted, &[its_end.as_fd()]).ok()?;
+        drop(its_end);
+        channel::receive(&answers).ok().map(|(report, [])| report)
     }
 
     fn end(&self) -> io::Result<EnclaveEnd> {
@@ -176,11 +195,10 @@ impl Running {
         Ok(*self.end.get_or_init(|| match channel::receive(&self.platform) {
             Ok((Exited(status), [])) => EnclaveEnd {
                 status: ExitStatus::from_raw(status),
-                was_cut_short: status == killed
-                    && matches!(channel::receive(&self.platform), Ok((NoHandover, []))),
+                had_credentials: !matches!(channel::receive(&self.platform), Ok((NoHandover, []))),
             },
             // Its shim died and took the enclave with it, or is stopped and cannot say.
-            Err(_) => EnclaveEnd { status: ExitStatus::from_raw(killed), was_cut_short: false },
+            Err(_) => EnclaveEnd { status: ExitStatus::from_raw(killed), had_credentials: true },
         }))
     }
 

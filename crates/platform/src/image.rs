@@ -14,7 +14,8 @@ use tallyguard_protocol::ids::Hash;
 /// The running binary, even if its file has since been replaced.
 pub const OWN_IMAGE: &str = "/proc/self/exe";
 
-const MAX_IMAGE: u64 = 1 << 30;
+/// The most bytes in an image, or in a further file.
+pub const MAX_IMAGE: u64 = 1 << 30;
 const CACHED_IMAGES: usize = 4;
 
 /// The hash that a manifest must name to launch this file.

@@ -2,6 +2,7 @@
 //! enclaves' memory.
 
 use crate::filter::CallFilter;
+use crate::public_etc::PublicEtc;
 use crate::sys::{self, PreExecStep};
 use crate::{image, sandbox};
 use rustix::net::sockopt::socket_peercred;
@@ -44,21 +45,24 @@ impl Isolation {
     /// Makes `enclave` reach files with the rights of the `host` that asked for it, and no more.
     ///
     /// Whoever holds a limited key chooses the image, and is trusted with no other volume. So if
-    /// `is_limited`, the enclave is confined as a relay is, with `dir` as its home.
+    /// `is_limited`, the enclave is confined as a relay is, with `dir` as its home. Spawn it from
+    /// this thread, and keep the result for as long as it runs.
     pub(crate) fn prepare(
         self,
         enclave: &mut Command,
         host: &UnixStream,
         dir: &OwnedFd,
         is_limited: bool,
-    ) -> io::Result<()> {
+    ) -> io::Result<Option<PublicEtc>> {
         self.choose_user(enclave, host, dir, is_limited)?;
-        if is_limited {
-            let why = "a limited key's programs need a kernel with Landlock (Linux 5.13 or later)";
-            let ruleset = sandbox::ruleset(Some(dir.as_fd()))?;
-            confine(enclave, PreExecStep::Landlock(ruleset.ok_or_else(|| io::Error::other(why))?))?;
+        if !is_limited {
+            return Ok(None);
         }
-        Ok(())
+        let etc = PublicEtc::enter()?;
+        let why = "a limited key's programs need a kernel with Landlock (Linux 5.13 or later)";
+        let ruleset = sandbox::ruleset(Some(dir.as_fd()), etc.as_ref().map(AsFd::as_fd))?;
+        confine(enclave, PreExecStep::Landlock(ruleset.ok_or_else(|| io::Error::other(why))?))?;
+        Ok(etc)
     }
 
     fn choose_user(
@@ -164,7 +168,7 @@ fn maps(map: &str, user: u32) -> bool {
 }
 
 fn host_ruleset(home: Option<BorrowedFd>) -> io::Result<OwnedFd> {
-    sandbox::ruleset(home)?.ok_or_else(|| {
+    sandbox::ruleset(home, None)?.ok_or_else(|| {
         io::Error::other(
             "nothing would keep the host from the keys: run as root, or on a kernel with \
              Landlock (Linux 5.13 or later)",

@@ -42,6 +42,23 @@ impl FurtherFile {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct SignerFloor(pub u32);
 
+/// Follows [`SignerFloor`]. Up to release 0.4, a shim ends its enclave if the host says anything.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ShimsReport;
+
+/// From a host to its enclave's shim. Comes with a socket for the [`LaunchReport`].
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReportWanted;
+
+/// How far a running enclave has come.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct LaunchReport {
+    /// It needs them to open its volume.
+    pub has_credentials: bool,
+    /// It has its host's limits, and is in its cgroups. Only a program is given those.
+    pub has_hosts_share: bool,
+}
+
 /// The enclave's process id. After `Ok` come [`ProcessHandle`] and, in the end, [`Exited`].
 pub type LaunchReply = Result<u32, LaunchError>;
 

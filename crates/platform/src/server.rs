@@ -3,7 +3,9 @@
 use crate::admission::{Doorway, Place};
 use crate::image::Images;
 use crate::isolation::Isolation;
-use crate::messages::{FurtherFile, LaunchError, LaunchReply, LaunchRequest, SignerFloor, address};
+use crate::messages::{
+    FurtherFile, LaunchError, LaunchReply, LaunchRequest, ShimsReport, SignerFloor, address,
+};
 use crate::sandbox;
 use crate::secrets::MachineSecrets;
 use crate::shim::{OnExit, Shim, ShimJob};
@@ -120,7 +122,8 @@ impl Server {
         let (request, [image, files @ ..]): (LaunchRequest, [OwnedFd; 5]) =
             match channel::receive(&host) {
                 Err(why) if channel::is_hang_up(&why) => {
-                    return channel::send(&host, &SignerFloor(self.signer_floor), &[]);
+                    channel::send(&host, &SignerFloor(self.signer_floor), &[])?;
+                    return channel::send(&host, &ShimsReport, &[]);
                 }
                 received => received?,
             };
@@ -177,6 +180,7 @@ impl Server {
             job: ShimJob {
                 isolation: self.isolation,
                 is_limited,
+                is_program: manifest.program().is_ok(),
                 args: manifest.args.clone(),
                 file_names,
             },

@@ -4,7 +4,11 @@
 //! duties outside the platform, the platform can crash, stop or be upgraded while enclaves run on.
 
 use crate::isolation::Isolation;
-use crate::messages::{Exited, FurtherFile, LaunchReply, NoHandover, ProcessHandle};
+use crate::messages::{
+    Exited, FurtherFile, LaunchReply, LaunchReport, NoHandover, ProcessHandle, ReportWanted,
+};
+use crate::public_etc::PublicEtc;
+use crate::resources::Inheritance;
 use crate::sys::{self, PreExecStep};
 use crate::{OWN_IMAGE, ignore_stray_signals};
 use rustix::event::{PollFd, PollFlags, poll};
@@ -38,6 +42,9 @@ pub(crate) struct ShimJob {
     pub isolation: Isolation,
     /// A limited key signed the manifest.
     pub is_limited: bool,
+    /// A node or a keeper stays in the platform's cgroup, where no stop of its host's unit can
+    /// cut its parking short.
+    pub is_program: bool,
     pub args: Vec<String>,
     /// A [`FurtherFile`] follows for each.
     pub file_names: Vec<String>,
@@ -53,6 +60,12 @@ struct Started;
 /// The enclave is about to get its credentials.
 #[derive(Serialize, Deserialize)]
 struct HandingOver;
+
+struct Spawned {
+    process: Child,
+    has_hosts_share: bool,
+    _etc: Option<PublicEtc>,
+}
 
 /// The platform's handle on a shim.
 pub(crate) struct Shim {
@@ -132,16 +145,20 @@ fn run() -> io::Result<()> {
         Err(error) => return channel::send(&host, &LaunchReply::Err(error.into()), &[]),
     };
     let watched = watch(&enclave, &host);
-    enclave.kill()?;
+    enclave.process.kill()?;
     drop(tie);
-    let status = enclave.wait()?;
+    let status = enclave.process.wait()?;
     watched?;
     channel::send(&host, &Exited(status.into_raw()), &[])?;
-    // Only `HandingOver` can be waiting. A read could block on a platform that is stopped.
-    if rustix::io::ioctl_fionread(io::stdin())? == 0 {
+    if !has_handed_over()? {
         channel::send(&host, &NoHandover, &[])?;
     }
     Ok(())
+}
+
+/// Only `HandingOver` can be waiting. A read could block on a platform that is stopped.
+fn has_handed_over() -> io::Result<bool> {
+    Ok(rustix::io::ioctl_fionread(io::stdin())? > 0)
 }
 
 fn spawn(
@@ -150,7 +167,7 @@ fn spawn(
     files: [OwnedFd; 5],
     further: Vec<File>,
     tie: &[UnixStream; 2],
-) -> io::Result<Child> {
+) -> io::Result<Spawned> {
     let [image, dir, stdin, stdout, stderr] = files;
     let mut command = sys::command_for(Arc::new(File::from(image)));
     // The enclave inherits the sealed copies, and reaches them by paths that no host can change.
@@ -166,17 +183,29 @@ fn spawn(
         &mut command,
         PreExecStep::DieWhenClosed(tie.each_ref().map(AsRawFd::as_raw_fd)),
     );
-    job.isolation.prepare(&mut command, host, &dir, job.is_limited)?;
-    command.spawn()
+    let share = job.is_program.then(|| Inheritance::arrange(&mut command, host));
+    let _etc = job.isolation.prepare(&mut command, host, &dir, job.is_limited)?;
+    let process = command.spawn()?;
+    Ok(Spawned { process, has_hosts_share: matches!(share, Some(Ok(it)) if it.is_whole()), _etc })
 }
 
 /// Returns when the enclave has exited or its host has gone.
-fn watch(enclave: &Child, host: &UnixStream) -> io::Result<()> {
-    let handle = pidfd_open(Pid::from_child(enclave), PidfdFlags::empty())?;
-    channel::send(host, &LaunchReply::Ok(enclave.id()), &[])?;
+fn watch(enclave: &Spawned, host: &UnixStream) -> io::Result<()> {
+    let handle = pidfd_open(Pid::from_child(&enclave.process), PidfdFlags::empty())?;
+    channel::send(host, &LaunchReply::Ok(enclave.process.id()), &[])?;
     channel::send(host, &ProcessHandle, &[handle.as_fd()])?;
     // If the platform has gone, the enclave finds that out, and the host must hear of its end.
     channel::send(io::stdin(), &Started, &[]).ok();
     let mut either = [PollFd::new(host, PollFlags::IN), PollFd::new(&handle, PollFlags::IN)];
-    Ok(rustix::io::retry_on_intr(|| poll(&mut either, None)).map(drop)?)
+    loop {
+        rustix::io::retry_on_intr(|| poll(&mut either, None))?;
+        if either[0].revents().is_empty() {
+            return Ok(());
+        }
+        let Ok((ReportWanted, [asker])) = channel::receive(host) else { return Ok(()) };
+        let (has_credentials, has_hosts_share) = (has_handed_over()?, enclave.has_hosts_share);
+        // No socket that a host chooses may keep this process from its watch.
+        rustix::io::ioctl_fionbio(&asker, true)?;
+        channel::send(asker, &LaunchReport { has_credentials, has_hosts_share }, &[]).ok();
+    }
 }

@@ -4,8 +4,8 @@
 //! that were built before the fork, and nothing else.
 
 use crate::filter::CallFilter;
-use rustix::process::{Gid, Signal, Uid};
-use rustix::thread::{self, CapabilitiesSecureBits, CapabilitySet, CapabilitySets};
+use rustix::process::{Gid, Resource, Rlimit, Signal, Uid, getrlimit, setrlimit};
+use rustix::thread::{self, CapabilitiesSecureBits, CapabilitySet, CapabilitySets, CpuSet};
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
@@ -18,6 +18,17 @@ use std::sync::Arc;
 pub enum PreExecStep {
     /// Leaves the terminal, whose signals and job control are meant for the host.
     NewSession,
+    /// Enters each cgroup by its `cgroup.procs`, or else writes to `on_failure`.
+    Join {
+        cgroups: Vec<File>,
+        on_failure: io::PipeWriter,
+    },
+    /// Takes each of these, as far as its rights allow. So it comes before `Become`.
+    Share {
+        cores: CpuSet,
+        nice: i32,
+        limits: Vec<(Resource, Rlimit)>,
+    },
     /// Gives up root. With `real` and `effective` apart, files are reached as `effective`, yet no
     /// process of either user may trace this one.
     Become {
@@ -65,6 +76,25 @@ impl PreExecStep {
     fn take(&mut self) -> io::Result<()> {
         match self {
             Self::NewSession => drop(rustix::process::setsid()?),
+            Self::Join { cgroups, on_failure } => {
+                for cgroup in cgroups {
+                    if rustix::io::write(cgroup, b"0").is_err() {
+                        rustix::io::write(&*on_failure, b"!")?;
+                    }
+                }
+            }
+            Self::Share { cores, nice, limits } => {
+                // These two fail only where the host has more than the platform can give.
+                thread::sched_setaffinity(None, cores).ok();
+                rustix::process::setpriority_process(None, *nice).ok();
+                for &(resource, limit) in limits.iter() {
+                    let most = getrlimit(resource).maximum;
+                    let cap = |wanted: Option<u64>| wanted.into_iter().chain(most).min();
+                    let capped =
+                        Rlimit { current: cap(limit.current), maximum: cap(limit.maximum) };
+                    setrlimit(resource, limit).or_else(|_| setrlimit(resource, capped))?;
+                }
+            }
             Self::Become { real, effective, group, groups } => {
                 // So that exec grants no capabilities, even to an effective user 0.
                 thread::set_capabilities_secure_bits(
@@ -144,6 +174,12 @@ pub fn ignore_stray_signals(except: &[libc::c_int]) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Gives this thread a mount namespace of its own.
+pub fn unshare_mounts() -> rustix::io::Result<()> {
+    // SAFETY: the threads still share their open files.
+    unsafe { thread::unshare_unsafe(thread::UnshareFlags::NEWNS) }
 }
 
 /// The supplementary groups of whoever connected.

@@ -10,6 +10,7 @@ use std::time::Duration;
 use tallyguard_adversary::attack::{AttackRun, BadScript, Finding, Script, Verdict, all_attacks};
 use tallyguard_adversary::guest::Program;
 use tallyguard_ops::files::document::read_text;
+use tallyguard_pack::Invocation;
 use tallyguard_platform::OWN_IMAGE;
 
 /// Play a hostile host against an enclave program, on a throwaway mesh, and report what held.
@@ -17,7 +18,7 @@ use tallyguard_platform::OWN_IMAGE;
 /// It exits 0 only if everything held, and leaves nothing running or on disk.
 #[derive(clap::Args)]
 pub struct Args {
-    /// Your program's executable, with --script. Without: kv, limiter, sql, vault, https-limiter,
+    /// Your program's executable or pack, with --script. Without: kv, limiter, sql, vault, https-limiter,
     /// https-vault, or one of the two that are wrong on purpose, careless-kv and sealed-limiter.
     program: PathBuf,
     /// A TOML file that says how to write to your program, and how to probe its state.
@@ -76,8 +77,9 @@ impl Args {
         if let Some(path) = &self.script {
             let script = Script::parse(&read_text(path)?);
             let script = script.map_err(|error| Failure::usage(format!("{path:?}: {error}")))?;
-            let program = Program::new(&self.program, self.args.clone())?;
-            return Ok((program.with_files(self.files.clone())?, script));
+            let Invocation { image, files, args } =
+                Invocation::of(&self.program, &self.files, &self.args);
+            return Ok((Program::new(&image, args)?.with_files(files)?, script));
         }
         let name = self.program.to_string_lossy();
         let script = Script::built_in(&name).ok_or_else(|| {

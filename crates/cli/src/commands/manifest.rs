@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use tallyguard_ops::files::image::NODE_ARGS;
 use tallyguard_ops::manifests::{self, Hints, Release, below_floors};
 use tallyguard_ops::volumes::old_cells;
+use tallyguard_pack::Invocation;
 use tallyguard_protocol::ids::CellId;
 use tallyguard_serve::logging;
 
@@ -77,7 +78,7 @@ enum Verb {
 
 #[derive(clap::Args)]
 struct Image {
-    /// The executable. Platforms launch only these exact bytes.
+    /// The executable, or a program's pack. Platforms launch only these exact bytes.
     #[arg(long = "image", value_name = "FILE")]
     path: PathBuf,
     /// Raise it only for a security fix: a volume never goes back to a lower one.
@@ -113,8 +114,9 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             out,
             args,
         } => {
-            let (hash, security_version) =
-                (manifests::measure(&image.path)?, image.security_version);
+            let Invocation { image: path, files, args } =
+                Invocation::of(&image.path, &files, &args);
+            let (hash, security_version) = (manifests::measure(&path)?, image.security_version);
             let files = manifests::measure_files(&files, &args)?;
             let release = Release { program: name, image: hash, args, files, security_version };
             let hints = Hints {

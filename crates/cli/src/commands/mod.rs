@@ -16,6 +16,7 @@ mod machine;
 mod manifest;
 mod node;
 mod order;
+mod pack;
 mod placement;
 mod proof;
 mod recover;
@@ -37,6 +38,7 @@ pub enum CliCommand {
     Demo(demo::Args),
     Attack(attack::Args),
     Dev(dev::Args),
+    Pack(pack::Args),
     Run(run::Args),
     Status(status::Args),
     Events(events::Args),
@@ -78,6 +80,7 @@ impl CliCommand {
             Self::Demo(args) => demo::run(args, output),
             Self::Attack(args) => attack::run(args, output),
             Self::Dev(args) => dev::run(args, output),
+            Self::Pack(args) => pack::run(args, output),
             Self::Run(args) => run::run(args, output),
             Self::Status(args) => status::run(args, output),
             Self::Events(args) => events::run(args, output),

@@ -1,6 +1,7 @@
 use crate::args::{MachineArg, MeshArg, seconds};
 use crate::dev_time;
 use crate::failure::{self, Exit, Failure};
+use crate::launch_warnings;
 use crate::launcher::Launcher;
 use crate::output::OutputMode;
 use anyhow::{Context, Result, anyhow};
@@ -13,6 +14,7 @@ use tallyguard_ops::MeshDir;
 use tallyguard_ops::files::document::Document;
 use tallyguard_ops::manifests::{self, Release};
 use tallyguard_ops::unavailable;
+use tallyguard_pack::Invocation;
 use tallyguard_platform::{OWN_IMAGE, Running};
 use tallyguard_protocol::manifest::SignedManifest;
 use tallyguard_sdk::enclave::Dir;
@@ -23,7 +25,7 @@ use tallyguard_sdk::enclave::Dir;
 /// this command, and its exit code is this command's.
 #[derive(clap::Args)]
 pub struct Args {
-    /// `kv`, `limiter`, `sql`, `vault`, or the path of your own program, such as `./counter`.
+    /// `kv`, `limiter`, `sql`, `vault`, or the path of your own program or pack, such as `./counter`.
     #[arg(value_parser = ProgramArg::parse)]
     program: ProgramArg,
     /// A further file that the program runs, such as a script. Name it among the arguments too.
@@ -66,6 +68,8 @@ pub fn run(args: Args, _: OutputMode) -> Result<()> {
     // Whoever reads the program's lines also learns, in the same form, why there are none.
     let report = |error| Exit(failure::report(&error, OutputMode::new(true)));
     let enclave = launch(&args).map_err(report)?;
+    let wait = || Ok(enclave.wait()?);
+    let status = launch_warnings::while_waiting(&enclave, &args.disk, args.timeout, wait)?;
     if enclave.was_cut_short()? {
         let why = unavailable!(
             "the enclave was killed before it had its credentials, as when its platform restarts. \
@@ -73,7 +77,6 @@ pub fn run(args: Args, _: OutputMode) -> Result<()> {
         );
         return Err(report(why).into());
     }
-    let status = enclave.wait()?;
     match status.code() {
         Some(0) => Ok(()),
         Some(code) => Err(Exit(code as u8).into()),
@@ -94,9 +97,12 @@ fn launch(args: &Args) -> Result<Running> {
     let (stdin, stdout, stderr) = (io::stdin(), io::stdout(), io::stderr());
     let stdio = [stdin.as_fd(), stdout.as_fd(), stderr.as_fd()];
     let signed_paths = manifest.unverified().files().iter().map(|file| PathBuf::from(&file.name));
-    let files: Vec<_> =
-        if args.files.is_empty() { signed_paths.collect() } else { args.files.clone() };
-    launcher.launch(&manifest, args.program.image(), &files, &args.disk, stdio)
+    let Invocation { image, mut files, .. } =
+        Invocation::of(args.program.image(), &args.files, &[]);
+    if args.files.is_empty() {
+        files.extend(signed_paths.skip(files.len()));
+    }
+    launcher.launch(&manifest, &image, &files, &args.disk, stdio)
 }
 
 fn setting(text: &str) -> Result<(String, String), &'static str> {
@@ -168,13 +174,16 @@ impl ProgramArg {
                 release.args.extend_from_slice(args);
                 Ok(release)
             }
-            Self::Image(path) => Ok(Release {
-                program: path.file_name().unwrap_or_default().to_string_lossy().into(),
-                image: manifests::measure(path)?,
-                args: args.to_vec(),
-                files: manifests::measure_files(files, args)?,
-                security_version: 1,
-            }),
+            Self::Image(path) => {
+                let Invocation { image, files, args } = Invocation::of(path, files, args);
+                Ok(Release {
+                    program: path.file_name().unwrap_or_default().to_string_lossy().into(),
+                    image: manifests::measure(&image)?,
+                    files: manifests::measure_files(&files, &args)?,
+                    args,
+                    security_version: 1,
+                })
+            }
         }
     }
 }

@@ -1,8 +1,10 @@
 //! What `dev`'s relays and a limited key's programs can reach. The platform's own tests try each way out.
 
-use crate::support::{BINARY, Dev, Mesh, Program, descendants, run, tallyguard};
+use crate::support::{BINARY, Dev, Mesh, Process, Program, descendants, run, tallyguard};
 use serde_json::json;
 use std::fs;
+use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
 
@@ -82,5 +84,44 @@ fn the_relays_of_dev_are_filtered_and_leave_its_session() {
         let status = read(pid, "status");
         assert!(status.contains(&format!("\nNSsid:\t{pid}\n")), "{status}");
         assert!(status.contains("\nSeccomp:\t2\n"), "{status}");
+    }
+}
+
+#[test]
+fn a_confined_program_follows_the_files_of_name_lookups_when_they_are_replaced() {
+    const LOOK_UP: &str = "import os, socket, time
+while True:
+    try: print(socket.gethostbyname('service.test'), open('/etc/resolv.conf').read(), flush=True)
+    except FileNotFoundError: print('absent', flush=True)
+    try: os._exit(len(open('/etc/secret').read()))
+    except OSError: time.sleep(0.1)";
+    if run(Command::new("unshare").args(["-m", "true"])).code != Some(0) {
+        return std::io::stderr().write_all(b"SKIPPED a test that mounts its own /etc\n").unwrap();
+    }
+    let (mesh, mut dev) = (Mesh::empty(), tallyguard_platform::tied_command("unshare"));
+    let etc = mesh.scratch("etc");
+    let replace = |name: &str, text: &str| {
+        fs::write(etc.join("new"), text).unwrap();
+        fs::set_permissions(etc.join("new"), PermissionsExt::from_mode(0o644)).unwrap();
+        fs::rename(etc.join("new"), etc.join(name)).unwrap();
+    };
+    fs::create_dir(&etc).unwrap();
+    replace("nsswitch.conf", "hosts: files\n");
+    replace("hosts", "127.0.0.1 service.test\n");
+    replace("secret", "a key");
+    dev.args(["-m", "sh", "-ec", r#"mount --bind "$0" /etc; exec "$@""#]).arg(&etc).arg(BINARY);
+    let _dev = Process::spawn(dev.args(mesh.dev_command(&["--nodes=3"]).get_args())).expect_ready();
+    limit_a_key(&mesh);
+    let (args, disk) = (["-ISc", LOOK_UP], mesh.scratch("disk"));
+    let mut program =
+        Process::spawn(&mut by_limited_key(&mesh, "trial-1", "/usr/bin/python3", &args, &disk));
+    assert_eq!(program.read_line().unwrap(), "absent");
+    for address in ["127.0.0.2", "127.0.0.3"] {
+        replace("hosts", &format!("{address} service.test\n"));
+        replace("resolv.conf", &format!("# {address}"));
+        eventually("the program sees both new files", || {
+            let seen = program.read_line().expect("no lookup fails");
+            (seen == format!("{address} # {address}")).then_some(())
+        });
     }
 }

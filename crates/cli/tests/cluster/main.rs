@@ -17,6 +17,7 @@ mod growth;
 mod host_moves;
 mod https;
 mod keys;
+mod launch_limits;
 mod launches;
 mod listing;
 mod margins;

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use toml::Table;
 
 /// A crate may use only those before it. The trusted ones end with `node`.
-const PRODUCT: [&str; 22] = [
+const PRODUCT: [&str; 23] = [
     "protocol",
     "io",
     "enclave",
@@ -25,6 +25,7 @@ const PRODUCT: [&str; 22] = [
     "control",
     "node",
     "host",
+    "pack",
     "ops",
     "supervisor",
     "dev",
