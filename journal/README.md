@@ -24,6 +24,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Time that no host can hurry](trusted-time.md) | How does a lockout end, when the host owns the clock? |
 | | [Programs as HTTPS services](https-services.md) | How does a client know the program, and what does a sealed guess cost? |
 | | [C, Python and measured scripts](other-languages.md) | How do other languages get the same promises from one SDK? |
+| | [Real programs](real-programs.md) | How do native packages, data files and the limits of `run` reach an enclave? |
 | | [Sealed SQL from C](sql-from-c.md) | What shape of interface is safe under coroutines and `longjmp`? |
 | | [Python's SQL driver](python-sql-driver.md) | How do the engine's rules hold under signals, greenlets, Django and SQLAlchemy? |
 | | [Many callers from C and Python](many-callers.md) | How do they share a sync on one key, and how does a scan delay nobody? |

@@ -87,6 +87,19 @@ def test_a_library_links_to_packed_ones_and_never_the_hosts(
         pack(mesh, app, app.with_suffix(".pyz"))
 
 
+def test_cffi_loads_libraries_that_need_each_other(mesh: Mesh, app: Path, volume: str) -> None:
+    even, odd = (app / f"lib{name}-0123abcd.so.1.0" for name in ("even", "odd"))
+    source = "int {1}(int); int {0}(int n) {{ return n ? {1}(n - 1) : {2}; }}".format
+    build_library(even, source("even", "odd", 1))
+    build_library(odd, source("odd", "even", 0), even)
+    build_library(even, source("even", "odd", 1), odd)
+    (app / "requirements.txt").write_text("cffi")
+    python = start(mesh, app, volume).run(
+        "import cffi; ffi = cffi.FFI(); ffi.cdef('int odd(int);')"
+    )
+    assert python(f"ffi.dlopen(str(here / '{odd.name}')).odd(7)") == 1
+
+
 def test_the_same_files_give_the_same_pack_anywhere(mesh: Mesh, app: Path) -> None:
     first = pack(mesh, app, app / "inside.pyz").read_bytes()
     moved = shutil.copytree(app, app.with_name("moved"), copy_function=shutil.copy)

@@ -1,7 +1,6 @@
 //! What `run` says when its program lacks something that a user would count on.
 
 use anyhow::Result;
-use std::path::Path;
 use std::process::ExitStatus;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
@@ -12,12 +11,9 @@ use tallyguard_serve::logging;
 /// Calls `wait`. It warns if the program has not opened its volume after `patience`, or at its exit.
 pub fn while_waiting(
     enclave: &Running,
-    disk: &Path,
     patience: Duration,
     wait: impl FnOnce() -> Result<ExitStatus>,
 ) -> Result<ExitStatus> {
-    // Reading a setting takes the keys too, but only a boot leaves files.
-    let is_disk_empty = || disk.read_dir().is_ok_and(|mut files| files.next().is_none());
     let (running, ended) = mpsc::channel::<()>();
     let status = thread::scope(|scope| {
         scope.spawn(move || {
@@ -28,7 +24,7 @@ pub fn while_waiting(
                 ));
             }
             if ended.recv_timeout(patience) == Err(RecvTimeoutError::Timeout)
-                && (is_disk_empty() || enclave.report().is_some_and(|it| !it.has_credentials))
+                && enclave.report().is_some_and(|it| !it.has_credentials)
             {
                 warn_of_no_volume("has not yet opened");
             }
@@ -36,8 +32,7 @@ pub fn while_waiting(
         let _running = running;
         wait()
     })?;
-    if status.code().is_some() && !enclave.had_credentials()? || status.success() && is_disk_empty()
-    {
+    if status.code().is_some() && !enclave.had_credentials()? {
         warn_of_no_volume("never opened");
     }
     Ok(status)

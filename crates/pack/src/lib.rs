@@ -54,7 +54,7 @@ pub fn pack(recipe: &Recipe) -> Result<Packed> {
     let (room, mut warnings) = (PackRoom::default(), Vec::new());
     let mut contents = folder::read(recipe.folder, &room, &mut warnings)?;
     let python = Interpreter::ask(recipe.python)?;
-    contents.extend(wheels::fetch(recipe, &python, &room)?);
+    contents.extend(wheels::fetch(recipe, &room)?);
     ensure!(
         ["app", "packages"]
             .iter()

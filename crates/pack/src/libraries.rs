@@ -7,8 +7,8 @@ use elf::abi::{DT_NEEDED, DT_SONAME};
 use elf::{ElfBytes, endian::AnyEndian};
 use std::collections::BTreeMap;
 
-/// For each library, what to load before it: paths in the pack, and bare names of the system's.
-pub type Needs = BTreeMap<String, Vec<String>>;
+/// For each library, the `SONAME`s that it needs, each with its path unless it is the system's.
+pub type Needs = BTreeMap<String, Vec<(String, Option<String>)>>;
 
 struct SharedLibrary<'a> {
     path: &'a str,
@@ -35,8 +35,8 @@ pub fn needs(contents: &Contents, warnings: &mut Vec<String>) -> Result<Needs> {
                     "{path:?} cannot use the packed {name}; link that with -Wl,-soname,{name}"
                 ));
             }
-            let chosen = nearest.map_or(name, |it| it.path);
-            needs.entry(path.to_string()).or_default().push(chosen.into());
+            let chosen = nearest.map(|it| it.path.into());
+            needs.entry(path.to_string()).or_default().push((name.into(), chosen));
         }
     }
     Ok(needs)

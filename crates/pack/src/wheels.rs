@@ -1,7 +1,6 @@
 //! The packages. pip chooses and fetches their wheels, and they are unpacked here: `pip install`
 //! is several times slower, and writes this machine's paths into what it installs.
 
-use crate::interpreter::Interpreter;
 use crate::{Contents, PackRoom, Recipe, Unpackable, parallel};
 use anyhow::{Context, Result, ensure};
 use std::fs::{self, File};
@@ -10,21 +9,21 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use zip::ZipArchive;
 
-pub fn fetch(recipe: &Recipe, python: &Interpreter, room: &PackRoom) -> Result<Contents> {
+pub fn fetch(recipe: &Recipe, room: &PackRoom) -> Result<Contents> {
     if recipe.requirements.is_empty() && recipe.requirement_files.is_empty() {
         return Ok(Contents::new());
     }
     let folder = tempfile::tempdir()?;
-    let mut pip = Command::new("python3");
-    pip.args(["-m", "pip", "--python", &python.path, "wheel", "--quiet"]);
+    let mut pip = Command::new(recipe.python);
+    pip.args(["-P", "-m", "pip", "wheel", "--quiet"]);
     pip.args(["--disable-pip-version-check", "--wheel-dir"]).arg(folder.path());
     for file in recipe.requirement_files {
         pip.arg("--requirement").arg(file);
     }
     let status = pip.arg("--").args(recipe.requirements).stdout(io::stderr()).status();
     ensure!(
-        status.context("cannot run `python3 -m pip`")?.success(),
-        Unpackable("`python3 -m pip` could not get the packages, and says why above".into())
+        status.context("cannot run pip")?.success(),
+        Unpackable(format!("the pip of {:?} could not get the packages; see above", recipe.python))
     );
     let wheels = fs::read_dir(&folder)?.map(|entry| Ok(entry?.path()));
     let mut wheels = wheels.collect::<io::Result<Vec<PathBuf>>>()?;

@@ -20,7 +20,7 @@ pub struct Args {
     /// A list of packages, as pip takes it [default: FOLDER/requirements.txt, if there is one].
     #[arg(long = "requirement", short, value_name = "FILE")]
     requirement_files: Vec<PathBuf>,
-    /// The interpreter, which becomes the image. Hosts need the same one, at the same path.
+    /// The interpreter, with pip. It becomes the image, so hosts need the same one, at the same path.
     #[arg(long, value_name = "FILE", default_value = "/usr/bin/python3")]
     python: PathBuf,
     /// Where to write the pack [default: FOLDER.pyz].

@@ -69,7 +69,7 @@ pub fn run(args: Args, _: OutputMode) -> Result<()> {
     let report = |error| Exit(failure::report(&error, OutputMode::new(true)));
     let enclave = launch(&args).map_err(report)?;
     let wait = || Ok(enclave.wait()?);
-    let status = launch_warnings::while_waiting(&enclave, &args.disk, args.timeout, wait)?;
+    let status = launch_warnings::while_waiting(&enclave, args.timeout, wait)?;
     if enclave.was_cut_short()? {
         let why = unavailable!(
             "the enclave was killed before it had its credentials, as when its platform restarts. \

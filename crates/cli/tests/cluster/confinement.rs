@@ -1,6 +1,8 @@
 //! What `dev`'s relays and a limited key's programs can reach. The platform's own tests try each way out.
 
-use crate::support::{BINARY, Dev, Mesh, Process, Program, descendants, run, tallyguard};
+use crate::support::{
+    BINARY, Dev, Mesh, Process, Program, descendants, eventually, run, tallyguard,
+};
 use serde_json::json;
 use std::fs;
 use std::io::Write;

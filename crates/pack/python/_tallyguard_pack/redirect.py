@@ -14,7 +14,7 @@ import posix
 import sys
 from collections.abc import Callable
 from functools import update_wrapper, wraps
-from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
+from importlib.machinery import ModuleSpec, PathFinder
 from types import ModuleType
 from typing import Any
 
@@ -38,6 +38,26 @@ class Redirected:
 
     def __reduce__(self) -> str:
         return self._original.__name__
+
+
+class AfterImport:
+    """A finder that adapts one module, if the program ever imports it."""
+
+    def __init__(self, name: str, adapt: Callable[[ModuleType], None]) -> None:
+        self._name = name
+        self._adapt = adapt
+
+    def find_spec(self, name: str, path: object, target: object = None) -> ModuleSpec | None:
+        spec = PathFinder.find_spec(name) if name == self._name else None
+        if spec and spec.loader:
+            run = spec.loader.exec_module
+
+            def run_and_adapt(module: ModuleType) -> None:
+                run(module)
+                self._adapt(module)
+
+            vars(spec.loader)["exec_module"] = run_and_adapt
+        return spec
 
 
 def _redirect(original: Call, packed: Call, *modules: ModuleType) -> None:
@@ -64,10 +84,13 @@ def redirect_files(files: Files) -> None:
 
 
 def redirect_libraries(libraries: Libraries) -> None:
-    dlopen, create_dynamic = _ctypes.dlopen, _imp.create_dynamic
+    create_dynamic = _imp.create_dynamic
 
-    def packed_dlopen(path: Any, *flags: int) -> int:
-        return dlopen(libraries.prepare(os.fsdecode(path)), *flags)
+    def redirect_loading(load: Call, *modules: ModuleType) -> None:
+        def load_packed(path: Any, *flags: int) -> Any:
+            return load(libraries.prepare(os.fsdecode(path)), *flags)
+
+        _redirect(load, load_packed, *modules)
 
     def create_module(spec: ModuleSpec, *rest: Any) -> ModuleType:
         if not spec.origin or not is_packed(spec.origin):
@@ -81,12 +104,14 @@ def redirect_libraries(libraries: Libraries) -> None:
         module.__file__ = spec.origin
         return module
 
-    _redirect(dlopen, packed_dlopen, ctypes, _ctypes)
+    redirect_loading(_ctypes.dlopen, ctypes, _ctypes)
+    cffi = AfterImport("_cffi_backend", lambda it: redirect_loading(it.load_library, it))
+    sys.meta_path.insert(0, cffi)
     vars(_imp)["create_dynamic"] = create_module
 
 
 def redirect_ssl(files: Files) -> None:
-    """OpenSSL opens certificates by itself. `ssl` is slow to import, so this waits for that."""
+    """OpenSSL opens certificates by itself."""
 
     def real(value: Any) -> Any:
         return files.real_path(value) if is_packed(value) else value
@@ -98,17 +123,8 @@ def redirect_ssl(files: Files) -> None:
 
         return call
 
-    class Loader(SourceFileLoader):
-        def exec_module(self, ssl: ModuleType) -> None:
-            super().exec_module(ssl)
-            for name in ("load_cert_chain", "load_verify_locations"):
-                setattr(ssl.SSLContext, name, with_real_paths(getattr(ssl.SSLContext, name)))
+    def adapt(ssl: ModuleType) -> None:
+        for name in ("load_cert_chain", "load_verify_locations"):
+            setattr(ssl.SSLContext, name, with_real_paths(getattr(ssl.SSLContext, name)))
 
-    class Finder:
-        def find_spec(self, name: str, path: object, target: object = None) -> ModuleSpec | None:
-            spec = PathFinder.find_spec(name) if name == "ssl" else None
-            if spec and spec.origin:
-                spec.loader = Loader(name, spec.origin)
-            return spec
-
-    sys.meta_path.insert(0, Finder())
+    sys.meta_path.insert(0, AfterImport("ssl", adapt))
