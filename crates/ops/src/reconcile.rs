@@ -4,11 +4,12 @@
 //! cell's invention.
 
 use crate::asking::gaps;
+use crate::asking::leader::Leader;
 use crate::asking::listing::VolumePages;
 use crate::cell::Cell;
 use crate::files::keys;
-use crate::policy::floors;
 use crate::policy::order_checks::check_running_nodes;
+use crate::policy::{deciding, floors};
 use crate::records::names::Names;
 use crate::records::{exported, floor_advice, floor_records};
 use crate::waiting::in_parallel;
@@ -49,6 +50,15 @@ impl Reconciliation {
                 None => plan.obstacles.push(unavailable!("cell {} does not answer", cell.name)),
             }
         }
+        let closings = in_parallel(&seen, |(cell, _, review)| {
+            deciding::await_closed_floors(
+                &mut Leader::of(cell.clone(), timeout)?,
+                signer,
+                &review.view,
+            )
+            .with_context(|| format!("cell {} has not signed that its floors hold", cell.name))
+        });
+        plan.obstacles.extend(closings.into_iter().filter_map(Result::err));
         if only.is_none() {
             let known = gaps::founded_lineages(mesh)?;
             let lacks_one = |(cell, _, review): &(_, _, Review)| {

@@ -94,6 +94,21 @@ pub(crate) fn raise_floor(leader: &mut Leader, signer: &Signer, floor: &Action) 
     })
 }
 
+/// Returns once no voter can ack a request that the floors in `view` shut out.
+///
+/// A view shows a floor before that, and a cell signs no receipt until then. So this gets a receipt that
+/// is no older than the view, for an order whose number none can have.
+pub(crate) fn await_closed_floors(
+    leader: &mut Leader,
+    signer: &Signer,
+    view: &CellView,
+) -> Result<()> {
+    let order = Order { cell: leader.id(), sequence: 0, action: Action::Skip };
+    let (subject, request) = (order.hash(), AdminRequest::Order(Box::new(signer.sign(order))));
+    let is_recent = |refusal: &OrderRefused| matches!(*refusal, OrderRefused::Sequence { next } if next >= view.next_order);
+    leader.receipt(&request, subject, is_recent, leader.timeout()).map(drop)
+}
+
 /// Submits an order that was signed elsewhere, perhaps not for the first time.
 pub(crate) fn submit(leader: &mut Leader, signed: &SignedOrder, view: &CellView) -> Result<()> {
     let order = signed.unverified();

@@ -62,6 +62,29 @@ fn a_floor_is_pending_before_its_command_has_heard_from_any_node() {
     assert_eq!(mesh.floors_on_disk().revoked.len(), 3);
 }
 
+/// Voters that have yet to apply a revocation ack its machine's writes, though the leader's view shows it.
+#[test]
+fn reconcile_calls_a_revocation_enforced_only_on_a_later_receipt() {
+    let mesh = three_nodes();
+    command(&mesh, "order node-floor 1 --yes").ok();
+    let first = Arc::new(std::sync::OnceLock::new());
+    let reconcile = |timeout: u32| {
+        let first = first.clone();
+        let _middleman = Middleman::intercepting(&mesh, move |_, node, request| {
+            ask(node, request, TIMEOUT).ok().map(|reply| match reply {
+                AdminReply::Receipt(_) => first.get_or_init(|| reply).clone(),
+                other => other,
+            })
+        });
+        command(&mesh, &format!("order reconcile --timeout {timeout}"))
+    };
+    reconcile(60).ok();
+    command(&mesh, "order revoke-machine host --yes").ok();
+    reconcile(3).fails(3, "MAY STILL LACK");
+    command(&mesh, "order reconcile").ok();
+    assert_eq!(command(&mesh, "order next").ok().stdout.trim(), "3");
+}
+
 #[test]
 fn a_refusal_takes_back_only_what_its_own_command_left_pending() {
     let mesh = three_nodes();
