@@ -1,6 +1,6 @@
 # A drain signed an order for any id that its cell listed
 
-Status: fixed, but for the two limits below
+Status: fixed
 Found by: a model that read rule 9 of [the model of many cells](../many-cells-model.md), which no search covers
 
 **How it showed.** A cell's key writes to another cell only with the operator's order, which confines a compromised cell to the volumes that it was given.
@@ -13,12 +13,25 @@ But `cell drain`, `rebalance` and `retire` took the ids for their orders from th
 A tombstone that A plants in this way would also swallow the true record, if that is later moved there. Both follow from `arrival` in `state/imports.rs`. Neither was run
 with a forged list.
 
-**Fix.** A volume passes if the register places it in the old cell, as for a move by name. For any other, every cell must answer. None may keep it or have destroyed it,
-and each redirect must lead to the old cell. Otherwise nothing moves.
+**The first fix was not enough.** It asked every cell about an id that the register did not place in the old cell, and let it pass if none had a record. But A can work out
+the id of a name that B has yet to create, and plant an empty record in C. If that volume later moves from B to C, B's redirect leads to the empty record. Or A can keep the order
+until the volume has come and gone. These too are only reasoned.
 
-**Cost.** Each plan reads the whole register once, which was not measured. A directory that lacks names cannot drain while any cell is down.
+| Way to close that | Verdict |
+|---|---|
+| Sign only for ids whose names the register has | Chosen. It is the rule of a move by name, and changes no format. |
+| Have cells keep names, or signed entries, as proof | It could double a node's memory, and no existing record has one. |
+| Put the birthplace in the id of a tagged name | A name of 0.4 may look tagged, and its id must not change. |
+| Change the tags at each drain | Jobs lose the names that they have stored and not yet entered. |
+| Refuse an entry or a move that meets a planted record | A kept order still works, and a cell can still spoil names. |
 
-**Limits.** An id that no answering cell has a record of still passes. So a compromised cell can plant a record for a name that it foresees, or for one that was
-lost with its cell. And a register that has missed a move still vouches for the cell that the volume left, as it does for a move by name.
+**Fix.** A volume passes if the register places it in the old cell, as for a move by name. If the register has it elsewhere, every cell must answer. None may keep it or have destroyed it,
+the register's cell must have a record, and each redirect must lead to the old cell. If the register lacks it, nothing moves. A rebalance takes registered volumes first,
+so jobs that go on creating seldom stop it.
 
-**Test.** `no_order_names_a_volume_on_the_word_of_its_cell_against_anothers`. Tombstones in another cell stand in for the lie.
+**Cost.** Each plan reads the whole register once. Before a drain, the operator must merge the directories that created volumes in that cell. Where the names are lost, as a benchmark's are,
+`--unregistered` goes back to the first fix.
+
+**As in release 0.4,** a register that has missed a move still vouches for the cell that the volume left, and a cell that alone claims a volume of a lost cell is believed.
+
+**Tests.** `no_order_names_a_volume_that_only_its_cell_knows_of` and `no_order_names_a_volume_on_the_word_of_its_cell_against_anothers`. An old directory, and tombstones in another cell, stand in for the lies.

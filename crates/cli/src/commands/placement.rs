@@ -81,6 +81,12 @@ pub struct MoveArgs {
     #[arg(long, value_name = "TEXT", conflicts_with = "group_by_machine")]
     #[arg(value_parser = NonEmptyStringValueParser::new())]
     group_until: Option<String>,
+    // Gains emptying a cell whose volumes' names are lost; nothing to measure. Off, since a compromised
+    // cell could list the id of a name that another will create, and forge that volume's record. Turn
+    // it on for a cell that you trust. See journal/bugs/S40-a-drain-signed-for-any-id-that-its-cell-listed.md.
+    /// Also move volumes that the register lacks, such as a benchmark's, on their cell's word.
+    #[arg(long)]
+    unregistered: bool,
     #[command(flatten)]
     ordering: OrderArgs,
 }
@@ -123,7 +129,8 @@ impl MoveArgs {
             None => Grouping::None,
         };
         let signer = self.ordering.signer.load(mesh)?;
-        Ok(Mover { mesh, signer, grouping, rate: self.rate, timeout })
+        let (moves_unregistered, rate) = (self.unregistered, self.rate);
+        Ok(Mover { mesh, signer, grouping, moves_unregistered, rate, timeout })
     }
 }
 

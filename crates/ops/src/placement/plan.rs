@@ -1,5 +1,6 @@
 //! Choosing which volumes go where. Nothing here changes a cell or the mesh directory.
 
+use super::claims::Homes;
 use super::spread::{self, CellLoad};
 use super::{Mover, gateways};
 use crate::asking::attendance::Attendance;
@@ -40,7 +41,7 @@ pub struct MovePlan(pub Vec<PlannedMove>);
 pub struct PlannedMove {
     pub from: Cell,
     pub to: Cell,
-    /// The largest first.
+    /// The largest first, but a rebalance puts those that the register lacks last.
     pub(super) groups: Vec<VolumeGroup>,
 }
 
@@ -95,7 +96,7 @@ impl Mover<'_> {
         let (source, mut plan) = (ReviewedCell { cell: from.clone(), review }, MovePlan::default());
         let groups = self.groups_in(&source)?;
         if groups.is_empty() {
-            return self.checked(plan);
+            return self.checked(plan, &Homes::new());
         }
         let takers = self.takers(to, Some(&source))?;
         let mut loads = self.loads_of(&takers)?;
@@ -110,14 +111,14 @@ impl Mover<'_> {
             })?;
             plan.add(from, &takers[at].cell, group);
         }
-        self.checked(plan)
+        self.checked(plan, &self.homes()?)
     }
 
     /// Evens out the live volumes of the cells `among`, or of all. Volumes move only between cells
     /// with equal floors.
     pub fn plan_rebalance(&self, among: &[String]) -> Result<MovePlan> {
         let (mut others, mut plan) = (self.takers(among, None)?, MovePlan::default());
-        let count = others.len();
+        let (count, homes) = (others.len(), self.homes()?);
         while let Some(floors) = others.first().map(ReviewedCell::floors) {
             let equals = Vec::from_iter(others.extract_if(.., |it| it.floors() == floors));
             if equals.len() < count {
@@ -127,12 +128,12 @@ impl Mover<'_> {
                      from the others'"
                 ));
             }
-            self.even_out(&equals, &mut plan)?;
+            self.even_out(&equals, &homes, &mut plan)?;
         }
-        self.checked(plan)
+        self.checked(plan, &homes)
     }
 
-    fn even_out(&self, cells: &[ReviewedCell], plan: &mut MovePlan) -> Result<()> {
+    fn even_out(&self, cells: &[ReviewedCell], homes: &Homes, plan: &mut MovePlan) -> Result<()> {
         let (mut loads, mut givers) = (self.loads_of(cells)?, Vec::new());
         for ((share, load), reviewed) in
             spread::even_shares(&loads).into_iter().zip(&mut loads).zip(cells)
@@ -142,7 +143,10 @@ impl Mover<'_> {
         }
         let listed = in_parallel(&givers, |(reviewed, _)| self.groups_in(reviewed));
         for ((giver, mut surplus), groups) in givers.into_iter().zip(listed) {
-            for group in groups? {
+            let mut groups = groups?;
+            // Volumes that other directories have created can mostly stay where they are.
+            groups.sort_by_cached_key(|group| !group.iter().all(|id| homes.contains_key(id)));
+            for group in groups {
                 if let Some(rest) = surplus.checked_sub(group.len() as u64)
                     && let Some(at) = spread::place(&mut loads, group.len() as u64)
                 {
@@ -230,7 +234,7 @@ impl Mover<'_> {
     }
 
     /// Makes every check of an ordinary move, once for each pair of cells.
-    fn checked(&self, plan: MovePlan) -> Result<MovePlan> {
+    fn checked(&self, plan: MovePlan, homes: &Homes) -> Result<MovePlan> {
         keys::check_may_sign(&self.signer, "a move of volumes by their ids", |_| false)?;
         let check = |PlannedMove { from, to, .. }: &PlannedMove| {
             latest::check(to)?;
@@ -239,7 +243,7 @@ impl Mover<'_> {
             moves::check_as(self.mesh, &mut from, signer, &moves::by_id(Vec::new(), to)?, true)
         };
         in_parallel(&plan.0, check).into_iter().collect::<Result<()>>()?;
-        self.check_claims(&plan)?;
+        self.check_claims(&plan, homes)?;
         gateways::check_reach(self.mesh, plan.0.iter().map(|it| &it.to), self.timeout)?;
         Ok(plan)
     }

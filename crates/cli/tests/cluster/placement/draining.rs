@@ -44,7 +44,7 @@ fn a_drain_that_was_killed_is_finished_from_a_directory_that_has_no_names() {
     drop(slow);
     // Its last order could otherwise arrive after the next plan, and make the shares uneven.
     cells.run("order withdraw --cell main").ok();
-    let rest = cells.run("cell drain --cell main --mesh copy --json").ok().json()["volumes"].take();
+    let rest = cells.run("cell drain --cell main --mesh copy --unregistered --json").ok().json()["volumes"].take();
     assert!((1..998).contains(&rest.as_u64().unwrap()), "{rest}");
     cells.await_live([0, 500, 500]);
 
@@ -52,6 +52,26 @@ fn a_drain_that_was_killed_is_finished_from_a_directory_that_has_no_names() {
     let register = Register::read(&cells.0.dir).unwrap();
     assert_eq!(register.count(|it| it.home.kept_by != it.home.born_in).unwrap(), 1000);
     cells.assert_kept(&volumes, &load.stop_unharmed());
+}
+
+/// To the copy, `main` is just like a compromised cell that lists the ids of names which it foresees.
+#[test]
+fn no_order_names_a_volume_that_only_its_cell_knows_of() {
+    let cells = ThreeCells::start();
+    cells.create("v", 20, "main");
+    cells.0.copy_to("copy");
+    cells.create("w", 10, "main");
+    for words in ["cell drain --cell main --mesh copy", "cell retire --cell main --yes --mesh copy"]
+    {
+        cells.run(words).fails(2, "lacks 10 of the volumes that cell main lists");
+    }
+    assert_eq!(cells.run("cell rebalance --mesh copy --json").ok().json()["volumes"], 20);
+    cells.run("cell drain --cell main --mesh copy").fails(2, "lacks 10 of the volumes");
+    cells.create("x", 3, "main");
+    cells.run("cell rebalance --mesh copy").fails(2, "lacks 2 of the volumes");
+
+    cells.run(&format!("config merge --trust {} --mesh copy", cells.0.dir.display())).ok();
+    assert_eq!(cells.run("cell drain --cell main --mesh copy --json").ok().json()["volumes"], 13);
 }
 
 /// To the tools, `main` is just like a compromised cell that lists a volume which it never had.
@@ -63,7 +83,7 @@ fn no_order_names_a_volume_on_the_word_of_its_cell_against_anothers() {
     cells.create("w", 5, "main");
     cells.run("order move --volume v0 --to cell2").ok();
     cells.run("order move --volume v0 --to main").ok();
-    let drain = "cell drain --cell main --to cell1 --mesh copy";
+    let drain = "cell drain --cell main --to cell1 --mesh copy --unregistered";
     assert_eq!(cells.run(&format!("{drain} --dry-run --json")).ok().json()["volumes"], 6);
 
     let (mesh, charters) = (cells.0.local.dir(), cells.0.local.charters());
