@@ -9,3 +9,4 @@ Found by: two runs of the tests on an overloaded machine
 it was 14, 24 and 45. The limit thus asserted that they end within 35 s. The run that failed did not record its time, so this is the likely cause and no more.
 
 **Fix.** The limit is the same for the first 10 s, and then rises at that rate. A failure now gives the time.
+A second reader capped the rise at 130 s. Without that, a relay that lost a second to a forger on every write would have passed.

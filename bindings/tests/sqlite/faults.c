@@ -1,4 +1,6 @@
 /* Checks tg_sql through takeovers, outages and a full volume. */
+#include <pthread.h>
+
 #include "checking_sql.h"
 
 static tg_sql_cell SEED = {.table = "keys", .column = "seed", .rowid = 1};
@@ -94,18 +96,26 @@ static void one_call(void) {
     printf("%s%s\n", code ? error.name : "answered", code == TG_SQL_ERROR && error.rolled_back ? " rolled_back" : "");
 }
 
-/* The test takes the volume over at some point. */
+/* An instance erases its pages once it learns of a takeover, which this lets it do during a copy. */
+static void *read_until_fenced(void *unused) {
+    tg_bytes none;
+    while (tg_get(volume, "absent", 6, &none, NULL) == TG_OK) {}
+    return unused;
+}
+
+/* The test takes the volume over at some point, which could spoil only the last image. */
 static void serializing(void) {
-    tg_bytes image;
+    tg_bytes last, image;
+    pthread_t reader;
+    size_t letters = 0;
     OK(run(db, "CREATE TABLE t AS SELECT printf('%.*c', 30000000, 'x')"));
+    OK(tg_sql_serialize(db, NULL, &last, &error));
+    CHECK(!pthread_create(&reader, NULL, read_until_fenced, NULL));
     puts("waiting");
-    while (tg_sql_serialize(db, NULL, &image, &error) == TG_OK) {
-        size_t letters = 0;
-        for (size_t at = 0; at < image.length; at++) letters += image.data[at] == 'x';
-        CHECK(letters >= 30000000);
-        tg_bytes_free(&image);
-    }
-    CHECK(error.code == TG_FENCED && image.data == NULL);
+    while (tg_sql_serialize(db, NULL, &image, &error) == TG_OK) tg_bytes_free(&last), last = image;
+    CHECK(error.code == TG_FENCED && image.data == NULL && !pthread_join(reader, NULL));
+    for (size_t at = 0; at < last.length; at++) letters += last.data[at] == 'x';
+    CHECK(letters >= 30000000);
 }
 
 /* The mesh is frozen from the first wait to the second. */

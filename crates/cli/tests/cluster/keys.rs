@@ -99,8 +99,11 @@ fn a_host_is_revoked_under_load_and_stays_so_in_a_new_cell_and_after_a_move() {
 
     operator.turn_to(PAGE, "If a host's secrets leak").next_block();
     // Four acks may be from before the receipt. A fifth write is sent after it, and must fail.
+    let acked = load.acked();
     load.progress(5);
     let written = load.stop();
+    let is_in_time = written.iter().zip(&acked).all(|(it, before)| it.acked < before + 5);
+    assert!(is_in_time, "{acked:?} at the receipt, and then {written:?}");
     let printed = operator.shell(BOOT);
     assert_says(&printed, &[r#""error":"revoked""#, "refused with exit code 5"]);
     let errors: Vec<_> =

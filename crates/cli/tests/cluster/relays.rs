@@ -159,8 +159,9 @@ fn forgers_among_the_nodes_and_gateways_are_soon_sent_next_to_nothing() {
         (0..WRITES).for_each(|n| _ = kv.put("n", &n.to_string()));
         let forged: u64 = forgers.iter().map(Forger::forged).sum();
         // A link that refuses is tried again every 2 s, which adds up if the machine is slow.
+        // But forgeries that stall their writes must not earn their own allowance.
         let took = began.elapsed().as_secs();
-        let most = WRITES / 10 + took.saturating_sub(10) / 2 * forgers.len() as u64;
+        let most = WRITES / 10 + (took.clamp(10, 130) - 10) / 2 * forgers.len() as u64;
         assert!((1..most).contains(&forged), "{forged} met with {response:?} in {took} s");
     }
 }

@@ -7,13 +7,16 @@ use crate::world::{Checked, World};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest, Review};
 use tallyguard_protocol::census::Whereabouts;
 use tallyguard_protocol::floors::FloorLevels;
-use tallyguard_protocol::ids::Hash;
+use tallyguard_protocol::ids::{Hash, VolumeId};
 use tallyguard_protocol::order::{Action, Destination, MovingVolume};
 use tallyguard_protocol::planted::Bug;
 use tallyguard_succession::DirectoryChange;
 
 const NONCE: Hash = Hash([0; 32]);
 const STRANDED: &str = "a volume is in the retired cell";
+
+/// Each volume beside the number of the move that took it away, unless it is live.
+type Rows = Vec<(VolumeId, Option<u32>)>;
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 enum Stage {
@@ -41,18 +44,28 @@ impl World {
         Ok(after.map(|after| census.total + after.view.moving))
     }
 
-    /// A later order by name can send out a copy of a tombstone, which counts as moving too.
-    fn has_stranded_one(&mut self) -> Checked<bool> {
-        let Some(left @ 1..) = self.left_in_the_leaver()? else { return Ok(false) };
+    /// The leaver's rows. A later order by name can still send out a tombstone, so those are left out.
+    fn rows_of_the_leaver(&mut self) -> Checked<Option<Rows>> {
         let request = AdminRequest::Whereabouts { nonce: NONCE, after: None, most: u16::MAX };
         let reply = self.ask_leader(0, &request)?;
-        let Some(AdminReply::Whereabouts(page)) = reply else { return Ok(false) };
-        let rows = || page.statement.unverified().items.iter().map(|&(_, row)| row);
-        let tombstones = rows().filter(|&row| row == Whereabouts::Destroyed).count() as u64;
-        Ok(left > tombstones || rows().any(|row| matches!(row, Whereabouts::Here { .. })))
+        let Some(AdminReply::Whereabouts(page)) = reply else { return Ok(None) };
+        let brief = |&(volume, row): &(VolumeId, Whereabouts)| match row {
+            Whereabouts::Here { .. } => Some((volume, None)),
+            Whereabouts::Left { moves, .. } => Some((volume, Some(moves))),
+            Whereabouts::Destroyed => None,
+        };
+        Ok(Some(page.statement.unverified().items.iter().filter_map(brief).collect()))
     }
 
-    fn retire_further(&mut self, stage: Stage) -> Checked<Stage> {
+    /// Fails if a volume is in the leaver, or has passed through it since it had the `saved` rows.
+    /// Returns whether it answered.
+    fn check_none_came(&mut self, saved: &Rows) -> Checked<bool> {
+        let Some(rows) = self.rows_of_the_leaver()? else { return Ok(false) };
+        let is_unchanged = rows.iter().all(|row| row.1.is_some() && saved.contains(row));
+        if is_unchanged { Ok(true) } else { Err(STRANDED.into()) }
+    }
+
+    fn retire_further(&mut self, stage: Stage, saved: &mut Rows) -> Checked<Stage> {
         let (is_done, next) = match stage {
             Stage::Telling(cell) => {
                 let order = Action::CellLeaves(self.cells[0].origin.lineage());
@@ -70,10 +83,11 @@ impl World {
                 let to = Box::new(Destination { certificate, addresses: vec!["1".into()] });
                 self.order(0, Action::MoveById { volumes, to })?;
                 self.run_for(ms(30))?;
-                (self.left_in_the_leaver()? == Some(0), Stage::Retired)
+                let is_empty = self.left_in_the_leaver()? == Some(0);
+                let rows = if is_empty { self.rows_of_the_leaver()? } else { None };
+                (rows.map(|rows| *saved = rows).is_some(), Stage::Retired)
             }
-            Stage::Retired if self.has_stranded_one()? => return Err(STRANDED.into()),
-            Stage::Retired => (true, Stage::Retired),
+            Stage::Retired => (self.check_none_came(saved)?, Stage::Retired),
         };
         Ok(if is_done { next } else { stage })
     }
@@ -93,11 +107,11 @@ fn play(seed: u64) -> Checked<Stage> {
     let volumes = native.map(|it| MovingVolume { born_in, name: it.name.clone() }).collect();
     world.insist(0, Action::Enter { volumes, to_leave: false, nonce: NONCE })?;
 
-    let mut stage = Stage::Telling(0);
+    let (mut stage, mut saved) = (Stage::Telling(0), Rows::new());
     world.chaos_with(|world, cell| {
         world.move_volumes(1)?;
         for _ in 0..world.rng.within(0..4) {
-            stage = world.retire_further(stage)?;
+            stage = world.retire_further(stage, &mut saved)?;
         }
         world.do_a_chore(cell)
     })?;
@@ -105,14 +119,14 @@ fn play(seed: u64) -> Checked<Stage> {
     world.finish()?;
     world.free_moves_from_floors()?;
     let deadline = world.now + CALM_TIMEOUT;
-    while stage != Stage::Retired {
-        stage = world.retire_further(stage)?;
+    while stage != Stage::Retired || !world.check_none_came(&saved)? {
+        stage = world.retire_further(stage, &mut saved)?;
         world.run_for(ms(10))?;
         if world.now > deadline {
             return Err(format!("the retirement is stuck at {stage:?}"));
         }
     }
-    world.retire_further(stage).map(|_| in_the_chaos)
+    Ok(in_the_chaos)
 }
 
 #[test]

@@ -50,6 +50,11 @@ impl Load {
         load
     }
 
+    /// How many writes each program has had acked so far.
+    pub fn acked(&self) -> Vec<u64> {
+        self.writers.iter().map(|(progress, _)| progress.acks.load(SeqCst)).collect()
+    }
+
     /// Waits until each program has had this many more writes acked, or has failed.
     pub fn progress(&self, writes: u64) {
         for (progress, writer) in &self.writers {
