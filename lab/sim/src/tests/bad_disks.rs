@@ -181,16 +181,15 @@ fn rejoin(voters: Duration, joiner: Duration, seed: u64) -> Checked<Duration> {
 
 #[test]
 fn the_probe_does_not_keep_a_joiner_with_a_slow_disk_from_its_vote() -> Checked {
-    let mut is_caught = false;
-    for (voters, joiner) in [(ms(400), ms(800)), (ms(1000), ms(1000))] {
+    // Each limit, in tenths, lies between what the probes cost there and what the old rule did.
+    for (voters, joiner, tenths) in [(ms(400), ms(800), 14), (ms(1000), ms(1000), 16)] {
         // Over six seeds, the ratio varies by a quarter.
         let total = || (0..48).map(|seed| rejoin(voters, joiner, seed)).sum::<Checked<Duration>>();
         // The probes' own commits take the rest.
-        let limit = Bug::VotersChangeUnprobed.plant(total)? * 8 / 5;
+        let limit = Bug::VotersChangeUnprobed.plant(total)? * tenths / 10;
         assert!(total()? < limit, "syncs of {voters:?} and {joiner:?}");
-        is_caught |= Bug::ReadinessLapsesAtOnce.plant(total)? > limit;
+        assert!(Bug::ReadinessLapsesAtOnce.plant(total)? > limit);
     }
-    assert!(is_caught);
     Ok(())
 }
 
