@@ -4,6 +4,7 @@
 //! compromised cell must not get one merely by listing an id: not for a volume that is elsewhere, and
 //! not for a name that has yet to be created. An id does not show whether it is such a name's.
 
+use super::plan::Homes;
 use super::{MovePlan, Mover};
 use crate::asking::attendance::Attendance;
 use crate::asking::gaps::HOW_TO_MERGE;
@@ -13,13 +14,9 @@ use crate::records::register::{REGISTER, Register};
 use crate::volumes::trails::{self, Trail};
 use crate::waiting::in_parallel;
 use anyhow::{Context, Result};
-use std::collections::HashMap;
 use tallyguard_protocol::admin::Review;
 use tallyguard_protocol::census::Whereabouts;
-use tallyguard_protocol::ids::{Lineage, VolumeId};
-
-/// The cell that keeps each volume, by the register.
-pub(super) type Homes = HashMap<VolumeId, Lineage>;
+use tallyguard_protocol::ids::VolumeId;
 
 impl Mover<'_> {
     pub(super) fn homes(&self) -> Result<Homes> {

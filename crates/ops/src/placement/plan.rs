@@ -1,6 +1,5 @@
 //! Choosing which volumes go where. Nothing here changes a cell or the mesh directory.
 
-use super::claims::Homes;
 use super::spread::{self, CellLoad};
 use super::{Mover, gateways};
 use crate::asking::attendance::Attendance;
@@ -20,7 +19,7 @@ use std::collections::{BTreeMap, HashMap};
 use tallyguard_protocol::admin::Review;
 use tallyguard_protocol::census::Whereabouts;
 use tallyguard_protocol::floors::FloorLevels;
-use tallyguard_protocol::ids::VolumeId;
+use tallyguard_protocol::ids::{Lineage, VolumeId};
 use tallyguard_serve::logging::say;
 
 /// Which of a cell's volumes go to the same cell.
@@ -34,6 +33,8 @@ pub enum Grouping {
 }
 
 pub(super) type VolumeGroup = Vec<VolumeId>;
+/// The cell that keeps each volume, by the register.
+pub(super) type Homes = HashMap<VolumeId, Lineage>;
 
 #[derive(Default)]
 pub struct MovePlan(pub Vec<PlannedMove>);
