@@ -98,6 +98,7 @@ def test_cffi_loads_libraries_that_need_each_other(mesh: Mesh, app: Path, volume
         "import cffi; ffi = cffi.FFI(); ffi.cdef('int odd(int);')"
     )
     assert python(f"ffi.dlopen(str(here / '{odd.name}')).odd(7)") == 1
+    python.run(f"from _cffi_backend import FFI; FFI().dlopen(str(here / '{even.name}'))")
 
 
 def test_the_same_files_give_the_same_pack_anywhere(mesh: Mesh, app: Path) -> None:

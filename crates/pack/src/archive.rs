@@ -1,6 +1,6 @@
 //! Writes the pack. Nothing in it is compressed, so each file is one read at a known offset.
 
-use crate::bytecode::{self, Source};
+use crate::bytecode::{self, ModuleText};
 use crate::interpreter::Interpreter;
 use crate::libraries::Needs;
 use crate::{Contents, PackRoom, Unpackable, launch};
@@ -17,7 +17,7 @@ macro_rules! sources {
     ($($path:literal),*) => { [$(($path, include_bytes!(concat!("../python/", $path)))),*] };
 }
 
-const STARTER: [Source; 5] = sources![
+const STARTER: [ModuleText; 5] = sources![
     "__main__.py",
     "_tallyguard_pack/__init__.py",
     "_tallyguard_pack/files.py",

@@ -11,14 +11,14 @@ use std::process::Stdio;
 const FILES_PER_PROCESS: usize = 64;
 
 /// A module's path and text.
-pub type Source<'a> = (&'a str, &'a [u8]);
+pub type ModuleText<'a> = (&'a str, &'a [u8]);
 /// A `.pyc` file, or why there is none.
 type Compiled = Result<Vec<u8>, String>;
 
 /// The `__pycache__` folders for `contents`.
 pub fn caches(python: &Interpreter, contents: &Contents) -> Result<Contents> {
     let all = contents.iter().map(|(path, content)| (path.as_str(), content.as_slice()));
-    let sources: Vec<Source> = all.filter(|(path, _)| path.ends_with(".py")).collect();
+    let sources: Vec<ModuleText> = all.filter(|(path, _)| path.ends_with(".py")).collect();
     let batches: Vec<_> = sources.chunks(FILES_PER_PROCESS).collect();
     let compiled = parallel::map(&batches, |batch| compile(python, batch))?;
     let mut caches = Contents::new();
@@ -39,7 +39,7 @@ pub fn caches(python: &Interpreter, contents: &Contents) -> Result<Contents> {
 }
 
 /// `python/compile.py` describes the exchange.
-pub fn compile(python: &Interpreter, sources: &[Source]) -> Result<Vec<Compiled>> {
+pub fn compile(python: &Interpreter, sources: &[ModuleText]) -> Result<Vec<Compiled>> {
     let mut command = python.command(include_str!("../python/compile.py"));
     let mut compiler = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
     let mut input = BufWriter::new(compiler.stdin.take().expect("it is piped"));

@@ -34,7 +34,7 @@ pub struct Recipe<'a> {
     pub out: &'a Path,
 }
 
-pub struct Packed {
+pub struct PackSummary {
     /// Without the bytecode.
     pub files: usize,
     pub warnings: Vec<String>,
@@ -49,7 +49,7 @@ pub struct Unpackable(String);
 type Contents = BTreeMap<String, Vec<u8>>;
 
 /// The same files and interpreter give the same bytes. After a failure, `out` is as it was.
-pub fn pack(recipe: &Recipe) -> Result<Packed> {
+pub fn pack(recipe: &Recipe) -> Result<PackSummary> {
     archive::check_replaceable(recipe.out)?;
     let (room, mut warnings) = (PackRoom::default(), Vec::new());
     let mut contents = folder::read(recipe.folder, &room, &mut warnings)?;
@@ -64,7 +64,7 @@ pub fn pack(recipe: &Recipe) -> Result<Packed> {
     let (files, needs) = (contents.len(), libraries::needs(&contents, &mut warnings)?);
     contents.extend(bytecode::caches(&python, &contents)?);
     archive::write(recipe.out, &python, contents, &needs)?;
-    Ok(Packed { files, warnings })
+    Ok(PackSummary { files, warnings })
 }
 
 /// Counts bytes before they are read, so that too large a program cannot use up the memory.

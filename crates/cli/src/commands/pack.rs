@@ -3,7 +3,7 @@ use crate::output::OutputMode;
 use anyhow::Result;
 use serde_json::json;
 use std::path::{Path, PathBuf};
-use tallyguard_pack::{Packed, Recipe, Unpackable};
+use tallyguard_pack::{PackSummary, Recipe, Unpackable};
 use tallyguard_serve::logging;
 
 /// Pack a Python program, its packages and its data into one file, all of which a launch measures.
@@ -41,7 +41,7 @@ pub fn run(args: Args, output: OutputMode) -> Result<()> {
         python: &python,
         out: &out,
     });
-    let Packed { files, warnings } = packed
+    let PackSummary { files, warnings } = packed
         .map_err(|why| if why.is::<Unpackable>() { Failure::usage(why).into() } else { why })?;
     for warning in warnings {
         logging::say(format_args!("warning: {warning}"));

@@ -92,6 +92,15 @@ def redirect_libraries(libraries: Libraries) -> None:
 
         _redirect(load, load_packed, *modules)
 
+    def adapt_cffi(backend: Any) -> None:
+        class FFI(backend.FFI):  # type: ignore[misc]
+            def dlopen(self, path: Any, *flags: int) -> Any:
+                real = libraries.prepare(os.fsdecode(path)) if is_packed(path) else path
+                return super().dlopen(real, *flags)
+
+        backend.FFI = FFI
+        redirect_loading(backend.load_library, backend)
+
     def create_module(spec: ModuleSpec, *rest: Any) -> ModuleType:
         if not spec.origin or not is_packed(spec.origin):
             return create_dynamic(spec, *rest)
@@ -105,8 +114,7 @@ def redirect_libraries(libraries: Libraries) -> None:
         return module
 
     redirect_loading(_ctypes.dlopen, ctypes, _ctypes)
-    cffi = AfterImport("_cffi_backend", lambda it: redirect_loading(it.load_library, it))
-    sys.meta_path.insert(0, cffi)
+    sys.meta_path.insert(0, AfterImport("_cffi_backend", adapt_cffi))
     vars(_imp)["create_dynamic"] = create_module
 
 
