@@ -23,7 +23,7 @@ leftover `RPATH` may name a folder that the host can write.
 Then 18 well-known packages were tried, on Python 3.11 and 3.13, among them SciPy, pandas, psycopg, gevent and lxml. Two wrong guesses showed:
 
 - "Libraries do not need each other." Pillow's FreeType and HarfBuzz do. In their copies, each one's name is now replaced by the other copy's path.
-- "Libraries are loaded by an import or by `ctypes`." PyCryptodome uses cffi's `dlopen`, which is now redirected.
+- "Libraries are loaded by an import or by `ctypes`." PyCryptodome uses cffi, whose two kinds of `dlopen` are now redirected.
 
 ## Time
 
@@ -43,7 +43,7 @@ Python reads a zip file's list at about 4 µs an entry, which is 23 ms for the l
 |---|---|---|
 | `pip install --target`, which also compiles | | 8,957 |
 | `pip --python ... wheel`, then unpacking and compiling on all cores | 1,244 | 2,009 |
-| The same with the interpreter's own pip, which starts once and not twice | SMALL | LARGE |
+| The same with the interpreter's own pip, which starts once and not twice | 910 | 1,530 |
 | With no pip, for packages that are in the folder | 135 | |
 
 What is left is mostly pip. A cache of our own would skip it, but would pack stale packages when a requirement is not pinned.

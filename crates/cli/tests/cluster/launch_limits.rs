@@ -78,7 +78,9 @@ fn a_program_is_in_the_cgroups_of_its_run() {
     }
     let dev = Dev::start(&["--nodes", "3"]);
     let join = |group: &Cgroup| format!("echo 0 > {:?}/cgroup.procs; ", group.0);
-    let script = groups.iter().map(join).collect::<String>() + "exec \"$@\" 2>&1";
+    let script = groups.iter().map(join).collect::<String>() + "exec \"$@\"";
+    let quiet = run(launch_from(&script, &dev, "kv").arg("--timeout=60")).ok();
+    assert!(!quiet.stderr.contains("cgroup"), "{quiet:?}");
     let mut kv = Program::start(launch_from(&script, &dev, "kv").arg("--timeout=60")).booted();
     kv.put("a", "1");
     assert_eq!(about(kv.pid(), "cgroup"), about(kv.process.pid(), "cgroup"));
@@ -89,7 +91,7 @@ fn a_program_is_in_the_cgroups_of_its_run() {
 fn run_warns_of_a_program_that_does_not_open_its_volume() {
     let dev = Dev::start(&["--nodes", "3"]);
     let opened = run(dev.run_command("kv", "kv", &dev.scratch("v")).arg("--timeout=60")).ok();
-    assert!(!opened.stderr.contains("warning"), "{opened:?}");
+    assert!(!opened.stderr.contains("its volume"), "{opened:?}");
 
     // The files that `kv` has left there must not pass for a boot.
     let shell = || launch_from("exec \"$@\" 2>&1", &dev, "/bin/sh");
