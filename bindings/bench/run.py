@@ -13,7 +13,7 @@ from time import perf_counter
 
 from callers import time_callers, time_connections, time_frameworks
 from harness import SPEEDTEST, Guest, Program, build_c, dev_mesh
-from lone import time_lone_calls
+from lone import time_lone_calls, time_sizes
 from targets import time_targets
 from workers import (
     BLOBS,
@@ -48,6 +48,9 @@ class Bench(Workers):
 
     def lone(self) -> None:
         time_lone_calls(self)
+
+    def sizes(self) -> None:
+        time_sizes(self)
 
     def callers(self) -> None:
         time_callers(self.mesh)
@@ -161,6 +164,7 @@ def main() -> None:
         "targets",
         "calls",
         "lone",
+        "sizes",
         "callers",
         "connections",
         "frameworks",

@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import sqlite3
 import sys
-from collections.abc import Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
 from time import perf_counter_ns
 from typing import Any
@@ -25,6 +25,7 @@ class Worker:
         self.db: Any = sqlite3.connect(":memory:")
         self.numbers = itertools.count(1)
         self.awaited = tallyguard.aio.Volume(self.volume)
+        self.awaited_db = tallyguard.aio.Connection(self.db)
         self.loop = asyncio.new_event_loop()
 
     def step(self, sql: str) -> None:
@@ -52,14 +53,22 @@ class Worker:
     def get(self, size: int) -> None:
         assert len(self.volume.get(b"key") or b"") == size
 
-    async def time_awaited(self, is_put: bool, count: int, value: bytes) -> list[int]:
+    async def await_get(self, size: int) -> None:
+        assert len(await self.awaited.get(b"key") or b"") == size
+
+    async def time_awaited(self, command: str, count: int, rest: str) -> list[int]:
+        call: Callable[[], Awaitable[object]]
+        match command:
+            case "await-sql":
+                call = partial(self.awaited_db.execute, rest)
+            case "await-put":
+                call = partial(self.awaited.put, b"key", b"v" * int(rest))
+            case _:
+                call = partial(self.await_get, int(rest))
         times = []
         for _ in range(count):
             start = perf_counter_ns()
-            if is_put:
-                await self.awaited.put(b"key", value)
-            else:
-                assert await self.awaited.get(b"key") == value
+            await call()
             times.append(perf_counter_ns() - start)
         return times
 
@@ -69,13 +78,13 @@ class Worker:
             case "sealed" | "plain":
                 self.db.close()
                 connect = self.volume.connect if command == "sealed" else sqlite3.connect
-                self.db = connect(rest, isolation_level=None)
+                self.db = connect(rest, isolation_level=None, check_same_thread=False)
+                self.awaited_db = tallyguard.aio.Connection(self.db)
                 return []
             case "load" | "each" | "stage" | "closure":
                 return [timed(partial(self.load, command, rest, self.rows(rest, count)))]
-            case "await-put" | "await-get":
-                calls = self.time_awaited(command == "await-put", count, b"v" * int(rest))
-                return self.loop.run_until_complete(calls)
+            case "await-put" | "await-get" | "await-sql":
+                return self.loop.run_until_complete(self.time_awaited(command, count, rest))
             case "sql":
                 call = partial(self.step, rest)
             case "put":

@@ -6,6 +6,7 @@ A worker answers each line `COMMAND COUNT REST` with the nanoseconds that each c
     await-put, -get the same under `asyncio`, in Python only
     sealed, plain   opens the database REST (COUNT is 0)
     sql             COUNT runs of the statement REST, each its own transaction
+    await-sql       the same under `asyncio`, in Python only, with no parameters
     load            COUNT runs of the statement REST by `executemany`, in one transaction and time
     each, stage     the same, by a call of `execute` or `stage` for each
     closure         the same, by a call for each in a closure
