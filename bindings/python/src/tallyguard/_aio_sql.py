@@ -2,11 +2,14 @@
 
 import asyncio
 import os
+from collections import deque
 from collections.abc import Callable, Coroutine, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from contextvars import copy_context
 from copy import copy
+from functools import partial
+from threading import Lock
 from typing import TYPE_CHECKING, Any, Self, TypeVar
 
 from ._errors import Error
@@ -32,6 +35,50 @@ async def _result(future: Future[Result]) -> Result:
     return future.result()
 
 
+class _CallThreads:
+    """One thread starts the next call while the other waits for the mesh.
+
+    The waiter starts a lone call itself, since waking a thread takes longer than most statements.
+    """
+
+    def __init__(self) -> None:
+        self._starter = ThreadPoolExecutor(1, "tallyguard-sql")
+        self._waiter = ThreadPoolExecutor(1, "tallyguard-sql-wait")
+        self._unfinished: set[Future[Any]] = set()
+        self._unstarted: deque[tuple[Callable[[], object], Future[Any]]] = deque()
+        self._starting = Lock()
+
+    def submit(self, start: Callable[[], "Pending[Result]"]) -> Future[Result]:
+        def wait() -> Result:
+            if is_alone:
+                self._start_up_to(started)
+            return started.result().wait()
+
+        started: Future[Pending[Result]] = Future()
+        is_alone = not self._unfinished
+        self._unstarted.append((start, started))
+        if not is_alone:
+            self._starter.submit(self._start_up_to, started)
+        self._unfinished.add(ended := self._waiter.submit(wait))
+        ended.add_done_callback(self._unfinished.discard)
+        return ended
+
+    def end_with(self, close: Callable[[], None]) -> Future[None]:
+        closed = self._waiter.submit(close)
+        self._starter.shutdown(wait=False)
+        self._waiter.shutdown(wait=False)
+        return closed
+
+    def _start_up_to(self, last: Future[Any]) -> None:
+        with self._starting:
+            while not last.done():
+                start, started = self._unstarted.popleft()
+                try:
+                    started.set_result(start())
+                except BaseException as error:
+                    started.set_exception(error)
+
+
 class Connection:
     """Each call is a transaction of its own. Calls that wait together share a sync.
 
@@ -43,9 +90,7 @@ class Connection:
         """Use `tallyguard.aio.Volume.connect`."""
         self.blocking = connection
         """The same connection, for its functions and factories."""
-        # The first thread starts the next call while the second waits for the mesh.
-        self._starter = ThreadPoolExecutor(1, "tallyguard-sql")
-        self._waiter = ThreadPoolExecutor(1, "tallyguard-sql-wait")
+        self._threads = _CallThreads()
         self._closed: Future[None] | None = None
         self._process = os.getpid()
 
@@ -74,9 +119,7 @@ class Connection:
         """Closes the connection, once the earlier calls have ended."""
         if self._closed is None:
             self._check_process()
-            self._closed = self._waiter.submit(self.blocking.close)
-            self._starter.shutdown(wait=False)
-            self._waiter.shutdown(wait=False)
+            self._closed = self._threads.end_with(self.blocking.close)
         return _result(self._closed)
 
     async def __aenter__(self) -> Self:
@@ -91,8 +134,7 @@ class Connection:
         if self._closed is not None:
             raise self.blocking.ProgrammingError("Cannot operate on a closed database.")
         self._check_process()
-        started = self._starter.submit(copy_context().run, start, *arguments)
-        return _result(self._waiter.submit(lambda: started.result().wait()))
+        return _result(self._threads.submit(partial(copy_context().run, start, *arguments)))
 
     def _check_process(self) -> None:
         if os.getpid() != self._process:
