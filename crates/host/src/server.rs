@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
-use tallyguard_io::ReadBuffer;
+use tallyguard_io::{Awaited, BusyPoll, ReadBuffer};
 
 const LISTENER: Token = Token(UPLINK_TOKENS);
 const COMMANDS: Token = Token(UPLINK_TOKENS + 1);
@@ -115,9 +115,13 @@ impl RelayServer {
     /// Serves on this thread until the process ends.
     pub fn run(mut self) -> Result<(), RelayError> {
         let mut events = Events::with_capacity(EVENTS_A_TURN);
+        let mut busy_poll = BusyPoll::default();
         loop {
             let timeout = if self.sleep_while_busy()? { Duration::ZERO } else { self.idle_time() };
-            match self.poll.poll(&mut events, Some(timeout)) {
+            let unanswered = self.uplinked.relay.unanswered();
+            let awaited = if unanswered > 0 { Awaited::Answer } else { Awaited::Request };
+            busy_poll.note_batch(unanswered, Instant::now());
+            match busy_poll.poll(awaited, &mut self.poll, &mut events, Some(timeout)) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 polled => polled?,
             }

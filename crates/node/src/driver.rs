@@ -21,6 +21,7 @@ use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tallyguard_io::Awaited;
 use tallyguard_mesh::{ExitReason, Node, Output, SnapshotTask};
 use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::frame::{AuthenticatedRequest, SessionRoot};
@@ -115,7 +116,8 @@ impl CoreLoop {
         // Likewise, the peers' rounds cannot be written before the sync ends, which brings a turn.
         let turn_is_near = self.disk.ends_a_sync_soon() && !self.io_threads.is_busy();
         let peers = !turn_is_near || self.node.expects_votes();
-        let mut sleep = Sleep { until: self.last_turn + rest, doors: 0, peers };
+        let awaited = if self.node.expects_votes() { Awaited::Answer } else { Awaited::Request };
+        let mut sleep = Sleep { until: self.last_turn + rest, doors: 0, peers, awaited };
         if gathering.is_none() {
             self.io_threads.listen_to_held(self.last_turn, &mut sleep);
         }

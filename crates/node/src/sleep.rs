@@ -5,6 +5,7 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 use std::io;
 use std::os::fd::OwnedFd;
 use std::time::{Duration, Instant};
+use tallyguard_io::{Awaited, BusyPoll};
 
 /// A timer may be this late, rather than wake the main thread only to set it.
 const TIMER_SLACK: Duration = Duration::from_micros(500);
@@ -16,6 +17,7 @@ pub struct Sleep {
     /// A bit for each door whose clients do.
     pub doors: u32,
     pub peers: bool,
+    pub awaited: Awaited,
 }
 
 impl Sleep {
@@ -26,7 +28,12 @@ impl Sleep {
     }
 
     /// `polls` has the core's, and then each door's.
-    pub fn take(self, polls: &[Registry], bell: &OwnedFd) -> io::Result<()> {
+    pub fn take(
+        self,
+        polls: &[Registry],
+        bell: &OwnedFd,
+        busy_poll: &mut BusyPoll,
+    ) -> io::Result<()> {
         let rest = self.until - Instant::now();
         if rest.is_zero() {
             return Ok(());
@@ -35,10 +42,12 @@ impl Sleep {
         let heard = polls.iter().enumerate().filter(|(at, _)| heard >> at & 1 == 1);
         let mut heard: Vec<_> = heard.map(|(_, poll)| PollFd::new(poll, PollFlags::IN)).collect();
         heard.push(PollFd::new(bell, PollFlags::IN));
-        let rest = Timespec::try_from(rest).expect("the core sleeps for milliseconds");
-        match rustix::event::poll(&mut heard, Some(&rest)) {
-            Ok(_) | Err(rustix::io::Errno::INTR) => Ok(()),
-            Err(error) => Err(error.into()),
-        }
+        busy_poll.wait(self.awaited, Some(rest), |rest| {
+            let rest = rest.map(|it| Timespec::try_from(it).expect("it is a few milliseconds"));
+            match rustix::event::poll(&mut heard, rest.as_ref()) {
+                Err(rustix::io::Errno::INTR) => Ok(false),
+                ready => Ok(ready? > 0),
+            }
+        })
     }
 }

@@ -10,6 +10,7 @@ use crate::threads::lock;
 use mio::Registry;
 use std::io;
 use std::sync::{Arc, Mutex};
+use tallyguard_io::BusyPoll;
 use tallyguard_mesh::ExitReason;
 
 struct CoreTurns {
@@ -55,14 +56,16 @@ impl CoreLoop {
         lock(&turns).core.inbox.allow_stand_in(move || {
             lent.upgrade().is_some_and(|turns| turns.try_lock().is_ok_and(|mut it| it.stand_in()))
         });
+        let mut busy_poll = BusyPoll::default();
         loop {
             let mut turns = lock(&turns);
             turns.sleep = turns.take();
             let Some(sleep) = turns.sleep else {
                 return turns.end.take().expect("only this thread takes it");
             };
+            busy_poll.note_batch(turns.core.node.take_largest_round(), turns.core.last_turn);
             drop(turns);
-            sleep.take(&polls, mailbox.bell())?;
+            sleep.take(&polls, mailbox.bell(), &mut busy_poll)?;
         }
     }
 }

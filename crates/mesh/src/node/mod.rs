@@ -455,6 +455,12 @@ impl<T> Node<T> {
         (until > self.now).then(|| until - self.now)
     }
 
+    /// The most requests in any round that it has been asked about since the last call.
+    pub fn take_largest_round(&mut self) -> usize {
+        let NodeStage::Member(me) = &mut self.stage else { return 0 };
+        std::mem::take(&mut me.write_path.largest_round)
+    }
+
     /// Whether a peer's next message may well let it answer a program.
     pub fn expects_votes(&self) -> bool {
         matches!(&self.stage, NodeStage::Member(me) if me.write_path.coordinator.expects_votes())

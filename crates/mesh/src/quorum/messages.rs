@@ -29,6 +29,14 @@ pub(crate) enum Question {
 }
 
 impl Question {
+    pub fn requests(&self) -> usize {
+        match self {
+            Self::Store(advances) | Self::StoreGuarded { advances, .. } => advances.len(),
+            Self::Confirm(owners) => owners.len(),
+            Self::Lookup(volumes) => volumes.len(),
+        }
+    }
+
     /// How many advances it asks the voter to store, if it asks for that.
     pub fn advances(&self) -> Option<usize> {
         match self {

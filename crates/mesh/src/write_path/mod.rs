@@ -28,6 +28,7 @@ pub(crate) struct WritePath<T> {
     situation: (Option<MemberId>, u64, u64),
     /// A resumed member's state may lack a freeze or a floor that it had applied.
     sits_out: bool,
+    pub largest_round: usize,
 }
 
 /// What the path borrows from its member for one call.
@@ -53,6 +54,7 @@ impl<T> WritePath<T> {
             effects: Vec::new(),
             situation: (None, 0, 0),
             sits_out: false,
+            largest_round: 0,
         }
     }
 
@@ -78,6 +80,7 @@ impl<T> WritePath<T> {
     /// Votes in a round. A round that finds no room is ignored, and its coordinator asks again.
     pub fn vote(&mut self, from: MemberId, round: &Round, context: &mut PathContext<T>) {
         let PathContext { state_machine, consensus, now, out } = context;
+        self.largest_round = self.largest_round.max(round.question.requests());
         if self.sits_out() {
             return;
         }

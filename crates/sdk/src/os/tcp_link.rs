@@ -16,7 +16,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::task::{Wake, Waker};
 use std::time::{Duration, Instant};
-use tallyguard_io::{ReadBuffer, ReadError, Socket, Stream, refuse_self_connection};
+use tallyguard_io::{
+    Awaited, BusyPoll, ReadBuffer, ReadError, Socket, Stream, refuse_self_connection,
+};
 use tallyguard_protocol::envelope::Envelope;
 use tallyguard_protocol::handshake::MAX_HANDSHAKE;
 
@@ -60,6 +62,8 @@ struct SocketReader {
     poll: Poll,
     events: Events,
     buffer: ReadBuffer,
+    /// For the callers.
+    busy_poll: BusyPoll,
 }
 
 /// Wakes the caller that is reading, if another thread ends its call.
@@ -96,6 +100,7 @@ impl TcpLink {
                 poll: sockets,
                 events: Events::with_capacity(4),
                 buffer: ReadBuffer::new(READ_SIZE, MAX_HANDSHAKE),
+                busy_poll: BusyPoll::default(),
             }),
         });
         let sockets = shared.sockets.as_raw_fd();
@@ -140,8 +145,8 @@ impl Link for TcpLink {
             if has_ended(&waker) {
                 break;
             }
-            let SocketReader { poll, events, .. } = &mut *reading;
-            wait(poll, events, None);
+            let SocketReader { poll, events, busy_poll, .. } = &mut *reading;
+            check_poll(busy_poll.poll(Awaited::Answer, poll, events, None));
             may_sleep.swap(false, Ordering::AcqRel);
             self.0.serve(&mut reading);
         }
@@ -185,7 +190,7 @@ impl Shared {
                 && let Ok(mut reading) = self.reading.try_lock()
             {
                 let SocketReader { poll, events, .. } = &mut *reading;
-                wait(poll, events, Some(Duration::ZERO));
+                check_poll(poll.poll(events, Some(Duration::ZERO)));
                 self.serve(&mut reading);
             }
             let now = Instant::now();
@@ -198,7 +203,7 @@ impl Shared {
             }
             let Wire { tick_at, connect_at, .. } = *self.wire();
             let next = tick_at.into_iter().chain(connect_at).min();
-            wait(&mut poll, &mut events, next.map(|at| at.saturating_duration_since(now)));
+            check_poll(poll.poll(&mut events, next.map(|at| at.saturating_duration_since(now))));
         }
     }
 
@@ -248,8 +253,8 @@ impl Shared {
     }
 }
 
-fn wait(poll: &mut Poll, events: &mut Events, limit: Option<Duration>) {
-    match poll.poll(events, limit) {
+fn check_poll(polled: io::Result<()>) {
+    match polled {
         Err(error) if error.kind() != ErrorKind::Interrupted => panic!("epoll: {error}"),
         _ => {}
     }
