@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 const MANUAL: [&str; 4] = ["docs/understand", "docs/write", "docs/operate", "docs/contribute"];
 const OTHER_FOLDERS: [&str; 5] = [".", "docs", "journal", "peers/etcd", "workloads"];
 /// Each has a format's specification or a mechanism's design, beside its code.
-const BESIDE_CODE: [&str; 10] = [
+const BESIDE_CODE: [&str; 11] = [
     "crates/enclave",
     "crates/host/src",
     "crates/mesh/src",
@@ -18,6 +18,7 @@ const BESIDE_CODE: [&str; 10] = [
     "crates/sdk/src/format",
     "lab/adversary",
     "lab/bench",
+    "lab/sim",
 ];
 
 fn pages(folder: &str) -> Vec<PathBuf> {
