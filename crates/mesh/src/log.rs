@@ -11,7 +11,6 @@ use crate::stored_records::{RecordCache, RecordPiece, RecordUpdate, StoredRecord
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 use tallyguard_protocol::cell::Seated;
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::founding::{LogDetail, LogEnd, LogPosition, LogSummary, Marks};
@@ -88,6 +87,22 @@ impl LogRecord {
         }
     }
 
+    /// The checkpoint that a log starts with, holding the records of its files too.
+    pub fn whole_checkpoint(records: impl IntoIterator<Item = Self>) -> Option<Self> {
+        let mut stored = StoredRecords::default();
+        for Self(mut content) in records {
+            match content {
+                Content::Records(piece) => stored.add(piece),
+                Content::Checkpoint(ref mut it) | Content::MarkedCheckpoint(ref mut it, _) => {
+                    it.state.rows = stored.beneath(std::mem::take(&mut it.state.rows));
+                    return Some(Self(content));
+                }
+                _ => break,
+            }
+        }
+        None
+    }
+
     pub fn is_checkpoint(&self) -> bool {
         self.checkpoint().is_some()
     }
@@ -130,17 +145,7 @@ impl RecordUpdate {
 impl RecordCache {
     /// Reads a log as far as its checkpoint.
     pub fn from_log(records: impl IntoIterator<Item = LogRecord>) -> Option<Self> {
-        let mut stored = StoredRecords::default();
-        for LogRecord(content) in records {
-            match content {
-                Content::Records(piece) => stored.add(piece),
-                Content::Checkpoint(it) | Content::MarkedCheckpoint(it, _) => {
-                    return Self::new(stored.beneath(it.state.rows));
-                }
-                _ => break,
-            }
-        }
-        None
+        Self::new(LogRecord::whole_checkpoint(records)?.checkpoint()?.state.rows.clone())
     }
 }
 
@@ -374,11 +379,7 @@ impl LogReplay {
                 (
                     Content::Tips(accepted) | Content::MarkedTips(accepted, _),
                     Some(Self { tips, .. }),
-                ) => {
-                    accepted
-                        .iter()
-                        .for_each(|&(volume, tip)| tips.raise(volume, tip, Duration::ZERO));
-                }
+                ) => tips.replay(&accepted),
                 (Content::Guards(guards), Some(Self { tips, .. })) => {
                     guards.into_iter().for_each(|guards| _ = tips.keep_guards(guards));
                 }

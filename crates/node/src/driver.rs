@@ -214,6 +214,7 @@ impl CoreLoop {
                 tracing::info!(member = %parked.member, parked.hop, "resuming the parked member")
             }
             Output::Admitted(secret) => {
+                self.keeper.drop_checkpoint();
                 self.open_log()?;
                 self.start_tips_worker()?;
                 self.serve_programs(&secret)

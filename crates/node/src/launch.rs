@@ -57,13 +57,15 @@ enum LaunchFailure {
 
 /// The enclave's entry point. It logs JSON lines to standard error.
 pub fn main(platform: impl Platform) -> ExitCode {
-    main_with_hook(platform, |_| Ok(Box::new(|_| {})))
+    main_with_hook(platform, |_| Ok(Box::new(|_| {})), || {})
 }
 
-/// The entry point of an image for tests, which can delay or record each sync of the log.
+/// The entry point of an image for tests, which can delay or record each sync of the log, and
+/// hold up the exit.
 pub fn main_with_hook(
     platform: impl Platform,
     make_hook: impl FnOnce(&Enclave) -> io::Result<AfterSync>,
+    before_exit: fn(),
 ) -> ExitCode {
     if logging::start(Style::Json, LevelFilter::INFO).is_err() {
         return ExitCode::FAILURE;
@@ -78,7 +80,7 @@ pub fn main_with_hook(
     // Or `top` would show the number of the descriptor that the platform ran.
     rustix::thread::set_name(c"tallyguard-node").ok();
     let launch = || {
-        let (stopper, enclave) = (Stopper::start()?, platform.enter()?);
+        let (stopper, enclave) = (Stopper::start(before_exit)?, platform.enter()?);
         if enclave.settings == KEEPER_SETTINGS {
             return Ok(keeper::run(enclave.credentials).map(|()| None)?);
         }
@@ -131,12 +133,13 @@ fn run(
         }
         (checked, _) => checked?,
     }
-    let (mut later, mut cache) = (Vec::new(), None);
+    let (mut later, mut checkpoint, mut cache) = (Vec::new(), None, None);
     let start = match start {
         StartMode::Found => Start::Found,
         StartMode::Join(charter) => {
             let cell = charter.certificate.unverified();
-            cache = stored_logs::read_cache(&dir, &credentials.sealing_key, cell);
+            (checkpoint, cache) =
+                stored_logs::read_cache(&dir, &credentials.sealing_key, cell).unzip();
             Start::Join(*charter)
         }
         StartMode::Recover(old) => {
@@ -163,7 +166,7 @@ fn run(
     let route = credentials.identity().manifest.origin.lineage().route();
     CoreLoop {
         reporter,
-        keeper: KeeperSide::new(mailbox.clone()),
+        keeper: KeeperSide::new(mailbox.clone(), checkpoint),
         gate: &stopper.gate,
         io_threads: IoThreads::start(client, route, sizes, mailbox, &metrics)?,
         disk: NodeDisk::start(

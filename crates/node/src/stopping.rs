@@ -28,6 +28,7 @@ pub struct Stopper {
     /// The core passes it after it has decided a turn's output, and before it sends any.
     pub gate: StopGate<StopNote>,
     request: &'static StopRequest,
+    before_exit: fn(),
 }
 
 #[derive(Default)]
@@ -53,8 +54,9 @@ enum LastAct {
 
 impl Stopper {
     /// A process has one.
-    pub fn start() -> io::Result<&'static Self> {
-        let stopper = Self { gate: StopGate::default(), request: StopRequest::listen()? };
+    pub fn start(before_exit: fn()) -> io::Result<&'static Self> {
+        let stopper =
+            Self { gate: StopGate::default(), request: StopRequest::listen()?, before_exit };
         let stopper = &*Box::leak(Box::new(stopper));
         spawn("stopping", || stopper.run())?;
         Ok(stopper)
@@ -124,6 +126,7 @@ impl Stopper {
             }
             logging::flush();
         }
+        (self.before_exit)();
         if let (None, Some(signal)) = (exit_code, self.request.signal()) {
             low_level::emulate_default_handler(signal).ok();
         }

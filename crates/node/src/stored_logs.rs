@@ -2,7 +2,8 @@
 //! joiner does to spare its link.
 
 use crate::log::{
-    self, CellLabel, CutShort, LogEnding, LogFileKind, LogFileName, LogKeys, SeatMarker,
+    self, CellLabel, CutShort, LogEnding, LogFileKind, LogFileName, LogKeys, OpenedCheckpoint,
+    SeatMarker,
 };
 use serde::de::DeserializeOwned;
 use std::cmp::Reverse;
@@ -10,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Instant;
 use tallyguard_enclave::Dir;
-use tallyguard_mesh::{RecordCache, ReplayedLog};
+use tallyguard_mesh::{LogRecord, RecordCache, ReplayedLog};
 use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::founding::{LaterIdentity, LogSummary};
 use tallyguard_protocol::ids::MemberId;
@@ -62,21 +63,28 @@ pub fn read_logs(
     Ok(logs)
 }
 
-/// The records of the checkpoint of `cell` that seems to be the latest in `dir`, of those that open.
-pub fn read_cache(dir: &Dir, sealing_key: &Secret, cell: &CellCertificate) -> Option<RecordCache> {
+/// The checkpoint of `cell` that seems to be the latest in `dir`, of those that open, and its records.
+/// The two share their memory.
+pub fn read_cache(
+    dir: &Dir,
+    sealing_key: &Secret,
+    cell: &CellCertificate,
+) -> Option<(OpenedCheckpoint<LogRecord>, RecordCache)> {
     let (started, label) = (Instant::now(), CellLabel::new(cell));
     let mut checkpoints = LogFileName::list(dir).ok()?;
     checkpoints.retain(|name| (name.cell, name.kind) == (label, LogFileKind::Checkpoint));
     let modified = |name: &LogFileName| dir.open(&name.to_string())?.metadata()?.modified();
     checkpoints.sort_by_cached_key(|name| Reverse(modified(name).ok()));
-    let cache = checkpoints.iter().take(MAX_CACHES_TRIED).find_map(|name| {
+    let (opened, cache) = checkpoints.iter().take(MAX_CACHES_TRIED).find_map(|name| {
         let keys = LogKeys::new(sealing_key, cell, name.member);
-        let records = log::read(dir, &keys, &[name.number].into(), wire::NODE_LOG);
-        RecordCache::from_log(records.map_while(Result::ok))
+        let opened = log::open_checkpoint(dir, &keys, name.number).ok()??;
+        let whole = LogRecord::whole_checkpoint(opened.records)?;
+        let cache = RecordCache::from_log([whole.clone()])?;
+        Some((OpenedCheckpoint { records: vec![whole], ..opened }, cache))
     })?;
     let (records, seconds) = (cache.volumes(), started.elapsed().as_secs_f64());
     tracing::info!(records, seconds, "read an earlier launch's records, to check with the cell");
-    Some(cache)
+    Some((opened, cache))
 }
 
 /// The log that reaches furthest, and then those of the latest voters. A voter's log may be the

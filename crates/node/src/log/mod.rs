@@ -30,6 +30,7 @@ mod writer;
 pub use damage::LogEnding;
 pub use end_file::{EndSealer, SealedEnd, read_end};
 pub use format::{CutShort, LogKeys};
+pub use frame_reader::OpenedCheckpoint;
 pub use left_behind::OldLogStays;
 pub use markers::SeatMarker;
 pub use names::{CellLabel, LogFileKind, LogFileName};
@@ -38,7 +39,7 @@ pub use reader::{LogReader, members, read};
 pub use record_files::RecordSource;
 pub use segments::SEGMENT_SIZE;
 pub use thread::{LogEvent, LogHandle};
-pub use vouched::{NotAsNoted, read_vouched};
+pub use vouched::{NotAsNoted, open_checkpoint, read_vouched, read_vouched_with};
 pub use writer::LogJob;
 
 use tallyguard_mesh::{LogRecord, RecordUpdate};

@@ -2,7 +2,7 @@
 
 use super::block_reader::BlockReader;
 use super::format::{CutShort, LogKeys};
-use super::frame_reader::FrameReader;
+use super::frame_reader::{FrameReader, OpenedCheckpoint};
 use super::names::{LogFileKind, LogFileName};
 use super::segments::SEGMENT_SIZE;
 use serde::de::DeserializeOwned;
@@ -39,11 +39,37 @@ pub fn read_vouched<R: DeserializeOwned + Send, T>(
     noted: SyncedLog,
     replay: impl FnOnce(&mut dyn Iterator<Item = R>) -> T,
 ) -> Result<T, NotAsNoted> {
-    let files = FrameReader { dir, keys, format: NODE_LOG, segment_size: SEGMENT_SIZE };
-    let checkpoint = (files.checkpoint::<R>(noted.checkpoint).transpose()?)
-        .filter(|it| it.contents == Some(noted.contents))
+    read_vouched_with(dir, keys, noted, None, replay)
+}
+
+pub fn open_checkpoint<R: DeserializeOwned + Send>(
+    dir: &Dir,
+    keys: &LogKeys,
+    number: u64,
+) -> Result<Option<OpenedCheckpoint<R>>, CutShort> {
+    files(dir, keys).checkpoint(number).transpose()
+}
+
+fn files<'a>(dir: &'a Dir, keys: &'a LogKeys) -> FrameReader<'a> {
+    FrameReader { dir, keys, format: NODE_LOG, segment_size: SEGMENT_SIZE }
+}
+
+/// As [`read_vouched`], but a checkpoint that is `at_hand` is not read again if it is the noted one.
+pub fn read_vouched_with<R: DeserializeOwned + Send, T>(
+    dir: &Dir,
+    keys: &LogKeys,
+    noted: SyncedLog,
+    at_hand: Option<OpenedCheckpoint<R>>,
+    replay: impl FnOnce(&mut dyn Iterator<Item = R>) -> T,
+) -> Result<T, NotAsNoted> {
+    let is_noted = |it: &OpenedCheckpoint<R>| it.contents == Some(noted.contents);
+    let checkpoint = match at_hand.filter(is_noted) {
+        None => open_checkpoint(dir, keys, noted.checkpoint)?.filter(is_noted),
+        at_hand => at_hand,
+    };
+    let checkpoint = checkpoint
         .ok_or(NotAsNoted::Checkpoint(keys.name(LogFileKind::Checkpoint, noted.checkpoint)))?;
-    let blocks = files.blocks_from(checkpoint.resume)?;
+    let blocks = files(dir, keys).blocks_from(checkpoint.resume)?;
     // A cell that is resuming waits for this, so the frames are opened, decoded and replayed on three threads.
     thread::scope(|scope| {
         let count = noted.end.frames.saturating_sub(noted.start.frames);

@@ -2,14 +2,14 @@
 
 use crate::input::{Input, KeeperEvent};
 use crate::keeper_link::KeeperLink;
-use crate::log::{LogKeys, read_vouched};
+use crate::log::{LogKeys, OpenedCheckpoint, read_vouched_with};
 use crate::mailbox::Mailbox;
 use crate::threads::spawn;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::time::Instant;
 use tallyguard_enclave::Dir;
-use tallyguard_mesh::{Node, ResumableLog};
+use tallyguard_mesh::{LogRecord, Node, ResumableLog};
 use tallyguard_protocol::parking::{Parked, ToKeeper};
 use tallyguard_protocol::token::Credentials;
 
@@ -35,12 +35,14 @@ pub fn link_to_keeper(
 
 pub struct KeeperSide {
     pub link: Option<Arc<KeeperLink>>,
+    /// As it was read at the start, until the launch has resumed or joined.
+    checkpoint: Option<OpenedCheckpoint<LogRecord>>,
     core: Arc<Mailbox<Input>>,
 }
 
 impl KeeperSide {
-    pub fn new(core: Arc<Mailbox<Input>>) -> Self {
-        Self { link: None, core }
+    pub fn new(core: Arc<Mailbox<Input>>, checkpoint: Option<OpenedCheckpoint<LogRecord>>) -> Self {
+        Self { link: None, checkpoint, core }
     }
 
     pub fn hear<T>(&mut self, event: KeeperEvent, node: &mut Node<T>) {
@@ -62,16 +64,24 @@ impl KeeperSide {
         }
     }
 
+    /// Freeing a large one would hold up the core.
+    pub fn drop_checkpoint(&mut self) {
+        if let Some(checkpoint) = self.checkpoint.take() {
+            spawn("old checkpoint", move || drop(checkpoint)).ok();
+        }
+    }
+
     /// With no link, it is lost.
     pub fn send(&self, message: &ToKeeper) {
         self.link.iter().for_each(|link| drop(link.send(message)));
     }
 
-    pub fn read_log(&self, parked: Parked, dir: Dir, keys: LogKeys) {
+    pub fn read_log(&mut self, parked: Parked, dir: Dir, keys: LogKeys) {
         let core = self.core.clone();
         let tell = move |log| core.post(Input::Keeper(Box::new(KeeperEvent::LogRead(parked, log))));
-        let tell_later = tell.clone();
-        if spawn("parked log", move || tell_later(replay(parked, &dir, &keys))).is_err() {
+        let (tell_later, checkpoint) = (tell.clone(), self.checkpoint.take());
+        if spawn("parked log", move || tell_later(replay(parked, &dir, &keys, checkpoint))).is_err()
+        {
             tell(None);
         }
     }
@@ -81,9 +91,11 @@ fn replay(
     Parked { member, log, .. }: Parked,
     dir: &Dir,
     keys: &LogKeys,
+    checkpoint: Option<OpenedCheckpoint<LogRecord>>,
 ) -> Option<Box<ResumableLog>> {
     let started = Instant::now();
-    let why = match read_vouched(dir, keys, log, |records| ResumableLog::replay(records)) {
+    let read = read_vouched_with(dir, keys, log, checkpoint, |all| ResumableLog::replay(all));
+    let why = match read {
         Ok(Some(log)) => {
             let seconds = started.elapsed().as_secs_f64();
             tracing::info!(%member, seconds, "the disk holds just what the parked member left");

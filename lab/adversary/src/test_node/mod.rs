@@ -12,7 +12,7 @@ use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::Path;
 use std::process::ExitCode;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 use tallyguard_enclave::{DefaultPlatform, Enclave};
 use tallyguard_node::{AfterSync, main_with_hook};
@@ -22,6 +22,11 @@ use trace::Trace;
 
 const UNTRACED: &str = "test-node";
 const TRACED: &str = "traced-test-node";
+/// Sent in place of a delay.
+const HOLD_EXIT: u64 = u64::MAX - 2;
+const PANIC_NOW: u64 = u64::MAX - 3;
+
+static EXIT_IS_HELD: AtomicBool = AtomicBool::new(false);
 
 /// The test node in the binary at `tallyguard`.
 pub fn image(tallyguard: impl AsRef<Path>) -> NodeImage {
@@ -36,8 +41,12 @@ pub fn traced_image(tallyguard: impl AsRef<Path>) -> NodeImage {
 /// What `tallyguard enclave NAME` runs, if `name` is a test node's.
 pub fn entry(name: &str) -> Option<fn() -> ExitCode> {
     match name {
-        UNTRACED => Some(|| main_with_hook(DefaultPlatform::default(), |it| hook(it, false))),
-        TRACED => Some(|| main_with_hook(DefaultPlatform::default(), |it| hook(it, true))),
+        UNTRACED => {
+            Some(|| main_with_hook(DefaultPlatform::default(), |it| hook(it, false), before_exit))
+        }
+        TRACED => {
+            Some(|| main_with_hook(DefaultPlatform::default(), |it| hook(it, true), before_exit))
+        }
         _ => None,
     }
 }
@@ -58,6 +67,22 @@ pub enum Crash {
 /// Crashes this launch just after its next sync, before the core hears of that.
 pub fn crash(node: &NodeProcess, how: Crash) -> Result<()> {
     tell(node, how as u64)
+}
+
+/// Waits for no sync, of which a node that has lost its majority makes none.
+pub fn panic_now(node: &NodeProcess) -> Result<()> {
+    tell(node, PANIC_NOW)
+}
+
+/// The thread that stops this launch will get no time after its last act, and the others will run on.
+pub fn hold_exit(node: &NodeProcess) -> Result<()> {
+    tell(node, HOLD_EXIT)
+}
+
+fn before_exit() {
+    while EXIT_IS_HELD.load(Ordering::SeqCst) {
+        std::thread::park();
+    }
 }
 
 fn tell(node: &NodeProcess, word: u64) -> Result<()> {
@@ -98,6 +123,12 @@ fn listen_for_delays() -> io::Result<Arc<AtomicU64>> {
         let mut message = [0; 8];
         while socket.recv(&mut message).is_ok() {
             let ms = u64::from_le_bytes(message);
+            assert!(ms != PANIC_NOW, "the test asked for a panic");
+            if ms == HOLD_EXIT {
+                EXIT_IS_HELD.store(true, Ordering::SeqCst);
+                tracing::warn!("the host will hold up the exit");
+                continue;
+            }
             shared.store(ms, Ordering::Relaxed);
             tracing::warn!(ms, "the host has set a delay for each sync");
         }

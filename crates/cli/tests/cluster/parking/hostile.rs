@@ -5,6 +5,7 @@ use crate::support::{Local, Program, Signal, copy_files, eventually, freeze, run
 use std::fs;
 use std::os::unix::fs::FileExt;
 use tallyguard_adversary::disk::Snapshot;
+use tallyguard_adversary::test_node;
 use tallyguard_dev::LocalNode;
 use tallyguard_supervisor::keeper::KeeperSupervisor;
 use tallyguard_supervisor::node::NodeJob;
@@ -98,6 +99,33 @@ fn clones_of_every_keeper_and_disk_resume_nothing() {
     drop(clones);
     start_all(&mesh);
     assert_kept(&mesh, &load.stop_unharmed());
+}
+
+/// A host can keep the process from exiting, and its core would then speak for a member that has moved on.
+#[test]
+fn a_node_that_has_parked_or_ended_confirms_no_read_and_acks_no_write() {
+    for (how, last_act) in [(Signal::TERM, "has parked"), (Signal::INT, "has sealed the end")] {
+        let mesh = Local::with_slowable_disks(3);
+        all_can_park(&mesh);
+        mesh.kv("a", &mesh.scratch("a")).booted().put("key", "value");
+        let read = |timeout| run(&mut mesh.command(&["volume", "inspect", "a", timeout]));
+        read("--timeout=300").ok();
+        let (node, other) = (&mesh.local.nodes()[0], &mesh.local.nodes()[1]);
+        let await_line = |words: &str| {
+            eventually(words, || {
+                fs::read_to_string(&node.log).unwrap().contains(words).then_some(())
+            })
+        };
+        other.kill();
+        test_node::hold_exit(&node.process().unwrap()).unwrap();
+        await_line("will hold up the exit");
+        signal(node.pid().unwrap(), how);
+        await_line(last_act);
+
+        assert_eq!(read("--timeout=2").code, Some(3), "it {last_act}");
+        assert_serves_nobody(&mesh);
+        assert!(node.pid().is_some());
+    }
 }
 
 /// One member ends as its keeper stops, and two for their recovery nodes.

@@ -40,10 +40,7 @@ impl LaneState {
         let mut table = self.table.lock().expect("a panic ends the process");
         let QueuedRounds { rounds, .. } = std::mem::take(&mut *self.queue());
         for (advances, accepted) in rounds {
-            table.prefetch(advances.iter().map(|&(volume, _)| volume));
-            advances
-                .iter()
-                .for_each(|&(volume, tip)| Held::raise(&mut table, volume, tip, accepted));
+            Held::raise_each(&mut table, &advances, accepted);
         }
         self.recent_len.store(table.len(), Relaxed);
         table

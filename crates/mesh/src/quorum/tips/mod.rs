@@ -32,6 +32,11 @@ impl Held {
         let raised = Self { tip, raised_ms: now.as_millis() as u32 };
         table.insert_in_place_if(volume, raised, |held| tip > held.tip);
     }
+
+    fn raise_each(table: &mut VolumeMap<Self>, advances: &[(VolumeId, Tip)], now: Duration) {
+        table.prefetch(advances.iter().map(|&(volume, _)| volume));
+        advances.iter().for_each(|&(volume, tip)| Self::raise(table, volume, tip, now));
+    }
 }
 
 impl Default for Held {
@@ -69,6 +74,11 @@ impl Tips {
     /// As [`Self::raise`] for each, but the work is left for a [`TipsWorker`] or the next reader.
     pub fn raise_all(&mut self, advances: Arc<Vec<(VolumeId, Tip)>>, now: Duration) {
         self.held.push(advances, now);
+    }
+
+    /// As [`Self::raise`] for each, at the start of a launch.
+    pub fn replay(&mut self, advances: &[(VolumeId, Tip)]) {
+        Held::raise_each(&mut self.held.table(), advances, Duration::ZERO);
     }
 
     pub fn worker(&self) -> TipsWorker {

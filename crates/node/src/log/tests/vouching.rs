@@ -54,6 +54,21 @@ fn nor_does_a_forged_file_of_records() {
 }
 
 #[test]
+fn a_checkpoint_at_hand_is_used_only_if_it_is_the_noted_one() {
+    let (log, other) = (Written::with_records(120), Written::with_records(121));
+    let open = |it: &Written| open_checkpoint(&it.dir, &it.keys, it.noted().checkpoint).unwrap();
+    let last = |at_hand| {
+        let last = |all: &mut dyn Iterator<Item = Loggable>| all.last().unwrap().0;
+        read_vouched_with(&log.dir, &log.keys, log.noted(), at_hand, last)
+    };
+    assert_eq!(last(open(&other)).unwrap(), 120);
+    let noted = open(&log);
+    fs::remove_file(log.path(LogFileKind::Records, 1)).unwrap();
+    assert_eq!(last(noted).unwrap(), 120);
+    assert!(matches!(last(open(&other)), Err(NotAsNoted::Checkpoint(_))));
+}
+
+#[test]
 fn whenever_the_gate_closes_the_disk_keeps_what_the_note_names() {
     let log = Written::with_records(100);
     for turn in 101..200 {
