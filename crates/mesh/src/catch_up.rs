@@ -4,6 +4,7 @@
 //! asks for the difference. The voter itself chooses whom to ask, and moves on to the next within
 //! milliseconds, so no other node's host can keep it behind.
 
+use crate::round_trip::{RoundTrip, Timeout};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallyguard_protocol::ids::MemberId;
@@ -11,9 +12,9 @@ use tallyguard_protocol::ids::MemberId;
 /// How long the leader, and then each peer that is asked, has before the next is asked.
 const ASK_AFTER: Duration = Duration::from_millis(4);
 /// A voter that has been behind for this long without gaining an entry is stuck.
-const STUCK_AFTER: Duration = Duration::from_millis(200);
+const STUCK_AFTER: Timeout = Timeout { millis: 200, round_trips: 1 };
 /// A peer that asks again for what it was sent within this time gets nothing.
-const REPEAT_AFTER: Duration = Duration::from_millis(100);
+const REPEAT_AFTER: Timeout = Timeout { millis: 100, round_trips: 1 };
 
 /// An index that a peer had applied and this voter had not.
 struct Gap {
@@ -31,6 +32,7 @@ pub(crate) struct CatchUp {
     committed: u64,
     /// The last peer that brought anything new. It is asked first.
     helper: Option<MemberId>,
+    pub round_trip: RoundTrip,
 }
 
 impl CatchUp {
@@ -58,7 +60,8 @@ impl CatchUp {
         let helper = peers.iter().position(|&peer| Some(peer) == self.helper).unwrap_or(0);
         let peer = peers[(helper + gap.asks) % peers.len()];
         gap.asks += 1;
-        gap.next_ask = now + ASK_AFTER.max((now - gap.last_gain) / 4).min(REPEAT_AFTER);
+        gap.next_ask =
+            now + ASK_AFTER.max((now - gap.last_gain) / 4).min(REPEAT_AFTER.at(self.round_trip));
         Some(peer)
     }
 
@@ -80,18 +83,18 @@ impl CatchUp {
     }
 
     pub fn is_stuck(&self, now: Duration) -> bool {
-        self.gap.as_ref().is_some_and(|gap| now - gap.last_gain >= STUCK_AFTER)
+        self.gap.as_ref().is_some_and(|gap| now - gap.last_gain >= STUCK_AFTER.at(self.round_trip))
     }
 
     /// Whether the entry after `index` is already on its way to `peer`.
     pub fn has_just_sent(&self, peer: MemberId, index: u64, now: Duration) -> bool {
-        self.sent
-            .get(&peer)
-            .is_some_and(|&(through, at)| index < through && now - at < REPEAT_AFTER)
+        self.sent.get(&peer).is_some_and(|&(through, at)| {
+            index < through && now - at < REPEAT_AFTER.at(self.round_trip)
+        })
     }
 
     pub fn sent(&mut self, peer: MemberId, through: u64, now: Duration) {
-        self.sent.retain(|_, &mut (_, at)| now - at < REPEAT_AFTER);
+        self.sent.retain(|_, &mut (_, at)| now - at < REPEAT_AFTER.at(self.round_trip));
         self.sent.insert(peer, (through, now));
     }
 }

@@ -10,6 +10,7 @@
 //! A leader could hold up all else while nobody submits. So a voter that waits for it in an idle
 //! cell makes an empty submission, which no leader can commit without all that came before.
 
+use crate::round_trip::{RoundTrip, Timeout};
 use crate::state::{State, Submission};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,12 +25,12 @@ const ROUNDS_TO_WIN: u32 = 7;
 /// it look busy, with a flood of valid claims.
 const ROUNDS_TO_WIN_IF_BUSY: u32 = 14;
 /// A leader mends no seat while it tries to hand over, and its host can make every try fail.
-const HANDOVER_TICKS: usize = 100;
+const HANDOVER: Timeout = Timeout { millis: 1000, round_trips: 2 };
 /// How long a voter waits for an entry that is owed, before it makes an empty submission.
 const PROBE_TICKS: usize = 20;
-const RESEND: Duration = Duration::from_millis(50);
+const RESEND: Timeout = Timeout { millis: 50, round_trips: 2 };
 /// Long enough for the voters' doubts to overlap.
-const DOUBT_LASTS: Duration = Duration::from_millis(300);
+const DOUBT_LASTS: Timeout = Timeout { millis: 300, round_trips: 1 };
 /// A link that breaks twice in this time, each time under an operator's request, is held against the
 /// leader.
 const LOSSES_WITHIN: Duration = Duration::from_secs(30);
@@ -63,6 +64,7 @@ pub(crate) struct LeaderWatch {
     owed_ticks: usize,
     /// What the leader had last said of its disk, at the last tick.
     settled: u64,
+    pub round_trip: RoundTrip,
 }
 
 impl LeaderWatch {
@@ -80,7 +82,7 @@ impl LeaderWatch {
         self.races.retain(|_, race| state.awaits(&race.submission));
         let due = self.races.values_mut().filter(|race| now >= race.resend_at);
         due.map(|race| {
-            race.resend_at = now + RESEND;
+            race.resend_at = now + RESEND.at(self.round_trip);
             race.submission.clone()
         })
         .collect()
@@ -130,7 +132,7 @@ impl LeaderWatch {
             race.rounds += u32::from(won_a_round);
             if race.rounds >= to_win {
                 race.rounds = 0;
-                self.doubt_ends = self.doubt_ends.max(now + DOUBT_LASTS);
+                self.doubt_ends = self.doubt_ends.max(now + DOUBT_LASTS.at(self.round_trip));
             }
         }
         wants_a_round
@@ -145,7 +147,7 @@ impl LeaderWatch {
     }
 
     pub fn doubts(&self, now: Duration) -> bool {
-        now < self.doubt_ends || self.handover_ticks >= HANDOVER_TICKS
+        now < self.doubt_ends || self.handover_ticks >= HANDOVER.ticks_at(self.round_trip)
     }
 
     /// The races do not start afresh, or two hostile nodes could hand over to each other for ever.

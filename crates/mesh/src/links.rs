@@ -6,6 +6,7 @@
 
 use crate::failure_detector::HEARTBEAT;
 use crate::newcomers::Opinion;
+use crate::round_trip::RoundTrip;
 use crate::state::Membership;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -104,12 +105,16 @@ impl Links {
     }
 
     /// The lag within which a majority answers that could replace `leader`.
-    pub fn lag_without(&self, leader: Option<MemberId>, membership: &Membership) -> Duration {
+    pub fn round_trip_without(
+        &self,
+        leader: Option<MemberId>,
+        membership: &Membership,
+    ) -> RoundTrip {
         let lag = |voter| match self.links.get(&voter) {
             Some(_) if Some(voter) == leader => None,
             link => Some(Reverse(link.map_or(Duration::ZERO, |link| link.lag))),
         };
-        membership.reached_by_majority(lag).unwrap_or_default().0
+        RoundTrip::new(membership.reached_by_majority(lag).unwrap_or_default().0)
     }
 
     /// Whether the link to `member` works both ways, however slowly.

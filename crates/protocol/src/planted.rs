@@ -77,6 +77,8 @@ pub enum Bug {
     ReadinessLapsesAtOnce,
     SlowVotersGoTogether,
     BallotsWaitForTheDisk,
+    /// Voters that are far apart give each other no more time than near ones.
+    TimeoutsIgnoreTheRoundTrip,
     SparesGoBySeat,
     HandoverIgnoresDisks,
     OnlyWorkstationsKeepRecords,

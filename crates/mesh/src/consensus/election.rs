@@ -5,6 +5,7 @@
 //! clock fast and hold its messages, so no candidate may use up the others' turns. Only progress
 //! depends on this.
 
+use crate::round_trip::{RoundTrip, Timeout};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallyguard_protocol::ids::MemberId;
@@ -15,15 +16,13 @@ const AFTER_RESET: Duration = Duration::from_millis(2);
 /// The same for silence, which each notices on a tick of its own.
 const AFTER_SILENCE: Duration = Duration::from_millis(20);
 /// Between ranks: longer than a message takes between zones.
-const TURN: Duration = Duration::from_millis(15);
+const TURN: Timeout = Timeout { millis: 15, round_trips: 1 };
 /// Time for one election. It doubles with each failure, for slow disks and far zones.
-const ROUND: Duration = Duration::from_millis(80);
+const ROUND: Timeout = Timeout { millis: 80, round_trips: 2 };
 const MAX_DOUBLINGS: u32 = 4;
 /// A candidate that has let us down is not heard for this long, unless another wins first. It
 /// doubles each time. The candidate may have the only log that can win, so it is never for ever.
-const PASSED_OVER: Duration = Duration::from_millis(300);
-/// Every wait above grows with the lag between the voters, which a host can add to, up to this.
-const MAX_LAG: Duration = Duration::from_millis(250);
+const PASSED_OVER: Timeout = Timeout { millis: 300, round_trips: 4 };
 /// How long a leader that was replaced for being slow goes last.
 const DISTRUST: Duration = Duration::from_secs(60);
 
@@ -33,8 +32,7 @@ pub(super) struct Election {
     distrusted: BTreeMap<MemberId, Duration>,
     /// Differs between members, which keeps their retries apart.
     jitter: u64,
-    /// A majority's round trip, beyond what is usual between zones. It sets every wait.
-    lag: Duration,
+    pub round_trip: RoundTrip,
 }
 
 /// All that is forgotten once there is a leader.
@@ -54,12 +52,8 @@ struct Leaderless {
 
 impl Election {
     pub fn new(me: MemberId) -> Self {
-        let (leaderless, distrusted, lag) = Default::default();
-        Self { leaderless, distrusted, jitter: u64::from_le_bytes(me.0), lag }
-    }
-
-    pub fn note_lag(&mut self, lag: Duration) {
-        self.lag = lag.min(MAX_LAG);
+        let (leaderless, distrusted, round_trip) = Default::default();
+        Self { leaderless, distrusted, jitter: u64::from_le_bytes(me.0), round_trip }
     }
 
     pub fn has_leader(&mut self) {
@@ -142,22 +136,22 @@ impl Election {
     }
 
     fn turn(&self) -> Duration {
-        TURN + self.lag
+        TURN.at(self.round_trip)
     }
 
     fn first_round(&self) -> Duration {
-        ROUND + 2 * self.lag
+        ROUND.at(self.round_trip)
     }
 
     fn passed_over(&self, earlier_votes: u32) -> Duration {
         let doubled = 1 << earlier_votes.min(MAX_DOUBLINGS);
-        (PASSED_OVER + 4 * self.lag) * doubled
+        PASSED_OVER.at(self.round_trip) * doubled
     }
 
     fn round(&mut self) -> Duration {
         self.jitter = self.jitter.rotate_left(7);
-        let round =
-            self.first_round() + ROUND * ((1 << self.leaderless.attempts.min(MAX_DOUBLINGS)) - 1);
+        let further = (1 << self.leaderless.attempts.min(MAX_DOUBLINGS)) - 1;
+        let round = self.first_round() + ROUND.at(RoundTrip::default()) * further;
         round + round * u32::from(self.jitter as u8) / 512
     }
 }

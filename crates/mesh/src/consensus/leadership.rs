@@ -2,6 +2,7 @@
 
 use super::Consensus;
 use super::translate::{member_id, raft_id};
+use crate::round_trip::{RoundTrip, Timeout};
 use raft::eraftpb::{Message, MessageType};
 use raft::{INVALID_ID, StateRole};
 use std::time::Duration;
@@ -13,7 +14,7 @@ const SILENCE_TICKS: usize = 10;
 /// It gives up after this long in any case.
 const LONGEST_SILENCE_TICKS: usize = 100;
 /// A leader proposes nothing during a handover, so it gives up on a slow one.
-const HANDOVER_TICKS: usize = 15;
+const HANDOVER: Timeout = Timeout { millis: 150, round_trips: 2 };
 
 impl Consensus {
     pub(super) fn tick_leadership(&mut self, silence_counts: bool) {
@@ -22,7 +23,7 @@ impl Consensus {
         let earlier_ticks = if raft.election_elapsed > 1 { self.silent_ticks } else { 0 };
         self.silent_ticks = earlier_ticks + usize::from(silence_counts);
         if raft.state == StateRole::Leader {
-            if raft.election_elapsed >= HANDOVER_TICKS {
+            if raft.election_elapsed >= HANDOVER.ticks_at(self.election.round_trip) {
                 raft.abort_leader_transfer();
             }
             // The library's own check for a majority would end the term.
@@ -61,9 +62,8 @@ impl Consensus {
         self.stall.is_on()
     }
 
-    /// How long an answer from a majority takes, beyond what it does between zones.
-    pub fn note_lag(&mut self, lag: Duration) {
-        self.election.note_lag(lag);
+    pub fn note_round_trip(&mut self, round_trip: RoundTrip) {
+        self.election.round_trip = round_trip;
     }
 
     /// If `member` is our leader, starts an election without waiting for its silence.

@@ -5,11 +5,12 @@
 //! next peer. The member judges by its own clock, and only progress depends on it.
 
 use super::TICK;
+use crate::round_trip::{RoundTrip, Timeout};
 use std::time::Duration;
 use tallyguard_protocol::ids::MemberId;
 
 /// What a sender has in which to begin, and then what its first part earns it.
-const TO_BEGIN: Duration = Duration::from_millis(200);
+const TO_BEGIN: Timeout = Timeout { millis: 200, round_trips: 1 };
 const HEAD_START: Duration = Duration::from_secs(1);
 /// What each megabyte earns. That is a little more than the pace below which a learner is evicted.
 const PER_MEGABYTE: Duration = Duration::from_millis(200);
@@ -68,12 +69,14 @@ impl SnapshotSource {
         committed: u64,
         peers: impl Iterator<Item = (MemberId, u64)> + Clone,
         is_prompt: impl Fn(MemberId) -> bool,
+        round_trip: RoundTrip,
     ) -> Option<MemberId> {
+        let to_begin = TO_BEGIN.at(round_trip);
         if committed >= self.target {
             let target = peers.map(|(_, applied)| applied).max().unwrap_or(0);
             // A blank member may get its first part before it has heard its peers.
             let kept = if committed == 0 { std::mem::take(self) } else { Self::default() };
-            *self = Self { target, time_left: kept.time_left.max(TO_BEGIN), ..kept };
+            *self = Self { target, time_left: kept.time_left.max(to_begin), ..kept };
             return None;
         }
         let ahead = peers.filter(|&(peer, applied)| applied > committed && is_prompt(peer));
@@ -85,7 +88,7 @@ impl SnapshotSource {
         }
         let slow_senders =
             (self.slow_senders + u32::from(self.sender.is_some())).min(MAX_DOUBLINGS);
-        let (target, asked, time_left) = (self.target, Some(next), TO_BEGIN * (1 << slow_senders));
+        let (target, asked, time_left) = (self.target, Some(next), to_begin * (1 << slow_senders));
         *self = Self { target, asked, time_left, slow_senders, ..Self::default() };
         asked
     }

@@ -65,7 +65,7 @@ impl<T> Member<T> {
         let after = self.consensus.committed();
         let source = &mut self.consensus.snapshot_source;
         source.note_silence(|peer| failure_detector.heartbeat(peer).is_none());
-        let peer = source.tick(after, peers, is_prompt);
+        let peer = source.tick(after, peers, is_prompt, self.round_trip);
         out.extend(peer.map(|peer| Message::WantSnapshot { after }.to(peer)));
     }
 
@@ -160,18 +160,27 @@ impl<T> Member<T> {
         }
     }
 
+    fn review_links(&mut self, now: Duration) {
+        let membership = &self.state_machine.state().membership;
+        self.links.review(self.me, membership, now);
+        let leader = self.consensus.last_leader().map(|(leader, _)| leader);
+        self.round_trip = self.links.round_trip_without(leader, membership);
+        self.catch_up.round_trip = self.round_trip;
+        self.leader_watch.round_trip = self.round_trip;
+        self.consensus.note_round_trip(self.round_trip);
+        self.write_path.coordinator.note_round_trip(self.round_trip);
+    }
+
     /// Call once a tick.
     pub(super) fn review_links_and_leader(
         &mut self,
         now: Duration,
         failure_detector: &FailureDetector,
     ) {
-        let membership = &self.state_machine.state().membership;
         if !self.state().is_blank() {
-            self.links.review(self.me, membership, now);
-            let leader = self.consensus.last_leader().map(|(leader, _)| leader);
-            self.consensus.note_lag(self.links.lag_without(leader, membership));
+            self.review_links(now);
         }
+        let membership = &self.state_machine.state().membership;
         let judges = membership.votes(self.me)
             && self.consensus.leader().is_some_and(|leader| leader != self.me)
             && !self.consensus.has_unapplied();

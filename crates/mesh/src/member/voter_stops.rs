@@ -9,6 +9,7 @@ use super::Member;
 use crate::admin_proposals::PendingReply;
 use crate::failure_detector::FailureDetector;
 use crate::output::Output;
+use crate::round_trip::Timeout;
 use crate::state::{Body, State, Vetted};
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +19,7 @@ use tallyguard_protocol::order::{Action, OrderRefused};
 use tallyguard_protocol::signed::Statement;
 
 /// How long the caller waits for the roll call. A follower that passed the order on waits longer.
-const PATIENCE: Duration = Duration::from_secs(1);
+const PATIENCE: Timeout = Timeout { millis: 1000, round_trips: 1 };
 
 pub(super) struct VoterStop {
     vetted: Arc<Vetted>,
@@ -52,7 +53,7 @@ impl<T> Member<T> {
         failure_detector: &mut FailureDetector,
     ) {
         let (roll_call, deadline) =
-            (failure_detector.call_roll(), failure_detector.now() + PATIENCE);
+            (failure_detector.call_roll(), failure_detector.now() + PATIENCE.at(self.round_trip));
         self.voter_stops.push(VoterStop { vetted, ticket: Some(ticket), roll_call, deadline });
     }
 

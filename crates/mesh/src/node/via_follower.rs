@@ -9,6 +9,7 @@
 use super::{Node, NodeStage};
 use crate::message::Message;
 use crate::output::Output;
+use crate::round_trip::{RoundTrip, Timeout};
 use crate::state::level_of_request;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,7 +21,7 @@ use tallyguard_protocol::signed::{Statement, Untrusted};
 use tallyguard_protocol::transfer::FromCell;
 
 /// A follower then sends the caller elsewhere. The request may still take effect.
-const TIMEOUT: Duration = Duration::from_millis(1500);
+const TIMEOUT: Timeout = Timeout { millis: 1500, round_trips: 3 };
 /// Anyone can ask a follower, so the leader takes one request from each in this time, and a few in
 /// a row. Callers that ask more often are sent on, and so find the leader itself.
 const LEADERS_PACE: Duration = Duration::from_millis(100);
@@ -125,10 +126,13 @@ impl<T> Node<T> {
         callers: Vec<(u64, Option<Hash>)>,
         leader: MemberId,
     ) -> Output<T> {
-        let via = &mut self.via_follower;
+        let round_trip = match &self.stage {
+            NodeStage::Member(me) => me.round_trip,
+            _ => RoundTrip::default(),
+        };
+        let (via, deadline) = (&mut self.via_follower, self.now + TIMEOUT.at(round_trip));
         via.last_number += 1;
-        via.passed_on
-            .insert(via.last_number, PassedOn { callers, leader, deadline: self.now + TIMEOUT });
+        via.passed_on.insert(via.last_number, PassedOn { callers, leader, deadline });
         Message::AdminRequest { number: via.last_number, request: Box::new(request) }.to(leader)
     }
 

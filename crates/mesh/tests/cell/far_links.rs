@@ -8,6 +8,7 @@ use tallyguard_mesh::{LEVEL, PeerMessage};
 use tallyguard_protocol::admin::AdminRequest;
 use tallyguard_protocol::frame::Request;
 use tallyguard_protocol::ids::{Hash, MemberId};
+use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::{Command, Record};
 use tallyguard_protocol::status::{Condition, NodeStatus};
 use tallyguard_protocol::testbed::authenticated;
@@ -43,13 +44,14 @@ struct UnevenLinks {
     delay: u64,
     jitter: u64,
     queues: BTreeMap<(u16, u16), VecDeque<(u64, PeerMessage)>>,
+    submissions: usize,
 }
 
 impl UnevenLinks {
     fn new(cell: &mut Cell, delay: u64, jitter: u64) -> Self {
         cell.held
             .extend((0..5).flat_map(|from| (0..5).map(move |to| ((from, to), <_>::default()))));
-        Self { delay, jitter, queues: BTreeMap::new() }
+        Self { delay, jitter, queues: BTreeMap::new(), submissions: 0 }
     }
 
     fn run(&mut self, cell: &mut Cell, millis: u64) {
@@ -64,6 +66,7 @@ impl UnevenLinks {
             for (&(from, to), queue) in &mut self.queues {
                 while let Some((_, message)) = queue.pop_front_if(|it| it.0 <= now) {
                     let (from, to) = (cell.on_seat(from), cell.on_seat(to));
+                    self.submissions += usize::from(message.is_submission());
                     cell.node(to).node.receive(from, message);
                 }
             }
@@ -232,6 +235,31 @@ fn far_voters_replace_their_leader_in_one_term() {
             assert_eq!(term(&cell), before + 1, "{voters} voters, {delay} ms apart, at {moment}");
             assert!(cell.leader().is_some());
         }
+    }
+}
+
+/// How many submissions cross the links for ten boots through a follower, one after the other.
+fn submissions_for_ten_boots(delay: u64) -> usize {
+    let mut cell = Cell::found(5, 0);
+    let mut links = UnevenLinks::new(&mut cell, delay, 0);
+    links.run(&mut cell, 3000);
+    let (follower, before) = (cell.followers()[0], links.submissions);
+    for number in 0..10 {
+        let (caller, command) = (cell.caller(&format!("v{number}")), claim(Record::UNBORN));
+        cell.node(follower).node.request(authenticated(Request { caller, serial: 0, command }), ());
+        links.run(&mut cell, 1503);
+    }
+    assert_eq!(cell.answers.len(), 10);
+    links.submissions - before
+}
+
+#[test]
+fn far_voters_take_no_submission_for_late() {
+    let near = submissions_for_ten_boots(0);
+    for delay in [20, 45, 100] {
+        let far = submissions_for_ten_boots(delay);
+        let hasty = Bug::TimeoutsIgnoreTheRoundTrip.plant(|| submissions_for_ten_boots(delay));
+        assert!(far == near && hasty > 10 * near, "{delay} ms apart: {near}, {far} and {hasty}");
     }
 }
 
