@@ -24,9 +24,10 @@ const REPEAT_AFTER: Duration = Duration::from_secs(2);
 /// Between a seat's useless reply and the next request to it.
 const PAUSE: Duration = Duration::from_millis(25);
 
-/// For a seat that its peers call down, which may run and be cut off from them. Such a node spends
-/// half a second on its roll call before it answers.
-pub(crate) const CUT_OFF_SEATS: Duration = Duration::from_millis(900);
+/// A seat that its peers call down may run and be cut off from them. It has this long to show that.
+const SIGN_OF_LIFE: Duration = Duration::from_millis(250);
+/// And then this long for its status, of which it may spend half a second on a roll call.
+const CUT_OFF_SEATS: Duration = Duration::from_millis(900);
 
 /// Each seat's latest reply, in the config's order.
 pub(crate) type Replies = [Option<Hearsay>];
@@ -158,6 +159,33 @@ pub(crate) fn ask_lines_until(
     replies.into_iter().map(or_late).collect()
 }
 
+/// Asks every seat for its status. Seats that are excused, or down in most voters' views, are waited
+/// for only if they answer a question that needs no roll call.
+pub(crate) fn ask_for_statuses(
+    cell: &Cell,
+    lines: &[SeatLine],
+    timeout: Duration,
+    is_excused: impl Fn(SeatId) -> bool,
+) -> Vec<Hearsay> {
+    let would_do = |replies: &Replies| only_dark_seats_are_silent(cell, replies, &is_excused);
+    let [had_time_for_a_sign, had_time_for_a_status] =
+        [SIGN_OF_LIFE, CUT_OFF_SEATS].map(|grace| with_grace(grace, would_do));
+    let knocks = Vec::from_iter(lines.iter().map(|_| OnceCell::new()));
+    let shows_life = |seat: usize| {
+        let line = lines[seat].clone();
+        // Release 0.4 hangs up on this request, which is a sign of life too.
+        let knock = || thread::spawn(move || drop(line.ask(&AdminRequest::Parking, timeout)));
+        knocks[seat].get_or_init(knock).is_finished()
+    };
+    ask_lines_until(lines, &AdminRequest::Status, timeout, |replies, waited| {
+        if !would_do(replies) {
+            return false;
+        }
+        let alive = (0..lines.len()).filter(|&it| replies[it].is_none() && shows_life(it)).count();
+        had_time_for_a_status(replies, waited) || had_time_for_a_sign(replies, waited) && alive == 0
+    })
+}
+
 /// Once the replies `would_do`, gives the other seats as long again as those took, and `grace`.
 pub(crate) fn with_grace(
     grace: Duration,
@@ -169,7 +197,7 @@ pub(crate) fn with_grace(
 
 /// Whether each seat that has given no status `is_excused`, or is down in every view, of which most
 /// voters have given theirs.
-pub(crate) fn only_dark_seats_are_silent(
+fn only_dark_seats_are_silent(
     cell: &Cell,
     statuses: &Replies,
     is_excused: impl Fn(SeatId) -> bool,

@@ -1,8 +1,6 @@
 //! What the seats say of their own nodes. Any one host can lie.
 
-use crate::asking::inquiry::{
-    CUT_OFF_SEATS, Replies, ask_all_until, only_dark_seats_are_silent, with_grace,
-};
+use crate::asking::inquiry::{Replies, ask_all_until, ask_for_statuses};
 use crate::asking::latest;
 use crate::asking::seat_line::SeatLine;
 use crate::asking::unlisted::UnlistedSeats;
@@ -35,10 +33,9 @@ impl Statuses {
     }
 
     fn ask_all_but(cell: &Cell, without: &[SeatId], timeout: Duration) -> Self {
-        let is_enough = with_grace(CUT_OFF_SEATS, |replies| {
-            only_dark_seats_are_silent(cell, replies, |seat| without.contains(&seat))
-        });
-        Self::of(ask_all_until(cell, &AdminRequest::Status, timeout, is_enough))
+        let lines = Vec::from_iter(cell.seats.iter().map(SeatLine::open));
+        let replies = ask_for_statuses(cell, &lines, timeout, |seat| without.contains(&seat));
+        Self::of(cell.seats.iter().zip(replies).collect())
     }
 
     /// Any seat may hold the only memory of a write, so each gets all of `timeout`, unless most of

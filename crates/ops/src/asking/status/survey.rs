@@ -4,9 +4,7 @@ use super::node_report::{NodeReport, report};
 use super::node_views::NodeViews;
 use super::unproved::{NoStatus, Probe, SeatReports};
 use super::{CellStatus, CellVerdict};
-use crate::asking::inquiry::{
-    AnySeat, CUT_OFF_SEATS, ask_lines_until, only_dark_seats_are_silent, with_grace,
-};
+use crate::asking::inquiry::{AnySeat, ask_for_statuses};
 use crate::asking::latest::SLOW_LINK;
 use crate::asking::seat_line::SeatLine;
 use crate::cell::Cell;
@@ -142,8 +140,7 @@ pub(crate) fn why_silent(cell: &Cell, id: CellId) -> Option<String> {
 }
 
 fn probe_all(cell: &Cell, lines: &[SeatLine]) -> Vec<Probe> {
-    let is_enough = with_grace(CUT_OFF_SEATS, |it| only_dark_seats_are_silent(cell, it, |_| false));
-    let replies = ask_lines_until(lines, &AdminRequest::Status, PROBE_TIMEOUT, is_enough);
+    let replies = ask_for_statuses(cell, lines, PROBE_TIMEOUT, |_| false);
     in_parallel(lines.iter().zip(&replies), |(line, reply)| {
         match reply.believe_because("the summary weighs it against the others") {
             Ok(AdminReply::Status(status)) => {
