@@ -127,6 +127,7 @@ impl OwnMesh {
             self.read_usage();
             let ends = in_parallel(victims, |&node| match kind {
                 FaultKind::NodeStop { .. } => mesh.nodes()[node].stop(),
+                FaultKind::NodePanic { .. } => mesh.panic(node),
                 _ => {
                     mesh.kill(node);
                     Ok(())

@@ -55,10 +55,12 @@ fn cells(mesh: &Mesh) -> Vec<Vec<usize>> {
 
 /// The image that operators run, unless this run needs the hooks that only a test node has.
 fn node_image(workload: &Workload, how: &crate::Options) -> NodeImage {
-    let slows_a_disk = |fault: &Fault| matches!(fault.kind, FaultKind::NodeSlowDisk { .. });
+    let needs_hooks = |fault: &Fault| {
+        matches!(fault.kind, FaultKind::NodeSlowDisk { .. } | FaultKind::NodePanic { .. })
+    };
     if how.trace_syncs {
         test_node::traced_image(&how.image)
-    } else if workload.faults.iter().any(slows_a_disk) {
+    } else if workload.faults.iter().any(needs_hooks) {
         test_node::image(&how.image)
     } else {
         NodeImage::installed_with(&how.image)

@@ -36,6 +36,12 @@ pub enum FaultKind {
         #[serde(default)]
         disk: NodeDisk,
     },
+    NodePanic {
+        target: Target,
+        #[serde(default = "one")]
+        count: usize,
+        for_s: Seconds,
+    },
     NodePause {
         target: Target,
         #[serde(default = "one")]
@@ -198,6 +204,7 @@ impl FaultKind {
             Self::ProgramClone { .. } | Self::CellGrowth { .. } => Duration::ZERO,
             Self::NodeKill { for_s, .. }
             | Self::NodeStop { for_s, .. }
+            | Self::NodePanic { for_s, .. }
             | Self::NodePause { for_s, .. }
             | Self::NodeIsolate { for_s, .. }
             | Self::NodeClone { for_s, .. }
@@ -222,6 +229,7 @@ impl FaultKind {
             Self::NodeClone { target, .. } => Some((target, 1)),
             Self::NodeKill { target, count, .. }
             | Self::NodeStop { target, count, .. }
+            | Self::NodePanic { target, count, .. }
             | Self::NodePause { target, count, .. }
             | Self::NodeIsolate { target, count, .. }
             | Self::LinkFault(LinkFault { target, count, .. })
@@ -240,7 +248,7 @@ impl FaultKind {
     pub fn restart_disk(&self) -> Option<NodeDisk> {
         match *self {
             Self::NodeKill { disk, .. } | Self::NodeStop { disk, .. } => Some(disk),
-            Self::ZoneOutage { .. } => Some(NodeDisk::Kept),
+            Self::ZoneOutage { .. } | Self::NodePanic { .. } => Some(NodeDisk::Kept),
             _ => None,
         }
     }
