@@ -4,6 +4,7 @@
 //! in `rollouts/NAME`, from which the same command goes on.
 
 use crate::asking::leader::Leader;
+use crate::asking::seat_line::SeatLine;
 use crate::cell::Cell;
 use crate::files::config::{Name, SeatConfig};
 use crate::files::document::{create_dir, exists, replace_file};
@@ -16,13 +17,17 @@ use std::path::PathBuf;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::ids::{MachineTag, MemberId, SeatId};
 use tallyguard_protocol::order::{Action, OrderRefused};
+use tallyguard_protocol::parking::PARKING_LEVEL;
 use tallyguard_protocol::status::{CellView, SeatState, SeatView};
 use tallyguard_serve::logging::say;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
+
+pub type Hook<'a> = &'a (dyn Fn(&Cell, &SeatConfig) -> Result<()> + Sync);
 
 pub struct Rollout<'a> {
     pub mesh: &'a MeshDir,
@@ -36,7 +41,9 @@ pub struct Rollout<'a> {
     /// For each permit, and for each node to come back.
     pub timeout: Duration,
     /// Installs the release on the seat's machine, and restarts its node.
-    pub hook: &'a (dyn Fn(&Cell, &SeatConfig) -> Result<()> + Sync),
+    pub hook: Hook<'a>,
+    /// Restarts the seat's keeper.
+    pub keeper_hook: Option<Hook<'a>>,
 }
 
 /// Marks a failure for which the release may be to blame, so that no other cell gets it.
@@ -51,9 +58,7 @@ impl Rollout<'_> {
         let review = Leader::of(cell.clone(), self.timeout)?.review()?;
         let mut left = Vec::new();
         for seen in &review.view.seats {
-            let is_revoked =
-                review.view.revoked_machines.contains(&MachineTag::new(seen.seat.machine));
-            if !seen.retired && !is_revoked && !exists(&self.mark(cell, seen.seat.id, "done"))? {
+            if is_in_use(&review.view, seen) && !exists(&self.mark(cell, seen.seat.id, "done"))? {
                 // One that was cut off comes first, and the leader last, so that it hands over once.
                 let is_begun = exists(&self.mark(cell, seen.seat.id, "begun"))?;
                 left.push((
@@ -99,11 +104,45 @@ impl Rollout<'_> {
                     left.len() - at - 1
                 ));
             }
-            anyhow::Ok(())
+            self.keeper_hook.map_or(Ok(()), |hook| self.restart_keepers(cell, hook, has_stopped))
         };
         roll()
             .inspect_err(|why| _ = has_stopped.fetch_or(why.is::<Unwell>(), SeqCst))
             .with_context(|| format!("cell {} is not done", cell.name))
+    }
+
+    /// Keepers go last, so that a bad release finds the old ones to park with. One that stops ends any
+    /// member that is parked with it, so the cell must be healthy before each.
+    fn restart_keepers(&self, cell: &Cell, hook: Hook, has_stopped: &AtomicBool) -> Result<()> {
+        let mut leader = Leader::of(cell.clone(), self.timeout)?;
+        let view = leader.review()?.view;
+        let seats = view.seats.iter().filter(|seen| is_in_use(&view, seen)).map(|it| it.seat.id);
+        for seat in seats.take_while(|_| !has_stopped.load(SeqCst)) {
+            let (config, done) = (cell.seat(seat)?, self.mark(cell, seat, "keeper"));
+            if exists(&done)? {
+                continue;
+            }
+            let level = leader.view_when(|review| trouble(&review.view, seat))?.level;
+            hook(cell, config).context(Unwell(seat))?;
+            if level >= PARKING_LEVEL {
+                self.await_keeper(config).context(Unwell(seat))?;
+            }
+            replace_file(&done, &[], false)?;
+            say(format_args!("cell {}: seat {seat} has a new keeper", cell.name));
+        }
+        Ok(())
+    }
+
+    fn await_keeper(&self, seat: &SeatConfig) -> Result<()> {
+        let (line, started) = (SeatLine::open(seat), Instant::now());
+        while let Some(left) = self.timeout.checked_sub(started.elapsed()) {
+            let reply = line.ask(&AdminRequest::Parking, left);
+            match reply.believe_because("a host can take its own keeper away in any case") {
+                Ok(AdminReply::Parking(parking)) if parking.has_keeper => return Ok(()),
+                _ => std::thread::sleep(LOOK_EVERY / 10),
+            }
+        }
+        bail!("its node has no keeper that it can use")
     }
 
     /// Returns the seat's new member, once the cell is healthy again.
@@ -204,6 +243,10 @@ pub fn cells(mesh: &MeshDir, among: &[String], canary: Option<&str>) -> Result<(
 
 fn seen(view: &CellView, seat: SeatId) -> Option<&SeatView> {
     view.seats.iter().find(|seen| seen.seat.id == seat)
+}
+
+fn is_in_use(view: &CellView, seen: &SeatView) -> bool {
+    !seen.retired && !view.revoked_machines.contains(&MachineTag::new(seen.seat.machine))
 }
 
 fn has_its_place(seen: &SeatView) -> bool {

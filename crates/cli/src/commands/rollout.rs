@@ -11,7 +11,8 @@ use std::time::Duration;
 use tallyguard_ops::asking::attendance::Attendance;
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::files::config::{Name, SeatConfig};
-use tallyguard_ops::rollout::{self, Rollout};
+use tallyguard_ops::rollout::{self, Hook, Rollout};
+use tallyguard_serve::logging::say;
 
 /// Roll a release over the nodes of every cell, with a canary, and a permit for each voter.
 ///
@@ -45,6 +46,10 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS", env = "TALLYGUARD_TIMEOUT")]
     #[arg(default_value = "60", value_parser = seconds)]
     timeout: Duration,
+    /// A program that restarts one machine's keeper, and gets the same three arguments. It is run for
+    /// each seat once all of the cell's nodes are done.
+    #[arg(long, value_name = "PROGRAM")]
+    keeper_hook: Option<OsString>,
     /// Only list the seats that are still to do, in their order.
     #[arg(long)]
     dry_run: bool,
@@ -60,8 +65,19 @@ pub fn run(args: Args, output: OutputMode) -> Result<()> {
     let Args { name, security_version, soak, cells_at_once, timeout, .. } = args;
     let (signer, hook) =
         (args.signer.load(&mesh)?, &|cell: &_, seat: &_| run_hook(&args.hook, cell, seat));
-    let rollout =
-        Rollout { mesh: &mesh, signer, name, security_version, soak, cells_at_once, timeout, hook };
+    let restart_keeper = |cell: &_, seat: &_| run_hook(args.keeper_hook.as_slice(), cell, seat);
+    let keeper_hook = args.keeper_hook.is_some().then_some::<Hook>(&restart_keeper);
+    let rollout = Rollout {
+        mesh: &mesh,
+        signer,
+        name,
+        security_version,
+        soak,
+        cells_at_once,
+        timeout,
+        hook,
+        keeper_hook,
+    };
     let Attendance { present, missing } =
         Attendance::of(all, timeout)?.ask(|cell, _| rollout.seats_left(cell))?;
     if !args.dry_run {
@@ -69,6 +85,9 @@ pub fn run(args: Args, output: OutputMode) -> Result<()> {
             missing.check().context("the canary does not answer; choose another with --canary")?;
         }
         rollout.run(&canary, &Vec::from_iter(present[1..].iter().map(|(cell, _)| cell.clone())))?;
+        if keeper_hook.is_none() {
+            say(format_args!("before you raise a floor, run this again with --keeper-hook"));
+        }
     }
     let rows = present.iter().map(|(cell, seats)| [cell.name.to_string(), format!("{seats:?}")]);
     let text = table(["CELL", if args.dry_run { "SEATS TO DO" } else { "SEATS DONE NOW" }], rows);

@@ -1,7 +1,7 @@
 //! The operator's pages, run command for command. Programs write throughout, and no write may fail.
 
 use crate::support::rehearsal::{Rehearsal, assert_rehearsed, blocks};
-use crate::support::{Signal, descendants, signal};
+use crate::support::{Signal, descendants, eventually, signal};
 use serde_json::Value;
 
 pub const RUNBOOKS: &str = "runbooks.md";
@@ -11,7 +11,36 @@ pub const BALANCE: &str = r#"echo '{"op": "get", "key": "balance"}' | kv host-1 
 pub const BOOT: &str = r#"kv host-1 account-1 || echo "refused with exit code $?""#;
 
 pub fn under_load(steps: impl FnOnce(&mut Rehearsal)) {
-    let (mut operator, _) = Rehearsal::set_up();
+    with_load(Rehearsal::set_up().0, steps);
+}
+
+/// For the runbooks that depend on the manual's layout.
+fn on_six_seats(steps: impl FnOnce(&mut Rehearsal)) {
+    with_load(six_seats().0, steps);
+}
+
+/// The set-up page waits only for the voters.
+fn six_seats() -> (Rehearsal, String) {
+    let (mut operator, printed) = Rehearsal::set_up_six_seats();
+    await_the_margin(&mut operator);
+    (operator, printed)
+}
+
+fn await_the_margin(operator: &mut Rehearsal) -> Value {
+    status_when(operator, "a voter could fail after a zone", |status| {
+        status["healthy"] == true && status["cells"][0]["failures_tolerated_after_zone"] == 1
+    })
+}
+
+#[track_caller]
+fn status_when(operator: &mut Rehearsal, what: &str, holds: impl Fn(&Value) -> bool) -> Value {
+    eventually(what, || {
+        let printed = operator.shell("tallyguard status --json || true");
+        Some(serde_json::from_str(&printed).unwrap()).filter(&holds)
+    })
+}
+
+fn with_load(mut operator: Rehearsal, steps: impl FnOnce(&mut Rehearsal)) {
     let load = operator.load();
     steps(&mut operator);
     operator.assert_kept(&load.stop_unharmed());
@@ -35,9 +64,22 @@ fn every_heading_with_commands_is_rehearsed_here() {
 
 #[test]
 fn set_up_ends_with_a_program_that_keeps_its_state() {
-    let (mut operator, printed) = Rehearsal::set_up();
+    let (mut operator, printed) = six_seats();
     assert_says(&printed, &["signed 1000 manifests", r#""value":"100""#, "is live in cell main"]);
-    assert_eq!(of_nodes(&operator.status(), "state"), ["voter"; 3]);
+    status_when(&mut operator, "one seat is a spare", |status| {
+        let count = |state| of_nodes(status, "state").iter().filter(|&it| it == state).count();
+        (count("voter"), count("spare")) == (5, 1)
+    });
+}
+
+#[test]
+fn the_manuals_cell_outlives_a_zone_and_a_later_loss() {
+    on_six_seats(|operator| {
+        operator.shell("lose() { stop node-$1 keeper; stop node-$1 node; }; lose 1; lose 4");
+        status_when(operator, "the spare votes", |status| status["failures_tolerated"] == 1);
+        operator.shell("lose 2");
+        assert_says(&operator.shell(BALANCE), &[r#""value":"100""#]);
+    });
 }
 
 #[test]
@@ -55,8 +97,7 @@ fn a_node_stops_with_a_permit() {
 #[test]
 fn seats_are_added_taken_over_and_removed() {
     under_load(|operator| {
-        operator.turn_to(RUNBOOKS, "Enrol a machine").rest();
-        operator.turn_to(RUNBOOKS, "Add a spare").rest();
+        operator.add_spare(4, "north");
         operator.shell("stop node-3 node; tallyguard status --wait; start node-3 node");
         assert_eq!(operator.status()["nodes"][3]["state"], "voter");
 
@@ -68,8 +109,18 @@ fn seats_are_added_taken_over_and_removed() {
         );
 
         operator.add_spare(6, "west");
-        operator.turn_to(RUNBOOKS, "Change the number of voters").rest();
+        operator.shell("tallyguard order voters 5; tallyguard status --wait");
         assert_eq!(operator.status()["failures_tolerated"], 2);
+    });
+}
+
+#[test]
+fn the_manuals_cell_grows_to_seven_voters() {
+    on_six_seats(|operator| {
+        operator.turn_to(RUNBOOKS, "Enrol a machine").rest();
+        operator.turn_to(RUNBOOKS, "Add a spare").rest();
+        operator.turn_to(RUNBOOKS, "Change the number of voters").rest();
+        status_when(operator, "three voters may fail", |status| status["failures_tolerated"] == 3);
     });
 }
 
@@ -85,6 +136,19 @@ fn nodes_are_upgraded_and_the_old_release_is_shut_out() {
             until tallyguard status | grep 'is below the node floor'; do sleep 0.1; done
             tallyguard status --wait --timeout 2 || echo \"exit $?\"";
         assert_says(&operator.shell(downgrade), &["exit 3"]);
+    });
+}
+
+#[test]
+fn the_manuals_cell_is_upgraded_with_its_spare_and_keepers() {
+    on_six_seats(|operator| {
+        operator.fetch_new_release().turn_to(RUNBOOKS, "Upgrade the nodes").rest();
+        status_when(operator, "every node is new, and can park", |status| {
+            of_nodes(status, "security_version") == [2; 6]
+                && of_nodes(status, "has_keeper") == [true; 6]
+        });
+        operator.turn_to(RUNBOOKS, "Upgrade the platforms").rest();
+        await_the_margin(operator);
     });
 }
 
@@ -365,7 +429,11 @@ fn a_release_is_rolled_over_two_cells() {
         operator.turn_to(RUNBOOKS, "Upgrade the nodes of many cells").rest();
         let has_rolled =
             || (of_nodes(&operator.status(), "security_version") == [2; 6]).then_some(());
-        crate::support::eventually("every node shows the new version", has_rolled);
+        eventually("every node shows the new version", has_rolled);
+
+        // No node may use a keeper that is below the floor.
+        operator.shell("tallyguard order node-floor 2 --all-cells --yes");
+        status_when(operator, "every node can park", |it| of_nodes(it, "has_keeper") == [true; 6]);
     });
 }
 
@@ -402,6 +470,17 @@ fn a_lost_majority_is_recovered() {
 
     // A supervisor that was started to recover now joins the successor.
     operator.turn_to(RUNBOOKS, "Stop a node").rest();
+}
+
+#[test]
+fn the_checklist_brings_the_manuals_cell_back_with_its_margin() {
+    let (mut operator, _) = six_seats();
+    let load = operator.load();
+    load.progress(50);
+    operator.turn_to(RECOVERY, "Rehearse the loss").rest();
+    operator.turn_to(CHECKLIST, "The steps").rest();
+    assert_eq!(await_the_margin(&mut operator)["cells"][0]["view"]["generation"], 1);
+    operator.assert_kept(&load.stop());
 }
 
 #[test]

@@ -12,6 +12,17 @@ use tempfile::TempDir;
 const DONE: &str = "-- the block has ended --";
 pub const LOADED: [&str; 3] = ["account-2", "account-300", "account-999"];
 
+/// What turns the manual's five voters and a spare into three voters.
+const TO_THREE_SEATS: [(&str, &str); 4] = [
+    ("{1..6}", "{1..3}"),
+    ("node-{1..4}", "node-{1..2}"),
+    (
+        "list_seat 3 north\nlist_seat 4 east; list_seat 5 west; list_seat 6 north",
+        "list_seat 3 north",
+    ),
+    ("cell define --voters 5\n", "cell define --voters 3\n"),
+];
+
 /// The headings of a page in `docs/operate` that have commands, each with its blocks.
 pub fn sections(page: &str) -> Vec<(String, VecDeque<String>)> {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/operate").join(page);
@@ -56,6 +67,8 @@ pub struct Rehearsal {
     /// Takes the place of `127.0.0.`, so that rehearsals share no address.
     network: String,
     blocks: VecDeque<String>,
+    /// Applied to every command.
+    edits: &'static [(&'static str, &'static str)],
     /// Where [`Self::load`] and [`Self::assert_kept`] launch programs.
     pub host: &'static str,
     dir: TempDir,
@@ -64,8 +77,18 @@ pub struct Rehearsal {
 
 impl Rehearsal {
     /// Runs the whole set-up page, and returns what its last block printed too.
+    pub fn set_up_six_seats() -> (Self, String) {
+        Self::set_up_with(&[])
+    }
+
+    /// The same with half the processes, for a test that needs no more than three seats.
     pub fn set_up() -> (Self, String) {
+        Self::set_up_with(&TO_THREE_SEATS)
+    }
+
+    fn set_up_with(edits: &'static [(&str, &str)]) -> (Self, String) {
         let (mut rehearsal, mut printed) = (Self::with_binary(Path::new(BINARY)), String::new());
+        rehearsal.edits = edits;
         rehearsal.blocks =
             sections("operations.md").into_iter().flat_map(|(_, blocks)| blocks).collect();
         while !rehearsal.blocks.is_empty() {
@@ -74,7 +97,7 @@ impl Rehearsal {
         (rehearsal, printed)
     }
 
-    /// An empty directory, with this `tallyguard` on the path.
+    /// An empty directory, with this `tallyguard` on the path. The pages are run for three seats.
     pub fn with_binary(binary: &Path) -> Self {
         static STARTED: AtomicU32 = AtomicU32::new(0);
         let (_slot, dir) = (Slot::take(), tempfile::tempdir().unwrap());
@@ -90,8 +113,15 @@ impl Rehearsal {
             "set -eu -o pipefail; trap 'tail -n 5 */*.log >&2 || true; kill -KILL 0' EXIT",
         );
 
-        let mut rehearsal =
-            Self { shell, network, blocks: VecDeque::new(), host: "host-1", dir, _slot };
+        let mut rehearsal = Self {
+            shell,
+            network,
+            blocks: VecDeque::new(),
+            edits: &TO_THREE_SEATS,
+            host: "host-1",
+            dir,
+            _slot,
+        };
         rehearsal.shell(include_str!("../../../../../deploy/rehearsal.sh"));
         rehearsal
     }
@@ -127,6 +157,7 @@ impl Rehearsal {
     #[track_caller]
     pub fn shell(&mut self, commands: &str) -> String {
         let commands = commands.replace("127.0.0.", &self.network);
+        let commands = self.edits.iter().fold(commands, |it, (old, new)| it.replace(old, new));
         std::fs::write(self.path("block.sh"), &commands).unwrap();
         self.shell.write_line(&format!("source ./block.sh < /dev/null; echo '{DONE}'"));
         let mut printed = String::new();
