@@ -36,7 +36,7 @@ fn upgrade(operator: &mut Rehearsal, cell: &str, seats: &str) {
     let (tools, runbook) =
         (blocks(PAGE, "Upgrade the nodes"), blocks(RUNBOOKS, "Upgrade the nodes"));
     let commands = format!("{}{}{}", tools[0], runbook[0], runbook[1]);
-    let commands = commands.replace("in 1 2 3", &format!("in {seats}"));
+    let commands = commands.replace("in {1..6}", &format!("in {seats}"));
     operator.shell(&format!("export TALLYGUARD_CELL={cell}\n{commands}unset TALLYGUARD_CELL"));
 }
 
