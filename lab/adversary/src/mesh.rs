@@ -100,11 +100,12 @@ impl HostileMesh {
         seat.start()
     }
 
-    /// Returns once the node has gone, or has had 10 s. It must be a [`crate::test_node`].
+    /// Returns once that launch has gone, or has had 10 s. It must be a [`crate::test_node`].
     pub fn panic(&self, node: usize) -> Result<()> {
-        let (seat, began) = (&self.nodes()[node], std::time::Instant::now());
-        seat.process().map_or(Ok(()), |process| crate::test_node::panic_now(&process))?;
-        while seat.pid().is_some() && began.elapsed() < Duration::from_secs(10) {
+        let (process, began) = (self.process(node)?, std::time::Instant::now());
+        crate::test_node::panic_now(&process)?;
+        let runs = || self.nodes()[node].pid() == Some(process.enclave.pid());
+        while runs() && began.elapsed() < Duration::from_secs(10) {
             std::thread::sleep(Duration::from_millis(1));
         }
         Ok(())

@@ -8,7 +8,6 @@ use anyhow::Result;
 use rand::seq::SliceRandom;
 use rustix::process::Signal;
 use std::time::{Duration, Instant};
-use tallyguard_adversary::mesh::NodeDisk;
 use tallyguard_ops::in_parallel;
 use tallyguard_protocol::status::SeatState;
 
@@ -127,7 +126,6 @@ impl OwnMesh {
             self.read_usage();
             let ends = in_parallel(victims, |&node| match kind {
                 FaultKind::NodeStop { .. } => mesh.nodes()[node].stop(),
-                FaultKind::NodePanic { .. } => mesh.panic(node),
                 _ => {
                     mesh.kill(node);
                     Ok(())
@@ -135,9 +133,12 @@ impl OwnMesh {
             });
             ends.into_iter().collect::<Result<()>>()?;
             span.wait_out();
-            return self.restart(victims, disk);
+            return self.restart(victims, |node| mesh.restart(node, disk));
         }
         match kind {
+            FaultKind::NodePanic { .. } => {
+                return self.restart(&Vec::from_iter(running()), |node| mesh.panic(node));
+            }
             FaultKind::NodePause { .. } => {
                 let _paused = running().map(|node| mesh.pause(node)).collect::<Result<Vec<_>>>()?;
                 span.wait_out();
@@ -165,10 +166,14 @@ impl OwnMesh {
         Ok(Duration::ZERO)
     }
 
-    fn restart(&self, victims: &[usize], disk: NodeDisk) -> Result<Duration> {
+    fn restart(
+        &self,
+        victims: &[usize],
+        how: impl Fn(usize) -> Result<()> + Sync,
+    ) -> Result<Duration> {
         let rejoins = in_parallel(victims, |&node| {
             let began = Instant::now();
-            self.hostile.restart(node, disk)?;
+            how(node)?;
             while !self.has_its_place(node) && began.elapsed() < REJOIN_TIMEOUT {
                 std::thread::sleep(POLL);
             }

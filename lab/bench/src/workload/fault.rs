@@ -40,7 +40,6 @@ pub enum FaultKind {
         target: Target,
         #[serde(default = "one")]
         count: usize,
-        for_s: Seconds,
     },
     NodePause {
         target: Target,
@@ -201,10 +200,11 @@ impl FaultKind {
     /// How long it lasts. Clones of a program have no end: one of them stays.
     pub fn length(&self) -> Duration {
         match *self {
-            Self::ProgramClone { .. } | Self::CellGrowth { .. } => Duration::ZERO,
+            Self::ProgramClone { .. } | Self::CellGrowth { .. } | Self::NodePanic { .. } => {
+                Duration::ZERO
+            }
             Self::NodeKill { for_s, .. }
             | Self::NodeStop { for_s, .. }
-            | Self::NodePanic { for_s, .. }
             | Self::NodePause { for_s, .. }
             | Self::NodeIsolate { for_s, .. }
             | Self::NodeClone { for_s, .. }
@@ -248,7 +248,7 @@ impl FaultKind {
     pub fn restart_disk(&self) -> Option<NodeDisk> {
         match *self {
             Self::NodeKill { disk, .. } | Self::NodeStop { disk, .. } => Some(disk),
-            Self::ZoneOutage { .. } | Self::NodePanic { .. } => Some(NodeDisk::Kept),
+            Self::ZoneOutage { .. } => Some(NodeDisk::Kept),
             _ => None,
         }
     }
