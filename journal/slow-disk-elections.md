@@ -48,8 +48,25 @@ time that they report for a sync, but a spare seldom syncs, and its host can lie
 
 Its test took the order of launches for the order of seats, so with some seeds it watched the wrong spare. It now sorts them, and plants the old rule.
 
+## One estimate for the timeouts
+
+At first only elections used a majority's round trip. Now a wait for another member's answer is a `Timeout`: the old constant, and a number of round trips.
+That covers the repeats of a submission, catching up, the start of a snapshot, handovers, doubts, a permit's roll call and orders through a follower.
+
+| Each way | Messages for ten boots' submissions, with constants | Now |
+|---|---|---|
+| No delay | 10 | 10 |
+| 10 ms | 80 | 50 |
+| 20 ms | 120 | 10 |
+| 45 ms | 260 | 10 |
+| 100 ms | 510 | 10 |
+
+The estimate misses up to 20 ms, since an echo waits for a heartbeat, which explains the second row. The other timeouts' gains were not measured.
+
 ## What is left
 
 - While a cell still has voters of release 0.4, those hold their ballots, and the new ones no longer allow for it. An upgrade on slow disks can have slow elections.
 - The waits after which a voter counts as out of touch keep their own estimate, of the heartbeats' jitter. A steady round trip should not lengthen them, since
-  writes wait on them. The other timeouts are still constants.
+  writes wait on them. The other waits for silence do not depend on distance either.
+- Some waits for answers stay constant. A status ends its roll call after 500 ms, since probes and tools count on that. A launch that is no member yet has
+  no estimate. A round's repeats double by themselves.

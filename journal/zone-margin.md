@@ -13,4 +13,6 @@ could vote after each zone's loss, with at most a minority in any zone. It needs
 
 A test freezes a zone of a cell of five voters and a spare, waits for the spare's vote, and kills another voter. No call fails.
 
-The manual's rehearsal still has three seats. Its runbooks and about thirty files of tests name them.
+The manual's rehearsal and runbooks have five voters and a spare. Five tests run them as written: the set-up, a zone's loss and a later one, an
+upgrade, growth to seven voters, and the recovery's checklist. The other tests that start from the set-up page shrink it to three seats by four
+replacements of text, since twice the processes in each would slow CI and show nothing more.
