@@ -10,6 +10,7 @@
 //! A leader could hold up all else while nobody submits. So a voter that waits for it in an idle
 //! cell makes an empty submission, which no leader can commit without all that came before.
 
+use crate::consensus::TICK;
 use crate::round_trip::{RoundTrip, Timeout};
 use crate::state::{State, Submission};
 use std::collections::BTreeMap;
@@ -147,7 +148,7 @@ impl LeaderWatch {
     }
 
     pub fn doubts(&self, now: Duration) -> bool {
-        now < self.doubt_ends || self.handover_ticks >= HANDOVER.ticks_at(self.round_trip)
+        now < self.doubt_ends || TICK * self.handover_ticks as u32 >= HANDOVER.at(self.round_trip)
     }
 
     /// The races do not start afresh, or two hostile nodes could hand over to each other for ever.

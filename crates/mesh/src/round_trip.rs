@@ -2,7 +2,6 @@
 //!
 //! Waits for a heartbeat do not use it, since heartbeats come just as often over a long link.
 
-use crate::consensus::TICK;
 use std::time::Duration;
 use tallyguard_protocol::planted::Bug;
 
@@ -34,9 +33,5 @@ pub(crate) struct Timeout {
 impl Timeout {
     pub fn at(self, RoundTrip(round_trip): RoundTrip) -> Duration {
         Duration::from_millis(self.millis) + round_trip * self.round_trips
-    }
-
-    pub fn ticks_at(self, round_trip: RoundTrip) -> usize {
-        (self.at(round_trip).as_millis() / TICK.as_millis()) as usize
     }
 }

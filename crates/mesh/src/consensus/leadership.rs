@@ -1,7 +1,7 @@
 //! Giving up on a leader, and choosing the next.
 
-use super::Consensus;
 use super::translate::{member_id, raft_id};
+use super::{Consensus, TICK};
 use crate::round_trip::{RoundTrip, Timeout};
 use raft::eraftpb::{Message, MessageType};
 use raft::{INVALID_ID, StateRole};
@@ -23,7 +23,7 @@ impl Consensus {
         let earlier_ticks = if raft.election_elapsed > 1 { self.silent_ticks } else { 0 };
         self.silent_ticks = earlier_ticks + usize::from(silence_counts);
         if raft.state == StateRole::Leader {
-            if raft.election_elapsed >= HANDOVER.ticks_at(self.election.round_trip) {
+            if TICK * raft.election_elapsed as u32 >= HANDOVER.at(self.election.round_trip) {
                 raft.abort_leader_transfer();
             }
             // The library's own check for a majority would end the term.

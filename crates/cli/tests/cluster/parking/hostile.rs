@@ -4,6 +4,7 @@ use super::{all_can_park, assert_kept, column, load, pids, signal_together};
 use crate::support::{Local, Program, Signal, copy_files, eventually, freeze, run, signal};
 use std::fs;
 use std::os::unix::fs::FileExt;
+use std::time::Duration;
 use tallyguard_adversary::disk::Snapshot;
 use tallyguard_adversary::test_node;
 use tallyguard_dev::LocalNode;
@@ -124,6 +125,7 @@ fn a_node_that_has_parked_or_ended_confirms_no_read_and_acks_no_write() {
 
         assert_eq!(read("--timeout=2").code, Some(3), "it {last_act}");
         assert_serves_nobody(&mesh);
+        assert!(node.status(Duration::from_secs(1)).is_err(), "it {last_act}, and still answers");
         assert!(node.pid().is_some());
     }
 }
