@@ -5,6 +5,7 @@ use rustix::io::Errno;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -56,6 +57,29 @@ impl DirSync {
 impl AsFd for DirSync {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.0.as_fd()
+    }
+}
+
+/// A file that has no name left. It keeps its room on the disk until that is freed, or it is dropped.
+#[derive(Debug)]
+pub struct RemovedFile {
+    file: File,
+    size: u64,
+}
+
+impl RemovedFile {
+    pub fn size(&self) -> u64 {
+        self.size
+    }
+
+    /// Cuts up to so many `bytes` from its end. Even none counts as a change to sync.
+    pub fn free(&mut self, bytes: u64) -> io::Result<()> {
+        self.size = self.size.saturating_sub(bytes);
+        self.file.set_len(self.size)
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.file.sync_all()
     }
 }
 
@@ -217,6 +241,17 @@ impl Dir {
 
     pub fn remove(&self, name: &str) -> io::Result<()> {
         Ok(rustix::fs::unlinkat(self, plain(name)?, AtFlags::empty())?)
+    }
+
+    /// Like [`Self::remove`]. Returns the file if it is a regular one that may be written, and has
+    /// no other name, which could be somebody's backup.
+    pub fn remove_and_hold(&self, name: &str) -> io::Result<Option<RemovedFile>> {
+        let opened = rustix::fs::openat(self, plain(name)?, WARY | OFlags::WRONLY, Mode::empty());
+        self.remove(name)?;
+        Ok(opened.ok().map(File::from).and_then(|file| {
+            let found = file.metadata().ok().filter(|it| it.is_file() && it.nlink() == 0)?;
+            Some(RemovedFile { file, size: found.len() })
+        }))
     }
 
     pub fn remove_if_present(&self, name: &str) -> io::Result<()> {

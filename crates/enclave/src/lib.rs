@@ -14,7 +14,7 @@ mod dir;
 mod process;
 pub mod stand_in;
 
-pub use dir::{Dir, DirLock, DirSync, FileId};
+pub use dir::{Dir, DirLock, DirSync, FileId, RemovedFile};
 pub use process::is_launched_process;
 pub use stand_in::StandIn;
 

@@ -10,7 +10,7 @@ use tallyguard_protocol::planted::Size;
 
 /// About 2 MB either way.
 const PIECE_SHARDS: Size = Size { usual: 32, shrunk: 1 };
-const PIECE_ROWS: Size = Size { usual: 16 << 10, shrunk: 1 };
+pub(crate) const PIECE_ROWS: Size = Size { usual: 16 << 10, shrunk: 1 };
 /// Only a forged cache has a larger shard, and each part of a snapshot might have to search it.
 const MAX_CACHED_SHARD: usize = 4096;
 
@@ -24,7 +24,7 @@ pub struct RecordUpdate {
     pub(crate) in_use: Arc<()>,
 }
 
-/// One frame of a file of records. Each is decoded by itself, so a reader can use every core.
+/// One frame of a file of records. Each is decoded by itself, so a reader can use several cores.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum RecordPiece {
     /// The next of a map's shards. Its checkpoint says how many frames the file has.

@@ -94,8 +94,8 @@ impl HostileMesh {
         seat.kill();
         match disk {
             NodeDisk::Kept => {}
-            NodeDisk::Old => self.old_disks.lock().unwrap()[node].restore(&seat.data_dir)?,
-            NodeDisk::Empty => Snapshot::default().restore(&seat.data_dir)?,
+            NodeDisk::Old => self.old_disks.lock().unwrap()[node].swap_in(&seat.data_dir)?,
+            NodeDisk::Empty => Snapshot::default().swap_in(&seat.data_dir)?,
         }
         seat.start()
     }

@@ -1,5 +1,6 @@
 //! The joiner's side of a snapshot that it builds from the records on its old disk.
 
+use crate::bulk_work::threads_for_shards;
 use crate::message::{SnapshotHints, SnapshotId, SnapshotOutline, SnapshotPatch, WINDOW};
 use crate::patches::{CachedPart, SnapshotTask, Work};
 use crate::state::{Row, State};
@@ -46,7 +47,8 @@ impl CachedSnapshot {
 
     /// Begins another part, if the window has room.
     pub fn next_task(&mut self, cache: &mut VolumeMap<Row>) -> Option<SnapshotTask> {
-        if self.next >= self.total || self.open.len() >= WINDOW.get() {
+        let window = WINDOW.get().min(threads_for_shards(self.total));
+        if self.next >= self.total || self.open.len() >= window {
             return None;
         }
         let numbers = self.part_from(self.next);

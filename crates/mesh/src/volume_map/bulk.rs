@@ -1,9 +1,9 @@
 //! Millions of changes at once, for a node that reads its disk and has nothing else to do yet.
 
 use super::{SHARD_ROWS, Shard, VolumeMap, split_off};
+use crate::bulk_work::threads_for_shards;
 use tallyguard_protocol::ids::VolumeId;
 
-const MAX_THREADS: usize = 8;
 /// Fewer are not worth a thread, so a simulation starts none.
 const SHARDS_OF_A_THREAD: usize = 64;
 
@@ -33,7 +33,7 @@ fn map_in_parallel<T: Send, R: Send>(
     shards: &mut [T],
     work: impl Fn(usize, &mut T) -> R + Sync,
 ) -> Vec<R> {
-    let size = shards.len().div_ceil(MAX_THREADS).max(SHARDS_OF_A_THREAD);
+    let size = shards.len().div_ceil(threads_for_shards(shards.len())).max(SHARDS_OF_A_THREAD);
     let work_on = |first: usize, share: &mut [T]| -> Vec<R> {
         (first..).zip(share).map(|(number, shard)| work(number, shard)).collect()
     };

@@ -4,7 +4,6 @@ use super::names::LogFileName;
 use rustix::fs::{AtFlags, OFlags, StatxFlags, fcntl_setfl, fstatvfs, statx};
 use std::fs::File;
 use std::io::{self, Write};
-use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 use tallyguard_enclave::{Dir, DirSync, FileId};
 
@@ -15,8 +14,6 @@ const LARGEST_SECTOR: u64 = 64 << 10;
 
 /// Between the steps of a big write, so that the log's own syncs seldom queue behind one.
 const GENTLE_PAUSE: Duration = Duration::from_micros(500);
-/// Freeing a gigabyte at once holds up the disk's other syncs for tens of milliseconds.
-const FREEING_STEP: u64 = 16 << 20;
 
 /// Makes a file that `fill` writes whole blocks to, and syncs it and its name.
 /// A failure leaves nothing behind to fill the disk.
@@ -84,26 +81,6 @@ fn write_gently(mut file: &File, step: &[u8]) -> io::Result<()> {
     file.write_all(step)?;
     std::thread::sleep(GENTLE_PAUSE);
     Ok(())
-}
-
-/// Removes a file that may be large, while the log goes on.
-pub fn remove_gently(dir: &Dir, name: &str) -> io::Result<()> {
-    let shorten = || {
-        let file = dir.open(name)?;
-        let (id, metadata) = (FileId::of(&file)?, file.metadata()?);
-        // Another name for it may be somebody's backup. A hole takes no time to free.
-        let size =
-            if metadata.nlink() == 1 { metadata.len().min(metadata.blocks() * 512) } else { 0 };
-        for steps in (1..size / FREEING_STEP).rev() {
-            dir.shorten(name, id, steps * FREEING_STEP)?;
-            file.sync_all()?;
-            std::thread::sleep(10 * GENTLE_PAUSE);
-        }
-        io::Result::Ok(())
-    };
-    // Whatever is left goes at once.
-    shorten().ok();
-    dir.remove(name)
 }
 
 /// A file that the log rests on. Syncs go on succeeding after it is deleted, so it must be checked.

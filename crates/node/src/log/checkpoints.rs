@@ -3,6 +3,7 @@
 use super::Loggable;
 use super::blocks::{RequiredFile, create_file, sync_names, write_large};
 use super::format::{CheckpointPiece, FileCipher, Frame, FramePosition, Layout, LogKeys};
+use super::freeing::remove_large;
 use super::names::LogFileKind;
 use super::note::{LogNote, NotedCheckpoint, hash_all};
 use super::record_files::{PendingRecords, RecordFiles};
@@ -76,13 +77,13 @@ impl<R: Loggable> Checkpointer<R> {
             let CheckpointJob { number, checkpoint, start, replaces, awaited } = job;
             let (written, noted) = write(&dir, &keys, number, checkpoint, &mut files, awaited)?;
             note.start_from(&dir, noted, start);
-            dir.remove(&keys.name(LogFileKind::Checkpoint, number - 1).to_string())?;
+            remove_large(&dir, [keys.name(LogFileKind::Checkpoint, number - 1)], awaited)?;
             // Or a power cut could bring it back, to pass for the log if this one is damaged.
             if awaited {
                 sync_names(&dir.prepare_sync()?)?;
             }
             files.remove_replaced(&dir, &keys, awaited)?;
-            replaces.into_iter().try_for_each(|segment| recycler.recycle(segment))?;
+            recycler.recycle(replaces, awaited)?;
             Ok(written)
         };
         let thread = spawn_background("log checkpoints", move || {

@@ -9,10 +9,9 @@ use super::note::hash_all;
 use serde::de::DeserializeOwned;
 use std::io::{self, ErrorKind};
 use tallyguard_enclave::Dir;
+use tallyguard_mesh::bulk_work::threads_for_pieces;
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::wire::{self, Format, Malformed};
-
-const MAX_READERS: usize = 8;
 
 pub struct OpenedCheckpoint<R> {
     /// The pieces of its files of records, and then its own.
@@ -121,7 +120,7 @@ impl<'a> FrameReader<'a> {
         }
     }
 
-    /// It may be a gigabyte, and a rejoin waits for it, so each core reads a share.
+    /// It may be a gigabyte, and a rejoin waits for it, so several threads each read a share.
     fn record_file<R: DeserializeOwned + Send>(
         &self,
         name: LogFileName,
@@ -142,7 +141,8 @@ impl<'a> FrameReader<'a> {
             };
             share.iter().map(read).collect::<Result<Vec<_>, NoFrame>>()
         };
-        let threads = std::thread::available_parallelism()?.get().min(MAX_READERS);
+        let threads =
+            std::thread::available_parallelism()?.get().min(threads_for_pieces(found.len()));
         std::thread::scope(|scope| {
             let shares = found.chunks(found.len().div_ceil(threads).max(1));
             let readers: Vec<_> = shares.map(|share| scope.spawn(|| read(share))).collect();

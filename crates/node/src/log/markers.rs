@@ -4,7 +4,7 @@
 //! its machine. A log that was copied in, or left by a node that had the directory before, has
 //! none that fits.
 
-use super::blocks::remove_gently;
+use super::freeing::remove_gently;
 use super::names::{CellLabel, LogFileKind, LogFileName};
 use std::collections::HashSet;
 use std::io::{self, ErrorKind};
@@ -52,7 +52,7 @@ impl SeatMarker {
             files.into_iter().partition(|file| marked.contains(&launch(file)));
         // The markers go last, so that the next launch can finish what a crash cuts short.
         ours.sort_by_key(|file| file.kind == LogFileKind::Owner);
-        ours.iter().try_for_each(|file| remove_gently(dir, &file.to_string()))?;
+        remove_gently(dir, ours)?;
         Ok(others)
     }
 }

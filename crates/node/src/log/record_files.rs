@@ -4,8 +4,9 @@
 //! file takes in those before it that are not much larger. So there are few files, and a record
 //! that does not change is written again only once a quarter of all the records have.
 
-use super::blocks::{RequiredFile, create_file, remove_gently, write_large};
+use super::blocks::{RequiredFile, create_file, write_large};
 use super::format::{FileCipher, Frame, LogKeys, RecordFile};
+use super::freeing::remove_large;
 use super::names::LogFileKind;
 use super::note::hash_all;
 use serde::Serialize;
@@ -13,12 +14,11 @@ use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
 use tallyguard_enclave::Dir;
+use tallyguard_mesh::bulk_work::threads_for_records;
 use tallyguard_protocol::ids::VolumeId;
 
 /// Each file holds over this many times as many records as the next.
 const RATIO: usize = 4;
-/// While the log waits, this many pieces are encoded and sealed ahead of the disk, each on a thread.
-const SEALERS: usize = 6;
 /// Larger than a checkpoint's, since all that changes meanwhile is in memory twice.
 const WRITE_STEP: usize = 256 << 10;
 
@@ -98,7 +98,9 @@ impl RecordFiles {
         let name = keys.name(LogFileKind::Records, number);
         let (cipher, mut pieces) = (keys.cipher(name), Vec::new());
         let file = create_file(dir, name, |file| {
-            pieces = write_pieces(file, &cipher, source.pieces(volumes.as_deref()), awaited)?;
+            let sealers = if awaited { threads_for_records(source.volumes()) } else { 1 };
+            let unsealed = source.pieces(volumes.as_deref());
+            pieces = write_pieces(file, &cipher, unsealed, sealers, awaited)?;
             Ok(())
         })?;
         self.stored.push(WrittenRecords {
@@ -142,24 +144,24 @@ impl RecordFiles {
 
     /// Call once a checkpoint that names [`Self::list`] is durable.
     pub fn remove_replaced(&mut self, dir: &Dir, keys: &LogKeys, awaited: bool) -> io::Result<()> {
-        let remove = if awaited { Dir::remove } else { remove_gently };
-        let name = |number| keys.name(LogFileKind::Records, number).to_string();
-        self.replaced.drain(..).try_for_each(|number| remove(dir, &name(number)))
+        let name = |number| keys.name(LogFileKind::Records, number);
+        remove_large(dir, self.replaced.drain(..).map(name), awaited)
     }
 }
 
-/// Returns the hash of each.
+/// So many `sealers` each encode and seal a piece ahead of the disk. Returns the hash of each piece.
 fn write_pieces<R: Serialize + Send>(
     file: &File,
     cipher: &FileCipher,
     pieces: impl Iterator<Item = R>,
+    sealers: usize,
     awaited: bool,
 ) -> io::Result<Vec<blake3::Hash>> {
     std::thread::scope(|scope| {
         let (mut pieces, mut sealing, mut written) =
             ((0..).zip(pieces), VecDeque::new(), Vec::new());
         let mut free: Vec<Frame> = Vec::new();
-        free.resize_with(if awaited { SEALERS } else { 1 }, Frame::default);
+        free.resize_with(sealers, Frame::default);
         loop {
             for (mut frame, (number, piece)) in free.drain(..).zip(&mut pieces) {
                 sealing.push_back(std::thread::Builder::new().spawn_scoped(scope, move || {

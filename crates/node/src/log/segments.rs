@@ -7,6 +7,7 @@
 
 use super::blocks::{self, AlignedBuffer, BLOCK, RequiredFile, sync_data, sync_names};
 use super::format::{FileCipher, LogKeys};
+use super::freeing::remove_large;
 use super::names::{LogFileKind, LogFileName};
 use super::sealed_blocks::{Edge, SegmentCipher};
 use crate::threads::spawn;
@@ -68,11 +69,11 @@ pub struct Recycler {
 }
 
 impl Recycler {
-    pub fn recycle(&self, Segment { name, file, .. }: Segment) -> io::Result<()> {
-        match file.map(|file| self.spent.try_send((name, file))) {
-            Some(Ok(())) => Ok(()),
-            _ => self.dir.remove(&name.to_string()),
-        }
+    pub fn recycle(&self, segments: Vec<Segment>, awaited: bool) -> io::Result<()> {
+        let surplus = segments.into_iter().filter_map(|Segment { name, file, .. }| {
+            file.is_none_or(|file| self.spent.try_send((name, file)).is_err()).then_some(name)
+        });
+        remove_large(&self.dir, surplus, awaited)
     }
 }
 

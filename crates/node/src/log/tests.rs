@@ -230,23 +230,6 @@ fn a_long_log_keeps_few_files_open_and_a_checkpoint_clears_them_all() {
 }
 
 #[test]
-fn a_large_file_is_freed_in_steps_unless_it_has_another_name() {
-    const SIZE: usize = 40 << 20;
-    let scratch = tempfile::tempdir().unwrap();
-    let (dir, path) = (Dir::at(scratch.path()).unwrap(), scratch.path().join("large"));
-    for has_backup in [false, true] {
-        fs::write(&path, vec![1; SIZE]).unwrap();
-        if has_backup {
-            fs::hard_link(&path, scratch.path().join("backup")).unwrap();
-        }
-        let open = File::open(&path).unwrap();
-        blocks::remove_gently(&dir, "large").unwrap();
-        assert!(!path.exists());
-        assert_eq!(open.metadata().unwrap().len() == SIZE as u64, has_backup);
-    }
-}
-
-#[test]
 fn a_background_checkpoint_keeps_the_records_that_shared_its_group() {
     let mut log = Written::honest();
     let append = |sequence_number| LogJob::Append {

@@ -44,6 +44,14 @@ impl Snapshot {
         self.0.iter().try_for_each(|(name, bytes)| fs::write(dir.join(name), &**bytes))
     }
 
+    /// Like [`Self::restore`], for a directory that nothing has open. It stands for a disk of its own,
+    /// so freeing the old files must not stall the disk that the other nodes share here.
+    pub fn swap_in(&self, dir: &Path) -> io::Result<()> {
+        fs::create_dir_all(dir)?;
+        tallyguard_node::log::remove_gently(&tallyguard_enclave::Dir::at(dir)?, file_names(dir)?)?;
+        self.restore(dir)
+    }
+
     /// Damages each file where it first adds to `earlier`, which may be empty.
     ///
     /// If a write that began after `earlier` has been acked, this hits every copy of that write or
