@@ -111,7 +111,24 @@ impl Relay {
                 let slot = self.table.find(tag).expect("it is waiting");
                 self.copy_if_late(slot, now, out);
                 self.routes.cells[cell].hedging.review_later(tag, Duration::ZERO, now);
+                self.probe_if_quiet(cell, at, now, out);
             }
+        }
+    }
+
+    /// Between far zones a node holds many requests, and no copy can win soon. So if it has gone
+    /// quiet and misses a probe too, they need not each wait until they are late.
+    fn probe_if_quiet(&mut self, cell: usize, at: usize, now: Instant, out: &mut impl RelayLinks) {
+        let path = &self.routes.cells[cell].paths[at];
+        let (link, upstream) = (path.link, &self.routes.links[path.link]);
+        if upstream.role != UpstreamRole::Gateway
+            && path.expected > LEAST_MARGIN
+            && upstream.can_be_probed()
+            && upstream.quiet_for(now) >= LEAST_MARGIN / 2
+        {
+            self.routes.probe(link, now, out);
+            let relief = self.routes.links[link].overdue_at().map(|at| (at, link, LEAST_MARGIN));
+            self.routes.cells[cell].hedging.reliefs.extend(relief);
         }
     }
 
@@ -352,8 +369,8 @@ impl Relay {
         self.wake_at = now;
     }
 
-    /// Copies all that an ejected link holds. The newest go first, in case the budget runs out:
-    /// they cover their programs' older writes.
+    /// Copies all that an ejected or silent link holds. The newest go first, in case the budget runs
+    /// out: they cover their programs' older writes.
     fn relieve(
         &mut self,
         route: Route,
@@ -364,7 +381,10 @@ impl Relay {
     ) {
         // A link that still speaks is left to finish its handshakes.
         let is_silent = self.routes.links[link].is_overdue(now);
-        let Some(path) = self.routes.path(route, link).filter(|it| it.is_ejected()) else { return };
+        let Some(path) = self.routes.path(route, link).filter(|it| it.is_ejected() || is_silent)
+        else {
+            return;
+        };
         let held = self.table.select(|entry| {
             let is_its = |it: Attempt| {
                 it.link == link

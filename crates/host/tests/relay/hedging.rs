@@ -48,6 +48,17 @@ fn requests_stay_in_the_zone_with_no_hedges_until_its_voters_fail() {
 }
 
 #[test]
+fn between_far_zones_a_frozen_voters_requests_do_not_each_wait_until_they_are_late() {
+    let mut network = Network::new(NODE, &[FAR, NEAR, FAR, FAR, NEAR], ms(22), GATEWAY_RATE);
+    network.run(ms(2000));
+    network.freeze([1, 4], true);
+    network.run(ms(300));
+    // Late after 36 ms, and then 42 ms to a far voter and back.
+    let slow = network.ends.waits.iter().filter(|&&wait| wait >= ms(75)).count() as u64;
+    assert!(slow < GATEWAY_RATE * 15 / 1000, "{slow} writes, of up to {:?}", network.wait_at(1.0));
+}
+
+#[test]
 fn an_agent_finds_the_gateways_of_its_zone_and_holds_few_others() {
     let mut round_trips = [FAR; 12];
     round_trips[7] = NEAR;

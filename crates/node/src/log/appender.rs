@@ -1,12 +1,14 @@
 //! Puts a run's frames into its segments. Each frame is synced before the next is written.
 
 use super::blocks::{AlignedBuffer, BLOCK, RequiredFile};
+use super::doubling::Doubling;
 use super::format::{Frame, FramePosition, Layout};
 use super::note::LogNote;
 use super::sealed_blocks::{Label, PART_LEN, double};
 use super::segments::{LogSizes, MAX_SPENT, Segment, Stock};
 use serde::Serialize;
 use std::io;
+use std::time::Instant;
 use tallyguard_protocol::wire;
 
 const NO_RECORDS: &[()] = &[];
@@ -23,6 +25,7 @@ pub struct Appender {
     is_closed: bool,
     /// The bytes in one copy of the last frame of records.
     last_size: u64,
+    doubling: Doubling,
     whole_frame: Frame,
     contents: Vec<u8>,
     blocks: AlignedBuffer,
@@ -46,6 +49,7 @@ impl Appender {
             next,
             is_closed: true,
             last_size: 0,
+            doubling: Doubling::new(Instant::now()),
             whole_frame: Frame::default(),
             contents: Vec::new(),
             blocks: AlignedBuffer::default(),
@@ -117,7 +121,9 @@ impl Appender {
             }
             Layout::Blocks => {
                 self.last_size = self.encode(records);
-                if self.last_size <= self.sizes.largest_doubled {
+                if self.last_size <= self.sizes.largest_doubled
+                    && self.doubling.affords(self.last_size)
+                {
                     self.write_twice()?;
                     self.note.add_frame(&self.contents);
                     self.is_closed = false;
@@ -180,7 +186,7 @@ impl Appender {
         let cipher = &written(&self.segments, 0).block_cipher;
         cipher.seal(first, &self.contents, &mut both[..copy as usize]);
         double(both);
-        self.put_blocks()?;
+        self.put_blocks(self.size_from(0))?;
         self.next.frame += 1;
         Ok(())
     }
@@ -195,7 +201,7 @@ impl Appender {
             let segment = written(&self.segments, 0);
             let size = rest.next_multiple_of(segment.sector).min(self.room()) as usize;
             segment.block_cipher.seal(first, &self.contents, self.blocks.dirty(size));
-            self.put_blocks()?;
+            self.put_blocks(0)?;
             first.index += (size / BLOCK) as u32;
         }
         self.next.frame += 1;
@@ -208,10 +214,13 @@ impl Appender {
         self.sizes.segment - sector - self.next.offset.max(sector)
     }
 
-    fn put_blocks(&mut self) -> io::Result<()> {
+    /// `doubled` is the size of the second copy among them.
+    fn put_blocks(&mut self, doubled: u64) -> io::Result<()> {
         let (segment, blocks) = (written(&self.segments, 0), self.blocks.blocks());
         let offset = self.next.offset.max(segment.sector);
+        let began = Instant::now();
         segment.put(blocks, offset)?;
+        self.doubling.note(doubled, began, Instant::now());
         self.next.offset = offset + blocks.len() as u64;
         Ok(())
     }

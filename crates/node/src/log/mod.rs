@@ -9,6 +9,7 @@ mod block_reader;
 mod blocks;
 mod checkpoints;
 mod damage;
+mod doubling;
 mod end_file;
 mod format;
 mod frame_reader;
