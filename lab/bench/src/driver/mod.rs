@@ -19,6 +19,7 @@ use mio::{Events, Poll};
 use program::{Program, Sealed};
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
+use std::hint::black_box;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tallyguard_host::Agents;
@@ -34,6 +35,7 @@ use tallyguard_sdk::TICK;
 const TURN: Duration = Duration::from_micros(200);
 /// A thread that is behind still reads its sockets after this many arrivals.
 const ARRIVALS_PER_TURN: usize = 1024;
+const HEARD_AT_ONCE: usize = 128;
 const BOOT_TIMEOUT: Duration = Duration::from_secs(30);
 /// A program whose write has waited this long sends only one request in this time, much as the SDK
 /// does. Otherwise a dead cell's requests would fill the agent that all cells share here.
@@ -173,8 +175,14 @@ impl<'a> Driver<'a> {
         self.agents.turn(clock.instant(self.now), |_, _, envelope| envelope.write(&mut received));
         self.follow_recoveries();
         let mut unread = &received[..];
-        while let Some(envelope) = Envelope::read(&mut unread)? {
-            self.hear(envelope)?;
+        let mut envelopes = std::iter::from_fn(|| Envelope::read(&mut unread).transpose());
+        while let batch = envelopes.by_ref().take(HEARD_AT_ONCE).collect::<Result<Vec<_>, _>>()?
+            && !batch.is_empty()
+        {
+            let slots = batch.iter().filter_map(|it| Some(self.calls.get_mut(it.tag)?.slot));
+            let slots = slots.collect();
+            self.prefetch(slots);
+            batch.into_iter().try_for_each(|envelope| self.hear(envelope))?;
         }
         received.clear();
         self.received = received;
@@ -190,11 +198,17 @@ impl<'a> Driver<'a> {
         let Some(elapsed) = self.start.and_then(|start| self.now.checked_sub(start)) else {
             return Ok(());
         };
-        for _ in 0..ARRIVALS_PER_TURN {
-            let Some(arrival) = self.traffic.take(elapsed) else { break };
-            self.arrive(arrival, elapsed - arrival.at)?;
-        }
-        Ok(())
+        let due = std::iter::from_fn(|| self.traffic.take(elapsed));
+        let arrivals = Vec::from_iter(due.take(ARRIVALS_PER_TURN));
+        self.prefetch(arrivals.iter().map(|arrival| self.slots[&arrival.program]).collect());
+        arrivals.into_iter().try_for_each(|arrival| self.arrive(arrival, elapsed - arrival.at))
+    }
+
+    /// Pulls these programs into the cache. Only in loops this short do the misses overlap.
+    fn prefetch(&self, slots: Vec<usize>) {
+        let programs = || slots.iter().map(|&slot| &self.programs[slot]);
+        programs().for_each(Program::touch);
+        programs().for_each(|program| _ = black_box(program.waits_since()));
     }
 
     fn arrive(&mut self, Arrival { program, ask, .. }: Arrival, late: Duration) -> Result<()> {

@@ -2,6 +2,7 @@
 
 use crate::fleet::{Home, Intent};
 use std::collections::VecDeque;
+use std::hint::black_box;
 use std::time::Duration;
 use tallyguard_protocol::frame::{Answer, Session};
 use tallyguard_protocol::ids::{Digest, Mac};
@@ -53,6 +54,12 @@ impl Program {
             sent: 0,
             acked: 0,
         }
+    }
+
+    /// Reads each of its lines of memory.
+    pub fn touch(&self) {
+        let caller = self.session.as_ref().map(|session| *session.caller());
+        black_box((caller, self.stopped_at, self.number, self.acked, self.unscored.len()));
     }
 
     pub fn take_write(&mut self, intent: Intent) {

@@ -8,6 +8,8 @@ use std::ops::Range;
 use std::time::Duration;
 use tallyguard_protocol::timing::Timing;
 
+const SORTED_AT_ONCE: usize = 256;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Fate {
     Acked,
@@ -41,6 +43,8 @@ pub struct Score {
     timeout: Duration,
     /// Each host's reads and its writes, for each cell.
     by_host: Vec<Vec<[Waits; 2]>>,
+    /// Not yet in `by_host`. They go there together, so that the misses of the cache overlap.
+    unsorted: Vec<(Home, bool, Duration)>,
 }
 
 impl Score {
@@ -52,6 +56,7 @@ impl Score {
             failed: 0,
             timeout,
             by_host: vec![vec![Default::default(); cells]; hosts],
+            unsorted: Vec::new(),
         }
     }
 
@@ -76,9 +81,18 @@ impl Score {
             }
         };
         tally.second(offset.as_secs() as usize).record(wait);
-        self.by_host[home.host][home.cell][usize::from(intent.is_write)].record(wait);
+        self.unsorted.push((home, intent.is_write, wait));
+        if self.unsorted.len() == SORTED_AT_ONCE {
+            self.sort_by_host();
+        }
         if intent.is_write {
             self.results.note_write(SlowCall { at: offset, wait, late: intent.late });
+        }
+    }
+
+    fn sort_by_host(&mut self) {
+        for (home, is_write, wait) in self.unsorted.drain(..) {
+            self.by_host[home.host][home.cell][usize::from(is_write)].record(wait);
         }
     }
 
@@ -96,6 +110,7 @@ impl Score {
     }
 
     pub fn finish(mut self) -> FleetResults {
+        self.sort_by_host();
         let mut all = CellTallies::default();
         self.results.cells.iter().for_each(|cell| all.merge(cell));
         for (host, is_write) in self.by_host.iter().flat_map(|it| [(it, false), (it, true)]) {
