@@ -46,7 +46,7 @@ impl CachedSnapshot {
 
     /// Begins another part, if the window has room.
     pub fn next_task(&mut self, cache: &mut VolumeMap<Row>) -> Option<SnapshotTask> {
-        if self.next >= self.total || self.open.len() >= WINDOW.get() {
+        if self.next >= self.total || self.open.len() >= crate::knob(0, WINDOW.get()) {
             return None;
         }
         let numbers = self.part_from(self.next);

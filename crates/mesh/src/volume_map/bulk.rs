@@ -33,7 +33,7 @@ fn map_in_parallel<T: Send, R: Send>(
     shards: &mut [T],
     work: impl Fn(usize, &mut T) -> R + Sync,
 ) -> Vec<R> {
-    let size = shards.len().div_ceil(MAX_THREADS).max(SHARDS_OF_A_THREAD);
+    let size = shards.len().div_ceil(crate::knob(1, MAX_THREADS)).max(SHARDS_OF_A_THREAD);
     let work_on = |first: usize, share: &mut [T]| -> Vec<R> {
         (first..).zip(share).map(|(number, shard)| work(number, shard)).collect()
     };

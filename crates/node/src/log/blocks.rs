@@ -73,7 +73,7 @@ pub fn sync_names(names: &DirSync) -> io::Result<()> {
 
 /// Writes at full speed if the log stands still meanwhile, and otherwise `step` bytes at a time.
 pub fn write_large(mut file: &File, blocks: &[u8], step: usize, awaited: bool) -> io::Result<()> {
-    match awaited {
+    match awaited && tallyguard_mesh::knob(3, 0) == 0 {
         true => file.write_all(blocks),
         false => blocks.chunks(step).try_for_each(|step| write_gently(file, step)),
     }
@@ -103,6 +103,13 @@ pub fn remove_gently(dir: &Dir, name: &str) -> io::Result<()> {
     };
     // Whatever is left goes at once.
     shorten().ok();
+    if let pause @ 1.. = tallyguard_mesh::knob(4, 0) {
+        let names = dir.prepare_sync()?;
+        dir.remove(name)?;
+        names.sync()?;
+        std::thread::sleep(Duration::from_millis(pause as u64));
+        return Ok(());
+    }
     dir.remove(name)
 }
 

@@ -142,7 +142,7 @@ impl<'a> FrameReader<'a> {
             };
             share.iter().map(read).collect::<Result<Vec<_>, NoFrame>>()
         };
-        let threads = std::thread::available_parallelism()?.get().min(MAX_READERS);
+        let threads = std::thread::available_parallelism()?.get().min(tallyguard_mesh::knob(1, MAX_READERS));
         std::thread::scope(|scope| {
             let shares = found.chunks(found.len().div_ceil(threads).max(1));
             let readers: Vec<_> = shares.map(|share| scope.spawn(|| read(share))).collect();

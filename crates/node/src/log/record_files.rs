@@ -159,7 +159,7 @@ fn write_pieces<R: Serialize + Send>(
         let (mut pieces, mut sealing, mut written) =
             ((0..).zip(pieces), VecDeque::new(), Vec::new());
         let mut free: Vec<Frame> = Vec::new();
-        free.resize_with(if awaited { SEALERS } else { 1 }, Frame::default);
+        free.resize_with(if awaited { tallyguard_mesh::knob(2, SEALERS) } else { 1 }, Frame::default);
         loop {
             for (mut frame, (number, piece)) in free.drain(..).zip(&mut pieces) {
                 sealing.push_back(std::thread::Builder::new().spawn_scoped(scope, move || {
