@@ -3,9 +3,6 @@
 //! More would end a rejoin only a moment sooner, and meanwhile take every core from the writes. A
 //! low priority does not prevent that: Linux may weigh it only against threads of the same session.
 
-use crate::stored_records::PIECE_ROWS;
-use crate::volume_map::SHARD_ROWS;
-
 /// One thread gets through this many in under half a second.
 const RECORDS_OF_A_THREAD: usize = 1 << 20;
 const FEWEST_THREADS: usize = 2;
@@ -13,13 +10,4 @@ const MOST_THREADS: usize = 8;
 
 pub fn threads_for_records(records: usize) -> usize {
     (records / RECORDS_OF_A_THREAD).clamp(FEWEST_THREADS, MOST_THREADS)
-}
-
-/// For a file of records that has so many frames.
-pub fn threads_for_pieces(pieces: usize) -> usize {
-    threads_for_records(pieces.saturating_mul(PIECE_ROWS.usual))
-}
-
-pub(crate) fn threads_for_shards(shards: usize) -> usize {
-    threads_for_records(shards.saturating_mul(SHARD_ROWS.usual))
 }

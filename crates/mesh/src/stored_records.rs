@@ -1,6 +1,7 @@
 //! A large cell's records lie in files of their own, so that a checkpoint holds only those that
 //! have changed since the last such file.
 
+use crate::bulk_work::threads_for_records;
 use crate::state::Row;
 use crate::volume_map::{Shard, VolumeMap};
 use serde::{Deserialize, Serialize};
@@ -10,9 +11,14 @@ use tallyguard_protocol::planted::Size;
 
 /// About 2 MB either way.
 const PIECE_SHARDS: Size = Size { usual: 32, shrunk: 1 };
-pub(crate) const PIECE_ROWS: Size = Size { usual: 16 << 10, shrunk: 1 };
+const PIECE_ROWS: Size = Size { usual: 16 << 10, shrunk: 1 };
 /// Only a forged cache has a larger shard, and each part of a snapshot might have to search it.
 const MAX_CACHED_SHARD: usize = 4096;
+
+/// How many read a file of records that has so many frames.
+pub fn threads_for_pieces(pieces: usize) -> usize {
+    threads_for_records(pieces.saturating_mul(PIECE_ROWS.usual))
+}
 
 /// What the files of records must hold before any later checkpoint is written.
 #[derive(Debug)]

@@ -1,10 +1,9 @@
 //! The joiner's side of a snapshot that it builds from the records on its old disk.
 
-use crate::bulk_work::threads_for_shards;
 use crate::message::{SnapshotHints, SnapshotId, SnapshotOutline, SnapshotPatch, WINDOW};
 use crate::patches::{CachedPart, SnapshotTask, Work};
 use crate::state::{Row, State};
-use crate::volume_map::{Shard, VolumeMap};
+use crate::volume_map::{Shard, VolumeMap, threads_for_shards};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use tallyguard_protocol::ids::MemberId;

@@ -1,7 +1,7 @@
 //! Millions of changes at once, for a node that reads its disk and has nothing else to do yet.
 
 use super::{SHARD_ROWS, Shard, VolumeMap, split_off};
-use crate::bulk_work::threads_for_shards;
+use crate::bulk_work::threads_for_records;
 use tallyguard_protocol::ids::VolumeId;
 
 /// Fewer are not worth a thread, so a simulation starts none.
@@ -27,6 +27,10 @@ impl<V: Clone + Default + Send + Sync> VolumeMap<V> {
             self.shards.extend(new);
         }
     }
+}
+
+pub(crate) fn threads_for_shards(shards: usize) -> usize {
+    threads_for_records(shards.saturating_mul(SHARD_ROWS.usual))
 }
 
 fn map_in_parallel<T: Send, R: Send>(

@@ -9,7 +9,7 @@ use super::note::hash_all;
 use serde::de::DeserializeOwned;
 use std::io::{self, ErrorKind};
 use tallyguard_enclave::Dir;
-use tallyguard_mesh::bulk_work::threads_for_pieces;
+use tallyguard_mesh::threads_for_pieces;
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::wire::{self, Format, Malformed};
 

@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
 use tallyguard_enclave::Dir;
-use tallyguard_mesh::bulk_work::threads_for_records;
+use tallyguard_mesh::threads_for_records;
 use tallyguard_protocol::ids::VolumeId;
 
 /// Each file holds over this many times as many records as the next.
