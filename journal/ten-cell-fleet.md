@@ -25,3 +25,10 @@ unoptimised and the machine overloaded, so its waits mean nothing.
 |---|---|---|
 | One zone's 20 nodes are killed, and start again | 0 of 999,428 | 0 |
 | One cell is killed and recovered. Its 400 programs boot again. | 65,523, all in that cell | 0 |
+
+## The questions for separate machines
+
+One machine has neither the cores for this load nor a network, so it leaves two questions.
+
+1. What do the write path's packets cost on a network? One cell at Keyhold's load runs in turn with release 0.4 and the skeleton, on 21 machines. Its p99 should be within 1.25 times the skeleton's.
+2. With ten cells, each gateway sends ten packets where it sent one. Is the p99 still within 1.25 times one cell's, and do a zone's power cut and a cell's recovery go as they did in the rehearsal? That takes 90 machines.
