@@ -30,7 +30,7 @@ pub mod waits;
 mod witness;
 pub mod workload;
 
-pub use machine::restart_with_tuned_heap;
+pub use machine::{Cores, restart_with_tuned_heap};
 pub use mesh::{become_gateway, start_proxy};
 pub use options::{Options, Running, StartAt};
 pub use run::run;

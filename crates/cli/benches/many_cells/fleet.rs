@@ -1,21 +1,22 @@
-//! `tallyguard bench`, with its volumes in every cell but the last.
+//! `tallyguard bench` on the running mesh, and the waits of its writes.
 
 use crate::BINARY;
 use anyhow::{Context, Result, ensure};
-use serde_json::Value;
+use serde_json::{Value, json};
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::time::Duration;
-use tallyguard_check::{Call, Op};
+use tallyguard_check::{Call, Op, Outcome};
 use tallyguard_dev::LocalMesh;
-use tallyguard_ops::records::mesh_dir::{CONFIG, PLATFORM_ROOT};
-use tallyguard_ops::records::register::{Home, Register, RegisterEntry};
+use tallyguard_ops::records::mesh_dir::PLATFORM_ROOT;
+use tallyguard_protocol::naming::Tag;
 
 const RUN: &str = "fleet";
 const PROGRAMS_PER_HOST: usize = 20;
-const WRITES_PER_S: u32 = 10_000;
+pub const WRITES_PER_S: u32 = 10_000;
 
 pub struct Fleet {
     bench: Child,
@@ -24,89 +25,102 @@ pub struct Fleet {
 
 pub struct Write {
     pub program: usize,
+    pub tag: Option<Tag>,
     pub start_ns: u64,
-    pub wait_ns: u64,
+    /// None if it failed.
+    pub wait_ns: Option<u64>,
 }
 
 pub fn volume(program: usize) -> String {
     format!("{RUN}-{program}")
 }
 
+/// Each host has its own links, of which one machine can open only so many.
+pub fn hosts(programs: usize) -> usize {
+    (programs / PROGRAMS_PER_HOST).clamp(1, 2000)
+}
+
+/// It ends within the table `fleet`.
+pub fn workload(programs: usize, records: usize, writes_per_s: u32, length: Duration) -> String {
+    let (hosts, seconds) = (hosts(programs), length.as_secs());
+    format!(
+        "name = 'many-cells'\nseed = 41\nwarmup_s = 0\nduration_s = {seconds}\n\
+         mesh = {{ nodes = 5, replicas = 5, zones = 3, dormant_volumes = {records} }}\n\
+         traffic = {{ writes_per_s = {writes_per_s}, reads_per_s = 0, zipf = 0.8 }}\n\
+         [fleet]\nprograms = {programs}\nhosts = {hosts}\n\
+         keys_per_volume = 2\nvalue_bytes = [32, 256]\n"
+    )
+}
+
+/// Plays `workload` on the cells that the directory `view` lists.
+pub fn command(mesh: &LocalMesh, view: &Path, run: &str, workload: &str) -> Result<Command> {
+    let (file, keys) = (view.join("workload.toml"), &mesh.keys().dir);
+    fs::write(&file, workload)?;
+    let mut command = tallyguard_platform::tied_command(BINARY);
+    command.arg("bench").arg(file).args(["--json", "--run", run, "--mesh"]).arg(view);
+    command.arg("--platform-root").arg(keys.join(PLATFORM_ROOT));
+    for root in ["root-1.key", "root-2.key"] {
+        command.arg("--root-key").arg(keys.join(root));
+    }
+    Ok(command)
+}
+
+/// Returns once its log has said `words`.
+pub fn start_until(command: &mut Command, words: &str) -> Result<Child> {
+    let mut bench = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
+    let log = BufReader::new(bench.stderr.take().context("it is piped")?);
+    let mut log = log.lines().map_while(Result::ok).inspect(|line| eprintln!("{line}"));
+    ensure!(log.any(|line| line.contains(words)), "the fleet did not start");
+    std::thread::spawn(move || log.count());
+    Ok(bench)
+}
+
+pub fn report_of(bench: Child) -> Result<Value> {
+    let output = bench.wait_with_output()?;
+    let report = serde_json::from_slice(&output.stdout)?;
+    ensure!(output.status.success(), "the fleet failed: {report}");
+    Ok(report)
+}
+
 impl Fleet {
     /// Returns once every program has booted, and they have begun to write.
-    pub fn start(
-        mesh: &LocalMesh,
-        folder: &Path,
-        programs: usize,
-        length: Duration,
-    ) -> Result<Self> {
-        // Each host has its own links, of which one machine can open only so many.
-        let (hosts, seconds) = ((programs / PROGRAMS_PER_HOST).clamp(1, 2000), length.as_secs());
-        let (workload, history) = (folder.join("workload.toml"), folder.join("history"));
-        fs::write(
-            &workload,
-            format!(
-                "name = 'many-cells'\nseed = 41\nwarmup_s = 2\nduration_s = {seconds}\n\
-                 mesh = {{ nodes = 5, replicas = 5, zones = 3 }}\n\
-                 traffic = {{ writes_per_s = {WRITES_PER_S}, reads_per_s = 0, zipf = 0.8 }}\n\
-                 expect = {{ 'writes.failed' = 0 }}\n\
-                 [fleet]\nprograms = {programs}\nhosts = {hosts}\none_cell_per_host = true\n\
-                 keys_per_volume = 2\nvalue_bytes = [32, 256]\n"
-            ),
-        )?;
-        register(mesh, programs, hosts)?;
-        let mut command = tallyguard_platform::tied_command(BINARY);
-        command.arg("bench").arg(workload).args(["--json", "--run", RUN, "--threads", "8"]);
-        command.arg("--mesh").arg(without_the_last_cell(&mesh.dir().path, folder)?);
-        command.arg("--platform-root").arg(mesh.keys().dir.join(PLATFORM_ROOT));
-        command.arg("--history").arg(&history).stdout(Stdio::piped()).stderr(Stdio::piped());
-        let mut bench = command.spawn()?;
-        let log = BufReader::new(bench.stderr.take().context("it is piped")?);
-        let mut log = log.lines().map_while(Result::ok).inspect(|line| eprintln!("{line}"));
-        ensure!(log.any(|line| line.contains("calls answered")), "the fleet did not start");
-        std::thread::spawn(move || log.count());
-        Ok(Self { bench, history })
+    pub fn start(mesh: &LocalMesh, view: &Path, workload: &str) -> Result<Self> {
+        let (mut command, history) = (command(mesh, view, RUN, workload)?, view.join("history"));
+        command.args(["--threads", "8", "--history"]).arg(&history);
+        Ok(Self { bench: start_until(&mut command, "calls answered")?, history })
     }
 
-    /// Its report, and every write.
-    pub fn finish(self) -> Result<(Value, Vec<Write>)> {
-        let output = self.bench.wait_with_output()?;
-        let (report, mut writes) = (serde_json::from_slice::<Value>(&output.stdout)?, Vec::new());
-        ensure!(output.status.success(), "the fleet failed: {report}");
+    /// Prints its totals, and returns every write.
+    pub fn finish(self) -> Result<Vec<Write>> {
+        let (report, mut writes) = (report_of(self.bench)?, Vec::new());
+        let fields =
+            ["/writes/acked", "/writes/failed", "/violations", "/unbootable", "/fleet_late_p99_ms"];
+        println!("{}", Value::from_iter(fields.map(|it| (&it[1..], json!(report.pointer(it))))));
         for line in BufReader::new(File::open(self.history)?).lines() {
-            if let Call { op: Op::Write { .. }, volume, start_ns, end_ns: Some(end_ns), .. } =
+            if let Call { op: Op::Write { .. }, volume, start_ns, end_ns, outcome, .. } =
                 serde_json::from_str(&line?)?
             {
-                let program = volume[RUN.len() + 1..].parse()?;
-                writes.push(Write { program, start_ns, wait_ns: end_ns - start_ns });
+                let program = volume.split(['-', '@']).nth(1).context("no number")?.parse()?;
+                let wait_ns = end_ns.filter(|_| outcome == Outcome::Ok).map(|end| end - start_ns);
+                writes.push(Write { program, tag: Tag::ending(&volume), start_ns, wait_ns });
             }
         }
-        Ok((report, writes))
+        Ok(writes)
     }
 }
 
-/// The fleet signs its own manifests, but the commands must have a register to keep up to date.
-fn register(mesh: &LocalMesh, programs: usize, hosts: usize) -> Result<()> {
-    let cells = Vec::from_iter(mesh.charters().iter().map(|it| it.body.rules.lineage()));
-    Register::update(&mesh.dir().path, |register| {
-        (0..programs).try_for_each(|program| {
-            let cell = cells[program % hosts % (cells.len() - 1)];
-            register
-                .set(&volume(program), RegisterEntry::new(Home { born_in: cell, kept_by: cell }))
-        })
-    })
+/// A percentile of those `writes` that began `during` that time. A failed one counts as endless.
+pub fn wait_ms<'a>(
+    writes: impl Iterator<Item = &'a Write>,
+    during: &Range<u64>,
+    share: f64,
+) -> f64 {
+    let meant = writes.filter(|it| during.contains(&it.start_ns));
+    percentile_ms(meant.map(|it| it.wait_ns.unwrap_or(u64::MAX)).collect(), share)
 }
 
-fn without_the_last_cell(mesh: &Path, folder: &Path) -> Result<PathBuf> {
-    let (copy, config) = (folder.join("fleets-mesh"), fs::read_to_string(mesh.join(CONFIG))?);
-    fs::create_dir(&copy)?;
-    for entry in fs::read_dir(mesh)? {
-        match entry?.file_name() {
-            name if name == CONFIG => {
-                fs::write(copy.join(name), config.rsplit_once("[[cell]]").context("no cell")?.0)?
-            }
-            name => std::os::unix::fs::symlink(mesh.join(&name), copy.join(name))?,
-        }
-    }
-    Ok(copy)
+pub fn percentile_ms(mut waits_ns: Vec<u64>, share: f64) -> f64 {
+    waits_ns.sort();
+    let at = (waits_ns.len().saturating_sub(1) as f64 * share) as usize;
+    waits_ns.get(at).map_or(f64::NAN, |&ns| (ns / 1000) as f64 / 1e3)
 }

@@ -1,7 +1,7 @@
 //! Which cores the mesh runs on, and which the fleet.
 
 use anyhow::{Result, ensure};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 use tallyguard_ops::Invalid;
 
 #[derive(Debug, Clone)]
@@ -53,9 +53,20 @@ impl Cores {
 
     /// Moves this thread, and so the threads and processes that it goes on to start.
     pub fn enter(&self) -> std::io::Result<()> {
+        self.take(None)
+    }
+
+    /// Moves every thread of another process.
+    pub fn confine(&self, process: u32) -> Result<()> {
+        std::fs::read_dir(format!("/proc/{process}/task"))?.try_for_each(|thread| {
+            Ok(self.take(Pid::from_raw(thread?.file_name().to_string_lossy().parse()?))?)
+        })
+    }
+
+    fn take(&self, thread: Option<Pid>) -> std::io::Result<()> {
         let mut set = CpuSet::new();
         self.0.iter().for_each(|&core| set.set(core));
-        Ok(sched_setaffinity(None, &set)?)
+        Ok(sched_setaffinity(thread, &set)?)
     }
 }
 
