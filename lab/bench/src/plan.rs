@@ -45,7 +45,7 @@ impl Workload {
 
     /// By default each host's programs are dealt over all the cells. Going by the program's number
     /// alone would, with as many cells as zones, keep every cell's programs in one zone.
-    pub(crate) fn cell_of(&self, program: usize, cells: usize) -> usize {
+    pub fn cell_of(&self, program: usize, cells: usize) -> usize {
         let Fleet { programs, hosts, .. } = self.fleet;
         let host = self.host_of(program);
         if self.fleet.one_cell_per_host {

@@ -12,7 +12,6 @@ use std::time::Duration;
 use tallyguard_check::{Call, Op, Outcome};
 use tallyguard_dev::LocalMesh;
 use tallyguard_ops::records::mesh_dir::PLATFORM_ROOT;
-use tallyguard_protocol::naming::Tag;
 
 const RUN: &str = "fleet";
 const PROGRAMS_PER_HOST: usize = 20;
@@ -25,7 +24,6 @@ pub struct Fleet {
 
 pub struct Write {
     pub program: usize,
-    pub tag: Option<Tag>,
     pub start_ns: u64,
     /// None if it failed.
     pub wait_ns: Option<u64>,
@@ -100,9 +98,9 @@ impl Fleet {
             if let Call { op: Op::Write { .. }, volume, start_ns, end_ns, outcome, .. } =
                 serde_json::from_str(&line?)?
             {
-                let program = volume.split(['-', '@']).nth(1).context("no number")?.parse()?;
+                let program = volume[RUN.len() + 1..].parse()?;
                 let wait_ns = end_ns.filter(|_| outcome == Outcome::Ok).map(|end| end - start_ns);
-                writes.push(Write { program, tag: Tag::ending(&volume), start_ns, wait_ns });
+                writes.push(Write { program, start_ns, wait_ns });
             }
         }
         Ok(writes)

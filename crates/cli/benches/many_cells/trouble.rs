@@ -14,13 +14,13 @@ use std::thread::sleep;
 use std::time::{Duration, UNIX_EPOCH};
 use tallyguard_adversary::test_node::trace::monotonic_ns;
 use tallyguard_bench::Cores;
-use tallyguard_ops::volumes::full_names::TaggedCell;
+use tallyguard_bench::workload::Workload;
 use tallyguard_ops::volumes::tagging;
 
 const SPELL: Duration = Duration::from_secs(6);
 /// For the troubled cell to work its backlog off.
 const PAUSE: Duration = Duration::from_secs(2);
-const FLEETS_TIME: Duration = Duration::from_secs(52);
+const FLEETS_TIME: Duration = Duration::from_secs(56);
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// Far more than five nodes can take on the one core that they get.
 const FLOOD_PER_S: u32 = 400_000;
@@ -39,7 +39,6 @@ pub fn measure(folder: &Path, cells: usize, volumes: usize) -> Result<()> {
     others.enter()?;
     let mesh = found(folder, cells)?;
     tagging::tag_local_mesh(mesh.dir(), mesh.signer(), TIMEOUT)?;
-    let tag = TaggedCell::ask(mesh.cell(), TIMEOUT)?.tag;
     let nodes = 0..mesh.nodes().len() / cells;
     for node in &mesh.nodes()[nodes.clone()] {
         cells_core.confine(node.pid().context("a node has stopped")?)?;
@@ -74,8 +73,9 @@ pub fn measure(folder: &Path, cells: usize, volumes: usize) -> Result<()> {
     steps.push(("killed", calm, watch()?));
     mesh.recover_in_place(0, || {})?;
 
-    let writes = fleet.finish()?;
-    let (own, others): (Vec<_>, Vec<_>) = writes.into_iter().partition(|it| it.tag == Some(tag));
+    let (writes, workload) = (fleet.finish()?, Workload::parse(&workload, 1.0)?);
+    let (own, others): (Vec<_>, Vec<_>) =
+        writes.into_iter().partition(|it| workload.cell_of(it.program, cells) == 0);
     ensure!(others.iter().all(|it| it.wait_ns.is_some()), "a write to another cell failed");
     for (trouble, calm, spell) in steps {
         ensure!(others.iter().any(|it| it.start_ns > spell.during.end), "the fleet ended early");
