@@ -7,6 +7,7 @@
 
 use super::UpstreamRole;
 use super::pass::WindowPass;
+use super::table::CLIENT_ROOM;
 use foldhash::HashMap;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -26,6 +27,10 @@ const IN_VAIN_AT_ONCE: f64 = 512.0;
 const IN_VAIN_A_SECOND: f64 = 200.0;
 /// This much of that is only for renewed passes. An answer has paid for any other pass.
 const KEPT_FOR_PASSES: f64 = 128.0;
+/// Prompt replies add this much at most, since a gateway refuses what overflows a client's room.
+const MOST_IN_VAIN_EARNED: f64 = (CLIENT_ROOM * 3 / 4) as f64;
+/// At a gateway, each reply beyond so many a second also pays for a request that was sent in vain.
+const UNPAID_REPLIES_A_SECOND: f64 = 500.0;
 /// A full window still lets one request through this often, since all that it holds may be lost.
 /// Agents are many, so they try less often.
 const NODES_TRICKLE: Duration = Duration::from_millis(100);
@@ -105,7 +110,8 @@ impl RequestWindow {
 
     fn would_be_muted(&self, margin: f64, now: Instant) -> bool {
         self.role == UpstreamRole::Gateway
-            && self.in_vain(now) + margin >= IN_VAIN_AT_ONCE + self.earned(now)
+            && self.in_vain(now) + margin
+                >= IN_VAIN_AT_ONCE + self.earned(now).min(MOST_IN_VAIN_EARNED)
     }
 
     pub fn sent(&mut self, tag: u64, had_pass: bool, at: Instant) {
@@ -145,7 +151,9 @@ impl RequestWindow {
 
     /// Returns how long the reply took, if it is to a request that was queued.
     pub fn replied(&mut self, tag: u64, now: Instant) -> Option<Duration> {
-        self.in_vain = (self.in_vain - 1.0).max(0.0);
+        let rate = self.earned(now) / EARNED_FOR.as_secs_f64();
+        let pays_for = 1.0 - UNPAID_REPLIES_A_SECOND / rate.max(UNPAID_REPLIES_A_SECOND);
+        self.in_vain = (self.in_vain - 1.0 - pays_for).max(0.0);
         let (was_queued, mut took) = (self.tags.contains_key(&tag), None);
         while was_queued && let Some(oldest) = self.queued.pop_front() {
             self.forget(&oldest);

@@ -6,7 +6,7 @@ use crate::rig::{Owned, Rig};
 use crate::{NORTH, SOUTH, leads};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
-use tallyguard_host::relay::{LIFETIME, UpstreamRole};
+use tallyguard_host::relay::{CLIENT_ROOM, LIFETIME, UpstreamRole};
 use tallyguard_protocol::envelope::Envelope;
 use tallyguard_protocol::envelope::Kind::{Busy, Redirect, Reply, Request};
 
@@ -286,4 +286,33 @@ fn a_redirected_request_does_not_spin_while_the_other_link_is_full() {
         assert!(most <= 5, "one was sent {most} times in an instant, at step {step}");
         rig.wait(STEP_MS);
     }
+}
+
+/// An agent that has sent 20,000 requests a second for a while, of which every `refused`th was told "busy".
+fn busy_agent(refused: u64) -> Rig {
+    let mut rig = relay(GATEWAY, 1);
+    for tag in 1..=40_000 {
+        rig.send(0, Request, NORTH, tag);
+        rig.respond(0, |_| if tag % refused == 0 { Busy } else { Reply });
+        rig.wait(u64::from(tag % 20 == 0));
+    }
+    rig.delivered();
+    rig
+}
+
+#[test]
+fn a_busy_agent_queues_no_more_at_a_gateway_than_that_has_room_for() {
+    let mut rig = busy_agent(u64::MAX);
+    (0..2 * CLIENT_ROOM).for_each(|tag| rig.send(tag % 4, Request, NORTH, tag as u64));
+    assert!((CLIENT_ROOM / 2..CLIENT_ROOM).contains(&rig.held()[0]), "{:?}", rig.held());
+    (0..3).for_each(|_| rig.respond(0, |_| Reply));
+    assert_eq!(rig.delivered().iter().filter(|it| it.1 == Reply).count(), 2 * CLIENT_ROOM);
+}
+
+#[test]
+fn refusals_that_replies_have_paid_for_do_not_hold_an_agent_back_later() {
+    let mut rig = busy_agent(4);
+    rig.wait(2000);
+    (0..100).for_each(|tag| rig.send(0, Request, NORTH, tag));
+    assert_eq!(rig.held(), [100]);
 }
