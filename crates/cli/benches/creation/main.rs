@@ -26,7 +26,7 @@ const JOBS: usize = 8;
 const WRITERS: usize = 4000;
 const PHASE: Duration = Duration::from_secs(8);
 /// The fleet must outlast the phases.
-const FLEET_SECONDS: u64 = 45;
+const FLEET_SECONDS: u64 = 36;
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 fn main() -> Result<()> {
@@ -125,7 +125,7 @@ fn start_fleet(mesh: &LocalMesh, folder: &Path) -> Result<Child> {
     std::fs::write(
         &workload,
         format!(
-            "name = 'creation'\nseed = 41\nwarmup_s = 5\nduration_s = {FLEET_SECONDS}\n\
+            "name = 'creation'\nseed = 41\nwarmup_s = 0\nduration_s = {FLEET_SECONDS}\n\
              mesh = {{ nodes = 5, replicas = 5, zones = 3 }}\n\
              traffic = {{ writes_per_s = 10000, reads_per_s = 0, zipf = 0.8 }}\n\
              [fleet]\nprograms = {WRITERS}\nhosts = 200\nkeys_per_volume = 2\n\

@@ -9,13 +9,14 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
+use tallyguard_bench::Cores;
 use tallyguard_check::{Call, Op, Outcome};
 use tallyguard_dev::LocalMesh;
 use tallyguard_ops::records::mesh_dir::PLATFORM_ROOT;
 
 const RUN: &str = "fleet";
 const PROGRAMS_PER_HOST: usize = 20;
-pub const WRITES_PER_S: u32 = 10_000;
+pub const WRITES_OF_A_CELL: usize = 1000;
 
 pub struct Fleet {
     bench: Child,
@@ -39,7 +40,7 @@ pub fn hosts(programs: usize) -> usize {
 }
 
 /// It ends within the table `fleet`.
-pub fn workload(programs: usize, records: usize, writes_per_s: u32, length: Duration) -> String {
+pub fn workload(programs: usize, records: usize, writes_per_s: usize, length: Duration) -> String {
     let (hosts, seconds) = (hosts(programs), length.as_secs());
     format!(
         "name = 'many-cells'\nseed = 41\nwarmup_s = 0\nduration_s = {seconds}\n\
@@ -82,10 +83,15 @@ pub fn report_of(bench: Child) -> Result<Value> {
 
 impl Fleet {
     /// Returns once every program has booted, and they have begun to write.
-    pub fn start(mesh: &LocalMesh, view: &Path, workload: &str) -> Result<Self> {
+    pub fn start(mesh: &LocalMesh, view: &Path, workload: &str, cores: &Cores) -> Result<Self> {
         let (mut command, history) = (command(mesh, view, RUN, workload)?, view.join("history"));
-        command.args(["--threads", "8", "--history"]).arg(&history);
-        Ok(Self { bench: start_until(&mut command, "calls answered")?, history })
+        command.args([&format!("--threads={}", cores.count()), "--history"]).arg(&history);
+        // It would die with a thread that had been started only to place it.
+        let own_cores = Cores::allowed()?;
+        cores.enter()?;
+        let bench = start_until(&mut command, "calls answered")?;
+        own_cores.enter()?;
+        Ok(Self { bench, history })
     }
 
     /// Prints its totals, and returns every write.

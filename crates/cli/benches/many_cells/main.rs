@@ -13,10 +13,12 @@ use serde_json::{Value, json};
 use std::fs;
 use std::path::{Path, PathBuf};
 use tallyguard_adversary::mesh::{HostileMesh, Wiring};
+use tallyguard_bench::Cores;
 use tallyguard_dev::{CellPlan, LocalMesh, LocalOptions};
 use tallyguard_ops::records::mesh_dir::CONFIG;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_tallyguard");
+const GATEWAYS: usize = 3;
 
 fn main() -> Result<()> {
     let mut args = std::env::args().skip(1).filter(|it| it != "--bench");
@@ -31,10 +33,17 @@ fn main() -> Result<()> {
     }
 }
 
+/// Gives `count` of this thread's cores away, to something that would have machines of its own.
+fn set_aside(count: usize) -> Result<Cores> {
+    let (given, kept) = Cores::allowed()?.split(count)?;
+    kept.enter()?;
+    Ok(given)
+}
+
 fn found(folder: &Path, cells: usize) -> Result<HostileMesh> {
     let usual = LocalOptions::new(folder.join("mesh"), BINARY);
     let cells = vec![CellPlan::new(5, 0); cells];
-    HostileMesh::found(LocalOptions { cells, gateways: 3, ..usual }, Wiring::Direct)
+    HostileMesh::found(LocalOptions { cells, gateways: GATEWAYS, ..usual }, Wiring::Direct)
 }
 
 /// A view of the mesh directory whose config lists only so many cells.

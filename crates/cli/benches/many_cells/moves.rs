@@ -1,7 +1,7 @@
 //! Rebalancing onto a new cell, draining one and retiring one.
 
 use crate::fleet::{self, Fleet, Write, wait_ms};
-use crate::{BINARY, compared, first_cells, found};
+use crate::{BINARY, compared, first_cells, found, set_aside};
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 use std::ops::Range;
@@ -13,7 +13,10 @@ use tallyguard_ops::records::register::{Home, Register, RegisterEntry};
 use tallyguard_protocol::ids::Lineage;
 
 /// Each command's waits are compared with those of this long before it.
-const CALM: Duration = Duration::from_secs(8);
+const CALM: Duration = Duration::from_secs(5);
+const FLEETS_CORES: usize = 8;
+const OPERATORS_CORES: usize = 3;
+const SLICE_NS: u64 = 500_000_000;
 const COMMANDS: [&str; 3] = ["rebalance", "drain --cell cell1", "retire --cell cell2 --yes"];
 
 struct Step {
@@ -24,6 +27,7 @@ struct Step {
 }
 
 pub fn measure(folder: &Path, cells: usize, volumes: usize, flags: &[String]) -> Result<()> {
+    let (operators_cores, fleets_cores) = (set_aside(OPERATORS_CORES)?, set_aside(FLEETS_CORES)?);
     let mesh = found(folder, cells + 1)?;
     // The fleet signs its own manifests, but the commands must have a register to keep up to date.
     let lineages = Vec::from_iter(mesh.charters().iter().map(|it| it.body.rules.lineage()));
@@ -34,10 +38,11 @@ pub fn measure(folder: &Path, cells: usize, volumes: usize, flags: &[String]) ->
             register.set(&fleet::volume(program), RegisterEntry::new(home))
         })
     })?;
-    let length = (2 * CALM + Duration::from_secs(2)) * COMMANDS.len() as u32;
-    let workload = fleet::workload(volumes, 0, fleet::WRITES_PER_S, length)
+    let length = 3 * CALM * COMMANDS.len() as u32;
+    let workload = fleet::workload(volumes, 0, cells * fleet::WRITES_OF_A_CELL, length)
         + "one_cell_per_host = true\n[expect]\n'writes.failed' = 0";
-    let fleet = Fleet::start(&mesh, &first_cells(&mesh, cells)?, &workload)?;
+    let fleet = Fleet::start(&mesh, &first_cells(&mesh, cells)?, &workload, &fleets_cores)?;
+    operators_cores.enter()?;
     let take = |command| take_step(command, flags, &mesh.dir().path, volumes);
     let steps = COMMANDS.into_iter().map(take).collect::<Result<Vec<_>>>()?;
     let writes = fleet.finish()?;
@@ -79,7 +84,9 @@ fn describe(Step { command, during, has_moved }: &Step, stays: &[bool], writes: 
     let before = during.start - CALM.as_nanos() as u64..during.start;
     let seconds = (during.end - during.start) as f64 / 1e9;
     let moved = has_moved.iter().filter(|&&it| it).count();
+    let slices = during.clone().step_by(SLICE_NS as usize).map(|start| start..start + SLICE_NS);
     json!({
+        "others_p99_ms_by_half_second": Vec::from_iter(slices.map(|it| (10.0 * of(stays, &it, 0.99)).round() / 10.0)),
         "command": command,
         "moved": moved,
         "per_s": (moved as f64 / seconds).round(),

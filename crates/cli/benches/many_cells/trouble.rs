@@ -3,7 +3,7 @@
 //! Every host has programs in every cell, and all cells share the gateways.
 
 use crate::fleet::{self, Fleet, percentile_ms, wait_ms};
-use crate::{BINARY, compared, first_cells, found};
+use crate::{BINARY, GATEWAYS, compared, first_cells, found, set_aside};
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use std::io::Write;
@@ -13,7 +13,6 @@ use std::process::{Command, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, UNIX_EPOCH};
 use tallyguard_adversary::test_node::trace::monotonic_ns;
-use tallyguard_bench::Cores;
 use tallyguard_bench::workload::Workload;
 use tallyguard_ops::volumes::tagging;
 
@@ -23,7 +22,8 @@ const PAUSE: Duration = Duration::from_secs(2);
 const FLEETS_TIME: Duration = Duration::from_secs(56);
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// Far more than five nodes can take on the one core that they get.
-const FLOOD_PER_S: u32 = 400_000;
+const FLOOD_PER_S: usize = 400_000;
+const FLEETS_CORES: usize = 5;
 const FLOOD_CORES: usize = 3;
 const COMMANDS: [&str; 4] = ["status", "events", "cell cordon", "cell uncordon"];
 
@@ -34,10 +34,10 @@ struct Spell {
 }
 
 pub fn measure(folder: &Path, cells: usize, volumes: usize) -> Result<()> {
-    let (cells_core, others) = Cores::allowed()?.split(1)?;
-    let (floods_cores, others) = others.split(FLOOD_CORES)?;
-    others.enter()?;
+    let (cells_core, floods_cores) = (set_aside(1)?, set_aside(FLOOD_CORES)?);
+    let (gateways_cores, fleets_cores) = (set_aside(GATEWAYS)?, set_aside(FLEETS_CORES)?);
     let mesh = found(folder, cells)?;
+    mesh.gateway_pids().iter().try_for_each(|&it| gateways_cores.confine(it))?;
     tagging::tag_local_mesh(mesh.dir(), mesh.signer(), TIMEOUT)?;
     let nodes = 0..mesh.nodes().len() / cells;
     for node in &mesh.nodes()[nodes.clone()] {
@@ -49,8 +49,13 @@ pub fn measure(folder: &Path, cells: usize, volumes: usize) -> Result<()> {
     flood.args(["--host-disk=none", "--start-at=-", &format!("--threads={FLOOD_CORES}")]);
     let mut flood = fleet::start_until(flood.stdin(Stdio::piped()), "has booted")?;
     floods_cores.confine(flood.id())?;
-    let workload = fleet::workload(volumes / 10, volumes / cells, fleet::WRITES_PER_S, FLEETS_TIME);
-    let fleet = Fleet::start(&mesh, &first_cells(&mesh, cells)?, &workload)?;
+    let workload = fleet::workload(
+        volumes / 10,
+        volumes / cells,
+        cells * fleet::WRITES_OF_A_CELL,
+        FLEETS_TIME,
+    );
+    let fleet = Fleet::start(&mesh, &first_cells(&mesh, cells)?, &workload, &fleets_cores)?;
 
     let watch = || Spell::watch(&mesh.dir().path);
     let watch_a_calm = || {
