@@ -32,3 +32,4 @@ One machine has neither the cores for this load nor a network, so it leaves two 
 
 1. What do the write path's packets cost on a network? One cell at Keyhold's load runs in turn with release 0.4 and the skeleton, on 21 machines. Its p99 should be within 1.25 times the skeleton's.
 2. With ten cells, each gateway sends ten packets where it sent one. Is the p99 still within 1.25 times one cell's, and do a zone's power cut and a cell's recovery go as they did in the rehearsal? That takes 90 machines.
+3. Does a cell with as few coordinators as possible still do well there, with 16 gateways and with 48? One node's packets could be the limit. That takes the first 21 machines again.
