@@ -25,6 +25,8 @@ pub(crate) const UPLINK_TOKENS: usize = 2 * MAX_UPSTREAMS;
 /// More than a cell's whole share of the table.
 const MOST_BACKLOG: usize = 32 << 20;
 const DATAGRAMS_A_TURN: usize = 32;
+/// In an outage an agent tries every gateway, and would otherwise keep a second socket for each.
+const MOST_LANES: usize = 2;
 
 /// The side of a relay that faces its clients.
 pub(crate) trait Downlinks {
@@ -91,10 +93,12 @@ impl Sockets {
     }
 
     fn review_lanes(&mut self, registry: &Registry, now: Instant) {
+        let lanes = self.links.iter().filter_map(|link| link.lane.as_ref());
+        let mut spare_sockets = MOST_LANES - lanes.filter(|lane| lane.has_socket()).count();
         for (id, link) in self.links.iter_mut().enumerate() {
             let token = Token(self.first_token + MAX_UPSTREAMS + id);
             if let Some((lane, stream)) = link.lane.as_mut().zip(link.stream.as_mut())
-                && lane.review(stream, registry, token, now)
+                && lane.review(stream, registry, token, &mut spare_sockets, now)
             {
                 self.unflushed.push(id);
             }

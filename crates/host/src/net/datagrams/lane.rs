@@ -81,6 +81,10 @@ impl DatagramLane {
         true
     }
 
+    pub fn has_socket(&self) -> bool {
+        self.socket.is_some()
+    }
+
     pub fn has_unsent(&self) -> bool {
         !self.unsent.is_empty()
     }
@@ -140,6 +144,7 @@ impl DatagramLane {
         stream: &mut Stream,
         registry: &Registry,
         token: Token,
+        spare_sockets: &mut usize,
         now: Instant,
     ) -> bool {
         if self.deadline().is_some_and(|deadline| deadline <= now) {
@@ -154,7 +159,9 @@ impl DatagramLane {
             self.unanswered.drain(..).for_each(|it| stream.socket.unsent.extend(it.envelope));
             return true;
         }
-        if !self.is_open && self.replies >= self.backoff {
+        let needed = usize::from(!self.has_socket());
+        if !self.is_open && self.replies >= self.backoff && needed <= *spare_sockets {
+            *spare_sockets -= needed;
             (self.replies, self.last_used) = (0, now);
             self.backoff = LONGEST_BACKOFF.min(2 * self.backoff);
             // Without a socket, the link stays on TCP.
