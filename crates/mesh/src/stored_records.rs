@@ -1,6 +1,7 @@
 //! A large cell's records lie in files of their own, so that a checkpoint holds only those that
 //! have changed since the last such file.
 
+use crate::bulk_work::threads_for_records;
 use crate::state::Row;
 use crate::volume_map::{Shard, VolumeMap};
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,11 @@ const PIECE_ROWS: Size = Size { usual: 16 << 10, shrunk: 1 };
 /// Only a forged cache has a larger shard, and each part of a snapshot might have to search it.
 const MAX_CACHED_SHARD: usize = 4096;
 
+/// How many read a file of records that has so many frames.
+pub fn threads_for_pieces(pieces: usize) -> usize {
+    threads_for_records(pieces.saturating_mul(PIECE_ROWS.usual))
+}
+
 /// What the files of records must hold before any later checkpoint is written.
 #[derive(Debug)]
 pub struct RecordUpdate {
@@ -24,7 +30,7 @@ pub struct RecordUpdate {
     pub(crate) in_use: Arc<()>,
 }
 
-/// One frame of a file of records. Each is decoded by itself, so a reader can use every core.
+/// One frame of a file of records. Each is decoded by itself, so a reader can use several cores.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum RecordPiece {
     /// The next of a map's shards. Its checkpoint says how many frames the file has.
