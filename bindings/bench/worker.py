@@ -25,7 +25,7 @@ class Worker:
         self.db: Any = sqlite3.connect(":memory:")
         self.numbers = itertools.count(1)
         self.awaited = tallyguard.aio.Volume(self.volume)
-        self.awaited_db = tallyguard.aio.Connection(self.db)
+        self.awaited_db: tallyguard.aio.Connection
         self.loop = asyncio.new_event_loop()
 
     def step(self, sql: str) -> None:
