@@ -3,7 +3,7 @@
 use crate::message::{SnapshotHints, SnapshotId, SnapshotOutline, SnapshotPatch, WINDOW};
 use crate::patches::{CachedPart, SnapshotTask, Work};
 use crate::state::{Row, State};
-use crate::volume_map::{Shard, VolumeMap};
+use crate::volume_map::{Shard, VolumeMap, threads_for_shards};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use tallyguard_protocol::ids::MemberId;
@@ -46,7 +46,8 @@ impl CachedSnapshot {
 
     /// Begins another part, if the window has room.
     pub fn next_task(&mut self, cache: &mut VolumeMap<Row>) -> Option<SnapshotTask> {
-        if self.next >= self.total || self.open.len() >= WINDOW.get() {
+        let window = WINDOW.get().min(threads_for_shards(self.total));
+        if self.next >= self.total || self.open.len() >= window {
             return None;
         }
         let numbers = self.part_from(self.next);
