@@ -1,6 +1,6 @@
 //! The workstation on which [`tallyguard_succession::install`] puts a signed proposal into effect.
 
-use crate::asking::inquiry::ask_all_until;
+use crate::asking::inquiry::{ask_all_until, with_grace};
 use crate::asking::latest;
 use crate::asking::leader::{Leader, check_level};
 use crate::asking::recovery::Statuses;
@@ -218,14 +218,14 @@ impl Workstation for CellWorkstation<'_> {
         let first = seat_of(proposal, charter.body.bootstrap_node);
         let (mut lacks_parts, started) = (true, Instant::now());
         retry(self.timeout, || {
-            let replies = ask_all_until(self.cell, &request, ANSWER_TIMEOUT, |replies, waited| {
+            let is_enough = with_grace(latest::STRAGGLERS, |replies| {
                 let seats = self.cell.seats.iter().zip(replies).filter(|it| it.1.is_some());
                 let heard = Vec::from_iter(seats.map(|(seat, _)| seat.id));
                 let founders = charter.real_founders().filter(|it| heard.contains(&it.seat));
-                waited >= latest::STRAGGLERS
-                    && first.is_none_or(|first| heard.contains(&first))
+                first.is_none_or(|first| heard.contains(&first))
                     && 2 * founders.count() > charter.body.founders.len()
             });
+            let replies = ask_all_until(self.cell, &request, ANSWER_TIMEOUT, is_enough);
             let mut answers = Vec::new();
             for (seat, reply) in &replies {
                 match reply.believe_because("it is advice, and only a review ends the wait") {

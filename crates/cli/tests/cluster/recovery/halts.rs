@@ -254,6 +254,20 @@ fn late_answers_do_not_hide_the_seats_that_the_config_lacks() {
 }
 
 #[test]
+fn a_seat_that_answers_just_after_a_slow_majority_is_not_taken_for_dark() {
+    let mesh = three_nodes();
+    mesh.sign_a_halt();
+    let _middleman = Middleman::new(&mesh, |seat, request, reply| {
+        let slow = if matches!(request, AdminRequest::Status) { 2000 } else { 0 };
+        let slower = if seat == 0 { 600 } else { 0 };
+        std::thread::sleep(std::time::Duration::from_millis(slow + slower));
+        reply
+    });
+    let said = mesh.operator("recover halt halt.json").ok().stdout;
+    assert!(said.contains("seat 0 says that it has halted"), "{said}");
+}
+
+#[test]
 fn a_halt_is_not_called_done_if_a_node_that_halted_kept_its_seats_to_itself() {
     let mesh = three_nodes();
     mesh.sign_a_halt();

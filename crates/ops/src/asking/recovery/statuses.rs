@@ -1,6 +1,6 @@
 //! What the seats say of their own nodes. Any one host can lie.
 
-use crate::asking::inquiry::{Replies, ask_all_until, ask_for_statuses};
+use crate::asking::inquiry::{Replies, ask_all_until, ask_for_statuses, with_grace};
 use crate::asking::latest;
 use crate::asking::seat_line::SeatLine;
 use crate::asking::unlisted::UnlistedSeats;
@@ -41,12 +41,12 @@ impl Statuses {
     /// Any seat may hold the only memory of a write, so each gets all of `timeout`, unless most of
     /// them have the state.
     pub(super) fn ask_before_a_halt(cell: &Cell, timeout: Duration) -> Self {
-        Self::of(ask_all_until(cell, &AdminRequest::Status, timeout, |replies, waited| {
+        let is_enough = with_grace(STRAGGLERS, |replies| {
             let has_state =
                 |reply: &_| matches!(reply, AdminReply::Status(node) if node.view.is_some());
-            waited >= STRAGGLERS
-                && Hearsay::majority(replies.iter().flatten(), replies.len(), has_state)
-        }))
+            Hearsay::majority(replies.iter().flatten(), replies.len(), has_state)
+        });
+        Self::of(ask_all_until(cell, &AdminRequest::Status, timeout, is_enough))
     }
 
     /// Sends `request` to every seat, and does not wait again for those that were dark.
@@ -56,10 +56,11 @@ impl Statuses {
         request: &AdminRequest,
         timeout: Duration,
     ) -> Vec<(&'a SeatConfig, Hearsay)> {
-        ask_all_until(cell, request, timeout, |replies: &Replies, waited| {
+        let is_enough = with_grace(latest::STRAGGLERS, |replies: &Replies| {
             let mut awaited = cell.seats.iter().zip(replies).filter(|(_, reply)| reply.is_none());
-            waited >= latest::STRAGGLERS && awaited.all(|(seat, _)| self.dark.contains(&seat.id))
-        })
+            awaited.all(|(seat, _)| self.dark.contains(&seat.id))
+        });
+        ask_all_until(cell, request, timeout, is_enough)
     }
 
     /// For a caller that must not take even one slow node for one that has gone.
