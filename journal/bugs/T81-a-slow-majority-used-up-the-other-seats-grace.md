@@ -10,3 +10,6 @@ that came a moment later counted as dark.
 
 **Fix.** A halt and an install now wait as `status` and a plan do: as long again as the majority took, and then the grace.
 Test: `a_seat_that_answers_just_after_a_slow_majority`.
+
+**Of the same kind.** `manifest program` asked each seat once, so an election or a leader that was a second late made it exit 3. It now asks for 3 s before it
+gives up. That is the likely cause of one failure of `a_name_with_data_is_not_new` under load. Test: `a_fix_is_signed_though`.

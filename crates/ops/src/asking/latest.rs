@@ -9,6 +9,7 @@ use crate::files::config::SeatConfig;
 use crate::files::key_memory::KeyMemory;
 use crate::hearsay::Hearsay;
 use crate::records::directory;
+use crate::waiting::retry;
 use crate::{MeshDir, invalid, unavailable};
 use anyhow::Result;
 use std::path::Path;
@@ -23,6 +24,8 @@ use tallyguard_succession::Challenge;
 pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the other seats are waited for, once most have answered.
 pub(crate) const STRAGGLERS: Duration = Duration::from_millis(100);
+/// A cell signs no answer while it changes its leader.
+const ELECTION: Duration = Duration::from_secs(3);
 /// For a cell that may be only slow.
 pub(crate) const SLOW_LINK: Duration = Duration::from_secs(10);
 
@@ -48,6 +51,15 @@ pub(crate) fn check_are_current(mesh: &MeshDir, vouched: &[CellId]) -> Result<()
 /// key's own memory will do, and a line is returned to say so. It will not do for a security fix,
 /// which is how a leaked identity is shut out: another key may have made that recovery.
 pub(crate) fn check_before_pinning(
+    cell: &Cell,
+    signing_key: &Path,
+    is_a_fix: bool,
+    vouched: &[CellId],
+) -> Result<Option<String>> {
+    retry(ELECTION, || check_once_before_pinning(cell, signing_key, is_a_fix, vouched))
+}
+
+fn check_once_before_pinning(
     cell: &Cell,
     signing_key: &Path,
     is_a_fix: bool,

@@ -11,10 +11,13 @@ mod second_founding;
 use super::abandoned::{OTHER, two_cells};
 use super::cut_off::Step;
 use super::{assert_kept, load, three_nodes};
+use crate::middleman::Middleman;
 use crate::support::{BINARY, Local, Outcome, run, tallyguard};
 use std::fs;
 use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tallyguard_ops::files::document::Document;
+use tallyguard_protocol::admin::AdminReply;
 use tallyguard_protocol::founding::Charter;
 use tallyguard_supervisor::supervisor::FirstLaunch;
 
@@ -333,4 +336,19 @@ fn a_fix_that_was_signed_for_one_cell_is_still_not_pinned_to_another_that_is_sil
     };
     fix("v").ok();
     fix("w").fails(3, "a higher security version must not be pinned");
+}
+
+#[test]
+fn a_fix_is_signed_though_each_seat_first_says_that_it_has_no_leader() {
+    let mesh = three_nodes();
+    mesh.sign_volume(&[]);
+    let has_refused = [const { AtomicBool::new(false) }; 3];
+    let _middleman = Middleman::new(&mesh, move |seat, _, reply| match reply {
+        AdminReply::Inspection(_) if !has_refused[seat as usize].swap(true, Relaxed) => {
+            AdminReply::NotLeader
+        }
+        reply => reply,
+    });
+    let what = format!("--name kv --volume v --out m --image {BINARY}");
+    mesh.operator(&format!("manifest program --security-version 2 {what}")).ok();
 }
