@@ -8,6 +8,7 @@ mod dev_time;
 mod enclave;
 mod failure;
 mod launcher;
+mod stopping;
 mod table;
 mod trust;
 

@@ -1,5 +1,6 @@
 //! One connection: who is calling, and the limits on what they send.
 
+use crate::drain::Drain;
 use crate::refusal::{json_response, on_the_wire, refusal, status_of};
 use bytes::Bytes;
 use http::{Method, Request, Response, StatusCode};
@@ -8,7 +9,9 @@ use hyper::body::{Body, Incoming};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::io;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_channel::{KeyPin, ProgramChannel, QUOTE_PATH};
@@ -22,8 +25,8 @@ use tokio_rustls::{TlsAcceptor, server::TlsStream};
 const MAX_CONNECTIONS: usize = 512;
 const MAX_HEAD: usize = 16 << 10;
 const MAX_BODY: usize = 1 << 20;
-/// For a handshake, for a request's head, and for its body. An idle connection lasts as long.
-const PATIENCE: Duration = Duration::from_secs(10);
+/// For a handshake, for a request's head, for its body, and for a stop. An idle connection lasts as long.
+pub const PATIENCE: Duration = Duration::from_secs(10);
 const TLS_HANDSHAKE: u8 = 22;
 
 pub struct Frontend<H> {
@@ -32,6 +35,7 @@ pub struct Frontend<H> {
     callers: Vec<KeyPin>,
     room: Semaphore,
     handler: H,
+    pub drain: Drain,
 }
 
 #[derive(Clone, Copy)]
@@ -48,7 +52,14 @@ where
 {
     pub fn new(channel: ProgramChannel, callers: Vec<KeyPin>, handler: H) -> Self {
         let acceptor = Arc::new(channel.identity().server_config()).into();
-        Self { acceptor, channel, callers, room: Semaphore::new(MAX_CONNECTIONS), handler }
+        Self {
+            acceptor,
+            channel,
+            callers,
+            room: Semaphore::new(MAX_CONNECTIONS),
+            handler,
+            drain: Drain::default(),
+        }
     }
 
     /// An error ends only this connection, and there is nobody to tell.
@@ -108,7 +119,21 @@ where
             // It would be the host's word.
             .auto_date_header(false)
             .serve_connection(TokioIo::new(stream), service);
-        let ended = std::future::poll_fn(|context| connection.poll_without_shutdown(context)).await;
+        // No stranger may delay a stop.
+        let mut hold = matches!(visitor, Visitor::Caller(_)).then(|| self.drain.hold());
+        let stop = async {
+            hold.as_mut()?.stop_has_begun().await;
+            Some(())
+        };
+        let ended = tokio::select! {
+            biased;
+            ended = poll_fn(|context| connection.poll_without_shutdown(context)) => ended,
+            Some(()) = stop => {
+                Pin::new(&mut connection).graceful_shutdown();
+                poll_fn(|context| connection.poll_without_shutdown(context)).await
+            }
+        };
+        drop(hold);
         let rest = connection.into_parts();
         let is_slow = ended.is_err_and(|why| why.is_timeout()) && !rest.read_buf.is_empty();
         let last_words = if is_slow { on_the_wire(&too_slow()) } else { Vec::new() };

@@ -14,13 +14,14 @@
 //!     let saved = volume.put("latest", request.body());
 //!     async move { Response::new(format!("{:?}", saved.await).into()) }
 //! });
-//! std::process::exit(ended.code().exit_code().into());
+//! std::process::exit(ended.map_or_else(|error| error.code().exit_code().into(), |()| 0));
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 #![forbid(unsafe_code)]
 #![warn(missing_docs, clippy::missing_errors_doc)]
 
 mod connection;
+mod drain;
 mod port;
 mod refusal;
 mod server;

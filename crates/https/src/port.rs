@@ -1,18 +1,13 @@
 use crate::server::HttpsServer;
-use std::io;
 use std::net::SocketAddr;
 use tallyguard_channel::{KeyPin, ProgramChannel};
 use tallyguard_sdk::enclave::Enclave;
-use tallyguard_sdk::{Error, Volume, setting};
-use tokio::net::TcpSocket;
+use tallyguard_sdk::{Error, SharedPort, Volume, setting};
 
-/// A port that is bound, and takes no connections yet.
-///
-/// Bind it before opening the volume, so that a launch which could not serve fences nobody. It is
-/// shared with the launch that still serves there, which keeps every connection until this one listens.
+/// A [`SharedPort`] for HTTPS. Bind it before opening the volume.
 #[derive(Debug)]
 pub struct HttpsPort {
-    socket: TcpSocket,
+    socket: SharedPort,
     names: String,
 }
 
@@ -38,7 +33,7 @@ impl HttpsPort {
         }
         let failed = |why| Error::BadLaunch(format!("cannot serve on {address}: {why}"));
         Ok(Self {
-            socket: bind(address).map_err(failed)?,
+            socket: SharedPort::bind(address).map_err(failed)?,
             names: format!("{names},{}", address.ip()),
         })
     }
@@ -49,16 +44,6 @@ impl HttpsPort {
     /// [`Error::Io`] if the system refuses.
     pub fn listen(self, volume: &Volume, callers: Vec<KeyPin>) -> Result<HttpsServer, Error> {
         let channel = ProgramChannel::new(volume, &self.names)?;
-        Ok(HttpsServer::new(self.socket, channel, volume.ended(), callers)?)
+        Ok(HttpsServer::new(self.socket.listen()?, channel, volume.ended(), callers)?)
     }
-}
-
-fn bind(address: SocketAddr) -> io::Result<TcpSocket> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    // With these, the kernel could choose a port that another program has.
-    if address.port() != 0 {
-        socket.set_reuseaddr(true)?;
-        socket.set_reuseport(true)?;
-    }
-    socket.bind(address).map(|()| socket)
 }

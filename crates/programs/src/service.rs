@@ -67,7 +67,9 @@ pub fn main<S: SampleService>(booted: Result<(S, ServiceLaunch), Error>) -> Exit
     greeting["url"] = format!("https://{}", server.address()).into();
     // Callers are served whether or not the host reads these two lines.
     let _ = serve::write_line(&mut std::io::stdout(), true, greeting);
-    let ended = server.serve(move |request| respond(&service, &request));
+    let Err(ended) = server.serve(move |request| respond(&service, &request)) else {
+        return ExitCode::SUCCESS;
+    };
     let _ = serve::write_answer(&mut std::io::stdout(), Err(ended.clone().into()));
     ended.code().exit_code().into()
 }

@@ -8,9 +8,9 @@
 //! ```
 
 use std::io::Write;
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::process::ExitCode;
-use tallyguard_sdk::{Error, blocking::Volume};
+use tallyguard_sdk::{Error, SharedPort, blocking::Volume};
 
 fn main() -> ExitCode {
     let error = start().map_or_else(|error| error, |volume| volume.ended());
@@ -22,8 +22,9 @@ fn start() -> Result<Volume, Error> {
     let enclave = tallyguard_sdk::enter()?;
     let address: SocketAddr = tallyguard_sdk::setting(&enclave, "listen")?
         .ok_or_else(|| Error::BadLaunch("give an address with --set listen=IP:PORT".into()))?;
+    let port = SharedPort::bind(address)?;
     let volume = Volume::open_in(enclave)?;
-    let listener = TcpListener::bind(address)?;
+    let listener = port.listen()?;
     println!("listening on {}", listener.local_addr()?);
 
     let counter = volume.clone();

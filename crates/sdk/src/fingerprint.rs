@@ -30,18 +30,38 @@ impl Fingerprint {
     /// Copies `from` to its end, and returns the fingerprint of its first `length` bytes.
     ///
     /// `io::copy` may have the file system share the original's blocks, which no sync then writes.
-    pub(crate) fn copy(
+    pub(crate) fn copy(from: impl Read, to: impl io::Write, length: u64) -> io::Result<Self> {
+        let mut seen = Fingerprinter::default();
+        seen.copy(from, to, length).map(|()| seen.finish())
+    }
+}
+
+/// Makes a [`Fingerprint`] of bytes that come in pieces.
+#[derive(Clone, Default)]
+pub(crate) struct Fingerprinter {
+    hasher: blake3::Hasher,
+    tail: Tail,
+}
+
+impl Fingerprinter {
+    pub fn length(&self) -> u64 {
+        self.hasher.count()
+    }
+
+    /// Copies `from` to its end, and adds its bytes until there are `length` in all.
+    pub fn copy(
+        &mut self,
         mut from: impl Read,
         mut to: impl io::Write,
         length: u64,
-    ) -> io::Result<Self> {
-        let (mut buffer, mut seen) = (vec![0; 64 << 10], Fingerprinter::default());
+    ) -> io::Result<()> {
+        let mut buffer = vec![0; 64 << 10];
         loop {
             match from.read(&mut buffer) {
-                Ok(0) => return Ok(seen.finish()),
+                Ok(0) => return Ok(()),
                 Ok(count) => {
-                    let wanted = (length - seen.hasher.count()).min(count as u64);
-                    seen.add(&buffer[..wanted as usize]);
+                    let wanted = (length - self.length()).min(count as u64);
+                    self.add(&buffer[..wanted as usize]);
                     to.write_all(&buffer[..count])?;
                 }
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
@@ -49,16 +69,7 @@ impl Fingerprint {
             }
         }
     }
-}
 
-/// Makes a [`Fingerprint`] of bytes that come in pieces.
-#[derive(Default)]
-pub(crate) struct Fingerprinter {
-    hasher: blake3::Hasher,
-    tail: Tail,
-}
-
-impl Fingerprinter {
     pub fn add(&mut self, bytes: &[u8]) {
         self.hasher.update(bytes);
         let new = bytes.len().min(size_of::<Tail>());

@@ -22,6 +22,7 @@
 //! | Decide what to do about a failure | [`Error`] and its [`Code`] |
 //! | Read the host's settings, such as a port | [`enter`] and [`setting`] |
 //! | Stop as soon as a newer instance takes over | [`Volume::ended`] |
+//! | Take over from a running instance, and serve on its port | `tallyguard run --standby` or [`Standby`], and [`SharedPort`] |
 //! | Prove the program to its clients | [`Volume::attest`] and [`Expected`] |
 //! | End lockouts on time, or serve attested TLS | The crates `tallyguard-time`, `tallyguard-channel` and `tallyguard-https` |
 //! | Test a program with no mesh | `testbed`, behind the feature of that name |
@@ -47,6 +48,7 @@ mod pending;
 mod process;
 mod recovery_watch;
 mod scan;
+mod standby;
 mod store;
 #[cfg(feature = "testbed")]
 pub mod testbed;
@@ -65,12 +67,13 @@ pub use fingerprint::Fingerprint;
 pub use instance::Booted;
 pub use options::{Options, TICK};
 pub use os::{
-    DirDisk, Directory, DiskThreads, HostSettings, TcpLink, enter, open_in, open_in_enclave,
-    setting, verify_in, with_signals_blocked,
+    DirDisk, Directory, DiskThreads, HostSettings, Promotion, SharedPort, TcpLink, enter, open_in,
+    open_in_enclave, setting, verify_in, with_signals_blocked,
 };
 pub use pending::{CallWatch, Pending, writes_of_this_thread};
 pub use process::check_process;
 pub use scan::{KeyRange, ScanPage};
+pub use standby::{Standby, StandbyControl, StandbyState};
 pub use transaction::{Committed, Transaction, View};
 pub use unlocked::UnlockedTransaction;
 pub use volume::{Pairs, Volume, verify};

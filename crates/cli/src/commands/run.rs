@@ -3,6 +3,7 @@ use crate::dev_time;
 use crate::failure::{self, Exit, Failure};
 use crate::launcher::Launcher;
 use crate::output::OutputMode;
+use crate::stopping::wait_passing_stops;
 use anyhow::{Context, Result, anyhow};
 use std::io;
 use std::os::fd::AsFd;
@@ -15,6 +16,7 @@ use tallyguard_ops::manifests::{self, Release};
 use tallyguard_ops::unavailable;
 use tallyguard_platform::{OWN_IMAGE, Running};
 use tallyguard_protocol::manifest::SignedManifest;
+use tallyguard_sdk::HostSettings;
 use tallyguard_sdk::enclave::Dir;
 
 /// Launch a program as an enclave, joined to this command's input and output.
@@ -48,6 +50,14 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS", env = "TALLYGUARD_TIMEOUT")]
     #[arg(default_value = "10", value_parser = seconds)]
     timeout: Duration,
+    /// Keep up with the volume's owner in --disk, and open the volume only when that one has ended.
+    ///
+    /// Give it to every launch of a service. See also `volume promote`.
+    #[arg(long)]
+    standby: bool,
+    /// SIGTERM and SIGINT are passed on to the program, which is killed if it still runs after this long.
+    #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = seconds)]
+    stop_timeout: Duration,
     /// A setting for the program, such as `port=8080`. It is not signed. Repeat it for more.
     #[arg(long = "set", value_name = "NAME=VALUE", value_parser = setting)]
     settings: Vec<(String, String)>,
@@ -66,6 +76,7 @@ pub fn run(args: Args, _: OutputMode) -> Result<()> {
     // Whoever reads the program's lines also learns, in the same form, why there are none.
     let report = |error| Exit(failure::report(&error, OutputMode::new(true)));
     let enclave = launch(&args).map_err(report)?;
+    let status = wait_passing_stops(&enclave, args.stop_timeout)?;
     if enclave.was_cut_short()? {
         let why = unavailable!(
             "the enclave was killed before it had its credentials, as when its platform restarts. \
@@ -73,7 +84,6 @@ pub fn run(args: Args, _: OutputMode) -> Result<()> {
         );
         return Err(report(why).into());
     }
-    let status = enclave.wait()?;
     match status.code() {
         Some(0) => Ok(()),
         Some(code) => Err(Exit(code as u8).into()),
@@ -84,6 +94,7 @@ pub fn run(args: Args, _: OutputMode) -> Result<()> {
 fn launch(args: &Args) -> Result<Running> {
     let mesh = args.mesh.open()?;
     let mut settings = args.settings.clone();
+    settings.extend(args.standby.then(|| (HostSettings::STANDBY.into(), true.to_string())));
     dev_time::add_setting(&mesh.path, &mut settings)?;
     let launcher = Launcher::new(&mesh, &args.machine, args.timeout)?.with(&settings)?;
     let manifest = match (&args.manifest, &args.volume) {

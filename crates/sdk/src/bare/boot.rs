@@ -3,16 +3,14 @@
 use super::Owner;
 use super::files::{StateFiles, is_through};
 use super::key::{self, Key};
-use super::look::Restless;
 use crate::driver::Driver;
 use crate::format::chain::counter_of;
 use crate::instance::Claimant;
 use crate::os::HeldFiles;
-use crate::{Booted, Code, Error, Link, Options, Refusal, TICK};
+use crate::{Booted, Code, Error, Link, Options, Refusal};
 use std::fs::File;
 use std::io::ErrorKind;
 use std::sync::Arc;
-use std::time::Instant;
 use tallyguard_enclave::{Dir, Enclave};
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::token::Credentials;
@@ -28,14 +26,12 @@ pub struct Boot {
     dir: Dir,
     /// The last head that was given out.
     head: Option<Head>,
-    check_began: Instant,
     /// It is past its first round, so an owner may be busy in this directory.
     is_contested: bool,
     /// For the next head.
     held: HeldFiles,
     /// Checks that failed though the disk had reached their head. Each doubles how many files are held.
     misses: u32,
-    restless: Restless,
 }
 
 /// The mesh's latest state, and the volume's files as they were listed after it was read.
@@ -64,8 +60,12 @@ impl Boot {
     /// Like [`Self::start`], for a program that has entered its enclave by itself.
     ///
     /// # Errors
-    /// [`Error::BadLaunch`] if the host's settings are not valid.
+    /// [`Error::BadLaunch`] if the host's settings are not valid, or ask for a standby.
     pub fn in_enclave(enclave: Enclave) -> Result<Self, Error> {
+        if crate::os::is_standby(&enclave)? {
+            let why = "a program that keeps its own files cannot be a standby; leave out --standby";
+            return Err(Error::BadLaunch(why.into()));
+        }
         let (link, options) = crate::os::connect(&enclave)?;
         Self::new(enclave.credentials, enclave.dir, link, options)
     }
@@ -81,17 +81,13 @@ impl Boot {
         options: Options,
     ) -> Result<Self, Error> {
         let driver = Driver::start_bare(credentials, link, options)?;
-        let (held, misses, restless) = Default::default();
-        let check_began = Instant::now();
         Ok(Self {
             driver,
             dir,
             head: None,
-            check_began,
             is_contested: false,
-            held,
-            misses,
-            restless,
+            held: HeldFiles::default(),
+            misses: 0,
         })
     }
 
@@ -131,7 +127,6 @@ impl Boot {
         let Some(record) = self.with_claimant(|claimant| Ok(claimant.begin_check()))? else {
             return Ok(self.head.clone().expect("a check has begun"));
         };
-        self.check_began = Instant::now();
         let listed = StateFiles::list(
             self.driver.clone(),
             self.dir.clone(),
@@ -149,7 +144,7 @@ impl Boot {
             let (digest, has_predecessor) = (record.digest, record.epoch > 0);
             Ok((Head { digest, has_predecessor, files: Arc::new(files) }, is_trial))
         })?;
-        let synced = head.files.sync_through_head(&self.restless, (held, is_trial));
+        let synced = head.files.sync_through_head(held, is_trial);
         self.with_claimant(|_| synced)?;
         Ok(self.head.insert(head).clone())
     }
@@ -184,15 +179,13 @@ impl Boot {
             if is_whole {
                 claimant.witness.note_write(counter_of(head.digest), 0);
             }
-            claimant.note_check_time(self.check_began.elapsed().div_duration_f64(TICK) as u64);
-            let whole_to = is_whole.then_some(claimant.witness.sealed);
-            Ok((head, claimant.judge(checked, whole_to)?))
+            Ok((head, claimant.judge(checked, is_whole)?))
         })?;
         if !is_sound {
             head.files.drop_look();
             return Ok(None);
         }
-        let synced = head.files.sync_verified(&mut self.restless);
+        let synced = head.files.sync_verified();
         self.with_claimant(|claimant| {
             if !synced? {
                 return claimant.check_again();

@@ -5,7 +5,7 @@ use super::appendable::{Appendable, WatchedFile};
 use super::gaps::Gaps;
 use super::in_use::InUse;
 use super::key::Key;
-use super::look::{Look, Restless};
+use super::look::Look;
 use super::retired::RetiredList;
 use crate::Error;
 use crate::driver::Driver;
@@ -175,7 +175,7 @@ impl StateFiles {
             self.note_in_use(key, file).map_err(Error::disk)?;
         }
         match &mut *lock(&self.look) {
-            Some(look) => look.stand_in(&self.dir, &name, file).map_err(cannot_open),
+            Some(look) => Ok(look.stand_in(&self.dir, &name, file)),
             None => Ok(file),
         }
     }
@@ -289,25 +289,21 @@ impl StateFiles {
 
     /// Syncs every file up to the head, before the program reads them. They may be a copy that
     /// was never synced.
-    pub fn sync_through_head(
-        &self,
-        restless: &Restless,
-        held: (HeldFiles, bool),
-    ) -> Result<(), Error> {
+    pub fn sync_through_head(&self, held: HeldFiles, is_trial: bool) -> Result<(), Error> {
         let earlier =
             |(key, entry): (&FileKey, &StateFile)| (key.0 <= self.head).then(|| entry.name.clone());
         let names: Vec<_> = self.entries().iter().filter_map(earlier).collect();
         let look =
-            Look::begin(&self.dir, &self.tag, &names, restless, held).map_err(Error::disk)?;
+            Look::begin(&self.dir, &self.tag, &names, held, is_trial).map_err(Error::disk)?;
         *lock(&self.look) = Some(look);
         Ok(())
     }
 
     /// Syncs them again, once the program has verified them. Returns false if it may have read bytes
     /// that came after the first sync, on which nothing must rest.
-    pub fn sync_verified(&self, restless: &mut Restless) -> Result<bool, Error> {
+    pub fn sync_verified(&self) -> Result<bool, Error> {
         let Some(look) = lock(&self.look).take() else { return Ok(false) };
-        let inherited = look.end(&self.dir, restless).map_err(Error::disk)?;
+        let inherited = look.end(&self.dir).map_err(Error::disk)?;
         let is_steady = inherited.is_some();
         self.syncs().inherited = inherited;
         Ok(is_steady)

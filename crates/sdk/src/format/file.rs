@@ -172,6 +172,12 @@ pub(crate) struct Reader {
     seen: Box<Fingerprinter>,
 }
 
+/// A place between two blocks of a file, from which another [`Reader`] can go on.
+pub(crate) struct Bookmark {
+    blocks: u64,
+    seen: Box<Fingerprinter>,
+}
+
 impl Reader {
     /// Opens the first [`HEADER_LEN`] bytes of a file. None if they were never written whole.
     pub fn open(
@@ -203,6 +209,15 @@ impl Reader {
     /// Of the file up to [`Self::position`].
     pub fn fingerprint(&self) -> Fingerprint {
         self.seen.finish()
+    }
+
+    pub fn bookmark(&self) -> Bookmark {
+        Bookmark { blocks: self.cipher.blocks, seen: self.seen.clone() }
+    }
+
+    /// Call it before anything is fed.
+    pub fn skip_to(&mut self, Bookmark { blocks, seen }: Bookmark) {
+        (self.cipher.blocks, self.position, self.seen) = (blocks, seen.length(), seen);
     }
 
     /// Takes the file's next bytes.

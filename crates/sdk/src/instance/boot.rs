@@ -1,8 +1,10 @@
 //! Checks a key-value volume's files against each head that its [`Claimant`] reads.
 //!
-//! It lists, surveys, loads and syncs them. Nothing is written until the claim is acked.
+//! It lists, surveys, loads and syncs them. Nothing is written until the claim is acked. It keeps the
+//! state that it has verified, so the check of the next head reads only what has been written since.
 
 use super::Purpose;
+use super::bootable::BootableCheck;
 use super::claimant::Claimant;
 use super::load::{LoadStep, Loader};
 use super::replay::Loaded;
@@ -19,6 +21,7 @@ enum CheckStage {
     Listing,
     Surveying(Box<FileSurvey>),
     Loading(Box<Loader>),
+    Bootable,
     Syncing,
 }
 
@@ -35,6 +38,9 @@ pub(super) struct DiskCheck {
     files: Vec<FileName>,
     /// Why the head was not found, while the disk is replayed to its own end instead.
     passed_head: Option<Error>,
+    bootable: BootableCheck,
+    /// The last check reached its head, but found that a file of that state had gone.
+    lacked_a_file: bool,
 }
 
 /// The next disk operation, if the check needs one.
@@ -52,13 +58,14 @@ impl DiskCheck {
             head: Record::UNBORN,
             files: Vec::new(),
             passed_head: None,
+            bootable: BootableCheck::default(),
+            lacked_a_file: false,
         }
     }
 
     /// Starts a check if there is a new head.
     pub fn drive(&mut self, claimant: &mut Claimant) -> Option<DiskOp> {
         self.head = claimant.begin_check()?;
-        self.loaded = Loaded::default();
         self.stage = CheckStage::Listing;
         Some(DiskOp::List)
     }
@@ -79,10 +86,13 @@ impl DiskCheck {
                 claimant.witness = loader.witness;
                 step
             }
+            (CheckStage::Bootable, DiskReply::Bytes(bytes)) => {
+                self.bootable.take(&self.keys, &mut self.loaded, bytes);
+                return self.continue_bootable(claimant);
+            }
             (CheckStage::Syncing, reply) => {
                 self.is_doubted = reply == DiskReply::Doubted;
-                claimant.claim();
-                return Ok(None);
+                return self.end_well(claimant);
             }
             _ => return Err(Error::wrong_disk_reply()),
         };
@@ -94,39 +104,76 @@ impl DiskCheck {
         step: Result<LoadStep, Error>,
         claimant: &mut Claimant,
     ) -> CheckProgress {
-        let checked = match step {
+        let loader = if let CheckStage::Loading(it) = &self.stage { Some(it) } else { None };
+        let had_a_state = loader.is_some_and(|it| it.began_with_a_state());
+        let refusal = match step {
             Ok(LoadStep::Read(read)) => return Ok(Some(read)),
-            Ok(LoadStep::Done(loaded)) => {
-                self.loaded = loaded;
-                Ok(())
+            Ok(LoadStep::Done(loaded)) if had_a_state => {
+                (self.loaded, self.stage) = (*loaded, CheckStage::Bootable);
+                self.bootable.begin(!claimant.is_awaited());
+                return self.continue_bootable(claimant);
             }
-            Err(refusal) => Err(self.findings.explain(refusal)),
+            Ok(LoadStep::Done(loaded)) => {
+                self.loaded = *loaded;
+                return self.sync(claimant);
+            }
+            Err(_) if had_a_state => return self.load_afresh(self.head, claimant),
+            Err(refusal) => self.findings.explain(refusal),
         };
-        let whole_to = match (checked.as_ref().map_err(Error::code), &self.stage) {
-            (Ok(()), _) => Some(claimant.witness.sealed),
-            // The loader says `Stale` only once it has replayed every log on the way to the head.
-            (Err(Code::Stale), CheckStage::Loading(loader)) => Some(loader.reached()),
-            _ => None,
-        };
-        if let Err(refusal) = &checked
-            && self.may_have_passed_the_head(refusal, claimant)
-        {
-            self.passed_head = Some(refusal.clone());
+        // The loader says `Stale` only once it has replayed every log on the way to the head.
+        let whole_to = loader.filter(|_| refusal.code() == Code::Stale).map(|it| it.reached());
+        if self.may_have_passed_the_head(&refusal, claimant) {
+            self.passed_head = Some(refusal);
             // No disk has this head, so the load ends `Stale` if the files are sound.
             let beyond_all = Record { digest: labelled(u64::MAX, blake3::hash(b"")), ..self.head };
-            let step = self.start_load(beyond_all, claimant);
-            return self.take_step(step, claimant);
+            return self.load_afresh(beyond_all, claimant);
         }
-        let checked = self.passed_head.take().map_or(checked, Err);
+        let is_whole = whole_to >= Some(counter_of(self.head.digest));
+        claimant.note_catch_up(0);
+        claimant.judge(Err(self.passed_head.take().unwrap_or(refusal)), is_whole).and(Ok(None))
+    }
+
+    fn load_afresh(&mut self, head: Record, claimant: &mut Claimant) -> CheckProgress {
+        (self.loaded, self.bootable, self.lacked_a_file) = Default::default();
+        let step = self.start_load(head, claimant);
+        self.take_step(step, claimant)
+    }
+
+    fn continue_bootable(&mut self, claimant: &mut Claimant) -> CheckProgress {
+        if let Some(read) = self.bootable.next_read(&mut self.loaded, &self.findings.own) {
+            return Ok(Some(read));
+        }
+        // Once, the owner may have ended a checkpoint just after the head was read.
+        if self.bootable.has_failed() && self.lacked_a_file {
+            return self.load_afresh(self.head, claimant);
+        }
+        self.lacked_a_file = self.bootable.has_failed();
+        self.sync(claimant)
+    }
+
+    /// The files may be a copy that was never synced, and new writes will rest on it.
+    fn sync(&mut self, claimant: &mut Claimant) -> CheckProgress {
+        if self.purpose == Purpose::Verify {
+            return self.end_well(claimant);
+        }
         self.stage = CheckStage::Syncing;
-        // The files may be a copy that was never synced, and new writes will rest on it.
-        Ok(claimant.judge(checked, whole_to)?.then(|| DiskOp::Sync(self.loaded.files())))
+        Ok(Some(DiskOp::Sync(self.loaded.files())))
+    }
+
+    fn end_well(&mut self, claimant: &mut Claimant) -> CheckProgress {
+        claimant.note_catch_up(self.loaded.new_bytes);
+        if self.lacked_a_file {
+            claimant.check_again()?;
+        } else if claimant.judge(Ok(()), true)? {
+            claimant.claim();
+        }
+        Ok(None)
     }
 
     /// A busy owner can remove a head's files before a far boot hears of that head. The later ones can
     /// still earn a fence.
     fn may_have_passed_the_head(&self, refusal: &Error, claimant: &Claimant) -> bool {
-        self.purpose == Purpose::Serve
+        self.purpose != Purpose::Verify
             && self.passed_head.is_none()
             && matches!(self.stage, CheckStage::Loading(_))
             && refusal.code() == Code::Corrupt
@@ -172,7 +219,8 @@ impl DiskCheck {
     }
 
     fn start_load(&mut self, head: Record, claimant: &Claimant) -> Result<LoadStep, Error> {
-        let (loader, step) = Loader::start(&self.keys, head, &self.files, claimant.witness);
+        let kept = std::mem::take(&mut self.loaded);
+        let (loader, step) = Loader::start(&self.keys, head, &self.files, claimant.witness, kept);
         self.stage = CheckStage::Loading(Box::new(loader));
         step
     }

@@ -1,7 +1,7 @@
 //! A sealed file that is being read through, a large piece at a time.
 
 use crate::disk::{DiskOp, FileName};
-use crate::format::file::{HEADER_LEN, Reader};
+use crate::format::file::Reader;
 
 const READ_BYTES: usize = 1 << 20;
 
@@ -15,7 +15,7 @@ pub(super) struct Cursor {
 
 impl Cursor {
     pub fn new(file: FileName, reader: Reader) -> Box<Self> {
-        Box::new(Self { file, reader, may_have_more: true, offset: HEADER_LEN as u64 })
+        Box::new(Self { file, offset: reader.position(), reader, may_have_more: true })
     }
 
     pub fn next_read(&self) -> DiskOp {

@@ -5,6 +5,9 @@
 //! an instance wrote after its last ack, torn or whole, is never applied. A checkpoint is
 //! believed only if a record on the way to the head carries its hash; else the walk goes on
 //! past it.
+//!
+//! Given the state of an earlier head, it walks back only to the log in which that state ends. A load that
+//! does not reach exactly the head's digest drops the state, so only a head's state ever comes out.
 
 use super::cursor::Cursor;
 use super::replay::{Loaded, Replay, Source};
@@ -16,12 +19,13 @@ use crate::format::file::{Damage, HEADER_LEN, Reader};
 use crate::limits::MAX_LIVE;
 use crate::{Error, Refusal};
 use tallyguard_protocol::ids::Digest;
+use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::Record;
 
 pub(super) enum LoadStep {
     /// Give what this reads to [`Loader::resume`].
     Read(DiskOp),
-    Done(Loaded),
+    Done(Box<Loaded>),
 }
 
 /// A log on the way to the head, from one digest to another.
@@ -55,15 +59,18 @@ pub(super) struct Loader {
     unreplayed: usize,
     reading: Option<ReadPurpose>,
     replay: Replay,
+    /// The log in which the earlier state ends, if the load began with one.
+    kept_log: Option<FileName>,
 }
 
 impl Loader {
-    /// `files` must be sorted.
+    /// `files` must be sorted. It goes on from `kept`, unless that is empty.
     pub fn start(
         keys: &Keys,
         head: Record,
         files: &[FileName],
         witness: Witness,
+        kept: Loaded,
     ) -> (Self, Result<LoadStep, Error>) {
         let (earlier, later) =
             files.split_at(files.partition_point(|file| file.counter <= counter_of(head.digest)));
@@ -76,7 +83,15 @@ impl Loader {
             reading: None,
             unreplayed: 0,
             replay: Replay::default(),
+            kept_log: kept.sources.last().map(|source| source.file),
         };
+        if let (Some(log), Some((reached, _))) = (loader.kept_log, &kept.end) {
+            // The disk may still read out that log, though the owner has removed it.
+            loader.earlier.retain(|file| file.kind == FileKind::Log && *file > log);
+            loader.earlier.insert(0, log);
+            let reached = *reached;
+            loader.replay = Replay::continuing(kept, reached);
+        }
         let step = if files.is_empty() && head.digest != Digest::EMPTY {
             Err(Refusal::Missing
                 .because("the mesh knows this volume, but the disk has no sealed files"))
@@ -109,6 +124,11 @@ impl Loader {
         }
     }
 
+    /// If so, a failure says nothing of what a load from nothing would find.
+    pub fn began_with_a_state(&self) -> bool {
+        self.kept_log.is_some()
+    }
+
     /// The last write that has been replayed, unless the load is done.
     pub fn reached(&self) -> u64 {
         counter_of(self.replay.reached)
@@ -133,10 +153,13 @@ impl Loader {
     }
 
     fn walk_back(&mut self, keys: &Keys) -> Result<LoadStep, Error> {
-        self.replay = Replay::default();
+        if !self.began_with_a_state() {
+            self.replay = Replay::default();
+        }
         self.unreplayed = self.stretches.len();
         let wanted = self.wanted();
-        if wanted == Digest::EMPTY {
+        let is_back = self.stretches.last().is_some_and(|it| Some(it.file) == self.kept_log);
+        if wanted == Digest::EMPTY || is_back {
             return self.next_log(keys);
         }
         let checkpoint = self.stretches.last().map(|stretch| stretch.file.its_checkpoint());
@@ -214,6 +237,12 @@ impl Loader {
         self.unreplayed = next;
         let Stretch { file, ref header, from, to } = self.stretches[next];
         match Reader::open(keys, file, header) {
+            Ok(Some((mut reader, _))) if Some(file) == self.kept_log => {
+                let Loaded { sources, end, .. } = &mut self.replay.loaded;
+                sources.pop();
+                reader.skip_to(end.take().expect("a state with a log ends in it").1);
+                self.read(ReadPurpose::Log(Cursor::new(file, reader), to))
+            }
             Ok(Some((reader, _))) if from == self.replay.reached => {
                 self.read(ReadPurpose::Log(Cursor::new(file, reader), to))
             }
@@ -244,7 +273,15 @@ impl Loader {
         }
         let (used, has_tail) = (cursor.reader.fingerprint(), cursor.has_unopened_bytes());
         self.replay.loaded.sources.push(Source { file, used, has_tail });
+        self.replay.loaded.end = Some((self.replay.reached, cursor.reader.bookmark()));
         if self.replay.reached == self.head.digest {
+            if Bug::StandbyAppliesUnackedRecords.is_planted()
+                && self.began_with_a_state()
+                && let Ok(Some(record)) = cursor.reader.next_block()
+                && self.replay.apply(keys, file, record).is_ok()
+            {
+                self.replay.reached = self.head.digest;
+            }
             self.read_tail(keys, cursor)
         } else {
             self.next_log(keys)
@@ -252,7 +289,8 @@ impl Loader {
     }
 
     fn read_tail(&mut self, keys: &Keys, mut cursor: Box<Cursor>) -> Result<LoadStep, Error> {
-        if self.witness.note_records(&mut cursor) {
+        // One ack past the head is proof enough, and a busy owner's log may never end.
+        if self.witness.note_records(&mut cursor) && self.witness.check(&self.head).is_ok() {
             self.read(ReadPurpose::Tail(cursor))
         } else {
             self.next_log(keys)
@@ -260,11 +298,12 @@ impl Loader {
     }
 
     fn conclude(&mut self, keys: &Keys) -> Result<LoadStep, Error> {
-        let at_head = self.replay.reached == self.head.digest;
+        let at_head = self.replay.reached == self.head.digest
+            || Bug::StandbyTrustsItsDisk.is_planted() && self.began_with_a_state();
         let (reached, head) = (counter_of(self.replay.reached), counter_of(self.head.digest));
         match self.beyond {
             _ if at_head && self.replay.unproven.is_some() => self.walk_back(keys),
-            _ if at_head => Ok(LoadStep::Done(std::mem::take(&mut self.replay).finish())),
+            _ if at_head => Ok(LoadStep::Done(std::mem::take(&mut self.replay).finish().into())),
             _ if reached >= head => Err(self.forked()),
             Some(file) => self.read(ReadPurpose::Beyond(file)),
             None => Err(Refusal::Stale.because(format_args!(

@@ -9,12 +9,14 @@ mod bare;
 mod channel;
 mod claimant;
 mod ownership;
+mod standby;
 mod takeover;
 mod ticket;
 mod witness;
 
 // The key-value store's files.
 mod boot;
+mod bootable;
 mod budget;
 mod checkpoint;
 mod cursor;
@@ -34,7 +36,7 @@ use crate::format::Keys;
 use crate::format::entry::KeyChange;
 use crate::limits::MAX_BACKLOG;
 use crate::transaction::check_fit;
-use crate::{Error, Options, Refusal, Stall, Transaction, View};
+use crate::{Error, Options, Refusal, Stall, StandbyState, Transaction, View};
 use boot::DiskCheck;
 use owner::ServingStore;
 use std::collections::VecDeque;
@@ -82,6 +84,8 @@ impl Launch {
 pub enum Purpose {
     /// Claim the volume and take calls.
     Serve,
+    /// Keep up with the owner, and serve after [`Instance::promote`]. See [`crate::Standby`].
+    Standby,
     /// Check the disk against the head, and end. It claims nothing and writes nothing.
     Verify,
 }
@@ -172,6 +176,16 @@ impl Instance {
         let (keys, bytes) = self.found;
         let booted = self.bare.booted.map(|record| Booted { counter: record.counter, keys, bytes });
         booted.map(Ok).or_else(|| self.ended().cloned().map(Err))
+    }
+
+    /// Lets a standby take the volume from the owner with this epoch, and from no other.
+    pub fn promote(&mut self, epoch: u64) {
+        self.with_bare(|bare| bare.claimant().map(|claimant| claimant.promote(epoch)));
+    }
+
+    /// How far a standby has come.
+    pub fn standby_state(&self) -> StandbyState {
+        self.bare.standby_state()
     }
 
     /// Why the instance has ended, if it has.

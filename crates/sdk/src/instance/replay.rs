@@ -5,7 +5,7 @@ use crate::Fingerprint;
 use crate::disk::{BootFiles, DiskOp, FileKind, FileName};
 use crate::format::Keys;
 use crate::format::chain::Trailer;
-use crate::format::file::Damage;
+use crate::format::file::{Bookmark, Damage};
 use crate::store::{Store, Unmerged};
 use tallyguard_protocol::ids::{Digest, Hash};
 use tallyguard_protocol::planted::Bug;
@@ -24,6 +24,12 @@ pub(super) struct Loaded {
     pub unfinished: Vec<FileName>,
     /// How much was replayed after the checkpoint.
     pub log_bytes: usize,
+    /// The last of `unfinished` with its hash, until that file has been looked at again.
+    pub recorded: Option<(FileName, Hash)>,
+    /// The state's digest, and where its last record ends in the last source.
+    pub end: Option<(Digest, Bookmark)>,
+    /// How much the last check had to catch up on.
+    pub new_bytes: usize,
 }
 
 pub(super) struct Source {
@@ -47,6 +53,14 @@ impl Loaded {
         let Source { file, used, .. } = *self.sources.first()?;
         let is_small = file.kind == FileKind::Checkpoint && used.length() <= MAX_SMALL_BYTES as u64;
         (is_small && !Bug::UnsyncedCheckpointTrusted.is_planted()).then_some(file)
+    }
+
+    /// Lets a checkpoint that has the recorded hash take the place of the files before it.
+    pub fn start_from(&mut self, file: FileName, used: Fingerprint) {
+        self.unfinished.retain(|it| *it > file);
+        self.sources.retain(|it| it.file > file);
+        self.log_bytes = self.sources.iter().map(|it| it.used.length() as usize).sum();
+        self.sources.insert(0, Source { file, used, has_tail: false });
     }
 
     pub fn trims(&self) -> impl Iterator<Item = DiskOp> {
@@ -77,6 +91,10 @@ impl Default for Replay {
 }
 
 impl Replay {
+    pub fn continuing(loaded: Loaded, reached: Digest) -> Self {
+        Self { loaded: Loaded { new_bytes: 0, ..loaded }, reached, ..Self::default() }
+    }
+
     pub fn apply(&mut self, keys: &Keys, log: FileName, record: &[u8]) -> Result<(), Damage> {
         let (entries, trailer) = Trailer::split_off(record).ok_or(Damage::Unsealed)?;
         self.reached = keys.extend(self.reached, trailer.counter, record);
@@ -84,8 +102,10 @@ impl Replay {
             && self.unproven.take_if(|hash| *hash == recorded).is_none()
         {
             self.loaded.unfinished.push(log.its_checkpoint());
+            self.loaded.recorded = Some((log.its_checkpoint(), recorded));
         }
         self.loaded.log_bytes += record.len();
+        self.loaded.new_bytes += record.len();
         let mut rest = entries;
         while !rest.is_empty() {
             let limit = LEAST_MERGE_BYTES.max(self.loaded.store.encoded_bytes() / 2);

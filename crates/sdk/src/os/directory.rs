@@ -103,16 +103,24 @@ impl Directory {
         let is_booting = self.slot(FileKind::Log).is_none();
         let mut held = self.held();
         let is_contested = held.is_some();
-        let held = held.insert(HeldFiles::default());
+        let held = held.get_or_insert_default();
+        self.keep_the_last_log(held);
         if is_booting && is_contested {
             held.hold(&self.dir, MOST_HELD, listed.iter().map(FileName::to_string));
         }
     }
 
+    /// The boot's next round reads on in that log, even if the owner has removed it.
+    fn keep_the_last_log(&self, held: &mut HeldFiles) {
+        held.keep_only(self.needed().last().filter(|it| it.1.is_none()).map(|it| it.0));
+    }
+
     fn read(&self, name: FileName, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let (name, mut bytes) = (name.to_string(), Vec::with_capacity(length));
         let (found, held) = (self.dir.open_if_regular(&name)?, self.held());
-        if let Some(mut file) = found.as_ref().or_else(|| held.as_ref()?.get(&name)) {
+        let found =
+            found.map(Arc::new).or_else(|| self.needed().last().filter(|it| it.0 == name)?.1);
+        if let Some(mut file) = found.as_deref().or_else(|| held.as_ref()?.get(&name)) {
             file.seek(SeekFrom::Start(offset))?;
             file.take(length as u64).read_to_end(&mut bytes)?;
         }
@@ -138,7 +146,9 @@ impl Directory {
     }
 
     fn create(&self, name: FileName) -> io::Result<File> {
-        self.dir.create(&name.to_string()).map_err(|error| match error.kind() {
+        // The lock tells a standby that this is no copy. Without it, the standby syncs the file too.
+        let created = self.dir.create(&name.to_string()).inspect(|file| drop(file.try_lock()));
+        created.map_err(|error| match error.kind() {
             ErrorKind::AlreadyExists => io::Error::new(
                 error.kind(),
                 "the name is taken; give each volume a directory of its own",
@@ -148,12 +158,14 @@ impl Directory {
     }
 
     fn sync(&self, boot: BootFiles) -> DiskResult {
-        *self.held() = Some(HeldFiles::default());
         let read =
             Vec::from_iter(boot.verified.iter().map(|(file, read)| (file.to_string(), *read)));
         // This comes first, so that a file which the sync has missed cannot come back and count.
         *self.needed() = NeededFiles::inherit(&self.dir, boot)?;
-        let synced = InheritedFiles::sync_after_reading(&self.dir, "store", read.into_iter())?;
+        self.keep_the_last_log(self.held().get_or_insert_default());
+        let earlier = self.inherited().take();
+        let synced =
+            InheritedFiles::sync_after_reading(&self.dir, "store", read.into_iter(), earlier)?;
         let reply = if synced.is_settled() { DiskReply::Done } else { DiskReply::Doubted };
         *self.inherited() = Some(synced);
         Ok(reply)

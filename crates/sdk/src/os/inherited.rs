@@ -15,6 +15,7 @@
 //! the claim is then still there. The successor lists those markers too. It removes them, and then
 //! every copy, so whichever step the old launch has reached, its rename cannot happen any more.
 
+use super::durable::DurableParts;
 use super::end_of_data;
 use crate::Fingerprint;
 use crate::format::bare_name::strip_tagged_suffix;
@@ -47,16 +48,20 @@ pub(crate) struct InheritedFiles {
     needs_sync: bool,
     /// Another launch may yet replace a file.
     is_contested: bool,
+    durable: DurableParts,
 }
 
 impl InheritedFiles {
     /// Syncs those of the files that exist, and the directory. Call it before the claim.
+    /// What the boot's `earlier` round made durable is not read again.
     pub fn sync_after_reading(
         dir: &Dir,
         tag: &str,
         read: impl Iterator<Item = (String, Fingerprint)>,
+        earlier: Option<Self>,
     ) -> io::Result<Self> {
-        Self::sync(dir, tag, read.map(|(name, read)| (name, Some(read))).collect())
+        let durable = earlier.map(|it| it.durable).unwrap_or_default();
+        Self::sync(dir, tag, read.map(|(name, read)| (name, Some(read))).collect(), durable)
     }
 
     /// The same, for files that a program is about to read by itself. The cache only ever loses
@@ -66,18 +71,14 @@ impl InheritedFiles {
         tag: &str,
         names: impl Iterator<Item = String>,
     ) -> io::Result<Self> {
-        Self::sync(dir, tag, names.map(|name| (name, None)).collect())?.fingerprinted()
-    }
-
-    /// The program reads only these bytes of that file, so a copy must have them.
-    pub fn note_read(&mut self, name: &str, read: Fingerprint) {
-        self.files.iter_mut().filter(|file| file.0 == name).for_each(|file| file.1 = Some(read));
+        Self::sync(dir, tag, names.map(|name| (name, None)).collect(), DurableParts::default())?
+            .fingerprinted()
     }
 
     /// Call it once the program has read them, since they may be a copy that was still growing.
     pub fn sync_again(self) -> io::Result<Self> {
         let names = self.files.iter().map(|(name, _)| (name.clone(), None)).collect();
-        let mut again = Self::sync(&self.dir, &self.tag, names)?;
+        let mut again = Self::sync(&self.dir, &self.tag, names, DurableParts::default())?;
         again.is_contested |= self.is_contested;
         Self { files: self.files, ..again }.fingerprinted()
     }
@@ -97,17 +98,32 @@ impl InheritedFiles {
         Ok(self)
     }
 
-    fn sync(dir: &Dir, tag: &str, files: Vec<(String, Option<Fingerprint>)>) -> io::Result<Self> {
-        let (dir, tag, markers) = (dir.clone(), tag.into(), Vec::new());
-        let mut files = Self { dir, files, tag, markers, needs_sync: false, is_contested: false };
+    fn sync(
+        dir: &Dir,
+        tag: &str,
+        files: Vec<(String, Option<Fingerprint>)>,
+        mut known: DurableParts,
+    ) -> io::Result<Self> {
+        let (markers, needs_sync, is_contested, durable) = Default::default();
+        let (dir, tag) = (dir.clone(), tag.into());
+        let mut files = Self { dir, files, tag, markers, needs_sync, is_contested, durable };
         if files.files.is_empty() {
             return Ok(files);
         }
         let earlier = files.list(MARKER)?.len();
-        match (earlier < MAX_MARKERS).then(|| create(&files.dir, &files.tag, MARKER)) {
-            Some(Ok((marker, _))) => files.sync_under(&marker)?,
-            _ => files.needs_sync = true,
+        let (mut durable, mut is_durable) = (DurableParts::default(), true);
+        files.for_each_file(|name, read, file| {
+            is_durable &=
+                read.map_or(Ok(false), |it| durable.carry_over(&mut known, name, it, file))?;
+            Ok(())
+        })?;
+        if !is_durable {
+            match (earlier < MAX_MARKERS).then(|| create(&files.dir, &files.tag, MARKER)) {
+                Some(Ok((marker, _))) => files.sync_under(&marker, &mut durable)?,
+                _ => files.needs_sync = true,
+            }
         }
+        files.durable = durable;
         #[cfg(test)]
         AFTER_SYNC.take().into_iter().for_each(|hook| hook());
         let listed = files.dir.list()?;
@@ -119,11 +135,11 @@ impl InheritedFiles {
 
     /// Linux forgets an error that it has not reported when it drops a file from its cache. The
     /// pages have gone then too, so the read after the sync shows it.
-    fn sync_under(&self, marker: &str) -> io::Result<()> {
+    fn sync_under(&self, marker: &str, durable: &mut DurableParts) -> io::Result<()> {
         let directory = self.dir.prepare_sync()?;
-        self.for_each_file(|_, read, file| {
+        self.for_each_file(|name, read, file| {
             file.sync_data()?;
-            read.map_or(Ok(()), |read| check_same(read, Fingerprint::of(file.take(read.length()))?))
+            read.map_or(Ok(()), |read| durable.read_again(name, read, file))
         })?;
         directory.sync()?;
         self.dir.remove_if_present(marker)
@@ -142,7 +158,10 @@ impl InheritedFiles {
     pub fn settle(&self, mut found: impl FnMut(&str, &File) -> io::Result<()>) -> io::Result<()> {
         let is_written = self.is_contested && self.resolve_doubt()?;
         if self.needs_sync && !is_written {
-            self.sync_under(&create(&self.dir, &self.tag, MARKER)?.0)?;
+            self.sync_under(
+                &create(&self.dir, &self.tag, MARKER)?.0,
+                &mut DurableParts::default(),
+            )?;
             // A marker that came after the claim gives no right to replace a file.
             if !self.list(MARKER)?.is_empty() {
                 return Err(io::Error::other("another launch has not finished syncing the files"));
@@ -193,7 +212,7 @@ impl InheritedFiles {
     /// has removed the markers or the copy first.
     fn write_afresh(&self, name: &str, read: Fingerprint) -> io::Result<bool> {
         let Some(original) = self.dir.open_if_regular(name)? else { return Ok(true) };
-        let (temporary, copy) = create_copy(&self.dir, &self.tag)?;
+        let (temporary, copy) = create(&self.dir, &self.tag, COPY)?;
         let replace = || {
             check_same(read, Fingerprint::copy(&original, &copy, read.length())?)?;
             copy.sync_data()?;
@@ -222,11 +241,6 @@ impl InheritedFiles {
     }
 }
 
-/// Makes a file that any later claim removes.
-pub(super) fn create_copy(dir: &Dir, tag: &str) -> io::Result<(String, File)> {
-    create(dir, tag, COPY)
-}
-
 fn create(dir: &Dir, tag: &str, kind: &str) -> io::Result<(String, File)> {
     let random = Secret::random();
     let number = u64::from_le_bytes(std::array::from_fn(|at| random.expose()[at]));
@@ -235,7 +249,7 @@ fn create(dir: &Dir, tag: &str, kind: &str) -> io::Result<(String, File)> {
     Ok((name, file))
 }
 
-fn check_same(at_boot: Fingerprint, now: Fingerprint) -> io::Result<()> {
+pub(super) fn check_same(at_boot: Fingerprint, now: Fingerprint) -> io::Result<()> {
     let why = "the file no longer holds what the boot read; if it is a copy, copy it again";
     if now == at_boot { Ok(()) } else { Err(io::Error::new(ErrorKind::InvalidData, why)) }
 }

@@ -2,13 +2,15 @@
 
 mod dir_disk;
 mod directory;
+mod durable;
 mod held;
 mod inherited;
 mod needed;
 mod padding;
+mod port;
+mod promotion;
 mod settings;
 mod signals;
-mod snapshots;
 mod stamps;
 mod tcp_link;
 
@@ -17,9 +19,10 @@ pub use directory::Directory;
 pub(crate) use held::HeldFiles;
 pub(crate) use inherited::InheritedFiles;
 pub(crate) use padding::{end_of_data, uncache_room};
+pub use port::SharedPort;
+pub use promotion::Promotion;
 pub use settings::{HostSettings, setting};
 pub use signals::with_signals_blocked;
-pub(crate) use snapshots::{FileSnapshot, FileSnapshots};
 pub(crate) use stamps::{BootStamps, is_held_by_its_maker};
 pub use tcp_link::TcpLink;
 
@@ -46,6 +49,8 @@ pub fn enter() -> Result<Enclave, Error> {
 /// Opens the volume that this program's manifest names. Call it first thing in `main`,
 /// before anything reads standard input. A launch opens its volume only once.
 ///
+/// Under `tallyguard run --standby`, it first waits as a [`Standby`](crate::Standby).
+///
 /// # Errors
 /// Those of [`enter`] and [`open_in`].
 pub async fn open_in_enclave() -> Result<Volume, Error> {
@@ -57,6 +62,11 @@ pub async fn open_in_enclave() -> Result<Volume, Error> {
 /// # Errors
 /// [`Error::BadLaunch`] if the host's settings are not valid, and those of [`Volume::open`].
 pub async fn open_in(enclave: Enclave) -> Result<Volume, Error> {
+    if is_standby(&enclave)? {
+        let (link, options) = connect(&enclave)?;
+        let disk = own_disk(&enclave)?;
+        return promotion::stand_by(enclave, disk, link, options).await;
+    }
     Volume::claim(start(enclave, Purpose::Serve)?).await
 }
 
@@ -80,8 +90,16 @@ pub async fn verify_in(enclave: Enclave) -> Result<Booted, Error> {
 
 fn start(enclave: Enclave, purpose: Purpose) -> Result<Arc<Driver>, Error> {
     let (link, options) = connect(&enclave)?;
-    let disk = DirDisk::with_own_threads(enclave.dir).map_err(no_threads)?;
+    let disk = own_disk(&enclave)?;
     Driver::start(enclave.credentials, disk, link, options, purpose)
+}
+
+fn own_disk(enclave: &Enclave) -> Result<DirDisk, Error> {
+    DirDisk::with_own_threads(enclave.dir.clone()).map_err(no_threads)
+}
+
+pub(crate) fn is_standby(enclave: &Enclave) -> Result<bool, Error> {
+    Ok(setting(enclave, HostSettings::STANDBY)?.unwrap_or(false))
 }
 
 /// Connects to the agent that the host's settings name.

@@ -72,6 +72,12 @@ impl NeededFiles {
         self.files.iter().find(|needed| needed.name == name)?.held.as_ref().map(|(id, _)| *id)
     }
 
+    /// During a boot, the log in which its state ends. The file is absent if it had gone by the sync.
+    pub fn last(&self) -> Option<(String, Option<Arc<File>>)> {
+        let Needed { text, held, .. } = self.files.last()?;
+        Some((text.clone(), held.as_ref().map(|it| it.1.clone())))
+    }
+
     pub fn forget(&mut self, names: &[FileName]) {
         self.files.retain(|needed| !names.contains(&needed.name));
     }

@@ -23,6 +23,9 @@ pub struct HostSettings {
 }
 
 impl HostSettings {
+    /// The [`setting`] that makes a launch a [standby](crate::Standby), if it is `true`.
+    pub const STANDBY: &str = "tallyguard.standby";
+
     pub(super) fn read(json: &[u8]) -> Result<(SocketAddr, Options), Error> {
         let Self { agent, timeout_s } = serde_json::from_slice(json).map_err(invalid)?;
         let mut options = Options::default();

@@ -71,18 +71,17 @@ impl BootStamps {
     }
 
     /// A file that has gone does not count, since an older instance may remove what it has retired.
-    pub fn changed(self, dir: &Dir) -> io::Result<Vec<String>> {
-        let mut changed = Vec::new();
+    pub fn have_changed(self, dir: &Dir) -> io::Result<bool> {
         for (name, before) in self.0 {
             if FileStamp::at(dir, &name)?.is_some_and(|now| Some(now) != before) {
-                changed.push(name);
+                return Ok(true);
             }
         }
-        Ok(changed)
+        Ok(false)
     }
 }
 
-/// The program that made a bare file has it locked for as long as it can write to it.
+/// The program that made a file has it locked for as long as it can write to it.
 pub(crate) fn is_held_by_its_maker(file: &File) -> bool {
     let probed = file.try_lock_shared().map(|()| file.unlock());
     matches!(probed, Err(TryLockError::WouldBlock))

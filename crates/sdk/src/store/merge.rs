@@ -9,6 +9,8 @@ use std::cmp::Reverse;
 
 /// How much of a merge is gathered before it is cut into pages.
 const RUN_BYTES: usize = 16 * PAGE_BYTES;
+/// A pass goes over about this many keys in the time that one entry takes to apply alone.
+const KEYS_A_SEARCH: usize = 32;
 /// What a vector costs beside its contents, with the allocator's share.
 const VECTOR_BYTES: usize = 48;
 
@@ -75,8 +77,8 @@ impl Unmerged {
 
     pub fn merge_into(self, store: &mut Store) {
         let places = self.sorted();
-        if places.is_empty() {
-            return;
+        if places.len() <= store.keys / KEYS_A_SEARCH {
+            return places.iter().for_each(|place| store.apply(self.entry(place)));
         }
         let mut pages = std::mem::take(store).pages.into_iter().peekable();
         let (mut rest, mut run) = (&places[..], Wiped::default());

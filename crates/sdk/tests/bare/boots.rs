@@ -4,9 +4,7 @@ use std::io::Write;
 use std::path::Path;
 use std::time::{Duration, Instant};
 use tallyguard_protocol::record::VolumeState;
-use tallyguard_sdk::bare::Boot;
-use tallyguard_sdk::enclave::Dir;
-use tallyguard_sdk::{Code, Error, Options};
+use tallyguard_sdk::{Code, Error};
 
 #[test]
 fn a_wrong_disk_is_refused_with_its_reason_and_the_owner_goes_on() {
@@ -207,45 +205,6 @@ fn a_copy_that_lags_and_lacks_a_file_that_the_loader_needs_fences_nobody() {
     owner.confirm().unwrap();
 }
 
-#[test]
-fn the_loaders_time_counts_towards_the_wait_for_a_copy_that_lags() {
-    let site = Site::new();
-    let (owner, _) = site.open("disk").unwrap();
-    let follow = || {
-        site.copy("disk", "copy");
-        save(&owner, "note").unwrap();
-    };
-    (0..2).for_each(|_| follow());
-    let options = Options { timeout: Duration::from_secs(4), ..Options::default() };
-    let (dir, mut loads) = (Dir::at(site.dir("copy")).unwrap(), 0);
-    let boot = Boot::new(site.mesh.launch("notes"), dir, site.mesh.link(), options).unwrap();
-    let refused = boot.open(|head| {
-        loads += 1;
-        if loads == 1 {
-            std::thread::sleep(options.timeout);
-        }
-        follow();
-        Ok((head.verify(b"damaged")?, ()))
-    });
-    assert!(refused.is_err() && loads <= 16, "{loads} loads, in 16 attempts");
-}
-
-#[test]
-fn a_takeover_ends_on_a_whole_copy_that_always_lags() {
-    let site = Site::new();
-    let (owner, _) = site.open("disk").unwrap();
-    let follow = || {
-        site.copy("disk", "copy");
-        save(&owner, "note").ok();
-    };
-    (0..2).for_each(|_| follow());
-    let opened = site.mesh.boot_bare("notes", &site.dir("copy")).unwrap().open(|head| {
-        follow();
-        load(head)
-    });
-    assert_eq!(opened.unwrap().1, "note");
-}
-
 /// After each load, the owner saves `writes` notes. The copy has just the files of `lag` loads ago.
 fn take_over_on_a_mirror(lag: usize, writes: usize) -> Result<(), Error> {
     let site = Site::new();
@@ -274,15 +233,10 @@ fn take_over_on_a_mirror(lag: usize, writes: usize) -> Result<(), Error> {
 }
 
 #[test]
-fn a_takeover_ends_on_a_copy_that_lags_by_more_looks_than_a_boot_has_attempts() {
-    take_over_on_a_mirror(18, 1).unwrap();
-}
-
-/// Expected to fail: it has no state to verify, so it cannot tell this copy from a damaged one.
-#[test]
-#[should_panic = "Unavailable(Contested)"]
-fn known_issue_a_takeover_ends_on_a_copy_that_skips_every_head_that_the_boot_reads() {
-    take_over_on_a_mirror(0, 2).unwrap();
+fn a_whole_copy_that_lags_is_refused_and_fences_nobody() {
+    for (lag, writes) in [(1, 1), (18, 1), (0, 2)] {
+        take_over_on_a_mirror(lag, writes).unwrap_err();
+    }
 }
 
 /// Expected to fail: each look finds a whole head, since the copy took each log before any append.

@@ -182,16 +182,16 @@ fn load_log(head: &Head) -> Result<(Verified, ()), Error> {
 }
 
 #[test]
-fn appends_to_a_log_that_has_no_lock_keep_no_successor_out() {
+fn a_copy_that_is_appended_to_under_every_load_claims_nothing() {
     for zeros in [6, 1000] {
         let site = Site::new();
         let (old, mut log) = owner_with_an_unlocked_log(&site);
         log.set_len(zeros).unwrap();
         let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
         let opened = boot.open(|head| log.write_all(b"more").map(|()| load_log(head))?);
-        save(&opened.unwrap().0, "new").unwrap();
-        assert_eq!(old.confirm(), Err(Error::Fenced));
-        assert_eq!(files(&site.dir("disk")).len(), 3, "the log, the note and the gaps");
+        assert_eq!(opened.unwrap_err(), Error::Unavailable(Stall::Contested));
+        old.confirm().unwrap();
+        assert_eq!(files(&site.dir("disk")).len(), 1);
     }
 }
 

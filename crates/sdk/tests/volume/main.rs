@@ -16,6 +16,7 @@ mod scans;
 mod sharing;
 mod shedding;
 mod space;
+mod standbys;
 mod stored_format;
 mod takeovers;
 mod tampering;

@@ -10,7 +10,7 @@ use tallyguard_protocol::record::{Command, VolumeState};
 use tallyguard_sdk::enclave::Dir;
 use tallyguard_sdk::instance::Purpose;
 use tallyguard_sdk::testbed::Files;
-use tallyguard_sdk::{Code, Directory, DiskOp, FileKind, FileName, Options, TICK};
+use tallyguard_sdk::{Code, Directory, DiskOp, FileKind, FileName};
 
 /// The owner has a write acked between any two steps of the claimant, so every plain claim loses.
 /// `copy` sees the owner's files after each, and keeps the claimant's directory up to date.
@@ -237,53 +237,30 @@ fn a_claimant_that_is_outrun_before_it_reaches_the_damage_fences_nobody() {
     }
 }
 
+/// The claimant's copy is `lag` writes behind from before its launch.
+fn lagging(seed: u64, lag: usize) -> (Result<(), Code>, bool) {
+    let (mut in_transit, mut rig) = (VecDeque::new(), Rig::new(seed));
+    rig.options.checkpoint_after = 20_000;
+    race_in(rig, lag, |owners, own| {
+        in_transit.push_back(owners);
+        if in_transit.len() > lag {
+            *own = in_transit.pop_front().unwrap();
+        }
+    })
+}
+
 #[test]
-fn a_claimant_on_a_copy_that_keeps_up_with_a_lag_wins() {
+fn a_claimant_wins_on_a_copy_that_has_each_head_by_its_first_look() {
     for seed in 0..100 {
-        let mut in_transit = VecDeque::new();
-        let lagging = |owners, own: &mut Files| {
-            in_transit.push_back(owners);
-            if in_transit.len() > 1 + seed as usize % 25 {
-                *own = in_transit.pop_front().unwrap();
-            }
-        };
-        assert_eq!(race(seed, lagging), (Ok(()), true), "seed {seed}");
+        assert_eq!(lagging(seed, 1 + seed as usize % 2), (Ok(()), true), "seed {seed}");
     }
 }
 
 #[test]
-fn a_claimant_waits_for_its_copy_though_that_lags_far() {
-    for lag in (25..400).step_by(5) {
-        let mut in_transit = VecDeque::new();
-        let mut rig = Rig::new(lag as u64);
-        rig.options.checkpoint_after = 20_000;
-        let outcome = race_in(rig, lag, |owners, own| {
-            in_transit.push_back(owners);
-            if in_transit.len() > lag {
-                *own = in_transit.pop_front().unwrap();
-            }
-        });
-        assert_eq!(outcome, (Ok(()), true), "lag {lag}");
+fn a_copy_that_lags_is_stale_and_fences_nobody() {
+    for lag in (25..400).step_by(5).chain((425..1200).step_by(50)) {
+        assert_eq!(lagging(lag as u64, lag), (Err(Code::Stale), false), "lag {lag}");
     }
-}
-
-#[test]
-fn a_claimant_that_fences_waits_for_its_copy_however_far_that_lags() {
-    let mut outcomes = BTreeSet::new();
-    for lag in (25..1200).step_by(50) {
-        let mut in_transit = VecDeque::new();
-        let mut rig = Rig::new(lag as u64);
-        rig.options = Options { timeout: TICK * 20, checkpoint_after: 20_000 };
-        let (booted, fenced) = race_in(rig, lag, |owners, own| {
-            in_transit.push_back(owners);
-            if in_transit.len() > lag {
-                *own = in_transit.pop_front().unwrap();
-            }
-        });
-        assert_eq!(booted.is_ok(), fenced, "lag {lag}: {booted:?}");
-        outcomes.insert(fenced);
-    }
-    assert_eq!(outcomes.len(), 2, "the lags must reach past the longest that can fence");
 }
 
 #[test]
@@ -396,20 +373,16 @@ fn add_new_files(owners: Files, own: &mut Files) {
     }
 }
 
-/// Expected to fail: until the fence, it gets just what a copy that updates its files seldom would.
 #[test]
-#[should_panic = "no instance is left"]
-fn known_issue_a_copy_that_takes_each_file_once_boots_or_fences_nobody() {
+fn a_copy_that_takes_each_file_once_boots_or_fences_nobody() {
     for (seed, log) in (0..30).flat_map(|it| [(it, OPTIONS.checkpoint_after), (it, 2000)]) {
         let (booted, fenced) = mirror(seed, seed as usize, 1, log, add_new_files);
         assert!(booted.is_ok() || !fenced, "seed {seed}: no instance is left");
     }
 }
 
-/// Expected to fail: until the fence, it looks like a whole copy.
 #[test]
-#[should_panic = "no instance is left"]
-fn known_issue_a_copy_that_takes_each_file_once_and_deletes_the_old_boots_or_fences_nobody() {
+fn a_copy_that_takes_each_file_once_and_deletes_the_old_boots_or_fences_nobody() {
     for (seed, log) in (0..30).flat_map(|it| [(it, 200), (it, 600), (it, 1200)]) {
         let (booted, fenced) = mirror(seed, seed as usize, 3, log, |owners, own| {
             own.0.retain(|file, _| owners.0.contains_key(file));
@@ -420,45 +393,17 @@ fn known_issue_a_copy_that_takes_each_file_once_and_deletes_the_old_boots_or_fen
 }
 
 #[test]
-fn a_copy_that_updates_its_files_and_misses_the_ends_of_logs_wins() {
+fn a_copy_that_is_updated_in_late_passes_is_stale_and_fences_nobody() {
     for seed in 0..30 {
-        let updated = mirror(seed, seed as usize, 10, 4000, |owners, own| own.0.extend(owners.0));
-        assert_eq!(updated, (Ok(()), true), "seed {seed}");
-    }
-}
-
-/// With a lag of 40 or more, the first pass comes after 80 steps, and not after 40.
-fn seldom_updated(seed: u64, lag: usize) -> (Result<(), Code>, bool) {
-    mirror(seed, lag, 40, 200, |owners, own| own.0.extend(owners.0))
-}
-
-#[test]
-fn a_copy_that_updates_its_files_less_often_than_logs_start_wins() {
-    for seed in 0..30 {
-        assert_eq!(seldom_updated(seed, 20 + seed as usize % 20), (Ok(()), true), "seed {seed}");
-    }
-}
-
-#[test]
-fn a_copy_that_stands_still_through_a_boots_first_looks_is_stale_and_fences_nobody() {
-    for seed in 20..30 {
-        let outcome = seldom_updated(seed, 20 + seed as usize);
+        let outcome =
+            mirror(seed, 20 + seed as usize, 40, 200, |owners, own| own.0.extend(owners.0));
         assert_eq!(outcome, (Err(Code::Stale), false), "seed {seed}");
     }
 }
 
-/// Expected to fail: until its next pass, it looks like a copy that has stopped for good.
-#[test]
-#[should_panic = "left: (Err(Stale), false)"]
-fn known_issue_a_boot_waits_for_the_next_pass_of_a_sound_copy_that_lags() {
-    for seed in 20..30 {
-        assert_eq!(seldom_updated(seed, 20 + seed as usize), (Ok(()), true), "seed {seed}");
-    }
-}
-
 /// The copy stays one write behind, until the claimant on it has fenced the owner or ended its boot.
-/// Returns the owner, the copy and the claimant.
-fn follow_until_the_fence(rig: &mut Rig) -> (usize, usize, usize) {
+/// Returns the owner and the claimant.
+fn follow_until_the_fence(rig: &mut Rig) -> (usize, usize) {
     rig.options.checkpoint_after = 20_000;
     let owner = rig.boot(0).unwrap();
     let disk = rig.copy_disk(0);
@@ -471,7 +416,7 @@ fn follow_until_the_fence(rig: &mut Rig) -> (usize, usize, usize) {
         rig.programs[claimant].paused = false;
         rig.step_or_tick();
     }
-    (owner, disk, claimant)
+    (owner, claimant)
 }
 
 /// Expected to fail: until the fence, it is like any other copy.
@@ -479,58 +424,9 @@ fn follow_until_the_fence(rig: &mut Rig) -> (usize, usize, usize) {
 #[should_panic = "no instance is left: Err(Stale)"]
 fn known_issue_a_copy_that_stops_for_good_at_the_fence_boots_or_fences_nobody() {
     let mut rig = Rig::new(0);
-    let (owner, _, claimant) = follow_until_the_fence(&mut rig);
+    let (owner, claimant) = follow_until_the_fence(&mut rig);
     let booted = rig.finish_boot(claimant).map(drop).map_err(|error| error.code());
     assert!(booted.is_ok() || rig.content(owner).is_ok(), "no instance is left: {booted:?}");
-}
-
-#[test]
-fn a_claimant_that_has_fenced_waits_out_its_timeout_for_a_copy_that_stalls() {
-    for seed in 0..10 {
-        let mut rig = Rig::new(seed);
-        let (_, disk, claimant) = follow_until_the_fence(&mut rig);
-        for _ in 0..OPTIONS.timeout.div_duration_f32(TICK) as usize - 20 {
-            rig.settle();
-            rig.instance(claimant).tick();
-        }
-        assert_eq!(rig.instance(claimant).booted(), None, "seed {seed}");
-        rig.disks[disk].visible = rig.files(0);
-        rig.finish_boot(claimant).unwrap();
-    }
-}
-
-#[test]
-fn the_time_that_its_checks_take_counts_towards_a_claimants_wait_for_a_copy() {
-    const TIMEOUT: u32 = 1000;
-    let mut rig = Rig::new(0);
-    rig.options = Options { timeout: TICK * TIMEOUT, checkpoint_after: 600 };
-    let (owner, disk) = (rig.boot(0).unwrap(), rig.copy_disk(0));
-    let mut in_transit = VecDeque::new();
-    // The copy lags, and has only the last few logs. A check takes a tick for each.
-    let mut write = |rig: &mut Rig| {
-        rig.put(owner, "key", "value").unwrap();
-        rig.settle();
-        in_transit.push_back(rig.files(0));
-        let due = (in_transit.len() > 500).then(|| in_transit.pop_front().unwrap());
-        let copy = &mut rig.disks[disk].visible.0;
-        copy.extend(due.into_iter().flat_map(|it| it.0).filter(|it| it.0.kind == FileKind::Log));
-        while copy.len() > 15 {
-            copy.pop_first();
-        }
-    };
-    (0..1000).for_each(|_| write(&mut rig));
-    let (claimant, mut ticks) = (rig.launch(disk, Purpose::Serve), 0);
-    while rig.instance(claimant).booted().is_none() {
-        rig.programs[claimant].paused = true;
-        write(&mut rig);
-        rig.programs[claimant].paused = false;
-        rig.step();
-        while rig.step_where(|event| !matches!(event, Event::Write(..))) {}
-        rig.instance(claimant).tick();
-        ticks += 1;
-    }
-    assert!(rig.finish_boot(claimant).is_err() && rig.content(owner).is_ok());
-    assert!((TIMEOUT..3 * TIMEOUT).contains(&ticks), "{ticks}");
 }
 
 #[test]

@@ -1,5 +1,6 @@
 mod list;
 mod name;
+mod promote;
 mod versions;
 
 use crate::args::{MachineArg, MeshArg, SignerArg, TimeoutArg};
@@ -23,7 +24,7 @@ use tallyguard_protocol::manifest::SignedManifest;
 use tallyguard_protocol::record::VolumeState;
 use tallyguard_serve::logging::say;
 
-/// Name new volumes, and look at others without disturbing their owners. To retire or move one, see `order`.
+/// Name new volumes, look at others, and promote their standbys. To retire or move one, see `order`.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -39,6 +40,7 @@ enum Verb {
     List(list::Args),
     Versions(versions::Args),
     Name(name::Args),
+    Promote(promote::Args),
     /// Show the volume's counter, digest, owner, program and machine, with its cell's signature.
     Inspect {
         /// Its name, or its id from a node's log.
@@ -71,6 +73,7 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         Verb::List(args) => list::run(&mesh, args, timeout, output),
         Verb::Versions(args) => versions::run(&mesh, args, timeout, output),
         Verb::Name(args) => name::run(&mesh, args, timeout, output),
+        Verb::Promote(args) => promote::run(&mesh, args, timeout, output),
         Verb::Inspect { name } => {
             let registered = Names::read(&mesh)?.find_volume(&name)?;
             let name = registered.as_ref().unwrap_or(&name);
