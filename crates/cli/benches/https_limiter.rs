@@ -156,5 +156,5 @@ fn serve_from_memory(caller: &str) -> Result<()> {
         };
         std::future::ready(json_response(StatusCode::OK, answer.to_string()))
     });
-    Err(ended.into())
+    Ok(ended?)
 }

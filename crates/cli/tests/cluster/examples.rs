@@ -4,7 +4,7 @@ use crate::support::{Dev, Load, Outcome, Process, Signal, copy_files, run, signa
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -212,24 +212,26 @@ fn a_server_takes_its_address_from_its_host_and_frees_it_when_fenced_while_idle(
         command.args(["--timeout", "60"]).args(settings.iter().map(|it| format!("--set={it}")));
         command
     };
-    let start = || {
-        let mut server = Process::spawn(&mut command(&["listen=127.0.0.1:0"]));
+    let start = |address: &str| {
+        let mut server = Process::spawn(&mut command(&[&format!("listen={address}")]));
         let address = server.read_line().unwrap().replace("listening on ", "");
         (server, address)
     };
     let visit = |address| std::io::read_to_string(TcpStream::connect(address).unwrap()).unwrap();
 
-    let (mut old, address) = start();
-    assert_eq!(visit(address), "visit 1\n");
-    let (_new, address) = start();
+    let (mut old, address) = start("127.0.0.1:0");
+    assert_eq!(visit(&address), "visit 1\n");
+    let _new = start(&address);
     assert_eq!(old.finish(), Some(4));
 
+    let taken = TcpListener::bind("127.0.0.1:0").unwrap();
+    run(&mut command(&[&format!("listen={}", taken.local_addr().unwrap())])).fails(1, "in use");
     run(&mut command(&["listen=8080"])).fails(1, r#"listen is "8080""#);
     run(&mut command(&["listen"])).fails(2, "NAME=VALUE");
     for settings in [&["agent=127.0.0.1:0"][..], &["a=1", "a=2"]] {
         assert_eq!(run(&mut command(settings)).code, Some(2));
     }
-    assert_eq!(visit(address), "visit 2\n");
+    assert_eq!(visit(&address), "visit 2\n");
 }
 
 #[test]

@@ -37,6 +37,7 @@ mod setup;
 mod signing;
 mod spellings;
 mod sql;
+mod standbys;
 mod support;
 mod takeovers;
 mod upgrade;

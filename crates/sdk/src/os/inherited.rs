@@ -139,7 +139,7 @@ impl InheritedFiles {
         let directory = self.dir.prepare_sync()?;
         self.for_each_file(|name, read, file| {
             file.sync_data()?;
-            read.map_or(Ok(()), |read| durable.read_again(name, read, file))
+            read.map_or(Ok(()), |read| durable.note_sync(name, read, file))
         })?;
         directory.sync()?;
         self.dir.remove_if_present(marker)

@@ -7,6 +7,7 @@
 //! | `durability` | Enough nodes have synced what an answer shows |
 //! | `floors` | A floor binds from its receipt on |
 //! | `orders` | A refusal is final |
+//! | `promotions` | A standby takes only the epoch that it was promoted at, or one with no owner |
 //! | `events` | The record of claims, fencings and refusals |
 //! | `identities` | One line of identities serves, and none lets in a node that was shut out |
 //! | `members` | A member that parks and resumes forgets nothing, and is never two |
@@ -20,10 +21,12 @@ mod floors;
 mod identities;
 mod members;
 mod orders;
+mod promotions;
 mod records;
 
+use crate::fleet::ProgramId;
 pub use answers::Asked;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tallyguard_protocol::ids::CellId;
 
 #[derive(Default)]
@@ -35,6 +38,7 @@ pub struct Audit {
     members: members::Members,
     orders: orders::Orders,
     events: events::Events,
+    promotions: BTreeSet<(ProgramId, u64)>,
     /// The furthest term and index that an identity had applied when it told anyone anything.
     promised: BTreeMap<CellId, (u64, u64)>,
 }

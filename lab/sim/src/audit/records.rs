@@ -25,7 +25,7 @@ impl Rank {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Tenure {
     moves: u32,
-    epoch: u64,
+    pub epoch: u64,
     is_vacated: bool,
 }
 
@@ -74,6 +74,10 @@ impl Shown {
             true => Ok(()),
             false => Err(format!("counter {counter} labels two states")),
         }
+    }
+
+    pub fn was_vacated(&self, epoch: u64) -> bool {
+        self.spans.keys().any(|tenure| tenure.epoch == epoch && tenure.is_vacated)
     }
 
     pub fn allow_write(&mut self, counter: u64, digest: Digest) {

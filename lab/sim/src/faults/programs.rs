@@ -21,6 +21,8 @@ pub enum ProgramFault {
     /// Fails some syncs for a while, and then cuts the power, which empties the cache.
     FailSyncs,
     WarpClock,
+    /// Gives it a standby. Only the tests of standbys draw this.
+    StandBy,
 }
 
 impl World {
@@ -56,6 +58,7 @@ impl World {
                 let later = until + self.rng.up_to(ms(300));
                 self.at(later.min(self.calm_at), move |world| world.cut_power(id));
             }
+            ProgramFault::StandBy => self.launch_standby(volume),
             ProgramFault::WarpClock => self.programs[id].tick = ms(self.rng.one_of(&[2, 20, 700])),
         }
     }
@@ -74,7 +77,7 @@ impl World {
         };
     }
 
-    fn tampered(&mut self, volume: usize) -> Snapshot {
+    pub fn tampered(&mut self, volume: usize) -> Snapshot {
         let earlier = self.rng.one_of(&self.volumes[volume].snapshots);
         match self.rng.within(0..5) {
             0 => earlier,

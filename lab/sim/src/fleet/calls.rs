@@ -4,7 +4,7 @@ use super::{Program, ProgramId};
 use crate::hard::Hard;
 use crate::world::{World, log};
 use tallyguard_check::{Call, Content, Op, Outcome};
-use tallyguard_sdk::instance::Ticket;
+use tallyguard_sdk::instance::{Purpose, Ticket};
 use tallyguard_sdk::{Code, Error, Stall, View};
 
 const KEYS: [&str; 4] = ["a", "b", "c", "d"];
@@ -59,10 +59,12 @@ impl World {
     }
 
     fn begin(&mut self, id: ProgramId, op: Op) -> usize {
+        let kind =
+            if self.programs[id].purpose == Purpose::Standby { "standby" } else { "program" };
         self.history.push(Call {
             op,
             volume: self.volumes[self.programs[id].volume].name.clone(),
-            instance: format!("program-{id}"),
+            instance: format!("{kind}-{id}"),
             start_ns: self.now.as_nanos() as u64,
             end_ns: None,
             outcome: Outcome::Unknown,

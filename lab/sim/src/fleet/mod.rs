@@ -5,6 +5,7 @@ mod host;
 mod network;
 mod program;
 mod relay;
+mod standby;
 mod volume;
 
 pub use network::{Connection, ConnectionId, Packet};

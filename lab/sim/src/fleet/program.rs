@@ -20,6 +20,7 @@ pub type ProgramId = usize;
 pub struct Program {
     pub volume: usize,
     pub disk: usize,
+    pub purpose: Purpose,
     pub release: u32,
     pub machine: MachineTag,
     /// None once it is dead.
@@ -60,6 +61,10 @@ impl Program {
 
 impl World {
     pub fn launch_program(&mut self, volume: usize, disk: usize) -> ProgramId {
+        self.launch_for(Purpose::Serve, volume, disk)
+    }
+
+    pub fn launch_for(&mut self, purpose: Purpose, volume: usize, disk: usize) -> ProgramId {
         let (id, of) = (self.programs.len(), &self.volumes[volume]);
         log!(
             self,
@@ -76,7 +81,7 @@ impl World {
             sealing_key: keys::secret(&of.id),
             cell: CellRef { id: old_pin.unwrap_or(charter.id()), ..charter.reference() },
             entropy: keys::secret(&id),
-            purpose: Purpose::Serve,
+            purpose,
         };
         // Whoever has a revoked machine's secrets goes on trying them.
         let is_thief = !of.revoked_machines.is_empty() && !self.is_calm() && self.rng.chance(0.4);
@@ -91,6 +96,7 @@ impl World {
         self.programs.push(Program {
             volume,
             disk,
+            purpose,
             release: self.release,
             machine,
             core: Some(Box::new(Instance::new(launch, self.plan.options))),

@@ -16,6 +16,8 @@ mod seeds;
 #[cfg(debug_assertions)]
 mod shrunk;
 #[cfg(debug_assertions)]
+mod standbys;
+#[cfg(debug_assertions)]
 mod tags;
 
 /// Just over 2,000 ordinary seeds, and a third as many harsh ones.

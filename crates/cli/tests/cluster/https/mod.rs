@@ -1,6 +1,7 @@
 //! `limiter` and `vault` as network services, and the `attest` command.
 
 mod attesting;
+mod handover;
 mod limiter;
 mod refusals;
 mod vault;
@@ -53,7 +54,12 @@ impl Service {
 
     #[track_caller]
     fn attested(mesh: &Mesh, command: &mut Command, name: &str, volume: &str) -> Self {
-        let program = Program::start(command).booted();
+        Self::of(mesh, Program::start(command), name, volume)
+    }
+
+    #[track_caller]
+    fn of(mesh: &Mesh, program: Program, name: &str, volume: &str) -> Self {
+        let program = program.booted();
         let url = program.boot["url"].as_str().unwrap().to_owned();
         let trust = Trust::load(&mesh.dir.join("authority.json"), name, volume).unwrap();
         Self { program, server: attest(&url, &trust, TIMEOUT).unwrap(), url }

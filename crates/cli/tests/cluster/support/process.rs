@@ -52,6 +52,7 @@ impl Outcome {
 pub struct Process {
     child: Child,
     lines: Receiver<String>,
+    error_lines: Receiver<String>,
 }
 
 impl Process {
@@ -60,9 +61,12 @@ impl Process {
         let mut child = command.spawn().unwrap();
         let (sender, lines) = mpsc::channel();
         for_each_line(child.stdout.take().unwrap(), move |line| drop(sender.send(line)));
-        let pid = child.id();
-        for_each_line(child.stderr.take().unwrap(), move |line| eprintln!("[{pid}] {line}"));
-        Self { child, lines }
+        let (pid, (sender, error_lines)) = (child.id(), mpsc::channel());
+        for_each_line(child.stderr.take().unwrap(), move |line| {
+            eprintln!("[{pid}] {line}");
+            drop(sender.send(line));
+        });
+        Self { child, lines, error_lines }
     }
 
     pub fn pid(&self) -> u32 {
@@ -81,6 +85,12 @@ impl Process {
             Err(RecvTimeoutError::Timeout) => panic!("process {} is silent", self.pid()),
             line => line.ok(),
         }
+    }
+
+    #[track_caller]
+    pub fn await_error_line(&mut self, words: &str) {
+        let mut lines = std::iter::from_fn(|| self.error_lines.recv_timeout(TIMEOUT).ok());
+        assert!(lines.any(|line| line.contains(words)), "it never said {words:?}");
     }
 
     #[track_caller]

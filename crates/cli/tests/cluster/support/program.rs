@@ -14,7 +14,12 @@ impl Program {
     /// Returns once the program has booted or refused to.
     #[track_caller]
     pub fn start(command: &mut Command) -> Self {
-        let mut program = Self { process: Process::spawn(command), boot: Value::Null };
+        Self::of(Process::spawn(command))
+    }
+
+    #[track_caller]
+    pub fn of(process: Process) -> Self {
+        let mut program = Self { process, boot: Value::Null };
         program.boot = program.receive().expect("the program prints the result of its boot");
         program
     }

@@ -1,0 +1,49 @@
+//! The usual chaos, with standbys that their hosts promote at any moment, on disks that they tamper with.
+
+use super::planted::is_caught_when_run;
+use crate::faults::{Fault, ProgramFault};
+use crate::plan::Plan;
+use crate::story::{Run, fails_syncs, run_with};
+use tallyguard_check::{Op, Outcome};
+use tallyguard_protocol::planted::Bug;
+
+const SEEDS: std::ops::Range<u64> = 0..200;
+
+fn run(seed: u64) -> Run {
+    run_with(seed, |rng| {
+        let mut plan =
+            if fails_syncs(seed) { Plan::draw_with_failing_syncs(rng) } else { Plan::draw(rng) };
+        let standbys = std::iter::repeat(Fault::Program(ProgramFault::StandBy));
+        plan.faults.extend(standbys.take(1 + plan.faults.len() / 2));
+        plan
+    })
+}
+
+#[test]
+fn standbys_keep_every_promise() {
+    let mut takeovers = 0;
+    for seed in SEEDS {
+        let Run { violation, history, .. } = run(seed);
+        assert_eq!(violation, None, "seed {seed}");
+        let boots = history.iter().filter(|it| matches!(it.op, Op::Boot { .. }));
+        takeovers += boots
+            .filter(|it| it.outcome == Outcome::Ok && it.instance.starts_with("standby"))
+            .count();
+    }
+    assert!(takeovers > SEEDS.count(), "only {takeovers} standbys took over");
+}
+
+#[test]
+fn a_standby_that_trusts_its_disk_is_caught() {
+    is_caught_when_run(run, SEEDS, Bug::StandbyTrustsItsDisk, "standby-");
+}
+
+#[test]
+fn a_standby_that_applies_unacked_records_is_caught() {
+    is_caught_when_run(run, SEEDS, Bug::StandbyAppliesUnackedRecords, "");
+}
+
+#[test]
+fn a_promotion_that_holds_for_any_epoch_is_caught() {
+    is_caught_when_run(run, SEEDS, Bug::PromotionHasNoEpoch, "was not promoted");
+}
