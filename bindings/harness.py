@@ -48,9 +48,11 @@ def build_python(script: Path, out: Path) -> Program:
 class Guest:
     """One launch of a program that answers each line with a line."""
 
-    def __init__(self, command: Program) -> None:
+    def __init__(self, command: Program, stderr: int | None = None) -> None:
         pipe = subprocess.PIPE
-        self.process = subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True, bufsize=1)
+        self.process = subprocess.Popen(
+            command, stdin=pipe, stdout=pipe, stderr=stderr, text=True, bufsize=1
+        )
 
     def send(self, line: str) -> None:
         print(line, file=self.process.stdin)
@@ -117,9 +119,11 @@ def dev_mesh(tallyguard: Path, folder: Path, nodes: int) -> Iterator[Mesh]:
         assert dev.receive().startswith("ready")
         yield mesh
     finally:
-        for guest in (*mesh.guests, dev):
-            guest.process.terminate()
+        for guest in mesh.guests:
+            guest.process.kill()
             guest.process.wait()
+        dev.process.terminate()
+        dev.process.wait()
 
 
 def build_callers(folder: Path, examples: Path) -> dict[str, Program]:

@@ -11,9 +11,17 @@ use std::time::Duration;
 use tallyguard_platform::Running;
 use tallyguard_serve::logging::say;
 
+/// Call it before the launch, or the program could be serving while a stop still kills it at once.
+pub fn catch_stops() -> io::Result<Signals> {
+    Signals::new([SIGINT, SIGTERM])
+}
+
 /// Waits for the enclave to end. If a stop that it did not handle ended it, that ends this process too.
-pub fn wait_passing_stops(enclave: &Running, patience: Duration) -> io::Result<ExitStatus> {
-    let mut stops = Signals::new([SIGINT, SIGTERM])?;
+pub fn wait_passing_stops(
+    enclave: &Running,
+    mut stops: Signals,
+    patience: Duration,
+) -> io::Result<ExitStatus> {
     let (listening, (running, ended)) = (stops.handle(), mpsc::channel::<()>());
     let pass_on = move || {
         let Some(stop) = stops.forever().next() else { return Ok(None) };

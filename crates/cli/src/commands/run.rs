@@ -3,8 +3,9 @@ use crate::dev_time;
 use crate::failure::{self, Exit, Failure};
 use crate::launcher::Launcher;
 use crate::output::OutputMode;
-use crate::stopping::wait_passing_stops;
+use crate::stopping::{catch_stops, wait_passing_stops};
 use anyhow::{Context, Result, anyhow};
+use signal_hook::iterator::Signals;
 use std::io;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
@@ -75,8 +76,8 @@ enum ProgramArg {
 pub fn run(args: Args, _: OutputMode) -> Result<()> {
     // Whoever reads the program's lines also learns, in the same form, why there are none.
     let report = |error| Exit(failure::report(&error, OutputMode::new(true)));
-    let enclave = launch(&args).map_err(report)?;
-    let status = wait_passing_stops(&enclave, args.stop_timeout)?;
+    let (stops, enclave) = launch(&args).map_err(report)?;
+    let status = wait_passing_stops(&enclave, stops, args.stop_timeout)?;
     if enclave.was_cut_short()? {
         let why = unavailable!(
             "the enclave was killed before it had its credentials, as when its platform restarts. \
@@ -91,7 +92,7 @@ pub fn run(args: Args, _: OutputMode) -> Result<()> {
     }
 }
 
-fn launch(args: &Args) -> Result<Running> {
+fn launch(args: &Args) -> Result<(Signals, Running)> {
     let mesh = args.mesh.open()?;
     let mut settings = args.settings.clone();
     settings.extend(args.standby.then(|| (HostSettings::STANDBY.into(), true.to_string())));
@@ -107,7 +108,10 @@ fn launch(args: &Args) -> Result<Running> {
     let signed_paths = manifest.unverified().files().iter().map(|file| PathBuf::from(&file.name));
     let files: Vec<_> =
         if args.files.is_empty() { signed_paths.collect() } else { args.files.clone() };
-    launcher.launch(&manifest, args.program.image(), &files, &args.disk, stdio)
+    Ok((
+        catch_stops()?,
+        launcher.launch(&manifest, args.program.image(), &files, &args.disk, stdio)?,
+    ))
 }
 
 fn setting(text: &str) -> Result<(String, String), &'static str> {

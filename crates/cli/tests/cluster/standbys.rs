@@ -19,8 +19,8 @@ fn standby(mesh: &Mesh, disk: &str) -> Process {
 }
 
 fn promote(mesh: &Mesh, disk: &str, flags: &[&str]) -> Command {
-    let mut command = mesh.command(&["volume", "promote", "hot", "--disk"]);
-    command.arg(mesh.scratch(disk)).args(flags);
+    let mut command = mesh.command(&["volume", "promote", "hot"]);
+    command.arg("--disk").arg(mesh.scratch(disk)).args(flags);
     command
 }
 

@@ -229,6 +229,7 @@ impl World {
     }
 
     fn start(&mut self, id: ProgramId, lane: Lane, op: DiskOp) {
+        self.update_copy(id, &op);
         let volume = &self.volumes[self.programs[id].volume];
         let (is_full, stalled_until) = (self.now < volume.full_until, volume.stalled_until);
         let is_failing = self.now < volume.failing_until;

@@ -46,11 +46,12 @@ fn a_stopped_limiter_answers_every_guess_that_it_counts_and_its_standby_takes_th
 #[test]
 fn a_vaults_standby_lacks_the_key_that_was_deleted_just_before_the_primary_died() {
     let mesh = Dev::start(&["--nodes=3"]);
-    let (primary, standby) = pair(&mesh, "vault");
+    let (mut primary, standby) = pair(&mesh, "vault");
     for (op, name) in [("create", "kept"), ("create", "deleted"), ("delete", "deleted")] {
         primary.demand(json!({"op": op, "key": name}));
     }
     signal(primary.program.pid(), Signal::KILL);
+    primary.program.finish();
     let successor = Service::of(&mesh, Program::of(standby), "vault", "volume");
     let sign = |name| successor.call(json!({"op": "sign", "key": name, "message": "00"})).0;
     assert_eq!(["kept", "deleted"].map(sign), [200, 400]);
