@@ -37,7 +37,8 @@ def test_a_stop_reaches_the_programs_handler(launch: Launch) -> None:
         "import signal, sys, time, tallyguard; v = tallyguard.Volume.open()",
         "signal.signal(signal.SIGTERM, lambda *_: sys.exit(7 if v.put('last', 'words') else 1))",
     )
-    python.start("while True: time.sleep(0.01)")
+    python.start("print(flush=True)", "while True: time.sleep(0.01)")
+    python.guest.receive()
     python.guest.process.terminate()
     assert python.guest.process.wait() == 7
 

@@ -35,6 +35,11 @@ pub fn begins_lower(seed: u64) -> bool {
     seed % 8 == 5
 }
 
+/// In another eighth the programs get standbys.
+fn has_standbys(seed: u64) -> bool {
+    seed % 8 == 6
+}
+
 /// In half of the seeds of each kind, the machines run keepers.
 pub fn has_keepers(seed: u64) -> bool {
     seed / 8 % 2 == 1
@@ -50,6 +55,7 @@ pub fn run_as(seed: u64, has_keepers: bool) -> Run {
             _ if is_harsh(seed) => Plan::draw_harsh(rng),
             _ if fails_syncs(seed) => Plan::draw_with_failing_syncs(rng),
             _ if begins_lower(seed) => Plan::draw(rng).on_an_earlier_release(rng),
+            _ if has_standbys(seed) => Plan::draw(rng).with_standbys(),
             _ => Plan::draw(rng),
         };
         if has_keepers { plan.with_keepers(rng) } else { plan }

@@ -21,7 +21,7 @@ pub enum ProgramFault {
     /// Fails some syncs for a while, and then cuts the power, which empties the cache.
     FailSyncs,
     WarpClock,
-    /// Gives it a standby. Only the tests of standbys draw this.
+    /// Gives it a standby.
     StandBy,
 }
 

@@ -49,7 +49,8 @@ impl World {
             {
                 return;
             }
-            DiskOp::List if self.rng.chance(0.25) => self.tampered(volume),
+            DiskOp::List if self.rng.chance(0.2) => return,
+            DiskOp::List if self.rng.chance(0.2) => self.tampered(volume),
             DiskOp::List | DiskOp::Sync(_) => self.snapshot(volume),
             _ => return,
         };
