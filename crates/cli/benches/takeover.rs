@@ -78,30 +78,38 @@ impl Site<'_> {
         format!("{:010}", write * 1_000_003 % self.keys)
     }
 
-    fn put(&self, kv: &mut Kv, write: u64) -> std::io::Result<()> {
-        let key = self.key(write);
-        writeln!(kv.input, r#"{{"op":"put","key":"{key}","value":"{write:0VALUE_BYTES$}"}}"#)
-    }
-
     /// Writes until `end` or a failure. Returns the first write that has no ack, and when the last came.
-    fn write(&self, kv: &mut Kv, mut acked: u64, end: u64) -> (u64, Instant) {
-        let (mut sent, mut last_ack) = (acked, Instant::now());
-        while acked < end {
-            while sent < end.min(acked + self.in_flight) && self.put(kv, sent).is_ok() {
-                sent += 1;
+    fn write(&self, kv: &mut Kv, first: u64, end: u64) -> (u64, Instant) {
+        let (Kv { input, output, .. }, (ack, acks)) = (kv, std::sync::mpsc::channel());
+        let send = move |write| {
+            if write >= first + self.in_flight && acks.try_recv().is_err() {
+                input.flush()?;
+                acks.recv()?;
             }
-            if kv.answer().is_err() {
-                break;
+            let key = self.key(write);
+            writeln!(input, r#"{{"op":"put","key":"{key}","value":"{write:0VALUE_BYTES$}"}}"#)?;
+            if write + 1 == end {
+                input.flush()?;
             }
-            (acked, last_ack) = (acked + 1, Instant::now());
-        }
-        (acked, last_ack)
+            anyhow::Ok(())
+        };
+        std::thread::scope(move |scope| {
+            scope.spawn(move || (first..end).try_for_each(send));
+            let (mut acked, mut last_ack) = (first, Instant::now());
+            while acked < end && read_answer(output).is_ok() {
+                (acked, last_ack) = (acked + 1, Instant::now());
+                // The sender may have sent its last.
+                let _ = ack.send(());
+            }
+            (acked, last_ack)
+        })
     }
 
     fn measure(&self, ways: &[Way], runs: u64) -> Result<()> {
         let mut owner = self.launch(&[])?;
         let mut boot = owner.answer()?;
-        let (mut next, _) = self.write(&mut owner, 0, self.keys * 3 / 2);
+        let filler = Site { in_flight: 1000, volume: self.volume.clone(), ..*self };
+        let (mut next, _) = filler.write(&mut owner, 0, self.keys * 3 / 2);
         let mut lines = Vec::from_iter(ways.iter().map(|way| format!("  {way:?}:")));
         for (at, &way) in (0..runs).flat_map(|_| ways.iter().enumerate()) {
             let began = Instant::now();
@@ -162,16 +170,17 @@ impl Kv {
     }
 
     fn answer(&mut self) -> Result<Value> {
-        if self.output.buffer().is_empty() {
-            // A program that has ended may still have answers in its pipe.
-            let _ = self.input.flush();
-        }
-        let mut line = String::new();
-        self.output.read_line(&mut line)?;
-        let answer: Value = serde_json::from_str(&line)?;
-        ensure!(answer["ok"] == true, "{answer}");
-        Ok(answer)
+        self.input.flush()?;
+        read_answer(&mut self.output)
     }
+}
+
+fn read_answer(output: &mut impl BufRead) -> Result<Value> {
+    let mut line = String::new();
+    output.read_line(&mut line)?;
+    let answer: Value = serde_json::from_str(&line)?;
+    ensure!(answer["ok"] == true, "{answer}");
+    Ok(answer)
 }
 
 impl Drop for Kv {

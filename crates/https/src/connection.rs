@@ -11,7 +11,6 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
-use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_channel::{KeyPin, ProgramChannel, QUOTE_PATH};
@@ -129,7 +128,7 @@ where
             biased;
             ended = poll_fn(|context| connection.poll_without_shutdown(context)) => ended,
             Some(()) = stop => {
-                Pin::new(&mut connection).graceful_shutdown();
+                std::pin::Pin::new(&mut connection).graceful_shutdown();
                 poll_fn(|context| connection.poll_without_shutdown(context)).await
             }
         };

@@ -23,6 +23,8 @@ pub(super) struct DiskBudget {
     checkpoint_after: usize,
     /// The last whole checkpoint, and every log since.
     pub stored_bytes: usize,
+    /// How much of that earlier launches left.
+    pub inherited_bytes: usize,
     /// These two count writes as they are queued.
     pub bytes_since_snapshot: usize,
     pub records_since_snapshot: usize,
@@ -35,6 +37,7 @@ impl DiskBudget {
         Self {
             checkpoint_after,
             stored_bytes,
+            inherited_bytes: stored_bytes,
             bytes_since_snapshot: log_bytes,
             records_since_snapshot: 0,
             logged_beside_checkpoint: 0,
@@ -57,7 +60,9 @@ impl DiskBudget {
     /// Most of the headroom is given out as the checkpoint goes on. Writes that outrun it then each
     /// wait a little, where otherwise some would wait for all the rest of it.
     pub fn has_room(&self, store: &Store, files: usize, bytes: usize, share_left: f64) -> bool {
-        let held_back = (self.headroom(store) as f64 * PACED_SHARE * share_left) as usize;
+        // A predecessor may have spent some of it on a checkpoint that never ended.
+        let left = self.limit(store).saturating_sub(self.inherited_bytes);
+        let held_back = (self.headroom(store).min(left) as f64 * PACED_SHARE * share_left) as usize;
         self.stored_bytes + bytes + held_back <= self.limit(store) && files < MAX_FILES
     }
 

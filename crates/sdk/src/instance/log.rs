@@ -257,6 +257,7 @@ impl Log {
         let logged = self.writer.as_ref().map_or(0, Writer::flushed_bytes);
         self.budget.logged_beside_checkpoint = logged;
         self.budget.stored_bytes = done.flushed_bytes + logged;
+        self.budget.inherited_bytes = 0;
         let replaced = self.files.extract_if(.., |old| *old < done.file).collect();
         Some((Task::Tidying, DiskOp::Remove(replaced)))
     }
