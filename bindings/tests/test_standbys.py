@@ -32,6 +32,12 @@ def test_a_standby_takes_over_when_its_primary_ends(mesh: Mesh, kv: Program, vol
     assert json.loads(standby.ask('{"op":"get","key":"key"}'))["value"] == "last"
 
 
+def test_closing_hands_the_volume_over_while_the_program_runs_on(launch: Launch) -> None:
+    primary = launch("--standby").run("v = Volume.open(); v.put('key', 'last'); v.close()")
+    assert launch("--standby")("Volume.open().get('key')") == b"last"
+    assert primary("1 + 1") == 2
+
+
 def test_a_stop_reaches_the_programs_handler(launch: Launch) -> None:
     python = launch("--stop-timeout=60").run(
         "import signal, sys, time, tallyguard; v = tallyguard.Volume.open()",

@@ -68,6 +68,8 @@ pub fn main<S: SampleService>(booted: Result<(S, ServiceLaunch), Error>) -> Exit
     // Callers are served whether or not the host reads these two lines.
     let _ = serve::write_line(&mut std::io::stdout(), true, greeting);
     let Err(ended) = server.serve(move |request| respond(&service, &request)) else {
+        // Every request has had its answer. Closing lets a standby claim before this process has gone.
+        let _ = volume.close().wait();
         return ExitCode::SUCCESS;
     };
     let _ = serve::write_answer(&mut std::io::stdout(), Err(ended.clone().into()));

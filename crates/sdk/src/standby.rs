@@ -27,7 +27,7 @@ use tallyguard_protocol::token::Credentials;
 /// assert_eq!(primary.get("key"), Err(Error::Fenced));
 /// # Ok::<(), Error>(())
 /// ```
-pub struct Standby(Arc<Driver>);
+pub struct Standby(pub(crate) Arc<Driver>);
 
 /// Watches and promotes a [`Standby`] from any thread. It does not keep the standby alive.
 #[derive(Debug, Clone)]

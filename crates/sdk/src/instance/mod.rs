@@ -136,6 +136,8 @@ enum Storage {
 /// A key-value volume, from its boot to its end.
 pub struct Instance {
     bare: BareInstance,
+    /// It is dropped when the instance ends, and before the storage, which takes long to wipe.
+    pub(crate) until_the_end: Option<Box<dyn Send + Sync>>,
     storage: Storage,
     /// How many keys and bytes the boot found.
     found: (usize, usize),
@@ -160,8 +162,13 @@ impl Instance {
 
     fn start(launch: &Launch, options: Options, storage: Storage) -> Self {
         let bare = BareInstance::new(launch, options.timeout);
-        let mut instance =
-            Self { bare, storage, found: (0, 0), checkpoint_after: options.checkpoint_after };
+        let mut instance = Self {
+            bare,
+            until_the_end: None,
+            storage,
+            found: (0, 0),
+            checkpoint_after: options.checkpoint_after,
+        };
         instance.drive();
         instance
     }
@@ -392,6 +399,7 @@ impl Instance {
             self.storage = Storage::Owning(Box::new(store));
         }
         if self.ended().is_some() {
+            self.until_the_end = None;
             self.storage = Storage::None;
         }
     }

@@ -1,16 +1,15 @@
 //! How a host promotes a standby: with a file in the volume's directory, named after the owner's epoch.
 //!
-//! A standby that has claimed makes that file for its own epoch, and keeps it locked. The file counts once
-//! the lock has gone, which the kernel sees to however the program ends. It holds its own identity, so
+//! A standby that has claimed makes that file for its own epoch, and keeps it locked until its instance
+//! ends, or its process. The file counts once the lock has gone. It holds its own identity, so
 //! a copy of it promotes nobody. All this only prevents accidents: a host can always stop an owner.
 
 use super::{DirDisk, is_held_by_its_maker, no_threads, with_signals_blocked};
-use crate::{Completion, Disk, DiskOp, Error, Link, Options, Volume};
+use crate::{Error, Link, Options, Volume};
 use crate::{Standby, StandbyControl, StandbyState};
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::unix::fs::MetadataExt;
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tallyguard_enclave::{Dir, Enclave};
 
@@ -60,34 +59,21 @@ fn identity(file: &File) -> io::Result<String> {
     file.metadata().map(|it| format!("{} {}\n", it.dev(), it.ino()))
 }
 
-/// Holds back the next promotion for as long as the instance has its disk.
-struct PrimaryDisk {
-    disk: DirDisk,
-    _next: Arc<OnceLock<Promotion>>,
-}
-
-impl Disk for PrimaryDisk {
-    fn submit(&self, op: DiskOp, done: Completion) {
-        self.disk.submit(op, done);
-    }
-}
-
 pub(super) async fn stand_by(
     Enclave { credentials, dir, .. }: Enclave,
     disk: DirDisk,
     link: impl Link,
     options: Options,
 ) -> Result<Volume, Error> {
-    let next = Arc::new(OnceLock::new());
-    let disk = PrimaryDisk { disk, _next: next.clone() };
     let standby = Standby::start(credentials, disk, link, options)?;
     let (control, watched) = (standby.control(), dir.clone());
     let watcher = std::thread::Builder::new().name("volume-standby".into());
     with_signals_blocked(|| watcher.spawn(move || watch(&watched, &control)))
         .map_err(no_threads)?;
+    let driver = standby.0.clone();
     let volume = standby.open().await?;
     match Promotion::prepare(&dir, volume.epoch()) {
-        Ok(promotion) => drop(next.set(promotion)),
+        Ok(next) => driver.tell(|state| state.instance.until_the_end = Some(Box::new(next))),
         Err(error) => tell_host(&format!("no standby will take over unless promoted: {error}")),
     }
     // One that is left promotes nobody.

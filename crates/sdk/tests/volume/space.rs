@@ -94,6 +94,25 @@ fn writes_that_outrun_checkpoints_stay_in_their_room_and_wait_for_few_syncs() {
 }
 
 #[test]
+fn a_successors_first_write_does_not_wait_for_the_checkpoint_that_it_must_begin_again() {
+    let (mut rig, old) = filled();
+    let value = "y".repeat(VALUE_BYTES);
+    let is_in_first_half = |event: &Event| checkpoint_length(event) < Some(LIVE_BYTES / 2);
+    loop {
+        let write = rig.start_put(old, "0", &value);
+        while rig.step_where(is_in_first_half) {}
+        if rig.instance(old).outcome(&write).is_none() {
+            break;
+        }
+    }
+    rig.programs.clear();
+    let new = rig.boot(0).unwrap();
+    let write = rig.start_put(new, "0", &value);
+    while rig.step_where(|event| !is_checkpoint_write(event)) {}
+    rig.instance(new).outcome(&write).expect("it waits").unwrap();
+}
+
+#[test]
 fn a_small_volumes_unfinished_checkpoints_do_not_pile_up_either() {
     let mut rig = Rig::new(0);
     for launch in 0..60 {
