@@ -1,4 +1,5 @@
-//! For how long a takeover stops a busy volume: from the old `kv`'s last ack to its successor's first.
+//! For how long a takeover stops a busy volume: from the sending of the old `kv`'s last acked write to
+//! its successor's first ack. A fenced program may be slow to print its last acks.
 //!
 //! `cargo bench -p tallyguard --bench takeover -- [MIB,WRITES_IN_FLIGHT,RUNS]...`. Each write is 1,000 bytes.
 //! `TALLYGUARD` names another binary, which is then timed without standbys.
@@ -6,6 +7,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
+use std::collections::VecDeque;
 use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStdin, ChildStdout, Command, Stdio};
@@ -78,7 +80,8 @@ impl Site<'_> {
         format!("{:010}", write * 1_000_003 % self.keys)
     }
 
-    /// Writes until `end` or a failure. Returns the first write that has no ack, and when the last came.
+    /// Writes until `end` or a failure. Returns the first write that has no ack, and when the one
+    /// before it was free to go.
     fn write(&self, kv: &mut Kv, first: u64, end: u64) -> (u64, Instant) {
         let (Kv { input, output, .. }, (ack, acks)) = (kv, std::sync::mpsc::channel());
         let send = move |write| {
@@ -95,13 +98,15 @@ impl Site<'_> {
         };
         std::thread::scope(move |scope| {
             scope.spawn(move || (first..end).try_for_each(send));
-            let (mut acked, mut last_ack) = (first, Instant::now());
+            let (mut acked, mut times) = (first, VecDeque::from([Instant::now()]));
             while acked < end && read_answer(output).is_ok() {
-                (acked, last_ack) = (acked + 1, Instant::now());
+                acked += 1;
+                times.push_back(Instant::now());
+                times.drain(..times.len().saturating_sub(self.in_flight as usize + 1));
                 // The sender may have sent its last.
                 let _ = ack.send(());
             }
-            (acked, last_ack)
+            (acked, times[0])
         })
     }
 
@@ -113,7 +118,7 @@ impl Site<'_> {
         let mut lines = Vec::from_iter(ways.iter().map(|way| format!("  {way:?}:")));
         for (at, &way) in (0..runs).flat_map(|_| ways.iter().enumerate()) {
             let began = Instant::now();
-            let (successor, first_ack, (unacked, last_ack)) = std::thread::scope(|scope| {
+            let (successor, first_ack, (unacked, last_sent)) = std::thread::scope(|scope| {
                 let writer = scope.spawn(|| self.write(&mut owner, next, u64::MAX));
                 let replaced = self.replace(way, &mut boot).inspect_err(|_| _ = kill(&boot));
                 anyhow::Ok((replaced?, Instant::now(), writer.join().expect("it does not panic")))
@@ -123,8 +128,8 @@ impl Site<'_> {
             let found =
                 owner.answer()?["value"].as_str().context("a key is lost")?.parse::<u64>()?;
             ensure!(found == unacked - 1, "write {found} has replaced the last that was acked");
-            let rate = (unacked - next) as f64 / (last_ack - began).as_secs_f64();
-            lines[at] += &format!(" {} ({rate:.0})", (first_ack - last_ack).as_millis());
+            let rate = (unacked - next) as f64 / (last_sent - began).as_secs_f64();
+            lines[at] += &format!(" {} ({rate:.0})", (first_ack - last_sent).as_millis());
             next = unacked;
         }
         println!("{}", lines.join("\n"));

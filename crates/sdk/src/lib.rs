@@ -93,7 +93,7 @@ pub mod protocol {
     pub use tallyguard_protocol::frame::Session;
     pub use tallyguard_protocol::handshake::HandshakeError;
     pub use tallyguard_protocol::ids::{
-        CellId, Hash, Lineage, MachineTag, PublicKey, Route, VolumeId,
+        CellId, Hash, Lineage, MachineTag, OwnerId, PublicKey, Route, VolumeId,
     };
     pub use tallyguard_protocol::keys::Secret;
     pub use tallyguard_protocol::manifest::Manifest;

@@ -4,6 +4,7 @@ use crate::driver::Driver;
 use crate::instance::Purpose;
 use crate::{Disk, Error, Link, Options, Volume};
 use std::sync::{Arc, Weak};
+use tallyguard_protocol::ids::OwnerId;
 use tallyguard_protocol::token::Credentials;
 
 /// A launch that keeps the owner's state verified in memory, so that it can take over at once. It
@@ -42,6 +43,8 @@ pub enum StandbyState {
     Following {
         /// That owner's [epoch](Volume::epoch).
         epoch: u64,
+        /// Its launch. None after a fence or a recovery.
+        owner: Option<OwnerId>,
     },
     /// It has claimed the volume, failed or been dropped.
     Over,

@@ -27,14 +27,20 @@ fn promote(mesh: &Mesh, disk: &str, flags: &[&str]) -> Command {
 #[test]
 fn a_standby_takes_over_from_a_killed_primary_with_every_acked_write() {
     let mesh = Dev::start(&["--nodes=3"]);
+    let promotions = || {
+        let files = mesh.scratch("disk").read_dir().unwrap().flatten();
+        files.filter(|file| file.path().extension() == Some("promotion".as_ref())).count()
+    };
     for _ in 0..3 {
         // From the second round on, this one finds that the last owner has ended.
         let primary = Load::start([command(&mesh, "disk")]);
         let standby = standby(&mesh, "disk");
+        assert_eq!(promotions(), 2, "it may die at any moment after its claim");
         primary.progress(100);
         let written = primary.kill().remove(0);
         assert_ne!(written.failure.clone().unwrap_or_default()["error"], "fenced");
         written.survives_in(Program::of(standby)).put("key", "value");
+        assert_eq!(promotions(), 1);
     }
 }
 

@@ -143,7 +143,9 @@ impl Claimant {
 
     pub(super) fn standby_state(&self) -> StandbyState {
         let follows = self.standby.as_ref().and_then(|it| it.follows);
-        follows.map_or(StandbyState::Loading, |epoch| StandbyState::Following { epoch })
+        follows.map_or(StandbyState::Loading, |Record { epoch, owner, .. }| {
+            StandbyState::Following { epoch, owner }
+        })
     }
 
     fn may_take(&self) -> bool {
@@ -178,7 +180,7 @@ impl Claimant {
         let refused = checked.as_ref().err().map(Error::code);
         self.takeover.note_disk(&self.head, self.witness.sealed, is_whole);
         if let Some(standby) = self.standby.as_mut().filter(|_| is_whole && !self.is_gaining) {
-            standby.follows = Some(self.head.epoch);
+            standby.follows = Some(self.head);
         }
         // Another history says nothing about what this mesh has acked.
         let ahead = self.witness.check(&self.head).err().filter(|_| refused != Some(Code::Forked));

@@ -137,7 +137,7 @@ enum Storage {
 pub struct Instance {
     bare: BareInstance,
     /// It is dropped when the instance ends, and before the storage, which takes long to wipe.
-    pub(crate) until_the_end: Option<Box<dyn Send + Sync>>,
+    until_the_end: Option<Box<dyn Send + Sync>>,
     storage: Storage,
     /// How many keys and bytes the boot found.
     found: (usize, usize),
@@ -340,6 +340,11 @@ impl Instance {
     /// Whether the boot has ended, or waits for a program to check its own files.
     pub(crate) fn boot_needs_caller(&self) -> bool {
         !matches!(self.storage, Storage::Booting(_)) && !self.bare.boot_waits_for_mesh()
+    }
+
+    pub(crate) fn keep_until_the_end(&mut self, kept: impl Send + Sync + 'static) {
+        self.until_the_end = Some(Box::new(kept));
+        self.follow_phase();
     }
 
     /// Gives the part beneath the store an input, and starts whatever that allows.

@@ -15,8 +15,8 @@ pub(super) struct StandbyRole {
     rest: u32,
     /// From then on it outlasts any outage of the mesh.
     pub has_heard: bool,
-    /// The epoch of the last head that it has caught up with.
-    pub follows: Option<u64>,
+    /// The last head that it has caught up with.
+    pub follows: Option<Record>,
 }
 
 impl StandbyRole {

@@ -11,8 +11,8 @@ use tallyguard_sdk::blocking::{self, Volume};
 use tallyguard_sdk::enclave::{Dir, Enclave};
 use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
 use tallyguard_sdk::{
-    BootFiles, Code, Directory, DiskOp, FileKind, FileName, Fingerprint, HostSettings, Link,
-    Options, TcpLink,
+    BootFiles, Code, Directory, DiskOp, DiskReply, FileKind, FileName, Fingerprint, HostSettings,
+    Link, Options, TcpLink,
 };
 
 /// Answers `quota` envelopes on each connection, and then sends half of an envelope and hangs up.
@@ -302,6 +302,37 @@ fn nothing_rests_on_a_file_that_changed_between_the_boots_read_and_its_sync() {
         mishap(&dir.path().join(log(10).to_string()));
         assert!(new.perform(sync).and_then(|_| new.perform(append(log(30), 0))).is_err());
     }
+}
+
+#[test]
+fn each_later_sync_of_a_boot_rereads_what_is_new_and_any_file_that_was_replaced() {
+    let sync = |read: &[u8]| {
+        let verified = vec![(log(10), Fingerprint::of(read).unwrap())];
+        DiskOp::Sync(BootFiles { verified, unfinished: Vec::new() })
+    };
+    for (lost, is_replaced) in [(None, false), (None, true), (Some(150), false), (Some(50), true)] {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, other) = (dir.path().join(log(10).to_string()), dir.path().join("other"));
+        let (standby, mut found) = (Directory::new(Dir::at(dir.path()).unwrap()), [1; 200]);
+        fs::write(&path, [1; 100]).unwrap();
+        standby.perform(sync(&[1; 100])).unwrap();
+        lost.into_iter().for_each(|at| found[at] = 0);
+        fs::write(if is_replaced { &other } else { &path }, found).unwrap();
+        assert_eq!(fs::rename(other, path).is_ok(), is_replaced);
+        assert_eq!(standby.perform(sync(&[1; 200])).is_ok(), lost.is_none(), "{lost:?}");
+    }
+}
+
+#[test]
+fn a_boot_can_read_the_end_of_its_last_log_after_the_owner_has_removed_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let (old, new, sync) = two_instances(dir.path(), &[]);
+    new.perform(sync).unwrap();
+    old.perform(append(log(20), 100)).unwrap();
+    old.perform(DiskOp::Remove(vec![log(10), log(20)])).unwrap();
+    assert_eq!(new.perform(DiskOp::List).unwrap(), DiskReply::Files(Vec::new()));
+    let read = DiskOp::Read { file: log(20), offset: 100, length: 100 };
+    assert_eq!(new.perform(read).unwrap(), DiskReply::Bytes(vec![1; 100]));
 }
 
 /// To the sender's kernel, a full window is as good as a network that drops everything.

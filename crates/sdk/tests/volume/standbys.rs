@@ -92,6 +92,10 @@ impl Pair {
     }
 }
 
+fn following(rig: &Rig) -> StandbyState {
+    StandbyState::Following { epoch: rig.head().epoch, owner: rig.head().owner }
+}
+
 #[test]
 fn it_serves_nothing_and_leaves_the_owner_alone_until_it_is_promoted() {
     for seed in 0..100 {
@@ -99,7 +103,7 @@ fn it_serves_nothing_and_leaves_the_owner_alone_until_it_is_promoted() {
         for round in 0..20 {
             (0..pair.rig.rng.random_range(0..8)).for_each(|key| pair.write(key + round, 20));
             pair.look();
-            let following = StandbyState::Following { epoch: pair.rig.head().epoch };
+            let following = following(&pair.rig);
             assert_eq!(pair.rig.instance(pair.standby).standby_state(), following);
             assert!(pair.rig.instance(pair.standby).read(|_| panic!("it ran a body")).is_err());
         }
@@ -192,7 +196,7 @@ fn one_of_several_standbys_claims_a_new_volume_and_the_others_follow_it() {
         let mut rig = Rig::new(seed);
         let standbys = [(); 3].map(|()| rig.launch(0, Purpose::Standby));
         (0..500).for_each(|_| _ = rig.step_or_tick());
-        let following = StandbyState::Following { epoch: rig.head().epoch };
+        let following = following(&rig);
         let winners = Vec::from_iter(
             standbys.into_iter().filter(|&it| rig.instance(it).standby_state() != following),
         );

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 use tallyguard_ops::records::names::Names;
 use tallyguard_ops::{MeshDir, unavailable, volumes};
-use tallyguard_protocol::record::VolumeState;
+use tallyguard_protocol::record::{Record, VolumeState};
 use tallyguard_sdk::Promotion;
 use tallyguard_sdk::enclave::Dir;
 
@@ -32,18 +32,19 @@ pub fn run(mesh: &MeshDir, args: Args, timeout: Duration, output: OutputMode) ->
     let unreadable = |why| Failure::usage(format!("cannot read the directory {disk:?}: {why}"));
     let dir = Dir::at(&disk).map_err(unreadable)?;
     let name = Names::read(mesh)?.find_volume(&name)?.unwrap_or(name);
-    let present_epoch = || match volumes::locate(mesh, &name, timeout)?.volume_state {
-        VolumeState::Live(record) => anyhow::Ok(record.epoch),
+    let record = || match volumes::locate(mesh, &name, timeout)?.volume_state {
+        VolumeState::Live(record) => anyhow::Ok(record),
         _ => Err(Failure::usage(format!("the mesh has no live volume {name:?}")).into()),
     };
-    let (began, mut present) = (Instant::now(), present_epoch()?);
+    let (began, Record { epoch: mut present, owner, .. }) = (Instant::now(), record()?);
     let from = epoch.unwrap_or(present);
     if from > present {
         let why = format!("no owner has had the epoch {from}; the present one is {present}");
         return Err(Failure::usage(why).into());
     }
-    if from == present {
-        Promotion::prepare(&dir, from).with_context(|| format!("cannot write to {disk:?}"))?;
+    // A volume with no owner needs none: its standbys claim it after their timeout.
+    if let Some(owner) = owner.filter(|_| from == present) {
+        Promotion::prepare(&dir, owner).with_context(|| format!("cannot write to {disk:?}"))?;
     }
     while present == from {
         if began.elapsed() > timeout {
@@ -53,7 +54,7 @@ pub fn run(mesh: &MeshDir, args: Args, timeout: Duration, output: OutputMode) ->
             ));
         }
         std::thread::sleep(PAUSE);
-        present = present_epoch()?;
+        present = record()?.epoch;
     }
     let text = format!("volume {name:?} has passed from epoch {from} to epoch {present}");
     Ok(output.print(&json!({"volume": name, "from_epoch": from, "epoch": present}), text)?)
