@@ -23,6 +23,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Sealed SQLite's speed](sqlite-speed.md) | Where do a load, a commit and a closure spend their time, and which fixes helped? |
 | | [Time that no host can hurry](trusted-time.md) | How does a lockout end, when the host owns the clock? |
 | | [Programs as HTTPS services](https-services.md) | How does a client know the program, and what does a sealed guess cost? |
+| | [Standbys and takeovers](standbys.md) | How does a successor keep up, and learn that it may claim? |
 | | [C, Python and measured scripts](other-languages.md) | How do other languages get the same promises from one SDK? |
 | | [Sealed SQL from C](sql-from-c.md) | What shape of interface is safe under coroutines and `longjmp`? |
 | | [Python's SQL driver](python-sql-driver.md) | How do the engine's rules hold under signals, greenlets, Django and SQLAlchemy? |

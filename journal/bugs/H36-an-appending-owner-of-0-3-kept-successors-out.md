@@ -1,6 +1,6 @@
 # No successor booted beside an appending bare owner of 0.3
 
-Status: fixed
+Status: closed. Its fix went with [the waits for mirrors](../standbys.md#what-went), so stop an owner of 0.3 before its successor boots.
 
 Found by: a tester of the fixes to the SDK. It came from the second fix of A01, and was never released.
 

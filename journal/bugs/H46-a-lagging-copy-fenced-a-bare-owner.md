@@ -1,6 +1,6 @@
 # A bare boot on a lagging, incomplete copy fenced its owner
 
-Status: fixed, but for a lesser bug that is partly open
+Status: fixed. The second fix below went with [the waits for mirrors](../standbys.md#what-went): a copy that lags is refused.
 
 Found by: a tester of the fixes to the SDK.
 

@@ -1,6 +1,6 @@
 # A key-value boot on a mirror that takes each file once fences the owner, and is refused
 
-Status: open
+Status: partly fixed. Without [the waits for mirrors](../standbys.md#what-went), the two key-value tests pass. The bare one, and a copy that stops at the fence, remain.
 
 Found by: a tester of the last fixes. It is in release 0.3.
 

@@ -1,6 +1,6 @@
 # A copy that stalled after the fence left the volume with no owner
 
-Status: partly fixed (a copy that stops for good after the fence is a case of H96)
+Status: open, as a case of H96. Its fix went with [the waits for mirrors](../standbys.md#what-went).
 
 Found by: the fix of H48, by reading. Release 0.3 has it.
 

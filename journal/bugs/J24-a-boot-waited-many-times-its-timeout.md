@@ -1,6 +1,6 @@
 # A boot on a lagging copy waited many times its timeout
 
-Status: fixed
+Status: closed. Its fix and tests went with [the waits for mirrors](../standbys.md#what-went).
 
 Found by: a tester of the fix of H46, which caused it. No release has it.
 

@@ -43,7 +43,7 @@ fn arguments(verb: &str) -> String {
         "manifest node" => image,
         "manifest program" => format!("{image} --name kv --volume here --out manifests"),
         "volume inspect" | "volume name" => "here".into(),
-        "volume verify" => "here --disk .".into(),
+        "volume verify" | "volume promote" => "here --disk .".into(),
         "config export" | "config merge" | "recover draft-halt" => "other".into(),
         "signer new" => "new.key --serial 1".into(),
         _ => String::new(),

@@ -1,0 +1,59 @@
+# Standbys and takeovers
+
+## The problem
+
+A boot beside a busy owner loaded the volume afresh at each attempt, and once more after its fence. So a takeover stopped
+a full volume for a whole cold boot, 1.7 to 4.8 s as a tester measured it. `run` killed its program on SIGTERM, and a
+restarted primary fenced its successor.
+
+## What was built
+
+**A boot keeps what it has verified.** The loader takes the last state, and walks back only to the log in which that
+ends. Any failure drops the state and loads from nothing, so every refusal still comes from a cold load. The design had
+records wait in a buffer until their chain reached a head. Applying them at once is as safe, since a load that does not
+end on the head's digest gives no state out.
+
+**Right memory does not prove a bootable disk.** A boot that follows the log never needs a checkpoint, so its first
+write would have removed the new one as dead. `bootable.rs` reads each checkpoint as it grows, and compares it with the
+hash in the chain. It also reads the last 16 bytes of every file. Damage in the middle of a file that it has already
+verified goes unseen, as it does for a running owner.
+
+**A boot fences once it has caught up.** It needs two new heads that its disk has grown to hold. It then goes on while each
+round has an eighth less to read than the last, down to 64 KiB. Fencing in the third round would leave the cube of the
+ratio between the owner's pace and the boot's: an eighth of a cold boot, if the owner is half as fast.
+
+**A standby syncs nothing in the owner's directory.** The design had it sync at each look. Each sync needs a marker, and a
+standby that is killed under one makes the next owner copy every file. So an owner locks the files that it makes, as on
+the bare API, and a boot only rereads a file that it has seen locked.
+
+**A successor's first checkpoint is paced over the room that is left.** If the old owner died in a checkpoint, the new
+one's writes waited until its own had come as far. One takeover at 52,000 writes a second took 481 ms before this change,
+and none took over 110 ms after it.
+
+## How a promotion reaches a standby
+
+| Option | Why not, or why |
+|---|---|
+| SIGUSR1 to `run` | It names no epoch, log rotation sends it, and the SDK would need a handler in Python's process. |
+| A line on standard input | The input is the program's. |
+| A file named after the epoch, made after the claim and kept locked | Built first. A second reader killed a standby 0 to 40 ms after the owner, and in 7 of 35 tries the other standby waited for ever: the claim had landed, and there was no file yet. It was not synced either, and held a device number, which a restart can change. |
+| **A file named after the launch, made, locked and synced before it can claim** | Chosen. The kernel lifts the lock however the program ends, so a crash needs no supervisor. `volume promote` puts an unlocked file in its place. C and Python need no new call. |
+
+The standby looks at that file every 5 ms. The state machine takes only an epoch, so another platform can promote in its own way.
+
+## Figures
+
+FIGURES
+
+## Checks
+
+An eighth of the simulator's seeds launch standbys, promote them late, and show them old, damaged and foreign files at
+each look. 6,000 such seeds had 10,822 takeovers by standbys, and no violation. Three planted bugs are caught within 20 seeds:
+a standby that trusts its disk, one that applies unacked records, and a promotion with no epoch. The first was missed in 200
+seeds until the host could also leave a copy just as the standby had last seen it.
+
+## What went
+
+The pauses and the kept heads for a copy that lags, the wait after a fence, and the snapshots for a bare loader (H36, H46, J20,
+J24, J32). A mirror that falls behind just at the fence now leaves the volume with no owner at once, where it had a timeout
+to catch up. A standby in the owner's directory takes over after such a fence.
