@@ -25,6 +25,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Programs as HTTPS services](https-services.md) | How does a client know the program, and what does a sealed guess cost? |
 | | [Standbys and takeovers](standbys.md) | How does a successor keep up, and learn that it may claim? |
 | | [C, Python and measured scripts](other-languages.md) | How do other languages get the same promises from one SDK? |
+| | [Real programs](real-programs.md) | How do native packages, data files and the limits of `run` reach an enclave? |
 | | [Sealed SQL from C](sql-from-c.md) | What shape of interface is safe under coroutines and `longjmp`? |
 | | [Python's SQL driver](python-sql-driver.md) | How do the engine's rules hold under signals, greenlets, Django and SQLAlchemy? |
 | | [Many callers from C and Python](many-callers.md) | How do they share a sync on one key, and how does a scan delay nobody? |

@@ -1,6 +1,7 @@
 use crate::args::{MachineArg, MeshArg, seconds};
 use crate::dev_time;
 use crate::failure::{self, Exit, Failure};
+use crate::launch_warnings;
 use crate::launcher::Launcher;
 use crate::output::OutputMode;
 use crate::stopping::{catch_stops, wait_passing_stops};
@@ -15,6 +16,7 @@ use tallyguard_ops::MeshDir;
 use tallyguard_ops::files::document::Document;
 use tallyguard_ops::manifests::{self, Release};
 use tallyguard_ops::unavailable;
+use tallyguard_pack::Invocation;
 use tallyguard_platform::{OWN_IMAGE, Running};
 use tallyguard_protocol::manifest::SignedManifest;
 use tallyguard_sdk::HostSettings;
@@ -26,7 +28,7 @@ use tallyguard_sdk::enclave::Dir;
 /// this command, and its exit code is this command's.
 #[derive(clap::Args)]
 pub struct Args {
-    /// `kv`, `limiter`, `sql`, `vault`, or the path of your own program, such as `./counter`.
+    /// `kv`, `limiter`, `sql`, `vault`, or the path of your own program or pack, such as `./counter`.
     #[arg(value_parser = ProgramArg::parse)]
     program: ProgramArg,
     /// A further file that the program runs, such as a script. Name it among the arguments too.
@@ -77,7 +79,8 @@ pub fn run(args: Args, _: OutputMode) -> Result<()> {
     // Whoever reads the program's lines also learns, in the same form, why there are none.
     let report = |error| Exit(failure::report(&error, OutputMode::new(true)));
     let (stops, enclave) = launch(&args).map_err(report)?;
-    let status = wait_passing_stops(&enclave, stops, args.stop_timeout)?;
+    let wait = || Ok(wait_passing_stops(&enclave, stops, args.stop_timeout)?);
+    let status = launch_warnings::while_waiting(&enclave, args.timeout, wait)?;
     if enclave.was_cut_short()? {
         let why = unavailable!(
             "the enclave was killed before it had its credentials, as when its platform restarts. \
@@ -106,12 +109,12 @@ fn launch(args: &Args) -> Result<(Signals, Running)> {
     let (stdin, stdout, stderr) = (io::stdin(), io::stdout(), io::stderr());
     let stdio = [stdin.as_fd(), stdout.as_fd(), stderr.as_fd()];
     let signed_paths = manifest.unverified().files().iter().map(|file| PathBuf::from(&file.name));
-    let files: Vec<_> =
-        if args.files.is_empty() { signed_paths.collect() } else { args.files.clone() };
-    Ok((
-        catch_stops()?,
-        launcher.launch(&manifest, args.program.image(), &files, &args.disk, stdio)?,
-    ))
+    let Invocation { image, mut files, .. } =
+        Invocation::of(args.program.image(), &args.files, &[]);
+    if args.files.is_empty() {
+        files.extend(signed_paths.skip(files.len()));
+    }
+    Ok((catch_stops()?, launcher.launch(&manifest, &image, &files, &args.disk, stdio)?))
 }
 
 fn setting(text: &str) -> Result<(String, String), &'static str> {
@@ -183,13 +186,16 @@ impl ProgramArg {
                 release.args.extend_from_slice(args);
                 Ok(release)
             }
-            Self::Image(path) => Ok(Release {
-                program: path.file_name().unwrap_or_default().to_string_lossy().into(),
-                image: manifests::measure(path)?,
-                args: args.to_vec(),
-                files: manifests::measure_files(files, args)?,
-                security_version: 1,
-            }),
+            Self::Image(path) => {
+                let Invocation { image, files, args } = Invocation::of(path, files, args);
+                Ok(Release {
+                    program: path.file_name().unwrap_or_default().to_string_lossy().into(),
+                    image: manifests::measure(&image)?,
+                    files: manifests::measure_files(&files, &args)?,
+                    args,
+                    security_version: 1,
+                })
+            }
         }
     }
 }
