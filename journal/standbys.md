@@ -43,7 +43,9 @@ The standby looks at that file every 5 ms. The state machine takes only an epoch
 
 ## Figures
 
-FIGURES
+`cargo bench -p tallyguard --bench takeover` times real processes, and checks that the successor has the last acked write.
+Its first version timed from the old program's last printed ack, and gave 0 ms in 5 of 36 fences: a fenced program prints
+its last acks late. It now starts from the sending of that write, which overstates each stop by one write's wait.
 
 ## Checks
 
