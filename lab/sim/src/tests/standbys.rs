@@ -1,7 +1,6 @@
 //! The usual chaos, with standbys that their hosts promote at any moment, on disks that they tamper with.
 
 use super::planted::is_caught_when_run;
-use crate::faults::{Fault, ProgramFault};
 use crate::plan::Plan;
 use crate::story::{Run, fails_syncs, run_with};
 use tallyguard_check::{Op, Outcome};
