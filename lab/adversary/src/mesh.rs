@@ -100,6 +100,17 @@ impl HostileMesh {
         seat.start()
     }
 
+    /// Returns once that launch has gone, or has had 10 s. It must be a [`crate::test_node`].
+    pub fn panic(&self, node: usize) -> Result<()> {
+        let (process, began) = (self.process(node)?, std::time::Instant::now());
+        crate::test_node::panic_now(&process)?;
+        let runs = || self.nodes()[node].pid() == Some(process.enclave.pid());
+        while runs() && began.elapsed() < Duration::from_secs(10) {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        Ok(())
+    }
+
     /// SIGSTOP, and later SIGCONT.
     pub fn pause(&self, node: usize) -> Result<Affliction> {
         let process = self.process(node)?;
