@@ -1,6 +1,6 @@
 //! One connection: who is calling, and the limits on what they send.
 
-use crate::drain::Drain;
+use crate::drain::ServerDrain;
 use crate::refusal::{json_response, on_the_wire, refusal, status_of};
 use bytes::Bytes;
 use http::{Method, Request, Response, StatusCode};
@@ -34,7 +34,7 @@ pub struct Frontend<H> {
     callers: Vec<KeyPin>,
     room: Semaphore,
     handler: H,
-    pub drain: Drain,
+    pub drain: ServerDrain,
 }
 
 #[derive(Clone, Copy)]
@@ -57,7 +57,7 @@ where
             callers,
             room: Semaphore::new(MAX_CONNECTIONS),
             handler,
-            drain: Drain::default(),
+            drain: ServerDrain::default(),
         }
     }
 

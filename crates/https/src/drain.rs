@@ -3,12 +3,12 @@
 use tokio::sync::watch;
 
 #[derive(Default)]
-pub struct Drain(watch::Sender<bool>);
+pub struct ServerDrain(watch::Sender<bool>);
 
 /// A stop waits until this is dropped.
 pub struct DrainHold(watch::Receiver<bool>);
 
-impl Drain {
+impl ServerDrain {
     pub fn hold(&self) -> DrainHold {
         DrainHold(self.0.subscribe())
     }

@@ -64,7 +64,7 @@ pub use driver::{Completion, Disk, Inbox, Link};
 pub use ending::Ending;
 pub use error::{Code, Error, IoFailure, Refusal, Stall};
 pub use fingerprint::Fingerprint;
-pub use instance::Booted;
+pub use instance::{Booted, StandbyState};
 pub use options::{Options, TICK};
 pub use os::{
     DirDisk, Directory, DiskThreads, HostSettings, Promotion, SharedPort, TcpLink, enter, open_in,
@@ -73,7 +73,7 @@ pub use os::{
 pub use pending::{CallWatch, Pending, writes_of_this_thread};
 pub use process::check_process;
 pub use scan::{KeyRange, ScanPage};
-pub use standby::{Standby, StandbyControl, StandbyState};
+pub use standby::{Standby, StandbyControl};
 pub use transaction::{Committed, Transaction, View};
 pub use unlocked::UnlockedTransaction;
 pub use volume::{Pairs, Volume, verify};

@@ -1,10 +1,9 @@
 //! A boot that keeps up with the owner, and claims only when it may.
 
 use crate::driver::Driver;
-use crate::instance::Purpose;
+use crate::instance::{Purpose, StandbyState};
 use crate::{Disk, Error, Link, Options, Volume};
 use std::sync::{Arc, Weak};
-use tallyguard_protocol::ids::OwnerId;
 use tallyguard_protocol::token::Credentials;
 
 /// A launch that keeps the owner's state verified in memory, so that it can take over at once. It
@@ -33,22 +32,6 @@ pub struct Standby(pub(crate) Arc<Driver>);
 /// Watches and promotes a [`Standby`] from any thread. It does not keep the standby alive.
 #[derive(Debug, Clone)]
 pub struct StandbyControl(Weak<Driver>);
-
-/// How far a [`Standby`] has come.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum StandbyState {
-    /// It has not caught up yet.
-    Loading,
-    /// It has caught up, and goes on reading what the owner writes.
-    Following {
-        /// That owner's [epoch](Volume::epoch).
-        epoch: u64,
-        /// Its launch. None after a fence or a recovery.
-        owner: Option<OwnerId>,
-    },
-    /// It has claimed the volume, failed or been dropped.
-    Over,
-}
 
 impl Standby {
     /// Starts to follow the volume. `disk` must have each write by the time that it is acked.

@@ -13,7 +13,7 @@ use crate::format::file::{HEADER_LEN, Reader};
 use tallyguard_protocol::ids::Hash;
 
 /// How far a checkpoint has been read.
-enum Progress {
+enum CheckpointRead {
     Header,
     Blocks(Box<Cursor>, Box<CheckpointHasher>),
     Whole(Hash, Fingerprint),
@@ -23,7 +23,7 @@ enum Progress {
 #[derive(Default)]
 pub(super) struct BootableCheck {
     /// It is read as it is written, over many checks, so that little is left when the owner stops.
-    checkpoint: Option<(FileName, Progress)>,
+    checkpoint: Option<(FileName, CheckpointRead)>,
     reads_ahead: bool,
     /// How many of the state's files have been found in place. None while checkpoints are read.
     in_place: Option<usize>,
@@ -34,7 +34,7 @@ impl BootableCheck {
     /// With `reads_ahead`, it also reads a checkpoint that no record names yet.
     pub fn begin(&mut self, reads_ahead: bool) {
         (self.reads_ahead, self.in_place, self.has_failed) = (reads_ahead, None, false);
-        if let Some((_, Progress::Blocks(cursor, _))) = &mut self.checkpoint {
+        if let Some((_, CheckpointRead::Blocks(cursor, _))) = &mut self.checkpoint {
             cursor.may_have_more = true;
         }
     }
@@ -63,7 +63,7 @@ impl BootableCheck {
                 return Some(read);
             }
             loaded.recorded = None;
-            if let Some((_, Progress::Whole(hash, used))) = self.checkpoint
+            if let Some((_, CheckpointRead::Whole(hash, used))) = self.checkpoint
                 && hash == recorded
             {
                 loaded.start_from(file, used);
@@ -76,10 +76,10 @@ impl BootableCheck {
 
     fn read_on(&mut self, file: FileName) -> Option<DiskOp> {
         self.checkpoint.take_if(|it| it.0 != file);
-        match &self.checkpoint.get_or_insert((file, Progress::Header)).1 {
-            Progress::Header => Some(DiskOp::Read { file, offset: 0, length: HEADER_LEN }),
-            Progress::Blocks(cursor, _) => cursor.may_have_more.then(|| cursor.next_read()),
-            Progress::Whole(..) | Progress::Damaged => None,
+        match &self.checkpoint.get_or_insert((file, CheckpointRead::Header)).1 {
+            CheckpointRead::Header => Some(DiskOp::Read { file, offset: 0, length: HEADER_LEN }),
+            CheckpointRead::Blocks(cursor, _) => cursor.may_have_more.then(|| cursor.next_read()),
+            CheckpointRead::Whole(..) | CheckpointRead::Damaged => None,
         }
     }
 
@@ -94,7 +94,7 @@ impl BootableCheck {
     }
 }
 
-impl Progress {
+impl CheckpointRead {
     fn after(self, keys: &Keys, file: FileName, bytes: Vec<u8>) -> Self {
         let Self::Blocks(mut cursor, mut hasher) = self else {
             let Ok(Some((reader, digest))) = Reader::open(keys, file, &bytes) else {

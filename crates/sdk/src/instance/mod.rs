@@ -28,6 +28,7 @@ mod survey;
 
 pub(crate) use bare::BareInstance;
 pub(crate) use claimant::Claimant;
+pub use standby::StandbyState;
 pub(crate) use ticket::CallKind;
 pub use ticket::Ticket;
 
@@ -36,7 +37,7 @@ use crate::format::Keys;
 use crate::format::entry::KeyChange;
 use crate::limits::MAX_BACKLOG;
 use crate::transaction::check_fit;
-use crate::{Error, Options, Refusal, Stall, StandbyState, Transaction, View};
+use crate::{Error, Options, Refusal, Stall, Transaction, View};
 use boot::DiskCheck;
 use owner::ServingStore;
 use std::collections::VecDeque;

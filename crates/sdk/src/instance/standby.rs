@@ -1,10 +1,27 @@
 //! When a standby may claim, and how often it looks until then.
 
+use tallyguard_protocol::ids::OwnerId;
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::Record;
 
 /// Each look costs the mesh a read, so the rests double up to this many ticks while little is written.
 const LONGEST_REST: u32 = 10;
+
+/// How far a [`Standby`](crate::Standby) has come.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum StandbyState {
+    /// It has not caught up yet.
+    Loading,
+    /// It has caught up, and goes on reading what the owner writes.
+    Following {
+        /// That owner's [epoch](crate::Volume::epoch).
+        epoch: u64,
+        /// Its launch. None after a fence or a recovery.
+        owner: Option<OwnerId>,
+    },
+    /// It has claimed the volume, failed or been dropped.
+    Over,
+}
 
 #[derive(Default)]
 pub(super) struct StandbyRole {

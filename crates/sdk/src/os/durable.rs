@@ -1,7 +1,5 @@
 //! How much of each file a boot knows to be durable, so that its next round syncs and rereads only the rest.
 
-use super::inherited::check_same;
-use super::is_held_by_its_maker;
 use crate::Fingerprint;
 use crate::fingerprint::Fingerprinter;
 use std::collections::BTreeMap;
@@ -61,4 +59,15 @@ impl DurablePart {
         self.seen.copy(file.take(read.length() - start), io::sink(), u64::MAX)?;
         check_same(read, self.seen.finish())
     }
+}
+
+pub(super) fn check_same(at_boot: Fingerprint, now: Fingerprint) -> io::Result<()> {
+    let why = "the file no longer holds what the boot read; if it is a copy, copy it again";
+    if now == at_boot { Ok(()) } else { Err(io::Error::new(ErrorKind::InvalidData, why)) }
+}
+
+/// The program that made a file has it locked for as long as it can write to it.
+pub(crate) fn is_held_by_its_maker(file: &File) -> bool {
+    let probed = file.try_lock_shared().map(|()| file.unlock());
+    matches!(probed, Err(TryLockError::WouldBlock))
 }

@@ -15,7 +15,7 @@
 //! the claim is then still there. The successor lists those markers too. It removes them, and then
 //! every copy, so whichever step the old launch has reached, its rename cannot happen any more.
 
-use super::durable::DurableParts;
+use super::durable::{DurableParts, check_same};
 use super::end_of_data;
 use crate::Fingerprint;
 use crate::format::bare_name::strip_tagged_suffix;
@@ -247,11 +247,6 @@ fn create(dir: &Dir, tag: &str, kind: &str) -> io::Result<(String, File)> {
     let name = format!("{number:016x}-{tag}.{kind}");
     let file = dir.create(&name).map_err(about(&name))?;
     Ok((name, file))
-}
-
-pub(super) fn check_same(at_boot: Fingerprint, now: Fingerprint) -> io::Result<()> {
-    let why = "the file no longer holds what the boot read; if it is a copy, copy it again";
-    if now == at_boot { Ok(()) } else { Err(io::Error::new(ErrorKind::InvalidData, why)) }
 }
 
 pub(super) fn about(file: impl std::fmt::Display) -> impl Fn(io::Error) -> io::Error {

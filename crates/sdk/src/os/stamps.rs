@@ -3,6 +3,7 @@
 //! They may be a copy that is still being made. Bytes that came after the sync are neither durable nor
 //! in a fingerprint, and the cache can lose them without a trace, so no second read can vouch for them.
 
+use super::durable::is_held_by_its_maker;
 use super::inherited::about;
 use rustix::fs::{AtFlags, SeekFrom, StatxFlags, seek, statx};
 use rustix::io::Errno;
@@ -79,12 +80,6 @@ impl BootStamps {
         }
         Ok(false)
     }
-}
-
-/// The program that made a file has it locked for as long as it can write to it.
-pub(crate) fn is_held_by_its_maker(file: &File) -> bool {
-    let probed = file.try_lock_shared().map(|()| file.unlock());
-    matches!(probed, Err(TryLockError::WouldBlock))
 }
 
 /// A write sets the time as it starts, and holds the file's lock until it ends. This seek waits for
