@@ -30,6 +30,10 @@ rsync() { # [FLAGS] [MACHINE:]SOURCE... [MACHINE:]TARGET
 
 ssh() { # MACHINE COMMAND WORDS...
     local machine=$1 word words=()
+    if ! declare -F rehearsed_path > /dev/null; then
+        echo "the rehearsal's machines cannot be reached from a script or a hook" >&2
+        return 1
+    fi
     if [[ $2 == systemctl ]]; then
         rehearsed_systemctl "$machine" "${@:3}"
         return
@@ -37,6 +41,8 @@ ssh() { # MACHINE COMMAND WORDS...
     for word in "${@:3}"; do words+=("$(rehearsed_path "$machine" "$word")"); done
     env -u TALLYGUARD_SIGNING_KEY TALLYGUARD_MACHINE="$machine" "$2" "${words[@]}"
 }
+# Or a hook of `rollout` would stop the node on a real machine of that name.
+export -f ssh
 
 rehearsed_systemctl() { # MACHINE VERB (UNIT... | VARIABLE)
     local machine=$1 verb=$2 unit
