@@ -36,6 +36,11 @@ pub enum FaultKind {
         #[serde(default)]
         disk: NodeDisk,
     },
+    NodePanic {
+        target: Target,
+        #[serde(default = "one")]
+        count: usize,
+    },
     NodePause {
         target: Target,
         #[serde(default = "one")]
@@ -195,7 +200,9 @@ impl FaultKind {
     /// How long it lasts. Clones of a program have no end: one of them stays.
     pub fn length(&self) -> Duration {
         match *self {
-            Self::ProgramClone { .. } | Self::CellGrowth { .. } => Duration::ZERO,
+            Self::ProgramClone { .. } | Self::CellGrowth { .. } | Self::NodePanic { .. } => {
+                Duration::ZERO
+            }
             Self::NodeKill { for_s, .. }
             | Self::NodeStop { for_s, .. }
             | Self::NodePause { for_s, .. }
@@ -222,6 +229,7 @@ impl FaultKind {
             Self::NodeClone { target, .. } => Some((target, 1)),
             Self::NodeKill { target, count, .. }
             | Self::NodeStop { target, count, .. }
+            | Self::NodePanic { target, count, .. }
             | Self::NodePause { target, count, .. }
             | Self::NodeIsolate { target, count, .. }
             | Self::LinkFault(LinkFault { target, count, .. })
