@@ -201,7 +201,7 @@ fn the_signing_key_is_replaced() {
     operator.assert_kept(&load.stop_unharmed());
 
     let restarted = operator.load();
-    operator.next_block();
+    operator.rest();
     let by_old_key =
         "tallyguard order cancel-permit --signing-key signing-1.key || echo \"exit $?\"";
     assert_says(&operator.shell(by_old_key), &["exit 1"]);
