@@ -3,8 +3,8 @@
 use crate::Fingerprint;
 use crate::fingerprint::Fingerprinter;
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::io::{self, Read, Seek, SeekFrom};
+use std::fs::{File, TryLockError};
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use tallyguard_enclave::FileId;
 
 struct DurablePart {
