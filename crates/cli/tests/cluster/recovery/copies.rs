@@ -344,7 +344,7 @@ fn a_fix_is_signed_though_each_seat_first_says_that_it_has_no_leader() {
     mesh.sign_volume(&[]);
     let has_refused = [const { AtomicBool::new(false) }; 3];
     let _middleman = Middleman::new(&mesh, move |seat, _, reply| match reply {
-        AdminReply::Inspection(_) if !has_refused[seat as usize].swap(true, Relaxed) => {
+        AdminReply::Inspection(_) if !has_refused[seat].swap(true, Relaxed) => {
             AdminReply::NotLeader
         }
         reply => reply,
