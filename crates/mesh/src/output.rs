@@ -7,6 +7,7 @@ use crate::stored_records::RecordUpdate;
 use tallyguard_protocol::activation::SignedActivation;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::CellCertificate;
+use tallyguard_protocol::duty::Duty;
 use tallyguard_protocol::envelope::RoutingHint;
 use tallyguard_protocol::event::DetailedEvent;
 use tallyguard_protocol::frame::Answer;
@@ -25,6 +26,8 @@ pub enum Output<T> {
     Activated(Box<SignedActivation>),
     /// The routing hint has changed.
     RoutingHint(RoutingHint),
+    /// For the relays that have asked for it.
+    Duty(Duty),
     /// Send this over the attested link to the launch `to`. It may be lost.
     Send {
         to: MemberId,

@@ -182,6 +182,7 @@ impl CoreLoop {
                 }
                 self.io_threads.announce(hint)
             }
+            Output::Duty(duty) => self.io_threads.tell_duty(duty),
             Output::Admin { ticket, reply } => {
                 self.admin_queue.reply(ticket, reply, &mut self.io_threads)
             }

@@ -48,10 +48,12 @@ pub enum Kind {
     DatagramKey,
     /// A [`crate::short_reply::ShortReply`]. Sent only to those who ask.
     ShortReply,
+    /// A [`crate::duty::Duty`]. Sent only to those who ask.
+    Duty,
 }
 
 impl Kind {
-    const ALL: [Self; 13] = [
+    const ALL: [Self; 14] = [
         Self::Request,
         Self::Reply,
         Self::Hello,
@@ -65,13 +67,14 @@ impl Kind {
         Self::Timing,
         Self::DatagramKey,
         Self::ShortReply,
+        Self::Duty,
     ];
 
     pub fn max_body(self) -> usize {
         match self {
             Self::Busy | Self::Redirect | Self::Probe => 0,
             Self::Request | Self::Reply | Self::ShortReply => MAX_FRAME,
-            Self::RoutingHint | Self::Timing => MAX_FRAME,
+            Self::RoutingHint | Self::Timing | Self::Duty => MAX_FRAME,
             Self::DatagramKey => DATAGRAM_KEY_LEN,
             Self::Hello | Self::Welcome => MAX_HANDSHAKE,
             Self::Admin | Self::AdminReply => MAX_ADMIN,

@@ -15,6 +15,7 @@ pub mod cell;
 pub mod census;
 pub mod cipher;
 pub mod disk;
+pub mod duty;
 pub mod envelope;
 pub mod event;
 pub mod floors;

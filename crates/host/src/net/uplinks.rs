@@ -16,6 +16,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 use tallyguard_io::{ReadBuffer, Stream, refuse_self_connection};
+use tallyguard_protocol::duty::DUTY_WANTED;
 use tallyguard_protocol::envelope::{DATAGRAMS_WANTED, Envelope, Kind, RoutingHint};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::short_reply::{SHORT_REPLIES_WANTED, ShortReply};
@@ -33,8 +34,8 @@ pub(crate) trait Downlinks {
 }
 
 struct Uplink {
-    /// The route of a probe that asks for what makes this kind of link cheaper.
-    wanted: Option<Route>,
+    /// The routes of probes that ask for what makes this kind of link cheaper.
+    wanted: &'static [Route],
     dialled: Option<SocketAddr>,
     stream: Option<Box<Stream>>,
     lane: Option<Box<DatagramLane>>,
@@ -58,10 +59,10 @@ impl Uplink {
     fn new(kind: RelayKind, role: UpstreamRole) -> Self {
         Self {
             wanted: match (kind, role) {
-                (_, UpstreamRole::Node { .. }) => Some(SHORT_REPLIES_WANTED),
-                (RelayKind::Agent, UpstreamRole::Gateway) => Some(DATAGRAMS_WANTED),
+                (_, UpstreamRole::Node { .. }) => &[SHORT_REPLIES_WANTED, DUTY_WANTED],
+                (RelayKind::Agent, UpstreamRole::Gateway) => &[DATAGRAMS_WANTED],
                 // A gateway has enough requests to fill packets.
-                (RelayKind::Gateway, UpstreamRole::Gateway) | (_, UpstreamRole::Vacant) => None,
+                (RelayKind::Gateway, UpstreamRole::Gateway) | (_, UpstreamRole::Vacant) => &[],
             },
             dialled: None,
             stream: None,
@@ -83,7 +84,7 @@ impl Sockets {
         let socket = refuse_self_connection(TcpStream::connect(address)?, address)?;
         let socket = register(socket, registry, Token(self.first_token + id))?;
         let stream = link.stream.insert(Box::new(Stream::new(socket)));
-        if let Some(route) = link.wanted {
+        for &route in link.wanted {
             stream.push(Envelope { kind: Kind::Probe, route, tag: 0, body: &[] });
             self.unflushed.push(id);
         }

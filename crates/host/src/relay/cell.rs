@@ -3,6 +3,7 @@
 use super::LinkId;
 use super::backlog::HeldRequests;
 use super::budget::HedgeBudget;
+use super::coordinators::Coordinators;
 use super::distance::is_near;
 use super::distrust::Distrust;
 use super::hedging::Hedging;
@@ -10,6 +11,7 @@ use super::hellos::HelloWindow;
 use super::path::Path;
 use super::speed::CellSpeed;
 use super::upstream::{Upstream, UpstreamRole};
+use smallvec::SmallVec;
 use std::time::{Duration, Instant};
 use tallyguard_protocol::envelope::RoutingHint;
 use tallyguard_protocol::ids::Route;
@@ -184,8 +186,8 @@ impl CellRoute {
     }
 
     /// Healthy links that the host trusts come first, then nodes before gateways, then the nearest, then
-    /// those that are not late, then the lowest `rank`. Of what is left, nodes take turns and
-    /// gateways keep their order.
+    /// those that are not late, then the lowest `rank`. Of what is left, the [`Coordinators`] take
+    /// turns and gateways keep their order.
     pub fn best<Rank: Ord>(
         &self,
         links: &[Upstream],
@@ -212,13 +214,16 @@ impl CellRoute {
         let paths = || self.paths.iter().filter(|path| eligible(path));
         let (first, nearest) =
             paths().map(|path| (class(path), distance(path).unwrap_or(Duration::MAX))).min()?;
-        let near = paths().filter(|path| {
+        let near = SmallVec::<[&Path; 8]>::from_iter(paths().filter(|path| {
             class(path) == first && distance(path).is_none_or(|it| is_near(it, nearest))
-        });
+        }));
+        let coordinators = Coordinators::among(near.iter().copied(), links);
         let had_its_turn = |path: &Path| !is_gateway(path) && path.link < self.turn;
-        let order =
-            |path: &&Path| (path.is_suspect(now), rank(path), had_its_turn(path), path.link);
-        Some(near.min_by_key(order)?.link)
+        let order = |path: &&Path| {
+            let preference = coordinators.preference(path, links, now);
+            (path.is_suspect(now), rank(path), preference, had_its_turn(path), path.link)
+        };
+        Some(near.into_iter().min_by_key(order)?.link)
     }
 
     /// A packet has left on `link`.

@@ -9,7 +9,7 @@ const GAIN_UP: u32 = 16;
 const GAIN_DOWN: u32 = 8;
 /// The answers in one packet say no more than the first does.
 const SAMPLE_GAP: Duration = Duration::from_millis(1);
-const FRESH_FOR: Duration = Duration::from_secs(1);
+pub(super) const FRESH_FOR: Duration = Duration::from_secs(1);
 
 /// How much longer than `usual` an answer may take before it is late.
 pub(super) fn margin(usual: Duration) -> Duration {

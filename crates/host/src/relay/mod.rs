@@ -11,6 +11,7 @@ mod budget;
 mod busy;
 mod cell;
 mod complaints;
+mod coordinators;
 mod counts;
 mod distance;
 mod distrust;
@@ -243,6 +244,7 @@ impl Relay {
                 }
                 self.note(link, envelope.route, wire::ENVELOPE.decode(envelope.body)?, now);
             }
+            Kind::Duty => self.routes.links[link].duty = wire::ENVELOPE.decode(envelope.body)?,
             Kind::Timing => {
                 self.routes.links[link].timing =
                     Some((envelope.tag, wire::ENVELOPE.decode(envelope.body)?));

@@ -1,7 +1,7 @@
 //! One link's record with one cell: what it owes, and how late it is.
 
 use super::ejection::{PathStanding, TrialResult};
-use super::latency::{Latency, margin};
+use super::latency::{FRESH_FOR, Latency, margin};
 use super::table::SentRequest;
 use super::window::RequestWindow;
 use super::{LinkId, UpstreamRole};
@@ -104,6 +104,10 @@ impl Path {
 
     pub fn suspect(&mut self, now: Instant) {
         self.suspect_until = Some(now + SUSPECT_FOR);
+    }
+
+    pub fn needs_timing(&self, now: Instant) -> bool {
+        self.window.sent_at.is_none_or(|at| at + FRESH_FOR + self.mean() <= now)
     }
 
     /// Zero until an answer has been timed.

@@ -2,6 +2,7 @@
 
 use super::distance::Distance;
 use std::time::{Duration, Instant};
+use tallyguard_protocol::duty::Duty;
 use tallyguard_protocol::envelope::RoutingHint;
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::timing::Timing;
@@ -68,6 +69,7 @@ pub(super) struct Upstream {
     /// How many of those are hellos.
     pub hellos_owed: u32,
     pub distance: Distance,
+    pub duty: Duty,
     /// How many envelopes wait for its next packet.
     pub gathered: u32,
     /// That packet must not wait, since it holds a probe or a hedge.
@@ -96,6 +98,7 @@ impl Upstream {
             owed: 0,
             hellos_owed: 0,
             distance: Distance::default(),
+            duty: Duty::UNKNOWN,
             gathered: 0,
             is_hurried: false,
             timing: None,

@@ -63,7 +63,7 @@ pub(super) struct RequestWindow {
     replied_at: Option<Instant>,
     /// Requests less replies, as it stood at the last request.
     in_vain: f64,
-    sent_at: Option<Instant>,
+    pub sent_at: Option<Instant>,
 }
 
 impl RequestWindow {

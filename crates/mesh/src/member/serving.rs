@@ -91,6 +91,11 @@ impl<T> Member<T> {
         }
     }
 
+    pub(super) fn review_duty(&mut self, now: Duration, out: &mut Vec<Output<T>>) {
+        let (path, mut context) = self.path(now, out);
+        path.review_duty(&mut context);
+    }
+
     pub(super) fn serve(&mut self, now: Duration, out: &mut Vec<Output<T>>) {
         let (path, mut context) = self.path(now, out);
         path.poll(&mut context);

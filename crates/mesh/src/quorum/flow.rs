@@ -1,30 +1,29 @@
-//! Whether a coordinator's requests come at a rate that only a near majority should store.
+//! The rate at which requests come.
 
 use std::time::Duration;
 
 const WINDOW: Duration = Duration::from_millis(10);
-/// Requests a millisecond. Keyhold's load gives each coordinator 80.
-const HEAVY: u32 = 200;
 
 #[derive(Debug, Clone, Default)]
-pub(super) struct Flow {
+pub(crate) struct Flow {
     since: Duration,
-    requests: u32,
-    /// In the last whole window.
-    is_heavy: bool,
+    requests: usize,
+    /// In each of the last two windows.
+    per_milli: [usize; 2],
 }
 
 impl Flow {
     pub fn count(&mut self, requests: usize, now: Duration) {
+        self.requests += requests;
         if now - self.since >= WINDOW {
-            let is_heavy = Duration::from_millis(1) * self.requests >= (now - self.since) * HEAVY;
-            *self = Self { since: now, requests: 0, is_heavy };
+            let rate = self.requests * 1000 / (now - self.since).as_micros() as usize;
+            *self = Self { since: now, requests: 0, per_milli: [self.per_milli[1], rate] };
         }
-        self.requests = self.requests.saturating_add(requests as u32);
     }
 
-    pub fn is_heavy(&self) -> bool {
-        self.is_heavy
+    /// The lesser, so that the burst after a stall does not count.
+    pub fn per_milli(&self) -> usize {
+        self.per_milli[0].min(self.per_milli[1])
     }
 }
 
@@ -33,18 +32,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn many_small_rounds_are_heavy_until_they_thin_out_or_pause() {
+    fn a_rate_counts_once_it_has_lasted_and_until_a_pause() {
         let (mut flow, mut now) = (Flow::default(), Duration::ZERO);
-        let mut is_heavy_after = |rounds, micros_apart| {
-            for _ in 0..rounds {
+        let mut rate_after = |batches, size, micros_apart| {
+            for _ in 0..batches {
                 now += Duration::from_micros(micros_apart);
-                flow.count(50, now);
+                flow.count(size, now);
             }
-            flow.is_heavy()
+            flow.per_milli()
         };
-        assert!(is_heavy_after(100, 250));
-        assert!(!is_heavy_after(100, 260));
-        assert!(is_heavy_after(100, 250));
-        assert!(!is_heavy_after(1, 50_000));
+        assert_eq!(rate_after(80, 50, 250), 200);
+        assert_eq!(rate_after(40, 500, 250), 200);
+        assert_eq!(rate_after(40, 500, 250), 2000);
+        assert_eq!(rate_after(1, 50, 50_000), 1);
     }
 }

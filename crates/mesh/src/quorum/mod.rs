@@ -17,7 +17,8 @@
 //! | `coordinator` | Where each request goes next, and the one way out for an ack |
 //! | `owner_request` | The record that would ack a request in a round |
 //! | `rounds` | Gathering requests into rounds, and counting votes |
-//! | `near_majority`, `flow` | Which voters a round goes to first, under a heavy load |
+//! | `near_majority`, `flow` | Which voters a round goes to first, under load |
+//! | `late_copies` | How the other voters get it |
 //! | `acceptor`, `tips` | A voter's part in a round, and what it keeps |
 //! | `submitter` | What this voter asks the leader to put in the log |
 
@@ -26,6 +27,7 @@ mod coordinator;
 mod drain;
 mod effect;
 mod flow;
+mod late_copies;
 mod messages;
 mod near_majority;
 mod owner_request;
@@ -36,6 +38,7 @@ mod tips;
 pub(crate) use acceptor::{Accepted, accept};
 pub(crate) use coordinator::Coordinator;
 pub(crate) use effect::{Effect, Waiter};
+pub(crate) use flow::Flow;
 #[cfg(test)]
 pub(crate) use messages::Question;
 pub(crate) use messages::{Round, Vote};

@@ -15,8 +15,8 @@ const TOLERANCE: u32 = 4;
 /// The others are asked once the first are late by half of their usual time, within these limits.
 const LEAST_SLACK: Duration = Duration::from_millis(1);
 const MOST_SLACK: Duration = Duration::from_millis(4);
-/// Every voter gets a round this often, so that its delay is known.
-const SURVEY_PERIOD: Duration = Duration::from_millis(20);
+/// Every voter gets a round this often, with its late copies, and so its delay is known.
+pub(super) const SURVEY_PERIOD: Duration = Duration::from_millis(10);
 /// A vote that has not come by then counts as this slow.
 const LONGEST_SAMPLE: Duration = Duration::from_millis(100);
 /// Each sample moves an estimate by this fraction of its error.

@@ -4,6 +4,7 @@
 //! It only reads the cell's state, and only appends to the log. Whatever needs the leader or the
 //! cell's key goes back to the member as an [`Errand`].
 
+mod duty;
 mod held_votes;
 
 use crate::consensus::Consensus;
@@ -11,6 +12,7 @@ use crate::message::Message;
 use crate::output::Output;
 use crate::quorum::{Accepted, Coordinator, Effect, Round, Tips, Vote, Waiter, accept};
 use crate::state::{Row, StateMachine, Submission};
+use duty::{DutyReport, place_of};
 use held_votes::{HeldVote, HeldVotes};
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,6 +25,7 @@ pub(crate) struct WritePath<T> {
     pub tips: Tips,
     pub coordinator: Coordinator<T>,
     held_votes: HeldVotes,
+    duty: DutyReport,
     effects: Vec<Effect<T>>,
     /// The leader, term and rules index that the coordinator last saw.
     situation: (Option<MemberId>, u64, u64),
@@ -50,6 +53,7 @@ impl<T> WritePath<T> {
             tips: Tips::default(),
             coordinator: Coordinator::new(me),
             held_votes: HeldVotes::default(),
+            duty: DutyReport::default(),
             effects: Vec::new(),
             situation: (None, 0, 0),
             sits_out: false,
@@ -68,7 +72,15 @@ impl<T> WritePath<T> {
     }
 
     pub fn coordinate(&mut self, waiter: Waiter<T>, state_machine: &StateMachine) {
+        self.duty.count_request();
         self.coordinator.take(waiter, state_machine, &self.tips, &mut self.effects);
+    }
+
+    /// Call once a tick.
+    pub fn review_duty(&mut self, context: &mut PathContext<T>) {
+        let leader = context.consensus.last_leader().map(|(leader, _)| leader);
+        let place = place_of(self.me, leader, &context.state_machine.state().membership);
+        context.out.extend(self.duty.review(place, context.now).map(Output::Duty));
     }
 
     pub fn abandon_all(&mut self) {
@@ -88,6 +100,7 @@ impl<T> WritePath<T> {
         if is_over_its_share || state_machine.state().is_blank() || consensus.disk_is_backed_up() {
             return;
         }
+        self.coordinator.count_stored(advances.unwrap_or(0), *now);
         match accept(round, state_machine, &mut self.tips, *now) {
             Accepted { vote, to_sync: None, .. } => self.send_vote(from, vote, out),
             Accepted { vote, to_sync: Some(tips), new_guards } => self.held_votes.hold(HeldVote {

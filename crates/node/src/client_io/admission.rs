@@ -14,6 +14,7 @@ use crate::monitor::Metrics;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tallyguard_protocol::activation;
+use tallyguard_protocol::duty::{DUTY_WANTED, Duty};
 use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
 use tallyguard_protocol::frame::{self, BadFrame};
 use tallyguard_protocol::handshake::Creation;
@@ -39,6 +40,7 @@ pub struct Admission {
     route: Route,
     metrics: Arc<Metrics>,
     pub hint: RoutingHint,
+    pub duty: Duty,
     pub authenticator: Option<Authenticator>,
     /// When the first request came that this node could serve.
     serving_since: Option<Instant>,
@@ -67,6 +69,7 @@ impl Admission {
             route,
             metrics,
             hint: RoutingHint::default(),
+            duty: Duty::UNKNOWN,
             authenticator: None,
             serving_since: None,
             activation_answer: activation::encode_answer(None),
@@ -101,6 +104,7 @@ impl Admission {
             }
             Kind::Hello => return self.take_hello(envelope.body, from, now, out),
             Kind::Admin => self.take_admin(envelope.body, from, out),
+            Kind::Probe if envelope.route == DUTY_WANTED => self.tell_duty(out),
             Kind::Probe => self.announce(from.tag, out),
             _ => {
                 self.metrics.malformed.inc();
@@ -112,6 +116,12 @@ impl Admission {
     pub fn announce(&self, tag: u64, out: &mut Vec<u8>) {
         Envelope::write_with(Kind::RoutingHint, self.route, tag, out, |out| {
             wire::ENVELOPE.encode_into(&self.hint, out)
+        });
+    }
+
+    pub fn tell_duty(&self, out: &mut Vec<u8>) {
+        Envelope::write_with(Kind::Duty, self.route, 0, out, |out| {
+            wire::ENVELOPE.encode_into(&self.duty, out)
         });
     }
 

@@ -31,6 +31,7 @@ pub fn link_number(id: ConnectionId) -> usize {
 pub struct LinkAccount {
     pub wants_timings: bool,
     pub wants_short_replies: bool,
+    pub wants_duty: bool,
     pub last_heard: LastHeard,
     last_useful: Instant,
     savings: usize,
@@ -47,6 +48,7 @@ impl LinkAccount {
         Self {
             wants_timings: false,
             wants_short_replies: false,
+            wants_duty: false,
             last_heard,
             last_useful: now,
             savings: 0,

@@ -42,6 +42,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use tallyguard_protocol::activation::{self, SignedActivation};
 use tallyguard_protocol::admin::AdminReply;
+use tallyguard_protocol::duty::Duty;
 use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
 use tallyguard_protocol::frame::{Answer, SessionRoot};
 use tallyguard_protocol::handshake::Responder;
@@ -102,6 +103,7 @@ enum IoMessage {
     FreeAdminPlace(ReturnAddress),
     Link(TcpStream),
     RoutingHint(RoutingHint),
+    Duty(Duty),
     Admitted(Authenticator),
     /// The answer to a query for the activation.
     Activated(Vec<u8>),
@@ -205,6 +207,10 @@ impl IoThreads {
 
     pub fn announce(&mut self, hint: RoutingHint) {
         self.tell_all(|| IoMessage::RoutingHint(hint));
+    }
+
+    pub fn tell_duty(&mut self, duty: Duty) {
+        self.tell_all(|| IoMessage::Duty(duty));
     }
 
     pub fn share_launches_among(&self, voters: usize) {

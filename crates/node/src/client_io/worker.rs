@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 use tallyguard_io::{ConnectionId, ReadBuffer, ReadError};
+use tallyguard_protocol::duty::DUTY_WANTED;
 use tallyguard_protocol::envelope::{Envelope, Kind, MAX_ADMIN};
 use tallyguard_protocol::short_reply::SHORT_REPLIES_WANTED;
 use tallyguard_protocol::timing::{RoundTiming, TIMINGS_WANTED, Timing};
@@ -131,6 +132,7 @@ impl Door {
             if envelope.kind == Kind::Probe {
                 link.state.wants_timings = envelope.route == TIMINGS_WANTED;
                 link.state.wants_short_replies |= envelope.route == SHORT_REPLIES_WANTED;
+                link.state.wants_duty |= envelope.route == DUTY_WANTED;
             }
             let from = ReturnAddress { link: id, route: envelope.route, tag: envelope.tag };
             let is_taken = self.admission.take(envelope, from, now, &mut link.stream.socket.unsent);
@@ -217,6 +219,15 @@ impl Door {
             IoMessage::RoutingHint(hint) => {
                 self.admission.hint = hint;
                 self.links.table.ids().into_iter().for_each(|link| self.announce(link));
+            }
+            IoMessage::Duty(duty) => {
+                self.admission.duty = duty;
+                for id in self.links.table.ids() {
+                    if let Some(link) = self.links.table.touch(id).filter(|it| it.state.wants_duty)
+                    {
+                        self.admission.tell_duty(&mut link.stream.socket.unsent);
+                    }
+                }
             }
             IoMessage::Admitted(authenticator) => {
                 self.admission.authenticator = Some(authenticator)

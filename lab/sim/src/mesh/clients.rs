@@ -7,6 +7,7 @@ use crate::hard::Hard;
 use crate::world::World;
 use tallyguard_node::quotas::{Admitted, Quotas, Rejection};
 use tallyguard_protocol::cell::CellRef;
+use tallyguard_protocol::duty::Duty;
 use tallyguard_protocol::envelope::{Envelope, Kind};
 use tallyguard_protocol::frame::{Answer, AuthenticatedRequest, ReplyTo};
 use tallyguard_protocol::handshake::Creation;
@@ -173,6 +174,18 @@ impl World {
             hint.term = u64::MAX;
         }
         self.respond(id, to, Kind::RoutingHint, &wire::ENVELOPE.encode(&hint));
+        self.send_duty(id, to.connection);
+    }
+
+    pub fn tell_duty(&mut self, id: NodeId, duty: Duty) {
+        self.nodes[id].duty = duty;
+        self.nodes[id].clients.clone().into_iter().for_each(|client| self.send_duty(id, client));
+    }
+
+    /// A host that forges answers also asks for every request.
+    fn send_duty(&mut self, id: NodeId, connection: ConnectionId) {
+        let duty = self.forgery_of(id).map_or(self.nodes[id].duty, |_| Duty { place: 0, load: 0 });
+        self.respond(id, Source { connection, tag: 0 }, Kind::Duty, &wire::ENVELOPE.encode(&duty));
     }
 
     pub(super) fn respond(

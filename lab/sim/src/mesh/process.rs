@@ -12,6 +12,7 @@ use std::time::Duration;
 use tallyguard_mesh::{AttestedPeer, ExitReason, Node, Note, Output};
 use tallyguard_node::quotas::Quotas;
 use tallyguard_protocol::activation::SignedActivation;
+use tallyguard_protocol::duty::Duty;
 use tallyguard_protocol::envelope::{Kind, RoutingHint};
 use tallyguard_protocol::frame::SessionRoot;
 use tallyguard_protocol::ids::{CellId, MemberId};
@@ -38,6 +39,7 @@ pub struct Process {
     pub secret: Option<CellSecret>,
     pub sessions: Option<SessionRoot>,
     pub hint: RoutingHint,
+    pub duty: Duty,
     /// The term in which it believes that it leads.
     pub leads: Option<u64>,
     pub clients: Vec<ConnectionId>,
@@ -176,6 +178,7 @@ impl World {
             }
             Output::Admitted(secret) => self.admitted(id, secret),
             Output::RoutingHint(hint) => self.noticed(id, hint),
+            Output::Duty(duty) => self.tell_duty(id, duty),
             Output::Send { to, message } => self.send_to_peer(id, to, message),
             Output::Write { sequence_number, record } => {
                 self.write(id, Some(sequence_number), record)

@@ -1,0 +1,40 @@
+//! What this member tells relays of its [`Duty`], and when.
+
+use crate::quorum::Flow;
+use crate::state::Membership;
+use std::time::Duration;
+use tallyguard_protocol::duty::Duty;
+use tallyguard_protocol::ids::MemberId;
+
+/// The news goes to every relay, so a smaller change of the load is none.
+const LOAD_STEP: u16 = 50;
+
+#[derive(Default)]
+pub(crate) struct DutyReport {
+    /// Since the last review.
+    requests: usize,
+    flow: Flow,
+    told: Option<Duty>,
+}
+
+impl DutyReport {
+    pub fn count_request(&mut self) {
+        self.requests += 1;
+    }
+
+    /// Call once a tick. Returns the duty if it is news.
+    pub fn review(&mut self, place: u8, now: Duration) -> Option<Duty> {
+        self.flow.count(std::mem::take(&mut self.requests), now);
+        let load = self.flow.per_milli().try_into().unwrap_or(u16::MAX);
+        let is_news = |told: Duty| told.place != place || told.load.abs_diff(load) >= LOAD_STEP;
+        self.told.is_none_or(is_news).then(|| *self.told.insert(Duty { place, load }))
+    }
+}
+
+/// The oldest voter comes first, so a node that returns draws no requests. The leader comes last,
+/// since it has boots and snapshots to see to.
+pub(crate) fn place_of(me: MemberId, leader: Option<MemberId>, membership: &Membership) -> u8 {
+    let admitted = |voter| membership.members.get(&voter).map_or(u64::MAX, |it| it.admitted);
+    let order = |voter| (Some(voter) == leader, admitted(voter), voter);
+    membership.all_voters().filter(|&voter| order(voter) < order(me)).count() as u8
+}
