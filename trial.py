@@ -24,10 +24,12 @@ def tasks(pid):
 def sample(ts):
     s = collections.Counter()
     for name, t in ts:
-        try: s[name] += int(open(t + "/schedstat").read().split()[0])
+        try: f = open(t + "/schedstat").read().split(); s[name] += int(f[0]); s["w"] += int(f[1])
         except OSError: pass
     return time.time(), s
+ALIASES = {"A": "lo=200", "B": "lo=200,hi=500", "C": "lo=150,hi=250", "F": "fly=32", "L": "fly=0,se=0", "S": "spin=300,si=0", "H": "busy=16", "OLD": "easy=1,heavy=9999"}
 def put(text):
+    text = ",".join(ALIASES.get(it, it) for it in text.split(","))
     open(F + ".new", "w").write(text); os.rename(F + ".new", F)
 load, laps, variants = sys.argv[1], int(sys.argv[2]), sys.argv[3:]
 rate, flags = LOADS[load[0]]
@@ -46,13 +48,13 @@ if variants:
     for slot, v in enumerate(variants * laps, 1):
         put(base + v); time.sleep(SETTLE)
         put(f"{base}{v},slot={slot}"); t0, a = sample(ts); time.sleep(SLOT); t1, b = sample(ts)
-        slots[slot] = v, [max(0, b[n] - a[n]) / (t1 - t0) / rate / 1e3 for n in "gcilto"]
+        slots[slot] = v, [max(0, b[n] - a[n]) / (t1 - t0) / rate / 1e3 for n in "gciltwo"]
     put(base)
 r = json.load(p.stdout); w = r["writes"]
 print(f"{load} {base} {w['p50_ms']:.2f} {w['p99_ms']:.1f} {w['max_ms']:.0f} cpu {r['mesh']['cpu_us_per_write']:.1f} late {r['fleet_late_p99_ms']:.1f} fl {r['floor']['p50_ms']:.2f} fleet {r.get('fleet_cpu_us_per_write') or 0:.0f} {time.time() - began:.0f}s" + f" FAILED {w['failed']}" * bool(w["failed"]) + " ELECTION" * r["mesh"]["elections"] + " VIOLATION" * r["violations"])
 for slot, p50, p99, stages in map(json.loads, open(F + ".out") if variants else []):
-    if slot in slots: rows[slots[slot][0]].append([p50, p99, sum(slots[slot][1]), *slots[slot][1], *stages])
+    if slot in slots: rows[slots[slot][0]].append([p50, p99, sum(slots[slot][1]) - slots[slot][1][5], *slots[slot][1], *stages])
 for v, laps in rows.items():
     m = [median(it) for it in zip(*laps)]
-    print(f"{v} {m[0]:.2f} {m[1]:.1f} cpu {m[2]:.1f}=" + "+".join(f"{x:.1f}" for x in m[3:8]), *([f"{x / 10:.0f}" for x in m[9:]] if "b" in load else []))
+    print(f"{v} {m[0]:.2f} {m[1]:.1f} {m[2]:.1f}=" + "+".join(f"{x:.0f}" for x in m[3:7]) + f" w{m[8]:.0f}", *([f"{x / 10:.0f}" for x in (m[10] + m[11], m[13], *m[15:])] if "b" in load else []))
 os.remove(F)
