@@ -1,7 +1,7 @@
 #!/bin/bash
 n=$(cat /tmp/trial-count 2>/dev/null || echo 0); echo $((n + 1)) > /tmp/trial-count; cd ../candidate
 t() { taskset -c 0-30 ./trial.py "$@" 2>&1; }
-old() { BIN=../start/target/release/tallyguard GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864: t "$@"; }
+old() { BIN=../start/target/release/tallyguard GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864:glibc.malloc.tcache_count=256:glibc.malloc.mxfast=0 t "$@"; }
 export BASE=tol=500
 case $n in
 0) old q 3; t qb 3 OLD x heavy=9999 A A,F A,F,si=0 A,F,S A,S B B,F B,F,si=0 B,F,S B,F,S,nap=0 B,L,S C,L,S C,F,S A,L,S,linger=250 B,F,S,sync=0 B,F,S,copies=0,survey=50000 B,F,S,tol=0 B,F,S,slow=0 B,F,S,slack=3000 B,F,S,heavy=9999;;
