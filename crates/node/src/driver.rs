@@ -114,9 +114,9 @@ impl CoreLoop {
         };
         // Likewise, the peers' rounds cannot be written before the sync ends, which brings a turn.
         let turn_is_near = self.disk.ends_a_sync_soon() && !self.io_threads.is_busy();
-        let peers = tallyguard_protocol::knob!("nap", 1) == 0 || !turn_is_near || self.node.expects_votes() || tallyguard_protocol::knob!("si", 1) == 0 && self.node.coordinates_much();
-        let mut sleep = Sleep { until: self.last_turn + rest, doors: 0, peers, spins: self.node.coordinates_much() };
-        if gathering.is_none() || tallyguard_protocol::knob!("eager", 0) == 1 {
+        let peers = !turn_is_near || self.node.expects_votes();
+        let mut sleep = Sleep { until: self.last_turn + rest, doors: 0, peers };
+        if gathering.is_none() {
             self.io_threads.listen_to_held(self.last_turn, &mut sleep);
         }
         sleep

@@ -17,14 +17,13 @@ const FEW: u32 = 4;
 pub(super) struct Pace {
     beat_at: Instant,
     since_beat: u32,
-    counted_from: Instant,
     /// Requests came thick before the last beat.
     is_thick: bool,
 }
 
 impl Pace {
     pub fn new(now: Instant) -> Self {
-        Self { beat_at: now, counted_from: now, since_beat: 0, is_thick: false }
+        Self { beat_at: now, since_beat: 0, is_thick: false }
     }
 
     pub fn count_request(&mut self) {
@@ -33,20 +32,17 @@ impl Pace {
 
     /// Whether packets may leave now.
     pub fn release(&mut self, in_flight: u32, now: Instant) -> bool {
-        if now - self.beat_at >= Duration::from_micros(tallyguard_protocol::knob!("lo", 600)) || in_flight < FEW && tallyguard_protocol::knob!("reset", 0) == 1 {
-            self.beat_at = now;
-        }
-        let elapsed = now - self.counted_from;
+        let elapsed = now - self.beat_at;
         if elapsed >= SHORTEST_BEAT {
             let is_thick = LONGEST_BEAT * self.since_beat >= FEW * elapsed.max(LONGEST_BEAT);
-            *self = Self { beat_at: self.beat_at, counted_from: now, since_beat: 0, is_thick };
+            *self = Self { beat_at: now, since_beat: 0, is_thick };
         }
         self.beat_at == now || self.held_until(in_flight).is_none()
     }
 
     /// When the next packets must leave. None if they need not wait.
     pub fn held_until(&self, in_flight: u32) -> Option<Instant> {
-        (self.is_thick && in_flight >= FEW).then(|| self.beat_at + Duration::from_micros(tallyguard_protocol::knob!("hi", 1000)))
+        (self.is_thick && in_flight >= FEW).then(|| self.beat_at + LONGEST_BEAT)
     }
 }
 

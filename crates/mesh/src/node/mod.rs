@@ -455,10 +455,6 @@ impl<T> Node<T> {
         (until > self.now).then(|| until - self.now)
     }
 
-    pub fn coordinates_much(&self) -> bool {
-        matches!(&self.stage, NodeStage::Member(me) if me.write_path.coordinator.is_under_way())
-    }
-
     /// Whether a peer's next message may well let it answer a program.
     pub fn expects_votes(&self) -> bool {
         matches!(&self.stage, NodeStage::Member(me) if me.write_path.coordinator.expects_votes())

@@ -29,7 +29,7 @@ impl LateCopies {
     }
 
     pub fn keep(&mut self, copies: impl Iterator<Item = (MemberId, Round)>) {
-        if !self.is_heavy && tallyguard_protocol::knob!("copies", 1) == 1 {
+        if !self.is_heavy {
             self.kept.extend(copies.filter(|(_, round)| round.question.advances().is_some()));
         }
     }

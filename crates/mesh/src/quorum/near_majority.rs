@@ -89,7 +89,7 @@ impl NearMajority {
         for voter in membership.all_voters() {
             let delay = self.delays.entry(voter).or_default();
             if voter == self.me || first.contains(&voter) || now >= delay.next_survey {
-                delay.next_survey = now + Duration::from_micros(tallyguard_protocol::knob!("survey", 10000));
+                delay.next_survey = now + SURVEY_PERIOD;
                 delay.timed.get_or_insert(TimedRound { number, sent: now, is_answered: false });
             } else {
                 voters.push(voter);
@@ -105,13 +105,13 @@ impl NearMajority {
         let Reverse(quickest) = membership.reached_by_majority(|voter| Reverse(delay(voter)));
         let mut near: Vec<_> = membership
             .all_voters()
-            .filter(|&it| delay(it) <= quickest + quickest / TOLERANCE + Duration::from_micros(tallyguard_protocol::knob!("tol", 0)))
+            .filter(|&it| delay(it) <= quickest + quickest / TOLERANCE)
             .collect();
         near.sort_unstable_by_key(|&voter| steps_between(self.me, voter, membership));
         let is_enough = |&count: &usize| membership.has_majority(|it| near[..count].contains(&it));
         near.truncate((1..near.len()).find(is_enough).unwrap_or(near.len()));
         let slowest = near.iter().map(|&voter| delay(voter)).max().unwrap_or_default();
-        (near, slowest + (slowest / 2).clamp(Duration::from_micros(tallyguard_protocol::knob!("slack", LEAST_SLACK.as_micros() as u64)), MOST_SLACK))
+        (near, slowest + (slowest / 2).clamp(LEAST_SLACK, MOST_SLACK))
     }
 }
 

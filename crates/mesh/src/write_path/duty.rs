@@ -35,6 +35,6 @@ impl DutyReport {
 /// since it has boots and snapshots to see to.
 pub(crate) fn place_of(me: MemberId, leader: Option<MemberId>, membership: &Membership) -> u8 {
     let admitted = |voter| membership.members.get(&voter).map_or(u64::MAX, |it| it.admitted);
-    let order = |voter| ((Some(voter) == leader) != (tallyguard_protocol::knob!("lead", 0) == 1), admitted(voter), voter);
+    let order = |voter| (Some(voter) == leader, admitted(voter), voter);
     membership.all_voters().filter(|&voter| order(voter) < order(me)).count() as u8
 }
