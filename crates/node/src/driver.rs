@@ -161,6 +161,7 @@ impl CoreLoop {
     }
 
     fn start_requests(&mut self) {
+        self.node.count_packets(self.io_threads.traffic.take_packets());
         let count = self.requests.len().min(REQUESTS_A_TURN);
         self.admin_queue.programs_are_active |= count > 0;
         self.node.prefetch(self.requests.range(..count).map(|(request, _)| request.caller.volume));

@@ -13,7 +13,7 @@ pub const DUTY_WANTED: Route = Route(*b"on-duty?");
 pub struct Duty {
     /// The voters with the lowest places should coordinate.
     pub place: u8,
-    /// About how many requests it takes in a millisecond.
+    /// About how many requests it takes in a millisecond. Each packet counts as some more.
     pub load: u16,
 }
 

@@ -8,7 +8,7 @@ use super::path::{Path, is_much_slower};
 use super::upstream::Upstream;
 use std::time::{Duration, Instant};
 
-/// The requests in a millisecond that one coordinator takes with ease.
+/// The load that one coordinator takes with ease.
 const EASY_LOAD: u32 = 500;
 const LAST_PLACE: u8 = 63;
 

@@ -174,7 +174,9 @@ impl Routes {
 
     /// Whether `link` should send what it has gathered. If so, the next node has its turn.
     pub fn release(&mut self, link: LinkId, now: Instant) -> bool {
-        let released = self.pace.release(self.in_flight(), now) || self.links[link].is_hurried;
+        let distance = self.links[link].distance.get().unwrap_or_default();
+        let released =
+            self.pace.release(self.in_flight(), distance, now) || self.links[link].is_hurried;
         if released {
             (self.links[link].gathered, self.links[link].is_hurried) = (0, false);
             self.cells.iter_mut().for_each(|cell| cell.end_turn(link));

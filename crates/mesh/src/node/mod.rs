@@ -455,6 +455,18 @@ impl<T> Node<T> {
         (until > self.now).then(|| until - self.now)
     }
 
+    /// Whether it coordinates one round of writes after another.
+    pub fn is_in_full_swing(&self) -> bool {
+        matches!(&self.stage, NodeStage::Member(me) if me.write_path.coordinator.is_in_full_swing())
+    }
+
+    /// Requests have come in so many more packets.
+    pub fn count_packets(&mut self, packets: usize) {
+        if let NodeStage::Member(me) = &mut self.stage {
+            me.write_path.duty.count_packets(packets);
+        }
+    }
+
     /// Whether a peer's next message may well let it answer a program.
     pub fn expects_votes(&self) -> bool {
         matches!(&self.stage, NodeStage::Member(me) if me.write_path.coordinator.expects_votes())

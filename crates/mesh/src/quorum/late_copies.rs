@@ -28,6 +28,10 @@ impl LateCopies {
         self.is_heavy = self.stored.per_milli() >= if self.is_heavy { LIGHT_AGAIN } else { HEAVY };
     }
 
+    pub fn is_heavy(&self) -> bool {
+        self.is_heavy
+    }
+
     pub fn keep(&mut self, copies: impl Iterator<Item = (MemberId, Round)>) {
         if !self.is_heavy {
             self.kept.extend(copies.filter(|(_, round)| round.question.advances().is_some()));

@@ -1,4 +1,4 @@
-//! Which voters a large round goes to first.
+//! Which voters a busy coordinator's round goes to first.
 //!
 //! A round needs only a majority, and each further voter costs the cell a message, a sync and a
 //! tip for every write. The others are asked if that majority is late. To the rules this is a
@@ -10,8 +10,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tallyguard_protocol::ids::MemberId;
 
-/// Voters within this fraction of a majority's delay take turns, so that all are equally loaded.
+/// Voters within this fraction of a majority's delay count as equally near.
 const TOLERANCE: u32 = 4;
+/// A voter that is left out has an idle disk, and so seems this much nearer than it is.
+const LEAST_TOLERANCE: Duration = Duration::from_micros(500);
 /// The others are asked once the first are late by half of their usual time, within these limits.
 const LEAST_SLACK: Duration = Duration::from_millis(1);
 const MOST_SLACK: Duration = Duration::from_millis(4);
@@ -55,11 +57,13 @@ pub(super) struct HeldBack {
 pub(super) struct NearMajority {
     me: MemberId,
     delays: BTreeMap<MemberId, Delay>,
+    /// All coordinators have the same order, so their rounds share syncs.
+    pub preferred: Vec<MemberId>,
 }
 
 impl NearMajority {
     pub fn new(me: MemberId) -> Self {
-        Self { me, delays: BTreeMap::new() }
+        Self { me, delays: BTreeMap::new(), preferred: Vec::new() }
     }
 
     pub fn hear_vote(&mut self, from: MemberId, round: u64) {
@@ -98,16 +102,17 @@ impl NearMajority {
         HeldBack { voters, until: now + timeout }
     }
 
-    /// A quick majority, and how long to wait for it. Each coordinator prefers its neighbours in the
-    /// circle of the ids. They prefer it too, so rounds and votes share packets.
+    /// A quick majority, and how long to wait for it. With no preferred voters, it takes its neighbours
+    /// in the circle of the ids. They take it too, so rounds and votes share packets.
     fn choose(&self, membership: &Membership, now: Duration) -> (Vec<MemberId>, Duration) {
         let delay = |voter| self.delays.get(&voter).map(|it| it.at(now)).unwrap_or_default();
         let Reverse(quickest) = membership.reached_by_majority(|voter| Reverse(delay(voter)));
         let mut near: Vec<_> = membership
             .all_voters()
-            .filter(|&it| delay(it) <= quickest + quickest / TOLERANCE)
+            .filter(|&it| delay(it) <= quickest + LEAST_TOLERANCE.max(quickest / TOLERANCE))
             .collect();
-        near.sort_unstable_by_key(|&voter| steps_between(self.me, voter, membership));
+        let place = |voter| self.preferred.iter().position(|&it| it == voter && it != self.me);
+        near.sort_unstable_by_key(|&it| (place(it), steps_between(self.me, it, membership)));
         let is_enough = |&count: &usize| membership.has_majority(|it| near[..count].contains(&it));
         near.truncate((1..near.len()).find(is_enough).unwrap_or(near.len()));
         let slowest = near.iter().map(|&voter| delay(voter)).max().unwrap_or_default();
@@ -135,6 +140,17 @@ mod tests {
         for me in voters {
             assert_eq!(chosen_by(me).len(), 3);
             assert!(chosen_by(me).into_iter().all(|peer| chosen_by(peer).contains(&me)));
+        }
+    }
+
+    #[test]
+    fn the_first_three_coordinators_choose_the_same_voters() {
+        let voters = [3, 0, 2, 4, 1].map(|number| MemberId([number; 8]));
+        let membership = Membership { voters: voters.into(), ..Membership::default() };
+        for &me in &voters[..3] {
+            let near = NearMajority { preferred: voters.into(), ..NearMajority::new(me) };
+            let (chosen, _) = near.choose(&membership, Duration::ZERO);
+            assert!(chosen.len() == 3 && voters[..3].iter().all(|it| chosen.contains(it)));
         }
     }
 }

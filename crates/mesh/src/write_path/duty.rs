@@ -8,6 +8,8 @@ use tallyguard_protocol::ids::MemberId;
 
 /// The news goes to every relay, so a smaller change of the load is none.
 const LOAD_STEP: u16 = 50;
+/// A packet and its answer cost a machine as much as this many requests.
+const PACKET_LOAD: usize = 25;
 
 #[derive(Default)]
 pub(crate) struct DutyReport {
@@ -22,6 +24,10 @@ impl DutyReport {
         self.requests += 1;
     }
 
+    pub fn count_packets(&mut self, packets: usize) {
+        self.requests += packets * PACKET_LOAD;
+    }
+
     /// Call once a tick. Returns the duty if it is news.
     pub fn review(&mut self, place: u8, now: Duration) -> Option<Duty> {
         self.flow.count(std::mem::take(&mut self.requests), now);
@@ -33,8 +39,9 @@ impl DutyReport {
 
 /// The oldest voter comes first, so a node that returns draws no requests. The leader comes last,
 /// since it has boots and snapshots to see to.
-pub(crate) fn place_of(me: MemberId, leader: Option<MemberId>, membership: &Membership) -> u8 {
+pub(crate) fn by_place(leader: Option<MemberId>, membership: &Membership) -> Vec<MemberId> {
     let admitted = |voter| membership.members.get(&voter).map_or(u64::MAX, |it| it.admitted);
-    let order = |voter| (Some(voter) == leader, admitted(voter), voter);
-    membership.all_voters().filter(|&voter| order(voter) < order(me)).count() as u8
+    let mut voters = Vec::from_iter(membership.all_voters());
+    voters.sort_by_key(|&voter| (Some(voter) == leader, admitted(voter), voter));
+    voters
 }

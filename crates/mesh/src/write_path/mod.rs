@@ -12,7 +12,7 @@ use crate::message::Message;
 use crate::output::Output;
 use crate::quorum::{Accepted, Coordinator, Effect, Round, Tips, Vote, Waiter, accept};
 use crate::state::{Row, StateMachine, Submission};
-use duty::{DutyReport, place_of};
+use duty::{DutyReport, by_place};
 use held_votes::{HeldVote, HeldVotes};
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,7 +25,7 @@ pub(crate) struct WritePath<T> {
     pub tips: Tips,
     pub coordinator: Coordinator<T>,
     held_votes: HeldVotes,
-    duty: DutyReport,
+    pub duty: DutyReport,
     effects: Vec<Effect<T>>,
     /// The leader, term and rules index that the coordinator last saw.
     situation: (Option<MemberId>, u64, u64),
@@ -79,7 +79,9 @@ impl<T> WritePath<T> {
     /// Call once a tick.
     pub fn review_duty(&mut self, context: &mut PathContext<T>) {
         let leader = context.consensus.last_leader().map(|(leader, _)| leader);
-        let place = place_of(self.me, leader, &context.state_machine.state().membership);
+        let voters = by_place(leader, &context.state_machine.state().membership);
+        let place = voters.iter().position(|&it| it == self.me).map_or(u8::MAX, |at| at as u8);
+        self.coordinator.prefer(&voters);
         context.out.extend(self.duty.review(place, context.now).map(Output::Duty));
     }
 

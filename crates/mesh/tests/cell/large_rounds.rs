@@ -58,17 +58,20 @@ impl BusyCell {
 }
 
 #[test]
-fn a_large_round_reaches_only_a_majority_and_a_small_one_every_voter() {
+fn a_large_round_is_acked_by_a_majority_and_then_reaches_every_voter() {
     let mut busy = BusyCell::new();
     busy.write_all();
-    busy.cell.run(10);
     assert_eq!(busy.holders().len(), 3);
     assert!(busy.holders().contains(&busy.coordinator));
-
-    busy.volumes.truncate(LARGE_ROUND.usual - 1);
-    busy.write_all();
     busy.cell.run(10);
     assert_eq!(busy.holders().len(), 5);
+
+    busy.cell.run(100);
+    busy.volumes.truncate(LARGE_ROUND.usual - 1);
+    for _ in 0..2 {
+        busy.write_all();
+        assert_eq!(busy.holders().len(), 5, "a small one goes to all at once");
+    }
 }
 
 #[test]

@@ -172,6 +172,7 @@ impl IoThreads {
                 links,
                 admission,
                 heard,
+                packets: traffic.packets.clone(),
                 load: load.meter.clone(),
                 round: RoundTiming::default(),
                 buffers: DoorBuffers::new(),

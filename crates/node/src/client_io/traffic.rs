@@ -1,7 +1,7 @@
 //! Whether clients get through to this node. Every relay probes every node at least every 2 s.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tallyguard_mesh::ClientTraffic;
 
@@ -14,13 +14,19 @@ const STEADY_AFTER: Duration = Duration::from_secs(1);
 pub struct Traffic {
     /// Set by an I/O thread that has read something.
     pub heard: Arc<AtomicBool>,
+    pub(super) packets: Arc<AtomicUsize>,
     steady_since: Instant,
     last_heard: Instant,
 }
 
 impl Traffic {
     pub fn new(now: Instant) -> Self {
-        Self { heard: Arc::default(), steady_since: now, last_heard: now }
+        Self { heard: Arc::default(), packets: Arc::default(), steady_since: now, last_heard: now }
+    }
+
+    /// How many packets of requests have come since the last call.
+    pub fn take_packets(&self) -> usize {
+        self.packets.swap(0, Relaxed)
     }
 
     pub fn review(&mut self, now: Instant) -> ClientTraffic {

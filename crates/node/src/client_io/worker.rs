@@ -11,7 +11,7 @@ use crate::monitor::Metrics;
 use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 use tallyguard_io::{ConnectionId, ReadBuffer, ReadError};
 use tallyguard_protocol::duty::DUTY_WANTED;
@@ -32,6 +32,8 @@ pub struct Door {
     pub links: ClientLinks,
     pub admission: Admission,
     pub heard: Arc<AtomicBool>,
+    /// Counts those that had requests.
+    pub packets: Arc<AtomicUsize>,
     pub load: LoadMeter,
     pub round: RoundTiming,
     pub buffers: DoorBuffers,
@@ -137,6 +139,9 @@ impl Door {
             let from = ReturnAddress { link: id, route: envelope.route, tag: envelope.tag };
             let is_taken = self.admission.take(envelope, from, now, &mut link.stream.socket.unsent);
             useful += u32::from(is_taken && envelope.kind == Kind::Request);
+        }
+        if useful > 0 {
+            self.packets.fetch_add(1, Relaxed);
         }
         if !link.state.settle_turn(useful, charge, now) {
             self.links.table.pause(id, now + PAUSE);
