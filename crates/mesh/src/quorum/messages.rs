@@ -49,7 +49,7 @@ pub(crate) struct Vote {
     pub refused: Vec<u32>,
     /// What the voter holds for the items of a lookup.
     pub tips: Vec<(u32, Tip)>,
-    /// How long it waited for the voter's disk. This is only reported.
+    /// How long it waited for the voter's disk. Only reports and the pace of rounds use it.
     pub sync: Micros,
 }
 
