@@ -166,7 +166,10 @@ impl Path {
             self.latency = Some(Latency::new(now - sent, now));
         }
         let Some(took) = self.window.replied(tag, now) else { return false };
-        let delay = took.saturating_sub(self.expected).min(FORGIVEN_AFTER);
+        // A boot that waits for an election is slow on every node, and must not rule out the idle ones.
+        let is_idle_node = !self.is_gateway && self.window.queued_between().is_none();
+        let most = if is_idle_node { margin(self.expected) } else { FORGIVEN_AFTER };
+        let delay = took.saturating_sub(self.expected).min(most);
         self.delayed_until = self.delayed_until.max(Some(now + 2 * delay));
         true
     }

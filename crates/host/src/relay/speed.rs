@@ -41,6 +41,11 @@ impl CellSpeed {
         is_much_slower(takes, self.hoped_for)
     }
 
+    /// A race has been won, so it was not the whole cell that had slowed.
+    pub fn race_again_soon(&mut self, now: Instant) {
+        (self.race_at, self.gap) = (self.race_at.min(now + FIRST_GAP), FIRST_GAP);
+    }
+
     pub fn starts_a_race(&mut self, link_takes: Duration, now: Instant) -> bool {
         let starts = self.race_at <= now && self.is_slow(link_takes);
         if starts {

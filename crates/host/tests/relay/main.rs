@@ -1,6 +1,7 @@
 //! The relay from outside: its rules on a made-up clock, under seeded chaos, and over real sockets.
 
 mod chaos;
+mod coordinators;
 mod datagrams;
 mod forgeries;
 mod gateways;

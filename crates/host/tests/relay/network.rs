@@ -4,6 +4,7 @@ use crate::{NORTH, leads};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use tallyguard_host::relay::{ClientId, LinkId, Relay, RelayKind, RelayLinks, UpstreamRole};
+use tallyguard_protocol::duty::Duty;
 use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::wire;
@@ -127,6 +128,12 @@ impl Network {
         let mut waits: Vec<Duration> = self.ends.waits.iter().copied().chain(waiting).collect();
         waits.sort_unstable();
         waits[((waits.len() - 1) as f64 * quantile) as usize]
+    }
+
+    pub fn tell_duty(&mut self, link: LinkId, duty: Duty) {
+        let body = &wire::ENVELOPE.encode(&duty);
+        let envelope = Envelope { kind: Kind::Duty, route: NORTH, tag: 0, body };
+        self.relay.upstream_sent(link, envelope, self.now(), &mut self.ends).unwrap();
     }
 
     pub fn boot(&mut self) {
