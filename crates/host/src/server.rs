@@ -162,7 +162,6 @@ impl RelayServer {
     fn turn(&mut self, now: Instant) {
         let registry = self.poll.registry();
         self.uplinked.turn(now, &mut self.upstream_buffer, registry, &mut self.clients);
-        if tallyguard_protocol::knob!("first", 0) == 1 { self.clients.flush_datagrams(); }
         self.read_datagrams(now);
         self.read_clients(now);
         self.uplinked.flush(now);

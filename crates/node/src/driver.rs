@@ -114,8 +114,8 @@ impl CoreLoop {
         };
         // Likewise, the peers' rounds cannot be written before the sync ends, which brings a turn.
         let turn_is_near = self.disk.ends_a_sync_soon() && !self.io_threads.is_busy();
-        let peers = tallyguard_protocol::knob!("nap", 1) == 0 || !turn_is_near || self.node.expects_votes() || tallyguard_protocol::knob!("si", 1) == 0 && self.node.is_in_full_swing();
-        let mut sleep = Sleep { until: self.last_turn + rest, doors: 0, peers, spins: self.node.is_in_full_swing() };
+        let peers = !turn_is_near || self.node.expects_votes();
+        let mut sleep = Sleep { until: self.last_turn + rest, doors: 0, peers };
         if gathering.is_none() {
             self.io_threads.listen_to_held(self.last_turn, &mut sleep);
         }

@@ -16,7 +16,6 @@ pub struct Sleep {
     /// A bit for each door whose clients do.
     pub doors: u32,
     pub peers: bool,
-    pub spins: bool,
 }
 
 impl Sleep {
@@ -36,14 +35,6 @@ impl Sleep {
         let heard = polls.iter().enumerate().filter(|(at, _)| heard >> at & 1 == 1);
         let mut heard: Vec<_> = heard.map(|(_, poll)| PollFd::new(poll, PollFlags::IN)).collect();
         heard.push(PollFd::new(bell, PollFlags::IN));
-        let spin_end = self.until.min(Instant::now() + Duration::from_micros(tallyguard_protocol::knob!("spin", 0)));
-        while self.spins && Instant::now() < spin_end {
-            if rustix::event::poll(&mut heard, Some(&Timespec::default())) != Ok(0) {
-                return Ok(());
-            }
-            std::thread::yield_now();
-        }
-        let rest = self.until - Instant::now();
         let rest = Timespec::try_from(rest).expect("the core sleeps for milliseconds");
         match rustix::event::poll(&mut heard, Some(&rest)) {
             Ok(_) | Err(rustix::io::Errno::INTR) => Ok(()),

@@ -47,4 +47,3 @@ pub mod zone_margin;
 #[cfg(doc)]
 #[doc = include_str!("wire-format.md")]
 pub mod wire_format {}
-pub mod trial;

@@ -37,7 +37,7 @@ impl Coordinators {
             load += u32::from(duty.load);
             places |= u64::from(!chosen.is_slow(path)) << duty.place.min(LAST_PLACE);
         }
-        let further = load / tallyguard_protocol::knob!("easy", EASY_LOAD as u64) as u32;
+        let further = load / EASY_LOAD;
         if further >= places.count_ones() {
             return Self { quickest: None, ..chosen };
         }
@@ -57,6 +57,6 @@ impl Coordinators {
     }
 
     fn is_slow(&self, path: &Path) -> bool {
-        tallyguard_protocol::knob!("slow", 1) == 1 && self.quickest.is_some_and(|quickest| is_much_slower(path.mean(), quickest))
+        self.quickest.is_some_and(|quickest| is_much_slower(path.mean(), quickest))
     }
 }
