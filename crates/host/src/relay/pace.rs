@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 /// The last beat's work sets the next one's length, so that a relay always has time to rest.
 const FOR_A_PACKET: Duration = Duration::from_micros(250);
-const FOR_A_REQUEST: Duration = Duration::from_micros(10);
+const FOR_A_REQUEST: Duration = Duration::from_micros(12);
 const LONGEST_BEAT: Duration = Duration::from_millis(1);
 /// Fewer requests than this, in the longest beat or in flight, are not worth a wait.
 const FEW: u32 = 4;
