@@ -20,12 +20,16 @@ const PENALTY: u32 = 4;
 const BATCH: usize = 8;
 const REST_AFTER_BATCH: Duration = Duration::from_millis(100);
 const BETWEEN_LOOKS_AT_CORES: Duration = Duration::from_millis(10);
+/// About what a sleep costs the sleeper and its waker. See `journal/few-coordinators.md`.
+const GAP_IN_A_STREAM: Duration = Duration::from_micros(150);
 
 /// What a thread waits for. Answers may be quick where requests are rare, so each has its own points.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Awaited {
     Request,
     Answer,
+    /// The next packet of a stream that keeps the thread busy for most of its time anyway.
+    Stream,
 }
 
 /// One thread's waits.
@@ -95,6 +99,9 @@ impl BusyPoll {
     /// Returns how long to stay awake.
     fn begin(&mut self, awaited: Awaited, now: Instant, has_cores: impl Fn() -> bool) -> Duration {
         self.wait.take_if(|wait| wait.0 != awaited);
+        if awaited == Awaited::Stream {
+            return self.cores.map_or(Duration::ZERO, |_| GAP_IN_A_STREAM);
+        }
         let (_, since) = *self.wait.get_or_insert((awaited, now));
         let left = SHORT_WAIT.saturating_sub(now - since);
         if left.is_zero() || self.points[awaited as usize] < ENOUGH_POINTS {

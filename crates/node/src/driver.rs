@@ -103,6 +103,11 @@ impl CoreLoop {
         Ok(None)
     }
 
+    /// Its turns are long or many, so the main thread takes them all.
+    pub fn is_busy(&self) -> bool {
+        self.io_threads.is_busy() || self.node.is_in_full_swing()
+    }
+
     /// What must bring the next turn. From now on, the mailboxes ring for it.
     pub fn plan_sleep(&mut self) -> Sleep {
         // While a round gathers, more requests can wait in their sockets or the mailbox just as well.
@@ -114,9 +119,13 @@ impl CoreLoop {
             false => self.node.wake_in().min(gathering.unwrap_or(Duration::MAX)),
         };
         // Likewise, the peers' rounds cannot be written before the sync ends, which brings a turn.
-        let turn_is_near = self.disk.ends_a_sync_soon() && !self.io_threads.is_busy();
+        let turn_is_near = self.disk.ends_a_sync_soon() && !self.is_busy();
         let peers = !turn_is_near || self.node.expects_votes();
-        let awaited = if self.node.expects_votes() { Awaited::Answer } else { Awaited::Request };
+        let awaited = match self.node.expects_votes() {
+            _ if self.node.is_in_full_swing() && !self.io_threads.is_busy() => Awaited::Stream,
+            true => Awaited::Answer,
+            false => Awaited::Request,
+        };
         let mut sleep = Sleep { until: self.last_turn + rest, doors: 0, peers, awaited };
         if gathering.is_none() {
             self.io_threads.listen_to_held(self.last_turn, &mut sleep);

@@ -35,7 +35,7 @@ impl CoreTurns {
 
     /// A busy node's turns are long, and the disk must not stand idle for them.
     fn stand_in(&mut self) -> bool {
-        if self.core.io_threads.is_busy() {
+        if self.core.is_busy() {
             return false;
         }
         if !self.take().zip(self.sleep).is_some_and(|(wanted, it)| it.ends_in_time_for(wanted)) {

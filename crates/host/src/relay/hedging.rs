@@ -349,7 +349,9 @@ impl Relay {
             self.counts.ejections += 1;
             if was_late {
                 self.plan_relief(*route, link, delay, now, out);
-            } else if let Some(speed) = self.routes.cell_mut(*route).and_then(|it| it.speed.as_mut()) {
+            } else if let Some(speed) =
+                self.routes.cell_mut(*route).and_then(|it| it.speed.as_mut())
+            {
                 speed.race_again_soon(now);
             }
         }
