@@ -3,6 +3,7 @@
 use crate::fixture::FIXTURE;
 use crate::{Target, masked};
 use std::sync::LazyLock;
+use tallyguard_protocol::duty::Duty;
 use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
 use tallyguard_protocol::frame::Answer;
 use tallyguard_protocol::handshake::{Initiator, Responder};
@@ -32,6 +33,7 @@ pub const ENVELOPES: Target = Target {
             assert!(envelope.body.len() <= envelope.kind.max_body());
             let _ = wire::ENVELOPE.decode::<RoutingHint>(envelope.body);
             let _ = wire::ENVELOPE.decode::<Timing>(envelope.body);
+            let _ = wire::ENVELOPE.decode::<Duty>(envelope.body);
             envelope.write(&mut rewritten);
         }
         assert_eq!([&rewritten, unread].concat(), bytes);

@@ -50,3 +50,26 @@ impl LateCopies {
         effects.extend(self.kept.drain(..).map(|(voter, round)| Effect::Ask(voter, round)));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::quorum::Question;
+
+    #[test]
+    fn only_a_heavy_cell_does_without_its_copies() {
+        let (mut copies, mut now) = (LateCopies::default(), Duration::ZERO);
+        let round = Round { number: 1, settled: 0, question: Question::Store(Default::default()) };
+        let sent = [HEAVY - 1, HEAVY, LIGHT_AGAIN, LIGHT_AGAIN - 1].map(|per_milli| {
+            for _ in 0..2 {
+                now += Duration::from_millis(10);
+                copies.count_stored(10 * per_milli, now);
+            }
+            let mut effects = Vec::<Effect<()>>::new();
+            copies.keep([(MemberId([1; 8]), round.clone())].into_iter());
+            copies.send_all(&mut effects);
+            effects.len()
+        });
+        assert_eq!(sent, [1, 0, 0, 1]);
+    }
+}

@@ -45,3 +45,26 @@ pub(crate) fn by_place(leader: Option<MemberId>, membership: &Membership) -> Vec
     voters.sort_by_key(|&voter| (Some(voter) == leader, admitted(voter), voter));
     voters
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn relays_hear_of_a_new_place_or_a_much_changed_load_and_of_nothing_else() {
+        let (mut report, mut now) = (DutyReport::default(), Duration::ZERO);
+        let mut news_of = |place, requests, packets| {
+            Vec::from_iter((0..10).filter_map(|_| {
+                now += Duration::from_millis(10);
+                (0..requests).for_each(|_| report.count_request());
+                report.count_packets(packets);
+                report.review(place, now).map(|duty| (duty.place, duty.load))
+            }))
+        };
+        assert_eq!(news_of(1, 0, 0), [(1, 0)]);
+        assert_eq!(news_of(1, 2000, 40), [(1, 300)]);
+        assert_eq!(news_of(1, 2400, 40), []);
+        assert_eq!(news_of(0, 2400, 40), [(0, 340)]);
+        assert_eq!(news_of(0, 0, 0), [(0, 0)]);
+    }
+}

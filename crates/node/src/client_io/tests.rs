@@ -5,6 +5,7 @@ use super::*;
 use prometheus_client::registry::Registry;
 use std::io::{Read, Write};
 use std::net::SocketAddr;
+use tallyguard_protocol::duty::DUTY_WANTED;
 use tallyguard_protocol::frame::{Caller, Request, Session};
 use tallyguard_protocol::handshake::Initiator;
 use tallyguard_protocol::ids::{Digest, OwnerId};
@@ -168,6 +169,22 @@ fn only_a_link_that_has_asked_gets_short_replies() {
     let ((kind, short), mut restored) = (answer(&mut client, record), Vec::new());
     ShortReply::restore(&short, &advance, &mut restored).unwrap();
     assert_eq!((kind, restored), (Kind::ShortReply, whole));
+}
+
+#[test]
+fn only_a_link_that_has_asked_hears_of_the_duty() {
+    let mut rig = Rig::leading();
+    let (mut asker, mut other, mut probe) = (rig.connect(), rig.connect(), Vec::new());
+    let told = |duty: Duty| Some((Kind::Duty, tallyguard_protocol::wire::ENVELOPE.encode(&duty)));
+    Envelope { kind: Kind::Probe, route: DUTY_WANTED, tag: 0, body: &[] }.write(&mut probe);
+    asker.stream.write_all(&probe).unwrap();
+    assert_eq!(asker.receive(), told(Duty::UNKNOWN));
+
+    let duty = Duty { place: 1, load: 300 };
+    rig.io_threads.tell_duty(duty);
+    rig.io_threads.flush();
+    assert_eq!(asker.receive(), told(duty));
+    assert_eq!(other.exchange(&[]), []);
 }
 
 #[test]
