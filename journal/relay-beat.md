@@ -1,6 +1,6 @@
 # A fixed beat for a relay's packets
 
-**Replaces** the gap that [gateways' turns](gateway-turns.md) chose.
+**Replaced** by a beat that [follows the work](few-coordinators.md). **Replaces** the gap that [gateways' turns](gateway-turns.md) chose.
 
 ## The problem
 

@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 /// The last beat's work sets the next one's length, so that a relay always has time to rest.
-const FOR_A_PACKET: Duration = Duration::from_micros(350);
+const FOR_A_PACKET: Duration = Duration::from_micros(300);
 const FOR_A_REQUEST: Duration = Duration::from_micros(12);
 const LONGEST_BEAT: Duration = Duration::from_millis(1);
 /// Fewer requests than this, in the longest beat or in flight, are not worth a wait.
@@ -40,7 +40,7 @@ impl Pace {
     /// Whether a packet may leave now, on a link whose round trip is `distance`.
     pub fn release(&mut self, in_flight: u32, distance: Duration, now: Instant) -> bool {
         // It comes early if something has woken the relay anyway.
-        if now - self.beat_at >= self.beat() / 2 {
+        if now - self.beat_at >= self.beat() * 3 / 5 {
             self.start_beat(now);
         }
         if self.beat_at == now {
