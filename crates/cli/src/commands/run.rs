@@ -4,7 +4,9 @@ use crate::failure::{self, Exit, Failure};
 use crate::launch_warnings;
 use crate::launcher::Launcher;
 use crate::output::OutputMode;
+use crate::stopping::{catch_stops, wait_passing_stops};
 use anyhow::{Context, Result, anyhow};
+use signal_hook::iterator::Signals;
 use std::io;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
@@ -17,6 +19,7 @@ use tallyguard_ops::unavailable;
 use tallyguard_pack::Invocation;
 use tallyguard_platform::{OWN_IMAGE, Running};
 use tallyguard_protocol::manifest::SignedManifest;
+use tallyguard_sdk::HostSettings;
 use tallyguard_sdk::enclave::Dir;
 
 /// Launch a program as an enclave, joined to this command's input and output.
@@ -50,6 +53,14 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS", env = "TALLYGUARD_TIMEOUT")]
     #[arg(default_value = "10", value_parser = seconds)]
     timeout: Duration,
+    /// Keep up with the volume's owner in --disk, and open the volume only when that one has ended.
+    ///
+    /// Give it to every launch of a service. See also `volume promote`.
+    #[arg(long)]
+    standby: bool,
+    /// SIGTERM and SIGINT are passed on to the program, which is killed if it still runs after this long.
+    #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = seconds)]
+    stop_timeout: Duration,
     /// A setting for the program, such as `port=8080`. It is not signed. Repeat it for more.
     #[arg(long = "set", value_name = "NAME=VALUE", value_parser = setting)]
     settings: Vec<(String, String)>,
@@ -67,8 +78,8 @@ enum ProgramArg {
 pub fn run(args: Args, _: OutputMode) -> Result<()> {
     // Whoever reads the program's lines also learns, in the same form, why there are none.
     let report = |error| Exit(failure::report(&error, OutputMode::new(true)));
-    let enclave = launch(&args).map_err(report)?;
-    let wait = || Ok(enclave.wait()?);
+    let (stops, enclave) = launch(&args).map_err(report)?;
+    let wait = || Ok(wait_passing_stops(&enclave, stops, args.stop_timeout)?);
     let status = launch_warnings::while_waiting(&enclave, args.timeout, wait)?;
     if enclave.was_cut_short()? {
         let why = unavailable!(
@@ -84,9 +95,10 @@ pub fn run(args: Args, _: OutputMode) -> Result<()> {
     }
 }
 
-fn launch(args: &Args) -> Result<Running> {
+fn launch(args: &Args) -> Result<(Signals, Running)> {
     let mesh = args.mesh.open()?;
     let mut settings = args.settings.clone();
+    settings.extend(args.standby.then(|| (HostSettings::STANDBY.into(), true.to_string())));
     dev_time::add_setting(&mesh.path, &mut settings)?;
     let launcher = Launcher::new(&mesh, &args.machine, args.timeout)?.with(&settings)?;
     let manifest = match (&args.manifest, &args.volume) {
@@ -102,7 +114,7 @@ fn launch(args: &Args) -> Result<Running> {
     if args.files.is_empty() {
         files.extend(signed_paths.skip(files.len()));
     }
-    launcher.launch(&manifest, &image, &files, &args.disk, stdio)
+    Ok((catch_stops()?, launcher.launch(&manifest, &image, &files, &args.disk, stdio)?))
 }
 
 fn setting(text: &str) -> Result<(String, String), &'static str> {

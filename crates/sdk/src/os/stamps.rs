@@ -3,10 +3,11 @@
 //! They may be a copy that is still being made. Bytes that came after the sync are neither durable nor
 //! in a fingerprint, and the cache can lose them without a trace, so no second read can vouch for them.
 
+use super::durable::is_held_by_its_maker;
 use super::inherited::about;
 use rustix::fs::{AtFlags, SeekFrom, StatxFlags, seek, statx};
 use rustix::io::Errno;
-use std::fs::{File, TryLockError};
+use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -71,21 +72,14 @@ impl BootStamps {
     }
 
     /// A file that has gone does not count, since an older instance may remove what it has retired.
-    pub fn changed(self, dir: &Dir) -> io::Result<Vec<String>> {
-        let mut changed = Vec::new();
+    pub fn have_changed(self, dir: &Dir) -> io::Result<bool> {
         for (name, before) in self.0 {
             if FileStamp::at(dir, &name)?.is_some_and(|now| Some(now) != before) {
-                changed.push(name);
+                return Ok(true);
             }
         }
-        Ok(changed)
+        Ok(false)
     }
-}
-
-/// The program that made a bare file has it locked for as long as it can write to it.
-pub(crate) fn is_held_by_its_maker(file: &File) -> bool {
-    let probed = file.try_lock_shared().map(|()| file.unlock());
-    matches!(probed, Err(TryLockError::WouldBlock))
 }
 
 /// A write sets the time as it starts, and holds the file's lock until it ends. This seek waits for
