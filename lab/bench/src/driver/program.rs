@@ -215,6 +215,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it has written up to")]
+    fn known_issue_a_recovered_head_with_the_last_acked_write_passes() {
+        let mut program = Program::new(3, Home { host: 0, cell: 0 });
+        (program.sent, program.acked) = (7, 7);
+        let head = Record { counter: 1 << 60, epoch: 1 << 60, ..Record::UNBORN };
+        program.check(&Record { digest: program.digest_at(7), ..head }, program.acked).unwrap();
+    }
+
+    #[test]
     fn only_the_right_record_under_the_right_mac_is_an_ack() {
         let cell = SessionRoot::new(&CellSecret::new(Secret::random()));
         let mut program = Program::new(3, Home { host: 0, cell: 0 });
