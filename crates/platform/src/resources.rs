@@ -1,6 +1,7 @@
 //! Gives a program's enclave the share of the machine that a child of its host would have.
 //!
-//! The kernel says what that is, so a host cannot ask for more than it has.
+//! The kernel says what that is, and not the host. But this confines no hostile host: if the
+//! process that connected has gone, the enclave keeps the share of the platform, as a node does.
 
 use crate::sys::{self, PreExecStep};
 use rustix::net::sockopt::socket_peercred;
