@@ -9,12 +9,14 @@ mod bare;
 mod channel;
 mod claimant;
 mod ownership;
+mod standby;
 mod takeover;
 mod ticket;
 mod witness;
 
 // The key-value store's files.
 mod boot;
+mod bootable;
 mod budget;
 mod checkpoint;
 mod cursor;
@@ -26,6 +28,7 @@ mod survey;
 
 pub(crate) use bare::BareInstance;
 pub(crate) use claimant::Claimant;
+pub use standby::StandbyState;
 pub(crate) use ticket::CallKind;
 pub use ticket::Ticket;
 
@@ -82,6 +85,8 @@ impl Launch {
 pub enum Purpose {
     /// Claim the volume and take calls.
     Serve,
+    /// Keep up with the owner, and serve after [`Instance::promote`]. See [`crate::Standby`].
+    Standby,
     /// Check the disk against the head, and end. It claims nothing and writes nothing.
     Verify,
 }
@@ -132,6 +137,8 @@ enum Storage {
 /// A key-value volume, from its boot to its end.
 pub struct Instance {
     bare: BareInstance,
+    /// It is dropped when the instance ends, and before the storage, which takes long to wipe.
+    until_the_end: Option<Box<dyn Send + Sync>>,
     storage: Storage,
     /// How many keys and bytes the boot found.
     found: (usize, usize),
@@ -156,8 +163,13 @@ impl Instance {
 
     fn start(launch: &Launch, options: Options, storage: Storage) -> Self {
         let bare = BareInstance::new(launch, options.timeout);
-        let mut instance =
-            Self { bare, storage, found: (0, 0), checkpoint_after: options.checkpoint_after };
+        let mut instance = Self {
+            bare,
+            until_the_end: None,
+            storage,
+            found: (0, 0),
+            checkpoint_after: options.checkpoint_after,
+        };
         instance.drive();
         instance
     }
@@ -172,6 +184,16 @@ impl Instance {
         let (keys, bytes) = self.found;
         let booted = self.bare.booted.map(|record| Booted { counter: record.counter, keys, bytes });
         booted.map(Ok).or_else(|| self.ended().cloned().map(Err))
+    }
+
+    /// Lets a standby take the volume from the owner with this epoch, and from no other.
+    pub fn promote(&mut self, epoch: u64) {
+        self.with_bare(|bare| bare.claimant().map(|claimant| claimant.promote(epoch)));
+    }
+
+    /// How far a standby has come.
+    pub fn standby_state(&self) -> StandbyState {
+        self.bare.standby_state()
     }
 
     /// Why the instance has ended, if it has.
@@ -321,6 +343,11 @@ impl Instance {
         !matches!(self.storage, Storage::Booting(_)) && !self.bare.boot_waits_for_mesh()
     }
 
+    pub(crate) fn keep_until_the_end(&mut self, kept: impl Send + Sync + 'static) {
+        self.until_the_end = Some(Box::new(kept));
+        self.follow_phase();
+    }
+
     /// Gives the part beneath the store an input, and starts whatever that allows.
     pub(crate) fn with_bare<R>(&mut self, input: impl FnOnce(&mut BareInstance) -> R) -> R {
         let result = input(&mut self.bare);
@@ -378,6 +405,7 @@ impl Instance {
             self.storage = Storage::Owning(Box::new(store));
         }
         if self.ended().is_some() {
+            self.until_the_end = None;
             self.storage = Storage::None;
         }
     }
