@@ -28,7 +28,7 @@ the bare API, and a boot only rereads a file that it has seen locked.
 
 **A successor's first checkpoint is paced over the room that is left.** If the old owner died in a checkpoint, the new
 one's writes waited until its own had come as far. One takeover at 52,000 writes a second took 481 ms before this change,
-and none took over 110 ms after it.
+and the slowest of 13 after it took 202 ms.
 
 ## How a promotion reaches a standby
 
@@ -46,6 +46,23 @@ The standby looks at that file every 5 ms. The state machine takes only an epoch
 `cargo bench -p tallyguard --bench takeover` times real processes, and checks that the successor has the last acked write.
 Its first version timed from the old program's last printed ack, and gave 0 ms in 5 of 36 fences: a fenced program prints
 its last acks late. It now starts from the sending of that write, which overstates each stop by one write's wait.
+
+Milliseconds without an ack, least to most, on a 32-core AMD EPYC with five nodes:
+
+| Build and machine | Volume, writes in flight | Cold boot | Launch beside the owner | Promoted standby | Standby, after `kill -9` |
+|---|---|---|---|---|---|
+| 32e846bc, release, quiet, first method, 6 runs | 1 MiB, 1 | 53–72 | 8–11 | 8–11 | 14–19 |
+| | 255 MiB, 16 (8,000 a second) | 565–1,005 | 7–12 | 7–15 | 43–90 |
+| | 255 MiB, 1,000 (70,000 a second) | 667–1,444 | not valid | not valid | 66–96 |
+| 48717e75, dev profile, load average 160, second method, 2 to 4 runs | 1 MiB, 1 | 81–88 | 14–17 | 15–16 | 26–29 |
+| | 255 MiB, 16 | 1,184–1,668 | 12–23 | 12–18 | 84–129 |
+| | 255 MiB, 1,000, where a write waits about 22 ms | 1,130–1,574 | 30–60 | 37–88 | 124–202 |
+| Release 0.4, same load and method, 3 runs | 255 MiB, 16 | 1,159–1,467 | 315–1,037 | | |
+
+**A kill on a full volume misses the 50 ms.** The likely cause is that Linux frees a process's memory before it closes its files, and so
+before it lifts the lock. A program that closes its volume lifts it first: that handover took 14 to 24 ms on the loaded machine.
+
+A standby did not show in the owner's waits. In turns of 3 s on the loaded machine, a lone write's p50 and p99 were 3.03 and 11.6 ms without one, and 3.08 and 9.0 ms with one.
 
 ## Checks
 

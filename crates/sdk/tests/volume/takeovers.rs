@@ -393,6 +393,25 @@ fn a_copy_that_takes_each_file_once_and_deletes_the_old_boots_or_fences_nobody()
 }
 
 #[test]
+fn a_copy_that_lags_slightly_boots_or_fences_nobody() {
+    for seed in 0..100 {
+        let (booted, fenced) = lagging(seed, 1 + seed as usize % 25);
+        assert_eq!(booted.is_ok(), fenced, "seed {seed}: {booted:?}");
+    }
+}
+
+/// Expected to fail: two heads can each be read just before a pass.
+#[test]
+#[should_panic = "no instance is left"]
+fn known_issue_a_copy_that_is_updated_in_quick_passes_boots_or_fences_nobody() {
+    for seed in 0..30 {
+        let (booted, fenced) =
+            mirror(seed, seed as usize, 10, 4000, |owners, own| own.0.extend(owners.0));
+        assert!(booted.is_ok() || !fenced, "seed {seed}: no instance is left");
+    }
+}
+
+#[test]
 fn a_copy_that_is_updated_in_late_passes_is_stale_and_fences_nobody() {
     for seed in 0..30 {
         let outcome =
