@@ -11,9 +11,10 @@ use crate::monitor::Metrics;
 use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 use tallyguard_io::{ConnectionId, ReadBuffer, ReadError};
+use tallyguard_protocol::duty::DUTY_WANTED;
 use tallyguard_protocol::envelope::{Envelope, Kind, MAX_ADMIN};
 use tallyguard_protocol::short_reply::SHORT_REPLIES_WANTED;
 use tallyguard_protocol::timing::{RoundTiming, TIMINGS_WANTED, Timing};
@@ -31,6 +32,8 @@ pub struct Door {
     pub links: ClientLinks,
     pub admission: Admission,
     pub heard: Arc<AtomicBool>,
+    /// Counts those that had requests.
+    pub packets: Arc<AtomicUsize>,
     pub load: LoadMeter,
     pub round: RoundTiming,
     pub buffers: DoorBuffers,
@@ -131,10 +134,14 @@ impl Door {
             if envelope.kind == Kind::Probe {
                 link.state.wants_timings = envelope.route == TIMINGS_WANTED;
                 link.state.wants_short_replies |= envelope.route == SHORT_REPLIES_WANTED;
+                link.state.wants_duty |= envelope.route == DUTY_WANTED;
             }
             let from = ReturnAddress { link: id, route: envelope.route, tag: envelope.tag };
             let is_taken = self.admission.take(envelope, from, now, &mut link.stream.socket.unsent);
             useful += u32::from(is_taken && envelope.kind == Kind::Request);
+        }
+        if useful > 0 {
+            self.packets.fetch_add(1, Relaxed);
         }
         if !link.state.settle_turn(useful, charge, now) {
             self.links.table.pause(id, now + PAUSE);
@@ -217,6 +224,15 @@ impl Door {
             IoMessage::RoutingHint(hint) => {
                 self.admission.hint = hint;
                 self.links.table.ids().into_iter().for_each(|link| self.announce(link));
+            }
+            IoMessage::Duty(duty) => {
+                self.admission.duty = duty;
+                for id in self.links.table.ids() {
+                    if let Some(link) = self.links.table.touch(id).filter(|it| it.state.wants_duty)
+                    {
+                        self.admission.tell_duty(&mut link.stream.socket.unsent);
+                    }
+                }
             }
             IoMessage::Admitted(authenticator) => {
                 self.admission.authenticator = Some(authenticator)
