@@ -28,6 +28,8 @@ const GAP_IN_A_STREAM: Duration = Duration::from_micros(150);
 pub enum Awaited {
     Request,
     Answer,
+    /// Something that no call waits on this thread for.
+    Chore,
     /// The next packet of a stream that keeps the thread busy for most of its time anyway.
     Stream,
 }
@@ -99,6 +101,9 @@ impl BusyPoll {
     /// Returns how long to stay awake.
     fn begin(&mut self, awaited: Awaited, now: Instant, has_cores: impl Fn() -> bool) -> Duration {
         self.wait.take_if(|wait| wait.0 != awaited);
+        if awaited == Awaited::Chore {
+            return Duration::ZERO;
+        }
         if awaited == Awaited::Stream {
             return self.cores.map_or(Duration::ZERO, |_| GAP_IN_A_STREAM);
         }
@@ -157,6 +162,7 @@ mod tests {
         let mut waiter = Waiter::new();
         assert_eq!(waiter.polls(Request, ENOUGH_POINTS, 100), 0);
         assert_eq!(waiter.polls(Request, 1000, 100), 100_000);
+        assert_eq!(waiter.polls(Awaited::Chore, 100, 100), 0);
         assert_eq!(waiter.polls(Request, 10, 20_000), SHORT_WAIT.as_micros());
     }
 

@@ -121,9 +121,11 @@ impl CoreLoop {
         // Likewise, the peers' rounds cannot be written before the sync ends, which brings a turn.
         let turn_is_near = self.disk.ends_a_sync_soon() && !self.is_busy();
         let peers = !turn_is_near || self.node.expects_votes();
-        let awaited = match self.node.expects_votes() {
+        let awaited = match self.node.has_rounds_in_hand() {
             _ if self.node.is_in_full_swing() && !self.io_threads.is_busy() => Awaited::Stream,
             true => Awaited::Answer,
+            // The log's thread sends the vote.
+            false if turn_is_near => Awaited::Chore,
             false => Awaited::Request,
         };
         let mut sleep = Sleep { until: self.last_turn + rest, doors: 0, peers, awaited };

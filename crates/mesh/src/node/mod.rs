@@ -478,6 +478,11 @@ impl<T> Node<T> {
         matches!(&self.stage, NodeStage::Member(me) if me.write_path.coordinator.expects_votes())
     }
 
+    /// Whether a program waits for a round that this node coordinates.
+    pub fn has_rounds_in_hand(&self) -> bool {
+        matches!(&self.stage, NodeStage::Member(me) if me.write_path.coordinator.has_rounds())
+    }
+
     /// There is one from [`Output::Admitted`] on. Running it is optional.
     pub fn tips_worker(&self) -> Option<crate::TipsWorker> {
         let NodeStage::Member(me) = &self.stage else { return None };
