@@ -30,7 +30,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Many callers from C and Python](many-callers.md) | How do they share a sync on one key, and how does a scan delay nobody? |
 | | [The bare API](bare-api.md) | How can a program keep its own files, and not lock itself out? |
 | | [The SDK without a runtime](sdk-runtime.md) | How does one process hold 120,000 volumes? |
-| | [A lone call](lone-call.md) | What does the program's own half add to one put or get? |
+| | [A lone call](lone-call.md) | Where does one put or get spend its time, and when should a thread poll in place of sleeping? |
 | Protocol | [Sessions](sessions.md) | How is an answer authenticated with no handshake at a failover? |
 | | [Confirmed reads](confirmed-reads.md) | Through the log, or by quorum rounds? |
 | | [Moves](moves.md) | How does a volume change cells with never two answering? |

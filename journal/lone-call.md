@@ -129,6 +129,7 @@ We expected the hand-offs to the disk's and the log's threads to matter. Togethe
 | 8 cores | 1,080 and 918 | 314 and 206 |
 | 16 cores | 1,171 and 843 | 340 and 115 |
 
+A voter now also sleeps through its own sync, since its log's thread sends the vote. That came after these trials, and was not timed by itself.
 Calls that are 5 ms apart gain little, since the voters have gone back to sleep.
 
 **Three voters for a lone put** saved 65 µs on average over eight pairs of settings, and up to a third of the processor time. Two copies of each write
@@ -151,3 +152,38 @@ would then be up to 10 ms late in a quiet cell too, and a slow voter would cost 
 
 `scripts/bench-bindings --only sizes` times puts, gets, commits and queries of 8 bytes to 1 MB. The worst gap was SQL under `asyncio`: on a busy machine it took 240 to 400 µs more than
 Python's blocking call, up to 50 kB. The call woke one thread to start it and another to wait for it. Now the waiter starts a lone call itself.
+
+## Against release 0.4
+
+cda02ae and 8485d528 ran `scripts/bench-bindings --only lone --only sizes` in turn, three times, with `ROUNDS = 10`. The old tree was given the new scripts and Python worker.
+The machine had 32 virtual AMD cores, and its host withheld at most 0.2 s from a run. Its bare sync took 151 to 195 µs. The gain includes every other change of the release.
+Each figure is the median of the runs' medians, in µs, with the new build's worst run in brackets.
+
+| 100 bytes | Rust | C | Python | `asyncio` |
+|---|---|---|---|---|
+| Put, back to back | 1,684 to 879 (986) | 1,681 to 859 (977) | 1,737 to 919 (989) | 1,799 to 1,089 (1,196) |
+| Get, back to back | 496 to 88 (91) | 489 to 91 (91) | 513 to 92 (99) | 563 to 200 (226) |
+| Put, 5 ms apart | 2,149 to 1,770 (1,818) | 2,183 to 1,793 (1,798) | 2,324 to 1,894 (1,920) | 2,379 to 2,075 (2,128) |
+| Get, 5 ms apart | 702 to 602 (634) | 716 to 654 (661) | 769 to 733 (746) | 836 to 849 (905) |
+
+| From Rust, back to back | 8 bytes | 3 kB | 50 kB | 1 MB |
+|---|---|---|---|---|
+| Put | 1,589 to 1,000 | 1,519 to 948 | 1,626 to 1,034 | 3,787 to 3,231 |
+| Get | 471 to 86 | 496 to 88 | 453 to 94 | 478 to 249 |
+| SQL commit | 2,614 to 964 | 2,655 to 1,015 | 3,043 to 1,312 | 9,375 to 7,054 |
+
+- **Back to back, a get meets its target of 0.75,** at 0.18 to 0.19, or 0.36 under `asyncio`.
+- **A put is at its target of 0.6.** It is 0.51 to 0.53 in the first table, but 0.62 to 0.64 in the second up to 50 kB, so the machine's drift is as large as the margin. `asyncio` has 0.61, and 1 MB has 0.85.
+- **Calls 5 ms apart miss both,** at 0.81 to 0.87 and 0.86 to 1.02. Every thread starts cold, and each sync also writes an inode.
+- `asyncio` is still the worst gap: 110 to 210 µs for keys and values, and about 230 for SQL. Its loop and the link's thread sleep where a blocked caller polls.
+
+In the same runs, `cargo bench --bench https_limiter -- 2` gave these thousands of guesses a second. The target is half of the rate with no volume.
+
+| Guesses | No volume | The limiter | Ratio |
+|---|---|---|---|
+| Wrong, even | 41.8, 37.3, 38.0 | 23.8, 20.8, 19.4 | 0.57, 0.56, 0.51: **met** |
+| Wrong, uneven | 39.6, 39.7, 35.8 | 20.7, 18.7, 19.4 | 0.52, 0.47, 0.54 |
+| Wrong, one account | 41.6, 39.6, 36.4 | 15.1, 11.4, 13.7 | 0.36, 0.29, 0.38: **missed** |
+| 90% right, even | 42.6, 33.4, 38.1 | 14.5, 11.8, 13.3 | 0.34, 0.35, 0.35: **missed** |
+
+Part of the rise since [the first runs](https-services.md) is a slower bare server on this machine. In single runs of the trial, polling gained the limiter nothing. Three voters and no beat in the agent each gained about 5%.
