@@ -152,6 +152,7 @@ would then be up to 10 ms late in a quiet cell too, and a slow voter would cost 
 
 `scripts/bench-bindings --only sizes` times puts, gets, commits and queries of 8 bytes to 1 MB. The worst gap was SQL under `asyncio`: on a busy machine it took 240 to 400 µs more than
 Python's blocking call, up to 50 kB. The call woke one thread to start it and another to wait for it. Now the waiter starts a lone call itself.
+In turn on that machine, that saved a commit about 200 µs and a query about 100, or a quarter to a half of the gap. With every process on one core it saved nothing, so the rest is Python's own work.
 
 ## Against release 0.4
 
