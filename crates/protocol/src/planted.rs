@@ -14,6 +14,9 @@ pub enum Bug {
     VoteFromOwnDisk,
     AdvanceBeforeLocalSync,
     UnsyncedCheckpointTrusted,
+    StandbyTrustsItsDisk,
+    StandbyAppliesUnackedRecords,
+    PromotionHasNoEpoch,
     NoCounterJump,
     UnconfirmedRead,
     ReplayedReplyAccepted,
@@ -77,6 +80,8 @@ pub enum Bug {
     ReadinessLapsesAtOnce,
     SlowVotersGoTogether,
     BallotsWaitForTheDisk,
+    /// Voters that are far apart give each other no more time than near ones.
+    TimeoutsIgnoreTheRoundTrip,
     SparesGoBySeat,
     HandoverIgnoresDisks,
     OnlyWorkstationsKeepRecords,
