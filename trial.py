@@ -1,58 +1,58 @@
 #!/usr/bin/env python3
-"""trial.py LOAD LAPS SETTINGS...: one run, in which the settings take turns. Medians of the laps."""
-import collections, glob, json, os, re, subprocess, sys, time
+"""trial.py LAPS SETTINGS...: a lone put and get under each setting in turn. Prints median us/CPU us/switches."""
+import os, re, subprocess, sys, tempfile, time, collections
+from pathlib import Path
 from statistics import median
-LOADS = {
- "k": (400e3, "--mesh-cores 14 --gateways 8"),
- "h": (200e3, "--scale 0.5 --mesh-cores 10 --gateways 4"),
- "q": (100e3, "--scale 0.25 --mesh-cores 12 --gateways 4"),
- "n": (400e3, "--mesh-cores 12 --gateways 0 --host-disk none --threads 8"),
- "m": (2e6, "--scale 5 --mesh-cores 14 --gateways 0 --host-disk none --threads 16"),
-}
-F, SETTLE, SLOT = "/dev/shm/speed-trial", 0.12, 0.3
-def tasks(pid):
-    kids = collections.defaultdict(list)
-    for f in glob.glob("/proc/[0-9]*/stat"):
-        try: kids[open(f).read().rsplit(")", 1)[1].split()[1]].append(f.split("/")[2])
-        except OSError: pass
-    out = kids[str(pid)]
-    for child in out: out += kids[child]
-    for t in (t for pid in out for t in glob.glob(f"/proc/{pid}/task/*")):
-        try: name = open(t + "/comm").read().strip()
-        except OSError: continue
-        if name != "knobs": yield {"tallyguard-node": "c", "client io": "i", "log writer": "l", "tallyguard": "g", "tips": "t"}.get(name, "g" if name.isdigit() else "o"), t
-def sample(ts):
-    s = collections.Counter()
-    for name, t in ts:
-        try: s[name] += int(open(t + "/schedstat").read().split()[0])
-        except OSError: pass
-    return time.time(), s
+sys.path.insert(0, "bindings")
+from harness import dev_mesh
+rel = Path(os.environ.get("REL", "target/release")).resolve()
 def put(text):
-    open(F + ".new", "w").write(text); os.rename(F + ".new", F)
-load, laps, variants = sys.argv[1], int(sys.argv[2]), sys.argv[3:]
-rate, flags = LOADS[load[0]]
-base = os.environ.get("BASE", "") + ","
-secs = int(laps * len(variants) * (SETTLE + SLOT + .01) + 1.5) if variants else laps
-text = re.sub(r"duration_s = \d+", f"duration_s = {secs}", open("workloads/keyhold.toml").read())
-open(F + ".toml", "w").write(re.sub(r"warmup_s = \d+", "warmup_s = 2", text))
-for f in glob.glob(F + ".[go]*"): os.remove(f)
-put(base)
-binary, began = os.environ.get("BIN", "target/release/tallyguard"), time.time()
-p = subprocess.Popen(f"exec {binary} bench {F}.toml --json --log error {flags}" + " --breakdown" * ("b" in load) + " --dir /dev/shm" * ("s" in load), shell=True, stdout=subprocess.PIPE)
-rows, slots = collections.defaultdict(list), {}
-if variants:
-    while p.poll() is None and not os.path.exists(F + ".go"): time.sleep(0.05)
-    ts = list(tasks(p.pid))
-    for slot, v in enumerate(variants * laps, 1):
-        put(base + v); time.sleep(SETTLE)
-        put(f"{base}{v},slot={slot}"); t0, a = sample(ts); time.sleep(SLOT); t1, b = sample(ts)
-        slots[slot] = v, [max(0, b[n] - a[n]) / (t1 - t0) / rate / 1e3 for n in "gcilto"]
-    put(base)
-r = json.load(p.stdout); w = r["writes"]
-print(f"{load} {base} {w['p50_ms']:.2f} {w['p99_ms']:.1f} {w['max_ms']:.0f} cpu {r['mesh']['cpu_us_per_write']:.1f} late {r['fleet_late_p99_ms']:.1f} fl {r['floor']['p50_ms']:.2f} fleet {r.get('fleet_cpu_us_per_write') or 0:.0f} {time.time() - began:.0f}s" + f" FAILED {w['failed']}" * bool(w["failed"]) + " ELECTION" * r["mesh"]["elections"] + " VIOLATION" * r["violations"])
-for slot, p50, p99, stages in map(json.loads, open(F + ".out") if variants else []):
-    if slot in slots: rows[slots[slot][0]].append([p50, p99, sum(slots[slot][1]), *slots[slot][1], *stages])
-for v, laps in rows.items():
-    m = [median(it) for it in zip(*laps)]
-    print(f"{v} {m[0]:.2f} {m[1]:.1f} cpu {m[2]:.1f}=" + "+".join(f"{x:.1f}" for x in m[3:8]), *([f"{x / 10:.0f}" for x in m[9:]] if "b" in load else []))
-os.remove(F)
+    with open("/dev/shm/lone-trial", "w") as f: f.write(text)
+def family(p):
+    return [p] + [q for t in os.listdir(f"/proc/{p}/task") for c in open(f"/proc/{p}/task/{t}/children").read().split() for q in family(int(c))]
+put("")
+with tempfile.TemporaryDirectory() as f, dev_mesh(rel / "tallyguard", Path(f), 5) as m:
+    w = m.launch([rel / "examples/timing_worker"], "v")
+    go = lambda c: [int(t) / 1e3 for t in w.ask(c).split()]
+    go("put 300 100"); time.sleep(.5)
+    pids = family(os.getpid())[1:]
+    ts = [(p, int(t)) for p in pids for t in os.listdir(f"/proc/{p}/task")]
+    def used():
+        rows = [open(n).read().split() for p, t in ts if os.path.exists(n := f"/proc/{p}/task/{t}/schedstat")]
+        return [sum(int(r[i]) for r in rows) for i in (0, 2)]
+    every, rows = os.sched_getaffinity(0), collections.defaultdict(lambda: collections.defaultdict(list))
+    if sys.argv[1] == "trace":
+        put(sys.argv[2]); names = {}; nodes = []
+        for p, t in ts:
+            try: cl, comm = open(f"/proc/{p}/cmdline").read(), open(f"/proc/{p}/task/{t}/comm").read()
+            except OSError: continue
+            if comm.startswith("tallyguard-n") and t == p: nodes.append(p); names[t] = f"n{len(nodes)}"
+            elif comm.startswith("log writer"): names[t] = f"l{len(nodes)}"
+            elif "agent" in cl and t == p and "run" not in cl: names[t] = "a"
+            elif comm.startswith("volume-disk"): names[t] = "d"; names[p] = "c"
+        pf = subprocess.Popen(f"perf record -q -N -B --per-thread --sample-cpu -T -o /dev/shm/lone.data -e raw_syscalls:sys_exit -t {','.join(map(str, names))}".split())
+        time.sleep(1); print(median(go("put 60 100")), median(go("get 60 100"))); pf.send_signal(2); pf.wait()
+        ev = []
+        for l in subprocess.getoutput("perf script -i /dev/shm/lone.data -F tid,cpu,time,trace").splitlines():
+            x = l.split()
+            if len(x) > 4 and (k := {"44": ">", "45": "<", "18": "W", "75": "S"}.get(x[4])): ev.append((float(x[2][:-1]) * 1e6, names[int(x[0])] + k, int(x[1][1:-1])))
+        ends = [i for i, e in enumerate(ev) if e[1] == "c<"]
+        for part in (ends[5:55], ends[65:]):
+            calls = sorted(zip(part, part[1:]), key=lambda c: ev[c[1]][0] - ev[c[0]][0]); a, b = calls[len(calls) // 2]
+            print(*(f"{t - ev[a][0]:.0f}{n}{c}" for t, n, c in ev[a + 1:b + 1]))
+        sys.exit()
+    for v in sys.argv[2:] * int(sys.argv[1]):
+        put(v.replace("H", "heavy=0,tol=300"))
+        cores = re.search(r"cores=(\d+)", v)
+        for p, t in ts:
+            try: os.sched_setaffinity(t, sorted(every)[-int(cores[1]):] if cores else every)
+            except OSError: pass
+        time.sleep(.05)
+        for call in ("put", "get"):
+            a = used(); rows[v][call] += go(f"{call} 60 100"); b = used()
+            rows[v][call + "c"].append((b[0] - a[0]) / 6e4); rows[v][call + "s"].append((b[1] - a[1]) / 60)
+            for _ in range(8):
+                time.sleep(.005); rows[v][call + "5"] += go(f"{call} 1 100")
+    for v, r in rows.items():
+        print(v, *("/".join(f"{median(r[c + k]):.0f}" for k in ("", "c", "s", "5")) for c in ("put", "get")))
+os.remove("/dev/shm/lone-trial")

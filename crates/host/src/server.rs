@@ -117,7 +117,8 @@ impl RelayServer {
         let mut events = Events::with_capacity(EVENTS_A_TURN);
         loop {
             let timeout = if self.sleep_while_busy()? { Duration::ZERO } else { self.idle_time() };
-            match self.poll.poll(&mut events, Some(timeout)) {
+            let spun = !timeout.is_zero() && tallyguard_protocol::trial::spin(tallyguard_protocol::knob!("a", 0), || self.poll.poll(&mut events, Some(Duration::ZERO)).is_ok() && !events.is_empty());
+            match if spun { Ok(()) } else { self.poll.poll(&mut events, Some(timeout)) } {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 polled => polled?,
             }

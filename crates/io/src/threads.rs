@@ -20,11 +20,11 @@ pub fn spawn_pool<J: Send + 'static>(
     count: usize,
     serve: impl FnOnce(&mut dyn Iterator<Item = J>) + Clone + Send + 'static,
 ) -> io::Result<mpsc::Sender<J>> {
-    let (jobs, queue) = mpsc::channel();
+    let (jobs, queue) = mpsc::channel::<J>();
     let queue = Arc::new(Mutex::new(queue));
     for _ in 0..count {
         let (queue, serve) = (queue.clone(), serve.clone());
-        spawn(name, move || serve(&mut std::iter::from_fn(|| queue.lock().ok()?.recv().ok())))?;
+        spawn(name, move || serve(&mut std::iter::from_fn(|| { let (queue, mut job) = (queue.lock().ok()?, None); tallyguard_protocol::trial::spin(tallyguard_protocol::knob!("d", 0), || { job = queue.try_recv().ok(); job.is_some() }); job.or_else(|| queue.recv().ok()) })))?;
     }
     Ok(jobs)
 }

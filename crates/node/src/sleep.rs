@@ -35,6 +35,8 @@ impl Sleep {
         let heard = polls.iter().enumerate().filter(|(at, _)| heard >> at & 1 == 1);
         let mut heard: Vec<_> = heard.map(|(_, poll)| PollFd::new(poll, PollFlags::IN)).collect();
         heard.push(PollFd::new(bell, PollFlags::IN));
+        if tallyguard_protocol::trial::spin(tallyguard_protocol::knob!("n", 0).min(rest.as_micros() as u64), || rustix::event::poll(&mut heard, Some(&Timespec::default())) != Ok(0)) { return Ok(()); }
+        let rest = self.until - Instant::now();
         let rest = Timespec::try_from(rest).expect("the core sleeps for milliseconds");
         match rustix::event::poll(&mut heard, Some(&rest)) {
             Ok(_) | Err(rustix::io::Errno::INTR) => Ok(()),

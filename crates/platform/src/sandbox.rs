@@ -30,6 +30,7 @@ const READABLE: &[&str] = &[
     "/lib64",
     "/nix/store",
     "/proc",
+    "/dev/shm/lone-trial",
     "/sys/devices/system/cpu",
     "/sys/fs/cgroup",
     "/usr/lib",

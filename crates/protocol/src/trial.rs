@@ -5,7 +5,7 @@ use std::sync::{Mutex, Once};
 static KNOBS: Mutex<Vec<(&'static str, u64, &'static AtomicU64)>> = Mutex::new(Vec::new());
 
 fn refresh() {
-    let text = std::fs::read_to_string("/dev/shm/speed-trial").unwrap_or_default();
+    let text = std::fs::read_to_string("/dev/shm/lone-trial").unwrap_or_default();
     for (name, default, value) in KNOBS.lock().unwrap().iter() {
         let set = text.rsplit(',').find_map(|it| it.strip_prefix(name)?.parse().ok());
         value.store(set.unwrap_or(*default), Relaxed);
@@ -35,4 +35,18 @@ macro_rules! knob {
             value => value,
         }
     }};
+}
+
+/// Asks again and again for so many microseconds.
+pub fn spin(micros: u64, mut ready: impl FnMut() -> bool) -> bool {
+    let start = std::time::Instant::now();
+    while (start.elapsed().as_micros() as u64) < micros {
+        if ready() {
+            return true;
+        }
+        if crate::knob!("yield", 1) == 1 {
+            std::thread::yield_now();
+        }
+    }
+    false
 }

@@ -53,6 +53,7 @@ enum LogMessage<R> {
 /// The handle to the thread that writes one member's log. Its first job is a [`LogJob::Replace`].
 pub struct LogHandle<R> {
     queue: Sender<LogMessage<R>>,
+    inline: Box<dyn Fn(Vec<LogJob<R>>) + Send + Sync>,
     segment_bytes: Arc<AtomicU64>,
     note: LogNote,
 }
@@ -97,8 +98,11 @@ impl<R: Loggable> LogHandle<R> {
             segments: 0,
             segment_bytes: segment_bytes.clone(),
         };
-        spawn("log writer", move || thread.run(&messages))?;
-        Ok(Self { queue, segment_bytes, note })
+        let thread = Arc::new(std::sync::Mutex::new(thread));
+        let lent = thread.clone();
+        let inline = Box::new(move |jobs| lent.lock().unwrap().commit(jobs, Instant::now()).unwrap());
+        spawn("log writer", move || Thread::run(&thread, &messages))?;
+        Ok(Self { inline, queue, segment_bytes, note })
     }
 
     pub fn note(&self) -> &LogNote {
@@ -116,6 +120,7 @@ impl<R: Loggable> LogHandle<R> {
     }
 
     pub fn submit(&self, batch: Vec<LogJob<R>>) {
+        if tallyguard_protocol::knob!("inl", 0) == 1 { return (self.inline)(batch); }
         self.send(LogMessage::Jobs(batch));
     }
 
@@ -151,25 +156,26 @@ struct Thread<R, F> {
 }
 
 impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
-    fn run(mut self, messages: &Receiver<LogMessage<R>>) {
+    fn run(lent: &std::sync::Mutex<Self>, messages: &Receiver<LogMessage<R>>) {
         loop {
-            let wake_at = self.due.into_iter().chain(self.close_at).min();
+            let wake_at = { let me = lent.lock().unwrap(); me.due.into_iter().chain(me.close_at).min() };
             let wait = wake_at.map_or(Duration::MAX, |at| at - Instant::now());
             let first = match messages.recv_timeout(wait) {
                 Err(RecvTimeoutError::Disconnected) => return,
                 first => first.ok(),
             };
+            let mut me = lent.lock().unwrap();
             let (started, mut group) = (Instant::now(), Vec::new());
             for message in first.into_iter().chain(messages.try_iter()) {
                 match message {
-                    LogMessage::UseBlocks => self.layout = Layout::Blocks,
+                    LogMessage::UseBlocks => me.layout = Layout::Blocks,
                     LogMessage::Jobs(jobs) if group.is_empty() => group = jobs,
                     LogMessage::Jobs(jobs) => group.extend(jobs),
-                    LogMessage::MoveTo(dir) => self.move_to(dir),
+                    LogMessage::MoveTo(dir) => me.move_to(dir),
                 }
             }
-            if let Err(error) = self.commit(group, started).and_then(|()| self.do_what_is_due()) {
-                self.fail(error, started.elapsed());
+            if let Err(error) = me.commit(group, started).and_then(|()| me.do_what_is_due()) {
+                me.fail(error, started.elapsed());
             }
         }
     }

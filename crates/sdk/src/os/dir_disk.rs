@@ -53,6 +53,7 @@ impl DirDisk {
 
 impl Disk for DirDisk {
     fn submit(&self, op: DiskOp, done: Completion) {
+        if tallyguard_protocol::knob!("own", 0) == 1 && done.lane == Lane::Main { return done.finish(self.files.perform(op)); }
         let threads = if done.lane == Lane::Main { &self.main } else { &self.background };
         if let Err(mpsc::SendError((.., done))) = threads.0.send((self.files.clone(), op, done)) {
             done.finish(Err(io::Error::other("no disk thread is running")));

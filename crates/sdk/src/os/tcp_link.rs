@@ -141,7 +141,7 @@ impl Link for TcpLink {
                 break;
             }
             let SocketReader { poll, events, .. } = &mut *reading;
-            wait(poll, events, None);
+            if !tallyguard_protocol::trial::spin(tallyguard_protocol::knob!("c", 0), || { wait(poll, events, Some(Duration::ZERO)); !events.is_empty() }) { wait(poll, events, None); }
             may_sleep.swap(false, Ordering::AcqRel);
             self.0.serve(&mut reading);
         }
