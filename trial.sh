@@ -7,4 +7,5 @@ case $n in
 1) t 3 H H,c=2000 H,c=2000,yield=0 H,a=2000 H,n=2000 H,n=300 H,d=2000 H,c=2000,a=2000 H,c=2000,a=2000,n=2000 H,c=2000,a=2000,n=2000,own=1,inl=1 c=2000,a=2000,n=2000 ;;
 2) t trace x; t trace heavy=0,tol=300 ;;
 3) lscpu | grep 'Model name'; cc -O2 bindings/bench/floor.c -o floor && ./floor /tmp 300 ;;
+4) timeout 20 python3 appends.py ;;
 esac
