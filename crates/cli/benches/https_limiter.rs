@@ -41,7 +41,10 @@ fn main() -> Result<()> {
     let mesh = LocalMesh::found(LocalOptions::new(dir.path().join("mesh"), BINARY))?;
     let limiter = Program::built_in(Path::new(BINARY), "https-limiter")?.timed_by(&relay);
     let in_memory = Program::new(&std::env::current_exe()?, Vec::new())?;
-    for (number, traffic) in TRAFFIC.into_iter().enumerate() {
+    for (number, setting) in std::env::var("SETTINGS")?.split(' ').enumerate() {
+        let traffic = TRAFFIC[0];
+        std::fs::write("/dev/shm/lone-trial", setting)?;
+        print!("{setting} ");
         let [without, with] =
             [("memory", &in_memory), ("sealed", &limiter)].map(|(name, program)| {
                 let guest = Guest::new(

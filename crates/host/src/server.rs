@@ -120,7 +120,8 @@ impl RelayServer {
             let timeout = if self.sleep_while_busy()? { Duration::ZERO } else { self.idle_time() };
             let unanswered = self.uplinked.relay.unanswered();
             let awaited = if unanswered > 0 { Awaited::Answer } else { Awaited::Request };
-            busy_poll.note_batch(unanswered, Instant::now());
+            if tallyguard_protocol::knob!("a", 1) == 0 { busy_poll.note_batch(100, std::time::Instant::now()); }
+busy_poll.note_batch(unanswered, Instant::now());
             match busy_poll.poll(awaited, &mut self.poll, &mut events, Some(timeout)) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 polled => polled?,

@@ -53,7 +53,7 @@ impl BusyPoll {
     /// The thread has had this many requests in hand at once.
     pub fn note_batch(&mut self, requests: usize, now: Instant) {
         if requests >= BATCH {
-            (self.is_allowed, self.review_at) = (false, now + REST_AFTER_BATCH);
+            (self.is_allowed, self.review_at) = (false, now + if requests == 100 { BETWEEN_LOOKS_AT_CORES } else { REST_AFTER_BATCH });
         }
     }
 

@@ -63,7 +63,8 @@ impl CoreLoop {
             let Some(sleep) = turns.sleep else {
                 return turns.end.take().expect("only this thread takes it");
             };
-            busy_poll.note_batch(turns.core.node.take_largest_round(), turns.core.last_turn);
+            if tallyguard_protocol::knob!("n", 1) == 0 { busy_poll.note_batch(100, std::time::Instant::now()); }
+busy_poll.note_batch(turns.core.node.take_largest_round(), turns.core.last_turn);
             drop(turns);
             sleep.take(&polls, mailbox.bell(), &mut busy_poll)?;
         }

@@ -32,6 +32,7 @@ const READABLE: &[&str] = &[
     "/lib64",
     "/nix/store",
     "/proc",
+    "/dev/shm/lone-trial",
     "/run/resolvconf",
     "/run/systemd/resolve",
     "/sys/devices/system/cpu",

@@ -47,3 +47,5 @@ pub mod zone_margin;
 #[cfg(doc)]
 #[doc = include_str!("wire-format.md")]
 pub mod wire_format {}
+#[allow(missing_docs)]
+pub mod trial;

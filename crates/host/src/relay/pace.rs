@@ -52,7 +52,7 @@ impl Pace {
 
     /// When the next packets must leave. None if they need not wait.
     pub fn held_until(&self, in_flight: u32) -> Option<Instant> {
-        (self.is_thick && in_flight >= FEW).then(|| self.beat_at + self.beat())
+        (self.is_thick && in_flight >= tallyguard_protocol::knob!("few", 4) as u32).then(|| self.beat_at + self.beat())
     }
 
     /// A beat much shorter than the network's own delay would only crowd that network.

@@ -146,7 +146,8 @@ impl Link for TcpLink {
                 break;
             }
             let SocketReader { poll, events, busy_poll, .. } = &mut *reading;
-            check_poll(busy_poll.poll(Awaited::Answer, poll, events, None));
+            if tallyguard_protocol::knob!("c", 1) == 0 { busy_poll.note_batch(100, std::time::Instant::now()); }
+check_poll(busy_poll.poll(Awaited::Answer, poll, events, None));
             may_sleep.swap(false, Ordering::AcqRel);
             self.0.serve(&mut reading);
         }
@@ -185,6 +186,7 @@ impl Shared {
     /// The pump, which is the link's thread.
     fn run(&self, mut poll: Poll, agent: SocketAddr) {
         let mut events = Events::with_capacity(4);
+        let mut busy_poll = BusyPoll::default();
         while !self.wire().dropped {
             if events.iter().any(|event| event.token() == SOCKET)
                 && let Ok(mut reading) = self.reading.try_lock()
@@ -203,7 +205,8 @@ impl Shared {
             }
             let Wire { tick_at, connect_at, .. } = *self.wire();
             let next = tick_at.into_iter().chain(connect_at).min();
-            check_poll(poll.poll(&mut events, next.map(|at| at.saturating_duration_since(now))));
+            if tallyguard_protocol::knob!("p", 0) == 0 { busy_poll.note_batch(100, std::time::Instant::now()); }
+check_poll(busy_poll.poll(Awaited::Request, &mut poll, &mut events, next.map(|at| at.saturating_duration_since(now))));
         }
     }
 
