@@ -4,7 +4,7 @@
 //! leave only the index behind, which is never the reason for believing that a name is new.
 
 use super::{Home, RegisterEntry};
-use crate::files::document::{Document, create_dir, exists, format_of, sync_dir};
+use crate::files::document::{Document, create_dir, exists, format_of, put_in_place, sync_dir};
 use crate::records::register::REGISTER;
 use crate::records::tags;
 use crate::waiting::in_parallel;
@@ -15,6 +15,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::UNIX_EPOCH;
 use tallyguard_protocol::ids::{Hash, Lineage};
+use tallyguard_protocol::naming::Tag;
 
 pub const SHARDS: &str = "volumes";
 /// How many shards are read or written at once.
@@ -25,7 +26,7 @@ const THREADS: usize = 8;
 pub struct Index {
     /// Without this list, the names of a lost shard would look new.
     shards: BTreeSet<u8>,
-    /// How many volumes each cell keeps. Only the placing of new ones rests on it.
+    /// How many volumes with plain names each cell keeps. Only the placing of new ones rests on it.
     pub loads: BTreeMap<Lineage, u64>,
     /// Each program's highest security version.
     pub programs: BTreeMap<String, u32>,
@@ -146,6 +147,10 @@ impl RegisterFiles {
         if before.as_ref() != Some(&entry) || !self.index.shards.contains(&number) {
             self.changed.insert(number);
         }
+        // Such a name has been placed already, so creating it need not rewrite the index.
+        if Tag::ending(volume).is_some() {
+            return Ok(());
+        }
         if let Some(load) = before.and_then(|it| self.index.loads.get_mut(&it.home.kept_by)) {
             *load = load.saturating_sub(1);
         }
@@ -195,7 +200,13 @@ impl RegisterFiles {
         if !changed.is_empty() {
             create_dir(&self.mesh.join(SHARDS))?;
         }
-        let write = |&number: &u8| self.loaded[&number].replace(&path_of(&self.mesh, number));
+        let write = |&number: &u8| {
+            put_in_place(
+                &path_of(&self.mesh, number),
+                self.loaded[&number].to_text().as_bytes(),
+                false,
+            )
+        };
         let shares = changed.chunks(changed.len().div_ceil(THREADS).max(1));
         let written = in_parallel(shares, |share| share.iter().try_for_each(write));
         written.into_iter().collect::<Result<()>>()?;
