@@ -12,7 +12,7 @@ use tallyguard_protocol::ids::{CellId, Hash, VolumeId};
 use tallyguard_protocol::transfer::FromCell;
 
 /// A node serves no write while it fills a page.
-const PAGE: u16 = 2048;
+const PAGE: u16 = 512;
 
 type Row = (VolumeId, Whereabouts);
 
