@@ -43,12 +43,21 @@ The target was 5,000 volumes a second, with no failed write, and the others' p99
 
 The moves themselves kept to about 9,700 a second, of the default `--rate` of 10,000. Listing and the register took the other one to two seconds.
 
-The rise has not been profiled. A whole run, boots included, kept 21 to 23 of the 32 cores busy, so some of it may be the machine's. These are the suspects, none yet tried:
+We suspected the tool's threads, the pages of 2,048 rows and the batches of 512. So a trial (5e3e1c2c) gave the tool and the fleet cores of their own, and varied the rest within one run.
+The fleet was 1.1 ms late, the host withheld 1.8 s, and no write failed.
 
-- The tool rewrites the register on eight threads, and the fleet makes a handshake for each moved volume, on the nodes' cores. The driver pins nothing.
-- A node serves no write while it fills a page of 2,048 rows. The register's correction lists every cell again, though only the old cells' redirects are needed.
-- Every node of the new cell checks each batch of 512, and the leader checks it again for each follower that passes it on.
-- A `--rate` of 7,500 should still give 5,000 a second overall.
+| Command | Rows a page | Volumes an order | `--rate` | Moved a second | The others' p99 in ms, before and during |
+|---|---|---|---|---|---|
+| `rebalance` | 2,048 | 512 | 10,000 | 6,459 | 3.2 to 7.5 |
+| `drain` | 2,048 | 512 | 10,000 | 6,926 | 4.2 to 6.2 |
+| | **512** | **512** | **7,500** | 5,746 | 5.9 to 6.3 |
+| | 512 | 250 | 7,500 | 5,921 | 4.3 to 6.6 |
+| | 512 | 125 | 7,500 | 5,411 | 5.4 to 5.5 |
+| | 1,024 | 216 | 6,500 | 5,327 | 4.8 to 5.5 |
+| | 2,048 | 512 | 6,500 | 5,230 | 4.8 to 5.4 |
+
+The row in bold is now the default. The lower rate seems to help, and the sizes cannot be told apart, because of something that we had not suspected. Every fourth half-second had a p99 of 8 to 14 ms, and the rest 3.4 to 5.6.
+Those were [the agents' probes](bugs/T31-agents-probe-in-step.md), which come in calm spells too.
 
 ## Giving a cell up
 

@@ -33,4 +33,15 @@ other nine cells' p99 in ms, in one run each.
 Each late request had its agent review all of its links and cells every 2 ms, for 150 ms. Reviews now grow rarer after 25 ms, and touch only the hedges. A hundred agents share a thread here, which real ones do not.
 
 A frozen cell is at about the target of 1.2 times. A slow one is probably still above it, but the calm spells vary too much to say. In the second in which the frozen cell woke, the others' p99 was 20 ms.
-A killed cell was not measured, nor one that is overloaded by its own traffic. That traffic would put its gateways on [their beat](relay-beat.md), and so add up to 1 ms for every cell.
+
+`cargo bench -p tallyguard --bench many_cells -- trouble` then measured ten cells of five, with 400,000 records, and 40,000 programs on 2,000 hosts. The overloaded cell had one core, and was offered 400,000 writes a second
+through the same three gateways. This is one run of 5e3e1c2c on 32 quiet cores. The fleet was 2.9 ms late, and the host withheld 2.6 s. Each pair is before and during, in ms.
+
+| The first cell is | The others' p50 | Their p99 | Four commands on another cell |
+|---|---|---|---|
+| Frozen | 0.79, 0.85 | 10.7, 12.8 | 116, 115 |
+| Overloaded | 0.81, 1.31 | 10.7, 9.3 | 117, 132 |
+| Killed | 0.77, 0.75 | 6.4, 11.9 | 118, 111 |
+
+No write to another cell failed. But these p99s are those of [the agents' probes](bugs/T31-agents-probe-in-step.md), so they do not show that the target is met.
+The overload's half a millisecond is real: its traffic puts the gateways on [their beat](relay-beat.md), for every cell. A beat for each cell would not help, since a gateway saves its time by not reading between beats.

@@ -49,7 +49,7 @@ TMPDIR=/dev/shm cargo bench -p tallyguard --bench creation
 It founds ten cells of five nodes with 400,000 volumes, of which 4,000 more write 10,000 times a second. The nodes' logs are in memory, and the jobs' directories on ext4.
 Each of eight jobs has a limited key and its own directory, and runs `volume name` and `manifest program --new` for each volume.
 
-These runs had 20 of 32 cores at real-time priority, **beside compilers and tests, at a load of 100 to 190**. No quiet machine has run it.
+These runs had 20 of 32 cores at real-time priority, **beside compilers and tests, at a load of 100 to 190**.
 
 | What | Target | Three runs at 9aaf27df |
 |---|---|---|
@@ -60,8 +60,11 @@ These runs had 20 of 32 cores at real-time priority, **beside compilers and test
 No write failed, and the cells ended within 4 records of each other. The fleet was 6 to 14 ms late at p99. One job alone took 9 ms for the name and 58 ms for the manifest,
 with 53 ms of CPU time in all. It hashes a 35 MB image, reads the register for twins, and syncs seven times. Those are the next places to look.
 
+A quiet machine did little better. One run of 5e3e1c2c made 94 a second, 76 beside a frozen cell, and 100,000 in 10.7 s. The host withheld 11 s, and the fleet was 2 ms late. So we had been wrong to blame the load.
+
 | Change | Gain |
 |---|---|
+| The register's index no longer counts tagged names, and its folder is synced once for all shards | Five syncs for a volume, where there were seven. It came after that run. |
 | One `syncfs` for many manifests, and no temporary file for a new one | With a sync for each, 62,000 had been written when the run was cut off after about half a minute. The 400,000 in memory fell from 28 s to 11 s, with the look-ups for old manifests dropped too. |
 | The search for twins parses only shards that are not plain ASCII | Not timed alone. Each new name used to parse all 400,000. |
 | More threads to create files | None: 51 to 59 µs a file with 1 to 8, since the directory has one lock. A first pass took 125 to 228 µs, so this varies. One run of 100,000 with 8 threads took 18.7 s. |
