@@ -79,6 +79,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Gateways' turns](gateway-turns.md) | How often should a gateway wake and send? |
 | | [A fixed beat](relay-beat.md) | What does a packet cost a gateway, and how long should it gather one? |
 | | [Hedging storms](hedging-storms.md) | Where do a bad day's longest waits come from? |
+| | [A bad day](bad-day.md) | What stalled writes after a node's return, and on a disk that limits bytes? |
 | | [Relays and many cells](relays-and-cells.md) | How does a relay follow its config, and keep a dead cell from costing the others? |
 | | [Short replies](short-replies.md) | Must an ack repeat its request? |
 | Machines | [The stand-in enclave](stand-in-enclave.md) | How are keys kept from the host with no hardware? |

@@ -1,0 +1,48 @@
+# What stalled writes after a node's return
+
+## The problem
+
+`bad-day.toml` asks that 99.999% of writes take under 50 ms. A shortened run gave 63, and [every wait over 50 ms followed a restart](hedging-storms.md#what-is-left).
+We suspected the megabytes that a joiner writes at full speed. **That guess was wrong**: pacing those writes changed nothing, and no such write took over 2 ms.
+
+Figures are from virtual AMD machines of 32 cores that ran nothing else. Six nodes and five gateways share 12 of the cores, and one disk with ext4 and `discard`.
+
+## The trace
+
+e8ca3a74 has `trial/trial.py`, and the rejoin's pace behind settings that change within a run. It samples every core, records each request to the disk, reads how long each process
+waited for a core, and logs every turn of over 5 ms. It then prints all of that for the span of each fault's slowest write.
+
+| Longest wait, ms | What was going on | Now |
+|---|---|---|
+| 58, 61 | The joiner deleted its predecessor's log. Each segment's discard took 8 ms, and every sync on the disk waited behind it. Only files of 32 MiB or more were freed in steps. | The names go at once. A thread then frees 1 MiB at a time, and pauses for four times as long as that took. Old checkpoints go that way too. |
+| 40, 51, 63 | The same discards, but the benchmark's own, as it emptied a node's disk or put an old one back. | It frees them likewise. **This gain is the benchmark's, not the product's.** |
+| 50, 81 | The joiner read its old records on eight threads. Nodes and gateways waited 16 to 25 ms for a core. | Two threads, and beyond two million records one for each million, up to eight |
+| 45, 48 | Two joiners hashed on eight threads each, and sealed their checkpoints on six. | Likewise |
+| 23 to 33 | The drain of 20,000 tips, in turns of 5 to 7 ms on every node. Drains were paced only above 49,152 tips or 1,048,576 records, and this cell has 1,020,000. | Every drain of more than one step is paced. |
+| 24, with no fault | All nodes encoded their checkpoints at the same moment, on 3.9 cores. | Each member's interval differs, by up to an eighth in all. |
+| 31 | A thousand clones' handshakes took 2.5 cores, and the fleet's own took 17 ms. | Left alone, since a storm of boots needs those threads. |
+| 85 | The hypervisor withheld a core three times, for 20 to 30 ms, while programs booted. | |
+
+**A low priority had done nothing.** Snapshots and checkpoints already ran at a niceness of 5. But the platform gives each node a session of its own, and with `autogroup`
+Linux weighs niceness only within a session. `SCHED_IDLE` was not tried: it would starve a rejoin on a busy machine, and a link's other messages wait behind a snapshot's coder.
+
+The longest wait in ms, with each change alone, as the trial had it. Each figure is one restart.
+
+| | Its own disk | An empty disk | Two nodes, old disks |
+|---|---|---|---|
+| As it was | 81, 58 | 26, 40 | 45, 50 |
+| Two threads | 23 | 26 | 61 |
+| Paced writes, and a pause after each deleted file | 50 | 20 | 48 |
+| Both | 27 | 33 | 36 |
+| Both, with one thread | 23, 26 | 23, 63 | 51, 32 |
+
+With the threads limited, every wait over 36 ms came with the discards. One thread was no better than two.
+
+Freeing has two traps. A file system with a journal discards only when that is committed, so each step needs a sync. But the sync of a large file that was just copied there
+writes it all out first, which took 18 ms once. So the steps sync the smallest of the files. And shortening a file under its name would leave a damaged log for seconds, so it is unlinked first.
+
+## Far zones
+
+With 10 ms between zones, a frozen voter's requests each waited until they were late themselves, and the p99.9 of `far-zone-freeze.toml` had risen from 31 to 41 ms.
+Now the first late request has the relay probe a node that has gone quiet. If that probe is missed too, all that the node holds is copied. Gateways get no such probe, since that fed the storms,
+and nor do cells that answer within 7 ms. On the made-up clock, with 20 ms between zones, 1,358 writes then took 75 ms or more, against 3,654. The longest wait is the same.
