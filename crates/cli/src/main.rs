@@ -9,6 +9,7 @@ mod enclave;
 mod failure;
 mod launch_warnings;
 mod launcher;
+mod stopping;
 mod table;
 mod trust;
 
