@@ -10,6 +10,7 @@ use crate::input::ReturnAddress;
 use crate::mailbox::Mailbox;
 use crate::monitor::Metrics;
 use crate::threads::{lock, yield_to_writes};
+use rustix::time::{ClockId, clock_gettime};
 use std::collections::HashSet;
 use std::io;
 use std::sync::{Arc, Mutex, OnceLock, mpsc};
@@ -115,6 +116,7 @@ impl PoolState {
     fn serve(&self, lane: HandshakeLane, hellos: impl Iterator<Item = Hello>) {
         yield_to_writes();
         for Hello { body, from, arrived, programs_are_running, io_thread } in hellos {
+            let (began, ran_before) = (Instant::now(), time_on_a_core());
             let answered = contain(|| self.responder.wait().answer(&body).ok());
             let (welcome, caller) = answered.flatten().unzip();
             self.metrics.count_hello(caller.as_ref().map(Result::is_ok));
@@ -129,22 +131,31 @@ impl PoolState {
                 lane,
                 launched_on: new_launch.map(|caller| caller.machine),
             }));
-            if lane == HandshakeLane::Slow && new_launch.is_none() {
-                std::thread::sleep(PAUSE_AFTER_WASTE);
-            } else if new_launch.is_some() {
-                let now = Instant::now();
-                let rest =
-                    lock(&self.pace).rest_after_a_launch(programs_are_running, now - arrived, now);
-                std::thread::sleep(rest);
-            }
+            let now = Instant::now();
+            let rest = match (new_launch, lane) {
+                (Some(_), _) => {
+                    lock(&self.pace).rest_after_a_launch(programs_are_running, now - arrived, now)
+                }
+                (None, HandshakeLane::Slow) => PAUSE_AFTER_WASTE,
+                (None, HandshakeLane::Fast) => Duration::ZERO,
+            };
+            std::thread::sleep(rest);
             // However nice, a thread keeps its core for milliseconds while another waits for it.
             std::thread::yield_now();
+            if new_launch.is_some() {
+                let held_up = began.elapsed().saturating_sub(rest + time_on_a_core() - ran_before);
+                lock(&self.pace).give_way(held_up, now - arrived, Instant::now());
+            }
         }
     }
 
     fn is_new(&self, launch: OwnerId) -> bool {
         lock(&self.seen_launches).note(launch)
     }
+}
+
+fn time_on_a_core() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is never negative")
 }
 
 #[cfg(test)]

@@ -17,6 +17,13 @@ const LONG_WAIT: Range<Duration> = Duration::from_millis(700)..Duration::from_mi
 const UNPACED_STORM_ENDS: Duration = Duration::from_secs(1);
 /// A thread that wakes late may catch up by this much.
 const SLACK: Duration = Duration::from_millis(4);
+/// Launches give way to busy cores less and less as a storm lasts this long, or hellos wait this long.
+const SHORT_STORM: Range<Duration> = Duration::from_millis(800)..Duration::from_millis(1200);
+const SHORT_WAIT: Range<Duration> = Duration::from_millis(500)..Duration::from_millis(700);
+/// Even an idle core takes up to this long to wake a thread.
+const WAKING: Duration = Duration::from_micros(150);
+/// A wait for a core lengthens the gap by so many times itself, and by at most so many gaps.
+const GIVING_WAY: u32 = 3;
 
 pub struct LaunchPace {
     pub voters_up: u32,
@@ -59,6 +66,19 @@ impl LaunchPace {
         self.next = self.next.max(now) + gap.mul_f64(share);
         self.next.saturating_duration_since(now + SLACK)
     }
+
+    /// A launch's thread was `held_up` for want of a core, so the threads that serve writes are too.
+    /// A burst of launches can well take a second longer.
+    pub fn give_way(&mut self, held_up: Duration, waited: Duration, now: Instant) {
+        if self.found_programs_running {
+            let lasted = self.storm.owed(now);
+            let share = share_left(SHORT_STORM, lasted).min(share_left(SHORT_WAIT, waited));
+            let counted = held_up.saturating_sub(WAKING).min(GAP_IN_THE_CELL * self.voters_up);
+            let extra = (GIVING_WAY * counted).mul_f64(share);
+            self.storm.charge(2 * extra, now);
+            self.next += extra;
+        }
+    }
 }
 
 #[cfg(test)]
@@ -88,6 +108,23 @@ mod tests {
             assert_eq!((&launches[..5], launches[6]), (&[paced; 5][..], 10));
             now += Duration::from_secs(calm_s);
         }
+    }
+
+    #[test]
+    fn busy_cores_spread_out_a_burst_but_add_little_to_a_storm() {
+        let seconds_for = |launches, held_up_us| {
+            let start = Instant::now();
+            let (mut pace, mut now) =
+                (LaunchPace { voters_up: 5, ..LaunchPace::new(start) }, start);
+            for _ in 0..launches {
+                now += pace.rest_after_a_launch(true, Duration::ZERO, now);
+                pace.give_way(Duration::from_micros(held_up_us), Duration::ZERO, now);
+            }
+            (now - start).as_secs_f64()
+        };
+        assert_eq!(seconds_for(200, 100), seconds_for(200, 0));
+        assert!(seconds_for(200, 5000) > 3.0 * seconds_for(200, 0));
+        assert!(seconds_for(3000, 5000) < seconds_for(3000, 0) + 1.0);
     }
 
     #[test]
