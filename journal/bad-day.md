@@ -20,7 +20,7 @@ waited for a core, and logs every turn of over 5 ms. It then prints all of that 
 | 45, 48 | Two joiners hashed on eight threads each, and sealed their checkpoints on six. | Likewise |
 | 23 to 33 | The drain of 20,000 tips, in turns of 5 to 7 ms on every node. Drains were paced only above 49,152 tips or 1,048,576 records, and this cell has 1,020,000. | Every drain of more than one step is paced. |
 | 24, with no fault | All nodes encoded their checkpoints at the same moment, on 3.9 cores. | Each member's interval differs, by up to an eighth in all. |
-| 31 | A thousand clones' handshakes took 2.5 cores, and the fleet's own took 17 ms. | Left alone, since a storm of boots needs those threads. |
+| 31 | A thousand clones' handshakes took 2.5 cores, and the fleet's own took 17 ms. | [They give way](#clones). |
 | 85 | The hypervisor withheld a core three times, for 20 to 30 ms, while programs booted. | |
 
 **A low priority had done nothing.** Snapshots and checkpoints already ran at a niceness of 5. But the platform gives each node a session of its own, and with `autogroup`
@@ -40,6 +40,40 @@ With the threads limited, every wait over 36 ms came with the discards. One thre
 
 Freeing has two traps. A file system with a journal discards only when that is committed, so each step needs a sync. But the sync of a large file that was just copied there
 writes it all out first, which took 18 ms once. So the steps sync the smallest of the files. And shortening a file under its name would leave a damaged log for seconds, so it is unlinked first.
+
+f2030132 has all of these changes, and one coordinator at a time. The three restarts then took 19, 20 and 21 ms, or 11, 16 and 20 with one thread. Two stay, since one makes a rejoin slower still: a joiner
+with its own disk began its change of voters after about 0.6 s with eight threads, 0.9 with two and 1.7 with one and paced writes. In that run's first half minute the host withheld much time. A calm second then had 152 ms, and the restarts 88, 29 and 36.
+
+## Clones
+
+With one coordinator, a thousand clones cost 89 and 122 ms in place of 31. Their handshakes took 2.2 cores at the usual pace, which filled the mesh's, and one process waited for a core for half of that time.
+Every write now passes through one thread, so none escaped.
+
+A slower pace for all would slow every storm on machines with cores to spare. So a handshake's thread measures how long it was kept from a core, and the next launch waits three times that, up to three more gaps.
+That ends once a storm has lasted about a second, or hellos wait for 0.7 s. It was not timed by itself.
+
+## Two million writes a second
+
+One run in three had had a p99 of hundreds of milliseconds. A traced run of e8ca3a74 had 2.2 s, with no election. Its slowest writes spent under 90 ms in the node, the round and the sync, and mostly under 20. The rest was before the fleet's
+threads sent them, or on the agents' links, and those sixteen threads took up to 15.6 cores. A write costs such a thread 5 to 6 of the 8 µs that it has, so after any stall it catches up slowly. With `--breakdown`, as in that run, it hardly does.
+So neither checkpoints nor folds were the cause.
+
+The driver now overlaps its misses of the cache. One traced run of f2030132, without `--breakdown`, had a p50 of 5.2 ms, a p99 of 22 and a longest wait of 45. After its first two seconds, in which the tracer starts,
+0.16% of the writes took over 15 ms. That build has the new rounds too, and the fleet still took 5.9 µs a write, so **no gain of the driver's change is shown**. Nor does one run show that the long runs are gone.
+
+## Disks that limit bytes
+
+From level 5, frames of up to 512 KiB are written twice. `lab/bench/limited-disks.py --bytes-per-s 125000000` held each node to a cloud disk's rate, for 5 s of `keyhold.toml` with
+`--scale 2.25 --mesh-cores 14 --gateways 0 --host-disk none --threads 16`, which is 900,000 writes a second. Each row is one run, and the fleet was under 0.7 ms late.
+
+| | p50 ms | p99 | Longest | One node wrote, MB |
+|---|---|---|---|---|
+| Release 0.4 | 4.2 | 7.3 | 16 | 492 |
+| Always twice | 2.7 | 92 | 191 | 765 |
+| **Once, for a minute after the disk has held back three large frames** | 4.0 | 10.5 | 18 | 614 |
+
+So it had got much worse, and is now near 0.4. A fixed budget of bytes would have been simpler, but would cost a quick disk the [gain of one sync](one-batching-rule.md#two-million-writes-a-second).
+The price is three stalls each minute, which runs this short do not show. At 1,600,000 all three were over the limit, with a p50 of 300 to 460 ms, and only 0.4 failed writes.
 
 ## Far zones
 
