@@ -98,7 +98,10 @@ impl RecordFiles {
         let name = keys.name(LogFileKind::Records, number);
         let (cipher, mut pieces) = (keys.cipher(name), Vec::new());
         let file = create_file(dir, name, |file| {
-            let sealers = if awaited { threads_for_records(source.volumes()) } else { 1 };
+            // A cell that is resuming has no writes to disturb, and waits for this file.
+            let is_resuming = number > 0 && number == keys.first_number();
+            let records = if is_resuming { usize::MAX } else { source.volumes() };
+            let sealers = if awaited { threads_for_records(records) } else { 1 };
             let unsealed = source.pieces(volumes.as_deref());
             pieces = write_pieces(file, &cipher, unsealed, sealers, awaited)?;
             Ok(())
