@@ -49,6 +49,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Recovery](recovery.md) | What opens a cell whose majority has restarted? |
 | | [Ending and parking](parking-model.md) | Can a recovery fork a cell whose stopped members may resume? |
 | | [Keepers](keepers.md) | How soon does a cell resume after all its nodes stop, and what does that cost a write? |
+| | [Zones, crashes and careless rollouts](outliving-a-zone.md) | Does a loaded cell meet its targets under each of them? |
 | | [Parking in the core](parking.md) | When does a launch resume a member, and which of its bugs does the simulator catch? |
 | | [A second reading](parking-second-reading.md) | Does a rare sequence break parking, the new loop or prompt ballots? |
 | | [An interrupted recovery](interrupted-recovery.md) | What if that is itself cut off? |

@@ -25,7 +25,7 @@ million records and 400,000 writes a second. All get SIGTERM, twice a run. No ca
 
 The fleet's calls were late by a p99 of 7 to 10 ms, and the host withheld at most 2 s of CPU. The margin to 3 s is thin at this load. The time grows with the records:
 four million took over 4 s on a machine that was busy compiling, and there 1.5% of the calls timed out. Reading the checkpoint once, and going on from
-the old files without a new checkpoint, would each save time, and were not built. The log is opened, decoded and replayed on three threads. That was not timed against one on a quiet machine.
+the old files without a new checkpoint, would each save time. [The first was built later](outliving-a-zone.md). The log is opened, decoded and replayed on three threads. That was not timed against one on a quiet machine.
 
 ## The cost to a steady write
 

@@ -19,3 +19,21 @@ machine that was badly overloaded, with 14 and 15 elections. The second build al
 - In the last ten minutes, with about 150,000 boots, each heap grew by about 1 MiB. That is within its swings, but could also be a leak of 8 bytes a boot.
 
 A run of hours on a quiet machine, with a heap profile at each end, would settle it. The alert `TallyguardMemoryNearlyFull` stands meanwhile.
+
+## Two longer runs
+
+Both had three nodes and 400 boots a second, on a machine whose load was 100 to 200 on 32 cores.
+
+| Minute | 8 | 18 | 28 | 38 | 48 | 58 | 68 |
+|---|---|---|---|---|---|---|---|
+| Resident MiB of a release build, over 1,676,000 boots and 53 elections | 74 to 82 | 82 to 90 | 85 to 94 | 91 to 103 | 93 to 104 | 98 to 107 | 99 to 103 |
+
+The second was a debug build that printed its heap in use. The table has the least of each two minutes.
+
+| Minute | 4 | 10 | 18 | 28 | 34 | 40 |
+|---|---|---|---|---|---|---|
+| Heap of the node that had least, MiB, over 916,000 boots | 44.0 | 51.4 | 51.6 | 55.1 | 57.0 | 58.6 |
+
+One node at a time held about 8 MiB more, probably the leader. From minute 10 to 18, 190,000 boots added at most 0.4 MiB to any node, which speaks against a leak with each
+boot. The later steps came as the machine's load peaked and those 8 MiB moved from node to node. Queues that keep their largest size would explain them, and
+so would a leak with each election. **So the bound is still not shown.** The next run needs a quiet machine, first with no election and then with many.
