@@ -455,6 +455,18 @@ impl<T> Node<T> {
         (until > self.now).then(|| until - self.now)
     }
 
+    /// Whether it coordinates one round of writes after another.
+    pub fn is_in_full_swing(&self) -> bool {
+        matches!(&self.stage, NodeStage::Member(me) if me.write_path.coordinator.is_in_full_swing())
+    }
+
+    /// Requests have come in so many more packets.
+    pub fn count_packets(&mut self, packets: usize) {
+        if let NodeStage::Member(me) = &mut self.stage {
+            me.write_path.duty.count_packets(packets);
+        }
+    }
+
     /// The most requests in any round that it has been asked about since the last call.
     pub fn take_largest_round(&mut self) -> usize {
         let NodeStage::Member(me) = &mut self.stage else { return 0 };
