@@ -49,6 +49,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Recovery](recovery.md) | What opens a cell whose majority has restarted? |
 | | [Ending and parking](parking-model.md) | Can a recovery fork a cell whose stopped members may resume? |
 | | [Keepers](keepers.md) | How soon does a cell resume after all its nodes stop, and what does that cost a write? |
+| | [Zones, crashes and careless rollouts](outliving-a-zone.md) | Does a loaded cell meet its targets under each of them? |
 | | [Parking in the core](parking.md) | When does a launch resume a member, and which of its bugs does the simulator catch? |
 | | [A second reading](parking-second-reading.md) | Does a rare sequence break parking, the new loop or prompt ballots? |
 | | [An interrupted recovery](interrupted-recovery.md) | What if that is itself cut off? |
@@ -127,5 +128,6 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [What limits a node](write-path.md) | Why did writes queue on half-idle machines, and which designs helped? |
 | | [Fewer wake-ups for each write](pacing-a-node.md) | Lanes, threads that stand in for the core, or fewer syncs and packets? |
 | | [One rule for batching](one-batching-rule.md) | What does each stage of a write cost at least, and which shape of the path is best? |
+| | [Few coordinators](few-coordinators.md) | How many voters should coordinate and sync a write, and what does the saved time buy? |
 | | [A journal for a host](host-journal.md) | Should a host's programs share their syncs? |
 | | [etcd as a peer](etcd-peer.md) | How is the comparison made fair? |
