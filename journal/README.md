@@ -49,6 +49,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Recovery](recovery.md) | What opens a cell whose majority has restarted? |
 | | [Ending and parking](parking-model.md) | Can a recovery fork a cell whose stopped members may resume? |
 | | [Keepers](keepers.md) | How soon does a cell resume after all its nodes stop, and what does that cost a write? |
+| | [Zones, crashes and careless rollouts](outliving-a-zone.md) | Does a loaded cell meet its targets under each of them? |
 | | [Parking in the core](parking.md) | When does a launch resume a member, and which of its bugs does the simulator catch? |
 | | [A second reading](parking-second-reading.md) | Does a rare sequence break parking, the new loop or prompt ballots? |
 | | [An interrupted recovery](interrupted-recovery.md) | What if that is itself cut off? |
@@ -80,6 +81,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Gateways' turns](gateway-turns.md) | How often should a gateway wake and send? |
 | | [A fixed beat](relay-beat.md) | What does a packet cost a gateway, and how long should it gather one? |
 | | [Hedging storms](hedging-storms.md) | Where do a bad day's longest waits come from? |
+| | [A bad day](bad-day.md) | What stalled writes after a node's return, and on a disk that limits bytes? |
 | | [Relays and many cells](relays-and-cells.md) | How does a relay follow its config, and keep a dead cell from costing the others? |
 | | [Short replies](short-replies.md) | Must an ack repeat its request? |
 | Machines | [The stand-in enclave](stand-in-enclave.md) | How are keys kept from the host with no hardware? |
