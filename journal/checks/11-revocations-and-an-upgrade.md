@@ -3,7 +3,7 @@
 This check settled [R83](../bugs/R83-a-revoked-writer-stopped-with-no-refusal.md), and covered what no earlier one had: an upgrade of several cells from 0.4,
 machines that die in silence, the attested channel, and exports. It found [T70](../bugs/T70-reconcile-took-a-view-for-a-receipt.md), and closed
 [S40](../bugs/S40-a-drain-signed-for-any-id-that-its-cell-listed.md).
-It recorded 1,484,608 calls in 18 runs. **No run lost an acked write, and no program got a wrong answer. Three runs failed, for the reasons below.**
+It recorded 1,912,067 calls in 21 runs. **No run lost an acked write, and no program got a wrong answer. Three runs failed, for the reasons below.**
 
 ## What was run
 
@@ -27,6 +27,9 @@ repeated. Short trials of the new drivers are outside the totals. A *branch* is 
 | `chaos.py`, second deck | The standbys' branch as it landed | 110 | 120,700 | Clean |
 | *Cells* | The same | 111 | 6,321 | Clean |
 | `power.py`, shown an idle machine so that threads may poll | The same | 112 | 5,681 | Clean |
+| *Standbys* | The write path's branch as it landed, with the standbys | 120 | 44,339 | Clean |
+| `chaos.py`, first deck | The same | 121 | 178,998 | Clean |
+| *Upgrade* | The same | 122 | 204,122 | Clean |
 
 *Parking* and *Cells* are the tenth check's. These four are new, and have had no second reader. In each, nodes also die in silence: every packet to or from them is dropped.
 
@@ -57,8 +60,7 @@ The judge caught all 19 doctored records in each run that tried them, with these
 | Only what the record touches | P24, P30, P32, P43, P45, P51, P56, P65 to P67, P75, P79, P80, P82, P83, P85, P89, P91, P93, P94 |
 | Not checked | P14, P29, P31, P34, P37, P42, P47, P50, P53, P54, P60, P61, P64, P68 to P71, P74, P76, P77, P81, P86, P87, P95 |
 
-**Not run:** any build that has both the standbys and the new write path, or anything later than 48717e75. Nor an ordinary user, the models or the fuzzers.
-So this check must be repeated.
+**Not run:** anything later than 0cf78a62, a release build later than f8123f15, or `power.py` on the new write path. Nor an ordinary user, the models or the fuzzers.
 
 The changes to the log's frames and freeing, the checkpoint that a resume keeps, the timeouts, late copies of rounds, busy polling and the platform's launch were also read. That found no bug.
 
@@ -74,6 +76,8 @@ The changes to the log's frames and freeing, the checkpoint that a resume keeps,
 
 The probe's test also went from 6 seeds to 48 after the first 6 gave 1.61. That is a change of seeds after a failure. But it judges a mean, the 48 include those 6,
 and the planted bug is still far beyond the limit, so it stays.
+
+The tests of waits for mirrors went with their subject. Two cases that had been dropped are back, and one is now a known issue: a mirror that copies in quick passes can fence and then be refused.
 
 The lab now frees a swapped disk's old files a step at a time. That is as strict for every answer, but it takes a stall out of the workload, so that part of a bad day's gain is not the product's.
 
