@@ -1,7 +1,7 @@
 //! One link's record with one cell: what it owes, and how late it is.
 
 use super::ejection::{PathStanding, TrialResult};
-use super::latency::{Latency, margin};
+use super::latency::{FRESH_FOR, Latency, margin};
 use super::table::SentRequest;
 use super::window::RequestWindow;
 use super::{LinkId, UpstreamRole};
@@ -106,6 +106,10 @@ impl Path {
         self.suspect_until = Some(now + SUSPECT_FOR);
     }
 
+    pub fn needs_timing(&self, now: Instant) -> bool {
+        self.window.sent_at.is_none_or(|at| at + FRESH_FOR + self.mean() <= now)
+    }
+
     /// Zero until an answer has been timed.
     pub fn mean(&self) -> Duration {
         self.latency.map_or(Duration::ZERO, |latency| latency.mean)
@@ -162,7 +166,10 @@ impl Path {
             self.latency = Some(Latency::new(now - sent, now));
         }
         let Some(took) = self.window.replied(tag, now) else { return false };
-        let delay = took.saturating_sub(self.expected).min(FORGIVEN_AFTER);
+        // A boot that waits for an election is slow on every node, and must not rule out the idle ones.
+        let is_idle_node = !self.is_gateway && self.window.queued_between().is_none();
+        let most = if is_idle_node { margin(self.expected) } else { FORGIVEN_AFTER };
+        let delay = took.saturating_sub(self.expected).min(most);
         self.delayed_until = self.delayed_until.max(Some(now + 2 * delay));
         true
     }
