@@ -40,7 +40,7 @@ No safety rule or message between nodes changed. A late copy is a slow message, 
 
 ## What each change gains
 
-At a quarter of the load, with 39 s withheld by the host, most of it apparently during another build's run before this one. Each row adds to the one above, down to the bold one.
+At a quarter of the load, in one run. The host withheld 39 s from it and the run before it together. Each row adds to the one above, down to the bold one.
 
 | | p50 ms | p99 ms | CPU-µs a write |
 |---|---|---|---|
@@ -77,3 +77,42 @@ On 21 separate machines, with a round trip of 2 ms, 90cdc993 had a p50 and p99 o
   An idle node's last delay now counts for little. The four worst of 1,300 such cases fell from 38 to 75 ms to under 16.
 - With a quicker beat, an agent needed over 300 ms to pass two slow gateways, since the gap between its races doubled even when they were won. A win now resets it.
 
+## The result
+
+cda02ae and d276db21 ran in turn, three times. **The host was overloaded, so these runs settle no target.** It withheld 868, 546 and 397 s of processor time from 0.4's three sets, and 871, 289 and 141 s from the new ones.
+That fell as time went on, which favours the new build, since it ran second. Its fleet is also cheaper. No run had a violation.
+
+| | Release 0.4 | Now |
+|---|---|---|
+| Full: p50 ms | 2,556, 827, 121 | 322, 93, 152 |
+| p99 | 4,260, 1,573, 365 | 1,024, 229, 436 |
+| The fleet's lateness at p99 | 3,637, 1,245, 230 | 774, 88, 285 |
+| CPU-µs a write | 27.3, 21.4, 19.1 | 20.0, 22.8, 23.0 |
+| Quarter: p50 | 13.0, 7.1, 6.6 | 5.6, 2.6, 2.7 |
+| p99 | 37, 20, 24 | 12, 5.1, 6.5 |
+| Lateness | 3.8, 1.8, 2.8 | 1.8, 0.3, 0.5 |
+| CPU-µs a write | 45.5, 47.9, 49.6 | 46.7, 45.9, 46.3 |
+| 2,000,000 a second: p99 | 10,000, 8,978, 7,406 | 4,489, 2,916, 717 |
+| Lateness | 10,224, 8,847, 7,242 | 4,260, 2,753, 610 |
+| Failed writes | 372,485, 32,309, 24,588 | 0, 0, 0 |
+| Quarter with as many reads, and each node paused in turn for 0.3 s: longest write | 120, 44, 43 | 23, 12, 11 |
+| Reads' p50 | 7.6, 3.8, 3.0 | 3.3, 1.8, 1.4 |
+| `far-zones.toml` at a twentieth: p50 | 26.4, 24.6, 24.7 | 24.3, 23.3, 22.7 |
+| CPU-µs a write | 160, 162, 167 | **178, 203, 207** |
+
+Each run had 2 s of warm-up and lasted 3 to 6 s, with the [fleet's `GLIBC_TUNABLES`](fleet-cost.md) for both builds:
+
+```sh
+b() { taskset -c 0-30 target/release/tallyguard bench --json "$@"; }
+b workloads/keyhold.toml --mesh-cores 14 --gateways 8
+b workloads/keyhold.toml --scale 0.25 --mesh-cores 12 --gateways 4
+b workloads/keyhold.toml --scale 5 --mesh-cores 14 --gateways 0 --host-disk none --threads 16
+b workloads/far-zones.toml --scale 0.05 --mesh-cores 12 --gateways 3
+```
+
+The quieter trials above say more, though they did not have the final constants or 0.4 beside them:
+
+- **Quarter:** 0.77 of the earlier build, which was 0.76 of 0.4, so about 0.58 at the same processor time. That is at the target's edge, and **not shown**.
+- **Full:** at best 0.86 of the earlier build, so about 0.8 of 0.4. **Missed.** What is left is the gateways' kernel time and a full machine.
+- **2,000,000 a second:** a p99 of 8 to 12 ms in slots of 0.3 s with most settings, but 18 ms over that whole run. **Missed.**
+- A small load across far zones costs about a quarter **more** processor time. We have not traced that. The quicker beat and the polling for lone calls are the suspects.
