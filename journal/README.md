@@ -4,7 +4,7 @@ One file for each key design decision: the problem, the options and their number
 why one was chosen. Figures here belong to the commit and the day that they name. The current ones are in
 [the manual](../docs/understand/performance.md).
 
-[Prior art](prior-art.md) says where the ideas came from. [Bugs](bugs/README.md) has a file for each bug since release 0.3, and leads to the checks of every promise.
+[Earlier figures](earlier-figures.md) has those that it no longer gives. [Prior art](prior-art.md) says where the ideas came from. [Bugs](bugs/README.md) has a file for each bug since release 0.3, and leads to the checks of every promise.
 
 *Keyhold* is the example fleet that the design is sized for: 40,000 programs on 2,000 hosts, writing 400,000 times a second.
 

@@ -33,7 +33,7 @@ A longer run passed 1,301 seeds and then failed. The retired cell held only a to
 ## What it measured
 
 The target was 5,000 volumes a second, with no failed write, and the others' p99 within 1.25 times. **The last was missed.**
-[The figures](../docs/understand/performance.md#moving-volumes-between-cells) are from c28e22ff. The driver's eleventh cell is founded before the run, and its fleet has 2,000 hosts.
+[The figures](earlier-figures.md#moving-volumes-between-cells) are from c28e22ff. The driver's eleventh cell is founded before the run, and its fleet has 2,000 hosts.
 
 | Run | `fleet_late_p99_ms` | Withheld by the host | The others' p99 in ms, before and during: rebalance, drain, retire |
 |---|---|---|---|

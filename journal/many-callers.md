@@ -26,7 +26,7 @@ must win it back from 63 other threads, and a body would do so while it held the
 
 ## Threads
 
-The targets were 0.8 times Rust's rate from C, 15 times one caller's from Python, and a p99 within 10 times one caller's median. [The figures](../docs/understand/performance.md#many-callers) are from a quiet machine.
+The targets were 0.8 times Rust's rate from C, 15 times one caller's from Python, and a p99 within 10 times one caller's median. [The figures](earlier-figures.md#many-callers) are from a quiet machine.
 
 **C's threads first got 0.59 to 0.77 times Rust's** on small values. A transaction took the volume's lock to begin, and woke the next writer while it held that lock. With the turn's holder in an atomic, and the wake-up after the lock, 17 of 18 bursts got 0.89 to 1.05, and one got 0.74.
 

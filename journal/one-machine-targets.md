@@ -84,4 +84,4 @@ The lines leave out tests, comments and blank lines. They include everything els
 
 On one crowded machine with no faults, the leader is quicker. We keep quorum writes because nobody deploys that way. Even here they cut the p99
 through one node's faults from about 120 ms to about 22 in two runs of three, and they nearly halve the median between distant zones. With cores to spare they match the
-leader's steady p99, and [on separate machines](../docs/understand/performance.md#on-separate-machines) they carry far more.
+leader's steady p99, and [on separate machines](earlier-figures.md#on-separate-machines) they carry far more.

@@ -1,6 +1,6 @@
 # What separate machines showed
 
-The current figures and the machines are in [the performance pages](../docs/understand/performance.md#on-separate-machines). Set-up, recovery, moves and the benchmark in parts all worked
+The current figures and the machines are in [the performance pages](earlier-figures.md#on-separate-machines). Set-up, recovery, moves and the benchmark in parts all worked
 at the first try, and no fault broke a promise. What went wrong was all in the waits. We had expected the hosts' disks to be the limit, and [they were not](host-journal.md).
 
 ## A leader runs out of packets, not of CPU

@@ -74,7 +74,7 @@ successful `BEGIN`, and then the write lost. So `run_together` gates every outco
 
 ### Against release 0.4
 
-Commit 20524f29 took turns with cda02ae three times, on 32 idle cores, with `scripts/bench-bindings --only targets`. These are Rust's rows. [The manual](../docs/understand/performance.md#through-each-interface) has the current ones.
+Commit 20524f29 took turns with cda02ae three times, on 32 idle cores, with `scripts/bench-bindings --only targets`. These are Rust's rows. [The manual](earlier-figures.md#through-each-interface) has the current ones.
 
 | | Release 0.4 | Engine | Target |
 |---|---|---|---|

@@ -95,7 +95,7 @@ The third of the three runs of loads and commits was disturbed by the machine's 
 
 So the fixes helped where pages are the work. The gain for small rows from Rust that the busy machine showed was not confirmed. Those rows pay for the guard's callbacks and the clock, which every row must pass.
 
-[Today's figures](../docs/understand/performance.md#sqlite) for connections came after closures stopped looking up unacked pages, on a machine with 30 to 70 busy threads. Closures on large data reached 15 times or more from Rust, and 10.9 or more from C.
+[Today's figures](earlier-figures.md#sqlite) for connections came after closures stopped looking up unacked pages, on a machine with 30 to 70 busy threads. Closures on large data reached 15 times or more from Rust, and 10.9 or more from C.
 C's p99 on 100,000 rows was then 8.7 to 11.8. Its rise to 15 did not come back, and was never traced. A single p99 moved by a factor of three between those runs.
 Loads and commits were timed there too, and ranged from 0.68 to 1.58 and from 1.05 to 1.71. That says little, so the manual keeps the quiet machine's figures for them.
 A last profile of a load put a fifth of its samples in the guard's callbacks and the clock, with no part above 7%.

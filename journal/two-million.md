@@ -2,7 +2,7 @@
 
 Five 8-core virtual machines held the cell, and 20 more the fleet and its gateways. Their network is a tunnel in user space, with round trips of 0.7 to 1.5 ms.
 Figures are single runs of 4 to 10 s with modelled host disks, and two runs of one build differ by up to 1 ms at the p99. `bench --breakdown` said where the slowest writes had been.
-The figures in [the performance page](../docs/understand/performance.md#on-separate-machines) are from 121c2ec, on another set of such machines.
+The figures in [the performance page](earlier-figures.md#on-separate-machines) are from 121c2ec, on another set of such machines.
 
 ## The bottleneck, as it moved
 

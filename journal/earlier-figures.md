@@ -1,0 +1,273 @@
+# Figures of earlier builds
+
+These were measured on releases 0.2 and 0.3, and on early builds of 0.5, which is "this release" below. [The manual](../docs/understand/performance.md) has today's figures,
+and [the scorecards](scorecards.md) say which targets were met.
+
+## On separate machines
+
+Sets of virtual machines differ a great deal. The same release at Keyhold's load had a p99 of 8 ms on one set, and of 12
+to 18 ms on another. The first figures below are release 0.3's, on a set where it had 9 to 10 ms. [The higher rates](#higher-rates) end with release
+0.2's figures on a faster set, which have not been repeated.
+
+### Keyhold's load, through faults of links
+
+Five 8-core machines ran a new cell, with no old records. Sixteen more each ran a part of the fleet and a gateway. The hosts' disks were
+[modelled](../lab/bench/README.md#method). These are three runs of 8 s at 400,000 writes a second. The machines' network is a tunnel in user space, which makes the hop to a gateway dear.
+
+| A host's gateway is | p50, ms | p99, ms | Nodes' cores | Gateways' cores |
+|---|---|---|---|---|
+| On its own machine | 6.1 to 6.6 | 12.2, 10.7, 9.4 | 3.4 to 3.9 | 5.0 to 5.2 |
+| On another machine | 11.6 | 20.6, 25.1, 22.9 | 3.7 to 3.9 | 3.7 to 3.8 |
+
+With gateways on their hosts' machines, each fault below struck three times within a run at that load, for 2 to 4 s, while 200 programs booted. No call failed, no promise was
+broken, and the longest boot took 467 ms. Between faults the p99 was 10.2 to 10.8 ms, and the longest wait 43 ms. Each p99 is over the whole fault.
+
+| Fault | p99, times the steady one | Longest wait, ms |
+|---|---|---|
+| The link between the leader and a follower is cut | 1.02, 0.99, 0.95 | 25, 20, 19 |
+| Two of the three zones are cut from each other | 1.06, 0.91, 0.96 | 20, 15, 15 |
+| The leader is cut off, one way or both (nine times) | 0.93 to 1.06 | 27 to 36 |
+| A follower is, likewise | 0.92 to 1.23 | 27 to 48 |
+| The leader is cut off for 300 ms in every 600 | 1.04, 1.04, 0.94 | 41, 33, 33 |
+| A follower is, likewise | 1.11, 0.98, 0.99 | 31, 31, 27 |
+| The leader, or a follower, is throttled to 20 Mbit/s (six times) | 0.97 to 1.11 | 30 to 38 |
+| The leader's delay grows to 200 ms (four times), or a follower's (once) | 0.98 to 1.18 | 23 to 28 |
+| A gateway is frozen for 300 ms in every 600 | 0.94, 1.04, 1.23 | 28, 31, 38 |
+| The leader and a follower are cut off together | 1.33, 1.02, 1.11 | 38, 40, 34 |
+| They are so for 300 ms in every 600 | 1.15, 2.26, 1.24 | 52, 55, 60 |
+| With 10 ms between zones, a zone's two nodes freeze | 1.56, 1.71, 1.56 | 96, 77, 88 |
+
+With those far zones and no fault, the p99 was 20 ms and the longest wait 34. [The journal](scorecards.md#poor-links-on-separate-machines) has further strikes, some of them worse.
+
+In three other runs every node was killed, under 40,000 programs with real disks that made 40,000 writes a second.
+[`recover apply`](../docs/operate/recovery.md) took 0.4 s with the root key at hand, and the writes were back at their full rate within 3 s of its start.
+
+### Boot storms and floods
+
+Five 8-core machines ran the cell at Keyhold's load, and sixteen more ran the fleet, its gateways and the flooders. No call or boot failed.
+The steady p99 was 10.2, 12.4 and about 10 ms in three runs, the second with `--breakdown`.
+
+| Trouble | Worst second's p99, ms | Longest wait, ms |
+|---|---|---|
+| 15,000 programs boot at once, which takes 3.8 s | 16, 17, 12 | 38, 31, 26 |
+| They do so while two nodes are frozen | 32, 18, 14 | 50, 33, 26 |
+| Those nodes wake | 16, 12, 11 | 27, 22, 18 |
+| One host floods with valid boots, or with alarms | 10, 16, 10 | 22, 31, 21 |
+| Twenty hosts flood with junk | 18, 16, 15 | 47, 33, 34 |
+| Twenty hosts flood with valid boots | 22, 23, 17 | 92, 82, 38 |
+| Three hosts flood in those three ways, and the leader freezes | 15, 16, 14 | 41, 59, 41 |
+
+When 120,000 boots were offered in 2 s, they took 7.2, 8.7 and 8.5 s. That storm is too large to be paced, so the others' p99 reached 159 to 254 ms.
+
+### Ten million records
+
+Five 8-core machines ran a cell with 9,600,000 dormant records, and sixteen more ran the load. Each row of the table is one run of [`tenfold.toml`](../workloads/tenfold.toml), scaled and cut to between 15
+and 24 s, with `--host-disk none` and no gateways. One cell does not carry the full load.
+
+| Writes a second | Programs | p50, ms | p99, ms | Longest wait, ms |
+|---|---|---|---|---|
+| 800,000, while a node loses power and rejoins | 80,000 | 9.1 | 22 | 52 |
+| 1,600,000 | 160,000 | 16 | 41 | 90 |
+| 4,000,000 | 400,000 | 311 | 1,045 | 0.5% of the writes timed out |
+
+Under Keyhold's load, a node that kept its disk voted 2.5 to 3.2 s after its restart in four runs, on a link of 50 MB a second. In a fifth it took 7.3 s, since it had died
+just after the cell was filled, and its last checkpoint lacked 650,000 records. Writes waited [up to 200 ms](dormant-records.md#on-separate-machines) during these rejoins.
+With release 0.2, or with no disk, a node fetches every record. That took 4 s on a link of 310 to 390 MB a second, and 18 to 23 s on one of 50.
+
+### Higher rates
+
+Five 8-core machines ran a new cell, and sixteen more ran [`tenfold.toml`](../workloads/tenfold.toml), scaled down, with `--host-disk none --threads 2` and no gateways. Each run lasted 8 s.
+
+| Writes a second | p99, ms | The nodes' cores |
+|---|---|---|
+| 800,000, with release 0.2 | 9.7, 10.9, 11.2 | 6.1 |
+| 1,500,000 | 12.7, 12.3, 12.9 | 7.1 |
+| 2,000,000 | 15.6 | 8.3 |
+
+That network was slow to pass packets, so waits grew with the number of relays that sent to a node.
+
+The rest of this section is release 0.2, in new cells, with each gateway on its hosts' machine. No write failed on a machine that kept its power, no promise
+was broken, and every volume booted again. The machines are virtual, with 8 AMD EPYC cores each. Five run the cell, in three zones. Twenty more each run one part of
+[the benchmark](../docs/operate/benchmark.md) and one gateway, or two gateways from 2,000,000 writes a second. A sync takes about 0.25 ms.
+The network is a tunnel in user space that uses the machines' own cores, and a round trip takes 0.7 to 1.5 ms. Speeds vary
+between machines by up to a factor of two, so confirm these figures on your own.
+
+The cell was set up with [the operator's commands](../docs/operate/operations.md) and runs `tallyguard-node`. The fleet is [Keyhold's](../docs/understand/concepts.md#keyhold). Steady loads were
+measured for 5 to 8 s, and percentiles are over all machines' writes. Lists give each run in order, and a lone figure is from one run.
+
+```sh
+tallyguard bench keyhold.toml --mesh mesh --signing-key signing.key --platform-root platform-root.key --run first \
+  --part 3/20 --start-at "$START" --threads 4 --host-disk real --dir /data --results part-3.json
+tallyguard bench merge part-*.json
+```
+
+From 2,000,000 writes a second, each part had six threads.
+
+### Steady load
+
+| Writes a second | Host disks | p50, ms | p99, ms | CPU-µs a write, gateways included |
+|---|---|---|---|---|
+| 400,000 | Real | 4.8, 4.4, 4.7 | 10.6, 6.5, 6.5 | 22.6, 21.4, 22.3 |
+| 400,000, with 10 ms between zones | Modelled | 13.5, 13.6, 13.6 | 16.5, 16.4, 17.0 | |
+| 2,000,000 | Modelled | 5.7, 5.6, 5.7 | 8.6, 8.0, 8.7 | 10.1, 9.9, 10.1 |
+| 2,000,000, from 200,000 programs on 10,000 hosts | Modelled | 6.1 | 10.8 | 12.4 |
+| 4,000,000 in two cells; each machine's hosts use one cell | Modelled | 5.8, 5.7, 5.5 | 9.0, 9.1, 8.3 | 10.4, 10.2, 10.2 |
+| 3,600,000, likewise | Modelled | 5.5 | 8.6 | 11.0 |
+| 4,000,000 in two cells; every host uses both | Modelled | 7.2 | 12.0 | 11.2 |
+
+Two cells had twice the machines, hosts and programs. At 2,000,000 writes a second each node's machine is about 2.8 cores
+busy, and its busiest thread uses 0.6 of a core. Writes that wait together on one volume share an advance, so the
+hottest volumes send fewer requests than they make writes.
+
+On the same five machines, [etcd 3.5.16](../peers/etcd/README.md) with up to 128 writes in a transaction kept its p99 under
+10 ms at 35,000 writes a second (9.0 ms). It did not at 25,000, 50,000 or 70,000 (12.4, 16.8 and 20.5 ms), in one run of
+3 s each. So the cell's rate is between 40 and 57 times etcd's.
+
+### Faults at 400,000 writes a second
+
+Host disks were real, except in the last two rows. A power cut drops unsynced writes and closes no connection. In the
+second, third and fourth rows every 101st volume's history was also checked.
+
+| Fault | Longest wait | Worst second's p99 | Steady p99 |
+|---|---|---|---|
+| The Raft leader freezes, and later a gateway | 23 ms | 7.2 ms | 6.8 ms |
+| In turn: a node is cut off, has its disk capped, and hears nothing; a gateway is cut off and loses power; a node loses power | 28 ms | 9.7 ms | 7.5 ms |
+| A zone loses power and returns, with two nodes and 15,400 programs. The figures are for the other zones. | 25 ms | 11.2 ms | 7.5 ms |
+| Every node and host loses power | No write is served until a recovery | | |
+| Twenty hosts flood the mesh | 18 ms | 6.4 ms | 5.6 ms |
+| A node's host stops it for two thirds of the time | 21 ms | 8.3 ms | 5.6 ms |
+
+- In the second row the five longest waits were all spent in the host's own sync.
+- After the full power cut and a recovery, all 40,000 programs booted with every acked write.
+
+### Overload
+
+The cell was offered 4,000,000 writes a second for 4 s, with 2,000,000 before and after. It acked them all, partly because
+more writes then share an advance. Each second's p99 was 36 to 142 ms, and was back at 8.4 ms one second after the end.
+Relays hedged about 4% of the writes, and the largest node took 167 MiB. This has not been measured since relays got
+[their windows](../crates/host/src/design.md#overload).
+
+## On one machine
+
+These figures are from release 0.2. One 32-core AMD EPYC virtual machine can run five nodes, their gateways and all of Keyhold's programs, but it is then
+short of CPU time. The slowest writes wait mostly for a gateway to get a core, so give gateways and nodes cores of their
+own. No write failed in these runs, no promise was broken, and every volume booted again.
+
+```sh
+taskset -c 0-30 target/release/tallyguard bench workloads/keyhold.toml --mesh-cores 12 --gateways 8 --results out.json
+```
+
+The nodes really sync, and the hosts' disks are modelled. Two syncs and two round trips took 0.6 to 0.8 ms. Steady loads
+were measured for 3 to 6 s, and the fault workloads were cut to between a quarter and a half of their length. Ranges are
+over three runs. Half load is one run, with `--scale 0.5 --gateways 6`.
+
+| Workload | p99, ms | Longest wait, ms | Half load: p99; longest |
+|---|---|---|---|
+| `keyhold` | 15 to 31 | 39 to 64 | 4.3; 8 |
+| `one-node` | 21 to 86 | 57 to 170 | 6; 38 |
+| `two-nodes` | 22 to 111 | 46 to 211 | 9; 45 |
+| `gateways` | 32 to 42 | 134 to 278 | 11; 77 |
+| `restart` | 26 to 40 | 65 to 85 | 15; 60 |
+| `zone-outage` | 195 to 258 | 698 to 890 | |
+
+At full load a write costs 23 to 25 CPU-µs, gateways included, the largest node takes 81 MiB, and a restarted node votes
+within 0.31 s. An idle cell uses 0.27 of a core. A single volume takes 50,000 writes a second with a p99 of 2.7 ms.
+
+### Against release 0.4
+
+The two releases ran in turn, three times, on a machine of that kind. No call failed. The host withheld 1 to 10 s of CPU time from each run, but 69 s
+from this release's last. [The journal](one-batching-rule.md) has the trials, and [those on limited disks](node-log.md#a-whole-cell-on-limited-disks).
+
+| `keyhold.toml`, writes a second | Release | p50, ms | p99, ms | CPU-µs a write | `fleet_late_p99_ms` |
+|---|---|---|---|---|---|
+| 100,000 | 0.4 | 3.6, 3.5, 3.6 | 5.5, 5.8, 5.7 | 41, 39, 41 | 0.2 |
+| | This | 2.7, 2.4, 2.8 | 4.4, 4.1, 4.6 | 42, 39, 42 | 0.2 |
+| 400,000 | 0.4 | 5.4, 5.5, 6.7 | 42, 25, 51 | 23, 24, 24 | 8.2, 2.5, 7.6 |
+| | This | 4.9, 4.0, 6.6 | 13, 7.5, 21 | 24, 24, 23 | 0.9, 0.3, 1.5 |
+| 2,000,000, with `--host-disk none` | 0.4 | 6.2, 9.2, 9.1 | 12, 30, 18 | 4.7, 5.1, 4.9 | 0.6, 2.9, 1.9 |
+| | This | 5.5, 5.9, 39 | 14, 35, 287 | 5.3, 5.4, 5.0 | 0.7, 1.0, 141 |
+
+At 400,000, much of the gain in the p99 is the benchmark's own, whose fleet is now less late.
+
+One Rust program's lone put takes 1.11 ms, where it took 1.33, and a get 0.37 ms, where it took 0.43. These are from `scripts/bench-bindings --only lone`.
+
+### Moving volumes between cells
+
+`TMPDIR=/dev/shm cargo bench -p tallyguard --bench many_cells` runs 400,000 programs at 10,000 writes a second, on ten cells and an empty eleventh.
+These are three runs on 32 AMD EPYC cores. No write failed. The first run's host withheld 294 s of CPU time, and the others' under 9 s.
+
+| Command | Volumes | Moved a second | p99 of the volumes that stay, against just before | Slowest write of a moved volume |
+|---|---|---|---|---|
+| `cell rebalance` | 36,363 | 6,900, 7,400, 7,300 | 0.99, 1.69, 1.36 times | 26 ms |
+| `cell drain` | 36,364 | 7,000, 7,800, 7,400 | 1.67, 1.38, 1.17 times | 46 ms |
+| `cell retire` | 40,000 | 6,500, 7,100, 6,900 | 2.76, 1.83, 1.75 times | 68 ms |
+
+## Through each interface
+
+`scripts/bench-bindings` runs a Rust, a C and a Python program as enclaves on a `dev` mesh of five nodes, with real syncs on one disk.
+The things that are compared take turns in short bursts, and each figure is a median. Plain SQLite is a file on the same disk, with its rollback journal and `synchronous=FULL`.
+It is version 3.55 for Rust and 3.40 for C and Python. Sealed databases always use 3.55.
+
+The figures are release 0.3's unless they say otherwise, from one run on an otherwise idle 32-core AMD EPYC virtual machine, where a small put took 1.1 ms and a get 0.4 ms.
+
+### Keys and values
+
+Times are multiples of Rust's blocking call.
+
+| Value | Put from C | Put from Python | Get from C | Get from Python |
+|---|---|---|---|---|
+| 16 bytes | 0.99 | 1.00 | 1.04 | 1.05 |
+| 4 KiB | 1.01 | 1.01 | 1.02 | 1.00 |
+| 1 MiB | 1.04 | 1.02 | 1.15 | 1.39 |
+
+A large value is copied once more on its way to C, and twice more to Python.
+
+### Many callers
+
+Each of 64 callers reads a value and writes it back changed, again and again, on its own thread or all in one event loop. One caller makes 600 to 950 such transactions a second in any language.
+These are medians of three alternating bursts of 0.5 s. In brackets is the p99, as a multiple of one caller's median.
+
+| Interface | One value of 16 bytes | 20,000 of 16 bytes | 20,000 of 1.5 kB | 5,000 of 8 kB | 1,000 of 50 kB |
+|---|---|---|---|---|---|
+| Rust's threads, a second | 41,200 (2) | 35,800 (2) | 28,800 (4) | 15,400 (8) | 4,400 (35) |
+| Rust's loop, a second | 42,900 (2) | 40,900 (2) | 35,600 (4) | 19,700 (6) | 5,000 (19) |
+| C's threads, times Rust's | 0.99 (2) | 1.02 (2) | 0.95 (6) | 0.94 (9) | 1.09 (21) |
+| C's queue, times Rust's loop | 1.03 (2) | 1.00 (2) | 0.95 (4) | 0.97 (6) | 1.02 (22) |
+| Python's threads, times one caller | 35 (5) | 35 (5) | 26 (6) | 18 (7) | 7 (26) |
+| `asyncio`, times one caller | 44 (3) | 52 (2) | 36 (4) | 26 (6) | 8 (18) |
+
+In the last column the disk limits every language. Behind 64 HTTP clients on one key, Python serves about 32,000 a second from `asyncio`, and 4,300 from `ThreadingHTTPServer`, whose threads contend for the GIL.
+
+### The limiter over HTTPS
+
+`cargo bench --bench https_limiter -- 3` keeps 64 connections busy on that machine, with 20,000 accounts. It compares
+the limiter with the same server keeping its accounts in plain memory. These are the ranges of three runs of this release.
+
+| Guesses | A second, with no volume | A second | Ratio | p99, ms |
+|---|---|---|---|---|
+| Wrong, spread evenly | 39,500 to 44,000 | 18,200 to 20,400 | 0.41 to 0.48 | 5.2 to 5.9 |
+| Wrong, all at one account | 39,600 to 42,300 | 12,900 to 15,300 | 0.33 to 0.38 | 6.8 to 7.6 |
+| 90% right, which takes two writes | 38,200 to 40,600 | 13,100 to 13,200 | 0.32 to 0.34 | 6.8 to 6.9 |
+
+The server has one thread, which bounds the first column. The wait for a write bounds the second.
+
+### SQLite
+
+`scripts/bench-bindings --only targets` prints these. They are release 0.5's medians of three runs on a 32-core AMD EPYC virtual machine, with the worst run in brackets.
+The host withheld 0.1, 1.5 and 26 s of CPU from those runs, and a put took 1.1 to 3.2 ms.
+
+| | Rust | C | Python |
+|---|---|---|---|
+| One write, times a put | 1.04 (1.06) | 1.07 (1.08) | 1.06 (1.07) |
+| A query of one row, times a get | 1.07 (1.08) | 1.08 (1.09) | 1.03 (1.04) |
+| 10,000 rows by `executemany`, times a plain file | 1.33 (1.61) | 0.83 (0.93) | 0.65 (0.74) |
+| By `stage` | 1.31 (1.34) | 1.10 (1.13) | 0.71 (0.73) |
+| In a closure | 1.39 (1.42) | 1.14 (1.15) | 0.87 (0.88) |
+| 64 connections' lone writes a second, times one connection's | 15.7 (15.2) | 16.2 (15.8) | 11.9 (11.3) |
+| Their closures, likewise | 15.1 (14.0) | 15.1 (14.3) | 7.0 (6.4) |
+
+Each of the 64 connections adds one to any of 20,000 small rows, again and again. Loading `greenlet` does not change Python's ratios.
+Rust's and C's are from [the later runs](#against-release-04), in which they made 10,700 to 14,600 commits a second.
+
+Between `BEGIN` and `COMMIT`, each `execute` takes a round trip and holds the write lock meanwhile. So 64 connections make only about 550 such transactions a second,
+and a load by one `execute` for each row takes as long as that many gets. Use [`executemany`, `stage` or a closure](../docs/write/sqlite.md#what-is-confirmed-and-when).
