@@ -33,6 +33,7 @@ One machine has neither the cores for this load nor a network, so it leaves thes
 1. What do the write path's packets cost on a network? One cell at Keyhold's load runs in turn with release 0.4 and the skeleton, on 21 machines. Its p99 should be within 1.25 times the skeleton's.
 2. With ten cells, each gateway sends ten packets where it sent one. Is the p99 still within 1.25 times one cell's, and do a zone's power cut and a cell's recovery go as they did in the rehearsal? That takes about 100 machines.
 3. Does a cell with as few coordinators as possible still do well there, with 16 gateways and with 48? One node's packets could be the limit. That takes the first 21 machines again.
+4. Do the answers to the first, and the two faults, still hold once the write path and the log have had their last changes?
 
 ## One cell
 
@@ -72,3 +73,23 @@ The one cell was each time another of the ten, under `keyhold.toml` from the 32 
 - One cell lost power, and 12 s later `recover` took 2.9 s with the root keys at hand. Only that cell failed writes. All its 40,000 programs booted again with every acked write, on most bare machines within 1.8 s. Three overloaded ones took 6, 9 and 28 s.
 - No run broke a promise. The benchmark checked every answer and every volume, and `tallyguard check` also judged the histories of about 40.
 - In the second run of ten, one real machine did not start: it gave a leader half a second to answer while the others booted. It now asks again.
+
+## After the last changes
+
+Both were repeated at 74ad61f3, on new sets. First one cell, where no write failed:
+
+| In turn | The median machine's p50 | Its p99 | p99 of all writes | `fleet_late_p99_ms` |
+|---|---|---|---|---|
+| Release 0.4 | 7.2, 8.2, 7.7 | 13.2, 14.9, 13.7 | 23, 18, 18 | 2.3, 1.3, 1.3 |
+| 74ad61f3 | 7.3, 7.8, 7.2 | 13.9, 18.0, 14.8 | 30, 31, 16 | 4.0, 2.9, 1.1 |
+| The skeleton | 5.4, 5.5, 7.1 | 10.3, 11.2, 18.1 | | |
+
+**That misses the target**, at 1.35, 1.61 and 0.82 times the skeleton's p99, and is no better than release 0.4. The build from before few coordinators had met it on the first set.
+The cause was not found. The one node that we watched lost 0.4 to 1.6 cores to its host in these three runs, and at most 0.2 in 0.4's. A round that goes to a bare majority may feel
+such a node more. The next step is to run 67a716b6 and this build in turn, with `--breakdown`.
+
+Then the two faults, on ten cells, with no machine left out. Some had older processors.
+
+- While a zone lost power, none of 240,000,000 writes failed. But the p99 was 1.2 s, and 539 ms on the median machine. One cell fell behind, with a p50 of 188 ms and a longest wait of 4.2 s. We did not find out why.
+- A dead cell was recovered in 2.3 s, and only its own writes failed. Its 40,000 programs booted with every acked write, on 21 of the 24 bare machines within 2 s, and on two only after 29.
+- No promise was broken.
