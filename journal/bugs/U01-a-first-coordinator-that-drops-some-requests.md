@@ -1,0 +1,27 @@
+# A first coordinator that drops some requests delays more writes than one that stops
+
+Status: open, with no test yet
+Found by: the [second reading](../checks/second-reading-of-the-write-path.md) of ab172882
+
+**How it showed.** One gateway served 40 or 60 agents, each with one program that wrote about 45 times a second. A tap before the node with the first place
+dropped a share of its requests at random, and passed all else. For comparison, the taps hid every duty, so that the gateway took equal turns.
+Each figure is the longest wait in 6 s, in ms, on a machine that had other work. No write failed.
+
+| The node | Equal turns | Few coordinators |
+|---|---|---|
+| Sound | 9 | 7 |
+| Frozen | 16 | 15 |
+| Drops 10% | 117 | 403 |
+| Drops 20%, four times | 16, 15, 14, 402 | 402, 1,096, 245, 78 |
+| Drops 35% | 16 | 406 |
+| Drops 60% | 9 | 13 |
+
+In the seven runs with drops, 66 and 252 of about 100,000 writes waited over 50 ms. So few coordinators did not cause this, but they make it worse.
+With 12 agents, no write waited over 23 ms.
+
+**Cause, from reading.** A node that answers later requests is never ejected. Each host learns for itself to avoid it, from a copy that wins, and at first for only 50 ms.
+Those copies have the lowest claim on the hedge budget. Once that is spent, a dropped request must wait, and its host learns nothing.
+With one coordinator, every host's requests go back to that node whenever its spell ends.
+
+**A fix to try.** When copies of several hosts' overtaken requests win against one node, the relay should rank that node as `Preference::Slow` for a few seconds.
+One host must not be enough, since it could then steer the others' load.
