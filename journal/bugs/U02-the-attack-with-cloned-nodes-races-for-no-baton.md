@@ -8,6 +8,6 @@ So no keeper had to refuse a second one. The same held in 8 runs from before [T8
 The attack would most likely miss a keeper that gave a baton out twice. The simulator and the models plant that bug, as `KeeperKeepsTheBaton`.
 
 **The late launches also take votes.** The three rivals have no links to each other, so each finds room on the others' seats. In 38 of 63 runs, late launches replaced two of them.
-The attack then kills all the late launches at once, which leaves the cell no margin. If they ever replaced three, the cell would close and the attack would be inconclusive. No run did.
+So each is killed only when its seat is handed back, or three could close the cell.
 
-**A fix to try.** Hold each keeper's answer in its tap until both launches have asked. Kill each late launch only when its seat is handed back.
+**A fix to try.** Hold each keeper's answer in its tap until both launches have asked.

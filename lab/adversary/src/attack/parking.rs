@@ -66,8 +66,10 @@ pub fn clones(trial: &mut Trial) -> Result<String> {
     // The losers get time to take a baton too.
     std::thread::sleep(trial.timeout);
     let members = retry(LONG_WAIT, || resumed(&late))?;
-    drop(late);
-    for ((node, rival), copy) in mesh.nodes().iter().zip(rivals).zip(&copies) {
+    // A late launch may have won a vote by now, so these too stop one at a time.
+    let late = [None, None].into_iter().chain(late.into_iter().map(Some));
+    for (((node, rival), copy), late) in mesh.nodes().iter().zip(rivals).zip(&copies).zip(late) {
+        drop(late);
         hand_back(node, rival, copy)?;
     }
     mesh.await_keepers()?;

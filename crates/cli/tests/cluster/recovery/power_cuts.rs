@@ -60,7 +60,13 @@ fn a_cut_at_each_step_of_a_swap_loses_nothing() {
     let mesh = Local::with_slowable_disks(5);
     let nodes = mesh.local.nodes();
     let mut most_voters = 0;
-    for step in ["launched", "has the state", "votes", "is settled"] {
+    // A cut can come too late for the open swap, so that step is played until one falls in it.
+    for step in
+        ["launched", "has the state", "votes", "is settled"].into_iter().chain(["votes again"; 6])
+    {
+        if step == "votes again" && most_voters == 6 {
+            break;
+        }
         let load = load(&mesh);
         let leader = mesh.leader();
         let joiner = &nodes[(leader + 1) % nodes.len()];
@@ -73,7 +79,7 @@ fn a_cut_at_each_step_of_a_swap_loses_nothing() {
             match step {
                 "launched" => true,
                 "has the state" => status.view.is_some(),
-                "votes" => votes || status.view?.swap_is_open,
+                "votes" | "votes again" => votes || status.view?.swap_is_open,
                 _ => votes && status.view?.healthy,
             }
             .then_some(())

@@ -222,7 +222,8 @@ fn the_signers_are_told_that_the_next_cell_lacks_what_only_an_unmerged_copy_know
     operator.shell("mv other/cells/{main,lost}; tallyguard config merge other --trust --yes");
     assert_says(&operator.shell("tallyguard status"), &["revoke-machine host-2 --cell main"]);
     operator.shell("tallyguard order revoke-machine host-2 --yes");
-    assert!(!operator.shell("tallyguard status").contains("lacks"));
+    let status = operator.shell("tallyguard status");
+    assert!(!status.contains("the cell lacks") && !status.contains("may lack"), "{status}");
 }
 
 #[test]
