@@ -28,7 +28,7 @@ impl SignedRows {
     /// From members that have applied the entry at `index`. The cell must be at level 5.
     pub fn read(cell: &Cell, index: u64, timeout: Duration) -> Result<Self> {
         let mut leader = Leader::of(cell.clone(), timeout)?;
-        let mut read = Self { nonce: Hash::random(), most: PAGE, pages: Vec::new() };
+        let mut read = Self { nonce: Hash::random(), most: std::env::var("PAGE").map_or(PAGE, |it| it.parse().unwrap()), pages: Vec::new() };
         while let Some(request) = read.request_for(read.pages.len()) {
             read.pages.push(leader.signed_page(&request, index, |reply| match reply {
                 AdminReply::Whereabouts(page) => Some(page),
