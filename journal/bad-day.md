@@ -80,3 +80,44 @@ The price is three stalls each minute, which runs this short do not show. At 1,6
 With 10 ms between zones, a frozen voter's requests each waited until they were late themselves, and the p99.9 of `far-zone-freeze.toml` had risen from 31 to 41 ms.
 Now the first late request has the relay probe a node that has gone quiet. If that probe is missed too, all that the node holds is copied. Gateways get no such probe, since that fed the storms,
 and nor do cells that answer within 7 ms. On the made-up clock, with 20 ms between zones, 1,358 writes then took 75 ms or more, against 3,654. The longest wait is the same.
+
+## The result
+
+6a5e1a70 ran `tallyguard bench workloads/bad-day.toml` once, with no flag that changes the run: 118 million writes in ten minutes, on a virtual AMD machine of 32 cores. The host withheld 7.5 s, and the fleet was 0.2 ms late at its p99.
+
+| Failed calls | p50 ms | p99 | p99.9 | p99.999 | Longest | Slowest rejoin |
+|---|---|---|---|---|---|---|
+| 0 | 2.9 | 5.3 | 10.6 | **59, so 50 is missed** | 82 | 1.7 s |
+
+5,852 writes took over 50 ms, where 1,184 may. Of those, 5,818 came in one second, at 449.9 s, ten seconds after a pause had ended. The benchmark's own syncs stalled for 44 ms then. **Why the disk stalled is not known**, since this run
+was not traced. It may be the host's disk, or ours. The other 34 took up to 55 ms, three seconds after two nodes had returned on old disks, and the disk stalled for 23 ms then too.
+
+| The longest wait, ms, in the 20 s of each fault | | | |
+|---|---|---|---|
+| The leader is killed | 28 | 12 | 12 |
+| A follower pauses | 16 | 13 | **82** |
+| A gateway is killed | 21 | 21 | 25 |
+| A follower returns on an empty disk | 15 | 12 | 29 |
+| A thousand clones | 16 | 16 | 28 |
+| Two nodes pause | 21 | 17 | 15 |
+| A gateway stutters | 37 | 22 | 21 |
+| 7,500 programs crash | 24 | 19 | 28 |
+| Two nodes return on old disks | 18 | 18 | **55** |
+| Programs pause | 15 | 14 | 12 |
+
+Before the first fault one write took 38 ms.
+
+Each fault workload ran once with cda02ae and then once with 6a5e1a70, with a warm-up of 3 s and the fleet's `GLIBC_TUNABLES`. No call failed, and the host withheld under 4 s from any pair.
+Each release has its own benchmark, so where 0.4's fleet was late, much of the gain is the benchmark's. The other fault workloads were not run.
+
+| Workload | `--scale` | Longest wait, ms: 0.4 | Now | p99.9: 0.4 | Now | Fleet late at p99: 0.4 | Now |
+|---|---|---|---|---|---|---|---|
+| `failover` | 1 | 237 | 55 | 158 | 11 | 54 | 0.3 |
+| `zone-outage` | 0.25 | 147 | 23 | 66 | 7.4 | 0.8 | 0.3 |
+| `two-nodes` | 0.25 | 72 | 17 | 47 | 7.6 | 2.0 | 0.2 |
+| `gateways` | 0.25 | 45 | 38 | 24 | 18 | 0.8 | 0.3 |
+| `stutter` | 0.25 | 33 | 20 | 21 | 13 | 0.3 | 0.2 |
+| `restart` | 0.25 | 23 | 12 | 15 | 7.5 | 0.3 | 0.2 |
+| `far-zone-freeze` | 0.1 | 111 | 64 | 92 | 46 | 22 | 0.3 |
+
+The last row does not show that the far zones' loss is mended. Its 31 and 41 ms were at half this load, and 0.4's fleet was late here. With one coordinator, a frozen voter also holds more of the writes.
