@@ -32,7 +32,7 @@ impl Doubling {
     }
 
     pub fn affords(&self, size: u64) -> bool {
-        size <= SMALL || self.last_end >= self.thrifty_until
+        tallyguard_mesh::knob(1, 0) == 1 || size <= SMALL || self.last_end >= self.thrifty_until
     }
 
     /// Takes every write and sync. `doubled` is the size of its second copy, if it has one.
