@@ -116,3 +116,13 @@ The quieter trials above say more, though they did not have the final constants 
 - **Full:** at best 0.86 of the earlier build, so about 0.8 of 0.4. **Missed.** What is left is the gateways' kernel time and a full machine.
 - **2,000,000 a second:** a p99 of 8 to 12 ms in slots of 0.3 s with most settings, but 18 ms over that whole run. **Missed.**
 - A small load across far zones costs about a quarter **more** processor time. We have not traced that. The quicker beat and the polling for lone calls are the suspects.
+
+## Again, on a quiet host
+
+ea9a7ce0 and cda02ae then ran the first three commands in turn, three times. [The manual](../docs/understand/performance.md#on-one-machine) has each run. These are the ratios of the medians.
+
+| Load | p50 | p99 | CPU a write | Verdict |
+|---|---|---|---|---|
+| Quarter | 0.55 | 0.54 | 0.96 | Met |
+| Full | 0.61 | 0.25 | 1.01 | The median is **missed**. The p99 is met, but 0.4's fleet was 1 to 6 ms late. |
+| 2,000,000 a second | 0.53 | 0.55 | 1.12 | A p99 of 8.3, 8.8 and 10.6 ms, so met in two runs of three |
