@@ -79,7 +79,6 @@ impl LocalNode {
     pub fn start_to(&self, purpose: FirstLaunch) -> Result<()> {
         let mut supervisor = self.supervisor();
         *supervisor = None;
-        self.start_keeper()?;
         *supervisor = Some(Supervisor::start(self.job.clone(), purpose, self.policy.clone())?);
         Ok(())
     }

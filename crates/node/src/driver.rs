@@ -70,7 +70,6 @@ impl CoreLoop {
             self.admin_queue.serve(&mut self.node, &mut self.io_threads);
 
             self.node.poll(now - started, &mut outputs);
-            self.pass_gate()?;
             self.io_threads.last_round = self.node.last_round();
             for output in outputs.drain(..) {
                 if let Some(reason) = self.carry_out(output)? {

@@ -119,11 +119,9 @@ impl Appender {
                 self.last_size = self.encode(records);
                 if self.last_size <= self.sizes.largest_doubled {
                     self.write_twice()?;
-                    self.note.add_frame(&self.contents);
                     self.is_closed = false;
                 } else {
                     self.write_once()?;
-                    self.note.add_frame(&self.contents);
                     self.close()?;
                 }
             }
