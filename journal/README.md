@@ -73,6 +73,9 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Hedging](hedging.md) | How does a relay get round a failure in milliseconds, and not feed an overload? |
 | | [Transport](transport.md) | TCP or batched datagrams? |
 | | [Gateways' turns](gateway-turns.md) | How often should a gateway wake and send? |
+| | [A fixed beat](relay-beat.md) | What does a packet cost a gateway, and how long should it gather one? |
+| | [Hedging storms](hedging-storms.md) | Where do a bad day's longest waits come from? |
+| | [Relays and many cells](relays-and-cells.md) | How does a relay follow its config, and keep a dead cell from costing the others? |
 | | [Short replies](short-replies.md) | Must an ack repeat its request? |
 | Machines | [The stand-in enclave](stand-in-enclave.md) | How are keys kept from the host with no hardware? |
 | | [The node's image](node-image.md) | How is the measured code kept small, static and reproducible, with one `cargo build`? |

@@ -1,5 +1,7 @@
 # How often a gateway wakes and sends
 
+**Partly replaced** by [a fixed beat](relay-beat.md).
+
 ## The problem
 
 With [datagrams](transport.md), Keyhold's load still cost the gateways 14 µs a write, and nodes and gateways together 0.87 times what they did in 0.2. The target is 0.6, with a p99 no worse.

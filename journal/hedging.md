@@ -1,5 +1,7 @@
 # Hedging
 
+**Partly replaced** by [one rule for hedging](hedging-storms.md).
+
 ## The problem
 
 Any voter can ack, so a failed node or gateway costs only the time that a relay takes to go elsewhere. Probes took 140 ms to give up on a silent

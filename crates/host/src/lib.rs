@@ -23,3 +23,8 @@ pub use error::RelayError;
 pub use relay::RelayKind;
 pub use server::{RelayServer, Reloader, RunningRelay};
 pub use settings::{RelaySettings, Upstreams};
+
+pub(crate) fn knob(n: usize, default: u64) -> u64 {
+    static K: std::sync::LazyLock<Vec<u64>> = std::sync::LazyLock::new(|| std::env::var("KNOBS").unwrap_or_default().split_whitespace().map(|it| it.parse().unwrap()).collect());
+    K.get(n).copied().unwrap_or(default)
+}

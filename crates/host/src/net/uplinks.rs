@@ -59,7 +59,7 @@ impl Uplink {
         Self {
             wanted: match (kind, role) {
                 (_, UpstreamRole::Node { .. }) => Some(SHORT_REPLIES_WANTED),
-                (RelayKind::Agent, UpstreamRole::Gateway) => Some(DATAGRAMS_WANTED),
+                (RelayKind::Agent, UpstreamRole::Gateway) => Some(DATAGRAMS_WANTED).filter(|_| crate::knob(2, 1) == 1),
                 // A gateway has enough requests to fill packets.
                 (RelayKind::Gateway, UpstreamRole::Gateway) | (_, UpstreamRole::Vacant) => None,
             },

@@ -215,7 +215,7 @@ impl CellRoute {
         let near = paths().filter(|path| {
             class(path) == first && distance(path).is_none_or(|it| is_near(it, nearest))
         });
-        let had_its_turn = |path: &Path| !is_gateway(path) && path.link < self.turn;
+        let had_its_turn = |path: &Path| !is_gateway(path) && path.link < self.turn && crate::knob(5, 0) == 0;
         let order =
             |path: &&Path| (path.is_suspect(now), rank(path), had_its_turn(path), path.link);
         Some(near.min_by_key(order)?.link)

@@ -387,7 +387,7 @@ impl Relay {
     /// that writes need.
     fn watch(&mut self, slot: usize, link: LinkId, now: Instant) {
         let PendingRequest { kind, route, client, .. } = *self.table.get(slot);
-        if kind == Kind::Request
+        if kind == Kind::Request && crate::knob(3 + usize::from(self.kind == RelayKind::Gateway), 1) == 1
             && !self.table.is_booting(client)
             && self.table.may_copy(slot)
             && let Some(path) = self.routes.path(route, link)

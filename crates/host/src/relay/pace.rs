@@ -33,8 +33,8 @@ impl Pace {
     /// Whether packets may leave now.
     pub fn release(&mut self, in_flight: u32, now: Instant) -> bool {
         let elapsed = now - self.beat_at;
-        if elapsed >= SHORTEST_BEAT {
-            let is_thick = LONGEST_BEAT * self.since_beat >= FEW * elapsed.max(LONGEST_BEAT);
+        if elapsed >= Duration::from_micros(crate::knob(0, 600)) {
+            let is_thick = Duration::from_micros(crate::knob(1, 1000)) * self.since_beat >= FEW * elapsed.max(Duration::from_micros(crate::knob(1, 1000)));
             *self = Self { beat_at: now, since_beat: 0, is_thick };
         }
         self.beat_at == now || self.held_until(in_flight).is_none()
@@ -42,7 +42,7 @@ impl Pace {
 
     /// When the next packets must leave. None if they need not wait.
     pub fn held_until(&self, in_flight: u32) -> Option<Instant> {
-        (self.is_thick && in_flight >= FEW).then(|| self.beat_at + LONGEST_BEAT)
+        (self.is_thick && in_flight >= FEW).then(|| self.beat_at + Duration::from_micros(crate::knob(1, 1000)))
     }
 }
 
@@ -76,13 +76,13 @@ mod tests {
     #[test]
     fn the_last_request_of_a_burst_leaves_on_the_beat_and_the_next_does_not_wait() {
         let start = Instant::now();
-        let (mut pace, beat) = (Pace::new(start), start + SHORTEST_BEAT);
+        let (mut pace, beat) = (Pace::new(start), start + Duration::from_micros(crate::knob(0, 600)));
         (0..100).for_each(|_| pace.count_request());
         assert!(pace.release(100, beat));
         pace.count_request();
-        assert!(!pace.release(100, beat + SHORTEST_BEAT / 2));
-        assert_eq!(pace.held_until(100), Some(beat + LONGEST_BEAT));
-        assert!(pace.release(100, beat + LONGEST_BEAT));
+        assert!(!pace.release(100, beat + Duration::from_micros(crate::knob(0, 600)) / 2));
+        assert_eq!(pace.held_until(100), Some(beat + Duration::from_micros(crate::knob(1, 1000))));
+        assert!(pace.release(100, beat + Duration::from_micros(crate::knob(1, 1000))));
         assert_eq!(pace.held_until(100), None);
     }
 }
