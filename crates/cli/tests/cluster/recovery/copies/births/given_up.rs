@@ -224,6 +224,9 @@ fn the_signers_are_told_that_the_next_cell_lacks_what_only_an_unmerged_copy_know
     operator.shell("tallyguard order revoke-machine host-2 --yes");
     let status = operator.shell("tallyguard status");
     assert!(!status.contains("the cell lacks") && !status.contains("may lack"), "{status}");
+    crate::support::eventually("the supervisors have seen the charter", || {
+        (!operator.shell("tallyguard status").contains("lacks")).then_some(())
+    });
 }
 
 #[test]
