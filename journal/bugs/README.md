@@ -13,6 +13,6 @@ expected to fail. All reviews and tests were done by models.
 | D | One host, a minority or a local user does more harm than by stopping |
 | E | Checks that miss what they should catch |
 | F to M | Whatever testers found while those were being fixed, of any kind |
-| N to U | Those of release 0.4, and of the work since |
+| N to V | Those of release 0.4, and of the work since |
 
 P1 to P90 are [the promises](../checks/promises.md), and [`checks`](../checks) has each check's verdicts on them.

@@ -1,13 +1,15 @@
-# The benchmark's bare sessions call a recovery a broken promise
+# The benchmark's bare sessions called their own unanswered claim a broken promise
 
-Status: open
-Found by: the eleventh check, which recovered a cell under `bench --mesh --host-disk none`
+Status: fixed
+Found by: the eleventh check, which recovered a cell three times under `bench --mesh --host-disk none`
 
-**How it shows.** The benchmark reported "broken promise: program 20: it has written up to 16892, needed 16825". The head that it was given had the digest of write 16847, so nothing was lost.
+**How it showed.** The benchmark reported "broken promise: program 20: it has written up to 16892, needed 16825". The head that it was given had the digest of write 16847, so nothing was lost.
+Its epoch and counter were the first of generation 2, and it had no owner.
 
-**Cause.** A recovery gives each record a new epoch and counter. The check of a later head demands the session's own. It is a false alarm only if a recovery that the workload did not plan
-ends before that check.
+**A wrong guess.** We first wrote that a recovery gives each record a new epoch, and planned to accept any digest from the last acked write to the last sent. But a recovery only clears the owner. That fix would have hidden a stranger's claim.
 
-**Fix, not made.** In a later generation, accept the digest of any write from the last acked to the last sent. That loosens a check which has just failed, so it needs a second reader.
+**Cause.** Only a claim makes such an epoch. After one recovery the session claimed its volume, and the cell stopped before the answer came. The next recovery kept that claim, and the session had forgotten making it.
 
-**Test.** `known_issue_a_recovered_head_with_the_last_acked_write_passes`
+**Fix.** The session remembers a claim that has had no answer. A later head may be exactly that claim, in a newer generation, or what it could be before.
+
+**Test.** `a_later_head_may_show_a_claim_whose_answer_a_recovery_cut_off`

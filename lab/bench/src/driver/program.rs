@@ -22,6 +22,8 @@ pub struct Program {
     /// Where its last claim put the counter, and at which digest.
     epoch: u64,
     claimed: Digest,
+    /// The digest of a claim that has had no answer. A recovery can keep such a claim, or drop it.
+    claim_in_doubt: Option<Digest>,
     /// The highest counters that it has taken, that it has sent, and that have been acked.
     taken: u64,
     sent: u64,
@@ -50,6 +52,7 @@ impl Program {
             holds_write: false,
             epoch: 0,
             claimed: Digest::EMPTY,
+            claim_in_doubt: None,
             taken: 0,
             sent: 0,
             acked: 0,
@@ -101,6 +104,9 @@ impl Program {
     }
 
     pub fn seal_next(&mut self, command: Command, out: &mut Vec<u8>) -> Sealed {
+        if let Command::Claim { digest, .. } = command {
+            self.claim_in_doubt = Some(digest);
+        }
         self.serial += 1;
         let serial = self.serial;
         Sealed { serial, command, mac: self.session().seal_request(serial, command, out) }
@@ -126,9 +132,13 @@ impl Program {
         if epoch <= self.sent || self.stopped_at.is_some() && !is_new_generation {
             return Err(format!("a claim got counter {epoch}, although it had used {}", self.sent));
         }
-        [self.epoch, self.taken, self.sent, self.acked] = [epoch; 4];
-        self.claimed = digest;
+        self.count_from(epoch, digest);
         self.hear(request, frame)
+    }
+
+    fn count_from(&mut self, epoch: u64, digest: Digest) {
+        [self.epoch, self.taken, self.sent, self.acked] = [epoch; 4];
+        (self.claimed, self.claim_in_doubt) = (digest, None);
     }
 
     /// Checks the reply to a write or a read of the volume's owner.
@@ -147,8 +157,12 @@ impl Program {
     }
 
     /// Checks the head that a later launch is given, which must show every acked write.
-    pub fn hear_later_head(&self, request: Sealed, frame: &[u8]) -> Result<Record, String> {
+    pub fn hear_later_head(&mut self, request: Sealed, frame: &[u8]) -> Result<Record, String> {
         let record = self.record_in(request, frame)?;
+        let is_new_generation = generation_of(record.epoch) > generation_of(self.epoch);
+        if let Some(digest) = self.claim_in_doubt.filter(|_| is_new_generation) {
+            self.count_from(record.epoch, digest);
+        }
         self.check(&record, self.acked).map(|()| record)
     }
 
@@ -183,7 +197,7 @@ mod tests {
     use tallyguard_protocol::frame::{Caller, SessionRoot};
     use tallyguard_protocol::ids::{MachineTag, OwnerId, ProgramId, VolumeId};
     use tallyguard_protocol::keys::{CellSecret, Secret};
-    use tallyguard_protocol::record::Sender;
+    use tallyguard_protocol::record::{GENERATION_SHIFT, Sender};
 
     const OWNER: OwnerId = OwnerId([1; 16]);
     const CLAIMED: Record =
@@ -202,6 +216,21 @@ mod tests {
         (sealed, reply)
     }
 
+    fn owner(cell: &SessionRoot) -> Program {
+        let mut program = Program::new(3, Home { host: 0, cell: 0 });
+        program.session = Some(cell.session(Caller {
+            volume: VolumeId([2; 16]),
+            sender: Sender { owner: OWNER, security_version: 1, native: true },
+            machine: MachineTag([3; 8]),
+            program: ProgramId::new("test"),
+            signer_serial: 1,
+        }));
+        let claim = Command::Claim { epoch: 0, digest: Digest::EMPTY };
+        let (request, frame) = reply(cell, &mut program, claim, CLAIMED);
+        program.hear_claim(request, &frame).unwrap();
+        program
+    }
+
     #[test]
     fn writes_past_the_window_wait_for_an_ack() {
         let mut program = Program::new(3, Home { host: 0, cell: 0 });
@@ -215,28 +244,33 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it has written up to")]
-    fn known_issue_a_recovered_head_with_the_last_acked_write_passes() {
-        let mut program = Program::new(3, Home { host: 0, cell: 0 });
-        (program.sent, program.acked) = (7, 7);
-        let head = Record { counter: 1 << 60, epoch: 1 << 60, ..Record::UNBORN };
-        program.check(&Record { digest: program.digest_at(7), ..head }, program.acked).unwrap();
+    fn a_later_head_may_show_a_claim_whose_answer_a_recovery_cut_off() {
+        const EPOCH: u64 = 1 << GENERATION_SHIFT;
+        let cell = SessionRoot::new(&CellSecret::new(Secret::random()));
+        let dropped = Record { owner: None, ..CLAIMED };
+        let kept = Record { counter: EPOCH, epoch: EPOCH, ..dropped };
+        for (has_claimed, head, is_right) in [
+            (true, kept, true),
+            (true, dropped, true),
+            (false, kept, false),
+            (true, Record { digest: Digest([7; 32]), ..kept }, false),
+            (true, Record { counter: EPOCH + 1, ..kept }, false),
+            (true, Record { counter: 200, epoch: 200, ..kept }, false),
+        ] {
+            let mut program = owner(&cell);
+            if has_claimed {
+                let claim = Command::Claim { epoch: CLAIMED.epoch, digest: CLAIMED.digest };
+                program.seal_next(claim, &mut Vec::new());
+            }
+            let (request, frame) = reply(&cell, &mut program, Command::Head, head);
+            assert_eq!(program.hear_later_head(request, &frame).is_ok(), is_right, "{head:?}");
+        }
     }
 
     #[test]
     fn only_the_right_record_under_the_right_mac_is_an_ack() {
         let cell = SessionRoot::new(&CellSecret::new(Secret::random()));
-        let mut program = Program::new(3, Home { host: 0, cell: 0 });
-        program.session = Some(cell.session(Caller {
-            volume: VolumeId([2; 16]),
-            sender: Sender { owner: OWNER, security_version: 1, native: true },
-            machine: MachineTag([3; 8]),
-            program: ProgramId::new("test"),
-            signer_serial: 1,
-        }));
-        let claim = Command::Claim { epoch: 0, digest: Digest::EMPTY };
-        let (request, frame) = reply(&cell, &mut program, claim, CLAIMED);
-        program.hear_claim(request, &frame).unwrap();
+        let mut program = owner(&cell);
 
         let intent = Intent { at: Default::default(), late: Default::default(), is_write: true };
         program.take_write(intent);
