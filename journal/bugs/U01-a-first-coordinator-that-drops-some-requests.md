@@ -1,6 +1,6 @@
 # A first coordinator that drops some requests delays more writes than one that stops
 
-Status: open, with no test yet
+Status: fixed
 Found by: the [second reading](../checks/second-reading-of-the-write-path.md) of ab172882
 
 **How it showed.** One gateway served 40 or 60 agents, each with one program that wrote about 45 times a second. A tap before the node with the first place
@@ -23,5 +23,7 @@ With 12 agents, no write waited over 23 ms.
 Those copies have the lowest claim on the hedge budget. Once that is spent, a dropped request must wait, and its host learns nothing.
 With one coordinator, every host's requests go back to that node whenever its spell ends.
 
-**A fix to try.** When copies of several hosts' overtaken requests win against one node, the relay should rank that node as `Preference::Slow` for a few seconds.
-One host must not be enough, since it could then steer the others' load.
+**Fix.** When copies of three clients' overtaken requests win against one node within a second, the relay ranks that node as `Preference::Slow` for 3 s.
+One host is not enough, since it could then steer the others' load. The rank counts only while the other near nodes can carry the cell's load.
+
+**Test.** `a_first_coordinator_that_drops_some_requests_is_passed_over_until_it_mends`, in `crates/host/tests/relay/coordinators.rs`.

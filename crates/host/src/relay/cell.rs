@@ -217,7 +217,7 @@ impl CellRoute {
         let near = SmallVec::<[&Path; 8]>::from_iter(paths().filter(|path| {
             class(path) == first && distance(path).is_none_or(|it| is_near(it, nearest))
         }));
-        let coordinators = Coordinators::among(near.iter().copied(), links);
+        let coordinators = Coordinators::among(near.iter().copied(), links, now);
         let had_its_turn = |path: &Path| !is_gateway(path) && path.link < self.turn;
         let order = |path: &&Path| {
             let preference = coordinators.preference(path, links, now);

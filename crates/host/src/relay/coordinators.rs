@@ -18,6 +18,7 @@ pub(super) enum Preference {
     /// It gets one request, since a slow coordinator shows only beside a quicker one.
     Untimed,
     Place(u8),
+    /// It is much slower than another, or drops requests, and the others can carry the load.
     Slow,
 }
 
@@ -28,14 +29,18 @@ pub(super) struct Coordinators {
 }
 
 impl Coordinators {
-    pub fn among<'a>(near: impl Iterator<Item = &'a Path> + Clone, links: &[Upstream]) -> Self {
+    pub fn among<'a>(
+        near: impl Iterator<Item = &'a Path> + Clone,
+        links: &[Upstream],
+        now: Instant,
+    ) -> Self {
         let quickest = near.clone().map(Path::mean).filter(|mean| !mean.is_zero()).min();
         let mut chosen = Self { last_needed: u8::MAX, quickest };
         let (mut load, mut places) = (0, 0u64);
         for path in near {
             let duty = links[path.link].duty;
             load += u32::from(duty.load);
-            places |= u64::from(!chosen.is_slow(path)) << duty.place.min(LAST_PLACE);
+            places |= u64::from(!chosen.is_slow(path, now)) << duty.place.min(LAST_PLACE);
         }
         let further = load / EASY_LOAD;
         if further >= places.count_ones() {
@@ -49,14 +54,15 @@ impl Coordinators {
     pub fn preference(&self, path: &Path, links: &[Upstream], now: Instant) -> Preference {
         if self.last_needed < u8::MAX && path.needs_timing(now) {
             Preference::Untimed
-        } else if self.is_slow(path) {
+        } else if self.is_slow(path, now) {
             Preference::Slow
         } else {
             Preference::Place(links[path.link].duty.place.max(self.last_needed))
         }
     }
 
-    fn is_slow(&self, path: &Path) -> bool {
-        self.quickest.is_some_and(|quickest| is_much_slower(path.mean(), quickest))
+    fn is_slow(&self, path: &Path, now: Instant) -> bool {
+        self.quickest
+            .is_some_and(|it| is_much_slower(path.mean(), it) || path.drops.are_common(now))
     }
 }

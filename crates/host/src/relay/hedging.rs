@@ -342,6 +342,7 @@ impl Relay {
         if path.has_answered_since(sent) {
             // A gateway is often held up by one of its nodes, and deals with that itself.
             if is_node {
+                path.drops.note(*client, now);
                 self.distrust.of_mut(*client).blame(link, Offence::Refusal, sent, now);
             }
         } else if !path.is_ejected() && (was_late || !is_slow_too) {

@@ -15,6 +15,7 @@ mod coordinators;
 mod counts;
 mod distance;
 mod distrust;
+mod drops;
 mod ejection;
 mod hedging;
 mod hellos;

@@ -1,5 +1,6 @@
 //! One link's record with one cell: what it owes, and how late it is.
 
+use super::drops::DroppedRequests;
 use super::ejection::{PathStanding, TrialResult};
 use super::latency::{FRESH_FOR, Latency, margin};
 use super::table::SentRequest;
@@ -35,6 +36,7 @@ pub(super) struct Path {
     pub link: LinkId,
     pub window: RequestWindow,
     pub standing: PathStanding,
+    pub drops: DroppedRequests,
     /// When it last failed to answer a copy first. Others get the next ones.
     pub outrun_at: Option<Instant>,
     /// It has turned a request away, and has not replied since.
@@ -62,6 +64,7 @@ impl Path {
             link,
             window: RequestWindow::new(role),
             standing: PathStanding::default(),
+            drops: DroppedRequests::default(),
             outrun_at: None,
             is_refusing: false,
             expected: FIRST_TIMEOUT * 9 / 10,

@@ -92,3 +92,20 @@ fn a_first_coordinator_that_has_always_been_slow_is_passed_over() {
     network.run(ms(100));
     assert_eq!(shares_by_place(&mut network), [0, 100, 0, 0, 0]);
 }
+
+#[test]
+fn a_first_coordinator_that_drops_some_requests_is_passed_over_until_it_mends() {
+    for percent in [2, 10, 20, 35] {
+        for rate in [2500, GATEWAY_RATE] {
+            let mut network = light_cell(rate);
+            network.ends.upstreams[ORDER[0]].dropped_percent = percent;
+            network.run(ms(8000));
+            let longest = network.wait_at(1.0);
+            assert!(longest <= ms(30), "{percent}% of {rate} a second: {longest:?}");
+
+            network.ends.upstreams[ORDER[0]].dropped_percent = 0;
+            network.run(ms(3000));
+            assert_eq!(shares_by_place(&mut network), [100, 0, 0, 0, 0]);
+        }
+    }
+}

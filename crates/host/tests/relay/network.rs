@@ -29,6 +29,8 @@ pub struct Upstream {
     /// Requests wait for each other this long, so it sets the capacity.
     pub work: Duration,
     pub frozen: bool,
+    /// It never answers this many of every hundred requests.
+    pub dropped_percent: u64,
     pub linked: bool,
     pub requests: u64,
     pub packets: u64,
@@ -208,6 +210,9 @@ impl Network {
                 continue;
             }
             upstream.requests += 1;
+            if upstream.requests * 37 % 100 < upstream.dropped_percent {
+                continue;
+            }
             upstream.busy_until = upstream.busy_until.max(elapsed) + upstream.work;
             let takes = if is_boot { BOOT_TAKES } else { upstream.service + jitter };
             let due = upstream.busy_until + upstream.round_trip + takes;
