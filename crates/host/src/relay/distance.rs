@@ -12,6 +12,9 @@ const SAMPLES: usize = 8;
 const FIRST_GAP: Duration = Duration::from_millis(10);
 /// These probes also show whether the far end of an idle link has lost power.
 const LONGEST_GAP: Duration = Duration::from_secs(2);
+/// Each relay's is shorter by up to this. Otherwise agents that have dialled together, as after a
+/// gateway's restart, would probe together for ever.
+const SCATTER: Duration = Duration::from_millis(400);
 
 /// Whether `distance` is about as short as `nearest`.
 pub(super) fn is_near(distance: Duration, nearest: Duration) -> bool {
@@ -26,10 +29,18 @@ pub(super) struct Distance {
     /// The probe that is being timed.
     timed: Option<(u64, Instant)>,
     gap: Duration,
+    scatter: Duration,
     next_probe: Option<Instant>,
 }
 
 impl Distance {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            scatter: SCATTER * (seed.wrapping_mul(0x9e37_79b9) % 1000) as u32 / 1000,
+            ..Self::default()
+        }
+    }
+
     /// None until a probe has come back with its tag.
     pub fn get(&self) -> Option<Duration> {
         self.shortest
@@ -46,10 +57,10 @@ impl Distance {
         if self.next_probe.is_some_and(|due| now < due) {
             return self.last_tag;
         }
-        if self.timed.is_none_or(|(_, sent)| sent + LONGEST_GAP <= now) {
+        if self.timed.is_none_or(|(_, sent)| sent + LONGEST_GAP <= now + self.scatter) {
             self.timed = Some((self.last_tag, now));
         }
-        self.gap = (2 * self.gap).clamp(FIRST_GAP, LONGEST_GAP);
+        self.gap = (2 * self.gap).clamp(FIRST_GAP, LONGEST_GAP - self.scatter);
         self.next_probe = Some(now + self.gap);
         self.last_tag
     }

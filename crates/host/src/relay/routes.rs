@@ -1,6 +1,7 @@
 //! A relay's upstream links and the cells behind them: dialling, probing and what clients are told.
 
 use super::cell::CellRoute;
+use super::distance::Distance;
 use super::distrust::Distrust;
 use super::holding::{Holding, is_sure};
 use super::pace::Pace;
@@ -43,6 +44,7 @@ pub(super) struct Routes {
     announce_at: Option<Instant>,
     next_responder: usize,
     changed: bool,
+    seed: u64,
 }
 
 impl Routes {
@@ -58,6 +60,7 @@ impl Routes {
             announce_at: None,
             next_responder: seed as usize,
             changed: true,
+            seed,
         }
     }
 
@@ -73,6 +76,7 @@ impl Routes {
             self.unnamed.push(cell);
         }
         self.links[link] = Upstream::new(role);
+        self.links[link].distance = Distance::new(self.seed);
     }
 
     /// The link must owe nothing. A cell that no other link has named is forgotten.

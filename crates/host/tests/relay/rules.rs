@@ -2,7 +2,7 @@
 
 use crate::rig::Rig;
 use crate::{FOLLOWS, NORTH, SOUTH, leads};
-use tallyguard_host::relay::{CELL_ROOM, CLIENT_ROOM, LIFETIME, UpstreamRole};
+use tallyguard_host::relay::{CELL_ROOM, CLIENT_ROOM, LIFETIME, Relay, RelayKind, UpstreamRole};
 use tallyguard_protocol::envelope::Kind::{Busy, Hello, Redirect, Reply, Request, Welcome};
 use tallyguard_protocol::envelope::{Envelope, RoutingHint};
 use tallyguard_protocol::ids::Route;
@@ -366,4 +366,21 @@ fn a_copy_is_still_hedged_once_its_first_link_has_given_the_request_up() {
     rig.respond(0, |_| Redirect);
     rig.wait(15);
     assert_eq!(rig.held()[2], 1);
+}
+
+#[test]
+fn agents_that_start_together_do_not_go_on_probing_together() {
+    let mut probes_by_tenth = [0; 20];
+    for seed in 0..40 {
+        let mut rig = Rig::unlinked(&[(UpstreamRole::Gateway, &[(NORTH, leads(0))])]);
+        rig.relay = Relay::new(RelayKind::Agent, &[UpstreamRole::Gateway], seed, rig.now);
+        rig.wait(15_000);
+        for probes in &mut probes_by_tenth {
+            rig.far(0).probes = 0;
+            rig.wait(100);
+            *probes += rig.far(0).probes;
+        }
+    }
+    assert!(probes_by_tenth.iter().sum::<u32>() >= 40, "{probes_by_tenth:?}");
+    assert!(probes_by_tenth.iter().all(|&probes| probes <= 8), "{probes_by_tenth:?}");
 }
