@@ -194,7 +194,7 @@ groups:
           description: >-
             Volumes have left one cell, and the other has not confirmed them. They are out of service, and the old
             cell's voters log why.
-          runbook: docs/operate/runbooks.md#move-volumes-between-cells
+          runbook: docs/operate/cells.md#move-volumes-between-cells
       - alert: TallyguardMoveConflict
         expr: max by (cell) (tallyguard_move_conflicts) > 0
         labels: { severity: page }
@@ -202,7 +202,7 @@ groups:
           summary: A volume that is live in cell {{ $labels.cell }} was also live in another cell.
           description: >-
             Two cells have served one volume, and the old cell's leader logs which.
-          runbook: docs/operate/runbooks.md#move-volumes-between-cells
+          runbook: docs/operate/cells.md#move-volumes-between-cells
 
   - name: tallyguard-speed
     rules:
@@ -284,7 +284,7 @@ groups:
           summary: "{{ $labels.instance }} turns clients away. Raise its limit on open files."
           description: >-
             The relay is at its limit on clients. Raise its limit on open files, or add a gateway.
-          runbook: docs/operate/relays.md#limits
+          runbook: crates/host/src/design.md#limits
       - alert: TallyguardForgedAnswers
         expr: increase(tallyguard_relay_complaints_total[10m]) > 0
         labels: { severity: ticket }
@@ -293,7 +293,7 @@ groups:
           description: >-
             Programs complain of forged answers, which they have not acted on. Suspect a node's host, a gateway or the
             network. A host can also complain falsely.
-          runbook: docs/operate/relays.md#forged-answers
+          runbook: crates/host/src/design.md#forged-answers
 
   - name: tallyguard-attacks
     rules:

@@ -1,6 +1,6 @@
 //! "Move a program to another host" with the real `rsync`, which skips files that the stand-in copies.
 
-use crate::runbooks::{BALANCE, RUNBOOKS, assert_says};
+use crate::runbooks::{BALANCE, VOLUMES, assert_says};
 use crate::support::rehearsal::{Rehearsal, blocks};
 use std::io::Write;
 use std::process::Command;
@@ -27,7 +27,7 @@ fn the_last_copy_has_the_writes_that_followed_an_early_copy_within_a_second() {
     let (mut operator, _) = Rehearsal::set_up();
     operator.enrol("host-2");
     operator.shell(REAL_RSYNC);
-    let runbook = &blocks(RUNBOOKS, "Move a program to another host")[0];
+    let runbook = &blocks(VOLUMES, "Move a program to another host")[0];
     let copies: Vec<_> = runbook.lines().filter(|line| line.contains("moving-")).collect();
 
     operator.shell(

@@ -112,10 +112,10 @@ fn a_host_is_revoked_under_load_and_stays_so_in_a_new_cell_and_after_a_move() {
     let printed = operator.next_block();
     assert_eq!(printed.matches("revoked").count(), 4, "{printed}");
     operator.enrol("host-2");
-    operator.turn_to("runbooks.md", "Move a program to another host").rest();
+    operator.turn_to("volumes.md", "Move a program to another host").rest();
     assert_says(&operator.shell(&BALANCE.replace("host-1", "host-2")), &[r#""value":"100""#]);
 
-    operator.list_second_cell().turn_to("runbooks.md", "Add a cell").rest();
+    operator.list_second_cell().turn_to("cells.md", "Add a cell").rest();
     operator.shell("tallyguard order move --to second --volumes volumes.txt; sign_kv 1");
     assert_says(&operator.shell("kv host-1 account-2 || true"), &[r#""error":"revoked""#]);
     operator.shell("cp -r host-1/account-* host-2");

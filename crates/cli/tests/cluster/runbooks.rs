@@ -5,6 +5,8 @@ use crate::support::{Signal, descendants, eventually, signal};
 use serde_json::Value;
 
 pub const RUNBOOKS: &str = "runbooks.md";
+pub const VOLUMES: &str = "volumes.md";
+pub const CELLS: &str = "cells.md";
 const RECOVERY: &str = "recovery.md";
 const CHECKLIST: &str = "recovery-checklist.md";
 pub const BALANCE: &str = r#"echo '{"op": "get", "key": "balance"}' | kv host-1 account-1"#;
@@ -57,7 +59,7 @@ pub fn assert_says(printed: &str, words: &[&str]) {
 
 #[test]
 fn every_heading_with_commands_is_rehearsed_here() {
-    for page in [RUNBOOKS, RECOVERY, CHECKLIST] {
+    for page in [RUNBOOKS, VOLUMES, CELLS, RECOVERY, CHECKLIST] {
         assert_rehearsed(page, include_str!("runbooks.rs"));
     }
 }
@@ -245,7 +247,7 @@ fn an_order_signed_offline_works_once() {
 fn a_program_changes_hosts() {
     under_load(|operator| {
         operator.enrol("host-2");
-        let printed = operator.turn_to(RUNBOOKS, "Move a program to another host").rest();
+        let printed = operator.turn_to(VOLUMES, "Move a program to another host").rest();
         assert_says(&printed, &[r#""ok":true"#]);
         assert_says(&operator.shell(&BALANCE.replace("host-1", "host-2")), &[r#""value":"100""#]);
     });
@@ -260,7 +262,7 @@ fn two_programs_change_hosts_from_one_shell() {
         let put = r#"echo '{"op": "put", "key": "a", "value": "1"}'"#;
         operator.shell(&format!("{put} | kv host-1 {volume}"));
     }
-    let runbook = &blocks(RUNBOOKS, "Move a program to another host")[0];
+    let runbook = &blocks(VOLUMES, "Move a program to another host")[0];
     for volume in ["account-1", "account-2"] {
         assert_says(&operator.shell(&runbook.replace("account-1", volume)), &[r#""ok":true"#]);
     }
@@ -271,10 +273,10 @@ fn with_no_gateways_a_program_follows_its_volume_to_a_new_cell() {
     let (mut operator, _) = Rehearsal::set_up();
     operator.shell("sed -i /^gateways/d mesh/tallyguard.toml; publish");
     operator.shell("ssh host-1 systemctl restart tallyguard-agent");
-    operator.list_second_cell().turn_to(RUNBOOKS, "Add a cell").rest();
-    operator.turn_to(RUNBOOKS, "Create volumes in a mesh of several cells").rest();
+    operator.list_second_cell().turn_to(CELLS, "Add a cell").rest();
+    operator.turn_to(CELLS, "Create volumes in a mesh of several cells").rest();
     operator.shell(r#"kv host-1 "$(cat logins.name)"; kv host-1 "$(tail -1 tenants.txt)""#);
-    operator.turn_to(RUNBOOKS, "Move volumes between cells").next_block();
+    operator.turn_to(CELLS, "Move volumes between cells").next_block();
     operator.skip_rest();
     assert_says(&operator.shell(BALANCE), &[r#""value":"100""#]);
 }
@@ -289,7 +291,7 @@ fn a_disk_is_verified_and_a_volume_retired() {
             echo '{"op": "put", "key": "balance", "value": "90"}' | kv host-1 account-1
             verify || echo "refused with exit code $?""#,
         );
-        printed += &operator.turn_to(RUNBOOKS, "Verify a disk").rest();
+        printed += &operator.turn_to(VOLUMES, "Verify a disk").rest();
         assert_eq!(printed.matches("holds the latest acked state").count(), 2, "{printed}");
         assert_says(&printed, &["refused with exit code 5"]);
 
@@ -302,11 +304,11 @@ fn a_disk_is_verified_and_a_volume_retired() {
             r#"tallyguard manifest program --name kv-next --image host-1/tallyguard --volume account-1 \
               --security-version 1 --out early || echo "refused with exit code $?""#,
         );
-        printed += &operator.turn_to(RUNBOOKS, "Give a volume to another program").rest();
+        printed += &operator.turn_to(VOLUMES, "Give a volume to another program").rest();
         assert_says(&printed, &["refused with exit code 5", r#""program":"kv-next""#]);
         operator.shell("tallyguard order set-program kv --volume account-1 --yes");
 
-        let mut printed = operator.turn_to(RUNBOOKS, "Retire a volume whose disk is lost").rest();
+        let mut printed = operator.turn_to(VOLUMES, "Retire a volume whose disk is lost").rest();
         printed += &operator.shell(BOOT);
         assert_says(&printed, &["is destroyed", r#""error":"destroyed""#, "exit code 5"]);
     });
@@ -323,7 +325,7 @@ fn a_backup_is_refused_and_a_synchronous_replica_is_not() {
         let printed = operator.shell(BOOT);
         assert_says(&printed, &[r#""error":"stale""#, "refused with exit code 5"]);
         operator.shell("until tallyguard events --kind refused | grep stale; do sleep 0.1; done");
-        let events = operator.turn_to(RUNBOOKS, "Why a backup is refused").rest();
+        let events = operator.turn_to(VOLUMES, "Why a backup is refused").rest();
         assert_says(&events, &["account-1  kv       host-1"]);
         operator.shell(
             "rm -r host-1/account-1; mkdir replicated; mv current replicated/account-1
@@ -348,7 +350,7 @@ fn a_backup_is_refused_and_a_synchronous_replica_is_not() {
             "rm host-1/account-1; ln -s ../replicated/account-1 host-3/account-1
             tallyguard volume verify account-1 --machine host-3 --disk host-3/account-1",
         );
-        printed += &operator.turn_to(RUNBOOKS, "Survive a dead disk").rest();
+        printed += &operator.turn_to(VOLUMES, "Survive a dead disk").rest();
         printed += &operator.shell(&BALANCE.replace("host-1", "host-3"));
         assert_says(&printed, &words);
     });
@@ -357,8 +359,8 @@ fn a_backup_is_refused_and_a_synchronous_replica_is_not() {
 #[test]
 fn a_cell_is_added_and_volumes_move_to_it() {
     under_load(|operator| {
-        operator.list_second_cell().turn_to(RUNBOOKS, "Add a cell").rest();
-        let mut printed = operator.turn_to(RUNBOOKS, "Move volumes between cells").rest();
+        operator.list_second_cell().turn_to(CELLS, "Add a cell").rest();
+        let mut printed = operator.turn_to(CELLS, "Move volumes between cells").rest();
         printed += &operator.shell(BALANCE);
         assert_says(&printed, &["is live in cell second", r#""value":"100""#]);
         let busy =
@@ -372,21 +374,15 @@ fn a_cell_is_added_and_volumes_move_to_it() {
 #[test]
 fn cells_are_rebalanced_drained_and_retired_and_an_idle_program_is_not_stranded() {
     under_load(|operator| {
-        operator.list_second_cell().turn_to(RUNBOOKS, "Add a cell").rest();
-        assert_says(
-            &operator.turn_to(RUNBOOKS, "Rebalance the cells").rest(),
-            &["500 volumes have"],
-        );
-        assert_says(&operator.turn_to(RUNBOOKS, "Drain a cell").rest(), &["500 volumes have"]);
+        operator.list_second_cell().turn_to(CELLS, "Add a cell").rest();
+        assert_says(&operator.turn_to(CELLS, "Rebalance the cells").rest(), &["500 volumes have"]);
+        assert_says(&operator.turn_to(CELLS, "Drain a cell").rest(), &["500 volumes have"]);
         operator.shell(
             r#"mkfifo requests answers; kv host-1 account-1 < requests > answers &
             idle=$!; exec 7> requests 8< answers; read -r <&8; grep -q '"ok":true' <<< "$REPLY"
             cp "$(command -v tallyguard)" host-1/program"#,
         );
-        assert_says(
-            &operator.turn_to(RUNBOOKS, "Retire a cell").next_block(),
-            &["1000 volumes have"],
-        );
+        assert_says(&operator.turn_to(CELLS, "Retire a cell").next_block(), &["1000 volumes have"]);
         let named = |cell: &str| format!("tallyguard volume name late {cell}");
         assert_eq!(operator.shell(&named("")), operator.shell(&named("--cell second")));
         // The three busy programs write within moments.
@@ -402,8 +398,7 @@ fn cells_are_rebalanced_drained_and_retired_and_an_idle_program_is_not_stranded(
 
         // A later cell knows of the retirement from its start.
         ["node-21", "node-22", "node-23"].into_iter().for_each(|it| operator.enrol(it));
-        let founding =
-            Vec::from(blocks(RUNBOOKS, "Add a cell")).concat().replace("second", "third");
+        let founding = Vec::from(blocks(CELLS, "Add a cell")).concat().replace("second", "third");
         operator.shell(&format!(
             r#"printf '\n[[cell]]\nname = "third"\n' >> mesh/tallyguard.toml
             list_seat 21 east; list_seat 22 west; list_seat 23 north
@@ -420,13 +415,13 @@ fn cells_are_rebalanced_drained_and_retired_and_an_idle_program_is_not_stranded(
 #[test]
 fn a_release_is_rolled_over_two_cells() {
     under_load(|operator| {
-        operator.list_second_cell().turn_to(RUNBOOKS, "Add a cell").rest();
+        operator.list_second_cell().turn_to(CELLS, "Add a cell").rest();
         // The hook has a shell of its own, whose jobs the nodes are not.
         operator.fetch_new_release().shell(
             r#"stop() { local pid=$(cat "$1/$2.pid"); kill $pid; tail --pid=$pid -s 0.05 -f /dev/null; }
             export -f $(compgen -A function)"#,
         );
-        operator.turn_to(RUNBOOKS, "Upgrade the nodes of many cells").rest();
+        operator.turn_to(CELLS, "Upgrade the nodes of many cells").rest();
         let has_rolled =
             || (of_nodes(&operator.status(), "security_version") == [2; 6]).then_some(());
         eventually("every node shows the new version", has_rolled);
@@ -440,9 +435,9 @@ fn a_release_is_rolled_over_two_cells() {
 #[test]
 fn a_lost_cell_is_given_up() {
     under_load(|operator| {
-        operator.list_second_cell().turn_to(RUNBOOKS, "Add a cell").rest();
+        operator.list_second_cell().turn_to(CELLS, "Add a cell").rest();
         operator.shell("for n in 11 12 13; do stop node-$n node; done");
-        operator.turn_to(RUNBOOKS, "Give a cell up").rest();
+        operator.turn_to(CELLS, "Give a cell up").rest();
         operator.shell("tallyguard events; tallyguard order revoke-machine node-11 --yes");
     });
 }
@@ -551,7 +546,7 @@ fn a_cell_that_serves_is_halted_by_the_roots_and_recovered() {
 #[test]
 fn a_deletion_is_proved_offline() {
     let (mut operator, _) = Rehearsal::set_up();
-    let printed = operator.turn_to(RUNBOOKS, "Prove that a key was deleted").rest();
+    let printed = operator.turn_to(VOLUMES, "Prove that a key was deleted").rest();
     assert_says(&printed, &[r#"attested that the key "customer-7" was deleted"#, "counter  "]);
 }
 

@@ -201,7 +201,7 @@ fn a_new_cell_starts_with_the_floors_of_the_others_even_of_one_that_is_down() {
         done
         for number in 1 2 3; do stop node-$number node; done",
     );
-    operator.list_second_cell().turn_to("runbooks.md", "Add a cell").rest();
+    operator.list_second_cell().turn_to("cells.md", "Add a cell").rest();
     let status = operator.shell("tallyguard status --json || true");
     let status: serde_json::Value = serde_json::from_str(&status).unwrap();
     let floors = ["node_floor", "signer_floor", "program_floors"];
@@ -218,7 +218,7 @@ fn nodes_below_the_other_cells_floor_cannot_found_a_cell() {
     operator.fetch_new_release().turn_to("runbooks.md", "Upgrade the nodes").rest();
     operator.list_second_cell();
     // The page signs the new cell's nodes at version 1.
-    let blocks = blocks("runbooks.md", "Add a cell");
+    let blocks = blocks("cells.md", "Add a cell");
     let (up_to_the_proposal, _) = blocks[0].split_once("tallyguard cell propose").unwrap();
     operator.shell(up_to_the_proposal);
     let printed = operator.shell("tallyguard cell propose --cell second 2>&1 || true");

@@ -72,7 +72,7 @@ fn a_cell_follows_a_name_that_moves_and_outlives_its_name_server() {
         return;
     }
     let (mut operator, _) = Rehearsal::set_up();
-    operator.list_second_cell().turn_to("runbooks.md", "Add a cell").rest();
+    operator.list_second_cell().turn_to("cells.md", "Add a cell").rest();
     name_the_seats(&mut operator);
     let load = operator.load();
 

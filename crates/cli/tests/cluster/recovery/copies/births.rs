@@ -4,7 +4,7 @@ mod false_claims;
 mod given_up;
 
 use super::second_cell::{LAPTOP, PUT, add_a_cell, fails, set_up};
-use crate::runbooks::{RUNBOOKS, assert_says};
+use crate::runbooks::{CELLS, assert_says};
 use crate::support::rehearsal::{Rehearsal, blocks};
 use crate::support::{TIMEOUT, eventually};
 use std::io::{Read, Write};
@@ -193,7 +193,7 @@ fn a_seat_whose_node_never_starts_does_not_hold_back_a_new_cell() {
     let mut operator = set_up();
     operator.enrol("node-14");
     operator.list_second_cell().shell("list_seat 14 south");
-    operator.turn_to(RUNBOOKS, "Add a cell").rest();
+    operator.turn_to(CELLS, "Add a cell").rest();
     eventually("the new cell raises its level", || {
         (operator.status()["cells"][1]["view"]["level"] == LEVEL).then_some(())
     });
@@ -323,7 +323,7 @@ fn a_cell_learns_of_a_birthplace_that_was_given_up_before_it_was_founded() {
         list_seat 11 one; list_seat 12 two; list_seat 13 three
         for n in 11 12 13; do rm -rf node-$n/{data,mesh/cells/second}; done"#,
     );
-    operator.turn_to(RUNBOOKS, "Add a cell").rest();
+    operator.turn_to(CELLS, "Add a cell").rest();
     // This copy has the new cell alone, and no trace of the name or of its birthplace.
     operator.shell(
         r#"tallyguard order move --volume $logins --to second
@@ -436,7 +436,7 @@ fn a_cell_that_is_defined_anew_under_its_old_name_creates_no_lost_name() {
             rm -r mesh/cells/second; touch mesh/gone-{:.16}",
             second.rules().unwrap().lineage()
         ));
-        operator.turn_to(RUNBOOKS, "Add a cell").rest();
+        operator.turn_to(CELLS, "Add a cell").rest();
         fails(&mut operator, "sign --new --cell second", 2, "was lost with a cell");
         operator.shell(
             "rm -r copy || true; cp -r mesh copy; rm -r copy/volumes*; cp -r old/volumes* copy",
@@ -458,7 +458,7 @@ fn the_only_cell_is_remembered_by_the_one_that_is_defined_in_its_place() {
         main.rules().unwrap().lineage()
     ));
     operator.shell("rm -r node-{1,2,3}/{data,mesh/cells/main}");
-    let founding = blocks(RUNBOOKS, "Add a cell")[0].replace("second", "main");
+    let founding = blocks(CELLS, "Add a cell")[0].replace("second", "main");
     operator.shell(&founding.replace("node-11 node-12 node-13", "node-1 node-2 node-3"));
     fails(&mut operator, "sign --new", 2, NEEDS_A_TAG);
     operator.shell("rm mesh/gone-* mesh/cells/main/tag@*");

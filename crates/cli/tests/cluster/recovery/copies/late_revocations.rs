@@ -1,7 +1,7 @@
 //! A colleague revokes a machine while the first cell has yet to learn of a second.
 
 use super::second_cell::{LAPTOP, OLD, PUT, add_a_cell, fails, set_up};
-use crate::runbooks::{RUNBOOKS, assert_says};
+use crate::runbooks::{CELLS, assert_says};
 use crate::support::rehearsal::{Rehearsal, blocks};
 use crate::support::{TIMEOUT, eventually};
 use tallyguard_ops::MeshDir;
@@ -13,7 +13,7 @@ fn introduce_too_late() -> Rehearsal {
     operator.enrol("host-2");
     operator.shell("cp -r mesh old");
     operator.list_second_cell();
-    let page = blocks(RUNBOOKS, "Add a cell");
+    let page = blocks(CELLS, "Add a cell");
     let (start, finish) = page[0].split_at(page[0].find("tallyguard cell install").unwrap());
     let said = operator.shell(&format!(
         r#"{start}
@@ -104,7 +104,7 @@ fn a_withdrawn_revocation_that_a_merge_brings_is_shown_until_its_file_is_deleted
     fails(&mut operator, &submit, 3, "only pending");
     operator.shell("cp mesh/tallyguard.toml old; tallyguard config merge old --trust --yes");
     operator.list_second_cell();
-    let page = blocks(RUNBOOKS, "Add a cell");
+    let page = blocks(CELLS, "Add a cell");
     operator.shell(page[0].split_once("tallyguard cell propose").unwrap().0);
     let shown = "tallyguard status; tallyguard cell propose --cell second";
     let before = operator.shell(shown);
@@ -212,7 +212,7 @@ fn submit_a_withdrawn_order_in_an_outage(operator: &mut Rehearsal) -> String {
 
 fn start_to_found_a_second_cell(operator: &mut Rehearsal) -> String {
     operator.list_second_cell();
-    let page = blocks(RUNBOOKS, "Add a cell");
+    let page = blocks(CELLS, "Add a cell");
     let founding = page[0].split_once("for machine in $(basename").unwrap().0;
     let (start, rest) = founding.split_at(founding.find("tallyguard cell propose").unwrap());
     operator.shell(start);

@@ -1,6 +1,6 @@
 //! A copy of the mesh directory that has missed a second cell.
 
-use crate::runbooks::{RUNBOOKS, assert_says};
+use crate::runbooks::{CELLS, assert_says};
 use crate::support::rehearsal::{Rehearsal, blocks};
 
 /// Flags for the directory `old`, with the workstation's key and with a copy that remembers nothing.
@@ -32,7 +32,7 @@ pub(super) fn fails(operator: &mut Rehearsal, command: &str, code: u8, why: &str
 }
 
 pub(super) fn add_a_cell(operator: &mut Rehearsal) {
-    operator.list_second_cell().turn_to(RUNBOOKS, "Add a cell").rest();
+    operator.list_second_cell().turn_to(CELLS, "Add a cell").rest();
 }
 
 #[test]
@@ -186,7 +186,7 @@ fn a_revocation_passes_over_no_cell() {
     let revoke = |host: u8| format!("tallyguard order revoke-machine host-{host} --yes");
     operator.list_second_cell();
     fails(&mut operator, &revoke(2), 3, "have no charter here");
-    let page = blocks(RUNBOOKS, "Add a cell");
+    let page = blocks(CELLS, "Add a cell");
     let (start, finish) = page[0].split_at(page[0].find("tallyguard cell propose").unwrap());
     operator.shell(&format!("{start}{}; cp -r mesh old\n{finish}", revoke(2)));
 

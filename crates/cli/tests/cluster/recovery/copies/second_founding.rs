@@ -1,7 +1,7 @@
 //! Of two signed foundings of a cell, only one ever gets a volume.
 
 use super::second_cell::{LAPTOP, OLD, PUT, fails, set_up};
-use crate::runbooks::{RUNBOOKS, assert_says};
+use crate::runbooks::{CELLS, assert_says};
 use crate::support::rehearsal::{Rehearsal, blocks};
 
 const WAITS: &str = "cell second gets no volume until";
@@ -28,7 +28,7 @@ fn enrol(holder: u8, flags: &str) -> String {
 fn abandon_a_founding(functions: &str, is_defined_anew: bool) -> Rehearsal {
     let mut operator = set_up();
     operator.shell(functions);
-    let page = blocks(RUNBOOKS, "Add a cell");
+    let page = blocks(CELLS, "Add a cell");
     let (start, finish) = page[0].split_at(page[0].find("tallyguard cell propose").unwrap());
     operator.list_second_cell().shell(start);
     operator.shell(&format!(
@@ -148,7 +148,7 @@ fn public_keys_alone_enrol_no_twin_and_a_holder_without_a_record_signs_first() {
 #[test]
 fn holders_who_signed_only_an_abandoned_founding_enrol_with_the_retry() {
     let mut operator = set_up();
-    let page = blocks(RUNBOOKS, "Add a cell");
+    let page = blocks(CELLS, "Add a cell");
     operator.shell(SIGN_ELSEWHERE);
     operator.list_second_cell().shell(page[0].split_once("tallyguard cell install").unwrap().0);
     operator.shell(&format!(
@@ -164,7 +164,7 @@ fn holders_who_signed_only_an_abandoned_founding_enrol_with_the_retry() {
 fn holders_may_enrol_in_copies_of_their_own() {
     let mut operator = set_up();
     operator.shell(SIGN_ELSEWHERE);
-    operator.list_second_cell().shell(&blocks(RUNBOOKS, "Add a cell")[0]);
+    operator.list_second_cell().shell(&blocks(CELLS, "Add a cell")[0]);
     operator.shell("cp -r mesh first; cp -r mesh third; cp -r mesh old; sign_kv 1");
     let moved = "tallyguard order move --volume account-1 --to second";
     operator.shell(&format!("{}; {}", enrol(1, "--mesh first"), enrol(3, "--mesh third")));

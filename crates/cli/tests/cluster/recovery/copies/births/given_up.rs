@@ -2,7 +2,7 @@
 
 use super::super::second_cell::{LAPTOP, PUT, fails, set_up};
 use super::{SIGN_ONLY, give_up, with_two_cells};
-use crate::runbooks::{RUNBOOKS, assert_says};
+use crate::runbooks::{CELLS, assert_says};
 use crate::support::rehearsal::{Rehearsal, blocks};
 use tallyguard_ops::MeshDir;
 
@@ -68,7 +68,7 @@ pub(super) fn with_three_cells() -> Rehearsal {
         r#"printf '\n[[cell]]\nname = "third"\n' >> mesh/tallyguard.toml
         list_seat 21 east; list_seat 22 west; list_seat 23 north"#,
     );
-    let founding = blocks(RUNBOOKS, "Add a cell")[0].replace("second", "third");
+    let founding = blocks(CELLS, "Add a cell")[0].replace("second", "third");
     operator.shell(&founding.replace("node-11 node-12 node-13", "node-21 node-22 node-23"));
     operator
 }
@@ -166,7 +166,7 @@ fn replace_the_only_cell(steps: &str) -> (Rehearsal, String) {
     let gone = format!("touch mesh/gone-{:.16}", main.rules().unwrap().lineage());
     operator.shell(&steps.replace("GONE", &gone));
     operator.shell("rm -r node-{1,2,3}/{data,mesh/cells/main}");
-    let founding = blocks(RUNBOOKS, "Add a cell")[0].replace("second", "main");
+    let founding = blocks(CELLS, "Add a cell")[0].replace("second", "main");
     let founding = founding.replace("node-11 node-12 node-13", "node-1 node-2 node-3");
     let printed = operator.shell(&format!("{{ {founding}\n}} 2>&1"));
     (operator, printed)
