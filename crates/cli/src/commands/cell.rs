@@ -174,7 +174,7 @@ pub fn describe_active(cell: &Cell, charter: &Charter) -> String {
     };
     let holders = match (charter.has_waiver(), &charter.body.recovery) {
         (true, _) => "\nEVERY root holder must now run `tallyguard root enrol`, to end the waiver.",
-        (_, None) => "\nEvery root holder must run `tallyguard root enrol`.",
+        (_, None) => "\nEvery root holder must run `tallyguard root enrol`, if it has not yet.",
         _ => "",
     };
     format!(
