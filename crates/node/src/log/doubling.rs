@@ -16,19 +16,24 @@ const MOST_COUNTED: Duration = Duration::from_millis(20);
 const TOLERATED: Duration = Duration::from_millis(50);
 /// A stall is forgotten over this many times its length.
 const FORGETTING_FACTOR: u32 = 20;
-const THRIFT_LASTS: Duration = Duration::from_secs(60);
+/// A busy neighbour causes such stalls too. So thrift is short at first, and grows if they come back
+/// within the longest.
+const FIRST_THRIFT: Duration = Duration::from_secs(1);
+const THRIFT_GROWTH: u32 = 4;
+const LONGEST_THRIFT: Duration = Duration::from_secs(64);
 
 pub struct Doubling {
     stalled: Duration,
     last_took: Duration,
     last_end: Instant,
+    thrift: Duration,
     thrifty_until: Instant,
 }
 
 impl Doubling {
     pub fn new(now: Instant) -> Self {
-        let (stalled, last_took) = Default::default();
-        Self { stalled, last_took, last_end: now, thrifty_until: now }
+        let (stalled, last_took, thrift) = Default::default();
+        Self { stalled, last_took, last_end: now, thrift, thrifty_until: now }
     }
 
     pub fn affords(&self, size: u64) -> bool {
@@ -44,7 +49,11 @@ impl Doubling {
             self.stalled += took.min(MOST_COUNTED);
         }
         if self.stalled > TOLERATED {
-            (self.stalled, self.thrifty_until) = (Duration::ZERO, now + THRIFT_LASTS);
+            self.thrift = match now < self.thrifty_until + LONGEST_THRIFT {
+                true => (THRIFT_GROWTH * self.thrift).clamp(FIRST_THRIFT, LONGEST_THRIFT),
+                false => FIRST_THRIFT,
+            };
+            (self.stalled, self.thrifty_until) = (Duration::ZERO, now + self.thrift);
         }
     }
 }
@@ -72,9 +81,23 @@ mod tests {
     fn a_disk_that_keeps_holding_back_large_frames_gets_them_once_for_a_while() {
         let mut doubling = after(LARGE, stalls(20, 80));
         assert!(doubling.affords(SMALL) && !doubling.affords(LARGE));
-        let later = doubling.last_end + THRIFT_LASTS;
+        let later = doubling.last_end + LONGEST_THRIFT;
         doubling.note(0, later, later);
         assert!(doubling.affords(LARGE));
+    }
+
+    #[test]
+    fn thrift_lasts_longer_each_time_that_the_stalls_come_back() {
+        let mut doubling = Doubling::new(Instant::now());
+        let spells = [0, 0, 0, 0, 0, 64].map(|calm| {
+            let start = doubling.thrifty_until + Duration::from_secs(calm);
+            doubling.note(0, start, start);
+            for took in [20, 1, 20, 1, 20].map(Duration::from_millis) {
+                doubling.note(LARGE, doubling.last_end, doubling.last_end + took);
+            }
+            (doubling.thrifty_until - doubling.last_end).as_secs()
+        });
+        assert_eq!(spells, [1, 4, 16, 64, 64, 1]);
     }
 
     #[test]

@@ -24,7 +24,7 @@ use tallyguard_enclave::Dir;
 const CHECK_PERIOD: Duration = Duration::from_millis(250);
 /// The end of each sync sends packets all over the cell. So a disk that is nearly as quick as memory
 /// counts as this slow, once a sync has more than a block. See `journal/one-batching-rule.md`.
-const SHORTEST_BUSY_SYNC: Duration = Duration::from_micros(400);
+const SHORTEST_BUSY_SYNC: Duration = Duration::from_micros(250);
 /// So long after the last records an empty frame follows them, which would expose their loss.
 const CLOSING_DELAY: Duration = Duration::from_millis(20);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
