@@ -61,8 +61,9 @@ impl Coordinators {
         }
     }
 
+    /// An idle node's mean is one sample, which may be lucky. So it must beat the other's best.
     fn is_slow(&self, path: &Path, now: Instant) -> bool {
         self.quickest
-            .is_some_and(|it| is_much_slower(path.mean(), it) || path.drops.are_common(now))
+            .is_some_and(|it| is_much_slower(path.least(), it) || path.drops.are_common(now))
     }
 }

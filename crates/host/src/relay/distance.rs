@@ -7,7 +7,10 @@ use std::time::{Duration, Instant};
 /// Round trips that differ by less than this, and a quarter of the shorter, count as the same.
 /// Zones of one region can be as little as half a millisecond apart.
 const TOLERANCE: Duration = Duration::from_micros(200);
-const SAMPLES: usize = 8;
+/// Under load most probes queue for longer than that, so the distance is the shortest of about a
+/// minute's. It is kept as the shortest of each of these groups.
+const GROUPS: usize = 8;
+const SAMPLES_OF_A_GROUP: u8 = 4;
 /// A new link is probed often, so that one slow probe does not misplace it for long.
 const FIRST_GAP: Duration = Duration::from_millis(10);
 /// These probes also show whether the far end of an idle link has lost power.
@@ -23,7 +26,8 @@ pub(super) fn is_near(distance: Duration, nearest: Duration) -> bool {
 
 #[derive(Debug, Default)]
 pub(super) struct Distance {
-    samples: [Option<Duration>; SAMPLES],
+    groups: [Option<Duration>; GROUPS],
+    in_newest_group: u8,
     shortest: Option<Duration>,
     last_tag: u64,
     /// The probe that is being timed.
@@ -68,9 +72,13 @@ impl Distance {
     /// Takes the tag of a hint. Returns whether the distance changed.
     pub fn echoed(&mut self, tag: u64, now: Instant) -> bool {
         let Some((_, sent)) = self.timed.take_if(|timed| timed.0 == tag) else { return false };
-        self.samples.rotate_right(1);
-        self.samples[0] = Some(now - sent);
-        let shortest = self.samples.iter().flatten().min().copied();
+        if self.in_newest_group == 0 {
+            self.groups.rotate_right(1);
+            self.groups[0] = None;
+        }
+        self.in_newest_group = (self.in_newest_group + 1) % SAMPLES_OF_A_GROUP;
+        self.groups[0] = self.groups[0].into_iter().chain([now - sent]).min();
+        let shortest = self.groups.iter().flatten().min().copied();
         std::mem::replace(&mut self.shortest, shortest) != shortest
     }
 

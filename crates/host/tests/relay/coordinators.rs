@@ -109,3 +109,24 @@ fn a_first_coordinator_that_drops_some_requests_is_passed_over_until_it_mends() 
         }
     }
 }
+
+#[test]
+fn a_coordinator_keeps_its_place_though_an_idle_node_was_timed_at_a_lucky_moment() {
+    let mut network = light_cell(2000);
+    for service in [1, 4, 4, 4].repeat(300) {
+        network.ends.upstreams.iter_mut().for_each(|upstream| upstream.service = ms(service));
+        network.run(ms(6));
+    }
+    assert_eq!(network.shares()[ORDER[0]], 100);
+}
+
+#[test]
+fn a_coordinator_whose_probes_queue_is_near_for_a_minute() {
+    let mut network = light_cell(500);
+    network.ends.upstreams[ORDER[0]].round_trip += ms(1) / 2;
+    let shares = [40_000, 30_000].map(|time| {
+        network.run(ms(time));
+        shares_by_place(&mut network)[0]
+    });
+    assert_eq!(shares, [99, 0]);
+}

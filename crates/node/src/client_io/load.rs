@@ -7,9 +7,10 @@ use std::time::{Duration, Instant};
 /// Work is weighed in bytes of requests. A read and the write of its answers cost as much as these.
 pub const CALL_WEIGHT: usize = 2 << 10;
 const WINDOW: Duration = Duration::from_millis(20);
-/// This much takes about a third of a window. Keyhold's load is a quarter of it.
-const BUSY: usize = 1 << 20;
-const CALM: usize = BUSY / 2;
+/// This much takes about two fifths of a window.
+const BUSY: usize = 1280 << 10;
+/// It is more than relays give one coordinator while there are others, so a burst has no lasting effect.
+const CALM: usize = BUSY * 9 / 10;
 
 /// Where the doors count their work.
 #[derive(Clone, Default)]
