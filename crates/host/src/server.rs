@@ -163,9 +163,15 @@ impl RelayServer {
         deadlines.fold(self.uplinked.wake_at(now), Instant::min) - now
     }
 
-    fn turn(&mut self, now: Instant) {
+    fn turn(&mut self, mut now: Instant) {
         let registry = self.poll.registry();
         self.uplinked.turn(now, &mut self.upstream_buffer, registry, &mut self.clients);
+        // Sending replies is most of a busy turn. So it comes first, and the requests that arrive
+        // meanwhile still catch this turn's packet.
+        if self.uplinked.relay.next_packet_at().is_some() && self.clients.flush_datagrams() {
+            self.clients.port_ready();
+            now = Instant::now();
+        }
         self.read_datagrams(now);
         self.read_clients(now);
         self.uplinked.flush(now);
@@ -188,6 +194,7 @@ impl RelayServer {
                 return;
             }
             let (relay, mut wiring) = self.uplinked.wired(self.poll.registry(), &mut self.clients);
+            relay.prefetch_clients(datagrams.iter().map(|&(id, _)| id));
             for (id, mut requests) in datagrams {
                 let taken = requests.try_for_each(|it| relay.client_sent(id, it, now, &mut wiring));
                 taken.expect("a relay takes any request");

@@ -32,6 +32,10 @@ pub(super) struct Allowance {
 }
 
 impl Allowance {
+    pub fn prefetch(&self) {
+        std::hint::black_box((self.savings, self.drained_at));
+    }
+
     pub fn new(now: Instant) -> Self {
         let mut limit = RateLimit::new(CREDIT, now);
         limit.charge(CREDIT - FIRST_CREDIT, now);
