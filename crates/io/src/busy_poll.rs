@@ -28,7 +28,7 @@ const GAP_IN_A_STREAM: Duration = Duration::from_micros(150);
 pub enum Awaited {
     Request,
     Answer,
-    /// Something that no call waits on this thread for.
+    /// Something that no call waits on this thread for, or that is slow anyway.
     Chore,
     /// The next packet of a stream that keeps the thread busy for most of its time anyway.
     Stream,

@@ -32,6 +32,8 @@ use tallyguard_protocol::token::Credentials;
 /// The most new requests in one turn. Under overload the rest wait, so that turns stay short, peers
 /// go on hearing from this node, and the rounds that are under way come first.
 const REQUESTS_A_TURN: usize = 1024;
+/// Far zones or a full machine make a round this slow, and polling would then only waste a core.
+const SLOW_ROUND: Duration = Duration::from_millis(5);
 
 /// Open, but unserved until the cell's identity is known.
 pub struct PeerPort {
@@ -122,6 +124,7 @@ impl CoreLoop {
         let turn_is_near = self.disk.ends_a_sync_soon() && !self.is_busy();
         let peers = !turn_is_near || self.node.expects_votes();
         let awaited = match self.node.has_rounds_in_hand() {
+            _ if Duration::from(self.node.last_round().total) > SLOW_ROUND => Awaited::Chore,
             _ if self.node.is_in_full_swing() && !self.io_threads.is_busy() => Awaited::Stream,
             true => Awaited::Answer,
             // The log's thread sends the vote.
