@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
-use tallyguard_io::{Awaited, BusyPoll, ReadBuffer};
+use tallyguard_io::{Awaited, BusyPoll, ReadBuffer, on_this_core};
 
 const LISTENER: Token = Token(UPLINK_TOKENS);
 const COMMANDS: Token = Token(UPLINK_TOKENS + 1);
@@ -23,6 +23,8 @@ const UPSTREAM_READ: usize = 2 << 20;
 /// Each client gets one small read in a turn, however much it has sent.
 const CLIENT_READ: usize = 4 << 10;
 const DATAGRAM_BATCHES_A_TURN: usize = 16;
+/// So many answers make a turn long enough to hold up any thread whose core it takes.
+const MANY_UNANSWERED: usize = 48;
 const PORTS_TRIED: usize = 32;
 const ACCEPTS_A_TURN: usize = 16;
 const EVENTS_A_TURN: usize = 4096;
@@ -152,7 +154,11 @@ impl RelayServer {
         let Some(due) = self.uplinked.relay.next_packet_at() else { return Ok(false) };
         let rest = due.saturating_duration_since(Instant::now());
         if !rest.is_zero() {
-            self.uplinked.wait_for_answers(rest.min(self.idle_time()))?;
+            let sleep = || self.uplinked.wait_for_answers(rest.min(self.idle_time()));
+            match self.uplinked.relay.unanswered() {
+                ..MANY_UNANSWERED => sleep()?,
+                _ => on_this_core(sleep)?,
+            }
         }
         Ok(!rest.is_zero())
     }
