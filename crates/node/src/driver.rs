@@ -76,6 +76,7 @@ impl CoreLoop {
         let TurnBuffers { inputs, outputs } = buffers;
         self.inbox.ready_sockets()?.iter().for_each(|event| self.peers.note(event));
         let now = Instant::now();
+        self.io_threads.note_heavy_rounds(self.node.has_heavy_rounds());
         self.io_threads.read_held(now)?;
         self.inbox.collect(inputs);
         self.peers.receive(now, &mut self.node);

@@ -460,6 +460,11 @@ impl<T> Node<T> {
         matches!(&self.stage, NodeStage::Member(me) if me.write_path.coordinator.is_in_full_swing())
     }
 
+    /// Whether it is storing about as many advances as a voter can.
+    pub fn has_heavy_rounds(&self) -> bool {
+        matches!(&self.stage, NodeStage::Member(me) if me.write_path.coordinator.stores_much(self.now))
+    }
+
     /// Requests have come in so many more packets.
     pub fn count_packets(&mut self, packets: usize) {
         if let NodeStage::Member(me) = &mut self.stage {

@@ -14,22 +14,30 @@ use tallyguard_protocol::ids::MemberId;
 const HEAVY: usize = 1000;
 /// Without them it stores a little over half as many.
 const LIGHT_AGAIN: usize = HEAVY / 2;
+const STOPPED_AFTER: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Clone, Default)]
 pub(super) struct LateCopies {
     kept: Vec<(MemberId, Round)>,
     stored: Flow,
     is_heavy: bool,
+    last_stored: Duration,
 }
 
 impl LateCopies {
     pub fn count_stored(&mut self, advances: usize, now: Duration) {
         self.stored.count(advances, now);
+        self.last_stored = now;
         self.is_heavy = self.stored.per_milli() >= if self.is_heavy { LIGHT_AGAIN } else { HEAVY };
     }
 
     pub fn is_heavy(&self) -> bool {
         self.is_heavy
+    }
+
+    /// Only a round updates the count, so this also asks whether rounds have stopped.
+    pub fn is_still_heavy(&self, now: Duration) -> bool {
+        self.is_heavy && now < self.last_stored + STOPPED_AFTER
     }
 
     pub fn keep(&mut self, copies: impl Iterator<Item = (MemberId, Round)>) {

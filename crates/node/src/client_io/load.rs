@@ -26,17 +26,24 @@ impl LoadMeter {
 
 pub struct ClientLoad {
     pub meter: LoadMeter,
+    /// The other coordinators' rounds leave the core no time for clients, however few.
+    pub has_heavy_rounds: bool,
     window_start: Instant,
     is_busy: bool,
 }
 
 impl ClientLoad {
     pub fn new(now: Instant) -> Self {
-        Self { meter: LoadMeter::default(), window_start: now, is_busy: false }
+        Self {
+            meter: LoadMeter::default(),
+            has_heavy_rounds: false,
+            window_start: now,
+            is_busy: false,
+        }
     }
 
     pub fn is_busy(&self) -> bool {
-        self.is_busy
+        self.is_busy || self.has_heavy_rounds
     }
 
     /// It turns busy at once, and calm only after a whole window.
@@ -70,5 +77,7 @@ mod tests {
         assert!(is_busy_after(WINDOW, CALM));
         assert!(is_busy_after(WINDOW / 2, 0));
         assert!(!is_busy_after(WINDOW / 2, CALM - 1));
+        load.has_heavy_rounds = true;
+        assert!(load.is_busy());
     }
 }

@@ -243,6 +243,10 @@ impl IoThreads {
         }
     }
 
+    pub fn note_heavy_rounds(&mut self, are_heavy: bool) {
+        self.load.has_heavy_rounds = are_heavy;
+    }
+
     pub fn is_busy(&self) -> bool {
         self.load.is_busy()
     }
