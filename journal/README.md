@@ -129,5 +129,6 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Fewer wake-ups for each write](pacing-a-node.md) | Lanes, threads that stand in for the core, or fewer syncs and packets? |
 | | [One rule for batching](one-batching-rule.md) | What does each stage of a write cost at least, and which shape of the path is best? |
 | | [Few coordinators](few-coordinators.md) | How many voters should coordinate and sync a write, and what does the saved time buy? |
+| | [The last of the wait](half-the-wait.md) | Why was a sync four times a bare one at full load, and what else held a write up? |
 | | [A journal for a host](host-journal.md) | Should a host's programs share their syncs? |
 | | [etcd as a peer](etcd-peer.md) | How is the comparison made fair? |
