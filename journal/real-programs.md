@@ -58,9 +58,19 @@ Enclaves had the platform's million open files. Passing on a shell's usual soft 
 
 ## A program that opens no volume
 
-The first version also warned of an empty disk. That was wrong: a boot writes no file. Now `run` asks the shim whether the enclave has
-collected its keys. A program that reads a setting has done so too, and gets no warning. To tell those apart, the SDK would need a channel to the
-platform that outlives the handover.
+The first version also warned of an empty disk. That was wrong: a boot writes no file. The second asked the shim whether the enclave had
+collected its keys, and so missed a program that read a setting and then kept its state in a plain file.
+
+| Option for telling those apart | Why not |
+|---|---|
+| `run` watches the directory, or asks the mesh | A standby or a backup reads the directory too, and another launch may have claimed. |
+| The SDK warns by itself | It would need a thread and an exit handler in every program that has entered. |
+| One message when the volume is opened | A program built with 0.4 sends none, and would be warned of falsely. |
+| The platform sends a pipe after the handover | The SDK would wait for it, and a platform of 0.1 neither sends one nor hangs up. |
+| **One byte on entering and one on opening, on the handover's socket** | Chosen. The shim holds the platform's end and only counts the unread bytes. Exactly one means no volume. |
+
+The shim's copy of that end would hide a dead platform from an enclave that waits for its keys, so the shim shuts it when the platform hangs up.
+The second byte is sent where every boot starts, so it covers all three languages, SQL, the bare API and a standby that is still waiting.
 
 ## Name lookups
 

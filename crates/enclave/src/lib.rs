@@ -31,6 +31,9 @@ pub trait Platform {
     /// Collects this launch's credentials. Call it once, from the main thread, before anything
     /// reads standard input. It must call [`is_launched_process`], which binds them to this process.
     fn enter(self) -> Result<Enclave, NotAttested>;
+
+    /// Lets the host know that this launch has begun to open its volume. No promise rests on it.
+    fn report_opening() {}
 }
 
 /// One launch of a signed manifest.

@@ -2,15 +2,18 @@
 //!
 //! The platform process starts an enclave with a private socket as its standard input. The enclave
 //! shields itself and says [`Shielded`]. Only then does the platform send the [`Handover`], with
-//! the directory and the real standard input attached.
+//! the directory and the real standard input attached. The enclave then reports each [`LaunchStage`]
+//! on that socket.
 
 use crate::{Dir, Enclave, NotAttested, Platform, channel, is_launched_process};
+use rustix::net::SendFlags;
 use rustix::process::{
     DumpableBehavior, Resource, Rlimit, Signal, getpid, kill_process, set_dumpable_behavior,
     set_parent_process_death_signal, setrlimit,
 };
 use serde::{Deserialize, Serialize};
 use std::io;
+use std::os::fd::OwnedFd;
 use std::sync::{Mutex, PoisonError};
 use tallyguard_protocol::token::Credentials;
 
@@ -27,6 +30,17 @@ pub struct Handover {
     pub credentials: Credentials,
     pub settings: Vec<u8>,
 }
+
+/// How far an enclave has come since its handover. It sends one byte at each stage, so the number of
+/// unread bytes is the stage. Enclaves up to release 0.4 send none.
+#[derive(Debug, Clone, Copy)]
+pub enum LaunchStage {
+    Entered = 1,
+    OpensVolume = 2,
+}
+
+/// Kept between the two stages.
+static STAGE_SOCKET: Mutex<Option<OwnedFd>> = Mutex::new(None);
 
 impl Platform for StandIn {
     fn enter(self) -> Result<Enclave, NotAttested> {
@@ -48,6 +62,15 @@ impl Platform for StandIn {
         }
         Ok(entered?)
     }
+
+    fn report_opening() {
+        STAGE_SOCKET.lock().unwrap_or_else(PoisonError::into_inner).take().inspect(report_stage);
+    }
+}
+
+/// A platform of release 0.4 or earlier has hung up by now.
+fn report_stage(socket: &OwnedFd) {
+    rustix::net::send(socket, &[0], SendFlags::NOSIGNAL | SendFlags::DONTWAIT).ok();
 }
 
 fn receive_handover() -> io::Result<Enclave> {
@@ -58,6 +81,8 @@ fn receive_handover() -> io::Result<Enclave> {
     let platform = rustix::stdio::stdin();
     channel::send(platform, &Shielded, &[])?;
     let (Handover { credentials, settings }, [dir, stdin]) = channel::receive(platform)?;
+    let kept = platform.try_clone_to_owned().inspect(report_stage);
+    *STAGE_SOCKET.lock().unwrap_or_else(PoisonError::into_inner) = kept.ok();
     rustix::stdio::dup2_stdin(stdin)?;
     Ok(Enclave { credentials, settings, dir: Dir::from_fd(dir)? })
 }

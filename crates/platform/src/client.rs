@@ -1,7 +1,7 @@
 //! The host's side: asking for a launch, and steering the process that results.
 
 use crate::messages::{
-    Exited, FurtherFile, LaunchError, LaunchReply, LaunchReport, LaunchRequest, NoHandover,
+    Exited, FurtherFile, LastReport, LaunchError, LaunchReply, LaunchReport, LaunchRequest,
     ProcessHandle, ReportWanted, ShimsReport, SignerFloor, address,
 };
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -155,7 +155,7 @@ pub struct Running {
 #[derive(Debug, Clone, Copy)]
 struct EnclaveEnd {
     status: ExitStatus,
-    had_credentials: bool,
+    report: Option<LastReport>,
 }
 
 impl Running {
@@ -172,12 +172,15 @@ impl Running {
     /// directory and its input. A platform that stops during a launch causes that.
     pub fn was_cut_short(&self) -> io::Result<bool> {
         let end = self.end()?;
-        Ok(end.status.signal() == Some(Signal::KILL.as_raw()) && !end.had_credentials)
+        Ok(end.status.signal() == Some(Signal::KILL.as_raw()) && matches!(end.report, Some(LastReport::NoHandover)))
     }
 
-    /// Waits. It is false only if the enclave is known to have ended without them.
-    pub fn had_credentials(&self) -> io::Result<bool> {
-        Ok(self.end()?.had_credentials)
+    /// Waits, and says whether it is known to have ended before it began to open its volume.
+    pub fn lacked_volume(&self) -> io::Result<bool> {
+        Ok(self.end()?.report.is_some_and(|last| match last {
+            LastReport::NoHandover => true,
+            LastReport::HandedOver(report) => report.lacks_volume,
+        }))
     }
 
     /// None if the enclave has ended, or its shim does not say.
@@ -195,10 +198,10 @@ impl Running {
         Ok(*self.end.get_or_init(|| match channel::receive(&self.platform) {
             Ok((Exited(status), [])) => EnclaveEnd {
                 status: ExitStatus::from_raw(status),
-                had_credentials: !matches!(channel::receive(&self.platform), Ok((NoHandover, []))),
+                report: channel::receive(&self.platform).ok().map(|(report, [])| report),
             },
             // Its shim died and took the enclave with it, or is stopped and cannot say.
-            Err(_) => EnclaveEnd { status: ExitStatus::from_raw(killed), had_credentials: true },
+            Err(_) => EnclaveEnd { status: ExitStatus::from_raw(killed), report: None },
         }))
     }
 

@@ -1,6 +1,6 @@
 //! What a host and its platform say to each other. Each connection carries one launch.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use std::fs::File;
 use std::io;
 use std::os::fd::AsFd;
@@ -50,11 +50,11 @@ pub struct ShimsReport;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReportWanted;
 
-/// How far a running enclave has come.
+/// How far an enclave has come.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct LaunchReport {
-    /// It needs them to open its volume.
-    pub has_credentials: bool,
+    /// It surely has not begun to open its volume.
+    pub lacks_volume: bool,
     /// It has its host's limits, and is in its cgroups. Only a program is given those.
     pub has_hosts_share: bool,
 }
@@ -70,9 +70,20 @@ pub struct ProcessHandle;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Exited(pub i32);
 
-/// Follows [`Exited`] if the enclave never got its credentials. Shims up to release 0.3 only hang up.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct NoHandover;
+/// Follows [`Exited`]. It is an empty message if the enclave never got its credentials. Release 0.4
+/// sends and reads only that form, and earlier shims only hang up.
+#[derive(Debug, Clone, Copy, Serialize)]
+#[serde(untagged)]
+pub enum LastReport {
+    NoHandover,
+    HandedOver(LaunchReport),
+}
+
+impl<'de> Deserialize<'de> for LastReport {
+    fn deserialize<D: Deserializer<'de>>(message: D) -> Result<Self, D::Error> {
+        Ok(LaunchReport::deserialize(message).map_or(Self::NoHandover, Self::HandedOver))
+    }
+}
 
 /// Why no enclave was started.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

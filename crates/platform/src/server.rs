@@ -225,6 +225,7 @@ impl Approved {
         let (enclave, its_end) = UnixStream::pair()?;
         let files = [
             host.as_fd(),
+            enclave.as_fd(),
             self.image.as_fd(),
             dir.as_fd(),
             its_end.as_fd(),

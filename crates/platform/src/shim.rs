@@ -5,7 +5,7 @@
 
 use crate::isolation::Isolation;
 use crate::messages::{
-    Exited, FurtherFile, LaunchReply, LaunchReport, NoHandover, ProcessHandle, ReportWanted,
+    Exited, FurtherFile, LastReport, LaunchReply, LaunchReport, ProcessHandle, ReportWanted,
 };
 use crate::public_etc::PublicEtc;
 use crate::resources::Inheritance;
@@ -16,6 +16,7 @@ use rustix::process::{Pid, PidfdFlags, getpid, pidfd_open};
 use serde::{Deserialize, Serialize};
 use std::fs::File;
 use std::io;
+use std::mem::ManuallyDrop;
 use std::net::Shutdown;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
@@ -23,7 +24,7 @@ use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Child, Command, ExitCode, Stdio};
 use std::sync::Arc;
 use tallyguard_enclave::channel;
-use tallyguard_enclave::stand_in::shield_memory;
+use tallyguard_enclave::stand_in::{LaunchStage, shield_memory};
 
 /// A binary that runs a platform must call [`main`] when this is its only argument.
 pub const ARGUMENT: &str = "shim";
@@ -36,7 +37,7 @@ pub enum OnExit {
     KillEnclaves,
 }
 
-/// Comes with the six [`ShimFiles`].
+/// Comes with the seven [`ShimFiles`].
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ShimJob {
     pub isolation: Isolation,
@@ -50,8 +51,9 @@ pub(crate) struct ShimJob {
     pub file_names: Vec<String>,
 }
 
-/// The host's socket, the measured image, the directory, and the enclave's three standard streams.
-type ShimFiles<T> = [T; 6];
+/// The sockets to the host and to the enclave, the measured image, the directory, and the enclave's
+/// three standard streams.
+type ShimFiles<T> = [T; 7];
 
 /// The enclave runs, and its host knows.
 #[derive(Serialize, Deserialize)]
@@ -135,25 +137,33 @@ fn run() -> io::Result<()> {
     // The enclave inherits this, whichever release of the SDK it was built with.
     ignore_stray_signals(&[])?;
     rustix::thread::set_name(c"tallyguard-shim")?;
-    let (job, [host, files @ ..]): (ShimJob, ShimFiles<OwnedFd>) = channel::receive(io::stdin())?;
+    let (job, [host, stages, files @ ..]): (ShimJob, ShimFiles<OwnedFd>) = channel::receive(io::stdin())?;
     let further = FurtherFile::receive_all(io::stdin(), job.file_names.len())?;
-    let host = UnixStream::from(host);
+    // Only the exit may close `stages`, for the reason that `Shim::discard` gives.
+    let (host, stages) = (UnixStream::from(host), ManuallyDrop::new(stages));
     // However this process ends, these close, and that kills the enclave and its children.
     let tie: [UnixStream; 2] = UnixStream::pair()?.into();
     let mut enclave = match spawn(&job, &host, files, further, &tie) {
         Ok(enclave) => enclave,
         Err(error) => return channel::send(&host, &LaunchReply::Err(error.into()), &[]),
     };
-    let watched = watch(&enclave, &host);
+    let watched = watch(&enclave, &host, &stages);
     enclave.process.kill()?;
     drop(tie);
     let status = enclave.process.wait()?;
     watched?;
     channel::send(&host, &Exited(status.into_raw()), &[])?;
-    if !has_handed_over()? {
-        channel::send(&host, &NoHandover, &[])?;
+    let report = has_handed_over()?.then_some(enclave.report(&stages)?);
+    channel::send(&host, &report.map_or(LastReport::NoHandover, LastReport::HandedOver), &[])
+}
+
+impl Spawned {
+    /// It reads nothing, since the enclave chooses what it sends.
+    fn report(&self, stages: &OwnedFd) -> io::Result<LaunchReport> {
+        let lacks_volume = !has_handed_over()?
+            || rustix::io::ioctl_fionread(stages)? == LaunchStage::Entered as u64;
+        Ok(LaunchReport { lacks_volume, has_hosts_share: self.has_hosts_share })
     }
-    Ok(())
 }
 
 /// Only `HandingOver` can be waiting. A read could block on a platform that is stopped.
@@ -190,22 +200,31 @@ fn spawn(
 }
 
 /// Returns when the enclave has exited or its host has gone.
-fn watch(enclave: &Spawned, host: &UnixStream) -> io::Result<()> {
+fn watch(enclave: &Spawned, host: &UnixStream, stages: &OwnedFd) -> io::Result<()> {
     let handle = pidfd_open(Pid::from_child(&enclave.process), PidfdFlags::empty())?;
     channel::send(host, &LaunchReply::Ok(enclave.process.id()), &[])?;
     channel::send(host, &ProcessHandle, &[handle.as_fd()])?;
     // If the platform has gone, the enclave finds that out, and the host must hear of its end.
     channel::send(io::stdin(), &Started, &[]).ok();
-    let mut either = [PollFd::new(host, PollFlags::IN), PollFd::new(&handle, PollFlags::IN)];
+    let mut watched = vec![
+        PollFd::new(host, PollFlags::IN),
+        PollFd::new(&handle, PollFlags::IN),
+        PollFd::from_borrowed_fd(rustix::stdio::stdin(), PollFlags::RDHUP),
+    ];
     loop {
-        rustix::io::retry_on_intr(|| poll(&mut either, None))?;
-        if either[0].revents().is_empty() {
+        rustix::io::retry_on_intr(|| poll(&mut watched, None))?;
+        if watched.get(2).is_some_and(|platform| !platform.revents().is_empty()) {
+            // The platform is done or dead, so an enclave must not wait for it any longer.
+            rustix::net::shutdown(stages, rustix::net::Shutdown::Write)?;
+            watched.pop();
+            continue;
+        }
+        if watched[0].revents().is_empty() {
             return Ok(());
         }
         let Ok((ReportWanted, [asker])) = channel::receive(host) else { return Ok(()) };
-        let (has_credentials, has_hosts_share) = (has_handed_over()?, enclave.has_hosts_share);
         // No socket that a host chooses may keep this process from its watch.
         rustix::io::ioctl_fionbio(&asker, true)?;
-        channel::send(asker, &LaunchReport { has_credentials, has_hosts_share }, &[]).ok();
+        channel::send(asker, &enclave.report(stages)?, &[]).ok();
     }
 }

@@ -101,3 +101,13 @@ fn run_warns_of_a_program_that_does_not_open_its_volume() {
     let warning = staying.read_line().unwrap();
     assert!(warning.contains("not yet opened its volume, so nothing protects"), "{warning}");
 }
+
+#[test]
+fn run_warns_of_a_program_that_enters_its_enclave_and_opens_no_volume() {
+    let dev = Dev::start(&["--nodes", "3"]);
+    let mut limiter = dev.run_command("limiter", "pins", &dev.scratch("pins"));
+    // It finds out that it has no callers only after it has read this setting.
+    let ended = run(limiter.args(["--timeout=60", "--set=listen=127.0.0.1:0"]));
+    assert!(ended.stdout.contains("names nobody"), "{ended:?}");
+    assert!(ended.stderr.contains("never opened its volume"), "{ended:?}");
+}
