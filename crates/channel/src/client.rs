@@ -121,7 +121,9 @@ impl ServerOrigin {
     }
 }
 
-fn read_quote(mut answer: impl BufRead) -> io::Result<EnclaveSigned<ChannelQuote>> {
+/// Public for the fuzzer.
+#[doc(hidden)]
+pub fn read_quote(mut answer: impl BufRead) -> io::Result<EnclaveSigned<ChannelQuote>> {
     let mut head = Vec::new();
     while !head.ends_with(b"\r\n\r\n") {
         if answer.read_until(b'\n', &mut head)? == 0 {

@@ -22,7 +22,7 @@ mod program;
 mod trust;
 mod verifier;
 
-pub use client::{AttestedServer, attest};
+pub use client::{AttestedServer, attest, read_quote};
 pub use error::ChannelError;
 pub use identity::{KeyPin, TlsIdentity};
 pub use program::{ChannelQuote, ProgramChannel, QUOTE_PATH};

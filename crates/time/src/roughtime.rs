@@ -54,8 +54,9 @@ pub(crate) fn fresh_request() -> Vec<u8> {
 }
 
 impl TimeKey {
-    /// What `answer` says, if this server gave it to that very request.
-    pub(crate) fn verify(&self, request: &[u8], answer: &[u8]) -> Option<TimeBounds> {
+    /// What `answer` says, if this server gave it to that very request. It is public for the fuzzer.
+    #[doc(hidden)]
+    pub fn verify(&self, request: &[u8], answer: &[u8]) -> Option<TimeBounds> {
         let response = Response::from_frame(&mut ParseCursor::new(&mut answer.to_vec())).ok()?;
         let message = answer.get(FRAME_OVERHEAD..)?;
         let part = |path: &[Tag]| message.get(find_value_range(message, path).ok()?);
