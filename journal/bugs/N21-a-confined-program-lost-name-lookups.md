@@ -14,6 +14,7 @@ that folder. The folders of systemd-resolved and resolvconf are readable too, wh
 [Real programs](../real-programs.md#name-lookups) has the other options.
 
 **Left.** A platform without `CAP_SYS_ADMIN` keeps the rules on single files.
+`known_issue_name_lookups_outlast_a_replaced_file_though_the_platform_may_not_mount` shows that.
 
 **Test.** `a_confined_program_follows_the_files_of_name_lookups_when_they_are_replaced`.
 

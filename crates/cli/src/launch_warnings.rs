@@ -24,7 +24,7 @@ pub fn while_waiting(
                 ));
             }
             if ended.recv_timeout(patience) == Err(RecvTimeoutError::Timeout)
-                && enclave.report().is_some_and(|it| !it.has_credentials)
+                && enclave.report().is_some_and(|it| it.lacks_volume)
             {
                 warn_of_no_volume("has not yet opened");
             }
@@ -32,7 +32,7 @@ pub fn while_waiting(
         let _running = running;
         wait()
     })?;
-    if status.code().is_some() && !enclave.had_credentials()? {
+    if status.code().is_some() && enclave.lacked_volume()? {
         warn_of_no_volume("never opened");
     }
     Ok(status)

@@ -89,6 +89,36 @@ fn the_relays_of_dev_are_filtered_and_leave_its_session() {
     }
 }
 
+fn replace_in_etc(mesh: &Mesh, name: &str, text: &str) {
+    let etc = mesh.scratch("etc");
+    fs::write(etc.join("new"), text).unwrap();
+    fs::set_permissions(etc.join("new"), PermissionsExt::from_mode(0o644)).unwrap();
+    fs::rename(etc.join("new"), etc.join(name)).unwrap();
+}
+
+/// Starts `dev` through `wrapper`, with an `/etc` of the test's own. None if this user may not mount.
+fn dev_with_its_own_etc(mesh: &Mesh, wrapper: &[&str]) -> Option<Process> {
+    if run(Command::new("unshare").args(["-m", "true"])).code != Some(0) {
+        std::io::stderr().write_all(b"SKIPPED a test that mounts its own /etc\n").unwrap();
+        return None;
+    }
+    let (etc, mut dev) = (mesh.scratch("etc"), tallyguard_platform::tied_command("unshare"));
+    fs::create_dir(&etc).unwrap();
+    replace_in_etc(mesh, "nsswitch.conf", "hosts: files\n");
+    replace_in_etc(mesh, "hosts", "127.0.0.1 service.test\n");
+    replace_in_etc(mesh, "secret", "a key");
+    dev.args(["-m", "sh", "-ec", r#"mount --bind "$0" /etc; exec "$@""#]).arg(&etc);
+    dev.args(wrapper).arg(BINARY).args(mesh.dev_command(&["--nodes=3"]).get_args());
+    let dev = Process::spawn(&mut dev).expect_ready();
+    limit_a_key(mesh);
+    Some(dev)
+}
+
+fn confined_python(mesh: &Mesh, script: &str) -> Process {
+    let (args, disk) = (["-ISc", script], mesh.scratch("disk"));
+    Process::spawn(&mut by_limited_key(mesh, "trial-1", "/usr/bin/python3", &args, &disk))
+}
+
 #[test]
 fn a_confined_program_follows_the_files_of_name_lookups_when_they_are_replaced() {
     const LOOK_UP: &str = "import os, socket, time
@@ -97,33 +127,40 @@ while True:
     except FileNotFoundError: print('absent', flush=True)
     try: os._exit(len(open('/etc/secret').read()))
     except OSError: time.sleep(0.1)";
-    if run(Command::new("unshare").args(["-m", "true"])).code != Some(0) {
-        return std::io::stderr().write_all(b"SKIPPED a test that mounts its own /etc\n").unwrap();
-    }
-    let (mesh, mut dev) = (Mesh::empty(), tallyguard_platform::tied_command("unshare"));
-    let etc = mesh.scratch("etc");
-    let replace = |name: &str, text: &str| {
-        fs::write(etc.join("new"), text).unwrap();
-        fs::set_permissions(etc.join("new"), PermissionsExt::from_mode(0o644)).unwrap();
-        fs::rename(etc.join("new"), etc.join(name)).unwrap();
-    };
-    fs::create_dir(&etc).unwrap();
-    replace("nsswitch.conf", "hosts: files\n");
-    replace("hosts", "127.0.0.1 service.test\n");
-    replace("secret", "a key");
-    dev.args(["-m", "sh", "-ec", r#"mount --bind "$0" /etc; exec "$@""#]).arg(&etc).arg(BINARY);
-    let _dev = Process::spawn(dev.args(mesh.dev_command(&["--nodes=3"]).get_args())).expect_ready();
-    limit_a_key(&mesh);
-    let (args, disk) = (["-ISc", LOOK_UP], mesh.scratch("disk"));
-    let mut program =
-        Process::spawn(&mut by_limited_key(&mesh, "trial-1", "/usr/bin/python3", &args, &disk));
+    let mesh = Mesh::empty();
+    let Some(_dev) = dev_with_its_own_etc(&mesh, &[]) else { return };
+    let mut program = confined_python(&mesh, LOOK_UP);
     assert_eq!(program.read_line().unwrap(), "absent");
     for address in ["127.0.0.2", "127.0.0.3"] {
-        replace("hosts", &format!("{address} service.test\n"));
-        replace("resolv.conf", &format!("# {address}"));
+        replace_in_etc(&mesh, "hosts", &format!("{address} service.test\n"));
+        replace_in_etc(&mesh, "resolv.conf", &format!("# {address}"));
         eventually("the program sees both new files", || {
             let seen = program.read_line().expect("no lookup fails");
             (seen == format!("{address} # {address}")).then_some(())
         });
     }
+}
+
+#[test]
+#[should_panic(expected = "no lookup was seen to succeed")]
+fn known_issue_name_lookups_outlast_a_replaced_file_though_the_platform_may_not_mount() {
+    const LOOK_UP: &str = "import os, socket, time
+def look_up():
+    try: print(socket.gethostbyname('service.test'), open('/etc/resolv.conf').read(), flush=True)
+    except OSError as error: print(error, flush=True)
+old = os.stat('/etc/resolv.conf').st_size
+look_up()
+while os.stat('/etc/resolv.conf').st_size == old: time.sleep(0.1)
+look_up()";
+    let mesh = Mesh::empty();
+    let _dev =
+        dev_with_its_own_etc(&mesh, &["setpriv", "--inh-caps=-all", "--bounding-set=-sys_admin"])
+            .expect("no lookup was seen to succeed, since the test was skipped");
+    replace_in_etc(&mesh, "resolv.conf", "# old");
+    let mut program = confined_python(&mesh, LOOK_UP);
+    assert_eq!(program.read_line().unwrap(), "127.0.0.1 # old");
+    replace_in_etc(&mesh, "hosts", "127.0.0.1 service.test\n");
+    replace_in_etc(&mesh, "resolv.conf", "# replaced");
+    let seen = program.read_line().unwrap();
+    assert!(seen.starts_with("127.0.0.1 # "), "no lookup was seen to succeed: {seen}");
 }

@@ -1,6 +1,7 @@
 //! What a program takes over from the `run` that launched it, and what that warns of.
 
 use crate::support::{BINARY, Dev, Mesh, Process, Program, eventually, run};
+use crate::upgrade::running::binary_of;
 use std::fs;
 use std::io::Write;
 use std::path::PathBuf;
@@ -110,4 +111,13 @@ fn run_warns_of_a_program_that_enters_its_enclave_and_opens_no_volume() {
     let ended = run(limiter.args(["--timeout=60", "--set=listen=127.0.0.1:0"]));
     assert!(ended.stdout.contains("names nobody"), "{ended:?}");
     assert!(ended.stderr.contains("never opened its volume"), "{ended:?}");
+}
+
+#[test]
+fn a_program_of_release_0_4_that_opens_its_volume_gets_no_warning() {
+    let Some(release) = binary_of("0.4") else { return };
+    let dev = Dev::start(&["--nodes", "3"]);
+    let mut kv = dev.run_command(release.to_str().unwrap(), "v", &dev.scratch("v"));
+    let ended = run(kv.args(["--timeout=60", "--", "enclave", "kv"])).ok();
+    assert!(ended.stdout.contains("counter") && !ended.stderr.contains("its volume"), "{ended:?}");
 }
