@@ -13,7 +13,7 @@ byte than the charge had left. Every charge that timed out still landed when the
 **Fix.** Every error after the charge is in doubt. `remaining` is padded to the width of `attempts`, so a record keeps its
 size. After a guess that failed in doubt, the next waits for a confirmed read before it charges.
 
-**Tests.** The three in `crates/programs/src/limiter.rs`.
+**Tests.** Three of those in `crates/programs/src/limiter/tests.rs`.
 
 **Cost.** One more round trip for the first guess after a failure. Release 0.3 reads the padded record. On a full volume, a
 record that 0.3 left short may need one byte for its charge, which is then refused and spends nothing.

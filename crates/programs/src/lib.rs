@@ -12,7 +12,6 @@ mod serve;
 mod service;
 mod sql;
 mod stored;
-mod turns;
 mod vault;
 pub mod verifier;
 

@@ -6,24 +6,23 @@ use tallyguard_sdk::limits::MAX_KEY;
 use tallyguard_sdk::{Error, Transaction, View};
 use zeroize::Zeroizing;
 
-/// A record is this byte, and then its postcard encoding.
-const VERSION: u8 = 1;
-
 pub trait Stored: Serialize + DeserializeOwned {
     /// Prefixes the keys, and names the record in errors.
     const KIND: &'static str;
+    /// A record is this byte, and then its postcard encoding.
+    const VERSION: u8 = 1;
 
     fn load(view: &View, name: &str) -> Result<Self, Error> {
         let refuse = |why| Error::BadRequest(format!("the {} {name:?} {why}", Self::KIND));
         let bytes = view.get(key::<Self>(name)?).ok_or_else(|| refuse("does not exist"))?;
-        match postcard::take_from_bytes(bytes) {
-            Ok(((VERSION, record), [])) => Ok(record),
+        match postcard::take_from_bytes::<(u8, Self)>(bytes) {
+            Ok(((version, record), [])) if version == Self::VERSION => Ok(record),
             _ => Err(refuse("was written by another program or release")),
         }
     }
 
     fn save(&self, tx: &mut Transaction, name: &str) -> Result<(), Error> {
-        let bytes = postcard::to_stdvec(&(VERSION, self)).expect("our records encode");
+        let bytes = postcard::to_stdvec(&(Self::VERSION, self)).expect("our records encode");
         tx.put(key::<Self>(name)?, Zeroizing::new(bytes))
     }
 

@@ -1,0 +1,241 @@
+//! A secret behind a PIN, with a budget of attempts that no restart or old disk can refill.
+//!
+//! An account has a timer only while it has no attempts left, so every refill clears it.
+
+mod account;
+mod turns;
+
+use crate::args::{self, LimiterArgs};
+use crate::serve::PendingAnswer;
+use crate::service::{SampleService, ServiceLaunch};
+use crate::stored::Stored;
+use account::{Account, ChargedAccount};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use std::collections::BTreeMap;
+use std::num::NonZeroU32;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use tallyguard_sdk::protocol::Hash;
+use tallyguard_sdk::{Error, Transaction, View, Volume};
+use tallyguard_time::{Timer, TimerState};
+use turns::{AccountQueues, lock};
+
+/// One charge takes at most one of so many shares of what is left, rounded up. A crash wastes no more.
+const SHARES: u32 = 16;
+
+#[derive(Deserialize)]
+#[serde(tag = "op", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Request {
+    Enrol { account: String, pin: String, secret: String, attempts: NonZeroU32 },
+    Guess { account: String, pin: String },
+    Remaining { account: String },
+}
+
+pub struct PinLimiter {
+    volume: Volume,
+    /// Without it, a lockout never ends.
+    lockout: Option<Timer>,
+    queues: AccountQueues,
+    /// What some of the stored [`ChargedAccount`]s came to. The next charge stores these in their place.
+    judged: Mutex<BTreeMap<String, Account>>,
+    is_in_doubt: AtomicBool,
+}
+
+enum AccountState {
+    Open(Account),
+    /// It has attempts left, whatever the verdicts.
+    Unjudged(ChargedAccount),
+    /// With the time that is left, if the lockout will end.
+    Locked(Option<Duration>),
+}
+
+/// What a confirmed call to charge some guesses has done.
+enum ChargeOutcome {
+    WithGuesses(ChargedAccount),
+    /// A refill needs a write of its own.
+    WithoutGuesses(ChargedAccount),
+    /// Nothing, since the account's last charge must be judged first.
+    Deferred(ChargedAccount),
+    Locked(Option<Duration>),
+}
+
+pub fn boot() -> Result<(PinLimiter, ServiceLaunch), Error> {
+    let LimiterArgs { lockout, service } = args::own()?;
+    let launch = ServiceLaunch::boot(service, lockout.is_some())?;
+    let timer = launch.clock.as_ref().zip(lockout).map(|(clock, it)| Timer::new(clock, "lock", it));
+    Ok((PinLimiter::new(launch.volume.clone(), timer.transpose()?), launch))
+}
+
+impl SampleService for PinLimiter {
+    type Request = Request;
+
+    fn answer(self: &Arc<Self>, request: Request) -> PendingAnswer {
+        match request {
+            Request::Enrol { account: name, pin, secret, attempts } => {
+                let attempts = attempts.get();
+                let account = Account { pin: hash(&pin), secret, attempts, remaining: attempts };
+                let saved = self.volume.transact(|tx| account.save_new(tx, &name));
+                PendingAnswer::after(saved, move |_| Ok(json!({"remaining": attempts})))
+            }
+            Request::Guess { account, pin } => {
+                let limiter = self.clone();
+                PendingAnswer::in_steps(async move { limiter.guess(&account, &pin).await })
+            }
+            Request::Remaining { account } => {
+                let read = self.volume.read(|view| self.state_of(view, &account));
+                PendingAnswer::after(read, |state| state.map(AccountState::fields))
+            }
+        }
+    }
+}
+
+impl PinLimiter {
+    fn new(volume: Volume, lockout: Option<Timer>) -> Self {
+        let (queues, judged, is_in_doubt) = Default::default();
+        Self { volume, lockout, queues, judged, is_in_doubt }
+    }
+
+    async fn guess(&self, name: &str, pin: &str) -> Result<Value, Error> {
+        self.queues.answer(name, hash(pin), |pins| self.charge_and_judge(name, pins)).await
+    }
+
+    async fn charge_and_judge(&self, name: &str, mut pins: Vec<Hash>) -> Vec<Result<Value, Error>> {
+        match self.verdicts(name, &mut pins).await {
+            Ok(verdicts) => verdicts.into_iter().map(Ok).collect(),
+            Err(error) => {
+                self.is_in_doubt.fetch_or(error.in_doubt(), Ordering::SeqCst);
+                vec![Err(error); pins.len()]
+            }
+        }
+    }
+
+    async fn verdicts(&self, name: &str, pins: &mut Vec<Hash>) -> Result<Vec<Value>, Error> {
+        // Every charge of an outage would land at its end, though nobody had looked at the guesses.
+        if self.is_in_doubt.load(Ordering::SeqCst) {
+            self.volume.read(|_| ()).await?;
+            self.is_in_doubt.store(false, Ordering::SeqCst);
+        }
+        let mut may_grow = true;
+        loop {
+            match self.charge(name, pins, may_grow).await {
+                Ok(ChargeOutcome::WithGuesses(charged)) => return Ok(self.judge(name, charged)),
+                Ok(ChargeOutcome::WithoutGuesses(charged)) => {
+                    return self.judge_and_refill(name, charged).await;
+                }
+                Ok(ChargeOutcome::Deferred(earlier)) => drop(self.judge(name, earlier)),
+                Ok(ChargeOutcome::Locked(left)) => {
+                    let mut fields = AccountState::Locked(left).fields();
+                    fields["verdict"] = "locked".into();
+                    return Ok(vec![fields; pins.len()]);
+                }
+                Err(Error::TooLarge { .. }) if may_grow => may_grow = false,
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    fn judge(&self, name: &str, stored: ChargedAccount) -> Vec<Value> {
+        let (account, verdicts) = stored.judge();
+        lock(&self.judged).insert(name.into(), account);
+        verdicts
+    }
+
+    async fn judge_and_refill(
+        &self,
+        name: &str,
+        charged: ChargedAccount,
+    ) -> Result<Vec<Value>, Error> {
+        let (saved, (account, verdicts)) = (charged.account.remaining, charged.judge());
+        if account.remaining != saved {
+            // The charge has landed, so no failure may say that the guess changed nothing.
+            let doubted = |it: Error| if it.in_doubt() { it } else { Error::InDoubt(it.into()) };
+            self.volume.transact(|tx| self.save(tx, name, &account)).await.map_err(doubted)?;
+        }
+        Ok(verdicts)
+    }
+
+    /// If the account is open, takes an attempt for each of the first `pins`, and drops the rest.
+    async fn charge(
+        &self,
+        name: &str,
+        pins: &mut Vec<Hash>,
+        may_grow: bool,
+    ) -> Result<ChargeOutcome, Error> {
+        let mut is_locked = false;
+        let outcome = self.volume.transact(|tx| {
+            let account = match self.state_of(tx, name)? {
+                AccountState::Open(account) => account,
+                AccountState::Unjudged(earlier) => return Ok(ChargeOutcome::Deferred(earlier)),
+                AccountState::Locked(left) => {
+                    is_locked = true;
+                    return Ok(ChargeOutcome::Locked(left));
+                }
+            };
+            pins.truncate(account.remaining.div_ceil(SHARES) as usize);
+            let (charged, mut judged) = (account.charge(pins), lock(&self.judged));
+            judged.remove(name);
+            is_locked = charged.account.remaining == 0;
+            if is_locked || !may_grow {
+                self.save(tx, name, &charged.account)?;
+                return Ok(ChargeOutcome::WithoutGuesses(charged));
+            }
+            // If this write is refused, each of these is judged again at its next guess.
+            std::mem::take(&mut *judged).iter().try_for_each(|(name, it)| it.save(tx, name))?;
+            self.save(tx, name, &charged).map(|()| ChargeOutcome::WithGuesses(charged))
+        });
+        // A call of its own, so that a full volume refuses only this. The next guess tries it again.
+        if let Some(lockout) = self.lockout.as_ref().filter(|_| is_locked) {
+            let _ = self.volume.transact(|tx| start_if_locked(lockout, tx, name)).await;
+        }
+        Ok(outcome.await?.value)
+    }
+
+    fn state_of(&self, view: &View, name: &str) -> Result<AccountState, Error> {
+        let known = lock(&self.judged).get(name).cloned();
+        let Some(account) = known.or_else(|| Account::load(view, name).ok()) else {
+            return ChargedAccount::load(view, name).map(AccountState::Unjudged);
+        };
+        if account.remaining > 0 {
+            return Ok(AccountState::Open(account));
+        }
+        Ok(match self.lockout.as_ref().map(|it| it.state(view, name)).transpose()? {
+            Some(TimerState::Over) => {
+                AccountState::Open(Account { remaining: account.attempts, ..account })
+            }
+            Some(TimerState::Running(left)) => AccountState::Locked(Some(left)),
+            Some(TimerState::Unset) | None => AccountState::Locked(None),
+        })
+    }
+
+    fn save(&self, tx: &mut Transaction, name: &str, account: &impl Stored) -> Result<(), Error> {
+        account.save(tx, name)?;
+        self.lockout.as_ref().map_or(Ok(()), |lockout| lockout.clear(tx, name))
+    }
+}
+
+fn start_if_locked(lockout: &Timer, tx: &mut Transaction, name: &str) -> Result<(), Error> {
+    let is_due =
+        Account::load(tx, name)?.remaining == 0 && lockout.state(tx, name)? == TimerState::Unset;
+    if is_due { lockout.start(tx, name) } else { Ok(()) }
+}
+
+impl AccountState {
+    /// Only for a state that the mesh has confirmed.
+    fn fields(self) -> Value {
+        match self {
+            Self::Unjudged(charged) => Self::Open(charged.judge().0).fields(),
+            Self::Open(account) => json!({"remaining": account.remaining}),
+            Self::Locked(None) => json!({"remaining": 0}),
+            Self::Locked(Some(left)) => json!({"remaining": 0, "retry_after_s": left.as_secs()}),
+        }
+    }
+}
+
+fn hash(pin: &str) -> Hash {
+    Hash::of("tallyguard limiter pin", pin)
+}
+
+#[cfg(test)]
+mod tests;

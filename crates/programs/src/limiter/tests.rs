@@ -1,0 +1,148 @@
+use super::*;
+use pollster::block_on;
+use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
+use tallyguard_sdk::{Code, Options};
+use tallyguard_time::{Clock, TimeServers};
+
+fn account(attempts: u32, remaining: u32) -> Account {
+    Account { pin: hash("1234"), secret: "s".into(), attempts, remaining }
+}
+
+fn enrolled(mesh: &MemoryMesh, disk: &MemoryDisk, timeout: Duration) -> PinLimiter {
+    let options = Options { timeout, ..Options::default() };
+    let volume = Volume::open(mesh.launch("pins"), disk.clone(), mesh.link(), options);
+    let volume = block_on(volume).unwrap();
+    volume.transact(|tx| account(3, 3).save(tx, "a")).wait().unwrap();
+    PinLimiter::new(volume, None)
+}
+
+#[test]
+fn a_guess_that_fails_after_its_charge_is_in_doubt() {
+    let (mesh, disk) = (MemoryMesh::new(0), MemoryDisk::default());
+    let (limiter, mut pins) = (enrolled(&mesh, &disk, Duration::from_secs(2)), vec![hash("1234")]);
+    let Ok(ChargeOutcome::WithoutGuesses(charged)) =
+        block_on(limiter.charge("a", &mut pins, false))
+    else {
+        panic!("no charge")
+    };
+    let _successor = mesh.open("pins", &disk).unwrap();
+    limiter.volume.ended().wait();
+    let failure = block_on(limiter.judge_and_refill("a", charged)).unwrap_err();
+    assert_eq!((failure.code(), failure.in_doubt()), (Code::Fenced, true));
+}
+
+#[test]
+fn an_outage_costs_one_attempt_however_often_the_guess_is_repeated() {
+    // A right guess that lands restores the budget, though nobody hears its verdict.
+    for (repeated, remaining) in [("0000", 1), ("1234", 2)] {
+        let mesh = MemoryMesh::new(0);
+        let limiter = enrolled(&mesh, &MemoryDisk::default(), Duration::from_secs(2));
+        let ask = |pin| block_on(limiter.guess("a", pin));
+        let silent_mesh = mesh.cell();
+        assert_eq!([(); 3].map(|()| ask(repeated).unwrap_err().in_doubt()), [true, false, false]);
+        drop(silent_mesh);
+        assert_eq!(ask("0000").unwrap(), json!({"verdict": "wrong", "remaining": remaining}));
+        assert_eq!(ask("1234").unwrap()["verdict"], "right");
+    }
+}
+
+#[test]
+fn a_guess_takes_one_write_and_the_next_launch_finds_the_budget_that_it_reported() {
+    for rights in 0..32 {
+        let (mesh, disk) = (MemoryMesh::new(0), MemoryDisk::default());
+        let mut limiter = Arc::new(enrolled(&mesh, &disk, Duration::from_secs(60)));
+        limiter.volume.transact(|tx| account(9, 9).save(tx, "a")).wait().unwrap();
+        let mut left = 9;
+        for is_right in [0, 1, 2, 3, 4].map(|bit| rights >> bit & 1 == 1) {
+            let counter =
+                || limiter.volume.transact(|_| Ok::<_, Error>(())).wait().unwrap().counter;
+            let (before, pin) = (counter(), if is_right { "1234" } else { "0" });
+            left = if is_right { 9 } else { left - 1 };
+            assert_eq!(block_on(limiter.guess("a", pin)).unwrap()["remaining"], left);
+            assert_eq!(counter(), before + 1);
+            let volume = mesh.open("pins", &disk).unwrap();
+            limiter = Arc::new(PinLimiter::new(volume.pipelined().clone(), None));
+            let asked = limiter.answer(Request::Remaining { account: "a".into() });
+            assert_eq!(block_on(asked.fields).unwrap()["remaining"], left);
+        }
+    }
+}
+
+#[test]
+fn only_the_last_charge_keeps_its_guesses_and_no_old_verdict_refills_an_account() {
+    let mesh = MemoryMesh::new(0);
+    let limiter = enrolled(&mesh, &MemoryDisk::default(), Duration::from_secs(60));
+    limiter.volume.transact(|tx| account(9, 9).save(tx, "b")).wait().unwrap();
+    let stored = |name| limiter.volume.get(format!("account/{name}")).wait().unwrap().unwrap();
+    let record = |version, rest: &[u8]| [&[version], &hash("1234").0[..], b"\x01s", rest].concat();
+    for (pins, a, b) in [(&["0", "1234"][..], 3, 8), (&["0"], 2, 7), (&["0", "0"], 0, 6)] {
+        pins.iter().for_each(|pin| drop(block_on(limiter.guess("a", pin)).unwrap()));
+        block_on(limiter.guess("b", "0")).unwrap();
+        assert_eq!(stored("a"), record(1, &[3, a]));
+        assert_eq!(stored("b"), record(2, &[&[9, b, 1], &hash("0").0[..]].concat()));
+    }
+}
+
+#[test]
+fn a_stored_guess_is_not_judged_until_the_mesh_has_confirmed_it() {
+    let mesh = MemoryMesh::new(0);
+    let limiter = enrolled(&mesh, &MemoryDisk::default(), Duration::from_secs(2));
+    let _silent_mesh = mesh.cell();
+    // This way in does not note the doubt, so the second guess gets as far as the record.
+    let ask = |pin| block_on(limiter.verdicts("a", &mut vec![hash(pin)])).unwrap_err().in_doubt();
+    assert_eq!([ask("1234"), ask("0")], [true, false]);
+    assert!(lock(&limiter.judged).is_empty());
+}
+
+#[test]
+fn guesses_that_share_a_charge_get_the_answers_that_they_would_one_by_one() {
+    let mesh = MemoryMesh::new(0);
+    let limiter = enrolled(&mesh, &MemoryDisk::default(), Duration::from_secs(60));
+    for (rights, remaining) in (0..32).flat_map(|it| [(it, 1), (it, 3), (it, 20), (it, 100)]) {
+        let pins = [0, 1, 2, 3, 4].map(|bit| if rights >> bit & 1 == 1 { "1234" } else { "0" });
+        for name in ["alone", "together"] {
+            limiter.volume.transact(|tx| account(100, remaining).save(tx, name)).wait().unwrap();
+        }
+        let mut together = Vec::new();
+        while together.len() < pins.len() {
+            let waiting = pins.map(hash)[together.len()..].to_vec();
+            let answers = block_on(limiter.charge_and_judge("together", waiting));
+            assert!(!together.is_empty() || answers.len() as u32 == remaining.div_ceil(16).min(5));
+            together.extend(answers);
+        }
+        assert_eq!(together, pins.map(|pin| block_on(limiter.guess("alone", pin))));
+        let [alone, together] = ["alone", "together"].map(|it| block_on(limiter.guess(it, "0")));
+        assert_eq!(alone, together);
+    }
+}
+
+#[test]
+fn a_volume_with_no_room_for_a_timer_still_judges_the_last_attempt() {
+    let mesh = MemoryMesh::new(0);
+    let volume = enrolled(&mesh, &MemoryDisk::default(), Duration::from_secs(120)).volume;
+    let mut keys = (0u32..).map(u32::to_be_bytes);
+    for size in (0..=20).rev().map(|bits| 1 << bits) {
+        while volume.put(keys.next().unwrap(), vec![0; size]).wait().is_ok() {}
+    }
+    let silent = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let (key, address) = ("11".repeat(32).parse().unwrap(), silent.local_addr().unwrap());
+    let servers = TimeServers::new(&[key], None, &address.to_string()).unwrap();
+    let clock = Clock::start(servers, &volume).unwrap();
+    let limiter = PinLimiter::new(volume, Some(Timer::new(&clock, "lock", Duration::MAX).unwrap()));
+    let ask = |pin| block_on(limiter.guess("a", pin)).unwrap();
+    let verdicts = ["0", "0", "1234", "0", "0", "0"].map(|pin| ask(pin)["verdict"] == "right");
+    assert_eq!(verdicts, [false, false, true, false, false, false]);
+    assert_eq!(ask("1234"), json!({"verdict": "locked", "remaining": 0}));
+}
+
+#[test]
+fn a_refill_takes_no_more_room_than_the_charge_left() {
+    for attempts in [1, 127, 128, 16_384, u32::MAX] {
+        let full = postcard::to_stdvec(&(hash("1234"), "s", attempts, attempts)).unwrap();
+        for remaining in [0, attempts - 1, attempts] {
+            let bytes = postcard::to_stdvec(&account(attempts, remaining)).unwrap();
+            let (read, rest): (Account, _) = postcard::take_from_bytes(&bytes).unwrap();
+            assert_eq!((bytes.len(), read.remaining, rest.len()), (full.len(), remaining, 0));
+        }
+    }
+}
