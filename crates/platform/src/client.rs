@@ -172,7 +172,8 @@ impl Running {
     /// directory and its input. A platform that stops during a launch causes that.
     pub fn was_cut_short(&self) -> io::Result<bool> {
         let end = self.end()?;
-        Ok(end.status.signal() == Some(Signal::KILL.as_raw()) && matches!(end.report, Some(LastReport::NoHandover)))
+        Ok(end.status.signal() == Some(Signal::KILL.as_raw())
+            && matches!(end.report, Some(LastReport::NoHandover)))
     }
 
     /// Waits, and says whether it is known to have ended before it began to open its volume.

@@ -137,7 +137,8 @@ fn run() -> io::Result<()> {
     // The enclave inherits this, whichever release of the SDK it was built with.
     ignore_stray_signals(&[])?;
     rustix::thread::set_name(c"tallyguard-shim")?;
-    let (job, [host, stages, files @ ..]): (ShimJob, ShimFiles<OwnedFd>) = channel::receive(io::stdin())?;
+    let (job, [host, stages, files @ ..]): (ShimJob, ShimFiles<OwnedFd>) =
+        channel::receive(io::stdin())?;
     let further = FurtherFile::receive_all(io::stdin(), job.file_names.len())?;
     // Only the exit may close `stages`, for the reason that `Shim::discard` gives.
     let (host, stages) = (UnixStream::from(host), ManuallyDrop::new(stages));

@@ -33,6 +33,8 @@
 mod attest;
 pub mod bare;
 pub mod blocking;
+#[allow(unsafe_code)]
+mod death_mark;
 mod disk;
 mod driver;
 mod ending;

@@ -45,6 +45,22 @@ fn a_standby_takes_over_from_a_killed_primary_with_every_acked_write() {
 }
 
 #[test]
+fn a_standby_does_not_wait_for_the_lock_of_a_killed_primary() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    let mut primary = Program::start(&mut command(&mesh, "disk")).booted();
+    primary.put("key", "last");
+    let mut files = mesh.scratch("disk").read_dir().unwrap().map(|file| file.unwrap().path());
+    let promotion = files.find(|it| it.extension() == Some("promotion".as_ref())).unwrap();
+    signal(primary.pid(), Signal::KILL);
+    primary.finish();
+    // As a program does until its memory has been freed.
+    let kept = std::fs::File::open(promotion).unwrap();
+    kept.lock().unwrap();
+    let mut successor = Program::start(&mut command(&mesh, "disk")).booted();
+    assert_eq!(successor.get("key").unwrap(), "last");
+}
+
+#[test]
 fn a_promotion_fences_a_busy_primary_and_never_its_successor() {
     let mesh = Dev::start(&["--nodes=3"]);
     let primary = Load::start([mesh.run_command("kv", "hot", &mesh.scratch("disk"))]);

@@ -112,7 +112,9 @@ fn unsafe_code_is_forbidden_outside_the_modules_that_call_c() {
         let sources = root().join("crates").join(name).join("src");
         let rules: &[&str] = match name {
             "platform" => &["#[allow(unsafe_code)]\nmod sys;"],
-            "sdk" => &["#[allow(unsafe_code)]\nmod process;"],
+            "sdk" => {
+                &["#[allow(unsafe_code)]\nmod death_mark;", "#[allow(unsafe_code)]\nmod process;"]
+            }
             "sqlite" => &["#[allow(unsafe_code)]\nmod raw;"],
             "python" => &["#[allow(unsafe_code)]\nmod interpreter;"],
             "c" => &["#![allow(unsafe_code"],

@@ -1,10 +1,11 @@
 //! How a host promotes a standby: with a file in the volume's directory, named after the owner's launch.
 //!
 //! Each standby makes that file for itself before it can claim, and keeps it locked until its instance or
-//! its process ends. The file counts once the lock has gone. It holds its own identity, so a copy of it
-//! promotes nobody. All this only prevents accidents: a host can always stop an owner.
+//! its process ends. The file counts once the lock has gone, or it has the [`DeathMark`]. It holds its own
+//! identity, so a copy of it promotes nobody. All this only prevents accidents: a host can always stop an owner.
 
 use super::{DirDisk, is_held_by_its_maker, no_threads, with_signals_blocked};
+use crate::death_mark::{DEAD, DeathMark, DeathWord};
 use crate::{Error, Link, Options, Standby, StandbyControl, StandbyState, Volume};
 use std::fs::File;
 use std::io::{self, Read, Write};
@@ -22,7 +23,7 @@ const MAX_LENGTH: u64 = 64;
 /// A file that promotes the standbys in a directory, from when this is dropped or its process ends.
 #[derive(Debug)]
 pub struct Promotion {
-    _locked: File,
+    locked: File,
 }
 
 impl Promotion {
@@ -35,31 +36,34 @@ impl Promotion {
         dir.remove_if_present(&name(owner))?;
         let mut file = dir.create(&name(owner))?;
         file.try_lock()?;
-        file.write_all(identity(&file)?.as_bytes())?;
+        file.write_all(&[&DeathWord::default(), identity(&file)?.as_bytes()].concat())?;
         file.sync_data()?;
-        names.sync().map(|()| Self { _locked: file })
+        names.sync().map(|()| Self { locked: file })
     }
 
     fn is_given(dir: &Dir, name: &str) -> bool {
         let check = |file: File| {
-            let is_original = io::read_to_string((&file).take(MAX_LENGTH))? == identity(&file)?;
-            Ok(is_original && !is_held_by_its_maker(&file))
+            Ok(is_released(&file)
+                && io::read_to_string((&file).take(MAX_LENGTH))? == identity(&file)?)
         };
         dir.open(name).and_then(check).unwrap_or(false)
     }
 
-    /// The files that any later claim leaves without a use. An empty one may be about to be locked.
-    fn unlocked(dir: &Dir) -> Vec<String> {
-        let is_free = |file: File| {
-            file.metadata().is_ok_and(|it| it.len() > 0) && !is_held_by_its_maker(&file)
-        };
+    /// The files that any later claim leaves without a use.
+    fn released(dir: &Dir) -> Vec<String> {
         let mut names = dir.list().unwrap_or_default();
         names.retain(|name| {
             let owner = name.strip_suffix(SUFFIX).and_then(|it| it.parse::<OwnerId>().ok());
-            owner.is_some() && dir.open(name).is_ok_and(is_free)
+            owner.is_some() && dir.open(name).is_ok_and(|file| is_released(&file))
         });
         names
     }
+}
+
+/// Reads up to the identity. An empty file may be about to be locked.
+fn is_released(mut file: &File) -> bool {
+    let mut word = DeathWord::default();
+    file.read_exact(&mut word).is_ok() && (word == DEAD || !is_held_by_its_maker(file))
 }
 
 fn name(owner: OwnerId) -> String {
@@ -80,7 +84,8 @@ pub(super) async fn stand_by(
     options: Options,
 ) -> Result<Volume, Error> {
     let me = credentials.identity().key.owner_id();
-    let next = Promotion::prepare(&dir, me).inspect_err(|error| {
+    let next = Promotion::prepare(&dir, me).and_then(|it| DeathMark::arm(it.locked));
+    let next = next.inspect_err(|error| {
         tell_host(&format!("none will take over from this launch unless promoted: {error}"));
     });
     let standby = Standby::start(credentials, disk, link, options)?;
@@ -104,7 +109,7 @@ fn watch(dir: &Dir, standby: &StandbyControl, to_remove: &Sender<Vec<String>>) {
             StandbyState::Following { epoch, owner } if epoch > 0 && promoted != Some(epoch) => {
                 if owner.is_some_and(|owner| Promotion::is_given(dir, &name(owner))) {
                     // Only a list from before the claim is sure to lack a successor's file.
-                    let _ = to_remove.send(Promotion::unlocked(dir));
+                    let _ = to_remove.send(Promotion::released(dir));
                     standby.promote(*promoted.insert(epoch));
                 } else if told.replace(epoch) != Some(epoch) {
                     tell_host(&format!("ready to take over from epoch {epoch}"));
