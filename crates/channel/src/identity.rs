@@ -3,6 +3,7 @@
 use crate::error::ChannelError;
 use crate::verifier::{AnyCaller, PROVIDER};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use rcgen::{CertificateParams, KeyPair, PKCS_ECDSA_P256_SHA256};
 use ring::digest::{SHA256, digest};
 use rustls::ServerConfig;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
@@ -54,11 +55,12 @@ impl TlsIdentity {
     /// # Errors
     /// [`ChannelError::BadArgument`] if a name is not ASCII.
     pub fn generate(names: &[&str]) -> Result<Self, ChannelError> {
-        let made =
-            rcgen::generate_simple_self_signed(Vec::from_iter(names.iter().map(|&it| it.into())));
-        let made = made.map_err(|why| unusable(format_args!("for {names:?}: {why}")))?;
-        let key = Zeroizing::new(Zeroizing::new(made.signing_key).serialize_pem());
-        Self::from_pem(&Zeroizing::new(made.cert.pem() + &key))
+        let failed = |why| unusable(format_args!("for {names:?}: {why}"));
+        // rcgen's default is P-384, which is far slower in each handshake.
+        let key = Zeroizing::new(KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256).map_err(failed)?);
+        let params = CertificateParams::new(Vec::from_iter(names.iter().map(|&it| it.into())));
+        let certificate = params.and_then(|it| it.self_signed(&*key)).map_err(failed)?;
+        Self::from_pem(&Zeroizing::new(certificate.pem() + &Zeroizing::new(key.serialize_pem())))
     }
 
     /// Reads a certificate and its private key, which follow each other in either order.
@@ -123,4 +125,14 @@ pub(crate) fn as_pem(certificate: &CertificateDer) -> String {
 
 fn unusable(why: impl fmt::Display) -> ChannelError {
     ChannelError::BadArgument(format!("there is no usable certificate with its private key: {why}"))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_new_key_is_on_the_curve_p_256() {
+        let made = super::TlsIdentity::generate(&["localhost"]).unwrap();
+        let scheme = rustls::SignatureScheme::ECDSA_NISTP256_SHA256;
+        assert!(made.key.key.choose_scheme(&[scheme]).is_some());
+    }
 }
