@@ -71,6 +71,14 @@ impl StandbyControl {
         }
     }
 
+    /// Has the standby look now, if the owner has been writing much. Call it every 10 ms or so, and a
+    /// takeover has only that long's writes to read, in place of a [`TICK`](crate::TICK)'s.
+    pub fn keep_up(&self) {
+        if let Some(driver) = self.0.upgrade() {
+            driver.tell(|state| state.instance.keep_up());
+        }
+    }
+
     /// How far the standby has come.
     pub fn state(&self) -> StandbyState {
         let Some(driver) = self.0.upgrade() else { return StandbyState::Over };

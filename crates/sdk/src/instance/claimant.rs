@@ -129,6 +129,16 @@ impl Claimant {
     pub(super) fn note_catch_up(&mut self, new_bytes: usize) {
         let before = std::mem::replace(&mut self.new_bytes, new_bytes);
         self.is_gaining = (CAUGHT_UP_BYTES..before - before / 8).contains(&new_bytes);
+        self.standby.iter_mut().for_each(|it| it.note_catch_up(new_bytes));
+    }
+
+    /// A disk that lacked the head keeps its whole rest, in which a copy may catch up.
+    pub(super) fn keep_up(&mut self) {
+        let is_hurried = self.standby.as_ref().is_some_and(StandbyRole::is_hurried);
+        let had_the_head = self.refusal.as_ref().is_none_or(|it| it.code() == Code::MeshBehind);
+        if is_hurried && had_the_head && matches!(self.stage, ClaimStage::Resting { .. }) {
+            self.ask(Command::Head);
+        }
     }
 
     /// What a standby saw before its promotion does not count towards a fence.

@@ -191,6 +191,11 @@ impl Instance {
         self.with_bare(|bare| bare.claimant().map(|claimant| claimant.promote(epoch)));
     }
 
+    /// Has a standby look before its next tick, if the owner has been writing much.
+    pub fn keep_up(&mut self) {
+        self.with_bare(|bare| bare.claimant().map(Claimant::keep_up));
+    }
+
     /// How far a standby has come.
     pub fn standby_state(&self) -> StandbyState {
         self.bare.standby_state()

@@ -6,6 +6,9 @@ use tallyguard_protocol::record::Record;
 
 /// Each look costs the mesh a read, so the rests double up to this many ticks while little is written.
 const LONGEST_REST: u32 = 10;
+/// After a look that finds this much, a whole tick's writes might hold up a takeover.
+const HURRY_BYTES: usize = 256 << 10;
+const HURRY_TICKS: u32 = 10;
 
 /// How far a [`Standby`](crate::Standby) has come.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -30,6 +33,8 @@ pub(super) struct StandbyRole {
     /// The epoch of the last head, if that had no owner, and the ticks since it was first seen so.
     ownerless: Option<(u64, u64)>,
     rest: u32,
+    /// For this many more ticks, its rests may be cut short.
+    hurried_ticks: u32,
     /// From then on it outlasts any outage of the mesh.
     pub has_heard: bool,
     /// The last head that it has caught up with.
@@ -46,7 +51,18 @@ impl StandbyRole {
         self.promotion.is_some_and(|it| it == head.epoch || Bug::PromotionHasNoEpoch.is_planted())
     }
 
+    pub fn note_catch_up(&mut self, new_bytes: usize) {
+        if new_bytes > HURRY_BYTES {
+            self.hurried_ticks = HURRY_TICKS;
+        }
+    }
+
+    pub fn is_hurried(&self) -> bool {
+        self.hurried_ticks > 0
+    }
+
     pub fn tick(&mut self) {
+        self.hurried_ticks = self.hurried_ticks.saturating_sub(1);
         self.ownerless.iter_mut().for_each(|(_, ticks)| *ticks += 1);
     }
 

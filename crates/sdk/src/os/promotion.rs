@@ -104,7 +104,10 @@ pub(super) async fn stand_by(
 
 fn watch(dir: &Dir, standby: &StandbyControl, to_remove: &Sender<Vec<String>>) {
     let (mut told, mut promoted) = (None, None);
-    loop {
+    for looks in [true, false].into_iter().cycle() {
+        if looks {
+            standby.keep_up();
+        }
         match standby.state() {
             StandbyState::Following { epoch, owner } if epoch > 0 && promoted != Some(epoch) => {
                 if owner.is_some_and(|owner| Promotion::is_given(dir, &name(owner))) {

@@ -327,3 +327,25 @@ mod planted {
             .plant(|| (0..100).for_each(|seed| _ = under_a_hostile_host(seed)));
     }
 }
+
+#[test]
+fn it_looks_between_ticks_only_while_the_owner_writes_much() {
+    let mut pair = Pair::new(0);
+    let standby = pair.standby;
+    let looks_early = |pair: &mut Pair| {
+        pair.look();
+        pair.run_standby(|rig| rig.programs[standby].events.is_empty() && !rig.step());
+        pair.rig.instance(standby).keep_up();
+        pair.rig.programs[standby].paused = false;
+        pair.rig.step_where(|_| false);
+        pair.rig.programs[standby].paused = true;
+        matches!(pair.rig.programs[standby].events[..], [Event::Request(..)])
+    };
+    pair.write(0, 10_000);
+    assert!(!looks_early(&mut pair));
+    (0..100).for_each(|key| pair.write(key, 10_000));
+    assert!(looks_early(&mut pair));
+    (0..10).for_each(|_| _ = pair.look());
+    assert!(!looks_early(&mut pair));
+    pair.promote().unwrap();
+}
