@@ -74,12 +74,13 @@ fn only_the_last_charge_keeps_its_guesses_and_no_old_verdict_refills_an_account(
     let limiter = enrolled(&mesh, &MemoryDisk::default(), Duration::from_secs(60));
     limiter.volume.transact(|tx| account(9, 9).save(tx, "b")).wait().unwrap();
     let stored = |name| limiter.volume.get(format!("account/{name}")).wait().unwrap().unwrap();
-    let record = |version, rest: &[u8]| [&[version], &hash("1234").0[..], b"\x01s", rest].concat();
+    let record =
+        |version, rest: &[u8]| [&[version, 32], &hash("1234").0[..], b"\x01s", rest].concat();
     for (pins, a, b) in [(&["0", "1234"][..], 3, 8), (&["0"], 2, 7), (&["0", "0"], 0, 6)] {
         pins.iter().for_each(|pin| drop(block_on(limiter.guess("a", pin)).unwrap()));
         block_on(limiter.guess("b", "0")).unwrap();
         assert_eq!(stored("a"), record(1, &[3, a]));
-        assert_eq!(stored("b"), record(2, &[&[9, b, 1], &hash("0").0[..]].concat()));
+        assert_eq!(stored("b"), record(2, &[&[9, b, 1, 32], &hash("0").0[..]].concat()));
     }
 }
 
@@ -100,18 +101,19 @@ fn guesses_that_share_a_charge_get_the_answers_that_they_would_one_by_one() {
     let limiter = enrolled(&mesh, &MemoryDisk::default(), Duration::from_secs(60));
     for (rights, remaining) in (0..32).flat_map(|it| [(it, 1), (it, 3), (it, 20), (it, 100)]) {
         let pins = [0, 1, 2, 3, 4].map(|bit| if rights >> bit & 1 == 1 { "1234" } else { "0" });
-        for name in ["alone", "together"] {
+        let [one, other] = ["alone", "together"].map(|it| format!("{it} {rights} {remaining}"));
+        for name in [&one, &other] {
             limiter.volume.transact(|tx| account(100, remaining).save(tx, name)).wait().unwrap();
         }
         let mut together = Vec::new();
         while together.len() < pins.len() {
             let waiting = pins.map(hash)[together.len()..].to_vec();
-            let answers = block_on(limiter.charge_and_judge("together", waiting));
+            let answers = block_on(limiter.charge_and_judge(&other, waiting));
             assert!(!together.is_empty() || answers.len() as u32 == remaining.div_ceil(16).min(5));
             together.extend(answers);
         }
-        assert_eq!(together, pins.map(|pin| block_on(limiter.guess("alone", pin))));
-        let [alone, together] = ["alone", "together"].map(|it| block_on(limiter.guess(it, "0")));
+        assert_eq!(together, pins.map(|pin| block_on(limiter.guess(&one, pin))));
+        let [alone, together] = [&one, &other].map(|it| block_on(limiter.guess(it, "0")));
         assert_eq!(alone, together);
     }
 }
