@@ -20,12 +20,14 @@ pub(crate) struct StorePage {
     bytes: Arc<Wiped>,
 }
 
-/// The start of a key, as a number that never sorts against the key's order.
-pub(super) type Lead = u64;
+/// The start of a key, as numbers that never sort against the key's order. A prefix such as
+/// `account/` fills the first.
+pub(super) type Lead = (u64, u64);
 
 pub(super) fn lead_of(key: &[u8]) -> Lead {
     let padded = || std::array::from_fn(|at| key.get(at).copied().unwrap_or(0));
-    Lead::from_be_bytes(key.first_chunk().copied().unwrap_or_else(padded))
+    let lead = u128::from_be_bytes(key.first_chunk().copied().unwrap_or_else(padded));
+    ((lead >> 64) as u64, lead as u64)
 }
 
 fn first_key(bytes: &[u8]) -> &[u8] {
@@ -68,7 +70,7 @@ impl StorePage {
     /// How far `key` is after its first key, if the two are alike and end in big-endian numbers.
     pub(super) fn distance_to(&self, lead: Lead, key: &[u8]) -> Option<isize> {
         let number = |key: &[u8]| key.last_chunk().copied().map(i32::from_be_bytes);
-        let first = (self.lead == lead).then(|| self.first_key())?;
+        let first = (self.lead.0 == lead.0).then(|| self.first_key())?;
         Some(number(key)?.wrapping_sub(number(first)?) as isize)
     }
 
