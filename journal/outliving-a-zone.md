@@ -23,7 +23,7 @@ The first run of each fault of the manual's cell was at c6d2ae5c, as were the sl
 CPU withheld. The rest were at 3efc560d.
 
 Five more runs on the quiet machine gave no result, because the benchmark ran out of open files. In an outage each agent holds a link and a datagram socket
-for every gateway. That is 12 files a host, where the benchmark's own check allows for 7.
+for every gateway. That is 12 files a host, where the benchmark's own check allows for 7. So `all-stop` and `all-panic` now have the 1,500 hosts that these runs had.
 
 ## Where a resume's time goes
 

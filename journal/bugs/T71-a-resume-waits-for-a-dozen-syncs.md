@@ -1,6 +1,6 @@
 # A parked cell on slow disks took over four seconds to resume
 
-Status: open, with no test
+Status: open, but for the misleading line
 Found by: the eleventh check, on a machine whose syncs took 0.2 to 0.8 s
 
 **How it shows.** All five nodes got SIGTERM, with 4,807 records. They had a leader again after 0.5 s. But each one's first write of its log took 4.2 s, in which another
@@ -8,4 +8,18 @@ file on that disk was synced 13 times. Calls with a timeout of 4 s failed with `
 
 Two of the nodes also logged that only a recovery opens the cell, between their own resumption and the third's, which came 40 ms later.
 
-**Cause, not traced.** A resumed member starts a new log before it votes, and syncs its marker, checkpoint, segments and directory one after another.
+**Cause.** A resumed member starts a new run of its log before it votes. By the code, that takes twelve syncs in a row:
+
+| Step | Syncs |
+|---|---|
+| The marker that excuses missing segments | 1 |
+| The file of records and the checkpoint, each with its name | 4 |
+| Deleting the old run | 1 |
+| Two segments, each with its name | 4 |
+| Removing the marker, and the first frame | 2 |
+
+Sharing the syncs of names would save two or three. The rest of the order is what a full disk and a power cut need. A real cut would go on with the old run's files, which needs a new rule for readers.
+`a_resumed_log_starts_with_a_few_syncs` is expected to fail.
+
+**The line is fixed.** A member took the new launches on other seats for restarts. For 10 s after it resumes it now says only that no majority is in reach, and both messages name parked voters.
+Test: `the_first_member_to_resume_does_not_say_that_the_cell_stays_closed`.

@@ -13,8 +13,9 @@ use std::sync::Arc;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::{Hash, VolumeId};
 use tallyguard_protocol::keys::CellSecret;
-use tallyguard_protocol::parking::{PARKING_LEVEL, RollAnswer};
+use tallyguard_protocol::parking::{FounderAnswer, PARKING_LEVEL, RollAnswer};
 use tallyguard_protocol::planted::Size;
+use tallyguard_protocol::token::EnclaveSigned;
 
 /// The most parts that a member sends past the last that was acked.
 pub const SNAPSHOT_WINDOW: usize = 8;
@@ -86,6 +87,7 @@ pub(crate) enum Message {
     CallRoll(Hash),
     RollAnswer(Box<RollAnswer>),
     SpeaksFor(SpeaksFor),
+    FounderAnswer(Box<EnclaveSigned<FounderAnswer>>),
 }
 
 impl Message {
@@ -116,7 +118,10 @@ impl Message {
             | Self::AdminReply { .. } => 1,
             Self::AdminRequest { request, .. } => level_of_request(request),
             Self::MarkedHeartbeat { .. } => MARKS_LEVEL,
-            Self::CallRoll(_) | Self::RollAnswer(_) | Self::SpeaksFor(_) => PARKING_LEVEL,
+            Self::CallRoll(_)
+            | Self::RollAnswer(_)
+            | Self::SpeaksFor(_)
+            | Self::FounderAnswer(_) => PARKING_LEVEL,
         }
     }
 }

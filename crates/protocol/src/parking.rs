@@ -7,6 +7,8 @@ use crate::cell::{CellCertificate, Seated};
 use crate::disk::SyncedLog;
 use crate::ids::{CellId, Hash, MachineTag, MemberId, SeatId};
 use crate::keys::CellSecret;
+use crate::signed::Statement;
+use crate::token::EnclaveSigned;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -56,6 +58,12 @@ pub struct CellRules {
 impl CellRules {
     pub fn votes(&self, member: MemberId) -> bool {
         self.voter_sets.iter().flatten().any(|voter| voter.member == member)
+    }
+
+    /// Whether `member` votes for the seat that `machine` has.
+    pub fn votes_on(&self, member: MemberId, machine: MachineTag) -> bool {
+        let mut voters = self.voter_sets.iter().flatten();
+        voters.any(|it| it.member == member && self.seats.get(&it.seat) == Some(&machine))
     }
 
     /// Whether `agrees` holds for a majority of each set of voters. A revoked one never agrees.
@@ -168,6 +176,17 @@ impl RollAnswer {
 
 const ROLL_ANSWER: &str = "tallyguard roll answer";
 
+/// A founder's word that it has yet to get the secret, and so has applied nothing. It has a vote
+/// all the same, so it answers a roll call with its launch key.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FounderAnswer {
+    pub nonce: Hash,
+}
+
+impl Statement for FounderAnswer {
+    const KIND: &'static str = "founder's roll answer";
+}
+
 /// How far one launch's roll call has come. Whether to resume is the launch's choice.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RollTally {
@@ -215,6 +234,8 @@ pub enum ToKeeper {
         cell: CellId,
     },
     List,
+    /// The same as [`Self::Count`].
+    CountFounder(Box<EnclaveSigned<FounderAnswer>>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

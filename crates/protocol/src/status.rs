@@ -147,12 +147,13 @@ impl std::fmt::Display for Condition {
             Self::Open => "a majority of the voters is in reach",
             Self::AwaitingCharter => "the node is waiting for a charter signed by the root keys",
             Self::NoMajority => {
-                "no majority is in reach; voters that are paused or cut off can still resume the \
-                 cell, but if a majority has stopped, only a recovery opens it"
+                "no majority is in reach; voters that are paused, parked or cut off can still \
+                 resume the cell, which needs a recovery only if a majority is lost for good"
             }
             Self::MajorityRestarted => {
                 "a majority of the voters has restarted and their disks may be old, so the cell \
-                 stays closed; only a recovery signed by the root keys opens it"
+                 stays closed unless they resume from their keepers; if they cannot, it needs a \
+                 recovery signed by the root keys"
             }
             Self::ReleaseTooOld => {
                 "the cell uses entries that this node's release cannot read; upgrade the node"

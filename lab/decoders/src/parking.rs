@@ -15,15 +15,19 @@ use tallyguard_protocol::disk::{LogLink, SyncedLog};
 use tallyguard_protocol::ids::{Hash, MachineTag, MemberId};
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::parking::{
-    Baton, CellRules, FromKeeper, PARKING_LEVEL, Parked, Presence, RollAnswer, ToKeeper,
+    Baton, CellRules, FounderAnswer, FromKeeper, PARKING_LEVEL, Parked, Presence, RollAnswer,
+    ToKeeper,
 };
+use tallyguard_protocol::token::EnclaveSigned;
 use tallyguard_protocol::wire::{KEEPER_LINK, NODE_LOG};
 
 /// The input is all that a launch without the secret sends to a keeper that holds a baton. Only
 /// the one genuine answer to its roll call may get it that baton.
 pub const TO_KEEPER: Target = Target {
     name: "to_keeper",
-    samples: || vec![KEEPER_LINK.encode(&requests())],
+    samples: || {
+        [requests(), requests_beside_a_founder(1, |_| {})].map(|it| KEEPER_LINK.encode(&it)).into()
+    },
     feed: |bytes| {
         let Ok(messages) = KEEPER_LINK.decode::<Vec<ToKeeper>>(bytes) else { return false };
         let (mut keeper, mut has_the_right) = (keeper_with_a_baton(), false);
@@ -116,15 +120,19 @@ fn keeper_with_a_baton() -> Keeper {
     keeper
 }
 
-/// One of each kind, in an order that takes the baton.
-fn requests() -> Vec<ToKeeper> {
-    let cell = parked().cell;
-    let call = ToKeeper::CallRoll { cell, number: 1, level: PARKING_LEVEL };
+/// The first, and the nonce that it gets.
+fn roll_call() -> (ToKeeper, Hash) {
+    let call = ToKeeper::CallRoll { cell: parked().cell, number: 1, level: PARKING_LEVEL };
     let Some(FromKeeper::Tally(tally)) = keeper_with_a_baton().receive(&PEERS[0], call.clone())
     else {
         panic!("the keeper holds a baton")
     };
-    let (secret, nonce) = (&FIXTURE.cell.secret, tally.nonce);
+    (call, tally.nonce)
+}
+
+/// One of each kind but a founder's answer, in an order that takes the baton.
+fn requests() -> Vec<ToKeeper> {
+    let (cell, secret, (call, nonce)) = (parked().cell, &FIXTURE.cell.secret, roll_call());
     let answer = RollAnswer::new(secret, nonce, voter(1), Presence::Parked, &rules());
     let mut again = park();
     if let ToKeeper::Park { baton, .. } = &mut again {
@@ -141,6 +149,22 @@ fn requests() -> Vec<ToKeeper> {
         again,
         ToKeeper::End { cell },
     ]
+}
+
+/// They take a baton by whose rules the second machine's launch is the founder on `seat`.
+fn requests_beside_a_founder(
+    seat: usize,
+    meddle: impl Fn(&mut EnclaveSigned<FounderAnswer>),
+) -> Vec<ToKeeper> {
+    let (mut again, hop) = (park(), 2);
+    if let ToKeeper::Park { baton, .. } = &mut again {
+        (baton.hop, baton.rules.index) = (hop, 10);
+        baton.rules.voter_sets[0][seat].member = PEERS[1].member;
+    }
+    let (call, nonce) = roll_call();
+    let mut answer = Box::new(FIXTURE.cell.nodes[1].sign(FounderAnswer { nonce }));
+    meddle(&mut answer);
+    vec![again, call, ToKeeper::CountFounder(answer), ToKeeper::Take(Parked { hop, ..parked() })]
 }
 
 fn replies() -> Vec<FromKeeper> {
@@ -206,6 +230,31 @@ mod tests {
     fn what_keepers_read_and_send_never_changes() {
         let bytes = KEEPER_LINK.encode(&(requests(), replies()));
         assert_eq!(format!("{:.16}", Hash::of_image(&bytes)), "1c49505938f4fb01");
+        let bytes = KEEPER_LINK.encode(&requests_beside_a_founder(1, |_| {}));
+        assert_eq!(format!("{:.16}", Hash::of_image(&bytes)), "HASHHERE");
+    }
+
+    #[test]
+    fn a_founders_answer_counts_only_if_it_is_fresh_attested_and_from_that_voters_machine() {
+        let takes_the_baton = |requests: Vec<ToKeeper>| {
+            let mut keeper = keeper_with_a_baton();
+            let mut replies = requests.into_iter().filter_map(|it| keeper.receive(&PEERS[0], it));
+            replies.any(|reply| matches!(reply, FromKeeper::Baton(_)))
+        };
+        assert!(takes_the_baton(requests_beside_a_founder(1, |_| {})));
+        assert!(!takes_the_baton(requests_beside_a_founder(2, |_| {})));
+        let meddlers: [fn(&mut EnclaveSigned<FounderAnswer>); 4] = [
+            |it| *it = FIXTURE.cell.nodes[1].sign(FounderAnswer { nonce: Hash([0; 32]) }),
+            |it| *it = FIXTURE.cell.nodes[2].sign(*it.statement.unverified()),
+            |it| it.statement = FIXTURE.cell.nodes[2].sign(*it.statement.unverified()).statement,
+            |it| {
+                // A token ends with its machine's signature.
+                let mut token = KEEPER_LINK.encode(&it.token);
+                *token.last_mut().unwrap() ^= 1;
+                it.token = KEEPER_LINK.decode(&token).unwrap();
+            },
+        ];
+        assert!(!meddlers.iter().any(|it| takes_the_baton(requests_beside_a_founder(1, it))));
     }
 
     /// A retired key's enclave parks a baton of its own making, and then takes the true one.

@@ -227,6 +227,7 @@ impl<T> Node<T> {
             (Message::SpeaksFor(claim), _) => self.hear_claim(launch, claim),
             (Message::CallRoll(nonce), Some(from)) => self.answer_roll(from, nonce),
             (Message::RollAnswer(answer), _) => self.hear_roll_answer(answer),
+            (Message::FounderAnswer(answer), _) => self.hear_founder_answer(launch, answer),
             (message, Some(from)) => self.receive_from_member(from, message),
         }
     }
@@ -265,8 +266,13 @@ impl<T> Node<T> {
         match message {
             Message::Heartbeat(heartbeat) => {
                 self.out.extend(
-                    me.hear_heartbeat(from, heartbeat, &mut self.failure_detector)
-                        .map(|reply| reply.to(from)),
+                    me.hear_heartbeat(
+                        from,
+                        heartbeat,
+                        &self.parking.rules,
+                        &mut self.failure_detector,
+                    )
+                    .map(|reply| reply.to(from)),
                 );
             }
             _ if !self.failure_detector.is_insider(from) => {}
@@ -308,6 +314,7 @@ impl<T> Node<T> {
             | Message::CallRoll(_)
             | Message::RollAnswer(_)
             | Message::SpeaksFor(_)
+            | Message::FounderAnswer(_)
             | Message::WantTips
             | Message::Tips(_) => {}
         }

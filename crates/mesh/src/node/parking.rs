@@ -11,11 +11,16 @@ use crate::parking::{
     Adoption, BATON_MEMORY, BatonMemory, KnownRules, MAX_HOP, Note, Resumer, ResumerStep, Speakers,
     SpeaksFor, Standing, first_number,
 };
+use std::time::Duration;
 use tallyguard_protocol::ids::{Hash, MemberId};
 use tallyguard_protocol::parking::{
-    Baton, FromKeeper, PARKING_LEVEL, Parked, Presence, RollAnswer, ToKeeper,
+    Baton, FounderAnswer, FromKeeper, PARKING_LEVEL, Parked, Presence, RollAnswer, ToKeeper,
 };
 use tallyguard_protocol::status::ParkingStatus;
+use tallyguard_protocol::token::EnclaveSigned;
+
+/// For so long, a resumed member expects the parked ones that answered its roll call to follow.
+const TIME_TO_FOLLOW: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Parking {
@@ -24,6 +29,7 @@ pub(super) struct Parking {
     pub resumer: Resumer,
     pub speakers: Speakers,
     resumed: Option<(Parked, SpeaksFor)>,
+    resumed_at: Duration,
     /// Between the baton's coming and the member's first turn.
     arrival: Option<Box<BatonArrival>>,
     noted: Gist,
@@ -81,8 +87,8 @@ impl<T> Node<T> {
     pub fn hear_keeper(&mut self, message: FromKeeper) {
         match message {
             _ if self.parking.adoption.linked.is_none() || self.exited => {}
-            FromKeeper::NoBaton => self.parking.resumer.hear_tally(None),
-            FromKeeper::Tally(tally) => self.parking.resumer.hear_tally(Some(tally)),
+            FromKeeper::NoBaton => self.parking.resumer.hear_tally(None, self.now),
+            FromKeeper::Tally(tally) => self.parking.resumer.hear_tally(Some(tally), self.now),
             FromKeeper::Baton(baton) => _ = self.take_baton(*baton),
             FromKeeper::Answers { asker, answers } => {
                 let answers = answers.into_iter().map(|it| Message::RollAnswer(Box::new(it)));
@@ -176,6 +182,7 @@ impl<T> Node<T> {
         parking.rules = KnownRules::new(baton.rules);
         parking.resumer.start_afresh();
         parking.resumed = Some((parked, claim));
+        parking.resumed_at = self.now;
         parking.arrival =
             Some(Box::new(BatonArrival { cell, memory, log: *log, is_announced: false }));
         Some(())
@@ -184,6 +191,12 @@ impl<T> Node<T> {
     /// Whether this launch has asked for a baton, and so must not become another member.
     pub(super) fn is_resuming(&self) -> bool {
         self.parking.arrival.is_some() || self.parking.resumer.expects_baton(self.now)
+    }
+
+    /// Whether the new launches on other seats may be about to resume too.
+    pub(super) fn expects_others_to_resume(&self) -> bool {
+        matches!(&self.stage, NodeStage::Member(me) if me.is_catching_up())
+            && self.now < self.parking.resumed_at + TIME_TO_FOLLOW
     }
 
     pub(super) fn has_a_new_baton(&self) -> bool {
@@ -244,6 +257,9 @@ impl<T> Node<T> {
                 let peers = self.failure_detector.linked().filter(|&it| self.knows_parking(it));
                 let calls = Vec::from_iter(peers.map(|peer| Message::CallRoll(nonce).to(peer)));
                 self.out.extend(calls);
+                if let Some(own) = self.roll_answer(nonce) {
+                    self.hear_roll_answer(Box::new(own));
+                }
             }
             ResumerStep::ReadLog(parked) => self.out.push(Output::ReadLog(parked)),
             ResumerStep::Take(parked) => self.tell_keeper(ToKeeper::Take(parked)),
@@ -276,6 +292,8 @@ impl<T> Node<T> {
         }
         let answer = self.roll_answer(nonce).map(Box::new);
         self.out.extend(answer.map(|answer| Message::RollAnswer(answer).to(asker)));
+        let answer = self.founder_answer(nonce).map(Box::new);
+        self.out.extend(answer.map(|answer| Message::FounderAnswer(answer).to(asker)));
         if let Some((charter, _)) = self.stage.cell() {
             self.tell_keeper(ToKeeper::Answer { cell: charter.id(), nonce, asker });
         }
@@ -291,8 +309,26 @@ impl<T> Node<T> {
         (!me.halted).then(|| RollAnswer::new(&me.cell.secret, nonce, member, presence, rules))
     }
 
+    /// The same from a founder, until it has the secret.
+    pub fn founder_answer(&self, nonce: Hash) -> Option<EnclaveSigned<FounderAnswer>> {
+        (self.took_part_in_founding && matches!(self.stage, NodeStage::Stranger(_)))
+            .then(|| self.credentials.sign(FounderAnswer { nonce }))
+    }
+
+    pub(super) fn hear_founder_answer(
+        &mut self,
+        founder: MemberId,
+        answer: Box<EnclaveSigned<FounderAnswer>>,
+    ) {
+        if self.standing().is_some() {
+            self.parking.resumer.hear_again(founder, self.now);
+            self.tell_keeper(ToKeeper::CountFounder(answer));
+        }
+    }
+
     pub(super) fn hear_roll_answer(&mut self, answer: Box<RollAnswer>) {
         if self.standing().is_some() {
+            self.parking.resumer.hear_again(answer.member, self.now);
             self.tell_keeper(ToKeeper::Count(answer));
         }
     }

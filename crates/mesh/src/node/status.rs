@@ -156,9 +156,9 @@ impl<T> Node<T> {
         if self.hop() > 0 && status.condition != Condition::Open && self.has_a_vote() {
             status.state = SeatState::Voter;
         }
-        if status.condition == Condition::MajorityRestarted
-            && status.parking.is_some_and(|it| it.can_resume || it.parked.is_some())
-        {
+        let may_resume = status.parking.is_some_and(|it| it.can_resume || it.parked.is_some())
+            || self.expects_others_to_resume();
+        if status.condition == Condition::MajorityRestarted && may_resume {
             status.condition = Condition::NoMajority;
         }
         status.condition = self.release_mismatch().unwrap_or(status.condition);

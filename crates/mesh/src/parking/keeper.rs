@@ -4,17 +4,20 @@ use super::check_launch;
 use crate::attested::AttestedPeer;
 use crate::state::Peer;
 use std::collections::BTreeMap;
+use tallyguard_protocol::cell::Origin;
 use tallyguard_protocol::disk::SyncedLog;
-use tallyguard_protocol::ids::{CellId, Hash, MemberId, PublicKey};
+use tallyguard_protocol::ids::{CellId, Hash, MachineTag, MemberId, PublicKey};
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::parking::{
-    Baton, BatonRefused, EndFile, FromKeeper, Parked, Presence, RollAnswer, RollTally, ToKeeper,
+    Baton, BatonRefused, EndFile, FounderAnswer, FromKeeper, Parked, Presence, RollAnswer,
+    RollTally, ToKeeper,
 };
 use tallyguard_protocol::planted::Bug;
-use tallyguard_protocol::token::Credentials;
+use tallyguard_protocol::token::{Credentials, EnclaveSigned};
 
 pub struct Keeper {
     machine: PublicKey,
+    origin: Origin,
     entropy: Secret,
     nonces_made: u64,
     /// The oldest first. Those of one cell all have the newest rules that have come here.
@@ -63,7 +66,8 @@ impl Keeper {
     pub fn new(credentials: &Credentials, entropy: Secret) -> Self {
         let (kept, hops, ended, rolls) = Default::default();
         let machine = credentials.identity().machine;
-        Self { machine, entropy, nonces_made: 0, kept, hops, ended, rolls }
+        let origin = credentials.identity().manifest.origin.clone();
+        Self { machine, origin, entropy, nonces_made: 0, kept, hops, ended, rolls }
     }
 
     /// The reply must go to `from` alone, over the link that attested it.
@@ -83,6 +87,10 @@ impl Keeper {
             }
             ToKeeper::Count(answer) => {
                 self.count(from, &answer)?;
+                Some(self.tally_for(from))
+            }
+            ToKeeper::CountFounder(answer) => {
+                self.count_founder(from, &answer)?;
                 Some(self.tally_for(from))
             }
             ToKeeper::Take(parked) => Some(
@@ -181,6 +189,23 @@ impl Keeper {
                 baton.rules.voter_sets = old.voter_sets;
             }
         }
+        Some(())
+    }
+
+    fn count_founder(
+        &mut self,
+        launch: &Peer,
+        answer: &EnclaveSigned<FounderAnswer>,
+    ) -> Option<()> {
+        let &OpenRoll { cell, nonce, .. } = self.roll_of(launch)?;
+        let token = answer.token.verify_node(&self.origin).ok()?;
+        let is_fresh = answer.statement.verify(token.key.signing).ok()?.nonce == nonce;
+        let Peer { member, machine, .. } = Peer::new(&token);
+        let rules = &self.kept_for(cell).next()?.baton.rules;
+        if !is_fresh || !rules.votes_on(member, MachineTag::new(machine)) {
+            return None;
+        }
+        self.rolls.get_mut(&launch.member)?.answers.insert(member, Presence::Waiting);
         Some(())
     }
 

@@ -1,6 +1,7 @@
 //! The newest rules that a member knows. A resumed one's may be ahead of its state.
 
-use crate::state::State;
+use super::check_launch;
+use crate::state::{Peer, State};
 use std::ops::Deref;
 use tallyguard_protocol::ids::MachineTag;
 use tallyguard_protocol::parking::CellRules;
@@ -16,6 +17,13 @@ pub(crate) struct KnownRules {
 impl KnownRules {
     pub fn new(rules: CellRules) -> Self {
         Self { rules, ..Self::default() }
+    }
+
+    /// Whether a member that is catching up may give `launch` the secret. Only a founder votes
+    /// without it, and the member may need that vote to catch up. These rules have every floor that
+    /// the member ever applied.
+    pub fn await_founder(&self, launch: &Peer) -> bool {
+        self.votes(launch.member) && check_launch(self, launch).is_ok()
     }
 
     /// Call after each poll.

@@ -15,6 +15,7 @@ mod adoption;
 mod keeper;
 mod known_rules;
 mod resumer;
+mod seating;
 mod speakers;
 
 pub(crate) use adoption::Adoption;

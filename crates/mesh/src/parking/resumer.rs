@@ -2,12 +2,15 @@
 //!
 //! A launch with no vote asks to be admitted, and meanwhile has its keeper call the roll, again and
 //! again. It resumes only if the members that work are no majority.
+//!
+//! The keeper counts an answer for good, since it asks only whether it has the newest rules. The
+//! launch must know who is there now, so it counts an answer only while that keeps coming.
 
+use super::seating::{is_final, runs, seating};
 use crate::log::ResumableLog;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
-use tallyguard_protocol::cell::MAX_SEATS;
-use tallyguard_protocol::ids::{Hash, MemberId, SeatId};
+use tallyguard_protocol::ids::{Hash, MemberId};
 use tallyguard_protocol::parking::{Baton, Parked, Presence, RollTally};
 
 /// How often the keeper and the peers are asked again.
@@ -16,6 +19,8 @@ const ASK_PERIOD: Duration = Duration::from_millis(50);
 const IDLE_PERIOD: Duration = Duration::from_secs(1);
 /// How long silent voters get to show that a majority runs.
 const TIME_TO_ANSWER: Duration = Duration::from_secs(1);
+/// A member that has not answered again for this long is gone.
+const ANSWER_LASTS: Duration = Duration::from_secs(1);
 /// How long a majority that runs gets to elect a leader, and its disks to catch up.
 const TIME_TO_WORK: Duration = Duration::from_secs(3);
 /// After this, a log that was not the baton's is read again, and a baton that never came is given up.
@@ -41,7 +46,10 @@ pub(crate) enum ResumerStep {
 #[derive(Default)]
 pub(crate) struct Resumer {
     roll_number: u64,
+    /// Without the answers that have lapsed.
     tally: Option<Box<RollTally>>,
+    /// When each member that the keeper counts in this roll call last answered.
+    answered_at: BTreeMap<MemberId, Duration>,
     has_no_baton: bool,
     ask_at: Duration,
     /// Since when a majority has answered, but none that works.
@@ -88,14 +96,26 @@ impl Resumer {
         self.ask_at = Duration::ZERO;
     }
 
-    pub fn hear_tally(&mut self, tally: Option<Box<RollTally>>) {
+    pub fn hear_tally(&mut self, mut tally: Option<Box<RollTally>>, now: Duration) {
         if tally.as_ref().is_some_and(|it| it.number != self.roll_number) {
             return;
         }
         if tally.as_ref().is_some_and(|new| self.tally().is_none_or(|it| it.nonce != new.nonce)) {
+            self.answered_at.clear();
             self.ask_now();
         }
+        if let Some(RollTally { answers, batons, .. }) = tally.as_deref_mut() {
+            answers.retain(|&member, _| {
+                batons.iter().any(|(it, _)| it.member == member)
+                    || now < *self.answered_at.entry(member).or_insert(now) + ANSWER_LASTS
+            });
+        }
         (self.has_no_baton, self.tally) = (tally.is_none(), tally);
+    }
+
+    /// Call for each answer that goes to the keeper.
+    pub fn hear_again(&mut self, member: MemberId, now: Duration) {
+        self.answered_at.entry(member).and_modify(|at| *at = now);
     }
 
     pub fn take_log(&mut self, parked: Parked, log: Option<ResumableLog>, now: Duration) {
@@ -167,7 +187,12 @@ impl Resumer {
             && !rules.has_majority(|voter| answers.get(&voter) != Some(&Presence::Parked));
         let has_waited = now >= self.idle_since? + TIME_TO_WORK && majority_runs(tally)
             || self.short_since.is_some_and(|since| now >= since + TIME_TO_ANSWER);
-        if !is_needed && !has_waited {
+        // A seat with two voters must choose as the others do, who may have more answers by now.
+        let is_clear = match standing {
+            Standing::Stranger => !seating(tally).is_empty(),
+            Standing::Member(me) => !rules.votes(me) || is_final(tally),
+        };
+        if !(is_needed && is_clear || has_waited) {
             return None;
         }
         match standing {
@@ -177,7 +202,7 @@ impl Resumer {
             }
             Standing::Member(me) => {
                 let is_better = match rules.votes(me) {
-                    true => seating(&with_answer_of(me, tally)).contains(&parked.member),
+                    true => seating(tally).contains(&parked.member),
                     false => rules.votes(parked.member),
                 };
                 (is_better && !majority_runs(tally)).then_some(ResumerStep::MakeWay)
@@ -186,15 +211,8 @@ impl Resumer {
     }
 }
 
-/// A member does not answer its own roll call, but every other seat counts it as running.
-fn with_answer_of(me: MemberId, tally: &RollTally) -> RollTally {
-    let mut tally = tally.clone();
-    tally.answers.insert(me, Presence::Waiting);
-    tally
-}
-
-fn majority_runs(RollTally { rules, answers, .. }: &RollTally) -> bool {
-    rules.has_majority(|voter| answers.get(&voter).is_some_and(|&it| it != Presence::Parked))
+fn majority_runs(tally: &RollTally) -> bool {
+    tally.rules.has_majority(|voter| runs(tally, voter))
 }
 
 fn majority_works(RollTally { rules, answers, .. }: &RollTally) -> bool {
@@ -212,34 +230,12 @@ fn best_batons(tally @ RollTally { rules, batons, .. }: &RollTally) -> Vec<Parke
     best
 }
 
-/// One voter for each seat, such that every set has its majority. It is empty if there is no way.
-///
-/// In a change of voters a seat may have two, and runs only one. Every seat that has the same
-/// answers finds the same way, which stops the fewest running members.
-fn seating(RollTally { rules, answers, .. }: &RollTally) -> BTreeSet<MemberId> {
-    let mut by_seat = BTreeMap::<SeatId, [MemberId; 2]>::new();
-    for voter in rules.voter_sets.iter().flatten().filter(|it| answers.contains_key(&it.member)) {
-        by_seat.entry(voter.seat).or_insert([voter.member; 2])[1] = voter.member;
-    }
-    let (single, double): (Vec<_>, Vec<_>) =
-        by_seat.into_values().take(MAX_SEATS).partition(|[new, old]| new == old);
-    let way = |choice: usize| {
-        let chosen = double.iter().enumerate().map(|(at, both)| both[choice >> at & 1]);
-        BTreeSet::from_iter(chosen.chain(single.iter().map(|both| both[0])))
-    };
-    let running = || answers.iter().filter(|&(_, &it)| it != Presence::Parked);
-    let ways = (0..1 << double.len()).map(way);
-    ways.filter(|way| rules.has_majority(|voter| way.contains(&voter)))
-        .min_by_key(|way| running().filter(|(member, _)| !way.contains(member)).count())
-        .unwrap_or_default()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
     use tallyguard_protocol::cell::Seated;
     use tallyguard_protocol::disk::{LogLink, SyncedLog};
-    use tallyguard_protocol::ids::{CellId, MachineTag, PublicKey};
+    use tallyguard_protocol::ids::{CellId, MachineTag, PublicKey, SeatId};
     use tallyguard_protocol::parking::CellRules;
 
     /// Seats 1 and 2 are passing to members 11 and 12, and seat 3 is lost. So one must run its old
@@ -253,9 +249,9 @@ mod tests {
         let log = SyncedLog { checkpoint: 0, contents: nonce, start, end };
         let baton = Parked { cell: CellId([0; 32]), member: id(11), hop: 1, log };
         let makes_way = |parked: &[u8]| {
-            let answers = [0, 4].map(|it| (id(it), Presence::Waiting)).into_iter();
+            let answers = [0, 1, 4].map(|it| (id(it), Presence::Waiting)).into_iter();
             let mut resumer = Resumer::default();
-            resumer.hear_tally(Some(Box::new(RollTally {
+            let tally = RollTally {
                 number: 0,
                 nonce,
                 rules: CellRules {
@@ -267,7 +263,8 @@ mod tests {
                     .chain(parked.iter().map(|&it| (id(it), Presence::Parked)))
                     .collect(),
                 batons: vec![(baton, Ok(()))],
-            })));
+            };
+            resumer.hear_tally(Some(Box::new(tally)), Duration::ZERO);
             let mut choose = |now| resumer.choose(Standing::Member(id(1)), now);
             choose(Duration::ZERO).or(choose(TIME_TO_WORK)).is_some()
         };

@@ -169,4 +169,16 @@ mod tests {
         assert!(seen.note(OwnerId([1; 16])) && launches().all(|launch| seen.note(launch)));
         assert!(!launches().any(|launch| seen.note(launch)));
     }
+
+    #[test]
+    fn the_remembered_launches_take_no_more_room_however_many_come() {
+        let mut seen = SeenLaunches::default();
+        let mut room_after = |round: u128| {
+            let launches = (0..REMEMBERED as u128).map(|n| OwnerId((n << 8 | round).to_le_bytes()));
+            launches.for_each(|launch| assert!(seen.note(launch)));
+            seen.0.iter().map(HashSet::capacity).sum::<usize>()
+        };
+        let room = Vec::from_iter((0..8).map(&mut room_after));
+        assert!(room.iter().all(|&it| it <= room[1]), "{room:?}");
+    }
 }

@@ -35,6 +35,7 @@ pub enum Bug {
     NoRollCall,
     RollCallHasNoNonce,
     RollCallCountsOldVoters,
+    FounderAnswersBlankWithTheSecret,
     AnswersFromItsReplayedLog,
     AnyAttestedKeeperWillDo,
     PlanCountsSeats,
@@ -113,6 +114,7 @@ fn a_retired_key_never_gets_a_baton() {
     scenario().expect(None);
     catches(scenario, LEAK, &[NoRollCall, RollCallHasNoNonce, RollCallCountsOldVoters]);
     catches(scenario, LEAK, &[AnswersFromItsReplayedLog, AnyAttestedKeeperWillDo]);
+    catches(scenario, LEAK, &[FounderAnswersBlankWithTheSecret]);
 }
 
 #[test]

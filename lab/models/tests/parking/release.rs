@@ -9,6 +9,8 @@ use tallyguard_models::{Model, NOBODY, Step, step};
 
 pub const LEAK: &str = "a retired key's enclave gets the cell's secret";
 const MEMBERS: usize = 5;
+/// It votes before it has the secret. Until then it applies nothing, and signs that for any roll call.
+const LATE_FOUNDER: usize = 2;
 /// Each has the old and the new set of voters, which differ in joint consensus.
 const ROSTERS: [[u8; 2]; 5] = [
     [0b00111, 0b00111],
@@ -38,6 +40,7 @@ pub struct Release {
     drained: [Rules; MEMBERS],
     /// What each member, or the keeper of its baton, would answer.
     known: [Rules; MEMBERS],
+    founder_has_the_secret: bool,
     has_receipt: bool,
     /// The one that a keeper holds for the thief's launch.
     roll_call: Option<RollCall>,
@@ -74,6 +77,10 @@ impl Release {
     /// A parked member is one that applies nothing, while its keeper answers for it.
     fn member(&self, m: usize, out: &mut Vec<(Step, Self)>) {
         let (me, known) = (m as u8, self.known[m]);
+        if m == LATE_FOUNDER && !self.founder_has_the_secret {
+            let name = (me, "gets the secret", NOBODY);
+            return step(out, self, name, |w| w.founder_has_the_secret = true);
+        }
         for &rules in self.log.iter().filter(|&&it| it > known) {
             step(out, self, (me, "applies and drains, at roster", rules.roster), |w| {
                 (w.known[m], w.drained[m]) = (rules, rules.max(w.drained[m]));
@@ -96,7 +103,10 @@ impl Release {
 
     fn keeper(&self, call: RollCall, out: &mut Vec<(Step, Self)>) {
         for m in (0..MEMBERS).filter(|m| call.answered >> m & 1 == 0) {
-            let answer = if is(Bug::RollCallHasNoNonce) { Rules::default() } else { self.known[m] };
+            let signs = m == LATE_FOUNDER
+                && (!self.founder_has_the_secret || is(Bug::FounderAnswersBlankWithTheSecret));
+            let answer =
+                if signs || is(Bug::RollCallHasNoNonce) { Rules::default() } else { self.known[m] };
             let mut rules = call.rules.max(answer);
             if is(Bug::RollCallCountsOldVoters) {
                 rules.roster = call.rules.roster;

@@ -57,9 +57,11 @@ impl World {
         };
         answers.retain(suits);
         answers.sort_by_key(|answer| answer.rules.index);
+        let founders = self.nodes.iter().filter_map(|it| it.core.as_ref()?.founder_answer(nonce));
+        let founders = Vec::from_iter(founders.map(|it| ToKeeper::CountFounder(Box::new(it))));
         let core = self.keepers[keeper].core.as_mut()?;
         let counts = answers.into_iter().map(|answer| ToKeeper::Count(Box::new(answer)));
-        for message in [ToKeeper::List].into_iter().chain(counts) {
+        for message in [ToKeeper::List].into_iter().chain(founders).chain(counts) {
             core.receive(&thief, message);
             for &(parked, _) in &batons {
                 if let Some(FromKeeper::Baton(_)) = core.receive(&thief, ToKeeper::Take(parked)) {

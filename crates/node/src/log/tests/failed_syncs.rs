@@ -194,3 +194,20 @@ fn no_vote_follows_a_move_until_the_deletion_of_the_old_log_is_synced() {
     assert!(!old.names.keys().any(is_checkpoint), "{:?}", old.names);
     assert_eq!(old.failed.len(), 1);
 }
+
+/// A known issue: the marker, the records, the checkpoint and each segment are synced in turn.
+#[test]
+#[should_panic = "syncs before its first vote"]
+fn a_resumed_log_starts_with_a_few_syncs() {
+    let _alone = ONE_TEST_AT_A_TIME.lock();
+    let (mut written, elsewhere) = (Written::honest(), tempfile::tempdir().unwrap());
+    // A move starts a run just as a resumption does.
+    written.log.move_to(Dir::at(elsewhere.path()).unwrap());
+    written.hears([Told::Failed(ErrorKind::NotFound), Told::WantsCheckpoint]);
+    let _old = std::mem::replace(&mut written.scratch, elsewhere);
+    watch(&written, isize::MAX, None);
+    let record = (0, record_files::WHOLE.into());
+    written.commit(vec![LogJob::Replace { sequence_number: 0, record }]);
+    let syncs = isize::MAX - WATCHED.lock().unwrap().take().unwrap().syncs_before_failure;
+    assert!(syncs <= 6, "it takes {syncs} syncs before its first vote");
+}

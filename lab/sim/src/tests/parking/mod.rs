@@ -1,7 +1,9 @@
 //! Seeds with keepers, stops at every step, and the planted bugs of parking.
 
 mod planted;
+mod roll_calls;
 mod scenarios;
+mod struck_swaps;
 
 use super::NEED_KEEPERS;
 use crate::sweep::sweep_as;
