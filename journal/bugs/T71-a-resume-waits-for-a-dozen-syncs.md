@@ -19,7 +19,7 @@ Two of the nodes also logged that only a recovery opens the cell, between their 
 | Removing the marker, and the first frame | 2 |
 
 Sharing the syncs of names would save two or three. The rest of the order is what a full disk and a power cut need. A real cut would go on with the old run's files, which needs a new rule for readers.
-`a_resumed_log_starts_with_a_few_syncs` is expected to fail.
+`a_resumed_log_starts_with_a_few_syncs` is expected to fail. It counts eleven, with no old run to delete.
 
 **The line is fixed.** A member took the new launches on other seats for restarts. For 10 s after it resumes it now says only that no majority is in reach, and both messages name parked voters.
 Test: `the_first_member_to_resume_does_not_say_that_the_cell_stays_closed`.

@@ -231,7 +231,7 @@ mod tests {
         let bytes = KEEPER_LINK.encode(&(requests(), replies()));
         assert_eq!(format!("{:.16}", Hash::of_image(&bytes)), "1c49505938f4fb01");
         let bytes = KEEPER_LINK.encode(&requests_beside_a_founder(1, |_| {}));
-        assert_eq!(format!("{:.16}", Hash::of_image(&bytes)), "HASHHERE");
+        assert_eq!(format!("{:.16}", Hash::of_image(&bytes)), "7567f592ce70648c");
     }
 
     #[test]
