@@ -64,6 +64,8 @@ impl Consensus {
             entries.is_ok_and(|it| it.iter().all(|it| it.entry_type == EntryType::EntryNormal))
         };
         index > known
+            // The library gives term 0 to any entry past the end.
+            && index <= raft.raft_log.last_index()
             && raft.raft_log.match_term(index, term)
             && !self.holds_term()
             && self.node.snap().is_none()
@@ -84,5 +86,17 @@ impl Consensus {
             self.node.raft.become_follower(term, INVALID_ID);
         }
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tallyguard_protocol::ids::MemberId;
+
+    #[test]
+    fn no_entry_past_the_end_of_the_log_is_taken_for_committed() {
+        let mut consensus = Consensus::new(MemberId([1; 8]), &State::blank_at(5));
+        assert!(!consensus.note_commit(1279, 0));
     }
 }

@@ -98,7 +98,10 @@ fn strike_once_it_would_park(world: &mut World, founders @ [parked, killed, cut_
     if !world.would_park(parked) || world.cells[0].in_operators_hands {
         return world.after(ms(1), move |world| strike_once_it_would_park(world, founders));
     }
-    assert!(world.nodes[cut_off].running().roll_answer(Hash([0; 32])).is_none(), "it has the secret");
+    assert!(
+        world.nodes[cut_off].running().roll_answer(Hash([0; 32])).is_none(),
+        "it has the secret"
+    );
     world.stop_node(parked);
     world.end_node(killed, Death::PowerLoss);
     world.cells[0].cuts.clear();
