@@ -3,7 +3,6 @@
 //! Linux frees a process's memory before it lifts its locks, which takes tens of milliseconds for a
 //! full volume. It marks a dying thread's robust futex before either. See set_robust_list(2).
 
-use crate::with_signals_blocked;
 use nix::libc;
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use std::fs::File;
@@ -31,14 +30,14 @@ struct RobustListHead {
 }
 
 impl DeathMark {
-    /// If the kernel or the file system cannot do it, the file is only kept open.
+    /// It starts a thread. If the kernel or the file system cannot do it, the file is only kept open.
     pub fn arm(file: File) -> io::Result<Self> {
         let (keeper, dropped) = mpsc::sync_channel(0);
         // A thread has one list, and the C library needs that of any thread which runs other code.
         let thread = std::thread::Builder::new().name("volume-alive".into());
         let stay =
             move || stay_armed(&file, &dropped).unwrap_or_else(|_| dropped.iter().for_each(drop));
-        with_signals_blocked(|| thread.spawn(stay))?;
+        thread.spawn(stay)?;
         // This returns once the thread has done what it can.
         keeper.send(()).map_err(io::Error::other)?;
         Ok(Self { _keeps_the_thread: keeper })

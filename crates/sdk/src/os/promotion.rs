@@ -84,8 +84,8 @@ pub(super) async fn stand_by(
     options: Options,
 ) -> Result<Volume, Error> {
     let me = credentials.identity().key.owner_id();
-    let next = Promotion::prepare(&dir, me).and_then(|it| DeathMark::arm(it.locked));
-    let next = next.inspect_err(|error| {
+    let arm = |it: Promotion| with_signals_blocked(|| DeathMark::arm(it.locked));
+    let next = Promotion::prepare(&dir, me).and_then(arm).inspect_err(|error| {
         tell_host(&format!("none will take over from this launch unless promoted: {error}"));
     });
     let standby = Standby::start(credentials, disk, link, options)?;
