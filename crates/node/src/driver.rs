@@ -5,6 +5,7 @@ use crate::admin_queue::AdminQueue;
 use crate::client_io::{IoThreads, RequestOutcome};
 use crate::disk::NodeDisk;
 use crate::gate::StopGate;
+use crate::giving_way::giving_way;
 use crate::input::{Input, Ticket};
 use crate::log::LogKeys;
 use crate::mailbox::{MailboxReceiver, Urgency};
@@ -243,7 +244,7 @@ impl CoreLoop {
     fn start_task(&self, task: SnapshotTask) {
         let core = self.inbox.mailbox.clone();
         if let Err(why) = spawn_background("snapshot task", move || {
-            core.post(Input::TaskDone(Box::new(task.run())))
+            core.post(Input::TaskDone(Box::new(giving_way(|| task.run()))))
         }) {
             tracing::warn!(%why, "cannot work on a snapshot yet");
         }

@@ -25,6 +25,7 @@ mod client_io;
 mod disk;
 mod driver;
 mod gate;
+mod giving_way;
 mod input;
 mod keeper_link;
 mod launch;

@@ -6,11 +6,11 @@
 
 use super::IoMessage;
 use super::launch_pace::LaunchPace;
+use crate::giving_way::Stopwatch;
 use crate::input::ReturnAddress;
 use crate::mailbox::Mailbox;
 use crate::monitor::Metrics;
 use crate::threads::{lock, yield_to_writes};
-use rustix::time::{ClockId, clock_gettime};
 use std::collections::HashSet;
 use std::io;
 use std::sync::{Arc, Mutex, OnceLock, mpsc};
@@ -116,7 +116,7 @@ impl PoolState {
     fn serve(&self, lane: HandshakeLane, hellos: impl Iterator<Item = Hello>) {
         yield_to_writes();
         for Hello { body, from, arrived, programs_are_running, io_thread } in hellos {
-            let (began, ran_before) = (Instant::now(), time_on_a_core());
+            let stopwatch = Stopwatch::start();
             let answered = contain(|| self.responder.wait().answer(&body).ok());
             let (welcome, caller) = answered.flatten().unzip();
             self.metrics.count_hello(caller.as_ref().map(Result::is_ok));
@@ -143,7 +143,7 @@ impl PoolState {
             // However nice, a thread keeps its core for milliseconds while another waits for it.
             std::thread::yield_now();
             if new_launch.is_some() {
-                let held_up = began.elapsed().saturating_sub(rest + time_on_a_core() - ran_before);
+                let held_up = stopwatch.held_up().saturating_sub(rest);
                 lock(&self.pace).give_way(held_up, now - arrived, Instant::now());
             }
         }
@@ -152,10 +152,6 @@ impl PoolState {
     fn is_new(&self, launch: OwnerId) -> bool {
         lock(&self.seen_launches).note(launch)
     }
-}
-
-fn time_on_a_core() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is never negative")
 }
 
 #[cfg(test)]

@@ -4,6 +4,7 @@
 //! many as those take unnoticed. But launches have timeouts, so the pace gives way in a storm that
 //! is too large for it. Agents then send more hellos at once, which wait longer here.
 
+use crate::giving_way::rest_after;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 use tallyguard_io::RateLimit;
@@ -17,13 +18,9 @@ const LONG_WAIT: Range<Duration> = Duration::from_millis(700)..Duration::from_mi
 const UNPACED_STORM_ENDS: Duration = Duration::from_secs(1);
 /// A thread that wakes late may catch up by this much.
 const SLACK: Duration = Duration::from_millis(4);
-/// Launches give way to busy cores less and less as a storm lasts this long, or hellos wait this long.
+/// Launches give way to writes less and less as a storm lasts this long, or hellos wait this long.
 const SHORT_STORM: Range<Duration> = Duration::from_millis(800)..Duration::from_millis(1200);
 const SHORT_WAIT: Range<Duration> = Duration::from_millis(500)..Duration::from_millis(700);
-/// Even an idle core takes up to this long to wake a thread.
-const WAKING: Duration = Duration::from_micros(150);
-/// A wait for a core lengthens the gap by so many times itself, and by at most so many gaps.
-const GIVING_WAY: u32 = 3;
 
 pub struct LaunchPace {
     pub voters_up: u32,
@@ -67,14 +64,14 @@ impl LaunchPace {
         self.next.saturating_duration_since(now + SLACK)
     }
 
-    /// A launch's thread was `held_up` for want of a core, so the threads that serve writes are too.
-    /// A burst of launches can well take a second longer.
+    /// A burst of launches can well take a second longer. So it goes at half the pace, or as little
+    /// as a quarter if a launch's thread was `held_up` for want of a core.
     pub fn give_way(&mut self, held_up: Duration, waited: Duration, now: Instant) {
         if self.found_programs_running {
             let lasted = self.storm.owed(now);
             let share = share_left(SHORT_STORM, lasted).min(share_left(SHORT_WAIT, waited));
-            let counted = held_up.saturating_sub(WAKING).min(GAP_IN_THE_CELL * self.voters_up);
-            let extra = (GIVING_WAY * counted).mul_f64(share);
+            let gap = GAP_IN_THE_CELL * self.voters_up;
+            let extra = rest_after(held_up, gap).max(gap).mul_f64(share);
             self.storm.charge(2 * extra, now);
             self.next += extra;
         }
@@ -123,8 +120,10 @@ mod tests {
             (now - start).as_secs_f64()
         };
         assert_eq!(seconds_for(200, 100), seconds_for(200, 0));
-        assert!(seconds_for(200, 5000) > 3.0 * seconds_for(200, 0));
-        assert!(seconds_for(3000, 5000) < seconds_for(3000, 0) + 1.0);
+        let at_full_pace = |launches: u32| (5 * launches * GAP_IN_THE_CELL).as_secs_f64();
+        assert!(seconds_for(200, 0) > 1.9 * at_full_pace(200));
+        assert!(seconds_for(200, 5000) > 3.0 * at_full_pace(200));
+        assert!(seconds_for(3000, 5000) < at_full_pace(3000) + 1.0);
     }
 
     #[test]

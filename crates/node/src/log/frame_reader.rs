@@ -6,6 +6,7 @@ use super::format::{
 };
 use super::names::{LogFileKind, LogFileName};
 use super::note::hash_all;
+use crate::giving_way::giving_way;
 use serde::de::DeserializeOwned;
 use std::io::{self, ErrorKind};
 use tallyguard_enclave::Dir;
@@ -137,7 +138,7 @@ impl<'a> FrameReader<'a> {
             let mut buffer = Vec::new();
             let read = |&frame| {
                 let contents = cipher.read_found(&file, frame, &mut buffer)?;
-                Ok((self.format.decode(contents)?, blake3::hash(contents)))
+                giving_way(|| Ok((self.format.decode(contents)?, blake3::hash(contents))))
             };
             share.iter().map(read).collect::<Result<Vec<_>, NoFrame>>()
         };

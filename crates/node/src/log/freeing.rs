@@ -15,8 +15,8 @@ const MOST_STEPS: u64 = 512;
 /// Each step is followed by a pause of this many times its length.
 const PAUSE_FACTOR: u32 = 4;
 const LONGEST_PAUSE: Duration = Duration::from_millis(10);
-/// What is left by then goes at once, since the log may need the room.
-const TIME_LIMIT: Duration = Duration::from_secs(10);
+/// The log may need the room, so on a slow disk the steps double after each such time.
+const DOUBLING_TIME: Duration = Duration::from_secs(2);
 /// Each keeps a descriptor. Further files go at once.
 const MOST_FILES: usize = 128;
 
@@ -28,7 +28,7 @@ pub fn remove_gently(dir: &Dir, names: impl IntoIterator<Item = impl ToString>) 
     }
     if files.iter().any(|file| file.size() > LEAST_STEP) {
         // After any failure they are closed, which frees the rest.
-        spawn_background("log freeing", move || free(files, std::thread::sleep)).ok();
+        spawn_background("log freeing", move || free(files, pause_after)).ok();
     }
     Ok(())
 }
@@ -45,22 +45,40 @@ pub(super) fn remove_large(
     }
 }
 
-fn free(mut files: Vec<RemovedFile>, mut pause: impl FnMut(Duration)) -> io::Result<()> {
-    let step = LEAST_STEP.max(files.iter().map(RemovedFile::size).sum::<u64>() / MOST_STEPS);
-    let deadline = Instant::now() + TIME_LIMIT;
+/// `pause` gets the time of a step, and adds its own.
+fn free(
+    mut files: Vec<RemovedFile>,
+    mut pause: impl FnMut(Duration) -> Duration,
+) -> io::Result<()> {
+    let mut step = LEAST_STEP.max(files.iter().map(RemovedFile::size).sum::<u64>() / MOST_STEPS);
+    let mut spent = Duration::ZERO;
     files.sort_by_key(RemovedFile::size);
-    while let Some(file) = files.iter_mut().find(|file| file.size() > 0)
-        && let began = Instant::now()
-        && began < deadline
-    {
-        file.free(step)?;
+    while files.iter().any(|file| file.size() > 0) {
+        let (began, mut left) = (Instant::now(), step);
+        while left > 0
+            && let Some(file) = files.iter_mut().find(|file| file.size() > 0)
+        {
+            let cut = left.min(file.size());
+            file.free(cut)?;
+            left -= cut;
+        }
         // Blocks are given back when the file system's journal is committed, which the sync of any
         // changed file does. A large one that was just copied here would be written out first.
         files[0].free(0)?;
         files[0].sync()?;
-        pause(LONGEST_PAUSE.min(began.elapsed() * PAUSE_FACTOR));
+        spent += pause(began.elapsed());
+        // Only once, however long the process was frozen.
+        if spent >= DOUBLING_TIME {
+            (step, spent) = (step.saturating_mul(2), Duration::ZERO);
+        }
     }
     Ok(())
+}
+
+fn pause_after(step: Duration) -> Duration {
+    let pause = LONGEST_PAUSE.min(step * PAUSE_FACTOR);
+    std::thread::sleep(pause);
+    step + pause
 }
 
 #[cfg(test)]
@@ -68,7 +86,7 @@ mod tests {
     use super::*;
     use std::fs::{self, File};
 
-    const SIZE: u64 = 3 * LEAST_STEP;
+    const SIZE: u64 = 8 * LEAST_STEP;
 
     fn with_a_large_file() -> (tempfile::TempDir, Dir, File) {
         let scratch = tempfile::tempdir().unwrap();
@@ -78,14 +96,28 @@ mod tests {
         (scratch, dir, file)
     }
 
-    #[test]
-    fn a_name_goes_at_once_and_its_blocks_a_step_at_a_time() {
+    /// In least steps, if each takes so long.
+    fn steps_that_take(length: Duration) -> Vec<u64> {
         let (_scratch, dir, file) = with_a_large_file();
         let removed = dir.remove_and_hold("large").unwrap().unwrap();
         assert!(dir.list().unwrap().is_empty());
         let mut sizes = vec![SIZE];
-        free(vec![removed], |_| sizes.push(file.metadata().unwrap().len())).unwrap();
-        assert!(sizes.len() > 1 && sizes.is_sorted_by(|was, is| was - is == LEAST_STEP));
+        let pause = |_| {
+            sizes.push(file.metadata().unwrap().len());
+            length
+        };
+        free(vec![removed], pause).unwrap();
+        sizes.windows(2).map(|pair| (pair[0] - pair[1]) / LEAST_STEP).collect()
+    }
+
+    #[test]
+    fn a_name_goes_at_once_and_its_blocks_a_step_at_a_time() {
+        assert_eq!(steps_that_take(Duration::ZERO), [1; 8]);
+    }
+
+    #[test]
+    fn slow_steps_grow_by_degrees_and_never_free_the_rest_at_once() {
+        assert_eq!(steps_that_take(Duration::from_secs(60)), [1, 2, 4, 1]);
     }
 
     #[test]

@@ -9,6 +9,7 @@ use super::format::{FileCipher, Frame, LogKeys, RecordFile};
 use super::freeing::remove_large;
 use super::names::LogFileKind;
 use super::note::hash_all;
+use crate::giving_way::giving_way;
 use serde::Serialize;
 use std::collections::VecDeque;
 use std::fs::File;
@@ -168,7 +169,7 @@ fn write_pieces<R: Serialize + Send>(
         loop {
             for (mut frame, (number, piece)) in free.drain(..).zip(&mut pieces) {
                 sealing.push_back(std::thread::Builder::new().spawn_scoped(scope, move || {
-                    frame.fill(&piece);
+                    giving_way(|| frame.fill(&piece));
                     frame.seal(cipher, number);
                     (frame.hash(), frame)
                 })?);
