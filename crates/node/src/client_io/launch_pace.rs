@@ -18,7 +18,7 @@ const LONG_WAIT: Range<Duration> = Duration::from_millis(700)..Duration::from_mi
 const UNPACED_STORM_ENDS: Duration = Duration::from_secs(1);
 /// A thread that wakes late may catch up by this much.
 const SLACK: Duration = Duration::from_millis(4);
-/// Launches give way to writes less and less as a storm lasts this long, or hellos wait this long.
+/// Launches give way to busy cores less and less as a storm lasts this long, or hellos wait this long.
 const SHORT_STORM: Range<Duration> = Duration::from_millis(800)..Duration::from_millis(1200);
 const SHORT_WAIT: Range<Duration> = Duration::from_millis(500)..Duration::from_millis(700);
 
@@ -64,14 +64,14 @@ impl LaunchPace {
         self.next.saturating_duration_since(now + SLACK)
     }
 
-    /// A burst of launches can well take a second longer. So it goes at half the pace, or as little
-    /// as a quarter if a launch's thread was `held_up` for want of a core.
+    /// A launch's thread was `held_up` for want of a core, so the threads that serve writes are too.
+    /// A burst of launches can well take a second longer.
     pub fn give_way(&mut self, held_up: Duration, waited: Duration, now: Instant) {
         if self.found_programs_running {
             let lasted = self.storm.owed(now);
             let share = share_left(SHORT_STORM, lasted).min(share_left(SHORT_WAIT, waited));
             let gap = GAP_IN_THE_CELL * self.voters_up;
-            let extra = rest_after(held_up, gap).max(gap).mul_f64(share);
+            let extra = rest_after(held_up, gap).mul_f64(share);
             self.storm.charge(2 * extra, now);
             self.next += extra;
         }
@@ -120,10 +120,8 @@ mod tests {
             (now - start).as_secs_f64()
         };
         assert_eq!(seconds_for(200, 100), seconds_for(200, 0));
-        let at_full_pace = |launches: u32| (5 * launches * GAP_IN_THE_CELL).as_secs_f64();
-        assert!(seconds_for(200, 0) > 1.9 * at_full_pace(200));
-        assert!(seconds_for(200, 5000) > 3.0 * at_full_pace(200));
-        assert!(seconds_for(3000, 5000) < at_full_pace(3000) + 1.0);
+        assert!(seconds_for(200, 5000) > 3.0 * seconds_for(200, 0));
+        assert!(seconds_for(3000, 5000) < seconds_for(3000, 0) + 1.0);
     }
 
     #[test]

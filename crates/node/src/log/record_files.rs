@@ -20,7 +20,7 @@ use tallyguard_protocol::ids::VolumeId;
 
 /// Each file holds over this many times as many records as the next.
 const RATIO: usize = 4;
-/// Larger than a checkpoint's, since all that changes meanwhile is in memory twice.
+/// For each sealer. Larger than a checkpoint's, as all that changes meanwhile is in memory twice.
 const WRITE_STEP: usize = 256 << 10;
 
 /// A snapshot of every record, which is cut into a log's records of type `R`.
@@ -104,7 +104,9 @@ impl RecordFiles {
             let records = if is_resuming { usize::MAX } else { source.volumes() };
             let sealers = if awaited { threads_for_records(records) } else { 1 };
             let unsealed = source.pieces(volumes.as_deref());
-            pieces = write_pieces(file, &cipher, unsealed, sealers, awaited)?;
+            // A joiner's first file must not swamp a disk that it shares with voters.
+            let is_urgent = awaited && number > 0;
+            pieces = write_pieces(file, &cipher, unsealed, sealers, is_urgent)?;
             Ok(())
         })?;
         self.stored.push(WrittenRecords {
@@ -159,7 +161,7 @@ fn write_pieces<R: Serialize + Send>(
     cipher: &FileCipher,
     pieces: impl Iterator<Item = R>,
     sealers: usize,
-    awaited: bool,
+    is_urgent: bool,
 ) -> io::Result<Vec<blake3::Hash>> {
     std::thread::scope(|scope| {
         let (mut pieces, mut sealing, mut written) =
@@ -176,7 +178,7 @@ fn write_pieces<R: Serialize + Send>(
             }
             let Some(next) = sealing.pop_front() else { return Ok(written) };
             let (hash, frame) = next.join().expect("a panic ends the process");
-            write_large(file, frame.sealed(), WRITE_STEP, awaited)?;
+            write_large(file, frame.sealed(), sealers * WRITE_STEP, is_urgent)?;
             written.push(hash);
             free.push(frame);
         }
