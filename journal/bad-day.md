@@ -50,7 +50,7 @@ With one coordinator, a thousand clones cost 89 and 122 ms in place of 31. Their
 Every write now passes through one thread, so none escaped.
 
 A slower pace for all would slow every storm on machines with cores to spare. So a handshake's thread measures how long it was kept from a core, and the next launch waits three times that, up to three more gaps.
-That ends once a storm has lasted about a second, or hellos wait for 0.7 s. It was not timed by itself.
+That ends once a storm has lasted about a second, or hellos wait for 0.7 s. It was not timed by itself. **That diagnosis was wrong:** [most nodes were not pacing at all](#bursts-in-turn).
 
 ## Two million writes a second
 
@@ -121,3 +121,60 @@ Each release has its own benchmark, so where 0.4's fleet was late, much of the g
 | `far-zone-freeze` | 0.1 | 111 | 64 | 92 | 46 | 22 | 0.3 |
 
 The last row does not show that the far zones' loss is mended. Its 31 and 41 ms were at half this load, and 0.4's fleet was late here. With one coordinator, a frozen voter also holds more of the writes.
+
+## A denser day, traced
+
+fa63ba5f ran 44 faults in 215 s at the same load, with every request to the disk recorded. The host withheld 26 s. No call failed, the p99.999 was 44 ms and the longest wait 64.
+
+**The disk never stalled for 10 ms**, and no request in a slow write's span took over 3. A trace of freed blocks, on another machine, showed no node freeing more than 6 MB at once after a kill, a pause or a return on old disks.
+Nor did we find a timer that touches the disk ten seconds after a pause. So the stall at 449.9 s was probably the host's, but that is not proved.
+Nothing can hide such a stall, since no majority can sync. When we held up one sync on every node for 40 ms, at two fifths of the load, the longest waits of six tries were 73, 54, 53, 51 and less.
+
+The faults on numbered nodes take the coordinator and its near majority in turn. They needed no change.
+
+| Longest wait, ms | Each node in turn | Two at once |
+|---|---|---|
+| Killed, and back after 1 s | 18, 18, 30, 12, 18 | |
+| Paused for 2 s | 19, 17, 11, 12, 20, 16 | 22, 16, 24 |
+| Syncs slower by 50 ms, or by 200 for two | 12, 11, 12, 7, 9 | 13, 14 |
+
+The two waits over 50 ms came with clones and with two joiners. In the first, the mesh's cores were full: it takes over six when calm, and a burst added four.
+
+## Bursts in turn
+
+69d1cb03 repeated two bursts of a thousand clones, 2 s apart, and a return of two nodes on old disks. Four settings took turns, four times each. The host withheld under 6 s. These are the longest waits in ms.
+
+| | First burst | Second burst | Old disks | Writes over 12 ms, with old disks |
+|---|---|---|---|---|
+| As it was | 48, 12, 15, 13 | 95, 20, 65, 35 | 29, 21, 22, 17 | 34,600 |
+| Bursts at half the pace, and a joiner's threads rest when they have had to share a core | 17, 12, 18, 15 | 41, 44, 28, 42 | 14, 14, 25, 21 | 28,400 |
+| Likewise at a third, and a joiner writes 512 KiB at a time | 18, 17, 11, 11 | 16, 31, 58, 13 | 13, 11, 19, 32 | 6,300 |
+| Half the pace, those writes, and one thread that never rests | 11, 11, 15, 20 | 29, 28, 90, 27 | 17, 12, 11, 14 | 3,800 |
+
+The pace hardly mattered, but the second burst was far worse than the first. That led to [V10](bugs/V10-most-nodes-did-not-pace-a-burst-of-launches.md): nodes that do not coordinate often did not pace launches at all.
+A burst probably puts the gateways' timing requests in step, which brings that on. So the slower pace (e286ecf1) was taken out again.
+
+For joiners we kept the third row. Its 32 came with a stall of the disk. The rests show no gain by themselves, but they cost time only while cores are busy. The paced writes add about 0.1 s to a rejoin with a million records, by arithmetic.
+One thread is calmer still, but leaves every cell a voter short for longer.
+
+Reading found one more way to stall a disk. What was not freed within 10 s went at once, which a slow disk or a frozen process would bring about. The steps now double every 2 s instead.
+Files still go at once where a node's log stands still and may need the room: after a failed write, at a halt, and when a running member takes a snapshot.
+
+## The other fault workloads
+
+Each ran once with cda02ae and then once with 69d1cb03, with a warm-up of 3 s. Two workloads ran at a time, on 16 cores each, and the last three had their logs in memory. No write failed.
+
+| Workload | `--scale` | Longest wait, ms: 0.4 | Now | p99.9: 0.4 | Now | Fleet late at p99: 0.4 | Now |
+|---|---|---|---|---|---|---|---|
+| `far-zone-freeze` | 0.05 | 160 | 61 | 142 | 43 | 77 | 0.4 |
+| `slow-disk` | 0.25 | 74 | 10 | 48 | 5.2 | 0.3 | 0.2 |
+| `rejoin` | 0.25 | 364 | 46 | 251 | 12 | 49 | 0.2 |
+| `relay-links` | 0.25 | 18 | 11 | 6.9 | 4.9 | 0.2 | 0.2 |
+| `peer-links` | 0.25 | 23 | 18 | 7.8 | 6.1 | 0.4 | 0.2 |
+| `paused-owner` | 0.25 | 37 | 11 | 13 | 5.4 | 0.3 | 0.2 |
+
+Where 0.4's fleet was late, the row says little. So we ran `far-zone-freeze` once more on a busy machine, at real-time priority, with `--threads 4` and the logs in memory.
+Both fleets kept up. The longest waits were then alike, at 57 ms for 0.4 and 56 for 5ba3a74b, and **the p99.9 is still worse**, at 40 against 31.
+
+Some other waits **got longer**. The rejoin took 3.1 s in place of 1.2, with fewer threads. The longest boots of the last three rows took 209, 147 and 712 ms, against 50, 56 and 341.
+That build had the halved pace, which fits the last. In the first two, a boot probably met a faulty node that carried no writes, and moved on only after 150 ms.
