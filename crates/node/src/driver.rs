@@ -74,14 +74,20 @@ impl CoreLoop {
         let TurnBuffers { inputs, outputs } = buffers;
         self.inbox.ready_sockets()?.iter().for_each(|event| self.peers.note(event));
         let now = Instant::now();
+        let cpu = || { let it = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime); it.tv_sec * 1000 + it.tv_nsec / 1_000_000 };
+        let before = cpu();
         self.io_threads.read_held(now)?;
+        let a = now.elapsed().as_millis();
         self.inbox.collect(inputs);
         self.peers.receive(now, &mut self.node);
+        let b = now.elapsed().as_millis();
         inputs.drain(..).for_each(|input| self.take(input));
         self.start_requests();
         self.admin_queue.serve(&mut self.node, &mut self.io_threads);
 
+        let c = now.elapsed().as_millis();
         self.node.poll(now - self.started, outputs);
+        let d = now.elapsed().as_millis();
         self.pass_gate()?;
         self.io_threads.last_round = self.node.last_round();
         for output in outputs.drain(..) {
@@ -91,15 +97,22 @@ impl CoreLoop {
             }
         }
         // The other voters' syncs start a hop later than our own, so their messages go first.
+        let e = now.elapsed().as_millis();
         self.io_threads.flush();
         self.peers.flush(now, &mut self.node);
         self.disk.flush(&mut self.node);
         self.io_threads.answer_held(now);
+        let f = now.elapsed().as_millis();
         self.disk.review(now, &mut self.node);
         self.node.note_client_traffic(self.io_threads.traffic.review(now));
         self.reporter.show_links(self.io_threads.heard_links.count(now), self.peers.link_count());
         self.reporter.update(now, &mut self.node);
         self.last_turn = now;
+        let g = now.elapsed().as_millis();
+        if g >= 5 {
+            let t = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic);
+            tracing::warn!("TURN {}.{:09} {g} {} {a} {} {} {} {} {} {} END", t.tv_sec, t.tv_nsec, cpu() - before, b-a, c-b, d-c, e-d, f-e, g-f);
+        }
         Ok(None)
     }
 
