@@ -9,5 +9,5 @@ const FEWEST_THREADS: usize = 2;
 const MOST_THREADS: usize = 8;
 
 pub fn threads_for_records(records: usize) -> usize {
-    (records / RECORDS_OF_A_THREAD).clamp(FEWEST_THREADS, MOST_THREADS)
+    (records / RECORDS_OF_A_THREAD).clamp(crate::knob(0, FEWEST_THREADS), MOST_THREADS)
 }

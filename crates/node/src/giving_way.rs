@@ -45,7 +45,7 @@ pub fn rest_after(held_up: Duration, most: Duration) -> Duration {
 pub fn giving_way<T>(work: impl FnOnce() -> T) -> T {
     let stopwatch = Stopwatch::start();
     let result = work();
-    std::thread::sleep(rest_after(stopwatch.held_up(), stopwatch.ran() / 2));
+    if tallyguard_mesh::knob(1,2)==2 { std::thread::sleep(rest_after(stopwatch.held_up(), stopwatch.ran() / 2)); }
     result
 }
 

@@ -116,6 +116,17 @@ fn run(
     enclave: Enclave,
     stopper: &'static Stopper,
 ) -> Result<ExitReason, LaunchFailure> {
+    let knobs = || {
+        let text = std::fs::read_to_string("/dev/shm/tail-knobs").unwrap_or_default();
+        for (knob, value) in tallyguard_mesh::KNOBS.iter().zip(text.split_whitespace()) {
+            knob.store(value.parse().unwrap_or(0), std::sync::atomic::Ordering::Relaxed);
+        }
+    };
+    knobs();
+    crate::threads::spawn("knobs", move || loop {
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        knobs();
+    })?;
     static LEVEL_MARK: [u8; 32] = tallyguard_control::settings::level_mark(tallyguard_mesh::LEVEL);
     // The supervisor looks for it in the image.
     std::hint::black_box(&LEVEL_MARK);

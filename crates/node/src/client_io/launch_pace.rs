@@ -71,7 +71,7 @@ impl LaunchPace {
             let lasted = self.storm.owed(now);
             let share = share_left(SHORT_STORM, lasted).min(share_left(SHORT_WAIT, waited));
             let gap = GAP_IN_THE_CELL * self.voters_up;
-            let extra = rest_after(held_up, gap).max(gap).mul_f64(share);
+            let extra = rest_after(held_up, gap).max(gap * (tallyguard_mesh::knob(2,2) as u32 - 1)).mul_f64(share);
             self.storm.charge(2 * extra, now);
             self.next += extra;
         }

@@ -71,6 +71,7 @@ pub fn sync_names(names: &DirSync) -> io::Result<()> {
 /// Writes at full speed if the log stands still meanwhile, and otherwise `step` bytes at a time.
 pub fn write_large(mut file: &File, blocks: &[u8], step: usize, awaited: bool) -> io::Result<()> {
     match awaited {
+        true if tallyguard_mesh::knob(3,1)==2 => blocks.chunks(512<<10).try_for_each(|step| write_gently(file, step)),
         true => file.write_all(blocks),
         false => blocks.chunks(step).try_for_each(|step| write_gently(file, step)),
     }
