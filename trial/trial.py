@@ -2,7 +2,7 @@
 import bisect,collections,glob,json,os,re,shutil,subprocess,sys,time
 HERE=os.path.dirname(os.path.abspath(__file__)); C=collections.Counter
 OLD,NEW=f'{HERE}/../../start/target/release/tallyguard',f'{HERE}/../target/release/tallyguard'
-T='/dev/shm/tail-'
+T='/dev/shm/tail.d/'; os.makedirs(T,exist_ok=True)
 def secs(d): return d['secs']+d['nanos']/1e9
 F={'kept':('node-kill','target="leader"\nfor_s=1',4),'empty':('node-kill','target="follower"\nfor_s=1\ndisk="empty"',4),
  'old2':('node-kill','target="any"\ncount=2\nfor_s=1\ndisk="old"',5),'pause':('node-pause','target="follower"\nfor_s=5',7),
@@ -41,7 +41,7 @@ def kids(p):
     return out+[x for k in out for x in kids(k)]
 def run(label,binary,w,args='',trace=False,pre='',detail=22,syms=4,knob='',brk=True):
     text,ev=w; open(T+'w.toml','w').write(text); knobs(knob); d='/tmp/tail-run'; shutil.rmtree(d,ignore_errors=True); os.mkdir(d); began=time.time()
-    cmd=pre.split()+[binary,'bench',T+'w.toml','--json','--results',T+'r.json','--dir',d]+args.split()+(['--keep']+['--breakdown']*brk if trace else [])
+    cmd=pre.split()+[binary,'bench',T+'w.toml','--json','--results',T+'r.json','--dir',d]+args.split()+(['--keep']+['--breakdown']*brk if trace else ['--keep'])
     p=subprocess.Popen(cmd,stdout=open(T+'out','w'),stderr=open(T+'err','w')); zero=pf=None; fds={}; seen=C(); S=[]; scan=0; todo=list(ev or [])
     while p.poll() is None:
         time.sleep(.01 if trace else .2); now=time.monotonic()
@@ -98,7 +98,8 @@ def run(label,binary,w,args='',trace=False,pre='',detail=22,syms=4,knob='',brk=T
             m=re.match(r'\s*(.*?)\s+(-?\d+)/(-?\d+)\s+\[(\d+)\]\s+([\d.]+):\s+(\S+):\s+(.*)',l)
             if m: E.append((float(m[5]),m[1],m[2]==m[3],int(m[4]),m[6],m[7]))
         if not E: print(o.stderr[-200:],o.stdout[:200])
-    for f in glob.glob(d+'/**/*.log',recursive=True):
+    print('knobs seen',len({m for f in glob.glob(d+'/**/node.log',recursive=True) for m in re.findall('KNOBS (.*?) END',open(f).read())}))
+    for f in glob.glob(d+'/**/node.log',recursive=True):
         for m in re.findall(r'TURN (.*?) END',open(f,errors='replace').read()): v=m.split(); turns.append((float(v[0]),*map(int,v[1:])))
     show=lambda u:f"{u[1]}c{u[2]}{'door peer input poll out flush review'.split()[max(range(7),key=lambda i:u[3+i])]}"
     for line,a,ws in rows:

@@ -117,12 +117,13 @@ fn run(
     stopper: &'static Stopper,
 ) -> Result<ExitReason, LaunchFailure> {
     let knobs = || {
-        let text = std::fs::read_to_string("/dev/shm/tail-knobs").unwrap_or_default();
+        let text = std::fs::read_to_string("/dev/shm/tail.d/knobs").unwrap_or_default();
         for (knob, value) in tallyguard_mesh::KNOBS.iter().zip(text.split_whitespace()) {
             knob.store(value.parse().unwrap_or(0), std::sync::atomic::Ordering::Relaxed);
         }
     };
     knobs();
+    tracing::warn!("KNOBS {:?} END", &tallyguard_mesh::KNOBS[..4]);
     crate::threads::spawn("knobs", move || loop {
         std::thread::sleep(std::time::Duration::from_millis(200));
         knobs();
