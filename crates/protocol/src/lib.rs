@@ -47,3 +47,4 @@ pub mod zone_margin;
 #[cfg(doc)]
 #[doc = include_str!("wire-format.md")]
 pub mod wire_format {}
+pub mod trial;

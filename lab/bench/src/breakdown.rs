@@ -15,8 +15,8 @@ const SECONDS_SHOWN: usize = 5;
 /// Microseconds in each stage, summed over some writes.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Spent {
-    writes: u64,
-    stages: [u64; STAGES.len()],
+    pub writes: u64,
+    pub stages: [u64; STAGES.len()],
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -63,7 +63,7 @@ impl Spent {
         self.stages.iter().sum()
     }
 
-    fn add(&mut self, other: &Self) {
+    pub fn add(&mut self, other: &Self) {
         self.writes += other.writes;
         self.stages.iter_mut().zip(other.stages).for_each(|(sum, more)| *sum += more);
     }

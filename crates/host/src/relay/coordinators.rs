@@ -37,7 +37,7 @@ impl Coordinators {
             load += u32::from(duty.load);
             places |= u64::from(!chosen.is_slow(path)) << duty.place.min(LAST_PLACE);
         }
-        let further = load / EASY_LOAD;
+        let further = load / tallyguard_protocol::knob!("easy", EASY_LOAD as u64) as u32;
         if further >= places.count_ones() {
             return Self { quickest: None, ..chosen };
         }

@@ -40,11 +40,11 @@ impl Pace {
     /// Whether a packet may leave now, on a link whose round trip is `distance`.
     pub fn release(&mut self, in_flight: u32, distance: Duration, now: Instant) -> bool {
         // It comes early if something has woken the relay anyway.
-        if now - self.beat_at >= self.beat() * 3 / 5 {
+        if now - self.beat_at >= self.beat() * tallyguard_protocol::knob!("lo", 3) as u32 / 5 {
             self.start_beat(now);
         }
         if self.beat_at == now {
-            self.earned += FOR_A_PACKET;
+            self.earned += Duration::from_micros(tallyguard_protocol::knob!("pk", 300));
             self.distance = self.distance.max(distance);
         }
         self.beat_at == now || self.held_until(in_flight).is_none()
@@ -57,11 +57,11 @@ impl Pace {
 
     /// A beat much shorter than the network's own delay would only crowd that network.
     fn beat(&self) -> Duration {
-        self.earned.max(self.distance * 3 / 2).clamp(FOR_A_PACKET, LONGEST_BEAT)
+        self.earned.max(self.distance * tallyguard_protocol::knob!("di", 3) as u32 / 2).clamp(Duration::from_micros(tallyguard_protocol::knob!("pk", 300)), LONGEST_BEAT)
     }
 
     fn start_beat(&mut self, now: Instant) {
-        self.earned = FOR_A_REQUEST * std::mem::take(&mut self.since_beat);
+        self.earned = Duration::from_micros(tallyguard_protocol::knob!("rq", 12)) * std::mem::take(&mut self.since_beat);
         (self.beat_at, self.distance) = (now, Duration::ZERO);
         let (elapsed, requests) = (now - self.counted.0, self.counted.1);
         if elapsed >= LONGEST_BEAT {

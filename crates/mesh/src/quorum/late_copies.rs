@@ -33,7 +33,7 @@ impl LateCopies {
     }
 
     pub fn keep(&mut self, copies: impl Iterator<Item = (MemberId, Round)>) {
-        if !self.is_heavy {
+        if !self.is_heavy && tallyguard_protocol::knob!("late", 1) == 1 {
             self.kept.extend(copies.filter(|(_, round)| round.question.advances().is_some()));
         }
     }

@@ -93,7 +93,7 @@ impl NearMajority {
         for voter in membership.all_voters() {
             let delay = self.delays.entry(voter).or_default();
             if voter == self.me || first.contains(&voter) || now >= delay.next_survey {
-                delay.next_survey = now + SURVEY_PERIOD;
+                delay.next_survey = now + Duration::from_micros(tallyguard_protocol::knob!("survey", 10000));
                 delay.timed.get_or_insert(TimedRound { number, sent: now, is_answered: false });
             } else {
                 voters.push(voter);
@@ -109,14 +109,14 @@ impl NearMajority {
         let Reverse(quickest) = membership.reached_by_majority(|voter| Reverse(delay(voter)));
         let mut near: Vec<_> = membership
             .all_voters()
-            .filter(|&it| delay(it) <= quickest + LEAST_TOLERANCE.max(quickest / TOLERANCE))
+            .filter(|&it| delay(it) <= quickest + Duration::from_micros(tallyguard_protocol::knob!("tol", 500)).max(quickest / TOLERANCE))
             .collect();
         let place = |voter| self.preferred.iter().position(|&it| it == voter && it != self.me);
         near.sort_unstable_by_key(|&it| (place(it), steps_between(self.me, it, membership)));
         let is_enough = |&count: &usize| membership.has_majority(|it| near[..count].contains(&it));
         near.truncate((1..near.len()).find(is_enough).unwrap_or(near.len()));
         let slowest = near.iter().map(|&voter| delay(voter)).max().unwrap_or_default();
-        (near, slowest + (slowest / 2).clamp(LEAST_SLACK, MOST_SLACK))
+        (near, slowest + (slowest / 2).clamp(Duration::from_micros(tallyguard_protocol::knob!("slack", 1000)), MOST_SLACK))
     }
 }
 

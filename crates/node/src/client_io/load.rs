@@ -40,10 +40,10 @@ impl ClientLoad {
 
     /// It turns busy at once, and calm only after a whole window.
     pub fn review(&mut self, now: Instant) {
-        self.is_busy |= self.meter.0.load(Relaxed) >= BUSY;
+        self.is_busy |= self.meter.0.load(Relaxed) >= BUSY * tallyguard_protocol::knob!("busy", 4) as usize / 4;
         if now >= self.window_start + WINDOW {
             self.window_start = now;
-            self.is_busy &= self.meter.0.swap(0, Relaxed) >= CALM;
+            self.is_busy &= self.meter.0.swap(0, Relaxed) >= CALM * tallyguard_protocol::knob!("busy", 4) as usize / 4;
         }
     }
 }

@@ -41,6 +41,7 @@ pub struct Score {
     pub answered: u64,
     pub failed: u64,
     timeout: Duration,
+    trial: Vec<(Waits, Spent)>,
     /// Each host's reads and its writes, for each cell.
     by_host: Vec<Vec<[Waits; 2]>>,
     /// Not yet in `by_host`. They go there together, so that the misses of the cache overlap.
@@ -55,6 +56,7 @@ impl Score {
             answered: 0,
             failed: 0,
             timeout,
+            trial: vec![Default::default(); 2000],
             by_host: vec![vec![Default::default(); cells]; hosts],
             unsorted: Vec::new(),
         }
@@ -80,6 +82,7 @@ impl Score {
                 wait
             }
         };
+        self.trial[tallyguard_protocol::knob!("slot", 0) as usize].0.record(wait);
         tally.second(offset.as_secs() as usize).record(wait);
         self.unsorted.push((home, intent.is_write, wait));
         if self.unsorted.len() == SORTED_AT_ONCE {
@@ -98,6 +101,10 @@ impl Score {
 
     /// Samples how long after its intended time a call is made.
     pub fn note_lateness(&mut self, at: Duration, now: Duration) {
+        static BEGUN: std::sync::Once = std::sync::Once::new();
+        if self.measured.contains(&at) {
+            BEGUN.call_once(|| std::fs::write("/dev/shm/speed-trial.go", "").unwrap());
+        }
         if at.subsec_nanos().is_multiple_of(16) && self.measured.contains(&at) {
             self.results.late.record(now - at);
         }
@@ -105,12 +112,24 @@ impl Score {
 
     pub fn record_timing(&mut self, intent: Intent, timing: Timing, now: Duration) {
         if let Some(offset) = intent.at.checked_sub(self.measured.start) {
-            self.results.breakdown.record(offset, Spent::of(now - intent.at, intent.late, timing));
+            let _ = offset; self.trial[tallyguard_protocol::knob!("slot", 0) as usize].1.add(&Spent::of(now - intent.at, intent.late, timing));
         }
     }
 
     pub fn finish(mut self) -> FleetResults {
         self.sort_by_host();
+        static SUM: std::sync::Mutex<Vec<(Waits, Spent)>> = std::sync::Mutex::new(Vec::new());
+        let (mut sum, mut text) = (SUM.lock().unwrap(), String::new());
+        sum.resize(2000, Default::default());
+        for (slot, (sum, own)) in sum.iter_mut().zip(&self.trial).enumerate() {
+            sum.0.merge(&own.0);
+            sum.1.add(&own.1);
+            if sum.0.count() > 0 {
+                let stages = sum.1.stages.map(|it| it / sum.1.writes.max(1));
+                text += &format!("[{slot},{},{},{stages:?}]\n", sum.0.quantile_ms(0.5), sum.0.quantile_ms(0.99));
+            }
+        }
+        std::fs::write("/dev/shm/speed-trial.out", text).unwrap();
         let mut all = CellTallies::default();
         self.results.cells.iter().for_each(|cell| all.merge(cell));
         for (host, is_write) in self.by_host.iter().flat_map(|it| [(it, false), (it, true)]) {
