@@ -4,6 +4,7 @@ import collections, glob, json, os, re, subprocess, sys, time
 from statistics import median
 LOADS = {
  "k": (400e3, "--mesh-cores 14 --gateways 8"),
+ "d": (400e3, "--gateways 6"),
  "h": (200e3, "--scale 0.5 --mesh-cores 10 --gateways 4"),
  "q": (100e3, "--scale 0.25 --mesh-cores 12 --gateways 4"),
  "n": (400e3, "--mesh-cores 12 --gateways 0 --host-disk none --threads 8"),
@@ -28,7 +29,7 @@ def sample(ts):
         except OSError: pass
     s["W"], s["F"] = (it * rate for it in disk())
     return time.time(), s
-ALIASES = {"S": "spin=300,si=0", "H": "busy=16", "T": "busy=1", "1": "easy=9999", "2": "easy=400", "5": "easy=1", "Z": "slow=0,tol=2000,slack=3000"}
+ALIASES = {"H": "busy=16", "T": "busy=1", "1": "easy=9999", "2": "two=1", "Z": "slow=0,tol=2000,slack=3000", "Y": "sync=0,thrift=0"}
 def schedule(ts, v):
     import ctypes, struct
     v, cores = v.split(","), sorted(ALL)
@@ -71,5 +72,5 @@ for slot, p50, p99, stages in map(json.loads, open(F + ".out") if variants else 
     if slot in slots: rows[slots[slot][0]].append([p50, p99, sum(slots[slot][1][:7]) - slots[slot][1][5], *slots[slot][1], *stages])
 for v, laps in rows.items():
     m = [median(it) for it in zip(*laps)]
-    print(f"{v} {m[0]:.2f} {m[1]:.1f} {m[2]:.1f}=" + "+".join(f"{x:.0f}" for x in m[3:7]) + f" w{m[8]:.0f} d{m[10]:.1f}/{m[11]:.1f}", *([f"{x / 10:.0f}" for x in (m[12] + m[13], m[15], *m[17:])] if "b" in load else []))
+    print(f"{v} {m[0]:.2f} {m[1]:.1f} {m[2]:.1f}=" + "+".join(f"{x:.1f}" for x in m[3:7]) + f" w{m[8]:.0f} d{m[10]:.1f}/{m[11]:.1f}", *([f"{x / 10:.0f}" for x in (m[12] + m[13], m[15] + m[16], *m[17:])] if "b" in load else []))
 os.remove(F)

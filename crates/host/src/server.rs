@@ -151,6 +151,7 @@ impl RelayServer {
     fn sleep_while_busy(&self) -> io::Result<bool> {
         let Some(due) = self.uplinked.relay.next_packet_at() else { return Ok(false) };
         let rest = due.saturating_duration_since(Instant::now());
+        if !rest.is_zero() && rest < Duration::from_micros(tallyguard_protocol::knob!("gspin", 0)) { while Instant::now() < due {} return Ok(true); }
         if !rest.is_zero() {
             self.uplinked.wait_for_answers(rest.min(self.idle_time()))?;
         }
@@ -166,6 +167,7 @@ impl RelayServer {
     fn turn(&mut self, now: Instant) {
         let registry = self.poll.registry();
         self.uplinked.turn(now, &mut self.upstream_buffer, registry, &mut self.clients);
+        let now = if tallyguard_protocol::knob!("first", 0) == 1 { self.clients.flush_datagrams(); self.clients.port_ready(); Instant::now() } else { now };
         self.read_datagrams(now);
         self.read_clients(now);
         self.uplinked.flush(now);
@@ -188,6 +190,9 @@ impl RelayServer {
                 return;
             }
             let (relay, mut wiring) = self.uplinked.wired(self.poll.registry(), &mut self.clients);
+            if tallyguard_protocol::knob!("pf", 1) == 1 {
+            relay.prefetch_clients(datagrams.iter().map(|it| it.0));
+            }
             for (id, mut requests) in datagrams {
                 let taken = requests.try_for_each(|it| relay.client_sent(id, it, now, &mut wiring));
                 taken.expect("a relay takes any request");

@@ -89,7 +89,7 @@ impl BusyPoll {
                 break true;
             }
             // Linux often puts a thread on the core of the one that woke it.
-            std::thread::yield_now();
+            if tallyguard_protocol::knob!("yi", 1) == 1 { std::thread::yield_now(); }
             spent = start.elapsed();
         };
         if has_arrived {
@@ -105,7 +105,7 @@ impl BusyPoll {
             return Duration::ZERO;
         }
         if awaited == Awaited::Stream {
-            return self.cores.map_or(Duration::ZERO, |_| GAP_IN_A_STREAM);
+            return self.cores.map_or(Duration::ZERO, |_| Duration::from_micros(tallyguard_protocol::knob!("spin", 150)));
         }
         let (_, since) = *self.wait.get_or_insert((awaited, now));
         let left = SHORT_WAIT.saturating_sub(now - since);

@@ -105,7 +105,7 @@ impl CoreLoop {
 
     /// Its turns are long or many, so the main thread takes them all.
     pub fn is_busy(&self) -> bool {
-        self.io_threads.is_busy() || self.node.is_in_full_swing()
+        self.io_threads.is_busy() || self.node.is_in_full_swing() && tallyguard_protocol::knob!("nap", 1) != 2 || tallyguard_protocol::knob!("nap", 1) == 0
     }
 
     /// What must bring the next turn. From now on, the mailboxes ring for it.

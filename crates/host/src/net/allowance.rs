@@ -23,6 +23,7 @@ const FIRST_CREDIT: Duration = PRICE.saturating_mul(128);
 /// Enough to fill a client's room in the table, and to repeat all of that.
 const MOST_SAVINGS: Duration = PRICE.saturating_mul(2 * CLIENT_ROOM as u32);
 
+#[derive(Clone)]
 pub(super) struct Allowance {
     limit: RateLimit,
     /// Spent once the limit is reached. They drain with time, so only a host that is answered more

@@ -174,6 +174,9 @@ impl Clients {
     ) -> Vec<(ClientId, Envelopes<'a>)> {
         let Some(port) = &mut self.port else { return Vec::new() };
         let datagrams = port.read(buffers, now);
+        if tallyguard_protocol::knob!("pf", 1) == 1 {
+        prefetch(&mut self.table, datagrams.iter().filter_map(|it| DatagramClient::named_in(it.1)));
+        }
         let mut accepted = Vec::with_capacity(datagrams.len());
         for (source, datagram) in datagrams {
             let mut accept = || {
@@ -216,6 +219,16 @@ impl Clients {
     }
 }
 
+/// In a loop this short the processor overlaps the cache misses.
+fn prefetch(table: &mut ClientTable<ClientState>, clients: impl Iterator<Item = ClientId>) {
+    for id in clients {
+        if let Some(ClientState { allowance, datagrams, .. }) = table.at(id).map(|it| &it.state) {
+            std::hint::black_box(allowance.clone());
+            datagrams.iter().for_each(DatagramClient::prefetch);
+        }
+    }
+}
+
 impl Downlinks for Clients {
     fn send(&mut self, id: ClientId, envelope: Envelope) {
         let client = self.table.at(id).expect("the slot is held");
@@ -225,6 +238,10 @@ impl Downlinks for Clients {
             client.stream.push(envelope);
             self.table.touch(self.table.id_at(id));
         }
+    }
+
+    fn prefetch(&mut self, clients: impl Iterator<Item = ClientId>) {
+        prefetch(&mut self.table, clients);
     }
 
     fn announce(&mut self, route: Route, hint: RoutingHint) {

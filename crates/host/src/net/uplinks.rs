@@ -33,6 +33,8 @@ const MOST_LANES: usize = 2;
 pub(crate) trait Downlinks {
     fn send(&mut self, client: ClientId, envelope: Envelope);
     fn announce(&mut self, route: Route, hint: RoutingHint);
+    /// These clients are about to be sent something.
+    fn prefetch(&mut self, _clients: impl Iterator<Item = ClientId>) {}
 }
 
 struct Uplink {
@@ -308,6 +310,9 @@ impl Uplinked {
         let more = stream.socket.is_readable();
         if std::mem::take(&mut link.reported) {
             tracing::info!(upstream = %self.sockets.roster.links[id], "link is up");
+        }
+        if tallyguard_protocol::knob!("pf", 1) == 1 {
+        down.prefetch(self.relay.prefetch_answers(envelopes.clone().map(|it| it.tag)).into_iter());
         }
         for envelope in envelopes {
             self.take(id, envelope, now, registry, down)?;

@@ -38,6 +38,7 @@ impl Coordinators {
             places |= u64::from(!chosen.is_slow(path)) << duty.place.min(LAST_PLACE);
         }
         let further = load / tallyguard_protocol::knob!("easy", EASY_LOAD as u64) as u32;
+        let further = match tallyguard_protocol::knob!("two", 0) { 0 => further, n => n as u32 };
         if further >= places.count_ones() {
             return Self { quickest: None, ..chosen };
         }
@@ -57,6 +58,6 @@ impl Coordinators {
     }
 
     fn is_slow(&self, path: &Path) -> bool {
-        self.quickest.is_some_and(|quickest| is_much_slower(path.mean(), quickest))
+        tallyguard_protocol::knob!("slow", 1) == 1 && self.quickest.is_some_and(|quickest| is_much_slower(path.mean(), quickest))
     }
 }

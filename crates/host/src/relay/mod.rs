@@ -169,6 +169,17 @@ impl Relay {
         Some(&self.table.get(self.table.find(tag)?).body)
     }
 
+    /// Makes the answers with these tags quicker to take. Returns the clients that they are for.
+    pub fn prefetch_answers(&self, tags: impl Iterator<Item = u64>) -> Vec<ClientId> {
+        let clients = Vec::from_iter(tags.filter_map(|tag| self.table.prefetch_entry(tag)));
+        self.prefetch_clients(clients.iter().copied());
+        clients
+    }
+
+    pub fn prefetch_clients(&self, clients: impl Iterator<Item = ClientId>) {
+        clients.for_each(|client| self.table.prefetch_client(client));
+    }
+
     /// What the relay can do for each cell that it has heard of.
     pub fn hints(&self) -> impl Iterator<Item = (Route, RoutingHint)> {
         self.routes.hints()

@@ -5,7 +5,9 @@ use super::recent_answers::{AnswerNumber, GivenAnswer, RecentAnswers};
 use super::{ClientId, LinkId};
 use foldhash::{HashMap, quality::FixedState};
 use slab::Slab;
+use smallvec::SmallVec;
 use std::hash::BuildHasher;
+use std::hint::black_box;
 use std::time::Instant;
 use tallyguard_protocol::activation;
 use tallyguard_protocol::envelope::{Envelope, Kind};
@@ -100,7 +102,7 @@ pub(super) enum InsertError {
 
 /// Room taken, by cell.
 #[derive(Debug, Default)]
-struct Usage(Vec<(Route, usize)>);
+struct Usage(SmallVec<[(Route, usize); 1]>);
 
 impl Usage {
     fn of(&mut self, account: Route) -> &mut usize {
@@ -220,6 +222,22 @@ impl RequestTable {
         *client.usage.of(entry.account) -= weight(&entry.body);
         *self.usage.of(entry.account) -= weight(&entry.body);
         entry
+    }
+
+    /// Loads what the answer with this tag will need, and returns whose it is. In a loop of nothing
+    /// else, the processor overlaps the cache misses.
+    pub fn prefetch_entry(&self, tag: u64) -> Option<ClientId> {
+        let entry = self.entries.get(tag as u32 as usize)?;
+        let body = [0, entry.body.len() / 2].map(|at| entry.body.get(at).copied());
+        black_box((body, entry.arrived, entry.latest, entry.serial, entry.earlier.len()));
+        Some(entry.client)
+    }
+
+    /// Likewise for what is kept of a client.
+    pub fn prefetch_client(&self, client: ClientId) {
+        if let Some(client) = self.clients.get(client) {
+            black_box((client.answers, client.boot_steps, client.slots.values().next().copied()));
+        }
     }
 
     pub fn take_recent_answer(&mut self, client: ClientId, tag: u64) -> Option<GivenAnswer> {

@@ -57,6 +57,11 @@ impl Segment {
     /// Writes and syncs.
     pub fn put(&self, blocks: &[u8], offset: u64) -> io::Result<()> {
         let file = self.file.as_ref().expect("the latest segments are open");
+        if tallyguard_protocol::knob!("ds", 0) == 1 {
+            let n = rustix::io::pwritev2(file, &[io::IoSlice::new(blocks)], offset, rustix::io::ReadWriteFlags::DSYNC)?;
+            assert_eq!(n, blocks.len());
+            return Ok(());
+        }
         file.write_all_at(blocks, offset)?;
         sync_data(file)
     }

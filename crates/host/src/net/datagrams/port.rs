@@ -14,6 +14,7 @@ use nix::sys::socket::{
     ControlMessage, MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg, sendmmsg,
 };
 use rustix::net::sockopt;
+use smallvec::SmallVec;
 use std::io::{self, IoSlice, IoSliceMut};
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsRawFd;
@@ -51,7 +52,7 @@ pub(crate) struct DatagramClient {
     /// The address that it dialled. It takes datagrams from no other.
     dialled: IpAddr,
     /// The unanswered requests that came as datagrams. Their responses go back the same way.
-    tags: Vec<u64>,
+    tags: SmallVec<[u64; 4]>,
     /// Where in the port's queue its last datagram was put.
     place: usize,
 }
@@ -60,12 +61,16 @@ impl DatagramClient {
     pub fn new(id: ClientId, address: SocketAddr, dialled: IpAddr) -> Self {
         let mut key: DatagramKey = rand::random();
         key[..4].copy_from_slice(&(id as u32).to_le_bytes());
-        Self { key, address, dialled, tags: Vec::new(), place: 0 }
+        Self { key, address, dialled, tags: SmallVec::new(), place: 0 }
     }
 
     /// The client that a datagram says that it is from.
     pub fn named_in(datagram: &[u8]) -> Option<ClientId> {
         Some(u32::from_le_bytes(*datagram.first_chunk()?) as ClientId)
+    }
+
+    pub fn prefetch(&self) {
+        std::hint::black_box((self.key, self.address, self.dialled, self.tags.len(), self.place));
     }
 
     /// The requests in a datagram, if it is this client's own and within its window.
@@ -86,7 +91,7 @@ impl DatagramClient {
 
     /// The response to this request is to go over TCP, if it has not gone already.
     pub fn forget(&mut self, tag: u64) {
-        self.tags.retain(|&other| other != tag);
+        self.tags.retain(|other| *other != tag);
     }
 }
 
@@ -207,6 +212,11 @@ impl DatagramPort {
 
     /// A datagram that the socket refuses is lost.
     pub fn flush(&mut self) {
+        static DF: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
+        let df = tallyguard_protocol::knob!("df", 0);
+        if DF.swap(df, std::sync::atomic::Ordering::Relaxed) != df {
+            sockopt::set_ip_mtu_discover(&self.socket, if df == 1 { sockopt::Ipv4PathMtuDiscovery::DO } else { sockopt::Ipv4PathMtuDiscovery::WANT }).unwrap();
+        }
         let queue = &mut self.queue[..std::mem::take(&mut self.queued)];
         queue.sort_by_key(|datagram| datagram.from);
         for mut rest in queue.chunk_by(|one, next| one.from == next.from) {
