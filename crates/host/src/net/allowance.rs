@@ -23,7 +23,6 @@ const FIRST_CREDIT: Duration = PRICE.saturating_mul(128);
 /// Enough to fill a client's room in the table, and to repeat all of that.
 const MOST_SAVINGS: Duration = PRICE.saturating_mul(2 * CLIENT_ROOM as u32);
 
-#[derive(Clone)]
 pub(super) struct Allowance {
     limit: RateLimit,
     /// Spent once the limit is reached. They drain with time, so only a host that is answered more
@@ -33,6 +32,10 @@ pub(super) struct Allowance {
 }
 
 impl Allowance {
+    pub fn prefetch(&self) {
+        std::hint::black_box((self.savings, self.drained_at));
+    }
+
     pub fn new(now: Instant) -> Self {
         let mut limit = RateLimit::new(CREDIT, now);
         limit.charge(CREDIT - FIRST_CREDIT, now);

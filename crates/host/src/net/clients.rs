@@ -223,7 +223,7 @@ impl Clients {
 fn prefetch(table: &mut ClientTable<ClientState>, clients: impl Iterator<Item = ClientId>) {
     for id in clients {
         if let Some(ClientState { allowance, datagrams, .. }) = table.at(id).map(|it| &it.state) {
-            std::hint::black_box(allowance.clone());
+            allowance.prefetch();
             datagrams.iter().for_each(DatagramClient::prefetch);
         }
     }
