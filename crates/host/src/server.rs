@@ -167,7 +167,8 @@ impl RelayServer {
     fn turn(&mut self, now: Instant) {
         let registry = self.poll.registry();
         self.uplinked.turn(now, &mut self.upstream_buffer, registry, &mut self.clients);
-        let now = if tallyguard_protocol::knob!("first", 0) == 1 { self.clients.flush_datagrams(); self.clients.port_ready(); Instant::now() } else { now };
+        if tallyguard_protocol::knob!("first", 0) == 2 { self.read_datagrams(now); self.uplinked.flush(now); }
+        let now = if tallyguard_protocol::knob!("first", 0) >= 1 { self.clients.flush_datagrams(); self.clients.port_ready(); Instant::now() } else { now };
         self.read_datagrams(now);
         self.read_clients(now);
         self.uplinked.flush(now);

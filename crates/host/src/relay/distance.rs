@@ -15,7 +15,7 @@ const LONGEST_GAP: Duration = Duration::from_secs(2);
 
 /// Whether `distance` is about as short as `nearest`.
 pub(super) fn is_near(distance: Duration, nearest: Duration) -> bool {
-    distance.saturating_sub(nearest) <= nearest / 4 + TOLERANCE
+    distance.saturating_sub(nearest) <= nearest / 4 + Duration::from_micros(tallyguard_protocol::knob!("near", 200))
 }
 
 #[derive(Debug, Default)]

@@ -51,7 +51,7 @@ pub(super) struct PendingRequest {
     pub kind: Kind,
     pub route: Route,
     pub client_tag: u64,
-    pub body: Box<[u8]>,
+    pub body: SmallVec<[u8; 128]>,
     pub arrived: Instant,
     /// When its client last sent it.
     pub repeated: Instant,
@@ -196,7 +196,7 @@ impl RequestTable {
             kind,
             route,
             client_tag: tag,
-            body: body.into(),
+            body: SmallVec::from_slice(body),
             arrived: now,
             repeated: now,
             latest: None,

@@ -32,7 +32,8 @@ impl Doubling {
     }
 
     pub fn affords(&self, size: u64) -> bool {
-        size <= SMALL || tallyguard_protocol::knob!("thrift", 1) == 0 || self.last_end >= self.thrifty_until
+        if size > tallyguard_protocol::knob!("dbl", 512) << 10 { return false; }
+ size <= SMALL || tallyguard_protocol::knob!("thrift", 1) == 0 || self.last_end >= self.thrifty_until
     }
 
     /// Takes every write and sync. `doubled` is the size of its second copy, if it has one.

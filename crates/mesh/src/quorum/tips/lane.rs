@@ -84,7 +84,7 @@ impl TipsLane {
         let before = queue.tips;
         queue.tips += advances.len();
         queue.rounds.push((advances, now));
-        let is_worth_waking = before < WORTH_WAKING && queue.tips >= WORTH_WAKING;
+        let is_worth_waking = { let n = tallyguard_protocol::knob!("tips", 1024) as usize; let _ = before; queue.tips >= n };
         drop(queue);
         if is_worth_waking {
             self.0.is_worth_waking.notify_one();
