@@ -29,7 +29,7 @@ def sample(ts):
         except OSError: pass
     s["W"], s["F"] = (it * rate for it in disk())
     return time.time(), s
-ALIASES = {"H": "busy=16", "T": "busy=1", "1": "easy=9999", "2": "two=1", "Z": "slow=0,tol=2000,slack=3000", "Y": "sync=0,thrift=0", "N": "sync=0,first=1,lo=1,ds=1,near=1000,busy=16,two=1", "1": "two=0,easy=9999"}
+ALIASES = {"H": "busy=16", "T": "busy=1", "1": "easy=9999", "2": "two=1", "Z": "slow=0,tol=2000,slack=3000", "S": "stay=1", "Y": "sync=0,thrift=0", "N": "sync=250,first=1,near=600,least=1,busy=5,calm=9,df=1,thrift=0", "1": "two=0,easy=9999"}
 def schedule(ts, v):
     import ctypes, struct
     if os.sched_getscheduler(0): return
@@ -39,7 +39,7 @@ def schedule(ts, v):
         tid, rt = int(t.split("/")[-1]), "rt" in v and n in "gcil"
         short = "ll" in v and n == "l" or "sl" in v and n in "cil" or "sa" in v and n in "gcil"
         ctypes.CDLL(None).syscall(314, tid, struct.pack("IIQiIQQQ", 48, 3 if "gb" in v and n == "g" else 2 * rt, 0, 0, int(rt), 100000 * short, 0, 0), 0) if n in "gcil" else 0
-        try: os.sched_setaffinity(tid, ALL if "pin" not in v else [cores[hot.index(t)]] if t in hot else cores[len(hot):])
+        try: os.sched_setaffinity(tid, ALL if "pin" not in v and not ("gp" in v and t in hot) else [cores[hot.index(t)]] if t in hot else cores[len(hot):])
         except OSError: pass
 def disk():
     f = open("/sys/block/vda/stat").read().split()
@@ -50,7 +50,7 @@ def put(text):
 load, laps, variants = sys.argv[1], int(sys.argv[2]), sys.argv[3:]
 rate, flags = LOADS[load[0]]
 base = os.environ.get("BASE", "") + ","
-secs = int(laps * len(variants) * (SETTLE + SLOT + .025) + 1.5) if variants else laps
+secs = int(laps * len(variants) * (SETTLE + SLOT + .04) + 1.5) if variants else laps
 text = re.sub(r"duration_s = \d+", f"duration_s = {secs}", open("workloads/keyhold.toml").read())
 open(F + ".toml", "w").write(re.sub(r"warmup_s = \d+", "warmup_s = 2", text))
 for f in glob.glob(F + ".[go]*"): os.remove(f)
@@ -61,9 +61,9 @@ rows, slots, extra = collections.defaultdict(list), {}, collections.defaultdict(
 if variants:
     while p.poll() is None and not os.path.exists(F + ".go"): time.sleep(0.05)
     ts = list(tasks(p.pid))
-    ALL = os.sched_getaffinity(int(next(t for n, t in ts if n == "l").split("/")[-1]))
+    ALL = os.sched_getaffinity(int(next(t for n, t in ts if n == "t").split("/")[-1]))
     for slot, v in enumerate([v for _ in range(laps) for v in random.sample(variants, len(variants))], 1):
-        put(base + v); schedule(ts, v); time.sleep(SETTLE)
+        put(base + v); time.sleep(.045); schedule(ts, v); schedule(ts, v); time.sleep(SETTLE - .045)
         put(f"{base}{v},slot={slot}"); t0, a = sample(ts); time.sleep(SLOT); t1, b = sample(ts)
         slots[slot] = v, [max(0, b[n] - a[n]) / (t1 - t0) / rate / 1e3 for n in "gciltwoWF"]
         per = lambda n: (b[n] - a[n]) / (t1 - t0) / rate / 1e3

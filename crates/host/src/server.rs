@@ -153,7 +153,7 @@ impl RelayServer {
         let rest = due.saturating_duration_since(Instant::now());
         if !rest.is_zero() && rest < Duration::from_micros(tallyguard_protocol::knob!("gspin", 0)) { while Instant::now() < due {} return Ok(true); }
         if !rest.is_zero() {
-            self.uplinked.wait_for_answers(rest.min(self.idle_time()))?;
+            tallyguard_io::stay(1, || self.uplinked.wait_for_answers(rest.min(self.idle_time())))?;
         }
         Ok(!rest.is_zero())
     }

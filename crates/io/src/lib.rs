@@ -5,6 +5,7 @@ mod busy_poll;
 mod clients;
 mod dial;
 mod rate_limit;
+mod same_core;
 mod socket;
 mod spare_cores;
 mod stream;
@@ -16,6 +17,8 @@ pub use busy_poll::{Awaited, BusyPoll};
 pub use clients::{Client, ClientTable, ConnectionId, MAX_UNSENT};
 pub use dial::refuse_self_connection;
 pub use rate_limit::RateLimit;
+pub use same_core::on_this_core;
 pub use socket::Socket;
 pub use stream::{Envelopes, ReadBuffer, ReadError, Stream};
 pub use threads::{spawn, spawn_pool};
+pub fn stay<T>(bit: u64, f: impl FnOnce() -> T) -> T { if tallyguard_protocol::knob!("stay", 0) & bit != 0 { on_this_core(f) } else { f() } }

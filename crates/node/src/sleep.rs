@@ -44,7 +44,7 @@ impl Sleep {
         heard.push(PollFd::new(bell, PollFlags::IN));
         busy_poll.wait(self.awaited, Some(rest), |rest| {
             let rest = rest.map(|it| Timespec::try_from(it).expect("it is a few milliseconds"));
-            match rustix::event::poll(&mut heard, rest.as_ref()) {
+            match tallyguard_io::stay(if rest.is_some_and(|it| it.tv_nsec == 0) { 0 } else { 2 }, || rustix::event::poll(&mut heard, rest.as_ref())) {
                 Err(rustix::io::Errno::INTR) => Ok(false),
                 ready => Ok(ready? > 0),
             }

@@ -58,6 +58,6 @@ impl Coordinators {
     }
 
     fn is_slow(&self, path: &Path) -> bool {
-        tallyguard_protocol::knob!("slow", 1) == 1 && self.quickest.is_some_and(|quickest| is_much_slower(path.mean(), quickest))
+        tallyguard_protocol::knob!("slow", 1) == 1 && self.quickest.is_some_and(|quickest| is_much_slower(if tallyguard_protocol::knob!("least", 0) == 1 { path.least() } else { path.mean() }, quickest))
     }
 }

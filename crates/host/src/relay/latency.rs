@@ -7,6 +7,7 @@ pub(super) const LEAST_MARGIN: Duration = Duration::from_millis(7);
 /// A sample moves the estimate by this fraction of its error.
 const GAIN_UP: u32 = 16;
 const GAIN_DOWN: u32 = 8;
+const GAIN_OF_LEAST: u32 = 32;
 /// The answers in one packet say no more than the first does.
 const SAMPLE_GAP: Duration = Duration::from_millis(1);
 pub(super) const FRESH_FOR: Duration = Duration::from_secs(1);
@@ -19,12 +20,14 @@ pub(super) fn margin(usual: Duration) -> Duration {
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Latency {
     pub mean: Duration,
+    /// About the quickest of the last few dozen samples.
+    pub least: Duration,
     sampled: Instant,
 }
 
 impl Latency {
     pub fn new(sample: Duration, now: Instant) -> Self {
-        Self { mean: sample, sampled: now }
+        Self { mean: sample, least: sample, sampled: now }
     }
 
     /// An error counts for no more than the margin, so one slow request moves the estimate little.
@@ -34,7 +37,9 @@ impl Latency {
         }
         let sample = sample.min(self.mean + margin(self.mean));
         let gain = if sample > self.mean { GAIN_UP } else { GAIN_DOWN };
-        *self = Self::new((self.mean * (gain - 1) + sample) / gain, now);
+        self.mean = (self.mean * (gain - 1) + sample) / gain;
+        self.least = sample.min((self.least * (GAIN_OF_LEAST - 1) + sample) / GAIN_OF_LEAST);
+        self.sampled = now;
     }
 
     pub fn is_fresh(&self, now: Instant) -> bool {

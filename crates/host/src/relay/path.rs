@@ -115,6 +115,11 @@ impl Path {
         self.latency.map_or(Duration::ZERO, |latency| latency.mean)
     }
 
+    /// Likewise.
+    pub fn least(&self) -> Duration {
+        self.latency.map_or(Duration::ZERO, |latency| latency.least)
+    }
+
     /// How much longer than expected a request that was `sent` here has taken.
     pub fn delay_of(&self, sent: Instant, now: Instant) -> Duration {
         (now - sent).saturating_sub(self.expected)

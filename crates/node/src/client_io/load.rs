@@ -43,7 +43,7 @@ impl ClientLoad {
         self.is_busy |= self.meter.0.load(Relaxed) >= BUSY * tallyguard_protocol::knob!("busy", 4) as usize / 4;
         if now >= self.window_start + WINDOW {
             self.window_start = now;
-            self.is_busy &= self.meter.0.swap(0, Relaxed) >= CALM * tallyguard_protocol::knob!("busy", 4) as usize / 4;
+            self.is_busy &= self.meter.0.swap(0, Relaxed) >= CALM * tallyguard_protocol::knob!("calm", 4) as usize / 4;
         }
     }
 }

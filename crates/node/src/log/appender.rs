@@ -219,7 +219,7 @@ impl Appender {
         let (segment, blocks) = (written(&self.segments, 0), self.blocks.blocks());
         let offset = self.next.offset.max(segment.sector);
         let began = Instant::now();
-        segment.put(blocks, offset)?;
+        tallyguard_io::stay(4, || segment.put(blocks, offset))?;
         self.doubling.note(doubled, began, Instant::now());
         self.next.offset = offset + blocks.len() as u64;
         Ok(())
