@@ -160,12 +160,19 @@ impl Directory {
     fn sync(&self, boot: BootFiles) -> DiskResult {
         let read =
             Vec::from_iter(boot.verified.iter().map(|(file, read)| (file.to_string(), *read)));
+        let growing = boot.verified.last().map(|(log, _)| log.its_checkpoint().to_string());
         // This comes first, so that a file which the sync has missed cannot come back and count.
-        *self.needed() = NeededFiles::inherit(&self.dir, boot)?;
+        let needed = NeededFiles::inherit(&self.dir, boot)?;
+        self.needed().replace(needed);
         self.keep_the_last_log(self.held().get_or_insert_default());
         let earlier = self.inherited().take();
-        let synced =
-            InheritedFiles::sync_after_reading(&self.dir, "store", read.into_iter(), earlier)?;
+        let synced = InheritedFiles::sync_after_reading(
+            &self.dir,
+            "store",
+            read.into_iter(),
+            growing,
+            earlier,
+        )?;
         let reply = if synced.is_settled() { DiskReply::Done } else { DiskReply::Doubted };
         *self.inherited() = Some(synced);
         Ok(reply)

@@ -7,12 +7,15 @@ use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use tallyguard_enclave::FileId;
 
+/// In one round, which may be the one that a takeover waits for.
+const MOST_AHEAD: u64 = 16 << 20;
+
 struct DurablePart {
     id: FileId,
     /// It is no copy, and its maker syncs each byte before any head names it. So a standby in the
     /// owner's directory syncs nothing, and leaves no marker if it is killed.
     is_original: bool,
-    /// The start of the file, as it was read after its sync.
+    /// The start of the file, as it was read again: after its sync, unless it is an original.
     seen: Box<Fingerprinter>,
 }
 
@@ -34,6 +37,22 @@ impl DurableParts {
             part.read_again(read, file)?;
         }
         Ok(part.seen.finish() == read)
+    }
+
+    /// Reads on in a file that needs no sync, so that [`Self::carry_over`] has only to compare.
+    pub fn read_ahead(
+        &mut self,
+        earlier: &mut Self,
+        name: &str,
+        mut file: &File,
+    ) -> io::Result<()> {
+        self.0.extend(earlier.0.remove_entry(name).filter(|(_, part)| part.is_original));
+        let part = self.of(name, file)?;
+        if part.is_original {
+            file.seek(SeekFrom::Start(part.seen.length()))?;
+            part.seen.copy(file.take(MOST_AHEAD), io::sink(), u64::MAX)?;
+        }
+        Ok(())
     }
 
     /// Fails unless the file, which has just been synced, still holds what was `read`.

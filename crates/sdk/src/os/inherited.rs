@@ -53,15 +53,24 @@ pub(crate) struct InheritedFiles {
 
 impl InheritedFiles {
     /// Syncs those of the files that exist, and the directory. Call it before the claim.
-    /// What the boot's `earlier` round made durable is not read again.
+    /// What the boot's `earlier` round made durable is not read again. A later round may need
+    /// the `growing` checkpoint, so its second read keeps pace with its maker.
     pub fn sync_after_reading(
         dir: &Dir,
         tag: &str,
         read: impl Iterator<Item = (String, Fingerprint)>,
+        growing: Option<String>,
         earlier: Option<Self>,
     ) -> io::Result<Self> {
-        let durable = earlier.map(|it| it.durable).unwrap_or_default();
-        Self::sync(dir, tag, read.map(|(name, read)| (name, Some(read))).collect(), durable)
+        let mut known = earlier.map(|it| it.durable).unwrap_or_default();
+        let files = read.map(|(name, read)| (name, Some(read))).collect();
+        let mut synced = Self::sync(dir, tag, files, &mut known)?;
+        if let Some(name) = growing.filter(|name| synced.files.iter().all(|it| it.0 != *name)) {
+            // After a failure, the round that needs the file reads the rest.
+            let _ =
+                dir.open(&name).and_then(|it| synced.durable.read_ahead(&mut known, &name, &it));
+        }
+        Ok(synced)
     }
 
     /// The same, for files that a program is about to read by itself. The cache only ever loses
@@ -71,14 +80,19 @@ impl InheritedFiles {
         tag: &str,
         names: impl Iterator<Item = String>,
     ) -> io::Result<Self> {
-        Self::sync(dir, tag, names.map(|name| (name, None)).collect(), DurableParts::default())?
-            .fingerprinted()
+        Self::sync(
+            dir,
+            tag,
+            names.map(|name| (name, None)).collect(),
+            &mut DurableParts::default(),
+        )?
+        .fingerprinted()
     }
 
     /// Call it once the program has read them, since they may be a copy that was still growing.
     pub fn sync_again(self) -> io::Result<Self> {
         let names = self.files.iter().map(|(name, _)| (name.clone(), None)).collect();
-        let mut again = Self::sync(&self.dir, &self.tag, names, DurableParts::default())?;
+        let mut again = Self::sync(&self.dir, &self.tag, names, &mut DurableParts::default())?;
         again.is_contested |= self.is_contested;
         Self { files: self.files, ..again }.fingerprinted()
     }
@@ -102,7 +116,7 @@ impl InheritedFiles {
         dir: &Dir,
         tag: &str,
         files: Vec<(String, Option<Fingerprint>)>,
-        mut known: DurableParts,
+        known: &mut DurableParts,
     ) -> io::Result<Self> {
         let (markers, needs_sync, is_contested, durable) = Default::default();
         let (dir, tag) = (dir.clone(), tag.into());
@@ -113,8 +127,7 @@ impl InheritedFiles {
         let earlier = files.list(MARKER)?.len();
         let (mut durable, mut is_durable) = (DurableParts::default(), true);
         files.for_each_file(|name, read, file| {
-            is_durable &=
-                read.map_or(Ok(false), |it| durable.carry_over(&mut known, name, it, file))?;
+            is_durable &= read.map_or(Ok(false), |it| durable.carry_over(known, name, it, file))?;
             Ok(())
         })?;
         if !is_durable {

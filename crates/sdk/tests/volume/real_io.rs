@@ -324,6 +324,29 @@ fn each_later_sync_of_a_boot_rereads_what_is_new_and_any_file_that_was_replaced(
 }
 
 #[test]
+fn a_boot_rereads_a_checkpoint_as_it_grows_unless_that_may_be_a_copy() {
+    let checkpoint = FileName { counter: 9, kind: FileKind::Checkpoint };
+    let sync = |files: &[FileName]| {
+        let read = files.iter().map(|file| (*file, Fingerprint::of(&[1; 200][..]).unwrap()));
+        DiskOp::Sync(BootFiles { verified: read.collect(), unfinished: Vec::new() })
+    };
+    // The first half's bytes at each round show in which round they were read.
+    for (is_locked, early, late) in (0..8).map(|bits| (bits & 4 != 0, bits >> 1 & 1, bits & 1)) {
+        let dir = tempfile::tempdir().unwrap();
+        let path = |file: FileName| dir.path().join(file.to_string());
+        let standby = Directory::new(Dir::at(dir.path()).unwrap());
+        fs::write(path(log(10)), [1; 200]).unwrap();
+        fs::write(path(checkpoint), [early; 100]).unwrap();
+        let maker = fs::File::open(path(checkpoint)).unwrap();
+        is_locked.then(|| maker.lock().unwrap());
+        standby.perform(sync(&[log(10)])).unwrap();
+        fs::write(path(checkpoint), [[late; 100], [1; 100]].concat()).unwrap();
+        let is_taken = standby.perform(sync(&[checkpoint, log(10)])).is_ok();
+        assert_eq!(is_taken, 1 == if is_locked { early } else { late }, "{is_locked}");
+    }
+}
+
+#[test]
 fn a_boot_can_read_the_end_of_its_last_log_after_the_owner_has_removed_it() {
     let dir = tempfile::tempdir().unwrap();
     let (old, new, sync) = two_instances(dir.path(), &[]);
