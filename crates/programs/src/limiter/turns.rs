@@ -30,8 +30,15 @@ impl AccountQueues {
             if let Some(answer) = told.await.map_err(|_| Error::Closed)? {
                 return answer;
             }
-            pins.extend(lock(&self.0)[account].iter().map(|(pin, _)| *pin));
+        } else {
+            let mut seen = usize::MAX;
+            while let waiting = { lock(&self.0)[account].len() }
+                && std::mem::replace(&mut seen, waiting) != waiting
+            {
+                tokio::task::yield_now().await;
+            }
         }
+        pins.extend(lock(&self.0)[account].iter().map(|(pin, _)| *pin));
         let mut answers = judge(pins).await.into_iter();
         let own = answers.next().expect("the first guess is answered");
         self.pass_on(account, answers);
