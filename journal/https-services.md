@@ -43,7 +43,7 @@ thousands of guesses a second, with the worst p99 in ms. The host withheld at mo
 The second commit also has half an hour of other changes to main. The third column only changes the runtime in
 `server.rs` to `new_multi_thread().worker_threads(4)`.
 
-**The target is missed: the ratio is 0.41 to 0.48.** The limiter is bound by its wait. A lone write takes 1.17 ms there,
+**That missed the target, with a ratio of 0.41 to 0.48.** The limiter is bound by its wait. A lone write takes 1.17 ms there,
 so 64 callers in perfect step could make 55,000 a second. Out of step, each also waits for the syncs that are under way
 at the host and at the nodes, and takes 2.9 ms even with threads to spare.
 
@@ -57,3 +57,34 @@ judges them in order. Simply overlapping them was rejected, because right guesse
 locked. A charge takes at most a sixteenth of what is left, so a crash still costs a small budget only one attempt.
 
 Answering a right guess before its refill is acked would halve its wait, but would report a budget that is not saved.
+
+## One write for a right guess
+
+The charge now stores the guess beside the account. The verdict, and so the refill, follows from an acked record, and any launch comes to the same one.
+The next charge, at any account, stores the plain record in its place. So the volume does not grow, and nothing is written between requests.
+A stored guess that this launch has not judged is first confirmed by a read. The last attempt and a full volume keep the two writes.
+
+| Rejected | Why |
+|---|---|
+| Work out the refill in constant time, inside the charge | It looks at the guess before the ack. |
+| Keep the guess under a key of its own | Release 0.4 would pass over it, and a stale right guess could later refill the account. Now 0.4 refuses that record. |
+| Store the plain record at once, without waiting | Each wrong guess would take two writes. |
+
+Three runs of 2 s at 3a99b1e9, with at most 0.53 s of CPU withheld. The plain server made 37,300 to 45,500 a second.
+
+| Guesses | Ratio before | Thousands a second | Ratio | p99, ms |
+|---|---|---|---|---|
+| Wrong, even | 0.51 to 0.57 | 21.5, 20.6, 21.3 | 0.57, 0.50, 0.57 | 4.8 to 5.8 |
+| Wrong, uneven | 0.47 to 0.54 | 21.7, 20.7, 21.3 | 0.48, 0.48, 0.54 | 5.2 to 5.6 |
+| Wrong, one account | 0.29 to 0.38 | 14.1, 15.0, 14.8 | 0.32, 0.35, 0.33 | 6.0 to 7.0 |
+| 90% right, even | 0.34 to 0.35 | 20.6, 21.4, 20.4 | 0.55, 0.50, 0.49 | 4.5 to 4.9 |
+
+**Saving CPU gained nothing that shows.** The profile's one peak was the search for a key's page, about 3 of the server thread's 50 µs a guess,
+because `account/` filled the eight bytes that are compared first. With sixteen, wrong guesses are as fast as before. They wait for the write.
+
+**A wrong guess:** that passing an account's turn on before sending the answers would keep two even groups in flight. One account gained nothing
+measurable, since each guess there still waits for the charge before its own. Letting the first guess gather those that arrived with it (06030031) gained 2%
+and 24% there and lost up to 6% elsewhere, in turns of 100 ms on a loaded machine. Overlapping one account's charges should bring it level with the
+other rows, and was not built. It matters only to a budget of hundreds of attempts, since a charge takes at most a sixteenth.
+
+The channel's key turned out to be P-384, rcgen's default, though this page said P-256. It now is P-256, and a test says so.

@@ -59,8 +59,36 @@ Milliseconds without an ack, least to most, on a 32-core AMD EPYC with five node
 | | 255 MiB, 1,000, where a write waits about 22 ms | 1,130–1,574 | 30–60 | 37–88 | 124–202 |
 | Release 0.4, same load and method, 3 runs | 255 MiB, 16 | 1,159–1,467 | 315–1,037 | | |
 
-**A kill on a full volume misses the 50 ms.** The likely cause is that Linux frees a process's memory before it closes its files, and so
-before it lifts the lock. A program that closes its volume lifts it first: that handover took 14 to 24 ms on the loaded machine.
+### Why a kill on a full volume missed the 50 ms
+
+**Linux frees a process's memory before it closes its files,** and so before it lifts the lock.
+
+| Option | Why not |
+|---|---|
+| A pidfd, or a word from the shim | Both come later still. |
+| Read the owner's state in `/proc` | It needs the same PID namespace, and infers what the kernel can say. |
+| Hold the lock in a thread with its own file table | That thread may be the last to leave, and then frees the memory itself. |
+| A helper process that shares the memory | It would close the sockets early too, but every secret would outlive the program. |
+| **A robust futex in the promotion file** | Chosen. The kernel marks it as its thread begins to exit. |
+
+A robust mutex of the C library keeps pointers beside its futex, which the host could rewrite. So one idle thread registers the bare
+word, and the program never touches the mapping. The lock stays, for a power cut and for file systems that cannot map. The dead
+program's sockets still close late, so its callers learn of the death only then, and a new connection to its port can still be reset.
+
+**That wait hid the next one.** A standby rested for 100 ms, which at 80,000 writes a second is 8 MB of log and more of checkpoint. Past a
+32nd of the keys, applying them also walks the whole store. It now looks every 10 ms for a second after any look that found 256 KiB.
+
+With both, at 3a99b1e9, in three quiet release runs of two takeovers each. The two were not timed apart, but the second matters only in the last row.
+
+| Volume, writes in flight | Cold boot | Launch beside the owner | Promoted standby | Standby, after `kill -9` |
+|---|---|---|---|---|
+| 1 MiB, 1 | 52–86 | 10–12 | 10–11 | 11–18 |
+| 255 MiB, 16 (8,000 a second) | 577–935 | 8–12 | 8–10 | 9–20 |
+| 255 MiB, 1,000 (80,000 a second) | 733–1,492 | 15, 16, 16, 20, 36, 84 | 15, 25, 31, 94, 111, 134 | 19, 24, 38, 38, 44, 82 |
+
+**A standby also stood still at the end of each checkpoint,** which fits the slow five of the last row. `perf trace` showed 140 to 170 ms in two calls of
+`close`: it held the last descriptors of the files that the owner had removed. And it read the whole checkpoint for the second time at once.
+A thread now closes large files, and the second read keeps pace with a checkpoint that its maker has locked.
 
 A standby did not show in the owner's waits. In turns of 3 s on the loaded machine, a lone write's p50 and p99 were 3.03 and 11.6 ms without one, and 3.08 and 9.0 ms with one.
 
