@@ -92,3 +92,41 @@ fn a_first_coordinator_that_has_always_been_slow_is_passed_over() {
     network.run(ms(100));
     assert_eq!(shares_by_place(&mut network), [0, 100, 0, 0, 0]);
 }
+
+#[test]
+fn a_first_coordinator_that_drops_some_requests_is_passed_over_until_it_mends() {
+    for percent in [2, 10, 20, 35] {
+        for rate in [2500, GATEWAY_RATE] {
+            let mut network = light_cell(rate);
+            network.ends.upstreams[ORDER[0]].dropped_percent = percent;
+            network.run(ms(8000));
+            let longest = network.wait_at(1.0);
+            assert!(longest <= ms(30), "{percent}% of {rate} a second: {longest:?}");
+
+            network.ends.upstreams[ORDER[0]].dropped_percent = 0;
+            network.run(ms(3000));
+            assert_eq!(shares_by_place(&mut network), [100, 0, 0, 0, 0]);
+        }
+    }
+}
+
+#[test]
+fn a_coordinator_keeps_its_place_though_an_idle_node_was_timed_at_a_lucky_moment() {
+    let mut network = light_cell(2000);
+    for service in [1, 4, 4, 4].repeat(300) {
+        network.ends.upstreams.iter_mut().for_each(|upstream| upstream.service = ms(service));
+        network.run(ms(6));
+    }
+    assert_eq!(network.shares()[ORDER[0]], 100);
+}
+
+#[test]
+fn a_coordinator_whose_probes_queue_is_near_for_a_minute() {
+    let mut network = light_cell(500);
+    network.ends.upstreams[ORDER[0]].round_trip += ms(1) / 2;
+    let shares = [40_000, 30_000].map(|time| {
+        network.run(ms(time));
+        shares_by_place(&mut network)[0]
+    });
+    assert_eq!(shares, [99, 0]);
+}
