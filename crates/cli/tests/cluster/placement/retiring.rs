@@ -124,3 +124,22 @@ fn a_cell_that_is_lost_in_its_retirement_is_given_up_and_what_had_left_is_found(
     cells.assert_kept(&volumes, &written);
     cells.sign(&volumes[..150], "").fails(2, "was lost with a cell");
 }
+
+#[test]
+#[should_panic = "the idle program is stranded"]
+fn known_issue_an_idle_program_follows_its_volume_though_the_old_cell_has_stopped() {
+    let cells = ThreeCells::start();
+    let volumes = cells.create("v", 1, "main");
+    let words = "run kv --manifest manifests/v0.manifest --disk v0 --timeout 30";
+    let mut idle = Program::start(&mut cells.command(words)).booted();
+    idle.put("key", "value");
+    cells.run("cell drain --cell main").ok();
+    cells.nodes(0).for_each(LocalNode::kill);
+    let answer = idle.call(json!({"op": "get", "key": "key"}));
+
+    idle.finish();
+    cells.sign(&volumes, "").ok();
+    assert_eq!(Program::start(&mut cells.kv("v0")).booted().get("key").unwrap(), "value");
+    assert_ne!(answer["error"], "unavailable", "the idle program is stranded");
+    assert_eq!(answer["value"], "value");
+}
