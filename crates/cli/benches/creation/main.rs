@@ -24,9 +24,10 @@ use tallyguard_ops::volumes::tagging;
 const BINARY: &str = env!("CARGO_BIN_EXE_tallyguard");
 const JOBS: usize = 8;
 const WRITERS: usize = 4000;
-const PHASE: Duration = Duration::from_secs(8);
+const ROUNDS: usize = 3;
+const PHASE: Duration = Duration::from_secs(5);
 /// The fleet must outlast the phases.
-const FLEET_SECONDS: u64 = 36;
+const FLEET_SECONDS: u64 = 25 * ROUNDS as u64;
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 fn main() -> Result<()> {
@@ -51,13 +52,15 @@ fn main() -> Result<()> {
         sleep(PHASE);
         Ok(PHASE)
     };
-    beside_the_jobs("calm", &mut jobs, wait)?;
-    signal_first_cell(&mesh, Signal::STOP)?;
-    let frozen = beside_the_jobs("one cell frozen", &mut jobs, wait);
-    signal_first_cell(&mesh, Signal::CONT).and(frozen)?;
-    mesh.wait_healthy(TIMEOUT)?;
-    let phase = format!("{} at once", volumes / 4);
-    beside_the_jobs(&phase, &mut jobs, || bulk.create_many(volumes / 4))?;
+    for _ in 0..ROUNDS {
+        beside_the_jobs("calm", &mut jobs, wait)?;
+        signal_first_cell(&mesh, Signal::STOP)?;
+        let frozen = beside_the_jobs("one cell frozen", &mut jobs, wait);
+        signal_first_cell(&mesh, Signal::CONT).and(frozen)?;
+        mesh.wait_healthy(TIMEOUT)?;
+        let phase = format!("{} at once", volumes / 4);
+        beside_the_jobs(&phase, &mut jobs, || bulk.create_many(volumes / 4))?;
+    }
     let has_outlasted = started.elapsed().as_secs() < FLEET_SECONDS;
 
     let output = fleet.wait_with_output()?;

@@ -17,7 +17,15 @@ const CALM: Duration = Duration::from_secs(5);
 const FLEETS_CORES: usize = 8;
 const OPERATORS_CORES: usize = 3;
 const SLICE_NS: u64 = 500_000_000;
-const COMMANDS: [&str; 3] = ["rebalance", "drain --cell cell1", "retire --cell cell2 --yes"];
+/// Each rebalance fills an empty cell: first the new one, and then the one that was just drained.
+const COMMANDS: [&str; 6] = [
+    "rebalance",
+    "drain --cell cell1",
+    "rebalance",
+    "drain --cell cell2",
+    "rebalance",
+    "retire --cell cell3 --yes",
+];
 
 struct Step {
     command: &'static str,
@@ -64,6 +72,12 @@ fn take_step(command: &'static str, flags: &[String], mesh: &Path, volumes: usiz
     let output = tool.stderr(Stdio::inherit()).output()?;
     let during = started..monotonic_ns();
     ensure!(output.status.success(), "`cell {command}` failed");
+    if let Some(cell) = command.strip_prefix("drain --cell ") {
+        let mut tool = Command::new(BINARY);
+        let output =
+            tool.args(["cell", "uncordon", "--cell", cell, "--mesh"]).arg(mesh).output()?;
+        ensure!(output.status.success(), "`cell uncordon` failed: {output:?}");
+    }
     let has_moved =
         Vec::from_iter(before.iter().zip(keepers(mesh, volumes)?).map(|(a, b)| *a != b));
     let said: Value = serde_json::from_slice(&output.stdout)?;

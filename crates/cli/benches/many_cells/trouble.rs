@@ -16,10 +16,11 @@ use tallyguard_adversary::test_node::trace::monotonic_ns;
 use tallyguard_bench::workload::Workload;
 use tallyguard_ops::volumes::tagging;
 
+const ROUNDS: usize = 3;
 const SPELL: Duration = Duration::from_secs(6);
 /// For the troubled cell to work its backlog off.
 const PAUSE: Duration = Duration::from_secs(2);
-const FLEETS_TIME: Duration = Duration::from_secs(56);
+const FLEETS_TIME: Duration = Duration::from_secs(47 * ROUNDS as u64);
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// Far more than five nodes can take on the one core that they get.
 const FLOOD_PER_S: usize = 400_000;
@@ -44,11 +45,15 @@ pub fn measure(folder: &Path, cells: usize, volumes: usize) -> Result<()> {
         cells_core.confine(node.pid().context("a node has stopped")?)?;
     }
 
-    let workload = fleet::workload(2000, 0, FLOOD_PER_S, SPELL);
-    let mut flood = fleet::command(&mesh, &first_cells(&mesh, 1)?, "flood", &workload)?;
-    flood.args(["--host-disk=none", "--start-at=-", &format!("--threads={FLOOD_CORES}")]);
-    let mut flood = fleet::start_until(flood.stdin(Stdio::piped()), "has booted")?;
-    floods_cores.confine(flood.id())?;
+    let (workload, view) = (fleet::workload(2000, 0, FLOOD_PER_S, SPELL), first_cells(&mesh, 1)?);
+    let prepare_flood = |round| {
+        let mut flood = fleet::command(&mesh, &view, &format!("flood{round}"), &workload)?;
+        flood.args(["--host-disk=none", "--start-at=-", &format!("--threads={FLOOD_CORES}")]);
+        let flood = fleet::start_until(flood.stdin(Stdio::piped()), "has booted")?;
+        floods_cores.confine(flood.id())?;
+        Ok(flood)
+    };
+    let floods = (0..ROUNDS).map(prepare_flood).collect::<Result<Vec<_>>>()?;
     let workload = fleet::workload(
         volumes / 10,
         volumes / cells,
@@ -62,21 +67,26 @@ pub fn measure(folder: &Path, cells: usize, volumes: usize) -> Result<()> {
         sleep(PAUSE);
         watch()
     };
-    let (calm, mut steps) = (watch_a_calm()?, Vec::new());
-    let frozen = nodes.map(|node| mesh.pause(node)).collect::<Result<Vec<_>>>()?;
-    steps.push(("frozen", calm, watch()?));
-    drop(frozen);
-
-    let (calm, start) = (watch_a_calm()?, UNIX_EPOCH.elapsed()? + Duration::from_millis(1100));
-    writeln!(flood.stdin.take().context("it is piped")?, "{}", start.as_secs())?;
-    sleep(Duration::from_secs(start.as_secs()).saturating_sub(UNIX_EPOCH.elapsed()?));
-    steps.push(("overloaded", calm, watch()?));
-    println!("{}", json!({"flood": fleet::report_of(flood)?["writes"]}));
-
-    let calm = watch_a_calm()?;
-    mesh.cut_power_of(0)?;
-    steps.push(("killed", calm, watch()?));
-    mesh.recover_in_place(0, || {})?;
+    let mut steps = Vec::new();
+    for _ in 0..ROUNDS {
+        let calm = watch_a_calm()?;
+        let frozen = nodes.clone().map(|node| mesh.pause(node)).collect::<Result<Vec<_>>>()?;
+        steps.push(("frozen", calm, watch()?));
+        drop(frozen);
+    }
+    for mut flood in floods {
+        let (calm, start) = (watch_a_calm()?, UNIX_EPOCH.elapsed()? + Duration::from_millis(1100));
+        writeln!(flood.stdin.take().context("it is piped")?, "{}", start.as_secs())?;
+        sleep(Duration::from_secs(start.as_secs()).saturating_sub(UNIX_EPOCH.elapsed()?));
+        steps.push(("overloaded", calm, watch()?));
+        println!("{}", json!({"flood": fleet::report_of(flood)?["writes"]}));
+    }
+    for _ in 0..ROUNDS {
+        let calm = watch_a_calm()?;
+        mesh.cut_power_of(0)?;
+        steps.push(("killed", calm, watch()?));
+        mesh.recover_in_place(0, || {})?;
+    }
 
     let (writes, workload) = (fleet.finish()?, Workload::parse(&workload, 1.0)?);
     let (own, others): (Vec<_>, Vec<_>) =
