@@ -32,3 +32,12 @@ pub fn in_parallel<T: Send, R: Send>(
         threads.into_iter().map(|thread| thread.join().expect("the work does not panic")).collect()
     })
 }
+
+pub(crate) fn on_all_cores<T: Sync, R: Send>(items: &[T], work: impl Fn(&T) -> R + Sync) -> Vec<R> {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let shares = items.chunks(items.len().div_ceil(cores).max(1));
+    in_parallel(shares, |share| share.iter().map(&work).collect::<Vec<_>>())
+        .into_iter()
+        .flatten()
+        .collect()
+}

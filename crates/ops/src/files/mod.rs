@@ -7,6 +7,7 @@ pub mod image;
 pub(crate) mod key_memory;
 pub mod keys;
 pub(crate) mod many_files;
+pub(crate) mod measuring;
 pub(crate) mod spelling;
 pub mod toml_text;
 pub mod volume_list;

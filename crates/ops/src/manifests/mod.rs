@@ -12,11 +12,11 @@ use crate::error::unreadable;
 use crate::files::document::{Document, create_dir, exists, sync_dir};
 use crate::files::image::check_executable;
 use crate::files::keys::{check_may_sign, check_name, version_to_hold};
-use crate::files::many_files;
+use crate::files::{many_files, measuring};
 use crate::records::main_key;
 use crate::records::register::{Home, Register, RegisterEntry};
 use crate::volumes::{find_missed_moves, old_cells};
-use crate::waiting::in_parallel;
+use crate::waiting::on_all_cores;
 use crate::{MeshDir, invalid};
 use anyhow::{Context, Result};
 use new_names::Birthplaces;
@@ -120,7 +120,7 @@ pub use crate::manifests::first_program::WrongProgram;
 
 /// The hash of an executable. Any other file is refused.
 pub fn measure(image: &Path) -> Result<Hash> {
-    let hash = tallyguard_platform::measure(image);
+    let hash = measuring::measure(image);
     let hash = hash.map_err(|error| unreadable(image, error))?;
     check_executable(image).map_err(|why| invalid!("{image:?} cannot be an image: {why}"))?;
     Ok(hash)
@@ -137,7 +137,7 @@ pub fn measure_files(paths: &[PathBuf], args: &[String]) -> Result<Vec<MeasuredF
             invalid!("{path:?} must also be one of the program's arguments, spelled the same way")
         })?;
         check_name(name)?;
-        let hash = tallyguard_platform::measure(path);
+        let hash = measuring::measure(path);
         let hash = hash.map_err(|error| unreadable(path, error))?;
         Ok(MeasuredFile { name: name.clone(), hash })
     };
@@ -363,15 +363,6 @@ fn file_in(dir: &Path, volume: &str, escaped: &'static AsciiSet) -> PathBuf {
         stem = format!("{stem:.128}~{}", Hash::of("tallyguard manifest file", volume));
     }
     dir.join(stem + ".manifest")
-}
-
-fn on_all_cores<T: Sync, R: Send>(items: &[T], work: impl Fn(&T) -> R + Sync) -> Vec<R> {
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let shares = items.chunks(items.len().div_ceil(cores).max(1));
-    in_parallel(shares, |share| share.iter().map(&work).collect::<Vec<_>>())
-        .into_iter()
-        .flatten()
-        .collect()
 }
 
 #[cfg(test)]

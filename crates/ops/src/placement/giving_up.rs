@@ -14,6 +14,7 @@ use crate::records::mesh_dir::CONFIG;
 use crate::records::names::Names;
 use crate::volumes::redirects::{LOST, REDIRECTS, Redirects};
 use crate::volumes::trails::{self, Trail};
+use crate::waiting::on_all_cores;
 use crate::{MeshDir, invalid, unavailable};
 use anyhow::{Context, Result};
 use serde::Serialize;
@@ -111,6 +112,12 @@ impl Departed {
     /// Their manifests in `dirs` that name another cell than the one which has them.
     pub fn outdated_manifests(&self, dirs: &[PathBuf]) -> Result<Vec<PathBuf>> {
         let homes: HashMap<_, _> = self.trails.iter().map(|it| (it.volume, it.at)).collect();
+        let is_outdated = |path: &PathBuf| {
+            let signed = SignedManifest::load(path)?;
+            let Ok(program) = signed.unverified().program() else { return Ok(false) };
+            let volume = VolumeId::new(signed.unverified().origin.lineage(), &program.volume);
+            anyhow::Ok(homes.get(&volume).is_some_and(|&at| at != program.cell.route))
+        };
         let mut outdated = Vec::new();
         for dir in dirs {
             let mut paths = list(dir)?;
@@ -118,12 +125,8 @@ impl Departed {
             if paths.is_empty() {
                 return Err(invalid!("{dir:?} holds no manifest"));
             }
-            for path in paths {
-                let signed = SignedManifest::load(&path)?;
-                let Ok(program) = signed.unverified().program() else { continue };
-                let volume = VolumeId::new(signed.unverified().origin.lineage(), &program.volume);
-                let is_outdated = homes.get(&volume).is_some_and(|&at| at != program.cell.route);
-                outdated.extend(is_outdated.then_some(path));
+            for (is_outdated, path) in on_all_cores(&paths, is_outdated).into_iter().zip(paths) {
+                outdated.extend(is_outdated?.then_some(path));
             }
         }
         Ok(outdated)

@@ -30,10 +30,19 @@ pub struct Index {
     pub loads: BTreeMap<Lineage, u64>,
     /// Each program's highest security version.
     pub programs: BTreeMap<String, u32>,
+    /// The shards that may have a name beyond ASCII, and so a twin of one within it. None until the
+    /// first tagged name, since release 0.4's tools could not read it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    beyond_ascii: Option<BTreeSet<u8>>,
 }
 
 impl Document for Index {
     const FORMAT: &'static str = "volume register index";
+    const VERSION: u32 = 2;
+
+    fn version(&self) -> u32 {
+        if self.beyond_ascii.is_some() { 2 } else { 1 }
+    }
 }
 
 /// Volumes with equal entries share one.
@@ -147,9 +156,12 @@ impl RegisterFiles {
         if before.as_ref() != Some(&entry) || !self.index.shards.contains(&number) {
             self.changed.insert(number);
         }
+        if let Some(shards) = self.index.beyond_ascii.as_mut().filter(|_| !volume.is_ascii()) {
+            shards.insert(number);
+        }
         // Such a name has been placed already, so creating it need not rewrite the index.
         if Tag::ending(volume).is_some() {
-            return Ok(());
+            return self.list_shards_beyond_ascii();
         }
         if let Some(load) = before.and_then(|it| self.index.loads.get_mut(&it.home.kept_by)) {
             *load = load.saturating_sub(1);
@@ -158,12 +170,20 @@ impl RegisterFiles {
         Ok(())
     }
 
+    fn list_shards_beyond_ascii(&mut self) -> Result<()> {
+        if self.index.beyond_ascii.is_none() {
+            let found = self.scan(|name, _| (!name.is_ascii()).then(|| shard_of(name)))?;
+            self.index.beyond_ascii = Some(found.into_iter().collect());
+        }
+        Ok(())
+    }
+
     /// What `pick` makes of each volume, in no order. Only a few shards are in memory at a time.
     pub fn scan<T: Send>(
         &self,
         pick: impl Fn(&str, &RegisterEntry) -> Option<T> + Sync,
     ) -> Result<Vec<T>> {
-        self.scan_files(|_| true, pick)
+        self.scan_files(0..=u8::MAX, |_| true, pick)
     }
 
     /// The same, but it may pass over names that are plain ASCII, and so need parse few shards.
@@ -171,12 +191,16 @@ impl RegisterFiles {
         &self,
         pick: impl Fn(&str, &RegisterEntry) -> Option<T> + Sync,
     ) -> Result<Vec<T>> {
+        if let Some(shards) = &self.index.beyond_ascii {
+            return self.scan_files(shards.iter().copied(), |_| true, pick);
+        }
         let is_plain = |text: Vec<u8>| text.is_ascii() && !text.contains(&b'\\');
-        self.scan_files(|path| !std::fs::read(path).is_ok_and(is_plain), pick)
+        self.scan_files(0..=u8::MAX, |path| !std::fs::read(path).is_ok_and(is_plain), pick)
     }
 
     fn scan_files<T: Send>(
         &self,
+        numbers: impl Iterator<Item = u8>,
         is_wanted: impl Fn(&Path) -> bool + Sync,
         pick: impl Fn(&str, &RegisterEntry) -> Option<T> + Sync,
     ) -> Result<Vec<T>> {
@@ -188,14 +212,21 @@ impl RegisterFiles {
             None if !is_wanted(&path_of(&self.mesh, number)) => Ok(Vec::new()),
             None => load(&self.mesh, &self.index, number).map(|shard| pick_from(&shard)),
         };
-        let numbers = Vec::from_iter(0..=u8::MAX);
-        let shares = numbers.chunks(numbers.len() / THREADS);
+        let numbers = Vec::from_iter(numbers);
+        let shares = numbers.chunks(numbers.len().div_ceil(THREADS).max(1));
         let picked = in_parallel(shares, |share| share.iter().map(of_shard).collect::<Vec<_>>());
         let picked = picked.into_iter().flatten().collect::<Result<Vec<_>>>()?;
         Ok(picked.into_iter().flatten().collect())
     }
 
     pub fn save(mut self) -> Result<()> {
+        // This list goes first, so that no crash leaves it short.
+        if let Some(saved) = &mut self.saved_index
+            && saved.beyond_ascii != self.index.beyond_ascii
+        {
+            saved.beyond_ascii = self.index.beyond_ascii.clone();
+            saved.replace(&self.mesh.join(REGISTER))?;
+        }
         let changed = Vec::from_iter(self.changed.iter().copied());
         if !changed.is_empty() {
             create_dir(&self.mesh.join(SHARDS))?;

@@ -60,3 +60,25 @@ fn one_name_needs_one_shard_and_a_lost_shard_is_an_error() {
     assert!(error.contains(shard.file_name().to_str().unwrap()), "{error}");
     assert!(open(dir.path()).count(|_| true).is_err());
 }
+
+#[test]
+fn a_tagged_name_meets_its_twins_and_reads_no_shard_of_plain_names() {
+    let dir = tempfile::tempdir().unwrap();
+    let tagged = |stem: &str| format!("{stem}@0123456789abcdef");
+    let check = |name: &String| open(dir.path()).check_spelling_of_volumes(&[name]);
+    let version = || crate::files::document::version_of(&dir.path().join(REGISTER)).unwrap();
+    Register::create(dir.path()).unwrap();
+    place(dir.path(), "plain");
+    let plain = fs::read_dir(dir.path().join("volumes")).unwrap().next().unwrap().unwrap();
+    place(dir.path(), "\u{435}arly");
+    assert_eq!(version(), 1, "release 0.4 can still read it");
+    place(dir.path(), &tagged("first"));
+    assert_eq!(version(), 2);
+    place(dir.path(), &tagged("lat\u{435}"));
+
+    fs::write(plain.path(), "d\u{e4}maged").unwrap();
+    check(&tagged("second")).unwrap();
+    for twin in ["early".into(), tagged("late")] {
+        assert!(check(&twin).unwrap_err().to_string().contains("looks like"), "{twin}");
+    }
+}
