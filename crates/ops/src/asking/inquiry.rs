@@ -55,6 +55,10 @@ impl AnySeat {
         self.likely = prompt.or(others.next()).unwrap_or(self.likely);
     }
 
+    pub fn turn_to(&mut self, seat: usize) {
+        self.likely = seat;
+    }
+
     /// Asks one seat after another, and goes on listening to them all. It ends once `accept`
     /// believes a reply, a majority refuses, `patience` runs out or the answer is no longer wanted.
     /// The error has each seat's reply.

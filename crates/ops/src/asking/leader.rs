@@ -37,6 +37,8 @@ pub struct Leader {
     id: CellId,
     timeout: Duration,
     seats: AnySeat,
+    /// The index of the seat that led at the last review.
+    leading_seat: Option<usize>,
 }
 
 impl Leader {
@@ -47,7 +49,7 @@ impl Leader {
 
     pub(crate) fn of_identity(cell: Cell, id: CellId, timeout: Duration) -> Self {
         let seats = AnySeat::new(cell.seats.iter().map(SeatLine::open).collect());
-        Self { cell, id, timeout, seats }
+        Self { cell, id, timeout, seats, leading_seat: None }
     }
 
     pub(crate) fn timeout(&self) -> Duration {
@@ -81,13 +83,17 @@ impl Leader {
 
     fn ask_for_a_review(&mut self) -> Result<FromCell<Review>> {
         let nonce = Hash::random();
-        self.ask(&AdminRequest::Review { nonce }, |this, reply| match reply {
+        let signed = self.ask(&AdminRequest::Review { nonce }, |this, reply| match reply {
             AdminReply::Review(signed) => this
                 .believe(signed)
                 .filter(|review| review.nonce == nonce)
                 .map(|_| this.trimmed(signed)),
             _ => None,
-        })
+        })?;
+        let Review { view, leader, .. } = signed.statement.unverified();
+        let seat = view.seats.iter().find(|it| it.member == Some(*leader)).map(|it| it.seat.id);
+        self.leading_seat = self.cell.seats.iter().position(|it| Some(it.id) == seat);
+        Ok(signed)
     }
 
     /// The volume's state at some moment after this call began.
@@ -183,6 +189,11 @@ impl Leader {
     /// Has the next request go first to another seat.
     pub(crate) fn turn_to_next_seat(&mut self) {
         self.seats.turn();
+    }
+
+    /// The same for the seat that led at the last review. A follower passes on only a few requests a second.
+    pub(crate) fn turn_to_leading_seat(&mut self) {
+        self.leading_seat.into_iter().for_each(|seat| self.seats.turn_to(seat));
     }
 
     pub(crate) fn activate(

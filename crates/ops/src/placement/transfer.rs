@@ -117,6 +117,7 @@ impl Mover<'_> {
             let wait = lock(progress).take_turn(Duration::from_secs(volumes.len() as u64) / rate);
             thread::sleep(wait);
             let order = Action::MoveById { volumes: volumes.clone(), to: to.clone() };
+            leader.turn_to_leading_seat();
             deciding::order(&mut leader, &self.signer, &order)?;
             lock(progress).count(volumes.len());
             moves::await_arrival(&mut leader, volumes.into_iter())?;

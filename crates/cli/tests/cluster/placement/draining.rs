@@ -2,6 +2,7 @@ use super::ThreeCells;
 use crate::middleman::Middleman;
 use crate::support::{Process, Signal, TIMEOUT, eventually, signal};
 use serde_json::json;
+use std::sync::mpsc;
 use tallyguard_control::admin_client::ask;
 use tallyguard_dev::{LocalNode, Reserved};
 use tallyguard_ops::records::register::Register;
@@ -201,4 +202,27 @@ fn no_volume_moves_to_a_cell_that_a_gateway_does_not_reach() {
     cells.run("cell rebalance --timeout 10").fails(3, r#"does not reach the cells ["cell2"]"#);
     let moves = cells.run("cell rebalance --among main,cell1 --json").ok().json()["moves"].take();
     assert_eq!(moves, json!([{"from": "main", "to": "cell1", "volumes": 2}]));
+}
+
+/// Through a follower it would get only four orders a second.
+#[test]
+fn a_drain_takes_its_orders_to_the_leader() {
+    let cells = ThreeCells::start();
+    cells.create("v", 12, "main");
+    cells.run("order permit 1 --cell main").ok();
+    eventually("another seat leads", || {
+        let nodes = cells.run("status --cell main --json").json()["nodes"].take();
+        (nodes[1]["leader"] == true || nodes[2]["leader"] == true).then_some(())
+    });
+    let (sender, asked_seats) = mpsc::channel();
+    let _middleman = Middleman::new(&cells.0, move |seat, request, reply| {
+        if let AdminRequest::Order(order) = request
+            && matches!(order.unverified().action, Action::MoveById { .. })
+        {
+            _ = sender.send(seat);
+        }
+        reply
+    });
+    cells.run("cell drain --cell main --to cell1 --rate 10").ok();
+    assert!(asked_seats.try_iter().any(|seat| seat != 0));
 }
