@@ -61,8 +61,10 @@ pub fn carry_out(
         true => pending::around_every_cell(&mesh.path, action, give)?,
         false => give(),
     };
+    let mut outcomes = Vec::from_iter(cells.iter().zip(outcomes));
+    outcomes.sort_by_key(|(_, outcome)| outcome.is_ok());
     let (mut done, mut report, mut may_pass) = (Vec::new(), Vec::new(), true);
-    for (cell, outcome) in cells.iter().zip(outcomes) {
+    for (cell, outcome) in outcomes {
         match outcome {
             Ok(order) => {
                 done.push(order);

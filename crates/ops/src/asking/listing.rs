@@ -5,6 +5,7 @@ use crate::asking::leader::{Leader, check_level};
 use crate::cell::Cell;
 use anyhow::Result;
 use std::collections::BTreeMap;
+use std::sync::mpsc;
 use std::time::Duration;
 use tallyguard_protocol::admin::{
     AdminReply, AdminRequest, ListedState, ListedVolume, PAGE_ITEMS, Review,
@@ -16,6 +17,7 @@ use tallyguard_protocol::ids::{Hash, VolumeId};
 /// A node rests after each page, so a long list asks the members in turn. A short one does not,
 /// since it would gain less than it could lose by waiting for a node that is frozen.
 const PAGES_FROM_ONE_NODE: usize = 32;
+const PAGES_AHEAD: usize = 32;
 
 pub struct CellEvents {
     /// The oldest first.
@@ -104,6 +106,22 @@ impl VolumePages {
     /// Leaves out the volumes up to this one.
     pub fn skipping_to(self, after: Option<VolumeId>) -> Self {
         Self { after, ..self }
+    }
+
+    /// Reads on a thread of its own, so that several cells can be read at once. The pages end with
+    /// the first error, or once they have had more than `wanted` volumes.
+    pub fn read_ahead(mut self, wanted: usize) -> mpsc::Receiver<Result<Vec<ListedVolume>>> {
+        let (sender, pages) = mpsc::sync_channel(PAGES_AHEAD);
+        std::thread::spawn(move || {
+            let read = std::iter::from_fn(|| self.next_page().transpose());
+            for page in read.take(wanted / PAGE_ITEMS + 1) {
+                let has_failed = page.is_err();
+                if sender.send(page).is_err() || has_failed {
+                    break;
+                }
+            }
+        });
+        pages
     }
 
     /// None after the last page, which may be empty.

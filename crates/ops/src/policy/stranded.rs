@@ -48,15 +48,15 @@ impl Stranded {
         bar: Bar,
     ) -> Result<Self> {
         let lineage = cell.rules()?.lineage();
-        let mut signed =
-            register.by_id(|entry| Some((bar.is_met_by(entry), entry.home.kept_by == lineage)))?;
+        let judge = |entry: &RegisterEntry| (bar.is_met_by(entry), entry.home.kept_by == lineage);
         let is_stranded =
             |&(is_met, is_here): &(Option<bool>, bool)| is_here && is_met == Some(false);
         let Some(mut pages) = volumes else {
             return Ok(Self::Unasked {
-                unsigned: signed.into_values().filter(is_stranded).count(),
+                unsigned: register.count(|entry| is_stranded(&judge(entry)))?,
             });
         };
+        let mut signed = register.by_id(|entry| Some(judge(entry)))?;
         let (mut unsigned, mut booted_below) = (0, 0);
         while let Some(page) = pages.next_page().context("cannot list the cell's volumes")? {
             for listed in page {

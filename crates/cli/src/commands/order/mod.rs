@@ -8,6 +8,7 @@ use crate::output::OutputMode;
 use anyhow::{Context, Result};
 use draft::{DraftedOrders, Sending};
 use serde_json::json;
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tallyguard_ops::asking::leader::Leader;
@@ -158,7 +159,7 @@ fn give(
             revocation::carry_out(mesh, signer, &action, (&cells, is_for_every_cell), timeout)?
         }
     };
-    print_done(&done, output)
+    print_done(mesh, &done, output)
 }
 
 fn sign_offline(
@@ -198,12 +199,16 @@ fn submit(setting: &Setting, file: &Path, output: OutputMode) -> Result<()> {
             format!("cell {} has revoked it, but another MAY STILL SERVE it", cell.name)
         })?;
     }
-    print_done(done.as_slice(), output)
+    print_done(mesh, done.as_slice(), output)
 }
 
-fn print_done(done: &[Order], output: OutputMode) -> Result<()> {
-    let line =
-        |order: &Order| format!("cell {:.16} has carried out order {}", order.cell, order.sequence);
+fn print_done(mesh: &MeshDir, done: &[Order], output: OutputMode) -> Result<()> {
+    let named = |cell: Cell| Some((cell.charter().ok()?.id(), cell.name));
+    let names = HashMap::<_, _>::from_iter(mesh.cells().into_iter().filter_map(named));
+    let line = |Order { cell, sequence, .. }: &Order| match names.get(cell) {
+        Some(name) => format!("cell {name} ({cell:.16}) has carried out order {sequence}"),
+        None => format!("cell {cell:.16} has carried out order {sequence}"),
+    };
     let lines: Vec<String> = done.iter().map(line).collect();
     let text = if lines.is_empty() { "there was nothing to do".into() } else { lines.join("\n") };
     let orders = done.iter().map(|order| json!({"cell": order.cell, "sequence": order.sequence}));

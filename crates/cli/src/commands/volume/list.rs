@@ -92,9 +92,10 @@ fn list(
             .try_for_each(|(cell, listed)| printer.print(&ListLine::new(cell, listed, names)))
     };
     let mut room = limit;
-    for (cell, mut pages) in cells {
-        while let Some(page) = missing.note(cell, pages.next_page())?.flatten() {
-            for listed in page {
+    let readers = cells.into_iter().map(|(cell, pages)| (cell, pages.read_ahead(limit)));
+    for (cell, pages) in Vec::from_iter(readers) {
+        for page in pages {
+            for listed in missing.note(cell, page)?.into_iter().flatten() {
                 if room == 0 {
                     let next = batch.last().map(|(cell, last)| format!("{cell}:{}", last.volume));
                     return print(&mut batch).map(|()| next);
