@@ -21,6 +21,7 @@ mod hellos;
 mod holding;
 mod latency;
 mod pace;
+mod paces;
 mod pass;
 mod path;
 mod recent_answers;
@@ -157,7 +158,7 @@ impl Relay {
 
     /// When a busy relay's next packets must leave. Requests gain nothing by being read earlier.
     pub fn next_packet_at(&self) -> Option<Instant> {
-        self.routes.pace.held_until(self.routes.in_flight())
+        self.routes.paces.next_packet_at(&self.routes.links)
     }
 
     pub fn unanswered(&self) -> usize {
@@ -288,6 +289,7 @@ impl Relay {
 
     /// Does what is due. Read the links first, or a pause of this process looks like their silence.
     pub fn tick(&mut self, now: Instant, out: &mut impl RelayLinks) {
+        self.routes.paces.note_time(now);
         let ahead = self.next_packet_at().map_or(Duration::ZERO, |_| LOOK_AHEAD);
         if now + ahead < self.wake_at() {
             return;
@@ -410,7 +412,7 @@ impl Relay {
         out: &mut impl RelayLinks,
     ) {
         self.routes.links[link].sent(self.table.get(slot).kind == Kind::Hello, now);
-        self.routes.pace.count_request();
+        self.routes.paces.count_request(self.routes.links[link].role, now);
         self.assign(slot, Attempt { link, sent: now });
         let has_pass = self.has_pass(slot, link, now);
         if has_pass {

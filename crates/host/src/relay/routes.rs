@@ -4,7 +4,7 @@ use super::cell::CellRoute;
 use super::distance::Distance;
 use super::distrust::Distrust;
 use super::holding::{Holding, is_sure};
-use super::pace::Pace;
+use super::paces::Paces;
 use super::path::Path;
 use super::upstream::{Due, Upstream, UpstreamRole};
 use super::{LinkId, RelayLinks};
@@ -37,7 +37,7 @@ pub(super) struct Routes {
     /// The cells in the settings that no node has named yet.
     unnamed: Vec<usize>,
     pub holding: Holding,
-    pub pace: Pace,
+    pub paces: Paces,
     /// For each link, when it may next replace a cell.
     replace_at: Vec<Instant>,
     /// When a hint that was held back may be announced.
@@ -55,7 +55,7 @@ impl Routes {
             probe_route: NO_CELL,
             unnamed: Vec::new(),
             holding: Holding::new(seed, now),
-            pace: Pace::new(now),
+            paces: Paces::new(now),
             replace_at: Vec::new(),
             announce_at: None,
             next_responder: seed as usize,
@@ -178,18 +178,12 @@ impl Routes {
 
     /// Whether `link` should send what it has gathered. If so, the next node has its turn.
     pub fn release(&mut self, link: LinkId, now: Instant) -> bool {
-        let distance = self.links[link].distance.get().unwrap_or_default();
-        let released =
-            self.pace.release(self.in_flight(), distance, now) || self.links[link].is_hurried;
+        let released = self.paces.release(&self.links, link, now) || self.links[link].is_hurried;
         if released {
             (self.links[link].gathered, self.links[link].is_hurried) = (0, false);
             self.cells.iter_mut().for_each(|cell| cell.end_turn(link));
         }
         released
-    }
-
-    pub fn in_flight(&self) -> u32 {
-        self.links.iter().map(|link| link.owed.saturating_sub(link.gathered)).sum()
     }
 
     /// Handshakes are costly, so all the nodes share them, near or far. The one that owes fewest gets

@@ -2,6 +2,7 @@
 
 use crate::rig::Rig;
 use crate::{FOLLOWS, NORTH, SOUTH, leads};
+use std::time::Duration;
 use tallyguard_host::relay::{CELL_ROOM, CLIENT_ROOM, LIFETIME, Relay, RelayKind, UpstreamRole};
 use tallyguard_protocol::envelope::Kind::{Busy, Hello, Redirect, Reply, Request, Welcome};
 use tallyguard_protocol::envelope::{Envelope, RoutingHint};
@@ -383,4 +384,46 @@ fn agents_that_start_together_do_not_go_on_probing_together() {
     }
     assert!(probes_by_tenth.iter().sum::<u32>() >= 40, "{probes_by_tenth:?}");
     assert!(probes_by_tenth.iter().all(|&probes| probes <= 8), "{probes_by_tenth:?}");
+}
+
+fn two_cells_of_one_node() -> Rig {
+    Rig::new(&[
+        (UpstreamRole::Node { cell: 0 }, &[(NORTH, leads(1))]),
+        (UpstreamRole::Node { cell: 1 }, &[(SOUTH, leads(1))]),
+    ])
+}
+
+/// Sends a request 20 µs after the last, and returns whether it leaves at once.
+fn leaves_at_once(rig: &mut Rig, cell: usize, number: usize) -> bool {
+    rig.now += Duration::from_micros(20);
+    rig.send(number, Request, [NORTH, SOUTH][cell], 1);
+    rig.relay.release(cell, rig.now)
+}
+
+#[test]
+fn a_flood_to_one_cell_puts_no_other_on_the_beat() {
+    let (mut rig, mut held) = (two_cells_of_one_node(), 0);
+    for number in 1..=1000 {
+        if number % 50 != 0 {
+            held += usize::from(!leaves_at_once(&mut rig, 0, number));
+            continue;
+        }
+        assert!(leaves_at_once(&mut rig, 1, number) || number < 100, "request {number} waits");
+        let asleep = rig.relay.next_packet_at().map(|until| until - rig.now);
+        assert!(asleep <= Some(Duration::from_micros(100)) || number < 100, "{asleep:?}");
+        (0..2).for_each(|link| rig.respond(link, |_| Reply));
+    }
+    assert!(held > 500, "only {held} of the flood's requests shared a packet");
+}
+
+#[test]
+fn what_a_frozen_cell_owes_puts_no_other_on_the_beat() {
+    let mut rig = two_cells_of_one_node();
+    rig.far(0).frozen = true;
+    (0..10).for_each(|client| rig.send(client, Request, NORTH, 1));
+    rig.wait(500);
+    for number in 10..200 {
+        assert!(leaves_at_once(&mut rig, 1, number), "request {number} waits");
+        rig.respond(1, |_| Reply);
+    }
 }
