@@ -17,10 +17,10 @@ use tallyguard_bench::workload::Workload;
 use tallyguard_ops::volumes::tagging;
 
 const ROUNDS: usize = 3;
-const SPELL: Duration = Duration::from_secs(6);
+const SPELL: Duration = Duration::from_secs(5);
 /// For the troubled cell to work its backlog off.
 const PAUSE: Duration = Duration::from_secs(2);
-const FLEETS_TIME: Duration = Duration::from_secs(47 * ROUNDS as u64);
+const FLEETS_TIME: Duration = Duration::from_secs(48 * ROUNDS as u64);
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// Far more than five nodes can take on the one core that they get.
 const FLOOD_PER_S: usize = 400_000;
