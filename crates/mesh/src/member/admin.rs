@@ -174,17 +174,17 @@ impl<T> Member<T> {
 
     /// The sender repeats what is refused, so a refusal from a state that lags does no harm.
     fn vet_import(
-        &self,
+        &mut self,
         signed: &FromCell<MigrationBatch>,
     ) -> Result<(Body, PendingReply), String> {
-        let batch = signed.verify_import(self.cell.authority(), self.cell.certificate());
-        let batch = batch.map_err(|bad| bad.to_string())?;
+        let checked = self.last_batch.check(signed, &self.cell);
+        let (batch, subject) = checked.map_err(|bad| bad.to_string())?;
         if let Some(objection) = self.state_machine.objection_to(&batch) {
             return Err(objection);
         }
         let reply = match batch.left_out {
             Some(why) => PendingReply::Refusal(why.to_string()),
-            None => PendingReply::Receipt { subject: signed.statement.unverified().hash() },
+            None => PendingReply::Receipt { subject },
         };
         Ok((Body::Import(Box::new(batch.import)), reply))
     }
@@ -193,7 +193,7 @@ impl<T> Member<T> {
     ///
     /// What a member has applied is committed, so any may sign for it. A repeat therefore gets its
     /// receipt however slow the log is, and whatever the leader's host does.
-    pub fn settled_answer_to(&self, signed: &FromCell<MigrationBatch>) -> Option<AdminReply> {
+    pub fn settled_answer_to(&mut self, signed: &FromCell<MigrationBatch>) -> Option<AdminReply> {
         if self.halted || !self.state().is_active() {
             return None;
         }

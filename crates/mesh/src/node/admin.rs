@@ -25,7 +25,7 @@ impl<T> Node<T> {
     /// This checks signatures, so the caller must limit its rate.
     pub fn admin(&mut self, mut request: AdminRequest, ticket: u64) {
         request.trim(self.authority());
-        if let (AdminRequest::Import(batch), NodeStage::Member(me)) = (&request, &self.stage)
+        if let (AdminRequest::Import(batch), NodeStage::Member(me)) = (&request, &mut self.stage)
             && let Some(reply) = me.settled_answer_to(batch)
         {
             return self.out.push(Output::Admin { ticket, reply });

@@ -18,7 +18,7 @@ use tallyguard_protocol::ids::{Hash, MemberId, PublicKey};
 use tallyguard_protocol::naming::SignedEntry;
 use tallyguard_protocol::order::{Receipt, SignedOrder};
 use tallyguard_protocol::signed::{Statement, Untrusted};
-use tallyguard_protocol::transfer::FromCell;
+use tallyguard_protocol::transfer::{FromCell, MigrationBatch};
 
 /// A follower then sends the caller elsewhere. The request may still take effect.
 const TIMEOUT: Timeout = Timeout { millis: 1500, round_trips: 3 };
@@ -167,7 +167,7 @@ impl<T> Node<T> {
             AdminRequest::Enter(it) if self.would_create(it) => {
                 PacedKind::Entries(it.delegation().key)
             }
-            AdminRequest::Import(it) if it.verify(self.authority()).is_ok() => {
+            AdminRequest::Import(it) if self.is_from_a_cell(it) => {
                 PacedKind::Import(it.statement.unverified().hash())
             }
             _ => PacedKind::Other(from),
@@ -181,6 +181,11 @@ impl<T> Node<T> {
         } else {
             self.out.push(Output::Admin { ticket, reply: AdminReply::NotLeader });
         }
+    }
+
+    fn is_from_a_cell(&self, batch: &FromCell<MigrationBatch>) -> bool {
+        matches!(&self.stage, NodeStage::Member(me) if me.last_batch.is(batch))
+            || batch.verify(self.authority()).is_ok()
     }
 
     fn is_next_order(&self, signed: &SignedOrder) -> bool {

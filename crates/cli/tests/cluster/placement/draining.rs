@@ -209,9 +209,10 @@ fn no_volume_moves_to_a_cell_that_a_gateway_does_not_reach() {
 fn a_drain_takes_its_orders_to_the_leader() {
     let cells = ThreeCells::start();
     cells.create("v", 12, "main");
-    cells.run("order permit 1 --cell main").ok();
+    let nodes = || cells.run("status --cell main --json").json()["nodes"].take();
+    cells.run(&format!("order permit {} --cell main", nodes()[0]["seat"])).ok();
     eventually("another seat leads", || {
-        let nodes = cells.run("status --cell main --json").json()["nodes"].take();
+        let nodes = nodes();
         (nodes[1]["leader"] == true || nodes[2]["leader"] == true).then_some(())
     });
     let (sender, asked_seats) = mpsc::channel();
