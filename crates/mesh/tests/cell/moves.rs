@@ -391,3 +391,18 @@ fn no_flood_at_a_follower_crowds_out_an_import() {
     b.run(20);
     assert!(b.replies.iter().any(|reply| matches!(reply, AdminReply::Receipt(_))));
 }
+
+#[test]
+fn a_batch_that_was_just_checked_vouches_for_no_altered_copy() {
+    let (mut a, mut b) = two_cells();
+    a.written_volume("v");
+    a.order(move_to(b.charter(), named(&a, &["v"]))).unwrap();
+    let AdminRequest::Import(batch) = migration(&mut a).1 else { panic!() };
+    let mut unsigned = batch.clone();
+    unsigned.statement = Signed::draft(batch.statement.unverified().clone());
+    for _ in 0..2 {
+        offer(&mut b, AdminRequest::Import(batch.clone())).unwrap();
+        let why = offer(&mut b, AdminRequest::Import(unsigned.clone())).unwrap_err();
+        assert!(why.contains("not signed by the expected key"), "{why}");
+    }
+}
