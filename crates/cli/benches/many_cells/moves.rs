@@ -1,7 +1,7 @@
 //! Rebalancing onto a new cell, draining one and retiring one.
 
 use crate::fleet::{self, Fleet, Write, wait_ms};
-use crate::{BINARY, compared, first_cells, found, set_aside};
+use crate::{BINARY, GATEWAYS, compared, first_cells, found, set_aside};
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 use std::ops::Range;
@@ -36,7 +36,9 @@ struct Step {
 
 pub fn measure(folder: &Path, cells: usize, volumes: usize, flags: &[String]) -> Result<()> {
     let (operators_cores, fleets_cores) = (set_aside(OPERATORS_CORES)?, set_aside(FLEETS_CORES)?);
+    let gateways_cores = set_aside(GATEWAYS)?;
     let mesh = found(folder, cells + 1)?;
+    mesh.gateway_pids().iter().try_for_each(|&it| gateways_cores.confine(it))?;
     // The fleet signs its own manifests, but the commands must have a register to keep up to date.
     let lineages = Vec::from_iter(mesh.charters().iter().map(|it| it.body.rules.lineage()));
     Register::update(&mesh.dir().path, |register| {

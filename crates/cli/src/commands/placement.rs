@@ -72,7 +72,7 @@ pub struct OrderArgs {
 #[derive(clap::Args)]
 pub struct MoveArgs {
     /// The most volumes to move in a second.
-    #[arg(long, value_name = "VOLUMES", default_value = "7500")]
+    #[arg(long, value_name = "VOLUMES", default_value = "9000")]
     rate: NonZeroU32,
     /// Keep together the volumes that last booted on one machine.
     #[arg(long)]
