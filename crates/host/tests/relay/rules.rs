@@ -422,6 +422,7 @@ fn what_a_frozen_cell_owes_puts_no_other_on_the_beat() {
     rig.far(0).frozen = true;
     (0..10).for_each(|client| rig.send(client, Request, NORTH, 1));
     rig.wait(500);
+    assert!(rig.relay.release(0, rig.now));
     for number in 10..200 {
         assert!(leaves_at_once(&mut rig, 1, number), "request {number} waits");
         rig.respond(1, |_| Reply);
