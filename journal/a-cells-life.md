@@ -56,8 +56,28 @@ The fleet was 1.1 ms late, the host withheld 1.8 s, and no write failed.
 | | 1,024 | 216 | 6,500 | 5,327 | 4.8 to 5.5 |
 | | 2,048 | 512 | 6,500 | 5,230 | 4.8 to 5.4 |
 
-The row in bold is now the default. The lower rate seems to help, and the sizes cannot be told apart, because of something that we had not suspected. Every fourth half-second had a p99 of 8 to 14 ms, and the rest 3.4 to 5.6.
+The row in bold became the default. The lower rate seems to help, and the sizes cannot be told apart, because of something that we had not suspected. Every fourth half-second had a p99 of 8 to 14 ms, and the rest 3.4 to 5.6.
 Those were [the agents' probes](bugs/T31-agents-probe-in-step.md), which come in calm spells too.
+
+### Two costs that the benchmark hid
+
+- **A drain ran at 2,080 a second if the cell's first seat did not lead,** as after any rollout. The tool stayed with the first seat that answered, a follower passes on eight reviews a second, and each order takes two.
+  In a fresh cell the first seat leads, so only a walk through the manual showed it. Each order now goes first to the seat that led at the last review.
+- **The new cell's leader checked each batch about 14 times,** by a count in the code: twice its own copy, and three times each follower's. It now remembers the last. That was not timed alone.
+
+Orders of 512, 256 and 128 volumes were tried again (b8caeb16), on three cells with a debug build and a busy machine. A rebalance raised the others' p99 1.62, 1.85 and 1.76 times, and a drain 1.55, 1.54 and 1.74. So 512 stays.
+
+This is a9d112e2, with scattered probes and a `--rate` of 7,500. The six commands ran in turn on one mesh, and each moved 36,363 or 36,364 volumes. No write failed. The fleet was 0.8 ms late, and the host withheld 52 s.
+
+| Command | Moved a second | The others' p99 in ms, before and during | As a multiple (target 1.25) |
+|---|---|---|---|
+| `rebalance` | 5,336, **4,930**, 5,087 | 3.6 to 8.1, 6.9 to 9.2, 5.9 to 8.3 | **2.27, 1.32, 1.41** |
+| `drain` twice, then `retire` | 5,641, 5,463, **4,782** | 4.7 to 7.5, 6.5 to 8.4, 7.9 to 8.9 | **1.57, 1.30**, 1.13 |
+
+**The p99 is missed, and by more than these multiples say,** since it never came back to the first calm's 3.6 ms. The cause was not found. Moved volumes go on making their first handshakes for minutes,
+and the machine had 23 cores busy on average.
+
+Over two seconds of each command go to listing and the register. So the default rate is now 9,000, and the benchmark's gateways have cores of their own.
 
 ## Giving a cell up
 

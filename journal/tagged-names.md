@@ -69,6 +69,23 @@ A quiet machine did little better. One run of 5e3e1c2c made 94 a second, 76 besi
 | The search for twins parses only shards that are not plain ASCII | Not timed alone. Each new name used to parse all 400,000. |
 | More threads to create files | None: 51 to 59 µs a file with 1 to 8, since the directory has one lock. A first pass took 125 to 228 µs, so this varies. One run of 100,000 with 8 threads took 18.7 s. |
 
+A profile then gave about 40% of a job's CPU time to copying and hashing the image, now 44 MB, and to reading the register's 18 MB for twins.
+
+| Cost | Options | Chosen |
+|---|---|---|
+| The twins | A cache by each shard's size would change with every volume, and could be wrong | The index lists the shards that have names beyond ASCII, and is written before them. Release 0.4 cannot read that, so it begins with the first tagged name. |
+| The image | A cache by the file's time could sign the wrong hash. The library's own threads need a mapped file, which a build can cut short under it. | Subtrees of up to 8 MiB, each on a thread |
+
+The two were timed only together, in three rounds on one mesh at a9d112e2. Each round adds 100,000 volumes. The fleet was 4.2 ms late, the host withheld 53 s, and no write failed.
+
+| What | Target | Rounds |
+|---|---|---|
+| One at a time | 100 a second | 114, 117, 130 |
+| While a cell is frozen | 50 a second | 101, 108, 107 |
+| 100,000 at once, beside the jobs | 15 s | 13.6, 12.3, 11.3 |
+
+A volume still takes 60 ms, for two processes, three questions to cells and five syncs. That was not broken down further.
+
 ## Wrong guesses
 
 - I took an enrolled cell's word for as good as a tagged one's. In the model, a merge during the revocation let a cell enrol late, and vouch for a list that lacked another.
