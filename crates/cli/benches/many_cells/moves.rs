@@ -68,6 +68,8 @@ fn take_step(command: &'static str, flags: &[String], mesh: &Path, volumes: usiz
     std::thread::sleep(CALM);
     let mut tool = Command::new(BINARY);
     tool.arg("cell").args(command.split(' ')).args(flags).args(["--json", "--mesh"]).arg(mesh);
+    static STEP: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(0);
+    tool.env("TRIAL_ORDER", ["512", "256", "128"][STEP.fetch_add(1, std::sync::atomic::Ordering::SeqCst) / 2]);
     let started = monotonic_ns();
     let output = tool.stderr(Stdio::inherit()).output()?;
     let during = started..monotonic_ns();

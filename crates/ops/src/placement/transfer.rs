@@ -113,7 +113,7 @@ impl Mover<'_> {
     fn send(&self, planned: &PlannedMove, progress: &Mutex<MoveProgress>) -> Result<()> {
         let mut leader = Leader::of(planned.from.clone(), self.timeout)?;
         let (to, rate) = (moves::destination(&planned.to)?, self.rate.get());
-        for volumes in in_orders(&planned.groups, rate as usize / ORDERS_A_SECOND) {
+        for volumes in in_orders(&planned.groups, std::env::var("TRIAL_ORDER").map_or(rate as usize / ORDERS_A_SECOND, |it| it.parse().unwrap())) {
             let wait = lock(progress).take_turn(Duration::from_secs(volumes.len() as u64) / rate);
             thread::sleep(wait);
             let order = Action::MoveById { volumes: volumes.clone(), to: to.clone() };
