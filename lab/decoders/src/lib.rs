@@ -14,6 +14,7 @@ mod parking;
 mod program;
 mod recording;
 mod rejoin;
+mod servers;
 mod session;
 pub mod signed_contents;
 mod volume;
@@ -40,6 +41,7 @@ pub const TARGETS: &[Target] = &[
     papers::NODE_SETTINGS,
     node::PEER_HANDSHAKE,
     node::NODE_LOG,
+    node::ENDED_LOG,
     volume::VOLUME_FILES,
     cell::PEER_MESSAGE,
     cell::LOG_RECORDS,
@@ -53,6 +55,8 @@ pub const TARGETS: &[Target] = &[
     program::BARE_FILES,
     program::PROOF,
     program::PROGRAM_SETTINGS,
+    servers::TIME_ANSWER,
+    servers::CHANNEL_QUOTE,
     operator::DOCUMENT,
     operator::CONFIG,
     operator::VOLUME_LIST,

@@ -15,6 +15,7 @@ use tallyguard_node::log::{
 use tallyguard_node::peers::attest::Attestor;
 use tallyguard_protocol::ids::{MemberId, VolumeId};
 use tallyguard_protocol::wire;
+use tempfile::TempDir;
 
 const RECORDS: u64 = 4;
 /// For each log its checkpoint, which above zero rests on a file of records, and the first record
@@ -103,10 +104,7 @@ pub const NODE_LOG: Target = Target {
     name: "node_log",
     samples: || GENUINE_LOGS.iter().map(archive::pack).collect(),
     feed: |bytes| {
-        let scratch = tempfile::tempdir().unwrap();
-        let files = archive::unpack(bytes, |name| LogFileName::parse(name).is_some());
-        files.restore(scratch.path()).unwrap();
-        let dir = Dir::at(scratch.path()).unwrap();
+        let (_scratch, dir) = restore_logs(bytes);
         let mut whole = false;
         for (member, checkpoints) in log::members(&dir, FIXTURE.certificate()).unwrap() {
             let keys = log_keys(member);
@@ -124,6 +122,33 @@ pub const NODE_LOG: Target = Target {
         whole
     },
 };
+
+/// A resume reads a log in the same way, by its keeper's note.
+pub const ENDED_LOG: Target = Target {
+    name: "ended_log",
+    samples: || {
+        let in_blocks =
+            LOGS.into_iter().filter(|&(checkpoint, first)| first == u64::from(checkpoint));
+        in_blocks.map(|log| archive::pack(&write_log(log))).collect()
+    },
+    feed: |bytes| {
+        let (_scratch, dir) = restore_logs(bytes);
+        let members = log::members(&dir, FIXTURE.certificate()).unwrap();
+        let vouched = members.into_keys().map(log_keys).filter_map(|keys| {
+            let end = log::read_end(&dir, &keys).unwrap()?;
+            log::read_vouched(&dir, &keys, end, |all| all.collect::<Vec<u64>>()).ok()
+        });
+        vouched.inspect(|records| assert_eq!(*records, Vec::from_iter(0..=RECORDS))).count() > 0
+    },
+};
+
+fn restore_logs(bytes: &[u8]) -> (TempDir, Dir) {
+    let scratch = tempfile::tempdir().unwrap();
+    let files = archive::unpack(bytes, |name| LogFileName::parse(name).is_some());
+    files.restore(scratch.path()).unwrap();
+    let dir = Dir::at(scratch.path()).unwrap();
+    (scratch, dir)
+}
 
 fn log_keys(member: MemberId) -> LogKeys {
     LogKeys::new(&FIXTURE.cell.nodes[0].sealing_key, FIXTURE.certificate(), member)
@@ -184,6 +209,10 @@ fn write_log((checkpoint, first_in_blocks): (u8, u64)) -> Snapshot {
         bytes.truncate(log::SEGMENT_SIZE as usize / 2);
         let data = bytes.iter().rposition(|&byte| byte != 0).unwrap_or(0);
         bytes.truncate(data + 64);
+    }
+    if let Some((noted, _)) = log.note().close().synced.as_ref() {
+        let sealer = log::EndSealer::new(&log_keys(member));
+        files.0.insert(sealer.name.clone(), Arc::new(sealer.seal(*noted).into()));
     }
     files
 }
