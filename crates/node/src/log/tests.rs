@@ -1,5 +1,6 @@
 mod damage;
 pub mod failed_syncs;
+mod lost_segments;
 mod model;
 mod power_cuts;
 mod record_files;
