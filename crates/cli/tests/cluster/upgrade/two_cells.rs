@@ -91,13 +91,18 @@ fn two_loaded_cells_of_0_4_are_upgraded_with_no_failed_call_and_then_recovered()
     );
     revoke(&mut operator, "host-9");
     operator.shell("tallyguard order move --to second --volume plain --volume account-1");
+    // The old tools cannot read the register once a tagged mesh has moved a volume.
+    operator.shell("cp -r mesh untagged");
     operator.turn_to(PAGE, "Tag the cells").rest();
-    let said = operator.shell(&format!("{} 2>&1 || true", create("$old", "late --timeout 2")));
-    assert!(!operator.path("manifests/late.manifest").exists(), "{said}");
     operator
         .shell(&format!("name=$(tallyguard volume name late); {}", create("tallyguard", "$name")));
     operator.shell("tallyguard order move --to main --volume plain --volume $name");
     assert_old_programs_kept(&operator, &release, &load.stop_unharmed());
+    // The old tools take the cell's refusal for no answer. A mistyped command would exit 2.
+    let said =
+        operator.shell(&format!("{} 2>&1 || echo exit $?", create("$old", "late --mesh untagged")));
+    assert!(said.ends_with("exit 3\n"), "{said}");
+    assert!(!operator.path("manifests/late.manifest").exists(), "{said}");
 
     let load = old_load(&operator, &release);
     load.progress(50);
