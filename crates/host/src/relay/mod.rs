@@ -15,12 +15,14 @@ mod coordinators;
 mod counts;
 mod distance;
 mod distrust;
+mod drops;
 mod ejection;
 mod hedging;
 mod hellos;
 mod holding;
 mod latency;
 mod pace;
+mod paces;
 mod pass;
 mod path;
 mod recent_answers;
@@ -157,7 +159,7 @@ impl Relay {
 
     /// When a busy relay's next packets must leave. Requests gain nothing by being read earlier.
     pub fn next_packet_at(&self) -> Option<Instant> {
-        self.routes.pace.held_until(self.routes.in_flight())
+        self.routes.paces.next_packet_at(&self.routes.links)
     }
 
     pub fn unanswered(&self) -> usize {
@@ -167,6 +169,17 @@ impl Relay {
     /// The body of the envelope that went upstream under `tag`, until it is answered.
     pub fn unanswered_body(&self, tag: u64) -> Option<&[u8]> {
         Some(&self.table.get(self.table.find(tag)?).body)
+    }
+
+    /// Makes the answers with these tags quicker to take. Returns the clients that they are for.
+    pub fn prefetch_answers(&self, tags: impl Iterator<Item = u64>) -> Vec<ClientId> {
+        let clients = Vec::from_iter(tags.filter_map(|tag| self.table.prefetch_entry(tag)));
+        self.prefetch_clients(clients.iter().copied());
+        clients
+    }
+
+    pub fn prefetch_clients(&self, clients: impl Iterator<Item = ClientId>) {
+        clients.for_each(|client| self.table.prefetch_client(client));
     }
 
     /// What the relay can do for each cell that it has heard of.
@@ -288,6 +301,7 @@ impl Relay {
 
     /// Does what is due. Read the links first, or a pause of this process looks like their silence.
     pub fn tick(&mut self, now: Instant, out: &mut impl RelayLinks) {
+        self.routes.paces.note_time(now);
         let ahead = self.next_packet_at().map_or(Duration::ZERO, |_| LOOK_AHEAD);
         if now + ahead < self.wake_at() {
             return;
@@ -410,7 +424,7 @@ impl Relay {
         out: &mut impl RelayLinks,
     ) {
         self.routes.links[link].sent(self.table.get(slot).kind == Kind::Hello, now);
-        self.routes.pace.count_request();
+        self.routes.paces.count_request(self.routes.links[link].role, now);
         self.assign(slot, Attempt { link, sent: now });
         let has_pass = self.has_pass(slot, link, now);
         if has_pass {
