@@ -31,6 +31,11 @@ fn fault(node: &LocalNode) -> Option<DiskFault> {
     eventually("the node answers", || node.status(Duration::from_secs(1)).ok()).disk
 }
 
+/// The node runs, and may add a file while its directory is being emptied.
+fn delete_directory(node: &LocalNode) {
+    eventually("its directory is gone", || fs::remove_dir_all(&node.data_dir).ok());
+}
+
 fn log_files(dir: &Path) -> Vec<LogFileName> {
     LogFileName::list(&Dir::at(dir).unwrap()).unwrap()
 }
@@ -150,7 +155,7 @@ fn nodes_whose_directories_are_deleted_or_moved_ack_nothing_until_they_have_one_
     let nodes @ [deleted, moved, _] = mesh.local.nodes() else { unreachable!() };
     let (load, mut kv) = (patient_load(&mesh), impatient_kv(&mesh));
     let members: Vec<_> = nodes.iter().map(member).collect();
-    eventually("its directory is gone", || fs::remove_dir_all(&deleted.data_dir).ok());
+    delete_directory(deleted);
     assert_named(&mesh, deleted, DiskFault::Lost);
     assert!(logged(deleted, deleted.data_dir.to_str().unwrap()) > 0);
     load.progress(10);
@@ -304,7 +309,7 @@ fn commands_that_time_out_on_stalled_disks_do_not_keep_the_leader_from_answering
     use tallyguard_protocol::admin::AdminRequest;
     let mesh = three_nodes();
     let leader = &mesh.local.nodes()[mesh.leader()];
-    mesh.local.nodes().iter().for_each(|node| fs::remove_dir_all(&node.data_dir).unwrap());
+    mesh.local.nodes().iter().for_each(delete_directory);
     mesh.status_when("the disks stall", |it| it["cells"][0]["condition"] == "disks_stalled");
     for _ in 0..60 {
         let (address, nonce) = (leader.addresses.client, tallyguard_protocol::ids::Hash::random());
