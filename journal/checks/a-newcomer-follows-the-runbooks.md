@@ -48,4 +48,4 @@ The manual had 42,845 words. Most of what went was a second copy: rare cases tha
 `--help` has, rules of single calls that rustdoc has, and mechanisms that the designs beside the code have. No text was moved out
 of `docs/`. The threat model grew, since its hardest passages needed more words to be understood.
 
-We kept the five guides' similar endings. Each shows how to run a program in one language, and a test runs each.
+It ended at about 36,000 words, short of the aim of 35,000. We kept the five guides' similar endings. Each shows how to run a program in one language, and a test runs each.
