@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
-use tallyguard_io::{Awaited, BusyPoll, ReadBuffer, on_this_core};
+use tallyguard_io::{Awaited, BusyPoll, ReadBuffer, SameCore};
 
 const LISTENER: Token = Token(UPLINK_TOKENS);
 const COMMANDS: Token = Token(UPLINK_TOKENS + 1);
@@ -53,6 +53,7 @@ pub struct RelayServer {
     clients: Clients,
     uplinked: Uplinked,
     upstream_buffer: ReadBuffer,
+    same_core: SameCore,
     client_buffer: ReadBuffer,
     datagram_buffers: DatagramBuffers,
 }
@@ -90,6 +91,7 @@ impl RelayServer {
             clients,
             uplinked: Uplinked::new(settings.kind, &upstreams, rand::random(), 0),
             upstream_buffer: net::read_buffer(UPSTREAM_READ),
+            same_core: SameCore::default(),
             client_buffer: net::read_buffer(CLIENT_READ),
             datagram_buffers: DatagramBuffers::default(),
         })
@@ -150,14 +152,15 @@ impl RelayServer {
 
     /// Waking for each request costs more than relaying it, and gains nothing while a packet
     /// gathers. So only an answer or that packet's time ends this sleep. Returns whether it slept.
-    fn sleep_while_busy(&self) -> io::Result<bool> {
+    fn sleep_while_busy(&mut self) -> io::Result<bool> {
         let Some(due) = self.uplinked.relay.next_packet_at() else { return Ok(false) };
         let rest = due.saturating_duration_since(Instant::now());
         if !rest.is_zero() {
-            let sleep = || self.uplinked.wait_for_answers(rest.min(self.idle_time()));
+            let timeout = rest.min(self.idle_time());
+            let sleep = || self.uplinked.wait_for_answers(timeout);
             match self.uplinked.relay.unanswered() {
                 ..MANY_UNANSWERED => sleep()?,
-                _ => on_this_core(sleep)?,
+                _ => self.same_core.during(due, sleep)?,
             }
         }
         Ok(!rest.is_zero())

@@ -17,7 +17,7 @@ pub use busy_poll::{Awaited, BusyPoll};
 pub use clients::{Client, ClientTable, ConnectionId, MAX_UNSENT};
 pub use dial::refuse_self_connection;
 pub use rate_limit::RateLimit;
-pub use same_core::on_this_core;
+pub use same_core::SameCore;
 pub use socket::Socket;
 pub use stream::{Envelopes, ReadBuffer, ReadError, Stream};
 pub use threads::{spawn, spawn_pool};

@@ -107,6 +107,10 @@ impl HandshakePool {
         lock(&self.pool_state.pace).voters_up = voters.max(1) as u32;
     }
 
+    pub fn note_serving(&self, serves: bool) {
+        lock(&self.pool_state.pace).sees_requests = serves;
+    }
+
     pub fn submit(&self, lane: HandshakeLane, hello: Hello) {
         self.lanes[lane as usize].send(hello).expect("the threads run as long as the process");
     }

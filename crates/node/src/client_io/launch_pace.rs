@@ -18,12 +18,14 @@ const LONG_WAIT: Range<Duration> = Duration::from_millis(700)..Duration::from_mi
 const UNPACED_STORM_ENDS: Duration = Duration::from_secs(1);
 /// A thread that wakes late may catch up by this much.
 const SLACK: Duration = Duration::from_millis(4);
-/// Launches give way to busy cores less and less as a storm lasts this long, or hellos wait this long.
+/// Launches give way to writes less and less as a storm lasts this long, or hellos wait this long.
 const SHORT_STORM: Range<Duration> = Duration::from_millis(800)..Duration::from_millis(1200);
 const SHORT_WAIT: Range<Duration> = Duration::from_millis(500)..Duration::from_millis(700);
 
 pub struct LaunchPace {
     pub voters_up: u32,
+    /// A spare welcomes launches but gets no requests, so it must assume that programs are running.
+    pub sees_requests: bool,
     next: Instant,
     /// It grows as time passes while launches come at the full pace, and shrinks below half of it.
     storm: RateLimit,
@@ -39,7 +41,11 @@ fn share_left(range: Range<Duration>, at: Duration) -> f64 {
 impl LaunchPace {
     pub fn new(now: Instant) -> Self {
         let storm = RateLimit::new(LONG_STORM.end, now);
-        Self { voters_up: 1, next: now, storm, found_programs_running: false }
+        Self { voters_up: 1, sees_requests: true, next: now, storm, found_programs_running: false }
+    }
+
+    fn applies(&self) -> bool {
+        self.found_programs_running || !self.sees_requests
     }
 
     /// Its hello had `waited` that long in this node.
@@ -53,10 +59,10 @@ impl LaunchPace {
         if lasted.is_zero() {
             self.found_programs_running = programs_are_running;
         }
-        if lasted < if self.found_programs_running { LONG_STORM.end } else { UNPACED_STORM_ENDS } {
+        if lasted < if self.applies() { LONG_STORM.end } else { UNPACED_STORM_ENDS } {
             self.storm.charge(2 * gap, now);
         }
-        if !self.found_programs_running {
+        if !self.applies() {
             return Duration::ZERO;
         }
         let share = share_left(LONG_STORM, lasted).min(share_left(LONG_WAIT, waited));
@@ -64,14 +70,14 @@ impl LaunchPace {
         self.next.saturating_duration_since(now + SLACK)
     }
 
-    /// A launch's thread was `held_up` for want of a core, so the threads that serve writes are too.
-    /// A burst of launches can well take a second longer.
+    /// A burst of launches can well take a second longer. So it goes at a third of the pace, or a
+    /// quarter if a launch's thread was `held_up` for want of a core.
     pub fn give_way(&mut self, held_up: Duration, waited: Duration, now: Instant) {
-        if self.found_programs_running {
+        if self.applies() {
             let lasted = self.storm.owed(now);
             let share = share_left(SHORT_STORM, lasted).min(share_left(SHORT_WAIT, waited));
             let gap = GAP_IN_THE_CELL * self.voters_up;
-            let extra = rest_after(held_up, gap).mul_f64(share);
+            let extra = rest_after(held_up, gap).max(2 * gap).mul_f64(share);
             self.storm.charge(2 * extra, now);
             self.next += extra;
         }
@@ -120,8 +126,18 @@ mod tests {
             (now - start).as_secs_f64()
         };
         assert_eq!(seconds_for(200, 100), seconds_for(200, 0));
-        assert!(seconds_for(200, 5000) > 3.0 * seconds_for(200, 0));
-        assert!(seconds_for(3000, 5000) < seconds_for(3000, 0) + 1.0);
+        let at_full_pace = |launches: u32| (5 * launches * GAP_IN_THE_CELL).as_secs_f64();
+        let slowing = |held_up_us| (seconds_for(100, held_up_us) / at_full_pace(100)).round();
+        assert_eq!([slowing(0), slowing(5000)], [3.0, 4.0]);
+        assert!(seconds_for(3000, 5000) < at_full_pace(3000) + 1.0);
+    }
+
+    #[test]
+    fn a_spare_paces_launches_though_it_has_seen_no_program() {
+        let now = Instant::now();
+        let mut pace = LaunchPace { sees_requests: false, ..LaunchPace::new(now) };
+        let rests = [(); 100].map(|()| pace.rest_after_a_launch(false, Duration::ZERO, now));
+        assert_eq!(rests[99], 100 * GAP_IN_THE_CELL - SLACK);
     }
 
     #[test]
