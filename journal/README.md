@@ -107,6 +107,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Whose stall was it?](benchmark-stalls.md) | How does a run tell the machine's stalls from the product's? |
 | | [What the fleet costs](fleet-cost.md) | Which savings were the SDK's, and which only the benchmark's? |
 | | [A fleet for ten cells](ten-cell-fleet.md) | How are 400,000 programs run and checked through a cell's recovery? |
+| | [Separate machines](separate-machines.md) | Why was one cell no quicker there than release 0.4? |
 | | [The benchmark's checks](benchmark-checks.md) | How is every answer checked at full load? |
 | | [The code against its design](rule-audit.md) | What did a model that did not write it find? |
 | | [The independent check](independent-check.md) | Do the promises hold, seen from outside? |

@@ -6,3 +6,69 @@ At Keyhold's load on [separate machines](ten-cell-fleet.md#after-the-last-change
 
 1. In which stages does a write wait longer than in the skeleton, and which rule wins that time back? Five machines run the cell and sixteen the fleet, as before. Settings change within a run.
 2. With that rule and scattered probes, is the p99 of ten cells within 1.25 times one cell's? Do a zone's power cut and a cell's recovery still go well? That takes 106 machines, once.
+
+## The method
+
+The machines were as before: virtual, with 8 AMD EPYC cores, and probes' round trips of 1.4 to 2.6 ms through a tunnel in user space. Disks were modelled. No write failed.
+Their hosts' crowding moved the same build's median between 7.1 and 9.6 ms within ten minutes, which is more than any setting does. So settings changed every 0.5 s in a shuffled order, and each slot was compared with its four neighbours.
+A figure is the median over the fleet's threads. 0b052fc4 has the settings and `trial.py`.
+
+## Where the wait goes
+
+Mean ms, before the change, in the first run.
+
+| Stage | All writes | The slowest 1% |
+|---|---|---|
+| The fleet is late | 0.10 | 0.23 |
+| The host's sync, and the SDK | 0.85 | 1.34 |
+| To the gateway and back, with its beat | 0.76 | 1.07 |
+| To the coordinator and back | 2.35 | 4.32 |
+| In the coordinator | 0.44 | 1.46 |
+| To the voters and back | 1.56 | 2.19 |
+| The last needed sync | 1.26 | 1.58 |
+| **The median, and the p99** | 7.1 | 11.5 |
+
+The skeleton's median machine had 5.7 and 12.0 just after. We had given its hosts a sync of 0.3 ms. With that sync our second row falls to 0.55, so these disks take 0.6, and **0.3 ms of the gap was our own setting**. The skeleton now gets 0.6.
+The SDK and the fleet's turns are another 0.3 ms, which the skeleton's bare sockets do not have.
+
+The tail is in the two network stages and in the coordinator. Some nodes were much slower than others at any moment. Yet relays gave equal turns to the first two or three places, and a round needed every one of three voters.
+
+## What each change gains
+
+Ratios of p50 and p99 to the unchanged rules in the same run. Their standard errors are about 0.03 and 0.06 in the first two runs, and 0.02 and 0.04 in the others.
+In the third, half of the fleet missed the start, so it had half the load. The fifth had 2,000,000 writes a second from bare sessions.
+
+| | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Unchanged, in ms | 7.1, 11.5 | 9.6, 18.1 | 6.1, 10.6 | 8.6, 16.5 | 20, 38 |
+| The coordinator with the lowest mean wait | 0.92, 0.89 | 0.93, 0.97 | | 0.95, 0.96 | |
+| A fourth voter in each round | 0.99, 0.98 | | | 0.99, 0.99 | |
+| All five in each round | 1.01, 1.03 | 0.93, 0.89 | 1.04, 0.95 | | |
+| The lowest mean, and a fourth voter | | 0.87, 0.89 | | 0.89, 0.87 | |
+| **Likewise, but an overdue answer counts at once** | | | 0.90, 0.76 | 0.87, 0.83 | 0.94, 0.84 |
+| That, with all five | | | 0.92, 0.80 | | |
+
+A fourth voter gains nothing by itself, and about 7% beside the quickest coordinator. In the first four runs, the rows that choose a coordinator also took all five nodes as equally near. That made no difference (0.90, 0.87 without it, against 0.89, 0.87), and was left out.
+
+The bold row landed, for slow networks alone, since [few coordinators and late copies](few-coordinators.md) save processor time on a quick one.
+A relay uses it if no probe of a near node comes back within 0.5 ms. A busy coordinator asks a spare voter while more than 16 in 17 of its deciding votes spend that long on the network.
+Above 1,000,000 writes a second it asks none, though the fifth run gained by it (1.02, 0.97 without). One full machine might then pass for a slow network.
+
+## What did not help
+
+From the first run, unless a second pair is given.
+
+| | p50, p99 |
+|---|---|
+| A gateway's beat of 0.4 ms, as in the skeleton. It saves 0.2 ms there, and its packets cost 0.9 later on. | 1.14, 1.14 |
+| A beat of 2 ms | 1.07, 1.10 |
+| One coordinator; two; five in turn; five with a fixed one for each gateway | 1.08, 1.20; 1.03, 1.04; 1.02, 1.11; 1.04, 1.05 |
+| Rounds that gather for only 0.2 ms | 1.05, 1.03 |
+| One round at a time, as in the skeleton | 1.23, 1.13 |
+| Voters that do not nap | 1.01, 1.03 |
+| No hedges | 1.01, 1.01 |
+| No polling | 1.05, 1.03 |
+| Polling for 1.5 ms. It added nothing to the winner. | 1.00, 1.05, and 0.92, 0.89 in the second run |
+| All the skeleton's rules at once | 1.09, 0.96 |
+
+So our first suspects, the beat and the gathering, were near their best already.

@@ -3,14 +3,19 @@
 //! A cell is quickest and cheapest with as few coordinators as can carry its load. Each node says its
 //! place and its load, so all relays come to the same choice. The loads' sum does not depend on that
 //! choice, so it does not swing.
+//!
+//! On a slow network, the nodes' delays differ by more than that saves. There a relay uses whichever
+//! has lately answered it soonest. See `journal/separate-machines.md`.
 
 use super::path::{Path, is_much_slower};
-use super::upstream::Upstream;
+use super::upstream::{Upstream, UpstreamRole};
 use std::time::{Duration, Instant};
 
 /// The load that one coordinator takes with ease.
 const EASY_LOAD: u32 = 500;
 const LAST_PLACE: u8 = 63;
+/// A network is slow if no probe comes back sooner.
+const SLOW_NETWORK: Duration = Duration::from_micros(500);
 
 /// The lowest gets the next request, and equals take turns.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -18,6 +23,8 @@ pub(super) enum Preference {
     /// It gets one request, since a slow coordinator shows only beside a quicker one.
     Untimed,
     Place(u8),
+    /// On a slow network, how long its answers take just now.
+    Takes(Duration),
     /// It is much slower than another, or drops requests, and the others can carry the load.
     Slow,
 }
@@ -26,6 +33,7 @@ pub(super) struct Coordinators {
     /// The nodes up to this place are needed.
     last_needed: u8,
     quickest: Option<Duration>,
+    network_is_slow: bool,
 }
 
 impl Coordinators {
@@ -35,7 +43,10 @@ impl Coordinators {
         now: Instant,
     ) -> Self {
         let quickest = near.clone().map(Path::mean).filter(|mean| !mean.is_zero()).min();
-        let mut chosen = Self { last_needed: u8::MAX, quickest };
+        let network_is_slow = near.clone().map(|path| &links[path.link]).all(|link| {
+            link.role != UpstreamRole::Gateway && link.distance.get() >= Some(SLOW_NETWORK)
+        });
+        let mut chosen = Self { last_needed: u8::MAX, quickest, network_is_slow };
         let (mut load, mut places) = (0, 0u64);
         for path in near {
             let duty = links[path.link].duty;
@@ -52,8 +63,11 @@ impl Coordinators {
     }
 
     pub fn preference(&self, path: &Path, links: &[Upstream], now: Instant) -> Preference {
-        if self.last_needed < u8::MAX && path.needs_timing(now) {
+        if (self.last_needed < u8::MAX || self.network_is_slow) && path.needs_timing(now) {
             Preference::Untimed
+        } else if self.network_is_slow {
+            let takes = path.takes(now).filter(|_| !path.drops.are_common(now));
+            takes.map_or(Preference::Slow, Preference::Takes)
         } else if self.is_slow(path, now) {
             Preference::Slow
         } else {

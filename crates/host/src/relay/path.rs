@@ -123,6 +123,12 @@ impl Path {
         self.latency.map_or(Duration::ZERO, |latency| latency.least)
     }
 
+    /// The mean, or the wait of its oldest request if that is longer.
+    pub fn takes(&self, now: Instant) -> Option<Duration> {
+        let oldest = self.window.queued_between().map_or(now, |(first, _)| first);
+        Some(self.latency?.mean.max(now - oldest))
+    }
+
     /// How much longer than expected a request that was `sent` here has taken.
     pub fn delay_of(&self, sent: Instant, now: Instant) -> Duration {
         (now - sent).saturating_sub(self.expected)

@@ -6,6 +6,12 @@ use tallyguard_protocol::duty::Duty;
 
 /// The links, in the order of their nodes' places.
 const ORDER: [usize; 5] = [3, 1, 4, 0, 2];
+const FAULTS: [fn(&mut Upstream); 4] = [
+    |upstream| upstream.frozen = true,
+    |upstream| upstream.service += ms(4),
+    |upstream| upstream.service += ms(15),
+    |upstream| upstream.service += ms(500),
+];
 
 fn tell_loads(network: &mut Network, loads: [u16; 5]) {
     for (place, (link, load)) in (0..).zip(ORDER.into_iter().zip(loads)) {
@@ -48,6 +54,41 @@ fn every_voter_coordinates_while_one_is_of_an_older_release() {
     assert_eq!(shares_by_place(&mut network), [20; 5]);
 }
 
+fn cell_on_a_slow_network(writes_per_s: u64) -> Network {
+    let mut network = Network::new(NODE, &[ms(2); 5], ms(3), writes_per_s);
+    tell_loads(&mut network, [0; 5]);
+    network.ends.upstreams[ORDER[3]].service = ms(2);
+    network.run(ms(2000));
+    network
+}
+
+#[test]
+fn on_a_slow_network_the_quickest_voter_coordinates_whatever_its_place() {
+    let mut network = cell_on_a_slow_network(GATEWAY_RATE);
+    assert_eq!(shares_by_place(&mut network), [0, 0, 0, 100, 0]);
+    network.ends.upstreams[ORDER[4]].service = ms(1);
+    network.run(ms(1100));
+    assert_eq!(shares_by_place(&mut network), [0, 0, 0, 0, 100]);
+    assert_eq!(network.relay.counts().hedged, 0);
+}
+
+#[test]
+fn on_a_slow_network_no_write_waits_long_when_the_quickest_voter_fails() {
+    for (number, fault) in FAULTS.into_iter().enumerate() {
+        for rate in [1000, GATEWAY_RATE] {
+            let (mut network, case) = (cell_on_a_slow_network(rate), (number, rate));
+            fault(&mut network.ends.upstreams[ORDER[3]]);
+            assert!(shares_by_place(&mut network)[3] <= 1, "{case:?}");
+            assert!(network.wait_at(1.0) <= ms(30), "{case:?}: {:?}", network.wait_at(1.0));
+
+            let upstream = &mut network.ends.upstreams[ORDER[3]];
+            (upstream.frozen, upstream.service) = (false, ms(2));
+            network.run(ms(3000));
+            assert!(shares_by_place(&mut network)[3] >= 99, "{case:?}: {:?}", network.shares());
+        }
+    }
+}
+
 #[test]
 fn no_place_draws_requests_out_of_their_zone() {
     let mut network = Network::new(NODE, &[NEAR, ms(20), NEAR, ms(20), ms(20)], ms(22), 10_000);
@@ -57,13 +98,7 @@ fn no_place_draws_requests_out_of_their_zone() {
 
 #[test]
 fn no_write_waits_long_when_the_first_coordinators_fail_and_they_get_their_places_back() {
-    let faults: [fn(&mut Upstream); 4] = [
-        |upstream| upstream.frozen = true,
-        |upstream| upstream.service += ms(4),
-        |upstream| upstream.service += ms(15),
-        |upstream| upstream.service += ms(500),
-    ];
-    for (number, fault) in faults.into_iter().enumerate() {
+    for (number, fault) in FAULTS.into_iter().enumerate() {
         for (victims, rate) in [(1, 1000), (2, 1000), (1, GATEWAY_RATE), (2, GATEWAY_RATE)] {
             let (mut network, case) = (light_cell(rate), (number, victims, rate));
             network.run(ms(1000));

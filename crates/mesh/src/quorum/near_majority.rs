@@ -23,6 +23,11 @@ pub(super) const SURVEY_PERIOD: Duration = Duration::from_millis(10);
 const LONGEST_SAMPLE: Duration = Duration::from_millis(100);
 /// Each sample moves an estimate by this fraction of its error.
 const GAIN: u32 = 8;
+/// A vote that was on its way for this long counts for a slow network, and any other counts against.
+const SLOW_TRIP: Duration = Duration::from_micros(500);
+/// So a busy machine, where some votes are still quick, is not taken for a slow network.
+const QUICK_TRIPS_WEIGHT: u32 = 16;
+const ENOUGH_SLOW_TRIPS: u32 = 256;
 
 /// How long one voter takes to vote. One round is timed at once.
 #[derive(Debug, Clone, Default)]
@@ -57,18 +62,29 @@ pub(super) struct HeldBack {
 pub(super) struct NearMajority {
     me: MemberId,
     delays: BTreeMap<MemberId, Delay>,
+    slow_trips: u32,
     /// All coordinators have the same order, so their rounds share syncs.
     pub preferred: Vec<MemberId>,
 }
 
 impl NearMajority {
     pub fn new(me: MemberId) -> Self {
-        Self { me, delays: BTreeMap::new(), preferred: Vec::new() }
+        Self { me, delays: BTreeMap::new(), slow_trips: 0, preferred: Vec::new() }
     }
 
     pub fn hear_vote(&mut self, from: MemberId, round: u64) {
         if let Some(Delay { timed: Some(timed), .. }) = self.delays.get_mut(&from) {
             timed.is_answered |= timed.number == round;
+        }
+    }
+
+    /// The vote that decided a round spent this long on the `network`.
+    pub fn note_trip(&mut self, from: MemberId, network: Duration) {
+        if from != self.me {
+            self.slow_trips = match network >= SLOW_TRIP {
+                true => (self.slow_trips + 1).min(2 * ENOUGH_SLOW_TRIPS),
+                false => self.slow_trips.saturating_sub(QUICK_TRIPS_WEIGHT),
+            };
         }
     }
 
@@ -86,9 +102,20 @@ impl NearMajority {
     }
 
     /// Chooses the voters that the round with this number, which starts now, can do without.
-    pub fn hold_back(&mut self, number: u64, membership: &Membership, now: Duration) -> HeldBack {
+    pub fn hold_back(
+        &mut self,
+        number: u64,
+        membership: &Membership,
+        affords_a_spare: bool,
+        now: Duration,
+    ) -> HeldBack {
         self.delays.retain(|&voter, _| membership.votes(voter));
-        let (first, timeout) = self.choose(membership, now);
+        let (mut first, timeout) = self.choose(membership, now);
+        // On a slow network votes are often late, and it takes long to ask another voter only then.
+        if affords_a_spare && self.slow_trips >= ENOUGH_SLOW_TRIPS {
+            let others = self.delays.iter().filter(|it| *it.0 != self.me && !first.contains(it.0));
+            first.extend(others.min_by_key(|(_, delay)| delay.at(now)).map(|(&voter, _)| voter));
+        }
         let mut voters = Vec::new();
         for voter in membership.all_voters() {
             let delay = self.delays.entry(voter).or_default();
@@ -141,6 +168,24 @@ mod tests {
             assert_eq!(chosen_by(me).len(), 3);
             assert!(chosen_by(me).into_iter().all(|peer| chosen_by(peer).contains(&me)));
         }
+    }
+
+    #[test]
+    fn only_on_a_slow_network_does_a_round_go_to_a_spare_voter() {
+        let voters = [0, 1, 2, 3, 4].map(|number| MemberId([number; 8]));
+        let membership = Membership { voters: voters.into(), ..Membership::default() };
+        let mut near = NearMajority::new(voters[0]);
+        let mut left_out = |from, quick_one_in, affords_a_spare| {
+            for trip in 1..=1000 {
+                near.note_trip(from, SLOW_TRIP * u32::from(trip % quick_one_in > 0));
+            }
+            near.hold_back(1, &membership, affords_a_spare, Duration::ZERO).voters.len()
+        };
+        assert_eq!(left_out(voters[1], 1, true), 0, "the first round surveys them all");
+        assert_eq!(left_out(voters[0], 100, true), 2, "its own votes make no trip");
+        assert_eq!(left_out(voters[1], 100, true), 1);
+        assert_eq!(left_out(voters[1], 100, false), 2);
+        assert_eq!(left_out(voters[1], 10, true), 2);
     }
 
     #[test]
