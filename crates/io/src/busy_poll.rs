@@ -105,7 +105,7 @@ impl BusyPoll {
             return Duration::ZERO;
         }
         if awaited == Awaited::Stream {
-            return self.cores.map_or(Duration::ZERO, |_| GAP_IN_A_STREAM);
+            return self.cores.map_or(Duration::ZERO, |_| tallyguard_protocol::micros!("spin", GAP_IN_A_STREAM));
         }
         let (_, since) = *self.wait.get_or_insert((awaited, now));
         let left = SHORT_WAIT.saturating_sub(now - since);

@@ -105,7 +105,7 @@ impl CoreLoop {
 
     /// Its turns are long or many, so the main thread takes them all.
     pub fn is_busy(&self) -> bool {
-        self.io_threads.is_busy() || self.node.is_in_full_swing()
+        self.io_threads.is_busy() || tallyguard_protocol::knob!("swing", 1) == 1 && self.node.is_in_full_swing()
     }
 
     /// What must bring the next turn. From now on, the mailboxes ring for it.
@@ -120,7 +120,7 @@ impl CoreLoop {
         };
         // Likewise, the peers' rounds cannot be written before the sync ends, which brings a turn.
         let turn_is_near = self.disk.ends_a_sync_soon() && !self.is_busy();
-        let peers = !turn_is_near || self.node.expects_votes();
+        let peers = tallyguard_protocol::knob!("nap", 1) == 0 || !turn_is_near || self.node.expects_votes();
         let awaited = match self.node.has_rounds_in_hand() {
             _ if self.node.is_in_full_swing() && !self.io_threads.is_busy() => Awaited::Stream,
             true => Awaited::Answer,

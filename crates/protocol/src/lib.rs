@@ -10,6 +10,7 @@
 
 pub mod activation;
 pub mod admin;
+pub mod trial;
 pub mod authority;
 pub mod cell;
 pub mod census;

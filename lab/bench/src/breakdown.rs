@@ -16,7 +16,7 @@ const SECONDS_SHOWN: usize = 5;
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Spent {
     writes: u64,
-    stages: [u64; STAGES.len()],
+    pub stages: [u64; STAGES.len()],
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]

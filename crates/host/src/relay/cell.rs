@@ -221,7 +221,13 @@ impl CellRoute {
         let had_its_turn = |path: &Path| !is_gateway(path) && path.link < self.turn;
         let order = |path: &&Path| {
             let preference = coordinators.preference(path, links, now);
-            (path.is_suspect(now), rank(path), preference, had_its_turn(path), path.link)
+            let owes = match tallyguard_protocol::knob!("pick", 0) {
+                _ if is_gateway(path) => 0,
+                1 => path.window.queued_between().map_or(0, |(first, _)| (now - first).saturating_sub(path.expected).as_micros() / 500),
+                2 => path.mean().as_micros(),
+                _ => 0,
+            };
+            (path.is_suspect(now) && tallyguard_protocol::knob!("hedge", 1) == 1, rank(path), (preference, owes), had_its_turn(path), path.link)
         };
         Some(near.into_iter().min_by_key(order)?.link)
     }
@@ -229,7 +235,7 @@ impl CellRoute {
     /// A packet has left on `link`.
     pub fn end_turn(&mut self, link: LinkId) {
         if self.in_turn.take_if(|node| *node == link).is_some() {
-            self.turn = link + 1;
+            self.turn = if tallyguard_protocol::knob!("sticky", 0) == 1 { tallyguard_protocol::knob!("me", 0) as usize % 5 } else { link + 1 };
         }
     }
 

@@ -37,7 +37,7 @@ impl Coordinators {
             load += u32::from(duty.load);
             places |= u64::from(!chosen.is_slow(path)) << duty.place.min(LAST_PLACE);
         }
-        let further = load / EASY_LOAD;
+        let further = match tallyguard_protocol::knob!("co", 0) { 0 => load / EASY_LOAD, n => n as u32 - 1 };
         if further >= places.count_ones() {
             return Self { quickest: None, ..chosen };
         }
@@ -57,6 +57,6 @@ impl Coordinators {
     }
 
     fn is_slow(&self, path: &Path) -> bool {
-        self.quickest.is_some_and(|quickest| is_much_slower(path.mean(), quickest))
+        tallyguard_protocol::knob!("slow", 1) == 1 && self.quickest.is_some_and(|quickest| is_much_slower(path.mean(), quickest))
     }
 }

@@ -18,7 +18,7 @@ const SCATTER: Duration = Duration::from_millis(400);
 
 /// Whether `distance` is about as short as `nearest`.
 pub(super) fn is_near(distance: Duration, nearest: Duration) -> bool {
-    distance.saturating_sub(nearest) <= nearest / 4 + TOLERANCE
+    distance.saturating_sub(nearest) <= nearest / 4 + tallyguard_protocol::micros!("near", TOLERANCE)
 }
 
 #[derive(Debug, Default)]

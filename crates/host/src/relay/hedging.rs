@@ -185,6 +185,7 @@ impl Relay {
         now: Instant,
         out: &mut impl RelayLinks,
     ) {
+        if tallyguard_protocol::knob!("hedge", 1) == 0 { return; }
         let (entry, links) = (self.table.get(slot), &self.routes.links);
         let (route, distrust) = (entry.route, self.distrust.of(entry.client));
         let cell = self.routes.cell(route).filter(|_| self.table.may_copy(slot));
@@ -203,7 +204,7 @@ impl Relay {
             return;
         };
         self.routes.path(route, link).into_iter().for_each(|path| path.copied(now));
-        self.counts.hedged += 1;
+        self.counts.hedged += 1; tallyguard_protocol::trial::count(0, 1);
         self.table.note_copy(slot);
         self.routes.links[link].is_hurried = true;
         let overtaken = self.recall(slot);
@@ -344,9 +345,9 @@ impl Relay {
             if is_node {
                 self.distrust.of_mut(*client).blame(link, Offence::Refusal, sent, now);
             }
-        } else if !path.is_ejected() && (was_late || !is_slow_too) {
+        } else if tallyguard_protocol::knob!("eject", 1) == 1 && !path.is_ejected() && (was_late || !is_slow_too) {
             path.standing.eject(was_late, now);
-            self.counts.ejections += 1;
+            self.counts.ejections += 1; tallyguard_protocol::trial::count(1, 1);
             if was_late {
                 self.plan_relief(*route, link, delay, now, out);
             } else if let Some(speed) =

@@ -40,7 +40,7 @@ impl Pace {
     /// Whether a packet may leave now, on a link whose round trip is `distance`.
     pub fn release(&mut self, in_flight: u32, distance: Duration, now: Instant) -> bool {
         // It comes early if something has woken the relay anyway.
-        if now - self.beat_at >= self.beat() * 3 / 5 {
+        if now - self.beat_at >= self.beat() * tallyguard_protocol::knob!("early", 3) as u32 / 5 {
             self.start_beat(now);
         }
         if self.beat_at == now {
@@ -57,7 +57,7 @@ impl Pace {
 
     /// A beat much shorter than the network's own delay would only crowd that network.
     fn beat(&self) -> Duration {
-        self.earned.max(self.distance * 3 / 2).clamp(FOR_A_PACKET, LONGEST_BEAT)
+        self.earned.min(tallyguard_protocol::micros!("earn", LONGEST_BEAT)).max((self.distance * 3 / 2).min(tallyguard_protocol::micros!("beat", LONGEST_BEAT))).max(FOR_A_PACKET)
     }
 
     fn start_beat(&mut self, now: Instant) {

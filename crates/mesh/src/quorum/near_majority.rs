@@ -109,14 +109,17 @@ impl NearMajority {
         let Reverse(quickest) = membership.reached_by_majority(|voter| Reverse(delay(voter)));
         let mut near: Vec<_> = membership
             .all_voters()
-            .filter(|&it| delay(it) <= quickest + LEAST_TOLERANCE.max(quickest / TOLERANCE))
+            .filter(|&it| delay(it) <= quickest + LEAST_TOLERANCE.max(quickest / TOLERANCE) * tallyguard_protocol::knob!("tol", 4) as u32 / 4)
             .collect();
         let place = |voter| self.preferred.iter().position(|&it| it == voter && it != self.me);
         near.sort_unstable_by_key(|&it| (place(it), steps_between(self.me, it, membership)));
         let is_enough = |&count: &usize| membership.has_majority(|it| near[..count].contains(&it));
         near.truncate((1..near.len()).find(is_enough).unwrap_or(near.len()));
         let slowest = near.iter().map(|&voter| delay(voter)).max().unwrap_or_default();
-        (near, slowest + (slowest / 2).clamp(LEAST_SLACK, MOST_SLACK))
+        let mut others: Vec<_> = membership.all_voters().filter(|it| !near.contains(it) && *it != self.me).collect();
+        others.sort_by_key(|&it| delay(it));
+        near.extend(others.into_iter().take(tallyguard_protocol::knob!("spare", 0) as usize));
+        (near, slowest + (slowest / 2).clamp(LEAST_SLACK, MOST_SLACK) * tallyguard_protocol::knob!("slack", 4) as u32 / 4)
     }
 }
 

@@ -194,7 +194,7 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
                 self.segment_bytes.store(self.segments as u64 * self.sizes.segment, Relaxed);
             }
             if appender.last_size() > BLOCK as u64 {
-                std::thread::sleep(SHORTEST_BUSY_SYNC.saturating_sub(started.elapsed()));
+                std::thread::sleep(tallyguard_protocol::micros!("sync", SHORTEST_BUSY_SYNC).saturating_sub(started.elapsed()));
             }
         }
         Ok(())

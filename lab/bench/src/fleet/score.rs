@@ -41,6 +41,7 @@ pub struct Score {
     pub answered: u64,
     pub failed: u64,
     timeout: Duration,
+    trial: std::collections::BTreeMap<u64, (Waits, crate::breakdown::Breakdown)>,
     /// Each host's reads and its writes, for each cell.
     by_host: Vec<Vec<[Waits; 2]>>,
     /// Not yet in `by_host`. They go there together, so that the misses of the cache overlap.
@@ -55,6 +56,7 @@ impl Score {
             answered: 0,
             failed: 0,
             timeout,
+            trial: Default::default(),
             by_host: vec![vec![Default::default(); cells]; hosts],
             unsorted: Vec::new(),
         }
@@ -80,6 +82,7 @@ impl Score {
                 wait
             }
         };
+        if let slot @ 1.. = tallyguard_protocol::trial::SLOT.load(std::sync::atomic::Ordering::Relaxed) { self.trial.entry(slot).or_default().0.record(wait); }
         tally.second(offset.as_secs() as usize).record(wait);
         self.unsorted.push((home, intent.is_write, wait));
         if self.unsorted.len() == SORTED_AT_ONCE {
@@ -105,11 +108,15 @@ impl Score {
 
     pub fn record_timing(&mut self, intent: Intent, timing: Timing, now: Duration) {
         if let Some(offset) = intent.at.checked_sub(self.measured.start) {
-            self.results.breakdown.record(offset, Spent::of(now - intent.at, intent.late, timing));
+            self.trial.entry(tallyguard_protocol::trial::SLOT.load(std::sync::atomic::Ordering::Relaxed)).or_default().1.record(offset, Spent::of(now - intent.at, intent.late, timing));
         }
     }
 
     pub fn finish(mut self) -> FleetResults {
+        for (slot, (waits, stages)) in self.trial.iter().filter(|it| *it.0 > 0) {
+            let rows = serde_json::to_string(&Vec::from_iter(stages.rows().into_iter().take(2).map(|it| it.stages_ms))).unwrap();
+            tallyguard_protocol::trial::note(format!("[\"waits\",{slot},{},{},{},{rows}]\n", waits.count(), waits.quantile_ms(0.5), waits.quantile_ms(0.99)));
+        }
         self.sort_by_host();
         let mut all = CellTallies::default();
         self.results.cells.iter().for_each(|cell| all.merge(cell));
