@@ -218,6 +218,7 @@ impl CellRoute {
             class(path) == first && distance(path).is_none_or(|it| is_near(it, nearest))
         }));
         let coordinators = Coordinators::among(near.iter().copied(), links);
+        let age = |path: &Path| path.window.queued_between().map_or(Duration::ZERO, |(first, _)| now - first);
         let had_its_turn = |path: &Path| !is_gateway(path) && path.link < self.turn;
         let order = |path: &&Path| {
             let preference = coordinators.preference(path, links, now);
@@ -225,6 +226,10 @@ impl CellRoute {
                 _ if is_gateway(path) => 0,
                 1 => path.window.queued_between().map_or(0, |(first, _)| (now - first).saturating_sub(path.expected).as_micros() / 500),
                 2 => path.mean().as_micros(),
+                3 => path.mean().max(age(path)).as_micros(),
+                4 => path.recent.max(age(path)).as_micros(),
+                5 => (path.mean() + age(path) / 4).as_micros(),
+                6 => (path.recent + age(path) / 4).as_micros(),
                 _ => 0,
             };
             (path.is_suspect(now) && tallyguard_protocol::knob!("hedge", 1) == 1, rank(path), (preference, owes), had_its_turn(path), path.link)

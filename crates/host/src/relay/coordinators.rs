@@ -47,7 +47,7 @@ impl Coordinators {
     }
 
     pub fn preference(&self, path: &Path, links: &[Upstream], now: Instant) -> Preference {
-        if self.last_needed < u8::MAX && path.needs_timing(now) {
+        if (self.last_needed < u8::MAX || tallyguard_protocol::knob!("retime", 0) > 0 && links[path.link].role != super::UpstreamRole::Gateway) && path.needs_timing(now) {
             Preference::Untimed
         } else if self.is_slow(path) {
             Preference::Slow

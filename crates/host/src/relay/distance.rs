@@ -71,6 +71,7 @@ impl Distance {
         self.samples.rotate_right(1);
         self.samples[0] = Some(now - sent);
         let shortest = self.samples.iter().flatten().min().copied();
+        tallyguard_protocol::trial::note(format!("[\"distance\",0,{}]\n", shortest.unwrap().as_micros()));
         std::mem::replace(&mut self.shortest, shortest) != shortest
     }
 

@@ -13,7 +13,7 @@ pub(super) const FRESH_FOR: Duration = Duration::from_secs(1);
 
 /// How much longer than `usual` an answer may take before it is late.
 pub(super) fn margin(usual: Duration) -> Duration {
-    LEAST_MARGIN.max(usual / 2)
+    tallyguard_protocol::micros!("margin", LEAST_MARGIN).max(usual / 2)
 }
 
 #[derive(Debug, Clone, Copy)]

@@ -33,6 +33,7 @@ pub(super) fn is_much_slower(slow: Duration, quick: Duration) -> bool {
 #[derive(Debug)]
 pub(super) struct Path {
     pub link: LinkId,
+    pub recent: Duration,
     pub window: RequestWindow,
     pub standing: PathStanding,
     /// When it last failed to answer a copy first. Others get the next ones.
@@ -60,6 +61,7 @@ impl Path {
     pub fn new(link: LinkId, role: UpstreamRole) -> Self {
         Self {
             link,
+            recent: Duration::ZERO,
             window: RequestWindow::new(role),
             standing: PathStanding::default(),
             outrun_at: None,
@@ -107,7 +109,7 @@ impl Path {
     }
 
     pub fn needs_timing(&self, now: Instant) -> bool {
-        self.window.sent_at.is_none_or(|at| at + FRESH_FOR + self.mean() <= now)
+        self.window.sent_at.is_none_or(|at| at + tallyguard_protocol::micros!("retime", FRESH_FOR) + self.mean() <= now)
     }
 
     /// Zero until an answer has been timed.
@@ -181,6 +183,7 @@ impl Path {
             return false;
         }
         (self.answered_through, self.suspect_until) = (Some(sent), None);
+        self.recent = (self.recent + (now - sent).min(self.mean() * 5 / 4)) / 2;
         self.latency.take_if(|latency| !latency.is_fresh(now));
         self.latency.get_or_insert(Latency::new(now - sent, now)).add(now - sent, now);
         true

@@ -114,7 +114,7 @@ impl NearMajority {
         let place = |voter| self.preferred.iter().position(|&it| it == voter && it != self.me);
         near.sort_unstable_by_key(|&it| (place(it), steps_between(self.me, it, membership)));
         let is_enough = |&count: &usize| membership.has_majority(|it| near[..count].contains(&it));
-        near.truncate((1..near.len()).find(is_enough).unwrap_or(near.len()));
+        near.truncate((1..near.len()).find(is_enough).unwrap_or(near.len()) + tallyguard_protocol::knob!("keep", 0) as usize);
         let slowest = near.iter().map(|&voter| delay(voter)).max().unwrap_or_default();
         let mut others: Vec<_> = membership.all_voters().filter(|it| !near.contains(it) && *it != self.me).collect();
         others.sort_by_key(|&it| delay(it));
