@@ -51,7 +51,8 @@ In the third, half of the fleet missed the start, so it had half the load. The f
 A fourth voter gains nothing by itself, and about 7% beside the quickest coordinator. In the first four runs, the rows that choose a coordinator also took all five nodes as equally near. That made no difference (0.90, 0.87 without it, against 0.89, 0.87), and was left out.
 
 The bold row landed, for slow networks alone, since [few coordinators and late copies](few-coordinators.md) save processor time on a quick one.
-A relay uses it if no probe of a near node comes back within 0.5 ms. A busy coordinator asks a spare voter while more than 16 in 17 of its deciding votes spend that long on the network.
+A relay uses it if its near nodes are 0.5 to 5 ms away. A busy coordinator asks a spare voter while more than 16 in 17 of its deciding votes spend 0.5 ms or more on the network.
+Far zones were not measured, and keep the old rules.
 Above 1,000,000 writes a second it asks none, though the fifth run gained by it (1.02, 0.97 without). One full machine might then pass for a slow network.
 
 ## What did not help

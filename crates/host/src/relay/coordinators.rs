@@ -9,13 +9,15 @@
 
 use super::path::{Path, is_much_slower};
 use super::upstream::{Upstream, UpstreamRole};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 /// The load that one coordinator takes with ease.
 const EASY_LOAD: u32 = 500;
 const LAST_PLACE: u8 = 63;
-/// A network is slow if no probe comes back sooner.
-const SLOW_NETWORK: Duration = Duration::from_micros(500);
+/// The distances on a slow network. From farther away, relays would learn too late that they had all
+/// chosen one node.
+const SLOW_NETWORK: Range<Duration> = Duration::from_micros(500)..Duration::from_millis(5);
 
 /// The lowest gets the next request, and equals take turns.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,7 +46,8 @@ impl Coordinators {
     ) -> Self {
         let quickest = near.clone().map(Path::mean).filter(|mean| !mean.is_zero()).min();
         let network_is_slow = near.clone().map(|path| &links[path.link]).all(|link| {
-            link.role != UpstreamRole::Gateway && link.distance.get() >= Some(SLOW_NETWORK)
+            link.role != UpstreamRole::Gateway
+                && link.distance.get().is_some_and(|it| SLOW_NETWORK.contains(&it))
         });
         let mut chosen = Self { last_needed: u8::MAX, quickest, network_is_slow };
         let (mut load, mut places) = (0, 0u64);

@@ -66,10 +66,10 @@ fn cell_on_a_slow_network(writes_per_s: u64) -> Network {
 fn on_a_slow_network_the_quickest_voter_coordinates_whatever_its_place() {
     let mut network = cell_on_a_slow_network(GATEWAY_RATE);
     assert_eq!(shares_by_place(&mut network), [0, 0, 0, 100, 0]);
+    assert_eq!(network.relay.counts().hedged, 0);
     network.ends.upstreams[ORDER[4]].service = ms(1);
     network.run(ms(1100));
     assert_eq!(shares_by_place(&mut network), [0, 0, 0, 0, 100]);
-    assert_eq!(network.relay.counts().hedged, 0);
 }
 
 #[test]
@@ -78,8 +78,12 @@ fn on_a_slow_network_no_write_waits_long_when_the_quickest_voter_fails() {
         for rate in [1000, GATEWAY_RATE] {
             let (mut network, case) = (cell_on_a_slow_network(rate), (number, rate));
             fault(&mut network.ends.upstreams[ORDER[3]]);
-            assert!(shares_by_place(&mut network)[3] <= 1, "{case:?}");
+            network.run(ms(300));
             assert!(network.wait_at(1.0) <= ms(30), "{case:?}: {:?}", network.wait_at(1.0));
+
+            // Its share is the trials, which no write waits for. The others take up to 6 ms, and a beat.
+            assert!(shares_by_place(&mut network)[3] <= 5, "{case:?}");
+            assert!(network.wait_at(0.99) <= ms(7), "{case:?}: {:?}", network.wait_at(0.99));
 
             let upstream = &mut network.ends.upstreams[ORDER[3]];
             (upstream.frozen, upstream.service) = (false, ms(2));

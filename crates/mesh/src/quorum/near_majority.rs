@@ -23,8 +23,10 @@ pub(super) const SURVEY_PERIOD: Duration = Duration::from_millis(10);
 const LONGEST_SAMPLE: Duration = Duration::from_millis(100);
 /// Each sample moves an estimate by this fraction of its error.
 const GAIN: u32 = 8;
-/// A vote that was on its way for this long counts for a slow network, and any other counts against.
+/// A vote that was on its way for this long counts for a slow network, and a quicker one against.
 const SLOW_TRIP: Duration = Duration::from_micros(500);
+/// Between far zones a late vote is a small part of the wait.
+const FAR_TRIP: Duration = Duration::from_millis(10);
 /// So a busy machine, where some votes are still quick, is not taken for a slow network.
 const QUICK_TRIPS_WEIGHT: u32 = 16;
 const ENOUGH_SLOW_TRIPS: u32 = 256;
@@ -80,7 +82,7 @@ impl NearMajority {
 
     /// The vote that decided a round spent this long on the `network`.
     pub fn note_trip(&mut self, from: MemberId, network: Duration) {
-        if from != self.me {
+        if from != self.me && network < FAR_TRIP {
             self.slow_trips = match network >= SLOW_TRIP {
                 true => (self.slow_trips + 1).min(2 * ENOUGH_SLOW_TRIPS),
                 false => self.slow_trips.saturating_sub(QUICK_TRIPS_WEIGHT),
@@ -178,11 +180,12 @@ mod tests {
         let mut left_out = |from, quick_one_in, affords_a_spare| {
             for trip in 1..=1000 {
                 near.note_trip(from, SLOW_TRIP * u32::from(trip % quick_one_in > 0));
+                near.note_trip(voters[2], FAR_TRIP);
             }
             near.hold_back(1, &membership, affords_a_spare, Duration::ZERO).voters.len()
         };
         assert_eq!(left_out(voters[1], 1, true), 0, "the first round surveys them all");
-        assert_eq!(left_out(voters[0], 100, true), 2, "its own votes make no trip");
+        assert_eq!(left_out(voters[0], 100, true), 2, "its own votes and far ones do not count");
         assert_eq!(left_out(voters[1], 100, true), 1);
         assert_eq!(left_out(voters[1], 100, false), 2);
         assert_eq!(left_out(voters[1], 10, true), 2);
