@@ -38,6 +38,9 @@ The same commit with and without the frames' hash, the core's gate and the keepe
 
 The ranges overlap. The median p99 is 4% higher, which three runs cannot tell from noise.
 
+At 9abe2cf9, after the write path had changed, five nodes were profiled for 15 s at 30,000 writes a second. The build had no link-time optimization. No keeper had a single context switch.
+Of the nodes' 77,483 samples, 0.5% were in the code of parking, the gates and the notes. Another 1.5% were in BLAKE3, of which the frames' hash is only one use. That was one run, and compares no waits.
+
 ## What went wrong
 
 - A resumed member with no majority called itself `joining`, so `recover` did not count it towards a cell that could resume.

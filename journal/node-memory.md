@@ -1,7 +1,41 @@
 # Is a node's memory bounded under steady boots?
 
 Under steady boots of 2,000 volumes, a node had grown from 61 to 82 MiB in 24 minutes. All voters would run out together, so a leak would close the cell.
-**This is not settled.** Growth slows about sixtyfold, but no run has shown it to stop.
+
+**Every structure that we found to grow with boots has a cap, and the core's heap is flat under test.** Some caps take over 200,000 boots to reach, which explains slow growth.
+The runs on processes, at the end of this page, are weaker evidence: resident memory also keeps the allocator's free space.
+
+## What grows, and its bound
+
+| Structure | Grows with | Bound |
+|---|---|---|
+| Raft's entries | Claims and folded tips | 24 MiB by weight, and a snapshot's worth more for a lagging member |
+| Claims, incidents and takeovers | Boots | 16,384 events each |
+| The events' time stamps | Boots | 65,536 |
+| Launches that have shaken hands | Boots | Two sets of 100,000 |
+| Launches that `Repeats` has spared | Boots | The same, for each I/O thread. Its table of requests has a fixed size. |
+| Launches refused for their key's share | Boots | `REMEMBERED_REFUSALS` |
+| Records, tips and changed rows | Volumes, and not boots | One for each volume, under at most three layers |
+| Machines' debts and counts of log lines | Machines | Those charged lately, and those of the last 10 s |
+| Events that wait to be logged | Boots | 256 batches |
+| Hellos and held welcomes | Boots at once | 8 MiB and 1,024, for each I/O thread |
+| Clients' links | Connections | A fixed number, and 16 MiB of buffers for each I/O thread |
+| Unsynced writes | A slow disk | 32 MiB |
+| What waits for a peer | A slow link | 16 MiB, and 16 parts of a snapshot |
+| Sessions | Nothing | A node derives a session's keys from the cell's secret. |
+
+## The test
+
+`the_heap_stops_growing_under_steady_boots_elections_and_restarts` counts the live bytes of three cores. 500 volumes boot 200,000 times, each time on a new machine,
+and each boot writes and fences its predecessor. The leader is paused 20 times, and one seat restarts as often. Entries are kept up to 64 KiB.
+
+| Boots | 0 to 50,000 | to 100,000 | to 150,000 | to 200,000 |
+|---|---|---|---|---|
+| Bytes added, the same in four runs | 51,374,454 | -142,656 | -53,160 | -70,008 |
+
+A planted leak of one byte a boot on each node fails it. It has no I/O threads. The stamps and the sets of launches have tests of their own, and the other rows outside the core were only read.
+
+## The first runs
 
 Twice, three nodes served 446,000 boots of 2,000 volumes in 30 minutes: a `program-crash` of every program each 8 s. They were debug builds on a
 machine that was badly overloaded, with 14 and 15 elections. The second build also printed the heap in use, from `mallinfo2`.
