@@ -4,6 +4,7 @@
 //! many as those take unnoticed. But launches have timeouts, so the pace gives way in a storm that
 //! is too large for it. Agents then send more hellos at once, which wait longer here.
 
+use crate::giving_way::rest_after;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 use tallyguard_io::RateLimit;
@@ -20,10 +21,6 @@ const SLACK: Duration = Duration::from_millis(4);
 /// Launches give way to busy cores less and less as a storm lasts this long, or hellos wait this long.
 const SHORT_STORM: Range<Duration> = Duration::from_millis(800)..Duration::from_millis(1200);
 const SHORT_WAIT: Range<Duration> = Duration::from_millis(500)..Duration::from_millis(700);
-/// Even an idle core takes up to this long to wake a thread.
-const WAKING: Duration = Duration::from_micros(150);
-/// A wait for a core lengthens the gap by so many times itself, and by at most so many gaps.
-const GIVING_WAY: u32 = 3;
 
 pub struct LaunchPace {
     pub voters_up: u32,
@@ -73,8 +70,8 @@ impl LaunchPace {
         if self.found_programs_running {
             let lasted = self.storm.owed(now);
             let share = share_left(SHORT_STORM, lasted).min(share_left(SHORT_WAIT, waited));
-            let counted = held_up.saturating_sub(WAKING).min(GAP_IN_THE_CELL * self.voters_up);
-            let extra = (GIVING_WAY * counted).mul_f64(share);
+            let gap = GAP_IN_THE_CELL * self.voters_up;
+            let extra = rest_after(held_up, gap).mul_f64(share);
             self.storm.charge(2 * extra, now);
             self.next += extra;
         }

@@ -7,9 +7,10 @@ use std::time::{Duration, Instant};
 /// Work is weighed in bytes of requests. A read and the write of its answers cost as much as these.
 pub const CALL_WEIGHT: usize = 2 << 10;
 const WINDOW: Duration = Duration::from_millis(20);
-/// This much takes about a third of a window. Keyhold's load is a quarter of it.
-const BUSY: usize = 1 << 20;
-const CALM: usize = BUSY / 2;
+/// This much takes about two fifths of a window.
+const BUSY: usize = 1280 << 10;
+/// It is more than relays give one coordinator while there are others, so a burst has no lasting effect.
+const CALM: usize = BUSY * 9 / 10;
 
 /// Where the doors count their work.
 #[derive(Clone, Default)]
@@ -25,17 +26,24 @@ impl LoadMeter {
 
 pub struct ClientLoad {
     pub meter: LoadMeter,
+    /// The other coordinators' rounds leave the core no time for clients, however few.
+    pub has_heavy_rounds: bool,
     window_start: Instant,
     is_busy: bool,
 }
 
 impl ClientLoad {
     pub fn new(now: Instant) -> Self {
-        Self { meter: LoadMeter::default(), window_start: now, is_busy: false }
+        Self {
+            meter: LoadMeter::default(),
+            has_heavy_rounds: false,
+            window_start: now,
+            is_busy: false,
+        }
     }
 
     pub fn is_busy(&self) -> bool {
-        self.is_busy
+        self.is_busy || self.has_heavy_rounds
     }
 
     /// It turns busy at once, and calm only after a whole window.
@@ -69,5 +77,7 @@ mod tests {
         assert!(is_busy_after(WINDOW, CALM));
         assert!(is_busy_after(WINDOW / 2, 0));
         assert!(!is_busy_after(WINDOW / 2, CALM - 1));
+        load.has_heavy_rounds = true;
+        assert!(load.is_busy());
     }
 }
