@@ -42,6 +42,7 @@ struct Leaderless {
     due: Option<Duration>,
     others_know: bool,
     attempts: u32,
+    last_attempt: Duration,
     /// The candidates that have had our pre-vote.
     backed: BTreeSet<MemberId>,
     /// How often each has had our vote, and when it may next be heard.
@@ -124,7 +125,13 @@ impl Election {
         }
         self.leaderless.due = Some(now + self.round());
         self.leaderless.attempts += 1;
+        self.leaderless.last_attempt = now;
         true
+    }
+
+    /// Whether the answers to our last campaign may still be on their way.
+    pub fn has_just_campaigned(&self, now: Duration) -> bool {
+        now < self.leaderless.last_attempt + self.turn()
     }
 
     pub fn has_no_leader(&mut self, now: Duration) {

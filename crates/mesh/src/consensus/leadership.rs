@@ -111,7 +111,25 @@ impl Consensus {
             self.node.raft.become_follower(request.term - 1, INVALID_ID);
         }
         if is_heard {
+            self.yield_to_a_better_candidate(from, &request, now);
             self.step(from, request);
+        }
+    }
+
+    /// Members resume at different times, so their ranks do not keep their campaigns apart. If two
+    /// cross, one gives up rather than split the vote. Only once, or a host could keep it from winning.
+    fn yield_to_a_better_candidate(&mut self, rival: MemberId, request: &Message, now: Duration) {
+        let (raft, log) = (&self.node.raft, &self.node.raft.raft_log);
+        let is_better = (request.log_term, request.index, raft_id(rival))
+            > (log.last_term(), log.last_index(), raft.id);
+        let have_crossed = raft.state == StateRole::PreCandidate && request.term == raft.term + 1;
+        if is_better
+            && have_crossed
+            && self.election.has_just_campaigned(now)
+            && self.last_leader.is_none()
+            && std::mem::take(&mut self.may_yield)
+        {
+            self.step_down();
         }
     }
 

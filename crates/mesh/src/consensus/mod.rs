@@ -77,6 +77,8 @@ pub(crate) struct Consensus {
     /// The ticks since the leader was heard in which it had no excuse.
     silent_ticks: usize,
     elections: u64,
+    /// See [`Self::yield_to_a_better_candidate`].
+    may_yield: bool,
 }
 
 impl Consensus {
@@ -94,7 +96,7 @@ impl Consensus {
     ) -> Self {
         let storage =
             RaftStorage::resumed(state, tail, term, vote.map_or(raft::INVALID_ID, raft_id));
-        Self { settled: state.index, ..Self::with_storage(me, storage) }
+        Self { settled: state.index, may_yield: true, ..Self::with_storage(me, storage) }
     }
 
     fn with_storage(me: MemberId, storage: RaftStorage) -> Self {
@@ -132,6 +134,7 @@ impl Consensus {
             is_overruled: false,
             silent_ticks: 0,
             elections: 0,
+            may_yield: false,
         }
     }
 
