@@ -197,3 +197,28 @@ impl Consensus {
         self.node.raft.become_follower(term, INVALID_ID);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::state::{Peer, State};
+
+    #[test]
+    fn a_resumed_member_yields_once_to_a_better_candidate_whose_campaign_crosses_its_own() {
+        let id = |number: u8| MemberId([number + 1; 8]);
+        let founders = (0..3).map(|seat| (seat.into(), Peer::vacant(id(seat))));
+        let state = State::blank_at(5).found(0, founders);
+        let (mut me, mut now) = (Consensus::resume(id(1), &state, &[], 3, None), Duration::ZERO);
+        me.campaign_if_due(now, |_| 0);
+        let yields_to = |rival| {
+            now += Duration::from_secs(5);
+            me.campaign_if_due(now, |_| 0);
+            let (msg_type, index, log_term) =
+                (MessageType::MsgRequestPreVote, state.index, state.term);
+            let request = Message { msg_type, term: 4, index, log_term, ..Message::default() };
+            me.consider_pre_vote(id(rival), request, now);
+            me.node.raft.state == StateRole::Follower
+        };
+        assert_eq!([0, 2, 2].map(yields_to), [false, true, false]);
+    }
+}
