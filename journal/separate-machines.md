@@ -73,3 +73,18 @@ From the first run, unless a second pair is given.
 | All the skeleton's rules at once | 1.09, 0.96 |
 
 So our first suspects, the beat and the gathering, were near their best already.
+
+## The result
+
+Release 0.4, 0f94a7b1 and the skeleton ran in turn on a new set of 21 machines, for 8 s each. Some had older processors. No write failed, and no promise was broken. In the first round 0.4 missed its start, by our mistake, so we ran a fourth.
+
+| | The median machine's p50 | Its p99 | p99 of all writes | `fleet_late_p99_ms` |
+|---|---|---|---|---|
+| Release 0.4 | none, 8.8, 9.7, 9.0 | none, 12.3, 15.8, 13.1 | none, 13.2, 20.2, 15.3 | none, 0.4, 1.2, 0.6 |
+| 0f94a7b1 | 8.3, 7.3, 7.2, 7.2 | 13.1, 10.5, 10.7, 10.1 | 14.0, 11.9, 14.2, 26.0 | 0.5, 0.6, 0.8, 2.4 |
+| The skeleton | 8.0, 7.2, 7.5, 7.4 | 12.6, 10.9, 11.4, 10.8 | | |
+
+**The target is met** on the median machine, at 1.04, 0.96, 0.94 and 0.94 times the skeleton's p99. With the skeleton's earlier sync of 0.3 ms, each would be about 0.03 higher. The skeleton gives no p99 of all writes.
+This set had one slow node, which the skeleton's gateways cannot leave. On the first set the skeleton's median was 5.7 and 6.5 ms, and the margin may be smaller there.
+
+The new rule shifted the simulator's timing, and so brought out [a split vote](bugs/V42-resumed-members-split-the-vote.md) among resumed members.
