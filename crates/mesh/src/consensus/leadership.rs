@@ -111,7 +111,25 @@ impl Consensus {
             self.node.raft.become_follower(request.term - 1, INVALID_ID);
         }
         if is_heard {
+            self.yield_to_a_better_candidate(from, &request, now);
             self.step(from, request);
+        }
+    }
+
+    /// Members resume at different times, so their ranks do not keep their campaigns apart. If two
+    /// cross, one gives up rather than split the vote. Only once, or a host could keep it from winning.
+    fn yield_to_a_better_candidate(&mut self, rival: MemberId, request: &Message, now: Duration) {
+        let (raft, log) = (&self.node.raft, &self.node.raft.raft_log);
+        let is_better = (request.log_term, request.index, raft_id(rival))
+            > (log.last_term(), log.last_index(), raft.id);
+        let have_crossed = raft.state == StateRole::PreCandidate && request.term == raft.term + 1;
+        if is_better
+            && have_crossed
+            && self.election.has_just_campaigned(now)
+            && self.last_leader.is_none()
+            && std::mem::take(&mut self.may_yield)
+        {
+            self.step_down();
         }
     }
 
@@ -177,5 +195,30 @@ impl Consensus {
     pub fn step_down(&mut self) {
         let term = self.term();
         self.node.raft.become_follower(term, INVALID_ID);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::state::{Peer, State};
+
+    #[test]
+    fn a_resumed_member_yields_once_to_a_better_candidate_whose_campaign_crosses_its_own() {
+        let id = |number: u8| MemberId([number + 1; 8]);
+        let founders = (0..3).map(|seat| (seat.into(), Peer::vacant(id(seat))));
+        let state = State::blank_at(5).found(0, founders);
+        let (mut me, mut now) = (Consensus::resume(id(1), &state, &[], 3, None), Duration::ZERO);
+        me.campaign_if_due(now, |_| 0);
+        let yields_to = |rival| {
+            now += Duration::from_secs(5);
+            me.campaign_if_due(now, |_| 0);
+            let (msg_type, index, log_term) =
+                (MessageType::MsgRequestPreVote, state.index, state.term);
+            let request = Message { msg_type, term: 4, index, log_term, ..Message::default() };
+            me.consider_pre_vote(id(rival), request, now);
+            me.node.raft.state == StateRole::Follower
+        };
+        assert_eq!([0, 2, 2].map(yields_to), [false, true, false]);
     }
 }
