@@ -63,3 +63,28 @@ The bodies in their entries and the shorter thrift were not timed by themselves.
 - **`RWF_DSYNC`** saved 0.01 ms of a bare wait, and polling for the write 0.03. Neither was worth a second way to write.
 - **The same core for the nodes' threads,** short time slices, huge pages for gateways, voters that never nap, and a quicker or slower beat were all within the noise. The quicker beat cost 1 to 2 µs.
 - **No late copies** would save about 1 µs and 0.3 ms. They are kept for recoveries.
+
+## The result
+
+cda02ae and 3aef36b6 ran in turn, with the [earlier commands](few-coordinators.md#the-result), for 3 to 5 s each. The host withheld 11, 3 and 1 s from 0.4's three sets, and 5, 1 and 11 s from the new ones.
+No write failed, and there was no election or violation. That build came before the rule by which a relay that wakes late leaves its core, and before the rule for slow networks.
+
+| | Release 0.4 | Now | Ratio of medians |
+|---|---|---|---|
+| Full: p50 ms | 7.2, 6.1, 5.3 | 3.4, 2.9, 5.1 | 0.57, **missed** |
+| p99 | 40, 56, 14 | 23, 6.2, 42 | 0.56, **missed** |
+| The fleet's lateness at p99 | 8.6, 5.7, 1.1 | 0.5, 0.2, 8.6 | |
+| CPU-µs a write | 23.1, 23.4, 22.8 | 22.2, 20.9, 24.8 | 0.96 |
+| With no flags: p50 | 6.9, 6.8, 12.9 | 3.5, 3.2, 4.4 | 0.50 |
+| p99 | 92, 134, 217 | 7.6, 6.5, 68 | 0.06 |
+| Lateness | 26, 82, 188 | 0.2, 0.2, 28 | |
+| CPU-µs a write | 21.9, 21.5, 22.7 | 19.0, 18.6, 20.6 | 0.87 |
+| Quarter, one run: p50; p99; CPU-µs | 3.9; 9.6; 43.9 | 2.2; 4.3; 41.5 | 0.57; 0.45; 0.95 |
+| 2,000,000 a second: p99 | Not run | 16.6, 11.4, 1,212 | **Missed** |
+| Lateness | | 0.5, 0.5, 1,122 | |
+| Far zones at a twentieth, one run: CPU-µs; lateness | 135; 0.3 | 207; 6.1 | **1.53** |
+
+- The quietest run of each build at full load gives 0.55 for the median, 0.45 for the p99 and 0.92 for the processor time. So these changes gain less on a quiet host than on the trials' busy ones.
+- With no flags, 0.4's fleet was far behind. That flatters the ratios, which do not show that the mesh met its target.
+- At 2,000,000 a second, ea9a7ce0 had a p99 of 8.3 to 10.6 ms on another host. The two builds did not run in turn, so **a loss is not ruled out.** The doors' new limits are the first suspect.
+- Far zones still cost more than in 0.4, so polling was not the main cause. The next suspect is that rounds and syncs are more frequent.
