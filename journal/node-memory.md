@@ -71,3 +71,14 @@ The second was a debug build that printed its heap in use. The table has the lea
 One node at a time held about 8 MiB more, probably the leader. From minute 10 to 18, 190,000 boots added at most 0.4 MiB to any node, which speaks against a leak with each
 boot. The later steps came as the machine's load peaked and those 8 MiB moved from node to node. Queues that keep their largest size would explain them, and
 so would a leak with each election. **So the bound is still not shown.** The next run needs a quiet machine, first with no election and then with many.
+
+## A run of 1,598,000 boots
+
+Three nodes of a release build served 333 boots a second for 80 minutes, with 12 elections, on a machine whose load was mostly 100 to 200.
+
+| Minute | 5 | 21 | 39 | 55 | 65 | 75 | 79 |
+|---|---|---|---|---|---|---|---|
+| Anonymous resident MiB | 50 to 58 | 70 to 75 | 78 to 79 | 79 to 81 | 80 to 83 | 81 to 85 | 81 to 86 |
+
+**That curve is not flat.** The last 800,000 boots added 3 to 7 MiB, or 4 to 9 bytes each. The test rules out the core. The allocator's free space would explain it,
+and so would a small leak in the I/O threads. A heap profile of a process would tell them apart. At that rate, a GiB takes over 100 million boots.

@@ -8,7 +8,7 @@ Found by: the simulator's test of unpaced stops, at seed 21, after a change to t
 **Cause.** Voters take turns by rank, counted from the leader's loss. Resumed members count from their own starts, so nothing keeps them apart.
 
 **Fix.** If its campaign crosses that of a better candidate, a member that has known no leader since it resumed gives its own up. It does so once, so a hostile candidate can cost it one round.
-That seed's longest wait fell from 462 to 248 ms. Test: `a_resumed_member_yields_once_to_a_better_candidate_whose_campaign_crosses_its_own`.
+That seed's longest wait fell from 462 to 248 ms. Of 400 other seeds, 6 wait over 300 ms, against 9 without it. Test: `a_resumed_member_yields_once_to_a_better_candidate_whose_campaign_crosses_its_own`.
 
 **A wrong guess.** We first blamed the test, which draws 300 ms for a third of its seeds though a simulated read of a log can take as long. A second reader showed that the replacement was less strict,
 and that slow reads were not this seed's cause. The test is unchanged. Slow reads can still fail it after some later shift of timing.
