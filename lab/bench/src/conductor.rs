@@ -40,6 +40,7 @@ impl Conductor<'_> {
     pub fn conduct(&self) -> Result<MeshResults> {
         let (setup, workload) = (self.setup, &self.setup.plan.workload);
         let zero = self.start()? + workload.warmup_s.0;
+        eprintln!("ZERO {}", zero.as_secs_f64());
         let end = zero + workload.duration_s.0;
         self.sleep_until(zero - HINT);
         let hedges = || self.mesh.map_or(0, OwnMesh::hedges);
