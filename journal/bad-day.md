@@ -50,7 +50,7 @@ With one coordinator, a thousand clones cost 89 and 122 ms in place of 31. Their
 Every write now passes through one thread, so none escaped.
 
 A slower pace for all would slow every storm on machines with cores to spare. So a handshake's thread measures how long it was kept from a core, and the next launch waits three times that, up to three more gaps.
-That ends once a storm has lasted about a second, or hellos wait for 0.7 s. It was not timed by itself. **That diagnosis was wrong:** [most nodes were not pacing at all](#bursts-in-turn).
+That ends once a storm has lasted about a second, or hellos wait for 0.7 s. It was not timed by itself. **That diagnosis was wrong:** [some nodes were not pacing at all](#bursts-in-turn).
 
 ## Two million writes a second
 
@@ -160,6 +160,22 @@ One thread is calmer still, but leaves every cell a voter short for longer.
 Reading found one more way to stall a disk. What was not freed within 10 s went at once, which a slow disk or a frozen process would bring about. The steps now double every 2 s instead.
 Files still go at once where a node's log stands still and may need the room: after a failed write, at a halt, and when a running member takes a snapshot.
 
+## The spare
+
+We took V10 for the whole cause, and **with its fix the bursts were worse**. That run also had [relays that keep to their core](half-the-wait.md), and a noisier host.
+A profile by process then showed [V11](bugs/V11-a-spare-did-not-pace-launches.md): one node did most of the handshakes, unpaced. We should have looked at that before trying any pace.
+
+32dc3772 makes three changes, which were timed only together. A spare paces, a burst starts at a third of the pace, and a relay that wakes late may leave its core for 50 ms.
+A burst's handshakes now take 0.75 of a core in place of about 3.
+
+| Longest waits, ms | A thousand clones | Two nodes on old disks | Writes over 50 ms | Longest boot, ms | The host withheld, s |
+|---|---|---|---|---|---|
+| V10 fixed (fdebe790) | 25 to 105, in 16 tries | 16 to 39, in 8 | 14,241 | 483 | 35 |
+| **All three** (f19dddf0) | 10 to 15, in 10 | 13 to 33, in 5 | 0 | 680 | 5 |
+| In turn with that, relays never keep to a core | 11 to 19, in 10 | 11 to 17, in 5 | 0 | | |
+
+The price is that a burst of launches takes about twice as long. A large storm takes at most about 0.7 s more, by arithmetic.
+
 ## The other fault workloads
 
 Each ran once with cda02ae and then once with 69d1cb03, with a warm-up of 3 s. Two workloads ran at a time, on 16 cores each, and the last three had their logs in memory. No write failed.
@@ -177,4 +193,4 @@ Where 0.4's fleet was late, the row says little. So we ran `far-zone-freeze` onc
 Both fleets kept up. The longest waits were then alike, at 57 ms for 0.4 and 56 for 5ba3a74b, and **the p99.9 is still worse**, at 40 against 31.
 
 Some other waits **got longer**. The rejoin took 3.1 s in place of 1.2, with fewer threads. The longest boots of the last three rows took 209, 147 and 712 ms, against 50, 56 and 341.
-That build had the halved pace, which fits the last. In the first two, a boot probably met a faulty node that carried no writes, and moved on only after 150 ms.
+That build had the halved pace, which fits the last, and today's is slower still. In the first two, a boot probably met a faulty node that carried no writes, and moved on only after 150 ms.
