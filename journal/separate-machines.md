@@ -84,7 +84,25 @@ Release 0.4, 0f94a7b1 and the skeleton ran in turn on a new set of 21 machines, 
 | 0f94a7b1 | 8.3, 7.3, 7.2, 7.2 | 13.1, 10.5, 10.7, 10.1 | 14.0, 11.9, 14.2, 26.0 | 0.5, 0.6, 0.8, 2.4 |
 | The skeleton | 8.0, 7.2, 7.5, 7.4 | 12.6, 10.9, 11.4, 10.8 | | |
 
-**The target is met** on the median machine, at 1.04, 0.96, 0.94 and 0.94 times the skeleton's p99. With the skeleton's earlier sync of 0.3 ms, each would be about 0.03 higher. The skeleton gives no p99 of all writes.
+**The target is met** on the median machine, at 1.04, 0.96, 0.94 and 0.94 times the skeleton's p99. With the skeleton's earlier sync of 0.3 ms, each should be about 0.03 higher, though we did not run that. The skeleton gives no p99 of all writes.
 This set had one slow node, which the skeleton's gateways cannot leave. On the first set the skeleton's median was 5.7 and 6.5 ms, and the margin may be smaller there.
 
 The new rule shifted the simulator's timing, and so brought out [a split vote](bugs/V42-resumed-members-split-the-vote.md) among resumed members.
+
+## Ten cells
+
+665a09df ran on 106 new machines, [laid out as before](ten-cell-fleet.md#ten-cells), with none left out. It lacks only the later changes to the pace of launches and to a relay's choice of core.
+The workloads ran at their full length, in turn, and each run is here. The one cell was each time another of the ten. The other run's fleet stood by, booted and idle.
+
+| | The median machine's p50 | Its p99 | p99 of all writes | Of the real programs' | `fleet_late_p99_ms` | Machines with a p99 over 100 ms |
+|---|---|---|---|---|---|---|
+| One cell | 8.7, 6.5, 7.5 | 16.6, 12.2, 16.7 | 22, 16, 180 | The same | 1.0, 0.8, 2.8 | 1, 0, 7 of 32 |
+| Ten cells | 9.2, 8.2, 7.4 | 22.1, 16.1, 13.7 | 561, 54, 20 | 105, 48, 17 | 6.5, 1.7, 1.0 | 8, 3, 0 of 56 |
+| Ten, while a zone's 20 nodes lose power for 20 s | 8.3 | 20.9 | 34 | 27 | 1.3 | |
+
+- **The p99's target is missed in two pairs of three.** The ratios are 1.33, 1.32 and 0.82 on the median machine, and 26, 3.4 and 0.11 over all writes. On the earlier set, ten cells had 29 to 36 ms on the median machine.
+- The ratios follow the hosts' crowding. In 17 of those 19 cases of over 100 ms, the host withheld 1.6 to 4.5 of the machine's 8 cores in its worst five seconds. From the median machine it withheld 0.2, 0.3 and 0.6 with one cell, and 1.2, 0.7 and 0.4 with ten. Our own machines may have crowded each other.
+- **No write failed** in these runs, of 240,000,000 in each of ten cells. In the zone's outage no cell fell behind: their medians were 7.3 to 9.9 ms. So we still do not know why one did before. That run had `--breakdown`, and its slowest 1% spent 41 of their 54 ms on the fleet's own machines.
+- In the zone's run and the last two calm ones, the longest waits were 1.3 to 1.5 s, all on the busiest bare machine. In the zone's run they were spent in the session and its agent, and the mesh took under 10 ms. We did not trace them further.
+- One cell lost power, and 12 s later `recover` took 1.9 s. Only that cell failed writes. Its 40,000 programs booted again with every acked write, the last after 1.3 s.
+- No run broke a promise. The benchmark checked every answer and every volume, and `tallyguard check` also judged the histories of about 40.

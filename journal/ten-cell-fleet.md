@@ -93,3 +93,5 @@ Then the two faults, on ten cells, with no machine left out. Some had older proc
 - While a zone lost power, none of 240,000,000 writes failed. But the p99 was 1.2 s, and 539 ms on the median machine. One cell fell behind, with a p50 of 188 ms and a longest wait of 4.2 s. We did not find out why.
 - A dead cell was recovered in 2.3 s, and only its own writes failed. Its 40,000 programs booted with every acked write, on 21 of the 24 bare machines within 2 s, and on two only after 29.
 - No promise was broken.
+
+[A later page](separate-machines.md) finds where one cell lost its time, and repeats all these runs.
