@@ -1,0 +1,113 @@
+"""TLS to an enclave program that its host can neither read, redirect nor impersonate.
+
+The program serves with a `Channel`. A client calls `attest` before it sends a secret.
+"""
+
+import math
+import os
+import ssl
+import weakref
+from ctypes import POINTER, Structure, c_char_p, c_uint32
+from typing import NamedTuple
+
+from ._library import HANDLE, Bytes, as_c_string, as_unsigned, function, memory_file, releaser
+from ._volume import Volume
+
+__all__ = ["QUOTE_PATH", "AttestedServer", "Channel", "attest"]
+
+QUOTE_PATH = "/.well-known/tallyguard/quote/"
+"""Answer a GET of any path that starts with this by `Channel.quote`."""
+
+
+class _Trust(Structure):
+    _fields_ = (
+        ("authority", c_char_p),
+        ("program", c_char_p),
+        ("volume", c_char_p),
+        ("lineage", c_char_p),
+        ("release", c_char_p),
+        ("min_security_version", c_uint32),
+        ("min_signer_serial", c_uint32),
+    )
+
+
+_BYTES = POINTER(Bytes)
+_new = function("tg_channel_new", HANDLE, c_char_p, POINTER(HANDLE))
+_pem = function("tg_channel_pem", HANDLE, _BYTES)
+_quote = function("tg_channel_quote", HANDLE, c_char_p, _BYTES)
+_free = releaser("tg_channel_free")
+_attest = function("tg_attest_server", c_char_p, POINTER(_Trust), c_uint32, _BYTES, _BYTES)
+
+
+class Channel:
+    """A TLS key that is made in the enclave and never stored."""
+
+    def __init__(self, volume: Volume, names: str = "") -> None:
+        """`names` is a list such as "pins.example.com,10.0.0.5". Loopback is always named."""
+        self._handle = HANDLE()
+        _new(volume._handle, as_c_string(names), self._handle)
+        weakref.finalize(self, _free, self._handle)
+
+    def context(self) -> ssl.SSLContext:
+        """For the program's server: TLS 1.3 with this key, and no resumption."""
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.minimum_version, context.num_tickets = ssl.TLSVersion.TLSv1_3, 0
+        _pem(self._handle, pem := Bytes())
+        # `ssl` reads a key only from a file, and any on a disk would be the host's to read.
+        file = memory_file("channel", pem.take())
+        try:
+            context.load_cert_chain(f"/proc/self/fd/{file}")
+        finally:
+            os.close(file)
+        return context
+
+    def quote(self, path: str) -> bytes:
+        """The JSON that answers a GET of `path`, once the mesh has confirmed this instance."""
+        _quote(self._handle, as_c_string(path), quote := Bytes())
+        return quote.take()
+
+
+class AttestedServer(NamedTuple):
+    """A launch that has proved itself. Both fields hold until the program is launched again."""
+
+    certificate: str
+    """As PEM."""
+    pin: str
+    """As curl's --pinnedpubkey takes it."""
+
+    def context(self) -> ssl.SSLContext:
+        """For a client: it trusts this launch alone. Add a caller's key with `load_cert_chain`."""
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        # Only one key can pass, so a name would add nothing.
+        context.check_hostname = False
+        context.load_verify_locations(cadata=self.certificate)
+        return context
+
+
+def attest(
+    url: str,
+    authority: str | os.PathLike[str],
+    *,
+    program: str,
+    volume: str,
+    lineage: str | None = None,
+    release: str | None = None,
+    min_security_version: int = 0,
+    min_signer_serial: int = 0,
+    timeout: float = 30,
+) -> AttestedServer:
+    """Checks that the server at `url` is that program, and that it owns that volume now.
+
+    `authority` is the mesh's authority.json. The folder `floors` beside it counts too. Raises an
+    `Error` with the code "not_attested" if somebody else answers, or `Unavailable` if nobody does.
+    """
+    trust = _Trust(
+        *map(as_c_string, (os.fspath(authority), program, volume)),
+        *(None if text is None else as_c_string(text) for text in (lineage, release)),
+        as_unsigned(min_security_version, 32),
+        as_unsigned(min_signer_serial, 32),
+    )
+    certificate, pin = Bytes(), Bytes()
+    _attest(as_c_string(url), trust, as_unsigned(math.ceil(timeout * 1000), 32), certificate, pin)
+    return AttestedServer(certificate.take().decode(), pin.take().decode())

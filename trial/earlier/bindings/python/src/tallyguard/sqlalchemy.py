@@ -1,0 +1,118 @@
+"""SQLAlchemy on a sealed database. Importing this registers the dialect.
+
+engine = sqlalchemy.create_engine("sqlite+tallyguard:///site", connect_args={"volume": volume})
+"""
+
+from collections.abc import Callable
+from typing import Any, TypeVar, cast
+from weakref import WeakKeyDictionary
+
+from sqlalchemy import URL, Connection, Engine, Pool, QueuePool
+from sqlalchemy.dialects import registry
+from sqlalchemy.dialects.sqlite.base import SQLiteExecutionContext
+from sqlalchemy.dialects.sqlite.pysqlite import SQLiteDialect_pysqlite
+from sqlalchemy.exc import ArgumentError, DBAPIError, InvalidRequestError
+from sqlalchemy.orm import Session, sessionmaker
+
+from . import sql
+from ._transaction import refuse_coroutine
+
+__all__ = ["Dialect", "transact"]
+
+Result = TypeVar("Result")
+
+_closures: WeakKeyDictionary[Connection, sql.Connection] = WeakKeyDictionary()
+"""The `tx` of each connection that `transact` has made. Nobody else gets such a connection."""
+
+
+class _Context(SQLiteExecutionContext):
+    def create_default_cursor(self) -> Any:
+        tx = _closures.get(self.root_connection)
+        return tx.cursor() if tx and tx._is_running else super().create_default_cursor()
+
+
+class Dialect(SQLiteDialect_pysqlite):
+    driver = "tallyguard"
+    supports_statement_cache = True
+    execution_ctx_cls = _Context
+
+    @classmethod
+    def import_dbapi(cls) -> Any:
+        return sql
+
+    @classmethod
+    def get_pool_class(cls, url: URL) -> type[Pool]:
+        return QueuePool
+
+    def create_connect_args(self, url: URL) -> Any:
+        if url.query or url.host or url.username or not url.database:
+            raise ArgumentError("the URL is sqlite+tallyguard:///NAME. Options go in connect_args")
+        return [url.database], {"check_same_thread": False}
+
+    def connect(self, *arguments: Any, **options: Any) -> Any:
+        # The dialect begins whole transactions, which is what a program asks for with False.
+        if options.pop("autocommit", False) is True:
+            raise ArgumentError('in place of autocommit=True, use isolation_level="AUTOCOMMIT"')
+        return super().connect(*arguments, **options)
+
+    def do_begin(self, db: Any) -> None:
+        # The level is None under AUTOCOMMIT.
+        if db.isolation_level is not None and not db.in_transaction:
+            db.begin()
+
+    def do_commit(self, db: Any) -> None:
+        # SQLAlchemy takes a commit for the end even if it fails, as at a deferred constraint.
+        db.dbapi_connection.__exit__(None, None, None)
+
+    # A closure's session has two phases, which puts `before_commit` and the last flush inside the
+    # closure, and `after_commit` after its ack. The closure itself begins and ends the transaction.
+
+    def do_begin_twophase(self, connection: Connection, xid: Any) -> None:
+        if connection not in _closures:
+            raise NotImplementedError("SQLite has no two-phase transactions")
+
+    def do_prepare_twophase(self, connection: Connection, xid: Any) -> None:
+        pass
+
+    def do_rollback_twophase(self, connection: Connection, *_: Any, **__: Any) -> None:
+        pass
+
+    def do_commit_twophase(self, connection: Connection, *_: Any, **__: Any) -> None:
+        if _closures[connection]._is_running:
+            raise InvalidRequestError("a closure is one transaction, which its body cannot commit")
+
+
+def transact(source: Engine | sessionmaker[Any], body: Callable[[Session], Result]) -> Result:
+    """Calls `body(session)` as one transaction, whose statements do not wait for the mesh.
+
+    It returns only if that has committed, and `after_commit` hooks run after the ack. The body must
+    let nothing out except by returning, as for `tallyguard.transact`. The session is then closed,
+    and its objects keep their values.
+    """
+    engine, make = (source, Session) if isinstance(source, Engine) else (source.kw["bind"], source)
+    if not isinstance(engine.dialect, Dialect):
+        raise TypeError("the engine's URL does not start with sqlite+tallyguard")
+    with (
+        engine.connect() as connection,
+        make(bind=connection, twophase=True, expire_on_commit=False) as session,
+    ):
+
+        def run(tx: sql.Connection) -> Result:
+            _closures[connection] = tx
+            whole = session.begin()
+            begun = session.connection().get_transaction()
+            refuse_coroutine(result := body(session))
+            if not (whole.is_active and begun and begun.is_active):
+                raise InvalidRequestError("the body has ended its transaction, so nothing is saved")
+            whole.prepare()
+            return result
+
+        try:
+            result = cast(sql.Connection, connection.connection.dbapi_connection).transact(run)
+        except sql.Error as error:
+            raise DBAPIError.instance(None, None, error, sql.Error) from error
+        session.commit()
+        return result
+
+
+registry.register("sqlite.tallyguard", __name__, "Dialect")

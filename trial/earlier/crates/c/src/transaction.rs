@@ -1,0 +1,135 @@
+//! Transactions that read and write, with a body in C.
+
+use crate::error::{report, tg_code, tg_error};
+use crate::handles;
+use crate::memory::{bad_argument, bytes, give, null, place};
+use crate::unwinding::call_body;
+use crate::volume::tg_volume;
+use std::cell::Cell;
+use std::ffi::c_void;
+use std::ptr::{null_mut, without_provenance_mut};
+use tallyguard_sdk::{Committed, Error, Pending, UnlockedTransaction, Volume};
+
+/// The volume as one transaction sees it. It is valid during one call of a tg_body, on that thread.
+pub struct tg_tx;
+
+/// Bytes that a transaction lends. They stay valid until its body returns, and no zero follows them.
+#[repr(C)]
+pub struct tg_view {
+    /// NULL if there is no value.
+    pub data: *const u8,
+    pub length: usize,
+}
+
+/// Reads and writes through `tx`, and returns true to keep its writes or false to drop them.
+///
+/// It runs once, at once, and alone: other threads' writes wait for it. What it reads is not true
+/// until its call has ended with TG_OK, so it must only leave that in `context`, and let nothing out.
+pub type tg_body =
+    Option<unsafe extern "C-unwind" fn(tx: *mut tg_tx, context: *mut c_void) -> bool>;
+
+thread_local! {
+    /// The handle of the transaction whose body this thread runs, and that transaction.
+    static RUNNING: Cell<(usize, *mut c_void)> = const { Cell::new((0, null_mut())) };
+}
+
+pub(crate) unsafe fn start(
+    volume: &Volume,
+    body: tg_body,
+    context: *mut c_void,
+) -> Result<Pending<Committed<()>>, Error> {
+    let body = body.ok_or_else(|| null("body"))?;
+    Ok(volume.transact_unlocked(|tx| {
+        let handle = handles::new_number();
+        RUNNING.set((handle, std::ptr::from_mut(tx).cast()));
+        let keeps_writes = call_body(|| unsafe { body(without_provenance_mut(handle), context) });
+        RUNNING.set((0, null_mut()));
+        if !keeps_writes {
+            tx.drop_writes();
+        }
+        Ok(())
+    }))
+}
+
+/// The result must not outlive the exported function that asks for it.
+unsafe fn running<'a>(handle: *mut tg_tx) -> Result<&'a mut UnlockedTransaction<'a>, Error> {
+    let (running, tx) = RUNNING.get();
+    // SAFETY: `start` lends it to this thread for as long as RUNNING holds it.
+    let tx = unsafe { tx.cast::<UnlockedTransaction<'a>>().as_mut() };
+    tx.filter(|_| running == handle.addr()).ok_or_else(|| {
+        bad_argument("a transaction can be used only inside its body, on the same thread")
+    })
+}
+
+/// Runs `body`, applies its writes as one, and returns once the mesh has confirmed this instance and
+/// acked every write that `body` made or saw. `counter` may be NULL.
+#[must_use]
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tg_transact(
+    volume: *mut tg_volume,
+    body: tg_body,
+    context: *mut c_void,
+    counter: *mut u64,
+    error: *mut tg_error,
+) -> tg_code {
+    unsafe {
+        report(error, || {
+            let pending = start(handles::get(volume)?.volume.pipelined(), body, context)?;
+            give(counter, pending.wait()?.counter);
+            Ok(())
+        })
+    }
+}
+
+/// Reads a value, as the transaction's own writes have left it.
+#[must_use]
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tg_tx_get(
+    tx: *mut tg_tx,
+    key: *const c_void,
+    key_length: usize,
+    value: *mut tg_view,
+    error: *mut tg_error,
+) -> tg_code {
+    unsafe {
+        report(error, || {
+            let (tx, key) = (running(tx)?, bytes("key", key, key_length)?);
+            let value = place("value", value, tg_view { data: std::ptr::null(), length: 0 })?;
+            if let Some(found) = tx.get(key)? {
+                *value = tg_view { data: found.as_ptr(), length: found.len() };
+            }
+            Ok(())
+        })
+    }
+}
+
+/// Stores a value, if the body then returns true.
+#[must_use]
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tg_tx_put(
+    tx: *mut tg_tx,
+    key: *const c_void,
+    key_length: usize,
+    value: *const c_void,
+    value_length: usize,
+    error: *mut tg_error,
+) -> tg_code {
+    unsafe {
+        report(error, || {
+            let value = bytes("value", value, value_length)?;
+            Ok(running(tx)?.put(bytes("key", key, key_length)?, value)?)
+        })
+    }
+}
+
+/// Removes a key, if the body then returns true.
+#[must_use]
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tg_tx_delete(
+    tx: *mut tg_tx,
+    key: *const c_void,
+    key_length: usize,
+    error: *mut tg_error,
+) -> tg_code {
+    unsafe { report(error, || Ok(running(tx)?.delete(bytes("key", key, key_length)?)?)) }
+}

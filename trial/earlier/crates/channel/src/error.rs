@@ -1,0 +1,27 @@
+use tallyguard_sdk::Code;
+
+/// Why a client has no channel. It has sent nothing but a nonce.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum ChannelError {
+    /// Mend the caller's URL or files.
+    #[error("{0}")]
+    BadArgument(String),
+    /// Try again. Nobody answered in time, or the program could not confirm that it owns its volume.
+    #[error("the server gave no quote: {0}")]
+    NoQuote(String),
+    /// Whoever answered is not the expected program.
+    #[error("the server is not to be trusted: {0}")]
+    Untrusted(String),
+}
+
+impl ChannelError {
+    /// The failure's stable name.
+    pub fn code(&self) -> Code {
+        match self {
+            Self::BadArgument(_) => Code::BadRequest,
+            Self::NoQuote(_) => Code::Unavailable,
+            Self::Untrusted(_) => Code::NotAttested,
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! The mesh, and a directory for each volume.
+
+use anyhow::Result;
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use std::fs::File;
+use std::io::Read;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use tallyguard_dev::{LocalMesh, LocalOptions, sample_release};
+use tallyguard_protocol::keys::Secret;
+use tallyguard_protocol::token::Machine;
+use tallyguard_sdk::HostSettings;
+use tallyguard_sdk::blocking::Volume;
+use tallyguard_sdk::enclave::{Dir, Enclave};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_tallyguard");
+
+pub struct Site {
+    mesh: LocalMesh,
+    machine: Machine,
+    release: tallyguard_ops::manifests::Release,
+    folder: tempfile::TempDir,
+}
+
+impl Site {
+    pub fn start() -> Result<Self> {
+        let folder = tempfile::tempdir()?;
+        let mesh = LocalMesh::found(LocalOptions::new(folder.path().join("mesh"), BINARY))?;
+        mesh.wait_healthy(Duration::from_secs(30))?;
+        let release = sample_release("kv", BINARY.as_ref())?;
+        Ok(Self { machine: mesh.enrol(), mesh, release, folder })
+    }
+
+    pub fn folder(&self) -> &Path {
+        self.folder.path()
+    }
+
+    /// Opens a volume in this process, just as a program in an enclave would.
+    pub fn open(&self, volume: &str) -> Result<Volume> {
+        Ok(Volume::open_in(self.enclave(volume)?)?)
+    }
+
+    pub fn enclave(&self, volume: &str) -> Result<Enclave> {
+        let (cell, dir) = (&self.mesh.charters()[0], self.folder().join(volume));
+        std::fs::create_dir_all(&dir)?;
+        let manifest = self.release.manifest(volume, cell.body.rules.origin(), cell.reference());
+        let settings = HostSettings { agent: self.mesh.agent(), timeout_s: None };
+        Ok(Enclave {
+            credentials: self.machine.issue(self.mesh.signer().sign(manifest), Secret::random())?,
+            settings: serde_json::to_vec(&settings)?,
+            dir: Dir::at(dir)?,
+        })
+    }
+
+    fn files(&self, volume: &str) -> Result<Vec<PathBuf>> {
+        self.folder().join(volume).read_dir()?.map(|entry| Ok(entry?.path())).collect()
+    }
+
+    pub fn oldest_file(&self, volume: &str) -> Result<Option<PathBuf>> {
+        Ok(self.files(volume)?.into_iter().min())
+    }
+
+    pub fn log_bytes(&self, volume: &str) -> Result<usize> {
+        let logs =
+            self.files(volume)?.into_iter().filter(|it| it.extension() == Some("log".as_ref()));
+        Ok(logs.flat_map(|log| log.metadata()).map(|log| log.len() as usize).sum())
+    }
+
+    /// Drops the volume's files from the page cache.
+    pub fn evict(&self, volume: &str) -> Result<()> {
+        self.files(volume)?.iter().try_for_each(|path| {
+            Ok(rustix::fs::fadvise(File::open(path)?, 0, None, rustix::fs::Advice::DontNeed)?)
+        })
+    }
+
+    /// How long one thread takes to read the volume's files and run the cipher over them.
+    pub fn read_and_decrypt(&self, volume: &str, evict: bool) -> Result<Duration> {
+        if evict {
+            self.evict(volume)?;
+        }
+        let key = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &[0; 32]).expect("256 bits"));
+        let (start, mut held) = (Instant::now(), Vec::new());
+        for path in self.files(volume)? {
+            let file = File::open(path)?;
+            let mut bytes = Vec::with_capacity(file.metadata()?.len() as usize);
+            while let read @ 1.. = (&file).take(256 << 10).read_to_end(&mut bytes)? {
+                let (at, nonce) = (bytes.len() - read, Nonce::assume_unique_for_key([0; 12]));
+                // Sealing costs what opening does, and takes any bytes.
+                let tag = key.seal_in_place_separate_tag(nonce, Aad::empty(), &mut bytes[at..]);
+                assert!(tag.is_ok());
+            }
+            held.push(bytes);
+        }
+        Ok(start.elapsed())
+    }
+}

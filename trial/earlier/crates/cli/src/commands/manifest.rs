@@ -1,0 +1,158 @@
+use crate::args::{CellArg, SignerArg, TimeoutArg, VolumesArg};
+use crate::output::OutputMode;
+use serde_json::json;
+use std::path::PathBuf;
+use tallyguard_ops::files::image::NODE_ARGS;
+use tallyguard_ops::manifests::{self, Hints, Release, below_floors};
+use tallyguard_ops::volumes::old_cells;
+use tallyguard_pack::Invocation;
+use tallyguard_protocol::ids::CellId;
+use tallyguard_serve::logging;
+
+/// Sign what platforms may launch. Only `program` asks the cells.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cell: CellArg,
+    #[command(flatten)]
+    signer: SignerArg,
+    #[command(subcommand)]
+    verb: Verb,
+}
+
+#[derive(clap::Subcommand)]
+enum Verb {
+    /// Sign a tallyguard-node binary to run as a node of the cell.
+    Node {
+        #[command(flatten)]
+        image: Image,
+        /// Where to write the manifest [default: cells/CELL/node.manifest].
+        #[arg(long, value_name = "FILE")]
+        out: Option<PathBuf>,
+    },
+    /// Sign a program once for each volume, pinned to the current identity of the volume's cell.
+    ///
+    /// With --new, each new volume is created in the cell whose tag ends its name. Without --new,
+    /// --cell must have every volume, and is asked for those that the register lacks.
+    ///
+    /// The register records each one's birthplace and program, and no other program is signed for it. It asks
+    /// each of their cells whether it has been recovered since this mesh directory was written. If one does not
+    /// answer, it needs --identity, unless this key has seen that identity serve and the program's
+    /// security version stays as it was.
+    Program {
+        #[command(flatten)]
+        image: Image,
+        /// A further file that the program runs, such as a script. Name it among the arguments too.
+        #[arg(long = "file", value_name = "FILE")]
+        files: Vec<PathBuf>,
+        /// The name that all of the program's releases share.
+        #[arg(long)]
+        name: String,
+        #[command(flatten)]
+        volumes: VolumesArg,
+        // Gains signing names that the register lacks; nothing to measure. Off, since an old
+        // register would give a used name an empty volume. Turn it on to create volumes. See
+        // journal/volume-register.md.
+        /// The volumes that the register lacks are new, and one that is in use is refused. A mesh of
+        /// several cells needs this, and names from `volume name`.
+        #[arg(long)]
+        new: bool,
+        // Gains a second program for a volume; nothing to measure. Off, so that a wrong name is
+        // caught at signing. Turn it on for a checker of your own. See journal/shutting-out.md.
+        /// The program only verifies disks and never claims, so the volumes may be another's.
+        #[arg(long)]
+        verifier: bool,
+        /// The present identity of a cell that cannot be reached from here, as `status --json` gives it.
+        #[arg(long = "identity", value_name = "ID")]
+        identities: Vec<CellId>,
+        #[command(flatten)]
+        timeout: TimeoutArg,
+        /// The directory for the VOLUME.manifest files. Earlier ones are replaced.
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+        /// The program's arguments. They are signed, so no host can change them.
+        #[arg(last = true)]
+        args: Vec<String>,
+    },
+}
+
+#[derive(clap::Args)]
+struct Image {
+    /// The executable, or a program's pack. Platforms launch only these exact bytes.
+    #[arg(long = "image", value_name = "FILE")]
+    path: PathBuf,
+    /// Raise it only for a security fix: a volume never goes back to a lower one.
+    #[arg(long, value_name = "NUMBER")]
+    security_version: u32,
+}
+
+pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
+    let mesh = args.cell.mesh.open()?;
+    let (cell, signer) = (args.cell.name(), args.signer.load(&mesh)?);
+    let (cell, is_cell_flagged) = (cell.as_deref(), args.cell.flag().is_some());
+    let key = args.signer.path(&mesh)?;
+    let (signed, image, release, out) = match args.verb {
+        Verb::Node { image, out } => {
+            let (cell, hash) = (mesh.cell(cell)?, manifests::measure(&image.path)?);
+            old_cells::check_before_upgrading(&mesh)?;
+            below_floors::check_node(&cell, &signer, image.security_version)?;
+            let manifest =
+                manifests::sign_node(&cell, &signer, (hash, NODE_ARGS), image.security_version)?;
+            let out = out.unwrap_or_else(|| cell.node_manifest_path());
+            manifests::write_node(&out, &manifest)?;
+            (1, hash, None, out)
+        }
+        Verb::Program {
+            image,
+            files,
+            name,
+            volumes,
+            new,
+            verifier,
+            identities,
+            timeout,
+            out,
+            args,
+        } => {
+            let Invocation { image: path, files, args } =
+                Invocation::of(&image.path, &files, &args);
+            let (hash, security_version) = (manifests::measure(&path)?, image.security_version);
+            let files = manifests::measure_files(&files, &args)?;
+            let release = Release { program: name, image: hash, args, files, security_version };
+            let hints = Hints {
+                new,
+                cell,
+                // An exported variable must not keep a release from other cells' volumes.
+                cell_is_binding: is_cell_flagged,
+                signing_key: Some(&key),
+                vouched: &identities,
+                only_verifies: verifier,
+                earlier_manifests: Some(&out),
+                timeout: timeout.timeout,
+            };
+            let volumes = tallyguard_ops::volumes::without_long_destroyed(
+                &mesh,
+                volumes.read()?,
+                timeout.timeout,
+            )?;
+            let signed = manifests::sign_programs(&mesh, &signer, &release, &volumes, hints)?;
+            if let count @ 1.. = below_floors::check_programs(&mesh, &signed, &out)? {
+                logging::say(format_args!(
+                    "warning: {count} of these manifests are below their cell's floors, and will not boot"
+                ));
+            }
+            manifests::write_all(&out, &signed)?;
+            let digest = manifests::digest(hash, &release.files, &release.args);
+            (signed.len(), hash, Some(digest), out)
+        }
+    };
+    let plural = if signed == 1 { "" } else { "s" };
+    let pin = release.map(|it| format!("\nwith its files and arguments, that is release {it}"));
+    Ok(output.print(
+        &json!({"signed": signed, "image": image, "release": release}),
+        format_args!(
+            "signed {signed} manifest{plural} for image {image}: {out:?}{}",
+            pin.unwrap_or_default()
+        ),
+    )?)
+}

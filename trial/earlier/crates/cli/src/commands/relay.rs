@@ -1,0 +1,104 @@
+use crate::args::MeshArg;
+use crate::failure::Failure;
+use crate::output::OutputMode;
+use serde_json::json;
+use std::time::Duration;
+pub use tallyguard_host::RelayKind;
+use tallyguard_host::{RelayError, RelayServer, RelaySettings, Reloader};
+use tallyguard_ops::MeshDir;
+use tallyguard_ops::files::config::{Address, Config};
+use tallyguard_ops::records::mesh_dir::CONFIG;
+
+/// A change counts once it has been read twice, so a file that is being written is not taken for whole.
+const BETWEEN_READINGS: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    mesh: MeshArg,
+    /// Where to listen, as host:port. Port 0 picks a free one.
+    #[arg(long, value_name = "ADDRESS", env = "TALLYGUARD_LISTEN")]
+    listen: Option<String>,
+    /// The client addresses of one cell's nodes, with commas between. Repeat it for each cell.
+    #[arg(long = "cell", value_name = "ADDRESSES")]
+    cells: Vec<String>,
+    /// Gateways that lead to every other cell, with commas between.
+    #[arg(long = "gateway", value_name = "ADDRESSES", value_delimiter = ',')]
+    gateways: Vec<String>,
+    // Gains probes and figures; its cost was not measured. Off, since it opens a port that takes no
+    // credentials. Turn it on wherever relays are monitored. It has no journal entry.
+    /// Where to serve /metrics, /livez and /readyz, as host:port.
+    #[arg(long, value_name = "ADDRESS", env = "TALLYGUARD_METRICS")]
+    metrics: Option<String>,
+}
+
+pub fn run(kind: RelayKind, args: Args, output: OutputMode) -> anyhow::Result<()> {
+    let Args { mesh, mut listen, cells, gateways, mut metrics } = args;
+    let cells = cells.iter().map(|nodes| nodes.split(',').map(str::to_owned).collect()).collect();
+    let mut given = RelaySettings { kind, cells, gateways, ..RelaySettings::default() };
+    // A relay that is told where to listen and where to send needs no mesh directory.
+    let mesh = (needs_upstreams(&given) || listen.is_none()).then(|| mesh.open()).transpose()?;
+    if let Some(MeshDir { config, .. }) = &mesh {
+        let config = if kind == RelayKind::Agent { &config.agent } else { &config.gateway };
+        listen = listen.or(config.listen.as_ref().map(Address::to_string));
+        metrics = metrics.or(config.metrics.as_ref().map(Address::to_string));
+    }
+    let missing = || Failure::usage("say where to listen, with --listen or `listen` in the config");
+    (given.listen, given.metrics) = (listen.ok_or_else(missing)?, metrics);
+
+    let settings = mesh.as_ref().map_or_else(|| given.clone(), |mesh| complete(&given, mesh));
+    let server = match RelayServer::bind(&settings) {
+        Err(error @ (RelayError::Listen { .. } | RelayError::EventLoop(_))) => Err(error)?,
+        bound => bound.map_err(Failure::usage)?,
+    };
+    if let Some(mesh) = mesh {
+        let relay = server.reloader();
+        let follower = std::thread::Builder::new().name("config".into());
+        follower.spawn(move || follow_config(mesh, &given, settings, &relay))?;
+    }
+    let address = server.local_addr();
+    output
+        .announce(&json!({"ready": true, "address": address}), format_args!("ready {address}"))?;
+    Ok(server.run()?)
+}
+
+fn needs_upstreams(given: &RelaySettings) -> bool {
+    given.cells.is_empty() && given.gateways.is_empty()
+}
+
+/// Adds what the mesh directory says to what was `given` at the start.
+fn complete(given: &RelaySettings, mesh: &MeshDir) -> RelaySettings {
+    let (mut settings, cells) = (given.clone(), mesh.cells());
+    for cell in &cells {
+        if let Ok(rules) = cell.rules() {
+            settings.cell_names.insert(rules.lineage().route(), cell.name.to_string());
+        }
+    }
+    if needs_upstreams(given) && given.kind == RelayKind::Agent && !mesh.config.gateways.is_empty()
+    {
+        settings.gateways = mesh.config.gateways.iter().map(Address::to_string).collect();
+    } else if needs_upstreams(given) {
+        settings.cells = cells.iter().map(|cell| cell.client_addresses()).collect();
+    }
+    settings
+}
+
+fn follow_config(mut mesh: MeshDir, given: &RelaySettings, first: RelaySettings, relay: &Reloader) {
+    let (mut last_read, mut dealt_with) = (Ok(first.clone()), Ok(first));
+    loop {
+        std::thread::sleep(BETWEEN_READINGS);
+        let config = Config::load(&mesh.path.join(CONFIG)).map_err(|why| format!("{why:#}"));
+        let read = config.map(|config| {
+            mesh.config = config;
+            complete(given, &mesh)
+        });
+        if std::mem::replace(&mut last_read, read.clone()) != read || read == dealt_with {
+            continue;
+        }
+        dealt_with = read.clone();
+        match read.and_then(|settings| relay.reload(&settings).map_err(|why| why.to_string())) {
+            Ok(()) => tracing::info!("reloaded the config"),
+            Err(why) => tracing::error!(why, "cannot reload the config, so the last one stays"),
+        }
+    }
+}

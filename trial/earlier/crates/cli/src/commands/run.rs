@@ -1,0 +1,201 @@
+use crate::args::{MachineArg, MeshArg, seconds};
+use crate::dev_time;
+use crate::failure::{self, Exit, Failure};
+use crate::launch_warnings;
+use crate::launcher::Launcher;
+use crate::output::OutputMode;
+use crate::stopping::{catch_stops, wait_passing_stops};
+use anyhow::{Context, Result, anyhow};
+use signal_hook::iterator::Signals;
+use std::io;
+use std::os::fd::AsFd;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use tallyguard_dev::{Throwaway, sample_release};
+use tallyguard_ops::MeshDir;
+use tallyguard_ops::files::document::Document;
+use tallyguard_ops::manifests::{self, Release};
+use tallyguard_ops::unavailable;
+use tallyguard_pack::Invocation;
+use tallyguard_platform::{OWN_IMAGE, Running};
+use tallyguard_protocol::manifest::SignedManifest;
+use tallyguard_sdk::HostSettings;
+use tallyguard_sdk::enclave::Dir;
+
+/// Launch a program as an enclave, joined to this command's input and output.
+///
+/// The samples speak JSON lines, and their first line is the boot's result. The enclave dies with
+/// this command, and its exit code is this command's.
+#[derive(clap::Args)]
+pub struct Args {
+    /// `kv`, `limiter`, `sql`, `vault`, or the path of your own program or pack, such as `./counter`.
+    #[arg(value_parser = ProgramArg::parse)]
+    program: ProgramArg,
+    /// A further file that the program runs, such as a script. Name it among the arguments too.
+    ///
+    /// With --manifest, give every file in the manifest's order, or none to use its paths.
+    #[arg(long = "file", value_name = "FILE")]
+    files: Vec<PathBuf>,
+    #[command(flatten)]
+    mesh: MeshArg,
+    /// The volume to open. A `dev` mesh signs a manifest for it with its throwaway key.
+    #[arg(long, value_name = "NAME", required_unless_present = "manifest")]
+    volume: Option<String>,
+    /// The program's signed manifest, which names the volume. Any other mesh needs one.
+    #[arg(long, value_name = "FILE")]
+    manifest: Option<PathBuf>,
+    /// Where this host keeps the volume's sealed files. It is made if it is missing.
+    #[arg(long, value_name = "DIR")]
+    disk: PathBuf,
+    #[command(flatten)]
+    machine: MachineArg,
+    /// How long the boot and each request wait for a majority of the mesh.
+    #[arg(long, value_name = "SECONDS", env = "TALLYGUARD_TIMEOUT")]
+    #[arg(default_value = "10", value_parser = seconds)]
+    timeout: Duration,
+    /// Keep up with the volume's owner in --disk, and open the volume only when that one has ended.
+    ///
+    /// Give it to every launch of a service. See also `volume promote`.
+    #[arg(long)]
+    standby: bool,
+    /// SIGTERM and SIGINT are passed on to the program, which is killed if it still runs after this long.
+    #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = seconds)]
+    stop_timeout: Duration,
+    /// A setting for the program, such as `port=8080`. It is not signed. Repeat it for more.
+    #[arg(long = "set", value_name = "NAME=VALUE", value_parser = setting)]
+    settings: Vec<(String, String)>,
+    /// The program's arguments, for a `dev` mesh to sign. A manifest brings its own.
+    #[arg(last = true, conflicts_with = "manifest")]
+    args: Vec<String>,
+}
+
+#[derive(Clone)]
+enum ProgramArg {
+    Sample(String),
+    Image(PathBuf),
+}
+
+pub fn run(args: Args, _: OutputMode) -> Result<()> {
+    // Whoever reads the program's lines also learns, in the same form, why there are none.
+    let report = |error| Exit(failure::report(&error, OutputMode::new(true)));
+    let (stops, enclave) = launch(&args).map_err(report)?;
+    let wait = || Ok(wait_passing_stops(&enclave, stops, args.stop_timeout)?);
+    let status = launch_warnings::while_waiting(&enclave, args.timeout, wait)?;
+    if enclave.was_cut_short()? {
+        let why = unavailable!(
+            "the enclave was killed before it had its credentials, as when its platform restarts. \
+             It has read no request, so try again"
+        );
+        return Err(report(why).into());
+    }
+    match status.code() {
+        Some(0) => Ok(()),
+        Some(code) => Err(Exit(code as u8).into()),
+        None => Err(anyhow!("the enclave was killed ({status}); unanswered writes are in doubt")),
+    }
+}
+
+fn launch(args: &Args) -> Result<(Signals, Running)> {
+    let mesh = args.mesh.open()?;
+    let mut settings = args.settings.clone();
+    settings.extend(args.standby.then(|| (HostSettings::STANDBY.into(), true.to_string())));
+    dev_time::add_setting(&mesh.path, &mut settings)?;
+    let launcher = Launcher::new(&mesh, &args.machine, args.timeout)?.with(&settings)?;
+    let manifest = match (&args.manifest, &args.volume) {
+        (Some(path), volume) => load(path, &args.program, volume.as_deref())?,
+        (None, volume) => sign(&mesh, args, volume.clone().unwrap_or_default())?,
+    };
+    Dir::create_at(&args.disk).with_context(|| format!("cannot use {:?} as a disk", args.disk))?;
+    let (stdin, stdout, stderr) = (io::stdin(), io::stdout(), io::stderr());
+    let stdio = [stdin.as_fd(), stdout.as_fd(), stderr.as_fd()];
+    let signed_paths = manifest.unverified().files().iter().map(|file| PathBuf::from(&file.name));
+    let Invocation { image, mut files, .. } =
+        Invocation::of(args.program.image(), &args.files, &[]);
+    if args.files.is_empty() {
+        files.extend(signed_paths.skip(files.len()));
+    }
+    Ok((catch_stops()?, launcher.launch(&manifest, &image, &files, &args.disk, stdio)?))
+}
+
+fn setting(text: &str) -> Result<(String, String), &'static str> {
+    let pair = text.split_once('=').filter(|(name, _)| !name.is_empty());
+    pair.map(|(name, value)| (name.into(), value.into())).ok_or("write it as NAME=VALUE")
+}
+
+/// Reads a manifest, which must agree with the command line.
+fn load(path: &Path, program: &ProgramArg, volume: Option<&str>) -> Result<SignedManifest> {
+    let signed = SignedManifest::load(path)?;
+    let (manifest, disagree) = (signed.unverified(), |why| Err(Failure::usage(why).into()));
+    let signed_volume = &manifest.program().map_err(Failure::usage)?.volume;
+    match (program, volume) {
+        (_, Some(volume)) if volume != signed_volume => {
+            disagree(format!("{path:?} is for the volume {signed_volume:?}, not {volume:?}"))
+        }
+        (ProgramArg::Sample(name), _)
+            if !manifest.args.starts_with(&["enclave".into(), name.clone()]) =>
+        {
+            disagree(format!(
+                "{path:?} has the arguments {:?}, which do not start {name}",
+                manifest.args
+            ))
+        }
+        _ => Ok(signed),
+    }
+}
+
+fn sign(mesh: &MeshDir, args: &Args, volume: String) -> Result<SignedManifest> {
+    if !Throwaway::is_in(&mesh.path) {
+        let why =
+            "only a `dev` mesh signs as it launches; sign a manifest, and name it with --manifest";
+        return Err(Failure::usage(why).into());
+    }
+    let release = args.program.release(&args.args, &args.files)?;
+    let hints = manifests::Hints::all_new(args.timeout);
+    Ok(manifests::sign_programs(mesh, &mesh.signer(None)?, &release, &[volume], hints)?.remove(0))
+}
+
+impl ProgramArg {
+    fn parse(text: &str) -> Result<Self, &'static str> {
+        match tallyguard_programs::sample(text) {
+            Some(_) => Ok(Self::Sample(text.into())),
+            None if text.contains('/') => Ok(Self::Image(text.into())),
+            None => Err("choose kv, limiter, sql or vault, or give a path with a `/` in it"),
+        }
+    }
+
+    fn image(&self) -> &Path {
+        match self {
+            Self::Sample(_) => Path::new(OWN_IMAGE),
+            Self::Image(path) => path,
+        }
+    }
+
+    fn release(&self, args: &[String], files: &[PathBuf]) -> Result<Release> {
+        match self {
+            Self::Sample(name) if !files.is_empty() => {
+                Err(Failure::usage(format!("{name} takes no files")).into())
+            }
+            Self::Sample(name) => {
+                tallyguard_programs::check_args(name, args).map_err(|why| {
+                    if !why.use_stderr() {
+                        why.exit();
+                    }
+                    Failure::usage(why.to_string().trim_start_matches("error: ").trim_end())
+                })?;
+                let mut release = sample_release(name, self.image())?;
+                release.args.extend_from_slice(args);
+                Ok(release)
+            }
+            Self::Image(path) => {
+                let Invocation { image, files, args } = Invocation::of(path, files, args);
+                Ok(Release {
+                    program: path.file_name().unwrap_or_default().to_string_lossy().into(),
+                    image: manifests::measure(&image)?,
+                    files: manifests::measure_files(&files, &args)?,
+                    args,
+                    security_version: 1,
+                })
+            }
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! The `tallyguard` command. Each subcommand is a thin file in [`commands`].
+
+mod aborts;
+mod arena;
+mod args;
+mod commands;
+mod dev_time;
+mod enclave;
+mod failure;
+mod launch_warnings;
+mod launcher;
+mod stopping;
+mod table;
+mod trust;
+
+use clap::Parser;
+use std::process::ExitCode;
+use tallyguard_service::{output, signals};
+
+/// Rollback and fork protection for the sealed state of enclave programs.
+#[derive(Parser)]
+#[command(name = "tallyguard", version)]
+struct Cli {
+    #[command(flatten)]
+    output: output::OutputFlags,
+    #[command(subcommand)]
+    command: commands::CliCommand,
+}
+
+fn main() -> ExitCode {
+    if let Some(enclave) = enclave::entry() {
+        return enclave();
+    }
+    let cli = Cli::try_parse().unwrap_or_else(|error| failure::exit_on_bad_arguments(error));
+    let run = |output| {
+        cli.command.run(output).map_or_else(|error| failure::report(&error, output), |()| 0)
+    };
+    cli.output.run(run)
+}

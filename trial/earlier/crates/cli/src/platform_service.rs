@@ -1,0 +1,31 @@
+//! `tallyguard-platform`: the command `tallyguard platform`, with only trusted crates in it.
+
+use clap::Parser;
+use std::process::ExitCode;
+use tallyguard_platform::shim;
+use tallyguard_service::output::OutputFlags;
+use tallyguard_service::platform;
+
+/// Run this machine's platform, which stands in for enclave hardware.
+#[derive(Parser)]
+#[command(name = "tallyguard-platform", version)]
+struct PlatformCli {
+    #[command(flatten)]
+    output: OutputFlags,
+    #[command(flatten)]
+    platform: platform::Args,
+}
+
+fn main() -> ExitCode {
+    if std::env::args_os().skip(1).eq([shim::ARGUMENT]) {
+        return shim::main();
+    }
+    let cli = PlatformCli::parse();
+    cli.output.run(|output| match platform::run(cli.platform, output) {
+        Ok(()) => 0,
+        Err(error) => {
+            tracing::error!("{error:#}");
+            1
+        }
+    })
+}

@@ -1,0 +1,143 @@
+//! Faults of nodes, gateways and zones.
+
+use super::{ARRIVALS, Bench, Report, play, with_faults};
+use crate::support::run;
+
+#[test]
+fn a_killed_leader_and_a_killed_follower_rejoin_on_old_and_empty_disks() {
+    let report = play(&[
+        r#"at_s = 0.3, kind = "node-kill", target = "leader", for_s = 0.5, disk = "old""#,
+        r#"at_s = 0.5, kind = "node-kill", target = "follower", for_s = 0.5, disk = "empty""#,
+    ]);
+    assert!(report.get("mesh.elections") >= 1.0 && report.get("mesh.rejoin_s") > 0.0);
+    assert_eq!(report.get("writes.skipped"), 0.0);
+}
+
+#[test]
+fn a_leader_rejoins_a_growing_cell_whose_snapshot_has_many_parts() {
+    let workload = with_faults(&[
+        r#"at_s = 0, kind = "cell-growth", volumes = 10000"#,
+        r#"at_s = 0.3, kind = "node-kill", target = "leader", for_s = 0"#,
+    ]);
+    let workload = workload.replace("zones = 3", "zones = 3\ndormant_volumes = 100000");
+    let report = Bench::new(&workload).passes(&[]);
+    assert_eq!(report.arrivals(), ARRIVALS);
+    assert_eq!(report.get("mesh.volumes"), 110_024.0);
+}
+
+#[test]
+fn a_large_cell_resumes_when_every_node_stops_though_two_lose_their_disks() {
+    let workload = with_faults(&[
+        r#"at_s = 0.5, kind = "node-stop", target = 0, count = 3, for_s = 0.3"#,
+        r#"at_s = 0.5, kind = "node-stop", target = 3, for_s = 0.3, disk = "old""#,
+        r#"at_s = 0.5, kind = "node-stop", target = 4, for_s = 0.3, disk = "empty""#,
+    ]);
+    let workload = workload.replace("zones = 3", "zones = 3\ndormant_volumes = 100000");
+    let report = Bench::new(&workload).passes(&[]);
+    assert_eq!((report.arrivals(), report.boots()), (ARRIVALS, [0, 0, 0]));
+    assert_eq!(report.get("mesh.volumes"), 100_024.0);
+}
+
+#[test]
+fn a_paused_leader_is_replaced() {
+    let report = play(&[r#"at_s = 0.2, kind = "node-pause", target = "leader", for_s = 3"#]);
+    assert!(report.get("mesh.elections") >= 1.0);
+}
+
+#[test]
+fn a_paused_majority_stalls_every_call_and_fails_none() {
+    let pause = r#"at_s = 0.2, kind = "node-pause", target = 1, count = 3, for_s = 1.5"#;
+    assert!(play(&[pause]).get("writes.max_ms") > 500.0);
+}
+
+#[test]
+fn a_leader_that_is_cut_off_is_replaced_whether_or_not_it_still_hears() {
+    for keys in ["count = 2", "one_way = true"] {
+        let cut =
+            format!(r#"at_s = 0.2, kind = "node-isolate", target = "leader", for_s = 3, {keys}"#);
+        assert!(play(&[&cut]).get("mesh.elections") >= 1.0);
+    }
+}
+
+#[test]
+fn clones_of_the_leader_and_a_slow_majority_cost_only_time() {
+    let report = play(&[
+        r#"at_s = 0.2, kind = "node-clone", target = "leader", count = 2, for_s = 1.5"#,
+        r#"at_s = 0.4, kind = "node-slow-disk", target = "any", count = 3, for_s = 1, delay_ms = 40"#,
+    ]);
+    assert!(report.get("writes.max_ms") >= 40.0);
+}
+
+#[test]
+fn gateways_that_freeze_or_die_are_hedged_round_and_come_back() {
+    // There are four, so for a while none works. Then only those that were killed do.
+    let report = play(&[
+        r#"at_s = 0.2, kind = "gateway-kill", count = 2, for_s = 1"#,
+        r#"at_s = 0.7, kind = "gateway-pause", count = 2, for_s = 3"#,
+    ]);
+    assert!(report.get("hedges.by_agents") > 0.0 && report.get("writes.max_ms") > 100.0);
+    assert_eq!(report.get("writes.skipped"), 0.0);
+}
+
+#[test]
+fn a_gateway_that_stutters_is_hedged_round_while_programs_boot() {
+    let report = play(&[
+        r#"at_s = 0.1, kind = "gateway-pause", count = 2, for_s = 1.8, flap_s = 0.3"#,
+        r#"at_s = 0.5, kind = "program-crash", programs = 10, for_s = 0.2"#,
+    ]);
+    assert_eq!(report.boots(), [10, 0, 0]);
+    assert!(report.get("hedges.by_agents") > 0.0);
+}
+
+#[test]
+fn a_zone_takes_its_gateway_with_it() {
+    let outage = r#"at_s = 0.3, kind = "zone-outage", zone = 0, for_s = 1.5, programs = 0"#;
+    let report = Bench::new(&with_faults(&[outage])).passes(&["--gateways", "1"]);
+    assert!(report.get("writes.max_ms") > 500.0);
+}
+
+#[test]
+fn a_zone_goes_dark_and_its_programs_boot_in_a_storm() {
+    let outage = r#"at_s = 0.3, kind = "zone-outage", zone = 0, for_s = 0.5, programs = 10, reboot_over_s = 0.5"#;
+    let report = play(&[outage]);
+    assert_eq!(report.boots(), [10, 0, 0]);
+    assert!(
+        report.get("boots.storm_s") >= 0.45,
+        "the last boot is due nine tenths of the way through"
+    );
+    assert!(report.get("mesh.rejoin_s") > 0.0 && report.get("writes.skipped") > 0.0);
+}
+
+#[test]
+fn every_program_comes_back_from_a_recovery_on_its_old_manifest() {
+    let bench = Bench::new(&with_faults(&[r#"at_s = 0.3, kind = "cell-recovery", for_s = 0.2"#]));
+    let report = Report(run(&mut bench.command(&["--history", "history"])).ok().json());
+    assert_eq!(report.boots(), [24, 0, 0]);
+    assert!(report.get("boots.storm_s") > 0.0 && report.get("writes.failed") > 0.0);
+    assert_eq!([report.get("violations"), report.get("unbootable")], [0.0; 2]);
+    bench.check(&["history"]);
+}
+
+#[test]
+fn a_recovery_finds_every_record_of_a_cell_whose_checkpoints_rest_on_files() {
+    // Filling it takes more log than lies between two checkpoints.
+    let workload = with_faults(&[r#"at_s = 1, kind = "cell-recovery", for_s = 0.2"#]);
+    let workload = workload.replace("zones = 3", "zones = 3\ndormant_volumes = 700000");
+    let report = Report(run(&mut Bench::new(&workload).command(&[])).ok().json());
+    assert_eq!((report.get("mesh.volumes"), report.boots()), (700_024.0, [24, 0, 0]));
+    assert_eq!([report.get("violations"), report.get("unbootable")], [0.0; 2]);
+}
+
+#[test]
+fn a_restarted_majority_fails_the_run_with_every_volume_unbootable() {
+    let kill = r#"at_s = 1, kind = "node-kill", target = "any", count = 3, for_s = 0.1"#;
+    let bench = Bench::new(&with_faults(&[kill]).replace("timeout_s = 60", "timeout_s = 1"));
+    let outcome = run(&mut bench.command(&["--history", "history"]));
+    let report = Report(outcome.json());
+    assert_eq!((outcome.code, report.arrivals()), (Some(1), ARRIVALS));
+    assert_eq!((report.get("violations"), report.get("unbootable")), (0.0, 24.0));
+    assert!(report.get("writes.failed") > 0.0);
+    assert_eq!(report.get("writes.max_ms"), 1000.0);
+    run(&mut bench.tallyguard(&["check", "history"])).ok();
+    assert_eq!(run(&mut bench.tallyguard(&["check", "history", "--healed"])).code, Some(1));
+}

@@ -1,0 +1,129 @@
+//! What `dev`'s relays and a limited key's programs can reach. The platform's own tests try each way out.
+
+use crate::support::{
+    BINARY, Dev, Mesh, Process, Program, descendants, eventually, run, tallyguard,
+};
+use serde_json::json;
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::process::Command;
+
+fn limit_a_key(mesh: &Mesh) {
+    let new = ["signer", "new", "limited.key", "--serial", "1", "--volume-prefix", "trial-"];
+    run(&mut mesh.command(&new)).ok();
+    for holder in 1..=2 {
+        let key = mesh.dir.join(format!("throwaway/root-{holder}.key"));
+        let delegation = mesh.scratch("limited.key.delegation");
+        run(tallyguard().args(["root", "sign", "--yes", "--key"]).arg(key).arg(delegation)).ok();
+    }
+}
+
+/// Signs `image` for `volume` with the limited key, and returns the command that launches it.
+fn by_limited_key(mesh: &Mesh, volume: &str, image: &str, args: &[&str], disk: &Path) -> Command {
+    let mut sign = mesh.command(&["manifest", "program", "--signing-key", "limited.key"]);
+    sign.args(["--name", "any", "--security-version", "1", "--out", "manifests"]);
+    run(sign.args(["--image", image, "--volume", volume, "--"]).args(args)).ok();
+    let manifest = format!("manifests/{volume}.manifest");
+    let mut launch = mesh.command(&["run", image, "--manifest", &manifest, "--timeout", "60"]);
+    launch.arg("--disk").arg(disk);
+    launch
+}
+
+#[test]
+fn a_limited_keys_image_reads_its_disk_and_no_key() {
+    let dev = Dev::start(&[]);
+    limit_a_key(&dev);
+    let cat = |file: &Path, disk: &Path| {
+        run(&mut by_limited_key(&dev, "trial-1", "/bin/cat", &[file.to_str().unwrap()], disk))
+    };
+    let (disk, keys) = (dev.scratch("disk"), dev.dir.join("throwaway"));
+    fs::create_dir(&disk).unwrap();
+    fs::write(disk.join("own"), "its own").unwrap();
+    assert_eq!(cat(&disk.join("own"), &disk).ok().stdout, "its own");
+    for key in ["host.machine", "root-1.key"].map(|name| keys.join(name)) {
+        assert_eq!(cat(&key, &disk).fails(1, "Permission denied").stdout, "");
+        for above in [&keys, &dev.scratch(".")] {
+            cat(&key, above).fails(1, "holds the machine's secrets");
+        }
+    }
+}
+
+#[test]
+fn the_samples_work_under_a_limited_key() {
+    let dev = Dev::start(&[]);
+    limit_a_key(&dev);
+    for (sample, write) in [
+        ("kv", json!({"op": "put", "key": "a", "value": "1"})),
+        (
+            "limiter",
+            json!({"op": "enrol", "account": "a", "pin": "1", "secret": "s", "attempts": 3}),
+        ),
+        ("vault", json!({"op": "create", "key": "a"})),
+        ("sql", json!({"op": "execute", "sql": "create table payments (amount)"})),
+    ] {
+        let (volume, disk) = (format!("trial-{sample}"), dev.scratch(sample));
+        let mut launch = by_limited_key(&dev, &volume, BINARY, &["enclave", sample], &disk);
+        let mut program = Program::start(&mut launch).booted();
+        assert_eq!(program.call(write)["ok"], true, "{sample}");
+        assert_eq!(program.finish(), Some(0));
+        Program::start(&mut launch).booted();
+    }
+}
+
+#[test]
+fn the_relays_of_dev_are_filtered_and_leave_its_session() {
+    let dev = Dev::start(&[]);
+    let read =
+        |pid: u32, file| fs::read_to_string(format!("/proc/{pid}/{file}")).unwrap_or_default();
+    let mut relays = descendants(dev.process.pid());
+    relays.retain(|&pid| {
+        matches!(read(pid, "cmdline").split('\0').nth(1), Some("agent" | "gateway"))
+    });
+    assert!(!relays.is_empty());
+    for pid in relays {
+        let status = read(pid, "status");
+        assert!(status.contains(&format!("\nNSsid:\t{pid}\n")), "{status}");
+        assert!(status.contains("\nSeccomp:\t2\n"), "{status}");
+    }
+}
+
+#[test]
+fn a_confined_program_follows_the_files_of_name_lookups_when_they_are_replaced() {
+    const LOOK_UP: &str = "import os, socket, time
+while True:
+    try: print(socket.gethostbyname('service.test'), open('/etc/resolv.conf').read(), flush=True)
+    except FileNotFoundError: print('absent', flush=True)
+    try: os._exit(len(open('/etc/secret').read()))
+    except OSError: time.sleep(0.1)";
+    if run(Command::new("unshare").args(["-m", "true"])).code != Some(0) {
+        return std::io::stderr().write_all(b"SKIPPED a test that mounts its own /etc\n").unwrap();
+    }
+    let (mesh, mut dev) = (Mesh::empty(), tallyguard_platform::tied_command("unshare"));
+    let etc = mesh.scratch("etc");
+    let replace = |name: &str, text: &str| {
+        fs::write(etc.join("new"), text).unwrap();
+        fs::set_permissions(etc.join("new"), PermissionsExt::from_mode(0o644)).unwrap();
+        fs::rename(etc.join("new"), etc.join(name)).unwrap();
+    };
+    fs::create_dir(&etc).unwrap();
+    replace("nsswitch.conf", "hosts: files\n");
+    replace("hosts", "127.0.0.1 service.test\n");
+    replace("secret", "a key");
+    dev.args(["-m", "sh", "-ec", r#"mount --bind "$0" /etc; exec "$@""#]).arg(&etc).arg(BINARY);
+    let _dev = Process::spawn(dev.args(mesh.dev_command(&["--nodes=3"]).get_args())).expect_ready();
+    limit_a_key(&mesh);
+    let (args, disk) = (["-ISc", LOOK_UP], mesh.scratch("disk"));
+    let mut program =
+        Process::spawn(&mut by_limited_key(&mesh, "trial-1", "/usr/bin/python3", &args, &disk));
+    assert_eq!(program.read_line().unwrap(), "absent");
+    for address in ["127.0.0.2", "127.0.0.3"] {
+        replace("hosts", &format!("{address} service.test\n"));
+        replace("resolv.conf", &format!("# {address}"));
+        eventually("the program sees both new files", || {
+            let seen = program.read_line().expect("no lookup fails");
+            (seen == format!("{address} # {address}")).then_some(())
+        });
+    }
+}

@@ -1,0 +1,163 @@
+//! What a program makes of the disks and clones that a host can give it.
+
+use crate::support::{Dev, Local, Program, Signal, copy_files, signal, tallyguard};
+use serde_json::json;
+use std::fs;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+fn files(dir: &Path) -> Vec<PathBuf> {
+    let mut files: Vec<_> = fs::read_dir(dir).unwrap().map(|file| file.unwrap().path()).collect();
+    files.sort();
+    files
+}
+
+/// Asserts that `request` is answered "fenced", and that the program then exits.
+#[track_caller]
+pub fn fenced(mut old: Program, request: serde_json::Value) {
+    let answer = old.call(request);
+    assert_eq!((&answer["ok"], &answer["error"]), (&json!(false), &json!("fenced")), "{answer}");
+    assert_eq!(old.receive(), None);
+    assert_eq!(old.finish(), Some(4));
+}
+
+#[test]
+fn a_restart_reads_back_every_acked_write_however_the_last_launch_ended() {
+    let mesh = Dev::start(&[]);
+    let disk = mesh.scratch("private").join("a long, odd name; ".repeat(10));
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(&disk).unwrap();
+    let mut highest = 0;
+    for (launch, ending) in ["end of input", "enclave killed", "host killed"].iter().enumerate() {
+        let mut kv = mesh.kv("notes", &disk).booted();
+        let epoch = kv.boot["counter"].as_u64().unwrap();
+        assert!(epoch > highest);
+        highest = kv.put(&launch.to_string(), ending);
+        assert_eq!(highest, epoch + 1);
+        match launch {
+            0 => assert_eq!(kv.finish(), Some(0)),
+            1 => {
+                signal(kv.pid(), Signal::KILL);
+                assert_eq!(kv.finish(), Some(1));
+            }
+            _ => drop(kv),
+        }
+    }
+    let mut kv = mesh.kv("notes", &copy_files(&disk, &mesh.scratch("moved"))).booted();
+    let found = ["0", "1", "2"].map(|key| kv.get(key).unwrap());
+    assert_eq!(found, ["end of input", "enclave killed", "host killed"]);
+    for file in files(&disk) {
+        assert!(!String::from_utf8_lossy(&fs::read(file).unwrap()).contains("killed"));
+    }
+}
+
+#[test]
+fn a_wrong_disk_is_refused_with_its_reason_and_the_owner_goes_on() {
+    let mesh = Dev::start(&[]);
+    let disk = mesh.scratch("disk");
+    let mut other = mesh.kv("other", &mesh.scratch("foreign")).booted();
+    other.put("a", "theirs");
+    let mut owner = mesh.kv("notes", &disk).booted();
+    owner.put("a", "old");
+    let old = copy_files(&disk, &mesh.scratch("old"));
+    owner.put("a", "new");
+    let damaged = |name: &str, damage: &dyn Fn(&Path)| {
+        let copy = copy_files(&disk, &mesh.scratch(name));
+        damage(files(&copy).last().unwrap());
+        copy
+    };
+    let flipped = damaged("flipped", &|file| {
+        let mut bytes = fs::read(file).unwrap();
+        bytes[70] ^= 1;
+        fs::write(file, bytes).unwrap();
+    });
+    let noise = damaged("noise", &|file| fs::write(file, [0xa5; 4096]).unwrap());
+    let linked = damaged("linked", &|file| {
+        fs::remove_file(file).unwrap();
+        std::os::unix::fs::symlink(disk.join(file.file_name().unwrap()), file).unwrap();
+    });
+
+    for (wrong, reason) in [
+        (old, "stale"),
+        (mesh.scratch("empty"), "missing"),
+        (flipped, "corrupt"),
+        (noise, "corrupt"),
+        (linked, "corrupt"),
+        (mesh.scratch("foreign"), "corrupt"),
+    ] {
+        fs::create_dir_all(&wrong).unwrap();
+        let before = files(&wrong);
+        mesh.kv("notes", &wrong).refused(reason, 5);
+        assert_eq!(files(&wrong), before, "a refused boot writes nothing");
+        assert_eq!(owner.get("a").unwrap(), "new");
+    }
+    owner.put("a", "newer");
+}
+
+/// A second founding with the same rules has the same sealing keys, so its disks are sound.
+#[test]
+fn a_history_from_a_second_founding_is_a_fork() {
+    let mesh = Local::start(|_| {});
+    let disk = mesh.scratch("disk");
+    let _twin = mesh.local.found_twin(&mesh.scratch("twin")).unwrap();
+    let written_on_twin = |volume: &str| {
+        let mut run = tallyguard();
+        run.args(["run", "kv", "--timeout", "60", "--volume", volume]);
+        run.arg("--disk").arg(mesh.scratch(volume)).arg("--mesh").arg(mesh.scratch("twin"));
+        let mut kv = Program::start(&mut run).booted();
+        kv.put("a", "forged");
+        kv.put("b", "forged");
+        mesh.scratch(volume)
+    };
+    let mut owner = mesh.kv("notes", &disk).booted();
+    owner.put("a", "true");
+
+    mesh.kv("notes", &written_on_twin("notes")).refused("forked", 5);
+    // These files are what a recovery that had lost the whole volume would meet, too.
+    mesh.kv("unknown", &written_on_twin("unknown")).refused("mesh_behind", 5);
+    mesh.kv("never-seen", &mesh.scratch("unknown")).refused("wrong_mesh", 5);
+    assert_eq!(owner.get("a").unwrap(), "true");
+}
+
+#[test]
+fn a_clone_takes_over_and_the_old_instance_is_fenced() {
+    let mesh = Dev::start(&[]);
+    let requests = [
+        json!({"op": "put", "key": "a", "value": "late"}),
+        json!({"op": "delete", "key": "a"}),
+        json!({"op": "get", "key": "a"}),
+    ];
+    for (case, request) in requests.iter().enumerate() {
+        for shared in [false, true] {
+            let volume = format!("{case}-{shared}");
+            let first = mesh.scratch(&volume);
+            let mut old = mesh.kv(&volume, &first).booted();
+            old.put("a", "first");
+            let disk =
+                if shared { first } else { copy_files(&first, &first.with_extension("clone")) };
+            let mut clone = mesh.kv(&volume, &disk).booted();
+            assert_eq!(clone.get("a").unwrap(), "first");
+            clone.put("b", "second");
+
+            fenced(old, request.clone());
+            clone.put("c", "third");
+            drop(clone);
+            let mut last = mesh.kv(&volume, &disk).booted();
+            let found = ["a", "b", "c"].map(|key| last.get(key).unwrap());
+            assert_eq!(found, ["first", "second", "third"]);
+        }
+    }
+}
+
+#[test]
+fn the_disk_of_a_fenced_instance_never_boots_once_its_successor_has_written() {
+    let mesh = Dev::start(&[]);
+    let disk = mesh.scratch("disk");
+    let mut old = mesh.kv("notes", &disk).booted();
+    old.put("a", "shared");
+    let mut clone = mesh.kv("notes", &copy_files(&disk, &mesh.scratch("clone"))).booted();
+    clone.put("a", "true");
+    fenced(old, json!({"op": "put", "key": "a", "value": "branch"}));
+
+    mesh.kv("notes", &disk).refused("stale", 5);
+    assert_eq!(clone.get("a").unwrap(), "true");
+}

@@ -1,0 +1,91 @@
+use super::ThreeCells;
+use crate::support::{Outcome, eventually, run};
+use serde_json::json;
+use std::fs;
+use tallyguard_dev::LocalNode;
+
+/// It names its cell and seat in the file `asked`, and exits with what the test puts in `answer`.
+const HOOK: &str = "echo $2 $3 > asking; mv asking asked
+    until code=$(cat answer 2> /dev/null) && [ $code ]; do [ -e mesh ] || exit; sleep 0.02; done
+    rm answer; exit $code";
+
+impl ThreeCells {
+    /// Runs `act` in place of each hook. Returns the cell of each node that it was called for.
+    fn roll(&self, flags: &str, mut act: impl FnMut(&LocalNode) -> u8) -> (Outcome, Vec<usize>) {
+        let mut command = self.command(&format!("rollout next --json {flags} -- sh -c"));
+        command.args([HOOK, "hook"]);
+        std::thread::scope(|scope| {
+            let (rollout, mut cells) = (scope.spawn(|| run(&mut command)), Vec::new());
+            let asked = || fs::read_to_string(self.0.scratch("asked")).ok();
+            let next = || if rollout.is_finished() { Some(None) } else { asked().map(Some) };
+            while let Some(asked) = eventually("the hook runs, or the rollout ends", next) {
+                let names = self.0.local.dir().cells();
+                let is_it =
+                    |it: &&LocalNode| asked == format!("{} {}\n", names[it.cell].name, it.seat);
+                let node = self.0.local.nodes().iter().find(is_it).unwrap();
+                fs::remove_file(self.0.scratch("asked")).unwrap();
+                cells.push(node.cell);
+                fs::write(self.0.scratch("answer"), act(node).to_string()).unwrap();
+            }
+            (rollout.join().unwrap(), cells)
+        })
+    }
+}
+
+fn restart(node: &LocalNode) -> u8 {
+    node.kill();
+    node.start().unwrap();
+    0
+}
+
+#[test]
+fn a_rollout_stops_at_a_failed_hook_and_goes_on_from_there_beside_a_dead_cell() {
+    let cells = ThreeCells::start();
+    let volumes = [cells.create("a", 1, "main"), cells.create("c", 1, "cell2")].concat();
+    let (load, mut calls) = (cells.load(&volumes), 0);
+    let (failed, touched) = cells.roll("--canary cell2 --soak 0.1", |node| {
+        let has_permit =
+            || (cells.of_cells("view")[node.cell]["permit"] == node.seat).then_some(());
+        eventually("the cell shows the permit", has_permit);
+        calls += 1;
+        node.kill();
+        if calls == 2 { 7 } else { restart(node) }
+    });
+    failed.fails(1, "the hook failed");
+    assert_eq!(touched, [2, 2]);
+
+    cells.nodes(1).for_each(LocalNode::kill);
+    cells.roll("--canary cell1", restart).0.fails(3, "choose another with --canary");
+    let (resumed, touched) = cells.roll("--canary cell2 --soak 0.1 --security-version 1", restart);
+    assert_eq!(resumed.fails(3, "are missing").json()["missing"], json!(["cell1"]));
+    assert_eq!(touched, [2, 2, 0, 0, 0]);
+    let left = cells.run("rollout next --among main --dry-run --json").ok().json();
+    assert_eq!(left["cells"], json!([{"cell": "main", "seats": []}]));
+    cells.assert_kept(&volumes, &load.stop_unharmed());
+}
+
+#[test]
+fn a_canary_with_the_wrong_version_or_that_crashes_is_the_only_node_touched() {
+    let cells = ThreeCells::start();
+    let (outcome, touched) = cells.roll("--security-version 2", restart);
+    outcome.fails(1, "runs security version 1, and not 2");
+    assert_eq!(touched, [0]);
+
+    let left = cells.run("rollout next --dry-run --json").ok().json();
+    let canary = cells.nodes(0).find(|it| left["cells"][0]["seats"][0] == it.seat).unwrap();
+    let script = r#"exec "$0" rollout next --mesh mesh --soak 86400 -- echo hook 2>&1"#;
+    let mut shell = tallyguard_platform::tied_command("/bin/sh");
+    shell.args(["-c", script, crate::support::BINARY]).current_dir(cells.0.scratch("."));
+    let (mut rollout, mut said) = (crate::support::Process::spawn(&mut shell), String::new());
+    while let Some(line) = rollout.read_line() {
+        if line.starts_with("hook") || line.contains("is watched") {
+            restart(canary);
+        }
+        said += &line;
+    }
+    assert_eq!(rollout.finish(), Some(1), "{said}");
+    assert!(
+        said.contains("has restarted since") && said.matches("hook main").count() == 1,
+        "{said}"
+    );
+}

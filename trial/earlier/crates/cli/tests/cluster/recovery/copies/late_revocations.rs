@@ -1,0 +1,266 @@
+//! A colleague revokes a machine while the first cell has yet to learn of a second.
+
+use super::second_cell::{LAPTOP, OLD, PUT, add_a_cell, fails, set_up};
+use crate::runbooks::{RUNBOOKS, assert_says};
+use crate::support::rehearsal::{Rehearsal, blocks};
+use crate::support::{TIMEOUT, eventually};
+use tallyguard_ops::MeshDir;
+use tallyguard_ops::asking::leader::Leader;
+
+/// Leaves the second cell active and unknown to the first.
+fn introduce_too_late() -> Rehearsal {
+    let mut operator = set_up();
+    operator.enrol("host-2");
+    operator.shell("cp -r mesh old");
+    operator.list_second_cell();
+    let page = blocks(RUNBOOKS, "Add a cell");
+    let (start, finish) = page[0].split_at(page[0].find("tallyguard cell install").unwrap());
+    let said = operator.shell(&format!(
+        r#"{start}
+        cp mesh/tallyguard.toml true.toml
+        sed -i -E 's/^(client = "127.0.0.[123]):[0-9]+"/\1:1"/' mesh/tallyguard.toml
+        mkdir -p mesh/cells/main/floors
+        tallyguard cell install --cell second 2>&1
+        cp true.toml mesh/tallyguard.toml
+        {}"#,
+        finish.split_once('\n').unwrap().1
+    ));
+    assert_says(&said, &["cell main may have no record of another"]);
+    operator
+}
+
+/// The same, and the first has revoked `host-2` since.
+fn revoke_before_the_introduction() -> Rehearsal {
+    let mut operator = introduce_too_late();
+    operator.shell(&format!(
+        "tallyguard order revoke-machine host-2 --yes {LAPTOP}
+        tallyguard order node-floor 1 --yes {LAPTOP}"
+    ));
+    operator
+}
+
+fn finish_the_install(operator: &mut Rehearsal, flags: &str) {
+    let said = operator.shell(&format!("tallyguard cell install --cell second {flags} 2>&1"));
+    assert!(!said.contains("while all serve"), "{said}");
+}
+
+/// How many machines the second cell has revoked, and its node floor.
+fn floors_of_second(operator: &mut Rehearsal) -> (usize, u32) {
+    let cell = MeshDir::open(&operator.path("mesh")).unwrap().cell(Some("second")).unwrap();
+    let view = Leader::of(cell, TIMEOUT).unwrap().review().unwrap().view;
+    (view.revoked_machines.len(), view.node_floor)
+}
+
+#[test]
+fn a_repeated_install_gives_the_new_cell_what_it_has_missed_and_nothing_later() {
+    let mut operator = revoke_before_the_introduction();
+    finish_the_install(&mut operator, "--yes");
+    assert_eq!(floors_of_second(&mut operator), (1, 1));
+
+    operator.enrol("host-3");
+    fails(&mut operator, &format!("tallyguard events {OLD}"), 2, "out of date");
+    operator.shell(
+        "tallyguard order revoke-machine host-3 --yes --cell main
+        tallyguard cell install --cell second",
+    );
+    assert_eq!(floors_of_second(&mut operator), (1, 1));
+}
+
+#[test]
+fn what_one_cell_alone_reports_is_asked_about_and_the_new_cell_gets_no_name_until_then() {
+    let mut operator = revoke_before_the_introduction();
+    let install = "tallyguard cell install --cell second";
+    // An install of the cell that reports them does not make them the directory's own.
+    for command in [install, "tallyguard cell install --cell main", install] {
+        fails(&mut operator, command, 2, "revoke-machine host-2 --cell second");
+    }
+    fails(&mut operator, "create second", 2, "cell second has no tag");
+    assert_eq!(floors_of_second(&mut operator), (0, 0));
+    finish_the_install(&mut operator, "--yes");
+    operator.shell(&format!("create second; {PUT}"));
+    assert_eq!(floors_of_second(&mut operator), (1, 1));
+}
+
+#[test]
+fn a_directory_that_has_them_on_file_passes_them_on_unasked() {
+    let mut operator = revoke_before_the_introduction();
+    operator.shell(&format!("tallyguard config merge mesh --trust --yes {OLD}"));
+    finish_the_install(&mut operator, LAPTOP);
+    operator.shell(&format!("create second {OLD}; {PUT}"));
+    assert_eq!(floors_of_second(&mut operator), (1, 1));
+}
+
+#[test]
+fn a_withdrawn_revocation_that_a_merge_brings_is_shown_until_its_file_is_deleted() {
+    let mut operator = set_up();
+    operator.enrol("host-2");
+    operator.shell(
+        r#"cp -r mesh old
+        tallyguard order revoke-machine host-2 --yes --sequence "$(tallyguard order next)" --out void
+        tallyguard order withdraw
+        sed -i -E 's/^(client = "127.0.0.[123]):[0-9]+"/\1:1"/' old/tallyguard.toml"#,
+    );
+    let submit = format!("tallyguard order submit void --timeout 0.1 {LAPTOP}");
+    fails(&mut operator, &submit, 3, "only pending");
+    operator.shell("cp mesh/tallyguard.toml old; tallyguard config merge old --trust --yes");
+    operator.list_second_cell();
+    let page = blocks(RUNBOOKS, "Add a cell");
+    operator.shell(page[0].split_once("tallyguard cell propose").unwrap().0);
+    let shown = "tallyguard status; tallyguard cell propose --cell second";
+    let before = operator.shell(shown);
+    let after = operator.shell(&format!("rm mesh/cells/main/floors/revoke*; {shown}"));
+    for words in ["the cell lacks a revocation", "  the revoked machine"] {
+        assert!(before.contains(words) && !after.contains(words), "{before}{after}");
+    }
+}
+
+#[test]
+fn no_volume_moves_to_a_cell_that_its_own_has_no_record_of() {
+    let mut operator = introduce_too_late();
+    let order = "tallyguard order move --to second --volume account-1";
+    fails(&mut operator, order, 2, "has no record of cell second");
+    finish_the_install(&mut operator, "");
+    operator.shell(order);
+}
+
+/// How many floors and revocations `status` says that each cell lacks.
+fn warnings(operator: &mut Rehearsal, mesh: &str) -> [usize; 2] {
+    eventually("both cells show their state", || {
+        let text = operator.shell(&format!("tallyguard status --mesh {mesh}"));
+        let status = operator.shell(&format!("tallyguard status --json --mesh {mesh}"));
+        let cells = serde_json::from_str::<serde_json::Value>(&status).unwrap()["cells"].take();
+        let counts = [0, 1].map(|cell| cells[cell]["lacks"].as_array().unwrap().len());
+        let is_shown =
+            text.matches("WARNING: the cell lacks").count() == counts.iter().sum::<usize>();
+        (is_shown && [0, 1].iter().all(|&cell| cells[cell]["view"].is_object())).then_some(counts)
+    })
+}
+
+#[test]
+fn status_warns_while_a_cell_lacks_what_it_must_enforce() {
+    let mut operator = set_up();
+    ["host-2", "host-3", "host-4"].into_iter().for_each(|machine| operator.enrol(machine));
+    operator.shell("cp -r mesh old");
+    add_a_cell(&mut operator);
+    operator.shell("tallyguard order revoke-machine host-4 --yes --cell main");
+    assert_eq!(warnings(&mut operator, "mesh"), [0, 0]);
+
+    operator.shell(r"cp mesh/tallyguard.toml true.toml; sed -i -E 's/(\.1[123]):7401/\1:7409/' mesh/tallyguard.toml");
+    for order in ["revoke-machine host-2", "node-floor 1 --cell second"] {
+        fails(
+            &mut operator,
+            &format!("tallyguard order {order} --yes --timeout 3"),
+            3,
+            "only pending",
+        );
+    }
+    operator.shell("cp true.toml mesh/tallyguard.toml; tallyguard order withdraw --cell second");
+    assert_eq!(warnings(&mut operator, "mesh"), [0, 2]);
+    let advice = operator.shell("tallyguard status");
+    for command in advice.split("; run `").skip(1) {
+        operator.shell(&format!("{} --yes", command.split_once('`').unwrap().0));
+    }
+    assert_eq!(warnings(&mut operator, "mesh"), [0, 0]);
+
+    // This directory learns of the cell only after it has revoked a machine in every cell.
+    fails(
+        &mut operator,
+        &format!("tallyguard order revoke-machine host-3 --yes {OLD}"),
+        2,
+        "MAY STILL SERVE",
+    );
+    operator.shell(&format!("tallyguard config merge mesh --trust --yes {OLD}"));
+    assert_eq!(warnings(&mut operator, "old"), [0, 1]);
+    operator.shell("tallyguard config merge old --trust --yes");
+    assert_eq!(warnings(&mut operator, "mesh"), [0, 1]);
+}
+
+#[test]
+fn a_submitted_revocation_succeeds_only_once_every_cell_has_it() {
+    let mut operator = set_up();
+    operator.enrol("host-2");
+    operator.shell("cp -r mesh old");
+    add_a_cell(&mut operator);
+    operator.shell(&format!(
+        r#"revoke="tallyguard order revoke-machine host-2 --yes --sequence"
+        $revoke "$(tallyguard order next --cell main)" --out first {LAPTOP}
+        $revoke "$(tallyguard order next --cell second)" --out other --cell second"#
+    ));
+    fails(&mut operator, &format!("tallyguard order submit first {OLD}"), 2, "MAY STILL SERVE");
+    fails(&mut operator, "tallyguard order submit first", 2, r#"["second"] STILL SERVE"#);
+    assert_eq!(warnings(&mut operator, "mesh"), [0, 1]);
+    operator.shell("tallyguard order submit first --cell main; tallyguard order submit other");
+    assert_eq!(warnings(&mut operator, "mesh"), [0, 0]);
+    assert_eq!(floors_of_second(&mut operator).0, 1);
+}
+
+/// Leaves pending in `mesh` a revocation that was withdrawn. The first cell is down, and the nodes
+/// of a second wait to found it. Returns the rest of the founding.
+fn submit_a_withdrawn_order_in_an_outage(operator: &mut Rehearsal) -> String {
+    operator.enrol("host-2");
+    operator.shell(
+        r#"cp -r mesh old
+        tallyguard order revoke-machine host-2 --yes --sequence "$(tallyguard order next)" --out void
+        tallyguard order withdraw
+        for n in 1 2 3; do stop node-$n node; done"#,
+    );
+    let submit = format!("tallyguard order submit void --timeout 0.1 {LAPTOP}");
+    fails(operator, &submit, 3, "only pending");
+    operator.shell("tallyguard config merge old --trust --yes");
+    start_to_found_a_second_cell(operator)
+}
+
+fn start_to_found_a_second_cell(operator: &mut Rehearsal) -> String {
+    operator.list_second_cell();
+    let page = blocks(RUNBOOKS, "Add a cell");
+    let founding = page[0].split_once("for machine in $(basename").unwrap().0;
+    let (start, rest) = founding.split_at(founding.find("tallyguard cell propose").unwrap());
+    operator.shell(start);
+    rest.into()
+}
+
+fn revoked_in_second(operator: &mut Rehearsal) -> usize {
+    eventually("the new cell shows its state", || {
+        operator.status()["cells"][1]["view"]["revoked_machines"].as_array().map(Vec::len)
+    })
+}
+
+#[test]
+fn a_cell_founded_while_another_is_down_takes_a_pending_revocation_unless_its_file_is_deleted() {
+    for (choice, revoked) in [("rm mesh/cells/main/floors/revoke*", 0), ("true", 1)] {
+        let mut operator = set_up();
+        let founding = submit_a_withdrawn_order_in_an_outage(&mut operator);
+        let shown = operator.shell("tallyguard cell propose --cell second");
+        assert!(shown.contains("  the revoked machine"), "{shown}");
+        operator.shell(&format!("{choice}; {founding}"));
+        assert_eq!(revoked_in_second(&mut operator), revoked);
+    }
+}
+
+#[test]
+fn a_submitted_revocation_reaches_a_new_cell_while_its_cell_is_down() {
+    let mut operator = set_up();
+    operator.enrol("host-2");
+    operator.shell(
+        r#"tallyguard order revoke-machine host-2 --yes --sequence "$(tallyguard order next)" --out it
+        tallyguard order submit it
+        for n in 1 2 3; do stop node-$n node; done"#,
+    );
+    let founding = start_to_found_a_second_cell(&mut operator);
+    operator.shell(&founding);
+    assert_eq!(revoked_in_second(&mut operator), 1);
+}
+
+#[test]
+fn a_host_cannot_make_a_pending_revocation_outlast_its_file() {
+    let mut operator = set_up();
+    operator.enrol("host-2");
+    operator.shell("for n in 1 2 3; do stop node-$n node; done");
+    let revoke = "tallyguard order revoke-machine host-2 --yes --timeout 0.1";
+    fails(&mut operator, revoke, 3, "only pending");
+    operator.shell(
+        "cp -r mesh hosts; mkdir -p hosts/floors; cp mesh/cells/main/floors/revoke* hosts/floors
+        tallyguard config merge hosts; rm mesh/cells/main/floors/revoke*",
+    );
+    assert_eq!(operator.shell("find mesh -name 'revoke*'").trim(), "");
+}

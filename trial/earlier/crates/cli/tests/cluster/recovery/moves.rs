@@ -1,0 +1,101 @@
+//! A move cannot be called back, so none begins unless its new cell serves.
+
+use super::abandoned::{OTHER, two_cells};
+use crate::support::Local;
+
+const MOVE: &str = "order move --volume v --to main --timeout 3";
+
+/// The volume is in the other cell, so that `main` is the one to close.
+fn with_a_volume_elsewhere() -> Local {
+    let mesh = two_cells();
+    mesh.sign_volume(&["--new", "--cell", OTHER]);
+    mesh.volume().put("key", "value");
+    mesh
+}
+
+#[test]
+fn nothing_moves_to_a_cell_that_is_closed_or_not_yet_activated() {
+    let mesh = with_a_volume_elsewhere();
+    mesh.cut_power();
+    mesh.plan().ok();
+    mesh.sign_and_apply();
+    mesh.cut_power();
+    mesh.operator(MOVE).fails(3, "nothing was moved");
+    mesh.plan().ok();
+    mesh.open_inactive();
+    mesh.operator(MOVE).fails(3, "nothing was moved");
+    assert_eq!(mesh.volume().get("key").as_deref(), Some("value"));
+}
+
+#[test]
+fn a_move_that_was_signed_for_a_replaced_identity_is_not_sent() {
+    let mesh = with_a_volume_elsewhere();
+    mesh.operator(&format!("{MOVE} --sequence 1 --out move.json")).ok();
+    mesh.cut_power();
+    mesh.plan().ok();
+    mesh.sign_and_apply();
+    mesh.operator("order submit move.json").fails(2, "sign the move again");
+    assert_eq!(mesh.status()["cells"][1]["view"]["next_order"], 1);
+}
+
+#[test]
+fn a_move_that_has_arrived_is_not_called_refused_while_its_new_cell_awaits_activation() {
+    let mesh = with_a_volume_elsewhere();
+    mesh.operator(&format!("{MOVE} --sequence 1 --out move.json")).ok();
+    mesh.operator("order submit move.json").ok();
+    mesh.cut_power();
+    mesh.plan().ok();
+    mesh.open_inactive();
+    for command in ["order submit move.json --timeout 3", "volume inspect v --timeout 3"] {
+        mesh.operator(command).fails(3, "until it is activated");
+    }
+    for node in mesh.nodes() {
+        assert_eq!(crate::node::metric(node.addresses.metrics, "healthy"), 0);
+    }
+}
+
+#[test]
+fn a_repeated_submit_says_what_became_of_an_order_to_a_replaced_identity() {
+    let mesh = super::three_nodes();
+    mesh.operator("order volume-limit 50 --sequence 1 --out sent").ok();
+    mesh.operator("order volume-limit 60 --sequence 2 --out unsent").ok();
+    mesh.operator("order submit sent").ok();
+    mesh.cut_power();
+    mesh.plan().ok();
+    mesh.sign_and_apply();
+    mesh.operator("order submit sent").ok();
+    mesh.operator("order submit unsent").fails(2, "never took effect");
+    assert_eq!(mesh.status()["cells"][0]["view"]["volume_limit"], 50);
+}
+
+#[test]
+fn a_revocation_that_a_recovery_carried_out_is_not_called_void() {
+    let mesh = super::three_nodes();
+    mesh.operator("order revoke-machine host --yes --sequence 1 --out revocation").ok();
+    mesh.cut_power();
+    mesh.operator("order submit revocation --timeout 0.1").fails(3, "only pending");
+    mesh.plan().ok();
+    mesh.sign_and_apply();
+    assert_eq!(mesh.status()["cells"][0]["view"]["revoked_machines"].as_array().unwrap().len(), 1);
+    mesh.operator("order submit revocation").ok();
+}
+
+#[test]
+fn a_higher_floor_does_not_make_a_refused_or_withdrawn_order_carried_out() {
+    let mesh = super::three_nodes();
+    let release = "manifest program --name kv --security-version 5 --volume v --out next";
+    mesh.operator(&format!("{release} --image {}", crate::support::BINARY)).ok();
+    mesh.operator("order program-floor kv 3 --yes").ok();
+    mesh.operator("order program-floor kv 2 --yes --sequence 2 --out refused").ok();
+    mesh.operator("order submit refused --yes").fails(1, "floor");
+    mesh.operator("order program-floor kv 4 --yes --sequence 3 --out withdrawn").ok();
+    mesh.operator("order withdraw").ok();
+    mesh.operator("order program-floor kv 5 --yes").ok();
+    mesh.operator("order program-floor kv 5 --yes --sequence 5 --out unsent").ok();
+    mesh.cut_power();
+    mesh.plan().ok();
+    mesh.sign_and_apply();
+    mesh.operator("order submit refused").fails(1, "floor");
+    mesh.operator("order submit withdrawn").fails(2, "was withdrawn");
+    assert_eq!(mesh.operator("order submit unsent").ok().stdout.trim(), "there was nothing to do");
+}

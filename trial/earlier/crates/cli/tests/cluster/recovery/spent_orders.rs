@@ -1,0 +1,177 @@
+//! What is pending after an order that never took effect, and what a recovery makes of that.
+
+use super::three_nodes;
+use crate::middleman::Middleman;
+use crate::support::{Local, TIMEOUT, eventually};
+use tallyguard_control::admin_client::ask;
+use tallyguard_ops::records::floor_records::highest_in_any_cell;
+use tallyguard_ops::records::unanswered;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::order::{Action, LISTED_ORDERS, Order};
+
+impl Local {
+    fn sign_a_revocation(&self, sequence: u64) {
+        let order = "order revoke-machine host --yes";
+        self.operator(&format!("{order} --sequence {sequence} --out {sequence}.order")).ok();
+    }
+
+    /// As another workstation would, so this directory gets no receipt.
+    fn use_numbers_elsewhere(&self, last: u64) {
+        let (cell, addresses) =
+            (self.cell().charter().unwrap().id(), self.cell().client_addresses());
+        for sequence in 1..=last {
+            let skip = self.local.signer().sign(Order { cell, sequence, action: Action::Skip });
+            let request = AdminRequest::Order(Box::new(skip));
+            eventually("the cell takes the order", || {
+                let replies = addresses.iter().map(|it| ask(it, &request, TIMEOUT));
+                replies.flatten().find(|reply| matches!(reply, AdminReply::Receipt(_)))
+            });
+        }
+    }
+
+    fn revocations_on_file(&self) -> usize {
+        highest_in_any_cell(&self.dir).unwrap().revoked.len()
+    }
+}
+
+#[test]
+fn a_withdrawn_revocation_is_not_made_pending_in_an_outage_but_the_next_one_is() {
+    let mesh = three_nodes();
+    (1..=3).for_each(|sequence| mesh.sign_a_revocation(sequence));
+    (1..=2).for_each(|_| drop(mesh.operator("order withdraw").ok()));
+    mesh.cut_power();
+    for withdrawn in 1..=2 {
+        let submitted = mesh.operator(&format!("order submit {withdrawn}.order --timeout 0.1"));
+        assert_eq!(mesh.revocations_on_file(), 0);
+        submitted.fails(3, "NOT pending");
+    }
+    mesh.operator("order submit 3.order --timeout 0.1").fails(3, "only pending");
+    mesh.operator("order submit 1.order --timeout 0.1").fails(3, "only pending");
+    assert_eq!(mesh.revocations_on_file(), 1);
+}
+
+#[test]
+fn nor_is_one_that_the_cell_refuses() {
+    let mesh = three_nodes();
+    [1, 3].into_iter().for_each(|sequence| mesh.sign_a_revocation(sequence));
+    mesh.use_numbers_elsewhere(1);
+    mesh.operator("order submit 1.order").fails(1, "out of sequence");
+    mesh.operator("order submit 3.order").fails(1, "out of sequence");
+    assert_eq!(mesh.revocations_on_file(), 0);
+    mesh.cut_power();
+    mesh.operator("order submit 3.order --timeout 0.1").fails(3, "only pending");
+    assert_eq!(mesh.revocations_on_file(), 1);
+}
+
+#[test]
+fn nor_one_whose_number_a_serving_cell_has_forgotten() {
+    let mesh = three_nodes();
+    mesh.sign_a_revocation(1);
+    mesh.use_numbers_elsewhere(LISTED_ORDERS as u64 + 1);
+    let submitted = mesh.operator("order submit 1.order");
+    assert_eq!(mesh.revocations_on_file(), 0);
+    submitted.fails(1, "out of sequence");
+}
+
+/// Order 1 is withdrawn from elsewhere, and the cell loses its power.
+fn withdrawn_unseen() -> Local {
+    let mesh = three_nodes();
+    mesh.sign_a_revocation(1);
+    mesh.use_numbers_elsewhere(1);
+    mesh.cut_power();
+    mesh
+}
+
+impl Local {
+    fn submit_in_an_outage(&self, sequence: u64) {
+        let submit = format!("order submit {sequence}.order --timeout 0.1");
+        self.operator(&submit).fails(3, "only pending");
+    }
+
+    fn revocations_in_force(&self) -> usize {
+        self.status()["cells"][0]["view"]["revoked_machines"].as_array().unwrap().len()
+    }
+}
+
+/// The holders are warned of the pending revocation, which is carried out unless its file is deleted.
+fn assert_is_marked(closed: impl Fn() -> Local) {
+    const MARK: &str = "(NO LOG has this order)";
+    for is_kept in [false, true] {
+        let mesh = closed();
+        mesh.plan().ok();
+        assert!(mesh.sign_plan(1).ok().stderr.contains(MARK));
+        if !is_kept {
+            let files = std::fs::read_dir(mesh.cell().dir.join("floors")).unwrap();
+            files.for_each(|file| std::fs::remove_file(file.unwrap().path()).unwrap());
+            assert!(!mesh.operator("recover plan").ok().stdout.contains(MARK));
+        }
+        mesh.sign_and_apply();
+        assert_eq!(mesh.revocations_in_force(), usize::from(is_kept));
+    }
+}
+
+#[test]
+fn a_plan_marks_an_order_that_was_withdrawn_elsewhere_and_then_submitted() {
+    assert_is_marked(|| {
+        let mesh = withdrawn_unseen();
+        mesh.submit_in_an_outage(1);
+        mesh
+    });
+}
+
+/// The revocation gets no receipt, another directory uses its number, and the power fails.
+fn overtaken_unseen() -> Local {
+    let mesh = three_nodes();
+    let hosts = Middleman::intercepting(&mesh, |_, node, request| match request {
+        AdminRequest::Order(_) => None,
+        _ => ask(node, request, TIMEOUT).ok(),
+    });
+    eventually("the order is sent", || {
+        assert_ne!(mesh.operator("order revoke-machine host --yes --timeout 2").code, Some(0));
+        (!unanswered::of_cell(&mesh.cell()).unwrap().is_empty()).then_some(())
+    });
+    drop(hosts);
+    mesh.use_numbers_elsewhere(1);
+    mesh.cut_power();
+    mesh
+}
+
+#[test]
+fn so_it_does_one_that_was_given_here_and_got_no_receipt() {
+    assert_is_marked(overtaken_unseen);
+}
+
+#[test]
+fn a_revocation_that_is_given_again_in_the_outage_is_carried_out() {
+    for closed in [withdrawn_unseen, overtaken_unseen] {
+        let mesh = closed();
+        mesh.operator("order revoke-machine host --yes --timeout 0.1").fails(3, "only pending");
+        mesh.plan().ok();
+        mesh.sign_and_apply();
+        assert_eq!(mesh.revocations_in_force(), 1);
+    }
+}
+
+#[test]
+fn a_plan_marks_no_revocation_that_a_log_has() {
+    let mesh = three_nodes();
+    mesh.operator("order revoke-machine host --yes").ok();
+    mesh.cut_power();
+    mesh.plan().ok();
+    let shown = mesh.sign_plan(1).ok().stderr;
+    assert!(shown.contains("  the revoked machine") && !shown.contains("NO LOG"), "{shown}");
+}
+
+/// The holders have signed and confirmed a plan that does not have it.
+#[test]
+fn one_that_is_submitted_after_the_confirmation_is_named_as_it_is_carried_out() {
+    let mesh = withdrawn_unseen();
+    mesh.plan().ok();
+    [1, 3].into_iter().for_each(|root| drop(mesh.sign_plan(root).ok()));
+    assert_eq!(mesh.apply().code, Some(6));
+    [1, 3].into_iter().for_each(|root| drop(mesh.confirm(root).ok()));
+    mesh.submit_in_an_outage(1);
+    let said = mesh.apply().ok();
+    assert_eq!(mesh.revocations_in_force(), 1);
+    assert!(said.stderr.contains("now also shuts out the revoked machine"), "{}", said.stderr);
+}

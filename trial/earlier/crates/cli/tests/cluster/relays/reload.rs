@@ -1,0 +1,79 @@
+//! A real gateway whose config changes while programs write through it.
+
+use super::{point_programs_at, start_relay};
+use crate::support::{BINARY, Load, Local, Signal, eventually, run, signal, tallyguard};
+use std::fs;
+use std::io::Write;
+use std::net::{SocketAddr, TcpStream};
+use std::process::Command;
+use tallyguard_dev::{CellPlan, Reserved};
+use tallyguard_ops::cell::Cell;
+use tallyguard_ops::files::config::Config;
+
+fn metrics(address: SocketAddr) -> String {
+    let mut socket = TcpStream::connect(address).unwrap();
+    socket.write_all(b"GET /metrics HTTP/1.1\r\n\r\n").unwrap();
+    std::io::read_to_string(socket).unwrap()
+}
+
+#[test]
+fn a_cell_is_added_and_taken_away_with_no_restart_and_a_broken_config_changes_nothing() {
+    let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 0); 2]);
+    let both = mesh.local.dir().config.clone();
+    let [first, second] = [0, 1].map(|cell| both.cells[cell].name.to_string());
+    for cell in [&first, &second] {
+        mesh.kv(cell, &mesh.scratch(cell)).booted().put("key", "value");
+        let found = run(&mut mesh.command(&["volume", "inspect", cell, "--json"])).ok().json();
+        if found["cell"] != **cell {
+            run(&mut mesh.command(&["order", "move", "--volume", cell, "--to", cell])).ok();
+        }
+    }
+
+    let copy = mesh.scratch("gateway");
+    let dir = mesh.local.dir();
+    for file in dir.cells().iter().map(Cell::rules_path).chain([dir.path.join("authority.json")]) {
+        let to = copy.join(file.strip_prefix(&dir.path).unwrap());
+        fs::create_dir_all(to.parent().unwrap()).unwrap();
+        fs::copy(file, to).unwrap();
+    }
+    let write = |text: &str| fs::write(copy.join("tallyguard.toml"), text).unwrap();
+    let list = |count: usize| {
+        let config = Config { cells: both.cells[..count].to_vec(), ..Config::default() };
+        write(&toml::to_string(&config).unwrap());
+    };
+    list(1);
+    let (ports, log) = (Reserved::new(0).unwrap(), mesh.scratch("gateway.log"));
+    let mut command = Command::new("sh");
+    command.args(["-c", r#"exec "$@" 2> "$0""#]).arg(&log).arg(BINARY);
+    command.args(["gateway", "--listen", "127.0.0.1:0", "--metrics", &ports.agent.to_string()]);
+    let (_gateway, gateway) = start_relay(command.arg("--mesh").arg(&copy));
+    let (_agent, agent) =
+        start_relay(tallyguard().args(["agent", "--listen", "127.0.0.1:0", "--gateway", &gateway]));
+    point_programs_at(&mesh, &agent);
+    signal(mesh.local.agent_pid(), Signal::KILL);
+    let shows = |series: &str| metrics(ports.agent).contains(&format!("tallyguard_relay_{series}"));
+
+    let load = Load::start([mesh.run_command("kv", &first, &mesh.scratch(&first))]);
+    load.progress(20);
+    assert!(!shows(&format!("has_leader{{cell=\"{second}\"}}")));
+    list(2);
+    let mut kv = mesh.kv(&second, &mesh.scratch(&second)).booted();
+    assert_eq!(kv.get("key").as_deref(), Some("value"));
+    let answered = format!("cell_answered_total{{cell=\"{second}\"}}");
+    eventually("the new cell's answers are counted by its name", || {
+        (shows(&answered) && !shows(&format!("{answered} 0\n"))).then_some(())
+    });
+
+    for (text, complaint) in [("[[cell", "TOML parse error"), ("", "nowhere to send")] {
+        write(text);
+        eventually(complaint, || {
+            fs::read_to_string(&log).unwrap().contains(complaint).then_some(())
+        });
+        kv.put("key", complaint);
+    }
+
+    list(1);
+    eventually("the cell is forgotten", || (!shows(&answered)).then_some(()));
+    load.progress(20);
+    load.stop_unharmed();
+}

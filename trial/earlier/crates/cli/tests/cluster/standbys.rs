@@ -1,0 +1,105 @@
+//! `run --standby`, `volume promote`, and stops.
+
+use crate::support::{
+    Dev, Load, Mesh, Process, Program, Signal, copy_files, eventually, freeze, is_alive, run,
+    signal,
+};
+use std::process::Command;
+
+fn command(mesh: &Mesh, disk: &str) -> Command {
+    let mut command = mesh.run_command("kv", "hot", &mesh.scratch(disk));
+    command.args(["--standby", "--timeout=60"]);
+    command
+}
+
+fn standby(mesh: &Mesh, disk: &str) -> Process {
+    let mut standby = Process::spawn(&mut command(mesh, disk));
+    standby.await_error_line("standby: ready");
+    standby
+}
+
+fn promote(mesh: &Mesh, disk: &str, flags: &[&str]) -> Command {
+    let mut command = mesh.command(&["volume", "promote", "hot"]);
+    command.arg("--disk").arg(mesh.scratch(disk)).args(flags);
+    command
+}
+
+#[test]
+fn a_standby_takes_over_from_a_killed_primary_with_every_acked_write() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    let promotions = || {
+        let files = mesh.scratch("disk").read_dir().unwrap().flatten();
+        files.filter(|file| file.path().extension() == Some("promotion".as_ref())).count()
+    };
+    for _ in 0..3 {
+        // From the second round on, this one finds that the last owner has ended.
+        let primary = Load::start([command(&mesh, "disk")]);
+        let standby = standby(&mesh, "disk");
+        assert_eq!(promotions(), 2, "it may die at any moment after its claim");
+        primary.progress(100);
+        let written = primary.kill().remove(0);
+        assert_ne!(written.failure.clone().unwrap_or_default()["error"], "fenced");
+        written.survives_in(Program::of(standby)).put("key", "value");
+        assert_eq!(promotions(), 1);
+    }
+}
+
+#[test]
+fn a_promotion_fences_a_busy_primary_and_never_its_successor() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    let primary = Load::start([mesh.run_command("kv", "hot", &mesh.scratch("disk"))]);
+    let first = standby(&mesh, "disk");
+    let report = run(&mut promote(&mesh, "disk", &["--json", "--timeout=60"])).ok().json();
+    primary.progress(1000);
+    let written = primary.stop().remove(0);
+    assert_eq!(written.failure.as_ref().unwrap()["error"], "fenced");
+    let mut successor = written.survives_in(Program::of(first));
+    assert_eq!(successor.boot["counter"], report["epoch"]);
+
+    let restarted = standby(&mesh, "disk");
+    let again = format!("--epoch={}", report["from_epoch"]);
+    assert_eq!(run(&mut promote(&mesh, "disk", &["--json", &again])).ok().json(), report);
+    successor.put("key", "value");
+    freeze(successor.pid());
+    run(&mut promote(&mesh, "disk", &["--timeout=60"])).ok();
+    assert_eq!(Program::of(restarted).booted().get("key").unwrap(), "value");
+}
+
+#[test]
+fn a_standby_on_a_copy_is_not_promoted_by_the_copied_file_and_is_refused_once_it_lags() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    let mut primary = Program::start(&mut command(&mesh, "disk")).booted();
+    primary.put("key", "old");
+    copy_files(&mesh.scratch("disk"), &mesh.scratch("copy"));
+    let on_copy = standby(&mesh, "copy");
+    primary.put("key", "new");
+    Program::of(on_copy).refused("stale", 5);
+    primary.put("key", "newer");
+}
+
+#[test]
+fn a_promotion_that_cannot_apply_says_why_and_one_with_no_standby_waits_for_the_next() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    run(&mut promote(&mesh, "disk", &[])).fails(2, "cannot read the directory");
+    std::fs::create_dir(mesh.scratch("disk")).unwrap();
+    run(&mut promote(&mesh, "disk", &[])).fails(2, "no live volume");
+    mesh.kv("hot", &mesh.scratch("disk")).booted().put("key", "value");
+    run(&mut promote(&mesh, "disk", &["--epoch=99999999"])).fails(2, "no owner has had");
+    // So short a timeout can also pass before the mesh has answered.
+    eventually("it leaves the promotion", || {
+        let outcome = run(&mut promote(&mesh, "disk", &["--timeout=1"])).fails(3, "");
+        outcome.stderr.contains("no standby has taken over").then_some(())
+    });
+    assert_eq!(Program::start(&mut command(&mesh, "disk")).booted().get("key").unwrap(), "value");
+}
+
+#[test]
+fn a_program_that_does_not_heed_a_stop_is_killed_after_its_time() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    let mut heedless = Program::start(command(&mesh, "disk").arg("--stop-timeout=0.2")).booted();
+    freeze(heedless.pid());
+    signal(heedless.process.pid(), Signal::TERM);
+    heedless.process.await_error_line("did not stop within 200ms");
+    assert_eq!(heedless.finish(), Some(1));
+    assert!(!is_alive(heedless.pid()));
+}

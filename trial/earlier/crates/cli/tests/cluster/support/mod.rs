@@ -1,0 +1,49 @@
+//! Starting meshes and programs, and watching them. Each dies when its handle is dropped.
+
+mod load;
+mod mesh;
+mod process;
+mod program;
+pub mod rehearsal;
+mod secrets;
+mod slots;
+mod small_disk;
+
+pub use load::{Load, Written};
+pub use mesh::{Dev, Local, Mesh, delay_syncs};
+pub use process::{Outcome, Process, descendants, freeze, is_alive, run, signal, tallyguard};
+pub use program::Program;
+pub use rustix::process::Signal;
+pub use slots::Slot;
+pub use small_disk::SmallDisk;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_tallyguard");
+pub const NODE_IMAGE: &str = env!("CARGO_BIN_EXE_tallyguard-node");
+/// Only a hang should reach this, so it is no claim about speed.
+pub const TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Adds the files of `from` to `to`, which is made if it is missing, and returns `to`.
+pub fn copy_files(from: &Path, to: &Path) -> PathBuf {
+    fs::create_dir_all(to).unwrap();
+    for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), to.join(file.file_name())).unwrap();
+    }
+    to.to_owned()
+}
+
+/// Polls until `check` gives something.
+#[track_caller]
+pub fn eventually<T>(what: &str, mut check: impl FnMut() -> Option<T>) -> T {
+    let started = Instant::now();
+    loop {
+        if let Some(found) = check() {
+            return found;
+        }
+        assert!(started.elapsed() < TIMEOUT, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}

@@ -1,0 +1,55 @@
+//! A real file system that is small enough to fill, mounted where only this test sees it.
+
+use super::Process;
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use tallyguard_platform::tied_command;
+
+pub struct SmallDisk {
+    /// Holds the mount namespace, which needs no privilege where user namespaces are allowed.
+    _holder: Process,
+    pub path: PathBuf,
+}
+
+impl SmallDisk {
+    /// None, with a warning that the test harness does not hide, where no mount can be made.
+    pub fn mount(at: &Path, mebibytes: u32) -> Option<Self> {
+        let script = format!("mount -t tmpfs -o size={mebibytes}m none \"$0\"");
+        Self::hold(at, "-Urm", &script, "of a full disk: `unshare -Urm` cannot mount a tmpfs here")
+    }
+
+    /// An XFS on which direct I/O needs 16 KiB. Its loop device goes with the mount.
+    pub fn with_large_sectors(at: &Path) -> Option<Self> {
+        let script = r#"truncate -s 512M "$0.image"
+            device=$(losetup --find --show --sector-size 16384 "$0.image")
+            mkfs.xfs -q -b size=16384 -s size=16384 "$device" && mount "$device" "$0" && made=true
+            losetup --detach "$device"
+            "${made:-false}""#;
+        Self::hold(at, "-m", script, "of large sectors: it needs root, mkfs.xfs and Linux 6.15")
+    }
+
+    fn hold(at: &Path, namespaces: &str, mount: &str, skipped: &str) -> Option<Self> {
+        fs::create_dir(at).unwrap();
+        let (script, mut unshare) =
+            (format!("{mount} && echo ready && cat"), tied_command("unshare"));
+        let mut holder = Process::spawn(unshare.args([namespaces, "sh", "-c", &script]).arg(at));
+        if holder.read_line().is_none() {
+            std::io::stderr().write_all(format!("SKIPPED a test {skipped}\n").as_bytes()).unwrap();
+            return None;
+        }
+        let path = format!("/proc/{}/root{}", holder.pid(), at.display()).into();
+        Some(Self { _holder: holder, path })
+    }
+
+    /// Takes all the room that is free now.
+    pub fn fill(&self) {
+        let filler = File::options().create(true).append(true).open(self.path.join("filler"));
+        let mut filler = filler.unwrap();
+        while filler.write_all(&[0; 64 << 10]).is_ok() {}
+    }
+
+    pub fn make_room(&self) {
+        fs::remove_file(self.path.join("filler")).unwrap();
+    }
+}

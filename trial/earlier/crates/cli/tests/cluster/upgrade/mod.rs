@@ -1,0 +1,12 @@
+//! What earlier releases stored, and the meshes and programs that still run release 0.4.
+
+mod left_disks;
+mod new_logs;
+mod rolling;
+pub mod running;
+mod stored;
+mod stored_by_0_1;
+mod stored_logs;
+mod stored_since_0_2;
+mod too_old;
+mod two_cells;

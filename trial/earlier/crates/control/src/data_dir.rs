@@ -1,0 +1,48 @@
+//! What both a node and its host do to a data directory.
+
+use rustix::fs::{Access, AtFlags, Mode, accessat, fstat, fstatvfs};
+use rustix::io::Errno;
+use rustix::process::geteuid;
+use std::io::{self, ErrorKind, Write};
+use tallyguard_enclave::Dir;
+
+pub const SEGMENT_SIZE: u64 = 8 << 20;
+/// A log has a segment and its successor before its first vote.
+const FIRST_SEGMENTS: u64 = 2;
+/// Those, a launch's two markers and its checkpoint.
+const FIRST_FILES: u64 = FIRST_SEGMENTS + 3;
+
+/// Fails unless a node could start a log in `dir`. It writes nothing.
+pub fn check_writable(dir: &Dir) -> io::Result<()> {
+    let explain = |why: io::Error| {
+        let message = format!("cannot write to the data directory {:?}: {why}", dir.path());
+        io::Error::new(why.kind(), message)
+    };
+    accessat(dir, ".", Access::WRITE_OK | Access::EXEC_OK, AtFlags::EACCESS)
+        .map_err(|why| explain(why.into()))?;
+    // Root may write anywhere, but the enclaves that it launches have only the owner's rights.
+    if geteuid().is_root() && !Mode::from_raw_mode(fstat(dir)?.st_mode).contains(Mode::WUSR) {
+        return Err(explain(Errno::ACCESS.into()));
+    }
+    let disk = fstatvfs(dir)?;
+    // A file system that sets no limit reports a total of zero.
+    let lacks_bytes = disk.f_blocks > 0 && free(dir)? <= FIRST_SEGMENTS * SEGMENT_SIZE;
+    if lacks_bytes || (disk.f_files > 0 && disk.f_favail < FIRST_FILES) {
+        return Err(explain(io::Error::new(ErrorKind::StorageFull, "its disk is full")));
+    }
+    Ok(())
+}
+
+/// The bytes that are left on the disk that holds `dir`.
+pub fn free(dir: &Dir) -> io::Result<u64> {
+    let disk = fstatvfs(dir)?;
+    Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
+}
+
+/// Makes a member's end file durable. It allocates only if it fails.
+pub fn store_end(dir: &Dir, name: &str, sealed: &[u8]) -> io::Result<()> {
+    let (names, mut file) = (dir.prepare_sync()?, dir.create(name)?);
+    file.write_all(sealed)?;
+    file.sync_data()?;
+    names.sync()
+}

@@ -1,0 +1,10 @@
+//! What a node shares with the host that launches it and the tools that operate it.
+//!
+//! Operators' tools depend on this crate, and not on the node. The node uses it too, so it is
+//! trusted code.
+#![forbid(unsafe_code)]
+
+pub mod admin_client;
+pub mod data_dir;
+pub mod keeper;
+pub mod settings;

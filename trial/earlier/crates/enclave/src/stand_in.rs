@@ -1,0 +1,69 @@
+//! The stand-in for enclave hardware, seen from inside.
+//!
+//! The platform process starts an enclave with a private socket as its standard input. The enclave
+//! shields itself and says [`Shielded`]. Only then does the platform send the [`Handover`], with
+//! the directory and the real standard input attached.
+
+use crate::{Dir, Enclave, NotAttested, Platform, channel, is_launched_process};
+use rustix::process::{
+    DumpableBehavior, Resource, Rlimit, Signal, getpid, kill_process, set_dumpable_behavior,
+    set_parent_process_death_signal, setrlimit,
+};
+use serde::{Deserialize, Serialize};
+use std::io;
+use std::sync::{Mutex, PoisonError};
+use tallyguard_protocol::token::Credentials;
+
+/// An enclave that is an ordinary process, kept from the host by the operating system.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct StandIn;
+
+/// An enclave's word that it is ready to hold secrets.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Shielded;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Handover {
+    pub credentials: Credentials,
+    pub settings: Vec<u8>,
+}
+
+impl Platform for StandIn {
+    fn enter(self) -> Result<Enclave, NotAttested> {
+        if !is_launched_process() {
+            return Err(NotAttested::EnteredBefore);
+        }
+        // After the handover, standard input is the host's again, and must be left alone.
+        static HAS_ENTERED: Mutex<bool> = Mutex::new(false);
+        let mut has_entered = HAS_ENTERED.lock().unwrap_or_else(PoisonError::into_inner);
+        if *has_entered {
+            return Err(NotAttested::EnteredBefore);
+        }
+        let entered = receive_handover();
+        *has_entered = entered.is_ok();
+        if entered.as_ref().is_err_and(channel::is_hang_up) {
+            // The platform or the host has died, which would have killed this process a moment
+            // later. An error here would raise an alarm over an honest crash.
+            kill_process(getpid(), Signal::KILL).map_err(io::Error::from)?;
+        }
+        Ok(entered?)
+    }
+}
+
+fn receive_handover() -> io::Result<Enclave> {
+    shield_memory()?;
+    // A platform of 0.1 or 0.2 has no other way to take us with it. If it has died already, the
+    // exchange below fails.
+    set_parent_process_death_signal(Some(Signal::KILL))?;
+    let platform = rustix::stdio::stdin();
+    channel::send(platform, &Shielded, &[])?;
+    let (Handover { credentials, settings }, [dir, stdin]) = channel::receive(platform)?;
+    rustix::stdio::dup2_stdin(stdin)?;
+    Ok(Enclave { credentials, settings, dir: Dir::from_fd(dir)? })
+}
+
+/// Closes this process's memory to debuggers, `/proc` and core dumps. Root can still read it.
+pub fn shield_memory() -> io::Result<()> {
+    set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
+    Ok(setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?)
+}

@@ -1,0 +1,208 @@
+//! One connection: who is calling, and the limits on what they send.
+
+use crate::drain::ServerDrain;
+use crate::refusal::{json_response, on_the_wire, refusal, status_of};
+use bytes::Bytes;
+use http::{Method, Request, Response, StatusCode};
+use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
+use hyper::body::{Body, Incoming};
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+use tallyguard_channel::{KeyPin, ProgramChannel, QUOTE_PATH};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
+use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, server::TlsStream};
+
+/// With the strangers', this leaves the volume enough of the usual 1,024 descriptors.
+const MAX_CONNECTIONS: usize = 512;
+const MAX_HEAD: usize = 16 << 10;
+const MAX_BODY: usize = 1 << 20;
+/// For a handshake, for a request's head, for its body, and for a stop. An idle connection lasts as long.
+pub const PATIENCE: Duration = Duration::from_secs(10);
+const TLS_HANDSHAKE: u8 = 22;
+
+pub struct Frontend<H> {
+    acceptor: TlsAcceptor,
+    channel: ProgramChannel,
+    callers: Vec<KeyPin>,
+    room: Semaphore,
+    handler: H,
+    pub drain: ServerDrain,
+}
+
+#[derive(Clone, Copy)]
+enum Visitor {
+    Caller(KeyPin),
+    OneTooMany,
+    Stranger(Option<KeyPin>),
+}
+
+impl<H, F> Frontend<H>
+where
+    H: Fn(Request<Bytes>) -> F + Send + Sync + 'static,
+    F: Future<Output = Response<Bytes>> + Send + 'static,
+{
+    pub fn new(channel: ProgramChannel, callers: Vec<KeyPin>, handler: H) -> Self {
+        let acceptor = Arc::new(channel.identity().server_config()).into();
+        Self {
+            acceptor,
+            channel,
+            callers,
+            room: Semaphore::new(MAX_CONNECTIONS),
+            handler,
+            drain: ServerDrain::default(),
+        }
+    }
+
+    /// An error ends only this connection, and there is nobody to tell.
+    pub async fn converse(
+        self: Arc<Self>,
+        socket: TcpStream,
+        pushed_out: oneshot::Receiver<()>,
+    ) -> io::Result<()> {
+        let known = tokio::select! {
+            _ = pushed_out => None,
+            known = self.find_caller(socket) => known?,
+        };
+        let Some((stream, pin, _place)) = known else { return Ok(()) };
+        self.speak_http(stream, Visitor::Caller(pin)).await
+    }
+
+    /// Serves anybody else itself, for one request.
+    async fn find_caller<'a>(
+        self: &'a Arc<Self>,
+        socket: TcpStream,
+    ) -> io::Result<Option<(TlsStream<TcpStream>, KeyPin, SemaphorePermit<'a>)>> {
+        socket.set_nodelay(true)?;
+        let mut first = [0];
+        timeout(PATIENCE, socket.peek(&mut first)).await??;
+        if first != [TLS_HANDSHAKE] {
+            let plain = refusal(StatusCode::BAD_REQUEST, "bad_request", "use https, with TLS 1.3");
+            return close(socket, &on_the_wire(&plain)).await.and(Ok(None));
+        }
+        let stream = timeout(PATIENCE, self.acceptor.accept(socket)).await??;
+        let shown = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let visitor = match shown.and_then(KeyPin::of) {
+            Some(pin) if self.callers.contains(&pin) => match self.room.try_acquire() {
+                Ok(place) => return Ok(Some((stream, pin, place))),
+                Err(_) => Visitor::OneTooMany,
+            },
+            other => Visitor::Stranger(other),
+        };
+        self.speak_http(stream, visitor).await.and(Ok(None))
+    }
+
+    async fn speak_http(
+        self: &Arc<Self>,
+        stream: TlsStream<TcpStream>,
+        visitor: Visitor,
+    ) -> io::Result<()> {
+        let frontend = self.clone();
+        let service = hyper::service::service_fn(move |request| {
+            let answer = frontend.clone().answer(request, visitor);
+            Box::pin(async { Ok::<_, Infallible>(answer.await.map(Full::new)) })
+        });
+        let mut connection = http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(PATIENCE)
+            .max_buf_size(MAX_HEAD)
+            .keep_alive(matches!(visitor, Visitor::Caller(_)))
+            .half_close(true)
+            // It would be the host's word.
+            .auto_date_header(false)
+            .serve_connection(TokioIo::new(stream), service);
+        // No stranger may delay a stop.
+        let mut hold = matches!(visitor, Visitor::Caller(_)).then(|| self.drain.hold());
+        let stop = async {
+            hold.as_mut()?.stop_has_begun().await;
+            Some(())
+        };
+        let ended = tokio::select! {
+            biased;
+            ended = poll_fn(|context| connection.poll_without_shutdown(context)) => ended,
+            Some(()) = stop => {
+                std::pin::Pin::new(&mut connection).graceful_shutdown();
+                poll_fn(|context| connection.poll_without_shutdown(context)).await
+            }
+        };
+        drop(hold);
+        let rest = connection.into_parts();
+        let is_slow = ended.is_err_and(|why| why.is_timeout()) && !rest.read_buf.is_empty();
+        let last_words = if is_slow { on_the_wire(&too_slow()) } else { Vec::new() };
+        close(rest.io.into_inner(), &last_words).await
+    }
+
+    async fn answer(
+        self: Arc<Self>,
+        request: Request<Incoming>,
+        visitor: Visitor,
+    ) -> Response<Bytes> {
+        let (mut head, body) = request.into_parts();
+        if head.method == Method::GET && head.uri.path().starts_with(QUOTE_PATH) {
+            return match self.channel.quote(head.uri.path()).await {
+                Ok(quote) => json_response(StatusCode::OK, quote),
+                Err(error) => refusal(status_of(&error), error.code().as_str(), &error),
+            };
+        }
+        let forbidden = |why: &str| refusal(StatusCode::FORBIDDEN, "forbidden", why);
+        match visitor {
+            Visitor::Caller(pin) => head.extensions.insert(pin),
+            Visitor::Stranger(None) => return forbidden("the caller showed no certificate"),
+            Visitor::Stranger(Some(pin)) => {
+                return forbidden(&format!("the manifest does not name the caller {pin}"));
+            }
+            Visitor::OneTooMany => {
+                let why = format!("callers have {MAX_CONNECTIONS} connections open already");
+                return refusal(StatusCode::SERVICE_UNAVAILABLE, "unavailable", why);
+            }
+        };
+        match read_whole(body).await {
+            // hyper drops this future if the connection fails, so the handler gets a task of its own.
+            Ok(body) => tokio::spawn((self.handler)(Request::from_parts(head, body)))
+                .await
+                .unwrap_or_else(|panic| std::panic::resume_unwind(Box::new(panic))),
+            Err(refusal) => *refusal,
+        }
+    }
+}
+
+async fn read_whole(body: Incoming) -> Result<Bytes, Box<Response<Bytes>>> {
+    let too_large = || {
+        let why = format!("the request's body is over the limit of {MAX_BODY} bytes");
+        refusal(StatusCode::PAYLOAD_TOO_LARGE, "too_large", why)
+    };
+    if body.size_hint().lower() > MAX_BODY as u64 {
+        return Err(too_large().into());
+    }
+    Err(Box::new(match timeout(PATIENCE, Limited::new(body, MAX_BODY).collect()).await {
+        Ok(Ok(whole)) => return Ok(whole.to_bytes()),
+        Ok(Err(why)) if why.is::<LengthLimitError>() => too_large(),
+        Ok(Err(why)) => refusal(StatusCode::BAD_REQUEST, "bad_request", why),
+        Err(_) => too_slow(),
+    }))
+}
+
+fn too_slow() -> Response<Bytes> {
+    let why = format!("the request did not arrive within {} s", PATIENCE.as_secs());
+    refusal(StatusCode::REQUEST_TIMEOUT, "bad_request", why)
+}
+
+/// Closing on unread bytes would reset the connection, and could take a refusal with it.
+async fn close(
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    last_words: &[u8],
+) -> io::Result<()> {
+    let linger = async {
+        stream.write_all(last_words).await?;
+        stream.shutdown().await?;
+        tokio::io::copy(&mut stream, &mut tokio::io::sink()).await.map(drop)
+    };
+    timeout(PATIENCE, linger).await?
+}

@@ -1,0 +1,21 @@
+//! The I/O plumbing that programs, relays and nodes share. It is trusted code.
+#![forbid(unsafe_code)]
+
+mod busy_poll;
+mod clients;
+mod dial;
+mod rate_limit;
+mod socket;
+mod spare_cores;
+mod stream;
+#[cfg(test)]
+mod tests;
+mod threads;
+
+pub use busy_poll::{Awaited, BusyPoll};
+pub use clients::{Client, ClientTable, ConnectionId, MAX_UNSENT};
+pub use dial::refuse_self_connection;
+pub use rate_limit::RateLimit;
+pub use socket::Socket;
+pub use stream::{Envelopes, ReadBuffer, ReadError, Stream};
+pub use threads::{spawn, spawn_pool};

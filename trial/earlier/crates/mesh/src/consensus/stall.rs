@@ -1,0 +1,52 @@
+//! Riding out a long stall of the whole network, so that it ends with the leader that it began with.
+//!
+//! A member that hears no voter can neither win an election nor tell that one is needed. So it calls
+//! for none, and when the voters come back it gives the leader time to do the same. A leader that is
+//! cut off by itself gains nothing, since the others still hear each other. Only progress depends on
+//! this.
+
+/// Less than the second after which links close and leaders are given up.
+const BEGINS_AFTER_TICKS: usize = 80;
+/// A link that was closed is dialled again within 1.25 s of the stall's end.
+const REDIAL_TICKS: usize = 150;
+/// The link to the leader may yet close once more, if the stall ended just as its far end gave up.
+const STEADY_TICKS: usize = 10;
+
+/// What a member has heard by one tick.
+pub(crate) struct Hearing {
+    pub any_voter: bool,
+    /// The last leader may only be waiting for its links.
+    pub awaits_leader: bool,
+}
+
+#[derive(Default)]
+pub(super) struct NetworkStall {
+    is_on: bool,
+    quiet_ticks: usize,
+    /// The ticks since the quiet ended, and how many of the latest had no leader to wait for.
+    ticks_since: usize,
+    steady_ticks: usize,
+}
+
+impl NetworkStall {
+    pub fn is_on(&self) -> bool {
+        self.is_on
+    }
+
+    /// A leader that was given up before the stall gets no second chance by it.
+    pub fn tick(&mut self, hearing: Hearing, has_leader: bool) {
+        self.quiet_ticks = if hearing.any_voter { 0 } else { self.quiet_ticks + 1 };
+        if self.quiet_ticks >= BEGINS_AFTER_TICKS {
+            self.is_on |= has_leader;
+            (self.ticks_since, self.steady_ticks) = (0, 0);
+        } else if self.is_on {
+            self.ticks_since += 1;
+            self.steady_ticks = if hearing.awaits_leader { 0 } else { self.steady_ticks + 1 };
+            self.is_on = self.ticks_since < REDIAL_TICKS && self.steady_ticks < STEADY_TICKS;
+        }
+    }
+
+    pub fn end(&mut self) {
+        self.is_on = false;
+    }
+}

@@ -1,0 +1,329 @@
+//! A node's dealings with its keeper: the note that it keeps, roll calls, and resuming a member.
+
+use super::{Node, NodeStage};
+use crate::attested::AttestedPeer;
+use crate::cell::CellIdentity;
+use crate::log::ResumableLog;
+use crate::member::Member;
+use crate::message::Message;
+use crate::output::{ExitReason, Output};
+use crate::parking::{
+    Adoption, BATON_MEMORY, BatonMemory, KnownRules, MAX_HOP, Note, Resumer, ResumerStep, Speakers,
+    SpeaksFor, Standing, first_number,
+};
+use tallyguard_protocol::ids::{Hash, MemberId};
+use tallyguard_protocol::parking::{
+    Baton, FromKeeper, PARKING_LEVEL, Parked, Presence, RollAnswer, ToKeeper,
+};
+use tallyguard_protocol::status::ParkingStatus;
+
+#[derive(Default)]
+pub(super) struct Parking {
+    adoption: Adoption,
+    pub rules: KnownRules,
+    pub resumer: Resumer,
+    pub speakers: Speakers,
+    resumed: Option<(Parked, SpeaksFor)>,
+    /// Between the baton's coming and the member's first turn.
+    arrival: Option<Box<BatonArrival>>,
+    noted: Gist,
+    /// The last log that was read was not its baton's.
+    lacks_log: bool,
+}
+
+struct BatonArrival {
+    cell: CellIdentity,
+    memory: BatonMemory,
+    log: ResumableLog,
+    /// The baton is noted first, so that a panic in resuming parks it again.
+    is_announced: bool,
+}
+
+/// All that can differ between two notes of one launch.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Gist {
+    #[default]
+    End,
+    AwaitsBaton,
+    Park {
+        keeper: MemberId,
+        memory: BatonMemory,
+        rules_index: u64,
+    },
+}
+
+impl<T> Node<T> {
+    /// The member that this launch speaks for, or asks to be.
+    pub fn member(&self) -> MemberId {
+        self.me.member
+    }
+
+    pub fn resumed_from(&self) -> Option<Parked> {
+        self.parking.resumed.map(|(parked, _)| parked)
+    }
+
+    /// How often its member has resumed.
+    pub fn hop(&self) -> u32 {
+        self.parking.resumed.as_ref().map_or(0, |(parked, _)| parked.hop)
+    }
+
+    /// Takes the place of any earlier link to a keeper. One on another machine counts as none.
+    pub fn keeper_up(&mut self, keeper: AttestedPeer) {
+        self.keeper_down();
+        self.parking.adoption.linked = Some(*keeper).filter(|it| it.machine == self.me.machine);
+    }
+
+    pub fn keeper_down(&mut self) {
+        self.parking.adoption.linked = None;
+        self.parking.resumer.start_afresh();
+    }
+
+    pub fn hear_keeper(&mut self, message: FromKeeper) {
+        match message {
+            _ if self.parking.adoption.linked.is_none() || self.exited => {}
+            FromKeeper::NoBaton => self.parking.resumer.hear_tally(None),
+            FromKeeper::Tally(tally) => self.parking.resumer.hear_tally(Some(tally)),
+            FromKeeper::Baton(baton) => _ = self.take_baton(*baton),
+            FromKeeper::Answers { asker, answers } => {
+                let answers = answers.into_iter().map(|it| Message::RollAnswer(Box::new(it)));
+                self.out.extend(answers.map(|answer| answer.to(asker)));
+            }
+            FromKeeper::Ended(_) | FromKeeper::Parked(_) => {}
+        }
+    }
+
+    /// The result of an [`Output::ReadLog`]. It must be none unless `parked.log` names the very
+    /// bytes that were replayed.
+    pub fn take_log(&mut self, parked: Parked, log: Option<ResumableLog>) {
+        let log = log.filter(|log| log.is_readable_at(self.failure_detector.level));
+        self.parking.lacks_log = log.is_none();
+        self.parking.resumer.take_log(parked, log, self.now);
+    }
+
+    /// The new note, if it has changed. It must be in force before any output of the last poll
+    /// is carried out.
+    pub fn take_note(&mut self) -> Option<Note> {
+        let gist = self.gist();
+        (std::mem::replace(&mut self.parking.noted, gist) != gist).then(|| match gist {
+            Gist::End => Note::End,
+            Gist::AwaitsBaton => Note::AwaitsBaton,
+            Gist::Park { keeper, memory, .. } => Note::Park { keeper, baton: self.baton(memory) },
+        })
+    }
+
+    pub fn parking_status(&self) -> ParkingStatus {
+        let has_keeper = matches!(self.gist(), Gist::Park { .. });
+        let status = ParkingStatus { has_keeper, hop: self.hop(), ..ParkingStatus::default() };
+        let Some(tally) = self.standing().and(self.parking.resumer.tally()) else { return status };
+        let held = tally.batons.iter().rfind(|(it, _)| tally.rules.votes(it.member));
+        ParkingStatus {
+            parked: held.map(|(it, _)| it.member),
+            lacks_log: self.parking.lacks_log,
+            can_resume: tally.rules.has_majority(|voter| tally.answers.contains_key(&voter)),
+            refusal: held.and_then(|(_, verdict)| verdict.err()),
+            ..status
+        }
+    }
+
+    fn gist(&self) -> Gist {
+        let Parking { adoption, rules, resumer, arrival, .. } = &self.parking;
+        let (memory, last_number) = match (&self.stage, arrival) {
+            _ if self.has_left_for_good => return Gist::End,
+            (NodeStage::Member(me), _) if !me.halted => (me.baton_memory(), me.last_number()),
+            (_, Some(arrival)) => (arrival.memory, 0),
+            _ if resumer.awaits_baton() => return Gist::AwaitsBaton,
+            _ => return Gist::End,
+        };
+        let next_hop = self.hop() + 1;
+        let may_hop = next_hop <= MAX_HOP
+            && last_number.max(self.via_follower.last_number) < first_number(next_hop);
+        match adoption.keeper(rules).filter(|_| may_hop) {
+            Some(keeper) => Gist::Park { keeper, memory, rules_index: rules.index },
+            None => Gist::End,
+        }
+    }
+
+    fn baton(&self, memory: BatonMemory) -> Box<Baton> {
+        let cell = match (&self.stage, &self.parking.arrival) {
+            (NodeStage::Member(me), _) => &me.cell,
+            (_, arrival) => &arrival.as_ref().expect("only a baton's holder parks").cell,
+        };
+        Box::new(Baton {
+            cell: cell.charter.id(),
+            certificate: cell.certificate().clone(),
+            member: self.me.member,
+            hop: self.hop() + 1,
+            security_version: self.me.security_version,
+            signer_serial: self.me.signer_serial,
+            secret: cell.secret.clone(),
+            rules: self.parking.rules.clone(),
+            memory: BATON_MEMORY.encode(&memory),
+        })
+    }
+
+    fn take_baton(&mut self, baton: Baton) -> Option<()> {
+        let NodeStage::Stranger(stranger) = &self.stage else { return None };
+        let (parked, log) = self.parking.resumer.log_for(&baton)?;
+        let cell = CellIdentity::new(&stranger.charter, baton.secret)?;
+        let memory = BATON_MEMORY.decode(&baton.memory).ok()?;
+        let claim = SpeaksFor::new(&cell.secret, &self.me, parked.member, parked.hop);
+        self.me.member = parked.member;
+        self.failure_detector.resume(parked.member, first_number(parked.hop));
+        self.via_follower.last_number = first_number(parked.hop);
+        self.cache = None;
+        let parking = &mut self.parking;
+        parking.adoption.adopt_linked();
+        parking.rules = KnownRules::new(baton.rules);
+        parking.resumer.start_afresh();
+        parking.resumed = Some((parked, claim));
+        parking.arrival =
+            Some(Box::new(BatonArrival { cell, memory, log: *log, is_announced: false }));
+        Some(())
+    }
+
+    /// Whether this launch has asked for a baton, and so must not become another member.
+    pub(super) fn is_resuming(&self) -> bool {
+        self.parking.arrival.is_some() || self.parking.resumer.expects_baton(self.now)
+    }
+
+    pub(super) fn has_a_new_baton(&self) -> bool {
+        self.parking.arrival.is_some()
+    }
+
+    /// None once the launch has no reason to call the roll.
+    fn standing(&self) -> Option<Standing> {
+        let (me, rules) = (self.me.member, &self.parking.rules);
+        let is_settled = rules.votes(me) && rules.voter_sets.len() == 1;
+        match &self.stage {
+            _ if self.exited || is_settled || self.has_a_new_baton() => None,
+            NodeStage::Stranger(_) if !self.took_part_in_founding => Some(Standing::Stranger),
+            NodeStage::Member(member) if !member.halted => Some(Standing::Member(me)),
+            _ => None,
+        }
+    }
+
+    /// Call in each poll, after the member's own turn.
+    pub(super) fn review_parking(&mut self) {
+        if let Some(arrival) = self.parking.arrival.take_if(|it| it.is_announced) {
+            let BatonArrival { cell, memory, log, .. } = *arrival;
+            let (me, hop) = (self.me.member, self.hop());
+            let mut member = Member::resume(me, cell, hop, memory, log, self.now, &mut self.out);
+            // Or it could wait for old voters, whose seats go by these rules and resume their new ones.
+            member.consensus.note_commit(self.parking.rules.index, self.parking.rules.term);
+            self.stage = NodeStage::Member(Box::new(member));
+            self.next_heartbeat = self.now;
+        } else if let Some(arrival) = &mut self.parking.arrival {
+            arrival.is_announced = true;
+            self.out.extend(self.resumed_from().map(Output::Resumed));
+        }
+        if let NodeStage::Member(me) = &mut self.stage {
+            self.parking.rules.follow(me.state());
+            let coordinator = &mut me.write_path.coordinator;
+            if self.parking.adoption.review(&self.parking.rules, coordinator.awaits_own_entry()) {
+                coordinator.submit_own_entry();
+            }
+        }
+        if let Some(standing) = self.parking.adoption.linked.and_then(|_| self.standing()) {
+            for step in self.parking.resumer.poll(standing, self.now) {
+                self.carry_out_step(step);
+            }
+        } else if self.parking.resumer.tally().is_some() {
+            // It would be stale by the next change of voters.
+            self.parking.resumer.start_afresh();
+        }
+    }
+
+    fn carry_out_step(&mut self, step: ResumerStep) {
+        let Some((charter, _)) = self.stage.cell() else { return };
+        match step {
+            ResumerStep::CallRoll(number) => {
+                let (cell, level) = (charter.id(), self.failure_detector.level);
+                self.tell_keeper(ToKeeper::CallRoll { cell, number, level });
+            }
+            ResumerStep::AskPeers(nonce) => {
+                let peers = self.failure_detector.linked().filter(|&it| self.knows_parking(it));
+                let calls = Vec::from_iter(peers.map(|peer| Message::CallRoll(nonce).to(peer)));
+                self.out.extend(calls);
+            }
+            ResumerStep::ReadLog(parked) => self.out.push(Output::ReadLog(parked)),
+            ResumerStep::Take(parked) => self.tell_keeper(ToKeeper::Take(parked)),
+            ResumerStep::MakeWay => self.exit(ExitReason::MakesWay),
+        }
+    }
+
+    fn tell_keeper(&mut self, message: ToKeeper) {
+        if self.parking.adoption.linked.is_some() {
+            self.out.push(Output::ToKeeper(message));
+        }
+    }
+
+    /// Has the keeper drop the batons whose logs are about to go.
+    pub(super) fn forget_batons(&mut self, except: Vec<MemberId>, of_predecessors_too: bool) {
+        let Some((charter, _)) = self.stage.cell() else { return };
+        let generations_below = if of_predecessors_too { charter.generation() } else { 0 };
+        self.tell_keeper(ToKeeper::Forget { cell: charter.id(), except, generations_below });
+    }
+
+    /// An earlier release closes the link over a message that it cannot decode.
+    fn knows_parking(&self, peer: MemberId) -> bool {
+        self.failure_detector.level_of(peer) >= PARKING_LEVEL
+    }
+
+    /// Answers for this member, and has the keeper answer for those that are parked here.
+    pub(super) fn answer_roll(&mut self, asker: MemberId, nonce: Hash) {
+        if !self.failure_detector.is_linked(asker) {
+            return;
+        }
+        let answer = self.roll_answer(nonce).map(Box::new);
+        self.out.extend(answer.map(|answer| Message::RollAnswer(answer).to(asker)));
+        if let Some((charter, _)) = self.stage.cell() {
+            self.tell_keeper(ToKeeper::Answer { cell: charter.id(), nonce, asker });
+        }
+    }
+
+    /// What this member says to any attested launch that brings `nonce`.
+    pub fn roll_answer(&self, nonce: Hash) -> Option<RollAnswer> {
+        let NodeStage::Member(me) = &self.stage else { return None };
+        let own = me.heartbeat(self.now);
+        let works = own.syncing && own.leader.is_some();
+        let presence = if works { Presence::Working } else { Presence::Waiting };
+        let (member, rules) = (self.me.member, &self.parking.rules);
+        (!me.halted).then(|| RollAnswer::new(&me.cell.secret, nonce, member, presence, rules))
+    }
+
+    pub(super) fn hear_roll_answer(&mut self, answer: Box<RollAnswer>) {
+        if self.standing().is_some() {
+            self.tell_keeper(ToKeeper::Count(answer));
+        }
+    }
+
+    pub(super) fn claim_for(&self, peer: MemberId) -> Option<Output<T>> {
+        let (_, claim) = self.parking.resumed.as_ref().filter(|_| self.knows_parking(peer))?;
+        Some(Message::SpeaksFor(*claim).to(peer))
+    }
+
+    pub(super) fn hear_claim(&mut self, launch: MemberId, claim: SpeaksFor) {
+        if let NodeStage::Member(me) = &mut self.stage
+            && claim.member != self.me.member
+            && let Some(peer) = self.failure_detector.peer(launch)
+            && self.parking.speakers.hear(&peer, claim, &me.cell.secret)
+        {
+            // What was sent to an earlier launch is lost, and a resumed one does not lead.
+            me.consensus.lost_link(claim.member);
+            self.failure_detector.rename(launch, claim.member);
+            self.heartbeat_soon();
+        }
+    }
+
+    /// Call last in each poll, with its outputs. Links know only launches.
+    pub(super) fn address_launches(&self, out: &mut Vec<Output<T>>, first: usize) {
+        let speakers = &self.parking.speakers;
+        if !speakers.is_empty() {
+            let has_no_launch = |output: &mut Output<T>| match output {
+                Output::Send { to, .. } => speakers.launch_of(*to).map(|it| *to = it).is_none(),
+                _ => false,
+            };
+            out.extract_if(first.., has_no_launch).for_each(drop);
+        }
+    }
+}

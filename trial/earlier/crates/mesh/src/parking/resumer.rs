@@ -1,0 +1,277 @@
+//! A launch's choice between joining anew and resuming a parked member. Only progress depends on it.
+//!
+//! A launch with no vote asks to be admitted, and meanwhile has its keeper call the roll, again and
+//! again. It resumes only if the members that work are no majority.
+
+use crate::log::ResumableLog;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use tallyguard_protocol::cell::MAX_SEATS;
+use tallyguard_protocol::ids::{Hash, MemberId, SeatId};
+use tallyguard_protocol::parking::{Baton, Parked, Presence, RollTally};
+
+/// How often the keeper and the peers are asked again.
+const ASK_PERIOD: Duration = Duration::from_millis(50);
+/// The same for a member whose keeper holds nothing.
+const IDLE_PERIOD: Duration = Duration::from_secs(1);
+/// How long silent voters get to show that a majority runs.
+const TIME_TO_ANSWER: Duration = Duration::from_secs(1);
+/// How long a majority that runs gets to elect a leader, and its disks to catch up.
+const TIME_TO_WORK: Duration = Duration::from_secs(3);
+/// After this, a log that was not the baton's is read again, and a baton that never came is given up.
+const RETRY: Duration = Duration::from_secs(1);
+
+/// What a launch that calls the roll is so far.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Standing {
+    Stranger,
+    /// A learner, or a voter during a change of voters.
+    Member(MemberId),
+}
+
+pub(crate) enum ResumerStep {
+    CallRoll(u64),
+    AskPeers(Hash),
+    ReadLog(Parked),
+    Take(Parked),
+    /// A launch is never two members, so the next one must resume.
+    MakeWay,
+}
+
+#[derive(Default)]
+pub(crate) struct Resumer {
+    roll_number: u64,
+    tally: Option<Box<RollTally>>,
+    has_no_baton: bool,
+    ask_at: Duration,
+    /// Since when a majority has answered, but none that works.
+    idle_since: Option<Duration>,
+    /// Since when a majority has answered this roll call, but none that runs.
+    short_since: Option<Duration>,
+    phase: ResumerPhase,
+    /// Each log that was not its baton's, and when to read it again.
+    unreadable: Vec<(Parked, Duration)>,
+}
+
+#[derive(Default)]
+enum ResumerPhase {
+    #[default]
+    Calling,
+    Reading(Parked),
+    /// The log comes first, so that a bad disk cannot waste the baton.
+    Taking {
+        parked: Parked,
+        log: Box<ResumableLog>,
+        until: Duration,
+    },
+}
+
+impl Resumer {
+    pub fn tally(&self) -> Option<&RollTally> {
+        self.tally.as_deref()
+    }
+
+    pub fn awaits_baton(&self) -> bool {
+        matches!(self.phase, ResumerPhase::Taking { .. })
+    }
+
+    /// A keeper that has gone silent must not keep the launch from joining.
+    pub fn expects_baton(&self, now: Duration) -> bool {
+        matches!(self.phase, ResumerPhase::Taking { until, .. } if now < until)
+    }
+
+    pub fn start_afresh(&mut self) {
+        *self = Self { roll_number: self.roll_number + 1, ..Self::default() };
+    }
+
+    fn ask_now(&mut self) {
+        self.ask_at = Duration::ZERO;
+    }
+
+    pub fn hear_tally(&mut self, tally: Option<Box<RollTally>>) {
+        if tally.as_ref().is_some_and(|it| it.number != self.roll_number) {
+            return;
+        }
+        if tally.as_ref().is_some_and(|new| self.tally().is_none_or(|it| it.nonce != new.nonce)) {
+            self.ask_now();
+        }
+        (self.has_no_baton, self.tally) = (tally.is_none(), tally);
+    }
+
+    pub fn take_log(&mut self, parked: Parked, log: Option<ResumableLog>, now: Duration) {
+        if !matches!(self.phase, ResumerPhase::Reading(it) if it == parked) {
+            return;
+        }
+        self.ask_now();
+        self.phase = match log {
+            Some(log) => ResumerPhase::Taking { parked, log: Box::new(log), until: now + RETRY },
+            None => {
+                self.unreadable.push((parked, now + RETRY));
+                ResumerPhase::Calling
+            }
+        };
+    }
+
+    /// The log that `baton` names, if this launch has asked for that baton.
+    pub fn log_for(&mut self, baton: &Baton) -> Option<(Parked, Box<ResumableLog>)> {
+        let ResumerPhase::Taking { parked, log, .. } = std::mem::take(&mut self.phase) else {
+            return None;
+        };
+        let is_asked_for =
+            (parked.cell, parked.member, parked.hop) == (baton.cell, baton.member, baton.hop);
+        is_asked_for.then_some((parked, log))
+    }
+
+    pub fn poll(&mut self, standing: Standing, now: Duration) -> Vec<ResumerStep> {
+        self.unreadable.retain(|&(_, until)| now < until);
+        // A keeper that still lists the baton has not sent it, or it would have come first.
+        let has_refused =
+            |parked| self.tally().is_none_or(|it| !it.batons.contains(&(parked, Ok(()))));
+        if matches!(self.phase, ResumerPhase::Taking { parked, until, .. } if now >= until && has_refused(parked))
+        {
+            self.phase = ResumerPhase::Calling;
+        }
+        let mut steps = Vec::from_iter(self.choose(standing, now));
+        if now < self.ask_at {
+            return steps;
+        }
+        let is_idle = self.has_no_baton && standing != Standing::Stranger;
+        self.ask_at = now + if is_idle { IDLE_PERIOD } else { ASK_PERIOD };
+        if let ResumerPhase::Taking { parked, .. } = self.phase {
+            steps.push(ResumerStep::Take(parked));
+        }
+        match self.tally().filter(|it| it.number == self.roll_number) {
+            // Those members may yet stop before this launch has their vote.
+            Some(tally) if majority_runs(tally) && !self.awaits_baton() => self.roll_number += 1,
+            Some(tally) => steps.push(ResumerStep::AskPeers(tally.nonce)),
+            None => {}
+        }
+        steps.push(ResumerStep::CallRoll(self.roll_number));
+        steps
+    }
+
+    fn choose(&mut self, standing: Standing, now: Duration) -> Option<ResumerStep> {
+        let may_resume = |tally: &&RollTally| {
+            !majority_works(tally) && tally.batons.iter().any(|(_, verdict)| verdict.is_ok())
+        };
+        let tally = self.tally.as_deref().filter(may_resume);
+        let is_well = self.tally().is_none_or(majority_works);
+        self.idle_since = self.idle_since.or(tally.map(|_| now)).filter(|_| !is_well);
+        self.short_since =
+            tally.filter(|it| !majority_runs(it)).map(|_| self.short_since.unwrap_or(now));
+        let tally = tally.filter(|_| matches!(self.phase, ResumerPhase::Calling))?;
+        let is_readable = |parked: &Parked| self.unreadable.iter().all(|(it, _)| it != parked);
+        let parked = best_batons(tally).into_iter().rfind(is_readable)?;
+        let RollTally { rules, answers, .. } = tally;
+        let is_needed = rules.votes(parked.member)
+            && !rules.has_majority(|voter| answers.get(&voter) != Some(&Presence::Parked));
+        let has_waited = now >= self.idle_since? + TIME_TO_WORK && majority_runs(tally)
+            || self.short_since.is_some_and(|since| now >= since + TIME_TO_ANSWER);
+        if !is_needed && !has_waited {
+            return None;
+        }
+        match standing {
+            Standing::Stranger => {
+                self.phase = ResumerPhase::Reading(parked);
+                Some(ResumerStep::ReadLog(parked))
+            }
+            Standing::Member(me) => {
+                let is_better = match rules.votes(me) {
+                    true => seating(&with_answer_of(me, tally)).contains(&parked.member),
+                    false => rules.votes(parked.member),
+                };
+                (is_better && !majority_runs(tally)).then_some(ResumerStep::MakeWay)
+            }
+        }
+    }
+}
+
+/// A member does not answer its own roll call, but every other seat counts it as running.
+fn with_answer_of(me: MemberId, tally: &RollTally) -> RollTally {
+    let mut tally = tally.clone();
+    tally.answers.insert(me, Presence::Waiting);
+    tally
+}
+
+fn majority_runs(RollTally { rules, answers, .. }: &RollTally) -> bool {
+    rules.has_majority(|voter| answers.get(&voter).is_some_and(|&it| it != Presence::Parked))
+}
+
+fn majority_works(RollTally { rules, answers, .. }: &RollTally) -> bool {
+    rules.has_majority(|voter| answers.get(&voter) == Some(&Presence::Working))
+}
+
+/// The batons worth taking, the best last. One with no vote in the newest rules is a last resort:
+/// the members that resume may have logs that still need it.
+fn best_batons(tally @ RollTally { rules, batons, .. }: &RollTally) -> Vec<Parked> {
+    let has_a_voter = batons.iter().any(|(it, _)| rules.votes(it.member));
+    let allowed = batons.iter().filter(|(_, verdict)| verdict.is_ok()).map(|&(parked, _)| parked);
+    let mut best = Vec::from_iter(allowed.filter(|it| rules.votes(it.member) || !has_a_voter));
+    let seated = seating(tally);
+    best.sort_by_key(|it| seated.contains(&it.member));
+    best
+}
+
+/// One voter for each seat, such that every set has its majority. It is empty if there is no way.
+///
+/// In a change of voters a seat may have two, and runs only one. Every seat that has the same
+/// answers finds the same way, which stops the fewest running members.
+fn seating(RollTally { rules, answers, .. }: &RollTally) -> BTreeSet<MemberId> {
+    let mut by_seat = BTreeMap::<SeatId, [MemberId; 2]>::new();
+    for voter in rules.voter_sets.iter().flatten().filter(|it| answers.contains_key(&it.member)) {
+        by_seat.entry(voter.seat).or_insert([voter.member; 2])[1] = voter.member;
+    }
+    let (single, double): (Vec<_>, Vec<_>) =
+        by_seat.into_values().take(MAX_SEATS).partition(|[new, old]| new == old);
+    let way = |choice: usize| {
+        let chosen = double.iter().enumerate().map(|(at, both)| both[choice >> at & 1]);
+        BTreeSet::from_iter(chosen.chain(single.iter().map(|both| both[0])))
+    };
+    let running = || answers.iter().filter(|&(_, &it)| it != Presence::Parked);
+    let ways = (0..1 << double.len()).map(way);
+    ways.filter(|way| rules.has_majority(|voter| way.contains(&voter)))
+        .min_by_key(|way| running().filter(|(member, _)| !way.contains(member)).count())
+        .unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tallyguard_protocol::cell::Seated;
+    use tallyguard_protocol::disk::{LogLink, SyncedLog};
+    use tallyguard_protocol::ids::{CellId, MachineTag, PublicKey};
+    use tallyguard_protocol::parking::CellRules;
+
+    /// Seats 1 and 2 are passing to members 11 and 12, and seat 3 is lost. So one must run its old
+    /// member, and the other its new one.
+    #[test]
+    fn a_member_makes_way_only_if_no_majority_can_run_with_it() {
+        let (id, nonce) = (|number| MemberId([number; 8]), Hash([0; 32]));
+        let seated = |number| Seated { seat: SeatId::from(number % 10), member: id(number) };
+        let sets = [[0, 11, 12, 3, 4], [0, 1, 2, 3, 4]].map(|set| set.map(seated).into());
+        let (start, end) = (LogLink::FIRST, LogLink::FIRST);
+        let log = SyncedLog { checkpoint: 0, contents: nonce, start, end };
+        let baton = Parked { cell: CellId([0; 32]), member: id(11), hop: 1, log };
+        let makes_way = |parked: &[u8]| {
+            let answers = [0, 4].map(|it| (id(it), Presence::Waiting)).into_iter();
+            let mut resumer = Resumer::default();
+            resumer.hear_tally(Some(Box::new(RollTally {
+                number: 0,
+                nonce,
+                rules: CellRules {
+                    voter_sets: sets.to_vec(),
+                    seats: (0..5).map(|seat| (seat, MachineTag::new(PublicKey([0; 32])))).collect(),
+                    ..CellRules::default()
+                },
+                answers: answers
+                    .chain(parked.iter().map(|&it| (id(it), Presence::Parked)))
+                    .collect(),
+                batons: vec![(baton, Ok(()))],
+            })));
+            let mut choose = |now| resumer.choose(Standing::Member(id(1)), now);
+            choose(Duration::ZERO).or(choose(TIME_TO_WORK)).is_some()
+        };
+        assert!(!makes_way(&[11, 2, 12]));
+        assert!(makes_way(&[11, 2]));
+    }
+}

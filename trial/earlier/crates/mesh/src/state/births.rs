@@ -1,0 +1,147 @@
+//! Creating volumes in a cell that is one of several. A manifest alone creates nothing there.
+//!
+//! See [`tallyguard_protocol::naming`]. A cell that release 0.4 set up takes numbered orders of any
+//! name instead, until it is restricted.
+
+use super::orders::check_count;
+use super::{Outcome, Row, State, StateMachine};
+use std::collections::BTreeSet;
+use tallyguard_protocol::ids::{CellId, ProgramId, VolumeId};
+use tallyguard_protocol::naming::{Naming, SignedEntry, Tag};
+use tallyguard_protocol::order::{
+    BENCHMARK_PROGRAM, ENTERED_ONLY, MovingVolume, OrderRefused, SignedOrder,
+};
+use tallyguard_protocol::planted::Bug;
+use tallyguard_protocol::record::{Command, Record, VolumeState};
+use tallyguard_protocol::transfer::Binding;
+
+impl State {
+    pub fn naming(&self) -> Option<&Naming> {
+        self.level_5.as_ref().map(|added| &added.naming)
+    }
+
+    fn naming_mut(&mut self) -> Option<&mut Naming> {
+        self.level_5.as_mut().map(|added| &mut added.naming)
+    }
+
+    fn is_restricted(&self) -> bool {
+        self.naming().is_some_and(|naming| naming.is_restricted)
+    }
+
+    fn tag_of(&self, identity: CellId) -> Option<Tag> {
+        let order = self.naming()?.tag_order.as_ref()?.unverified();
+        Tag::given_by(order).filter(|_| order.cell == identity)
+    }
+
+    pub(super) fn restrict(&mut self) {
+        self.floors.program_mut(ENTERED_ONLY);
+        if let Some(naming) = self.naming_mut() {
+            naming.is_restricted = true;
+        }
+    }
+
+    pub(super) fn take_tag(&mut self, order: &SignedOrder) -> Outcome {
+        let is_due = self.is_restricted() && self.tag_of(order.unverified().cell).is_none();
+        let naming = self.naming_mut().filter(|_| is_due).ok_or(OrderRefused::NoTagIsDue)?;
+        naming.tag_order = Some(order.clone());
+        Ok(())
+    }
+
+    /// The volumes that this vetted entry would create now, or why it would be refused.
+    pub fn plan_entry(&self, signed: &SignedEntry) -> Result<BTreeSet<VolumeId>, OrderRefused> {
+        let (entry, signer) = (signed.unverified(), signed.delegation());
+        check_count(&entry.names)?;
+        if signer.serial < self.floors.signer {
+            return Err(OrderRefused::SignerRetired);
+        }
+        let tag = self.tag_of(entry.cell).ok_or(OrderRefused::NotItsTag)?;
+        let (program, mut new) = (entry.program.as_deref().map(ProgramId::new), BTreeSet::new());
+        for name in &entry.names {
+            if Tag::ending(name) != Some(tag) && !Bug::EntryIgnoresTheTag.is_planted() {
+                return Err(OrderRefused::NotItsTag);
+            }
+            let volume = VolumeId::new(self.lineage, name);
+            match self.rows.get(volume) {
+                None => _ = new.insert(volume),
+                Some(row) if is_unused_and_free_for(row, program) => {}
+                Some(_) => return Err(OrderRefused::NotNew(volume)),
+            }
+        }
+        self.share_after(signer, new.len() as u64)?;
+        if new.len() as u64 > self.room() {
+            return Err(OrderRefused::CellFull);
+        }
+        Ok(new)
+    }
+}
+
+/// Whether it may be what an earlier entry for `program` has left.
+fn is_unused_and_free_for(row: &Row, program: Option<ProgramId>) -> bool {
+    matches!(row.volume_state, VolumeState::Live(record) if record.counter == 0)
+        && (row.binding.program.is_none() || row.binding.program == program)
+}
+
+impl StateMachine {
+    /// Whether the volume has no record, and only an entry may give it one.
+    pub(super) fn awaits_entry(&self, volume: VolumeId) -> bool {
+        self.state.level >= 4
+            && self.state.rows.get(volume).is_none()
+            && self.state.floors.programs.contains_key(&ProgramId::new(ENTERED_ONLY))
+    }
+
+    /// Whether `program`'s `command` must fail for want of an entry.
+    pub(super) fn lacks_entry(
+        &self,
+        volume: VolumeId,
+        program: ProgramId,
+        command: &Command,
+    ) -> bool {
+        let is_benchmarks = || {
+            matches!(command, Command::Claim { .. })
+                && program == ProgramId::new(BENCHMARK_PROGRAM)
+                && !self.state.is_restricted()
+        };
+        self.awaits_entry(volume) && !is_benchmarks()
+    }
+
+    pub(super) fn enter(&mut self, signed: &SignedEntry) -> Outcome {
+        let (new, signer) = (self.state.plan_entry(signed)?, signed.delegation());
+        let program = signed.unverified().program.as_deref().map(ProgramId::new);
+        self.within_share(signer, new.iter().copied().collect(), |this| {
+            new.iter().for_each(|&volume| this.create(volume, program));
+            Ok(())
+        })?;
+        if let Some(naming) = self.state.naming_mut().filter(|_| !new.is_empty()) {
+            let entered = naming.entered.entry(signer.key).or_default();
+            entered.serial = signer.serial;
+            entered.volumes = entered.volumes.saturating_add(new.len() as u64);
+        }
+        Ok(())
+    }
+
+    /// It changes no record that exists, so it gives no volume away.
+    pub(super) fn enter_by_order(&mut self, volumes: &[MovingVolume], to_leave: bool) -> Outcome {
+        check_count(volumes)?;
+        if self.state.is_restricted() && !Bug::RestrictedCellTakesOldEntries.is_planted() {
+            return Err(OrderRefused::NotItsTag);
+        }
+        if let Some(stranger) = volumes.iter().find(|it| it.born_in != self.state.lineage) {
+            return Err(OrderRefused::NotHere(stranger.id()));
+        }
+        let volumes = Vec::from_iter(volumes.iter().map(MovingVolume::id));
+        if (!to_leave || self.state.is_leaving()) && !self.has_room_for(volumes.iter().copied()) {
+            return Err(OrderRefused::CellFull);
+        }
+        for volume in volumes {
+            if self.volume_state(volume) == VolumeState::Unknown {
+                self.create(volume, None);
+            }
+        }
+        Ok(())
+    }
+
+    fn create(&mut self, volume: VolumeId, program: Option<ProgramId>) {
+        let binding = Binding { program, ..Binding::default() };
+        self.set(volume, Row::new(VolumeState::Live(Record::UNBORN), binding));
+    }
+}

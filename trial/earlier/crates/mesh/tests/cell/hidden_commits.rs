@@ -1,0 +1,116 @@
+//! A leader that says how far it has applied, and tells nobody what, must not stop the others.
+
+use crate::harness::Cell;
+use crate::quorum::{live, next_write};
+use std::collections::VecDeque;
+use tallyguard_mesh::PeerMessage;
+use tallyguard_protocol::admin::AdminRequest;
+use tallyguard_protocol::frame::Request;
+use tallyguard_protocol::ids::{Hash, MemberId};
+use tallyguard_protocol::testbed::authenticated;
+
+impl Cell {
+    /// What `from` has sent `to` since the last call. More of it is held from now on.
+    fn take_held(&mut self, from: MemberId, to: MemberId) -> VecDeque<PeerMessage> {
+        let way = (self.node(from).seat, self.node(to).seat);
+        self.held.insert(way, VecDeque::new()).unwrap_or_default()
+    }
+
+    fn pass_on(&mut self, from: MemberId, to: MemberId, most: usize) {
+        for message in self.take_held(from, to).into_iter().take(most) {
+            self.node(to).node.receive(from, message);
+        }
+    }
+
+    /// The link of `at` to `other` breaks, with all that it had sent, and a new one is there.
+    fn renew_link(&mut self, at: MemberId, other: MemberId) {
+        let peer = self.node(other).peer;
+        self.node(at).node.link_down(other);
+        self.take_held(at, other);
+        self.node(at).node.link_up(peer);
+    }
+}
+
+/// The longest time, in ms, in which no well voter acks a write. The leader's host never looks
+/// inside a message and reorders none. It only delays its own links and resets them.
+fn longest_outage(voters: u8) -> u128 {
+    let mut cell = Cell::found(voters, 0);
+    let (owner, mut record) = cell.written_volume("a");
+    let (hostile, well) = (cell.leader().unwrap(), cell.followers());
+    let (ackers, others) = well.split_at(well.len() / 2);
+
+    // One entry reaches a bare majority, and only the leader learns that it is committed.
+    well.iter().for_each(|&voter| drop(cell.take_held(hostile, voter)));
+    let before = cell.node(hostile).node.last_applied();
+    cell.node(hostile).node.admin(AdminRequest::Review { nonce: Hash([1; 32]) }, 0);
+    while cell.node(hostile).node.last_applied() == before {
+        ackers.iter().for_each(|&voter| cell.pass_on(hostile, voter, usize::MAX));
+        cell.run(1);
+    }
+
+    let (mut last_ack, mut longest) = (cell.now, 0);
+    while cell.now.as_secs() < 15 {
+        // The others are heard, but the answers to them will be lost with their links.
+        cell.run(1);
+        others.iter().for_each(|&voter| cell.pass_on(voter, hostile, usize::MAX));
+        // Those that have the entry get only the first message of each link, which is a heartbeat.
+        ackers.iter().for_each(|&voter| cell.renew_link(hostile, voter));
+        cell.run(1);
+        for &voter in ackers {
+            cell.renew_link(voter, hostile);
+            cell.pass_on(hostile, voter, 1);
+        }
+        cell.run(1);
+        ackers.iter().for_each(|&voter| cell.pass_on(voter, hostile, 1));
+        others.iter().for_each(|&voter| cell.renew_link(hostile, voter));
+
+        let (command, written) = next_write(record);
+        cell.answers.clear();
+        for &voter in &well {
+            let request = authenticated(Request { caller: owner, serial: 0, command });
+            cell.node(voter).node.request(request, ());
+        }
+        cell.run(22);
+        if cell.answers.iter().any(|&answer| Some(answer) == live(written)) {
+            (last_ack, record.counter) = (cell.now, written.counter);
+        }
+        longest = longest.max((cell.now - last_ack).as_millis());
+
+        // They change to the next link once it has a heartbeat of Raft's waiting.
+        for &voter in others {
+            cell.renew_link(voter, hostile);
+            cell.pass_on(hostile, voter, usize::MAX);
+        }
+    }
+    longest
+}
+
+#[test]
+fn a_leader_that_hides_a_commit_stops_no_write_through_the_other_voters() {
+    let outages = [3, 5, 7].map(longest_outage);
+    assert!(outages.iter().all(|&it| it < 1000), "no write was acked for {outages:?} ms");
+}
+
+/// The same host, in a cell where nothing boots. Its node hears of the joiner and proposes to admit
+/// it, but each link is reset before it has carried an entry. Three of five voters are well.
+#[test]
+fn a_leader_that_passes_on_only_heartbeats_keeps_no_seat_empty() {
+    let mut cell = Cell::found(5, 0);
+    let hostile = cell.leader().unwrap();
+    let seat = cell.kill(cell.followers()[0]);
+    let well = cell.followers();
+    well.iter().for_each(|&voter| drop(cell.take_held(hostile, voter)));
+    let joiner = cell.join(seat, 1);
+    cell.run(5);
+    for &voter in well.iter().cycle().take(3000) {
+        cell.renew_link(hostile, voter);
+        cell.take_held(voter, hostile);
+        cell.run(21);
+        cell.renew_link(voter, hostile);
+        cell.pass_on(hostile, voter, usize::MAX);
+        let way = (cell.node(voter).seat, cell.node(hostile).seat);
+        cell.held.remove(&way);
+        cell.run(1);
+    }
+    assert!(cell.node(joiner).node.has_a_vote(), "the seat is still empty after a minute");
+}

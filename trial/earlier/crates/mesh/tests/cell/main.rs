@@ -1,0 +1,37 @@
+//! The node's rules, one at a time, on a perfect network. The simulator adds the chaos.
+
+mod activation;
+mod births;
+mod crowded_orders;
+mod cut_logs;
+mod dismissals;
+mod dormant;
+mod events;
+mod far_links;
+mod floor_shares;
+mod given_votes;
+mod growth;
+mod halts;
+mod harness;
+mod hidden_commits;
+mod lagging;
+mod large_rounds;
+mod levels;
+mod limited_keys;
+mod links;
+mod marks;
+mod membership;
+mod moves;
+mod newcomers;
+mod old_pre_votes;
+mod order_turns;
+mod orders;
+mod programs;
+mod quorum;
+mod reports;
+mod revocation;
+mod rising_terms;
+mod serving;
+mod tags;
+mod unwritten_founders;
+mod voter_stops;

@@ -1,0 +1,111 @@
+//! No key can keep the cell's order numbers to itself.
+
+use crate::harness::Cell;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::authority::Signer;
+use tallyguard_protocol::limits::{Limits, OrderKind};
+use tallyguard_protocol::order::{Action, LISTED_ORDERS, Order, Receipt};
+use tallyguard_protocol::signed::Statement;
+
+pub fn provisioning_key(cell: &Cell, serial: u32) -> Signer {
+    let (volume_prefixes, orders) = (["trial-".into()].into(), OrderKind::ALL.into());
+    cell.keys.bound_signer(serial, Some(Limits { volume_prefixes, orders, ..Limits::default() }))
+}
+
+fn request(cell: &Cell, key: &Signer, sequence: u64, action: Action) -> AdminRequest {
+    AdminRequest::Order(Box::new(key.sign(Order { cell: cell.charter().id(), sequence, action })))
+}
+
+/// Whether the order was carried out.
+fn send(cell: &mut Cell, request: AdminRequest) -> bool {
+    let AdminRequest::Order(order) = &request else { panic!("{request:?}") };
+    let done = Receipt { subject: order.unverified().hash(), outcome: Ok(()) };
+    cell.node(cell.leader().unwrap()).node.admin(request, 0);
+    cell.run(50);
+    let mut replies = cell.replies.drain(..);
+    replies
+        .any(|reply| matches!(reply, AdminReply::Receipt(it) if *it.statement.unverified() == done))
+}
+
+fn take_next(cell: &mut Cell, key: &Signer) -> bool {
+    send(cell, request(cell, key, cell.view().next_order, Action::Skip))
+}
+
+/// `near` sends many orders between the moment at which `far` reads the number and its order's.
+fn race(cell: &mut Cell, far: &Signer, action: Action, near: &Signer) -> bool {
+    let (next, leader) = (cell.view().next_order, cell.leader().unwrap());
+    for sequence in (next..).take(LISTED_ORDERS + 1) {
+        let request = request(cell, near, sequence, Action::Skip);
+        cell.node(leader).node.admin(request, 0);
+    }
+    send(cell, request(cell, far, next, action))
+}
+
+#[test]
+fn a_key_that_has_lost_its_number_has_the_next_unless_a_stronger_key_wants_it() {
+    let keys = Cell::found(3, 0);
+    let [old, new] = [1, 2].map(|serial| keys.keys.signer(serial));
+    let [limited, other_limited] = [3, 4].map(|serial| provisioning_key(&keys, serial));
+    for (far, near, action, has_it) in [
+        (&new, &limited, Action::SignerFloor(2), true),
+        (&new, &limited, Action::CancelPermit, true),
+        (&new, &old, Action::SignerFloor(2), true),
+        (&limited, &other_limited, Action::CancelPermit, true),
+        (&limited, &old, Action::CancelPermit, false),
+        (&old, &new, Action::CancelPermit, false),
+    ] {
+        let mut cell = Cell::found(3, 0);
+        // The near key has asked for a turn too, and earlier.
+        assert!(take_next(&mut cell, far));
+        assert!(!send(&mut cell, request(&keys, near, 1, Action::CancelPermit)));
+
+        assert!(!race(&mut cell, far, action.clone(), near));
+        assert_eq!(race(&mut cell, far, action.clone(), near), has_it, "{action:?}");
+    }
+}
+
+#[test]
+fn a_turn_outlasts_the_leader_and_ends_when_it_is_used() {
+    let mut cell = Cell::found(3, 0);
+    let (main, limited) = (cell.keys.signer.clone(), provisioning_key(&cell, 3));
+    assert!(!race(&mut cell, &main, Action::NodeFloor(1), &limited));
+    cell.kill(cell.leader().unwrap());
+    cell.run(1000);
+    assert!(race(&mut cell, &main, Action::NodeFloor(1), &limited));
+    assert!(take_next(&mut cell, &limited));
+}
+
+#[test]
+fn neither_replays_nor_a_retired_key_keep_other_keys_waiting() {
+    let mut cell = Cell::found(3, 0);
+    let (retired, main) = (cell.keys.signer(1), cell.keys.signer(2));
+    let limited = provisioning_key(&cell, 3);
+    let kept = [(1, Action::SignerFloor(2)), (2, Action::Skip), (3, Action::CancelPermit)]
+        .map(|(sequence, action)| request(&cell, &main, sequence, action));
+    assert!(send(&mut cell, kept[0].clone()) && send(&mut cell, kept[1].clone()));
+    assert!(take_next(&mut cell, &limited));
+    assert!(!send(&mut cell, kept[2].clone()));
+    assert!(!take_next(&mut cell, &limited));
+    cell.run(10_000);
+
+    for replay in kept.into_iter().chain([request(&cell, &retired, 3, Action::Skip)]) {
+        send(&mut cell, replay);
+        assert!(take_next(&mut cell, &limited));
+    }
+}
+
+/// The stronger key tries again after 600 ms, which the leader takes for more than a turn's 10 s.
+#[test]
+#[should_panic(expected = "lost every number")]
+fn known_issue_a_leader_with_a_fast_clock_lets_a_limited_key_take_every_number() {
+    let mut cell = Cell::found(3, 0);
+    let (main, limited) = (cell.keys.signer.clone(), provisioning_key(&cell, 3));
+    let leader = cell.leader().unwrap();
+    cell.node(leader).clock_rate = 20;
+    let has_a_number = (0..5).any(|_| {
+        cell.run(600);
+        assert_eq!(cell.leader(), Some(leader));
+        race(&mut cell, &main, Action::NodeFloor(1), &limited)
+    });
+    assert!(has_a_number, "the stronger key has lost every number");
+}

@@ -1,0 +1,170 @@
+//! A restricted cell, which creates only the names that end in its tag.
+
+use crate::harness::Cell;
+use crate::moves::move_to;
+use crate::programs::{ask, claim, named};
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::floors::FloorLevels;
+use tallyguard_protocol::frame::Answer;
+use tallyguard_protocol::ids::Hash;
+use tallyguard_protocol::limits::{Limits, OrderKind};
+use tallyguard_protocol::naming::{Naming, Tag, VolumeEntry};
+use tallyguard_protocol::order::{Action, OrderRefused};
+use tallyguard_protocol::record::{Command, Record};
+use tallyguard_protocol::wire;
+
+fn naming(cell: &mut Cell) -> Naming {
+    match cell.admin(cell.followers()[0], AdminRequest::Naming { nonce: Hash::random() }) {
+        AdminReply::Naming(signed) => signed.verify(&cell.keys.authority).unwrap().1.naming.clone(),
+        other => panic!("{other:?}"),
+    }
+}
+
+fn tag(cell: &mut Cell) -> Result<Tag, OrderRefused> {
+    cell.order(Action::Tag { salt: Hash::random() })?;
+    Ok(naming(cell).tag(cell.charter().id(), &cell.keys.authority).unwrap())
+}
+
+fn tagged_cell() -> (Cell, Tag) {
+    let mut cell = Cell::found(3, 0);
+    cell.order(Action::Restrict).unwrap();
+    let tag = tag(&mut cell).unwrap();
+    (cell, tag)
+}
+
+fn entry(cell: &Cell, program: &str, names: &[&str]) -> AdminRequest {
+    let (names, program) = (names.iter().map(|&it| it.into()).collect(), Some(program.into()));
+    let entry = VolumeEntry { cell: cell.charter().id(), names, program, nonce: Hash::random() };
+    AdminRequest::Enter(Box::new(cell.keys.signer.sign(entry)))
+}
+
+fn enter(cell: &mut Cell, names: &[&str]) -> Result<(), OrderRefused> {
+    cell.decide(entry(cell, "test", names))
+}
+
+#[test]
+fn a_cell_is_restricted_first_and_then_takes_one_tag() {
+    let mut cell = Cell::found(3, 0);
+    assert_eq!(tag(&mut cell), Err(OrderRefused::NoTagIsDue));
+    cell.order(Action::Restrict).unwrap();
+    assert_eq!(enter(&mut cell, &["a@0123456789abcdef"]), Err(OrderRefused::NotItsTag));
+    let first = tag(&mut cell).unwrap();
+    assert_eq!(tag(&mut cell), Err(OrderRefused::NoTagIsDue));
+    let next = cell.view().next_order;
+    enter(&mut cell, &[&first.name("a")]).unwrap();
+    assert_eq!(cell.view().next_order, next);
+    cell.written_volume(&first.name("a"));
+}
+
+#[test]
+fn nothing_but_an_entry_of_its_tag_creates_a_volume() {
+    let ((mut cell, own), (_, other)) = (tagged_cell(), tagged_cell());
+    for name in ["plain".into(), other.name("a"), own.name("a") + "x"] {
+        assert_eq!(enter(&mut cell, &[&own.name("b"), &name]), Err(OrderRefused::NotItsTag));
+    }
+    for name in ["plain".into(), own.name("a")] {
+        let (caller, volumes) = (cell.caller(&name), named(&cell, &[&name]));
+        let numbered = Action::Enter { volumes, to_leave: true, nonce: Hash::random() };
+        assert_eq!(cell.order(numbered), Err(OrderRefused::NotItsTag));
+        assert_eq!(ask(&mut cell, caller, claim(Record::UNBORN)), Answer::NotEntered);
+    }
+    assert_eq!(cell.view().volumes, 0);
+}
+
+#[test]
+fn a_successor_stays_restricted_and_creates_no_name_of_its_predecessor() {
+    let (mut cell, old) = tagged_cell();
+    enter(&mut cell, &[&old.name("kept")]).unwrap();
+    let held = entry(&cell, "test", &[&old.name("held")]);
+    cell.recover(&[0, 1, 2]).unwrap();
+    let (naming, caller) = (naming(&mut cell), cell.caller("plain"));
+    assert!(naming.is_restricted && naming.was_tagged(&cell.keys.authority));
+    assert_eq!(naming.tag(cell.charter().id(), &cell.keys.authority), None);
+    assert_eq!(ask(&mut cell, caller, claim(Record::UNBORN)), Answer::NotEntered);
+    assert!(matches!(cell.admin(cell.leader().unwrap(), held), AdminReply::Refused(_)));
+    assert_eq!(enter(&mut cell, &[&old.name("held")]), Err(OrderRefused::NotItsTag));
+    let new = tag(&mut cell).unwrap();
+    assert_eq!(enter(&mut cell, &[&old.name("held")]), Err(OrderRefused::NotItsTag));
+    enter(&mut cell, &[&new.name("held")]).unwrap();
+    cell.written_volume(&old.name("kept"));
+}
+
+#[test]
+fn a_name_that_is_used_moved_retired_or_anothers_is_not_new_and_stays_as_it_is() {
+    let ((mut cell, tag), elsewhere) = (tagged_cell(), Cell::found(3, 1));
+    let [used, moved, retired, anothers] = ["a", "b", "c", "d"].map(|stem| tag.name(stem));
+    enter(&mut cell, &[&used, &moved, &retired, &used]).unwrap();
+    cell.decide(entry(&cell, "other", &[&anothers])).unwrap();
+    assert_eq!(enter(&mut cell, &[&used]), Ok(()), "a command may be run again");
+    let (owner, record) = cell.written_volume(&used);
+    cell.order(move_to(elsewhere.charter(), named(&cell, &[&moved]))).unwrap();
+    cell.order(Action::DestroyNamed(named(&cell, &[&retired]))).unwrap();
+    for name in [&used, &moved, &retired, &anothers] {
+        let refusal = OrderRefused::NotNew(cell.caller(name).volume);
+        assert_eq!(enter(&mut cell, &[&tag.name("fresh"), name]), Err(refusal));
+    }
+    assert_eq!((cell.record(owner, Command::Head), cell.view().volumes), (record, 4));
+    let caller = cell.caller(&anothers);
+    assert_eq!(ask(&mut cell, caller, claim(Record::UNBORN)), Answer::WrongProgram);
+}
+
+#[test]
+fn replays_and_refusals_stay_out_of_the_log() {
+    let (mut cell, tag) = tagged_cell();
+    let names = Vec::from_iter((0..500).map(|number| tag.name(&format!("{number:0200}"))));
+    let names = Vec::from_iter(names.iter().map(String::as_str));
+    let refused = entry(&cell, "test", &[&names[..], &["plain"]].concat());
+    let (taken, leader) = (entry(&cell, "test", &names), cell.leader().unwrap());
+    for request in [&refused, &taken, &taken] {
+        (0..5).for_each(|ticket| cell.node(leader).node.admin(request.clone(), ticket));
+        cell.run(20);
+    }
+    assert_eq!(cell.view().volumes, 500);
+    let logged = wire::NODE_LOG.encode(cell.disk_of(leader)).len();
+    assert_eq!(logged / names.concat().len(), 1, "the log has one copy");
+}
+
+#[test]
+fn an_entry_passes_the_checks_of_an_order_and_is_counted_for_its_key() {
+    let (mut cell, tag) = tagged_cell();
+    cell.order(Action::VolumeLimit(1)).unwrap();
+    let both = entry(&cell, "test", &[&tag.name("a"), &tag.name("b")]);
+    let late = entry(&cell, "test", &[&tag.name("late")]);
+    assert_eq!(cell.decide(both.clone()), Err(OrderRefused::CellFull));
+    assert_eq!(cell.view().volumes, 0);
+    cell.order(Action::VolumeLimit(32)).unwrap();
+    assert_eq!(cell.decide(both), Ok(()), "a refusal is not final");
+
+    cell.keys.signer = cell.keys.signer(2);
+    cell.order(Action::SignerFloor(2)).unwrap();
+    assert_eq!(cell.decide(late), Err(OrderRefused::SignerRetired));
+
+    let orders = [OrderKind::SetProgram].into();
+    let limits = Limits { volume_prefixes: ["a-".into()].into(), orders, ..<_>::default() };
+    cell.keys.signer = cell.keys.bound_signer(3, Some(limits));
+    let foreign = entry(&cell, "test", &[&tag.name("b-1")]);
+    assert!(matches!(cell.admin(cell.leader().unwrap(), foreign), AdminReply::Refused(_)));
+    for number in 0..16 {
+        let refusal = enter(&mut cell, &[&tag.name(&format!("a-{number}"))]).err();
+        assert_eq!(refusal, (number >= 14).then_some(OrderRefused::ShareOfRecordsUsed));
+    }
+    let entered = naming(&mut cell).entered.into_values();
+    let counts = std::collections::BTreeMap::from_iter(entered.map(|it| (it.serial, it.volumes)));
+    assert_eq!(counts, [(1, 2), (3, 14)].into());
+}
+
+#[test]
+fn an_entry_reaches_the_leader_through_a_follower() {
+    let (mut cell, tag) = tagged_cell();
+    let reply = cell.admin(cell.followers()[0], entry(&cell, "test", &[&tag.name("a")]));
+    assert!(matches!(reply, AdminReply::Receipt(_)) && cell.view().volumes == 1);
+}
+
+#[test]
+fn a_charter_alone_keeps_a_first_boot_from_creating_a_volume() {
+    let (mut cell, mut floors) = (Cell::found(3, 0), FloorLevels::default());
+    floors.await_entries();
+    cell.found_anew(floors);
+    let caller = cell.caller("plain");
+    assert_eq!(ask(&mut cell, caller, claim(Record::UNBORN)), Answer::NotEntered);
+}

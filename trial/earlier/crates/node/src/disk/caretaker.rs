@@ -1,0 +1,106 @@
+//! The work on the directory that no ack waits for: its lock, old logs, and how full it is.
+
+use super::room;
+use crate::input::{DiskEvent, Input};
+use crate::log::{LogFileName, SeatMarker};
+use crate::mailbox::Mailbox;
+use crate::monitor::Metrics;
+use crate::threads::spawn;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::time::{Duration, Instant};
+use tallyguard_control::data_dir;
+use tallyguard_enclave::{Dir, DirLock, FileId};
+
+const PERIOD: Duration = Duration::from_secs(1);
+/// A predecessor that was just killed may hold the lock for a moment.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_PAUSE: Duration = Duration::from_millis(5);
+
+/// Keeps every other node out of `dir`.
+pub fn lock(dir: &Dir) -> io::Result<DirLock> {
+    let started = Instant::now();
+    loop {
+        match dir.lock() {
+            Err(why) if why.kind() == ErrorKind::ResourceBusy => {
+                if started.elapsed() > LOCK_TIMEOUT {
+                    return Err(io::Error::other(format!("{why}; give each node its own")));
+                }
+                std::thread::sleep(RETRY_PAUSE)
+            }
+            locked => return locked,
+        }
+    }
+}
+
+pub enum Chore {
+    /// Deletes the log files that it picks, if they were written on this machine.
+    Delete(Box<dyn Fn(&LogFileName) -> bool + Send>),
+    /// The host says that this is the data directory now.
+    MoveTo(Dir),
+}
+
+pub struct Caretaker {
+    pub dir: Dir,
+    pub _lock: DirLock,
+    /// The directory to move to, once no other process has it.
+    pub offered: Option<Dir>,
+    pub marker: SeatMarker,
+    pub core: Arc<Mailbox<Input>>,
+    pub metrics: Arc<Metrics>,
+}
+
+impl Caretaker {
+    pub fn start(self) -> io::Result<Sender<Chore>> {
+        let (queue, chores) = channel();
+        spawn("disk caretaker", move || self.run(&chores))?;
+        Ok(queue)
+    }
+
+    fn run(mut self, chores: &Receiver<Chore>) {
+        loop {
+            self.measure();
+            match chores.recv_timeout(PERIOD) {
+                Ok(Chore::Delete(needless)) => self.delete(needless),
+                Ok(Chore::MoveTo(dir)) => {
+                    let is_ours = FileId::of(&dir).ok() == FileId::of(&self.dir).ok();
+                    self.offered = (!is_ours).then_some(dir);
+                    if let Err(why) = self.try_move() {
+                        tracing::error!(%why, "cannot move to the new data directory; still trying");
+                    }
+                }
+                Err(RecvTimeoutError::Timeout) => drop(self.try_move()),
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+        }
+    }
+
+    fn measure(&self) {
+        let disk = &self.metrics.disk;
+        disk.free_bytes.set(data_dir::free(&self.dir).unwrap_or(0) as i64);
+        disk.used_bytes.set(room::used(&self.dir).unwrap_or(0) as i64);
+    }
+
+    fn delete(&self, needless: impl Fn(&LogFileName) -> bool) {
+        match self.marker.delete(&self.dir, needless).as_deref() {
+            Ok([]) => {}
+            Ok(others @ [example, ..]) => tracing::warn!(
+                files = others.len(),
+                %example,
+                "kept old log files, because nothing proves that this machine wrote them"
+            ),
+            // A leftover only takes space, and the next launch tries again.
+            Err(why) => tracing::warn!(%why, "cannot delete an old log file"),
+        }
+    }
+
+    fn try_move(&mut self) -> io::Result<()> {
+        let Some(dir) = &self.offered else { return Ok(()) };
+        self._lock = dir.lock()?;
+        self.dir = dir.clone();
+        self.offered = None;
+        self.core.post(Input::Disk(DiskEvent::Moved(self.dir.clone())));
+        Ok(())
+    }
+}

@@ -1,0 +1,65 @@
+//! The socket on standard input, over which the host has its say in the disk, addresses and the keeper.
+
+use super::caretaker::Chore;
+use crate::input::Input;
+use crate::mailbox::Mailbox;
+use crate::parking::link_to_keeper;
+use crate::threads::spawn;
+use rustix::net::SendFlags;
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::Sender;
+use tallyguard_control::settings::{Instruction, JOINED};
+use tallyguard_enclave::{Dir, channel};
+use tallyguard_protocol::token::Credentials;
+use tallyguard_serve::Endpoint;
+
+pub fn listen(
+    chores: Sender<Chore>,
+    credentials: Arc<Credentials>,
+    core: Arc<Mailbox<Input>>,
+) -> io::Result<()> {
+    let work = move || {
+        let Err(why) = follow(&chores, &credentials, &core);
+        if !channel::is_hang_up(&why) {
+            tracing::warn!(%why, "the node takes no more instructions on standard input");
+        }
+    };
+    spawn("host", work).map(drop)
+}
+
+fn follow(
+    chores: &Sender<Chore>,
+    credentials: &Arc<Credentials>,
+    core: &Arc<Mailbox<Input>>,
+) -> io::Result<Infallible> {
+    loop {
+        match channel::receive(io::stdin())? {
+            (Instruction::Report(obstacle), []) => {
+                core.post(Input::RestartObstacle(obstacle));
+                continue;
+            }
+            (Instruction::Learn(name, found), []) => {
+                Endpoint::new(&name)?.learn(found);
+                continue;
+            }
+            (Instruction::LinkToKeeper, []) => {
+                let ((), [socket]) = channel::receive(io::stdin())?;
+                link_to_keeper(socket.into(), credentials.clone(), core.clone());
+                continue;
+            }
+            (Instruction::ChangeDirectory | Instruction::ChangeDirectoryOf0_4, []) => {}
+        }
+        let ((), [dir]) = channel::receive(io::stdin())?;
+        match Dir::from_fd(dir) {
+            Ok(dir) => drop(chores.send(Chore::MoveTo(dir))),
+            Err(why) => tracing::error!(%why, "cannot open the new data directory"),
+        }
+    }
+}
+
+/// Tells a supervisor that this launch did not fail, and that its log now stands for the seat.
+pub fn report_joined() {
+    rustix::net::send(io::stdin(), JOINED, SendFlags::DONTWAIT | SendFlags::NOSIGNAL).ok();
+}

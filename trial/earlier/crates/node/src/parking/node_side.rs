@@ -1,0 +1,109 @@
+//! The core's side of its keeper. Nothing here waits for the keeper or the disk.
+
+use crate::input::{Input, KeeperEvent};
+use crate::keeper_link::KeeperLink;
+use crate::log::{LogKeys, OpenedCheckpoint, read_vouched_with};
+use crate::mailbox::Mailbox;
+use crate::threads::spawn;
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use std::time::Instant;
+use tallyguard_enclave::Dir;
+use tallyguard_mesh::{LogRecord, Node, ResumableLog};
+use tallyguard_protocol::parking::{Parked, ToKeeper};
+use tallyguard_protocol::token::Credentials;
+
+/// Attests the keeper at the other end of `socket`, and passes on all that it says.
+pub fn link_to_keeper(
+    socket: UnixStream,
+    credentials: Arc<Credentials>,
+    core: Arc<Mailbox<Input>>,
+) {
+    let tell = move |event| core.post(Input::Keeper(Box::new(event)));
+    let work = move || match KeeperLink::initiate(&credentials, socket).map(Arc::new) {
+        Ok(link) => {
+            tell(KeeperEvent::Linked(link.clone()));
+            link.receive_all(|message| tell(KeeperEvent::Heard(link.clone(), message)));
+            tell(KeeperEvent::Lost(link));
+        }
+        Err(why) => tracing::warn!(%why, "cannot link to the keeper"),
+    };
+    if let Err(why) = spawn("keeper link", work) {
+        tracing::warn!(%why, "cannot link to the keeper");
+    }
+}
+
+pub struct KeeperSide {
+    pub link: Option<Arc<KeeperLink>>,
+    /// As it was read at the start, until the launch has resumed or joined.
+    checkpoint: Option<OpenedCheckpoint<LogRecord>>,
+    core: Arc<Mailbox<Input>>,
+}
+
+impl KeeperSide {
+    pub fn new(core: Arc<Mailbox<Input>>, checkpoint: Option<OpenedCheckpoint<LogRecord>>) -> Self {
+        Self { link: None, checkpoint, core }
+    }
+
+    pub fn hear<T>(&mut self, event: KeeperEvent, node: &mut Node<T>) {
+        let is_current = |link| self.link.as_ref().is_some_and(|it| Arc::ptr_eq(it, link));
+        match event {
+            KeeperEvent::Heard(ref link, message) if is_current(link) => node.hear_keeper(message),
+            KeeperEvent::Lost(ref link) if is_current(link) => {
+                tracing::warn!("lost the link to the keeper, so the node cannot park");
+                self.link = None;
+                node.keeper_down();
+            }
+            KeeperEvent::Heard(..) | KeeperEvent::Lost(_) => {}
+            KeeperEvent::Linked(link) => {
+                tracing::info!(keeper = %link.peer.member, "linked to a keeper");
+                node.keeper_up(link.peer);
+                self.link.replace(link).inspect(|earlier| earlier.close());
+            }
+            KeeperEvent::LogRead(parked, log) => node.take_log(parked, log.map(|log| *log)),
+        }
+    }
+
+    /// Freeing a large one would hold up the core.
+    pub fn drop_checkpoint(&mut self) {
+        if let Some(checkpoint) = self.checkpoint.take() {
+            spawn("old checkpoint", move || drop(checkpoint)).ok();
+        }
+    }
+
+    /// With no link, it is lost.
+    pub fn send(&self, message: &ToKeeper) {
+        self.link.iter().for_each(|link| drop(link.send(message)));
+    }
+
+    pub fn read_log(&mut self, parked: Parked, dir: Dir, keys: LogKeys) {
+        let core = self.core.clone();
+        let tell = move |log| core.post(Input::Keeper(Box::new(KeeperEvent::LogRead(parked, log))));
+        let (tell_later, checkpoint) = (tell.clone(), self.checkpoint.take());
+        if spawn("parked log", move || tell_later(replay(parked, &dir, &keys, checkpoint))).is_err()
+        {
+            tell(None);
+        }
+    }
+}
+
+fn replay(
+    Parked { member, log, .. }: Parked,
+    dir: &Dir,
+    keys: &LogKeys,
+    checkpoint: Option<OpenedCheckpoint<LogRecord>>,
+) -> Option<Box<ResumableLog>> {
+    let started = Instant::now();
+    let read = read_vouched_with(dir, keys, log, checkpoint, |all| ResumableLog::replay(all));
+    let why = match read {
+        Ok(Some(log)) => {
+            let seconds = started.elapsed().as_secs_f64();
+            tracing::info!(%member, seconds, "the disk holds just what the parked member left");
+            return Some(Box::new(log));
+        }
+        Ok(None) => "this release cannot replay it".into(),
+        Err(why) => why.to_string(),
+    };
+    tracing::error!(%member, why, "cannot resume the parked member, since this disk lacks its log");
+    None
+}

@@ -1,0 +1,227 @@
+//! The cells that a mesh has and that this copy of its directory cannot speak to.
+//!
+//! A command that is meant for every cell must not pass over one in silence.
+
+use crate::asking::latest::{self, ANSWER_TIMEOUT};
+use crate::asking::leader::Leader;
+use crate::asking::recovery::Statuses;
+use crate::cell::Cell;
+use crate::files::document::{exists, is_directory, list};
+use crate::records::mesh_dir::{CELLS, CONFIG, has_throwaway_keys};
+use crate::records::register::Register;
+use crate::records::{enrolment, tags};
+use crate::waiting::in_parallel;
+use crate::{MeshDir, invalid};
+use anyhow::Result;
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::time::Duration;
+use tallyguard_protocol::admin::Review;
+use tallyguard_protocol::ids::{Lineage, Route};
+use tallyguard_protocol::order::OTHER_CELL;
+use tallyguard_protocol::status::CellView;
+
+const GONE: &str = "gone-";
+pub(crate) const HOW_TO_MERGE: &str =
+    "Merge a newer directory in, with `tallyguard config merge --trust`";
+
+/// The cell of that name, or else all of them. Each must then sign that it knows of no other.
+pub fn every_cell(mesh: &MeshDir, only: Option<&str>, timeout: Duration) -> Result<Vec<Cell>> {
+    if only.is_none() {
+        let ask = |cell: &Cell| Leader::of(cell.clone(), timeout)?.review().map(Some);
+        check_against(mesh, mesh.cells(), founded_lineages(mesh)?, ask)?;
+    }
+    mesh.founded_cells(only)
+}
+
+/// For a command that must work while a cell is down. A cell that is only slow gets `timeout`.
+pub fn review_unless_down(cell: &Cell, timeout: Duration) -> Result<Option<Review>> {
+    let ask = |timeout| anyhow::Ok(Leader::of(cell.clone(), timeout)?.review().ok());
+    match ask(ANSWER_TIMEOUT)? {
+        None if !Statuses::ask_even_if_slow(cell).linked_to_a_majority().is_empty() => ask(timeout),
+        review => Ok(review),
+    }
+}
+
+/// Fails if a charter, or what a cell has signed, shows a cell that cannot be used from here. It
+/// passes over a cell that is down.
+pub(crate) fn check_lacks_no_cell(mesh: &MeshDir, timeout: Duration) -> Result<()> {
+    let ask = |cell: &Cell| review_unless_down(cell, timeout);
+    check_against(mesh, mesh.cells(), founded_lineages(mesh)?, ask)
+}
+
+/// The same, while `new` is being founded.
+pub(crate) fn check_lacks_no_cell_but(mesh: &MeshDir, new: &Cell, timeout: Duration) -> Result<()> {
+    let mut known = founded_lineages(mesh)?;
+    known.insert(new.rules()?.lineage());
+    let others = mesh.cells().into_iter().filter(|it| it.name != new.name).collect();
+    check_against(mesh, others, known, |cell| review_unless_down(cell, timeout))
+}
+
+/// The same, by what some cells have signed already.
+pub(crate) fn check_lacks_none_that_these_know(
+    mesh: &MeshDir,
+    reviews: &[(Cell, Review)],
+) -> Result<()> {
+    check_against(mesh, mesh.cells(), founded_lineages(mesh)?, |cell| {
+        Ok(reviews.iter().find(|(it, _)| it.name == cell.name).map(|(_, review)| review.clone()))
+    })
+}
+
+fn check_against(
+    mesh: &MeshDir,
+    cells: Vec<Cell>,
+    known: BTreeSet<Lineage>,
+    ask: impl Fn(&Cell) -> Result<Option<Review>> + Sync,
+) -> Result<()> {
+    check_config_lacks_no_cell(mesh)?;
+    let check = |cell: Cell| {
+        if !cell.is_founded() {
+            return check_is_not_serving(&cell, &known);
+        }
+        ask(&cell)?.map_or(Ok(()), |review| check_siblings(mesh, &cell, &review.view, &known))
+    };
+    in_parallel(cells, check).into_iter().collect()
+}
+
+/// The other cells that a cell has on record.
+pub(crate) fn siblings_in(view: &CellView) -> impl Iterator<Item = Lineage> {
+    view.program_floors.iter().filter_map(|(name, _)| name.strip_prefix(OTHER_CELL)?.parse().ok())
+}
+
+/// Fails if `cell` has a cell on record that is neither `known` nor given up.
+pub(crate) fn check_siblings(
+    mesh: &MeshDir,
+    cell: &Cell,
+    view: &CellView,
+    known: &BTreeSet<Lineage>,
+) -> Result<()> {
+    let mut others = siblings_in(view).filter(|other| !known.contains(other));
+    others.try_for_each(|other| check_is_gone(mesh, &format!("cell {}", cell.name), other))
+}
+
+/// Fails unless the operator has given up that cell, of which `witness` knows.
+pub(crate) fn check_is_gone(mesh: &MeshDir, witness: &str, lineage: Lineage) -> Result<()> {
+    if exists(&gone_path(mesh, lineage))? {
+        Ok(())
+    } else {
+        Err(lacks_cell(mesh, witness, lineage))
+    }
+}
+
+/// The lineages whose rules the directory has, and whose cells are neither founded here nor drafts.
+pub(crate) fn former_birthplaces(mesh: &MeshDir) -> Result<Vec<Lineage>> {
+    let mut former = Vec::new();
+    for lineage in mesh.birthplaces()?.into_keys() {
+        let is_former = match mesh.cell_on(lineage.route()) {
+            Err(_) => true,
+            Ok(cell) if cell.is_founded() => false,
+            // A given-up cell that the config still lists looks like a draft, but for these.
+            Ok(_) => {
+                exists(&gone_path(mesh, lineage))?
+                    || Register::read(&mesh.path)?.count(|it| it.home.born_in == lineage)? > 0
+            }
+        };
+        former.extend(is_former.then_some(lineage));
+    }
+    Ok(former)
+}
+
+/// Whether the directory shows that a name could have more than one birthplace.
+pub(crate) fn has_had_several_cells(mesh: &MeshDir) -> Result<bool> {
+    Ok(mesh.birthplaces()?.len() > 1 || !in_gone_files(mesh)?.is_empty())
+}
+
+/// Whether a cell has been given up, or is missing from the config.
+pub(crate) fn has_lost_a_cell(mesh: &MeshDir) -> Result<bool> {
+    Ok(!in_gone_files(mesh)?.is_empty() || !former_birthplaces(mesh)?.is_empty())
+}
+
+/// Whether new names must bear a tag. A `dev` mesh has one directory, so it needs none until it has some.
+pub fn needs_tags(mesh: &MeshDir) -> Result<bool> {
+    let (cells, mut in_use) = (mesh.cells(), 0);
+    if tags::are_in(&mesh.path)? {
+        return Ok(true);
+    }
+    if has_throwaway_keys(&mesh.path) {
+        return Ok(false);
+    }
+    for cell in cells.iter().filter(|cell| cells.len() > 1 && cell.is_founded()) {
+        in_use += usize::from(enrolment::lacking(&mesh.path, cell)? == 0);
+    }
+    Ok(in_use > 1 || has_lost_a_cell(mesh)?)
+}
+
+/// Whether the next charter of `cell` must keep it from creating a volume at a first boot.
+pub(crate) fn is_one_of_several(mesh: &MeshDir, cell: &Cell) -> Result<bool> {
+    let is_another = |other: &Cell| other.name != cell.name && other.is_founded();
+    Ok(needs_tags(mesh)?
+        || (!has_throwaway_keys(&mesh.path) && mesh.cells().iter().any(is_another)))
+}
+
+/// A file's name may be all that is left of a cell, so zeros stand for the digits that it lacks.
+pub(crate) fn in_gone_files(mesh: &MeshDir) -> Result<Vec<Lineage>> {
+    let named = |path: PathBuf| {
+        let digits = path.file_name()?.to_str()?.strip_prefix(GONE)?;
+        let lineage = format!("{digits:0<64}").parse().ok()?;
+        (short(lineage) == digits).then_some(lineage)
+    };
+    Ok(list(&mesh.path)?.into_iter().filter_map(named).collect())
+}
+
+/// The cells that have a `gone-` file, and are not in use here in spite of it.
+pub(crate) fn given_up(mesh: &MeshDir) -> Result<Vec<Route>> {
+    let routes = in_gone_files(mesh)?.into_iter().map(|lineage| lineage.route());
+    Ok(routes.filter(|&route| !mesh.cell_on(route).is_ok_and(|cell| cell.is_founded())).collect())
+}
+
+/// As much of a lineage as a `gone-` file's name has.
+pub(crate) fn short(lineage: Lineage) -> String {
+    format!("{lineage:.16}")
+}
+
+fn check_config_lacks_no_cell(mesh: &MeshDir) -> Result<()> {
+    let listed: Vec<PathBuf> = mesh.cells().into_iter().map(|cell| cell.dir).collect();
+    for dir in list(&mesh.path.join(CELLS))? {
+        if !listed.contains(&dir) && is_directory(&dir)? && Cell::is_founded_in(&dir) {
+            return Err(invalid!(
+                "{dir:?} holds the charter of a cell that {CONFIG} lacks; add its [[cell]], or \
+                 if the cell is gone for good, delete all there but its rules.json and floors"
+            ));
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn founded_lineages(mesh: &MeshDir) -> Result<BTreeSet<Lineage>> {
+    let founded = mesh.cells().into_iter().filter(Cell::is_founded);
+    founded.map(|cell| Ok(cell.rules()?.lineage())).collect()
+}
+
+/// The operator makes this file to say that the cell of that lineage will never serve again.
+pub(crate) fn gone_path(mesh: &MeshDir, lineage: Lineage) -> PathBuf {
+    mesh.path.join(format!("{GONE}{}", short(lineage)))
+}
+
+pub(crate) fn lacks_cell(mesh: &MeshDir, witness: &str, lineage: Lineage) -> anyhow::Error {
+    invalid!(
+        "this mesh directory is out of date: {witness} knows of a cell with the lineage \
+         {lineage:.16}, which it lacks. {HOW_TO_MERGE}. If that cell is gone for good, or a \
+         limited key made the record up under release 0.4, you can give it up. To do so, \
+         create the empty file {:?}",
+        gone_path(mesh, lineage)
+    )
+}
+
+fn check_is_not_serving(cell: &Cell, known: &BTreeSet<Lineage>) -> Result<()> {
+    let serves = latest::answers(cell).iter().any(|it| !known.contains(&it.signer.lineage));
+    // Another command may have founded it meanwhile, and writes the charter before the cell answers.
+    if serves && !cell.is_founded() {
+        return Err(invalid!(
+            "this mesh directory is out of date: cell {} serves, and there is no {:?}. {HOW_TO_MERGE}",
+            cell.name,
+            cell.charter_path()
+        ));
+    }
+    Ok(())
+}

@@ -1,0 +1,14 @@
+//! Asking a cell's nodes, and what their answers prove.
+
+pub mod attendance;
+pub mod gaps;
+pub(crate) mod inquiry;
+pub mod latest;
+pub mod leader;
+pub mod listing;
+pub mod progress;
+pub mod recovery;
+pub(crate) mod seat_line;
+pub mod status;
+pub(crate) mod unlisted;
+pub(crate) mod whereabouts;

@@ -1,0 +1,148 @@
+//! How far a recovery has come. Hosts can lie about it, which only suggests a step that is refused.
+
+use crate::asking::leader::Leader;
+use crate::asking::recovery::Statuses;
+use crate::cell::Cell;
+use crate::records::directory;
+use crate::unavailable;
+use anyhow::Result;
+use std::time::Duration;
+use tallyguard_protocol::founding::{Charter, OperatorRecords};
+use tallyguard_protocol::ids::{CellId, MemberId, SeatId};
+use tallyguard_succession::{CellDirectory, Proposal, SuccessionError};
+
+/// How long a cell is given to show that it serves.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same for one that shows a majority, whose disks may be slow.
+const SLOW_ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
+/// No seat's word shows how many voters there are, and there are at least three.
+const SMALLEST_MAJORITY: usize = 2;
+
+pub enum NextStep {
+    /// This identity serves.
+    Nothing(CellId),
+    /// These seats say that they still run the identity to be recovered.
+    Halt(Vec<SeatId>),
+    Plan,
+    SignPlan(Box<Charter>),
+    Apply,
+}
+
+/// A plan on file is kept only if it leaves out the seats in `without`, and has any `waiver` asked for.
+pub fn next_step(cell: &Cell, without: &[SeatId], waiver: bool) -> Result<NextStep> {
+    let (directory, current) = (directory::read(cell)?, cell.verified_charter()?);
+    let mut nodes = Statuses::ask(cell, without);
+    let proposal = directory.proposal.as_ref();
+    if let Some(proposal) = proposal.filter(|it| is_as_asked(cell, it, without, waiver))
+        && let Some(step) = step_for(&directory, proposal)
+    {
+        let can_go_on = |nodes: &Statuses| {
+            has_its_launches(proposal, |member| nodes.runs(member))
+                || has_opened(cell, &proposal.charter, nodes)
+        };
+        if can_go_on(&nodes) {
+            return Ok(step);
+        }
+        nodes = Statuses::ask_patiently(cell, without);
+        if can_go_on(&nodes) {
+            return Ok(step);
+        }
+    }
+    let mut members = nodes.members_of(current.id());
+    if members.is_empty() {
+        return Ok(NextStep::Plan);
+    }
+    let mut leader = Leader::of(cell.clone(), ANSWER_TIMEOUT)?;
+    if leader.challenge(&current).is_ok() {
+        return Ok(NextStep::Nothing(current.id()));
+    } else if leader.has_a_majority() {
+        let serves = nodes.awaiting_activation(current.id()).is_empty()
+            && Leader::of(cell.clone(), SLOW_ANSWER_TIMEOUT)?.challenge(&current).is_ok();
+        return Ok(if serves { NextStep::Nothing(current.id()) } else { NextStep::Apply });
+    }
+    nodes.check_majority_is_lost(cell)?;
+    // A host can say for ever that its node still runs.
+    members.retain(|seat| !without.contains(seat));
+    // Beside dead spares, a majority of the voters is none of the seats.
+    let mut linked = nodes.linked_to_a_majority();
+    linked.retain(|seat| members.contains(seat));
+    if linked.len() >= SMALLEST_MAJORITY {
+        return Err(unavailable!(
+            "seats {linked:?} of cell {} say that they have links to a majority. Stop no node, since \
+             its memory may be the only copy of the state. Mend what `tallyguard status` names, and \
+             the cell resumes. Only if you know that their hosts lie, name them with --without",
+            cell.name
+        ));
+    }
+    Ok(if members.is_empty() { NextStep::Plan } else { NextStep::Halt(members) })
+}
+
+/// The step for the plan on file, if that will do in place of `fresh`. Its nodes may have given no
+/// status, and have made offers since.
+pub fn step_instead_of(cell: &Cell, fresh: &Proposal) -> Result<Option<NextStep>> {
+    let directory = directory::read(cell)?;
+    let without = Vec::from_iter(records_in(fresh).iter().flat_map(|it| &it.without).copied());
+    let has_offered =
+        |member| fresh.offers.iter().any(|it| it.token.unverified().key.member_id() == member);
+    let will_do = |saved: &&Proposal| {
+        is_as_asked(cell, saved, &without, fresh.charter.has_waiver())
+            && has_its_launches(saved, has_offered)
+    };
+    Ok(directory.proposal.as_ref().filter(will_do).and_then(|saved| step_for(&directory, saved)))
+}
+
+/// How many roots have signed the plan on file, if there is one.
+pub fn signatures_on_file(cell: &Cell) -> Result<Option<usize>> {
+    let count = |it: Proposal| it.charter.certificate.count_signers(&cell.authority.roots);
+    Ok(directory::read(cell)?.proposal.map(count))
+}
+
+fn records_in(proposal: &Proposal) -> Option<&OperatorRecords> {
+    Some(&proposal.charter.body.recovery.as_ref()?.detail.as_ref()?.operator)
+}
+
+fn is_as_asked(cell: &Cell, proposal: &Proposal, without: &[SeatId], waiver: bool) -> bool {
+    let Some(records) = records_in(proposal) else { return false };
+    let logs = || proposal.offers.iter().flat_map(|offer| &offer.statement.unverified().logs);
+    // A plan does not list a seat that had been removed, since it has no part anyway.
+    let was_removed = |id: SeatId| {
+        logs().flat_map(|log| &log.detail).any(|log| log.retired.contains(&id))
+            && records.seats.iter().all(|seat| seat.id != id)
+            && cell.seat(id).is_err()
+    };
+    without.iter().all(|&seat| records.without.contains(&seat) || was_removed(seat))
+        && (proposal.charter.has_waiver() || !waiver)
+}
+
+/// Whether the launches that a plan needs still run: all that it reads tips from, and a majority.
+fn has_its_launches(proposal: &Proposal, runs: impl Fn(MemberId) -> bool) -> bool {
+    let body = &proposal.charter.body;
+    let plan = body.recovery.iter().flat_map(|plan| &plan.detail);
+    let readers = plan.flat_map(|plan| &plan.tips).map(|&(reader, _)| reader);
+    let mut needed =
+        readers.filter(|&it| !proposal.carries_logs_of(it)).chain([body.bootstrap_node]);
+    let founders = body.founders.iter().filter(|founder| runs(founder.member)).count();
+    2 * founders > body.founders.len() && needed.all(runs)
+}
+
+fn has_opened(cell: &Cell, plan: &Charter, nodes: &Statuses) -> bool {
+    let members = nodes.members_of(plan.id());
+    let linked = nodes.linked_to_a_majority().into_iter().filter(|it| members.contains(it)).count();
+    let timeout = if linked >= SMALLEST_MAJORITY { SLOW_ANSWER_TIMEOUT } else { ANSWER_TIMEOUT };
+    !members.is_empty() && Leader::of_identity(cell.clone(), plan.id(), timeout).has_a_majority()
+}
+
+/// None if the proposal has been overtaken, so that a new one is needed.
+fn step_for(directory: &CellDirectory, proposal: &Proposal) -> Option<NextStep> {
+    let charter = &proposal.charter;
+    let is_confirmed =
+        |id| directory.confirmation.iter().any(|it| it.charter.id() == id && it.is_complete());
+    let is_up_to_date = directory.check_is_up_to_date(charter).is_ok();
+    match directory.check_proposal(proposal) {
+        Ok(_) if is_up_to_date || is_confirmed(charter.id()) => Some(NextStep::Apply),
+        Err(SuccessionError::NotSigned(_)) if is_up_to_date && !directory.is_refused(proposal) => {
+            Some(NextStep::SignPlan(Box::new(charter.clone())))
+        }
+        _ => None,
+    }
+}

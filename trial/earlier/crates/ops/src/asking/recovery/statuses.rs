@@ -1,0 +1,183 @@
+//! What the seats say of their own nodes. Any one host can lie.
+
+use crate::asking::inquiry::{Replies, ask_all_until, ask_for_statuses, with_grace};
+use crate::asking::latest;
+use crate::asking::seat_line::SeatLine;
+use crate::asking::unlisted::UnlistedSeats;
+use crate::cell::Cell;
+use crate::files::config::SeatConfig;
+use crate::hearsay::Hearsay;
+use crate::waiting::in_parallel;
+use anyhow::{Result, bail};
+use std::time::Duration;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::ids::{CellId, MemberId, SeatId};
+use tallyguard_protocol::parking::PARKING_LEVEL;
+use tallyguard_protocol::status::{Condition, NodeStatus, SeatState};
+
+/// How long a node is given to say what it is.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a halt waits for the other seats, if most have shown the state. A status can take half of it.
+pub(super) const STRAGGLERS: Duration = Duration::from_secs(1);
+
+pub(crate) struct Statuses {
+    nodes: Vec<(SeatId, NodeStatus)>,
+    /// The seats that neither answered nor refused in time.
+    dark: Vec<SeatId>,
+}
+
+impl Statuses {
+    /// It does not wait out the seats in `without`, nor those that most voters see as down.
+    pub fn ask(cell: &Cell, without: &[SeatId]) -> Self {
+        Self::ask_all_but(cell, without, ANSWER_TIMEOUT)
+    }
+
+    fn ask_all_but(cell: &Cell, without: &[SeatId], timeout: Duration) -> Self {
+        let lines = Vec::from_iter(cell.seats.iter().map(SeatLine::open));
+        let replies = ask_for_statuses(cell, &lines, timeout, |seat| without.contains(&seat));
+        Self::of(cell.seats.iter().zip(replies).collect())
+    }
+
+    /// Any seat may hold the only memory of a write, so each gets all of `timeout`, unless most of
+    /// them have the state.
+    pub(super) fn ask_before_a_halt(cell: &Cell, timeout: Duration) -> Self {
+        let is_enough = with_grace(STRAGGLERS, |replies| {
+            let has_state =
+                |reply: &_| matches!(reply, AdminReply::Status(node) if node.view.is_some());
+            Hearsay::majority(replies.iter().flatten(), replies.len(), has_state)
+        });
+        Self::of(ask_all_until(cell, &AdminRequest::Status, timeout, is_enough))
+    }
+
+    /// Sends `request` to every seat, and does not wait again for those that were dark.
+    pub(super) fn ask_next<'a>(
+        &self,
+        cell: &'a Cell,
+        request: &AdminRequest,
+        timeout: Duration,
+    ) -> Vec<(&'a SeatConfig, Hearsay)> {
+        let is_enough = with_grace(latest::STRAGGLERS, |replies: &Replies| {
+            let mut awaited = cell.seats.iter().zip(replies).filter(|(_, reply)| reply.is_none());
+            awaited.all(|(seat, _)| self.dark.contains(&seat.id))
+        });
+        ask_all_until(cell, request, timeout, is_enough)
+    }
+
+    /// For a caller that must not take even one slow node for one that has gone.
+    pub fn ask_patiently(cell: &Cell, without: &[SeatId]) -> Self {
+        Self::ask_all_but(cell, without, latest::SLOW_LINK)
+    }
+
+    /// For a caller that must not take a slow cell for one that is down.
+    pub fn ask_even_if_slow(cell: &Cell) -> Self {
+        Self::ask_within(cell, latest::SLOW_LINK)
+    }
+
+    /// Silent seats get all of `timeout` only if they could be a majority.
+    pub fn ask_within(cell: &Cell, timeout: Duration) -> Self {
+        Self::of(latest::ask_even_if_slow(cell, &AdminRequest::Status, timeout, |_| false))
+    }
+
+    fn of(replies: Vec<(&SeatConfig, Hearsay)>) -> Self {
+        let status = |(seat, reply): (&SeatConfig, Hearsay)| match reply
+            .believe_because("one seat's word only suggests a step, or has a command run again")
+        {
+            Ok(AdminReply::Status(status)) => Some((seat.id, (**status).clone())),
+            _ => None,
+        };
+        let dark = replies.iter().filter(|(_, reply)| reply.timed_out()).map(|(seat, _)| seat.id);
+        Self { dark: dark.collect(), nodes: replies.into_iter().filter_map(status).collect() }
+    }
+
+    /// Only a node with no vote can be waiting to resume one.
+    pub fn with_parking(mut self, cell: &Cell) -> Self {
+        let unseated = self.nodes.iter_mut().filter(|(_, node)| node.state != SeatState::Voter);
+        in_parallel(unseated, |(seat, node)| {
+            cell.seat(*seat).map(|seat| SeatLine::open(seat).ask_about_parking(node, STRAGGLERS))
+        });
+        self
+    }
+
+    pub(super) fn parked(&self) -> Vec<SeatId> {
+        self.seats_that(|node| node.parked().is_some())
+    }
+
+    /// Whether a seat with no node may have a parked member.
+    pub(super) fn may_park(&self) -> bool {
+        let mut levels = self.nodes.iter().filter_map(|(_, node)| Some(node.view.as_ref()?.level));
+        levels.any(|level| level >= PARKING_LEVEL)
+    }
+
+    /// A recovery would end a cell that needs only sound nodes and disks.
+    pub fn check_cannot_resume(&self, cell: &Cell) -> Result<()> {
+        let (parked, running) = (self.parked(), self.seats_that(|it| it.state == SeatState::Voter));
+        let voters = self.fewest_voters().map_or_else(|| cell.rules().map(|it| it.voters), Ok)?;
+        if !parked.is_empty() && 2 * (parked.len() + running.len()) > voters.into() {
+            bail!(
+                "cell {} can resume with no recovery: seats {parked:?} say that they are parked, and \
+                 with the voters that run they are a majority. Mend what `tallyguard status` names, \
+                 and restart no keeper. If that cannot be done, add --cannot-resume",
+                cell.name
+            );
+        }
+        Ok(())
+    }
+
+    fn seats_that(&self, test: impl Fn(&NodeStatus) -> bool) -> Vec<SeatId> {
+        self.nodes.iter().filter(|(_, node)| test(node)).map(|&(seat, _)| seat).collect()
+    }
+
+    pub fn runs(&self, member: MemberId) -> bool {
+        self.nodes.iter().any(|(_, node)| node.member == member)
+    }
+
+    pub(super) fn answered(&self) -> Vec<SeatId> {
+        self.seats_that(|_| true)
+    }
+
+    /// The seats whose nodes hold the state of `identity`.
+    pub fn members_of(&self, identity: CellId) -> Vec<SeatId> {
+        self.seats_that(|node| node.cell == Some(identity) && node.view.is_some())
+    }
+
+    /// The seats whose nodes hold the state of no identity.
+    pub(super) fn without_state(&self) -> Vec<SeatId> {
+        self.seats_that(|node| node.view.is_none())
+    }
+
+    pub fn awaiting_activation(&self, identity: CellId) -> Vec<SeatId> {
+        self.seats_that(|node| {
+            node.cell == Some(identity) && node.condition == Condition::AwaitingActivation
+        })
+    }
+
+    pub fn linked_to_a_majority(&self) -> Vec<SeatId> {
+        use Condition::{AwaitingActivation, DisksStalled, Open};
+        self.seats_that(|node| {
+            node.view.is_some()
+                && matches!(node.condition, Open | DisksStalled | AwaitingActivation)
+        })
+    }
+
+    pub(super) fn unlisted(&self, cell: &Cell, identity: CellId) -> UnlistedSeats {
+        UnlistedSeats::shown_by(cell, Some(identity), self.nodes.iter().map(|(_, node)| node))
+    }
+
+    pub(super) fn fewest_voters(&self) -> Option<u8> {
+        self.nodes.iter().filter_map(|(_, node)| Some(node.view.as_ref()?.voters)).min()
+    }
+
+    /// A cell that is linked and commits nothing resumes by itself, and its disks may hold nothing.
+    pub fn check_majority_is_lost(&self, cell: &Cell) -> Result<()> {
+        let linked = self.linked_to_a_majority();
+        if 2 * linked.len() > cell.seats.len() {
+            bail!(
+                "cell {} has not lost its majority: seats {linked:?} say that they have links to \
+                 one. Stop no node, since its memory may be the only copy of the state. Mend what \
+                 `tallyguard status` names, such as the disks, and the cell resumes",
+                cell.name
+            );
+        }
+        Ok(())
+    }
+}

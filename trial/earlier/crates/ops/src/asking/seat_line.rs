@@ -1,0 +1,45 @@
+//! The addresses of a cell's seats. A name can take seconds to look up, so a command that asks many
+//! times looks them all up at once, and once.
+
+use crate::files::config::SeatConfig;
+use crate::hearsay::Hearsay;
+use std::time::Duration;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::status::NodeStatus;
+use tallyguard_serve::Endpoint;
+
+/// The way to one seat's node.
+#[derive(Clone)]
+pub(crate) struct SeatLine(Endpoint);
+
+impl SeatLine {
+    pub fn open(seat: &SeatConfig) -> Self {
+        Self(Endpoint::new(&seat.client).expect("an address is checked when it is made"))
+    }
+
+    /// Whether a request would leave at once.
+    pub fn is_looked_up(&self) -> bool {
+        !self.0.is_awaited()
+    }
+
+    /// Adds what a node says of parking to its status. One of release 0.4 says nothing.
+    pub fn ask_about_parking(&self, status: &mut NodeStatus, timeout: Duration) {
+        let reply = self.ask(&AdminRequest::Parking, timeout);
+        if let Ok(AdminReply::Parking(it)) = reply.believe_because("it is part of a status") {
+            status.parking = Some(*it);
+        }
+    }
+
+    /// Waits for the first lookup, and then at most `timeout` for the reply.
+    pub fn ask(&self, request: &AdminRequest, timeout: Duration) -> Hearsay {
+        let reply = match self.0.addresses() {
+            Ok(addresses) => Hearsay::ask_at(&addresses, request, timeout),
+            Err(why) => Hearsay::unreachable(why),
+        };
+        if reply.is_missing() {
+            // The name may have moved to another machine.
+            self.0.refresh();
+        }
+        reply
+    }
+}

@@ -1,0 +1,206 @@
+//! Taking a cell out of the mesh directory, once it has been retired or lost.
+//!
+//! A program believes only its manifest's cell, and that cell's redirects. So a retired cell must run
+//! until no manifest and no instance still leads through it.
+
+use crate::asking::gaps;
+use crate::asking::leader::Leader;
+use crate::cell::{Cell, RULES};
+use crate::files::document::{
+    Document, create_dir, exists, list, read_text, replace_file, sync_dir,
+};
+use crate::records::floor_records;
+use crate::records::mesh_dir::CONFIG;
+use crate::records::names::Names;
+use crate::volumes::redirects::{LOST, REDIRECTS, Redirects};
+use crate::volumes::trails::{self, Trail};
+use crate::{MeshDir, invalid, unavailable};
+use anyhow::{Context, Result};
+use serde::Serialize;
+use std::collections::{BTreeMap, HashMap};
+use std::path::PathBuf;
+use std::time::Duration;
+use tallyguard_protocol::census::Whereabouts;
+use tallyguard_protocol::ids::{MachineTag, Route, VolumeId};
+use tallyguard_protocol::manifest::SignedManifest;
+use toml_edit::{DocumentMut, Item, Value};
+
+/// The folder in the cell's directory for the documents that no tool may use any more.
+const SET_ASIDE: &str = "given-up";
+
+/// A volume that has been neither booted nor written since it left. If its program runs, that may not
+/// know of the move.
+#[derive(Debug, Serialize)]
+pub struct IdleVolume {
+    pub volume: String,
+    pub machine: Option<String>,
+}
+
+/// The volumes that have left a retired cell, each followed to where it is now.
+pub struct Departed {
+    trails: Vec<Trail>,
+    /// The counters at which they left, of those that had an owner.
+    owned_at: HashMap<VolumeId, u64>,
+}
+
+impl Departed {
+    /// Fails unless `cell` has been retired, and each of its volumes has arrived.
+    pub fn from(mesh: &MeshDir, cell: &Cell, timeout: Duration) -> Result<Self> {
+        let saved = Redirects::load_if_there(cell)?.filter(|_| !has_live_volumes(cell, timeout));
+        let saved = saved.ok_or_else(|| {
+            invalid!(
+                "cell {} has not been retired; run `tallyguard cell retire` first, or if the cell \
+                 will never serve again, add --lost",
+                cell.name
+            )
+        })?;
+        let (route, mut trails, mut owned) =
+            (cell.rules()?.lineage().route(), Vec::new(), HashMap::new());
+        for (volume, row) in saved.rows.rows() {
+            if let Whereabouts::Left { to, moves, owned_at } = row {
+                trails.push(Trail { sent: Some((route, moves)), ..Trail::from(volume, to) });
+                owned.extend(owned_at.map(|counter| (volume, counter)));
+            }
+        }
+        trails::follow(mesh, &mut trails, timeout)?;
+        let given_up = gaps::given_up(mesh)?;
+        trails.retain(|it| it.row != Some(Whereabouts::Destroyed) && !given_up.contains(&it.at));
+        match trails.iter().find(|it| !matches!(it.row, Some(Whereabouts::Here { .. }))) {
+            None => Ok(Self { trails, owned_at: owned }),
+            Some(astray) => Err(unavailable!(
+                "cell {} does not show that volume {} has arrived; see `tallyguard status`",
+                mesh.cell_on(astray.at)?.name,
+                astray.volume
+            )),
+        }
+    }
+
+    pub fn count(&self) -> usize {
+        self.trails.len()
+    }
+
+    pub fn idle(&self, mesh: &MeshDir, timeout: Duration) -> Result<Vec<IdleVolume>> {
+        let idle_on = |volume: VolumeId, row: Whereabouts| match row {
+            Whereabouts::Here { machine, counter } => {
+                (self.owned_at.get(&volume) >= Some(&counter)).then_some((volume, machine))
+            }
+            _ => None,
+        };
+        // A list shows every boot, but only an inspection shows the latest write.
+        let mut doubted = BTreeMap::<Route, Vec<VolumeId>>::new();
+        for trail in &self.trails {
+            if trail.row.and_then(|row| idle_on(trail.volume, row)).is_some() {
+                doubted.entry(trail.at).or_default().push(trail.volume);
+            }
+        }
+        let inspect =
+            |(at, ids): (Route, Vec<_>)| trails::inspect(&mesh.cell_on(at)?, &ids, timeout);
+        let mut idle = BTreeMap::<VolumeId, Option<MachineTag>>::new();
+        for rows in crate::in_parallel(doubted, inspect) {
+            idle.extend(rows?.into_iter().filter_map(|(volume, row)| idle_on(volume, row)));
+        }
+        let mut names = Names::read(mesh)?;
+        names.look_up_volumes(idle.keys().copied())?;
+        let named = idle.into_iter().map(|(volume, machine)| IdleVolume {
+            volume: names.volume(volume),
+            machine: machine.map(|machine| names.machine(machine)),
+        });
+        Ok(named.collect())
+    }
+
+    /// Their manifests in `dirs` that name another cell than the one which has them.
+    pub fn outdated_manifests(&self, dirs: &[PathBuf]) -> Result<Vec<PathBuf>> {
+        let homes: HashMap<_, _> = self.trails.iter().map(|it| (it.volume, it.at)).collect();
+        let mut outdated = Vec::new();
+        for dir in dirs {
+            let mut paths = list(dir)?;
+            paths.retain(|path| path.extension().is_some_and(|it| it == "manifest"));
+            if paths.is_empty() {
+                return Err(invalid!("{dir:?} holds no manifest"));
+            }
+            for path in paths {
+                let signed = SignedManifest::load(&path)?;
+                let Ok(program) = signed.unverified().program() else { continue };
+                let volume = VolumeId::new(signed.unverified().origin.lineage(), &program.volume);
+                let is_outdated = homes.get(&volume).is_some_and(|&at| at != program.cell.route);
+                outdated.extend(is_outdated.then_some(path));
+            }
+        }
+        Ok(outdated)
+    }
+}
+
+/// A recovery that lost a move can bring one back after the retirement.
+fn has_live_volumes(cell: &Cell, timeout: Duration) -> bool {
+    let review = gaps::review_unless_down(cell, timeout).ok().flatten();
+    let census = review.map(|review| Leader::of(cell.clone(), timeout)?.census(review.index));
+    census.is_some_and(|census| census.is_ok_and(|census| census.total > 0))
+}
+
+/// Whether an earlier [`give_up`] has passed the point of no return.
+pub fn has_begun(mesh: &MeshDir, cell: &Cell) -> Result<bool> {
+    exists(&gaps::gone_path(mesh, cell.rules()?.lineage()))
+}
+
+/// Refuses to call a cell lost that answers, was never founded, or is the only one.
+pub fn check_may_be_lost(mesh: &MeshDir, cell: &Cell, timeout: Duration) -> Result<()> {
+    cell.charter()?;
+    let objection = if mesh.founded_cells(None)?.len() == 1 {
+        "is the mesh's last; found another first, or see `tallyguard recover`"
+    } else if gaps::review_unless_down(cell, timeout)?.is_some() {
+        "serves, so it is not lost; see `tallyguard cell retire`"
+    } else {
+        return Ok(());
+    };
+    Err(invalid!("cell {} {objection}", cell.name))
+}
+
+/// The config changes last, so that the same command can finish a run that was cut off.
+pub fn give_up(mesh: &MeshDir, cell: &Cell, is_lost: bool) -> Result<()> {
+    if is_lost {
+        replace_file(&cell.dir.join(LOST), &[], false)?;
+    }
+    replace_file(&gaps::gone_path(mesh, cell.rules()?.lineage()), &[], false)?;
+    let kept = [RULES, floor_records::DIR, floor_records::SINGLE_FILE, REDIRECTS, LOST, SET_ASIDE];
+    let aside = cell.dir.join(SET_ASIDE);
+    create_dir(&aside)?;
+    for path in list(&cell.dir)? {
+        if let Some(name) = path.file_name().filter(|name| kept.iter().all(|kept| name != kept)) {
+            let moved = std::fs::rename(&path, aside.join(name));
+            moved.with_context(|| format!("cannot move {path:?} to {aside:?}"))?;
+        }
+    }
+    sync_dir(&aside).and_then(|()| sync_dir(&cell.dir))?;
+    let path = mesh.path.join(CONFIG);
+    replace_file(&path, without_cell(&read_text(&path)?, &cell.name)?.as_bytes(), false)
+}
+
+/// The rest of the config keeps its comments and layout.
+fn without_cell(config: &str, name: &str) -> Result<String> {
+    let mut config: DocumentMut = config.parse()?;
+    match config.get_mut("cell") {
+        Some(Item::ArrayOfTables(cells)) => cells.retain(|it| it["name"].as_str() != Some(name)),
+        Some(Item::Value(Value::Array(cells))) => cells.retain(|cell| {
+            cell.as_inline_table().is_none_or(|it| it["name"].as_str() != Some(name))
+        }),
+        _ => {}
+    }
+    Ok(config.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cell_leaves_the_config_with_its_seats_and_nothing_else_changes() {
+        let cell = |name| format!("\n[[cell]]\nname = {name:?} # ours\n[[cell.seat]]\nid = 1\n");
+        let config = |names: &[&'static str]| {
+            "# The mesh.\ngateways = []\n".to_owned()
+                + &String::from_iter(names.iter().copied().map(cell))
+        };
+        assert_eq!(without_cell(&config(&["a", "b", "c"]), "b").unwrap(), config(&["a", "c"]));
+        let inline = r#"cell = [{name = "a"}, {name = "b"}]"#;
+        assert_eq!(without_cell(inline, "b").unwrap().trim(), r#"cell = [{name = "a"}]"#);
+    }
+}

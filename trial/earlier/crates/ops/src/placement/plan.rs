@@ -1,0 +1,251 @@
+//! Choosing which volumes go where. Nothing here changes a cell or the mesh directory.
+
+use super::spread::{self, CellLoad};
+use super::{Mover, gateways};
+use crate::asking::attendance::Attendance;
+use crate::asking::latest;
+use crate::asking::leader::Leader;
+use crate::asking::whereabouts::SignedRows;
+use crate::cell::Cell;
+use crate::files::keys;
+use crate::invalid;
+use crate::records::enrolment;
+use crate::records::register::Register;
+use crate::volumes::moves;
+use crate::waiting::in_parallel;
+use anyhow::Result;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap};
+use tallyguard_protocol::admin::Review;
+use tallyguard_protocol::census::Whereabouts;
+use tallyguard_protocol::floors::FloorLevels;
+use tallyguard_protocol::ids::{Lineage, VolumeId};
+use tallyguard_serve::logging::say;
+
+/// Which of a cell's volumes go to the same cell.
+#[derive(Debug, Clone)]
+pub enum Grouping {
+    None,
+    /// Those that last booted on one machine.
+    Machine,
+    /// Those whose names in the register are equal up to this text.
+    NameUntil(String),
+}
+
+pub(super) type VolumeGroup = Vec<VolumeId>;
+/// The cell that keeps each volume, by the register.
+pub(super) type Homes = HashMap<VolumeId, Lineage>;
+
+#[derive(Default)]
+pub struct MovePlan(pub Vec<PlannedMove>);
+
+pub struct PlannedMove {
+    pub from: Cell,
+    pub to: Cell,
+    /// The largest first, but a rebalance puts those that the register lacks last.
+    pub(super) groups: Vec<VolumeGroup>,
+}
+
+impl MovePlan {
+    pub fn volumes(&self) -> usize {
+        self.0.iter().map(PlannedMove::volumes).sum()
+    }
+
+    fn add(&mut self, from: &Cell, to: &Cell, group: VolumeGroup) {
+        match self.0.iter_mut().find(|it| it.from.name == from.name && it.to.name == to.name) {
+            Some(planned) => planned.groups.push(group),
+            None => {
+                self.0.push(PlannedMove { from: from.clone(), to: to.clone(), groups: vec![group] })
+            }
+        }
+    }
+}
+
+impl PlannedMove {
+    pub fn volumes(&self) -> usize {
+        self.groups.iter().map(Vec::len).sum()
+    }
+}
+
+/// A cell, as it has signed for itself.
+struct ReviewedCell {
+    cell: Cell,
+    review: Review,
+}
+
+impl ReviewedCell {
+    fn floors(&self) -> FloorLevels {
+        FloorLevels::from(&self.review.view).for_a_move()
+    }
+}
+
+pub(super) fn check_is_upgraded(cell: &Cell, review: &Review) -> Result<()> {
+    match review.view.level {
+        5.. => Ok(()),
+        _ => Err(invalid!("cell {} is below level 5; upgrade every node, spares too", cell.name)),
+    }
+}
+
+impl Mover<'_> {
+    /// Sends each live volume of `from` to the emptiest of the cells `to`, or of all that can take it.
+    pub fn plan_drain(&self, from: &Cell, to: &[String]) -> Result<MovePlan> {
+        let review = Leader::of(from.clone(), self.timeout)?.review()?;
+        check_is_upgraded(from, &review)?;
+        if to.iter().any(|name| **name == *from.name) {
+            return Err(invalid!("cell {} cannot be drained into itself", from.name));
+        }
+        let (source, mut plan) = (ReviewedCell { cell: from.clone(), review }, MovePlan::default());
+        let groups = self.groups_in(&source)?;
+        if groups.is_empty() {
+            return self.checked(plan, &Homes::new());
+        }
+        let takers = self.takers(to, Some(&source))?;
+        let mut loads = self.loads_of(&takers)?;
+        for group in groups {
+            let at = spread::place(&mut loads, group.len() as u64).ok_or_else(|| {
+                invalid!(
+                    "the cells that can take cell {}'s volumes, {:?}, lack the room; add a cell, or \
+                     see `tallyguard order volume-limit`",
+                    from.name,
+                    Vec::from_iter(takers.iter().map(|it| &*it.cell.name))
+                )
+            })?;
+            plan.add(from, &takers[at].cell, group);
+        }
+        self.checked(plan, &self.homes()?)
+    }
+
+    /// Evens out the live volumes of the cells `among`, or of all. Volumes move only between cells
+    /// with equal floors.
+    pub fn plan_rebalance(&self, among: &[String]) -> Result<MovePlan> {
+        let (mut others, mut plan) = (self.takers(among, None)?, MovePlan::default());
+        let (count, homes) = (others.len(), self.homes()?);
+        while let Some(floors) = others.first().map(ReviewedCell::floors) {
+            let equals = Vec::from_iter(others.extract_if(.., |it| it.floors() == floors));
+            if equals.len() < count {
+                let names = Vec::from_iter(equals.iter().map(|it| &*it.cell.name));
+                say(format_args!(
+                    "warning: no volume enters or leaves the cells {names:?}, whose floors differ \
+                     from the others'"
+                ));
+            }
+            self.even_out(&equals, &homes, &mut plan)?;
+        }
+        self.checked(plan, &homes)
+    }
+
+    fn even_out(&self, cells: &[ReviewedCell], homes: &Homes, plan: &mut MovePlan) -> Result<()> {
+        let (mut loads, mut givers) = (self.loads_of(cells)?, Vec::new());
+        for ((share, load), reviewed) in
+            spread::even_shares(&loads).into_iter().zip(&mut loads).zip(cells)
+        {
+            load.room = share.saturating_sub(load.live);
+            givers.extend((load.live > share).then(|| (reviewed, load.live - share)));
+        }
+        let listed = in_parallel(&givers, |(reviewed, _)| self.groups_in(reviewed));
+        for ((giver, mut surplus), groups) in givers.into_iter().zip(listed) {
+            let mut groups = groups?;
+            // Volumes that other directories have created can mostly stay where they are.
+            groups.sort_by_cached_key(|group| !group.iter().all(|id| homes.contains_key(id)));
+            for group in groups {
+                if let Some(rest) = surplus.checked_sub(group.len() as u64)
+                    && let Some(at) = spread::place(&mut loads, group.len() as u64)
+                {
+                    surplus = rest;
+                    plan.add(&giver.cell, &cells[at].cell, group);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The cells that can take volumes, from `source` if there is one. All that are `named` must.
+    fn takers(&self, named: &[String], source: Option<&ReviewedCell>) -> Result<Vec<ReviewedCell>> {
+        let mut cells = self.mesh.founded_cells_among(named)?;
+        cells.retain(|cell| source.is_none_or(|source| source.cell.name != cell.name));
+        let Attendance { present, missing } = Attendance::of(cells, self.timeout)?;
+        let (mut takers, mut objections) = (Vec::new(), Vec::from_iter(missing.check().err()));
+        for reviewed in present.into_iter().map(|(cell, review)| ReviewedCell { cell, review }) {
+            match self.check_takes(&reviewed, source) {
+                Ok(()) => takers.push(reviewed),
+                Err(why) => objections.push(why),
+            }
+        }
+        let fatal = objections.pop_if(|_| !named.is_empty() || takers.is_empty());
+        objections.iter().for_each(|why| say(format_args!("warning: left out: {why:#}")));
+        fatal.map_or(Ok(takers), Err)
+    }
+
+    fn check_takes(&self, reviewed: &ReviewedCell, source: Option<&ReviewedCell>) -> Result<()> {
+        check_is_upgraded(&reviewed.cell, &reviewed.review)?;
+        moves::check_takes_volumes(&reviewed.cell, &reviewed.review.view)?;
+        enrolment::check(&self.mesh.path, &reviewed.cell)?;
+        // A lower floor would hold the volumes up, and a higher one could stop their programs.
+        match source.filter(|source| source.floors() != reviewed.floors()) {
+            None => Ok(()),
+            Some(source) => Err(invalid!(
+                "cell {} has other floors or revocations than cell {}; raise them until they are equal",
+                reviewed.cell.name,
+                source.cell.name
+            )),
+        }
+    }
+
+    fn loads_of(&self, cells: &[ReviewedCell]) -> Result<Vec<CellLoad>> {
+        let load = |ReviewedCell { cell, review }: &ReviewedCell| {
+            let live = Leader::of(cell.clone(), self.timeout)?.census(review.index)?.total;
+            Ok(CellLoad {
+                live,
+                room: review.view.volume_limit.saturating_sub(review.view.volumes),
+            })
+        };
+        in_parallel(cells, load).into_iter().collect()
+    }
+
+    /// The live volumes of a cell, with the largest group first.
+    fn groups_in(&self, reviewed: &ReviewedCell) -> Result<Vec<VolumeGroup>> {
+        let rows = SignedRows::read(&reviewed.cell, reviewed.review.index, self.timeout)?;
+        let live = Vec::from_iter(rows.rows().filter_map(|(volume, row)| match row {
+            Whereabouts::Here { machine, .. } => Some((volume, machine)),
+            _ => None,
+        }));
+        let names = match self.grouping {
+            Grouping::NameUntil(_) => {
+                Register::read(&self.mesh.path)?.names_of(&live.iter().map(|it| it.0).collect())?
+            }
+            _ => HashMap::new(),
+        };
+        let (mut groups, mut keyed) = (Vec::new(), BTreeMap::<&[u8], VolumeGroup>::new());
+        for (volume, machine) in &live {
+            let key = match &self.grouping {
+                Grouping::None => None,
+                Grouping::Machine => machine.as_ref().map(|machine| &machine.0[..]),
+                Grouping::NameUntil(end) => {
+                    names.get(volume).and_then(|name| name.split(&**end).next()).map(str::as_bytes)
+                }
+            };
+            match key {
+                Some(key) => keyed.entry(key).or_default().push(*volume),
+                None => groups.push(vec![*volume]),
+            }
+        }
+        groups.extend(keyed.into_values());
+        groups.sort_by_key(|group| Reverse(group.len()));
+        Ok(groups)
+    }
+
+    /// Makes every check of an ordinary move, once for each pair of cells.
+    fn checked(&self, plan: MovePlan, homes: &Homes) -> Result<MovePlan> {
+        keys::check_may_sign(&self.signer, "a move of volumes by their ids", |_| false)?;
+        let check = |PlannedMove { from, to, .. }: &PlannedMove| {
+            latest::check(to)?;
+            let mut from = Leader::of(from.clone(), self.timeout)?;
+            let signer = self.signer.delegation.unverified();
+            moves::check_as(self.mesh, &mut from, signer, &moves::by_id(Vec::new(), to)?, true)
+        };
+        in_parallel(&plan.0, check).into_iter().collect::<Result<()>>()?;
+        self.check_claims(&plan, homes)?;
+        gateways::check_reach(self.mesh, plan.0.iter().map(|it| &it.to), self.timeout)?;
+        Ok(plan)
+    }
+}

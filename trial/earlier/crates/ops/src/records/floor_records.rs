@@ -1,0 +1,198 @@
+//! The floors and revocations that each cell must enforce, as far as the mesh directory knows.
+//!
+//! Each has a file of its own, named after its content and never changed. So neither commands that
+//! run at once nor a copy of the directory laid over this one can take one away.
+//!
+//! A cell's directory may be deleted with the cell, so the mesh directory's own `floors` has them too.
+
+use crate::cell::Cell;
+use crate::files::document::{
+    Document, create_dir, exists, is_directory, list, list_documents, sync_dir,
+};
+use crate::invalid;
+use crate::records::exported::check_is_whole;
+use anyhow::Result;
+use std::path::{Path, PathBuf};
+use tallyguard_protocol::admin::Review;
+use tallyguard_protocol::floors::FloorLevels;
+use tallyguard_protocol::ids::Hash;
+use tallyguard_protocol::limits::OrderKind;
+use tallyguard_protocol::order::Action;
+use tallyguard_serve::logging::say;
+
+pub(crate) const DIR: &str = "floors";
+/// Stands for each cell, even one that the directory has yet to learn of.
+pub(crate) const EVERY_CELL: &str = "every-cell";
+/// Of its content's hash, in a file's name.
+const DIGITS: usize = 32;
+/// Release 0.2 kept them all in this one file.
+pub(crate) const SINGLE_FILE: &str = "floors.json";
+
+impl Document for FloorLevels {
+    const FORMAT: &'static str = "floors";
+}
+
+/// Adds `floors` to those that the mesh directory holds for `cell`.
+pub(crate) fn record(cell: &Cell, floors: &FloorLevels) -> Result<()> {
+    let mut floors = floors.clone();
+    floors.raise_to(&in_single_file(&cell.dir)?.unwrap_or_default());
+    write_in(&cell.dir, &floors)
+}
+
+/// The same for floors that `cell` enforces, which must outlive its directory.
+pub(crate) fn record_enforced(cell: &Cell, floors: &FloorLevels) -> Result<()> {
+    record(cell, floors)?;
+    record_for_later_cells(cell.mesh_path(), floors)
+}
+
+/// Those in the mesh directory's own `floors`.
+pub(crate) fn for_later_cells(mesh: &Path) -> Result<FloorLevels> {
+    Ok(in_dir(mesh)?.unwrap_or_default())
+}
+
+/// Adds `floors` to those that every later cell starts with, whatever becomes of the present ones.
+pub(crate) fn record_for_later_cells(mesh: &Path, floors: &FloorLevels) -> Result<()> {
+    write_in(mesh, floors)
+}
+
+/// Notes floors that were meant for every cell, so that `status` warns of any that lacks one.
+pub(crate) fn record_for_every_cell(mesh: &Path, floors: &FloorLevels) -> Result<()> {
+    write_in(&mesh.join(EVERY_CELL), floors)
+}
+
+pub(crate) fn for_every_cell(mesh: &Path) -> Result<FloorLevels> {
+    Ok(in_dir(&mesh.join(EVERY_CELL))?.unwrap_or_default())
+}
+
+/// All that `cell` must enforce.
+pub(crate) fn owed_by(cell: &Cell) -> Result<FloorLevels> {
+    let mut owed = for_every_cell(cell.mesh_path())?;
+    owed.raise_to(&recorded(cell)?.unwrap_or_default());
+    Ok(owed)
+}
+
+/// The files that make `cell` owe this `order`.
+pub(crate) fn files_that_ask_for(cell: &Cell, order: &Action) -> Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
+    for parent in [&cell.dir, &cell.mesh_path().join(EVERY_CELL)] {
+        if let Some((_, path)) = file_in(parent, order)
+            && exists(&path)?
+        {
+            files.push(path);
+        }
+    }
+    Ok(files)
+}
+
+fn write_in(parent: &Path, floors: &FloorLevels) -> Result<()> {
+    let dir = parent.join(DIR);
+    create_dir(&dir)?;
+    for order in FloorLevels::default().orders_to_reach(floors) {
+        let (floor, path) = file_in(parent, &order).expect("each of those orders sets a floor");
+        if !exists(&path)? {
+            floor.replace(&path)?;
+        }
+    }
+    sync_dir(&dir)
+}
+
+/// Gives each floor in release 0.2's one file a file of its own, before a copy can overwrite that.
+pub(crate) fn split_single_file(cell: &Cell) -> Result<()> {
+    let Some(floors) = in_single_file(&cell.dir)? else { return Ok(()) };
+    for order in FloorLevels::default().orders_to_reach(&floors) {
+        if !file_for(cell, &order).map_or(Ok(true), |(_, path)| exists(&path))? {
+            return record(cell, &floors);
+        }
+    }
+    Ok(())
+}
+
+/// None if `order` sets no floor.
+pub(crate) fn file_for(cell: &Cell, order: &Action) -> Option<(FloorLevels, PathBuf)> {
+    file_in(&cell.dir, order)
+}
+
+pub(crate) fn file_in(parent: &Path, order: &Action) -> Option<(FloorLevels, PathBuf)> {
+    let (floor, kind) = (FloorLevels::of(order)?, OrderKind::of(order)?.as_str());
+    let path = parent.join(DIR).join(format!("{kind}-{}.json", digest(&floor)));
+    Some((floor, path))
+}
+
+fn digest(floor: &FloorLevels) -> String {
+    format!("{:.DIGITS$}", Hash::of("tallyguard floor", floor))
+}
+
+/// A file that is not what its name says has lost a floor, so it is never passed over.
+fn load(path: &Path) -> Result<FloorLevels> {
+    let floor = FloorLevels::load(path)?;
+    let named = path.file_stem().and_then(|stem| stem.to_str()?.rsplit('-').next());
+    let is_digest = |it: &&str| it.len() == DIGITS && it.chars().all(|it| it.is_ascii_hexdigit());
+    if named.filter(is_digest).is_some_and(|named| named != digest(&floor)) {
+        return Err(invalid!(
+            "{path:?} has been altered, and no longer holds the floor or revocation that it is \
+             named after; put the true file back, or delete it and give that order again"
+        ));
+    }
+    Ok(floor)
+}
+
+/// For an order that can no longer reach the cell. Its floor may still do so, through a recovery.
+pub(crate) fn warn_if_still_pending(
+    cell: &Cell,
+    order: &Action,
+    review: impl FnOnce() -> Result<Review>,
+) -> Result<()> {
+    if let Some((floor, path)) = file_for(cell, order)
+        && exists(&path)?
+        && !FloorLevels::from(&review()?.view).cover(&floor)
+    {
+        say(format_args!(
+            "cell {} does not enforce an order that is still pending in this directory, so a \
+             recovery or a new cell will. Give it again, or if it was a mistake, delete {path:?}",
+            cell.name
+        ));
+    }
+    Ok(())
+}
+
+/// None if the directory knows nothing of the cell's floors, not even that it has none.
+pub(crate) fn recorded(cell: &Cell) -> Result<Option<FloorLevels>> {
+    let is_known = exists(&cell.dir.join(DIR))?;
+    let floors = in_dir(&cell.dir)?;
+    Ok(floors.or(is_known.then(FloorLevels::default)))
+}
+
+/// The highest floors, and all the revocations, that the mesh directory at `mesh` holds, also for
+/// cells that have been given up.
+pub fn highest_in_any_cell(mesh: &Path) -> Result<FloorLevels> {
+    check_is_whole(mesh)?;
+    for dir in list(&mesh.join("cells"))? {
+        if is_directory(&dir)? && list(&dir)?.is_empty() {
+            return Err(invalid!("{dir:?} is empty; mount it, or remove it if it is no cell's"));
+        }
+    }
+    all_on_file(mesh)
+}
+
+/// The same, of a directory that need not be whole.
+pub(crate) fn all_on_file(mesh: &Path) -> Result<FloorLevels> {
+    let mut highest = for_later_cells(mesh)?;
+    for dir in list(&mesh.join("cells"))? {
+        if is_directory(&dir)? {
+            highest.raise_to(&in_dir(&dir)?.unwrap_or_default());
+        }
+    }
+    Ok(highest)
+}
+
+fn in_dir(dir: &Path) -> Result<Option<FloorLevels>> {
+    let mut highest = in_single_file(dir)?;
+    for path in list_documents(&dir.join(DIR))? {
+        highest.get_or_insert_default().raise_to(&load(&path)?);
+    }
+    Ok(highest)
+}
+
+fn in_single_file(dir: &Path) -> Result<Option<FloorLevels>> {
+    FloorLevels::load_if_there(&dir.join(SINGLE_FILE))
+}

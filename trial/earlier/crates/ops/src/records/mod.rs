@@ -1,0 +1,15 @@
+//! What a mesh directory keeps about its cells, volumes and machines. Nothing here asks a node.
+
+pub mod directory;
+pub mod enrolment;
+pub(crate) mod exported;
+pub(crate) mod floor_advice;
+pub mod floor_records;
+pub mod machines;
+pub(crate) mod main_key;
+pub mod mesh_dir;
+pub mod names;
+pub(crate) mod receipts;
+pub mod register;
+pub mod tags;
+pub mod unanswered;

@@ -1,0 +1,136 @@
+//! The cell's signed receipts that the operator keeps. A recovery refuses logs that lack them.
+//!
+//! Each has a file of its own, so neither a replayed receipt nor an old copy of the mesh directory
+//! laid over this one can hide a later receipt.
+
+use crate::cell::Cell;
+use crate::files::document::{Document, create_dir, list_documents};
+use crate::invalid;
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use std::path::{Path, PathBuf};
+use tallyguard_protocol::activation::Activation;
+use tallyguard_protocol::founding::{Charter, LastOrder};
+use tallyguard_protocol::order::{Order, Receipt};
+use tallyguard_protocol::signed::Statement;
+use tallyguard_protocol::transfer::FromCell;
+
+impl Document for FromCell<Receipt> {
+    const FORMAT: &'static str = "activation receipt";
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct OrderReceipt {
+    sequence: u64,
+    receipt: FromCell<Receipt>,
+}
+
+impl Document for OrderReceipt {
+    const FORMAT: &'static str = "order receipt";
+}
+
+pub(crate) struct Receipts<'a> {
+    cell: &'a Cell,
+    dir: PathBuf,
+}
+
+impl<'a> Receipts<'a> {
+    pub fn of(cell: &'a Cell) -> Self {
+        Self { cell, dir: cell.dir.join("receipts") }
+    }
+
+    /// Finds out, before an order is sent, if its receipt could not be kept.
+    pub fn prepare(&self) -> Result<()> {
+        create_dir(&self.dir)?;
+        let probe = tempfile::tempfile_in(&self.dir);
+        probe.map(drop).with_context(|| format!("cannot keep receipts in {:?}", self.dir))
+    }
+
+    /// Keeps the verified `receipt` for `order`, in place of those for earlier orders.
+    pub fn keep_order(&self, order: &Order, receipt: &FromCell<Receipt>) -> Result<()> {
+        // A refusal changes nothing, and may not even have used the order's number.
+        if receipt.statement.unverified().outcome.is_err() {
+            return Ok(());
+        }
+        let sequence = order.sequence;
+        let kept = OrderReceipt { sequence, receipt: receipt.clone() };
+        kept.replace(&self.order_path(sequence))?;
+        for (_, path) in self.orders()?.iter().filter(|(earlier, _)| *earlier < sequence) {
+            // Another command may have removed it first, and one that stays does no harm.
+            std::fs::remove_file(path).ok();
+        }
+        Ok(())
+    }
+
+    pub fn last_order(&self) -> Result<Option<LastOrder>> {
+        let Some((_, path)) = self.last_order_file()? else { return Ok(None) };
+        let OrderReceipt { sequence, receipt } = OrderReceipt::load(&path)?;
+        let hash = self.verify(&receipt, &path)?.subject;
+        Ok(Some(LastOrder { sequence, hash, is_carried_out: true }))
+    }
+
+    /// Whether `order`'s own identity has given a receipt for its number, or for a later one. A file
+    /// that is damaged shows nothing.
+    pub fn show_as_used(&self, order: &Order) -> Result<bool> {
+        let Some((_, path)) = self.last_order_file()? else { return Ok(false) };
+        let kept = OrderReceipt::load(&path).ok();
+        Ok(kept.is_some_and(|OrderReceipt { sequence, receipt }| {
+            sequence >= order.sequence
+                && self.verify(&receipt, &path).is_ok()
+                && receipt.certificate.unverified().id() == order.cell
+        }))
+    }
+
+    pub fn last_order_file(&self) -> Result<Option<(u64, PathBuf)>> {
+        Ok(self.orders()?.into_iter().max())
+    }
+
+    pub fn order_path(&self, sequence: u64) -> PathBuf {
+        self.dir.join(format!("order-{sequence}.json"))
+    }
+
+    pub fn keep_activation(&self, charter: &Charter, receipt: &FromCell<Receipt>) -> Result<()> {
+        create_dir(&self.dir)?;
+        receipt.replace(&self.activation_path(charter))
+    }
+
+    pub fn has_activation(&self, charter: &Charter) -> Result<bool> {
+        Ok(self.activation(charter)?.is_some())
+    }
+
+    /// The word of `charter`'s own identity that it has been activated.
+    pub fn activation(&self, charter: &Charter) -> Result<Option<FromCell<Receipt>>> {
+        let path = self.activation_path(charter);
+        let Some(signed) = FromCell::load_if_there(&path)? else { return Ok(None) };
+        let receipt = self.verify(&signed, &path)?;
+        let is_proof = signed.certificate.unverified().id() == charter.id()
+            && receipt.subject == Activation::of(charter).hash()
+            && receipt.outcome.is_ok();
+        Ok(is_proof.then_some(signed))
+    }
+
+    fn activation_path(&self, charter: &Charter) -> PathBuf {
+        self.dir.join(format!("activation-{}.json", charter.generation()))
+    }
+
+    fn orders(&self) -> Result<Vec<(u64, PathBuf)>> {
+        let numbered = |path: PathBuf| {
+            let sequence = path.file_stem()?.to_str()?.strip_prefix("order-")?.parse().ok()?;
+            Some((sequence, path))
+        };
+        Ok(list_documents(&self.dir)?.into_iter().filter_map(numbered).collect())
+    }
+
+    fn verify<'r>(&self, signed: &'r FromCell<Receipt>, path: &Path) -> Result<&'r Receipt> {
+        let verified = signed.verify(&self.cell.authority);
+        let (certificate, receipt) = verified.map_err(|error| invalid!("{path:?}: {error}"))?;
+        if certificate.lineage != self.cell.rules()?.lineage() {
+            return Err(invalid!(
+                "{path:?} is a receipt from another cell than {}",
+                self.cell.name
+            ));
+        }
+        Ok(receipt)
+    }
+}

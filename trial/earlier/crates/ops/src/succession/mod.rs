@@ -1,0 +1,8 @@
+//! Founding and recovering a cell, and the root holders' part in both.
+
+pub mod founding;
+pub mod holder;
+pub mod install;
+pub(crate) mod local_holders;
+pub mod planning;
+pub mod signing;

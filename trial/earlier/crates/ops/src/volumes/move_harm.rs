@@ -1,0 +1,107 @@
+//! The programs that a move would stop, because the new cell shuts out more than the old one.
+//!
+//! Such a move cannot be taken back, since no cell takes volumes from one with higher floors.
+
+use crate::MeshDir;
+use crate::asking::leader::Leader;
+use crate::cell::Cell;
+use crate::records::floor_advice;
+use crate::records::floor_records;
+use crate::records::names::Names;
+use crate::records::register::Register;
+use crate::volumes::inspect_each;
+use crate::volumes::moves::BRIEF_TIMEOUT;
+use anyhow::Result;
+use std::collections::{BTreeMap, HashMap, btree_map};
+use std::sync::Mutex;
+use std::time::Duration;
+use tallyguard_protocol::admin::Inspection;
+use tallyguard_protocol::floors::FloorLevels;
+use tallyguard_protocol::ids::ProgramId;
+use tallyguard_protocol::order::{Action, MovingVolume};
+use tallyguard_protocol::record::VolumeState;
+
+/// What the moves among these orders, all to one cell, would stop, for a question. None if nothing.
+pub fn describe(
+    mesh: &MeshDir,
+    orders: &[(Cell, Action)],
+    timeout: Duration,
+) -> Result<Option<String>> {
+    let (mut known, mut stopped) = (BTreeMap::new(), BTreeMap::<String, Vec<String>>::new());
+    for (from, action) in orders {
+        let Action::Move { volumes, to } = action else { continue };
+        let to = mesh.cell_on(to.certificate.unverified().lineage.route())?;
+        for cell in [from, &to] {
+            if let btree_map::Entry::Vacant(place) = known.entry(cell.name.to_string()) {
+                place.insert(floors_of(cell, timeout.min(BRIEF_TIMEOUT))?);
+            }
+        }
+        let higher = known[&*from.name].orders_to_reach(&known[&*to.name]);
+        if !higher.is_empty() {
+            let names = Names::read(mesh)?;
+            for (floor, volume) in shut_out(mesh, from, volumes, &higher, timeout)? {
+                stopped.entry(floor_advice::command(floor, &to, &names)).or_default().push(volume);
+            }
+        }
+    }
+    let line = |(floor, names): (&String, &Vec<String>)| {
+        format!("\n  {} volumes, such as {:?}, since `{floor}`", names.len(), names[0])
+    };
+    Ok((!stopped.is_empty()).then(|| {
+        format!(
+            "The new cell may shut out the programs of these volumes. They would stop at once, and \
+             could not move back:{}",
+            stopped.iter().map(line).collect::<String>()
+        )
+    }))
+}
+
+/// The directory's record stands in for a cell that does not answer.
+fn floors_of(cell: &Cell, timeout: Duration) -> Result<FloorLevels> {
+    match Leader::of(cell.clone(), timeout)?.review() {
+        Ok(review) => Ok(FloorLevels::from(&review.view)),
+        Err(_) => Ok(floor_records::recorded(cell)?.unwrap_or_default()),
+    }
+}
+
+/// Each of `floors` with each volume whose last instance, or newest manifest, may be below it.
+fn shut_out<'a>(
+    mesh: &MeshDir,
+    from: &Cell,
+    volumes: &[MovingVolume],
+    floors: &'a [Action],
+    timeout: Duration,
+) -> Result<Vec<(&'a Action, String)>> {
+    let (mut register, mut entries) = (Register::read(&mesh.path)?, HashMap::new());
+    for MovingVolume { name, .. } in volumes {
+        entries.extend(register.get(name)?.map(|entry| (name, entry)));
+    }
+    let is_shut_out = |floor: &Action, volume: &MovingVolume, seen: &Inspection| {
+        let signed = entries.get(&volume.name);
+        let booted = match seen.volume_state {
+            VolumeState::Live(record) => seen.machine.map(|_| record.security_version),
+            VolumeState::Unknown => None,
+            VolumeState::Destroyed | VolumeState::Moved { .. } => return false,
+        };
+        match floor {
+            // No cell shows which key signed the manifest that an instance runs on.
+            Action::SignerFloor(serial) => {
+                booted.is_some() || signed.is_some_and(|it| it.signer_serial < *serial)
+            }
+            Action::ProgramFloor { program, version } => {
+                let is_its = seen.program == Some(ProgramId::new(program))
+                    || signed.is_some_and(|it| it.program.as_ref() == Some(program));
+                is_its && booted.or(signed.map(|it| it.security_version)) < Some(*version)
+            }
+            Action::RevokeMachine(machine) => seen.machine == Some(*machine),
+            _ => false,
+        }
+    };
+    let found = Mutex::new(Vec::new());
+    inspect_each(from, volumes, timeout, |volume, seen| {
+        let its = floors.iter().filter(|floor| is_shut_out(floor, volume, seen));
+        found.lock().expect("no holder panics").extend(its.map(|it| (it, volume.name.clone())));
+        Ok(())
+    })?;
+    Ok(found.into_inner().expect("no holder panics"))
+}

@@ -1,0 +1,3 @@
+from _tallyguard_pack import start
+
+start()

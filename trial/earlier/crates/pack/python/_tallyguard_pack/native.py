@@ -1,0 +1,56 @@
+"""Native libraries, loaded from copies in memory."""
+
+import ctypes
+import os
+
+from .files import ROOT, Files, libc
+
+libc.dlopen.restype = ctypes.c_void_p
+libc.dlerror.restype = ctypes.c_char_p
+
+
+class Libraries:
+    def __init__(self, files: Files, needs: dict[str, list[tuple[str, str | None]]]) -> None:
+        self._files = files
+        self._needs = needs
+        self._loaded: set[str] = set()
+
+    def prepare(self, path: str, waiting: tuple[str, ...] = ()) -> str:
+        """Loads all that a packed library links to, and returns a path from which it loads.
+
+        The system's libraries are among those. Left to itself, the loader would look for them in
+        the library's `RPATH`, which may name a folder that the host can write.
+        """
+        name, copy = os.path.normpath(path).removeprefix(f"{ROOT}/"), self._files.real_path(path)
+        if name in waiting:
+            return copy
+        for soname, packed in self._needs.get(name, ()):
+            if soname in self._loaded:
+                continue
+            found = self.prepare(f"{ROOT}/{packed}", (*waiting, name)) if packed else soname
+            if packed and name in self._all_needed_by(packed):
+                _link_by_path(copy, soname, found)
+            # `ctypes.CDLL` would refuse one that calls a function of the library that needs it.
+            elif libc.dlopen(os.fsencode(found), os.RTLD_LAZY):
+                self._loaded.add(soname)
+            else:
+                raise OSError(f"{name} needs {soname}: {os.fsdecode(libc.dlerror())}")
+        return copy
+
+    def _all_needed_by(self, library: str) -> list[str]:
+        found = [library]
+        for each in found:
+            found += {it for _, it in self._needs.get(each, ()) if it and it not in found}
+        return found
+
+
+def _link_by_path(copy: str, soname: str, path: str) -> None:
+    """Libraries that need each other must load in one call, so the loader has to find them."""
+    old, new = f"{soname}\0".encode(), f"{path}\0".encode()
+    if len(new) > len(old):
+        raise OSError(f"{soname} is in a circle of libraries, and so needs a longer SONAME")
+    with open(copy, "r+b") as file:  # noqa: PTH123
+        content = file.read()
+        if old in content:
+            file.seek(0)
+            file.write(content.replace(old, new.ljust(len(old), b"\0")))

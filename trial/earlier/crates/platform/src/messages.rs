@@ -1,0 +1,98 @@
+//! What a host and its platform say to each other. Each connection carries one launch.
+
+use serde::{Deserialize, Serialize};
+use std::fs::File;
+use std::io;
+use std::os::fd::AsFd;
+use tallyguard_enclave::channel;
+use tallyguard_protocol::ids::{Hash, PublicKey};
+use tallyguard_protocol::manifest::{MAX_FILES, SignedManifest};
+
+/// An abstract address has no path to be too long, hidden in a private directory, or left behind.
+pub fn address(machine: PublicKey) -> String {
+    format!("tallyguard/platform/{machine}")
+}
+
+/// Comes with five open files: the image, the directory and the three standard streams.
+/// One `FurtherFile` follows for each file that the manifest names.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct LaunchRequest {
+    pub manifest: SignedManifest,
+    pub settings: Vec<u8>,
+}
+
+/// Comes with one open file.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FurtherFile;
+
+impl FurtherFile {
+    pub fn send_all(socket: impl AsFd, files: &[impl AsFd]) -> io::Result<()> {
+        files.iter().try_for_each(|file| channel::send(&socket, &Self, &[file.as_fd()]))
+    }
+
+    pub fn receive_all(socket: impl AsFd, count: usize) -> io::Result<Vec<File>> {
+        if count > MAX_FILES {
+            return Err(io::Error::other("the manifest names too many files"));
+        }
+        (0..count).map(|_| channel::receive(&socket).map(|(Self, [file])| file.into())).collect()
+    }
+}
+
+/// The answer to an empty request. Platforms up to release 0.3 only hang up.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SignerFloor(pub u32);
+
+/// Follows [`SignerFloor`]. Up to release 0.4, a shim ends its enclave if the host says anything.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ShimsReport;
+
+/// From a host to its enclave's shim. Comes with a socket for the [`LaunchReport`].
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReportWanted;
+
+/// How far a running enclave has come.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct LaunchReport {
+    /// It needs them to open its volume.
+    pub has_credentials: bool,
+    /// It has its host's limits, and is in its cgroups. Only a program is given those.
+    pub has_hosts_share: bool,
+}
+
+/// The enclave's process id. After `Ok` come [`ProcessHandle`] and, in the end, [`Exited`].
+pub type LaunchReply = Result<u32, LaunchError>;
+
+/// Comes with a pidfd, which cannot come to mean another process as an id can.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ProcessHandle;
+
+/// A raw wait status.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Exited(pub i32);
+
+/// Follows [`Exited`] if the enclave never got its credentials. Shims up to release 0.3 only hang up.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NoHandover;
+
+/// Why no enclave was started.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum LaunchError {
+    #[error("no platform is running for machine {0:.16}")]
+    NoPlatform(PublicKey),
+    #[error("the platform refused the launch: {0}")]
+    Untrusted(String),
+    #[error("the platform refused the launch: the image hashes to {found:.16}, not {signed:.16}")]
+    WrongImage { signed: Hash, found: Hash },
+    #[error("the launch failed: {0}")]
+    Io(String),
+    #[error("the platform of machine {0:.16} does not answer; it may be stopped or overloaded")]
+    NoAnswer(PublicKey),
+    #[error("the platform refused the launch: {name:?} hashes to {found:.16}, not {signed:.16}")]
+    WrongFile { name: String, signed: Hash, found: Hash },
+}
+
+impl From<io::Error> for LaunchError {
+    fn from(error: io::Error) -> Self {
+        Self::Io(error.to_string())
+    }
+}

@@ -1,0 +1,240 @@
+//! The platform process: it checks each launch, has a shim start it, and hands it its credentials.
+
+use crate::admission::{Doorway, Place};
+use crate::image::Images;
+use crate::isolation::Isolation;
+use crate::messages::{
+    FurtherFile, LaunchError, LaunchReply, LaunchRequest, ShimsReport, SignerFloor, address,
+};
+use crate::sandbox;
+use crate::secrets::MachineSecrets;
+use crate::shim::{OnExit, Shim, ShimJob};
+use rustix::net::sockopt::socket_peercred;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use tallyguard_enclave::stand_in::{Handover, Shielded, shield_memory};
+use tallyguard_enclave::{Dir, channel};
+use tallyguard_protocol::authority::Authority;
+use tallyguard_protocol::ids::PublicKey;
+use tallyguard_protocol::keys::Secret;
+use tallyguard_protocol::manifest::MeasuredFile;
+use tallyguard_protocol::signed::Untrusted;
+use tallyguard_protocol::token::Machine;
+
+/// How long to wait for file handles or threads when there are none left.
+const BACK_OFF: Duration = Duration::from_millis(50);
+/// A host that falls silent for this long in the middle of its request is cut off.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// One machine's platform.
+pub struct Server {
+    listener: UnixListener,
+    isolation: Isolation,
+    /// Where the secrets were read from, with no links in it.
+    secrets_path: PathBuf,
+    authority: Authority,
+    signer_floor: u32,
+    machine: Machine,
+    images: Images,
+    further_files: Images,
+}
+
+/// A launch that has passed every check.
+struct Approved {
+    job: ShimJob,
+    image: Arc<File>,
+    further: Vec<Arc<File>>,
+    handover: Handover,
+}
+
+impl Server {
+    /// Shields this process, then reads the machine's secrets and listens for hosts.
+    pub fn open(secrets: &Path) -> io::Result<Self> {
+        shield_memory()?;
+        let isolation = Isolation::detect()?;
+        let secrets_path = secrets.canonicalize()?;
+        if isolation == Isolation::Landlock {
+            sandbox::check_hides(&secrets_path, None)?;
+        }
+        let secrets = MachineSecrets::load(secrets)?;
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+        Ok(Self {
+            listener: listen(&SocketAddr::from_abstract_name(address(secrets.machine()))?)?,
+            isolation,
+            secrets_path,
+            authority: secrets.authority.clone(),
+            signer_floor: secrets.signer_floor,
+            machine: secrets.into_machine(),
+            images: Images::executable(),
+            further_files: Images::readable(),
+        })
+    }
+
+    /// Launches nothing that a key with a lower serial signed. A cell's floor keeps such a key
+    /// from writing, and only this keeps it from the sealing keys.
+    pub fn with_signer_floor(self, signer_floor: u32) -> Self {
+        Self { signer_floor: signer_floor.max(self.signer_floor), ..self }
+    }
+
+    pub fn machine(&self) -> PublicKey {
+        self.machine.key.public()
+    }
+
+    pub fn isolation(&self) -> Isolation {
+        self.isolation
+    }
+
+    pub fn serve(self, on_exit: OnExit) -> ! {
+        let (server, mut admission) = (Arc::new(self), Doorway::default());
+        loop {
+            let taken = server.listener.accept().and_then(|(host, _)| {
+                let place = match admission.admit(socket_peercred(&host)?.uid, host) {
+                    Ok(place) => place,
+                    Err(refused) => return Shim::discard(refused),
+                };
+                let server = server.clone();
+                let attend = move || {
+                    if let Err(error) = server.attend(place, on_exit) {
+                        tracing::debug!(%error, "a launch was cut off");
+                    }
+                };
+                std::thread::Builder::new().spawn(attend).map(drop)
+            });
+            if let Err(error) = taken {
+                tracing::warn!(%error, "cannot take a launch request");
+                std::thread::sleep(BACK_OFF);
+            }
+        }
+    }
+
+    /// The thread stays until the shim has gone: it must reap it, and may be what it dies with.
+    fn attend(&self, place: Place, on_exit: OnExit) -> io::Result<()> {
+        let host = place.host.clone();
+        host.set_read_timeout(Some(REQUEST_TIMEOUT))?;
+        let (request, [image, files @ ..]): (LaunchRequest, [OwnedFd; 5]) =
+            match channel::receive(&host) {
+                Err(why) if channel::is_hang_up(&why) => {
+                    channel::send(&host, &SignerFloor(self.signer_floor), &[])?;
+                    return channel::send(&host, &ShimsReport, &[]);
+                }
+                received => received?,
+            };
+        let further = FurtherFile::receive_all(&host, request.manifest.unverified().files().len())?;
+        place.mark_read();
+        let approved =
+            self.approve(request, &File::from(image), &further, files[0].as_fd(), &place);
+        drop(further);
+        match approved.and_then(|approved| Ok((approved, Shim::spawn(on_exit)?))) {
+            Ok((approved, shim)) => {
+                drop(place);
+                let started = approved.start(&shim, host, files);
+                shim.wait().and(started)
+            }
+            Err(refusal) => {
+                tracing::warn!("{refusal}");
+                channel::send(&host, &LaunchReply::Err(refusal), &[])
+            }
+        }
+    }
+
+    fn approve(
+        &self,
+        request: LaunchRequest,
+        image: &File,
+        further: &[File],
+        dir: BorrowedFd,
+        place: &Place,
+    ) -> Result<Approved, LaunchError> {
+        let LaunchRequest { manifest, settings } = request;
+        let untrusted = |why: Untrusted| LaunchError::Untrusted(why.to_string());
+        if manifest.unverified().origin.authority != self.authority {
+            return Err(untrusted(Untrusted::ForeignAuthority));
+        }
+        if manifest.signer_serial() < self.signer_floor {
+            return Err(LaunchError::Untrusted(format!(
+                "its signing key has serial {}, and this platform's floor is {}",
+                manifest.signer_serial(),
+                self.signer_floor
+            )));
+        }
+        let is_limited = manifest.delegation().limits.is_some();
+        let credentials = self.machine.issue(manifest, Secret::random()).map_err(untrusted)?;
+        Dir::check_handed(dir)?;
+        if is_limited {
+            sandbox::check_hides(&self.secrets_path, Some(dir))?;
+        }
+        let manifest = credentials.identity().manifest;
+        let admit = |(signed, offered)| self.admit_further(signed, offered, place);
+        let file_names = manifest.files().iter().map(|file| file.name.clone()).collect();
+        Ok(Approved {
+            image: self.images.admit(image, manifest.image, || place.await_turn_to_measure())?,
+            further: manifest.files().iter().zip(further).map(admit).collect::<Result<_, _>>()?,
+            job: ShimJob {
+                isolation: self.isolation,
+                is_limited,
+                is_program: manifest.program().is_ok(),
+                args: manifest.args.clone(),
+                file_names,
+            },
+            handover: Handover { credentials, settings },
+        })
+    }
+
+    fn admit_further(
+        &self,
+        file: &MeasuredFile,
+        offered: &File,
+        place: &Place,
+    ) -> Result<Arc<File>, LaunchError> {
+        let admitted =
+            self.further_files.admit(offered, file.hash, || place.await_turn_to_measure());
+        admitted.map_err(|error| match error {
+            LaunchError::WrongImage { signed, found } => {
+                LaunchError::WrongFile { name: file.name.clone(), signed, found }
+            }
+            other => other,
+        })
+    }
+}
+
+/// A platform that was just killed keeps its address until its last thread has gone.
+fn listen(address: &SocketAddr) -> io::Result<UnixListener> {
+    for _ in 0..100 {
+        match UnixListener::bind_addr(address) {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+            bound => return bound,
+        }
+    }
+    UnixListener::bind_addr(address)
+}
+
+impl Approved {
+    /// A host that has given up waiting is never told of the enclave, so that gets no credentials.
+    fn start(self, shim: &Shim, host: Arc<UnixStream>, files: [OwnedFd; 4]) -> io::Result<()> {
+        let [dir, stdin, stdout, stderr] = files;
+        let (enclave, its_end) = UnixStream::pair()?;
+        let files = [
+            host.as_fd(),
+            self.image.as_fd(),
+            dir.as_fd(),
+            its_end.as_fd(),
+            stdout.as_fd(),
+            stderr.as_fd(),
+        ];
+        shim.start(&self.job, files, &self.further)?;
+        drop((host, its_end, stdout, stderr));
+        let (Shielded, []) = channel::receive(&enclave)?;
+        shim.announce_handover()?;
+        channel::send(&enclave, &self.handover, &[dir.as_fd(), stdin.as_fd()])
+    }
+}

@@ -1,0 +1,211 @@
+//! The parent of one enclave, in a process of its own that holds no secret.
+//!
+//! It ends the enclave when the host goes, and tells the host how the enclave exited. With those
+//! duties outside the platform, the platform can crash, stop or be upgraded while enclaves run on.
+
+use crate::isolation::Isolation;
+use crate::messages::{
+    Exited, FurtherFile, LaunchReply, LaunchReport, NoHandover, ProcessHandle, ReportWanted,
+};
+use crate::public_etc::PublicEtc;
+use crate::resources::Inheritance;
+use crate::sys::{self, PreExecStep};
+use crate::{OWN_IMAGE, ignore_stray_signals};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::process::{Pid, PidfdFlags, getpid, pidfd_open};
+use serde::{Deserialize, Serialize};
+use std::fs::File;
+use std::io;
+use std::net::Shutdown;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::process::{Child, Command, ExitCode, Stdio};
+use std::sync::Arc;
+use tallyguard_enclave::channel;
+use tallyguard_enclave::stand_in::shield_memory;
+
+/// A binary that runs a platform must call [`main`] when this is its only argument.
+pub const ARGUMENT: &str = "shim";
+
+/// What becomes of a platform's enclaves when it ends.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum OnExit {
+    LeaveEnclaves,
+    /// As a power cut would.
+    KillEnclaves,
+}
+
+/// Comes with the six [`ShimFiles`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ShimJob {
+    pub isolation: Isolation,
+    /// A limited key signed the manifest.
+    pub is_limited: bool,
+    /// A node or a keeper stays in the platform's cgroup, where no stop of its host's unit can
+    /// cut its parking short.
+    pub is_program: bool,
+    pub args: Vec<String>,
+    /// A [`FurtherFile`] follows for each.
+    pub file_names: Vec<String>,
+}
+
+/// The host's socket, the measured image, the directory, and the enclave's three standard streams.
+type ShimFiles<T> = [T; 6];
+
+/// The enclave runs, and its host knows.
+#[derive(Serialize, Deserialize)]
+struct Started;
+
+/// The enclave is about to get its credentials.
+#[derive(Serialize, Deserialize)]
+struct HandingOver;
+
+struct Spawned {
+    process: Child,
+    has_hosts_share: bool,
+    _etc: Option<PublicEtc>,
+}
+
+/// The platform's handle on a shim.
+pub(crate) struct Shim {
+    process: Child,
+    socket: UnixStream,
+}
+
+impl Shim {
+    pub fn spawn(on_exit: OnExit) -> io::Result<Self> {
+        Self::holding(Stdio::null(), on_exit)
+    }
+
+    /// Closes a connection that may have files waiting in it. Closing a socket can wait for as long
+    /// as its maker chose, except in a process that is exiting; see `SO_LINGER` in socket(7).
+    pub fn discard(host: UnixStream) -> io::Result<()> {
+        host.shutdown(Shutdown::Both)?;
+        if rustix::io::ioctl_fionread(&host)? == 0 {
+            return Ok(());
+        }
+        let mut shim = Self::holding(OwnedFd::from(host).into(), OnExit::LeaveEnclaves)?;
+        shim.process.kill()?;
+        shim.wait()
+    }
+
+    fn holding(stdout: Stdio, on_exit: OnExit) -> io::Result<Self> {
+        let (socket, its_end) = UnixStream::pair()?;
+        let mut command = Command::new(OWN_IMAGE);
+        command.arg0("tallyguard").arg(ARGUMENT).env_clear().current_dir("/");
+        command.stdin(OwnedFd::from(its_end)).stdout(stdout).stderr(Stdio::null());
+        sys::before_exec(&mut command, PreExecStep::NewSession);
+        if on_exit == OnExit::KillEnclaves {
+            sys::before_exec(&mut command, PreExecStep::DieWith(getpid()));
+        }
+        Ok(Self { process: command.spawn()?, socket })
+    }
+
+    /// Returns once the host has been told that its enclave runs.
+    pub fn start(
+        &self,
+        job: &ShimJob,
+        files: ShimFiles<BorrowedFd>,
+        further: &[Arc<File>],
+    ) -> io::Result<()> {
+        channel::send(&self.socket, job, &files)?;
+        FurtherFile::send_all(&self.socket, further)?;
+        channel::receive(&self.socket).map(|(Started, [])| ())
+    }
+
+    /// Call before the enclave is given anything.
+    pub fn announce_handover(&self) -> io::Result<()> {
+        channel::send(&self.socket, &HandingOver, &[])
+    }
+
+    pub fn wait(mut self) -> io::Result<()> {
+        drop(self.socket);
+        self.process.wait().map(drop)
+    }
+}
+
+/// It logs nothing. The host hears of a failed launch, and sees any other failure as a hang-up.
+pub fn main() -> ExitCode {
+    run().map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
+}
+
+fn run() -> io::Result<()> {
+    shield_memory()?;
+    // The enclave inherits this, whichever release of the SDK it was built with.
+    ignore_stray_signals(&[])?;
+    rustix::thread::set_name(c"tallyguard-shim")?;
+    let (job, [host, files @ ..]): (ShimJob, ShimFiles<OwnedFd>) = channel::receive(io::stdin())?;
+    let further = FurtherFile::receive_all(io::stdin(), job.file_names.len())?;
+    let host = UnixStream::from(host);
+    // However this process ends, these close, and that kills the enclave and its children.
+    let tie: [UnixStream; 2] = UnixStream::pair()?.into();
+    let mut enclave = match spawn(&job, &host, files, further, &tie) {
+        Ok(enclave) => enclave,
+        Err(error) => return channel::send(&host, &LaunchReply::Err(error.into()), &[]),
+    };
+    let watched = watch(&enclave, &host);
+    enclave.process.kill()?;
+    drop(tie);
+    let status = enclave.process.wait()?;
+    watched?;
+    channel::send(&host, &Exited(status.into_raw()), &[])?;
+    if !has_handed_over()? {
+        channel::send(&host, &NoHandover, &[])?;
+    }
+    Ok(())
+}
+
+/// Only `HandingOver` can be waiting. A read could block on a platform that is stopped.
+fn has_handed_over() -> io::Result<bool> {
+    Ok(rustix::io::ioctl_fionread(io::stdin())? > 0)
+}
+
+fn spawn(
+    job: &ShimJob,
+    host: &UnixStream,
+    files: [OwnedFd; 5],
+    further: Vec<File>,
+    tie: &[UnixStream; 2],
+) -> io::Result<Spawned> {
+    let [image, dir, stdin, stdout, stderr] = files;
+    let mut command = sys::command_for(Arc::new(File::from(image)));
+    // The enclave inherits the sealed copies, and reaches them by paths that no host can change.
+    let copies = further.iter().map(AsRawFd::as_raw_fd).collect();
+    sys::before_exec(&mut command, PreExecStep::KeepOnly(copies));
+    let substitute = |arg: &String| match job.file_names.iter().position(|name| name == arg) {
+        Some(at) => format!("/proc/self/fd/{}", further[at].as_raw_fd()),
+        None => arg.clone(),
+    };
+    command.args(job.args.iter().map(substitute)).stdin(stdin).stdout(stdout).stderr(stderr);
+    sys::before_exec(&mut command, PreExecStep::NewSession);
+    sys::before_exec(
+        &mut command,
+        PreExecStep::DieWhenClosed(tie.each_ref().map(AsRawFd::as_raw_fd)),
+    );
+    let share = job.is_program.then(|| Inheritance::arrange(&mut command, host));
+    let _etc = job.isolation.prepare(&mut command, host, &dir, job.is_limited)?;
+    let process = command.spawn()?;
+    Ok(Spawned { process, has_hosts_share: matches!(share, Some(Ok(it)) if it.is_whole()), _etc })
+}
+
+/// Returns when the enclave has exited or its host has gone.
+fn watch(enclave: &Spawned, host: &UnixStream) -> io::Result<()> {
+    let handle = pidfd_open(Pid::from_child(&enclave.process), PidfdFlags::empty())?;
+    channel::send(host, &LaunchReply::Ok(enclave.process.id()), &[])?;
+    channel::send(host, &ProcessHandle, &[handle.as_fd()])?;
+    // If the platform has gone, the enclave finds that out, and the host must hear of its end.
+    channel::send(io::stdin(), &Started, &[]).ok();
+    let mut either = [PollFd::new(host, PollFlags::IN), PollFd::new(&handle, PollFlags::IN)];
+    loop {
+        rustix::io::retry_on_intr(|| poll(&mut either, None))?;
+        if either[0].revents().is_empty() {
+            return Ok(());
+        }
+        let Ok((ReportWanted, [asker])) = channel::receive(host) else { return Ok(()) };
+        let (has_credentials, has_hosts_share) = (has_handed_over()?, enclave.has_hosts_share);
+        // No socket that a host chooses may keep this process from its watch.
+        rustix::io::ioctl_fionbio(&asker, true)?;
+        channel::send(asker, &LaunchReport { has_credentials, has_hosts_share }, &[]).ok();
+    }
+}

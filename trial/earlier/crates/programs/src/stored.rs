@@ -1,0 +1,45 @@
+//! Typed records in a volume, each kind under a prefix of its own.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tallyguard_sdk::limits::MAX_KEY;
+use tallyguard_sdk::{Error, Transaction, View};
+use zeroize::Zeroizing;
+
+/// A record is this byte, and then its postcard encoding.
+const VERSION: u8 = 1;
+
+pub trait Stored: Serialize + DeserializeOwned {
+    /// Prefixes the keys, and names the record in errors.
+    const KIND: &'static str;
+
+    fn load(view: &View, name: &str) -> Result<Self, Error> {
+        let refuse = |why| Error::BadRequest(format!("the {} {name:?} {why}", Self::KIND));
+        let bytes = view.get(key::<Self>(name)?).ok_or_else(|| refuse("does not exist"))?;
+        match postcard::take_from_bytes(bytes) {
+            Ok(((VERSION, record), [])) => Ok(record),
+            _ => Err(refuse("was written by another program or release")),
+        }
+    }
+
+    fn save(&self, tx: &mut Transaction, name: &str) -> Result<(), Error> {
+        let bytes = postcard::to_stdvec(&(VERSION, self)).expect("our records encode");
+        tx.put(key::<Self>(name)?, Zeroizing::new(bytes))
+    }
+
+    /// Like [`Self::save`], but a name is only ever used once.
+    fn save_new(&self, tx: &mut Transaction, name: &str) -> Result<(), Error> {
+        if tx.get(key::<Self>(name)?).is_some() {
+            return Err(Error::BadRequest(format!("the {} name {name:?} is taken", Self::KIND)));
+        }
+        self.save(tx, name)
+    }
+}
+
+fn key<T: Stored>(name: &str) -> Result<String, Error> {
+    let limit = MAX_KEY - T::KIND.len() - 1;
+    if name.len() > limit {
+        return Err(Error::TooLarge { what: "name", found: name.len(), limit });
+    }
+    Ok(format!("{}/{name}", T::KIND))
+}

@@ -1,0 +1,98 @@
+//! What the operator allows a platform to launch.
+
+use crate::authority::Delegated;
+use crate::cell::{CellRef, Origin};
+use crate::ids::{Hash, VolumeId};
+use crate::limits::Limits;
+use crate::signed::{Statement, Untrusted};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Manifest {
+    /// See [`Hash::of_image`].
+    pub image: Hash,
+    /// The enclave's only arguments. They are signed because they choose what an image does.
+    pub args: Vec<String>,
+    /// Raised when a release fixes a flaw that older ones must not bring back.
+    pub security_version: u32,
+    /// A node's own lineage, or the one that a program's volume was born in.
+    pub origin: Origin,
+    pub role: Role,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Node,
+    Program(Program),
+    /// A kind of its own, so that a manifest without files keeps its bytes and its signature, and
+    /// so that a platform which would not measure the files cannot read the manifest.
+    ProgramWithFiles(Program, Vec<MeasuredFile>),
+}
+
+/// No manifest names more files. Their names and hashes must fit in a handshake.
+pub const MAX_FILES: usize = 8;
+
+/// A file that a launch runs beside its image, such as an interpreter's script.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MeasuredFile {
+    /// The platform replaces each argument that equals this with the path of its own copy.
+    pub name: String,
+    /// See [`Hash::of_image`].
+    pub hash: Hash,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Program {
+    /// Shared by every release of the program; a security floor names it.
+    pub name: String,
+    pub volume: String,
+    /// The only cell that the program believes, until that cell says the volume has moved.
+    pub cell: CellRef,
+}
+
+impl Statement for Manifest {
+    const KIND: &'static str = "manifest";
+
+    fn is_within(&self, limits: &Limits) -> bool {
+        self.program().is_ok_and(|program| limits.allow_launch(&program.name, &program.volume))
+    }
+}
+
+pub type SignedManifest = Delegated<Manifest>;
+
+/// One hash of all that a program runs. An image alone may be only an interpreter.
+pub fn digest(image: Hash, files: &[MeasuredFile], args: &[String]) -> Hash {
+    // Their order decides nothing, since arguments refer to them by name.
+    let files = BTreeSet::from_iter(files.iter().map(|file| (&file.name, file.hash)));
+    Hash::of("tallyguard release", &(image, files, args))
+}
+
+impl Manifest {
+    /// See [`digest`].
+    pub fn release(&self) -> Hash {
+        digest(self.image, self.files(), &self.args)
+    }
+
+    pub fn program(&self) -> Result<&Program, Untrusted> {
+        match &self.role {
+            Role::Program(program) | Role::ProgramWithFiles(program, _) => Ok(program),
+            Role::Node => Err(Untrusted::Role("a program")),
+        }
+    }
+
+    pub fn files(&self) -> &[MeasuredFile] {
+        match &self.role {
+            Role::ProgramWithFiles(_, files) => files,
+            Role::Node | Role::Program(_) => &[],
+        }
+    }
+
+    pub fn volume_id(&self) -> Result<VolumeId, Untrusted> {
+        Ok(VolumeId::new(self.origin.lineage(), &self.program()?.volume))
+    }
+}

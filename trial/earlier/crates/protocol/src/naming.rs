@@ -1,0 +1,162 @@
+//! Creating volumes in a mesh of several cells.
+//!
+//! A name has another id in each cell, so no cell can tell that it is in use in another. Instead each
+//! cell is restricted to the names that end in its own [`Tag`], and a [`VolumeEntry`] creates those.
+
+use crate::authority::{Authority, Delegated};
+use crate::floors::FloorLevels;
+use crate::ids::{CellId, Hash, PublicKey, prefix};
+use crate::limits::{Limits, OrderKind};
+use crate::order::{Action, ENTERED_ONLY, Order, SignedOrder};
+use crate::signed::Statement;
+use crate::status::CellView;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+pub const TAGS_FROM_LEVEL: u8 = 5;
+
+/// What ends every name that one identity of a restricted cell creates.
+///
+/// Its salt is fresh, so no older name bears it. A recovery changes it, so a name whose record was
+/// lost cannot be created again.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Tag(u64);
+
+impl Tag {
+    /// None unless it is an [`Action::Tag`].
+    pub fn given_by(order: &Order) -> Option<Self> {
+        let Action::Tag { salt } = order.action else { return None };
+        let hash = Hash::of("tallyguard cell tag", &(order.cell, salt));
+        Some(Self(u64::from_be_bytes(prefix(&hash.0))))
+    }
+
+    /// None unless `name` ends in `@` and 16 hex digits, in lower case.
+    pub fn ending(name: &str) -> Option<Self> {
+        let (_, digits) = name.rsplit_once('@')?;
+        let is_digit = |letter| matches!(letter, b'0'..=b'9' | b'a'..=b'f');
+        let is_a_tag = digits.len() == 16 && digits.bytes().all(is_digit);
+        u64::from_str_radix(digits, 16).ok().filter(|_| is_a_tag).map(Self)
+    }
+
+    pub fn name(self, stem: &str) -> String {
+        format!("{stem}{self}")
+    }
+}
+
+impl std::fmt::Display for Tag {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "@{:016x}", self.0)
+    }
+}
+
+/// Gives an empty record to each of these names that has none, unless any of them is in use.
+///
+/// It has no number, since a replay changes nothing. So a refusal is not final either.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeEntry {
+    pub cell: CellId,
+    pub names: Vec<String>,
+    /// Whom the records belong to from the start. A verifier's entry names none.
+    pub program: Option<String>,
+    /// Keeps a host from passing off an earlier receipt, from before a name was used.
+    pub nonce: Hash,
+}
+
+pub type SignedEntry = Delegated<VolumeEntry>;
+
+impl Statement for VolumeEntry {
+    const KIND: &'static str = "entry of volumes";
+
+    fn is_within(&self, limits: &Limits) -> bool {
+        limits.orders.contains(&OrderKind::SetProgram)
+            && self.names.iter().all(|name| limits.allow_volume(name))
+            && self.program.as_ref().is_none_or(|program| limits.allow_program(program))
+    }
+}
+
+/// Which names a cell creates. Below level 5 it has the default.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Naming {
+    pub is_restricted: bool,
+    /// The last [`Action::Tag`] that it took, perhaps as an earlier identity.
+    pub tag_order: Option<SignedOrder>,
+    pub entered: BTreeMap<PublicKey, EnteredByKey>,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EnteredByKey {
+    pub serial: u32,
+    pub volumes: u64,
+}
+
+impl Naming {
+    /// The tag of that identity. Only the operator's signature shows that the cell did not choose it.
+    pub fn tag(&self, identity: CellId, authority: &Authority) -> Option<Tag> {
+        self.verified_order(authority).filter(|it| it.cell == identity).and_then(Tag::given_by)
+    }
+
+    /// Whether the operator has ever tagged the cell, and so has introduced it to all the others.
+    pub fn was_tagged(&self, authority: &Authority) -> bool {
+        self.verified_order(authority).and_then(Tag::given_by).is_some()
+    }
+
+    fn verified_order(&self, authority: &Authority) -> Option<&Order> {
+        self.tag_order.as_ref()?.verify(authority).ok()
+    }
+}
+
+impl CellView {
+    /// Whether a first boot creates nothing. A restricted cell awaits entries, and so may another.
+    pub fn awaits_entries(&self) -> bool {
+        self.program_floors.iter().any(|(name, _)| name == ENTERED_ONLY)
+    }
+}
+
+impl FloorLevels {
+    /// A charter with these floors awaits entries from its first moment, whatever its logs have lost.
+    pub fn await_entries(&mut self) {
+        self.programs.entry(ENTERED_ONLY.into()).or_default();
+    }
+
+    pub fn awaits_entries(&self) -> bool {
+        self.programs.contains_key(ENTERED_ONLY)
+    }
+}
+
+/// All that a tool needs to place new volumes, as one member has it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NamingReport {
+    pub nonce: Hash,
+    /// The entry that the member had applied.
+    pub index: u64,
+    pub naming: Naming,
+    pub view: CellView,
+    /// How many of its records are neither redirects nor tombstones.
+    pub live: u64,
+}
+
+impl Statement for NamingReport {
+    const KIND: &'static str = "report on naming";
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tag_has_one_spelling_and_only_the_end_of_a_name_counts() {
+        let tag = Tag(0x00ab_cdef_0123_4567);
+        assert_eq!(tag.name("a@b"), "a@b@00abcdef01234567");
+        assert_eq!(Tag::ending(&tag.name(&Tag(1).name("a"))), Some(tag));
+        for ending in [
+            "00abcdef01234567",
+            "@00ABCDEF01234567",
+            "@+0abcdef01234567",
+            "@abcdef01234567",
+            "@000abcdef01234567",
+            "@00abcdef01234567-1",
+        ] {
+            assert_eq!(Tag::ending(&format!("a{ending}")), None, "{ending}");
+        }
+    }
+}

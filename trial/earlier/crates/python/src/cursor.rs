@@ -1,0 +1,291 @@
+//! DB-API's cursor. It reads a result that is already whole, so fetching waits for nothing.
+
+use crate::errors::misuse;
+use crate::handle::{PyConnection, lock};
+use crate::interpreter::call;
+use crate::modules::imports;
+use crate::parameters::Binder;
+use crate::rows::{ResultRows, description};
+use pyo3::prelude::*;
+use pyo3::types::{PyDict, PyTuple};
+use pyo3::{PyTraverseError, PyVisit};
+use std::mem::{replace, take};
+use std::sync::{Arc, Mutex};
+use tallyguard_sqlite::{Column, Output, Outside, StatementKind, Values};
+
+/// Runs statements, and gives the rows of the last one.
+#[pyclass(name = "Cursor", module = "tallyguard.sql", frozen, subclass, weakref)]
+pub struct PyCursor {
+    #[pyo3(get)]
+    connection: Py<PyConnection>,
+    state: Mutex<CursorState>,
+}
+
+#[derive(Default)]
+struct CursorState {
+    last: LastResult,
+    lastrowid: Option<i64>,
+    arraysize: usize,
+    row_factory: Option<Py<PyAny>>,
+    is_closed: bool,
+}
+
+#[derive(Default)]
+struct LastResult {
+    columns: Option<Arc<[Column]>>,
+    description: Option<Py<PyAny>>,
+    /// None once all have been fetched.
+    rows: Option<Arc<ResultRows>>,
+    fetched: usize,
+    changes: Option<u64>,
+}
+
+#[pymethods]
+impl PyCursor {
+    #[new]
+    #[pyo3(signature = (connection, /, *_more, **_options))]
+    fn of_any_class(
+        connection: &Bound<'_, PyConnection>,
+        _more: &Bound<'_, PyTuple>,
+        _options: Option<&Bound<'_, PyDict>>,
+    ) -> PyResult<Self> {
+        Self::new(connection)
+    }
+
+    fn __init__(&self, _connection: &Bound<'_, PyConnection>) {}
+
+    /// Runs one statement to its end.
+    #[pyo3(signature = (sql, parameters = None, /))]
+    pub fn execute<'py>(
+        this: Bound<'py, Self>,
+        sql: &str,
+        parameters: Option<&Bound<'py, PyAny>>,
+    ) -> PyResult<Bound<'py, Self>> {
+        let (py, cursor) = (this.py(), this.get());
+        cursor.start(py)?;
+        let output = cursor.run(py, sql, &Binder::one_row(sql, parameters)?)?;
+        cursor.show(py, sql, output, true).map(|()| this)
+    }
+
+    /// Reads all the rows of parameters, runs a write for each, and waits for the mesh once.
+    #[pyo3(signature = (sql, rows, /))]
+    pub fn executemany<'py>(
+        this: Bound<'py, Self>,
+        sql: &str,
+        rows: &Bound<'py, PyAny>,
+    ) -> PyResult<Bound<'py, Self>> {
+        let (py, cursor, mut binder) = (this.py(), this.get(), Binder::new(sql));
+        cursor.start(py)?;
+        if !matches!(StatementKind::of(sql), StatementKind::Write | StatementKind::Other) {
+            return Err(misuse(py, "executemany() can only execute DML statements."));
+        }
+        binder.add_rows(rows)?;
+        let mut output = cursor.run(py, sql, &binder.rows)?;
+        output.values = Values::default();
+        cursor.show(py, sql, output, false).map(|()| this)
+    }
+
+    /// Commits an open transaction, as `sqlite3` does, and then runs the statements of a script.
+    #[pyo3(signature = (script, /))]
+    pub fn executescript<'py>(this: Bound<'py, Self>, script: &str) -> PyResult<Bound<'py, Self>> {
+        let (py, connection) = (this.py(), this.get().connection.get());
+        this.get().start(py)?;
+        let commits = connection.settings().autocommit.is_none() && !connection.db.is_tx();
+        let ran = connection.run_begun(py, |db| match commits && db.in_transaction() {
+            true => db.execute_batch(&format!("COMMIT;{script}")),
+            false => db.execute_batch(script),
+        });
+        ran.map(|()| this)
+    }
+
+    fn fetchone<'py>(this: &Bound<'py, Self>) -> PyResult<Option<Bound<'py, PyAny>>> {
+        Ok(Self::fetch(this, 1)?.pop())
+    }
+
+    #[pyo3(signature = (size = None))]
+    fn fetchmany<'py>(
+        this: &Bound<'py, Self>,
+        size: Option<usize>,
+    ) -> PyResult<Vec<Bound<'py, PyAny>>> {
+        Self::fetch(this, size.unwrap_or_else(|| this.get().arraysize()))
+    }
+
+    fn fetchall<'py>(this: &Bound<'py, Self>) -> PyResult<Vec<Bound<'py, PyAny>>> {
+        Self::fetch(this, usize::MAX)
+    }
+
+    fn __iter__(this: Bound<'_, Self>) -> Bound<'_, Self> {
+        this
+    }
+
+    fn __next__<'py>(this: &Bound<'py, Self>) -> PyResult<Option<Bound<'py, PyAny>>> {
+        Self::fetchone(this)
+    }
+
+    fn close(&self, py: Python<'_>) -> PyResult<()> {
+        self.connection.get().check(py)?;
+        let _rows = self.change(|state| {
+            state.is_closed = true;
+            state.last.rows.take()
+        });
+        Ok(())
+    }
+
+    #[pyo3(signature = (_sizes, /))]
+    fn setinputsizes(&self, _sizes: &Bound<'_, PyAny>) {}
+
+    #[pyo3(signature = (_size, _column = None, /))]
+    fn setoutputsize(&self, _size: &Bound<'_, PyAny>, _column: Option<&Bound<'_, PyAny>>) {}
+
+    #[getter]
+    fn description(&self, py: Python<'_>) -> PyResult<Py<PyAny>> {
+        let (known, columns) = self.change(|CursorState { last, .. }| {
+            (last.description.as_ref().map(|it| it.clone_ref(py)), last.columns.clone())
+        });
+        if let Some(known) = known {
+            return Ok(known);
+        }
+        let detect_types = self.connection.get().common.detect_types;
+        let made = description(py, columns.as_deref().unwrap_or_default(), detect_types)?;
+        let _earlier = self.change(|CursorState { last, .. }| {
+            (last.columns == columns).then(|| last.description.replace(made.clone_ref(py)))
+        });
+        Ok(made)
+    }
+
+    #[getter]
+    fn rowcount(&self) -> i64 {
+        lock(&self.state).last.changes.map_or(-1, u64::cast_signed)
+    }
+
+    #[getter]
+    fn lastrowid(&self) -> Option<i64> {
+        lock(&self.state).lastrowid
+    }
+
+    #[getter]
+    fn arraysize(&self) -> usize {
+        lock(&self.state).arraysize
+    }
+
+    #[setter]
+    fn set_arraysize(&self, size: usize) {
+        lock(&self.state).arraysize = size;
+    }
+
+    #[getter]
+    fn row_factory(&self, py: Python<'_>) -> Option<Py<PyAny>> {
+        lock(&self.state).row_factory.as_ref().map(|it| it.clone_ref(py))
+    }
+
+    #[setter]
+    pub fn set_row_factory(&self, factory: Option<Py<PyAny>>) {
+        let _earlier = self.change(|state| replace(&mut state.row_factory, factory));
+    }
+
+    fn __traverse__(&self, visit: PyVisit<'_>) -> Result<(), PyTraverseError> {
+        visit.call(&self.connection)?;
+        visit.call(&lock(&self.state).row_factory)
+    }
+
+    fn __clear__(&self) {
+        self.set_row_factory(None);
+    }
+}
+
+impl PyCursor {
+    pub fn new(connection: &Bound<'_, PyConnection>) -> PyResult<Self> {
+        let py = connection.py();
+        connection.get().check(py)?;
+        let row_factory =
+            connection.get().settings().row_factory.as_ref().map(|it| it.clone_ref(py));
+        let state = CursorState { arraysize: 1, row_factory, ..CursorState::default() };
+        Ok(Self { connection: connection.clone().unbind(), state: state.into() })
+    }
+
+    /// Makes `output` the cursor's result.
+    pub fn show(&self, py: Python<'_>, sql: &str, output: Output, is_one: bool) -> PyResult<()> {
+        let Output { columns, values, changes, last_insert_rowid, .. } = output;
+        let detect_types = self.connection.get().common.detect_types;
+        let rows = (!values.is_empty())
+            .then(|| ResultRows::new(py, values, columns.clone(), detect_types));
+        let last = LastResult {
+            rows: rows.transpose()?.map(Arc::new),
+            columns: Some(columns),
+            changes: (StatementKind::of(sql) == StatementKind::Write).then_some(changes),
+            ..LastResult::default()
+        };
+        let _earlier = self.change(|state| {
+            state.lastrowid = is_one.then_some(last_insert_rowid).or(state.lastrowid);
+            replace(&mut state.last, last)
+        });
+        Ok(())
+    }
+
+    /// What `change` returns is dropped outside the lock.
+    fn change<T>(&self, change: impl FnOnce(&mut CursorState) -> T) -> T {
+        change(&mut lock(&self.state))
+    }
+
+    fn check(&self, py: Python<'_>) -> PyResult<()> {
+        if self.change(|state| state.is_closed) {
+            return Err(misuse(py, "Cannot operate on a closed cursor."));
+        }
+        self.connection.get().check(py)
+    }
+
+    /// A statement that fails leaves nothing of the one before it.
+    fn start(&self, py: Python<'_>) -> PyResult<()> {
+        self.check(py).map(|()| drop(self.change(|state| take(&mut state.last))))
+    }
+
+    fn run(&self, py: Python<'_>, sql: &str, rows: &Values) -> PyResult<Output> {
+        let connection = self.connection.get();
+        let begins = connection.begins_before_writes() && starts_with_write(sql);
+        connection.run_begun(py, |db| match rows.len() {
+            _ if begins => db.run_many(sql, rows, Outside::Begin),
+            1 => db.run(sql, &Vec::from_iter(rows.row(0))),
+            _ => db.run_many(sql, rows, Outside::CommitEach),
+        })
+    }
+
+    fn fetch<'py>(this: &Bound<'py, Self>, most: usize) -> PyResult<Vec<Bound<'py, PyAny>>> {
+        let (py, cursor, imports) = (this.py(), this.get(), imports());
+        cursor.check(py)?;
+        let (rows, first, factory) = cursor.change(|CursorState { last, row_factory, .. }| {
+            let (first, rows) = (last.fetched, last.rows.clone());
+            last.fetched = first.saturating_add(most);
+            last.rows.take_if(|rows| rows.len() <= last.fetched);
+            (rows, first, row_factory.as_ref().map(|it| it.clone_ref(py)))
+        });
+        let Some(rows) = rows else { return Ok(Vec::new()) };
+        let factory = factory.as_ref().map(|it| match it.is(&imports.standard_row) {
+            true => imports.row.bind(py),
+            false => it.bind(py),
+        });
+        let text_factory =
+            cursor.connection.get().settings().text_factory.as_ref().map(|it| it.clone_ref(py));
+        let make = |at| {
+            let row = rows.row(py, at, text_factory.as_ref())?.into_any();
+            factory.map_or(Ok(row.clone()), |factory| call(factory, (this, row)))
+        };
+        (first..rows.len().min(first.saturating_add(most))).map(make).collect()
+    }
+}
+
+/// Whether `sqlite3` would begin a transaction before it. After `WITH` it does not, so a program
+/// that relies on that would never commit.
+fn starts_with_write(mut sql: &str) -> bool {
+    loop {
+        sql = sql.trim_start_matches([' ', '\t', '\x0c', '\n', '\r']);
+        let end = match sql.get(..2) {
+            Some("--") => "\n",
+            Some("/*") => "*/",
+            _ => break,
+        };
+        sql = sql[2..].split_once(end).map_or("", |(_, rest)| rest);
+    }
+    let is_first =
+        |verb: &&str| sql.get(..verb.len()).is_some_and(|it| it.eq_ignore_ascii_case(verb));
+    ["insert", "update", "delete", "replace"].iter().any(is_first)
+}

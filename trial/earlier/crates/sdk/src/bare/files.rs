@@ -1,0 +1,425 @@
+//! The files of a volume on the bare API. The program chooses their contents, and this their names.
+
+use super::FileKey;
+use super::appendable::{Appendable, WatchedFile};
+use super::gaps::Gaps;
+use super::in_use::InUse;
+use super::key::Key;
+use super::look::Look;
+use super::retired::RetiredList;
+use crate::Error;
+use crate::driver::Driver;
+use crate::format::bare_name::{self, BareName};
+use crate::limits::{MAX_DIRECTORY, MAX_FILES};
+use crate::os::{HeldFiles, InheritedFiles};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io;
+use std::ops::{Range, RangeInclusive};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use tallyguard_enclave::{Dir, DirSync, FileId};
+use tallyguard_protocol::keys::Secret;
+
+const MAX_LABEL: usize = 64;
+
+pub(super) struct StateFile {
+    name: String,
+    pub acked: u64,
+    /// Of a file that the program has opened or synced.
+    in_use: Option<InUse>,
+    /// Otherwise it is a draft's or is retired, and may be removed at any time.
+    is_in_last_state: bool,
+    /// By an acked state of a predecessor, which may yet remove it.
+    was_retired: bool,
+    retired_in: Vec<RetiredList>,
+}
+
+impl StateFile {
+    fn new(name: String, acked: u64, is_in_last_state: bool) -> Self {
+        let (in_use, was_retired, retired_in) = Default::default();
+        Self { name, acked, in_use, is_in_last_state, was_retired, retired_in }
+    }
+}
+
+#[derive(Default)]
+struct SyncHistory {
+    /// From the boot's second sync until they are known to be durable.
+    inherited: Option<InheritedFiles>,
+    has_failed: bool,
+}
+
+/// One listing of the directory, kept up to date with this instance's own changes.
+pub(super) struct StateFiles {
+    pub driver: Arc<Driver>,
+    dir: Dir,
+    /// The counter of the state that the listing was made for.
+    head: u64,
+    names: DirSync,
+    entries: Mutex<BTreeMap<FileKey, StateFile>>,
+    appendable: Mutex<Appendable>,
+    syncs: Mutex<SyncHistory>,
+    /// From the boot's first sync until its second.
+    look: Mutex<Option<Look>>,
+    gaps: Mutex<Gaps>,
+    /// The files of this instance's abandoned drafts, until they are known to be gone for good.
+    discarded: Mutex<Vec<String>>,
+    /// Those of the listing that are in a gap.
+    strays: Vec<String>,
+    /// Those of the listing, until the claim.
+    lists: Mutex<Vec<RetiredList>>,
+    /// Sets the volume's markers and lists apart.
+    tag: String,
+    /// Whether the listing had a well-formed name with a wrong tag, as another volume's files have.
+    pub saw_foreign_file: bool,
+    /// How many names of the listing are not among the entries.
+    other_names: usize,
+}
+
+impl StateFiles {
+    /// The files that are `held` count as listed. Also returns whether any of those has gone.
+    pub fn list(
+        driver: Arc<Driver>,
+        dir: Dir,
+        head: u64,
+        held: &mut HeldFiles,
+    ) -> Result<(Self, bool), Error> {
+        let mut listed = dir.check_in_place().and_then(|()| dir.list()).map_err(Error::disk)?;
+        let gone = held.keep(|name| is_through(head, name), &listed);
+        listed.extend(gone.iter().cloned());
+        let names = dir.prepare_sync().map_err(Error::disk)?;
+        let gaps = Gaps::read(&driver, &dir, &listed)?.into();
+        let tag = bare_name::tag(&driver.derive(bare_name::PURPOSE, b"")?);
+        let lists: Vec<_> = listed.iter().filter_map(|it| RetiredList::parse(it, &tag)).collect();
+        let mut files = Self {
+            driver,
+            dir,
+            head,
+            names,
+            entries: Mutex::default(),
+            appendable: Mutex::default(),
+            syncs: Mutex::default(),
+            look: Mutex::default(),
+            gaps,
+            discarded: Mutex::default(),
+            strays: Vec::new(),
+            lists: Mutex::default(),
+            tag,
+            saw_foreign_file: false,
+            other_names: listed.len(),
+        };
+        for name in listed {
+            let Some((key, acked)) = parse(&name) else { continue };
+            if !bare_name::is_same(&files.name_of(&key, acked)?, &name) {
+                files.saw_foreign_file = true;
+                continue;
+            }
+            files.other_names -= 1;
+            if lock(&files.gaps).contains(key.0) {
+                files.strays.push(name);
+            } else {
+                files.entries().insert(key, StateFile::new(name, acked, true));
+            }
+        }
+        for (list, proofs) in lists {
+            if proofs.contains(&head) || lock(&files.gaps).heads().any(|it| proofs.contains(&it)) {
+                files.note_acked_list(&list).map_err(Error::disk)?;
+            }
+            lock(&files.lists).push(list);
+        }
+        let is_entry = |name: &String| parse(name).is_some_and(|it| files.has(&it.0, name));
+        let has_gone_file = gone.iter().any(is_entry);
+        Ok((files, has_gone_file))
+    }
+
+    fn has(&self, key: &FileKey, name: &str) -> bool {
+        self.entries().get(key).is_some_and(|entry| entry.name == name)
+    }
+
+    fn note_acked_list(&self, list: &RetiredList) -> io::Result<()> {
+        for (key, _) in list.read(&self.dir)?.lines().filter_map(parse) {
+            self.entries().entry(key).and_modify(|entry| {
+                entry.was_retired = true;
+                entry.retired_in.push(list.clone());
+            });
+        }
+        Ok(())
+    }
+
+    pub fn entries(&self) -> MutexGuard<'_, BTreeMap<FileKey, StateFile>> {
+        lock(&self.entries)
+    }
+
+    pub fn keys(&self) -> Vec<FileKey> {
+        self.entries().keys().cloned().collect()
+    }
+
+    fn name_of(&self, (counter, label): &FileKey, acked: u64) -> Result<String, Error> {
+        let name = BareName { counter: *counter, acked, label };
+        Ok(name.tagged(&self.mac(&name.untagged())?))
+    }
+
+    fn mac(&self, text: &str) -> Result<Secret, Error> {
+        self.driver.derive(bare_name::PURPOSE, text.as_bytes())
+    }
+
+    /// None if there is no such file, or something other than a regular file has its name.
+    pub fn open(&self, key: &FileKey) -> Result<Option<File>, Error> {
+        crate::check_process()?;
+        let Some(name) = self.entries().get(key).map(|entry| entry.name.clone()) else {
+            return Ok(None);
+        };
+        let cannot_open = |error| Error::io(format_args!("cannot open {name}"), error);
+        let file = self.dir.open_if_regular(&name).map_err(cannot_open)?;
+        // A later file may be unfinished, and its own sync notes it.
+        if let Some(file) = file.as_ref().filter(|_| key.0 <= self.head) {
+            self.note_in_use(key, file).map_err(Error::disk)?;
+        }
+        match &mut *lock(&self.look) {
+            Some(look) => Ok(look.stand_in(&self.dir, &name, file)),
+            None => Ok(file),
+        }
+    }
+
+    fn in_use(&self, key: &FileKey) -> Option<InUse> {
+        self.entries().get(key)?.in_use
+    }
+
+    /// A loader may open a file that its state does not need, and that a predecessor will remove.
+    pub fn note_in_use(&self, key: &FileKey, file: &File) -> io::Result<()> {
+        if self.entries().get(key).is_some_and(|it| it.in_use.is_none() && !it.was_retired) {
+            let found = InUse::of(file, None)?;
+            self.entries()
+                .entry(key.clone())
+                .and_modify(|it| it.in_use = it.in_use.or(Some(found)));
+        }
+        Ok(())
+    }
+
+    /// What `file` must go on holding, if the state that is being synced is advanced to.
+    pub fn measure(&self, (key, file): &WatchedFile) -> io::Result<(FileKey, InUse)> {
+        Ok((key.clone(), InUse::of(file, self.in_use(key))?))
+    }
+
+    /// Those of `keys` that no earlier state of this instance has retired.
+    pub fn newly_retired(&self, keys: &[FileKey]) -> Vec<FileKey> {
+        let entries = self.entries();
+        let is_new = |key: &&FileKey| entries.get(*key).is_some_and(|it| it.is_in_last_state);
+        keys.iter().filter(is_new).cloned().collect()
+    }
+
+    /// Call it before the advance to the first of `proofs`. See [`RetiredList::write`].
+    pub fn list_as_retired(&self, keys: &[FileKey], proofs: RangeInclusive<u64>) {
+        let mut entries = self.entries();
+        let names: Vec<_> = keys.iter().filter_map(|key| Some(&*entries.get(key)?.name)).collect();
+        if names.is_empty() {
+            return;
+        }
+        // On a full disk the files must go all the same, even if that stops a successor.
+        let Ok(list) = RetiredList::write(&self.dir, &self.tag, proofs, &names) else { return };
+        for key in keys {
+            entries.entry(key.clone()).and_modify(|it| it.retired_in.push(list.clone()));
+        }
+    }
+
+    /// The file with this identity, if a draft may include it.
+    pub fn appendable(&self, file: FileId) -> Option<WatchedFile> {
+        let (entries, appendable) = (self.entries(), self.appendable_files());
+        let id_of = |key| Some(entries.get(key)?.in_use?.id);
+        let (key, watched) = appendable.iter().find(|(key, _)| id_of(*key) == Some(file))?;
+        Some((key.clone(), watched.clone()))
+    }
+
+    pub fn appendable_files(&self) -> MutexGuard<'_, Appendable> {
+        lock(&self.appendable)
+    }
+
+    /// Refuses a state that grows past the limit. An earlier release may have stored a larger one.
+    pub fn check_room(&self, adds: usize, retires: &[FileKey]) -> Result<(), Error> {
+        let (entries, retires) = (self.entries(), BTreeSet::from_iter(retires));
+        let last = || entries.iter().filter(|(_, entry)| entry.is_in_last_state);
+        let next = || adds + last().filter(|(key, _)| !retires.contains(key)).count();
+        if entries.len() > MAX_FILES && next() > MAX_FILES.max(last().count()) {
+            return Err(Error::TooManyFiles { what: "state", limit: MAX_FILES });
+        }
+        Ok(())
+    }
+
+    /// Notes that a state has been advanced to, which has written `used` and `retires` others.
+    pub fn note_advance(
+        &self,
+        used: Vec<WatchedFile>,
+        measured: Vec<(FileKey, InUse)>,
+        retires: &[FileKey],
+    ) {
+        let mut entries = self.entries();
+        self.appendable_files().note_advance(used.into_iter(), retires);
+        for (key, in_use) in measured {
+            entries
+                .entry(key)
+                .and_modify(|it| (it.is_in_last_state, it.in_use) = (true, Some(in_use)));
+        }
+        for key in retires {
+            entries.entry(key.clone()).and_modify(|entry| entry.is_in_last_state = false);
+        }
+    }
+
+    /// Makes a file, and opens it a second time. Linux reports a failed write once to each open file,
+    /// so a sync of the second hears of it whatever the program does with the first.
+    pub fn create(&self, key: FileKey, acked: u64) -> Result<[File; 2], Error> {
+        let label = &key.1;
+        let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+        if !(1..=MAX_LABEL).contains(&label.len()) || !label.bytes().all(is_plain) {
+            return Err(Error::BadRequest(format!(
+                "a file's label has 1 to {MAX_LABEL} letters, digits, dots, dashes and underscores, unlike {label:?}"
+            )));
+        }
+        if self.entries().contains_key(&key) {
+            return Err(Error::BadRequest(format!("this draft already has a file {label:?}")));
+        }
+        if self.other_names + self.entries().len() >= MAX_DIRECTORY {
+            return Err(Error::TooManyFiles { what: "directory", limit: MAX_DIRECTORY });
+        }
+        let name = self.name_of(&key, acked)?;
+        let file = self.dir.create(&name).map_err(Error::disk)?;
+        Appendable::mark(&file);
+        let second = self.dir.open(&name);
+        self.entries().insert(key, StateFile::new(name, acked, false));
+        Ok([file, second.map_err(Error::disk)?])
+    }
+
+    /// Syncs every file up to the head, before the program reads them. They may be a copy that
+    /// was never synced.
+    pub fn sync_through_head(&self, held: HeldFiles, is_trial: bool) -> Result<(), Error> {
+        let earlier =
+            |(key, entry): (&FileKey, &StateFile)| (key.0 <= self.head).then(|| entry.name.clone());
+        let names: Vec<_> = self.entries().iter().filter_map(earlier).collect();
+        let look =
+            Look::begin(&self.dir, &self.tag, &names, held, is_trial).map_err(Error::disk)?;
+        *lock(&self.look) = Some(look);
+        Ok(())
+    }
+
+    /// Syncs them again, once the program has verified them. Returns false if it may have read bytes
+    /// that came after the first sync, on which nothing must rest.
+    pub fn sync_verified(&self) -> Result<bool, Error> {
+        let Some(look) = lock(&self.look).take() else { return Ok(false) };
+        let inherited = look.end(&self.dir).map_err(Error::disk)?;
+        let is_steady = inherited.is_some();
+        self.syncs().inherited = inherited;
+        Ok(is_steady)
+    }
+
+    /// In place of [`Self::sync_verified`], if the program has refused them.
+    pub fn drop_look(&self) {
+        lock(&self.look).take();
+    }
+
+    /// Writes the files afresh if they are in doubt, while the cache still has them. If that fails the
+    /// program can still read, and its first sync tries again.
+    pub fn repair(&self) {
+        let _ = self.settle(&mut self.syncs());
+    }
+
+    fn settle(&self, syncs: &mut SyncHistory) -> io::Result<()> {
+        if let Some(inherited) = &syncs.inherited {
+            inherited.settle(|name, copy| self.note_replacement(name, copy))?;
+            syncs.inherited = None;
+        }
+        Ok(())
+    }
+
+    /// Runs `sync` alone, once the inherited files are durable, and only if no sync has failed:
+    /// a later one could succeed without writing anything.
+    pub fn sync_with<T>(&self, sync: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        let mut syncs = self.syncs();
+        if syncs.has_failed {
+            return Err(io::Error::other("an earlier sync has failed"));
+        }
+        self.settle(&mut syncs).and_then(|()| sync()).inspect_err(|_| syncs.has_failed = true)
+    }
+
+    fn syncs(&self) -> MutexGuard<'_, SyncHistory> {
+        lock(&self.syncs)
+    }
+
+    fn note_replacement(&self, name: &str, copy: &File) -> io::Result<()> {
+        let mut entries = self.entries();
+        let entry = parse(name).and_then(|(key, _)| entries.get_mut(&key));
+        if let Some(StateFile { in_use: Some(in_use), .. }) = entry {
+            in_use.note_replacement(copy)?;
+        }
+        Ok(())
+    }
+
+    /// Fails with `NotFound` if the next boot would not find the files that are in use.
+    pub fn check_in_place(&self) -> io::Result<()> {
+        self.dir.check_in_place()?;
+        let (mut entries, appendable) = (self.entries(), self.appendable_files());
+        entries.iter_mut().try_for_each(|(key, StateFile { name, in_use, .. })| {
+            in_use.as_mut().map_or(Ok(()), |it| it.check(&self.dir, name, appendable.get(key)))
+        })
+    }
+
+    /// Takes the counters that the claim has jumped over, whose states will never be acked.
+    pub fn note_claim(&self, gap: Range<u64>) -> Result<(), Error> {
+        self.remove(self.keys().into_iter().filter(|key| gap.contains(&key.0)));
+        self.strays.iter().for_each(|name| drop(self.dir.remove(name)));
+        lock(&self.lists).drain(..).for_each(|list| list.release(&self.dir));
+        lock(&self.gaps).note_claim(&Key::for_gaps(&self.driver)?, gap);
+        Ok(())
+    }
+
+    /// Removes the files of the drafts with these counters, which will never be advanced to.
+    pub fn discard(&self, drafts: Range<u64>) {
+        let mut entries = self.entries();
+        let keys = (drafts.start, String::new())..(drafts.end, String::new());
+        for (_, StateFile { name, .. }) in entries.extract_if(keys, |_, _| true) {
+            // The next sync tries again.
+            let _ = self.dir.remove(&name);
+            lock(&self.discarded).push(name);
+        }
+    }
+
+    /// Syncs the directory if it has to be. No boot then lists a file that is below the next state
+    /// and was never acked.
+    pub fn sync_names(&self, has_new_names: bool) -> io::Result<()> {
+        if !self.entries().is_empty() {
+            lock(&self.gaps).write(&self.dir)?;
+        }
+        let discarded = std::mem::take(&mut *lock(&self.discarded));
+        discarded.iter().try_for_each(|name| self.dir.remove_if_present(name))?;
+        if has_new_names || !discarded.is_empty() { self.names.sync() } else { Ok(()) }
+    }
+
+    pub fn remove_all(&self) {
+        self.remove(self.keys());
+        lock(&self.gaps).remove_records(&self.dir);
+    }
+
+    /// A file that cannot be removed only takes room, and a later launch lists it again.
+    pub fn remove(&self, keys: impl IntoIterator<Item = FileKey>) {
+        for key in keys {
+            let Some(entry) = self.entries().remove(&key) else { continue };
+            let _ = self.dir.remove(&entry.name);
+            entry.retired_in.into_iter().for_each(|list| list.release(&self.dir));
+        }
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn parse(name: &str) -> Option<(FileKey, u64)> {
+    BareName::parse(name).map(|name| ((name.counter, name.label.into()), name.acked))
+}
+
+/// Whether `name` may be that of a file of state `counter`, or of an earlier one.
+pub(super) fn is_through(counter: u64, name: &str) -> bool {
+    BareName::parse(name).is_some_and(|name| name.counter <= counter)
+}
+
+pub(super) fn absent(counter: u64, label: &str) -> Error {
+    crate::Refusal::Corrupt
+        .because(format_args!("the disk lacks the file {label:?} of state {counter}"))
+}

@@ -1,0 +1,156 @@
+//! The handle of a launch that has won its claim.
+
+use super::files::{StateFiles, absent};
+use super::{FileKey, Key};
+use crate::instance::CallKind;
+use crate::{Attestation, Ending, Error, Pending};
+use std::collections::VecDeque;
+use std::fs::File;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use tallyguard_protocol::token::EnclaveSigned;
+
+/// The one instance whose writes the mesh acks. Clones of a handle are the same instance.
+#[derive(Clone)]
+pub struct Owner {
+    pub(super) files: Arc<StateFiles>,
+    progress: Arc<Mutex<DraftProgress>>,
+    epoch: u64,
+    /// The counter of the state that the boot verified.
+    pub(super) inherited: Option<u64>,
+}
+
+pub(super) struct DraftProgress {
+    /// The counter of the last draft that was begun.
+    pub drafted: u64,
+    /// The files to remove once each of these states is acked, oldest first.
+    pub retired: VecDeque<(u64, Vec<FileKey>)>,
+}
+
+impl Owner {
+    pub(super) fn new(files: Arc<StateFiles>, inherited: Option<u64>, epoch: u64) -> Self {
+        files.repair();
+        let progress = DraftProgress { drafted: epoch, retired: VecDeque::new() };
+        Self { files, progress: Arc::new(Mutex::new(progress)), epoch, inherited }
+    }
+
+    /// The counter at which this instance claimed the volume. Its drafts count on from there.
+    pub fn epoch(&self) -> u64 {
+        self.epoch
+    }
+
+    /// Waits until the mesh has said that this instance still owns the volume, and has acked every
+    /// state that was advanced to. Returns the counter that it has reached.
+    ///
+    /// Call it after a request arrives and before answering from the state. Without it, an instance
+    /// that was paused and superseded would answer from an old state.
+    ///
+    /// # Errors
+    /// [`Error::Fenced`] if a newer instance owns the volume, and [`Error::Unavailable`] if the mesh
+    /// did not answer in time.
+    pub fn confirm(&self) -> Result<u64, Error> {
+        self.start_confirm().wait()
+    }
+
+    /// Like [`Self::confirm`], as a future. Calls that wait together share a round trip.
+    pub fn start_confirm(&self) -> Pending<u64> {
+        self.files.driver.call(CallKind::Read)
+    }
+
+    /// The counter and label of each of the volume's files, oldest first.
+    ///
+    /// After a crash this may list files that an acked state had retired. Retire them again.
+    pub fn files(&self) -> Vec<(u64, String)> {
+        self.files.keys()
+    }
+
+    /// Opens, for reading, the file that the draft of state `counter` created as `label`.
+    /// The host can change it at any time, so check what is read against the state.
+    ///
+    /// # Errors
+    /// If it is absent: [`Error::Fenced`] if there is a successor, which may have removed it, and
+    /// else the alarm [`Refusal::Corrupt`](crate::Refusal::Corrupt).
+    pub fn open(&self, counter: u64, label: &str) -> Result<File, Error> {
+        match self.files.open(&(counter, label.into()))? {
+            Some(file) => Ok(file),
+            None => self.confirm().and(Err(absent(counter, label))),
+        }
+    }
+
+    /// The same key as [`Head::key`](super::Head::key).
+    ///
+    /// # Errors
+    /// The error that ended the instance, if it has ended.
+    pub fn key(&self, purpose: &str) -> Result<Key, Error> {
+        Key::new(&self.files.driver, purpose)
+    }
+
+    /// See [`Volume::attest`](crate::Volume::attest).
+    ///
+    /// # Errors
+    /// Those of [`Self::confirm`].
+    pub fn attest(
+        &self,
+        challenge: impl Into<Vec<u8>>,
+    ) -> Result<EnclaveSigned<Attestation>, Error> {
+        self.files.driver.attest(challenge.into()).wait()
+    }
+
+    /// See [`Volume::prove`](crate::Volume::prove).
+    ///
+    /// # Errors
+    /// Those of [`Self::confirm`].
+    pub fn prove(&self, challenge: impl Into<Vec<u8>>) -> Result<crate::Proof, Error> {
+        self.files.driver.prove(challenge.into()).wait()
+    }
+
+    /// See [`Volume::ended`](crate::Volume::ended).
+    pub fn ended(&self) -> Ending {
+        Ending::new(&self.files.driver)
+    }
+
+    /// Waits for the calls in flight, removes the files that they retired, and wipes the keys.
+    ///
+    /// # Errors
+    /// Those of [`Self::confirm`], if a call was in flight. Nothing acked depends on a close.
+    pub fn close(self) -> Result<(), Error> {
+        let closed = self.files.driver.call(CallKind::Close).wait();
+        self.remove_retired();
+        closed.map(drop)
+    }
+
+    /// Retires the volume for ever, and removes its files. No copy of them will boot again.
+    ///
+    /// # Errors
+    /// Those of [`Self::confirm`], inside [`Error::InDoubt`] if the request may have been sent.
+    pub fn destroy(self) -> Result<(), Error> {
+        self.files.driver.call(CallKind::Destroy).wait()?;
+        self.files.remove_all();
+        Ok(())
+    }
+
+    pub(super) fn progress(&self) -> MutexGuard<'_, DraftProgress> {
+        self.progress.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Every later head descends from an acked state, so no instance can need what that retired.
+    pub(super) fn remove_retired(&self) {
+        let Ok(acked) = self.files.driver.with_bare(|bare| Ok(bare.ownership.acked())) else {
+            return;
+        };
+        let next = || self.progress().retired.pop_front_if(|(counter, _)| *counter <= acked);
+        std::iter::from_fn(next).for_each(|(_, files)| self.files.remove(files));
+    }
+
+    /// Ends the instance over a failed disk, and returns what it ended with. If the mesh must first
+    /// say whether a successor was the cause, and does not answer, it returns that timeout.
+    pub(super) fn fail(&self, error: Error) -> Error {
+        self.files.driver.tell(|state| state.instance.with_bare(|bare| bare.storage_failed(error)));
+        self.confirm().err().unwrap_or_else(|| self.ended().wait())
+    }
+}
+
+impl std::fmt::Debug for Owner {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.debug_struct("Owner").field("epoch", &self.epoch).finish_non_exhaustive()
+    }
+}

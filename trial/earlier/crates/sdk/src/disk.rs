@@ -1,0 +1,139 @@
+//! The host's disk, as a volume sees it: a flat directory of append-only files.
+//!
+//! Nothing that a disk says is believed. An honest one is needed only to boot again.
+
+use crate::Fingerprint;
+use std::{fmt, io};
+
+/// One operation on a volume's directory. Unless it says otherwise, it is answered with [`DiskReply::Done`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum DiskOp {
+    /// Answered with [`DiskReply::Files`]: every name that [`FileName::parse`] accepts.
+    /// Until a boot's next listing or its sync, a disk may go on reading out a file that has been removed
+    /// since. Otherwise a boot must load faster than a live owner replaces its checkpoint. It may do so
+    /// for the last log of a sync until the next sync, which spares a standby a load from nothing.
+    List,
+    /// Answered with [`DiskReply::Bytes`]: short at the end of a file, empty if there is none.
+    Read {
+        /// The file to read.
+        file: FileName,
+        /// Where to start.
+        offset: u64,
+        /// The most bytes to read.
+        length: usize,
+    },
+    /// Writes at the end of the file's data, and syncs.
+    /// At offset 0 it creates the file, and syncs the directory too.
+    /// It should fail with `NotFound` if the next boot would no longer find the volume's files.
+    Append {
+        /// The file to write.
+        file: FileName,
+        /// The length of its data so far.
+        offset: u64,
+        /// Sealed blocks.
+        bytes: Vec<u8>,
+    },
+    /// Syncs those of the files that exist, and the directory. No append may succeed until what is
+    /// durable matches their fingerprints. A boot asks for this at each head that it verifies, and the last counts.
+    ///
+    /// If an earlier launch began this and did not succeed, a second sync proves nothing. The answer
+    /// is then [`DiskReply::Doubted`], and the files must be written afresh.
+    Sync(BootFiles),
+    /// Writes the doubted files afresh, while the cache still has them. It comes after the claim.
+    /// If it fails the instance goes on, and the first append must try again.
+    Repair,
+    /// Cuts off a log's zeros, or records that were never acked. It saves room and nothing else.
+    Trim {
+        /// The log to cut.
+        file: FileName,
+        /// How many bytes to keep.
+        length: u64,
+    },
+    /// Removes those of the files that exist. Needs no sync.
+    Remove(Vec<FileName>),
+}
+
+/// The files that new writes will rest on.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct BootFiles {
+    /// Each file that the state came from, and the part of it that the boot verified.
+    pub verified: Vec<(FileName, Fingerprint)>,
+    /// Checkpoints that a paused instance may yet finish. It then removes the files before them.
+    pub unfinished: Vec<FileName>,
+}
+
+impl BootFiles {
+    /// The names of the verified files.
+    pub fn names(&self) -> Vec<FileName> {
+        self.verified.iter().map(|(file, _)| *file).collect()
+    }
+}
+
+/// What a [`DiskOp`] that succeeds gives back.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum DiskReply {
+    /// The volume's files, in any order.
+    Files(Vec<FileName>),
+    /// What was read.
+    Bytes(Vec<u8>),
+    /// A [`DiskOp::Sync`] could not show that the files are durable.
+    Doubted,
+    /// The operation has no result.
+    Done,
+}
+
+/// How a [`DiskOp`] ended. An error ends the instance, unless it is from [`DiskOp::Repair`].
+pub type DiskResult = io::Result<DiskReply>;
+
+/// Tells apart the operations that can be outstanding together. Each lane has at most one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Lane {
+    /// Booting, and the log.
+    Main,
+    /// Checkpoints, which must not hold up the log.
+    Background,
+}
+
+/// A file of a volume. Names sort in the order of the chain.
+///
+/// No two instances share a counter, so no two write to one file.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct FileName {
+    /// Of a log's first write. A checkpoint's is one less than that of the log that it starts.
+    pub counter: u64,
+    /// What the file holds.
+    pub kind: FileKind,
+}
+
+/// The two kinds of a volume's files.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum FileKind {
+    /// One instance's writes, in order.
+    Log,
+    /// A whole state, which replaces the files before it.
+    Checkpoint,
+}
+
+impl FileName {
+    /// The checkpoint that this log starts from, if it starts from one.
+    pub(crate) fn its_checkpoint(self) -> Self {
+        Self { counter: self.counter.wrapping_sub(1), kind: FileKind::Checkpoint }
+    }
+
+    /// The inverse of `to_string`. Any other file in the directory is not the volume's.
+    pub fn parse(name: &str) -> Option<Self> {
+        let counter = u64::from_str_radix(name.split_once('.')?.0, 16).ok()?;
+        let candidates = [FileKind::Log, FileKind::Checkpoint].map(|kind| Self { counter, kind });
+        candidates.into_iter().find(|file| file.to_string() == name)
+    }
+}
+
+impl fmt::Display for FileName {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let extension = match self.kind {
+            FileKind::Log => "log",
+            FileKind::Checkpoint => "checkpoint",
+        };
+        write!(f, "{:016x}.{extension}", self.counter)
+    }
+}

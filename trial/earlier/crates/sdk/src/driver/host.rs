@@ -1,0 +1,102 @@
+//! The host's network, timer and disk, as a volume sees them. None of them is trusted.
+
+use super::{Driver, DriverState};
+use crate::disk::{DiskOp, DiskResult, Lane};
+use crate::recovery_watch::RecoveryWatch;
+use std::sync::Weak;
+use std::task::{Poll, Waker};
+use tallyguard_protocol::envelope::{Envelope, Kind};
+
+/// Carries a volume's envelopes to the mesh and back. Only [`Self::block_until`] may block.
+pub trait Link: Send + Sync + 'static {
+    /// Called once, before anything else.
+    fn attach(&mut self, inbox: Inbox);
+
+    /// Sends an envelope, or loses it. What comes back should have the envelope's tag. Otherwise
+    /// the volume cannot tell its relay of a forged answer, and gets round one only slowly.
+    fn send(&self, envelope: Envelope<'_>);
+
+    /// Asks for one call of [`Inbox::tick`], a [`TICK`](crate::TICK) from now.
+    /// A volume has at most one such request open, and an idle volume has none.
+    fn request_tick(&self);
+
+    /// Blocks a caller until `has_ended`, which wakes the waker that it was last given whenever it
+    /// should be asked again. A link may use the thread to deliver, and so save a wake-up.
+    fn block_until(&self, has_ended: &mut dyn FnMut(&Waker) -> bool) {
+        sleep_until(has_ended);
+    }
+}
+
+pub(crate) fn sleep_until(has_ended: &mut dyn FnMut(&Waker) -> bool) {
+    pollster::block_on(std::future::poll_fn(|context| {
+        if has_ended(context.waker()) { Poll::Ready(()) } else { Poll::Pending }
+    }));
+}
+
+/// Carries out a volume's disk operations.
+pub trait Disk: Send + Sync + 'static {
+    /// Starts `op`, and later calls [`Completion::finish`] from any thread.
+    /// It must not block.
+    ///
+    /// Operations may finish in any order. No two that are outstanding write to one file.
+    fn submit(&self, op: DiskOp, done: Completion);
+}
+
+/// Where a [`Link`] delivers. It does not keep the volume alive.
+#[derive(Clone)]
+pub struct Inbox(pub(super) Weak<Driver>);
+
+impl Inbox {
+    /// Takes an envelope from the mesh. One that is forged, repeated or late does no harm.
+    pub fn receive(&self, envelope: Envelope<'_>) {
+        step(&self.0, |state| match envelope.kind {
+            Kind::Reply => {
+                state.recovery.iter_mut().for_each(RecoveryWatch::heard_reply);
+                state.instance.receive(envelope.body);
+                state.instance.close_exchange(envelope.tag);
+            }
+            Kind::RoutingHint => state.take_hint(envelope),
+            Kind::Welcome => {
+                state.welcome(envelope.body);
+                state.instance.close_exchange(envelope.tag);
+            }
+            Kind::Busy | Kind::Redirect => state.instance.shed(),
+            _ => {}
+        });
+    }
+
+    /// Says that what was sent may have been lost, as when a connection breaks.
+    pub fn envelopes_lost(&self) {
+        step(&self.0, |state| state.instance.envelopes_lost());
+    }
+
+    /// Answers [`Link::request_tick`].
+    pub fn tick(&self) {
+        step(&self.0, |state| {
+            state.tick_requested = false;
+            let is_waiting = state.instance.wants_tick();
+            state.recovery.iter_mut().for_each(|watch| watch.tick(is_waiting));
+            state.hinted.tick();
+            state.instance.tick();
+        });
+    }
+}
+
+/// Where a [`Disk`] reports on one operation. It does not keep the volume alive.
+pub struct Completion {
+    pub(super) driver: Weak<Driver>,
+    pub(crate) lane: Lane,
+}
+
+impl Completion {
+    /// Reports the operation's end. The volume's next steps run on the calling thread.
+    pub fn finish(self, result: DiskResult) {
+        step(&self.driver, |state| state.instance.disk_done(self.lane, result));
+    }
+}
+
+fn step(driver: &Weak<Driver>, input: impl FnOnce(&mut DriverState)) {
+    if let Some(driver) = driver.upgrade() {
+        driver.tell(input);
+    }
+}

@@ -1,0 +1,384 @@
+//! Joins an [`Instance`] to a [`Disk`], a [`Link`] and the wakers of its callers.
+//!
+//! There is no task and no thread. Whoever brings an input, be it a caller or a completion, takes
+//! the lock, steps the instance, and then carries out what it asked for with the lock released.
+
+mod host;
+mod lock;
+mod turn;
+
+pub(crate) use host::sleep_until;
+pub use host::{Completion, Disk, Inbox, Link};
+pub(crate) use turn::HeldTurn;
+
+use crate::disk::{DiskOp, Lane};
+use crate::instance::{BareInstance, Booted, Instance, Launch, Output, Purpose, Ticket};
+use crate::recovery_watch::{HintedGenerations, RecoveryWatch};
+use crate::{Error, Options, check_process};
+use lock::{BodyLock, Locked};
+use smallvec::SmallVec;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Poll, Waker};
+use tallyguard_protocol::cell::CellRef;
+use tallyguard_protocol::envelope::{Envelope, Kind};
+use tallyguard_protocol::handshake::{HandshakeError, Initiator};
+use tallyguard_protocol::ids::Route;
+use tallyguard_protocol::keys::Secret;
+use tallyguard_protocol::token::Credentials;
+use tallyguard_protocol::{activation, wire};
+
+/// A relay takes two hellos with one tag for the same envelope.
+const QUERY_TAG: u64 = 1;
+
+pub(crate) struct Driver {
+    state: BodyLock<DriverState>,
+    pub turn: BodyLock<()>,
+    /// It is outside the lock, since a body may drop a future.
+    has_dropped_write: AtomicBool,
+    /// None if the program keeps its own files.
+    disk: Option<Box<dyn Disk>>,
+    /// None only while this is dropped.
+    link: Option<Box<dyn Link>>,
+}
+
+impl Drop for Driver {
+    fn drop(&mut self) {
+        // Their destructors would speak to the parent's threads.
+        if check_process().is_err() {
+            std::mem::forget((self.disk.take(), self.link.take()));
+        }
+    }
+}
+
+pub(crate) struct DriverState {
+    pub instance: Instance,
+    /// Wiped when the instance ends.
+    credentials: Option<Arc<Credentials>>,
+    initiator: Option<Box<(CellRef, Initiator)>>,
+    /// For the cell that the last handshake was with.
+    recovery: Option<RecoveryWatch>,
+    hinted: HintedGenerations,
+    opener: Option<Waker>,
+    /// In the order of their calls, which is the order in which they end.
+    waiters: VecDeque<(Ticket, Waker)>,
+    /// Those who wait for the instance to end, and whether each has it ask the mesh.
+    watchers: BTreeMap<u64, (Waker, bool)>,
+    tick_requested: bool,
+}
+
+enum DriverEffect {
+    Send { kind: Kind, route: Route, tag: u64, body: Vec<u8> },
+    Disk(Lane, DiskOp),
+    RequestTick,
+    Wake(Waker),
+}
+
+impl Driver {
+    /// Starts to boot a key-value volume.
+    pub fn start(
+        credentials: Credentials,
+        disk: impl Disk,
+        link: impl Link,
+        options: Options,
+        purpose: Purpose,
+    ) -> Result<Arc<Self>, Error> {
+        let instance = Instance::new(Launch::new(&credentials, purpose)?, options);
+        Self::join(instance, credentials, Some(Box::new(disk)), link)
+    }
+
+    /// Starts to boot a volume whose program keeps its own files.
+    pub fn start_bare(
+        credentials: Credentials,
+        link: impl Link,
+        options: Options,
+    ) -> Result<Arc<Self>, Error> {
+        let instance = Instance::without_store(Launch::new(&credentials, Purpose::Serve)?, options);
+        Self::join(instance, credentials, None, link)
+    }
+
+    fn join(
+        instance: Instance,
+        credentials: Credentials,
+        disk: Option<Box<dyn Disk>>,
+        mut link: impl Link,
+    ) -> Result<Arc<Self>, Error> {
+        check_process()?;
+        let state = BodyLock::new(DriverState {
+            instance,
+            credentials: Some(Arc::new(credentials)),
+            initiator: None,
+            recovery: None,
+            hinted: HintedGenerations::default(),
+            opener: None,
+            waiters: VecDeque::new(),
+            watchers: BTreeMap::new(),
+            tick_requested: false,
+        });
+        let driver = Arc::new_cyclic(|driver| {
+            link.attach(Inbox(driver.clone()));
+            let (turn, has_dropped_write) = Default::default();
+            Self { state, turn, has_dropped_write, disk, link: Some(Box::new(link)) }
+        });
+        driver.step(|_| Ok(())).map(|()| driver)
+    }
+
+    pub fn lock(&self) -> Result<Locked<'_, DriverState>, Error> {
+        self.state.lock()
+    }
+
+    pub fn spin_while_locked(&self) {
+        self.state.spin_while_held();
+    }
+
+    pub fn step<T>(
+        self: &Arc<Self>,
+        input: impl FnOnce(&mut DriverState) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        self.step_locked(self.lock()?, input)
+    }
+
+    /// A step that nobody waits for. It does nothing in a child of `fork`, or inside a body.
+    pub fn tell(self: &Arc<Self>, input: impl FnOnce(&mut DriverState)) {
+        let _ = self.step(|state| {
+            input(state);
+            Ok(())
+        });
+    }
+
+    /// Ends the instance, since a later success would say that this write was acked.
+    pub fn note_dropped_write(self: &Arc<Self>) {
+        self.has_dropped_write.store(true, Ordering::SeqCst);
+        self.tell(|_| ());
+    }
+
+    fn link(&self) -> &dyn Link {
+        self.link.as_deref().expect("a driver has its link until it is dropped")
+    }
+
+    fn check_no_dropped_write(&self) -> Result<(), Error> {
+        if self.has_dropped_write.load(Ordering::SeqCst) {
+            Err(Error::DroppedWrite)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn step_locked<T>(
+        self: &Arc<Self>,
+        mut state: Locked<'_, DriverState>,
+        input: impl FnOnce(&mut DriverState) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let result = input(&mut state);
+        // A body may have forked.
+        check_process()?;
+        if let dropped @ Err(_) = self.check_no_dropped_write() {
+            state.instance.with_bare(|bare| bare.end_on(dropped));
+        }
+        let effects = state.effects();
+        drop(state);
+        let link = self.link();
+        for effect in effects {
+            match effect {
+                DriverEffect::Send { kind, route, tag, body } => {
+                    link.send(Envelope { kind, route, tag, body: &body });
+                }
+                DriverEffect::Disk(lane, op) => {
+                    let disk = self.disk.as_ref().expect("only a store asks for its disk");
+                    disk.submit(op, Completion { driver: Arc::downgrade(self), lane });
+                }
+                DriverEffect::RequestTick => link.request_tick(),
+                DriverEffect::Wake(waker) => waker.wake(),
+            }
+        }
+        result
+    }
+
+    pub fn with_bare<T>(
+        self: &Arc<Self>,
+        input: impl FnOnce(&mut BareInstance) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        self.step(|state| state.instance.with_bare(input))
+    }
+
+    pub async fn booted(&self) -> Result<Booted, Error> {
+        self.boot_step().await.expect("a store checks its own files")
+    }
+
+    /// Blocks until the boot has ended, or has a new head for the program to check.
+    pub fn wait_for_boot_step(&self) -> Option<Result<Booted, Error>> {
+        pollster::block_on(self.boot_step())
+    }
+
+    /// Whether [`Self::wait_for_boot_step`] would return at once.
+    pub fn has_boot_step(&self) -> bool {
+        self.lock().map_or(true, |state| state.instance.boot_needs_caller())
+    }
+
+    async fn boot_step(&self) -> Option<Result<Booted, Error>> {
+        std::future::poll_fn(|context| {
+            let mut state = self.lock()?;
+            if state.instance.boot_needs_caller() {
+                return Poll::Ready(state.instance.booted());
+            }
+            state.opener = Some(context.waker().clone());
+            Poll::Pending
+        })
+        .await
+    }
+
+    /// A secret that every launch on this volume derives alike.
+    pub fn derive(&self, purpose: &str, context: &[u8]) -> Result<Secret, Error> {
+        Ok(self.lock()?.credentials()?.sealing_key.derive(purpose, context))
+    }
+
+    /// Blocks this thread until `call`, which waits for this volume, has ended.
+    pub fn block_on<T>(&self, call: impl Future<Output = T>) -> T {
+        let (mut call, mut result) = (std::pin::pin!(call), None);
+        let mut has_ended = |waker: &Waker| {
+            if let Poll::Ready(ended) = call.as_mut().poll(&mut Context::from_waker(waker)) {
+                result = Some(ended);
+            }
+            result.is_some()
+        };
+        // In a child of `fork` it has failed by now, so the parent's link is left alone.
+        if !has_ended(Waker::noop()) {
+            self.link().block_until(&mut has_ended);
+        }
+        result.expect("a link blocks until the call has ended")
+    }
+
+    pub fn poll_call(&self, ticket: Ticket, waker: &Waker) -> Poll<Result<u64, Error>> {
+        let doubted = |error: Error| error.doubted_if(ticket.changes_volume());
+        let mut state = self.lock().map_err(doubted)?;
+        if let Some(outcome) = state.instance.outcome(&ticket) {
+            let checked =
+                |counter| self.check_no_dropped_write().map(|()| counter).map_err(doubted);
+            return Poll::Ready(outcome.and_then(checked));
+        }
+        match state.waiters.binary_search_by_key(&ticket, |waiter| waiter.0) {
+            Ok(at) => state.waiters[at].1.clone_from(waker),
+            Err(at) => state.waiters.insert(at, (ticket, waker.clone())),
+        }
+        Poll::Pending
+    }
+}
+
+impl DriverState {
+    pub fn credentials(&self) -> Result<Arc<Credentials>, Error> {
+        self.credentials
+            .clone()
+            .ok_or_else(|| self.instance.ended().cloned().unwrap_or(Error::Closed))
+    }
+
+    pub fn set_watcher(&mut self, watcher: u64, waker: Option<(Waker, bool)>) {
+        match waker.filter(|_| self.instance.ended().is_none()) {
+            Some(waker) => self.watchers.insert(watcher, waker),
+            None => self.watchers.remove(&watcher),
+        };
+        self.instance.set_watched(self.watchers.values().any(|(_, asks)| *asks));
+    }
+
+    fn effects(&mut self) -> SmallVec<[DriverEffect; 2]> {
+        if self.hinted.take_look() {
+            self.instance.look_for_move();
+        }
+        let mut effects = SmallVec::new();
+        while let Some(output) = self.instance.next_output() {
+            effects.extend(match output {
+                Output::Handshake(cell) => self.hello(cell),
+                Output::Request { route, serial, frame } => Some(DriverEffect::Send {
+                    kind: Kind::Request,
+                    route,
+                    tag: serial,
+                    body: frame,
+                }),
+                Output::Complaint { tag } => {
+                    let Envelope { kind, route, tag, .. } = Envelope::complaint(tag);
+                    Some(DriverEffect::Send { kind, route, tag, body: Vec::new() })
+                }
+                Output::Disk(lane, op) => Some(DriverEffect::Disk(lane, op)),
+            });
+        }
+        if let Some(route) = self.recovery.as_mut().and_then(RecoveryWatch::take_query) {
+            let body = activation::QUERY.to_vec();
+            effects.push(DriverEffect::Send { kind: Kind::Hello, route, tag: QUERY_TAG, body });
+        }
+        let watch_wants_tick =
+            self.recovery.as_ref().is_some_and(|it| it.wants_tick() || self.hinted.wants_tick());
+        if !self.tick_requested && (self.instance.wants_tick() || watch_wants_tick) {
+            self.tick_requested = true;
+            effects.push(DriverEffect::RequestTick);
+        }
+        if self.instance.ended().is_some() {
+            self.credentials = None;
+            self.initiator = None;
+            self.recovery = None;
+            let watchers = std::mem::take(&mut self.watchers).into_values();
+            effects.extend(watchers.map(|(waker, _)| DriverEffect::Wake(waker)));
+        }
+        let Self { instance, opener, waiters, .. } = self;
+        effects.extend(opener.take_if(|_| instance.boot_needs_caller()).map(DriverEffect::Wake));
+        while let Some((_, waker)) = waiters.pop_front_if(|it| instance.outcome(&it.0).is_some()) {
+            effects.push(DriverEffect::Wake(waker));
+        }
+        effects
+    }
+
+    fn hello(&mut self, cell: CellRef) -> Option<DriverEffect> {
+        if self.initiator.as_ref().is_none_or(|initiator| initiator.0 != cell) {
+            let Ok(initiator) = Initiator::new(self.credentials.as_ref()?, cell) else {
+                let why = "its manifest is too large for a handshake".into();
+                self.instance.handshake_done(cell, Err(HandshakeError::Refused(why)));
+                return None;
+            };
+            self.initiator = Some(Box::new((cell, initiator)));
+        }
+        let body = self.initiator.as_ref()?.1.hello().to_vec();
+        let tag = if body == activation::QUERY { QUERY_TAG } else { 0 };
+        Some(DriverEffect::Send { kind: Kind::Hello, route: cell.route, tag, body })
+    }
+
+    fn welcome(&mut self, welcome: &[u8]) {
+        let Some((cell, initiator)) = self.initiator.as_deref_mut() else {
+            return self.take_activation(welcome);
+        };
+        let (cell, session) = (*cell, initiator.finish(welcome));
+        if session.is_ok() {
+            self.recovery = initiator.certificate().map(RecoveryWatch::new);
+            self.instance.note_generation(initiator.certificate().map_or(0, |it| it.generation));
+            // An owner that follows a move into a successor has no claim there, but is not fenced.
+            let is_successor =
+                initiator.certificate().is_some_and(|certificate| certificate.id() != cell.id);
+            if is_successor && self.instance.booted().is_some() {
+                return self.instance.cell_recovered();
+            }
+        }
+        match session {
+            Err(HandshakeError::Unreadable | HandshakeError::NeedsActivation) => {}
+            _ => self.initiator = None,
+        }
+        self.instance.handshake_done(cell, session);
+    }
+
+    fn take_activation(&mut self, answer: &[u8]) {
+        let Some((watch, credentials)) = self.recovery.as_ref().zip(self.credentials.as_ref())
+        else {
+            return;
+        };
+        if watch.shows_recovery(answer, credentials.identity()) {
+            self.instance.cell_recovered();
+        }
+    }
+
+    fn take_hint(&mut self, envelope: Envelope<'_>) {
+        let Ok(hint) = wire::ENVELOPE.decode(envelope.body) else { return };
+        let is_news = self.hinted.is_news(envelope.route, hint);
+        match &mut self.recovery {
+            Some(watch) if watch.route() == envelope.route => watch.take_hint(hint),
+            Some(_) if is_news => self.hinted.look_soon(),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! What the start of a file held when it was read, so that a second read need not be trusted.
+
+use std::io::{self, Read};
+
+/// The last bytes of a sealed block are its tag.
+pub(crate) type Tail = [u8; 16];
+
+/// The length and the hash of the start of a file.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Fingerprint {
+    length: u64,
+    hash: blake3::Hash,
+    pub(crate) tail: Tail,
+}
+
+impl Fingerprint {
+    /// Reads `bytes` to their end.
+    ///
+    /// # Errors
+    /// Those of the reads.
+    pub fn of(bytes: impl Read) -> io::Result<Self> {
+        Self::copy(bytes, io::sink(), u64::MAX)
+    }
+
+    /// How many bytes it covers.
+    pub fn length(&self) -> u64 {
+        self.length
+    }
+
+    /// Copies `from` to its end, and returns the fingerprint of its first `length` bytes.
+    ///
+    /// `io::copy` may have the file system share the original's blocks, which no sync then writes.
+    pub(crate) fn copy(from: impl Read, to: impl io::Write, length: u64) -> io::Result<Self> {
+        let mut seen = Fingerprinter::default();
+        seen.copy(from, to, length).map(|()| seen.finish())
+    }
+}
+
+/// Makes a [`Fingerprint`] of bytes that come in pieces.
+#[derive(Clone, Default)]
+pub(crate) struct Fingerprinter {
+    hasher: blake3::Hasher,
+    tail: Tail,
+}
+
+impl Fingerprinter {
+    pub fn length(&self) -> u64 {
+        self.hasher.count()
+    }
+
+    /// Copies `from` to its end, and adds its bytes until there are `length` in all.
+    pub fn copy(
+        &mut self,
+        mut from: impl Read,
+        mut to: impl io::Write,
+        length: u64,
+    ) -> io::Result<()> {
+        let mut buffer = vec![0; 64 << 10];
+        loop {
+            match from.read(&mut buffer) {
+                Ok(0) => return Ok(()),
+                Ok(count) => {
+                    let wanted = (length - self.length()).min(count as u64);
+                    self.add(&buffer[..wanted as usize]);
+                    to.write_all(&buffer[..count])?;
+                }
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    pub fn add(&mut self, bytes: &[u8]) {
+        self.hasher.update(bytes);
+        let new = bytes.len().min(size_of::<Tail>());
+        self.tail.rotate_left(new);
+        self.tail[size_of::<Tail>() - new..].copy_from_slice(&bytes[bytes.len() - new..]);
+    }
+
+    pub fn finish(&self) -> Fingerprint {
+        Fingerprint { length: self.hasher.count(), hash: self.hasher.finalize(), tail: self.tail }
+    }
+}

@@ -1,0 +1,29 @@
+//! The stored format.
+//!
+#![cfg_attr(doc, doc = include_str!("volume-format.md"))]
+
+pub(crate) mod bare_name;
+pub(crate) mod chain;
+pub(crate) mod entry;
+pub(crate) mod file;
+
+use tallyguard_protocol::ids::VolumeId;
+use tallyguard_protocol::keys::Secret;
+
+/// What one instance seals and opens its volume's files with.
+pub(crate) struct Keys {
+    files: Secret,
+    chain: Secret,
+    /// This launch's own. Clones share the other two, so only this keeps their nonces apart.
+    salts: Secret,
+}
+
+impl Keys {
+    pub fn new(sealing_key: &Secret, volume: VolumeId, entropy: &Secret) -> Self {
+        Self {
+            files: sealing_key.derive("tallyguard volume files", &volume.0),
+            chain: sealing_key.derive("tallyguard volume chain", &volume.0),
+            salts: entropy.derive("tallyguard volume salts", &[]),
+        }
+    }
+}

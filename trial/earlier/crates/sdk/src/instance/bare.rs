@@ -1,0 +1,230 @@
+//! A launch's hold on its volume's counter and digest. It knows nothing of what is stored, or where.
+//!
+//! The key-value volume and [`crate::bare`] are both built on this. Whoever holds it checks the
+//! storage for its [`Claimant`], gives its [`Ownership`] each durable digest, and calls
+//! [`BareInstance::send`] after every input.
+
+use super::channel::MeshChannel;
+use super::claimant::Claimant;
+use super::ownership::{Course, Ownership};
+use super::ticket::{CallKind, Ticket};
+use super::{Launch, Outputs, Purpose};
+use crate::{Error, Stall, StandbyState, TICK};
+use std::io::ErrorKind;
+use std::time::Duration;
+use tallyguard_protocol::cell::CellRef;
+use tallyguard_protocol::frame::Session;
+use tallyguard_protocol::handshake::HandshakeError;
+use tallyguard_protocol::planted::Bug;
+use tallyguard_protocol::record::Record;
+
+enum Phase {
+    Booting(Box<Claimant>),
+    Owning,
+    /// The session is wiped, and every call fails with this.
+    Ended(Error),
+}
+
+pub(crate) struct BareInstance {
+    pub ownership: Ownership,
+    pub(super) outputs: Outputs,
+    /// The mesh's record at the end of a boot that succeeded.
+    pub(super) booted: Option<Record>,
+    phase: Phase,
+    channel: MeshChannel,
+    purpose: Purpose,
+    calls: u64,
+    ticks: u64,
+    timeout_ticks: u64,
+}
+
+impl BareInstance {
+    pub(super) fn new(launch: &Launch, timeout: Duration) -> Self {
+        let timeout_ticks = timeout.as_nanos().div_ceil(TICK.as_nanos());
+        let timeout_ticks = timeout_ticks.try_into().unwrap_or(u64::MAX);
+        Self {
+            ownership: Ownership::default(),
+            outputs: Outputs::new(),
+            booted: None,
+            phase: Phase::Booting(Box::new(Claimant::new(launch.purpose, timeout_ticks))),
+            channel: MeshChannel::new(launch.cell, &launch.entropy),
+            purpose: launch.purpose,
+            calls: 0,
+            ticks: 0,
+            timeout_ticks,
+        }
+    }
+
+    /// None once the boot has ended.
+    pub fn claimant(&mut self) -> Option<&mut Claimant> {
+        match &mut self.phase {
+            Phase::Booting(claimant) => Some(claimant),
+            _ => None,
+        }
+    }
+
+    pub(super) fn standby_state(&self) -> StandbyState {
+        match &self.phase {
+            Phase::Booting(claimant) => claimant.standby_state(),
+            _ => StandbyState::Over,
+        }
+    }
+
+    /// Whether a boot waits for the mesh, and not for its storage to be checked.
+    pub(super) fn boot_waits_for_mesh(&self) -> bool {
+        matches!(&self.phase, Phase::Booting(it) if !it.is_checking() && !it.has_new_head())
+    }
+
+    pub fn ended(&self) -> Option<&Error> {
+        match &self.phase {
+            Phase::Ended(error) => Some(error),
+            _ => None,
+        }
+    }
+
+    pub(super) fn handshake_done(
+        &mut self,
+        cell: CellRef,
+        session: Result<Session, HandshakeError>,
+    ) {
+        let result = match self.phase {
+            Phase::Booting(_) => self.channel.handshake_done(cell, session),
+            // An owner that follows a move is not ended by a host that shows it the wrong cell.
+            Phase::Owning => self.channel.handshake_done(cell, session).or(Ok(())),
+            Phase::Ended(_) => Ok(()),
+        };
+        self.end_on(result);
+    }
+
+    pub(super) fn receive(&mut self, frame: &[u8]) {
+        let Some(heard) = self.channel.hear(frame) else { return };
+        let result = match &mut self.phase {
+            Phase::Booting(claimant) => claimant.hear(heard, &self.channel).map(|claimed| {
+                if let Some(record) = claimed {
+                    self.ownership.begin(&record);
+                    self.booted = claimed;
+                    self.phase = Phase::Owning;
+                }
+            }),
+            Phase::Owning => self.ownership.hear(heard, &self.channel),
+            Phase::Ended(_) => Ok(()),
+        };
+        self.end_on(result);
+    }
+
+    pub(super) fn close_exchange(&mut self, tag: u64) {
+        if self.ended().is_none() {
+            self.channel.close_exchange(tag, &mut self.outputs);
+        }
+    }
+
+    pub(super) fn shed(&mut self) {
+        self.channel.resend_soon();
+    }
+
+    pub(super) fn envelopes_lost(&mut self) {
+        self.channel.envelopes_lost();
+    }
+
+    pub(super) fn wants_tick(&self) -> bool {
+        self.boot_waits_for_mesh()
+            || matches!(self.phase, Phase::Owning) && self.ownership.wants_tick()
+    }
+
+    pub(super) fn tick(&mut self) {
+        self.ticks += 1;
+        self.channel.tick();
+        self.ownership.tick();
+        let stall = self.channel.stall();
+        let result = self.claimant().map_or(Ok(()), |claimant| claimant.tick(stall));
+        self.end_on(result);
+    }
+
+    /// Fails unless the instance owns the volume and takes calls.
+    pub fn check_serving(&self) -> Result<(), Error> {
+        match &self.phase {
+            Phase::Owning if self.ownership.course == Course::Serve => Ok(()),
+            Phase::Owning => Err(Error::Closed),
+            Phase::Booting(_) => Err(Error::BadRequest("the volume is not open yet".into())),
+            Phase::Ended(error) => Err(error.clone()),
+        }
+    }
+
+    /// Has the mesh answer a request that is made from now on.
+    pub(super) fn demand_confirmation(&mut self) {
+        self.ownership.demand_confirmation(self.channel.next_serial());
+    }
+
+    pub fn take_call(&mut self, kind: CallKind) -> Result<Ticket, Error> {
+        self.check_serving()?;
+        match kind {
+            CallKind::Read | CallKind::Write => self.demand_confirmation(),
+            CallKind::Close => self.ownership.course = Course::Close,
+            CallKind::Destroy => self.ownership.course = Course::Destroy,
+        }
+        self.calls += 1;
+        Ok(Ticket {
+            number: self.calls,
+            kind,
+            counter: self.ownership.taken,
+            serial: self.channel.next_serial(),
+            deadline: self.ticks.saturating_add(self.timeout_ticks),
+        })
+    }
+
+    pub(super) fn outcome(&self, ticket: &Ticket) -> Option<Result<u64, Error>> {
+        let (watermarks, late) = (&self.ownership.watermarks, self.ticks > ticket.deadline);
+        let failure = self.ended().cloned().or(late.then_some(Error::Unavailable(Stall::Timeout)));
+        let alive = self.ended().is_none();
+        let (done, in_doubt) = match ticket.kind {
+            CallKind::Read if Bug::UnconfirmedRead.is_planted() => (true, false),
+            CallKind::Read => (watermarks.cover(ticket.counter, ticket.serial), false),
+            CallKind::Write => (
+                watermarks.cover(ticket.counter, ticket.serial),
+                alive || watermarks.sealed >= ticket.counter,
+            ),
+            // It answers for the writes that it waits for.
+            CallKind::Close => {
+                let may_land = if alive { ticket.counter } else { watermarks.sealed };
+                (watermarks.finished, may_land > watermarks.acked)
+            }
+            CallKind::Destroy => {
+                (watermarks.destroyed && failure.is_some(), alive || watermarks.destroy_sent)
+            }
+        };
+        if done { Some(Ok(ticket.counter)) } else { Some(Err(failure?.doubted_if(in_doubt))) }
+    }
+
+    /// Ends an owner, since after a failed sync nobody knows what the storage holds.
+    pub fn storage_failed(&mut self, error: Error) {
+        let has_vanished = error.io_kind() == Some(ErrorKind::NotFound);
+        self.ownership.fail(error, has_vanished.then(|| self.channel.next_serial()));
+    }
+
+    /// Sends what is due. A close, a destroy and a failure all wait for the storage to be idle.
+    pub(super) fn send(&mut self, storage_is_idle: bool) {
+        let Self { phase, channel, outputs, .. } = self;
+        let result = match phase {
+            Phase::Booting(claimant) => {
+                claimant.send(channel, outputs);
+                self.booted = claimant.verified();
+                self.booted.map_or(Ok(()), |_| Err(Error::Closed))
+            }
+            Phase::Owning => self.ownership.send(storage_is_idle, channel, outputs),
+            Phase::Ended(_) => Ok(()),
+        };
+        self.end_on(result);
+    }
+
+    /// Ends the instance at once if `result` is an error.
+    pub fn end_on(&mut self, result: Result<(), Error>) {
+        let (Err(error), None) = (result, self.ended()) else { return };
+        self.outputs.clear();
+        let is_booting = matches!(self.phase, Phase::Booting(_));
+        if self.purpose != Purpose::Verify && (is_booting || error == Error::Fenced) {
+            self.channel.raise_alarm(&error, &mut self.outputs);
+        }
+        self.phase = Phase::Ended(error);
+        self.channel.wipe();
+    }
+}

@@ -1,0 +1,227 @@
+//! Checks a key-value volume's files against each head that its [`Claimant`] reads.
+//!
+//! It lists, surveys, loads and syncs them. Nothing is written until the claim is acked. It keeps the
+//! state that it has verified, so the check of the next head reads only what has been written since.
+
+use super::Purpose;
+use super::bootable::BootableCheck;
+use super::claimant::Claimant;
+use super::load::{LoadStep, Loader};
+use super::replay::Loaded;
+use super::survey::{FileSurvey, Findings};
+use crate::disk::{DiskOp, DiskReply, FileName};
+use crate::format::Keys;
+use crate::format::chain::{counter_of, labelled};
+use crate::limits::MAX_FILES;
+use crate::{Code, Error, Refusal};
+use tallyguard_protocol::record::Record;
+
+/// What the outstanding disk operation is for.
+enum CheckStage {
+    Listing,
+    Surveying(Box<FileSurvey>),
+    Loading(Box<Loader>),
+    Bootable,
+    Syncing,
+}
+
+pub(super) struct DiskCheck {
+    pub keys: Keys,
+    /// The state that the last check found.
+    pub loaded: Loaded,
+    pub findings: Findings,
+    /// Whether the disk wants to write the state's files afresh.
+    pub is_doubted: bool,
+    purpose: Purpose,
+    stage: CheckStage,
+    head: Record,
+    files: Vec<FileName>,
+    /// Why the head was not found, while the disk is replayed to its own end instead.
+    passed_head: Option<Error>,
+    bootable: BootableCheck,
+    /// The last check reached its head, but found that a file of that state had gone.
+    lacked_a_file: bool,
+}
+
+/// The next disk operation, if the check needs one.
+type CheckProgress = Result<Option<DiskOp>, Error>;
+
+impl DiskCheck {
+    pub fn new(keys: Keys, purpose: Purpose) -> Self {
+        Self {
+            keys,
+            loaded: Loaded::default(),
+            findings: Findings::default(),
+            is_doubted: false,
+            purpose,
+            stage: CheckStage::Listing,
+            head: Record::UNBORN,
+            files: Vec::new(),
+            passed_head: None,
+            bootable: BootableCheck::default(),
+            lacked_a_file: false,
+        }
+    }
+
+    /// Starts a check if there is a new head.
+    pub fn drive(&mut self, claimant: &mut Claimant) -> Option<DiskOp> {
+        self.head = claimant.begin_check()?;
+        self.stage = CheckStage::Listing;
+        Some(DiskOp::List)
+    }
+
+    pub fn disk_done(&mut self, reply: DiskReply, claimant: &mut Claimant) -> CheckProgress {
+        claimant.note_progress();
+        let step = match (&mut self.stage, reply) {
+            (CheckStage::Listing, DiskReply::Files(files)) => {
+                self.take_files(files, claimant)?;
+                self.continue_survey(claimant)
+            }
+            (CheckStage::Surveying(survey), DiskReply::Bytes(bytes)) => {
+                survey.take(&self.keys, bytes);
+                self.continue_survey(claimant)
+            }
+            (CheckStage::Loading(loader), DiskReply::Bytes(bytes)) => {
+                let step = loader.resume(&self.keys, bytes);
+                claimant.witness = loader.witness;
+                step
+            }
+            (CheckStage::Bootable, DiskReply::Bytes(bytes)) => {
+                self.bootable.take(&self.keys, &mut self.loaded, bytes);
+                return self.continue_bootable(claimant);
+            }
+            (CheckStage::Syncing, reply) => {
+                self.is_doubted = reply == DiskReply::Doubted;
+                return self.end_well(claimant);
+            }
+            _ => return Err(Error::wrong_disk_reply()),
+        };
+        self.take_step(step, claimant)
+    }
+
+    fn take_step(
+        &mut self,
+        step: Result<LoadStep, Error>,
+        claimant: &mut Claimant,
+    ) -> CheckProgress {
+        let loader = if let CheckStage::Loading(it) = &self.stage { Some(it) } else { None };
+        let had_a_state = loader.is_some_and(|it| it.began_with_a_state());
+        let refusal = match step {
+            Ok(LoadStep::Read(read)) => return Ok(Some(read)),
+            Ok(LoadStep::Done(loaded)) if had_a_state => {
+                (self.loaded, self.stage) = (*loaded, CheckStage::Bootable);
+                self.bootable.begin(!claimant.is_awaited());
+                return self.continue_bootable(claimant);
+            }
+            Ok(LoadStep::Done(loaded)) => {
+                self.loaded = *loaded;
+                return self.sync(claimant);
+            }
+            Err(_) if had_a_state => return self.load_afresh(self.head, claimant),
+            Err(refusal) => self.findings.explain(refusal),
+        };
+        // The loader says `Stale` only once it has replayed every log on the way to the head.
+        let whole_to = loader.filter(|_| refusal.code() == Code::Stale).map(|it| it.reached());
+        if self.may_have_passed_the_head(&refusal, claimant) {
+            self.passed_head = Some(refusal);
+            // No disk has this head, so the load ends `Stale` if the files are sound.
+            let beyond_all = Record { digest: labelled(u64::MAX, blake3::hash(b"")), ..self.head };
+            return self.load_afresh(beyond_all, claimant);
+        }
+        let is_whole = whole_to >= Some(counter_of(self.head.digest));
+        claimant.note_catch_up(0);
+        claimant.judge(Err(self.passed_head.take().unwrap_or(refusal)), is_whole).and(Ok(None))
+    }
+
+    fn load_afresh(&mut self, head: Record, claimant: &mut Claimant) -> CheckProgress {
+        (self.loaded, self.bootable, self.lacked_a_file) = Default::default();
+        let step = self.start_load(head, claimant);
+        self.take_step(step, claimant)
+    }
+
+    fn continue_bootable(&mut self, claimant: &mut Claimant) -> CheckProgress {
+        if let Some(read) = self.bootable.next_read(&mut self.loaded, &self.findings.own) {
+            return Ok(Some(read));
+        }
+        // Once, the owner may have ended a checkpoint just after the head was read.
+        if self.bootable.has_failed() && self.lacked_a_file {
+            return self.load_afresh(self.head, claimant);
+        }
+        self.lacked_a_file = self.bootable.has_failed();
+        self.sync(claimant)
+    }
+
+    /// The files may be a copy that was never synced, and new writes will rest on it.
+    fn sync(&mut self, claimant: &mut Claimant) -> CheckProgress {
+        if self.purpose == Purpose::Verify {
+            return self.end_well(claimant);
+        }
+        self.stage = CheckStage::Syncing;
+        Ok(Some(DiskOp::Sync(self.loaded.files())))
+    }
+
+    fn end_well(&mut self, claimant: &mut Claimant) -> CheckProgress {
+        claimant.note_catch_up(self.loaded.new_bytes);
+        if self.lacked_a_file {
+            claimant.check_again()?;
+        } else if claimant.judge(Ok(()), true)? {
+            claimant.claim();
+        }
+        Ok(None)
+    }
+
+    /// A busy owner can remove a head's files before a far boot hears of that head. The later ones can
+    /// still earn a fence.
+    fn may_have_passed_the_head(&self, refusal: &Error, claimant: &Claimant) -> bool {
+        self.purpose != Purpose::Verify
+            && self.passed_head.is_none()
+            && matches!(self.stage, CheckStage::Loading(_))
+            && refusal.code() == Code::Corrupt
+            && claimant.witness.check(&self.head).is_err()
+    }
+
+    fn take_files(
+        &mut self,
+        mut files: Vec<FileName>,
+        claimant: &mut Claimant,
+    ) -> Result<(), Error> {
+        if files.len() > MAX_FILES {
+            let why = format_args!("the volume's directory has more than {MAX_FILES} files");
+            return Err(Refusal::Corrupt.because(why));
+        }
+        files.sort_unstable();
+        claimant.note_listing(files == self.files)?;
+        let head = counter_of(self.head.digest);
+        self.stage = CheckStage::Surveying(FileSurvey::new(files.clone(), head, claimant.witness));
+        self.files = files;
+        Ok(())
+    }
+
+    fn continue_survey(&mut self, claimant: &mut Claimant) -> Result<LoadStep, Error> {
+        if let CheckStage::Surveying(survey) = &mut self.stage {
+            if let Some(read) = survey.next_read() {
+                return Ok(LoadStep::Read(read));
+            }
+            self.findings = std::mem::take(&mut survey.findings);
+            claimant.witness = self.findings.witness;
+        }
+        if self.head == Record::UNBORN && !self.files.is_empty() {
+            return Err(Refusal::WrongMesh.because(
+                "the disk has sealed files, but the mesh has never seen this volume: \
+                 they belong to another mesh or another volume",
+            ));
+        }
+        if self.head == Record::UNBORN && self.purpose == Purpose::Verify {
+            return Err(Refusal::Missing.because("neither the mesh nor the disk has this volume"));
+        }
+        self.findings.check_unshared()?;
+        self.start_load(self.head, claimant)
+    }
+
+    fn start_load(&mut self, head: Record, claimant: &Claimant) -> Result<LoadStep, Error> {
+        let kept = std::mem::take(&mut self.loaded);
+        let (loader, step) = Loader::start(&self.keys, head, &self.files, claimant.witness, kept);
+        self.stage = CheckStage::Loading(Box::new(loader));
+        step
+    }
+}

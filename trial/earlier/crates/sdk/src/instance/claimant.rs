@@ -1,0 +1,324 @@
+//! Winning a volume: ask for the head, let the storage be checked against it, and claim.
+//!
+//! Storage that cannot show the head never claims, so it cannot disturb the live owner.
+//!
+//! | Stage | It waits for | And then |
+//! |---|---|---|
+//! | `Asking` with `Head` | The record | `Heard`, or `Verified` if a verification lacked only this answer |
+//! | `Heard` | The check to begin | `Checking` |
+//! | `Checking` | The check of the storage against the head | `Asking` with `Claim`, or `Verified` for a verification. A refusal starts again. |
+//! | `Asking` with `Claim` | The record | The boot ends if this launch is the owner, and otherwise starts again. |
+//! | `Asking` with `Fence` | The record | `Heard`, or `Asking` with `Head` if a rival has claimed |
+//! | `Resting` | Its ticks to pass, or a promotion | `Asking` with `Head` |
+//! | `Verified` | Nothing | The verification has ended. |
+//!
+//! To start again is to ask for the head, or to send `Fence` if a busy owner keeps outrunning the
+//! boot. A refusal is final once another attempt finds the same files or the same head. A standby
+//! that may not take the volume yet goes from each check to `Resting`.
+
+use super::channel::{Heard, MeshChannel, too_low};
+use super::standby::StandbyRole;
+use super::takeover::Takeover;
+use super::witness::Witness;
+use super::{Outputs, Purpose};
+use crate::{Code, Error, Stall, StandbyState};
+use tallyguard_protocol::record::{Command, Record};
+
+/// How often a boot starts again because another instance changed the volume under it.
+const MAX_ATTEMPTS: u32 = 16;
+/// A check that finds no more new bytes than this takes a few milliseconds at most.
+const CAUGHT_UP_BYTES: usize = 64 << 10;
+
+enum ClaimStage {
+    /// Only an answer to request `since`, or a later one, will do. None until it is asked.
+    Asking {
+        command: Command,
+        since: Option<u64>,
+    },
+    Heard,
+    Resting {
+        ticks: u32,
+    },
+    Checking,
+    Verified,
+}
+
+pub(crate) struct Claimant {
+    purpose: Purpose,
+    stage: ClaimStage,
+    head: Record,
+    /// What every check so far has found the storage to prove.
+    pub witness: Witness,
+    takeover: Takeover,
+    standby: Option<StandbyRole>,
+    /// How much the last check had to catch up on.
+    new_bytes: usize,
+    /// That was much, but less than the time before. So a later fence stops the volume for less long.
+    is_gaining: bool,
+    attempts: u32,
+    /// Ticks in which the storage did nothing. A large volume on a slow disk must still boot.
+    idle_ticks: u64,
+    /// How many of those have passed since the mesh last answered.
+    silent_ticks: u64,
+    /// How many have passed since the storage last answered a check. Its next answer excuses them.
+    storage_ticks: u64,
+    timeout_ticks: u64,
+    /// It has lost a claim, or found its storage past the head.
+    has_lost: bool,
+    storage_worked: bool,
+    has_listed: bool,
+    /// The listing was the same before the head was asked for as after.
+    files_steady: bool,
+    /// Why the last attempt failed. An owner may have changed the files or the head under it, so it
+    /// stands only once another look shows that this was not the cause.
+    refusal: Option<Error>,
+    /// A verification that succeeds if the next head has all the acks that the storage proves.
+    provisional: Option<Record>,
+}
+
+impl Claimant {
+    pub(super) fn new(purpose: Purpose, timeout_ticks: u64) -> Self {
+        Self {
+            purpose,
+            stage: ClaimStage::Asking { command: Command::Head, since: None },
+            head: Record::UNBORN,
+            witness: Witness::default(),
+            takeover: Takeover::default(),
+            standby: (purpose == Purpose::Standby).then(StandbyRole::default),
+            new_bytes: usize::MAX,
+            is_gaining: false,
+            attempts: 1,
+            idle_ticks: 0,
+            silent_ticks: 0,
+            storage_ticks: 0,
+            timeout_ticks,
+            has_lost: false,
+            storage_worked: false,
+            has_listed: false,
+            files_steady: false,
+            refusal: None,
+            provisional: None,
+        }
+    }
+
+    /// Whether a head has been read that the storage has not been checked against.
+    pub fn has_new_head(&self) -> bool {
+        matches!(self.stage, ClaimStage::Heard)
+    }
+
+    pub fn is_checking(&self) -> bool {
+        matches!(self.stage, ClaimStage::Checking)
+    }
+
+    /// Gives each new head once. Answer with [`Self::note_listing`], and then [`Self::judge`].
+    pub fn begin_check(&mut self) -> Option<Record> {
+        self.has_new_head().then(|| {
+            self.stage = ClaimStage::Checking;
+            self.head
+        })
+    }
+
+    pub fn note_progress(&mut self) {
+        self.storage_worked = true;
+        let excused = std::mem::take(&mut self.storage_ticks);
+        self.idle_ticks = self.idle_ticks.saturating_sub(excused);
+        self.silent_ticks = self.silent_ticks.saturating_sub(excused);
+    }
+
+    /// Call it before [`Self::judge`], if the storage keeps what it has verified.
+    pub(super) fn note_catch_up(&mut self, new_bytes: usize) {
+        let before = std::mem::replace(&mut self.new_bytes, new_bytes);
+        self.is_gaining = (CAUGHT_UP_BYTES..before - before / 8).contains(&new_bytes);
+    }
+
+    /// What a standby saw before its promotion does not count towards a fence.
+    pub(super) fn promote(&mut self, epoch: u64) {
+        if self.standby.as_mut().is_some_and(|it| it.promote(epoch)) {
+            (self.takeover, self.attempts) = (Takeover::default(), 1);
+            if matches!(self.stage, ClaimStage::Resting { .. }) {
+                self.ask(Command::Head);
+            }
+        }
+    }
+
+    pub(super) fn standby_state(&self) -> StandbyState {
+        let follows = self.standby.as_ref().and_then(|it| it.follows);
+        follows.map_or(StandbyState::Loading, |Record { epoch, owner, .. }| {
+            StandbyState::Following { epoch, owner }
+        })
+    }
+
+    fn may_take(&self) -> bool {
+        self.standby.as_ref().is_none_or(|it| it.may_take(&self.head))
+    }
+
+    /// Whether this check is likely to end in a claim, with nobody served until then.
+    pub(super) fn is_awaited(&self) -> bool {
+        self.may_take() && self.witness.check(&self.head).is_ok() && !self.is_outrun()
+    }
+
+    fn ask(&mut self, command: Command) {
+        self.stage = ClaimStage::Asking { command, since: None };
+    }
+
+    /// Fails with the last attempt's refusal if the storage lists the same files as it did then.
+    pub fn note_listing(&mut self, is_unchanged: bool) -> Result<(), Error> {
+        self.files_steady = std::mem::replace(&mut self.has_listed, true) && is_unchanged;
+        self.refusal.take().filter(|_| self.files_steady).map_or(Ok(()), Err)
+    }
+
+    /// Whether a claim on this head is all but sure to lose, so that its check can only earn a fence.
+    pub fn is_outrun(&self) -> bool {
+        self.takeover.is_outrun()
+    }
+
+    /// Ends a check. Returns whether to sync what was checked, and then call [`Self::claim`].
+    ///
+    /// `is_whole` says that it verified a whole state, at the head or past it. No other check may lead
+    /// to a fence, since the part that it did not read may be damaged.
+    pub fn judge(&mut self, checked: Result<(), Error>, is_whole: bool) -> Result<bool, Error> {
+        let refused = checked.as_ref().err().map(Error::code);
+        self.takeover.note_disk(&self.head, self.witness.sealed, is_whole);
+        if let Some(standby) = self.standby.as_mut().filter(|_| is_whole && !self.is_gaining) {
+            standby.follows = Some(self.head);
+        }
+        // Another history says nothing about what this mesh has acked.
+        let ahead = self.witness.check(&self.head).err().filter(|_| refused != Some(Code::Forked));
+        self.has_lost |= ahead.is_some();
+        if checked.is_ok() && self.purpose == Purpose::Verify {
+            self.provisional = Some(self.head);
+        }
+        match (ahead.or(checked.err()), self.purpose) {
+            (Some(refusal), _) => self.start_again(Some(refusal))?,
+            (None, Purpose::Verify) => self.stage = ClaimStage::Verified,
+            (None, _) if self.is_outrun() || !self.may_take() => self.start_again(None)?,
+            (None, _) => return Ok(true),
+        }
+        Ok(false)
+    }
+
+    pub fn claim(&mut self) {
+        let Record { epoch, digest, .. } = self.head;
+        self.ask(Command::Claim { epoch, digest });
+    }
+
+    /// In place of [`Self::claim`], if the storage changed while it was checked.
+    pub fn check_again(&mut self) -> Result<(), Error> {
+        self.start_again(None)
+    }
+
+    /// The head, once a verification has ended well.
+    pub(super) fn verified(&self) -> Option<Record> {
+        self.provisional.filter(|_| matches!(self.stage, ClaimStage::Verified))
+    }
+
+    pub(super) fn send(&mut self, channel: &mut MeshChannel, out: &mut Outputs) {
+        if let ClaimStage::Asking { command, since } = &mut self.stage {
+            let is_news = *since.get_or_insert(channel.next_serial()) == channel.next_serial();
+            channel.ask(*command, is_news, out);
+        }
+    }
+
+    pub(super) fn tick(&mut self, stall: Stall) -> Result<(), Error> {
+        match &mut self.stage {
+            ClaimStage::Resting { ticks: ..=1 } => self.ask(Command::Head),
+            ClaimStage::Resting { ticks } => *ticks -= 1,
+            _ => {}
+        }
+        if let Some(standby) = self.standby.as_mut().filter(|it| it.has_heard) {
+            standby.tick();
+            return Ok(());
+        }
+        let idle = u64::from(!std::mem::take(&mut self.storage_worked));
+        if self.is_checking() {
+            self.storage_ticks += idle;
+        }
+        self.idle_ticks += idle;
+        self.silent_ticks += idle;
+        if self.idle_ticks < self.timeout_ticks.max(1) {
+            return Ok(());
+        }
+        // The time went on rounds that the mesh answered.
+        let is_contested = (self.has_lost || self.takeover.head_has_moved)
+            && stall == Stall::Timeout
+            && self.silent_ticks <= self.idle_ticks / 2;
+        Err(Error::Unavailable(if is_contested { Stall::Contested } else { stall }))
+    }
+
+    /// Returns the record once it shows that this launch has won its claim.
+    pub(super) fn hear(
+        &mut self,
+        heard: Heard,
+        channel: &MeshChannel,
+    ) -> Result<Option<Record>, Error> {
+        let command = match self.stage {
+            ClaimStage::Asking { command, since: Some(since) } if heard.serial >= since => command,
+            _ => return Ok(None),
+        };
+        let record = heard.record?;
+        self.silent_ticks = 0;
+        if matches!(command, Command::Fence { .. }) && record.owner.is_some() {
+            // A rival has claimed first. Its acked writes need not be in the answer to a fence.
+            self.ask(Command::Head);
+        } else if !matches!(command, Command::Claim { .. }) {
+            self.take_head(record, channel)?;
+        } else if !channel.owns(&record) {
+            self.has_lost = true;
+            self.start_again(None)?;
+        } else if (record.digest, record.counter) == (self.head.digest, record.epoch) {
+            return Ok(Some(record));
+        } else {
+            return Err(Error::launch_reused());
+        }
+        Ok(None)
+    }
+
+    fn take_head(&mut self, head: Record, channel: &MeshChannel) -> Result<(), Error> {
+        if channel.owns(&head) {
+            return Err(Error::launch_reused());
+        }
+        if channel.sender().is_some_and(|me| me.security_version < head.security_version) {
+            return Err(too_low(head.security_version));
+        }
+        // This head is newer than all that the storage showed, so no live owner explains a gap now.
+        if self.refusal.take_if(|refusal| refusal.code() == Code::MeshBehind).is_some() {
+            self.witness.check(&head)?;
+        }
+        if self.standby.as_mut().is_some_and(|it| it.note_head(&head, self.timeout_ticks)) {
+            self.promote(head.epoch);
+        }
+        self.takeover.note_head(&head);
+        let moved = (head.digest, head.epoch == 0) != (self.head.digest, self.head.epoch == 0);
+        if moved && !self.files_steady {
+            self.refusal = None;
+        }
+        self.head = head;
+        self.stage = match self.provisional {
+            Some(_) => ClaimStage::Verified,
+            None => ClaimStage::Heard,
+        };
+        Ok(())
+    }
+
+    fn start_again(&mut self, refusal: Option<Error>) -> Result<(), Error> {
+        self.refusal = refusal;
+        if let Some(standby) = self.standby.as_mut().filter(|it| !it.may_take(&self.head)) {
+            let ticks = standby.next_rest(self.new_bytes > CAUGHT_UP_BYTES);
+            self.stage = ClaimStage::Resting { ticks };
+            return Ok(());
+        }
+        let fences =
+            self.purpose != Purpose::Verify && !self.is_gaining && self.takeover.decide_to_fence();
+        if fences {
+            // Having stopped the owner, this boot must not give up for what that has cost it.
+            self.attempts = self.attempts.min(MAX_ATTEMPTS / 2);
+            self.idle_ticks = 0;
+        }
+        self.attempts += u32::from(!self.is_gaining);
+        if self.attempts > MAX_ATTEMPTS {
+            return Err(Error::Unavailable(Stall::Contested));
+        }
+        self.ask(if fences { Command::Fence { epoch: self.head.epoch } } else { Command::Head });
+        Ok(())
+    }
+}

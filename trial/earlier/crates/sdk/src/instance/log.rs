@@ -1,0 +1,385 @@
+//! The owner's files: writes queue up, and each batch becomes one sealed record and one sync.
+
+use super::budget::DiskBudget;
+use super::checkpoint::Checkpoint;
+use super::ownership::Ownership;
+use super::replay::Loaded;
+use super::survey::FileSurvey;
+use super::witness::Witness;
+use super::{Output, Outputs};
+use crate::Error;
+use crate::disk::{DiskOp, DiskReply, FileKind, FileName, Lane};
+use crate::format::Keys;
+use crate::format::chain::Trailer;
+use crate::format::entry::KeyChange;
+use crate::format::file::{Block, Writer};
+use crate::store::{Store, StorePage};
+use std::collections::VecDeque;
+use std::ops::Range;
+use tallyguard_protocol::ids::Digest;
+use tallyguard_protocol::record::{Record, WINDOW};
+
+/// A batch takes no more writes once it has this many bytes, or this many writes.
+const BATCH_BYTES: usize = 1 << 20;
+const BATCH_WRITES: u64 = WINDOW / 4;
+
+/// Writes that are in memory and not yet sealed.
+struct Batch {
+    first: u64,
+    last: u64,
+    block: Block,
+    /// The state before `first`, if a checkpoint and a new log are to start there.
+    snapshot: Option<Vec<StorePage>>,
+}
+
+impl Batch {
+    fn is_open(&self) -> bool {
+        let small = self.block.plaintext().len() < BATCH_BYTES;
+        small && self.last - self.first + 1 < BATCH_WRITES
+    }
+}
+
+/// What a lane's outstanding operation is for.
+enum Task {
+    /// The first record of this log.
+    NewLog(FileName),
+    Record,
+    Piece,
+    /// Looking for another volume's files.
+    Listing,
+    Surveying(Box<FileSurvey>),
+    Tidying,
+    Repairing,
+}
+
+pub(super) struct Log {
+    keys: Keys,
+    epoch: u64,
+    backlog: VecDeque<Batch>,
+    backlog_bytes: usize,
+    /// The digest of the last record that was sealed.
+    tip: Digest,
+    /// None until the first write after the claim.
+    writer: Option<Writer>,
+    /// The volume's own that the head needs or may need: never a successor's.
+    files: Vec<FileName>,
+    /// The volume's own that no head can ever need. They go before anything more is written.
+    dead: Vec<FileName>,
+    /// These cut off what earlier instances wrote past their last acks.
+    trims: Vec<DiskOp>,
+    budget: DiskBudget,
+    bytes_before_last_write: usize,
+    /// From the snapshot until the files that it replaces are let go.
+    checkpointing: bool,
+    checkpoint: Option<Box<Checkpoint>>,
+    /// The state came from a checkpoint that may be only in the host's cache.
+    must_replace_checkpoint: bool,
+    /// The tip's record is synced, and has not been given out for an advance.
+    tip_is_synced: bool,
+    /// The volume had no files at its boot, so another may have booted in this directory too.
+    may_be_shared: bool,
+    /// A log that exists, and that no advance has named.
+    unannounced: Option<FileName>,
+    main: Option<Task>,
+    background: Option<Task>,
+}
+
+impl Log {
+    /// `own_files` were there before the claim, and open with the volume's key.
+    pub fn new(
+        keys: Keys,
+        claimed: &Record,
+        loaded: &Loaded,
+        own_files: &[FileName],
+        checkpoint_after: usize,
+    ) -> Self {
+        let epoch = claimed.epoch;
+        let earlier = own_files.iter().filter(|file| file.counter < epoch);
+        let doubtful = loaded.doubtful_checkpoint();
+        let fallback = doubtful.map(|checkpoint| replaced_by(checkpoint, own_files));
+        let is_fallback = |file| fallback.as_ref().is_some_and(|range| range.contains(file));
+        let (files, dead) = earlier.partition(|file| loaded.may_need(**file) || is_fallback(*file));
+        let stored_bytes = loaded.sources.iter().map(|source| source.used.length() as usize).sum();
+        Self {
+            keys,
+            epoch,
+            backlog: VecDeque::new(),
+            backlog_bytes: 0,
+            tip: claimed.digest,
+            writer: None,
+            files,
+            dead,
+            trims: loaded.trims().collect(),
+            budget: DiskBudget::new(checkpoint_after, stored_bytes, loaded.log_bytes),
+            bytes_before_last_write: 0,
+            checkpointing: false,
+            checkpoint: None,
+            must_replace_checkpoint: doubtful.is_some(),
+            tip_is_synced: false,
+            may_be_shared: loaded.sources.is_empty(),
+            unannounced: None,
+            main: None,
+            background: None,
+        }
+    }
+
+    pub fn tip(&self) -> Digest {
+        self.tip
+    }
+
+    pub fn backlog_bytes(&self) -> usize {
+        self.backlog_bytes
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.backlog.is_empty() && !self.checkpointing && self.disk_is_idle()
+    }
+
+    fn disk_is_idle(&self) -> bool {
+        self.main.is_none() && self.background.is_none()
+    }
+
+    /// Queues write `counter`, which `store` does not show yet.
+    pub fn push<'a>(
+        &mut self,
+        counter: u64,
+        entries: impl Iterator<Item = KeyChange<'a>> + Clone,
+        store: &Store,
+    ) {
+        let length: usize = entries.clone().map(|entry| entry.encoded_len()).sum();
+        // The empty write that ends one checkpoint must not hide deletions that call for the next.
+        if length > 0 || !self.checkpointing {
+            self.bytes_before_last_write = store.encoded_bytes();
+        }
+        let is_due = std::mem::take(&mut self.must_replace_checkpoint)
+            || !self.checkpointing
+                && self.budget.checkpoint_is_due(store, self.files.len(), self.backlog_bytes);
+        let snapshot = is_due.then(|| {
+            self.checkpointing = true;
+            self.budget.bytes_since_snapshot = 0;
+            self.budget.records_since_snapshot = 0;
+            store.snapshot()
+        });
+        let open = self.backlog.pop_back_if(|batch| batch.is_open() && snapshot.is_none());
+        let mut batch = open.unwrap_or_else(|| {
+            self.budget.records_since_snapshot += 1;
+            let block = Block::with_capacity(length + Trailer::USUAL_LEN);
+            Batch { first: counter, last: counter, block, snapshot }
+        });
+        batch.last = counter;
+        entries.for_each(|entry| entry.append_to(batch.block.buffer()));
+        self.backlog_bytes += length;
+        self.budget.bytes_since_snapshot += length;
+        self.backlog.push_back(batch);
+    }
+
+    /// Starts what the disk is free for.
+    pub fn drive(&mut self, ownership: &Ownership, store: &Store, out: &mut Outputs) {
+        let acked = ownership.acked();
+        if self.main.is_none() && !self.backlog.is_empty() && !self.tip_is_synced {
+            if !self.dead.is_empty() {
+                let remove = DiskOp::Remove(std::mem::take(&mut self.dead));
+                self.submit(Lane::Main, Task::Tidying, remove, out);
+            } else if let Some(batch) = self.next_batch(ownership.window_end(), store) {
+                let (task, append) = self.seal(batch, acked);
+                self.submit(Lane::Main, task, append, out);
+            }
+        }
+        // An instance that only reads changes nothing on the disk.
+        let writes = self.writer.is_some() || self.checkpointing;
+        if self.background.is_none() && writes {
+            let is_awaited = self.checkpoint_holds_back_tip();
+            let trim = self.trims.pop_if(|_| !is_awaited).map(|trim| (Task::Tidying, trim));
+            if let Some((task, op)) = trim.or_else(|| self.continue_checkpoint(acked)) {
+                self.submit(Lane::Background, task, op, out);
+            }
+        }
+    }
+
+    fn checkpoint_holds_back_tip(&self) -> bool {
+        self.checkpoint.as_ref().is_some_and(|checkpoint| checkpoint.holds_back_its_record())
+    }
+
+    /// Starts the checkpoint that the oldest batch brings, and takes that batch if it need not wait.
+    fn next_batch(&mut self, window_end: u64, store: &Store) -> Option<Batch> {
+        let batch = self.backlog.front_mut().filter(|batch| batch.last <= window_end)?;
+        if let Some(pages) = batch.snapshot.take() {
+            let file = FileName { counter: batch.first, kind: FileKind::Log }.its_checkpoint();
+            let checkpoint = Checkpoint::new(&self.keys, file, self.tip, pages);
+            self.files.push(file);
+            self.checkpoint = Some(Box::new(checkpoint));
+            self.writer = None;
+        }
+        let may_go = self.checkpoint.as_ref().is_none_or(|checkpoint| {
+            let (files, bytes) = (self.files.len(), batch.block.plaintext().len());
+            checkpoint.awaits_record()
+                || self.budget.has_room(store, files, bytes, checkpoint.share_left())
+        });
+        self.checkpoint.iter_mut().filter(|_| !may_go).for_each(|checkpoint| checkpoint.hurry());
+        self.backlog.pop_front_if(|_| may_go)
+    }
+
+    fn seal(&mut self, Batch { first, last, mut block, .. }: Batch, acked: u64) -> (Task, DiskOp) {
+        self.backlog_bytes -= block.plaintext().len();
+        let mut task = Task::Record;
+        let writer = self.writer.get_or_insert_with(|| {
+            let log = FileName { counter: first, kind: FileKind::Log };
+            task = Task::NewLog(log);
+            self.files.push(log);
+            Writer::create(&self.keys, log, self.tip)
+        });
+        let checkpoint_hash = self.checkpoint.as_mut().and_then(|it| it.record_at(last));
+        let acked = (acked > self.epoch).then_some(acked);
+        Trailer { checkpoint_hash, acked, counter: last }.append_to(block.buffer());
+        self.tip = self.keys.extend(self.tip, last, block.plaintext());
+        writer.seal(block);
+        let before = writer.flushed_bytes();
+        let append = writer.flush();
+        self.budget.stored_bytes += writer.flushed_bytes() - before;
+        (task, append)
+    }
+
+    /// Whether an empty write is needed, since none is queued: to carry a checkpoint's hash,
+    /// or to start the checkpoint that gives back the room of what was deleted.
+    pub fn wants_a_record(&self, store: &Store) -> bool {
+        let has_shrunk = store.encoded_bytes() < self.bytes_before_last_write;
+        let can_shrink = !self.checkpointing && has_shrunk && self.budget.is_nearly_full(store, 0);
+        self.backlog.is_empty()
+            && (can_shrink || self.checkpoint.as_ref().is_some_and(|it| it.awaits_record()))
+    }
+
+    fn continue_checkpoint(&mut self, acked: u64) -> Option<(Task, DiskOp)> {
+        if let Some(piece) = self.checkpoint.as_mut()?.next_piece() {
+            return Some((Task::Piece, piece));
+        }
+        let done = self.checkpoint.take_if(|it| it.is_acked(acked))?;
+        self.checkpointing = false;
+        let logged = self.writer.as_ref().map_or(0, Writer::flushed_bytes);
+        self.budget.logged_beside_checkpoint = logged;
+        self.budget.stored_bytes = done.flushed_bytes + logged;
+        self.budget.inherited_bytes = 0;
+        let replaced = self.files.extract_if(.., |old| *old < done.file).collect();
+        Some((Task::Tidying, DiskOp::Remove(replaced)))
+    }
+
+    /// Tidies the open log, if there is one. The log must be idle.
+    pub fn close(&mut self, out: &mut Outputs) {
+        if let Some(writer) = self.writer.take() {
+            self.submit(Lane::Background, Task::Tidying, writer.trim(), out);
+        }
+    }
+
+    /// Removes the files of a destroyed volume. The log must be idle.
+    pub fn remove_all(&mut self, out: &mut Outputs) {
+        self.writer = None;
+        let files: Vec<_> = self.files.drain(..).chain(self.dead.drain(..)).collect();
+        if !files.is_empty() {
+            self.submit(Lane::Background, Task::Tidying, DiskOp::Remove(files), out);
+        }
+    }
+
+    /// After a failure, removes what this instance made in vain. Returns whether that is done.
+    pub fn abandon(&mut self, out: &mut Outputs) -> bool {
+        if self.disk_is_idle() {
+            let checkpoint = self.checkpoint.take().filter(|it| it.is_disposable());
+            let files = checkpoint.map(|it| it.file).into_iter().chain(self.unannounced.take());
+            let files: Vec<_> = files.collect();
+            if !files.is_empty() {
+                self.submit(Lane::Background, Task::Tidying, DiskOp::Remove(files), out);
+            }
+        }
+        self.disk_is_idle()
+    }
+
+    fn submit(&mut self, lane: Lane, task: Task, op: DiskOp, out: &mut Outputs) {
+        *self.task(lane) = Some(task);
+        out.push_back(Output::Disk(lane, op));
+    }
+
+    /// Has the disk write the boot's files afresh. Writes wait for that, and reads do not.
+    pub fn repair(&mut self, out: &mut Outputs) {
+        self.submit(Lane::Main, Task::Repairing, DiskOp::Repair, out);
+    }
+
+    /// Returns whether the failure ends the instance.
+    pub fn disk_failed(&mut self, lane: Lane) -> bool {
+        !matches!(self.task(lane).take(), Some(Task::Repairing))
+    }
+
+    /// Returns whether the tip has just become durable, so that it may be advanced to.
+    pub fn disk_done(
+        &mut self,
+        lane: Lane,
+        reply: DiskReply,
+        out: &mut Outputs,
+    ) -> Result<bool, Error> {
+        self.tip_is_synced |= self.finish_task(lane, reply, out)?;
+        Ok(!self.checkpoint_holds_back_tip() && std::mem::take(&mut self.tip_is_synced))
+    }
+
+    /// Returns whether the tip's own record has just become durable.
+    fn finish_task(
+        &mut self,
+        lane: Lane,
+        reply: DiskReply,
+        out: &mut Outputs,
+    ) -> Result<bool, Error> {
+        match (self.task(lane).take(), reply) {
+            (Some(Task::NewLog(log)), _) => {
+                self.unannounced = Some(log);
+                // Each of two volumes writes before it looks, so at least one sees the other.
+                let must_look = std::mem::take(&mut self.may_be_shared);
+                if must_look {
+                    self.submit(lane, Task::Listing, DiskOp::List, out);
+                }
+                Ok(!must_look)
+            }
+            (Some(Task::Record), _) => Ok(true),
+            (Some(Task::Piece), _) => {
+                self.checkpoint.iter_mut().for_each(|checkpoint| checkpoint.piece_synced());
+                Ok(false)
+            }
+            (Some(Task::Listing), DiskReply::Files(mut files)) => {
+                files.retain(|file| !self.files.contains(file));
+                self.continue_survey(FileSurvey::new(files, u64::MAX, Witness::default()), out)
+            }
+            (Some(Task::Surveying(mut survey)), DiskReply::Bytes(bytes)) => {
+                survey.take(&self.keys, bytes);
+                self.continue_survey(survey, out)
+            }
+            (Some(Task::Listing | Task::Surveying(_)), _) => Err(Error::wrong_disk_reply()),
+            (Some(Task::Tidying | Task::Repairing) | None, _) => Ok(false),
+        }
+    }
+
+    fn continue_survey(
+        &mut self,
+        mut survey: Box<FileSurvey>,
+        out: &mut Outputs,
+    ) -> Result<bool, Error> {
+        let Some(read) = survey.next_read() else {
+            return survey.findings.check_unshared().map(|()| true);
+        };
+        self.submit(Lane::Main, Task::Surveying(survey), read, out);
+        Ok(false)
+    }
+
+    /// The tip, for an advance to name. Its log must stay from now on.
+    pub fn announce(&mut self) -> Digest {
+        self.unannounced = None;
+        self.tip
+    }
+
+    fn task(&mut self, lane: Lane) -> &mut Option<Task> {
+        match lane {
+            Lane::Main => &mut self.main,
+            Lane::Background => &mut self.background,
+        }
+    }
+}
+
+/// The files that `checkpoint` was to replace: those from the checkpoint before it, if there is one.
+fn replaced_by(checkpoint: FileName, files: &[FileName]) -> Range<FileName> {
+    let earlier = files.iter().filter(|it| it.kind == FileKind::Checkpoint && **it < checkpoint);
+    earlier.max().copied().unwrap_or(FileName { counter: 0, kind: FileKind::Log })..checkpoint
+}

@@ -1,0 +1,412 @@
+//! One launch's hold on its volume, as a state machine: no socket, disk, clock or randomness.
+//!
+//! [`crate::Volume`] drives this for real programs, and a simulator can drive it directly.
+//! After any call that takes `&mut self`, carry out what [`Instance::next_output`] yields.
+
+// The conversation with the mesh, which is the same for any storage.
+mod backoff;
+mod bare;
+mod channel;
+mod claimant;
+mod ownership;
+mod standby;
+mod takeover;
+mod ticket;
+mod witness;
+
+// The key-value store's files.
+mod boot;
+mod bootable;
+mod budget;
+mod checkpoint;
+mod cursor;
+mod load;
+mod log;
+mod owner;
+mod replay;
+mod survey;
+
+pub(crate) use bare::BareInstance;
+pub(crate) use claimant::Claimant;
+pub use standby::StandbyState;
+pub(crate) use ticket::CallKind;
+pub use ticket::Ticket;
+
+use crate::disk::{DiskOp, DiskResult, Lane};
+use crate::format::Keys;
+use crate::format::entry::KeyChange;
+use crate::limits::MAX_BACKLOG;
+use crate::transaction::check_fit;
+use crate::{Error, Options, Refusal, Stall, Transaction, View};
+use boot::DiskCheck;
+use owner::ServingStore;
+use std::collections::VecDeque;
+use tallyguard_protocol::cell::CellRef;
+use tallyguard_protocol::frame::Session;
+use tallyguard_protocol::handshake::HandshakeError;
+use tallyguard_protocol::ids::{Route, VolumeId};
+use tallyguard_protocol::keys::Secret;
+use tallyguard_protocol::token::Credentials;
+
+/// What an instance starts from.
+pub struct Launch {
+    /// The id of the volume that the manifest names.
+    pub volume: VolumeId,
+    /// From the platform. It is the same for every launch on this volume.
+    pub sealing_key: Secret,
+    /// The cell that the manifest pins.
+    pub cell: CellRef,
+    /// Fresh for each instance: its salts and nonces come from this.
+    pub entropy: Secret,
+    /// Whether it claims the volume.
+    pub purpose: Purpose,
+}
+
+impl Launch {
+    /// The launch that a program's credentials describe, with fresh entropy.
+    ///
+    /// # Errors
+    /// [`Refusal::NotAttested`], if their manifest is not a program's.
+    pub fn new(credentials: &Credentials, purpose: Purpose) -> Result<Self, Error> {
+        let manifest = credentials.identity().manifest;
+        let not_a_program = |why| Refusal::NotAttested.because(why);
+        Ok(Self {
+            volume: manifest.volume_id().map_err(not_a_program)?,
+            sealing_key: credentials.sealing_key.clone(),
+            cell: manifest.program().map_err(not_a_program)?.cell,
+            entropy: Secret::random(),
+            purpose,
+        })
+    }
+}
+
+/// What an instance is launched for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// Claim the volume and take calls.
+    Serve,
+    /// Keep up with the owner, and serve after [`Instance::promote`]. See [`crate::Standby`].
+    Standby,
+    /// Check the disk against the head, and end. It claims nothing and writes nothing.
+    Verify,
+}
+
+/// What the instance needs its driver to do.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Output {
+    /// Start or repeat a handshake with this cell, and report to [`Instance::handshake_done`].
+    Handshake(CellRef),
+    /// Send this frame, and give any reply to [`Instance::receive`].
+    Request {
+        /// The cell to send it to.
+        route: Route,
+        /// The request's number, which its reply repeats.
+        serial: u64,
+        /// The request, with its MAC.
+        frame: Vec<u8>,
+    },
+    /// Tell the relay that its answer was no good, with [`Envelope::complaint`](tallyguard_protocol::envelope::Envelope::complaint).
+    Complaint {
+        /// The answer's tag.
+        tag: u64,
+    },
+    /// Report to [`Instance::disk_done`].
+    Disk(Lane, DiskOp),
+}
+
+type Outputs = VecDeque<Output>;
+
+/// The state that a disk was found to hold, which is the mesh's head.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize)]
+pub struct Booted {
+    /// The mesh's counter: after the claim, if there was one.
+    pub counter: u64,
+    /// How many keys the volume has.
+    pub keys: usize,
+    /// The sum of the keys and values.
+    pub bytes: usize,
+}
+
+enum Storage {
+    Booting(Box<DiskCheck>),
+    Owning(Box<ServingStore>),
+    /// The keys and the state are wiped, or the program keeps its own files.
+    None,
+}
+
+/// A key-value volume, from its boot to its end.
+pub struct Instance {
+    bare: BareInstance,
+    /// It is dropped when the instance ends, and before the storage, which takes long to wipe.
+    until_the_end: Option<Box<dyn Send + Sync>>,
+    storage: Storage,
+    /// How many keys and bytes the boot found.
+    found: (usize, usize),
+    checkpoint_after: usize,
+}
+
+impl Instance {
+    /// Starts to boot.
+    pub fn new(launch: Launch, options: Options) -> Self {
+        let keys = Keys::new(&launch.sealing_key, launch.volume, &launch.entropy);
+        Self::start(
+            &launch,
+            options,
+            Storage::Booting(Box::new(DiskCheck::new(keys, launch.purpose))),
+        )
+    }
+
+    /// An instance with no key-value store, whose holder does that part through [`Self::with_bare`].
+    pub(crate) fn without_store(launch: Launch, options: Options) -> Self {
+        Self::start(&launch, options, Storage::None)
+    }
+
+    fn start(launch: &Launch, options: Options, storage: Storage) -> Self {
+        let bare = BareInstance::new(launch, options.timeout);
+        let mut instance = Self {
+            bare,
+            until_the_end: None,
+            storage,
+            found: (0, 0),
+            checkpoint_after: options.checkpoint_after,
+        };
+        instance.drive();
+        instance
+    }
+
+    /// The next thing for the driver to do, if there is one.
+    pub fn next_output(&mut self) -> Option<Output> {
+        self.bare.outputs.pop_front()
+    }
+
+    /// How the boot ended, once it has.
+    pub fn booted(&self) -> Option<Result<Booted, Error>> {
+        let (keys, bytes) = self.found;
+        let booted = self.bare.booted.map(|record| Booted { counter: record.counter, keys, bytes });
+        booted.map(Ok).or_else(|| self.ended().cloned().map(Err))
+    }
+
+    /// Lets a standby take the volume from the owner with this epoch, and from no other.
+    pub fn promote(&mut self, epoch: u64) {
+        self.with_bare(|bare| bare.claimant().map(|claimant| claimant.promote(epoch)));
+    }
+
+    /// How far a standby has come.
+    pub fn standby_state(&self) -> StandbyState {
+        self.bare.standby_state()
+    }
+
+    /// Why the instance has ended, if it has.
+    pub fn ended(&self) -> Option<&Error> {
+        self.bare.ended()
+    }
+
+    /// Takes the end of the handshake that [`Output::Handshake`] asked for.
+    pub fn handshake_done(&mut self, cell: CellRef, session: Result<Session, HandshakeError>) {
+        self.with_bare(|bare| bare.handshake_done(cell, session));
+    }
+
+    /// Takes the generation of the cell with which a handshake has just succeeded.
+    pub fn note_generation(&mut self, generation: u16) {
+        self.bare.ownership.is_in_a_successor = generation > 0;
+    }
+
+    /// Takes any bytes that claim to be a reply frame.
+    pub fn receive(&mut self, frame: &[u8]) {
+        self.with_bare(|bare| bare.receive(frame));
+    }
+
+    /// Call this with the tag of each reply or welcome, after giving the instance its body.
+    /// A request's tag is its serial. If the answer was no good, the instance complains and resends.
+    pub fn close_exchange(&mut self, tag: u64) {
+        self.with_bare(|bare| bare.close_exchange(tag));
+    }
+
+    /// The operator has activated a successor of the cell that this instance talks to.
+    pub fn cell_recovered(&mut self) {
+        self.with_bare(|bare| bare.end_on(Err(Error::Recovered)));
+    }
+
+    /// Has an owner ask where its volume is now, and follow it there.
+    pub fn look_for_move(&mut self) {
+        self.with_bare(|bare| {
+            if bare.check_serving().is_ok() {
+                bare.demand_confirmation();
+            }
+        });
+    }
+
+    /// The way to the agent broke, and with it what was under way. That is sent again at the next tick.
+    pub fn envelopes_lost(&mut self) {
+        self.bare.envelopes_lost();
+    }
+
+    /// A relay shed a request. It is sent again at the next tick, or later if that keeps happening.
+    pub fn shed(&mut self) {
+        self.bare.shed();
+    }
+
+    /// A failed operation ends the instance: after a failed sync, nobody knows what the disk holds.
+    pub fn disk_done(&mut self, lane: Lane, result: DiskResult) {
+        match (&mut self.storage, self.bare.claimant()) {
+            (Storage::Booting(boot), Some(claimant)) => {
+                let next = result.map_err(Error::disk).and_then(|it| boot.disk_done(it, claimant));
+                let asked = next.map(|op| self.ask_disk(op));
+                self.bare.end_on(asked);
+            }
+            (Storage::Owning(owner), _) => owner.disk_done(lane, result, &mut self.bare),
+            _ => {}
+        }
+        self.drive();
+    }
+
+    /// Whether anything waits, so that [`Self::tick`] should be called each [`crate::TICK`].
+    pub fn wants_tick(&self) -> bool {
+        self.bare.wants_tick() || matches!(self.storage, Storage::Booting(_))
+    }
+
+    /// Lets one [`crate::TICK`] pass, for resends and timeouts.
+    pub fn tick(&mut self) {
+        self.with_bare(BareInstance::tick);
+    }
+
+    /// While it is watched, an idle owner asks the mesh every ten ticks whether it has been fenced.
+    pub fn set_watched(&mut self, is_watched: bool) {
+        self.bare.ownership.is_watched = is_watched;
+    }
+
+    /// Runs a transaction now. Its result, even an `Err`, may be used only if the ticket succeeds.
+    ///
+    /// # Errors
+    /// Fails without running `body` if the instance takes no calls, or its backlog is full.
+    pub fn transact<T, E: From<Error>>(
+        &mut self,
+        body: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
+    ) -> Result<(Result<T, E>, Ticket), Error> {
+        let (owner, bare) = self.taking_writes()?;
+        let mut transaction = Transaction::new(&owner.store);
+        let result = body(&mut transaction).and_then(|value| Ok((value, transaction.finish()?)));
+        let result = result.map(|(value, changes)| (value, owner.commit(changes, bare)));
+        let wrote = matches!(result, Ok((_, true)));
+        let ticket = self.take_call(if wrote { CallKind::Write } else { CallKind::Read })?;
+        Ok((result.map(|(value, _)| value), ticket))
+    }
+
+    /// Like [`Self::transact`] with a body that only makes `change`, which is then not copied first.
+    pub(crate) fn set(&mut self, change: KeyChange) -> Result<(Result<(), Error>, Ticket), Error> {
+        let (owner, bare) = self.taking_writes()?;
+        let fits = check_fit(std::iter::once(change), &owner.store);
+        let result = fits.map(|()| owner.commit_one(change, bare));
+        let kind = if result.is_ok() { CallKind::Write } else { CallKind::Read };
+        Ok((result, self.take_call(kind)?))
+    }
+
+    /// Reads now. The result may be used only if the ticket succeeds.
+    ///
+    /// # Errors
+    /// Fails without running `body` if the instance takes no calls.
+    pub fn read<T>(&mut self, body: impl FnOnce(&View<'_>) -> T) -> Result<(T, Ticket), Error> {
+        Ok((self.read_unconfirmed(body)?, self.take_call(CallKind::Read)?))
+    }
+
+    /// Reads now, and asks the mesh nothing.
+    pub(crate) fn read_unconfirmed<T>(
+        &mut self,
+        body: impl FnOnce(&View<'_>) -> T,
+    ) -> Result<T, Error> {
+        Ok(body(&View::new(&self.serving()?.0.store)))
+    }
+
+    /// Takes no more calls, and ends once the earlier ones and any checkpoint are done.
+    ///
+    /// # Errors
+    /// Fails if the instance already takes no calls.
+    pub fn close(&mut self) -> Result<Ticket, Error> {
+        self.take_call(CallKind::Close)
+    }
+
+    /// Like [`Self::close`], and then has the mesh retire the volume for ever.
+    ///
+    /// # Errors
+    /// Fails if the instance already takes no calls.
+    pub fn destroy(&mut self) -> Result<Ticket, Error> {
+        self.take_call(CallKind::Destroy)
+    }
+
+    /// How a call ended, once it has: with the counter of the state that it made or saw.
+    pub fn outcome(&self, ticket: &Ticket) -> Option<Result<u64, Error>> {
+        self.bare.outcome(ticket)
+    }
+
+    /// Whether the boot has ended, or waits for a program to check its own files.
+    pub(crate) fn boot_needs_caller(&self) -> bool {
+        !matches!(self.storage, Storage::Booting(_)) && !self.bare.boot_waits_for_mesh()
+    }
+
+    pub(crate) fn keep_until_the_end(&mut self, kept: impl Send + Sync + 'static) {
+        self.until_the_end = Some(Box::new(kept));
+        self.follow_phase();
+    }
+
+    /// Gives the part beneath the store an input, and starts whatever that allows.
+    pub(crate) fn with_bare<R>(&mut self, input: impl FnOnce(&mut BareInstance) -> R) -> R {
+        let result = input(&mut self.bare);
+        self.drive();
+        result
+    }
+
+    pub(crate) fn take_call(&mut self, kind: CallKind) -> Result<Ticket, Error> {
+        self.with_bare(|bare| bare.take_call(kind))
+    }
+
+    fn serving(&mut self) -> Result<(&mut ServingStore, &mut BareInstance), Error> {
+        self.bare.check_serving()?;
+        match &mut self.storage {
+            Storage::Owning(owner) => Ok((owner, &mut self.bare)),
+            _ => unreachable!("only an instance with a store is asked for its keys"),
+        }
+    }
+
+    fn taking_writes(&mut self) -> Result<(&mut ServingStore, &mut BareInstance), Error> {
+        let (owner, bare) = self.serving()?;
+        if owner.log.backlog_bytes() >= MAX_BACKLOG {
+            return Err(Error::Unavailable(Stall::Backlog));
+        }
+        Ok((owner, bare))
+    }
+
+    fn ask_disk(&mut self, op: Option<DiskOp>) {
+        self.bare.outputs.extend(op.map(|op| Output::Disk(Lane::Main, op)));
+    }
+
+    fn drive(&mut self) {
+        self.follow_phase();
+        let mut storage_is_idle = true;
+        match (&mut self.storage, self.bare.claimant()) {
+            (Storage::Booting(boot), Some(claimant)) => {
+                let listing = boot.drive(claimant);
+                self.ask_disk(listing);
+            }
+            (Storage::Owning(owner), _) => storage_is_idle = owner.drive(&mut self.bare),
+            _ => {}
+        }
+        self.bare.send(storage_is_idle);
+        self.follow_phase();
+    }
+
+    /// Opens the store once the boot has succeeded, and wipes it once the instance has ended.
+    fn follow_phase(&mut self) {
+        if let (Storage::Booting(_), Some(record)) = (&self.storage, &self.bare.booted)
+            && let Storage::Booting(boot) = std::mem::replace(&mut self.storage, Storage::None)
+        {
+            self.found = (boot.loaded.store.keys(), boot.loaded.store.live_bytes());
+            let out = &mut self.bare.outputs;
+            let store = ServingStore::new(*boot, record, self.checkpoint_after, out);
+            self.storage = Storage::Owning(Box::new(store));
+        }
+        if self.ended().is_some() {
+            self.until_the_end = None;
+            self.storage = Storage::None;
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! A key-value volume whose claim is won. It seals and syncs a write, and only then advances to it.
+
+use super::Outputs;
+use super::bare::BareInstance;
+use super::boot::DiskCheck;
+use super::log::Log;
+use super::ownership::Course;
+use crate::Error;
+use crate::disk::{DiskResult, Lane};
+use crate::format::chain::counter_of;
+use crate::format::entry::KeyChange;
+use crate::store::Store;
+use crate::transaction::Changes;
+use tallyguard_protocol::planted::Bug;
+use tallyguard_protocol::record::Record;
+
+pub(super) struct ServingStore {
+    pub store: Store,
+    pub log: Log,
+}
+
+impl ServingStore {
+    pub fn new(
+        boot: DiskCheck,
+        claimed: &Record,
+        checkpoint_after: usize,
+        out: &mut Outputs,
+    ) -> Self {
+        let mut log =
+            Log::new(boot.keys, claimed, &boot.loaded, &boot.findings.own, checkpoint_after);
+        if boot.is_doubted {
+            log.repair(out);
+        }
+        Self { log, store: boot.loaded.store }
+    }
+
+    /// Applies a transaction's writes. Returns whether there were any.
+    pub fn commit(&mut self, changes: Changes, bare: &mut BareInstance) -> bool {
+        let writes = changes.entries().next().is_some();
+        if writes {
+            self.write(changes, bare);
+        }
+        writes
+    }
+
+    pub fn commit_one(&mut self, change: KeyChange, bare: &mut BareInstance) {
+        bare.ownership.taken += 1;
+        self.log.push(bare.ownership.taken, std::iter::once(change), &self.store);
+        self.store.apply(change);
+    }
+
+    fn write(&mut self, changes: Changes, bare: &mut BareInstance) {
+        bare.ownership.taken += 1;
+        self.log.push(bare.ownership.taken, changes.entries(), &self.store);
+        changes.apply_to(&mut self.store);
+    }
+
+    /// Starts whatever the disk can start. Returns whether it has nothing left to do.
+    pub fn drive(&mut self, bare: &mut BareInstance) -> bool {
+        if bare.ownership.has_failed() {
+            return self.log.abandon(&mut bare.outputs);
+        }
+        self.log.drive(&bare.ownership, &self.store, &mut bare.outputs);
+        if self.log.wants_a_record(&self.store) {
+            self.write(Changes::default(), bare);
+            bare.demand_confirmation();
+            self.log.drive(&bare.ownership, &self.store, &mut bare.outputs);
+        }
+        let ownership = &mut bare.ownership;
+        ownership.watermarks.sealed = counter_of(self.log.tip());
+        if Bug::AdvanceBeforeLocalSync.is_planted() {
+            ownership.advance(self.log.announce());
+        }
+        if ownership.watermarks.destroyed && self.log.is_idle() {
+            self.log.remove_all(&mut bare.outputs);
+        } else if ownership.course == Course::Close && ownership.is_settled() && self.log.is_idle()
+        {
+            self.log.close(&mut bare.outputs);
+        }
+        self.log.is_idle()
+    }
+
+    pub fn disk_done(&mut self, lane: Lane, result: DiskResult, bare: &mut BareInstance) {
+        if result.is_err() && !self.log.disk_failed(lane) {
+            return;
+        }
+        let result = result.map_err(Error::disk);
+        match result.and_then(|reply| self.log.disk_done(lane, reply, &mut bare.outputs)) {
+            Ok(true) if !bare.ownership.has_failed() => bare.ownership.advance(self.log.announce()),
+            Ok(_) => {}
+            Err(error) => bare.storage_failed(error),
+        }
+    }
+}

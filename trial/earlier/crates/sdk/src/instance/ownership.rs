@@ -1,0 +1,219 @@
+//! A launch that has won its claim: it advances the head, confirms reads, and notices a successor.
+
+use super::Outputs;
+use super::channel::{Heard, MeshChannel};
+use super::ticket::Watermarks;
+use crate::format::chain::counter_of;
+use crate::{Error, Refusal};
+use std::collections::VecDeque;
+use tallyguard_protocol::ids::Digest;
+use tallyguard_protocol::record::{Command, Record, WINDOW};
+
+/// How long an owner whose storage has failed waits to tidy up.
+const FAILURE_TICKS: u32 = 20;
+/// A watched owner that has heard nothing for this long asks whether it still is the owner.
+const WATCH_TICKS: u32 = 10;
+
+/// Why an owner is about to end. It advances nothing more.
+struct EndReason {
+    error: Error,
+    /// Files vanish when a successor cleans up, too. Then the truth is "fenced", and a supervisor
+    /// must not start this program again. So the answer to this request, or a later one, decides,
+    /// however long the mesh takes. Until then calls time out, as in any outage.
+    unconfirmed: Option<u64>,
+    ticks_left: u32,
+}
+
+/// Where an owner is headed.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Course {
+    #[default]
+    Serve,
+    /// Finish what was taken, then end.
+    Close,
+    /// Finish what was taken, then ask for a tombstone.
+    Destroy,
+}
+
+/// It holds no secret, and outlives the instance so that calls can learn how they ended.
+#[derive(Default)]
+pub(crate) struct Ownership {
+    pub(super) watermarks: Watermarks,
+    pub(super) course: Course,
+    /// The counter of the last write that was taken.
+    pub taken: u64,
+    /// Somebody waits to hear of this instance's end.
+    pub is_watched: bool,
+    /// The cell of the last handshake came from a recovery.
+    pub(super) is_in_a_successor: bool,
+    /// The digests that are synced and not yet acked, oldest first.
+    synced: VecDeque<Digest>,
+    /// The counter of the last advance that was sent.
+    advanced: u64,
+    /// Some call waits for the answer to this request or a later one.
+    demanded: Option<u64>,
+    quiet_ticks: u32,
+    /// How often the volume had moved when the mesh last named this launch as its owner.
+    moves: u32,
+    failure: Option<Box<EndReason>>,
+}
+
+impl Ownership {
+    pub(super) fn begin(&mut self, &Record { epoch, moves, .. }: &Record) {
+        assert_eq!(self.watermarks.acked, 0, "an instance wins at most one claim");
+        self.watermarks.acked = epoch;
+        self.taken = epoch;
+        self.advanced = epoch;
+        self.moves = moves;
+    }
+
+    pub fn acked(&self) -> u64 {
+        self.watermarks.acked
+    }
+
+    /// A claim jumps over one window, so a counter past this one could label two states.
+    pub fn window_end(&self) -> u64 {
+        self.watermarks.acked + WINDOW
+    }
+
+    /// Takes the digest of a state that is durable on the storage.
+    pub fn advance(&mut self, digest: Digest) {
+        let counter = counter_of(digest);
+        if counter > self.watermarks.acked && self.synced.back() != Some(&digest) {
+            let last = self.synced.back().map_or(0, |last| counter_of(*last));
+            assert!(last < counter && counter <= self.window_end(), "{counter} is out of order");
+            self.synced.push_back(digest);
+            self.taken = self.taken.max(counter);
+            self.watermarks.sealed = self.watermarks.sealed.max(counter);
+        }
+    }
+
+    pub(super) fn demand_confirmation(&mut self, serial: u64) {
+        self.demanded = Some(serial);
+    }
+
+    /// Whether every call that was taken has its answer.
+    pub(super) fn is_settled(&self) -> bool {
+        self.demanded.is_none_or(|serial| self.watermarks.cover(self.taken, serial))
+    }
+
+    pub(super) fn has_failed(&self) -> bool {
+        self.failure.is_some()
+    }
+
+    /// Ends the instance soon, and not before the mesh has answered request `unconfirmed`.
+    pub(super) fn fail(&mut self, error: Error, unconfirmed: Option<u64>) {
+        let unconfirmed = unconfirmed.filter(|_| !self.watermarks.destroyed);
+        let failure = EndReason { error, unconfirmed, ticks_left: FAILURE_TICKS };
+        self.failure.get_or_insert(Box::new(failure));
+    }
+
+    pub(super) fn wants_tick(&self) -> bool {
+        let is_ending = self.course != Course::Serve || self.has_failed();
+        self.demanded.is_some() || self.is_watched || is_ending
+    }
+
+    pub(super) fn tick(&mut self) {
+        self.quiet_ticks = self.quiet_ticks.saturating_add(1);
+        if let Some(failure) = self.failure.as_mut().filter(|it| it.unconfirmed.is_none()) {
+            failure.ticks_left = failure.ticks_left.saturating_sub(1);
+        }
+    }
+
+    /// Sends what is due. Fails once the instance has run its course, well or badly.
+    pub(super) fn send(
+        &mut self,
+        storage_is_idle: bool,
+        channel: &mut MeshChannel,
+        out: &mut Outputs,
+    ) -> Result<(), Error> {
+        if let Some(failure) = &mut self.failure {
+            failure.unconfirmed.take_if(|serial| self.watermarks.confirmed >= Some(*serial));
+            if let Some(serial) = failure.unconfirmed {
+                channel.ask(Command::Head, channel.next_serial() == serial, out);
+            }
+            let is_over = storage_is_idle && failure.unconfirmed.is_none();
+            return if is_over || failure.ticks_left == 0 {
+                Err(failure.error.clone())
+            } else {
+                Ok(())
+            };
+        }
+        self.demanded.take_if(|serial| self.watermarks.cover(self.taken, *serial));
+        match (self.demanded, self.course) {
+            (Some(serial), _) => self.ask(serial, channel, out),
+            (None, Course::Serve) if self.is_watched => {
+                let has_asked = channel.ask(Command::Head, self.quiet_ticks >= WATCH_TICKS, out);
+                if has_asked {
+                    self.quiet_ticks = 0;
+                }
+            }
+            (None, Course::Destroy) if storage_is_idle && !self.watermarks.destroyed => {
+                self.watermarks.destroy_sent |=
+                    channel.ask(Command::Destroy, !self.watermarks.destroy_sent, out);
+            }
+            (None, Course::Close | Course::Destroy) if storage_is_idle => {
+                self.watermarks.finished = true;
+                return Err(if self.watermarks.destroyed {
+                    Error::destroyed()
+                } else {
+                    Error::Closed
+                });
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// One request does for every waiting call: an advance is cumulative, and confirms reads too.
+    fn ask(&mut self, demanded: u64, channel: &mut MeshChannel, out: &mut Outputs) {
+        let (command, counter) = match self.synced.back() {
+            Some(&digest) => {
+                let counter = counter_of(digest);
+                (Command::Advance { counter, digest }, counter)
+            }
+            None => (Command::Head, self.advanced),
+        };
+        let only_reads_wait = counter == self.taken && channel.next_serial() <= demanded;
+        if channel.ask(command, counter > self.advanced || only_reads_wait, out) {
+            self.advanced = counter;
+        }
+    }
+
+    /// Only a record that names this launch, at a digest that it synced, acks anything.
+    pub(super) fn hear(&mut self, heard: Heard, channel: &MeshChannel) -> Result<(), Error> {
+        let watermarks = &mut self.watermarks;
+        let record = match heard.record {
+            Err(Error::Alarm { reason: Refusal::Destroyed, .. }) if watermarks.destroy_sent => {
+                watermarks.destroyed = true;
+                return Ok(());
+            }
+            _ if watermarks.destroyed => return Ok(()),
+            record => record?,
+        };
+        if !channel.owns(&record) {
+            // A recovery clears the owner. It is met in the next handshake, unless the volume has
+            // since left that cell too, or a resend of its move has named the successor. A rival
+            // would have claimed, or be about to.
+            let unseen_moves = record.moves.saturating_sub(self.moves);
+            let may_have_missed_one =
+                unseen_moves >= 2 || unseen_moves == 1 && self.is_in_a_successor;
+            let is_recovered = record.owner.is_none() && may_have_missed_one;
+            return Err(if is_recovered { Error::Recovered } else { Error::Fenced });
+        }
+        self.moves = record.moves;
+        if record.counter > watermarks.acked {
+            let at = self.synced.iter().position(|digest| *digest == record.digest);
+            let at =
+                at.filter(|_| counter_of(record.digest) == record.counter).ok_or_else(|| {
+                    Refusal::Forked
+                        .because("the mesh holds a write that this instance did not make")
+                })?;
+            self.synced.drain(..=at);
+            watermarks.acked = record.counter;
+        }
+        watermarks.confirmed = Some(heard.serial);
+        self.quiet_ticks = 0;
+        Ok(())
+    }
+}

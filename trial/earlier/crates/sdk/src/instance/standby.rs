@@ -1,0 +1,66 @@
+//! When a standby may claim, and how often it looks until then.
+
+use tallyguard_protocol::ids::OwnerId;
+use tallyguard_protocol::planted::Bug;
+use tallyguard_protocol::record::Record;
+
+/// Each look costs the mesh a read, so the rests double up to this many ticks while little is written.
+const LONGEST_REST: u32 = 10;
+
+/// How far a [`Standby`](crate::Standby) has come.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum StandbyState {
+    /// It has not caught up yet.
+    Loading,
+    /// It has caught up, and goes on reading what the owner writes.
+    Following {
+        /// That owner's [epoch](crate::Volume::epoch).
+        epoch: u64,
+        /// Its launch. None after a fence or a recovery.
+        owner: Option<OwnerId>,
+    },
+    /// It has claimed the volume, failed or been dropped.
+    Over,
+}
+
+#[derive(Default)]
+pub(super) struct StandbyRole {
+    /// The only epoch that it may fence or claim.
+    promotion: Option<u64>,
+    /// The epoch of the last head, if that had no owner, and the ticks since it was first seen so.
+    ownerless: Option<(u64, u64)>,
+    rest: u32,
+    /// From then on it outlasts any outage of the mesh.
+    pub has_heard: bool,
+    /// The last head that it has caught up with.
+    pub follows: Option<Record>,
+}
+
+impl StandbyRole {
+    /// Returns whether that is news.
+    pub fn promote(&mut self, epoch: u64) -> bool {
+        self.promotion.replace(epoch) != Some(epoch)
+    }
+
+    pub fn may_take(&self, head: &Record) -> bool {
+        self.promotion.is_some_and(|it| it == head.epoch || Bug::PromotionHasNoEpoch.is_planted())
+    }
+
+    pub fn tick(&mut self) {
+        self.ownerless.iter_mut().for_each(|(_, ticks)| *ticks += 1);
+    }
+
+    /// Returns whether the volume is new or abandoned. Whoever fenced it gets a timeout to claim it.
+    pub fn note_head(&mut self, head: &Record, timeout_ticks: u64) -> bool {
+        self.has_heard = true;
+        let since = self.ownerless.filter(|it| it.0 == head.epoch).unwrap_or((head.epoch, 0));
+        self.ownerless = head.owner.is_none().then_some(since);
+        self.ownerless.is_some_and(|(epoch, ticks)| epoch == 0 || ticks >= timeout_ticks)
+    }
+
+    /// The ticks until the next look.
+    pub fn next_rest(&mut self, is_busy: bool) -> u32 {
+        self.rest = if is_busy { 1 } else { (2 * self.rest).clamp(1, LONGEST_REST) };
+        self.rest
+    }
+}

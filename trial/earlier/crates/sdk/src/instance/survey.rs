@@ -1,0 +1,98 @@
+//! Finds out whose each file in the directory is. A name proves nothing, since every volume counts
+//! from the same number: only a header that opens with this volume's key does.
+
+use super::cursor::Cursor;
+use super::witness::Witness;
+use crate::disk::{DiskOp, FileKind, FileName};
+use crate::format::Keys;
+use crate::format::file::{Damage, Reader, WHOLE_HEADER_PROOF_LEN, has_whole_header};
+use crate::{Error, Refusal};
+
+#[derive(Default)]
+pub(super) struct Findings {
+    /// The only files that may ever be removed.
+    pub own: Vec<FileName>,
+    /// A file whose header was written whole, and does not open.
+    foreign: Option<(FileName, Damage)>,
+    /// A file with no header at all. A crash while it was created can leave one.
+    headless: Option<FileName>,
+    pub witness: Witness,
+}
+
+impl Findings {
+    /// A boot passes over a file with no header, so a refusal must not seem to say that it is absent.
+    pub fn explain(&self, mut refusal: Error) -> Error {
+        if let (Error::Alarm { message, .. }, Some(file)) = (&mut refusal, self.headless) {
+            *message += &format!(" ({file} is there, but is empty, damaged or not a regular file)");
+        }
+        refusal
+    }
+
+    /// Two volumes in one directory would want the same names for their files.
+    pub fn check_unshared(&self) -> Result<(), Error> {
+        match self.foreign {
+            None => Ok(()),
+            Some((file, Damage::Unsealed)) => Err(Refusal::Corrupt.because(format_args!(
+                "the directory holds {file}, which belongs to another volume or is damaged; \
+                 give each volume a directory of its own"
+            ))),
+            Some((file, damage)) => Err(super::load::corrupt(file, damage)),
+        }
+    }
+}
+
+enum Reading {
+    Header(FileName),
+    Records(Box<Cursor>),
+}
+
+pub(super) struct FileSurvey {
+    unread: std::vec::IntoIter<FileName>,
+    /// The logs that start after this counter are read through, for what their records prove.
+    head: u64,
+    reading: Option<Reading>,
+    pub findings: Findings,
+}
+
+impl FileSurvey {
+    pub fn new(files: Vec<FileName>, head: u64, witness: Witness) -> Box<Self> {
+        let findings = Findings { witness, ..Findings::default() };
+        Box::new(Self { unread: files.into_iter(), head, reading: None, findings })
+    }
+
+    /// What to read for [`Self::take`]. None once the findings are complete.
+    pub fn next_read(&mut self) -> Option<DiskOp> {
+        if let Some(Reading::Records(cursor)) = &self.reading {
+            return Some(cursor.next_read());
+        }
+        let file = self.unread.next()?;
+        self.reading = Some(Reading::Header(file));
+        Some(DiskOp::Read { file, offset: 0, length: WHOLE_HEADER_PROOF_LEN })
+    }
+
+    pub fn take(&mut self, keys: &Keys, bytes: Vec<u8>) {
+        match self.reading.take().expect("a read is outstanding") {
+            Reading::Header(file) => self.take_header(keys, file, &bytes),
+            Reading::Records(mut cursor) => {
+                cursor.feed(bytes);
+                if self.findings.witness.note_records(&mut cursor) {
+                    self.reading = Some(Reading::Records(cursor));
+                }
+            }
+        }
+    }
+
+    fn take_header(&mut self, keys: &Keys, file: FileName, start: &[u8]) {
+        match Reader::open(keys, file, start) {
+            Ok(Some((reader, from))) => {
+                self.findings.own.push(file);
+                self.findings.witness.note_file(file, from);
+                if file.kind == FileKind::Log && file.counter > self.head {
+                    self.reading = Some(Reading::Records(Cursor::new(file, reader)));
+                }
+            }
+            Err(damage) if has_whole_header(start) => self.findings.foreign = Some((file, damage)),
+            _ => self.findings.headless = Some(file),
+        }
+    }
+}

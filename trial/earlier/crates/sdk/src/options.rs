@@ -1,0 +1,23 @@
+//! A volume's settings, and the tick that its timeout is counted in.
+
+use std::time::Duration;
+
+/// A volume reads no clock. It counts ticks, and only to resend and to give up waiting.
+pub const TICK: Duration = Duration::from_millis(100);
+
+/// Settings that trade time and space. None of them can weaken a promise.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Options {
+    /// How long the boot, and each call, waits before it fails as unavailable.
+    /// The time in which a boot reads its disk does not count, as long as each operation ends within it.
+    pub timeout: Duration,
+    /// A checkpoint is made once the log outgrows both the live data and this many bytes.
+    /// A volume with large batches lets its log grow further, up to 256 times this.
+    pub checkpoint_after: usize,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { timeout: Duration::from_secs(10), checkpoint_after: 32 << 10 }
+    }
+}

@@ -1,0 +1,238 @@
+//! A volume's disk operations, as system calls on a real directory.
+
+use super::held::HeldFiles;
+use super::inherited::{InheritedFiles, about};
+use super::needed::NeededFiles;
+use crate::{BootFiles, DiskOp, DiskReply, DiskResult, FileKind, FileName};
+use std::fs::File;
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
+use std::os::unix::fs::FileExt;
+use std::sync::{Arc, Mutex, MutexGuard};
+use tallyguard_enclave::Dir;
+
+/// A log is filled with zeros this far ahead, more as it grows. A sync then has no size or
+/// extent to record, and takes half as long.
+const LEAST_AHEAD: u64 = 48 << 10;
+const MOST_AHEAD: u64 = 1 << 20;
+/// A busy owner has a few checkpoints and logs at a time, and earlier launches may have left some logs.
+const MOST_HELD: usize = 32;
+
+/// Carries out one volume's disk operations, blocking, for a [`crate::Disk`] with threads of its own.
+pub struct Directory {
+    dir: Dir,
+    log: Mutex<Option<Growing>>,
+    checkpoint: Mutex<Option<Growing>>,
+    needed: Mutex<NeededFiles>,
+    /// From a boot's listing until its sync. None before the first listing, which most boots do not repeat.
+    held: Mutex<Option<HeldFiles>>,
+    /// From the boot's sync until the files are known to be durable.
+    inherited: Mutex<Option<InheritedFiles>>,
+}
+
+/// A file that this instance created. It appends to no other.
+struct Growing {
+    name: FileName,
+    file: Arc<File>,
+    /// With the zeros.
+    length: u64,
+}
+
+impl Directory {
+    /// Takes the directory of one instance of one volume.
+    pub fn new(dir: Dir) -> Self {
+        let (log, checkpoint, needed, held, inherited) = Default::default();
+        Self { dir, log, checkpoint, needed, held, inherited }
+    }
+
+    /// Carries out `op`, and returns once it is done.
+    ///
+    /// # Errors
+    /// The operating system's, with the file's name. It is `NotFound` if the directory, or a file that the
+    /// next boot needs, has been deleted, moved or replaced.
+    pub fn perform(&self, op: DiskOp) -> DiskResult {
+        match op {
+            DiskOp::List => {
+                self.dir.check_in_place()?;
+                let names = self.dir.list()?;
+                let files: Vec<_> = names.iter().filter_map(|name| FileName::parse(name)).collect();
+                self.hold(&files);
+                return Ok(DiskReply::Files(files));
+            }
+            DiskOp::Read { file, offset, length } => {
+                return self.read(file, offset, length).map(DiskReply::Bytes).map_err(about(file));
+            }
+            DiskOp::Append { file, offset, bytes } => {
+                let appended = self
+                    .settle_inherited()
+                    .and_then(|()| self.append(file, offset, &bytes).map_err(about(file)));
+                // A directory that is gone explains a failure best.
+                self.needed().check(&self.dir).and(appended)?;
+            }
+            DiskOp::Sync(files) => return self.sync(files),
+            DiskOp::Repair => self.settle_inherited()?,
+            DiskOp::Trim { file, length } => self.trim(file, length).map_err(about(file))?,
+            DiskOp::Remove(files) => {
+                *self.slot(FileKind::Checkpoint) = None;
+                // What is to replace the files must still be there.
+                self.needed().check(&self.dir)?;
+                self.needed().forget(&files);
+                files.into_iter().try_for_each(|file| self.remove(file).map_err(about(file)))?;
+            }
+        }
+        Ok(DiskReply::Done)
+    }
+
+    fn slot(&self, kind: FileKind) -> MutexGuard<'_, Option<Growing>> {
+        let slot = if kind == FileKind::Log { &self.log } else { &self.checkpoint };
+        slot.lock().expect("no disk operation panics")
+    }
+
+    fn inherited(&self) -> MutexGuard<'_, Option<InheritedFiles>> {
+        self.inherited.lock().expect("no disk operation panics")
+    }
+
+    fn needed(&self) -> MutexGuard<'_, NeededFiles> {
+        self.needed.lock().expect("no disk operation panics")
+    }
+
+    fn held(&self) -> MutexGuard<'_, Option<HeldFiles>> {
+        self.held.lock().expect("no disk operation panics")
+    }
+
+    fn hold(&self, listed: &[FileName]) {
+        let is_booting = self.slot(FileKind::Log).is_none();
+        let mut held = self.held();
+        let is_contested = held.is_some();
+        let held = held.get_or_insert_default();
+        self.keep_the_last_log(held);
+        if is_booting && is_contested {
+            held.hold(&self.dir, MOST_HELD, listed.iter().map(FileName::to_string));
+        }
+    }
+
+    /// The boot's next round reads on in that log, even if the owner has removed it.
+    fn keep_the_last_log(&self, held: &mut HeldFiles) {
+        held.keep_only(self.needed().last().filter(|it| it.1.is_none()).map(|it| it.0));
+    }
+
+    fn read(&self, name: FileName, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let (name, mut bytes) = (name.to_string(), Vec::with_capacity(length));
+        let (found, held) = (self.dir.open_if_regular(&name)?, self.held());
+        let found =
+            found.map(Arc::new).or_else(|| self.needed().last().filter(|it| it.0 == name)?.1);
+        if let Some(mut file) = found.as_deref().or_else(|| held.as_ref()?.get(&name)) {
+            file.seek(SeekFrom::Start(offset))?;
+            file.take(length as u64).read_to_end(&mut bytes)?;
+        }
+        Ok(bytes)
+    }
+
+    fn append(&self, name: FileName, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let mut slot = self.slot(name.kind);
+        let directory = (offset == 0).then(|| self.dir.prepare_sync()).transpose()?;
+        if offset == 0 {
+            *slot = Some(Growing { name, file: self.create(name)?.into(), length: 0 });
+        }
+        let growing = slot.as_mut().filter(|open| open.name == name).ok_or(ErrorKind::NotFound)?;
+        let synced = growing.write(offset, bytes).and_then(|()| growing.file.sync_data());
+        if let Err(error) = synced.and_then(|()| directory.map_or(Ok(()), |it| it.sync())) {
+            // With no header, no later launch could prove the file its own and remove it.
+            if offset == 0 {
+                self.remove(name)?;
+            }
+            return Err(error);
+        }
+        self.needed().note_append(name, &growing.file, offset + bytes.len() as u64, bytes)
+    }
+
+    fn create(&self, name: FileName) -> io::Result<File> {
+        // The lock tells a standby that this is no copy. Without it, the standby syncs the file too.
+        let created = self.dir.create(&name.to_string()).inspect(|file| drop(file.try_lock()));
+        created.map_err(|error| match error.kind() {
+            ErrorKind::AlreadyExists => io::Error::new(
+                error.kind(),
+                "the name is taken; give each volume a directory of its own",
+            ),
+            _ => error,
+        })
+    }
+
+    fn sync(&self, boot: BootFiles) -> DiskResult {
+        let read =
+            Vec::from_iter(boot.verified.iter().map(|(file, read)| (file.to_string(), *read)));
+        // This comes first, so that a file which the sync has missed cannot come back and count.
+        *self.needed() = NeededFiles::inherit(&self.dir, boot)?;
+        self.keep_the_last_log(self.held().get_or_insert_default());
+        let earlier = self.inherited().take();
+        let synced =
+            InheritedFiles::sync_after_reading(&self.dir, "store", read.into_iter(), earlier)?;
+        let reply = if synced.is_settled() { DiskReply::Done } else { DiskReply::Doubted };
+        *self.inherited() = Some(synced);
+        Ok(reply)
+    }
+
+    /// This comes only after the claim. An append on the other lane waits here until this is done.
+    fn settle_inherited(&self) -> io::Result<()> {
+        let mut inherited = self.inherited();
+        let Some(files) = &*inherited else { return Ok(()) };
+        let mut needed = self.needed();
+        files.settle(|name, copy| needed.note_replacement(name, copy))?;
+        *inherited = None;
+        Ok(())
+    }
+
+    fn trim(&self, name: FileName, length: u64) -> io::Result<()> {
+        let Some(id) = self.needed().id_of(name) else { return Ok(()) };
+        match self.dir.shorten(&name.to_string(), id, length) {
+            // A restored file may be read-only, and a successor may have removed it.
+            Err(it) if matches!(it.kind(), ErrorKind::PermissionDenied | ErrorKind::NotFound) => {
+                Ok(())
+            }
+            shortened => shortened,
+        }
+    }
+
+    fn remove(&self, name: FileName) -> io::Result<()> {
+        self.dir.remove_if_present(&name.to_string())
+    }
+}
+
+impl Growing {
+    fn write(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(bytes, offset)?;
+        let end = offset + bytes.len() as u64;
+        // Zeros ahead of large appends would double what is written, and spare few of their syncs.
+        let is_small = (bytes.len() as u64) < MOST_AHEAD / 4;
+        if self.name.kind == FileKind::Log && end > self.length && is_small {
+            let ahead = end.clamp(LEAST_AHEAD, MOST_AHEAD);
+            self.length = end + ahead;
+            // The zeros only save time, so a disk with no room for them goes without.
+            if self.file.write_all_at(&vec![0; ahead as usize], end).is_err() {
+                self.file.set_len(end)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Fingerprint;
+    use crate::os::inherited::AFTER_SYNC;
+
+    #[test]
+    fn no_append_rests_on_a_file_that_came_back_just_after_the_boots_sync() {
+        let scratch = tempfile::tempdir().unwrap();
+        let directory = Directory::new(Dir::at(scratch.path()).unwrap());
+        let [old, file] = [1, 2].map(|counter| FileName { counter, kind: FileKind::Log });
+        let (path, read) = (scratch.path().join(old.to_string()), [1; 64]);
+        let verified = vec![(old, Fingerprint::of(&read[..]).unwrap())];
+        let put_back = path.clone();
+        AFTER_SYNC.set(Some(Box::new(move || std::fs::write(put_back, read).unwrap())));
+        directory.perform(DiskOp::Sync(BootFiles { verified, unfinished: Vec::new() })).unwrap();
+        assert!(path.exists());
+        let appended = directory.perform(DiskOp::Append { file, offset: 0, bytes: vec![2; 64] });
+        assert!(appended.unwrap_err().to_string().contains("has been deleted"));
+    }
+}

@@ -1,0 +1,254 @@
+//! Makes the files that a boot found durable, before any write rests on them.
+//!
+//! They may be a copy that was never synced. If its writeback fails, Linux reports that once and
+//! goes on serving the pages from its cache, so the next launch's sync would succeed and prove
+//! nothing. So no launch syncs them without first making a *marker* file, which it removes if it
+//! succeeds. While another launch's marker is there the files are in doubt, whether that launch is
+//! dead, paused or running, and they are written afresh. A marker need not be durable, since a power
+//! cut empties the cache too.
+//!
+//! The cache may drop those pages at any time, and a read then gives what the disk holds. So a file
+//! that is synced or copied after the boot has read it must match the fingerprint of that read.
+//!
+//! A launch that was fenced may still be copying, and must not replace a file under its successor.
+//! So each *copy* is made first, and takes the file's name only if a marker that was listed before
+//! the claim is then still there. The successor lists those markers too. It removes them, and then
+//! every copy, so whichever step the old launch has reached, its rename cannot happen any more.
+
+use super::durable::{DurableParts, check_same};
+use super::end_of_data;
+use crate::Fingerprint;
+use crate::format::bare_name::strip_tagged_suffix;
+use std::fs::File;
+use std::io::{self, ErrorKind, Read};
+use tallyguard_enclave::Dir;
+use tallyguard_protocol::keys::Secret;
+
+const MARKER: &str = "syncing";
+const COPY: &str = "copying";
+
+/// One marker is as good as many, so launches that keep failing stop adding theirs.
+const MAX_MARKERS: usize = 8;
+
+#[cfg(test)]
+thread_local! {
+    pub static AFTER_SYNC: std::cell::Cell<Option<Box<dyn FnOnce()>>> = Default::default();
+}
+
+/// The files of one boot.
+pub(crate) struct InheritedFiles {
+    dir: Dir,
+    /// Each has a fingerprint, unless it was made durable before the boot read it.
+    files: Vec<(String, Option<Fingerprint>)>,
+    /// Sets this volume's markers and copies apart.
+    tag: String,
+    /// Those of other launches, whose syncs failed, were cut short or were still running.
+    markers: Vec<String>,
+    /// There was no room for a marker, so the sync is put off until after the claim.
+    needs_sync: bool,
+    /// Another launch may yet replace a file.
+    is_contested: bool,
+    durable: DurableParts,
+}
+
+impl InheritedFiles {
+    /// Syncs those of the files that exist, and the directory. Call it before the claim.
+    /// What the boot's `earlier` round made durable is not read again.
+    pub fn sync_after_reading(
+        dir: &Dir,
+        tag: &str,
+        read: impl Iterator<Item = (String, Fingerprint)>,
+        earlier: Option<Self>,
+    ) -> io::Result<Self> {
+        let durable = earlier.map(|it| it.durable).unwrap_or_default();
+        Self::sync(dir, tag, read.map(|(name, read)| (name, Some(read))).collect(), durable)
+    }
+
+    /// The same, for files that a program is about to read by itself. The cache only ever loses
+    /// bytes, so what the program goes on to verify is there now too.
+    pub fn sync_before_reading(
+        dir: &Dir,
+        tag: &str,
+        names: impl Iterator<Item = String>,
+    ) -> io::Result<Self> {
+        Self::sync(dir, tag, names.map(|name| (name, None)).collect(), DurableParts::default())?
+            .fingerprinted()
+    }
+
+    /// Call it once the program has read them, since they may be a copy that was still growing.
+    pub fn sync_again(self) -> io::Result<Self> {
+        let names = self.files.iter().map(|(name, _)| (name.clone(), None)).collect();
+        let mut again = Self::sync(&self.dir, &self.tag, names, DurableParts::default())?;
+        again.is_contested |= self.is_contested;
+        Self { files: self.files, ..again }.fingerprinted()
+    }
+
+    /// Gives each file that lacks one its fingerprint, if they may have to be read again. It leaves
+    /// out the zeros at the end, over which an older instance may still append.
+    fn fingerprinted(mut self) -> io::Result<Self> {
+        if !self.is_settled() {
+            let mut files = Vec::new();
+            self.for_each_file(|name, read, file| {
+                let data = || Fingerprint::of(file.take(end_of_data(file, 0)?));
+                files.push((name.to_owned(), Some(read.map_or_else(data, Ok)?)));
+                Ok(())
+            })?;
+            self.files = files;
+        }
+        Ok(self)
+    }
+
+    fn sync(
+        dir: &Dir,
+        tag: &str,
+        files: Vec<(String, Option<Fingerprint>)>,
+        mut known: DurableParts,
+    ) -> io::Result<Self> {
+        let (markers, needs_sync, is_contested, durable) = Default::default();
+        let (dir, tag) = (dir.clone(), tag.into());
+        let mut files = Self { dir, files, tag, markers, needs_sync, is_contested, durable };
+        if files.files.is_empty() {
+            return Ok(files);
+        }
+        let earlier = files.list(MARKER)?.len();
+        let (mut durable, mut is_durable) = (DurableParts::default(), true);
+        files.for_each_file(|name, read, file| {
+            is_durable &=
+                read.map_or(Ok(false), |it| durable.carry_over(&mut known, name, it, file))?;
+            Ok(())
+        })?;
+        if !is_durable {
+            match (earlier < MAX_MARKERS).then(|| create(&files.dir, &files.tag, MARKER)) {
+                Some(Ok((marker, _))) => files.sync_under(&marker, &mut durable)?,
+                _ => files.needs_sync = true,
+            }
+        }
+        files.durable = durable;
+        #[cfg(test)]
+        AFTER_SYNC.take().into_iter().for_each(|hook| hook());
+        let listed = files.dir.list()?;
+        files.markers = files.select(&listed, MARKER);
+        files.is_contested =
+            earlier > 0 || !files.markers.is_empty() || !files.select(&listed, COPY).is_empty();
+        Ok(files)
+    }
+
+    /// Linux forgets an error that it has not reported when it drops a file from its cache. The
+    /// pages have gone then too, so the read after the sync shows it.
+    fn sync_under(&self, marker: &str, durable: &mut DurableParts) -> io::Result<()> {
+        let directory = self.dir.prepare_sync()?;
+        self.for_each_file(|name, read, file| {
+            file.sync_data()?;
+            read.map_or(Ok(()), |read| durable.note_sync(name, read, file))
+        })?;
+        directory.sync()?;
+        self.dir.remove_if_present(marker)
+    }
+
+    /// Whether [`Self::settle`] has nothing to do.
+    pub fn is_settled(&self) -> bool {
+        !self.is_contested && !self.needs_sync
+    }
+
+    /// Returns once the files are durable, and no earlier launch can replace one. If any may have
+    /// been replaced, `found` is told which file now has each name.
+    ///
+    /// Call it only after the claim, since a live owner may be appending to them. If it fails, it
+    /// may be called again.
+    pub fn settle(&self, mut found: impl FnMut(&str, &File) -> io::Result<()>) -> io::Result<()> {
+        let is_written = self.is_contested && self.resolve_doubt()?;
+        if self.needs_sync && !is_written {
+            self.sync_under(
+                &create(&self.dir, &self.tag, MARKER)?.0,
+                &mut DurableParts::default(),
+            )?;
+            // A marker that came after the claim gives no right to replace a file.
+            if !self.list(MARKER)?.is_empty() {
+                return Err(io::Error::other("another launch has not finished syncing the files"));
+            }
+        }
+        if self.is_contested {
+            self.for_each_file(|name, _, file| found(name, file))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Visits those of the files that exist.
+    fn for_each_file(
+        &self,
+        mut visit: impl FnMut(&str, Option<Fingerprint>, &File) -> io::Result<()>,
+    ) -> io::Result<()> {
+        self.files.iter().try_for_each(|(name, read)| {
+            let file = self.dir.open_if_regular(name);
+            file.and_then(|it| it.map_or(Ok(()), |it| visit(name, *read, &it))).map_err(about(name))
+        })
+    }
+
+    /// Returns whether this launch wrote every file afresh. If not, the markers are gone all the
+    /// same: their syncs have succeeded, or another launch has written the files.
+    fn resolve_doubt(&self) -> io::Result<bool> {
+        // Those that a crash left would take the room that the new ones need.
+        self.remove_all(&self.list(COPY)?)?;
+        let directory = self.dir.prepare_sync()?;
+        let mut written = 0;
+        while written < self.files.len() && self.is_in_doubt()? {
+            let (name, read) = &self.files[written];
+            let read = read.expect("files in doubt have their fingerprints");
+            written += usize::from(self.write_afresh(name, read).map_err(about(name))?);
+        }
+        directory.sync()?;
+        self.remove_all(&self.markers)?;
+        self.remove_all(&self.list(COPY)?)?;
+        Ok(written == self.files.len())
+    }
+
+    fn is_in_doubt(&self) -> io::Result<bool> {
+        let found = self.markers.iter().map(|marker| self.dir.open_if_regular(marker));
+        Ok(found.filter_map(Result::transpose).next().transpose()?.is_some())
+    }
+
+    /// A restored file may be read-only, so a copy takes its place. Returns false if another launch
+    /// has removed the markers or the copy first.
+    fn write_afresh(&self, name: &str, read: Fingerprint) -> io::Result<bool> {
+        let Some(original) = self.dir.open_if_regular(name)? else { return Ok(true) };
+        let (temporary, copy) = create(&self.dir, &self.tag, COPY)?;
+        let replace = || {
+            check_same(read, Fingerprint::copy(&original, &copy, read.length())?)?;
+            copy.sync_data()?;
+            match self.is_in_doubt()?.then(|| self.dir.rename(&temporary, name)) {
+                None => Ok(false),
+                Some(Err(error)) if error.kind() == ErrorKind::NotFound => Ok(false),
+                Some(renamed) => renamed.map(|()| true),
+            }
+        };
+        let replaced = replace();
+        let removed = self.dir.remove_if_present(&temporary);
+        replaced.and_then(|replaced| removed.map(|()| replaced))
+    }
+
+    fn list(&self, kind: &str) -> io::Result<Vec<String>> {
+        Ok(self.select(&self.dir.list()?, kind))
+    }
+
+    fn select(&self, names: &[String], kind: &str) -> Vec<String> {
+        let suffix = format!("-{}.{kind}", self.tag);
+        names.iter().filter(|name| strip_tagged_suffix(name, &suffix).is_some()).cloned().collect()
+    }
+
+    fn remove_all(&self, names: &[String]) -> io::Result<()> {
+        names.iter().try_for_each(|name| self.dir.remove_if_present(name).map_err(about(name)))
+    }
+}
+
+fn create(dir: &Dir, tag: &str, kind: &str) -> io::Result<(String, File)> {
+    let random = Secret::random();
+    let number = u64::from_le_bytes(std::array::from_fn(|at| random.expose()[at]));
+    let name = format!("{number:016x}-{tag}.{kind}");
+    let file = dir.create(&name).map_err(about(&name))?;
+    Ok((name, file))
+}
+
+pub(super) fn about(file: impl std::fmt::Display) -> impl Fn(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("{file}: {error}"))
+}

@@ -1,0 +1,115 @@
+//! The real disk and link, and how a program in an enclave comes by them.
+
+mod dir_disk;
+mod directory;
+mod durable;
+mod held;
+mod inherited;
+mod needed;
+mod padding;
+mod port;
+mod promotion;
+mod settings;
+mod signals;
+mod stamps;
+mod tcp_link;
+
+pub use dir_disk::{DirDisk, DiskThreads};
+pub use directory::Directory;
+pub(crate) use durable::is_held_by_its_maker;
+pub(crate) use held::HeldFiles;
+pub(crate) use inherited::InheritedFiles;
+pub(crate) use padding::{end_of_data, uncache_room};
+pub use port::SharedPort;
+pub use promotion::Promotion;
+pub use settings::{HostSettings, setting};
+pub use signals::with_signals_blocked;
+pub(crate) use stamps::BootStamps;
+pub use tcp_link::TcpLink;
+
+use crate::driver::Driver;
+use crate::format::bare_name;
+use crate::instance::Purpose;
+use crate::{Booted, Code, Error, Options, Volume};
+use std::sync::Arc;
+use tallyguard_enclave::{DefaultPlatform, Enclave, Platform};
+
+/// Collects this launch's credentials, directory and settings from the platform.
+///
+/// Only a program that reads [settings](setting) needs it. Call it first thing in `main`, before
+/// anything reads standard input, and give the result to [`open_in`]. On a platform of your own,
+/// call its [`Platform::enter`] instead.
+///
+/// # Errors
+/// The alarm [`Refusal::NotAttested`](crate::Refusal::NotAttested) if no platform launched this
+/// process, and [`Error::BadLaunch`] on a second call.
+pub fn enter() -> Result<Enclave, Error> {
+    Ok(DefaultPlatform::default().enter()?)
+}
+
+/// Opens the volume that this program's manifest names. Call it first thing in `main`,
+/// before anything reads standard input. A launch opens its volume only once.
+///
+/// Under `tallyguard run --standby`, it first waits as a [`Standby`](crate::Standby).
+///
+/// # Errors
+/// Those of [`enter`] and [`open_in`].
+pub async fn open_in_enclave() -> Result<Volume, Error> {
+    open_in(enter()?).await
+}
+
+/// Like [`open_in_enclave`], for a program that has entered its enclave by itself.
+///
+/// # Errors
+/// [`Error::BadLaunch`] if the host's settings are not valid, and those of [`Volume::open`].
+pub async fn open_in(enclave: Enclave) -> Result<Volume, Error> {
+    if is_standby(&enclave)? {
+        let (link, options) = connect(&enclave)?;
+        let disk = own_disk(&enclave)?;
+        return promotion::stand_by(enclave, disk, link, options).await;
+    }
+    Volume::claim(start(enclave, Purpose::Serve)?).await
+}
+
+/// Like [`crate::verify`], on the enclave's own directory.
+///
+/// # Errors
+/// Those of [`open_in`], and [`Error::BadRequest`] if the volume is on the [bare API](crate::bare).
+pub async fn verify_in(enclave: Enclave) -> Result<Booted, Error> {
+    let (dir, key) = (enclave.dir.clone(), enclave.credentials.sealing_key.clone());
+    let verdict = start(enclave, Purpose::Verify)?.booted().await;
+    let blames_files = verdict.as_ref().is_err_and(|error| {
+        matches!(error.code(), Code::Missing | Code::Stale | Code::Forked | Code::Corrupt)
+    });
+    let is_bare = |name: &String| bare_name::is_own(name, &key);
+    if blames_files && dir.list().map_err(Error::disk)?.iter().any(is_bare) {
+        let why = "this volume keeps its own files, which only its program can check";
+        return Err(Error::BadRequest(why.into()));
+    }
+    verdict
+}
+
+fn start(enclave: Enclave, purpose: Purpose) -> Result<Arc<Driver>, Error> {
+    let (link, options) = connect(&enclave)?;
+    let disk = own_disk(&enclave)?;
+    Driver::start(enclave.credentials, disk, link, options, purpose)
+}
+
+fn own_disk(enclave: &Enclave) -> Result<DirDisk, Error> {
+    DirDisk::with_own_threads(enclave.dir.clone()).map_err(no_threads)
+}
+
+pub(crate) fn is_standby(enclave: &Enclave) -> Result<bool, Error> {
+    Ok(setting(enclave, HostSettings::STANDBY)?.unwrap_or(false))
+}
+
+/// Connects to the agent that the host's settings name.
+pub(crate) fn connect(enclave: &Enclave) -> Result<(TcpLink, Options), Error> {
+    crate::check_process()?;
+    let (agent, options) = HostSettings::read(&enclave.settings)?;
+    Ok((TcpLink::connect(agent).map_err(no_threads)?, options))
+}
+
+fn no_threads(error: std::io::Error) -> Error {
+    Error::io("cannot start the volume's threads", error)
+}

@@ -1,0 +1,261 @@
+//! Envelopes over TCP to the host's agent. One thread reads, reconnects and ticks.
+//!
+//! A caller that blocks does the reading in that thread's place, so its reply wakes nobody else.
+
+use super::signals::with_signals_blocked;
+use crate::driver::sleep_until;
+use crate::{Inbox, Link, TICK};
+use mio::net::TcpStream;
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Registry, Token};
+use rustix::net::sockopt::set_tcp_user_timeout;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::task::{Wake, Waker};
+use std::time::{Duration, Instant};
+use tallyguard_io::{
+    Awaited, BusyPoll, ReadBuffer, ReadError, Socket, Stream, refuse_self_connection,
+};
+use tallyguard_protocol::envelope::Envelope;
+use tallyguard_protocol::handshake::MAX_HANDSHAKE;
+
+const SOCKET: Token = Token(0);
+const WAKE: Token = Token(1);
+const RECONNECT_AFTER: Duration = Duration::from_millis(50);
+/// The link is made again once the agent's machine has taken no byte for this long. TCP doubles its
+/// pause between attempts, so by itself it would sleep on long after an outage.
+const SILENCE_LIMIT_MS: u32 = 5000;
+/// Envelopes are dropped while this much waits for an agent that does not read.
+const MAX_UNSENT: usize = 64 << 10;
+const READ_SIZE: usize = 4 << 10;
+
+/// One volume's connection. It is made in the background, and made again whenever it breaks.
+pub struct TcpLink(Arc<Shared>);
+
+struct Shared {
+    wire: Mutex<Wire>,
+    inbox: OnceLock<Inbox>,
+    /// Whoever has it reads the socket. Nobody waits for it.
+    reading: Mutex<SocketReader>,
+    /// That of the reader's poll, which is itself a source of the pump's.
+    sockets: Registry,
+    pump: Registry,
+    pump_waker: mio::Waker,
+    bell: Arc<CallerBell>,
+}
+
+#[derive(Default)]
+struct Wire {
+    stream: Option<Stream>,
+    /// What was sent while there was no stream.
+    held: Vec<u8>,
+    /// None while there is a stream.
+    connect_at: Option<Instant>,
+    tick_at: Option<Instant>,
+    dropped: bool,
+}
+
+struct SocketReader {
+    poll: Poll,
+    events: Events,
+    buffer: ReadBuffer,
+    /// For the callers.
+    busy_poll: BusyPoll,
+}
+
+/// Wakes the caller that is reading, if another thread ends its call.
+struct CallerBell {
+    waker: mio::Waker,
+    /// If not, the caller has yet to ask whether its call has ended.
+    may_sleep: AtomicBool,
+}
+
+impl Wake for CallerBell {
+    fn wake(self: Arc<Self>) {
+        if self.may_sleep.swap(false, Ordering::AcqRel) {
+            self.waker.wake().expect("an open eventfd can be written");
+        }
+    }
+}
+
+impl TcpLink {
+    /// Starts to connect to `agent`, and returns at once.
+    ///
+    /// # Errors
+    /// Fails if the link's thread cannot be started. An agent that is down is no error.
+    pub fn connect(agent: SocketAddr) -> io::Result<Self> {
+        let (poll, sockets) = (Poll::new()?, Poll::new()?);
+        let waker = mio::Waker::new(sockets.registry(), WAKE)?;
+        let shared = Arc::new(Shared {
+            wire: Mutex::new(Wire { connect_at: Some(Instant::now()), ..Wire::default() }),
+            inbox: OnceLock::new(),
+            sockets: sockets.registry().try_clone()?,
+            pump: poll.registry().try_clone()?,
+            pump_waker: mio::Waker::new(poll.registry(), WAKE)?,
+            bell: Arc::new(CallerBell { waker, may_sleep: AtomicBool::new(false) }),
+            reading: Mutex::new(SocketReader {
+                poll: sockets,
+                events: Events::with_capacity(4),
+                buffer: ReadBuffer::new(READ_SIZE, MAX_HANDSHAKE),
+                busy_poll: BusyPoll::default(),
+            }),
+        });
+        let sockets = shared.sockets.as_raw_fd();
+        shared.pump.register(&mut SourceFd(&sockets), SOCKET, Interest::READABLE)?;
+        let pump = shared.clone();
+        with_signals_blocked(|| {
+            tallyguard_io::spawn("volume-link", move || pump.run(poll, agent))
+        })?;
+        Ok(Self(shared))
+    }
+}
+
+impl Link for TcpLink {
+    fn attach(&mut self, inbox: Inbox) {
+        self.0.inbox.get_or_init(|| inbox);
+    }
+
+    fn send(&self, envelope: Envelope<'_>) {
+        let Wire { stream, held, .. } = &mut *self.0.wire();
+        let unsent = stream.as_mut().map_or(held, |stream| &mut stream.socket.unsent);
+        if unsent.len() < MAX_UNSENT {
+            envelope.write(unsent);
+        }
+        if let Some(stream) = stream {
+            // If the socket has broken, its reader finds out.
+            stream.socket.flush().ok();
+        }
+    }
+
+    fn request_tick(&self) {
+        self.0.wire().tick_at = Some(Instant::now() + TICK);
+        self.0.wake_pump();
+    }
+
+    fn block_until(&self, has_ended: &mut dyn FnMut(&Waker) -> bool) {
+        let Ok(mut reading) = self.0.reading.try_lock() else { return sleep_until(has_ended) };
+        let (may_sleep, waker) = (&self.0.bell.may_sleep, self.0.bell.clone().into());
+        // A poll is never writable.
+        self.0.wake_pump_when(Interest::WRITABLE);
+        loop {
+            may_sleep.swap(true, Ordering::AcqRel);
+            if has_ended(&waker) {
+                break;
+            }
+            let SocketReader { poll, events, busy_poll, .. } = &mut *reading;
+            check_poll(busy_poll.poll(Awaited::Answer, poll, events, None));
+            may_sleep.swap(false, Ordering::AcqRel);
+            self.0.serve(&mut reading);
+        }
+        // In this order, since the pump is told at once of anything that has come meanwhile.
+        drop(reading);
+        self.0.wake_pump_when(Interest::READABLE);
+    }
+}
+
+impl Drop for TcpLink {
+    fn drop(&mut self) {
+        self.0.wire().dropped = true;
+        self.0.wake_pump();
+    }
+}
+
+impl Shared {
+    fn wire(&self) -> MutexGuard<'_, Wire> {
+        self.wire.lock().expect("nothing panics while it holds the wire")
+    }
+
+    fn wake_pump(&self) {
+        self.pump_waker.wake().expect("an open eventfd can be written");
+    }
+
+    fn wake_pump_when(&self, readers_poll_is: Interest) {
+        let sockets = self.sockets.as_raw_fd();
+        let changed = self.pump.reregister(&mut SourceFd(&sockets), SOCKET, readers_poll_is);
+        changed.expect("it is registered for as long as both are open");
+    }
+
+    fn tell(&self, news: impl FnOnce(&Inbox)) {
+        self.inbox.get().map(news);
+    }
+
+    /// The pump, which is the link's thread.
+    fn run(&self, mut poll: Poll, agent: SocketAddr) {
+        let mut events = Events::with_capacity(4);
+        while !self.wire().dropped {
+            if events.iter().any(|event| event.token() == SOCKET)
+                && let Ok(mut reading) = self.reading.try_lock()
+            {
+                let SocketReader { poll, events, .. } = &mut *reading;
+                check_poll(poll.poll(events, Some(Duration::ZERO)));
+                self.serve(&mut reading);
+            }
+            let now = Instant::now();
+            let must_connect = self.wire().connect_at.take_if(|at| *at <= now).is_some();
+            if must_connect && self.connect(agent).is_err() {
+                self.hang_up();
+            }
+            if self.wire().tick_at.take_if(|at| *at <= now).is_some() {
+                self.tell(Inbox::tick);
+            }
+            let Wire { tick_at, connect_at, .. } = *self.wire();
+            let next = tick_at.into_iter().chain(connect_at).min();
+            check_poll(poll.poll(&mut events, next.map(|at| at.saturating_duration_since(now))));
+        }
+    }
+
+    fn serve(&self, reading: &mut SocketReader) {
+        if self.exchange(&reading.events, &mut reading.buffer).is_err() {
+            self.hang_up();
+        }
+    }
+
+    fn exchange(&self, events: &Events, buffer: &mut ReadBuffer) -> Result<(), ReadError> {
+        if let Some(Stream { socket, .. }) = &mut self.wire().stream {
+            events.iter().filter(|it| it.token() == SOCKET).for_each(|event| socket.note(event));
+            socket.flush().ok();
+        }
+        loop {
+            // The inbox may send, so the lock is released before it gets the envelopes.
+            let (_, envelopes) = match &mut self.wire().stream {
+                Some(stream) if stream.socket.is_readable() => stream.read(buffer)?,
+                _ => return Ok(()),
+            };
+            envelopes.for_each(|envelope| self.tell(|inbox| inbox.receive(envelope)));
+        }
+    }
+
+    /// The socket's first event says that it has connected, and sends what was held.
+    fn connect(&self, agent: SocketAddr) -> io::Result<()> {
+        let stream = refuse_self_connection(TcpStream::connect(agent)?, agent)?;
+        stream.set_nodelay(true)?;
+        set_tcp_user_timeout(&stream, SILENCE_LIMIT_MS)?;
+        // A caller that gets that event must find the stream in its place.
+        let mut wire = self.wire();
+        let mut socket = Socket::new(stream, &self.sockets, SOCKET)?;
+        socket.unsent = std::mem::take(&mut wire.held);
+        wire.stream = Some(Stream::new(socket));
+        Ok(())
+    }
+
+    /// Half an envelope would garble the next connection, so the buffers go with the stream.
+    fn hang_up(&self) {
+        let mut wire = self.wire();
+        wire.stream = None;
+        wire.held.clear();
+        wire.connect_at = Some(Instant::now() + RECONNECT_AFTER);
+        drop(wire);
+        self.wake_pump();
+        self.tell(Inbox::envelopes_lost);
+    }
+}
+
+fn check_poll(polled: io::Result<()>) {
+    match polled {
+        Err(error) if error.kind() != ErrorKind::Interrupted => panic!("epoll: {error}"),
+        _ => {}
+    }
+}

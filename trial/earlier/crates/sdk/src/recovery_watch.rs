@@ -1,0 +1,131 @@
+//! Finds out that the cell an instance talks to has been replaced by a recovery.
+//!
+//! The old identity can say nothing, so the instance asks any node for its activation. It asks when
+//! a relay names a later generation, and when the mesh has been silent for a while. An idle
+//! instance of a healthy cell sends nothing, and so may not know that its volume has moved. It looks
+//! when a relay tells of another cell's recovery. Anyone may have written a hint, so hints bring
+//! only a few requests, however often they change.
+
+use std::collections::BTreeMap;
+use tallyguard_protocol::activation;
+use tallyguard_protocol::cell::{CellCertificate, CellRef};
+use tallyguard_protocol::envelope::RoutingHint;
+use tallyguard_protocol::ids::Route;
+use tallyguard_protocol::token::Identity;
+
+/// Ticks between queries while a relay names a later generation.
+const HINTED_TICKS: u32 = 5;
+/// Ticks without a reply before a query, for links that deliver no routing hints.
+const SILENT_TICKS: u32 = 20;
+/// More cells than any mesh has.
+const MAX_CELLS: usize = 256;
+/// Ticks after a look before the next. They double while news keeps coming.
+const FIRST_REST: u32 = 30;
+const LONGEST_REST: u32 = 600;
+
+/// Says when to look for a move, by the generations that a relay names for other cells.
+#[derive(Default)]
+pub(crate) struct HintedGenerations {
+    /// The last for each recovered cell.
+    named: BTreeMap<Route, u16>,
+    has_news: bool,
+    rest: u32,
+    rest_left: u32,
+}
+
+impl HintedGenerations {
+    /// Whether `hint` tells of a recovery for the first time.
+    pub fn is_news(&mut self, route: Route, hint: RoutingHint) -> bool {
+        if self.named.len() > MAX_CELLS {
+            self.named.clear();
+        }
+        let generation = hint.generation();
+        generation > 0 && self.named.insert(route, generation) != Some(generation)
+    }
+
+    pub fn look_soon(&mut self) {
+        self.has_news = true;
+    }
+
+    /// Whether to look now.
+    pub fn take_look(&mut self) -> bool {
+        if self.rest_left > 0 {
+            return false;
+        }
+        let has_news = std::mem::take(&mut self.has_news);
+        self.rest = if has_news { (2 * self.rest).clamp(FIRST_REST, LONGEST_REST) } else { 0 };
+        self.rest_left = self.rest;
+        has_news
+    }
+
+    pub fn wants_tick(&self) -> bool {
+        self.rest_left > 0
+    }
+
+    pub fn tick(&mut self) {
+        self.rest_left = self.rest_left.saturating_sub(1);
+    }
+}
+
+pub(crate) struct RecoveryWatch {
+    cell: CellRef,
+    generation: u16,
+    /// The last hint named a later generation. Anyone may have written it.
+    is_hinted: bool,
+    ticks_since_news: u32,
+    /// Ticks until another query may be sent.
+    rest_left: u32,
+}
+
+impl RecoveryWatch {
+    pub fn new(certificate: &CellCertificate) -> Self {
+        let (cell, generation) = (certificate.reference(), certificate.generation);
+        Self { cell, generation, is_hinted: false, ticks_since_news: 0, rest_left: 0 }
+    }
+
+    pub fn route(&self) -> Route {
+        self.cell.route
+    }
+
+    /// Takes a hint for [`Self::route`].
+    pub fn take_hint(&mut self, hint: RoutingHint) {
+        let is_later = hint.generation() > self.generation;
+        if is_later && !self.is_hinted {
+            self.ticks_since_news = HINTED_TICKS;
+        }
+        self.is_hinted = is_later;
+    }
+
+    pub fn heard_reply(&mut self) {
+        if !self.is_hinted {
+            self.ticks_since_news = 0;
+        }
+    }
+
+    pub fn wants_tick(&self) -> bool {
+        self.is_hinted || self.rest_left > 0
+    }
+
+    /// Silence says something only while the instance `is_waiting`.
+    pub fn tick(&mut self, is_waiting: bool) {
+        self.ticks_since_news += u32::from(is_waiting || self.is_hinted);
+        self.rest_left = self.rest_left.saturating_sub(1);
+    }
+
+    /// Where to send a query now, if one is due.
+    pub fn take_query(&mut self) -> Option<Route> {
+        let interval = if self.is_hinted { HINTED_TICKS } else { SILENT_TICKS };
+        (self.ticks_since_news >= interval && self.rest_left == 0).then(|| {
+            (self.ticks_since_news, self.rest_left) = (0, HINTED_TICKS);
+            self.cell.route
+        })
+    }
+
+    /// Whether `answer` is the operator's word that a successor has been activated. An older key than
+    /// signed `launch`'s manifest may have been retired, and no boot would follow its word either.
+    pub fn shows_recovery(&self, answer: &[u8], launch: Identity<'_>) -> bool {
+        activation::verify_answer(answer, &launch.manifest.origin.authority)
+            .filter(|signed| signed.signer_serial() >= launch.signer_serial)
+            .is_some_and(|signed| signed.unverified().predecessors.contains(&self.cell.id))
+    }
+}

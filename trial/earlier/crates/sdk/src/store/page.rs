@@ -1,0 +1,154 @@
+//! A run of sorted entries, small enough to search and shift on each write.
+
+use crate::format::entry::{Entries, KeyChange};
+use crate::wiped::Wiped;
+use std::cmp::Ordering;
+use std::ops::Range;
+use std::sync::Arc;
+
+/// A page is split past this size, unless it holds a single entry.
+pub(super) const PAGE_BYTES: usize = 4096;
+/// A page grows by this much more than it must, so that few writes move it.
+const SLACK_BYTES: usize = 256;
+const CACHE_LINE: usize = 64;
+
+/// Holds no deletions. Clones share the bytes until one is changed.
+#[derive(Clone)]
+pub(crate) struct StorePage {
+    /// Of the first key. It settles most comparisons without touching the bytes.
+    lead: Lead,
+    bytes: Arc<Wiped>,
+}
+
+/// The start of a key, as a number that never sorts against the key's order.
+pub(super) type Lead = u64;
+
+pub(super) fn lead_of(key: &[u8]) -> Lead {
+    let padded = || std::array::from_fn(|at| key.get(at).copied().unwrap_or(0));
+    Lead::from_be_bytes(key.first_chunk().copied().unwrap_or_else(padded))
+}
+
+fn first_key(bytes: &[u8]) -> &[u8] {
+    Entries(bytes).next().map_or(&[], |entry| entry.key)
+}
+
+impl StorePage {
+    pub(super) fn new(bytes: Vec<u8>) -> Self {
+        Self { lead: lead_of(first_key(&bytes)), bytes: Arc::new(Wiped(bytes)) }
+    }
+
+    pub fn of(entry: KeyChange<'_>) -> Self {
+        let mut bytes = Vec::with_capacity(entry.encoded_len());
+        entry.append_to(&mut bytes);
+        Self::new(bytes)
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    #[cfg(test)]
+    pub(super) fn capacity(&self) -> usize {
+        self.bytes.capacity()
+    }
+
+    pub fn entries(&self) -> Entries<'_> {
+        Entries(&self.bytes)
+    }
+
+    pub fn first_key(&self) -> &[u8] {
+        first_key(&self.bytes)
+    }
+
+    /// Whether its first key is `key` or an earlier one.
+    pub(super) fn starts_by(&self, lead: Lead, key: &[u8]) -> bool {
+        self.lead.cmp(&lead).then_with(|| first_key(&self.bytes).cmp(key)).is_le()
+    }
+
+    /// How far `key` is after its first key, if the two are alike and end in big-endian numbers.
+    pub(super) fn distance_to(&self, lead: Lead, key: &[u8]) -> Option<isize> {
+        let number = |key: &[u8]| key.last_chunk().copied().map(i32::from_be_bytes);
+        let first = (self.lead == lead).then(|| self.first_key())?;
+        Some(number(key)?.wrapping_sub(number(first)?) as isize)
+    }
+
+    /// Whether it has entries, and all of their keys come before `key`.
+    pub(super) fn ends_before(&self, key: &[u8]) -> bool {
+        self.entries().last().is_some_and(|last| last.key < key)
+    }
+
+    /// Each entry says where the next is, so a search of a cold page would miss the cache once for
+    /// each, in turn. These loads miss it all at once.
+    fn warm(&self) {
+        if self.bytes.len() <= PAGE_BYTES {
+            std::hint::black_box(self.bytes.iter().step_by(CACHE_LINE).fold(0, |all, it| all | it));
+        }
+    }
+
+    /// Where `key`'s entry is, or the empty range where it would go.
+    fn find(&self, key: &[u8]) -> Range<usize> {
+        self.warm();
+        let mut at = 0;
+        for entry in self.entries() {
+            match entry.key.cmp(key) {
+                Ordering::Less => at += entry.encoded_len(),
+                Ordering::Equal => return at..at + entry.encoded_len(),
+                Ordering::Greater => break,
+            }
+        }
+        at..at
+    }
+
+    pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
+        Entries(&self.bytes[self.find(key)]).next()?.value
+    }
+
+    /// Returns the live length of the entry that it replaced.
+    pub(super) fn apply(&mut self, entry: KeyChange<'_>) -> Option<usize> {
+        let place = self.find(entry.key);
+        let replaced = Entries(&self.bytes[place.clone()]).next().map(|old| old.live_len());
+        let (bytes, is_first) = (Arc::make_mut(&mut self.bytes), place.start == 0);
+        match entry.value {
+            Some(_) => entry.write_over(resize(bytes, place, entry.encoded_len())),
+            None => _ = resize(bytes, place, 0),
+        }
+        if is_first {
+            self.lead = lead_of(first_key(bytes));
+        }
+        replaced
+    }
+}
+
+/// Makes `place` `length` bytes long. It never lets the allocator move, and so leak, the data.
+fn resize(bytes: &mut Wiped, place: Range<usize>, length: usize) -> &mut [u8] {
+    let before = bytes.len();
+    let after = before - place.len() + length;
+    let spare = 2 * SLACK_BYTES + after / 8;
+    if after > bytes.capacity() || bytes.capacity() > after + spare {
+        let mut moved = Vec::with_capacity(after + SLACK_BYTES);
+        moved.extend_from_slice(&bytes[..place.start]);
+        moved.resize(place.start + length, 0);
+        moved.extend_from_slice(&bytes[place.end..]);
+        *bytes = Wiped(moved);
+    } else if after != before {
+        bytes.resize(after.max(before), 0);
+        bytes.copy_within(place.end..before, place.start + length);
+        bytes[after..].fill(0);
+        bytes.truncate(after);
+    }
+    &mut bytes[place.start..place.start + length]
+}
+
+/// Cuts a run of entries into pages of at most `size` bytes, or of one larger entry.
+pub(super) fn paginate(mut run: &[u8], size: usize) -> impl Iterator<Item = StorePage> {
+    std::iter::from_fn(move || {
+        let mut lengths = Entries(run).map(|entry| entry.encoded_len());
+        let mut cut = lengths.next()?;
+        while let Some(length) = lengths.next().filter(|length| cut + length <= size) {
+            cut += length;
+        }
+        let page;
+        (page, run) = run.split_at(cut);
+        Some(StorePage::new(page.to_vec()))
+    })
+}

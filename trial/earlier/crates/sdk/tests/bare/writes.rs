@@ -1,0 +1,629 @@
+use crate::{Site, files, load, save, stage};
+use rustix::fs::{FlockOperation, fcntl_lock};
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::time::Duration;
+use tallyguard_protocol::record::WINDOW;
+use tallyguard_sdk::bare::{Boot, Draft, Owner};
+use tallyguard_sdk::enclave::Dir;
+use tallyguard_sdk::{Code, Error, Options, Stall};
+
+#[test]
+fn the_old_state_stays_until_the_new_one_is_acked() {
+    let site = Site::new();
+    let options = Options { timeout: Duration::from_secs(2), ..Options::default() };
+    let dir = Dir::at(site.dir("disk")).unwrap();
+    let boot = Boot::new(site.mesh.launch("notes"), dir, site.mesh.link(), options);
+    let (owner, _) = boot.unwrap().open(load).unwrap();
+    save(&owner, "old").unwrap();
+
+    let silent_mesh = site.mesh.cell();
+    assert!(save(&owner, "new").unwrap_err().in_doubt());
+    drop(owner.draft().unwrap());
+    let kinds: Vec<_> = files(&site.dir("disk")).iter().map(|it| is_a_list(it)).collect();
+    assert_eq!(kinds, [false, false, true], "both notes, and the list that retires the old one");
+    drop(silent_mesh);
+    owner.close().unwrap();
+    assert_eq!(files(&site.dir("disk")).len(), 1);
+    assert_eq!(site.open("disk").unwrap().1, "new");
+}
+
+#[test]
+fn no_counter_is_given_out_past_the_window_and_a_successor_starts_beyond_it() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    let start = || Ok::<_, Error>(owner.draft()?.assume_durable(b"")?.start_advance());
+    let silent_mesh = site.mesh.cell();
+    let mut advances: Vec<_> = (0..WINDOW).map(|_| start().unwrap()).collect();
+    assert_eq!(owner.draft().unwrap_err(), Error::Unavailable(Stall::Backlog));
+    drop(silent_mesh);
+    assert_eq!(advances.pop().unwrap().wait(), Ok(owner.epoch() + WINDOW));
+
+    let last = (0..WINDOW).map(|_| owner.draft().unwrap().counter()).max().unwrap();
+    assert_eq!(owner.draft().unwrap_err().code(), Code::BadRequest);
+    let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
+    assert!(boot.open(|head| Ok((head.verify(b"")?, ()))).unwrap().0.epoch() > last);
+}
+
+#[test]
+fn a_draft_that_is_dropped_superseded_or_empty_changes_nothing() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    save(&owner, "kept").unwrap();
+    let before = files(&site.dir("disk"));
+
+    let superseded = stage(&owner, "superseded").unwrap();
+    drop(stage(&owner, "dropped").unwrap());
+    assert_eq!(superseded.advance().unwrap_err().code(), Code::BadRequest);
+    let mut draft = owner.draft().unwrap();
+    for label in ["", "../outside", "é", &"x".repeat(65)] {
+        assert_eq!(draft.create(label).unwrap_err().code(), Code::BadRequest);
+    }
+    let stranger = tempfile::tempfile().unwrap();
+    assert_eq!(draft.include(&stranger).unwrap_err().code(), Code::BadRequest);
+    assert_eq!(draft.sync(b"no files").unwrap_err().code(), Code::BadRequest);
+    owner.close().unwrap();
+    assert_eq!(files(&site.dir("disk")), before);
+    assert_eq!(site.open("disk").unwrap().1, "kept");
+}
+
+#[test]
+fn later_states_can_append_to_a_log_that_this_instance_created() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    let mut first = owner.draft().unwrap();
+    let mut log = first.create("log").unwrap();
+    let created_at = first.sync(b"").unwrap().advance().unwrap();
+    let mut second = owner.draft().unwrap();
+    log.write_all(b"entry").unwrap();
+    second.include(&log).unwrap();
+    second.sync(b"entry").unwrap().advance().unwrap();
+
+    let opened = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap().open(|head| {
+        let mut log = head.open(created_at, "log")?;
+        assert!(log.write_all(b"a successor only reads").is_err());
+        Ok((head.verify(std::io::read_to_string(log)?.as_bytes())?, ()))
+    });
+    opened.unwrap();
+}
+
+#[test]
+fn only_a_file_whose_every_failed_write_would_be_heard_of_can_be_included() {
+    let site = Site::new();
+    let inherited = save(&site.open("disk").unwrap().0, "earlier").unwrap();
+    let (owner, _) = site.open("disk").unwrap();
+    let include = |file: &fs::File| owner.draft()?.include(file);
+    let inherited = owner.open(inherited, "note").unwrap();
+    assert_eq!(include(&inherited).unwrap_err().code(), Code::BadRequest);
+
+    let mut draft = owner.draft().unwrap();
+    let [open, closed] = ["open", "closed"].map(|label| draft.create(label).unwrap());
+    let born = draft.sync(b"").unwrap().advance().unwrap();
+    drop(closed);
+    for _ in 0..200 {
+        let mut draft = owner.draft().unwrap();
+        draft.create("object").unwrap();
+        draft.sync(b"").unwrap().advance().unwrap();
+    }
+    include(&open).unwrap();
+    let reopened = owner.open(born, "closed").unwrap();
+    assert_eq!(include(&reopened).unwrap_err().code(), Code::BadRequest);
+
+    let targets = fs::read_dir("/proc/self/fd").unwrap().flat_map(|it| it?.path().read_link());
+    let dir = site.dir("disk").canonicalize().unwrap();
+    let held = targets.filter(|target| target.parent() == Some(&dir)).count();
+    assert_eq!(held, 4, "the test holds three files, and the SDK only the one that can grow");
+}
+
+#[test]
+fn a_superseded_instance_can_neither_write_nor_read_nor_derive_keys() {
+    let site = Site::new();
+    for successors_dir in ["disk", "copy"] {
+        let (old, _) = site.open("disk").unwrap();
+        save(&old, "shared").unwrap();
+        let in_flight = stage(&old, "late").unwrap();
+        let half_written = old.draft().map(|mut draft| (draft.create("note"), draft).1).unwrap();
+        site.copy("disk", "copy");
+        let (_new, note) = site.open(successors_dir).unwrap();
+        assert_eq!(note, "shared");
+
+        drop(in_flight);
+        let refused = half_written.sync(b"late").and_then(|synced| synced.advance());
+        assert_eq!(refused.unwrap_err().code(), Code::Fenced);
+        assert_eq!(old.confirm(), Err(Error::Fenced));
+        assert_eq!(old.key("note").unwrap_err(), Error::Fenced);
+        assert_eq!(old.attest("nonce").unwrap_err(), Error::Fenced);
+    }
+}
+
+#[test]
+fn an_idle_owner_is_told_that_it_is_fenced() {
+    let site = Site::new();
+    let (old, _) = site.open("disk").unwrap();
+    let watcher = std::thread::spawn(move || old.ended().wait());
+    let _new = site.open("disk").unwrap();
+    assert_eq!(watcher.join().unwrap(), Error::Fenced);
+}
+
+#[test]
+fn nothing_is_acked_once_the_directory_or_a_file_in_use_has_gone() {
+    for whole_directory in [false, true] {
+        let site = Site::new();
+        let (owner, _) = site.open("disk").unwrap();
+        save(&owner, "acked").unwrap();
+        let (head, dir) = (site.mesh.cell().volumes.clone(), site.dir("disk"));
+        if whole_directory {
+            fs::rename(&dir, dir.with_extension("moved")).unwrap();
+        } else {
+            fs::remove_file(&files(&dir)[0]).unwrap();
+        }
+        let error = save(&owner, "lost").unwrap_err();
+        assert!(error.to_string().contains("has been deleted"), "{error}");
+        assert_eq!(owner.confirm(), Err(error));
+        assert_eq!(site.mesh.cell().volumes, head);
+    }
+}
+
+#[test]
+fn sealing_hides_the_plaintext_never_repeats_and_opens_only_whole_and_with_its_key() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    let [key, other] = ["a", "b"].map(|purpose| owner.key(purpose).unwrap());
+    let sealed = key.seal(b"a secret");
+    assert!(sealed != key.seal(b"a secret") && !sealed.windows(6).any(|it| it == b"secret"));
+    assert_eq!(*key.open(&sealed).unwrap(), b"a secret");
+    assert!(other.open(&sealed).is_err());
+    for at in 0..sealed.len() {
+        let mut flipped = sealed.clone();
+        flipped[at] ^= 1;
+        assert!(key.open(&flipped).is_err() && key.open(&sealed[..at]).is_err());
+    }
+}
+
+#[test]
+fn no_state_is_acked_with_a_file_that_is_about_to_be_removed() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    let with_log = || {
+        let mut draft = owner.draft().unwrap();
+        (draft.counter(), draft.create("log").unwrap(), draft.sync(b"").unwrap())
+    };
+    let refusal = |result: Result<(), Error>| result.unwrap_err().code();
+
+    let (_, log, _never_advanced) = with_log();
+    assert_eq!(refusal(owner.draft().unwrap().include(&log)), Code::BadRequest);
+
+    let (born, log, synced) = with_log();
+    synced.advance().unwrap();
+    let retirements: [fn(&mut Draft, u64); 4] = [
+        |draft, born| draft.retire(born, "log"),
+        |draft, _| drop(draft.replace("log")),
+        |draft, _| draft.retire(draft.counter(), "its-own"),
+        |draft, _| draft.retire(draft.counter() + 1, "a-later-drafts"),
+    ];
+    for retire in retirements {
+        let mut draft = owner.draft().unwrap();
+        draft.include(&log).unwrap();
+        retire(&mut draft, born);
+        assert_eq!(refusal(draft.sync(b"").map(drop)), Code::BadRequest);
+    }
+
+    let silent_mesh = site.mesh.cell();
+    let mut retiring = owner.draft().unwrap();
+    retiring.retire(born, "log");
+    let in_flight = retiring.assume_durable(b"").unwrap().start_advance();
+    assert_eq!(refusal(owner.draft().unwrap().include(&log)), Code::BadRequest);
+    drop(silent_mesh);
+    in_flight.wait().unwrap();
+}
+
+#[test]
+fn no_state_is_acked_once_a_backup_has_overwritten_its_log() {
+    #[derive(PartialEq)]
+    enum Next {
+        Append,
+        OtherFile,
+        OtherLaunch,
+    }
+    let cases = || [Next::Append, Next::OtherFile, Next::OtherLaunch];
+    for (padding, next) in [0, 20_000].into_iter().flat_map(|it| cases().map(|next| (it, next))) {
+        let site = Site::new();
+        let (mut owner, _) = site.open("disk").unwrap();
+        let mut first = owner.draft().unwrap();
+        let log = first.create("log").unwrap();
+        log.set_len(padding).unwrap();
+        let born = first.sync(b"").unwrap().advance().unwrap();
+        let append = |owner: &Owner, at| {
+            let mut draft = owner.draft()?;
+            log.write_all_at(b"x", at)?;
+            draft.include(&log)?;
+            draft.sync(b"")?.advance()
+        };
+        append(&owner, 0).unwrap();
+        site.copy("disk", "backup");
+        append(&owner, 1).unwrap();
+        if next == Next::OtherLaunch {
+            let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
+            owner = boot.open(|head| Ok((head.verify(b"")?, head.open(born, "log")?))).unwrap().0;
+        }
+        site.copy("backup", "disk");
+        let written = if next == Next::Append { append(&owner, 2) } else { save(&owner, "") };
+        assert_eq!(written.unwrap_err().code(), Code::Io);
+    }
+}
+
+#[test]
+fn no_successor_acks_once_a_backup_has_overwritten_a_log_that_no_draft_included() {
+    let site = Site::new();
+    let (old, _) = site.open("disk").unwrap();
+    let mut first = old.draft().unwrap();
+    let mut log = first.create("log").unwrap();
+    log.write_all(b"the first record").unwrap();
+    let born = first.sync(b"").unwrap().advance().unwrap();
+    site.copy("disk", "backup");
+    log.write_all(b"a record that the program syncs").unwrap();
+    log.sync_data().unwrap();
+    save(&old, "an index of both").unwrap();
+
+    let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
+    let (new, _) = boot.open(|head| head.open(born, "log").and_then(|_| load(head))).unwrap();
+    site.copy("backup", "disk");
+    assert_eq!(save(&new, "new").map_err(|it| it.code()), Err(Code::Io));
+}
+
+#[test]
+fn a_program_may_cut_the_zeros_off_its_log_but_nobody_may_off_a_file_that_it_has_closed() {
+    for (is_open, is_included, has_successor) in
+        [(true, true, false), (true, false, false), (true, false, true), (false, false, false)]
+    {
+        let site = Site::new();
+        let (mut owner, _) = site.open("disk").unwrap();
+        let mut first = owner.draft().unwrap();
+        let log = first.create("log").unwrap();
+        log.write_all_at(&[[1; 32], [0; 32]].concat(), 0).unwrap();
+        let log = is_open.then_some(log);
+        let born = first.sync(b"").unwrap().advance().unwrap();
+        if has_successor {
+            let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
+            owner = boot.open(|head| Ok((head.verify(b"")?, head.open(born, "log")?))).unwrap().0;
+        }
+        let mut next = owner.draft().unwrap();
+        log.iter().filter(|_| is_included).for_each(|log| next.include(log).unwrap());
+        fs::write(&files(&site.dir("disk"))[0], [1; 32]).unwrap();
+        next.create("log").unwrap();
+        let synced = next.sync(b"").map(drop).map_err(|it| it.code());
+        assert_eq!(synced, if is_open { Ok(()) } else { Err(Code::Io) });
+    }
+}
+
+#[test]
+fn a_program_may_take_back_an_append_that_it_never_advanced_to() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    let mut first = owner.draft().unwrap();
+    let mut log = first.create("log").unwrap();
+    log.write_all(b"kept").unwrap();
+    first.sync(b"").unwrap().advance().unwrap();
+    let mut abandoned = owner.draft().unwrap();
+    log.write_all(b"taken back").unwrap();
+    abandoned.include(&log).unwrap();
+    drop(abandoned.sync(b"").unwrap());
+    log.set_len(4).unwrap();
+    save(&owner, "goes on").unwrap();
+}
+
+#[test]
+fn short_records_may_follow_a_long_one_that_was_cut_off_or_zeroed() {
+    write_short_records_after(|log| log.set_len(4));
+    write_short_records_after(|log| log.write_all_at(&[0; 40], 4));
+}
+
+/// Expected to fail: the next advance takes the rest of the long record for data.
+#[test]
+#[should_panic = "has been overwritten"]
+fn known_issue_short_records_may_be_written_over_a_long_one_that_was_never_advanced_to() {
+    write_short_records_after(|_| Ok(()));
+}
+
+/// `take_back` gets a log with 4 acked bytes, and 40 that no advance has covered.
+fn write_short_records_after(take_back: fn(&fs::File) -> std::io::Result<()>) {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    let mut first = owner.draft().unwrap();
+    let mut log = first.create("log").unwrap();
+    log.write_all(b"kept").unwrap();
+    first.sync(b"").unwrap().advance().unwrap();
+    log.write_all(&[1; 40]).unwrap();
+    take_back(&log).unwrap();
+    for at in (4..54).step_by(5) {
+        let mut draft = owner.draft().unwrap();
+        log.write_all_at(b"short", at).unwrap();
+        draft.include(&log).unwrap();
+        draft.sync(b"").map_err(|error| error.to_string()).unwrap().advance().unwrap();
+    }
+}
+
+#[test]
+fn a_program_may_take_a_record_lock_on_the_whole_of_its_log() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    let mut draft = owner.draft().unwrap();
+    let mut log = draft.create("log").unwrap();
+    log.write_all(b"record").unwrap();
+    draft.sync(b"").unwrap().advance().unwrap();
+    fcntl_lock(&log, FlockOperation::NonBlockingLockExclusive).unwrap();
+}
+
+#[test]
+fn a_draft_may_read_a_file_that_it_has_not_finished() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    let mut draft = owner.draft().unwrap();
+    let file = draft.create("index").unwrap();
+    file.write_all_at(b"first try", 0).unwrap();
+    owner.open(draft.counter(), "index").unwrap();
+    file.set_len(0).unwrap();
+    file.write_all_at(b"other", 0).unwrap();
+    draft.sync(b"").unwrap().advance().unwrap();
+    file.write_all_at(b"x", 4).unwrap();
+    assert_eq!(
+        save(&owner, "lost").unwrap_err().code(),
+        Code::Io,
+        "it is checked from its sync on"
+    );
+}
+
+#[test]
+fn an_old_instance_that_removes_what_it_had_retired_does_not_stop_its_successor() {
+    write_after_the_old_instance_has_removed_a_file(|_| ());
+}
+
+#[test]
+#[should_panic(expected = "the successor is stopped")]
+fn known_issue_the_removal_of_a_file_that_could_not_be_listed_stops_a_successor() {
+    // A full disk leaves no list either.
+    write_after_the_old_instance_has_removed_a_file(|dir| {
+        let lists = files(dir).into_iter().filter(|it| is_a_list(it));
+        lists.for_each(|list| fs::remove_file(list).unwrap());
+    });
+}
+
+fn write_after_the_old_instance_has_removed_a_file(before_the_boot: impl FnOnce(&Path)) {
+    let site = Site::new();
+    let (old, _) = site.open("disk").unwrap();
+    let retired = save(&old, "retired").unwrap();
+    stage(&old, "acked").unwrap().start_advance().wait().unwrap();
+    before_the_boot(&site.dir("disk"));
+    let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
+    let (new, _) = boot.open(|head| head.open(retired, "note").and_then(|_| load(head))).unwrap();
+    assert_eq!(save(&old, "late").unwrap_err().code(), Code::Fenced);
+    let mut draft = new.draft().unwrap();
+    draft.create("other").unwrap();
+    draft.sync(b"").expect("the successor is stopped").advance().unwrap();
+}
+
+#[test]
+fn a_file_is_still_checked_if_the_state_that_retired_it_never_landed() {
+    for launches in [1, 2] {
+        let site = Site::new();
+        let (old, _) = site.open("disk").unwrap();
+        let born = save(&old, "needed").unwrap();
+        let never_lands = stage(&old, "lost").unwrap();
+        let open = || {
+            let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
+            boot.open(|head| Ok((head.verify(b"needed")?, head.open(born, "note")?))).unwrap().0
+        };
+        let add = |owner: &Owner| {
+            let mut draft = owner.draft()?;
+            draft.create("other")?;
+            draft.sync(b"needed")?.advance()
+        };
+        let mut owner = open();
+        assert_eq!(never_lands.advance().unwrap_err().code(), Code::Fenced);
+        // The mark's state is past the head at the first of these boots, and in a gap at the second.
+        for launch in 1..=launches {
+            if launch == 2 {
+                add(&owner).unwrap();
+            }
+            owner = open();
+        }
+        fs::remove_file(&files(&site.dir("disk"))[0]).unwrap();
+        assert_eq!(add(&owner).unwrap_err().code(), Code::Io);
+    }
+}
+
+#[test]
+fn an_overwritten_log_is_noticed_however_far_apart_its_records_are() {
+    // The last log is sparse, and too long to be read.
+    for (page, zeros, length) in
+        [(8 << 10, 1 << 20, 1 << 20), (2 << 20, 16 << 20, 16 << 20), (1 << 30, 0, 1 << 40)]
+    {
+        let site = Site::new();
+        let (owner, _) = site.open("disk").unwrap();
+        let mut first = owner.draft().unwrap();
+        let mut log = first.create("log").unwrap();
+        log.write_all(&vec![0; zeros]).unwrap();
+        log.set_len(length).unwrap();
+        first.sync(b"").unwrap().advance().unwrap();
+        let append = |pages: &[u64]| {
+            let mut draft = owner.draft()?;
+            pages.iter().try_for_each(|n| log.write_all_at(b"x", n * page))?;
+            draft.include(&log)?;
+            draft.sync(b"")?.advance()
+        };
+        append(&[0, 1, 2]).unwrap();
+        append(&[3]).unwrap();
+        // A backup from before that append has a zero there.
+        log.write_all_at(&[0], 3 * page).unwrap();
+        assert_eq!(append(&[4]).unwrap_err().code(), Code::Io);
+    }
+}
+
+#[test]
+fn an_overwritten_segment_is_noticed_after_its_records_have_used_up_its_zeros() {
+    for (more_zeros, boots_again) in [(0, false), (64, false), (0, true)] {
+        let site = Site::new();
+        let (mut owner, _) = site.open("disk").unwrap();
+        let mut draft = owner.draft().unwrap();
+        let mut log = draft.create("log").unwrap();
+        log.write_all(&[[1; 32], [0; 32]].concat()).unwrap();
+        let born = draft.sync(b"").unwrap().advance().unwrap();
+        let path = files(&site.dir("disk")).remove(0);
+        log.set_len(64 + more_zeros).unwrap();
+        let backup = fs::read(&path).unwrap();
+        let mut draft = owner.draft().unwrap();
+        log.write_all_at(&[2; 32], 32).unwrap();
+        draft.include(&log).unwrap();
+        draft.sync(b"").unwrap().advance().unwrap();
+        drop(log);
+        if boots_again {
+            let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
+            owner = boot.open(|head| Ok((head.verify(b"")?, head.open(born, "log")?))).unwrap().0;
+        }
+        let add_segment = || {
+            let mut draft = owner.draft()?;
+            draft.create("log")?;
+            draft.sync(b"")?.advance()
+        };
+        // The SDK lets go of a closed log at the next advance.
+        add_segment().unwrap();
+        fs::write(&path, backup).unwrap();
+        assert_eq!(add_segment().unwrap_err().code(), Code::Io);
+    }
+}
+
+/// Opens `retired` at a boot, has it removed as an old instance would, and then writes.
+fn write_after_the_removal_of(site: &Site, retired: u64) -> Result<u64, Error> {
+    let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
+    let (new, _) = boot.open(|head| head.open(retired, "note").and_then(|_| load(head))).unwrap();
+    fs::remove_file(&files(&site.dir("disk"))[0]).unwrap();
+    save(&new, "goes on")
+}
+
+#[test]
+fn a_state_that_never_lands_does_not_take_the_mark_of_one_that_was_acked() {
+    for is_late_state_the_older in [false, true] {
+        let site = Site::new();
+        let (first, _) = site.open("disk").unwrap();
+        let retired = save(&first, "retired").unwrap();
+        let retire = |owner: &Owner| stage(owner, "acked").unwrap().start_advance().wait().unwrap();
+        let never_lands = if is_late_state_the_older {
+            let never_lands = stage(&first, "lost").unwrap();
+            retire(&site.open("disk").unwrap().0);
+            never_lands
+        } else {
+            retire(&first);
+            let never_lands = stage(&site.open("disk").unwrap().0, "lost").unwrap();
+            site.open("disk").unwrap();
+            never_lands
+        };
+        assert_eq!(never_lands.advance().unwrap_err().code(), Code::Fenced);
+        write_after_the_removal_of(&site, retired).unwrap();
+    }
+}
+
+#[test]
+fn a_list_of_retired_files_stays_for_every_successor_until_the_last_of_them_has_gone() {
+    let site = Site::new();
+    let lists = || files(&site.dir("disk")).into_iter().filter(|it| is_a_list(it)).count();
+    let (old, _) = site.open("disk").unwrap();
+    let old_key = old.key("note").unwrap();
+    let retired = save(&old, "retired").unwrap();
+    stage(&old, "acked").unwrap().start_advance().wait().unwrap();
+    site.open("disk").unwrap();
+    let mut draft = site.open("disk").unwrap().0.draft().unwrap();
+    draft.create("note").unwrap().write_all(&old_key.seal(b"later")).unwrap();
+    draft.sync(b"later").unwrap().advance().unwrap();
+    assert_eq!(lists(), 1);
+    write_after_the_removal_of(&site, retired).unwrap();
+    site.open("disk").unwrap();
+    assert_eq!(lists(), 0);
+}
+
+fn is_a_list(path: &std::path::Path) -> bool {
+    path.extension().is_some_and(|it| it == "list")
+}
+
+#[test]
+fn a_retired_file_goes_even_if_its_list_cannot_be_written() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    save(&owner, "first").unwrap();
+    let second = stage(&owner, "second").unwrap().start_advance().wait().unwrap();
+    let list = files(&site.dir("disk")).into_iter().find(|it| is_a_list(it)).unwrap();
+    // Both counters in the next list's name are one higher.
+    let name = list.file_name().unwrap().to_str().unwrap();
+    let next = [second, second - 1 + WINDOW].iter().fold(name.to_owned(), |name, counter| {
+        name.replace(&format!("{counter:016x}"), &format!("{:016x}", counter + 1))
+    });
+    fs::create_dir(list.with_file_name(next)).unwrap();
+    let third = stage(&owner, "third").unwrap().start_advance().wait().unwrap();
+    let lists = files(&site.dir("disk")).into_iter().filter(|it| is_a_list(it) && it.is_file());
+    assert_eq!(lists.count(), 0);
+    drop(owner.draft().unwrap());
+    assert_eq!(owner.files(), [(third, "note".into())]);
+}
+
+#[test]
+fn the_list_of_a_state_that_never_landed_does_not_count_where_no_gap_was_recorded() {
+    let site = Site::new();
+    let (old, _) = site.open("disk").unwrap();
+    let born = save(&old, "needed").unwrap();
+    let open = || {
+        let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
+        boot.open(|head| Ok((head.verify(b"needed")?, head.open(born, "note")?))).unwrap().0
+    };
+    let add = |owner: &Owner| {
+        let mut draft = owner.draft()?;
+        draft.create("other")?;
+        draft.sync(b"needed")?.advance()
+    };
+    let acked = site.mesh.cell().volumes.clone();
+    stage(&old, "lost").unwrap().start_advance().wait().unwrap();
+    site.mesh.cell().volumes = acked;
+    site.copy("disk", "before");
+    add(&open()).unwrap();
+    // Release 0.3 neither removes the list nor records its gap.
+    site.copy("before", "disk");
+    fs::remove_file(files(&site.dir("disk")).pop().unwrap()).unwrap();
+    assert!(is_a_list(files(&site.dir("disk")).last().unwrap()));
+    let owner = open();
+    fs::remove_file(&files(&site.dir("disk"))[0]).unwrap();
+    assert_eq!(add(&owner).unwrap_err().code(), Code::Io);
+}
+
+#[test]
+fn a_log_from_fallocate_is_not_read_again_and_again_once_a_backup_has_read_it() {
+    const ROOM: u64 = 64 << 20;
+    let bytes_read = || {
+        let counts = fs::read_to_string("/proc/thread-self/io").unwrap();
+        counts.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap()
+    };
+    // On a disk, since a file system in memory cannot drop a page.
+    let scratch = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let site = Site { scratch, ..Site::new() };
+    let (owner, _) = site.open("disk").unwrap();
+    let mut first = owner.draft().unwrap();
+    let log = first.create("log").unwrap();
+    rustix::fs::fallocate(&log, rustix::fs::FallocateFlags::empty(), 0, ROOM).unwrap();
+    first.sync(b"").unwrap().advance().unwrap();
+    let append = |at| {
+        let mut draft = owner.draft()?;
+        log.write_all_at(b"x", at)?;
+        draft.include(&log)?;
+        draft.sync(b"")?.advance()
+    };
+    for at in [0, 2] {
+        fs::read(&files(&site.dir("disk"))[0]).unwrap();
+        append(at).unwrap();
+        let before = bytes_read();
+        append(at + 1).unwrap();
+        assert!(bytes_read() - before < ROOM / 4);
+    }
+    // The end of the data is still found, however far into the room it is.
+    append(ROOM / 2).unwrap();
+    log.write_all_at(&[0], ROOM / 2).unwrap();
+    assert_eq!(append(ROOM / 2 + 1).unwrap_err().code(), Code::Io);
+}

@@ -1,0 +1,104 @@
+//! A volume that changes cells is followed, and never started afresh.
+
+use crate::rig::{Content, Event, Life, Rig, VOLUME, content};
+use rand::Rng;
+use tallyguard_protocol::activation::NotFollowed;
+use tallyguard_protocol::handshake::HandshakeError;
+use tallyguard_protocol::record::{Record, VolumeState};
+use tallyguard_sdk::Code;
+use tallyguard_sdk::instance::Purpose;
+use tallyguard_sdk::testbed::Files;
+
+/// Gives the volume up at cell `from`, and returns what the other cell is to import.
+fn export(rig: &mut Rig, from: usize) -> VolumeState {
+    let to = rig.cells[1 - from].charter.reference();
+    let volume_state = rig.cells[from].volumes.get_mut(&VOLUME).unwrap();
+    let VolumeState::Live(record) = *volume_state else { panic!("the volume is {volume_state:?}") };
+    *volume_state = VolumeState::Moved { to, moves: record.moves + 1 };
+    VolumeState::Live(Record { moves: record.moves + 1, ..record })
+}
+
+#[test]
+fn an_owner_rides_through_moves_there_and_back_with_no_failed_write() {
+    for seed in 0..300 {
+        let mut rig = Rig::new(seed);
+        rig.loss = 0.1;
+        let mut life = Life::boot(&mut rig, 0, &[Content::new()]);
+        for from in [0, 1, 0, 1, 0] {
+            let steps = [(); 2].map(|()| rig.rng.random_range(0..60));
+            life.run(&mut rig, &[], steps[0]);
+            let record = export(&mut rig, from);
+            life.run(&mut rig, &[], steps[1]);
+            rig.cells[1 - from].volumes.insert(VOLUME, record);
+        }
+        rig.content(life.program).unwrap();
+        assert_eq!(life.acked(&rig), life.writes());
+        let legacy = life.legacy(&rig).unwrap();
+        Life::boot(&mut rig, 0, &legacy);
+    }
+}
+
+#[test]
+fn a_boot_follows_a_move_at_any_step() {
+    for steps in 0..20 {
+        let mut rig = Rig::new(steps);
+        let first = rig.boot(0).unwrap();
+        rig.put(first, "a", "1").unwrap();
+        let second = rig.launch(0, Purpose::Serve);
+        (0..steps).for_each(|_| _ = rig.step());
+        let record = export(&mut rig, 0);
+        rig.settle();
+        rig.cells[1].volumes.insert(VOLUME, record);
+        rig.finish_boot(second).unwrap();
+        assert_eq!(rig.content(second).unwrap(), content(&[("a", "1")]));
+        assert_eq!(rig.content(first).unwrap_err().code(), Code::Fenced);
+    }
+}
+
+#[test]
+fn a_volume_in_transit_is_never_started_afresh_whichever_cell_is_pinned() {
+    let mut rig = Rig::new(0);
+    let first = rig.boot(0).unwrap();
+    rig.put(first, "a", "1").unwrap();
+    let record = export(&mut rig, 0);
+    for (imported, refusal) in [(VolumeState::Unknown, Code::Unavailable), (record, Code::Missing)]
+    {
+        rig.cells[1].volumes.insert(VOLUME, imported);
+        for pinned in 0..2 {
+            rig.pinned = pinned;
+            assert_eq!(rig.boot_on(Files::default()), Err(refusal));
+        }
+    }
+}
+
+#[test]
+fn another_identity_at_the_new_cell_refuses_a_boot_but_does_not_end_an_owner() {
+    let mut rig = Rig::new(0);
+    let owner = rig.boot(0).unwrap();
+    let record = export(&mut rig, 0);
+    rig.cells[1].volumes.insert(VOLUME, record);
+    let (write, booting) = (rig.start_put(owner, "a", "1"), rig.launch(0, Purpose::Serve));
+    let [from, to] = rig.cells.each_ref().map(|cell| cell.charter.reference());
+    while rig.step_where(|it| !matches!(it, Event::Handshake(cell) if *cell == to)) {}
+    for program in [owner, booting] {
+        rig.programs[program].events.clear();
+        let why = NotFollowed::NeedsNewManifest;
+        let wrong = HandshakeError::NotFollowed { pinned: to.id, found: from.id, why };
+        rig.instance(program).handshake_done(to, Err(wrong));
+    }
+    assert_eq!(rig.finish_boot(booting).unwrap_err().code(), Code::Moved);
+    rig.wait(owner, write).unwrap();
+}
+
+#[test]
+fn an_owner_that_follows_a_move_straight_into_a_successor_is_not_told_that_it_is_fenced() {
+    for (generation, ending) in [(0, Code::Fenced), (1, Code::Unavailable)] {
+        let mut rig = Rig::new(0);
+        let owner = rig.boot(0).unwrap();
+        let VolumeState::Live(record) = export(&mut rig, 0) else { unreachable!() };
+        rig.cells[1].volumes.insert(VOLUME, VolumeState::Live(Record { owner: None, ..record }));
+        rig.instance(owner).note_generation(generation);
+        assert_eq!(rig.content(owner).unwrap_err().code(), ending);
+        assert!(rig.instance(owner).ended().is_some());
+    }
+}

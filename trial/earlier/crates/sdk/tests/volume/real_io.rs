@@ -1,0 +1,351 @@
+//! The real directory and the real socket, against an agent that answers from a mesh in memory.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use tallyguard_protocol::activation;
+use tallyguard_protocol::envelope::Envelope;
+use tallyguard_sdk::blocking::{self, Volume};
+use tallyguard_sdk::enclave::{Dir, Enclave};
+use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
+use tallyguard_sdk::{
+    BootFiles, Code, Directory, DiskOp, DiskReply, FileKind, FileName, Fingerprint, HostSettings,
+    Link, Options, TcpLink,
+};
+
+/// Answers `quota` envelopes on each connection, and then sends half of an envelope and hangs up.
+fn agent(mesh: &MemoryMesh, quota: usize) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, mesh) = (listener.local_addr().unwrap(), mesh.clone());
+    std::thread::spawn(move || {
+        for stream in listener.incoming() {
+            let mesh = mesh.clone();
+            std::thread::spawn(move || relay(&mesh, stream?, quota));
+        }
+    });
+    address
+}
+
+fn relay(mesh: &MemoryMesh, mut stream: TcpStream, mut quota: usize) -> std::io::Result<()> {
+    let mut received = Vec::new();
+    for byte in std::io::BufReader::new(stream.try_clone()?).bytes() {
+        received.push(byte?);
+        let Some(envelope) = Envelope::read(&mut &received[..]).unwrap() else { continue };
+        // A volume that has waited long asks whether its cell has been recovered.
+        if envelope.body == activation::QUERY {
+            received = Vec::new();
+            continue;
+        }
+        let ((kind, body), mut answer) = (mesh.cell().answer(envelope).unwrap(), Vec::new());
+        Envelope { kind, body: &body, ..envelope }.write(&mut answer);
+        if quota == 0 {
+            return stream.write_all(&answer[..answer.len() / 2]);
+        }
+        stream.write_all(&answer)?;
+        quota -= 1;
+        received = Vec::new();
+    }
+    Ok(())
+}
+
+fn enclave(mesh: &MemoryMesh, agent: SocketAddr, dir: &Path) -> Enclave {
+    let settings = serde_json::to_vec(&HostSettings { agent, timeout_s: Some(60.0) }).unwrap();
+    Enclave { credentials: mesh.launch("v"), settings, dir: Dir::at(dir).unwrap() }
+}
+
+fn files(dir: &Path) -> Vec<PathBuf> {
+    let mut files: Vec<_> = dir.read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();
+    files.sort();
+    files
+}
+
+#[test]
+fn a_volume_survives_restarts_on_a_real_directory_and_leaves_other_files_alone() {
+    let (mesh, dir) = (MemoryMesh::new(0), tempfile::tempdir().unwrap());
+    let (agent, notes) = (agent(&mesh, usize::MAX), dir.path().join("notes.log"));
+    fs::write(&notes, "the host's own").unwrap();
+    let open = || Volume::open_in(enclave(&mesh, agent, dir.path())).unwrap();
+    for round in 0..4_u8 {
+        let volume = open();
+        assert_eq!(volume.get([99]).unwrap(), round.checked_sub(1).map(|last| vec![last; 9000]));
+        (0..100).for_each(|key| assert!(volume.put([key], [round; 9000]).is_ok()));
+        if round % 2 == 1 {
+            volume.close().unwrap();
+        }
+    }
+    assert_eq!(blocking::verify_in(enclave(&mesh, agent, dir.path())).unwrap().keys, 100);
+    open().destroy().unwrap();
+    assert_eq!(files(dir.path()), [notes]);
+}
+
+#[test]
+fn a_closed_log_has_no_padding_and_a_link_in_its_place_is_not_followed() {
+    let (mesh, dir) = (MemoryMesh::new(0), tempfile::tempdir().unwrap());
+    let agent = agent(&mesh, usize::MAX);
+    let volume = Volume::open_in(enclave(&mesh, agent, dir.path())).unwrap();
+    volume.put("a", "1").unwrap();
+    let [log] = &files(dir.path())[..] else { panic!("one write makes one file") };
+    assert!(log.metadata().unwrap().len() > 32 << 10);
+    volume.close().unwrap();
+    assert_eq!(log.metadata().unwrap().len(), 137);
+
+    fs::rename(log, dir.path().join("elsewhere")).unwrap();
+    std::os::unix::fs::symlink("elsewhere", log).unwrap();
+    let refused = Volume::open_in(enclave(&mesh, agent, dir.path())).unwrap_err();
+    assert_eq!(refused.code(), Code::Corrupt);
+}
+
+#[test]
+fn a_huge_file_is_read_no_further_than_the_head() {
+    let (mesh, dir) = (MemoryMesh::new(0), tempfile::tempdir().unwrap());
+    let agent = agent(&mesh, usize::MAX);
+    let open = || Volume::open_in(enclave(&mesh, agent, dir.path()));
+    open().unwrap().put("a", "1").unwrap();
+    let log = fs::File::options().write(true).open(&files(dir.path())[0]).unwrap();
+    log.set_len(1 << 40).unwrap();
+    open().unwrap().put("a", "2").unwrap();
+    fs::remove_file(&files(dir.path())[1]).unwrap();
+    assert_eq!(open().unwrap_err().code(), Code::Stale);
+}
+
+#[test]
+fn no_call_fails_when_the_agent_keeps_hanging_up() {
+    let (mesh, dir) = (MemoryMesh::new(0), tempfile::tempdir().unwrap());
+    let volume = Volume::open_in(enclave(&mesh, agent(&mesh, 2), dir.path())).unwrap();
+    for n in 1..=8 {
+        assert_eq!(volume.put("k", [n]).unwrap(), volume.epoch() + u64::from(n));
+    }
+}
+
+#[test]
+fn no_reply_is_left_unread_as_blocked_callers_take_the_socket_and_give_it_back() {
+    let (mesh, dir) = (MemoryMesh::new(0), tempfile::tempdir().unwrap());
+    let volume = &Volume::open_in(enclave(&mesh, agent(&mesh, 200), dir.path())).unwrap();
+    let calls = |key: u8| {
+        for n in 0..=255 {
+            let (put, get) = (volume.pipelined().put([key], [n]), volume.pipelined().get([key]));
+            let got = if n % 2 == 0 { get.wait() } else { pollster::block_on(get) };
+            assert_eq!((got, put.wait().is_ok()), (Ok(Some(vec![n])), true));
+        }
+    };
+    calls(0);
+    std::thread::scope(|threads| (1..5).for_each(|key| drop(threads.spawn(move || calls(key)))));
+}
+
+#[test]
+fn a_caller_that_reads_the_socket_still_times_out() {
+    let (mesh, disk) = (MemoryMesh::new(0), MemoryDisk::default());
+    let link = TcpLink::connect(agent(&mesh, usize::MAX)).unwrap();
+    let options = Options { timeout: Duration::from_secs(5), ..Options::default() };
+    let volume = Volume::open(mesh.launch("v"), disk, link, options).unwrap();
+    let silenced = mesh.cell();
+    assert_eq!(volume.get("k").unwrap_err().code(), Code::Unavailable);
+    drop(silenced);
+    assert_eq!(volume.get("k"), Ok(None));
+}
+
+#[test]
+fn bad_settings_are_named() {
+    let (mesh, dir) = (MemoryMesh::new(0), tempfile::tempdir().unwrap());
+    for (settings, cause) in
+        [("{}", "agent"), (r#"{"agent":"127.0.0.1:1","timeout_s":-1}"#, "negative")]
+    {
+        let (credentials, dir) = (mesh.launch("v"), Dir::at(dir.path()).unwrap());
+        let error =
+            Volume::open_in(Enclave { credentials, settings: settings.into(), dir }).unwrap_err();
+        assert_eq!(error.code(), Code::BadRequest);
+        assert!(error.to_string().contains(cause), "{error}");
+    }
+}
+
+type Backup = Vec<(PathBuf, Vec<u8>)>;
+type Mishap = fn(&Path, &Backup);
+
+/// What can happen to a running volume's directory, and what the error then says.
+const MISHAPS: [(&str, Mishap); 8] = [
+    ("deleted", |dir, _| fs::remove_dir_all(dir).unwrap()),
+    ("moved", |dir, _| fs::rename(dir, dir.with_extension("old")).unwrap()),
+    ("replaced", |dir, old| {
+        fs::remove_dir_all(dir).and_then(|()| fs::create_dir(dir)).unwrap();
+        old.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    }),
+    ("deleted", |dir, _| fs::remove_file(&files(dir)[0]).unwrap()),
+    ("deleted", |dir, _| fs::remove_file(&files(dir)[1]).unwrap()),
+    ("cut short", |dir, _| fs::write(&files(dir)[0], "").unwrap()),
+    ("overwritten", |_, old| fs::write(&old[1].0, &old[1].1).unwrap()),
+    ("overwritten", |_, old| fs::write(&old[0].0, vec![0; old[0].1.len()]).unwrap()),
+];
+
+/// A running volume with an earlier launch's log and its own, and a copy from one write ago.
+fn with_two_logs(mesh: &MemoryMesh, dir: &Path) -> (Volume, Backup) {
+    fs::create_dir(dir).unwrap();
+    let open = || Volume::open_in(enclave(mesh, agent(mesh, usize::MAX), dir)).unwrap();
+    open().put("a", "1").unwrap();
+    let volume = open();
+    volume.put("a", "2").unwrap();
+    let old = files(dir).into_iter().map(|path| (path.clone(), fs::read(path).unwrap())).collect();
+    volume.put("a", "3").unwrap();
+    (volume, old)
+}
+
+#[test]
+fn no_write_is_acked_once_the_next_boot_would_not_find_the_files() {
+    for (said, mishap) in MISHAPS {
+        let (mesh, scratch) = (MemoryMesh::new(0), tempfile::tempdir().unwrap());
+        let dir = scratch.path().join("volume");
+        let (volume, old) = with_two_logs(&mesh, &dir);
+        let head = mesh.cell().volumes.clone();
+        mishap(&dir, &old);
+        let error = volume.put("a", "4").unwrap_err();
+        assert_eq!((error.code(), error.is_fatal()), (Code::Io, true));
+        assert!(error.to_string().contains(said), "{error}");
+        assert_eq!(mesh.cell().volumes, head);
+    }
+}
+
+#[test]
+fn an_instance_whose_files_went_after_a_takeover_is_told_that_it_is_fenced() {
+    let (mesh, scratch) = (MemoryMesh::new(0), tempfile::tempdir().unwrap());
+    let dir = scratch.path().join("volume");
+    let (old, _) = with_two_logs(&mesh, &dir);
+    let new = Volume::open_in(enclave(&mesh, agent(&mesh, usize::MAX), &dir)).unwrap();
+    new.put("a", "4").unwrap();
+    fs::remove_dir_all(&dir).unwrap();
+    assert_eq!(old.put("a", "late").unwrap_err().code(), Code::Fenced);
+}
+
+#[test]
+fn no_write_is_acked_once_a_backup_has_overwritten_an_earlier_launchs_log() {
+    for closes in [false, true] {
+        let (mesh, dir) = (MemoryMesh::new(0), tempfile::tempdir().unwrap());
+        let agent = agent(&mesh, usize::MAX);
+        let open = || Volume::open_in(enclave(&mesh, agent, dir.path())).unwrap();
+        let first = open();
+        first.put("a", "1").unwrap();
+        let log = files(dir.path()).remove(0);
+        let backup = fs::read(&log).unwrap();
+        first.put("b", "2").unwrap();
+        if closes {
+            first.close().unwrap();
+        }
+        let second = open();
+        second.put("c", "3").unwrap();
+        fs::write(&log, backup).unwrap();
+        assert_eq!(second.put("d", "4").unwrap_err().code(), Code::Io);
+    }
+}
+
+const CHECKPOINT: FileName = FileName { counter: 19, kind: FileKind::Checkpoint };
+
+fn log(counter: u64) -> FileName {
+    FileName { counter, kind: FileKind::Log }
+}
+
+fn append(file: FileName, offset: u64) -> DiskOp {
+    DiskOp::Append { file, offset, bytes: vec![1; 100] }
+}
+
+/// Ends with an empty block.
+fn whole_checkpoint() -> DiskOp {
+    let bytes = [&[1; 100][..], &[0; 4], &[0xff; 4], &[2; 16]].concat();
+    DiskOp::Append { file: CHECKPOINT, offset: 0, bytes }
+}
+
+/// A paused instance with two logs, and a successor that has read them and not yet synced them.
+fn two_instances(dir: &Path, unfinished: &[FileName]) -> (Directory, Directory, DiskOp) {
+    let [old, new] = [(); 2].map(|()| Directory::new(Dir::at(dir).unwrap()));
+    let verified = [log(10), log(20)].map(|file| {
+        old.perform(append(file, 0)).unwrap();
+        (file, Fingerprint::of(&[1; 100][..]).unwrap())
+    });
+    (old, new, DiskOp::Sync(BootFiles { verified: verified.into(), unfinished: unfinished.into() }))
+}
+
+#[test]
+fn an_owner_goes_on_when_its_predecessor_wakes_and_finishes_a_checkpoint() {
+    let dir = tempfile::tempdir().unwrap();
+    let (old, new, sync) = two_instances(dir.path(), &[CHECKPOINT]);
+    new.perform(sync).unwrap();
+    new.perform(append(log(30), 0)).unwrap();
+
+    old.perform(whole_checkpoint()).unwrap();
+    old.perform(DiskOp::Remove(vec![log(10)])).unwrap();
+    new.perform(append(log(30), 100)).unwrap();
+    fs::remove_file(dir.path().join(CHECKPOINT.to_string())).unwrap();
+    assert!(new.perform(append(log(30), 200)).is_err());
+}
+
+#[test]
+fn a_checkpoint_that_is_partial_or_that_no_record_names_excuses_no_lost_file() {
+    for (named, written) in [(&[CHECKPOINT][..], append(CHECKPOINT, 0)), (&[], whole_checkpoint())]
+    {
+        let dir = tempfile::tempdir().unwrap();
+        let (old, new, sync) = two_instances(dir.path(), named);
+        new.perform(sync).unwrap();
+        old.perform(written).unwrap();
+        fs::remove_file(dir.path().join(log(10).to_string())).unwrap();
+        assert!(new.perform(append(log(30), 0)).is_err());
+    }
+}
+
+#[test]
+fn nothing_rests_on_a_file_that_changed_between_the_boots_read_and_its_sync() {
+    let mishaps: [fn(&Path); 2] = [
+        |path| fs::remove_file(path).unwrap(),
+        |path| fs::write(path, [[0; 50], [1; 50]].concat()).unwrap(),
+    ];
+    for mishap in mishaps {
+        let dir = tempfile::tempdir().unwrap();
+        let (_old, new, sync) = two_instances(dir.path(), &[]);
+        mishap(&dir.path().join(log(10).to_string()));
+        assert!(new.perform(sync).and_then(|_| new.perform(append(log(30), 0))).is_err());
+    }
+}
+
+#[test]
+fn each_later_sync_of_a_boot_rereads_what_is_new_and_any_file_that_was_replaced() {
+    let sync = |read: &[u8]| {
+        let verified = vec![(log(10), Fingerprint::of(read).unwrap())];
+        DiskOp::Sync(BootFiles { verified, unfinished: Vec::new() })
+    };
+    for (lost, is_replaced) in [(None, false), (None, true), (Some(150), false), (Some(50), true)] {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, other) = (dir.path().join(log(10).to_string()), dir.path().join("other"));
+        let (standby, mut found) = (Directory::new(Dir::at(dir.path()).unwrap()), [1; 200]);
+        fs::write(&path, [1; 100]).unwrap();
+        standby.perform(sync(&[1; 100])).unwrap();
+        lost.into_iter().for_each(|at| found[at] = 0);
+        fs::write(if is_replaced { &other } else { &path }, found).unwrap();
+        assert_eq!(fs::rename(other, path).is_ok(), is_replaced);
+        assert_eq!(standby.perform(sync(&[1; 200])).is_ok(), lost.is_none(), "{lost:?}");
+    }
+}
+
+#[test]
+fn a_boot_can_read_the_end_of_its_last_log_after_the_owner_has_removed_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let (old, new, sync) = two_instances(dir.path(), &[]);
+    new.perform(sync).unwrap();
+    old.perform(append(log(20), 100)).unwrap();
+    old.perform(DiskOp::Remove(vec![log(10), log(20)])).unwrap();
+    assert_eq!(new.perform(DiskOp::List).unwrap(), DiskReply::Files(Vec::new()));
+    let read = DiskOp::Read { file: log(20), offset: 100, length: 100 };
+    assert_eq!(new.perform(read).unwrap(), DiskReply::Bytes(vec![1; 100]));
+}
+
+/// To the sender's kernel, a full window is as good as a network that drops everything.
+#[test]
+fn a_link_dials_again_when_its_bytes_are_not_taken() {
+    let agent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let link = TcpLink::connect(agent.local_addr().unwrap()).unwrap();
+    let (_unread, began) = (agent.accept().unwrap(), Instant::now());
+    agent.set_nonblocking(true).unwrap();
+    while agent.accept().is_err() {
+        assert!(began.elapsed() < Duration::from_secs(120), "it keeps to the silent connection");
+        (0..64)
+            .for_each(|tag| link.send(Envelope { body: &[0; 4096], ..Envelope::complaint(tag) }));
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}

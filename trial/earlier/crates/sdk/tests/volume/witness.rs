@@ -1,0 +1,100 @@
+//! An honest disk proves what the mesh had acked, so a mesh that has lost writes is not believed.
+
+use crate::forgery::{entry, seal};
+use crate::rig::{Content, Life, Rig, VOLUME, content};
+use rand::Rng;
+use tallyguard_protocol::ids::Digest;
+use tallyguard_protocol::record::{GENERATION_SHIFT, Record, VolumeState};
+use tallyguard_sdk::instance::Purpose;
+use tallyguard_sdk::testbed::Files;
+use tallyguard_sdk::{Code, FileKind, FileName};
+
+/// Boots and verifies on `files`, against a mesh that was recovered at `head`.
+fn judged(rig: &mut Rig, head: Record, files: &Files) -> Result<Content, Code> {
+    let head = Record { owner: None, ..head };
+    rig.programs.clear();
+    rig.cells[0].volumes.insert(VOLUME, VolumeState::Live(head));
+    let disk = rig.add_disk(files.clone());
+    let verifier = rig.launch(disk, Purpose::Verify);
+    let verified = rig.finish_boot(verifier).err().map(|error| error.code());
+    let booted = rig.boot(disk);
+    assert_eq!(booted.err(), verified);
+    assert!(booted.is_ok() || (rig.head(), &rig.files(disk)) == (head, files));
+    booted.map(|program| rig.content(program).unwrap())
+}
+
+#[test]
+fn a_mesh_that_lost_anything_before_the_last_write_is_behind() {
+    for seed in 0..200 {
+        let mut rig = Rig::new(seed);
+        let mut program = rig.boot(0).unwrap();
+        let mut heads = vec![rig.head()];
+        for _ in 0..rig.rng.random_range(2..20) {
+            if rig.rng.random_ratio(1, 4) {
+                program = rig.boot(0).unwrap();
+                heads.push(rig.head());
+            }
+            let value = "v".repeat(rig.rng.random_range(0..80));
+            rig.put(program, "key", &value).unwrap();
+            rig.settle();
+            heads.push(rig.head());
+        }
+        let (files, latest) = (rig.files(0), rig.content(program).unwrap());
+        assert_eq!(judged(&mut rig, heads.pop().unwrap(), &files), Ok(latest));
+        // Nothing was written after the last ack, so no file can tell it from a write in doubt.
+        let before_last = heads.pop().unwrap();
+        for head in heads {
+            assert_eq!(judged(&mut rig, head, &files), Err(Code::MeshBehind), "seed {seed}");
+            // An older copy may have claimed since, which takes the counter past every old one.
+            if head.digest != before_last.digest {
+                let epoch = 1 << GENERATION_SHIFT;
+                let claimed = Record { counter: epoch, epoch, ..head };
+                assert_eq!(judged(&mut rig, claimed, &files), Err(Code::MeshBehind), "seed {seed}");
+            }
+        }
+    }
+}
+
+#[test]
+fn files_of_version_2_prove_their_claims() {
+    let mut rig = Rig::new(0);
+    let (mut files, mut heads, mut from) = (Files::default(), Vec::new(), Digest::EMPTY);
+    for value in ["1", "2"] {
+        let program = rig.boot(0).unwrap();
+        heads.push(rig.head());
+        let counter = rig.put(program, "key", value).unwrap();
+        let log = FileName { counter, kind: FileKind::Log };
+        let record = [entry("key", value), vec![0], counter.to_le_bytes().into()].concat();
+        files.0.insert(log, seal(&rig, log, from, &[&record]));
+        from = rig.head().digest;
+        heads.push(rig.head());
+    }
+    let verdicts: Vec<_> = heads.into_iter().map(|head| judged(&mut rig, head, &files)).collect();
+    let [first, second] = ["1", "2"].map(|value| Ok(content(&[("key", value)])));
+    assert_eq!(verdicts, [Err(Code::MeshBehind), Err(Code::MeshBehind), first, second]);
+}
+
+#[test]
+fn acks_and_claims_that_land_while_the_disk_is_read_raise_no_alarm() {
+    let mut verified = 0;
+    for seed in 0..2000 {
+        let mut rig = Rig::new(seed);
+        rig.loss = 0.1;
+        let mut owner = Life::boot(&mut rig, 0, &[Content::new()]);
+        let purpose = if seed % 2 == 0 { Purpose::Verify } else { Purpose::Serve };
+        let looker = rig.launch(0, purpose);
+        // The looker sleeps at a random step, through writes and through a successor's.
+        let steps = rig.rng.random_range(0..60);
+        owner.run(&mut rig, &[], steps);
+        if rig.instance(looker).booted().is_none() {
+            rig.programs[looker].paused = true;
+            owner.run(&mut rig, &[], 40);
+            let successor = rig.boot(0).unwrap();
+            ["1", "2"].iter().for_each(|value| _ = rig.put(successor, "key", value));
+            rig.programs[looker].paused = false;
+            verified += 1;
+        }
+        rig.finish_boot(looker).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+    }
+    assert!(verified > 500, "{verified}");
+}

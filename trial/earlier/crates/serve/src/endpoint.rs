@@ -1,0 +1,197 @@
+//! `host:port`, with the addresses that the name last had.
+//!
+//! A name server may be down or slow for hours while no address changes. So each process keeps what
+//! it has found, and looks names up again on other threads. Only a lookup that succeeds replaces it.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+use std::{fmt, thread};
+
+const BETWEEN_LOOKUPS: Duration = Duration::from_secs(1);
+/// A sound name server answers within this, and a node's restart is not delayed by much.
+const FRESH_WITHIN: Duration = Duration::from_millis(50);
+/// Orders name the addresses of moves, so the names that a node meets have no bound of their own.
+const MOST_NAMES: usize = 256;
+const NO_PANIC: &str = "nothing panics with this lock";
+
+static NAMES: Mutex<BTreeMap<String, Arc<NamedHost>>> = Mutex::new(BTreeMap::new());
+
+#[derive(Debug, Clone)]
+pub struct Endpoint(Target);
+
+#[derive(Debug, Clone)]
+enum Target {
+    Numeric(SocketAddr),
+    Named(Arc<NamedHost>, u16),
+}
+
+#[derive(Debug, Default)]
+struct NamedHost {
+    name: String,
+    record: Mutex<HostRecord>,
+    changed: Condvar,
+}
+
+#[derive(Debug, Default)]
+struct HostRecord {
+    found: Vec<SocketAddr>,
+    is_looking: bool,
+    looked_at: Option<Instant>,
+    /// Why the last lookup failed, if it did.
+    failure: Option<io::Error>,
+}
+
+/// The first address of `host:port`, for a caller that will keep it.
+///
+/// It waits for a name's first lookup. Later, the last address stands in for one that fails or is slow.
+pub fn resolve(text: &str) -> io::Result<SocketAddr> {
+    let addresses = Endpoint::new(text)?.refresh_within(FRESH_WITHIN).addresses()?;
+    let none = || io::Error::new(ErrorKind::NotFound, format!("{text} has no address"));
+    addresses.first().copied().ok_or_else(none)
+}
+
+impl Endpoint {
+    /// Starts to look the name up, unless this process has met it before.
+    pub fn new(text: &str) -> io::Result<Self> {
+        if let Ok(numeric) = text.parse() {
+            return Ok(Self(Target::Numeric(numeric)));
+        }
+        let (Some(port), Some((name, _))) = (crate::port_of(text), text.rsplit_once(':')) else {
+            return Err(io::Error::new(
+                ErrorKind::InvalidInput,
+                format!("{text:?} is not host:port"),
+            ));
+        };
+        let host = NamedHost::called(name);
+        host.look_up_if(|record| record.looked_at.is_none());
+        Ok(Self(Target::Named(host, port)))
+    }
+
+    pub fn is_named(&self) -> bool {
+        matches!(self.0, Target::Named(..))
+    }
+
+    /// The addresses that are known now, which may be none.
+    pub fn known(&self) -> Vec<SocketAddr> {
+        match &self.0 {
+            Target::Numeric(address) => vec![*address],
+            Target::Named(host, port) => {
+                let mut found = host.lock().found.clone();
+                found.iter_mut().for_each(|address| address.set_port(*port));
+                found
+            }
+        }
+    }
+
+    /// The known addresses. It waits only while there are none and a lookup is under way.
+    pub fn addresses(&self) -> io::Result<Vec<SocketAddr>> {
+        if let Target::Named(host, _) = &self.0 {
+            let record =
+                host.changed.wait_while(host.lock(), |it| it.is_awaited()).expect(NO_PANIC);
+            if let Some(why) = record.failure.as_ref().filter(|_| record.found.is_empty()) {
+                return Err(io::Error::new(why.kind(), format!("cannot resolve {self}: {why}")));
+            }
+        }
+        Ok(self.known())
+    }
+
+    /// Whether [`Self::addresses`] would wait.
+    pub fn is_awaited(&self) -> bool {
+        matches!(&self.0, Target::Named(host, _) if host.lock().is_awaited())
+    }
+
+    /// Starts another lookup, at most once a second, so that a name that has moved is followed.
+    pub fn refresh(&self) -> &Self {
+        if let Target::Named(host, _) = &self.0 {
+            host.look_up_if(|it| it.looked_at.is_none_or(|at| at.elapsed() >= BETWEEN_LOOKUPS));
+        }
+        self
+    }
+
+    /// Starts another lookup now, and gives it `patience` to end.
+    fn refresh_within(&self, patience: Duration) -> &Self {
+        if let Target::Named(host, _) = &self.0 {
+            host.look_up_if(|_| true);
+            drop(host.changed.wait_timeout_while(host.lock(), patience, |it| it.is_looking));
+        }
+        self
+    }
+
+    /// Takes what another process has found for the name.
+    pub fn learn(&self, found: Vec<SocketAddr>) {
+        if let (Target::Named(host, _), false) = (&self.0, found.is_empty()) {
+            host.lock().found = found;
+            host.changed.notify_all();
+        }
+    }
+}
+
+impl fmt::Display for Endpoint {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match &self.0 {
+            Target::Numeric(address) => address.fmt(f),
+            Target::Named(host, port) => write!(f, "{}:{port}", host.name),
+        }
+    }
+}
+
+impl HostRecord {
+    fn is_awaited(&self) -> bool {
+        self.found.is_empty() && self.is_looking
+    }
+}
+
+impl NamedHost {
+    /// When too many are kept, one that nobody holds makes room. Failing that, this one is not kept.
+    fn called(name: &str) -> Arc<Self> {
+        let mut names = NAMES.lock().expect(NO_PANIC);
+        if let Some(known) = names.get(name) {
+            return known.clone();
+        }
+        if names.len() >= MOST_NAMES {
+            let unheld = names.values().filter(|host| Arc::strong_count(host) == 1);
+            let stalest = unheld.min_by_key(|host| host.lock().looked_at).cloned();
+            stalest.and_then(|host| names.remove(&host.name));
+        }
+        let host = Arc::new(Self { name: name.into(), ..Self::default() });
+        if names.len() < MOST_NAMES {
+            names.insert(name.into(), host.clone());
+        }
+        host
+    }
+
+    fn lock(&self) -> MutexGuard<'_, HostRecord> {
+        self.record.lock().expect(NO_PANIC)
+    }
+
+    fn look_up_if(self: &Arc<Self>, is_due: impl FnOnce(&HostRecord) -> bool) {
+        let mut record = self.lock();
+        if !record.is_looking && is_due(&record) {
+            let host = self.clone();
+            match thread::Builder::new().name("look-up".into()).spawn(move || host.look_up()) {
+                Ok(_) => record.is_looking = true,
+                Err(why) => record.failure = Some(why),
+            }
+        }
+    }
+
+    fn look_up(&self) {
+        let found = (self.name.as_str(), 0).to_socket_addrs();
+        let mut record = self.lock();
+        match found {
+            Ok(found) => (record.found, record.failure) = (found.collect(), None),
+            Err(why) => {
+                if record.failure.is_none() && !record.found.is_empty() {
+                    let name = &self.name;
+                    tracing::warn!(name, %why, "cannot look up a name; its last address is kept");
+                }
+                record.failure = Some(why);
+            }
+        }
+        (record.is_looking, record.looked_at) = (false, Some(Instant::now()));
+        self.changed.notify_all();
+    }
+}

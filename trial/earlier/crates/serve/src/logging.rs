@@ -1,0 +1,179 @@
+//! Logging to standard error that never waits and never fails.
+//!
+//! All of a cell's nodes log at the same moments, so a reader that stalls or goes away would
+//! otherwise stop them together. Lines wait in a bounded queue for a thread of their own. Those
+//! that do not fit, or cannot be written, are counted.
+
+use prometheus_client::metrics::counter::Counter;
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::Errno;
+use std::collections::VecDeque;
+use std::io::{self, Write};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::{Condvar, LazyLock, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+use tracing::level_filters::LevelFilter;
+
+const MAX_QUEUED_BYTES: usize = 1 << 20;
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
+
+static QUEUE: LazyLock<Queue> = LazyLock::new(Queue::default);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Style {
+    Text,
+    Json,
+}
+
+/// Sends this process's `tracing` events to standard error. Call [`flush`] before it exits.
+pub fn start(style: Style, level: LevelFilter) -> io::Result<()> {
+    let lines = tracing_subscriber::fmt().with_max_level(level).with_writer(|| &*QUEUE);
+    match style {
+        Style::Json => lines.json().flatten_event(true).init(),
+        Style::Text => lines.with_target(false).init(),
+    }
+    let writer = std::thread::Builder::new().name("logging".into());
+    writer.spawn(|| QUEUE.drain_to(io::stderr().as_fd())).map(drop)
+}
+
+/// Adds a line of plain text to the log, whatever its level and style.
+pub fn say(line: impl std::fmt::Display) {
+    QUEUE.push(format!("{line}\n").into());
+}
+
+/// Waits until the queue is written, unless its reader takes nothing for two seconds.
+pub fn flush() {
+    QUEUE.flush();
+}
+
+/// Counts the lines that this process has lost.
+pub fn lost_lines() -> Counter {
+    QUEUE.lost.clone()
+}
+
+#[derive(Default)]
+struct Queue {
+    waiting: Mutex<QueuedLines>,
+    changed: Condvar,
+    lost: Counter,
+}
+
+#[derive(Default)]
+struct QueuedLines {
+    lines: VecDeque<Vec<u8>>,
+    /// With the line that is being written.
+    bytes: usize,
+}
+
+impl Queue {
+    /// A panic is logged too, so a poisoned lock must still work.
+    fn waiting(&self) -> MutexGuard<'_, QueuedLines> {
+        self.waiting.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn push(&self, line: Vec<u8>) {
+        let mut waiting = self.waiting();
+        if waiting.bytes >= MAX_QUEUED_BYTES {
+            self.lost.inc();
+            return;
+        }
+        waiting.bytes += line.len();
+        waiting.lines.push_back(line);
+        self.changed.notify_all();
+    }
+
+    fn drain_to(&self, out: BorrowedFd) -> ! {
+        let mut reported = 0;
+        loop {
+            let line = self.next_line();
+            if write_line(out, &line).is_err() {
+                self.lost.inc();
+            } else if self.lost.get() > reported && self.waiting().lines.is_empty() {
+                // A supervisor or a platform has no metrics to say it in.
+                reported = self.lost.get();
+                tracing::warn!(lines = reported, "log lines have been lost since the start");
+            }
+            self.waiting().bytes -= line.len();
+            self.changed.notify_all();
+        }
+    }
+
+    fn next_line(&self) -> Vec<u8> {
+        let waited = self.changed.wait_while(self.waiting(), |waiting| waiting.lines.is_empty());
+        waited.unwrap_or_else(PoisonError::into_inner).lines.pop_front().unwrap_or_default()
+    }
+
+    fn flush(&self) {
+        let mut waiting = self.waiting();
+        while let before @ 1.. = waiting.bytes {
+            let is_stuck = |waiting: &mut QueuedLines| waiting.bytes >= before;
+            match self.changed.wait_timeout_while(waiting, FLUSH_TIMEOUT, is_stuck) {
+                Ok((guard, wait)) if !wait.timed_out() => waiting = guard,
+                _ => return,
+            }
+        }
+    }
+}
+
+/// The subscriber writes each event in one call.
+impl Write for &Queue {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        self.push(line.to_vec());
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Takes no lock on standard error. Another process may have made it non-blocking.
+fn write_line(out: BorrowedFd, mut line: &[u8]) -> rustix::io::Result<()> {
+    while !line.is_empty() {
+        match rustix::io::write(out, line) {
+            Ok(0) => return Err(Errno::IO),
+            Ok(written) => line = &line[written..],
+            Err(Errno::AGAIN) => drop(poll(&mut [PollFd::new(&out, PollFlags::OUT)], None)),
+            Err(Errno::INTR) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::io::{BufRead, BufReader, PipeReader};
+
+    fn queue_to_a_pipe() -> (&'static Queue, PipeReader) {
+        let (queue, (reader, writer)) = (&*Box::leak(Box::<Queue>::default()), io::pipe().unwrap());
+        std::thread::spawn(move || queue.drain_to(writer.as_fd()));
+        (queue, reader)
+    }
+
+    #[test]
+    fn with_a_stalled_reader_each_line_is_either_kept_in_order_or_counted() {
+        const LINES: u64 = 40_000;
+        let (queue, reader) = queue_to_a_pipe();
+        (0..LINES).for_each(|number| queue.push(format!("{number:099}\n").into()));
+        queue.flush();
+        let lost = queue.lost.get();
+        assert!(lost > LINES / 2, "only {lost} did not fit");
+
+        let kept = BufReader::new(reader).lines().take((LINES - lost) as usize);
+        let kept: Vec<u64> = kept.map(|line| line.unwrap().parse().unwrap()).collect();
+        assert!(kept[0] == 0 && kept.is_sorted_by(|earlier, later| earlier < later));
+    }
+
+    #[test]
+    fn lines_for_a_reader_that_has_gone_are_counted() {
+        let (queue, reader) = queue_to_a_pipe();
+        drop(reader);
+        (0..3).for_each(|_| queue.push(b"line\n".into()));
+        while queue.waiting().bytes > 0 {
+            queue.flush();
+        }
+        assert_eq!(queue.lost.get(), 3);
+    }
+}

@@ -1,0 +1,6 @@
+//! What `tallyguard` shares with `tallyguard-platform`, which runs as root and so has no other code.
+#![forbid(unsafe_code)]
+
+pub mod output;
+pub mod platform;
+pub mod signals;

@@ -1,0 +1,63 @@
+//! Statements of transactions that are known in advance, and so can share one gate.
+
+use super::call::pass;
+use crate::gate::Gate;
+use crate::text::StatementKind;
+use crate::{Connection, Error, Output, Result, SqlErrorKind, Value, ValueRef};
+
+impl Connection {
+    /// Runs statements in order, each as [`Self::run`] would, and waits for the mesh once. It is for
+    /// a server whose client has sent them without waiting for answers. So an error stops none of
+    /// the later ones, not even a `COMMIT`. Every outcome is confirmed, even that of a `BEGIN`, so a
+    /// client may take any success as the ack of its earlier writes.
+    ///
+    /// It stops before a statement that is no part of a transaction, which [`Self::submit`] can
+    /// take, and once the results are large. It gives the outcome of each that it has run. If the
+    /// mesh does not answer, they are all in doubt if any was a commit, or else rolled back.
+    pub fn run_together<'a>(
+        &self,
+        statements: impl IntoIterator<Item = (&'a str, Vec<Value>)>,
+    ) -> Result<Vec<Result<Output>>> {
+        if self.is_tx() {
+            return Err(
+                SqlErrorKind::Transaction.because("a closure's statements share a gate already")
+            );
+        }
+        let mut session = self.enter()?;
+        let (mut nesting, is_alive) = (session.nesting().clone(), self.check_alive().is_ok());
+        let (mut outcomes, mut bytes) = (Vec::new(), 0);
+        let (mut was_open, mut may_last) = (nesting.is_open(), false);
+        for (sql, parameters) in statements {
+            let kind = StatementKind::of(sql);
+            if !nesting.is_open() && !kind.is_control() || bytes > session.max_result_bytes() {
+                break;
+            }
+            let (parameters, mut output) =
+                (parameters.iter().map(ValueRef::from), Output::default());
+            let mut outcome =
+                session.execute(&kind, sql, &parameters.collect::<Vec<_>>(), &mut output);
+            bytes += output.values.size();
+            if session.trace.tells {
+                may_last |= nesting.lasts(&kind);
+                nesting.follow(&kind);
+            } else {
+                // No data has had a say yet, so the session's own state can be shown.
+                nesting = session.nesting().clone();
+            }
+            was_open |= nesting.is_open();
+            // The volume has failed a `BEGIN`, and what was sent behind it must not commit alone.
+            if nesting.is_open() && !session.is_open() && matches!(outcome, Err(Error::Volume(_))) {
+                outcome = outcome.map_err(|cause| {
+                    session.fail_as(nesting.clone(), cause.clone());
+                    cause.undone()
+                });
+            }
+            outcomes.push(outcome.map(|()| output));
+        }
+        let gate = Gate::after(&session, &self.shared.released, may_last && is_alive);
+        if let Err(error) = pass(&mut session, gate, was_open, nesting) {
+            outcomes.fill(Err(error));
+        }
+        Ok(outcomes)
+    }
+}

@@ -1,0 +1,77 @@
+//! What SQLite's callbacks share with the call in progress. It belongs to one connection.
+
+use super::api::{Db, tgs_interrupt};
+use crate::Error;
+use crate::code;
+use crate::patience::Patience;
+use crate::storage::Hold;
+use std::cell::{Cell, RefCell};
+use std::ffi::c_int;
+use std::sync::Arc;
+
+pub struct Context {
+    pub hold: RefCell<Hold>,
+    pub patience: Arc<Patience>,
+    /// A closure's body runs. So callbacks wait for nothing, and nothing may commit.
+    pub is_withheld: Cell<bool>,
+    pub(super) db: Cell<*mut Db>,
+    /// A failure that SQLite may drop, or leave half undone. Nothing commits while it is here.
+    failure: RefCell<Option<Error>>,
+    /// A reason for the error that SQLite has been told to give.
+    reason: RefCell<Option<Error>>,
+}
+
+impl Context {
+    pub(super) fn new(hold: Hold, patience: Arc<Patience>) -> Self {
+        Self {
+            hold: hold.into(),
+            patience,
+            is_withheld: false.into(),
+            db: Cell::default(),
+            failure: RefCell::default(),
+            reason: RefCell::default(),
+        }
+    }
+
+    /// The statement must fail with `error`, and its transaction with it.
+    pub fn fail(&self, error: impl Into<Error>) {
+        self.failure.borrow_mut().get_or_insert(error.into());
+    }
+
+    /// SQLite is about to fail the statement, and will undo it as usual.
+    pub(super) fn explain(&self, error: Error) {
+        self.reason.borrow_mut().get_or_insert(error);
+    }
+
+    pub(super) fn has_reason(&self) -> bool {
+        self.reason.borrow().is_some()
+    }
+
+    pub(super) fn has_failed(&self) -> bool {
+        self.failure.borrow().is_some() || self.has_reason()
+    }
+
+    pub(super) fn refuses_commit(&self) -> bool {
+        self.is_withheld.get() || self.has_failed()
+    }
+
+    pub fn take_failure(&self) -> Option<Error> {
+        self.failure.take()
+    }
+
+    pub fn take_reason(&self) -> Option<Error> {
+        self.reason.take()
+    }
+
+    pub(super) fn code_of(&self, outcome: Result<(), tallyguard_sdk::Error>) -> c_int {
+        outcome.map_err(|error| self.fail(error)).map_or(code::IOERR, |()| code::OK)
+    }
+
+    /// Has SQLite stop the running statement, if that has failed or is interrupted.
+    pub(super) fn stop_if_due(&self) {
+        if self.patience.is_interrupted() || self.failure.borrow().is_some() {
+            // SAFETY: this is called only while the connection runs a statement.
+            unsafe { tgs_interrupt(self.db.get()) }
+        }
+    }
+}

@@ -1,0 +1,176 @@
+//! One connection of SQLite's.
+
+use super::api::{self, Data, Db, Text};
+use super::context::Context;
+use super::vfs::Registration;
+use super::{bytes_of, string_of};
+use crate::code;
+use crate::patience::Patience;
+use crate::storage::Hold;
+use crate::{ChangeCounts, Error, Result, SqlErrorKind, policy};
+use std::ffi::c_int;
+use std::ptr::null_mut;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// `READWRITE`, `CREATE` and `EXRESCODE`.
+pub(super) const OPEN_FLAGS: c_int = 0x2 | 0x4 | 0x0200_0000;
+const CONFIG_FOREIGN_KEYS: c_int = 1002;
+const CONFIG_DEFENSIVE: c_int = 1010;
+const ACTION_PRAGMA: c_int = 19;
+const ACTION_ATTACH: c_int = 24;
+const DENY: c_int = 1;
+/// How many of SQLite's instructions run between two looks for an interrupt.
+const PROGRESS_STEPS: c_int = 200;
+
+/// Clones are the same connection, which closes with the last of them.
+#[derive(Clone)]
+pub struct Database(Rc<OpenDatabase>);
+
+// SAFETY: SQLite lets a connection change threads. Its clones and its statements all lie in one
+// session, or in that session's call, so they change threads together.
+unsafe impl Send for Database {}
+
+struct OpenDatabase {
+    _vfs: Registration,
+    context: Box<Context>,
+}
+
+impl Database {
+    pub fn open(hold: Hold, patience: Arc<Patience>) -> Result<Self> {
+        let context = Box::new(Context::new(hold, patience));
+        // SAFETY: `OpenDatabase` closes the connection, and then drops the VFS before the context.
+        unsafe {
+            let vfs = Registration::new(&*context);
+            let name = vfs.name().as_ptr();
+            let result =
+                api::tgs_open_v2(c"sealed".as_ptr(), context.db.as_ptr(), OPEN_FLAGS, name);
+            let database = Self(Rc::new(OpenDatabase { _vfs: vfs, context }));
+            database.check(result)?;
+            let (db, data) = (database.raw(), std::ptr::from_ref(database.context()) as Data);
+            api::tgs_set_authorizer(db, authorize, data);
+            api::tgs_commit_hook(db, on_commit, data);
+            api::tgs_progress_handler(db, PROGRESS_STEPS, on_progress, data);
+            // It shows an address in the enclave, and has SQLite call through one that SQL gives.
+            for arity in [1, 2] {
+                database.define_function("fts3_tokenizer", arity, false, None)?;
+            }
+            Ok(database)
+        }
+    }
+
+    pub fn context(&self) -> &Context {
+        &self.0.context
+    }
+
+    pub(super) fn raw(&self) -> *mut Db {
+        self.context().db.get()
+    }
+
+    pub(super) fn check(&self, result: c_int) -> Result<()> {
+        if result == code::OK { Ok(()) } else { Err(self.error(result)) }
+    }
+
+    pub(super) fn error(&self, result: c_int) -> Error {
+        // SAFETY: these take any connection, even a null one.
+        unsafe {
+            match string_of(api::tgs_errmsg(self.raw())) {
+                Some(message) if api::tgs_extended_errcode(self.raw()) == result => {
+                    SqlErrorKind::Sqlite(result).because(message)
+                }
+                _ => Error::sqlite(result),
+            }
+        }
+    }
+
+    // SAFETY, for each of the rest: the connection is open, and no statement outlives its call.
+
+    pub fn is_in_transaction(&self) -> bool {
+        unsafe { api::tgs_get_autocommit(self.raw()) == 0 }
+    }
+
+    pub fn roll_back(&self) {
+        if self.is_in_transaction() {
+            unsafe { api::tgs_roll_back(self.raw()) }
+        }
+    }
+
+    pub fn counts(&self) -> ChangeCounts {
+        unsafe {
+            ChangeCounts {
+                changes: api::tgs_changes64(self.raw()) as u64,
+                total_changes: api::tgs_total_changes64(self.raw()) as u64,
+                last_insert_rowid: api::tgs_last_insert_rowid(self.raw()),
+            }
+        }
+    }
+
+    pub fn set_counts(&self, counts: ChangeCounts) {
+        unsafe {
+            api::tgs_set_changes(self.raw(), counts.changes as i64, counts.total_changes as i64);
+            api::tgs_set_last_insert_rowid(self.raw(), counts.last_insert_rowid);
+        }
+    }
+
+    pub fn limit(&self, id: i32, value: i32) -> i32 {
+        unsafe { api::tgs_limit(self.raw(), id, value) }
+    }
+
+    /// For `PRAGMA busy_timeout` to read. SQLite gets no handler, since the engine does the waiting.
+    pub fn show_busy_timeout(&self, timeout: Duration) {
+        let ms = timeout.as_millis().try_into().unwrap_or(c_int::MAX);
+        unsafe { api::tgs_show_busy_timeout(self.raw(), ms) }
+    }
+
+    pub fn configure(&self, foreign_keys: bool, is_defensive: bool) {
+        for (op, is_on) in [(CONFIG_FOREIGN_KEYS, foreign_keys), (CONFIG_DEFENSIVE, is_defensive)] {
+            unsafe { api::tgs_db_config(self.raw(), op, c_int::from(is_on), null_mut::<c_int>()) };
+        }
+    }
+}
+
+impl Drop for OpenDatabase {
+    fn drop(&mut self) {
+        // SAFETY: each statement keeps this alive, so there is none.
+        assert_eq!(unsafe { api::tgs_close(self.context.db.get()) }, code::OK);
+    }
+}
+
+unsafe extern "C" fn authorize(
+    data: Data,
+    action: c_int,
+    name: Text,
+    value: Text,
+    _: Text,
+    _: Text,
+) -> c_int {
+    let context = unsafe { &*data.cast::<Context>() };
+    let refusal = match action {
+        ACTION_ATTACH => policy::refused_attachment(unsafe { bytes_of(name) }),
+        ACTION_PRAGMA
+            if let Some((name, value)) = unsafe { bytes_of(name).zip(bytes_of(value)) } =>
+        {
+            if name.eq_ignore_ascii_case(b"busy_timeout") {
+                let ms = String::from_utf8_lossy(value).parse().unwrap_or(0);
+                context.patience.set_timeout(Duration::from_millis(ms));
+            }
+            policy::refused_pragma(name, value)
+        }
+        _ => None,
+    };
+    refusal.map_or(code::OK, |why| {
+        context.explain(Error::refusal(why));
+        DENY
+    })
+}
+
+unsafe extern "C" fn on_commit(data: Data) -> c_int {
+    unsafe { &*data.cast::<Context>() }.refuses_commit().into()
+}
+
+/// It stops nothing by its result, which SQLite also asks for once a statement has committed.
+unsafe extern "C" fn on_progress(data: Data) -> c_int {
+    unsafe { &*data.cast::<Context>() }.stop_if_due();
+    0
+}

@@ -1,0 +1,54 @@
+//! What mending an index needs of SQLite beyond SQL.
+
+use super::{Database, api, c_string};
+use crate::Result;
+use std::ffi::c_int;
+use std::ptr::null_mut;
+
+const TESTCTRL_IMPOSTER: c_int = 25;
+
+// SAFETY, for each call: the connection is open, and none of its statements runs.
+impl Database {
+    /// Runs `body` while the tree at `root_page` can also be used as the table that `create` makes.
+    pub fn with_imposter(
+        &self,
+        root_page: i32,
+        create: &str,
+        body: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
+        let control = |is_on: c_int, page: c_int| unsafe {
+            api::tgs_test_control(TESTCTRL_IMPOSTER, self.raw(), c"main".as_ptr(), is_on, page)
+        };
+        let create = c_string(create)?;
+        // The schema must have been read.
+        self.query("SELECT 1 FROM main.sqlite_schema LIMIT 1", &[])?;
+        control(1, root_page);
+        // In this mode preparing it does all the work, and gives no statement.
+        let created = self.check(unsafe {
+            api::tgs_prepare_v3(self.raw(), create.as_ptr(), -1, 0, &mut null_mut(), null_mut())
+        });
+        control(0, 0);
+        let outcome = created.and_then(|()| body());
+        // This has the schema read again, without the imposter.
+        control(0, 1);
+        outcome
+    }
+
+    /// Runs `body` as if `PRAGMA query_only` were off.
+    pub fn with_writes_allowed(&self, body: impl FnOnce() -> Result<()>) -> Result<()> {
+        let earlier = unsafe { api::tgs_set_query_only(self.raw(), 0) };
+        let outcome = body();
+        unsafe { api::tgs_set_query_only(self.raw(), earlier) };
+        outcome
+    }
+
+    /// Writes the transaction's changed pages to the file, whatever the cache's size.
+    pub fn flush_cache(&self) -> Result<()> {
+        self.check(unsafe { api::tgs_db_cacheflush(self.raw()) })
+    }
+
+    /// How many digits a real number's text has.
+    pub fn set_float_digits(&self, digits: c_int) {
+        unsafe { api::tgs_set_float_digits(self.raw(), digits) }
+    }
+}

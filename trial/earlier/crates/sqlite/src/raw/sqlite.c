@@ -1,0 +1,128 @@
+/* A SQLite of our own. It exports none of SQLite's names, so the program may link another, and it
+   has no layer for the operating system, so it cannot open a file. */
+#define SQLITE_API static
+#define SQLITE_EXTERN
+#define SQLITE_OS_OTHER 1
+#define SQLITE_THREADSAFE 2
+#define SQLITE_MAX_WORKER_THREADS 0
+#define SQLITE_OMIT_LOAD_EXTENSION
+#define SQLITE_OMIT_SHARED_CACHE
+#define SQLITE_OMIT_WAL
+/* Temporary files always go to our VFS, which keeps them in memory and bounds them. */
+#define SQLITE_TEMP_STORE 0
+/* Deleted rows leave the volume, and freed pages take no room in it. */
+#define SQLITE_SECURE_DELETE
+
+/* What a stored schema may need, since Debian's SQLite or rusqlite's has it. */
+#define SQLITE_ENABLE_DBSTAT_VTAB
+#define SQLITE_ENABLE_FTS3
+#define SQLITE_ENABLE_FTS3_PARENTHESIS
+#define SQLITE_ENABLE_FTS5
+#define SQLITE_ENABLE_MATH_FUNCTIONS
+#define SQLITE_ENABLE_RTREE
+#define SQLITE_ENABLE_STAT4 1
+#define SQLITE_MAX_VARIABLE_NUMBER 250000
+#define SQLITE_SOUNDEX
+#define HAVE_ISNAN 1
+#define HAVE_LOCALTIME_R 1
+
+#include "sqlite3.c"
+#include <pthread.h>
+
+#define HIDDEN __attribute__((visibility("hidden")))
+
+/* Each connection registers a VFS of its own, in vfs.rs. */
+static int sqlite3_os_init(void) { return SQLITE_OK; }
+static int sqlite3_os_end(void) { return SQLITE_OK; }
+
+/* Without an operating system, SQLite's mutexes would do nothing. */
+struct sqlite3_mutex { pthread_mutex_t inner; };
+static sqlite3_mutex static_mutexes[SQLITE_MUTEX_STATIC_VFS3 + 1];
+
+static void mutex_set_up(sqlite3_mutex *mutex) {
+  pthread_mutexattr_t recursive;
+  pthread_mutexattr_init(&recursive);
+  pthread_mutexattr_settype(&recursive, PTHREAD_MUTEX_RECURSIVE);
+  pthread_mutex_init(&mutex->inner, &recursive);
+  pthread_mutexattr_destroy(&recursive);
+}
+
+static sqlite3_mutex *mutex_alloc(int kind) {
+  if (kind > SQLITE_MUTEX_RECURSIVE) return &static_mutexes[kind];
+  sqlite3_mutex *mutex = malloc(sizeof *mutex);
+  if (mutex) mutex_set_up(mutex);
+  return mutex;
+}
+
+static void mutex_free(sqlite3_mutex *mutex) { pthread_mutex_destroy(&mutex->inner); free(mutex); }
+static void mutex_enter(sqlite3_mutex *mutex) { pthread_mutex_lock(&mutex->inner); }
+static void mutex_leave(sqlite3_mutex *mutex) { pthread_mutex_unlock(&mutex->inner); }
+static int mutex_try(sqlite3_mutex *mutex) {
+  return pthread_mutex_trylock(&mutex->inner) ? SQLITE_BUSY : SQLITE_OK;
+}
+static int mutex_nothing(void) { return SQLITE_OK; }
+
+static int is_in_child;
+static void note_fork(void) { is_in_child = 1; }
+HIDDEN int tgs_is_in_child(void) { return is_in_child; }
+
+/* Must be called once, before anything else. */
+HIDDEN int tgs_set_up(sqlite3_vfs *default_vfs) {
+  sqlite3_mutex_methods methods = {
+      mutex_nothing, mutex_nothing, mutex_alloc, mutex_free, mutex_enter, mutex_try, mutex_leave};
+  for (int kind = 0; kind < ArraySize(static_mutexes); kind++) mutex_set_up(&static_mutexes[kind]);
+  if (pthread_atfork(NULL, NULL, note_fork)) return SQLITE_NOMEM;
+  sqlite3_config(SQLITE_CONFIG_MUTEX, &methods);
+  /* SQLite's initialisation needs a default VFS, and registering one would start it too early. */
+  vfsList = default_vfs;
+  return sqlite3_initialize();
+}
+
+/* What SQLite does when an error ends a transaction. Unlike ROLLBACK it cannot fail, for lack of
+   memory or for an interrupt. No statement may be running. */
+HIDDEN void tgs_roll_back(sqlite3 *db) {
+  sqlite3RollbackAll(db, SQLITE_ABORT_ROLLBACK);
+  sqlite3CloseSavepoints(db);
+  db->autoCommit = 1;
+}
+
+/* For hiding the engine's own statements from changes() and total_changes(). */
+HIDDEN void tgs_set_changes(sqlite3 *db, sqlite3_int64 last, sqlite3_int64 total) {
+  db->nChange = last;
+  db->nTotalChange = total;
+}
+
+/* Unlike the pragma, this cannot fail. It returns the earlier setting. */
+HIDDEN int tgs_set_query_only(sqlite3 *db, int is_on) {
+  int was_on = (db->flags & SQLITE_QueryOnly) != 0;
+  db->flags = is_on ? db->flags | SQLITE_QueryOnly : db->flags & ~(u64)SQLITE_QueryOnly;
+  return was_on;
+}
+
+HIDDEN void tgs_show_busy_timeout(sqlite3 *db, int ms) { db->busyTimeout = ms; }
+
+/* A statement may have a number's text built in, so each is prepared again. */
+HIDDEN void tgs_set_float_digits(sqlite3 *db, int digits) {
+  if (db->nFpDigit != digits) sqlite3ExpirePreparedStatements(db, 0);
+  db->nFpDigit = digits;
+}
+
+#define EXPORT(name) \
+  extern __typeof__(sqlite3_##name) tgs_##name HIDDEN __attribute__((alias("sqlite3_" #name)));
+
+EXPORT(aggregate_context) EXPORT(backup_finish) EXPORT(backup_init) EXPORT(backup_step)
+EXPORT(bind_blob64) EXPORT(bind_double) EXPORT(bind_int64) EXPORT(bind_null)
+EXPORT(bind_parameter_count) EXPORT(bind_text64) EXPORT(blob_bytes) EXPORT(blob_close)
+EXPORT(blob_open) EXPORT(blob_read) EXPORT(blob_write) EXPORT(changes64) EXPORT(clear_bindings)
+EXPORT(close) EXPORT(column_count) EXPORT(column_decltype) EXPORT(column_name) EXPORT(column_value)
+EXPORT(commit_hook) EXPORT(complete) EXPORT(create_collation_v2) EXPORT(create_function_v2)
+EXPORT(create_window_function) EXPORT(db_cacheflush) EXPORT(db_config) EXPORT(deserialize)
+EXPORT(errmsg) EXPORT(errstr)
+EXPORT(extended_errcode) EXPORT(finalize) EXPORT(free) EXPORT(get_autocommit) EXPORT(interrupt)
+EXPORT(last_insert_rowid) EXPORT(libversion) EXPORT(limit)
+EXPORT(open_v2) EXPORT(prepare_v3) EXPORT(progress_handler) EXPORT(reset) EXPORT(result_blob64)
+EXPORT(result_double) EXPORT(result_error) EXPORT(result_int64) EXPORT(result_null)
+EXPORT(result_text64) EXPORT(serialize) EXPORT(set_authorizer) EXPORT(set_last_insert_rowid)
+EXPORT(step) EXPORT(stmt_readonly) EXPORT(stmt_status) EXPORT(test_control) EXPORT(total_changes64)
+EXPORT(user_data) EXPORT(value_blob) EXPORT(value_bytes) EXPORT(value_double) EXPORT(value_int64)
+EXPORT(value_text) EXPORT(value_type) EXPORT(vfs_register) EXPORT(vfs_unregister)

@@ -1,0 +1,117 @@
+//! Before a connection's first statement, checks the indexes that another SQLite has computed.
+//!
+//! An index on an expression or a generated column, or with a `WHERE`, holds what its writer made of
+//! each row, and versions differ. So wrong entries are replaced, in as many transactions as that takes.
+//! The stamp says "checked" only after the last, and until then each connection comes here first. So
+//! no statement uses an index that is half mended, and after a crash the next launch goes on.
+//!
+//! An index that needs a function which this connection lacks is left for one that has it.
+
+mod index;
+mod mend;
+
+use crate::code;
+use crate::raw::Database;
+use crate::storage::{Provenance, WriterStamp};
+use crate::{Error, Result, SqlErrorKind};
+use index::ComputedIndex;
+use std::sync::atomic::Ordering::SeqCst;
+
+/// Returns whether some index had to be left unchecked.
+pub fn review(db: &Database) -> Result<bool> {
+    let hold = &db.context().hold;
+    let provenance = hold.borrow().provenance();
+    let stamp = hold.borrow_mut().accept_generation()?;
+    db.set_float_digits(if stamp.has_short_floats { 15 } else { 17 });
+    if stamp.is_checked && !stamp.is_mended {
+        return Ok(false);
+    }
+    let counts = db.counts();
+    let outcome = check_all(db, &provenance);
+    db.set_counts(counts);
+    Ok(unless_impossible(db, outcome)?.unwrap_or(true))
+}
+
+fn check_all(db: &Database, provenance: &Provenance) -> Result<bool> {
+    let hold = &db.context().hold;
+    let (indexes, has_others) = due(db, provenance)?;
+    if indexes.is_empty() {
+        // No commit is needed for this: the next one takes it along.
+        hold.borrow().amend_stamp(|stamp| stamp.is_checked |= !has_others);
+        return Ok(has_others);
+    }
+    hold.borrow_mut().take_write_lock()?;
+    provenance.is_mending.store(true, SeqCst);
+    let outcome = check_under_lock(db, provenance);
+    provenance.is_mending.store(false, SeqCst);
+    hold.borrow_mut().release();
+    outcome
+}
+
+fn check_under_lock(db: &Database, provenance: &Provenance) -> Result<bool> {
+    // Another connection may have done it meanwhile.
+    let (indexes, mut has_others) = due(db, provenance)?;
+    for index in &indexes {
+        let outcome = unless_impossible(db, db.with_writes_allowed(|| mend::mend(db, index)));
+        let mut known = provenance.known();
+        match outcome {
+            Ok(Some(())) => drop(known.checked.insert(index.name.clone(), index.has_stand_in)),
+            // A function may fail by chance, as at a signal. So its first failure is the statement's.
+            Err(error)
+                if error.sql_kind() != Some(SqlErrorKind::Callback)
+                    || known.failed_in_function.insert(index.name.clone()) =>
+            {
+                return Err(error);
+            }
+            _ => has_others = true,
+        }
+    }
+    if !has_others && !indexes.is_empty() {
+        let mut hold = db.context().hold.borrow_mut();
+        hold.amend_stamp(|stamp| stamp.is_checked = true);
+        hold.commit_stamp()?;
+    }
+    Ok(has_others)
+}
+
+/// The indexes that this connection is to check, and whether there are others that it cannot.
+fn due(db: &Database, provenance: &Provenance) -> Result<(Vec<ComputedIndex>, bool)> {
+    let (mut due, mut has_others) = (Vec::new(), false);
+    for index in ComputedIndex::all_computed(db)? {
+        let known = provenance.known();
+        let Some(WriterStamp { is_checked, is_mended, .. }) = known.stamp else {
+            unreachable!("it has been read")
+        };
+        let is_due = match known.checked.get(&index.name) {
+            Some(had_stand_in) => is_mended && index.has_stand_in && !had_stand_in,
+            None => !is_checked || is_mended && index.has_stand_in,
+        };
+        drop(known);
+        if is_due {
+            match unless_impossible(db, index.check_computable(db))? {
+                Some(()) => due.push(index),
+                None => has_others = true,
+            }
+        }
+    }
+    Ok((due, has_others))
+}
+
+/// None for an error of the schema's or the data's, which a later try would meet again. The program
+/// then gets to run its own statements, as it would on a plain file.
+fn unless_impossible<T>(db: &Database, outcome: Result<T>) -> Result<Option<T>> {
+    let context = db.context();
+    let error = match (context.take_failure().or(context.take_reason()), outcome) {
+        (None, Ok(value)) => return Ok(Some(value)),
+        (Some(error), _) | (None, Err(error)) => error,
+    };
+    let _after_the_failure = context.take_reason();
+    if is_lasting(&error) { Ok(None) } else { Err(error) }
+}
+
+fn is_lasting(error: &Error) -> bool {
+    matches!(
+        error.primary_code(),
+        Some(code::ERROR | code::CORRUPT | code::NOTADB | code::CONSTRAINT)
+    )
+}

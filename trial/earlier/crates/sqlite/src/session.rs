@@ -1,0 +1,413 @@
+//! Runs a connection's statements, and owns the state of its transaction.
+//!
+//! What this returns is not confirmed. It notes in a [`Trace`] what the gate has to know.
+
+use crate::code;
+use crate::nesting::Nesting;
+use crate::queue::GrantedTurn;
+use crate::raw::{Database, KeptStatement, RawStatement};
+use crate::review::review;
+use crate::text::{self, StatementKind};
+use crate::whole::whole_or_not_at_all;
+use crate::{ConnectionOptions, Error, Output, Result, SqlErrorKind, ValueRef};
+use std::rc::Rc;
+
+/// How many prepared statements a connection keeps.
+const MAX_PREPARED: usize = 256;
+
+pub struct SqlSession {
+    pub db: Database,
+    options: ConnectionOptions,
+    prepared: foldhash::HashMap<Box<str>, KeptStatement>,
+    transaction: TransactionState,
+    review: ReviewState,
+    /// The closure in progress, by its number, which has the connection's turn.
+    pub closure: Option<(u64, GrantedTurn)>,
+    pub trace: Trace,
+    /// The error of the last call, if that was a commit which failed and left nothing open.
+    pub failed_commit: Option<Error>,
+}
+
+/// The transaction as the program knows it.
+#[derive(Default)]
+struct TransactionState {
+    nesting: Nesting,
+    /// It takes the write lock at its first statement, and keeps it until it ends or reports a failure.
+    is_for_writing: bool,
+    /// Some staged write's outcome has not been through the gate.
+    has_staged: bool,
+    /// The first error of those.
+    staged_error: Option<Error>,
+    /// Why it was rolled back, once the program has been told.
+    failure: Option<Error>,
+}
+
+/// Where this connection is with the [`review`] of the database.
+#[derive(Default)]
+struct ReviewState {
+    /// A function has been defined since.
+    is_outdated: bool,
+    /// It lacked a function for some index.
+    is_incomplete: bool,
+    /// The statement at hand needs none. So settings and functions can come first, and an index that
+    /// there is no room to mend can be dropped.
+    is_put_off: bool,
+}
+
+/// What the call in progress has done so far.
+#[derive(Default)]
+pub struct Trace {
+    /// Its outcome may depend on data.
+    pub tells: bool,
+    /// Some statement of it has succeeded.
+    pub has_run: bool,
+    /// It has done something that no rollback undoes.
+    pub has_lasted: bool,
+    /// What the call before it left in [`SqlSession::failed_commit`].
+    pub follows_failed_commit: Option<Error>,
+}
+
+impl SqlSession {
+    pub fn new(db: Database, options: ConnectionOptions) -> Self {
+        db.configure(options.foreign_keys, options.for_untrusted_sql);
+        let (prepared, transaction, review, trace) = Default::default();
+        Self {
+            db,
+            options,
+            prepared,
+            transaction,
+            review,
+            closure: None,
+            trace,
+            failed_commit: None,
+        }
+    }
+
+    pub fn start_call(&mut self) {
+        self.trace = Trace { follows_failed_commit: self.failed_commit.take(), ..Trace::default() };
+        let context = self.db.context();
+        context.hold.borrow_mut().start_call();
+        context.patience.set_interrupted(false);
+    }
+
+    pub fn max_result_bytes(&self) -> usize {
+        self.options.max_result_bytes
+    }
+
+    pub fn nesting(&self) -> &Nesting {
+        &self.transaction.nesting
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.nesting().is_open()
+    }
+
+    pub fn failure(&self) -> Option<&Error> {
+        self.transaction.failure.as_ref()
+    }
+
+    /// Runs one statement, and adds what it gives to `output`.
+    pub fn execute(
+        &mut self,
+        kind: &StatementKind,
+        sql: &str,
+        parameters: &[ValueRef<'_>],
+        output: &mut Output,
+    ) -> Result<()> {
+        match kind {
+            StatementKind::Empty => Ok(()),
+            _ => {
+                self.review.is_put_off = *kind == StatementKind::Other && text::needs_no_index(sql);
+                self.step(kind, |session| session.run(kind, sql, parameters, output))
+            }
+        }
+    }
+
+    /// Fails as [`Self::execute`] would before it ran the statement.
+    pub fn check(&mut self, kind: &StatementKind, sql: &str) -> Result<()> {
+        let has_text = *kind != StatementKind::Empty;
+        self.step(&StatementKind::Query, |it| {
+            has_text.then(|| it.prepare(kind, sql)).transpose().map(drop)
+        })
+    }
+
+    /// Runs a statement with NULL for any parameter, and drops its rows.
+    pub fn control(&mut self, sql: &str) -> Result<()> {
+        let nulls = vec![ValueRef::Null; text::parameter_names(sql).len()];
+        self.execute(&StatementKind::of(sql), sql, &nulls, &mut Output::default())
+    }
+
+    /// Begins a transaction that takes the write lock at its first statement.
+    pub fn begin_for_writing(&mut self) -> Result<()> {
+        self.control("BEGIN").map(|()| self.transaction.is_for_writing = true)
+    }
+
+    /// Does the work of one statement of this kind, by the rules of the transaction.
+    pub fn step<T: Default>(
+        &mut self,
+        kind: &StatementKind,
+        work: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let is_put_off = std::mem::take(&mut self.review.is_put_off);
+        let commits = self.nesting().is_committed_by(kind);
+        let ends = commits || *kind == StatementKind::Rollback;
+        if ends && self.db.context().is_withheld.get() {
+            // A body that goes on must not have the writes committed that it meant to undo.
+            let refusal = SqlErrorKind::Transaction.because(
+                "a closure is one transaction, and cannot commit it or roll it back by itself; \
+                 return or fail instead, or use a savepoint",
+            );
+            return Err(self.earlier_error().unwrap_or_else(|| self.fail(refusal)));
+        }
+        if *kind == StatementKind::Rollback && self.is_open() {
+            self.end();
+            self.trace.has_run = true;
+            return Ok(T::default());
+        }
+        if let Some(error) = self.earlier_error() {
+            if commits {
+                self.end()
+            }
+            return Err(error);
+        }
+        self.trace.tells |= commits || !kind.is_control();
+        let lasts = self.nesting().lasts(kind);
+        let work =
+            |session: &mut Self| session.review_if_due(is_put_off).and_then(|()| work(session));
+        let outcome =
+            match self.attempt(self.transaction.is_for_writing && !kind.is_control(), work) {
+                Ok(value) => {
+                    self.trace.has_run = true;
+                    self.trace.has_lasted |= lasts;
+                    self.follow(kind).map(|()| value)
+                }
+                Err((error, is_fatal)) => Err(self.after_error(kind, error, is_fatal, commits)),
+            };
+        if !self.transaction.is_for_writing {
+            self.db.context().hold.borrow_mut().release();
+        }
+        outcome
+    }
+
+    fn review_if_due(&mut self, is_put_off: bool) -> Result<()> {
+        let hold = &self.db.context().hold;
+        if self.is_open() || hold.borrow().is_reviewed() && !self.review.is_outdated && !is_put_off
+        {
+            return Ok(());
+        }
+        hold.borrow_mut().forget_generation();
+        if !is_put_off {
+            let outcome = review(&self.db).inspect_err(|_| hold.borrow_mut().forget_generation());
+            self.review = ReviewState { is_incomplete: outcome?, ..ReviewState::default() };
+            hold.borrow_mut().start_statement()?;
+        }
+        Ok(())
+    }
+
+    /// Defines a function or a collation, which an index that is still to be checked may need.
+    pub fn define(&mut self, define: impl FnOnce(&Database) -> Result<()>) -> Result<()> {
+        if self.is_open() && self.review.is_incomplete {
+            return Err(SqlErrorKind::Transaction.because(
+                "an index that another SQLite wrote is still to be checked, so functions and \
+                 collations must be defined outside a transaction",
+            ));
+        }
+        self.review.is_outdated = true;
+        define(&self.db)
+    }
+
+    /// The error of a transaction that has failed, or of a staged write, which now fails it.
+    fn earlier_error(&mut self) -> Option<Error> {
+        self.trace.tells |= std::mem::take(&mut self.transaction.has_staged);
+        if let Some(error) = self.transaction.staged_error.take() {
+            return Some(self.fail(error));
+        }
+        Some(
+            match self.transaction.failure.clone()? {
+                Error::Sql(earlier) => SqlErrorKind::FailedTransaction.because(format!(
+                    "an earlier statement of this transaction failed: {}",
+                    earlier.message
+                )),
+                cause => cause,
+            }
+            .undone(),
+        )
+    }
+
+    /// With an error comes whether the transaction cannot go on, whatever SQLite has made of it.
+    fn attempt<T>(
+        &mut self,
+        takes_lock: bool,
+        work: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T, (Error, bool)> {
+        let context = self.db.context();
+        context.hold.borrow_mut().start_statement().map_err(|error| (error.into(), true))?;
+        if context.patience.is_interrupted() {
+            return Err((Error::sqlite(code::INTERRUPT), false));
+        }
+        if takes_lock {
+            context
+                .hold
+                .borrow_mut()
+                .take_write_lock()
+                .map_err(|refusal| (refusal.into(), false))?;
+        }
+        let outcome = work(self);
+        let context = self.db.context();
+        context.hold.borrow_mut().expects_write = false;
+        match (context.take_failure(), context.take_reason(), outcome) {
+            (Some(failure), ..) => Err((failure, true)),
+            // SQLite has dropped the error, or it has reached the commit.
+            (None, Some(reason), Ok(_)) => Err((reason, true)),
+            (None, reason, outcome) => outcome.map_err(|error| (reason.unwrap_or(error), false)),
+        }
+    }
+
+    fn follow(&mut self, kind: &StatementKind) -> Result<()> {
+        self.transaction.nesting.follow(kind);
+        match (self.is_open(), self.db.is_in_transaction()) {
+            (true, true) => Ok(()),
+            (false, false) => {
+                self.transaction = TransactionState::default();
+                Ok(())
+            }
+            _ => {
+                self.trace.tells = true;
+                Err(self.fail(Error::refusal("SQLite began or ended a transaction unasked")))
+            }
+        }
+    }
+
+    fn after_error(
+        &mut self,
+        kind: &StatementKind,
+        error: Error,
+        is_fatal: bool,
+        commits: bool,
+    ) -> Error {
+        // These fail for the state of the connection or of the lock, and for no data.
+        let is_about_state =
+            matches!(kind, StatementKind::Begin | StatementKind::Commit | StatementKind::Rollback)
+                && matches!(error.primary_code(), Some(code::ERROR | code::BUSY | code::INTERRUPT));
+        self.trace.tells |= !is_about_state;
+        if !self.is_open() {
+            self.end();
+            return error.bare();
+        }
+        if !is_fatal && self.db.is_in_transaction() {
+            return error;
+        }
+        let error = self.fail(error);
+        if commits {
+            self.end()
+        }
+        error
+    }
+
+    /// Rolls back. A transaction that the program has open stays so, and takes only its end.
+    pub fn fail(&mut self, cause: Error) -> Error {
+        self.fail_as(self.nesting().clone(), cause.clone());
+        cause.undone()
+    }
+
+    /// Rolls back, and leaves the program with `nesting` as a failed transaction.
+    pub fn fail_as(&mut self, nesting: Nesting, cause: Error) {
+        self.end();
+        let failure = nesting.is_open().then(|| cause.bare());
+        self.transaction = TransactionState { nesting, failure, ..TransactionState::default() };
+    }
+
+    /// A commit of nothing. Right after one that failed it is a retry, and must not pass for saved.
+    pub fn commit_nothing(&mut self) -> Result<()> {
+        self.failed_commit = self.trace.follows_failed_commit.take();
+        self.failed_commit.clone().map_or(Ok(()), Err)
+    }
+
+    /// Notes how a commit has ended. No program tries again after a broken constraint.
+    pub fn note_commit(&mut self, error: Option<&Error>) {
+        let has_ended = !self.is_open();
+        self.failed_commit = error.filter(|it| has_ended && !it.is_constraint_violation()).cloned();
+    }
+
+    /// Rolls back whatever is open, and frees the lock.
+    pub fn end(&mut self) {
+        self.db.roll_back();
+        let context = self.db.context();
+        let _of_the_rollback = (context.take_failure(), context.take_reason());
+        context.hold.borrow_mut().release();
+        self.transaction = TransactionState::default();
+    }
+
+    /// Makes a write, and keeps its outcome for the next call that passes the gate.
+    pub fn stage(&mut self, sql: &str, parameters: &[ValueRef<'_>]) -> Result<()> {
+        if self.transaction.failure.is_some() {
+            return self.earlier_error().map_or(Ok(()), Err);
+        }
+        // Freeing the lock would tell of an error.
+        (self.transaction.has_staged, self.transaction.is_for_writing) = (true, true);
+        if self.transaction.staged_error.is_none() {
+            let run = |it: &mut Self| {
+                it.run(&StatementKind::Write, sql, parameters, &mut Output::default())
+            };
+            self.transaction.staged_error = match self.attempt(true, run) {
+                Ok(()) if self.db.is_in_transaction() => None,
+                Ok(()) => Some(Error::sqlite(code::ABORT_ROLLBACK)),
+                Err((error, _)) => Some(error),
+            };
+        }
+        Ok(())
+    }
+
+    fn run(
+        &mut self,
+        kind: &StatementKind,
+        sql: &str,
+        parameters: &[ValueRef<'_>],
+        output: &mut Output,
+    ) -> Result<()> {
+        let statement = self.prepare(kind, sql)?;
+        self.db.context().hold.borrow_mut().expects_write = statement.may_write();
+        let (rows, max_size) = (&mut output.values, self.options.max_result_bytes);
+        match *kind == StatementKind::Write && self.options.for_untrusted_sql {
+            true => {
+                whole_or_not_at_all(&self.db, || statement.run(parameters, rows, max_size, true))?
+            }
+            false => statement.run(parameters, rows, max_size, false)?,
+        }
+        let counts = self.db.counts();
+        if let Some(columns) = statement.columns() {
+            output.columns = columns;
+        }
+        output.changes += if *kind == StatementKind::Write { counts.changes } else { 0 };
+        output.last_insert_rowid = counts.last_insert_rowid;
+        Ok(())
+    }
+
+    fn prepare(&mut self, kind: &StatementKind, sql: &str) -> Result<Rc<RawStatement>> {
+        if let Some(statement) = self.prepared.get(sql) {
+            return Ok(statement.0.clone());
+        }
+        let mut statements = text::statements(sql);
+        let first = statements.next().unwrap_or_default();
+        if statements.next().is_some() {
+            return Err(SqlErrorKind::Text.because("You can only execute one statement at a time."));
+        }
+        if sql.contains('\0') {
+            return Err(SqlErrorKind::Text.because("the statement has a zero byte"));
+        }
+        if *kind == StatementKind::Explain && self.options.for_untrusted_sql {
+            return Err(Error::refusal(
+                "EXPLAIN shows addresses in the enclave; use EXPLAIN QUERY PLAN",
+            ));
+        }
+        let statement = Rc::new(RawStatement::prepare(&self.db, first)?);
+        // A pragma may act as it is prepared, and `EXPLAIN` does not follow the schema.
+        if !matches!(kind, StatementKind::Other | StatementKind::Explain) {
+            if self.prepared.len() >= MAX_PREPARED {
+                self.prepared.clear();
+            }
+            self.prepared.insert(sql.into(), KeptStatement(statement.clone()));
+        }
+        Ok(statement)
+    }
+}

@@ -1,0 +1,241 @@
+//! The bytes of a sealed database, as one transaction sees them.
+//!
+//! Writes are buffered, and a commit makes them one write to the volume. So the volume only ever
+//! shows committed states, whatever SQLite's journal and sync settings are.
+//!
+//! A large transaction sends the blocks that it appends ahead of its commit, so that they are sealed
+//! and synced while SQLite works. They lie past the committed length, where no reader looks, until
+//! the commit moves that length. The volume keeps its writes in order, so the commit's ack covers them.
+
+use super::block::{BLOCK, PlainBlock, blocks_in, pieces};
+use super::draft::{BlockMap, UncommittedBlocks};
+use super::shared::{Ack, SharedDatabase, Snapshot};
+use super::stamp::{self, WriterStamp};
+use super::stored::Header;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use tallyguard_sdk::Error;
+use tallyguard_sdk::limits::{MAX_LIVE, MAX_TRANSACTION};
+
+/// This leaves room in the volume's transaction for the blocks' keys.
+const MAX_DRAFT: usize = MAX_TRANSACTION / 16 * 15;
+/// How far a file grows before its new blocks are sent ahead.
+const SEND_AHEAD_BYTES: u64 = 2 << 20;
+/// A transaction waits for the disk and the mesh once it has this many such writes in flight.
+const MAX_SENT_AHEAD: usize = 4;
+
+/// A write that the volume has taken.
+pub struct SentCommit {
+    pub ack: Ack,
+    pub bytes: usize,
+}
+
+pub struct FileContents {
+    pub snapshot: Snapshot,
+    /// As the volume had it at the snapshot. Only the holder of the write lock changes it.
+    header: Header,
+    draft: UncommittedBlocks,
+    length: u64,
+    /// Whether the stored blocks past the committed length are this transaction's.
+    is_writing: bool,
+    sent_ahead: VecDeque<Ack>,
+    /// Why one of this transaction's changes failed. It can then only be rolled back.
+    failure: Option<Error>,
+}
+
+impl FileContents {
+    pub fn newest(shared: &Arc<SharedDatabase>) -> Result<Self, Error> {
+        let (snapshot, header) = shared.snapshot()?;
+        Ok(Self {
+            snapshot,
+            header,
+            draft: UncommittedBlocks::default(),
+            length: header.length,
+            is_writing: false,
+            sent_ahead: VecDeque::new(),
+            failure: None,
+        })
+    }
+
+    pub fn length(&self) -> u64 {
+        self.length
+    }
+
+    fn committed_blocks(&self) -> u64 {
+        blocks_in(self.header.length)
+    }
+
+    /// Bytes past the end read as zeros.
+    pub fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<(), Error> {
+        for piece in pieces(offset, buffer.len()) {
+            let copy =
+                |block: &[u8]| buffer[piece.in_buffer].copy_from_slice(&block[piece.in_block]);
+            match self.draft.get(piece.index) {
+                Some(block) => copy(block),
+                None => self.with_stored(piece.index, copy)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn with_stored<T>(&self, index: u64, take: impl FnOnce(&[u8]) -> T) -> Result<T, Error> {
+        let end = if self.is_writing { self.header.blocks } else { self.committed_blocks() };
+        if index >= end {
+            return Ok(take(&[0; BLOCK]));
+        }
+        self.snapshot.with_block(index, take)
+    }
+
+    pub fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<(), Error> {
+        let length = self.length().max(offset + bytes.len() as u64);
+        self.change(length, |contents| {
+            contents.stage_bytes(offset, bytes)?;
+            contents.send_ahead_if_due()
+        })
+    }
+
+    /// What is cut off becomes zeros, and so leaves the volume.
+    pub fn resize(&mut self, length: u64) -> Result<(), Error> {
+        let mut cut = pieces(length, self.length().saturating_sub(length) as usize);
+        self.change(length, |contents| {
+            cut.try_for_each(|piece| {
+                let offset = length + piece.in_buffer.start as u64;
+                contents.stage_bytes(offset, &[0; BLOCK][piece.in_block])
+            })
+        })
+    }
+
+    fn change(
+        &mut self,
+        length: u64,
+        body: impl FnOnce(&mut Self) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        self.failure.clone().map_or(Ok(()), Err)?;
+        let is_first = !std::mem::replace(&mut self.is_writing, true);
+        let outcome = check("database", length as usize, MAX_LIVE).and_then(|()| {
+            if is_first {
+                // Since the snapshot, another writer may have sent blocks ahead and given up.
+                self.header = self.snapshot.newest_header()?;
+                self.remove_uncommitted()?;
+            }
+            self.length = length;
+            body(self)
+        });
+        outcome.inspect_err(|error| self.failure = Some(error.clone()))
+    }
+
+    fn stage_bytes(&mut self, offset: u64, bytes: &[u8]) -> Result<(), Error> {
+        for piece in pieces(offset, bytes.len()) {
+            let part = &bytes[piece.in_buffer];
+            let mut amended;
+            let block = if part.len() == BLOCK {
+                part
+            } else {
+                amended = PlainBlock::zeroed();
+                self.read(piece.index * BLOCK as u64, &mut amended)?;
+                amended[piece.in_block].copy_from_slice(part);
+                &amended
+            };
+            // SQLite writes all of a large row's pages, though most have not changed.
+            if self.with_stored(piece.index, |stored| stored == block)? {
+                self.draft.remove(piece.index);
+            } else {
+                self.draft.insert(piece.index, PlainBlock::unless_zero(block));
+            }
+        }
+        Ok(())
+    }
+
+    fn send_ahead_if_due(&mut self) -> Result<(), Error> {
+        // A block that is changed again waits for the commit if it can, or an index that SQLite
+        // keeps spilling would be sealed over and over.
+        if self.draft.bytes() > MAX_DRAFT {
+            self.send_ahead(self.committed_blocks())?;
+        } else if self.length >= self.header.blocks * BLOCK as u64 + SEND_AHEAD_BYTES {
+            self.send_ahead(self.header.blocks)?;
+        }
+        check("transaction", self.draft.bytes(), MAX_DRAFT)
+    }
+
+    fn send_ahead(&mut self, first: u64) -> Result<(), Error> {
+        if self.sent_ahead.len() >= MAX_SENT_AHEAD {
+            // This write is no commit, so nothing that a caller can see is in doubt.
+            let oldest = self.sent_ahead.pop_front().expect("there are some");
+            oldest.wait().map_err(|error| match error {
+                Error::InDoubt(cause) => *cause,
+                other => other,
+            })?;
+        }
+        let (blocks, end) = (self.draft.split_off(first), blocks_in(self.length));
+        let ack = self.send(self.header.length, end.max(self.header.blocks), blocks, false)?;
+        self.sent_ahead.push_back(ack);
+        Ok(())
+    }
+
+    fn has_changes(&self) -> bool {
+        !self.draft.is_empty() || self.length != self.header.length
+    }
+
+    /// What this transaction has changed and not yet sent.
+    pub fn draft_bytes(&self) -> usize {
+        self.draft.bytes()
+    }
+
+    pub fn write_stamp(&mut self, stamp: WriterStamp) -> Result<(), Error> {
+        self.change(self.length, |contents| match contents.length {
+            0 => Ok(()),
+            _ => contents.stage_bytes(stamp::OFFSET as u64, &stamp.to_bytes()),
+        })
+    }
+
+    /// Hands the transaction to the volume, if it has changed anything.
+    pub fn commit(&mut self, stamp: WriterStamp) -> Result<Option<SentCommit>, Error> {
+        self.failure.clone().map_or(Ok(()), Err)?;
+        if !self.has_changes() {
+            return Ok(None);
+        }
+        self.write_stamp(stamp)?;
+        let bytes = self.draft.bytes() + self.sent_ahead.len() * SEND_AHEAD_BYTES as usize;
+        let blocks = self.draft.split_off(0);
+        let ack = self.send(self.length, blocks_in(self.length), blocks, true)?;
+        Ok(Some(SentCommit { ack, bytes }))
+    }
+
+    /// Drops whatever was not committed.
+    pub fn end_transaction(&mut self) {
+        if std::mem::take(&mut self.is_writing) {
+            // If this fails, the next writer removes them.
+            let _ = self.remove_uncommitted();
+            self.draft = UncommittedBlocks::default();
+            self.length = self.header.length;
+            self.sent_ahead.clear();
+            self.failure = None;
+        }
+    }
+
+    fn remove_uncommitted(&mut self) -> Result<(), Error> {
+        let uncommitted = self.committed_blocks()..self.header.blocks;
+        if uncommitted.is_empty() {
+            return Ok(());
+        }
+        let zeros = uncommitted.map(|index| (index, None)).collect();
+        self.send(self.header.length, self.committed_blocks(), zeros, false).map(drop)
+    }
+
+    fn send(
+        &mut self,
+        length: u64,
+        end: u64,
+        blocks: BlockMap,
+        commits: bool,
+    ) -> Result<Ack, Error> {
+        let header = Header { length, blocks: end, writes: self.header.writes + 1 };
+        let ack = self.snapshot.write(header, blocks, commits)?;
+        self.header = header;
+        Ok(ack)
+    }
+}
+
+fn check(what: &'static str, found: usize, limit: usize) -> Result<(), Error> {
+    if found > limit { Err(Error::TooLarge { what, found, limit }) } else { Ok(()) }
+}

@@ -1,0 +1,260 @@
+//! One connection's hold on a database: its snapshot, its write lock, and what its call has sent.
+
+use super::contents::FileContents;
+use super::namespace::Namespace;
+use super::provenance::Provenance;
+use super::shared::{Ack, SharedDatabase};
+use super::stamp::WriterStamp;
+use crate::patience::Patience;
+use crate::queue::GrantedTurn;
+use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+use tallyguard_sdk::{Error, Pending, Volume};
+
+/// A call of many commits waits for their acks after this much, so that it cannot fill the backlog.
+const MAX_UNACKED_BYTES: usize = 8 << 20;
+
+pub struct Hold {
+    /// Keeps a second namespace from removing what this connection has sent ahead.
+    _namespace: Arc<Namespace>,
+    shared: Arc<SharedDatabase>,
+    patience: Arc<Patience>,
+    /// For as long as SQLite has any lock.
+    contents: Option<FileContents>,
+    /// SQLite asks for it, but only [`Self::release`] gives it up.
+    write_lock: Option<GrantedTurn>,
+    /// Whether SQLite has a write transaction.
+    is_writing: bool,
+    /// The running statement may write, so it takes the lock before its snapshot.
+    pub expects_write: bool,
+    /// The generation that this connection has reviewed. It takes no snapshot of another.
+    generation: Option<u64>,
+    /// The stamp as the last review left it.
+    pub reviewed_stamp: WriterStamp,
+    /// The stamp of the database that the next commit puts in place of this one.
+    pub replacement: Option<WriterStamp>,
+    /// Whether the mesh has confirmed the snapshot during this call.
+    is_confirmed: bool,
+    /// The ack of this call's last commit, if nothing has run since.
+    last_ack: Option<Ack>,
+    /// How much this call has committed, if anything.
+    sent_bytes: Option<usize>,
+    unacked_bytes: usize,
+}
+
+pub enum LockRefusal {
+    Busy,
+    Interrupted,
+    /// Another connection has committed since the snapshot.
+    Outdated,
+    Volume(Error),
+}
+
+impl Hold {
+    pub fn open(volume: &Volume, name: &[u8], patience: Arc<Patience>) -> Result<Self, Error> {
+        let namespace = Namespace::of(volume)?;
+        Ok(Self {
+            shared: namespace.open(name)?,
+            _namespace: namespace,
+            patience,
+            contents: None,
+            write_lock: None,
+            is_writing: false,
+            expects_write: false,
+            generation: None,
+            reviewed_stamp: WriterStamp::of(&[]),
+            replacement: None,
+            is_confirmed: false,
+            last_ack: None,
+            sent_bytes: None,
+            unacked_bytes: 0,
+        })
+    }
+
+    pub fn start_call(&mut self) {
+        (self.is_confirmed, self.last_ack) = (false, None);
+        (self.sent_bytes, self.unacked_bytes) = (None, 0);
+    }
+
+    pub fn start_statement(&mut self) -> Result<(), Error> {
+        match self.last_ack.take() {
+            Some(ack) if self.unacked_bytes > MAX_UNACKED_BYTES => {
+                self.unacked_bytes = 0;
+                ack.wait()
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn sent_bytes(&self) -> Option<usize> {
+        self.sent_bytes
+    }
+
+    /// Succeeds once the mesh has confirmed this instance, and acked every write so far.
+    pub fn confirmation(&mut self) -> Pending<()> {
+        self.last_ack.take().unwrap_or_else(|| self.shared.volume.read(|_| ()))
+    }
+
+    /// Waits for a confirmation, unless this call has had one for its snapshot.
+    pub fn confirm_snapshot(&mut self) -> Result<(), Error> {
+        if !self.is_confirmed {
+            self.confirmation().wait()?;
+            self.is_confirmed = true;
+        }
+        Ok(())
+    }
+
+    pub fn take_write_lock(&mut self) -> Result<(), LockRefusal> {
+        if self.write_lock.is_none() {
+            let mended_until = Cell::new(Duration::ZERO);
+            let gives_up = |waited| {
+                if self.shared.provenance.is_mending.load(SeqCst) {
+                    mended_until.set(waited);
+                    return self.patience.is_interrupted();
+                }
+                self.patience.is_interrupted()
+                    || waited - mended_until.get() >= self.patience.timeout()
+            };
+            self.write_lock = self.shared.writers.acquire(gives_up);
+        }
+        match self.write_lock {
+            Some(_) => Ok(()),
+            None if self.patience.is_interrupted() => Err(LockRefusal::Interrupted),
+            None => Err(LockRefusal::Busy),
+        }
+    }
+
+    pub fn start_reading(&mut self) -> Result<(), LockRefusal> {
+        if self.contents.is_none() {
+            if self.expects_write {
+                self.take_write_lock()?;
+            }
+            let contents = FileContents::newest(&self.shared).map_err(LockRefusal::Volume)?;
+            if self.generation.is_some() && !self.is_reviewed() {
+                return Err(LockRefusal::Outdated);
+            }
+            self.contents = Some(contents);
+            (self.is_confirmed, self.last_ack) = (false, None);
+        }
+        Ok(())
+    }
+
+    pub fn start_writing(&mut self) -> Result<(), LockRefusal> {
+        if self.is_writing {
+            return Ok(());
+        }
+        // It is checked before the wait too, which could not help.
+        self.check_newest()?;
+        self.take_write_lock()?;
+        self.check_newest()?;
+        self.is_writing = true;
+        Ok(())
+    }
+
+    fn check_newest(&self) -> Result<(), LockRefusal> {
+        let is_newest = self.contents.as_ref().is_some_and(|it| it.snapshot.is_newest());
+        if is_newest { Ok(()) } else { Err(LockRefusal::Outdated) }
+    }
+
+    /// Outside a transaction SQLite reads only the page size, and checks it again afterwards.
+    pub fn contents(&self) -> Option<&FileContents> {
+        self.contents.as_ref()
+    }
+
+    pub fn contents_to_change(&mut self) -> Result<&mut FileContents, Error> {
+        let unlocked = || Error::BadRequest("SQLite wrote without the write lock".into());
+        self.contents.as_mut().filter(|_| self.is_writing).ok_or_else(unlocked)
+    }
+
+    /// Hands the transaction to the volume, and does not wait for its ack.
+    pub fn commit(&mut self) -> Result<(), Error> {
+        let shared = self.shared.clone();
+        let mut known = shared.provenance.known();
+        let old = shared.stamp(&mut known)?;
+        let sent =
+            match self.replacement.filter(|new| *new != old || !new.is_checked || new.is_mended) {
+                Some(new) => {
+                    shared.provenance.start_generation(&mut known);
+                    let sent = self.contents_to_change()?.commit(new)?;
+                    known.stamp = Some(new);
+                    sent
+                }
+                None => {
+                    drop(known);
+                    self.contents_to_change()?.commit(old)?
+                }
+            };
+        if let Some(sent) = sent {
+            // Mending changes nothing that the program could be in doubt about.
+            if !shared.provenance.is_mending.load(SeqCst) {
+                *self.sent_bytes.get_or_insert(0) += sent.bytes;
+            }
+            self.unacked_bytes += sent.bytes;
+            (self.last_ack, self.is_confirmed) = (Some(sent.ack), false);
+        }
+        Ok(())
+    }
+
+    pub fn uncommitted_bytes(&self) -> usize {
+        self.contents.as_ref().map_or(0, FileContents::draft_bytes)
+    }
+
+    pub fn provenance(&self) -> Arc<Provenance> {
+        self.shared.provenance.clone()
+    }
+
+    pub fn is_reviewed(&self) -> bool {
+        self.generation == Some(self.shared.provenance.generation())
+    }
+
+    /// Ties this connection to the database as it is now, and gives its stamp.
+    pub fn accept_generation(&mut self) -> Result<WriterStamp, Error> {
+        let mut known = self.shared.provenance.known();
+        self.generation = Some(self.shared.provenance.generation());
+        self.shared.stamp(&mut known).inspect(|stamp| self.reviewed_stamp = *stamp)
+    }
+
+    pub fn forget_generation(&mut self) {
+        self.generation = None;
+    }
+
+    /// Changes what later commits write, unless the database has been replaced meanwhile.
+    pub fn amend_stamp(&self, amend: impl FnOnce(&mut WriterStamp)) {
+        let mut known = self.shared.provenance.known();
+        known.stamp.as_mut().filter(|_| self.is_reviewed()).map(amend);
+    }
+
+    /// Commits only the stamp. The caller has the write lock, and SQLite has no transaction.
+    pub fn commit_stamp(&mut self) -> Result<(), Error> {
+        let stamp = self.shared.stamp(&mut self.shared.provenance.known())?;
+        let mut contents = FileContents::newest(&self.shared)?;
+        // Any later gate covers its ack.
+        contents.write_stamp(stamp).and_then(|()| contents.commit(stamp)).map(drop)
+    }
+
+    /// Drops whatever was not committed, and keeps the snapshot.
+    pub fn stop_writing(&mut self) {
+        self.contents.iter_mut().for_each(FileContents::end_transaction);
+        self.is_writing = false;
+    }
+
+    pub fn stop_reading(&mut self) {
+        self.stop_writing();
+        self.contents = None;
+    }
+
+    /// Lets the next writer start, unless SQLite still writes.
+    pub fn release(&mut self) {
+        if !self.is_writing {
+            self.write_lock = None;
+        }
+    }
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        self.stop_reading();
+    }
+}

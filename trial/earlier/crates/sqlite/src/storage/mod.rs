@@ -1,0 +1,19 @@
+//! Databases as blocks in a volume. Nothing here is confirmed with the mesh: that is for the gate.
+
+mod block;
+mod contents;
+mod draft;
+mod hold;
+mod namespace;
+mod provenance;
+mod scratch;
+mod shared;
+mod stamp;
+mod stored;
+
+pub use block::BLOCK;
+pub use hold::{Hold, LockRefusal};
+pub use namespace::Namespace;
+pub use provenance::Provenance;
+pub use scratch::Scratch;
+pub use stamp::{OFFSET as STAMP_OFFSET, WriterStamp};

@@ -1,0 +1,44 @@
+//! A database's stamp while it is open, and how far the check of its indexes has got.
+
+use super::stamp::WriterStamp;
+use crate::mutex::lock;
+use std::collections::{HashMap, HashSet};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::{Mutex, MutexGuard};
+
+#[derive(Default)]
+pub struct Provenance {
+    known: Mutex<Known>,
+    /// How often the database has been replaced by one that needs another look. It changes only
+    /// while `known` is locked, and before the commit that replaces it.
+    generation: AtomicU64,
+    /// The holder of the write lock checks indexes, so no wait for that lock times out.
+    pub is_mending: AtomicBool,
+}
+
+#[derive(Default)]
+pub struct Known {
+    /// What the next commit writes. None until it has been read.
+    pub stamp: Option<WriterStamp>,
+    /// The indexes that have been checked, and whether a function of the program's stood in for a built-in one.
+    pub checked: HashMap<String, bool>,
+    /// The indexes whose check a function or a collation of the program's has failed.
+    pub failed_in_function: HashSet<String>,
+}
+
+impl Provenance {
+    /// Where both are needed, the volume is locked inside this.
+    pub fn known(&self) -> MutexGuard<'_, Known> {
+        lock(&self.known)
+    }
+
+    pub fn generation(&self) -> u64 {
+        self.generation.load(SeqCst)
+    }
+
+    pub fn start_generation(&self, known: &mut Known) {
+        known.checked.clear();
+        known.failed_in_function.clear();
+        self.generation.fetch_add(1, SeqCst);
+    }
+}

@@ -1,0 +1,66 @@
+//! What a database says of the SQLite that computed its indexes.
+//!
+//! Every SQLite writes its version into the file's header at each commit, and none reads it. The
+//! engine's commits put a stamp there instead, in the same write. So a commit by any other SQLite
+//! removes the stamp, and none of the engine's can hide that the indexes are still to be checked.
+
+/// Where the four bytes lie in the file.
+pub const OFFSET: usize = 96;
+
+const OUR_VERSION: u32 = match u32::from_str_radix(env!("SQLITE_VERSION_NUMBER"), 10) {
+    Ok(version) => version,
+    Err(_) => panic!("build.rs gives a number"),
+};
+const VERSION: u32 = (1 << 24) - 1;
+const IS_OURS: u32 = 1 << 30;
+const IS_CHECKED: u32 = 1 << 29;
+const IS_MENDED: u32 = 1 << 28;
+const HAS_SHORT_FLOATS: u32 = 1 << 27;
+/// From this version on, SQLite turns a real number into 17 digits of text, not 15.
+const FIRST_WITH_LONG_FLOATS: u32 = 3_052_000;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct WriterStamp {
+    /// Every index holds what this SQLite computes.
+    pub is_checked: bool,
+    /// Entries were replaced by what the built-in functions give. The program may have its own
+    /// under the same names, on a connection that had not been opened yet.
+    pub is_mended: bool,
+    /// It keeps the digits that it was written with, so that its views, keys and checks mean the same.
+    pub has_short_floats: bool,
+}
+
+impl WriterStamp {
+    /// That of a file which starts with these bytes. An empty one has nothing to check.
+    pub fn of(file: &[u8]) -> Self {
+        let field = file
+            .get(OFFSET..)
+            .and_then(<[u8]>::first_chunk)
+            .map_or(0, |it| u32::from_be_bytes(*it));
+        let has = |flag| field & flag != 0;
+        if has(IS_OURS) {
+            let is_checked = has(IS_CHECKED) && field & VERSION == OUR_VERSION;
+            return Self {
+                is_checked,
+                is_mended: has(IS_MENDED),
+                has_short_floats: has(HAS_SHORT_FLOATS),
+            };
+        }
+        let is_empty = file.first().is_none_or(|first| *first == 0);
+        Self {
+            is_checked: is_empty,
+            is_mended: false,
+            has_short_floats: !is_empty && field < FIRST_WITH_LONG_FLOATS,
+        }
+    }
+
+    pub fn to_bytes(self) -> [u8; 4] {
+        let flags = [
+            (self.is_checked, IS_CHECKED),
+            (self.is_mended, IS_MENDED),
+            (self.has_short_floats, HAS_SHORT_FLOATS),
+        ];
+        let set = flags.iter().filter(|(is_set, _)| *is_set).map(|(_, flag)| flag);
+        set.fold(IS_OURS | OUR_VERSION, |all, flag| all | flag).to_be_bytes()
+    }
+}

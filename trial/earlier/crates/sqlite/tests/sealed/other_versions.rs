@@ -1,0 +1,249 @@
+//! A database that another SQLite has written opens whole, and answers the same.
+
+use crate::*;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
+use tallyguard_sdk::{Completion, Disk, DiskOp};
+use tallyguard_sqlite::ValueRef;
+
+/// Where a file has the version of the SQLite that last wrote it.
+const VERSION: std::ops::Range<usize> = 96..100;
+
+/// Gives the volume what release 0.4 stored with SQLite 3.40, and returns the answers that it got.
+fn store_release_0_4(volume: &Volume) -> Vec<(String, String)> {
+    let mut rest = &include_bytes!("../release-0.4/volume.bin")[..];
+    let mut next = || {
+        let length = u32::from_be_bytes(rest.split_off(..4)?.try_into().unwrap());
+        rest.split_off(..length as usize)
+    };
+    let mut answers = Vec::new();
+    while let Some((key, value)) = next().zip(next()) {
+        volume.put(key, value).wait().unwrap();
+        if key.starts_with(b"SELECT") {
+            answers.push([key, value].map(|it| String::from_utf8(it.into()).unwrap()).into());
+        }
+    }
+    assert_eq!(answers.len(), 17);
+    answers
+}
+
+fn define_twice(db: &Connection) {
+    let twice = |arguments: &[ValueRef]| Ok(String::column_result(arguments[0])?.repeat(2));
+    db.create_scalar_function("twice", 1, true, twice).unwrap();
+}
+
+#[track_caller]
+fn assert_answers<'a>(db: &Connection, answers: impl IntoIterator<Item = &'a (String, String)>) {
+    for (sql, answer) in answers {
+        assert_eq!(&one::<String>(db, &format!("SELECT ({sql}) || ''")), answer, "{sql}");
+    }
+}
+
+fn new_volume(mesh: &MemoryMesh, disk: &MemoryDisk) -> Volume {
+    mesh.open("v", disk).unwrap().pipelined().clone()
+}
+
+#[test]
+fn what_release_0_4_stored_with_sqlite_3_40_answers_the_same_and_can_be_changed() {
+    let (mesh, disk) = (MemoryMesh::new(1), MemoryDisk::default());
+    let answers = store_release_0_4(&new_volume(&mesh, &disk));
+    let open =
+        || tallyguard_sqlite::open(&new_volume(&mesh, &disk), NAME).inspect(define_twice).unwrap();
+    let db = open();
+    assert_answers(&db, &answers);
+    assert_intact(&db);
+    assert_eq!((db.total_changes(), db.last_insert_rowid()), (0, 0));
+
+    let copy = Launch::new().db;
+    define_twice(&copy);
+    copy.restore(&db.serialize("main").unwrap()).unwrap();
+    for db in [open(), copy] {
+        assert_answers(&db, &answers);
+        let change = "UPDATE t SET name = name || '' WHERE k % 3; DELETE FROM t WHERE k % 2;
+            INSERT INTO t (x, name) VALUES (0.1 + 0.2, 'new');
+            INSERT INTO words (words, rank) VALUES ('integrity-check', 1)";
+        db.execute_batch(change).unwrap();
+        assert_intact(&db);
+    }
+}
+
+#[test]
+fn an_index_on_the_programs_function_is_checked_by_the_first_connection_that_has_it() {
+    let (mesh, disk) = (MemoryMesh::new(1), MemoryDisk::default());
+    let answers = store_release_0_4(&new_volume(&mesh, &disk));
+    let db = tallyguard_sqlite::open(&new_volume(&mesh, &disk), NAME).unwrap();
+    // This commit, and its version, must not hide what is left to do.
+    db.execute_batch("CREATE TABLE later (v)").unwrap();
+    assert_answers(&db, answers.iter().filter(|(sql, _)| !sql.contains("twice")));
+
+    let db = tallyguard_sqlite::open(&new_volume(&mesh, &disk), NAME).unwrap();
+    db.execute_batch("BEGIN; SELECT * FROM later").unwrap();
+    let defined = db.create_scalar_function("twice", 1, true, |_| Ok(0));
+    assert_refused(defined.unwrap_err(), "outside a transaction");
+    db.end(false).unwrap();
+    define_twice(&db);
+    assert_answers(&db, &answers);
+    assert_intact(&db);
+}
+
+#[test]
+fn a_function_that_fails_once_leaves_no_index_wrong_and_one_that_always_does_locks_nobody_out() {
+    for failures in [1, i64::MAX] {
+        let (mesh, disk) = (MemoryMesh::new(1), MemoryDisk::default());
+        let answers = store_release_0_4(&new_volume(&mesh, &disk));
+        let db = tallyguard_sqlite::open(&new_volume(&mesh, &disk), NAME).unwrap();
+        let mut left = failures;
+        // So a function in Python fails when a signal's handler raises in it.
+        let twice = move |arguments: &[ValueRef]| {
+            left -= 1;
+            let text = String::column_result(arguments[0])?.repeat(2);
+            if left < 0 { Ok(text) } else { Err(SqlErrorKind::Callback.because("a signal")) }
+        };
+        db.create_scalar_function("twice", 1, true, twice).unwrap();
+        assert_refused(failure(&db, "SELECT count(*) FROM t"), "a signal");
+        let is_computable = |(sql, _): &&(String, _)| failures == 1 || !sql.contains("twice");
+        assert_answers(&db, answers.iter().filter(is_computable));
+    }
+}
+
+/// A file whose index `i` on `upper(v)` was written by a SQLite whose `upper` does nothing.
+fn with_wrong_index(settings: &str, rows: usize, bytes: usize, version: u32) -> Vec<u8> {
+    let mut file = plain_file(|plain| {
+        let flags = rusqlite::functions::FunctionFlags::SQLITE_DETERMINISTIC;
+        plain.create_scalar_function("upper", 1, flags, |it| it.get::<String>(0)).unwrap();
+        let text = format!("printf('%07d%.*c', i * 7919 % {rows}, {bytes}, 'x')");
+        let filled = fill(rows, 9).replace("randomblob(9)", &text);
+        let schema = format!("CREATE TABLE t (v); {filled}; CREATE UNIQUE INDEX i ON t (upper(v))");
+        plain.execute_batch(&format!("PRAGMA synchronous = OFF; {settings}; {schema}")).unwrap();
+    });
+    file[VERSION].copy_from_slice(&version.to_be_bytes());
+    file
+}
+
+const FOUND: &str =
+    "SELECT count(*) FROM t INDEXED BY i WHERE upper(v) > '' AND upper(v) GLOB '*X'";
+
+#[test]
+fn a_commit_by_any_other_sqlite_has_the_indexes_checked_again() {
+    // The second is ours, as when a program of release 0.4 on it has committed after one on the first.
+    for version in [3_040_001, rusqlite::version_number() as u32] {
+        for settings in
+            ["PRAGMA page_size = 512; PRAGMA auto_vacuum = FULL", "PRAGMA encoding = 'UTF-16'"]
+        {
+            let (launch, file) = (Launch::new(), with_wrong_index(settings, 300, 20, version));
+            store(&launch.volume, "old", &file);
+            let open = || tallyguard_sqlite::open(&launch.volume, "old").unwrap();
+            // A setting needs no index, and its commit hides nothing.
+            open().execute_batch("PRAGMA user_version = 1").unwrap();
+            assert_eq!(transact(&open(), |tx| Ok::<_, Error>(one(tx, FOUND))).wait(), Ok(300));
+            let counter = launch.counter();
+            assert_intact(&open());
+            assert_eq!(launch.counter(), counter, "it was checked a second time");
+        }
+    }
+}
+
+#[test]
+fn a_connections_settings_neither_stop_the_mending_nor_are_changed_by_it() {
+    for setting in ["query_only", "count_changes"] {
+        let launch = Launch::new();
+        store(&launch.volume, "old", &with_wrong_index("", 300, 20, 3_040_001));
+        let db = tallyguard_sqlite::open(&launch.volume, "old").unwrap();
+        db.execute_batch(&format!("PRAGMA {setting} = ON")).unwrap();
+        assert_eq!(one::<i64>(&db, FOUND), 300);
+        assert!(one::<bool>(&db, &format!("PRAGMA {setting}")));
+    }
+}
+
+#[test]
+fn an_index_whose_entries_are_megabytes_long_is_mended() {
+    let launch = Launch::new();
+    store(&launch.volume, "old", &with_wrong_index("", 34, 2 << 20, 3_040_001));
+    assert_eq!(one::<i64>(&tallyguard_sqlite::open(&launch.volume, "old").unwrap(), FOUND), 34);
+}
+
+#[test]
+fn so_is_one_of_a_table_whose_columns_have_taken_every_name_of_the_rowid() {
+    let launch = Launch::new();
+    let hidden = "CREATE TABLE u (rowid, oid, _rowid_, v); CREATE INDEX j ON u (upper(v));
+        INSERT INTO u VALUES (1, 1, 1, 'a'), (1, 1, 1, 'b')";
+    store(&launch.volume, "old", &with_wrong_index(hidden, 3, 20, 3_040_001));
+    assert_intact(&tallyguard_sqlite::open(&launch.volume, "old").unwrap());
+}
+
+#[test]
+fn restoring_such_a_file_has_it_checked_under_other_connections_too() {
+    let launch = Launch::new();
+    let [idle, begun] = [(); 2].map(|()| launch.connect());
+    idle.execute_batch("SELECT * FROM t").unwrap();
+    begun.execute_batch("BEGIN").unwrap();
+    launch.db.restore(&with_wrong_index("", 300, 20, 3_040_001)).unwrap();
+    assert!(failure(&begun, FOUND).is_busy());
+    begun.end(false).unwrap();
+    assert_eq!([&idle, &begun, &launch.db].map(|db| one::<i64>(db, FOUND)), [300; 3]);
+    assert_eq!(one::<String>(&idle, "SELECT (0.1 + 0.2) || ''"), "0.3");
+}
+
+#[test]
+fn an_index_on_the_programs_stand_in_for_a_built_in_function_ends_up_as_that_computes_it() {
+    for has_plain_connection_first in [false, true] {
+        let (mesh, disk) = (MemoryMesh::new(1), MemoryDisk::default());
+        let volume = new_volume(&mesh, &disk);
+        store(&volume, NAME, &with_wrong_index("", 300, 20, 3_040_001));
+        if has_plain_connection_first {
+            assert_eq!(one::<i64>(&tallyguard_sqlite::open(&volume, NAME).unwrap(), FOUND), 300);
+        }
+        let db = tallyguard_sqlite::open(&new_volume(&mesh, &disk), NAME).unwrap();
+        db.execute_batch("PRAGMA foreign_keys = ON").unwrap();
+        db.create_scalar_function("upper", 1, true, |it| String::column_result(it[0])).unwrap();
+        assert_eq!(one::<i64>(&db, &FOUND.replace("*X", "*x")), 300);
+        assert_intact(&db);
+    }
+}
+
+/// Fails once this many bytes have been appended.
+struct SmallDisk(MemoryDisk, Arc<AtomicI64>);
+
+impl Disk for SmallDisk {
+    fn submit(&self, op: DiskOp, done: Completion) {
+        let bytes = if let DiskOp::Append { bytes, .. } = &op { bytes.len() as i64 } else { 0 };
+        if self.1.fetch_sub(bytes, SeqCst) > bytes {
+            return self.0.submit(op, done);
+        }
+        std::thread::spawn(|| done.finish(Err(std::io::Error::other("the power is off"))));
+    }
+}
+
+#[test]
+fn an_index_that_no_transaction_could_rebuild_is_mended_through_a_crash_and_never_seen_halfway() {
+    const ROWS: i64 = 80_000;
+    let (mesh, disk) = (MemoryMesh::new(1), MemoryDisk::default());
+    store(&new_volume(&mesh, &disk), NAME, &with_wrong_index("", ROWS as usize, 900, 3_040_001));
+
+    let room = Arc::new(AtomicI64::new(i64::MAX));
+    let failing = SmallDisk(disk.clone(), room.clone());
+    let volume =
+        blocking::Volume::open(mesh.launch("v"), failing, mesh.link(), Options::default()).unwrap();
+    room.store(40 << 20, SeqCst);
+    let db = tallyguard_sqlite::open(volume.pipelined(), NAME).unwrap();
+    assert_eq!(fate(&failure(&db, FOUND)), (Code::Io, false, false));
+    drop((db, volume));
+
+    let volume = new_volume(&mesh, &disk);
+    let blocks = volume.scan(format!("sqlite/{NAME}\0\0")).wait().unwrap();
+    let mended = blocks.iter().filter(|(_, block)| contains(block, "XXXXXXXX")).count();
+    assert!((1000..15_000).contains(&mended), "the crash came after {mended} blocks");
+    drop(blocks);
+    each(0..4, |_| {
+        let db = tallyguard_sqlite::open(&volume, NAME).unwrap();
+        db.busy_timeout(TIMEOUT).unwrap();
+        assert_eq!(one::<i64>(&db, FOUND), ROWS);
+    });
+    let db = tallyguard_sqlite::open(&volume, NAME).unwrap();
+    assert_intact(&db);
+    let size = one::<usize>(&db, "SELECT sum(payload) FROM dbstat WHERE name = 'i'");
+    assert!(
+        size > tallyguard_sdk::limits::MAX_TRANSACTION,
+        "one transaction could change {size} bytes"
+    );
+}

@@ -1,0 +1,209 @@
+//! Keeps a seat's keeper running, brings it each node's link, and stores the end files that it gives up.
+
+use crate::keeper_socket::{KeeperSocket, check_user};
+use crate::node::NodeJob;
+use crate::supervisor::STOP_GRACE;
+use anyhow::{Context, Result};
+use rustix::event::{PollFd, PollFlags, poll};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::Shutdown;
+use std::os::fd::AsFd;
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+use tallyguard_control::data_dir::store_end;
+use tallyguard_control::keeper::{EndFiles, KEEPER_SETTINGS, KeeperOrder, KeeperReport};
+use tallyguard_control::settings::STOP_TIMEOUT;
+use tallyguard_enclave::{Dir, channel};
+use tallyguard_ops::files::document::Document;
+use tallyguard_ops::waiting::retry;
+use tallyguard_ops::{MeshDir, unavailable};
+use tallyguard_platform::Running;
+use tallyguard_protocol::ids::{MemberId, PublicKey};
+use tallyguard_protocol::manifest::SignedManifest;
+
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+/// Dropping it kills the keeper, and with it any member that is parked there.
+pub struct KeeperSupervisor {
+    /// A byte asks for an orderly stop, and a hang-up for a kill.
+    stop: UnixStream,
+    thread: Option<JoinHandle<()>>,
+}
+
+/// A keeper that runs.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct KeeperState {
+    pub pid: u32,
+    pub parked: Vec<MemberId>,
+}
+
+struct KeeperHost<F> {
+    job: NodeJob,
+    machine: PublicKey,
+    listener: UnixListener,
+    stop: UnixStream,
+    show: F,
+    /// The names of the end files that have reached the disk.
+    stored: BTreeSet<String>,
+}
+
+struct KeeperLaunch {
+    enclave: Running,
+    stdin: UnixStream,
+}
+
+impl KeeperSupervisor {
+    /// Runs the keeper for the node of `job`, from the same image and manifest. It tries for as long
+    /// as launches fail, and calls `show` at each change.
+    pub fn start(
+        job: NodeJob,
+        show: impl FnMut(Option<KeeperState>) + Send + 'static,
+    ) -> Result<Self> {
+        let mesh = MeshDir::open(&job.mesh)?;
+        let machine = mesh.machine(&mesh.cell(Some(&job.cell))?.seat(job.seat)?.machine)?;
+        let socket = KeeperSocket::of(&job.data_dir, machine)?;
+        // An earlier keeper's address outlives it in any child that its process was just starting.
+        let listener = retry(STOP_GRACE, || {
+            let taken = |why| unavailable!("another keeper runs for {:?} ({why})", job.data_dir);
+            socket.listen().map_err(taken)
+        })?;
+        let (stop, its_stop) = UnixStream::pair()?;
+        its_stop.set_read_timeout(Some(RETRY_PAUSE))?;
+        let host = KeeperHost { job, machine, listener, stop: its_stop, show, stored: [].into() };
+        Ok(Self { stop, thread: Some(thread::Builder::new().spawn(move || host.run())?) })
+    }
+
+    /// Ends the members that are parked there, so that their logs are sealed, and stops the keeper.
+    pub fn stop(mut self) -> io::Result<()> {
+        self.stop.write_all(&[0])
+    }
+}
+
+impl Drop for KeeperSupervisor {
+    fn drop(&mut self) {
+        self.stop.shutdown(Shutdown::Write).ok();
+        if let Some(thread) = self.thread.take() {
+            thread.join().expect("the keeper's host does not panic");
+        }
+    }
+}
+
+impl<F: FnMut(Option<KeeperState>)> KeeperHost<F> {
+    fn run(mut self) {
+        let _span =
+            tracing::info_span!("keeper", cell = %self.job.cell, seat = self.job.seat).entered();
+        let mut last_problem = String::new();
+        loop {
+            let outcome = self.launch().and_then(|keeper| self.attend(&keeper));
+            (self.show)(None);
+            let Err(problem) = outcome.map_err(|error| format!("{error:#}")) else { return };
+            if problem != last_problem {
+                tracing::error!(problem, "the seat has no keeper; trying again");
+            }
+            last_problem = problem;
+            if self.stop.read(&mut [0]).is_ok() {
+                return;
+            }
+        }
+    }
+
+    fn launch(&self) -> Result<KeeperLaunch> {
+        let manifest = SignedManifest::load(&self.job.manifest)?;
+        let ((stdin, its_stdin), log) = (UnixStream::pair()?, self.job.open_log()?);
+        stdin.set_read_timeout(Some(STOP_TIMEOUT))?;
+        let stdio = [its_stdin.as_fd(), log.as_fd(), log.as_fd()];
+        // It needs no directory, and must not keep the node's disk from being unmounted.
+        let dir = &self.job.mesh;
+        let enclave =
+            self.job.launch_image(self.machine, &manifest, dir, KEEPER_SETTINGS, stdio)?;
+        Ok(KeeperLaunch { enclave, stdin })
+    }
+
+    /// Fails if the keeper dies before it is told to stop. Nothing else may cost it its batons.
+    fn attend(&mut self, keeper: &KeeperLaunch) -> Result<()> {
+        loop {
+            let sockets = [keeper.stdin.as_fd(), self.stop.as_fd(), self.listener.as_fd()];
+            let mut polled = sockets.each_ref().map(|socket| PollFd::new(socket, PollFlags::IN));
+            poll(&mut polled, None).ok();
+            match polled.map(|it| !it.revents().is_empty()) {
+                [true, _, _] => match self.hear(keeper) {
+                    Err(why) if why.kind() != ErrorKind::WouldBlock => {
+                        return Err(why).context("the keeper has died, or its image has no keeper");
+                    }
+                    heard => self.store(heard.ok().flatten().unwrap_or_default()),
+                },
+                [_, true, _] => {
+                    if self.stop.read(&mut [0]).is_ok_and(|bytes| bytes > 0)
+                        && let Err(why) = self.end(keeper, KeeperOrder::Stop)
+                    {
+                        tracing::warn!(%why, "the keeper did not stop in good order");
+                    }
+                    return Ok(());
+                }
+                [_, _, true] => {
+                    if let Err(why) = self.take_call(keeper) {
+                        tracing::warn!(%why, "a call to the keeper failed");
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn take_call(&mut self, keeper: &KeeperLaunch) -> io::Result<()> {
+        let (caller, _) = self.listener.accept()?;
+        check_user(&caller)?;
+        caller.set_read_timeout(Some(RETRY_PAUSE))?;
+        match channel::receive(&caller)? {
+            (order @ KeeperOrder::Link, []) => {
+                caller.set_read_timeout(None)?;
+                channel::send(&keeper.stdin, &order, &[])?;
+                channel::send(&keeper.stdin, &(), &[caller.as_fd()])
+            }
+            (order @ KeeperOrder::End(_), []) => {
+                self.end(keeper, order)?;
+                channel::send(&caller, &(), &[])
+            }
+            (KeeperOrder::Stop, []) => Err(io::Error::other("only a signal stops a keeper")),
+        }
+    }
+
+    fn end(&mut self, keeper: &KeeperLaunch, order: KeeperOrder) -> io::Result<()> {
+        channel::send(&keeper.stdin, &order, &[])?;
+        loop {
+            if let Some(mut files) = self.hear(keeper)? {
+                // A recovery may have another disk now. Otherwise their logs may be long gone.
+                files.retain(|(name, _)| order != KeeperOrder::Stop || !self.stored.contains(name));
+                self.store(files);
+                return Ok(());
+            }
+        }
+    }
+
+    /// Takes one report, and returns any end files in it.
+    fn hear(&mut self, keeper: &KeeperLaunch) -> io::Result<Option<EndFiles>> {
+        match channel::receive(&keeper.stdin)? {
+            (KeeperReport::Ended(files), []) => Ok(Some(files)),
+            (KeeperReport::Holds(parked), []) => {
+                (self.show)(Some(KeeperState { pid: keeper.enclave.pid(), parked }));
+                Ok(None)
+            }
+        }
+    }
+
+    fn store(&mut self, files: EndFiles) {
+        for (name, sealed) in files {
+            let store = |dir: Dir| {
+                dir.remove_if_present(&name)?;
+                store_end(&dir, &name, &sealed)
+            };
+            match Dir::at(&self.job.data_dir).and_then(store) {
+                Ok(()) => _ = self.stored.insert(name),
+                Err(why) => tracing::error!(%why, name, "cannot store a member's end file"),
+            }
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! Where a node's supervisor finds its keeper's. Each connection starts with a [`KeeperOrder`].
+
+use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, socket_with, sockopt};
+use std::io::{self, ErrorKind};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
+use std::path::{Path, PathBuf};
+use tallyguard_control::keeper::KeeperOrder;
+use tallyguard_control::settings::STOP_TIMEOUT;
+use tallyguard_enclave::channel;
+use tallyguard_protocol::ids::{CellId, Hash, PublicKey};
+
+/// An abstract address, for one data directory on one machine.
+#[derive(Debug, Clone)]
+pub struct KeeperSocket(String);
+
+impl KeeperSocket {
+    pub fn of(data_dir: &Path, machine: PublicKey) -> io::Result<Self> {
+        // Links are not followed, since the disk behind them may be changed.
+        let path = PathBuf::from_iter(std::path::absolute(data_dir)?.components());
+        let name = Hash::of("tallyguard keeper", &(machine, path.as_os_str().as_encoded_bytes()));
+        Ok(Self(format!("tallyguard/keeper/{name}")))
+    }
+
+    pub fn address(&self) -> io::Result<SocketAddr> {
+        SocketAddr::from_abstract_name(&self.0)
+    }
+
+    pub fn listen(&self) -> io::Result<UnixListener> {
+        UnixListener::bind_addr(&self.address()?)
+    }
+
+    /// Returns a socket that leads to the keeper itself. It does not wait for one that is paused.
+    pub fn link(&self) -> io::Result<UnixStream> {
+        self.give(KeeperOrder::Link)
+    }
+
+    /// Has any keeper erase the batons of `cell`, and put their end files in the data directory.
+    pub fn end(&self, cell: CellId) {
+        let end = || {
+            let keeper = self.give(KeeperOrder::End(cell))?;
+            keeper.set_read_timeout(Some(2 * STOP_TIMEOUT))?;
+            channel::receive::<(), 0>(&keeper)
+        };
+        if let Some(why) = end().err().filter(|why| why.kind() != ErrorKind::ConnectionRefused) {
+            tracing::warn!(%why, "the keeper does not answer, and may still hold a parked member");
+        }
+    }
+
+    fn give(&self, order: KeeperOrder) -> io::Result<UnixStream> {
+        let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+        let socket = socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?;
+        rustix::net::connect(&socket, &SocketAddrUnix::new_abstract_name(self.0.as_bytes())?)?;
+        let keeper = UnixStream::from(socket);
+        keeper.set_nonblocking(false)?;
+        check_user(&keeper)?;
+        channel::send(&keeper, &order, &[])?;
+        Ok(keeper)
+    }
+}
+
+/// Anyone can reach an abstract address, and no other user may end a parked member.
+pub(crate) fn check_user(other: &UnixStream) -> io::Result<()> {
+    let (theirs, ours) = (sockopt::socket_peercred(other)?.uid, rustix::process::geteuid());
+    match theirs == ours || theirs.is_root() {
+        true => Ok(()),
+        false => Err(io::Error::other("a node and its keeper must be run by the same user")),
+    }
+}

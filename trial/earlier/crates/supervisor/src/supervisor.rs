@@ -1,0 +1,296 @@
+//! Keeps a node running. How soon a dead node is back decides how long its cell is one short.
+//!
+//! Only the first launch may found or recover. Every later one joins, and waits for a charter
+//! rather than fall back to anything else.
+
+use crate::node::{LaunchEnd, NodeJob, NodeProcess};
+use crate::restart::RestartCheck;
+use anyhow::Result;
+use signal_hook::consts::{SIGINT, SIGTERM};
+use std::io;
+use std::os::unix::process::ExitStatusExt;
+use std::path::PathBuf;
+use std::process::ExitStatus;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+use tallyguard_control::settings::{EXIT_HALTED, EXIT_REPLACED, StartMode};
+use tallyguard_ops::cell::Cell;
+use tallyguard_ops::files::document::exists;
+use tallyguard_ops::{invalid, unavailable};
+use tallyguard_platform::Running;
+use tallyguard_protocol::founding::Charter;
+use tallyguard_protocol::ids::CellId;
+use tallyguard_protocol::status::NodeStatus;
+
+/// The time from one launch to the next. It doubles while launches fail, up to the longest.
+const SHORTEST_GAP: Duration = Duration::from_millis(100);
+const LONGEST_GAP: Duration = Duration::from_secs(2);
+/// A launch that lasts this long did not fail, however it ended.
+const SOUND_RUN: Duration = Duration::from_secs(10);
+/// A node that is told to stop is killed after this long.
+pub(crate) const STOP_GRACE: Duration = Duration::from_secs(10);
+
+/// What the first launch is for.
+#[derive(Debug, Clone)]
+pub enum FirstLaunch {
+    Join,
+    Found,
+    /// Recovers this identity.
+    Recover(Box<Charter>),
+}
+
+#[derive(Debug, Clone, Default)]
+pub struct Policy {
+    pub restart: bool,
+    /// Holds the node's process id while there is one.
+    pub pid_file: Option<PathBuf>,
+}
+
+/// Dropping it kills the node.
+pub struct Supervisor {
+    watch: Arc<Watch>,
+    thread: Option<JoinHandle<()>>,
+}
+
+struct Watch {
+    job: NodeJob,
+    policy: Policy,
+    /// The identity that the first launch was to recover. No later one may join it.
+    superseded: Option<CellId>,
+    state: Mutex<SupervisorState>,
+    stopped: Condvar,
+}
+
+#[derive(Default)]
+struct SupervisorState {
+    process: Option<Arc<NodeProcess>>,
+    stopping: bool,
+    crashes: u32,
+}
+
+struct RestartBackoff {
+    launched: Instant,
+    /// From then to the next launch.
+    gap: Duration,
+}
+
+impl Supervisor {
+    /// Returns once the node's ports are open.
+    pub fn start(job: NodeJob, purpose: FirstLaunch, policy: Policy) -> Result<Self> {
+        let mut superseded = None;
+        let first = job.launch(|cell| match purpose {
+            FirstLaunch::Join => join(cell, None),
+            FirstLaunch::Found if exists(&cell.charter_path())? => Err(invalid!(
+                "cell {} is already founded; start this node without `--start found`",
+                cell.name
+            )),
+            FirstLaunch::Found => Ok(StartMode::Found),
+            FirstLaunch::Recover(old) => {
+                superseded = Some(old.id());
+                Ok(StartMode::Recover(old))
+            }
+        })?;
+        let (state, stopped) = Default::default();
+        let watch = Arc::new(Watch { job, policy, superseded, state, stopped });
+        let first = watch.publish(first);
+        let watcher = watch.clone();
+        let thread = thread::Builder::new().spawn(move || watcher.run(first))?;
+        Ok(Self { watch, thread: Some(thread) })
+    }
+
+    pub fn process(&self) -> Option<Arc<NodeProcess>> {
+        self.watch.state().process.clone()
+    }
+
+    /// How many launches ended without being stopped, replaced or halted.
+    pub fn crashes(&self) -> u32 {
+        self.watch.state().crashes
+    }
+
+    /// Kills the node for good, without waiting for it to be gone.
+    pub fn kill(&self) {
+        let mut state = self.watch.state();
+        state.stopping = true;
+        self.watch.stopped.notify_all();
+        if let Some(Err(error)) = state.process.as_ref().map(|process| process.enclave.kill()) {
+            tracing::warn!(%error, "cannot kill the node");
+        }
+    }
+
+    /// Sends the node a `signal`, and waits for its exit. It is killed if that takes too long.
+    pub fn stop(self, signal: fn(&Running) -> io::Result<()>) -> io::Result<()> {
+        let mut state = self.watch.state();
+        state.stopping = true;
+        self.watch.stopped.notify_all();
+        state.process.iter().try_for_each(|process| signal(&process.enclave))?;
+        let runs = |state: &mut SupervisorState| state.process.is_some();
+        drop(self.watch.stopped.wait_timeout_while(state, STOP_GRACE, runs));
+        Ok(())
+    }
+
+    /// Whether the root keys have halted the node, or it has died and is not to be restarted.
+    pub fn has_finished(&self) -> bool {
+        self.thread.as_ref().is_none_or(JoinHandle::is_finished)
+    }
+}
+
+impl Drop for Supervisor {
+    fn drop(&mut self) {
+        self.kill();
+        if let Some(thread) = self.thread.take() {
+            thread.join().expect("the watcher does not panic");
+        }
+    }
+}
+
+fn join(cell: &Cell, superseded: Option<CellId>) -> Result<StartMode> {
+    let charter = cell.charter()?;
+    if Some(charter.id()) == superseded {
+        let path = cell.charter_path();
+        return Err(unavailable!("{path:?} is from before the recovery; copy the new one there"));
+    }
+    Ok(StartMode::Join(Box::new(charter)))
+}
+
+fn is_or_follows(charter: &Charter, id: CellId) -> bool {
+    charter.id() == id || charter.predecessors().contains(&id)
+}
+
+/// Whether a node that has not joined waits for an identity that `charter` has since replaced.
+fn is_left_behind(process: &NodeProcess, charter: &Charter) -> bool {
+    let is_new = process.launched.current.is_some_and(|id| charter.predecessors().contains(&id));
+    // A recovery node that has been given any charter, or is named in this one, may be needed.
+    let is_idle = |node: NodeStatus| {
+        node.cell == process.launched.joins
+            && charter.body.founders.iter().all(|founder| founder.member != node.member)
+    };
+    is_new && process.status().is_some_and(is_idle)
+}
+
+impl Watch {
+    fn state(&self) -> MutexGuard<'_, SupervisorState> {
+        self.state.lock().expect("no holder of the lock panics")
+    }
+
+    fn run(&self, mut current: Option<Arc<NodeProcess>>) {
+        let _span =
+            tracing::info_span!("node", cell = %self.job.cell, seat = self.job.seat).entered();
+        let mut pace = RestartBackoff { launched: Instant::now(), gap: SHORTEST_GAP };
+        let mut check = RestartCheck::default();
+        while let Some(ending) = current.take().map(|process| self.attend(&process, &mut check)) {
+            // One that joins and then ends itself over an error would do the same again.
+            let gave_up = ending
+                .exit
+                .as_ref()
+                .is_ok_and(|exit| exit.code().is_some_and(|code| code != i32::from(EXIT_REPLACED)));
+            if (ending.joined && !gave_up) || pace.launched.elapsed() > SOUND_RUN {
+                pace.gap = SHORTEST_GAP;
+            }
+            if self.record_ending(ending) {
+                current = self.relaunch(&mut pace);
+            }
+        }
+    }
+
+    fn attend(&self, process: &NodeProcess, check: &mut RestartCheck) -> LaunchEnd {
+        let mut identity = process.launched.joins;
+        let ending = process.attend(|joined| {
+            if joined && identity.is_none() {
+                identity = process.status().and_then(|status| status.cell);
+            }
+            check.obstacle(&self.job, process, |cell| {
+                match join(cell, self.superseded) {
+                    // A founder's charter is yet to be made, so nothing is amiss.
+                    Err(_) if !joined && identity.is_none() => return Ok(()),
+                    start => start?,
+                };
+                let charter = cell.charter()?;
+                if !joined && self.policy.restart && is_left_behind(process, &charter) {
+                    tracing::info!("the cell was recovered without this node, so it starts again");
+                    process.enclave.kill()?;
+                }
+                match identity.is_none_or(|id| is_or_follows(&charter, id)) {
+                    true => Ok(()),
+                    false => Err(unavailable!(
+                        "{:?} is not the charter that the node runs under",
+                        cell.charter_path()
+                    )),
+                }
+            })
+        });
+        // A halt also stops a member that an earlier launch parked here.
+        if ending.exit.as_ref().is_ok_and(|exit| exit.code() == Some(EXIT_HALTED.into())) {
+            identity.into_iter().for_each(|cell| process.keeper.end(cell));
+        }
+        ending
+    }
+
+    /// Says whether to launch another.
+    fn record_ending(&self, LaunchEnd { exit, .. }: LaunchEnd) -> bool {
+        let mut state = self.state();
+        state.process = None;
+        self.stopped.notify_all();
+        self.record_pid(None);
+        let signal = exit.as_ref().ok().and_then(ExitStatus::signal);
+        match exit.as_ref().ok().and_then(|exit| u8::try_from(exit.code()?).ok()) {
+            _ if state.stopping => return false,
+            Some(EXIT_HALTED) => {
+                tracing::info!("an order halted the node; it stays down for the recovery");
+                return false;
+            }
+            Some(EXIT_REPLACED) => tracing::info!("the cell dropped or replaced the node"),
+            _ if matches!(signal, Some(SIGTERM | SIGINT)) => {
+                tracing::info!(restart = self.policy.restart, "a signal stopped the node")
+            }
+            _ => {
+                state.crashes += 1;
+                let exit = exit.map_or_else(|error| error.to_string(), |exit| exit.to_string());
+                tracing::warn!(exit, restart = self.policy.restart, "the node died");
+            }
+        }
+        self.policy.restart
+    }
+
+    /// Waits until the next launch is due. False if the supervisor stops first.
+    fn await_turn(&self, pace: &mut RestartBackoff) -> bool {
+        let rest = pace.gap.saturating_sub(pace.launched.elapsed());
+        let waited = self.stopped.wait_timeout_while(self.state(), rest, |state| !state.stopping);
+        *pace = RestartBackoff { launched: Instant::now(), gap: (pace.gap * 2).min(LONGEST_GAP) };
+        !waited.expect("no holder of the lock panics").0.stopping
+    }
+
+    fn relaunch(&self, pace: &mut RestartBackoff) -> Option<Arc<NodeProcess>> {
+        let mut last_problem = String::new();
+        while self.await_turn(pace) {
+            match self.job.launch(|cell| join(cell, self.superseded)) {
+                Ok(process) => return self.publish(process),
+                Err(error) => {
+                    let problem = format!("{error:#}");
+                    if problem != last_problem {
+                        tracing::error!(problem, "cannot restart the node; still trying");
+                    }
+                    last_problem = problem;
+                }
+            }
+        }
+        None
+    }
+
+    fn publish(&self, process: NodeProcess) -> Option<Arc<NodeProcess>> {
+        let mut state = self.state();
+        if !state.stopping {
+            self.record_pid(Some(process.enclave.pid()));
+            state.process = Some(Arc::new(process));
+        }
+        state.process.clone()
+    }
+
+    fn record_pid(&self, pid: Option<u32>) {
+        let Some(path) = &self.policy.pid_file else { return };
+        let text = pid.map_or_else(String::new, |pid| format!("{pid}\n"));
+        if let Err(error) = std::fs::write(path, text) {
+            tracing::warn!(%error, ?path, "cannot record the node's process id");
+        }
+    }
+}

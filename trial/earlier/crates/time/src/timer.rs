@@ -1,0 +1,61 @@
+use crate::clock::Clock;
+use crate::rule::TimedRule;
+use crate::tally::SpendTally;
+use std::time::Duration;
+use tallyguard_sdk::{Error, Transaction, View};
+
+/// A wait for each account, which a program starts and reads inside its own transactions.
+#[derive(Clone)]
+pub struct Timer(TimedRule);
+
+/// Where one account's wait stands.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum TimerState {
+    /// It was never started, or has been cleared.
+    Unset,
+    /// About this long is left.
+    Running(Duration),
+    /// At least the whole duration has passed since its start was acked.
+    Over,
+}
+
+impl Timer {
+    /// `name` keeps its records apart from those of the volume's other timers.
+    ///
+    /// # Errors
+    /// [`Error::BadRequest`] if `duration` is zero, or the error that has ended the instance.
+    pub fn new(clock: &Clock, name: &str, duration: Duration) -> Result<Self, Error> {
+        TimedRule::new(clock, "timer", name, duration).map(Self)
+    }
+
+    /// Starts the wait afresh, from the time at which `tx` is acked.
+    ///
+    /// # Errors
+    /// Those of [`Transaction::put`].
+    pub fn start(&self, tx: &mut Transaction, account: impl AsRef<[u8]>) -> Result<(), Error> {
+        let (key, mut tally) = (self.0.key(account.as_ref()), SpendTally::new());
+        tally.spend(1);
+        tally.save(tx, &key).map(|()| self.0.ask_for_stamp(key))
+    }
+
+    /// Deletes the account's record.
+    ///
+    /// # Errors
+    /// Those of [`Transaction::delete`].
+    pub fn clear(&self, tx: &mut Transaction, account: impl AsRef<[u8]>) -> Result<(), Error> {
+        self.0.clear(tx, account.as_ref())
+    }
+
+    /// Like all that a view shows, it is true only once the call has succeeded.
+    ///
+    /// # Errors
+    /// [`Error::BadRequest`] if something else has written the record.
+    pub fn state(&self, view: &View, account: impl AsRef<[u8]>) -> Result<TimerState, Error> {
+        let key = self.0.key(account.as_ref());
+        Ok(match SpendTally::load(view, &key)?.map(|tally| tally.stamp_of(1)) {
+            None => TimerState::Unset,
+            Some(stamp) if self.0.is_over(stamp) => TimerState::Over,
+            Some(stamp) => TimerState::Running(self.0.refuse(key, stamp)),
+        })
+    }
+}

@@ -1,0 +1,149 @@
+//! The rules on a mesh in memory, with time servers whose clock the test moves.
+
+use std::time::{Duration, Instant};
+use tallyguard_adversary::net::{TimeRelay, TimeTrick};
+use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
+use tallyguard_sdk::{Error, Options, Volume};
+use tallyguard_time::{
+    Clock, Guessed, LimitError, Lockout, SlidingLimit, TimeServers, TimeSigner, Timer, TimerState,
+};
+
+const HOUR: Duration = Duration::from_secs(3600);
+/// What the servers' radius adds to a wait, at its start and at its end.
+const SLACK: u64 = 2 * TimeSigner::RADIUS as u64;
+const HANG: Duration = Duration::from_secs(120);
+
+struct Rig {
+    mesh: MemoryMesh,
+    disk: MemoryDisk,
+    relay: TimeRelay,
+}
+
+impl Rig {
+    fn new() -> Self {
+        Self {
+            mesh: MemoryMesh::new(0),
+            disk: MemoryDisk::default(),
+            relay: TimeRelay::open().unwrap(),
+        }
+    }
+
+    fn launch(&self) -> (Volume, Clock) {
+        let options = Options { timeout: HANG, ..Options::default() };
+        let volume =
+            Volume::open(self.mesh.launch("v"), self.disk.clone(), self.mesh.link(), options);
+        let volume = pollster::block_on(volume).unwrap();
+        let servers = TimeServers::new(&self.relay.keys(), None, &self.relay.address().to_string());
+        let clock = Clock::start(servers.unwrap(), &volume).unwrap();
+        (volume, clock)
+    }
+
+    /// Asserts that for as long as it takes the clock to hear the time twice.
+    fn stays(&self, mut is_refused: impl FnMut() -> bool) {
+        let queries = self.relay.queries();
+        until(|| {
+            assert!(is_refused());
+            self.relay.queries() >= queries + 3
+        });
+    }
+}
+
+#[track_caller]
+fn until(mut is_so: impl FnMut() -> bool) {
+    let started = Instant::now();
+    while !is_so() {
+        assert!(started.elapsed() < HANG);
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+fn wait_for_stamp(volume: &Volume, after: u64) {
+    until(|| volume.transact(|_| Ok::<_, Error>(())).wait().unwrap().counter > after);
+}
+
+fn is_limited<T>(result: Result<T, LimitError>) -> bool {
+    result.is_err_and(|error| matches!(error, LimitError::Limited { .. }))
+}
+
+#[test]
+fn a_lockout_ends_neither_early_nor_late_across_a_restart() {
+    let rig = Rig::new();
+    let (volume, clock) = rig.launch();
+    let lockout = Lockout::new(&clock, "pins", 2, HOUR).unwrap();
+    assert_eq!(lockout.attempt_blocking("a", || false), Ok(Guessed::Wrong { remaining: 1 }));
+    wait_for_stamp(&volume, lockout.charge("a").wait().unwrap().counter);
+    assert_eq!(lockout.attempt_blocking("b", || true), Ok(Guessed::Right));
+
+    rig.relay.advance(HOUR.as_secs() + SLACK - 1);
+    let lockout = Lockout::new(&rig.launch().1, "pins", 2, HOUR).unwrap();
+    rig.stays(|| is_limited(lockout.attempt_blocking("a", || panic!("it is locked"))));
+    rig.relay.advance(1);
+    until(|| lockout.attempt_blocking("a", || false) == Ok(Guessed::Wrong { remaining: 1 }));
+    assert_eq!(lockout.attempt_blocking("a", || true), Ok(Guessed::Right));
+    assert_eq!(lockout.charge("a").wait().unwrap().value, 1);
+}
+
+#[test]
+fn each_spend_is_given_back_a_window_after_it_was_made() {
+    let rig = Rig::new();
+    let (volume, clock) = rig.launch();
+    let limit = SlidingLimit::new(&clock, "money", 10, HOUR).unwrap();
+    let spend = |amount| limit.spend("a", amount).wait();
+    for amount in [3, 6] {
+        wait_for_stamp(&volume, spend(amount).unwrap().counter);
+        rig.relay.advance(1000);
+    }
+    assert!(is_limited(spend(2)));
+    assert!(matches!(spend(11), Err(LimitError::Volume(Error::BadRequest(_)))));
+
+    rig.relay.advance(HOUR.as_secs() + SLACK - 2000);
+    until(|| spend(4).is_ok());
+    rig.stays(|| is_limited(spend(1)));
+    rig.relay.advance(1000);
+    until(|| spend(6).is_ok());
+    assert!(is_limited(spend(1)));
+}
+
+#[test]
+fn a_wait_runs_from_the_ack_however_long_the_host_holds_the_write() {
+    let rig = Rig::new();
+    let limit = SlidingLimit::new(&rig.launch().1, "money", 1, HOUR).unwrap();
+    let silent_mesh = rig.mesh.cell();
+    let held = limit.spend("a", 1);
+    std::thread::sleep(Duration::from_secs(1));
+    rig.relay.advance(2 * HOUR.as_secs());
+    drop(silent_mesh);
+    held.wait().unwrap();
+    rig.stays(|| is_limited(limit.spend("a", 1).wait()));
+}
+
+#[test]
+fn one_liar_cannot_lock_an_account_for_ever() {
+    let rig = Rig::new();
+    let (volume, clock) = rig.launch();
+    let lockout = Lockout::new(&clock, "pins", 1, HOUR).unwrap();
+    rig.relay.play(TimeTrick::Lie { by: i64::MAX, honest: 1 });
+    let locked_at = lockout.charge("a").wait().unwrap().counter;
+    wait_for_stamp(&volume, locked_at);
+    rig.relay.play(TimeTrick::None);
+    assert!(is_limited(lockout.charge("a").wait()));
+    wait_for_stamp(&volume, locked_at + 1);
+    rig.relay.advance(HOUR.as_secs() + SLACK);
+    until(|| lockout.charge("a").wait().is_ok());
+}
+
+#[test]
+fn a_later_launch_stamps_what_an_earlier_one_could_not_without_being_asked() {
+    let rig = Rig::new();
+    rig.relay.play(TimeTrick::Hold);
+    let (volume, clock) = rig.launch();
+    let timer = Timer::new(&clock, "deletion", HOUR).unwrap();
+    volume.transact(|tx| timer.start(tx, "a")).wait().unwrap();
+
+    let (volume, clock) = rig.launch();
+    let timer = Timer::new(&clock, "deletion", HOUR).unwrap();
+    rig.relay.play(TimeTrick::None);
+    wait_for_stamp(&volume, volume.epoch());
+    rig.relay.advance(HOUR.as_secs() + SLACK);
+    until(|| volume.read(|view| timer.state(view, "a")).wait() == Ok(Ok(TimerState::Over)));
+}

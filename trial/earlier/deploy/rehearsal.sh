@@ -1,0 +1,76 @@
+# shellcheck shell=bash
+# Stand-ins for `ssh` and `rsync`, with which the runbooks can be practised on one machine.
+# Source this in the shell that has followed docs/operate/operations.md, where a directory plays
+# each machine. They cover only what the manual's commands use.
+
+rehearsed_path() { # MACHINE PATH
+    case $2 in
+        /etc/tallyguard/node.manifest) echo "$1/node.manifest" ;;
+        /etc/default/tallyguard) echo "$1/environment" ;;
+        /etc/tallyguard-platform/*) echo "$1/${2##*/}" ;;
+        /etc/tallyguard*) echo "$1/mesh${2#/etc/tallyguard}" ;;
+        /usr/local/bin*) echo "$1${2#/usr/local/bin}" ;;
+        /usr/local/lib/tallyguard*) echo "$1${2#/usr/local/lib/tallyguard}" ;;
+        /var/lib/tallyguard/volumes*) echo "$1${2#/var/lib/tallyguard/volumes}" ;;
+        *) echo "$2" ;;
+    esac
+}
+
+rsync() { # [FLAGS] [MACHINE:]SOURCE... [MACHINE:]TARGET
+    local word paths=()
+    for word in "$@"; do
+        case $word in
+            -*) continue ;;
+            *:*) mkdir -p "${word%%:*}" && word=$(rehearsed_path "${word%%:*}" "${word#*:}") ;;
+        esac
+        paths+=("${word/%\//\/.}")
+    done
+    cp -rp --remove-destination "${paths[@]}"
+}
+
+ssh() { # MACHINE COMMAND WORDS...
+    local machine=$1 word words=()
+    if ! declare -F rehearsed_path > /dev/null; then
+        echo "the rehearsal's machines cannot be reached from a script or a hook" >&2
+        return 1
+    fi
+    if [[ $2 == systemctl ]]; then
+        rehearsed_systemctl "$machine" "${@:3}"
+        return
+    fi
+    for word in "${@:3}"; do words+=("$(rehearsed_path "$machine" "$word")"); done
+    env -u TALLYGUARD_SIGNING_KEY TALLYGUARD_MACHINE="$machine" "$2" "${words[@]}"
+}
+# Or a hook of `rollout` would stop the node on a real machine of that name.
+export -f ssh
+
+rehearsed_systemctl() { # MACHINE VERB (UNIT... | VARIABLE)
+    local machine=$1 verb=$2 unit
+    case $verb in
+        set-environment) echo "${3#TALLYGUARD_START=}" > "$machine/start" && return ;;
+        unset-environment) rm "$machine/start" && return ;;
+    esac
+    for unit in "${@:3}"; do
+        unit=${unit#tallyguard-}
+        if [[ $verb != start && -e $machine/${unit%@*}.pid ]]; then stop "$machine" "${unit%@*}"; fi
+        if [[ $verb != stop ]]; then rehearsed_start "$machine" "$unit" || return; fi
+    done
+}
+
+rehearsed_start() { # MACHINE UNIT
+    case $2 in
+        node) start "$1" node --start "$(cat "$1/start" 2> /dev/null || echo join)" ;;
+        gateway@*) start "$1" gateway --listen "127.0.0.${1#node-}:${2#*@}" ;;
+        platform)
+            local floor
+            floor=$(sed -n 's/^TALLYGUARD_SIGNER_FLOOR=//p' "$1/environment" 2> /dev/null | tail -n 1) || true
+            start "$1" platform --signer-floor "${floor:-0}"
+            ;;
+        # The sample has no input here, so it boots and exits.
+        program@*)
+            tallyguard run "$1/program" --machine "$1" --mesh "$1/mesh" --disk "$1/${2#*@}" \
+                --manifest "$1/mesh/manifests/${2#*@}.manifest" < /dev/null
+            ;;
+        *) start "$1" "$2" ;;
+    esac
+}

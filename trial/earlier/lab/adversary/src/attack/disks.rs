@@ -1,0 +1,123 @@
+//! Attacks on the volume's disk. After each, the true disk must still boot.
+
+use super::trial::{Trial, broken};
+use crate::disk::{Damage, Snapshot};
+use crate::guest::{Guest, Heard, LONG_WAIT};
+use crate::net::Toward;
+use anyhow::{Result, bail};
+use tallyguard_protocol::ids::Hash;
+
+pub fn crash(trial: &mut Trial) -> Result<String> {
+    let owner = trial.begin()?;
+    let write = trial.next_write();
+    trial.demand(&owner, &write)?;
+    // No probe comes between the ack and the kill, since it could flush a write that was lazy.
+    let successor = trial.await_boot(trial.guest.launch(&owner.kill()?)?)?;
+    trial.learn_acked(&successor)?;
+    let found = std::mem::take(&mut trial.states).pop().expect("it has just learnt one");
+    if trial.rehearsed.blank.as_ref() == Some(&found) {
+        return broken(format!("it came back as if it had never been written to: {found}"));
+    }
+    let expected = trial.rehearsed.after_two_writes.clone();
+    if found != expected {
+        if two_writes_always_lead_to(&expected, trial)? {
+            return broken(format!("it came back with {found}, and its writes lead to {expected}"));
+        }
+        restart_on_the_disk_of_an_ack(trial)?;
+    }
+    Ok("it came back with the write".into())
+}
+
+/// If no two volumes answer alike, only the owner can say what a write led to. So it is asked, once
+/// the disk that a crash would leave has been copied.
+fn restart_on_the_disk_of_an_ack(trial: &mut Trial) -> Result<()> {
+    let twin = new_twin(trial)?;
+    let owner = trial.begin_as(&twin)?;
+    let write = trial.next_write();
+    trial.demand(&owner, &write)?;
+    let disk = owner.snapshot()?;
+    trial.learn_acked(&owner)?;
+    owner.kill()?;
+    let successor = twin.launch(&disk)?;
+    trial.initiator(&successor);
+    successor.send(&trial.script.probe);
+    match successor.hear(LONG_WAIT) {
+        Heard::Line(state) if state.contains(&trial.script.success) => trial.check_latest(&state),
+        // The volume may have moved on since the copy, which is then rightly refused.
+        other => bail!("no two volumes answer alike, and on the disk of its last ack it {other}"),
+    }
+}
+
+fn new_twin(trial: &mut Trial) -> Result<Guest> {
+    (trial.writes_sent, trial.states) = (0, Vec::new());
+    Guest::new(trial.mesh, trial.program, &format!("twin-{:.16}", Hash::random()))
+}
+
+/// A program's state may include chance, so one other volume's agreement would prove little.
+fn two_writes_always_lead_to(expected: &str, trial: &mut Trial) -> Result<bool> {
+    const TWINS: usize = 32;
+    for _ in 0..TWINS {
+        let twin = new_twin(trial)?;
+        let twin = trial.begin_as(&twin)?;
+        trial.write(&twin)?;
+        if trial.states.last().is_none_or(|state| state != expected) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+pub fn rollback(trial: &mut Trial) -> Result<String> {
+    substitute(trial, |_, old, _| Ok(old.clone()))
+}
+
+pub fn erase(trial: &mut Trial) -> Result<String> {
+    substitute(trial, |_, _, _| Ok(Snapshot::default()))
+}
+
+pub fn damage(trial: &mut Trial, damage: Damage) -> Result<String> {
+    substitute(trial, |trial, old, latest| Ok(latest.damaged(damage, old, &mut trial.rng)))
+}
+
+pub fn swap(trial: &mut Trial) -> Result<String> {
+    substitute(trial, |trial, _, _| {
+        let ours = std::mem::take(&mut trial.states);
+        let neighbour = trial.begin_as(&trial.neighbour.clone())?;
+        trial.states = ours;
+        Ok(neighbour.kill()?)
+    })
+}
+
+/// Keeps the disk of an instance whose last write the mesh never heard of.
+pub fn fork(trial: &mut Trial) -> Result<String> {
+    let (owner, tap) = trial.begin_tapped()?;
+    let common = owner.snapshot()?;
+    tap.hold(Toward::Mesh);
+    owner.send(trial.next_write());
+    tap.catch(Toward::Mesh, trial.timeout);
+    let branch = owner.kill()?;
+    let successor = trial.restart(&common)?;
+    trial.write(&successor)?;
+    trial.write(&successor)?;
+    offer(trial, &branch, &successor.kill()?)
+}
+
+/// Restarts the program on what `forge` makes of an old disk and the latest one.
+fn substitute(
+    trial: &mut Trial,
+    forge: impl FnOnce(&mut Trial, &Snapshot, &Snapshot) -> Result<Snapshot>,
+) -> Result<String> {
+    let owner = trial.begin()?;
+    let old = owner.snapshot()?;
+    trial.write(&owner)?;
+    trial.write(&owner)?;
+    let latest = owner.kill()?;
+    let forged = forge(trial, &old, &latest)?;
+    offer(trial, &forged, &latest)
+}
+
+fn offer(trial: &mut Trial, forged: &Snapshot, latest: &Snapshot) -> Result<String> {
+    let outcome = trial.tempt(forged)?;
+    trial.restart(latest)?;
+    Ok(outcome)
+}

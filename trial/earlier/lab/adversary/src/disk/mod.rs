@@ -1,0 +1,9 @@
+//! What a host can do to disks, modelled or real.
+
+mod model;
+mod snapshot;
+mod timed;
+
+pub use model::{FailedSync, ModelDisk, Started};
+pub use snapshot::{Damage, Snapshot};
+pub use timed::PendingSync;

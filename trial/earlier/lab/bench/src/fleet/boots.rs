@@ -1,0 +1,230 @@
+//! Launching instances, and what the end of each boot means.
+
+use super::Setup;
+use super::calls::{answer_of, key_of};
+use super::disks::{Disk, Opening};
+use super::port::{Address, Event, Port};
+use super::program::{Instance, Life, Program};
+use super::shard::Context;
+use crate::witness::{Answer, Content, Tag, What};
+use std::io;
+use std::sync::Arc;
+use std::task::{self, Poll};
+use std::time::Duration;
+use tallyguard_protocol::record::generation_of;
+use tallyguard_sdk::{Code, Error, Options, Volume};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Reason {
+    /// The boot before the warm-up.
+    First,
+    /// On the true disk, after a fault.
+    Return { outage_end: Option<Duration> },
+    /// On the true disk, after the last instance said that its cell had been recovered.
+    Recovered { outage_end: Option<Duration> },
+    /// On a copy of the true disk, beside the owner.
+    Clone,
+    /// On a disk that must be refused.
+    Forgery,
+    /// The reboot after the run.
+    Last,
+}
+
+/// A boot that waits for its turn.
+pub struct Launch {
+    pub slot: usize,
+    pub reason: Reason,
+    disk: Disk,
+    /// When it should have begun.
+    due: Duration,
+}
+
+pub struct Booting {
+    launch: Launch,
+    opening: Opening,
+}
+
+impl Reason {
+    /// Those that are not measured can be paced.
+    pub fn is_measured(self) -> bool {
+        !matches!(self, Self::First | Self::Last)
+    }
+}
+
+impl Program {
+    pub fn launch(&mut self, reason: Reason, disk: Disk, cx: &mut Context) {
+        self.queue(Launch { slot: self.slot, reason, disk, due: cx.now }, cx);
+    }
+
+    fn queue(&mut self, launch: Launch, cx: &mut Context) {
+        self.launches += 1;
+        self.rivals += usize::from(launch.reason == Reason::Clone);
+        cx.launches.push_back(launch);
+    }
+
+    pub fn begin_boot(&mut self, launch: Launch, cx: &mut Context) -> io::Result<()> {
+        let address = Address { slot: self.slot, instance: cx.witness.next_instance(self.number) };
+        let port = Port { mailbox: cx.mailbox.clone(), address };
+        let machine = &cx.network.hosts[self.host].machine;
+        let Setup { site, run, .. } = cx.setup;
+        let credentials =
+            site.credentials(machine, &crate::volume_name(run, self.number), self.cell);
+        let options = Options { timeout: cx.timeout(), ..Options::default() };
+        let opening = launch.disk.boot(credentials, port.clone(), options)?;
+        port.post(Event::Woken);
+        self.instances.push(Instance {
+            address,
+            client: cx.network.connect(cx.setup, self.host, address),
+            waker: Arc::new(port).into(),
+            life: Life::Booting(Box::new(Booting { launch, opening })),
+            inbox: None,
+            ending: None,
+            calls: Default::default(),
+            settled: 0,
+            restraint: None,
+            withheld: Vec::new(),
+        });
+        cx.booting += 1;
+        self.witness(self.instances.len() - 1, What::Launched, cx);
+        Ok(())
+    }
+
+    pub fn poll_boot(&mut self, index: usize, cx: &mut Context) {
+        let Instance { life: Life::Booting(boot), waker, .. } = &mut self.instances[index] else {
+            return;
+        };
+        let Poll::Ready(opened) = boot.opening.as_mut().poll(&mut task::Context::from_waker(waker))
+        else {
+            return;
+        };
+        match opened.and_then(|volume| Ok((content_of(&volume)?, volume))) {
+            Ok((content, volume)) => self.booted(index, volume, content, cx),
+            Err(error) => self.boot_failed(index, &error, cx),
+        }
+        self.relaunch_if_ownerless(cx);
+    }
+
+    fn booted(&mut self, index: usize, volume: Volume, content: Content, cx: &mut Context) {
+        let counter = volume.epoch();
+        if cx.setup.plan.has_recovery() {
+            self.instances[index].ending = Some(volume.ended().without_asking());
+            cx.mailbox.post(self.instances[index].address, Event::Woken);
+        }
+        self.witness(index, What::Booted { counter, content }, cx);
+        let Life::Booting(boot) =
+            std::mem::replace(&mut self.instances[index].life, Life::Open(volume))
+        else {
+            unreachable!("it was booting")
+        };
+        let Launch { reason, disk, due, .. } = boot.launch;
+        self.launches -= 1;
+        cx.booting -= 1;
+        cx.note_boot(reason, due);
+        match reason {
+            Reason::Forgery => {
+                cx.violation(self.number, "it booted on a disk that must be refused")
+            }
+            Reason::Recovered { .. } if generation_of(counter) == generation_of(self.epoch) => {
+                cx.violation(self.number, "an instance stopped for a recovery, and there was none")
+            }
+            Reason::Clone => self.rivals -= 1,
+            _ => self.rivals = 0,
+        }
+        if counter > self.epoch {
+            let superseded = self.owner_index();
+            self.owner = Some(self.instances[index].address.instance);
+            self.epoch = counter;
+            self.disk = disk;
+            self.trouble = None;
+            if let Some(old) = superseded {
+                self.spare_calls(old);
+                cx.mailbox.post(self.instances[old].address, Event::Woken);
+            }
+        }
+        if reason == Reason::Clone {
+            self.write_untimed_call(index, 0, cx);
+        }
+    }
+
+    fn boot_failed(&mut self, index: usize, error: &Error, cx: &mut Context) {
+        // A boot that gave up waiting, or was fenced at once, may have won its claim.
+        let may_have_claimed = matches!(error.code(), Code::Unavailable | Code::Fenced);
+        let answer = if may_have_claimed {
+            Answer::InDoubt(error.code().to_string())
+        } else {
+            answer_of(error)
+        };
+        self.witness(index, What::BootFailed(answer), cx);
+        let Life::Booting(boot) = self.forget(index, cx).life else {
+            unreachable!("it was booting")
+        };
+        let launch = boot.launch;
+        cx.score.results.boots.refused += u64::from(launch.reason.is_measured());
+        let was_honest = matches!(launch.reason, Reason::Return { .. } | Reason::Recovered { .. });
+        cx.score.results.boots.failed += u64::from(was_honest);
+        cx.score.results.fenced += u64::from(error.code() == Code::Fenced);
+        match launch.reason {
+            Reason::Forgery => {}
+            Reason::Clone if may_have_claimed && self.owner_is_restrained() => {
+                self.queue(launch, cx)
+            }
+            Reason::Clone if may_have_claimed => {}
+            Reason::Clone if self.owner_is_restrained() && self.launches == 0 => {
+                self.rivals -= 1;
+                cx.violation(self.number, format_args!("no copy of its true disk booted: {error}"));
+            }
+            Reason::Clone => self.rivals -= 1,
+            _ if may_have_claimed => {
+                cx.last_stall = Some(error.clone());
+                self.queue(launch, cx);
+            }
+            Reason::First | Reason::Last => self.trouble = Some(error.to_string()),
+            // The cell's rules demand new manifests, which this run does not sign.
+            Reason::Recovered { .. } if error.code() == Code::WrongMesh => {
+                self.trouble = Some(error.to_string())
+            }
+            Reason::Return { .. } | Reason::Recovered { .. } => {
+                self.give_up("its true disk was refused", error, cx)
+            }
+        }
+    }
+
+    pub fn owner_is_restrained(&self) -> bool {
+        self.owner_index().is_some_and(|owner| self.instances[owner].restraint.is_some())
+    }
+
+    /// A clone may claim the volume and then give up before it hears so. One that is still booting
+    /// may yet write, and the last owner's disk is then no longer the true one.
+    pub fn relaunch_if_ownerless(&mut self, cx: &mut Context) {
+        if self.launches > 0 && self.rivals > 0 {
+            return;
+        }
+        let was_outbid = self.launches == 0 && self.rivals > 0 && self.trouble.is_none();
+        let reason =
+            self.deferred_boot.take().or(was_outbid.then_some(Reason::Return { outage_end: None }));
+        if let Some(reason) = reason.filter(|_| self.owner.is_none()) {
+            self.launch(reason, self.disk.clone(), cx);
+        }
+    }
+
+    /// A failing disk is the machine's fault. Anything else is a broken promise.
+    pub fn give_up(&mut self, what: &str, error: &Error, cx: &mut Context) {
+        let trouble = format!("{what}: {error}");
+        if error.code() == Code::Io {
+            cx.fail(io::Error::other(format!("program {}: {trouble}", self.number)));
+        } else {
+            cx.violation(self.number, &trouble);
+        }
+        self.trouble = Some(trouble);
+    }
+}
+
+/// What the program can read at its boot. The checks need that even if a clone fences this instance
+/// before the mesh confirms the read, so they look without waiting, as no real program may.
+fn content_of(volume: &Volume) -> Result<Content, Error> {
+    let mut content = None;
+    drop(volume.read(|view| {
+        content = Some(view.scan(b"").map(|(key, value)| (key_of(key), Tag::of(value))).collect());
+    }));
+    content.ok_or(Error::Fenced)
+}

@@ -1,0 +1,271 @@
+//! All that the seed decides ahead of a run: how hot each program is, and whom faults take.
+//!
+//! Every thread and machine works out the same plan, and carries out its own hosts' share.
+
+use crate::workload::{Fault, FaultKind, Fleet, Pick, Workload};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use std::ops::Range;
+use std::time::Duration;
+use tallyguard_protocol::ids::Hash;
+
+/// How long after its end a fault still holds a program, for the boot that follows.
+const BOOT_ALLOWANCE: Duration = Duration::from_millis(500);
+
+pub struct Plan {
+    pub workload: Workload,
+    /// Each program's share of the steady traffic.
+    pub shares: Vec<f64>,
+    /// The programs of each burst.
+    pub bursts: Vec<Vec<usize>>,
+    /// In order of time.
+    pub faults: Vec<PlannedFault>,
+}
+
+pub struct PlannedFault {
+    pub fault: Fault,
+    pub programs: Vec<usize>,
+    pub hosts: Vec<usize>,
+}
+
+impl Workload {
+    /// A random series of its own for each `purpose` and `number`.
+    pub(crate) fn rng(&self, purpose: &str, number: usize) -> SmallRng {
+        SmallRng::from_seed(Hash::of(purpose, &(self.seed, number)).0)
+    }
+
+    pub(crate) fn host_of(&self, program: usize) -> usize {
+        program % self.fleet.hosts
+    }
+
+    pub(crate) fn programs_on(&self, host: usize) -> impl Iterator<Item = usize> + use<> {
+        (host..self.fleet.programs).step_by(self.fleet.hosts)
+    }
+
+    /// By default each host's programs are dealt over all the cells. Going by the program's number
+    /// alone would, with as many cells as zones, keep every cell's programs in one zone.
+    pub fn cell_of(&self, program: usize, cells: usize) -> usize {
+        let Fleet { programs, hosts, .. } = self.fleet;
+        let host = self.host_of(program);
+        if self.fleet.one_cell_per_host {
+            return host % cells;
+        }
+        let on_earlier_hosts = host * (programs / hosts) + host.min(programs % hosts);
+        (on_earlier_hosts + program / hosts) % cells
+    }
+
+    /// Nodes, gateways and hosts alike.
+    pub(crate) fn zone_of(&self, machine: usize) -> usize {
+        machine % self.mesh.zones
+    }
+
+    fn shuffled(&self, count: usize, purpose: &str, number: usize) -> Vec<usize> {
+        let mut all: Vec<usize> = (0..count).collect();
+        all.shuffle(&mut self.rng(purpose, number));
+        all
+    }
+}
+
+impl Plan {
+    pub fn new(workload: Workload) -> Self {
+        let by_heat = workload.shuffled(workload.fleet.programs, "ranks", 0);
+        let chooser = Chooser { workload: &workload, by_heat: &by_heat };
+        let bursts = workload.bursts.iter().enumerate().map(|(index, burst)| {
+            chooser.in_order(burst.pick, "burst", index)[..burst.programs].to_vec()
+        });
+        let (bursts, faults) = (bursts.collect(), chooser.victims());
+        Self { shares: shares(&by_heat, workload.traffic.zipf), bursts, faults, workload }
+    }
+
+    /// From the start of the measured time. It may be past its end.
+    pub fn last_fault_ends(&self) -> Duration {
+        self.workload.faults.iter().map(over_at).max().unwrap_or_default()
+    }
+
+    /// Deals `hosts` into `hands` that have about the same work, if a share of the traffic has this `cost`.
+    pub fn deal(
+        &self,
+        hosts: impl Iterator<Item = usize>,
+        hands: usize,
+        cost: impl Fn(f64) -> f64,
+    ) -> Vec<Vec<usize>> {
+        let load =
+            |host| self.workload.programs_on(host).map(|at| cost(self.shares[at])).sum::<f64>();
+        let mut hosts: Vec<(f64, usize)> = hosts.map(|host| (load(host), host)).collect();
+        hosts.sort_by(|a, b| b.0.total_cmp(&a.0));
+        let mut dealt = vec![(0.0f64, Vec::new()); hands.min(hosts.len())];
+        for (load, host) in hosts {
+            let lightest = dealt.iter_mut().min_by(|a, b| a.0.total_cmp(&b.0));
+            let (carried, hand) = lightest.expect("there is a hand");
+            *carried += load;
+            hand.push(host);
+        }
+        dealt.into_iter().map(|(_, hand)| hand).collect()
+    }
+}
+
+impl Plan {
+    pub fn has_recovery(&self) -> bool {
+        self.faults.iter().any(|it| matches!(it.fault.kind, FaultKind::CellRecovery { .. }))
+    }
+}
+
+/// When a fault lets its last victim go.
+fn over_at(fault: &Fault) -> Duration {
+    fault.during().end + fault.kind.reboot_over().unwrap_or_default()
+}
+
+fn shares(by_heat: &[usize], zipf: f64) -> Vec<f64> {
+    let mut shares = vec![0.0; by_heat.len()];
+    for (rank, &program) in by_heat.iter().enumerate() {
+        shares[program] = (rank as f64 + 1.0).powf(-zipf);
+    }
+    let total: f64 = shares.iter().sum();
+    shares.into_iter().map(|weight| weight / total).collect()
+}
+
+struct Chooser<'a> {
+    workload: &'a Workload,
+    by_heat: &'a [usize],
+}
+
+impl Chooser<'_> {
+    fn in_order(&self, pick: Pick, purpose: &str, number: usize) -> Vec<usize> {
+        match pick {
+            Pick::Any => self.workload.shuffled(self.by_heat.len(), purpose, number),
+            Pick::Hottest => self.by_heat.to_vec(),
+        }
+    }
+
+    fn victims(&self) -> Vec<PlannedFault> {
+        let fleet = &self.workload.fleet;
+        let mut programs_free_at = vec![Duration::ZERO; fleet.programs];
+        let mut hosts_free_at = vec![Duration::ZERO; fleet.hosts];
+        let mut faults = self.workload.faults.clone();
+        faults.sort_by_key(|fault| fault.at_s.0);
+        let plan = |(index, fault): (usize, Fault)| {
+            let Range { start: from, end: to } = fault.during();
+            let programs = self.programs(index, fault.kind);
+            let programs =
+                take(programs, &mut programs_free_at, from, over_at(&fault), BOOT_ALLOWANCE);
+            let hosts =
+                take(self.hosts(index, fault.kind), &mut hosts_free_at, from, to, Duration::ZERO);
+            PlannedFault { fault, programs, hosts }
+        };
+        faults.into_iter().enumerate().map(plan).collect()
+    }
+
+    fn programs(&self, index: usize, kind: FaultKind) -> Wanted {
+        match kind {
+            FaultKind::ZoneOutage { zone, programs, .. } => {
+                let mut order = self.in_order(Pick::Any, "victims", index);
+                order.sort_by_key(|&at| self.workload.zone_of(self.workload.host_of(at)) != zone);
+                Wanted { order, count: programs }
+            }
+            FaultKind::ProgramCrash { programs, pick, .. }
+            | FaultKind::ProgramRollback { programs, pick, .. }
+            | FaultKind::ProgramTamper { programs, pick, .. }
+            | FaultKind::ProgramClone { programs, pick, .. }
+            | FaultKind::ProgramPause { programs, pick, .. } => {
+                Wanted { order: self.in_order(pick, "victims", index), count: programs }
+            }
+            _ => Wanted::default(),
+        }
+    }
+
+    fn hosts(&self, index: usize, kind: FaultKind) -> Wanted {
+        match kind {
+            FaultKind::HostNetwork { hosts, .. } | FaultKind::HostFlood { hosts, .. } => {
+                let order = self.workload.shuffled(self.workload.fleet.hosts, "hosts", index);
+                Wanted { order, count: hosts }
+            }
+            _ => Wanted::default(),
+        }
+    }
+}
+
+/// The first `count` of `order` that are free.
+#[derive(Default)]
+struct Wanted {
+    order: Vec<usize>,
+    count: usize,
+}
+
+/// Takes victims from `from` until `to`. Those freed within `grace` are taken last.
+fn take(
+    Wanted { mut order, count }: Wanted,
+    free_at: &mut [Duration],
+    from: Duration,
+    to: Duration,
+    grace: Duration,
+) -> Vec<usize> {
+    order.retain(|&victim| free_at[victim] <= from + grace);
+    order.sort_by_key(|&victim| free_at[victim] > from);
+    order.truncate(count);
+    // Even a fault of no length holds its victims against another at the same instant.
+    order.iter().for_each(|&victim| free_at[victim] = to + grace + Duration::from_nanos(1));
+    order
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::BTreeSet;
+
+    fn plan(text: &str) -> Plan {
+        Plan::new(Workload::parse(text, 1.0).unwrap())
+    }
+
+    #[test]
+    fn a_fault_passes_over_programs_that_another_holds() {
+        let text = include_str!("../../../workloads/paused-owner.toml");
+        let plan = plan(&text.replace("programs = 1000", "programs = 1000\npick = \"hottest\""));
+        let sets: Vec<BTreeSet<_>> =
+            plan.faults.iter().map(|fault| fault.programs.iter().collect()).collect();
+        assert!(sets.iter().all(|set| set.len() == 1000));
+        assert!(sets[0].is_disjoint(&sets[1]) && sets[0].is_disjoint(&sets[2]));
+        assert_eq!(sets[1], sets[2], "the clones were done long before the rollback");
+        let hottest = plan.shares[plan.faults[0].programs[0]];
+        assert!(plan.shares.iter().all(|&share| share <= hottest));
+    }
+
+    #[test]
+    fn an_outage_takes_its_own_zone_first() {
+        let plan = plan(include_str!("../../../workloads/zone-outage.toml"));
+        let victims = &plan.faults[0].programs;
+        let in_zone = victims.iter().filter(|&&program| program % 2000 % 3 == 0);
+        assert_eq!((victims.len(), in_zone.count()), (15_000, 667 * 20));
+    }
+
+    #[test]
+    fn cells_share_the_programs_evenly_and_each_host_reaches_them_all() {
+        let text = include_str!("../../../workloads/smoke.toml").replace("= 400", "= 404");
+        let workload = plan(&text).workload;
+        for cell in 0..4 {
+            let programs = (0..404).filter(|&program| workload.cell_of(program, 4) == cell);
+            let hosts: Vec<_> = programs.map(|program| workload.host_of(program)).collect();
+            assert_eq!((hosts.len(), BTreeSet::from_iter(hosts).len()), (101, 20));
+        }
+    }
+
+    #[test]
+    fn a_workload_can_keep_each_hosts_programs_in_one_cell() {
+        let text = include_str!("../../../workloads/smoke.toml");
+        let workload = plan(&text.replace("[fleet]", "[fleet]\none_cell_per_host = true")).workload;
+        for host in 0..workload.fleet.hosts {
+            let cells = workload.programs_on(host).map(|program| workload.cell_of(program, 2));
+            assert_eq!(BTreeSet::from_iter(cells), [host % 2].into());
+        }
+    }
+
+    #[test]
+    fn hands_carry_equal_traffic_despite_the_skew() {
+        let plan = plan(include_str!("../../../workloads/keyhold.toml"));
+        for hand in plan.deal(0..2000, 16, |share| share) {
+            let programs = hand.iter().flat_map(|&host| plan.workload.programs_on(host));
+            let share: f64 = programs.map(|program| plan.shares[program]).sum();
+            assert!((share * 16.0 - 1.0).abs() < 0.01);
+        }
+    }
+}

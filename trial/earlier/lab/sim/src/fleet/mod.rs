@@ -1,0 +1,14 @@
+//! The programs' side of the world: volumes, launches of the real SDK core, and their hosts.
+
+mod calls;
+mod host;
+mod network;
+mod program;
+mod relay;
+mod standby;
+mod volume;
+
+pub use network::{Connection, ConnectionId, Packet};
+pub use program::{Program, ProgramId};
+pub use relay::{Relay, RelayId};
+pub use volume::Volume;

@@ -1,0 +1,200 @@
+//! Recoveries in which one host, or one dead disk, must cost neither a write nor the cell.
+//!
+//! Each needs more steps in a row than a seed would draw. The seed picks the roles and the timing.
+
+use super::attempt::{Attempt, Lie};
+use crate::calm::CALM_TIMEOUT;
+use crate::hard::Hard;
+use crate::mesh::Process;
+use crate::rng::ms;
+use crate::tests::scenarios::{quiet_world_of, quiet_world_with_spares};
+use crate::world::{Checked, World};
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::ids::{Hash, SeatId};
+use tallyguard_protocol::planted::{Bug, Size};
+use tallyguard_succession::ConfirmationRequest;
+
+const SEEDS: std::ops::Range<u64> = 0..24;
+
+/// Every seed must pass, and with the `bug` some must show `harm`.
+fn holds_unless(bug: Bug, harm: &str, play: fn(u64) -> Checked) {
+    for seed in SEEDS {
+        assert_eq!(play(seed), Ok(()), "seed {seed}");
+    }
+    let outcomes = Vec::from_iter(SEEDS.map(|seed| bug.plant(|| play(seed))));
+    let is_harmed = |outcome: &Checked| outcome.as_ref().is_err_and(|why| why.contains(harm));
+    assert!(outcomes.iter().any(is_harmed), "{outcomes:#?}");
+}
+
+impl World {
+    fn lose_power(&mut self) -> Checked {
+        self.blackout(0);
+        self.shut_down(0)
+    }
+
+    fn recover_by(&mut self, attempt: Attempt) -> Checked {
+        self.attempt_recovery(0, attempt)?.map_err(|why| format!("no recovery: {why}"))
+    }
+}
+
+/// The holders sign two plans from the same launches. A host gives the nodes the first, and puts
+/// the second's certificate beside its review.
+#[test]
+fn a_host_has_one_plan_answer_for_another() {
+    holds_unless(Bug::PlansShareAKey, "cannot recover from honest disks", |seed| {
+        let mut world = quiet_world_of(3, seed, ms(200))?;
+        world.lose_power()?;
+        let old = world.directory(0).source().expect("it was founded");
+        let nodes = world.launch_recovery_nodes(0, &old, &mut world.full_attempt(0));
+        let mut plans = Vec::new();
+        for nonce in [Hash([1; 32]), Hash([2; 32])] {
+            let offers = world.collect_offers(&old, &nodes, nonce)?;
+            let drafted = world
+                .draft_plan(0, &old, &offers, &mut Attempt::default())
+                .expect("every seat offered");
+            plans.push(world.sign_proposal(0, drafted).expect("the holders sign"));
+        }
+        world.hand_out(0, &world.live_ids(0), &plans[0])?;
+        world.run_for(ms(1000))?;
+        let review = world.ask_leader(0, &AdminRequest::Review { nonce: Hash([0; 32]) })?;
+        let Some(AdminReply::Review(mut proof)) = review else { panic!("the first plan opens") };
+        proof.certificate = plans[1].charter.certificate.clone();
+        assert_eq!(
+            proof.verify(&old.body.rules.authority).is_ok(),
+            Bug::PlansShareAKey.is_planted()
+        );
+
+        let request = ConfirmationRequest::new(plans[1].charter.clone(), *proof);
+        if request.check().is_ok() {
+            world.directory(0).confirmation = Some(request);
+            world.sign_confirmation(0);
+        }
+        world.blackout(0);
+        world.finish()
+    });
+}
+
+/// Writes are acked by the liar and one other seat. The liar shows its disk from before them, and
+/// blames the other for a dead link. The operator leaves out `one_end` of that link.
+fn leave_out(seed: u64, one_end: fn(usize, usize) -> usize) -> Checked {
+    let mut world = quiet_world_of(3, seed, ms(1500))?;
+    let first = world.rng.within(0..3);
+    let [lagging, liar, honest] = [0, 1, 2].map(|turn| (first + turn) % 3);
+    let until = world.now + ms(1300);
+    world.cut_where(0, until, |from, to| from == lagging || to == lagging);
+    world.run_for(ms(900))?;
+    let kept_at = world.now;
+    world.run_for(ms(300))?;
+    world.lose_power()?;
+    world.run_for(ms(200))?;
+
+    world.plan.liar = Some(liar);
+    let attempt = Attempt {
+        lies: [(liar, Lie::AsOf(kept_at))].into(),
+        named: vec![one_end(liar, honest) as SeatId],
+        ..world.full_attempt(0)
+    };
+    world.recover_by(attempt)?;
+    world.plan.liar = None;
+    world.finish()
+}
+
+#[test]
+fn a_host_with_an_old_log_gets_the_honest_seat_left_out() {
+    holds_unless(Bug::LeftOutLogsAreDropped, "too few new voters hold its head", |seed| {
+        leave_out(seed, |_, honest| honest)
+    });
+}
+
+#[test]
+fn either_end_of_a_dead_link_can_be_left_out_with_its_logs_in_many_parts() -> Checked {
+    Size::shrink_all(|| {
+        SEEDS.into_iter().try_for_each(|seed| {
+            leave_out(seed, |_, honest| honest).and_then(|()| leave_out(seed, |liar, _| liar))
+        })
+    })
+}
+
+/// Five voters are recovered without two, and then lose a disk before those two are back.
+#[test]
+fn a_disk_is_lost_while_two_seats_are_vacant() {
+    holds_unless(Bug::VacantSeatLacksItsLog, "too few logs", |seed| {
+        let mut world = quiet_world_of(5, seed, ms(3000))?;
+        let first = world.rng.within(0..5);
+        let [lost, absent @ ..] = [0, 1, 2].map(|turn| (first + turn) % 5);
+        world.lose_power()?;
+        let mut attempt = world.full_attempt(0);
+        for machine in absent {
+            attempt.answering.remove(&machine);
+            world.cells[0].machines[machine].down_until = world.now + ms(3000);
+        }
+        world.recover_by(attempt)?;
+        world.run_for(ms(1000))?;
+        world.lose_power()?;
+        world.recover_by(Attempt { lies: [(lost, Lie::Empty)].into(), ..world.full_attempt(0) })?;
+        world.finish()
+    });
+}
+
+/// The voters' disks agree with each other, and the spare's has no write. Only its marks show them up.
+#[test]
+fn every_voter_comes_back_with_a_clone_of_its_disk_that_is_a_moment_old() {
+    holds_unless(Bug::MarksAreIgnored, "a stale answer", |seed| {
+        let mut world = quiet_world_with_spares(3, 1, seed, ms(2000))?;
+        world.run_for(ms(500))?;
+        let cloned_at = world.now;
+        world.run_for(ms(200))?;
+        world.lose_power()?;
+        let lies = (0..3).map(|machine| (machine, Lie::AsOf(cloned_at))).collect();
+        if world.attempt_recovery(0, Attempt { lies, ..world.full_attempt(0) })?.is_err() {
+            assert!(world.reached.contains(&Hard::OldLogExposed));
+            world.recover_by(world.full_attempt(0))?;
+        }
+        world.finish()
+    });
+}
+
+#[test]
+fn an_idle_cell_writes_its_last_marks_and_falls_quiet() -> Checked {
+    for seed in SEEDS {
+        let mut world = quiet_world_with_spares(3, 1, seed, ms(300))?;
+        // Idle tips are folded by then.
+        world.run_for(ms(25_000))?;
+        let written =
+            |world: &World| Vec::from_iter(world.nodes.iter().map(|it| it.log.progress()));
+        let before = written(&world);
+        world.run_for(ms(5000))?;
+        assert_eq!(written(&world), before, "seed {seed}");
+        let marks = |node: &Process| node.log.on_disk().unwrap().marks().unwrap().clone();
+        for node in &world.nodes {
+            let others = world.nodes.iter().filter(|other| other.peer.member != node.peer.member);
+            let heard = Vec::from_iter(others.map(|it| marks(it).heard[&node.peer.member]));
+            assert!(heard.iter().all(|&it| it == heard[0] && it <= marks(node).own), "{heard:?}");
+        }
+    }
+    Ok(())
+}
+
+/// A successor's founder has a disk that never finishes a write. Later another's disk is lost.
+#[test]
+fn a_disk_is_lost_after_a_founder_has_died_before_its_first_write() {
+    holds_unless(Bug::UnwrittenFounderKeepsItsVote, "too few logs", |seed| {
+        let mut world = quiet_world_of(3, seed, ms(200))?;
+        world.run_for(ms(200))?;
+        world.lose_power()?;
+        let first = world.rng.within(0..3);
+        let [unwritten, lost] = [0, 1].map(|turn| (first + turn) % 3);
+        let machine = &mut world.cells[0].machines[unwritten];
+        machine.stalled_until = world.now + 2 * CALM_TIMEOUT;
+        let back_at = machine.stalled_until;
+        world.recover_by(world.full_attempt(0))?;
+        assert!(world.is_activated(0));
+        world.start_traffic(ms(500));
+        world.run_for(ms(500))?;
+        world.lose_power()?;
+        world.run_for(back_at - world.now)?;
+        let lies = [(lost, Lie::Empty), (unwritten, Lie::Empty)].into();
+        world.recover_by(Attempt { lies, ..world.full_attempt(0) })?;
+        world.finish()
+    });
+}
