@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
-use tallyguard_io::{Awaited, BusyPoll, ReadBuffer, SameCore};
+use tallyguard_io::{Awaited, BusyPoll, ReadBuffer};
 
 const LISTENER: Token = Token(UPLINK_TOKENS);
 const COMMANDS: Token = Token(UPLINK_TOKENS + 1);
@@ -23,8 +23,6 @@ const UPSTREAM_READ: usize = 2 << 20;
 /// Each client gets one small read in a turn, however much it has sent.
 const CLIENT_READ: usize = 4 << 10;
 const DATAGRAM_BATCHES_A_TURN: usize = 16;
-/// So many answers make a turn long enough to hold up any thread whose core it takes.
-const MANY_UNANSWERED: usize = 48;
 const PORTS_TRIED: usize = 32;
 const ACCEPTS_A_TURN: usize = 16;
 const EVENTS_A_TURN: usize = 4096;
@@ -53,7 +51,6 @@ pub struct RelayServer {
     clients: Clients,
     uplinked: Uplinked,
     upstream_buffer: ReadBuffer,
-    same_core: SameCore,
     client_buffer: ReadBuffer,
     datagram_buffers: DatagramBuffers,
 }
@@ -91,7 +88,6 @@ impl RelayServer {
             clients,
             uplinked: Uplinked::new(settings.kind, &upstreams, rand::random(), 0),
             upstream_buffer: net::read_buffer(UPSTREAM_READ),
-            same_core: SameCore::default(),
             client_buffer: net::read_buffer(CLIENT_READ),
             datagram_buffers: DatagramBuffers::default(),
         })
@@ -152,16 +148,11 @@ impl RelayServer {
 
     /// Waking for each request costs more than relaying it, and gains nothing while a packet
     /// gathers. So only an answer or that packet's time ends this sleep. Returns whether it slept.
-    fn sleep_while_busy(&mut self) -> io::Result<bool> {
+    fn sleep_while_busy(&self) -> io::Result<bool> {
         let Some(due) = self.uplinked.relay.next_packet_at() else { return Ok(false) };
         let rest = due.saturating_duration_since(Instant::now());
         if !rest.is_zero() {
-            let timeout = rest.min(self.idle_time());
-            let sleep = || self.uplinked.wait_for_answers(timeout);
-            match self.uplinked.relay.unanswered() {
-                ..MANY_UNANSWERED => sleep()?,
-                _ => self.same_core.during(due, sleep)?,
-            }
+            self.uplinked.wait_for_answers(rest.min(self.idle_time()))?;
         }
         Ok(!rest.is_zero())
     }
