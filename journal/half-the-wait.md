@@ -29,7 +29,7 @@ Between them lie 0.13 ms of coding, sealing, hashing and checks of the files, an
 - **Doors return to the core.** Each of two coordinators was just under the limit, so one burst sent its doors to their threads for good. They now return at nine tenths of the limit, unless the voter stores over 1,000,000 advances a second.
 - **A gateway sends its replies before it reads requests,** and reads those that came meanwhile. The earlier trial of this order did not, and gained nothing.
 - **A gateway loads a whole packet's state at once,** keeps a request's body in its entry, and spares the kernel the numbering of datagrams.
-- **A busy relay wakes on the core where it slept.** Linux woke it on the core of the coordinator that had sent the packet. This matters only where a gateway shares a machine with a node.
+- **A busy relay wakes on the core where it slept.** Linux woke it on the core of the coordinator that had sent the packet. This matters only where a gateway shares a machine with a node, and was [taken out again](#the-release).
 - **The log's shortest period** is 0.25 ms and not 0.4. Its thrift after stalls starts at 1 s and not 60: we saw a neighbour's three hiccups give every larger frame a second sync.
 - **No polling while rounds take over 5 ms.**
 
@@ -88,3 +88,23 @@ No write failed, and there was no election or violation. That build came before 
 - With no flags, 0.4's fleet was far behind. That flatters the ratios, which do not show that the mesh met its target.
 - At 2,000,000 a second, ea9a7ce0 had a p99 of 8.3 to 10.6 ms on another host. The two builds did not run in turn, so **a loss is not ruled out.** The doors' new limits are the first suspect.
 - Far zones still cost more than in 0.4, so polling was not the main cause. The next suspect is that rounds and syncs are more frequent.
+
+## The release
+
+32aecd21 then ran four builds in turn, three times: 0.4, the build before this page (5ba3a74b), and the last one with and without the same core. Its `trial/run` has the commands.
+The host withheld 405, 28 and 2 s from the rounds, so the first says nothing. No write failed. That first round had one election, with the same core at 2,000,000 a second.
+
+| | 0.4 | 5ba3a74b | The same core | Without it |
+|---|---|---|---|---|
+| Full: p50 ms | 63, 13.9, 5.2 | 36, 3.4, 3.1 | 66, 3.2, 3.0 | 37, 2.9, 3.0 |
+| p99 | 203, 78, 41 | 108, 7.2, 5.9 | 161, 9.4, 6.0 | 125, 6.1, 5.4 |
+| CPU-µs a write | 20.2, 23.0, 23.1 | 23.3, 22.8, 22.8 | 22.5, 21.8, 20.6 | 22.8, 20.5, 20.6 |
+| Lateness | 124, 22, 3.3 | 12, 0.2, 0.3 | 45, 0.3, 0.3 | 14, 0.2, 0.3 |
+| 2,000,000 a second: p99 | 309, 14.8, 11.6 | 729, 7.2, 7.7 | 379, 10.2, 5.6 | 159, 7.7, 5.5 |
+| Quarter: p50 | 4.0, 3.3, 3.3 | | 2.3, 1.8, 1.8 | |
+| CPU-µs a write | 46.5, 38.0, 38.6 | | 40.3, 40.3, 38.2 | |
+
+- **The same core had the worse p99 in all six pairs, so it is gone.** Its one gain had come from a starved host, and it had already needed a second rule for [bursts](bad-day.md#the-spare). The quarter ran only with it, where it seldom acts.
+- The highest rate is no worse than before this page. It meets its 10 ms in the two rounds that had their cores.
+- In the quiet round, the median at full load is 0.58 of 0.4's, so **half is missed**. The processor time is 0.89. So this page's changes saved a tenth of the processor time, and hardly any of the wait.
+  Half would be 2.6 ms, and the skeleton takes 2.4 on this kind of machine.
