@@ -99,5 +99,5 @@ fn a_node_of_a_closed_cell_is_live_but_not_ready_and_says_why() {
     let log = std::fs::read_to_string(&survivor.log).unwrap();
     let lines: Vec<Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
     let error = lines.iter().find(|line| line["level"] == "ERROR").unwrap();
-    assert!(error["message"].as_str().unwrap().contains("only a recovery"), "{error}");
+    assert!(error["message"].as_str().unwrap().contains("it needs a recovery"), "{error}");
 }
