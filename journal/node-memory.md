@@ -82,3 +82,15 @@ Three nodes of a release build served 333 boots a second for 80 minutes, with 12
 
 **That curve is not flat.** The last 800,000 boots added 3 to 7 MiB, or 4 to 9 bytes each. The test rules out the core. The allocator's free space would explain it,
 and so would a small leak in the I/O threads. A heap profile of a process would tell them apart. At that rate, a GiB takes over 100 million boots.
+
+## A run of 2,790,000 boots
+
+06f2550b then served 1,660 boots a second for 28 minutes, with its logs in memory and no election.
+
+| Minute | 3 | 8 | 13 | 19 | 21 | 28 |
+|---|---|---|---|---|---|---|
+| Anonymous resident MiB of the largest node | 68 | 77 | 80 | 81 | 85 | 86 |
+| The other two | 56, 57 | 64, 63 | 66, 65 | 69, 63 | 73, 70 | 72, 72 |
+
+The last two million boots added about 9 MiB, or under 5 bytes each, so elections are not the cause. It rises and falls in steps, and ends no higher than the run with 1.2 million fewer boots.
+That points to the allocator's free space, and does not prove it.

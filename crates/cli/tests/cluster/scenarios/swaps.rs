@@ -1,34 +1,16 @@
 //! Races and deaths while a seat changes hands.
 
-use super::{Scene, VIGIL, assert_unserved, create, get, get_line, put};
+use super::{Scene, VIGIL, assert_unserved, create, get, get_line, put, status_of};
 use crate::support::{TIMEOUT, eventually};
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
-use tallyguard_adversary::mesh::{HostileMesh, NodeClone, NodeDisk};
-use tallyguard_control::admin_client::ask;
-use tallyguard_control::settings::EXIT_REPLACED;
-use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_adversary::mesh::{NodeClone, NodeDisk};
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::status::SeatState;
 
-/// A clone that is admitted during a voter's hiccup is dismissed after it. Another takes its place.
-fn voters(mesh: &HostileMesh, seat: usize, clones: &mut [NodeClone]) -> Vec<MemberId> {
-    let mut voters = Vec::new();
-    for clone in clones {
-        let door = clone.process.listening.client;
-        match ask(&door.to_string(), &AdminRequest::Status, TIMEOUT) {
-            Ok(AdminReply::Status(it)) => {
-                voters.extend((it.state == SeatState::Voter).then_some(it.member))
-            }
-            other => {
-                eventually("a silent clone has exited", || TcpStream::connect(door).err());
-                let code = clone.process.enclave.wait().unwrap().code();
-                assert_eq!(code, Some(EXIT_REPLACED.into()), "{other:?}");
-                *clone = mesh.clone_node(seat, 1).unwrap().remove(0);
-            }
-        }
-    }
-    voters
+fn voters(clones: &[NodeClone]) -> Vec<MemberId> {
+    let statuses = clones.iter().map(|clone| status_of(&clone.process));
+    statuses.filter(|it| it.state == SeatState::Voter).map(|it| it.member).collect()
 }
 
 #[test]
@@ -39,12 +21,18 @@ fn five_clones_of_a_node_race_for_its_seat_and_share_one_vote() {
     scene.under_load(|| {
         clones = mesh.clone_node(seat, 5).unwrap();
         std::thread::sleep(VIGIL);
-        assert_eq!(voters(mesh, seat, &mut clones), [], "a clone displaced a healthy member");
+        // A clone that is admitted during a hiccup of the voter is dismissed after it.
+        let is_gone = |it: &NodeClone| TcpStream::connect(it.process.listening.client).is_err();
+        if let Some(gone) = clones.iter().position(is_gone) {
+            let log = std::fs::read_to_string(&mesh.nodes()[seat].log).unwrap();
+            assert_eq!(log.matches("dropped or replaced this member").count(), 1, "{log}");
+            clones.splice(gone..=gone, mesh.clone_node(seat, 1).unwrap());
+        }
+        assert_eq!(voters(&clones), [], "a clone displaced a healthy member");
         mesh.kill(seat);
-        let winner =
-            eventually("a clone votes", || voters(mesh, seat, &mut clones).first().copied());
+        let winner = eventually("a clone votes", || voters(&clones).first().copied());
         std::thread::sleep(VIGIL);
-        assert_eq!(voters(mesh, seat, &mut clones), [winner]);
+        assert_eq!(voters(&clones), [winner]);
     });
 
     // Six processes stay awake, but they hold only two seats.

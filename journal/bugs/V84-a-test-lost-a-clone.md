@@ -1,0 +1,11 @@
+# A test of cloned nodes found that one had exited
+
+Status: open. One cause is allowed for, but the failed run's own is not known.
+Found by: CI, on a machine whose load was about 170
+
+**How it showed.** In `five_clones_of_a_node_race_for_its_seat_and_share_one_vote`, a clone refused a connection, once. Its log was not kept.
+
+**A likely cause.** A voter that is unhealthy for 500 ms lets a clone in as a learner. When the voter recovers, the cell dismisses the clone, which exits. Pausing the voter gave that exit in 8 runs of 8.
+
+**The change.** Before the voter is killed, the test allows one clone to have exited, if the log shows its dismissal, and launches another. A first version allowed any number at any time, and its second reader found that weaker.
+This is the form that the reader proposed. It still does not check that the voter was unhealthy, so it would miss one wrongful admission. The mesh's own tests cover that.
