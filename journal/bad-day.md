@@ -81,7 +81,7 @@ With 10 ms between zones, a frozen voter's requests each waited until they were 
 Now the first late request has the relay probe a node that has gone quiet. If that probe is missed too, all that the node holds is copied. Gateways get no such probe, since that fed the storms,
 and nor do cells that answer within 7 ms. On the made-up clock, with 20 ms between zones, 1,358 writes then took 75 ms or more, against 3,654. The longest wait is the same.
 
-## The result
+## The first whole day
 
 6a5e1a70 ran `tallyguard bench workloads/bad-day.toml` once, with no flag that changes the run: 118 million writes in ten minutes, on a virtual AMD machine of 32 cores. The host withheld 7.5 s, and the fleet was 0.2 ms late at its p99.
 
@@ -194,3 +194,20 @@ Both fleets kept up. The longest waits were then alike, at 57 ms for 0.4 and 56 
 
 Some other waits **got longer**. The rejoin took 3.1 s in place of 1.2, with fewer threads. The longest boots of the last three rows took 209, 147 and 712 ms, against 50, 56 and 341.
 That build had the halved pace, which fits the last, and today's is slower still. In the first two, a boot probably met a faulty node that carried no writes, and moved on only after 150 ms.
+
+## The result
+
+06f2550b ran the whole day three times. [The manual](../docs/understand/performance.md#on-one-machine) has the table. No call failed, and **the target is missed in each run**: the p99.999 was 241, 50.4 and 57.6 ms.
+The host withheld 567 s from the first, whose longest wait also passed 200 ms.
+
+1,184 writes may take over 50 ms. In the other two runs, 1,455 and 5,206 did. These are the waits over 40 ms.
+
+| At, s | Second run, ms | Third run | What the report names |
+|---|---|---|---|
+| 115, as two nodes pause | 68 | 41 | No stall |
+| 315, likewise | 29 | 41 | No stall |
+| 435, as one node pauses | 56 | 21 | The hypervisor, for 27 ms |
+| 591 and 589, with no fault | 64 | 74 | The disk, for 38 and 35 ms |
+
+That one stall alone makes the third run miss. We had put the first day's stall down to the host's disk. But two runs stalling within three seconds of the same moment suggests that it is ours, such as a checkpoint that comes due.
+It was not traced, and is the next thing to try.
