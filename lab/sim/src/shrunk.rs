@@ -5,7 +5,7 @@ use crate::faults::{Fault, NodeFault};
 use crate::operator::Chore;
 use crate::plan::{FaultRates, Plan};
 use crate::rng::{SeededRng, ms};
-use crate::story::{Run, begins_lower, run_with};
+use crate::story::{Run, begins_lower, lower_level, run_with};
 use tallyguard_protocol::planted::Size;
 
 fn draw(rng: &mut SeededRng) -> Plan {
@@ -37,7 +37,7 @@ pub fn run_as(seed: u64, has_keepers: bool) -> Run {
     let plan = |rng: &mut SeededRng| {
         let plan = match seed {
             _ if seed % 4 == 3 => draw_overlapping_drains(rng),
-            _ if begins_lower(seed) => draw(rng).on_an_earlier_release(rng),
+            _ if begins_lower(seed) => draw(rng).on_an_earlier_release(lower_level(seed), rng),
             _ => draw(rng),
         };
         if has_keepers { plan.with_keepers(rng) } else { plan }

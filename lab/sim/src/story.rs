@@ -8,6 +8,8 @@ use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 use tallyguard_check::Call;
+use tallyguard_mesh::LEVEL;
+use tallyguard_protocol::status::OLDEST_LEVEL;
 
 /// What came of a seed. The same seed and release always give the same.
 #[derive(Debug, PartialEq, Eq)]
@@ -35,6 +37,11 @@ pub fn begins_lower(seed: u64) -> bool {
     seed % 8 == 5
 }
 
+/// Those seeds take each earlier release that may run beside this one in turn.
+pub fn lower_level(seed: u64) -> u8 {
+    OLDEST_LEVEL + (seed / 16 % u64::from(LEVEL - OLDEST_LEVEL)) as u8
+}
+
 /// In another eighth the programs get standbys.
 fn has_standbys(seed: u64) -> bool {
     seed % 8 == 6
@@ -54,7 +61,9 @@ pub fn run_as(seed: u64, has_keepers: bool) -> Run {
         let plan = match seed {
             _ if is_harsh(seed) => Plan::draw_harsh(rng),
             _ if fails_syncs(seed) => Plan::draw_with_failing_syncs(rng),
-            _ if begins_lower(seed) => Plan::draw(rng).on_an_earlier_release(rng),
+            _ if begins_lower(seed) => {
+                Plan::draw(rng).on_an_earlier_release(lower_level(seed), rng)
+            }
             _ if has_standbys(seed) => Plan::draw(rng).with_standbys(),
             _ => Plan::draw(rng),
         };

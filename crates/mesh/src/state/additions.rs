@@ -45,6 +45,10 @@ pub(crate) struct Level5 {
     pub(super) naming: Naming,
 }
 
+/// What level 6 adds to the state.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Level6 {}
+
 impl State {
     /// The only way in which the level changes. A field that starts from the older state gets its
     /// value here.
@@ -61,6 +65,9 @@ impl State {
         if self.level >= 5 {
             self.level_5.get_or_insert_default();
             self.close_if_leaving();
+        }
+        if self.level >= 6 {
+            self.level_6.get_or_insert_default();
         }
     }
 }
@@ -88,6 +95,7 @@ impl Serialize for State {
         let mut additions = vec![ADDITIONS.encode(level_3)];
         additions.extend(self.level_4.as_ref().map(|level_4| ADDITIONS.encode(level_4)));
         additions.extend(self.level_5.as_ref().map(|level_5| ADDITIONS.encode(level_5)));
+        additions.extend(self.level_6.as_ref().map(|level_6| ADDITIONS.encode(level_6)));
         parts.serialize_element(&additions)?;
         parts.end()
     }
@@ -116,6 +124,7 @@ impl<'de> Visitor<'de> for StateVisitor {
             state.level_3 = reached.next().map(decode).transpose()?;
             state.level_4 = reached.next().map(decode).transpose()?;
             state.level_5 = reached.next().map(decode).transpose()?;
+            state.level_6 = reached.next().map(decode).transpose()?;
         }
         Ok(state)
     }
@@ -152,6 +161,7 @@ mod tests {
             assert_eq!((state.level, state.level_3.is_some(), next), (level, level >= 3, "next"));
             assert_eq!(state.level_4.is_some(), level >= 4);
             assert_eq!(state.level_5.is_some(), level >= 5);
+            assert_eq!(state.level_6.is_some(), level >= 6);
         }
     }
 

@@ -130,7 +130,7 @@ fn time_to_elect(cell: &mut Cell, voters: &[MemberId]) -> u64 {
 
 #[test]
 fn a_stall_of_every_link_causes_no_election() {
-    for (voters, level) in [(3, LEVEL), (5, LEVEL), (3, LEVEL - 1)] {
+    for (voters, level) in [(3, LEVEL), (5, LEVEL), (3, 5), (3, 4)] {
         let (mut cell, mut links) = (Cell::found_at(level, voters, 0), SlowLinks::default());
         let before = (term(&cell), cell.leader());
         for length in [2000, 10_000].into_iter().chain((750..1250).step_by(13)) {

@@ -45,6 +45,7 @@ pub fn state_machine(old: stored::State) -> StateMachine {
         level_3: None,
         level_4: None,
         level_5: None,
+        level_6: None,
     });
     for (volume, old) in old.rows {
         let exported = match old {
