@@ -1,14 +1,14 @@
 //! Drafting a proposal from a directory and the nodes' offers.
 
 use crate::directory::CellDirectory;
-use crate::proposal::{Proposal, is_whole, parts_of};
+use crate::proposal::{Proposal, parts_of};
 use crate::seat_offer::SeatOffer;
 use std::collections::BTreeSet;
 use tallyguard_protocol::admin::check_fits;
 use tallyguard_protocol::cell::{Seat, Seated};
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::founding::{
-    Cargo, Charter, DraftError, LaterIdentity, LogDamage, LogEnd, LogSummary, Offer,
+    Charter, DraftError, LaterIdentity, LogDamage, LogEnd, LogPosition, LogSummary, Offer,
     OperatorRecords, Recovery, VerifiedCharter, check_intact_logs_suffice, check_not_shut_out,
     damage_to, draft_genesis, draft_recovery, floors_in_logs, is_shut_out,
 };
@@ -101,7 +101,7 @@ impl CellDirectory {
         let plan = self.draft(old, &operator, options, &read).and_then(|mut plan| {
             check_nothing_is_left_out(&plan, &withheld)?;
             if !options.accept_damage {
-                check_damage(old, &read)?;
+                check_damage(old, &read, &withheld)?;
             }
             plan.withheld = seats_with_unread_logs(&withheld, &read);
             Ok(plan)
@@ -146,10 +146,11 @@ impl CellDirectory {
             move |offer: &&SeatOffer| !is_shut_out(&offer.quote, &floors)
         };
         let believed = Vec::from_iter(named.iter().copied().filter(is_admitted(&[])));
-        believed.iter().copied().filter(is_admitted(&believed)).partition(|offer| {
-            is_whole(&offer.parts, &offer.quote, Cargo::State)
-                && !Bug::LeftOutLogsAreDropped.is_planted()
-        })
+        believed
+            .iter()
+            .copied()
+            .filter(is_admitted(&believed))
+            .partition(|offer| offer.has_handed_over() && !Bug::LeftOutLogsAreDropped.is_planted())
     }
 
     fn floors_with(&self, offers: &[&SeatOffer], cleared: &BTreeSet<MachineTag>) -> FloorLevels {
@@ -213,10 +214,15 @@ fn has_had_a_joiner(successor: &Charter, offers: &[&SeatOffer]) -> bool {
     others.any(|offer| offer.shows_logs_of(successor))
 }
 
-fn check_damage(old: &Charter, read: &[&SeatOffer]) -> Result<(), DraftError> {
+fn check_damage(
+    old: &Charter,
+    read: &[&SeatOffer],
+    withheld: &[&SeatOffer],
+) -> Result<(), DraftError> {
     let (seats, logs): (Vec<_>, Vec<_>) =
         read.iter().flat_map(|it| it.reported().read_logs().map(|log| (it.seat, log))).unzip();
-    check_intact_logs_suffice(&logs, &old.vacant_members()).map_err(|damaged| {
+    let witnesses = Vec::from_iter(withheld.iter().flat_map(|it| it.reported().read_logs()));
+    check_intact_logs_suffice(&logs, &witnesses, &old.vacant_members()).map_err(|damaged| {
         let is_unchecked = |&at: &usize| damage_to(logs[at], &logs) == Some(LogDamage::Unchecked);
         let error = if damaged.iter().all(is_unchecked) {
             DraftError::Unchecked
@@ -238,12 +244,15 @@ fn seats_with_unread_logs(withheld: &[&SeatOffer], read: &[&SeatOffer]) -> Vec<S
 /// Entries that may never have committed show nothing, or one host could block every plan.
 fn check_nothing_is_left_out(plan: &Proposal, withheld: &[&SeatOffer]) -> Result<(), DraftError> {
     let Some(Recovery { chosen, .. }) = &plan.charter.body.recovery else { return Ok(()) };
-    let is_later = |(log, end): (&LogSummary, &LogEnd)| {
-        let committed = log.position.committed;
-        (end.committed_term, committed) > chosen.rank() || committed > chosen.last_index
-    };
-    match withheld.iter().find(|offer| offer.reported().logs().any(is_later)) {
+    match withheld.iter().find(|offer| saw_more_committed(offer, chosen)) {
         Some(offer) => Err(DraftError::LaterLogLeftOut(offer.seat)),
         None => Ok(()),
     }
+}
+
+pub(crate) fn saw_more_committed(offer: &SeatOffer, chosen: &LogPosition) -> bool {
+    offer.reported().logs().any(|(log, end): (&LogSummary, &LogEnd)| {
+        let committed = log.position.committed;
+        (end.committed_term, committed) > chosen.rank() || committed > chosen.last_index
+    })
 }

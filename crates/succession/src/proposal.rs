@@ -95,7 +95,7 @@ impl Proposal {
         Ok(floors_in_logs(&reported, &self.cleared))
     }
 
-    fn read_logs(&self) -> Vec<ReadLog<'_>> {
+    pub(crate) fn read_logs(&self) -> Vec<ReadLog<'_>> {
         let reported = self.offers.iter().zip(&self.reports);
         Vec::from_iter(reported.flat_map(|(offer, report)| {
             ReportedOffer { offer, report: report.unverified() }.read_logs()

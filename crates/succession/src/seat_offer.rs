@@ -1,5 +1,6 @@
 //! What one seat's recovery node has signed of its logs.
 
+use crate::proposal::is_whole;
 use tallyguard_protocol::cell::Seat;
 use tallyguard_protocol::founding::{
     Cargo, Charter, DraftError, LogPart, LogReport, Offer, ReportedOffer, VerifiedCharter,
@@ -80,6 +81,10 @@ impl SeatOffer {
 
     pub fn offer(&self) -> &Offer {
         self.quote.statement.unverified()
+    }
+
+    pub(crate) fn has_handed_over(&self) -> bool {
+        is_whole(&self.parts, &self.quote, Cargo::State)
     }
 
     pub(crate) fn shows_logs_of(&self, successor: &Charter) -> bool {

@@ -38,6 +38,8 @@ struct Disk {
     has_revoked: Option<SeatId>,
     /// The cell has given this seat's vote to its vacant member.
     vacated: Option<SeatId>,
+    /// Every seat has had a new member since the founding.
+    is_renewed: bool,
 }
 
 const PLAIN: Disk = Disk {
@@ -51,6 +53,7 @@ const PLAIN: Disk = Disk {
     revokes: None,
     has_revoked: None,
     vacated: None,
+    is_renewed: false,
 };
 
 impl Ruin {
@@ -71,14 +74,17 @@ impl Ruin {
 
     fn offer(&self, seat: SeatId, disk: Disk) -> SeatOffer {
         let (body, at) = (&self.old.body, usize::from(seat));
+        let mut voters = body.founders.clone();
+        if disk.is_renewed {
+            voters.iter_mut().for_each(|voter| voter.member.0.reverse());
+        }
         let position = LogPosition {
-            member: disk.of_earlier.unwrap_or(body.founders[at].member),
+            member: disk.of_earlier.unwrap_or(voters[at].member),
             last_term: disk.last.0,
             last_index: disk.last.1,
             committed: disk.committed.1,
             halted: false,
         };
-        let mut voters = body.founders.clone();
         if let Some(seat) = disk.vacated {
             voters[usize::from(seat)].member = self.old.vacant_member(seat);
         }
@@ -176,6 +182,20 @@ fn signers_vouch_for_no_disk_once_a_majority_of_the_members_has_ended() {
         let all = vouched(&[ended, second, PLAIN], PlanOptions::default());
         assert!(all.contains(&Assumption::SourceHasEnded { unproven: vec![1, 2] }), "{all:?}");
     }
+}
+
+#[test]
+fn logs_of_replaced_voters_vouch_for_no_later_log() {
+    let (ruin, backup) = (Ruin::new(), Disk { is_ended: true, ..PLAIN });
+    let cut = Disk { is_renewed: true, is_damaged: true, ..WENT_ON };
+    let offers = Vec::from_iter((0..3).flat_map(|at| [backup, cut].map(|it| ruin.offer(at, it))));
+    let plan = |accept_damage| {
+        let seats = ruin.old.body.rules.seats.clone();
+        let options = PlanOptions { seats, accept_damage, ..PlanOptions::default() };
+        ruin.directory.plan(&ruin.old, &options, &offers).plan
+    };
+    assert_eq!(plan(false).err(), Some(DraftError::Damaged(vec![0, 1, 2])));
+    assert!(!plan(true).unwrap().is_proven());
 }
 
 #[test]

@@ -7,7 +7,7 @@ use crate::records::directory;
 use crate::unavailable;
 use anyhow::Result;
 use std::time::Duration;
-use tallyguard_protocol::founding::{Charter, OperatorRecords};
+use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::{CellId, MemberId, SeatId};
 use tallyguard_succession::{CellDirectory, Proposal, SuccessionError};
 
@@ -81,7 +81,8 @@ pub fn next_step(cell: &Cell, without: &[SeatId], waiver: bool) -> Result<NextSt
 /// status, and have made offers since.
 pub fn step_instead_of(cell: &Cell, fresh: &Proposal) -> Result<Option<NextStep>> {
     let directory = directory::read(cell)?;
-    let without = Vec::from_iter(records_in(fresh).iter().flat_map(|it| &it.without).copied());
+    let without =
+        Vec::from_iter(fresh.charter.operator_records().iter().flat_map(|it| &it.without).copied());
     let has_offered =
         |member| fresh.offers.iter().any(|it| it.token.unverified().key.member_id() == member);
     let will_do = |saved: &&Proposal| {
@@ -97,12 +98,8 @@ pub fn signatures_on_file(cell: &Cell) -> Result<Option<usize>> {
     Ok(directory::read(cell)?.proposal.map(count))
 }
 
-fn records_in(proposal: &Proposal) -> Option<&OperatorRecords> {
-    Some(&proposal.charter.body.recovery.as_ref()?.detail.as_ref()?.operator)
-}
-
 fn is_as_asked(cell: &Cell, proposal: &Proposal, without: &[SeatId], waiver: bool) -> bool {
-    let Some(records) = records_in(proposal) else { return false };
+    let Some(records) = proposal.charter.operator_records() else { return false };
     let logs = || proposal.offers.iter().flat_map(|offer| &offer.statement.unverified().logs);
     // A plan does not list a seat that had been removed, since it has no part anyway.
     let was_removed = |id: SeatId| {

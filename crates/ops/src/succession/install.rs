@@ -15,7 +15,7 @@ use crate::policy::{deciding, floors};
 use crate::records::enrolment::{self, HoldersWord};
 use crate::records::receipts::Receipts;
 use crate::records::{directory, floor_advice, floor_records};
-use crate::succession::local_holders;
+use crate::succession::{local_holders, saved_plan};
 use crate::volumes::tagging;
 use crate::waiting::{in_parallel, retry};
 use crate::{MeshDir, unavailable};
@@ -59,6 +59,18 @@ pub fn install(
     signing_key: &Path,
     timeout: Duration,
 ) -> Result<Installed> {
+    install_with(mesh, cell, signing_key, false, timeout)
+}
+
+/// The same. If the operator `accepts_loss`, it activates a confirmed successor though a log that
+/// has turned up since shows that it may lack writes.
+pub fn install_with(
+    mesh: &MeshDir,
+    cell: &Cell,
+    signing_key: &Path,
+    accepts_loss: bool,
+    timeout: Duration,
+) -> Result<Installed> {
     cell.rules()?;
     let _lock = lock(cell)?;
     let signer = keys::load_signer(&cell.authority, signing_key)?;
@@ -77,6 +89,7 @@ pub fn install(
             proposal.map_or(Ok(()), |it| it.replace(&cell.founding_path()))?;
         }
     }
+    saved_plan::check(cell, accepts_loss)?;
     let mut workstation = CellWorkstation { cell, signer, signing_key, timeout };
     let installed = tallyguard_succession::install(&mut workstation)
         .map_err(|error| name_overtaken_plan(cell, error))?;

@@ -5,4 +5,5 @@ pub mod holder;
 pub mod install;
 pub(crate) mod local_holders;
 pub mod planning;
+pub mod saved_plan;
 pub mod signing;

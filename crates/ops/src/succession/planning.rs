@@ -18,9 +18,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::Seat;
-use tallyguard_protocol::founding::{
-    DraftError, LogEnd, LogPosition, LogSummary, PlanDetail, VerifiedCharter,
-};
+use tallyguard_protocol::founding::{DraftError, LogEnd, LogPosition, LogSummary, VerifiedCharter};
 use tallyguard_protocol::ids::{Hash, SeatId};
 use tallyguard_succession::{CellDirectory, DirectoryChange, PlanOptions, Proposal, SeatOffer};
 
@@ -70,7 +68,7 @@ pub fn take_up_source(
 }
 
 /// The logs may have lost any order, such as the one that restricted the cell.
-fn with_restriction(cell: &Cell, mut directory: CellDirectory) -> Result<CellDirectory> {
+pub(super) fn with_restriction(cell: &Cell, mut directory: CellDirectory) -> Result<CellDirectory> {
     exported::check_is_whole(cell.mesh_path())?;
     if gaps::is_one_of_several(&MeshDir::open(cell.mesh_path())?, cell)? {
         directory.floors.await_entries();
@@ -104,47 +102,6 @@ pub fn draft(
         make_current(cell, opened)?;
     }
     Ok(survey)
-}
-
-/// Drafts again if the saved plan, which no node has had, lacks the logs of a seat that it leaves
-/// out and that now offers them. The result has all the old seats' logs, so no host can keep the
-/// holders signing anew.
-pub fn redraft_with_more_logs(
-    mesh: &MeshDir,
-    cell: &Cell,
-    accept_damage: bool,
-    timeout: Duration,
-) -> Result<Option<Survey>> {
-    let (directory, old) =
-        (with_restriction(cell, directory::read(cell)?)?, cell.verified_charter()?);
-    let Some(saved) = &directory.proposal else { return Ok(None) };
-    let detail = saved.charter.body.recovery.as_ref().and_then(|plan| plan.detail.as_ref());
-    let is_unsent = directory.sent.iter().all(|sent| sent.id() != saved.charter.id());
-    let Some(PlanDetail { operator, .. }) = detail.filter(|_| is_unsent) else { return Ok(None) };
-    let machines = |plan: &Proposal| {
-        BTreeSet::from_iter(plan.offers.iter().map(|offer| offer.token.unverified().machine))
-    };
-    let (read, without) = (machines(saved), Vec::from_iter(operator.without.iter().copied()));
-    let unread = operator.seats.iter().filter(|seat| !read.contains(&seat.machine));
-    let unread = Vec::from_iter(unread.map(|seat| seat.id));
-    let offers_logs = |(seat, offer): (SeatId, Result<SeatOffer, _>)| {
-        unread.contains(&seat) && offer.is_ok_and(|it| !it.offer().logs.is_empty())
-    };
-    if unread.is_empty()
-        || !offers_of(cell, &old, &operator.seats, &operator.without).into_iter().any(offers_logs)
-    {
-        return Ok(None);
-    }
-    let options = options(mesh, cell, &without, saved.charter.has_waiver())?;
-    let options = PlanOptions { accept_damage, cleared: saved.cleared.clone(), ..options };
-    let survey = survey(cell, &directory, &old, &options, timeout);
-    match &survey.plan {
-        Ok(plan) if machines(plan).is_superset(&read) && machines(plan) != read => {
-            plan.replace(&cell.proposal_path()).map(|()| Some(survey))
-        }
-        Err(DraftError::LaterLogLeftOut(_)) => Ok(Some(survey)),
-        _ => Ok(None),
-    }
 }
 
 pub fn options(
@@ -224,18 +181,21 @@ fn advise_on_a_doubted_revocation(seat: SeatId) -> String {
 }
 
 /// A seat that is left out may have the only log of an acked write. So it is waited out, unless most
-/// seats have offered logs.
-fn offers_of(
+/// seats have offered logs or belong to a cell already.
+pub(super) fn offers_of(
     cell: &Cell,
     old: &VerifiedCharter,
     seats: &[Seat],
     without: &BTreeSet<SeatId>,
 ) -> Vec<(SeatId, Result<SeatOffer, String>)> {
     let is_enough = with_grace(NAMED_SEATS, |replies| {
-        let has_logs = |reply: &AdminReply| matches!(reply, AdminReply::Offer(offer) if !offer.statement.unverified().logs.is_empty());
+        let is_done = |reply: &AdminReply| match reply {
+            AdminReply::Offer(offer) => !offer.statement.unverified().logs.is_empty(),
+            other => matches!(other, AdminReply::Refused(_)),
+        };
         let mut silent = cell.seats.iter().zip(replies).filter(|(_, reply)| reply.is_none());
         silent.all(|(seat, _)| without.contains(&seat.id))
-            && Hearsay::majority(replies.iter().flatten(), replies.len(), has_logs)
+            && Hearsay::majority(replies.iter().flatten(), replies.len(), is_done)
     });
     let nonce = Hash::random();
     let replies = ask_all_until(cell, &AdminRequest::Offer { nonce }, ANSWER_TIMEOUT, is_enough);
@@ -266,7 +226,11 @@ fn offer_in(
 }
 
 /// `timeout` is for the whole, or a host could give each of many parts at the last moment.
-fn fetch_logs(cell: &Cell, offer: &mut SeatOffer, timeout: Duration) -> Result<(), String> {
+pub(super) fn fetch_logs(
+    cell: &Cell,
+    offer: &mut SeatOffer,
+    timeout: Duration,
+) -> Result<(), String> {
     let address = &cell.seat(offer.seat()).map_err(|why| why.to_string())?.client;
     let deadline = Instant::now() + timeout.max(ANSWER_TIMEOUT);
     let left = || deadline.saturating_duration_since(Instant::now());

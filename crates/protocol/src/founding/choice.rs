@@ -49,9 +49,17 @@ pub fn choose_log(offered: &[OfferedLog], vacant: &[MemberId]) -> Result<usize, 
     if let Some(log) = positions().find(|log| log.committed > best.log.position.last_index) {
         return Err(DraftError::LacksCommitted(log.member));
     }
+    check_majorities(best.log, offered, vacant).map(|()| place)
+}
 
+/// Checks that `offered` has the logs of a majority of each of `chosen`'s sets of voters.
+pub(super) fn check_majorities(
+    chosen: &LogSummary,
+    offered: &[OfferedLog],
+    vacant: &[MemberId],
+) -> Result<(), DraftError> {
     let is_read = |voter: &&Seated| {
-        positions().any(|log| log.member == voter.member)
+        offered.iter().any(|it| it.log.position.member == voter.member)
             || (vacant.contains(&voter.member) && !Bug::VacantSeatLacksItsLog.is_planted())
     };
     let has_majority = |voters: &Vec<Seated>| match Bug::SparesCountAsVoters.is_planted() {
@@ -59,9 +67,9 @@ pub fn choose_log(offered: &[OfferedLog], vacant: &[MemberId]) -> Result<usize, 
         false => 2 * voters.iter().filter(is_read).count() > voters.len(),
     };
     let counted = if Bug::OnlyNewestVotersCount.is_planted() { 1 } else { usize::MAX };
-    if best.log.voter_sets.iter().take(counted).all(has_majority) {
-        return Ok(place);
+    if chosen.voter_sets.iter().take(counted).all(has_majority) {
+        return Ok(());
     }
-    let missing: BTreeSet<_> = best.log.voters().filter(|voter| !is_read(voter)).collect();
+    let missing: BTreeSet<_> = chosen.voters().filter(|voter| !is_read(voter)).collect();
     Err(DraftError::TooFewLogs(missing.iter().map(|voter| voter.seat).collect()))
 }

@@ -1,6 +1,7 @@
 //! Which of the offered logs are known to be only a first part, and whether a plan can do without
 //! the rest of them.
 
+use super::choice::check_majorities;
 use super::{ReadLog, choose_log};
 use crate::ids::MemberId;
 use crate::planted::Bug;
@@ -32,12 +33,26 @@ pub fn damage_to((offered, end): ReadLog, all: &[ReadLog]) -> Option<LogDamage> 
 }
 
 /// A damaged log may lack acked writes, which does no harm if the intact ones make a majority. If
-/// they do not, this returns the places in `all` of the damaged ones.
-pub fn check_intact_logs_suffice(all: &[ReadLog], vacant: &[MemberId]) -> Result<(), Vec<usize>> {
-    let (damaged, intact): (Vec<_>, Vec<_>) =
-        (0..all.len()).partition(|&at| damage_to(all[at], all).is_some());
-    let intact = Vec::from_iter(intact.into_iter().map(|at| all[at].0));
-    if damaged.is_empty() || choose_log(&intact, vacant).is_ok() { Ok(()) } else { Err(damaged) }
+/// they do not, this returns the places in `used` of the damaged ones. The `unused` logs are only
+/// witnesses.
+pub fn check_intact_logs_suffice(
+    used: &[ReadLog],
+    unused: &[ReadLog],
+    vacant: &[MemberId],
+) -> Result<(), Vec<usize>> {
+    let all = [used, unused].concat();
+    let is_intact = |log: ReadLog| damage_to(log, &all).is_none();
+    let damaged = Vec::from_iter((0..used.len()).filter(|&at| !is_intact(used[at])));
+    if damaged.is_empty() || suffice(used, vacant, is_intact) { Ok(()) } else { Err(damaged) }
+}
+
+/// Whether the logs that pass `test` are a majority for the log that a plan chooses from `all`. Their
+/// own sets of voters show nothing, since those may have been replaced.
+fn suffice(all: &[ReadLog], vacant: &[MemberId], test: impl Fn(ReadLog) -> bool) -> bool {
+    let offered = Vec::from_iter(all.iter().map(|(log, _)| *log));
+    let passed = Vec::from_iter(all.iter().filter(|&&log| test(log)).map(|(log, _)| *log));
+    choose_log(&offered, vacant)
+        .is_ok_and(|chosen| check_majorities(offered[chosen].log, &passed, vacant).is_ok())
 }
 
 /// Whether a log is proven to be all that its member ever held, given `all` that the plan uses.
@@ -47,10 +62,9 @@ pub fn is_final(log @ (offered, end): ReadLog, all: &[ReadLog]) -> bool {
     (has_ended || offered.log.position.halted) && damage_to(log, all).is_none()
 }
 
-/// If the final logs alone would make a plan, then no ack is missing, and the old cell cannot serve.
+/// If the final logs alone are a majority, then no ack is missing, and the old cell cannot serve.
 ///
 /// It counts members and never seats, since every restart leaves an end file that a host can keep.
 pub fn final_logs_suffice(all: &[ReadLog], vacant: &[MemberId]) -> bool {
-    let proven = all.iter().filter(|&&log| is_final(log, all)).map(|(log, _)| *log);
-    choose_log(&Vec::from_iter(proven), vacant).is_ok()
+    suffice(all, vacant, |log| is_final(log, all))
 }

@@ -56,7 +56,8 @@ impl Charter {
         Ok(Self { certificate: Signed::draft(certificate), body: self.body })
     }
 
-    fn operator_records(&self) -> Option<&OperatorRecords> {
+    /// What its plan was checked against.
+    pub fn operator_records(&self) -> Option<&OperatorRecords> {
         Some(&self.body.recovery.as_ref()?.detail.as_ref()?.operator)
     }
 

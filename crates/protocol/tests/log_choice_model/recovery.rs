@@ -154,7 +154,7 @@ impl Hosts {
             };
             let offered: Vec<_> = disks.iter().zip(&summaries).map(offer).collect();
             let read = Vec::from_iter(offered.iter().copied().zip(&ends));
-            let is_allowed = check_intact_logs_suffice(&read, &vacant).is_ok();
+            let is_allowed = check_intact_logs_suffice(&read, &[], &vacant).is_ok();
             let chosen = choose_log(&offered, &vacant).ok().filter(|_| is_allowed);
             chosen.is_none_or(|place| self.keeps_all(world, disks, disks[place].log))
         })

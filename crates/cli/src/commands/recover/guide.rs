@@ -9,9 +9,9 @@ use serde_json::json;
 use tallyguard_ops::asking::progress::{self, NextStep};
 use tallyguard_ops::asking::recovery;
 use tallyguard_ops::cell::Cell;
-use tallyguard_ops::succession::install;
-use tallyguard_ops::succession::planning::{self, Survey};
+use tallyguard_ops::succession::planning::Survey;
 use tallyguard_ops::succession::signing::{self, bundle};
+use tallyguard_ops::succession::{install, saved_plan};
 use tallyguard_ops::{MeshDir, unavailable};
 use tallyguard_protocol::founding::{Charter, DraftError};
 use tallyguard_protocol::ids::{CellId, SeatId};
@@ -61,8 +61,7 @@ pub fn advance(args: &Args, mesh: &MeshDir, cell: &Cell) -> Result<Stage> {
 fn take(step: NextStep, args: &Args, mesh: &MeshDir, cell: &Cell) -> Result<Stage> {
     let (timeout, on_file) = (args.timeout.timeout, progress::signatures_on_file(cell)?);
     if matches!(step, NextStep::SignPlan(_) | NextStep::Apply)
-        && let Some(survey) =
-            planning::redraft_with_more_logs(mesh, cell, args.plan.accept_damage, timeout)?
+        && let Some(survey) = saved_plan::redraft(cell, args.plan.options(mesh, cell)?, timeout)?
     {
         logging::say(format_args!(
             "The saved plan lacks the logs of a seat that now offers them, in cell {}.",
@@ -92,7 +91,8 @@ fn take(step: NextStep, args: &Args, mesh: &MeshDir, cell: &Cell) -> Result<Stag
         }
         NextStep::SignPlan(charter) => Ok(Stage::Planned(charter, None)),
         NextStep::Apply => {
-            install::install(mesh, cell, &args.signer.path(mesh)?, timeout).map(Stage::Installed)
+            let (key, accepts_loss) = (args.signer.path(mesh)?, args.plan.accept_damage);
+            install::install_with(mesh, cell, &key, accepts_loss, timeout).map(Stage::Installed)
         }
     }
 }

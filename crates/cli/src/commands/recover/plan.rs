@@ -14,6 +14,7 @@ use tallyguard_protocol::founding::VerifiedCharter;
 use tallyguard_protocol::ids::{MachineTag, SeatId};
 use tallyguard_sdk::Code;
 use tallyguard_serve::logging;
+use tallyguard_succession::PlanOptions;
 
 #[derive(clap::Args, Default, PartialEq)]
 pub struct PlanArgs {
@@ -50,6 +51,15 @@ impl PlanArgs {
             revocation_withdrawn: [self.revocation_withdrawn, other.revocation_withdrawn].concat(),
         }
     }
+
+    pub fn options(&self, mesh: &MeshDir, cell: &Cell) -> anyhow::Result<PlanOptions> {
+        let mut options = planning::options(mesh, cell, &self.without, self.waiver)?;
+        options.accept_damage = self.accept_damage;
+        for &seat in &self.revocation_withdrawn {
+            options.cleared.insert(MachineTag::new(mesh.machine(&cell.seat(seat)?.machine)?));
+        }
+        Ok(options)
+    }
 }
 
 /// Returns whether the identity to recover is another than the current one, and says so.
@@ -83,12 +93,7 @@ pub fn draft(
     timeout: Duration,
 ) -> anyhow::Result<Survey> {
     take_up_source(cell, args, dry_run)?;
-    let mut options = planning::options(mesh, cell, &args.without, args.waiver)?;
-    options.accept_damage = args.accept_damage;
-    for &seat in &args.revocation_withdrawn {
-        options.cleared.insert(MachineTag::new(mesh.machine(&cell.seat(seat)?.machine)?));
-    }
-    let survey = planning::draft(cell, &options, dry_run, timeout)?;
+    let survey = planning::draft(cell, &args.options(mesh, cell)?, dry_run, timeout)?;
     survey.opened.iter().for_each(|opened| announce_source(cell, opened, dry_run));
     Ok(survey)
 }

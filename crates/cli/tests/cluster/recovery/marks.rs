@@ -15,7 +15,7 @@ fn clone_disk(mesh: &Local, seat: usize) -> PathBuf {
     clone
 }
 
-fn exchange(one: &Path, other: &Path) {
+pub(super) fn exchange(one: &Path, other: &Path) {
     let aside = one.with_extension("aside");
     for (from, to) in [(one, &*aside), (other, one), (&aside, other)] {
         fs::rename(from, to).unwrap();
@@ -23,7 +23,7 @@ fn exchange(one: &Path, other: &Path) {
 }
 
 /// Returns once the `witness` has written to its log three times, each after more acks and a heartbeat.
-fn await_marks(mesh: &Local, load: &Load, witness: usize) {
+pub(super) fn await_marks(mesh: &Local, load: &Load, witness: usize) {
     let last_write = || {
         let files = fs::read_dir(mesh.disk(witness)).unwrap().flatten();
         files.filter_map(|file| file.metadata().ok()?.modified().ok()).max()

@@ -129,6 +129,7 @@ fn a_machine_that_was_absent_from_a_recovery_rejoins_once_it_has_the_new_charter
         mesh.cut_power();
         mesh.read_logs_on(0..2);
         mesh.plan_without(&[2]).ok();
+        mesh.open_inactive();
         match is_recovery_node {
             true => mesh.read_logs_on([2]),
             false => mesh.nodes()[2].start().unwrap(),

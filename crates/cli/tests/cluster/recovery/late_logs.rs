@@ -1,0 +1,120 @@
+//! Logs that come on offer after a plan has been drafted.
+
+use super::marks::{await_marks, exchange};
+use super::{assert_kept, load, three_nodes};
+use crate::support::{Local, Signal, Written, copy_files, freeze, signal};
+use std::fs;
+use std::path::PathBuf;
+
+/// The power is off, and seats 0 and 1 have old disks. Also returns an old disk of seat 2.
+fn with_two_old_disks() -> (Local, Vec<Written>, PathBuf) {
+    let mesh = three_nodes();
+    let load = load(&mesh);
+    mesh.status_when("it has marks", |it| {
+        it["cells"][0]["view"]["level"] == tallyguard_mesh::LEVEL
+    });
+    let pids = [0, 1, 2].map(|seat| mesh.node_pid(seat));
+    pids.into_iter().for_each(freeze);
+    let copy = |seat| copy_files(&mesh.disk(seat), &mesh.scratch(&format!("old-{seat}")));
+    let [first, second, third] = [0, 1, 2].map(copy);
+    pids.into_iter().for_each(|pid| signal(pid, Signal::CONT));
+    await_marks(&mesh, &load, 2);
+    // From here on, seat 2 has every acked write.
+    mesh.nodes()[0].kill();
+    load.progress(20);
+    let written = mesh.cut_power_under(load);
+    exchange(&mesh.disk(0), &first);
+    exchange(&mesh.disk(1), &second);
+    (mesh, written, third)
+}
+
+fn restart_on(mesh: &Local, seat: usize, disk: &std::path::Path) {
+    mesh.nodes()[seat].kill();
+    exchange(&mesh.disk(seat), disk);
+    mesh.read_logs_on([seat]);
+}
+
+#[test]
+fn a_seat_that_returns_and_shows_the_plans_logs_old_stops_that_plan() {
+    let (mesh, written, _) = with_two_old_disks();
+    mesh.read_logs_on(0..2);
+    mesh.operator("recover --without 2").fails(6, "");
+    mesh.read_logs_on([2]);
+    mesh.operator("recover").fails(1, "the logs on seats [0, 1] are damaged or old copies");
+    [1, 3].into_iter().for_each(|root| drop(mesh.sign_plan(root).ok()));
+    mesh.operator("recover --without 2").fails(1, "damaged or old copies");
+    mesh.operator("recover --all").fails(1, "damaged or old copies");
+    mesh.operator("recover apply").fails(1, "seats [2] offer logs that the plan lacks");
+
+    mesh.operator("recover --accept-damage").fails(6, "signatures are void");
+    mesh.sign_and_apply();
+    assert_kept(&mesh, &written);
+}
+
+#[test]
+fn a_plan_is_drafted_again_when_a_seat_that_offered_nothing_has_its_disk_back() {
+    let (mesh, written, _) = with_two_old_disks();
+    let aside = mesh.scratch("not-mounted");
+    fs::create_dir(&aside).unwrap();
+    exchange(&mesh.disk(2), &aside);
+    mesh.plan().ok();
+    restart_on(&mesh, 2, &aside);
+    mesh.operator("recover --accept-damage").fails(6, "saved plan lacks");
+    mesh.sign_and_apply();
+    assert_kept(&mesh, &written);
+}
+
+#[test]
+fn the_same_holds_for_a_named_seat_whose_old_disk_the_plan_has_read() {
+    let (mesh, written, other) = with_two_old_disks();
+    exchange(&mesh.disk(2), &other);
+    mesh.read_logs_on(0..3);
+    let guide = || mesh.operator("recover --without 2 --accept-damage");
+    guide().fails(6, "");
+    restart_on(&mesh, 2, &other);
+    guide().fails(6, "saved plan lacks");
+
+    // Its host gains nothing by going back and forth.
+    mesh.sign_plan(1).ok();
+    let signed = fs::read(mesh.cell().proposal_path()).unwrap();
+    for _ in 0..2 {
+        restart_on(&mesh, 2, &other);
+        guide().fails(6, "");
+        assert!(fs::read(mesh.cell().proposal_path()).unwrap() == signed);
+    }
+    mesh.sign_plan(3).ok();
+    mesh.finish([1, 3]);
+    assert_kept(&mesh, &written);
+}
+
+fn with_a_successor_that_lacks_writes() -> (Local, Vec<Written>) {
+    let (mesh, written, _) = with_two_old_disks();
+    mesh.read_logs_on(0..2);
+    mesh.operator("recover --without 2").fails(6, "");
+    [1, 3].into_iter().for_each(|root| drop(mesh.sign_plan(root).ok()));
+    mesh.apply().fails(6, "");
+    mesh.read_logs_on([2]);
+    (mesh, written)
+}
+
+#[test]
+fn a_successor_that_is_shown_to_lack_writes_is_not_put_up_for_confirmation() {
+    let (mesh, written) = with_a_successor_that_lacks_writes();
+    for command in ["recover", "recover --accept-damage", "recover apply"] {
+        mesh.operator(command).fails(1, "Let no holder confirm it");
+    }
+    mesh.cut_power();
+    mesh.read_logs_on(0..3);
+    mesh.operator("recover --accept-damage").fails(6, "");
+    mesh.sign_and_apply();
+    assert_kept(&mesh, &written);
+}
+
+#[test]
+fn one_that_has_been_confirmed_is_activated_only_on_the_operators_word() {
+    let (mesh, _) = with_a_successor_that_lacks_writes();
+    [1, 3].into_iter().for_each(|root| drop(mesh.confirm(root).ok()));
+    mesh.apply().fails(1, "--accept-damage");
+    mesh.operator("recover").fails(1, "--accept-damage");
+    mesh.operator("recover --accept-damage").ok();
+}

@@ -1,0 +1,103 @@
+//! Whether a saved plan still stands, given the logs that are on offer now.
+
+use crate::directory::CellDirectory;
+use crate::planning::saw_more_committed;
+use crate::proposal::Proposal;
+use crate::seat_offer::SeatOffer;
+use std::collections::{BTreeMap, BTreeSet};
+use tallyguard_protocol::founding::{
+    LogEnd, LogSummary, ReadLog, check_intact_logs_suffice, is_shut_out,
+};
+use tallyguard_protocol::ids::{MachineTag, SeatId};
+
+/// What a new plan would gain from a log that the saved one has not read.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum LateLog {
+    /// Its signers would have less to vouch for.
+    Agrees,
+    MayKeepMore,
+}
+
+impl CellDirectory {
+    /// The plan on file, unless its successor or another has become the current identity.
+    pub fn saved_plan(&self) -> Option<&Proposal> {
+        let (plan, current) = (self.proposal.as_ref()?, self.current.as_ref()?);
+        (plan.succeeds.as_ref()?.id() == current.id()).then_some(plan)
+    }
+
+    pub fn has_sent(&self, plan: &Proposal) -> bool {
+        self.sent.iter().any(|sent| sent.id() == plan.charter.id())
+    }
+
+    /// The seats whose `offers` have a log that the saved plan has not read, and that matters.
+    ///
+    /// Any such log may hold an acked write. But a host can make them up without end. So once the
+    /// plan has been sent, or has heard a seat that is `named`, it takes a sign of loss.
+    pub fn late_logs(
+        &self,
+        offers: &[SeatOffer],
+        named: &BTreeSet<SeatId>,
+    ) -> BTreeMap<SeatId, LateLog> {
+        let Some(plan) = self.saved_plan() else { return BTreeMap::new() };
+        let (read, floors) = (plan.read_logs(), plan.charter.floors());
+        let weigh = |offer: &SeatOffer| {
+            let is_shut_out =
+                [&floors, &self.floors].iter().any(|it| is_shut_out(&offer.quote, it));
+            let was_heard =
+                read.iter().any(|(it, _)| MachineTag::new(it.machine) == offer.machine());
+            let shows_loss = || plan.lacks_what_committed(offer) || plan.rests_on_damage(offer);
+            if is_shut_out || offer.reported().read_logs().all(|log| is_among(log, &read)) {
+                None
+            } else if plan.withheld.contains(&offer.seat) && !offer.has_handed_over() {
+                plan.lacks_what_committed(offer).then_some(LateLog::MayKeepMore)
+            } else if self.has_sent(plan) || (was_heard && named.contains(&offer.seat)) {
+                shows_loss().then_some(LateLog::MayKeepMore)
+            } else if shows_loss() || offer.reported().read_logs().any(|log| adds_to(log, &read)) {
+                Some(LateLog::MayKeepMore)
+            } else {
+                Some(LateLog::Agrees)
+            }
+        };
+        offers.iter().filter_map(|offer| Some((offer.seat, weigh(offer)?))).collect()
+    }
+}
+
+impl Proposal {
+    /// The seats on which `earlier` read a log that this plan does not have in full.
+    pub fn seats_lost_since(&self, earlier: &Self) -> Vec<SeatId> {
+        let (read, mut lost) = (self.read_logs(), earlier.read_logs());
+        lost.retain(|&log| !is_among(log, &read));
+        let seats = earlier.charter.operator_records().into_iter().flat_map(|it| &it.seats);
+        let seats = seats.filter(|seat| lost.iter().any(|(log, _)| log.machine == seat.machine));
+        seats.map(|seat| seat.id).collect()
+    }
+
+    fn lacks_what_committed(&self, offer: &SeatOffer) -> bool {
+        self.charter.body.recovery.iter().any(|plan| saw_more_committed(offer, &plan.chosen))
+    }
+
+    fn rests_on_damage(&self, witness: &SeatOffer) -> bool {
+        let (read, unused) = (self.read_logs(), Vec::from_iter(witness.reported().read_logs()));
+        let mut vacant = self.succeeds.iter().map(|old| old.vacant_members());
+        vacant.any(|vacant| check_intact_logs_suffice(&read, &unused, &vacant).is_err())
+    }
+}
+
+/// Whether `read` has this very log, or a later state of it.
+fn is_among((offered, end): ReadLog, read: &[ReadLog]) -> bool {
+    let writes = |end: &LogEnd| end.marks.as_ref().map(|marks| marks.own);
+    let position = offered.log.position;
+    read.iter().filter(|(it, _)| it.log.position.member == position.member).any(|(it, its_end)| {
+        (it.log == offered.log && writes(its_end) == writes(end))
+            || (writes(its_end) > writes(end) && !position.halted)
+            || it.log.position.halted
+    })
+}
+
+/// Whether the log has entries or tips that none in `read` has.
+fn adds_to((offered, _): ReadLog, read: &[ReadLog]) -> bool {
+    let tips = |log: &LogSummary| log.detail.as_ref().and_then(|it| it.tips);
+    let (log, others) = (offered.log, || read.iter().map(|(it, _)| it.log));
+    others().all(|it| it.position.rank() < log.position.rank())
+        || (tips(log).is_some() && others().all(|it| tips(it) != tips(log)))
+}
