@@ -6,6 +6,7 @@
 
 use crate::log::{LogRecord, ReplayedLog};
 use crate::message::PeerMessage;
+use crate::parking::{BATON_MEMORY, BatonMemory};
 use crate::state::Body;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -17,17 +18,20 @@ use tallyguard_protocol::admin::{
 };
 use tallyguard_protocol::authority::Delegation;
 use tallyguard_protocol::cell::CellCertificate;
+use tallyguard_protocol::census::{OpenMoveById, ReleaseCount, Whereabouts};
 use tallyguard_protocol::event::{DetailedEvent, RecordedEvent};
 use tallyguard_protocol::founding::{LogPart, LogReport, LoggedFloors, Offer};
-use tallyguard_protocol::ids::{Hash, MemberId};
+use tallyguard_protocol::ids::{Hash, MemberId, VolumeId};
 use tallyguard_protocol::manifest::Manifest;
+use tallyguard_protocol::naming::{NamingReport, VolumeEntry};
 use tallyguard_protocol::order::{Halt, ListedOrder, Order, Receipt, RootHalt, SurvivorHalt};
+use tallyguard_protocol::parking::{FounderAnswer, FromKeeper, ToKeeper};
 use tallyguard_protocol::signed::Statement;
 use tallyguard_protocol::token::{Enrolment, Token};
 use tallyguard_protocol::transfer::MigrationBatch;
 use tallyguard_protocol::wire::{self, Format};
 
-const RELEASES: [&str; 3] = ["0.2", "0.3", "0.4"];
+const RELEASES: [&str; 4] = ["0.2", "0.3", "0.4", "0.5"];
 
 /// Each leaf of a JSON value by its path, and the length of each list.
 type Leaves = BTreeMap<String, Value>;
@@ -77,7 +81,15 @@ struct Encoded {
 
 /// Nodes of two releases share a cell during an upgrade, so both directions must hold.
 fn assert_encodes_as_released<T: Serialize + DeserializeOwned>(name: &str, format: Format) {
-    for (place, Encoded { bytes, value }) in RELEASES.iter().flat_map(|it| lines(it, name)) {
+    assert_encodes_as_in::<T>(&RELEASES, name, format);
+}
+
+fn assert_encodes_as_in<T: Serialize + DeserializeOwned>(
+    releases: &[&str],
+    name: &str,
+    format: Format,
+) {
+    for (place, Encoded { bytes, value }) in releases.iter().flat_map(|it| lines(it, name)) {
         let decoded: T = format.decode(&bytes).unwrap_or_else(|why| panic!("{place}: {why}"));
         assert_kept(&leaves(value), &leaves(&decoded), &place);
         assert!(format.encode(&decoded) == bytes, "{place} is written differently");
@@ -100,6 +112,14 @@ fn peer_messages_are_encoded_as_released() {
 fn admin_messages_are_encoded_as_released() {
     assert_encodes_as_released::<AdminRequest>("admin-requests", wire::ADMIN);
     assert_encodes_as_released::<AdminReply>("admin-replies", wire::ADMIN);
+}
+
+#[test]
+fn a_keepers_messages_and_batons_are_encoded_as_released() {
+    let releases = &RELEASES[3..];
+    assert_encodes_as_in::<ToKeeper>(releases, "to-keepers", wire::KEEPER_LINK);
+    assert_encodes_as_in::<FromKeeper>(releases, "from-keepers", wire::KEEPER_LINK);
+    assert_encodes_as_in::<BatonMemory>(releases, "batons", BATON_MEMORY);
 }
 
 #[derive(Deserialize)]
@@ -138,6 +158,12 @@ fn every_signed_statement_has_its_released_hash() {
         hasher::<Page<OpenMove>>(),
         hasher::<LogPart>(),
         hasher::<LogReport>(),
+        hasher::<Page<ReleaseCount>>(),
+        hasher::<Page<(VolumeId, Whereabouts)>>(),
+        hasher::<Page<OpenMoveById>>(),
+        hasher::<VolumeEntry>(),
+        hasher::<NamingReport>(),
+        hasher::<FounderAnswer>(),
     ];
     let statements = RELEASES.iter().flat_map(|release| lines(release, "statements"));
     for (place, Hashed { kind, hash, value }) in statements {
@@ -165,6 +191,7 @@ fn replayed(records: &[LogRecord]) -> Leaves {
         value = value[0].take();
         value["level_3"] = serde_json::json!(level_3);
         value["level_4"] = serde_json::json!(state.level_4);
+        value["level_5"] = serde_json::json!(state.level_5);
     }
     value["rows"] = serde_json::json!(BTreeMap::from_iter(state.rows.iter()));
     value["tips"] = serde_json::json!(BTreeMap::from_iter(log.tips.iter()));

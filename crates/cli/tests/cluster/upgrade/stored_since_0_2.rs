@@ -3,7 +3,7 @@
 
 use super::stored::{Stored, take_machines};
 use crate::examples::example;
-use crate::support::run;
+use crate::support::{Program, run};
 use serde_json::{Value, json};
 use tallyguard_ops::MeshDir;
 use tallyguard_ops::files::document::Document;
@@ -15,7 +15,7 @@ use tallyguard_protocol::order::{RootHalt, SignedOrder};
 fn a_mesh_that_lost_power_under_release_0_2_is_recovered_with_everything_in_it() {
     let (stored, _machines) = (Stored::unpack("0.2"), take_machines("0.2"));
     let _dev = stored.recover();
-    assert_mesh_is_whole(&stored, 11, 1);
+    assert_mesh_is_whole(&stored, 11, 1, 1);
 }
 
 #[test]
@@ -23,7 +23,7 @@ fn a_mesh_that_lost_power_under_release_0_3_is_recovered_with_everything_in_it()
     let (stored, _machines) = (Stored::unpack("0.3"), take_machines("0.3"));
     let _dev = stored.recover();
     // A limited key retired one more name, and one more revocation was pending.
-    assert_mesh_is_whole(&stored, 12, 2);
+    assert_mesh_is_whole(&stored, 12, 2, 1);
 }
 
 #[test]
@@ -31,8 +31,33 @@ fn a_mesh_that_lost_power_under_release_0_4_is_recovered_with_everything_in_it()
     let (stored, _machines) = (Stored::unpack("0.4"), take_machines("0.4"));
     let _dev = stored.recover();
     // A limited key's program created one more volume.
-    assert_mesh_is_whole(&stored, 13, 2);
+    assert_mesh_is_whole(&stored, 13, 2, 1);
     assert_eq!(stored.launch("kv", "trial-2", "disks").booted().get("a").unwrap(), "limited");
+}
+
+#[test]
+fn a_mesh_that_lost_power_under_release_0_5_is_recovered_with_everything_in_it() {
+    let (stored, _machines) = (Stored::unpack("0.5"), take_machines("0.5"));
+    let _dev = stored.recover();
+    // The cells were tagged, which left two floors as notes, and one more volume was created.
+    assert_mesh_is_whole(&stored, 14, 2, 3);
+    let tagged = std::fs::read_to_string(stored.0.scratch("tagged-name")).unwrap();
+    assert_eq!(stored.boot("kv", tagged.trim_end()).get("a").unwrap(), "last");
+}
+
+#[test]
+fn a_cell_that_resumed_and_ended_under_release_0_5_is_recovered_with_its_lockouts() {
+    let (stored, _machines) = (Stored::unpack("0.5-ended"), take_machines("0.5-ended"));
+    let _dev = stored.recover();
+    for volume in ["early", "notes"] {
+        assert_eq!(stored.boot("kv", volume).get("a").unwrap(), "last");
+    }
+    let time_key = std::fs::read_to_string(stored.0.dir.join("time/key")).unwrap();
+    let mut limiter = stored.0.run_command("limiter", "pins", &stored.0.scratch("disks/pins"));
+    limiter.args(["--timeout=60", "--", "--lockout=100years", "--time-key", time_key.trim_end()]);
+    let guess = json!({"op": "guess", "account": "a", "pin": "1234"});
+    let answer = Program::start(&mut limiter).booted().call(guess);
+    assert!(answer["verdict"] == "locked" && answer["retry_after_s"].is_u64(), "{answer}");
 }
 
 #[test]
@@ -58,11 +83,12 @@ fn a_cell_of_release_0_3_is_recovered_from_its_files_of_records() {
     }
 }
 
-fn assert_mesh_is_whole(stored: &Stored, volumes: u64, revoked: usize) {
+fn assert_mesh_is_whole(stored: &Stored, volumes: u64, revoked: usize, floors: usize) {
     let view = &stored.0.healthy()["cells"][0]["view"];
     let kept = ["generation", "volumes", "volume_limit", "node_floor", "signer_floor"];
     assert_eq!(json!(kept.map(|field| &view[field])), json!([2, volumes, 5000, 1, 1]));
-    assert_eq!(view["program_floors"], json!([["outdated", 5]]));
+    let program_floors = view["program_floors"].as_array().unwrap();
+    assert_eq!(program_floors[floors - 1..], [json!(["outdated", 5])]);
     assert_eq!(view["revoked_machines"].as_array().unwrap().len(), revoked);
     assert_eq!(view["moving"], 1);
 
@@ -109,7 +135,7 @@ fn assert_bare_files_are_whole(stored: &Stored) {
 
 #[test]
 fn the_signed_files_of_each_release_still_verify() {
-    ["0.2", "0.3", "0.4"].map(Stored::unpack).iter().for_each(assert_signed_files_verify);
+    ["0.2", "0.3", "0.4", "0.5"].map(Stored::unpack).iter().for_each(assert_signed_files_verify);
 }
 
 fn assert_signed_files_verify(stored: &Stored) {
