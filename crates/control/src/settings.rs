@@ -70,6 +70,9 @@ pub struct Listening {
     /// The same for [`Instruction::LinkToKeeper`].
     #[serde(default)]
     pub parks: bool,
+    /// The same for [`Instruction::NoKeeper`], and a node of release 0.5.
+    #[serde(default)]
+    pub awaits_keeper: bool,
 }
 
 /// The bytes by which an image shows that its node reads this level. Up to level 3 none did.
@@ -93,6 +96,8 @@ pub enum Instruction {
     Learn(String, Vec<SocketAddr>),
     /// The next message carries a socket that leads to this machine's keeper.
     LinkToKeeper,
+    /// No keeper listens on this machine. It is only passed on.
+    NoKeeper,
 }
 
 /// All that a node sends on that socket, once it holds its seat.

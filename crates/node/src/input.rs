@@ -68,10 +68,13 @@ pub enum DiskEvent {
     Moved(Dir),
 }
 
-/// What the threads that deal with the keeper tell the core.
+/// What the threads that deal with the keeper tell the core. All that is said of one link comes
+/// before the next is offered.
 pub enum KeeperEvent {
+    Offered,
     Linked(Arc<KeeperLink>),
-    Heard(Arc<KeeperLink>, FromKeeper),
-    Lost(Arc<KeeperLink>),
+    Heard(FromKeeper),
+    /// The link is lost, or the host has found no keeper.
+    Absent,
     LogRead(Parked, Option<Box<ResumableLog>>),
 }

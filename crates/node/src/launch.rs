@@ -222,6 +222,7 @@ fn open_ports(wanted: Addresses) -> Result<[TcpListener; 3], LaunchFailure> {
         serde_json::to_string(&Listening {
             listening,
             voids_old_logs: true,
+            awaits_keeper: true,
             learns_addresses: true,
             parks: true
         })?

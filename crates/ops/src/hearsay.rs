@@ -37,7 +37,7 @@ impl Hearsay {
             | Naming(_) | Volumes(_) | Orders(_) | Moves(_) | DetailedEvents(_) | LogReport(_)
             | LogPart(_) | Census(_) | Whereabouts(_) | MovesById(_) => true,
             Status(_) | Parking(_) | Done | NotLeader | Refused(_) | HaltedInMemory(_)
-            | HaltChallenge(_) | AwaitingLogs(_) => false,
+            | HaltChallenge(_) | AwaitingLogs(_) | Keeper(_) => false,
         })
     }
 

@@ -14,7 +14,7 @@ use crate::naming::{NamingReport, SignedEntry};
 use crate::order::{Halt, ListedOrder, MovingVolume, Receipt, RootHalt, SignedOrder, SurvivorHalt};
 use crate::record::VolumeState;
 use crate::signed::{Signed, Statement};
-use crate::status::{CellView, NodeStatus, ParkingStatus};
+use crate::status::{CellView, KeeperStatus, NodeStatus, ParkingStatus};
 use crate::token::EnclaveSigned;
 use crate::transfer::{FromCell, MigrationBatch};
 use crate::wire;
@@ -82,6 +82,8 @@ pub enum AdminRequest {
     MovesById { nonce: Hash, after: u64 },
     /// Any node answers with [`AdminReply::Parking`].
     Parking,
+    /// Any node after release 0.5 answers with [`AdminReply::Keeper`].
+    Keeper,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,6 +116,7 @@ pub enum AdminReply {
     Whereabouts(Box<FromCell<Page<(VolumeId, Whereabouts)>>>),
     MovesById(Box<FromCell<Page<OpenMoveById>>>),
     Parking(ParkingStatus),
+    Keeper(KeeperStatus),
 }
 
 /// A volume's state at some moment after the nonce arrived.

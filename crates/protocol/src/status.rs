@@ -52,6 +52,23 @@ pub struct ParkingStatus {
     pub lacks_log: bool,
 }
 
+/// Which keeper a launch has.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeeperStatus {
+    /// The launch may have a keeper that has yet to say what it holds. So it may yet resume a member.
+    pub is_silent: bool,
+    pub linked: Option<LinkedKeeper>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkedKeeper {
+    /// Each launch of a keeper has its own.
+    pub id: MemberId,
+    pub security_version: u32,
+    /// The node would park with it if it stopped now.
+    pub is_in_use: bool,
+}
+
 impl NodeStatus {
     /// The voter that this launch could resume.
     pub fn parked(&self) -> Option<MemberId> {

@@ -132,8 +132,8 @@ impl NodeJob {
 
         let mut line = String::new();
         BufReader::new(stdout).read_line(&mut line)?;
-        let Listening { listening, learns_addresses, parks, .. } = serde_json::from_str(&line)
-            .map_err(|_| match &self.log {
+        let Listening { listening, learns_addresses, parks, awaits_keeper, .. } =
+            serde_json::from_str(&line).map_err(|_| match &self.log {
                 Some(log) => anyhow!("the node stopped before it opened its ports; see {log:?}"),
                 None => anyhow!("the node stopped before it opened its ports; its log is above"),
             })?;
@@ -142,7 +142,11 @@ impl NodeJob {
         let keeper_link = parks.then(Mutex::default);
         let process =
             NodeProcess { enclave, listening, stdin, launched, given, names, keeper, keeper_link };
-        process.link_to_keeper().ok();
+        let linked = process.link_to_keeper();
+        if awaits_keeper && linked.is_err_and(|why| why.kind() == io::ErrorKind::ConnectionRefused)
+        {
+            process.send(Instruction::NoKeeper).ok();
+        }
         process.tell_addresses();
         Ok(process)
     }

@@ -164,6 +164,7 @@ fn signed_part(reply: &AdminReply) -> Option<&dyn Claim> {
         | AdminReply::NotLeader
         | AdminReply::Refused(_)
         | AdminReply::HaltChallenge(_)
+        | AdminReply::Keeper(_)
         | AdminReply::HaltedInMemory(_) => None,
     }
 }

@@ -218,6 +218,7 @@ fn is_believed(request: &AdminRequest) -> bool {
         | AdminRequest::Whereabouts { .. }
         | AdminRequest::Census { .. }
         | AdminRequest::Parking
+        | AdminRequest::Keeper
         | AdminRequest::Volumes { .. }
         | AdminRequest::Orders { .. }
         | AdminRequest::Naming { .. }

@@ -38,6 +38,7 @@ impl<T> Node<T> {
                 None
             }
             AdminRequest::Parking => Some(AdminReply::Parking(self.parking_status())),
+            AdminRequest::Keeper => Some(AdminReply::Keeper(self.keeper_status())),
             AdminRequest::Offer { nonce } => {
                 Some(self.as_founder(|node| AdminReply::Offer(Box::new(node.offer(nonce)))))
             }

@@ -16,7 +16,7 @@ use tallyguard_protocol::ids::{Hash, MemberId};
 use tallyguard_protocol::parking::{
     Baton, FounderAnswer, FromKeeper, PARKING_LEVEL, Parked, Presence, RollAnswer, ToKeeper,
 };
-use tallyguard_protocol::status::ParkingStatus;
+use tallyguard_protocol::status::{KeeperStatus, LinkedKeeper, ParkingStatus};
 use tallyguard_protocol::token::EnclaveSigned;
 
 /// For so long, a resumed member expects the parked ones that answered its roll call to follow.
@@ -25,6 +25,8 @@ const TIME_TO_FOLLOW: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(super) struct Parking {
     adoption: Adoption,
+    /// Its host has found none, or the link is lost. Until then, a link may be on its way.
+    lacks_keeper: bool,
     pub rules: KnownRules,
     pub resumer: Resumer,
     pub speakers: Speakers,
@@ -79,7 +81,14 @@ impl<T> Node<T> {
         self.parking.adoption.linked = Some(*keeper).filter(|it| it.machine == self.me.machine);
     }
 
+    /// The host has found a keeper, which has yet to attest.
+    pub fn expect_keeper(&mut self) {
+        self.parking.lacks_keeper = false;
+    }
+
+    /// Call too if the host finds none.
     pub fn keeper_down(&mut self) {
+        self.parking.lacks_keeper = true;
         self.parking.adoption.linked = None;
         self.parking.resumer.start_afresh();
     }
@@ -117,8 +126,26 @@ impl<T> Node<T> {
         })
     }
 
+    fn would_park(&self) -> bool {
+        matches!(self.gist(), Gist::Park { .. })
+    }
+
+    pub fn keeper_status(&self) -> KeeperStatus {
+        let Some(keeper) = self.parking.adoption.linked else {
+            return KeeperStatus { is_silent: !self.parking.lacks_keeper, linked: None };
+        };
+        KeeperStatus {
+            is_silent: self.standing().is_some() && !self.parking.resumer.has_heard_keeper(),
+            linked: Some(LinkedKeeper {
+                id: keeper.member,
+                security_version: keeper.security_version,
+                is_in_use: self.would_park(),
+            }),
+        }
+    }
+
     pub fn parking_status(&self) -> ParkingStatus {
-        let has_keeper = matches!(self.gist(), Gist::Park { .. });
+        let has_keeper = self.would_park();
         let status = ParkingStatus { has_keeper, hop: self.hop(), ..ParkingStatus::default() };
         let Some(tally) = self.standing().and(self.parking.resumer.tally()) else { return status };
         let held = tally.batons.iter().rfind(|(it, _)| tally.rules.votes(it.member));

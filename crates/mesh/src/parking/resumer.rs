@@ -79,6 +79,10 @@ impl Resumer {
         self.tally.as_deref()
     }
 
+    pub fn has_heard_keeper(&self) -> bool {
+        self.tally.is_some() || self.has_no_baton
+    }
+
     pub fn awaits_baton(&self) -> bool {
         matches!(self.phase, ResumerPhase::Taking { .. })
     }

@@ -3,7 +3,7 @@
 use super::caretaker::Chore;
 use crate::input::Input;
 use crate::mailbox::Mailbox;
-use crate::parking::link_to_keeper;
+use crate::parking::KeeperListener;
 use crate::threads::spawn;
 use rustix::net::SendFlags;
 use std::convert::Infallible;
@@ -21,7 +21,7 @@ pub fn listen(
     core: Arc<Mailbox<Input>>,
 ) -> io::Result<()> {
     let work = move || {
-        let Err(why) = follow(&chores, &credentials, &core);
+        let Err(why) = follow(&chores, KeeperListener::new(credentials, core.clone()), &core);
         if !channel::is_hang_up(&why) {
             tracing::warn!(%why, "the node takes no more instructions on standard input");
         }
@@ -31,7 +31,7 @@ pub fn listen(
 
 fn follow(
     chores: &Sender<Chore>,
-    credentials: &Arc<Credentials>,
+    mut keeper: KeeperListener,
     core: &Arc<Mailbox<Input>>,
 ) -> io::Result<Infallible> {
     loop {
@@ -46,7 +46,11 @@ fn follow(
             }
             (Instruction::LinkToKeeper, []) => {
                 let ((), [socket]) = channel::receive(io::stdin())?;
-                link_to_keeper(socket.into(), credentials.clone(), core.clone());
+                keeper.turn_to(Some(socket.into()));
+                continue;
+            }
+            (Instruction::NoKeeper, []) => {
+                keeper.turn_to(None);
                 continue;
             }
             (Instruction::ChangeDirectory | Instruction::ChangeDirectoryOf0_4, []) => {}

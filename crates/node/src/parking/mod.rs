@@ -8,4 +8,4 @@
 pub mod keeper;
 mod node_side;
 
-pub use node_side::{KeeperSide, link_to_keeper};
+pub use node_side::{KeeperListener, KeeperSide};

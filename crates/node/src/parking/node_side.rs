@@ -5,32 +5,62 @@ use crate::keeper_link::KeeperLink;
 use crate::log::{LogKeys, OpenedCheckpoint, read_vouched_with};
 use crate::mailbox::Mailbox;
 use crate::threads::spawn;
+use std::io;
+use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
+use std::thread::JoinHandle;
 use std::time::Instant;
 use tallyguard_enclave::Dir;
 use tallyguard_mesh::{LogRecord, Node, ResumableLog};
 use tallyguard_protocol::parking::{Parked, ToKeeper};
 use tallyguard_protocol::token::Credentials;
 
-/// Attests the keeper at the other end of `socket`, and passes on all that it says.
-pub fn link_to_keeper(
-    socket: UnixStream,
+/// Listens to one keeper at a time, and passes on all that it says.
+pub struct KeeperListener {
     credentials: Arc<Credentials>,
     core: Arc<Mailbox<Input>>,
-) {
-    let tell = move |event| core.post(Input::Keeper(Box::new(event)));
-    let work = move || match KeeperLink::initiate(&credentials, socket).map(Arc::new) {
-        Ok(link) => {
-            tell(KeeperEvent::Linked(link.clone()));
-            link.receive_all(|message| tell(KeeperEvent::Heard(link.clone(), message)));
-            tell(KeeperEvent::Lost(link));
-        }
-        Err(why) => tracing::warn!(%why, "cannot link to the keeper"),
-    };
-    if let Err(why) = spawn("keeper link", work) {
-        tracing::warn!(%why, "cannot link to the keeper");
+    current: Option<(UnixStream, JoinHandle<()>)>,
+}
+
+impl KeeperListener {
+    pub fn new(credentials: Arc<Credentials>, core: Arc<Mailbox<Input>>) -> Self {
+        Self { credentials, core, current: None }
     }
+
+    /// First reads the earlier link to its end, since a baton may be waiting there.
+    pub fn turn_to(&mut self, socket: Option<UnixStream>) {
+        if let Some((earlier, thread)) = self.current.take() {
+            earlier.shutdown(Shutdown::Both).ok();
+            thread.join().expect("a panic ends the process");
+        }
+        let Some(socket) = socket else { return tell(&self.core, KeeperEvent::Absent) };
+        tell(&self.core, KeeperEvent::Offered);
+        match self.listen(socket) {
+            Ok(current) => self.current = Some(current),
+            Err(why) => tracing::warn!(%why, "cannot link to the keeper"),
+        }
+    }
+
+    fn listen(&self, socket: UnixStream) -> io::Result<(UnixStream, JoinHandle<()>)> {
+        let (copy, credentials, core) =
+            (socket.try_clone()?, self.credentials.clone(), self.core.clone());
+        let work = move || {
+            match KeeperLink::initiate(&credentials, socket).map(Arc::new) {
+                Ok(link) => {
+                    tell(&core, KeeperEvent::Linked(link.clone()));
+                    link.receive_all(|message| tell(&core, KeeperEvent::Heard(message)));
+                }
+                Err(why) => tracing::warn!(%why, "cannot link to the keeper"),
+            }
+            tell(&core, KeeperEvent::Absent);
+        };
+        Ok((copy, spawn("keeper link", work)?))
+    }
+}
+
+fn tell(core: &Mailbox<Input>, event: KeeperEvent) {
+    core.post(Input::Keeper(Box::new(event)));
 }
 
 pub struct KeeperSide {
@@ -46,19 +76,19 @@ impl KeeperSide {
     }
 
     pub fn hear<T>(&mut self, event: KeeperEvent, node: &mut Node<T>) {
-        let is_current = |link| self.link.as_ref().is_some_and(|it| Arc::ptr_eq(it, link));
         match event {
-            KeeperEvent::Heard(ref link, message) if is_current(link) => node.hear_keeper(message),
-            KeeperEvent::Lost(ref link) if is_current(link) => {
-                tracing::warn!("lost the link to the keeper, so the node cannot park");
-                self.link = None;
+            KeeperEvent::Offered => node.expect_keeper(),
+            KeeperEvent::Heard(message) => node.hear_keeper(message),
+            KeeperEvent::Absent => {
+                if self.link.take().is_some() {
+                    tracing::warn!("lost the link to the keeper, so the node cannot park");
+                }
                 node.keeper_down();
             }
-            KeeperEvent::Heard(..) | KeeperEvent::Lost(_) => {}
             KeeperEvent::Linked(link) => {
                 tracing::info!(keeper = %link.peer.member, "linked to a keeper");
                 node.keeper_up(link.peer);
-                self.link.replace(link).inspect(|earlier| earlier.close());
+                self.link = Some(link);
             }
             KeeperEvent::LogRead(parked, log) => node.take_log(parked, log.map(|log| *log)),
         }
@@ -78,7 +108,7 @@ impl KeeperSide {
 
     pub fn read_log(&mut self, parked: Parked, dir: Dir, keys: LogKeys) {
         let core = self.core.clone();
-        let tell = move |log| core.post(Input::Keeper(Box::new(KeeperEvent::LogRead(parked, log))));
+        let tell = move |log| tell(&core, KeeperEvent::LogRead(parked, log));
         let (tell_later, checkpoint) = (tell.clone(), self.checkpoint.take());
         if spawn("parked log", move || tell_later(replay(parked, &dir, &keys, checkpoint))).is_err()
         {
