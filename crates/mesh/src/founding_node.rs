@@ -41,7 +41,7 @@ impl FoundingNode {
             nonce,
             cell_key: self.secret_for(nonce).signing().public(),
             recovering: self.old.as_ref().map(|old| old.id()),
-            logs: self.logs.iter().map(|log| log.summary.clone()).collect(),
+            logs: self.logs.iter().map(ReplayedLog::offered_summary).collect(),
             later: self.later.clone(),
         })
     }

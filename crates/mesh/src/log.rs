@@ -157,6 +157,7 @@ pub struct ReplayedLog {
     pub(crate) tips: Tips,
     pub(crate) committed: CommitPoint,
     marks: Option<Marks>,
+    ends_in_a_change: bool,
     is_damaged: bool,
     is_unchecked: bool,
     is_ended: bool,
@@ -236,6 +237,7 @@ impl ReplayedLog {
             tips,
             committed,
             marks: None,
+            ends_in_a_change: memberships.last().is_some_and(Membership::is_swapping),
             is_damaged: false,
             is_unchecked: false,
             is_ended: false,
@@ -280,6 +282,10 @@ impl ReplayedLog {
 
     pub fn summary(&self) -> &LogSummary {
         &self.summary
+    }
+
+    pub(crate) fn offered_summary(&self) -> LogSummary {
+        self.summary.as_offered(self.ends_in_a_change)
     }
 
     /// Its member could read this level, or it would not have stored the entry that raises it.

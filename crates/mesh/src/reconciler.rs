@@ -228,7 +228,7 @@ impl<'a> Reconciler<'a> {
         *self.change_due_since = step.as_ref().map(|_| self.change_due_since.unwrap_or(self.now));
         let is_fresh = self.change_due_since.is_some_and(|since| self.now - since < GATHER);
         match step.filter(|_| !(is_fresh && self.expects_a_joiner())) {
-            Some(ReconcileStep::Change(change)) => self.once_probed(change),
+            Some(ReconcileStep::Change(Change::EnterJoint(voters))) => self.once_probed(voters),
             other => {
                 // Our host can make opinions lapse between heartbeats, but only as it silences voters.
                 let is_heard = |voter| self.failure_detector.heartbeat(voter).is_some();
@@ -240,15 +240,18 @@ impl<'a> Reconciler<'a> {
         }
     }
 
-    fn once_probed(&mut self, change: Change) -> Option<ReconcileStep> {
+    fn once_probed(&mut self, voters: BTreeSet<MemberId>) -> Option<ReconcileStep> {
         let syncs = |voter| self.failure_detector.last_said_it_syncs(voter);
         let majority_syncs = self.state.membership.has_majority(syncs);
+        let has_it = |&&voter: &&MemberId| self.sync_probe.is_within(self.consensus.matched(voter));
+        let new_majority_has_it = 2 * voters.iter().filter(has_it).count() > voters.len();
         match self.sync_probe.verdict(self.consensus.term(), self.state.index, majority_syncs) {
             ProbeVerdict::Propose => Some(ReconcileStep::Probe),
             ProbeVerdict::Wait => None,
+            ProbeVerdict::Passed if !new_majority_has_it => None,
             ProbeVerdict::Passed => {
                 self.sync_probe.forget();
-                Some(ReconcileStep::Change(change))
+                Some(ReconcileStep::Change(Change::EnterJoint(voters)))
             }
         }
     }

@@ -4,6 +4,8 @@
 //! hours later, when the voters that it brings in may have stopped, and so close the cell. An empty
 //! entry waits in its place, and the change is then chosen afresh.
 //!
+//! A majority of the new voters must sync it too, or spares that have just died could get votes.
+//!
 //! This reads no clock, so the leader's host cannot hold up a change by running one fast.
 
 use tallyguard_protocol::planted::Bug;
@@ -35,6 +37,10 @@ impl SyncProbe {
     /// The next change needs a probe of its own.
     pub fn forget(&mut self) {
         *self = Self::default();
+    }
+
+    pub fn is_within(&self, synced: u64) -> bool {
+        synced >= self.index || Bug::NewVotersAreUnprobed.is_planted()
     }
 
     pub fn verdict(&self, term: u64, applied: u64, majority_syncs: bool) -> ProbeVerdict {

@@ -172,8 +172,7 @@ fn no_node_calls_an_outgoing_voter_a_spare() {
 
 /// The change has only just reached a log, so the old voters have acked everything so far.
 #[test]
-#[should_panic(expected = "TooFewLogs")]
-fn known_issue_a_recovery_during_a_change_of_voters_needs_most_of_the_new_voters_logs_too() {
+fn a_recovery_during_a_change_of_voters_needs_only_the_old_voters_logs() {
     let mut cell = Cell::found(3, 2);
     cell.written_volume("a");
     let members = [0, 1, 2, 3, 4].map(|seat| cell.on_seat(seat));

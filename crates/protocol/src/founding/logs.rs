@@ -2,6 +2,7 @@
 
 use crate::cell::{Seat, Seated};
 use crate::ids::{CellId, Hash, MemberId, PublicKey, SeatId, prefix};
+use crate::planted::Bug;
 use serde::{Deserialize, Serialize};
 
 /// The latest order in a log, or the latest that the operator knows of.
@@ -39,7 +40,8 @@ impl LogPosition {
 pub struct LogSummary {
     #[serde(rename = "reach")]
     pub position: LogPosition,
-    /// Each half of its last configuration and of its last committed one, the newest first.
+    /// Each half of its last configuration and of its last committed one, the newest first. An offer
+    /// has only those of [`Self::as_offered`].
     #[serde(rename = "halves")]
     pub voter_sets: Vec<Vec<Seated>>,
     pub seats: Vec<Seat>,
@@ -67,6 +69,17 @@ pub struct LogDetail {
 }
 
 impl LogSummary {
+    /// Lists only the sets of voters whose logs a recovery from this one needs.
+    ///
+    /// If it `ends_in_a_change` of voters, that leaves out the incoming set. Until the change has
+    /// ended, every ack and commit takes a majority of the old voters, and so does the entry that
+    /// ends it. So if the best of their logs lacks that entry, the new set never decided alone.
+    pub fn as_offered(&self, ends_in_a_change: bool) -> Self {
+        let has_incoming = (ends_in_a_change && !Bug::IncomingVotersLogsAreNeeded.is_planted())
+            || (self.voter_sets.len() > 1 && Bug::EndedChangeNeedsOnlyOldVoters.is_planted());
+        Self { voter_sets: self.voter_sets[usize::from(has_incoming)..].to_vec(), ..self.clone() }
+    }
+
     pub(super) fn seat(&self, id: SeatId) -> Option<&Seat> {
         self.seats.iter().find(|seat| seat.id == id)
     }

@@ -13,6 +13,7 @@ use world::{Bounds, Change, Step, World};
 
 const KEEPS_ALL: &str = "a recovery keeps every committed entry and the acked write";
 const ONE_LOG_WILL_DO: &str = "one log makes a plan if one of its three voters is vacant";
+const OLD_VOTERS_WILL_DO: &str = "a change that has not ended needs only the old voters' logs";
 const COMPLETES: &str = "the change completes under the last leader, and the write is acked";
 
 struct LogChoice {
@@ -48,6 +49,9 @@ impl Model for LogChoice {
         vec![
             Property::always(KEEPS_ALL, Self::keeps_all),
             Property::always(ONE_LOG_WILL_DO, |_, world| recovery::one_log_will_do(world)),
+            Property::always(OLD_VOTERS_WILL_DO, |_, world: &World| {
+                !world.is_off || recovery::old_voters_will_do(world)
+            }),
             Property::sometimes(COMPLETES, |it: &Self, world: &World| {
                 world.has_done_everything(it.bounds)
             }),
@@ -153,6 +157,7 @@ fn each_planted_bug_loses_something() {
         (Bug::LongestLogWins, ORDERS),
         (Bug::SparesCountAsVoters, ORDERS),
         (Bug::OnlyNewestVotersCount, SWAP),
+        (Bug::EndedChangeNeedsOnlyOldVoters, Bounds { terms: 1, ..SWAP }),
     ] {
         assert_loses(LogChoice { bounds, hosts: Hosts::OneHonestInEachMajority, bug: Some(bug) });
     }

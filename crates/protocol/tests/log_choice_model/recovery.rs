@@ -1,6 +1,8 @@
 //! Every recovery that the hosts can bring about once the power is cut.
 
-use crate::world::{EVERYONE, FOLDED, Log, NODES, Nodes, Tip, World, each_of, rank, stage};
+use crate::world::{
+    EVERYONE, Entry, FOLDED, Log, NODES, Nodes, OLD_VOTERS, Tip, World, each_of, rank, stage,
+};
 use tallyguard_protocol::cell::{Seat, Seated};
 use tallyguard_protocol::founding::{
     LogEnd, LogPosition, LogSummary, Marks, OfferedLog, check_intact_logs_suffice, choose_log,
@@ -50,7 +52,10 @@ impl<'a> Disk<'a> {
 
     fn summary(&self, world: &World) -> LogSummary {
         let lengths = (self.committed..=self.log.len()).rev();
-        let sets = lengths.flat_map(|length| world.change.voter_sets(&self.log[..length]));
+        let mut sets = Vec::new();
+        for set in lengths.flat_map(|length| world.change.voter_sets(&self.log[..length])) {
+            sets.extend((!sets.contains(set)).then_some(*set));
+        }
         let seated = |node| Seated { seat: node as SeatId, member: member(node) };
         let seat = |node| Seat { id: node as SeatId, machine: machine(node), zone: String::new() };
         let (last_term, last_index) = rank(self.log);
@@ -62,7 +67,7 @@ impl<'a> Disk<'a> {
                 committed: self.committed as u64,
                 halted: false,
             },
-            voter_sets: sets.map(|&set| each_of(set).map(seated).collect()).collect(),
+            voter_sets: sets.iter().map(|&set| each_of(set).map(seated).collect()).collect(),
             seats: (0..NODES).map(seat).collect(),
             generation: 0,
             volumes: 1,
@@ -70,6 +75,7 @@ impl<'a> Disk<'a> {
             signer_floor: 0,
             detail: None,
         }
+        .as_offered(world.change.voter_sets(self.log).len() > 1)
     }
 }
 
@@ -83,6 +89,18 @@ pub fn one_log_will_do(world: &World) -> bool {
         !(applied == last && last.iter().all(is_half))
             || choose_log(&[OfferedLog { machine: machine(at), log, is_left_out: false }], &vacant)
                 .is_ok()
+    })
+}
+
+/// Until a change of voters has ended in one of their logs, any two of the old voters make a plan.
+pub fn old_voters_will_do(world: &World) -> bool {
+    let are_two = |nodes: &Nodes| nodes.count_ones() == 2 && nodes & world.vacant == 0;
+    (0..=OLD_VOTERS).filter(are_two).all(|two| {
+        let disks = Vec::from_iter(each_of(two).map(|at| Disk::honest(world, at)));
+        let logs = Vec::from_iter(disks.iter().map(|disk| disk.summary(world)));
+        let offer = |(at, log)| OfferedLog { machine: machine(at), log, is_left_out: false };
+        disks.iter().any(|disk| stage(disk.log) > Some(Entry::Begin))
+            || choose_log(&Vec::from_iter(each_of(two).zip(&logs).map(offer)), &[]).is_ok()
     })
 }
 

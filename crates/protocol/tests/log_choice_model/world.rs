@@ -6,7 +6,7 @@ pub const NODES: usize = 4;
 /// One bit for each node.
 pub type Nodes = u8;
 pub const EVERYONE: Nodes = 0b1111;
-const OLD_VOTERS: Nodes = 0b0111;
+pub const OLD_VOTERS: Nodes = 0b0111;
 const NEW_VOTERS: Nodes = 0b1110;
 
 pub fn each_of(nodes: Nodes) -> impl Iterator<Item = usize> + Clone {

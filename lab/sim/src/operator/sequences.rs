@@ -5,9 +5,9 @@
 use super::attempt::{Attempt, Lie};
 use crate::calm::CALM_TIMEOUT;
 use crate::hard::Hard;
-use crate::mesh::Process;
+use crate::mesh::{Death, NodeId, Process};
 use crate::rng::ms;
-use crate::tests::scenarios::{quiet_world_of, quiet_world_with_spares};
+use crate::tests::scenarios::{leader, quiet_world_of, quiet_world_with_spares, votes};
 use crate::world::{Checked, World};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::{Hash, SeatId};
@@ -132,6 +132,55 @@ fn a_disk_is_lost_while_two_seats_are_vacant() {
         world.run_for(ms(1000))?;
         world.lose_power()?;
         world.recover_by(Attempt { lies: [(lost, Lie::Empty)].into(), ..world.full_attempt(0) })?;
+        world.finish()
+    });
+}
+
+/// Three voters and two spares. Also returns a follower and both spares.
+fn about_to_grow(seed: u64) -> Checked<(World, Vec<NodeId>)> {
+    let world = quiet_world_with_spares(3, 2, seed, ms(6000))?;
+    let (voters, mut doomed): (Vec<_>, Vec<_>) =
+        world.live_ids(0).into_iter().partition(|&id| votes(&world, id));
+    doomed.extend(voters.into_iter().find(|&id| id != leader(&world)));
+    Ok((world, doomed))
+}
+
+#[test]
+fn most_of_the_new_voters_lose_their_disks_as_the_change_begins() {
+    holds_unless(Bug::IncomingVotersLogsAreNeeded, "too few logs", |seed| {
+        let (mut world, doomed) = about_to_grow(seed)?;
+        for &id in &doomed {
+            world.machine(world.nodes[id].place).slow_sync = Some(ms(60));
+        }
+        let first = leader(&world);
+        world.set_voters(0, 5)?;
+        let limit = world.now + CALM_TIMEOUT;
+        while world.nodes[first].log.on_disk().unwrap().summary().voter_sets.len() == 1 {
+            assert!(world.now < limit);
+            world.run_for(ms(1))?;
+        }
+        let later = world.rng.within(0..25) as u64;
+        world.run_for(ms(later))?;
+        world.lose_power()?;
+        world.cells[0].machines.iter_mut().for_each(|machine| machine.slow_sync = None);
+        let lies = doomed.iter().map(|&id| (world.nodes[id].place.machine, Lie::Empty)).collect();
+        world.recover_by(Attempt { lies, ..world.full_attempt(0) })?;
+        world.finish()
+    });
+}
+
+#[test]
+fn spares_that_have_just_died_get_no_votes() {
+    holds_unless(Bug::NewVotersAreUnprobed, "of calm", |seed| {
+        let (mut world, doomed) = about_to_grow(seed)?;
+        // A machine that dies closes no connection.
+        let dark = Vec::from_iter(doomed.iter().map(|&id| world.nodes[id].place.machine));
+        let until = world.now + ms(2000);
+        world.cut_where(0, until, |from, to| dark.contains(&from) || dark.contains(&to));
+        world.set_voters(0, 5)?;
+        world.run_for(ms(1000))?;
+        doomed.into_iter().for_each(|id| world.end_node(id, Death::Kill));
+        world.await_whole(0)?;
         world.finish()
     });
 }

@@ -69,7 +69,7 @@ pub(super) fn quiet_world_with(
     Ok(world)
 }
 
-pub(super) fn leader(world: &World) -> NodeId {
+pub(crate) fn leader(world: &World) -> NodeId {
     world.leader(0).expect("the cell has a leader")
 }
 
@@ -77,7 +77,7 @@ fn followers(world: &World) -> Vec<NodeId> {
     world.live_ids(0).into_iter().filter(|&id| id != leader(world)).collect()
 }
 
-pub(super) fn votes(world: &World, id: NodeId) -> bool {
+pub(crate) fn votes(world: &World, id: NodeId) -> bool {
     world.nodes[id].status().is_some_and(|status| status.state == SeatState::Voter)
 }
 
