@@ -33,6 +33,9 @@ pub struct NodeStatus {
     /// It is asked for by itself, since release 0.4 reads the rest.
     #[serde(skip)]
     pub parking: Option<ParkingStatus>,
+    /// So is this, which release 0.5 does not give.
+    #[serde(skip)]
+    pub keeper: Option<KeeperStatus>,
 }
 
 /// What a node knows of keepers and batons.
@@ -75,6 +78,12 @@ impl NodeStatus {
         let ParkingStatus { parked, hop, .. } = self.parking?;
         // It may have resumed between the two questions.
         parked.or((hop > 0 && self.view.is_none()).then_some(self.member))
+    }
+
+    /// Whether a voter may be parked here, unknown to this launch.
+    pub fn awaits_its_keeper(&self) -> bool {
+        let could_resume = self.cell.is_some() && self.state != SeatState::Voter;
+        could_resume && self.parked().is_none() && self.keeper.is_some_and(|it| it.is_silent)
     }
 
     /// Whether a rollout may go on: this node has its place, and the cell can spare a voter.

@@ -1,6 +1,6 @@
 //! Keeps a seat's keeper running, brings it each node's link, and stores the end files that it gives up.
 
-use crate::keeper_socket::{KeeperSocket, check_user};
+use crate::keeper_socket::{KeeperSockets, check_user};
 use crate::node::NodeJob;
 use crate::supervisor::STOP_GRACE;
 use anyhow::{Context, Result};
@@ -43,7 +43,7 @@ pub struct KeeperState {
 struct KeeperHost<F> {
     job: NodeJob,
     machine: PublicKey,
-    listener: UnixListener,
+    listeners: Vec<UnixListener>,
     stop: UnixStream,
     show: F,
     /// The names of the end files that have reached the disk.
@@ -64,15 +64,16 @@ impl KeeperSupervisor {
     ) -> Result<Self> {
         let mesh = MeshDir::open(&job.mesh)?;
         let machine = mesh.machine(&mesh.cell(Some(&job.cell))?.seat(job.seat)?.machine)?;
-        let socket = KeeperSocket::of(&job.data_dir, machine)?;
+        let sockets = KeeperSockets::of(&job.data_dir, machine, &job.cell)?;
         // An earlier keeper's address outlives it in any child that its process was just starting.
         let listener = retry(STOP_GRACE, || {
             let taken = |why| unavailable!("another keeper runs for {:?} ({why})", job.data_dir);
-            socket.listen().map_err(taken)
+            sockets.own.listen().map_err(taken)
         })?;
+        let listeners = [listener].into_iter().chain(sockets.listen_at_aliases()).collect();
         let (stop, its_stop) = UnixStream::pair()?;
         its_stop.set_read_timeout(Some(RETRY_PAUSE))?;
-        let host = KeeperHost { job, machine, listener, stop: its_stop, show, stored: [].into() };
+        let host = KeeperHost { job, machine, listeners, stop: its_stop, show, stored: [].into() };
         Ok(Self { stop, thread: Some(thread::Builder::new().spawn(move || host.run())?) })
     }
 
@@ -125,17 +126,19 @@ impl<F: FnMut(Option<KeeperState>)> KeeperHost<F> {
     /// Fails if the keeper dies before it is told to stop. Nothing else may cost it its batons.
     fn attend(&mut self, keeper: &KeeperLaunch) -> Result<()> {
         loop {
-            let sockets = [keeper.stdin.as_fd(), self.stop.as_fd(), self.listener.as_fd()];
-            let mut polled = sockets.each_ref().map(|socket| PollFd::new(socket, PollFlags::IN));
+            let sockets = [keeper.stdin.as_fd(), self.stop.as_fd()];
+            let sockets = sockets.into_iter().chain(self.listeners.iter().map(AsFd::as_fd));
+            let mut polled =
+                Vec::from_iter(sockets.map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN)));
             poll(&mut polled, None).ok();
-            match polled.map(|it| !it.revents().is_empty()) {
-                [true, _, _] => match self.hear(keeper) {
+            match polled.iter().position(|it| !it.revents().is_empty()) {
+                Some(0) => match self.hear(keeper) {
                     Err(why) if why.kind() != ErrorKind::WouldBlock => {
                         return Err(why).context("the keeper has died, or its image has no keeper");
                     }
                     heard => self.store(heard.ok().flatten().unwrap_or_default()),
                 },
-                [_, true, _] => {
+                Some(1) => {
                     if self.stop.read(&mut [0]).is_ok_and(|bytes| bytes > 0)
                         && let Err(why) = self.end(keeper, KeeperOrder::Stop)
                     {
@@ -143,18 +146,18 @@ impl<F: FnMut(Option<KeeperState>)> KeeperHost<F> {
                     }
                     return Ok(());
                 }
-                [_, _, true] => {
-                    if let Err(why) = self.take_call(keeper) {
+                Some(ready) => {
+                    if let Err(why) = self.take_call(keeper, ready - 2) {
                         tracing::warn!(%why, "a call to the keeper failed");
                     }
                 }
-                _ => {}
+                None => {}
             }
         }
     }
 
-    fn take_call(&mut self, keeper: &KeeperLaunch) -> io::Result<()> {
-        let (caller, _) = self.listener.accept()?;
+    fn take_call(&mut self, keeper: &KeeperLaunch, listener: usize) -> io::Result<()> {
+        let (caller, _) = self.listeners[listener].accept()?;
         check_user(&caller)?;
         caller.set_read_timeout(Some(RETRY_PAUSE))?;
         match channel::receive(&caller)? {

@@ -10,16 +10,68 @@ use tallyguard_control::settings::STOP_TIMEOUT;
 use tallyguard_enclave::channel;
 use tallyguard_protocol::ids::{CellId, Hash, PublicKey};
 
-/// An abstract address, for one data directory on one machine.
-#[derive(Debug, Clone)]
+/// An abstract address.
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct KeeperSocket(String);
+
+/// Every address of one seat's keeper.
+#[derive(Debug)]
+pub(crate) struct KeeperSockets {
+    /// For the data directory as it is spelt.
+    pub own: KeeperSocket,
+    /// For where that path leads now, so that a node may spell it otherwise.
+    resolved: Option<KeeperSocket>,
+    /// For the seat, since a recovery may read its logs from another directory. No node links here,
+    /// because the batons belong to the logs of the keeper's directory.
+    seat: KeeperSocket,
+}
+
+impl KeeperSockets {
+    pub fn of(data_dir: &Path, machine: PublicKey, cell: &str) -> io::Result<Self> {
+        let resolved = data_dir.canonicalize().and_then(|path| KeeperSocket::of(&path, machine));
+        Ok(Self {
+            own: KeeperSocket::of(data_dir, machine)?,
+            resolved: resolved.ok(),
+            seat: KeeperSocket::named(Hash::of("tallyguard seat's keeper", &(machine, cell))),
+        })
+    }
+
+    /// Listens at each of the other addresses that no keeper has yet.
+    pub fn listen_at_aliases(&self) -> impl Iterator<Item = UnixListener> {
+        self.resolved.iter().chain([&self.seat]).flat_map(KeeperSocket::listen)
+    }
+
+    pub fn link(&self) -> io::Result<UnixStream> {
+        match (self.own.link(), &self.resolved) {
+            (Err(why), Some(resolved)) if is_absent(&why) => resolved.link(),
+            (link, _) => link,
+        }
+    }
+
+    /// Has any keeper erase the batons of `cell`, and put their end files in its data directory.
+    pub fn end(&self, cell: CellId) -> io::Result<()> {
+        let mut all = [&self.own].into_iter().chain(&self.resolved).chain([&self.seat]);
+        all.try_for_each(|socket| match socket.end(cell) {
+            Err(why) if is_absent(&why) => Ok(()),
+            ended => ended,
+        })
+    }
+}
+
+fn is_absent(why: &io::Error) -> bool {
+    why.kind() == ErrorKind::ConnectionRefused
+}
 
 impl KeeperSocket {
     pub fn of(data_dir: &Path, machine: PublicKey) -> io::Result<Self> {
         // Links are not followed, since the disk behind them may be changed.
         let path = PathBuf::from_iter(std::path::absolute(data_dir)?.components());
         let name = Hash::of("tallyguard keeper", &(machine, path.as_os_str().as_encoded_bytes()));
-        Ok(Self(format!("tallyguard/keeper/{name}")))
+        Ok(Self::named(name))
+    }
+
+    fn named(name: Hash) -> Self {
+        Self(format!("tallyguard/keeper/{name}"))
     }
 
     pub fn address(&self) -> io::Result<SocketAddr> {
@@ -35,16 +87,10 @@ impl KeeperSocket {
         self.give(KeeperOrder::Link)
     }
 
-    /// Has any keeper erase the batons of `cell`, and put their end files in the data directory.
-    pub fn end(&self, cell: CellId) {
-        let end = || {
-            let keeper = self.give(KeeperOrder::End(cell))?;
-            keeper.set_read_timeout(Some(2 * STOP_TIMEOUT))?;
-            channel::receive::<(), 0>(&keeper)
-        };
-        if let Some(why) = end().err().filter(|why| why.kind() != ErrorKind::ConnectionRefused) {
-            tracing::warn!(%why, "the keeper does not answer, and may still hold a parked member");
-        }
+    fn end(&self, cell: CellId) -> io::Result<()> {
+        let keeper = self.give(KeeperOrder::End(cell))?;
+        keeper.set_read_timeout(Some(2 * STOP_TIMEOUT))?;
+        channel::receive::<(), 0>(&keeper).map(drop)
     }
 
     fn give(&self, order: KeeperOrder) -> io::Result<UnixStream> {

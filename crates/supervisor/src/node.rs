@@ -1,7 +1,7 @@
 //! One launch of a node: the settings that its host gives it, and the process that results.
 
 use crate::data_dir::GivenDir;
-use crate::keeper_socket::KeeperSocket;
+use crate::keeper_socket::KeeperSockets;
 use crate::names::SeatNames;
 use crate::{data_dir, left_under_0_4};
 use anyhow::{Context, Result, anyhow};
@@ -72,7 +72,7 @@ pub struct NodeProcess {
     given: Mutex<GivenDir>,
     /// None for a node of release 0.4.
     names: Option<Mutex<SeatNames>>,
-    pub(crate) keeper: KeeperSocket,
+    pub(crate) keeper: KeeperSockets,
     /// A copy of the link that the node was last given, to see it close. None for release 0.4.
     keeper_link: Option<Mutex<Option<UnixStream>>>,
 }
@@ -104,11 +104,14 @@ impl NodeJob {
         let mut settings = self.settings(&cell, start(&cell)?)?;
         let manifest = SignedManifest::load(&self.manifest)?;
         let opened = data_dir::open(&self.data_dir)?;
-        let keeper = KeeperSocket::of(&self.data_dir, machine)?;
+        let keeper = KeeperSockets::of(&self.data_dir, machine, &self.cell)?;
         // A recovery needs the logs on a disk that takes no more writes, too.
         if let StartMode::Recover(old) = &settings.start {
             // Or a parked majority could resume beside the successor.
-            keeper.end(old.id());
+            keeper.end(old.id()).context(
+                "the seat's keeper does not answer, and may hold a parked member that could resume \
+                 beside the successor. Stop that keeper, and start this node again",
+            )?;
             settings.left_under_0_4 = left_under_0_4::may_be_left(&self.data_dir, &opened);
         } else {
             data_dir::sync_path(&self.data_dir)

@@ -220,8 +220,10 @@ impl Watch {
             })
         });
         // A halt also stops a member that an earlier launch parked here.
-        if ending.exit.as_ref().is_ok_and(|exit| exit.code() == Some(EXIT_HALTED.into())) {
-            identity.into_iter().for_each(|cell| process.keeper.end(cell));
+        if ending.exit.as_ref().is_ok_and(|exit| exit.code() == Some(EXIT_HALTED.into()))
+            && let Some(Err(why)) = identity.map(|cell| process.keeper.end(cell))
+        {
+            tracing::warn!(%why, "the keeper does not answer, and may still hold a parked member");
         }
         ending
     }

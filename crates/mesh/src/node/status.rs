@@ -142,6 +142,7 @@ impl<T> Node<T> {
             restart_obstacle: self.restart_obstacle,
             view: None,
             parking: Some(self.parking_status()),
+            keeper: Some(self.keeper_status()),
         };
         let Some((charter, state)) = self.stage.cell() else { return status };
         let seats = self.configured_seats.unwrap_or(state.membership.seats.len());

@@ -118,6 +118,7 @@ mod tests {
             restart_obstacle: None,
             view: None,
             parking: None,
+            keeper: None,
         };
         let mut registry = Registry::default();
         let board = Board::new(Gauges::new(&mut registry, &status), status);

@@ -9,9 +9,9 @@ use serde_json::json;
 use tallyguard_ops::asking::progress::{self, NextStep};
 use tallyguard_ops::asking::recovery;
 use tallyguard_ops::cell::Cell;
-use tallyguard_ops::succession::planning::Survey;
+use tallyguard_ops::succession::install;
+use tallyguard_ops::succession::planning::{self, Survey};
 use tallyguard_ops::succession::signing::{self, bundle};
-use tallyguard_ops::succession::{install, saved_plan};
 use tallyguard_ops::{MeshDir, unavailable};
 use tallyguard_protocol::founding::{Charter, DraftError};
 use tallyguard_protocol::ids::{CellId, SeatId};
@@ -61,7 +61,7 @@ pub fn advance(args: &Args, mesh: &MeshDir, cell: &Cell) -> Result<Stage> {
 fn take(step: NextStep, args: &Args, mesh: &MeshDir, cell: &Cell) -> Result<Stage> {
     let (timeout, on_file) = (args.timeout.timeout, progress::signatures_on_file(cell)?);
     if matches!(step, NextStep::SignPlan(_) | NextStep::Apply)
-        && let Some(survey) = saved_plan::redraft(cell, args.plan.options(mesh, cell)?, timeout)?
+        && let Some(survey) = planning::redraft(cell, args.plan.options(mesh, cell)?, timeout)?
     {
         logging::say(format_args!(
             "The saved plan lacks the logs of a seat that now offers them, in cell {}.",
@@ -99,8 +99,8 @@ fn take(step: NextStep, args: &Args, mesh: &MeshDir, cell: &Cell) -> Result<Stag
 
 pub fn describe_halt(cell: &Cell, seats: &[SeatId]) -> String {
     format!(
-        "Seats {seats:?} of cell {} still run, with no majority. If the others are only paused or \
-         cut off, bring them back instead, and the cell resumes. After a halt, only the root \
+        "Seats {seats:?} of cell {} still run, with no majority. If the others are only paused, \
+         parked or cut off, bring them back instead, and the cell resumes. After a halt, only the root \
          holders can open it. Only seats {:?} were asked, so check that the cell has no others, \
          which could be serving.",
         cell.name,

@@ -1,6 +1,7 @@
 //! Cells whose nodes all stop, and resume with no key.
 
 mod hostile;
+mod recoveries;
 mod rollouts;
 
 use crate::support::{

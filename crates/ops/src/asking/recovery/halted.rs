@@ -7,6 +7,7 @@ use crate::files::config::SeatConfig;
 use crate::hearsay::Hearsay;
 use crate::unavailable;
 use anyhow::{Result, bail};
+use std::collections::BTreeSet;
 use std::fmt;
 use std::io::ErrorKind;
 use tallyguard_control::admin_client::AdminError;
@@ -25,6 +26,8 @@ pub enum Halting {
     /// Its node has not joined, and no voter is parked with its keeper.
     NothingToSave,
     Parked,
+    /// Its node has not joined, and does not know what its keeper holds.
+    MayBeParked,
     /// Its machine answers, and no node listens there.
     NoNode,
     Refused(String),
@@ -44,6 +47,7 @@ impl fmt::Display for Halting {
                 f.write_str("says that it has not joined, and has nothing to save")
             }
             Self::Parked => f.write_str("has a parked voter, which its recovery node will end"),
+            Self::MayBeParked => f.write_str("has not joined, but its keeper may hold a voter"),
             Self::NoNode => f.write_str("has no node that listens"),
             Self::Refused(why) => write!(f, "still runs, and refused: {why}"),
             Self::Silent(why) => write!(f, "did not confirm: {why}"),
@@ -61,6 +65,8 @@ pub struct Halted {
     pub seats: Vec<(SeatId, Halting)>,
     voters: usize,
     may_park: bool,
+    /// A node can halt before its keeper has given up a parked member.
+    silent_keepers: Vec<SeatId>,
     unlisted: UnlistedSeats,
     witnesses: Witnesses,
 }
@@ -79,7 +85,12 @@ impl Halted {
                 Ok(AdminReply::Done) => Halting::Done,
                 Ok(AdminReply::HaltedInMemory(fault)) => Halting::InMemory(*fault),
                 Ok(_) if before.parked().contains(&seat.id) => Halting::Parked,
-                Ok(_) if before.without_state().contains(&seat.id) => Halting::NothingToSave,
+                Ok(_) if before.without_state().contains(&seat.id) => {
+                    match !before.may_park() || before.sure_of_their_keepers().contains(&seat.id) {
+                        true => Halting::NothingToSave,
+                        false => Halting::MayBeParked,
+                    }
+                }
                 Ok(_) | Err(AdminError::Malformed(_)) => Halting::Refused(reply.note()),
                 Err(AdminError::Unreachable(why))
                     if is_closed && why.kind() == ErrorKind::ConnectionRefused =>
@@ -96,7 +107,8 @@ impl Halted {
         let seats = replies.into_iter().map(outcome).chain(unasked).collect();
         let witnesses =
             Witnesses { answered: before.answered(), with_state: before.members_of(charter.id()) };
-        Self { seats, voters, may_park: before.may_park(), unlisted, witnesses }
+        let (may_park, silent_keepers) = (before.may_park(), before.awaiting_their_keepers());
+        Self { seats, voters, may_park, silent_keepers, unlisted, witnesses }
     }
 
     fn those(&self, test: impl Fn(&Halting) -> bool) -> Vec<SeatId> {
@@ -147,10 +159,12 @@ impl Halted {
         self.check_memory_is_saved()?;
         let silent = self.those(|it| matches!(it, Halting::Silent(_)));
         let unreached = self.those(|it| matches!(it, Halting::Silent(_) | Halting::NoNode));
-        let resumable = self.those(|it| match it {
+        let mut resumable = self.those(|it| match it {
             Halting::NoNode => self.may_park,
-            other => matches!(other, Halting::Silent(_) | Halting::Parked),
+            other => matches!(other, Halting::Silent(_) | Halting::Parked | Halting::MayBeParked),
         });
+        resumable.extend(&self.silent_keepers);
+        let resumable = Vec::from_iter(BTreeSet::from_iter(resumable));
         if unreached.len() == self.seats.len() {
             Err(unavailable!("no node answered. Unless they are all dead, check the network"))
         } else if 2 * silent.len() > self.voters {

@@ -31,6 +31,8 @@ use tallyguard_protocol::signed::Signed;
 const SIGN_OF_LIFE: Duration = Duration::from_secs(1);
 /// How long a halt by the signing key is given again to nodes that refuse it.
 const DOUBTS_PASS: Duration = Duration::from_secs(5);
+/// How long a keeper is given to answer a node that has just started.
+const SLOW_KEEPER: Duration = Duration::from_secs(5);
 
 impl Document for ForRoots<RootHalt> {
     const FORMAT: &'static str = "halt order";
@@ -74,7 +76,8 @@ impl HaltTime {
     }
 
     fn ask_for_statuses(&self, cell: &Cell) -> Statuses {
-        Statuses::ask_before_a_halt(cell, self.for_dark_seats()).with_parking(cell)
+        Statuses::ask_before_a_halt(cell, self.for_dark_seats())
+            .with_parking(cell, self.for_dark_seats().min(SLOW_KEEPER))
     }
 
     fn left(&self) -> Duration {
@@ -117,10 +120,10 @@ pub fn halt(cell: &Cell, order: Signed<RootHalt>, timeout: Duration) -> Result<H
     Ok(Halted::new(cell, &charter, &before, replies))
 }
 
-/// Fails while the running and parked voters are a majority.
+/// Fails while the running and parked voters may be a majority.
 pub fn check_cannot_resume(cell: &Cell) -> Result<()> {
     Statuses::ask_before_a_halt(cell, statuses::STRAGGLERS)
-        .with_parking(cell)
+        .with_parking(cell, SLOW_KEEPER)
         .check_cannot_resume(cell)
 }
 

@@ -7,7 +7,8 @@ use crate::asking::unlisted::UnlistedSeats;
 use crate::cell::Cell;
 use crate::files::config::SeatConfig;
 use crate::hearsay::Hearsay;
-use crate::waiting::in_parallel;
+use crate::unavailable;
+use crate::waiting::{in_parallel, retry};
 use anyhow::{Result, bail};
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
@@ -89,13 +90,30 @@ impl Statuses {
         Self { dark: dark.collect(), nodes: replies.into_iter().filter_map(status).collect() }
     }
 
-    /// Only a node with no vote can be waiting to resume one.
-    pub fn with_parking(mut self, cell: &Cell) -> Self {
+    /// Only a node with no vote can be waiting to resume one. It may just have started, so its keeper
+    /// is given `patience`.
+    pub fn with_parking(mut self, cell: &Cell, patience: Duration) -> Self {
         let unseated = self.nodes.iter_mut().filter(|(_, node)| node.state != SeatState::Voter);
         in_parallel(unseated, |(seat, node)| {
-            cell.seat(*seat).map(|seat| SeatLine::open(seat).ask_about_parking(node, STRAGGLERS))
+            let line = SeatLine::open(cell.seat(*seat)?);
+            retry(patience, || {
+                line.ask_about_parking(node, STRAGGLERS);
+                match node.awaits_its_keeper() {
+                    true => Err(unavailable!("its keeper is silent")),
+                    false => Ok(()),
+                }
+            })
         });
         self
+    }
+
+    pub(super) fn awaiting_their_keepers(&self) -> Vec<SeatId> {
+        self.seats_that(NodeStatus::awaits_its_keeper)
+    }
+
+    /// The seats whose nodes know what their keepers hold. One of release 0.5 does not say.
+    pub(super) fn sure_of_their_keepers(&self) -> Vec<SeatId> {
+        self.seats_that(|node| node.keeper.is_some() && !node.awaits_its_keeper())
     }
 
     pub(super) fn parked(&self) -> Vec<SeatId> {
@@ -119,6 +137,15 @@ impl Statuses {
                  and restart no keeper. If that cannot be done, add --cannot-resume",
                 cell.name
             );
+        }
+        let unsure = self.awaiting_their_keepers();
+        if !unsure.is_empty() && 2 * (unsure.len() + parked.len() + running.len()) > voters.into() {
+            return Err(unavailable!(
+                "cell {} may yet resume with no recovery: the keepers of seats {unsure:?} have not \
+                 answered, and may hold parked voters. Find out what holds them up, and restart no \
+                 keeper. If they cannot be brought to answer, add --cannot-resume",
+                cell.name
+            ));
         }
         Ok(())
     }

@@ -35,6 +35,7 @@ fn answer(seat: SeatId, states: [SeatState; 3]) -> Option<NodeStatus> {
     };
     Some(NodeStatus {
         parking: None,
+        keeper: None,
         lineage: Lineage([0; 32]),
         cell: ID,
         member: member(seat),
@@ -239,13 +240,21 @@ fn no_recovery_is_called_for_while_two_voters_may_resume() {
 }
 
 #[test]
-fn stopped_spares_hide_no_restarted_majority() {
-    let answer = |seat| (seat < 3).then(|| blank(seat, Condition::NoMajority))?;
-    let cell = unproved([0, 1, 2, 3, 4, 5, 6].map(answer), 0);
-    assert_eq!(cell.condition, Condition::MajorityRestarted);
-    // They may be voters behind a firewall.
-    assert_eq!(cell.verdict, CellVerdict::OutOfReach);
-    assert!(cell.reason.contains("no node runs where the connection is refused"), "{cell:?}");
+fn restarted_nodes_call_for_a_recovery_only_if_the_refusing_seats_could_not_serve() {
+    let with_restarted = |count| {
+        let answer = |seat| (seat < count).then(|| blank(seat, Condition::NoMajority))?;
+        unproved([0, 1, 2, 3, 4, 5, 6].map(answer), 0)
+    };
+    // They may be spares, and the others voters behind a firewall.
+    for cell in [3, 4, 5].map(with_restarted) {
+        assert_eq!(
+            (cell.verdict, cell.condition),
+            (CellVerdict::OutOfReach, Condition::NoMajority)
+        );
+        assert!(!cell.reason.contains("recover") && cell.reason.contains("start the node"));
+    }
+    let cell = with_restarted(6);
+    assert_eq!((cell.verdict, cell.condition), (CellVerdict::Closed, Condition::MajorityRestarted));
 }
 
 #[test]
@@ -325,5 +334,5 @@ fn a_restarted_minority_calls_for_no_recovery_though_the_rest_refuse_the_connect
     let cell = with_restarted(2);
     assert_eq!((cell.verdict, cell.condition), (CellVerdict::OutOfReach, Condition::NoMajority));
     assert!(!cell.reason.contains("recover") && cell.reason.contains("firewall"), "{cell:?}");
-    assert_eq!(with_restarted(3).condition, Condition::MajorityRestarted);
+    assert_eq!(with_restarted(4).condition, Condition::MajorityRestarted);
 }

@@ -30,6 +30,7 @@ pub(super) enum SeatReport {
     AwaitsCharter,
     Restarted,
     Parked,
+    AwaitsKeeper,
     HearsOfALeader,
     Opening,
     Halted,
@@ -60,6 +61,7 @@ impl SeatReport {
             (Condition::Open, true) => HasAMajority,
             (Condition::Open, false) => HearsOfALeader,
             _ if node.parked().is_some() => Parked,
+            (_, false) if node.awaits_its_keeper() => AwaitsKeeper,
             (Condition::NoMajority | Condition::MajorityRestarted, false) => Restarted,
             (Condition::NoMajority, true) => LacksAMajority,
             (Condition::MajorityRestarted, true) => Survivor,
@@ -73,6 +75,7 @@ impl SeatReport {
             AwaitsCharter => "waiting for a charter",
             Restarted => "started anew, with no state",
             Parked => "parked, with a node that waits to resume",
+            AwaitsKeeper => "started anew, beside a keeper that has not answered",
             HearsOfALeader => "no state, but word of a leader",
             Opening => "waiting for the activation",
             Halted => "halted",
@@ -91,8 +94,8 @@ pub(super) struct SeatReports {
     unlisted: UnlistedSeats,
     /// How many nodes of this identity have restarted, or say that most have.
     restarted: usize,
-    /// Only a node with state knows how many there are today.
-    defined_voters: usize,
+    /// The fewest that the cell may have. Only a node with state knows how many there are today.
+    voters: usize,
     /// Some node says that the running and parked voters are a majority.
     is_said_to_resume: bool,
     is_founded: bool,
@@ -110,11 +113,16 @@ impl SeatReports {
             probe.as_ref().is_ok_and(|node| node.cell == id)
                 && matches!(SeatReport::of(probe), Restarted | Survivor)
         };
+        let defined = cell.rules().map_or(VOTER_COUNTS[0], |rules| rules.voters);
         Self {
             seats,
             restarted: probes.iter().filter(has_restarted).count(),
             unlisted: UnlistedSeats::shown_by(cell, id, nodes()),
-            defined_voters: cell.rules().map_or(VOTER_COUNTS[0], |rules| rules.voters).into(),
+            voters: nodes()
+                .flat_map(|it| &it.view)
+                .map(|it| it.voters)
+                .fold(defined, u8::min)
+                .into(),
             is_said_to_resume: nodes().any(|node| node.parking.is_some_and(|it| it.can_resume)),
             is_founded: id.is_some(),
             has_another_identity: nodes().any(|node| node.cell.is_some() && node.cell != id),
@@ -128,15 +136,16 @@ impl SeatReports {
     /// How many seats may run a member that serves or will resume, if those that refuse run none.
     fn possible_members(&self) -> usize {
         self.count(&[Silent, Opening, LacksAMajority, WaitsForDisks, HasAMajority, TooOld, TooNew])
-            + if self.may_resume() { self.count(&[Parked, Survivor]) } else { 0 }
+            + if self.may_resume() { self.count(&[Parked, AwaitsKeeper, Survivor]) } else { 0 }
             + self.unlisted.seats.len()
             + if self.unlisted.is_led_elsewhere { LEAST_MAJORITY } else { 0 }
     }
 
     /// A survivor takes the launches that wait to resume for restarted ones.
     fn may_resume(&self) -> bool {
-        let voters = self.count(&[Parked, Survivor, LacksAMajority, Silent, Refuses]);
-        self.count(&[Parked]) > 0 && (self.is_said_to_resume || 2 * voters > self.defined_voters)
+        let waiting = self.count(&[Parked, AwaitsKeeper]);
+        let voters = waiting + self.count(&[Survivor, LacksAMajority, Silent, Refuses]);
+        waiting > 0 && (self.is_said_to_resume || 2 * voters > self.voters)
     }
 
     fn none_can_serve(&self) -> bool {
@@ -158,14 +167,13 @@ impl SeatReports {
 
     pub fn condition(&self) -> Condition {
         let is_lost = self.possible_members() < LEAST_MAJORITY;
-        // A firewall also refuses, so a minority's restart says nothing while those seats could serve.
-        let are_most = 2 * self.restarted > self.defined_voters || self.count(&[Survivor]) > 0;
-        let has_restarted = self.restarted >= LEAST_MAJORITY && (are_most || self.none_can_serve());
+        // A firewall also refuses, and those that have restarted may be spares.
+        let has_restarted = self.restarted >= LEAST_MAJORITY && self.none_can_serve();
         if self.is_opening() {
             Condition::AwaitingActivation
         } else if is_lost && self.count(&[Halted]) > 0 {
             Condition::Halted
-        } else if is_lost && has_restarted {
+        } else if has_restarted {
             Condition::MajorityRestarted
         } else if self.count(&[WaitsForDisks]) > 0 {
             Condition::DisksStalled
@@ -195,9 +203,6 @@ impl SeatReports {
         let proviso = format!("if the config's seats {listed:?} are all that the cell has");
         let finding = match (self.verdict(), condition) {
             (CellVerdict::Closed, _) => format!("{proviso}, {condition}"),
-            (_, Condition::MajorityRestarted) => {
-                format!("{proviso}, and no node runs where the connection is refused, {condition}")
-            }
             (_, Condition::AwaitingActivation | Condition::DisksStalled) => condition.to_string(),
             _ if self.count(&[Silent, Refuses]) == listed.len() => "no node answers".into(),
             _ if !self.is_founded => "this mesh directory has no charter for it".into(),

@@ -1,0 +1,90 @@
+//! Halts and recoveries beside keepers that are slow, or that go by another path.
+
+use super::{all_can_park, assert_kept, column, load, pids, signal_together};
+use crate::support::{
+    Local, Signal, TIMEOUT, Written, copy_files, eventually, freeze, run, signal,
+};
+use std::path::PathBuf;
+use tallyguard_dev::{CellPlan, LocalNode};
+use tallyguard_supervisor::node::NodeJob;
+use tallyguard_supervisor::supervisor::{FirstLaunch, Policy, Supervisor};
+
+/// Also returns the pids of their keepers.
+fn two_of_three_parked() -> (Local, Vec<Written>, Vec<u32>) {
+    let mesh = Local::start(|it| (it.cells, it.restart) = (vec![CellPlan::new(3, 0)], false));
+    let (written, before) = (load(&mesh).stop_unharmed(), all_can_park(&mesh));
+    signal_together(&pids(&before, "pid")[..2], Signal::TERM);
+    mesh.status_when("two have parked", |it| column(it, "state")[..2] == ["parked"; 2]);
+    (mesh, written, pids(&before, "keeper_pid")[..2].to_vec())
+}
+
+fn start_in(node: &LocalNode, data_dir: PathBuf, purpose: FirstLaunch) -> Supervisor {
+    node.kill();
+    Supervisor::start(NodeJob { data_dir, ..node.job() }, purpose, Policy::default()).unwrap()
+}
+
+fn to_recover(mesh: &Local) -> FirstLaunch {
+    FirstLaunch::Recover(Box::new(mesh.local.charters()[0].clone()))
+}
+
+#[test]
+fn a_cell_whose_keepers_are_slow_is_neither_closed_nor_halted() {
+    let (mesh, written, keepers) = two_of_three_parked();
+    keepers.iter().copied().for_each(freeze);
+    mesh.local.nodes()[..2].iter().for_each(|node| node.start().unwrap());
+    let status = mesh.status_when("it names the keepers", |it| {
+        it["cells"][0]["reason"].to_string().contains("[0, 1] started anew, beside a keeper")
+    });
+    assert_ne!(status["cells"][0]["verdict"], "closed");
+    for command in [["recover", "--yes", "--timeout=2"], ["recover", "halt", "--timeout=10"]] {
+        run(&mut mesh.command(&command)).fails(3, "keepers of seats [0, 1] have not answered");
+    }
+
+    keepers.iter().for_each(|&pid| signal(pid, Signal::CONT));
+    assert_kept(&mesh, &written);
+}
+
+#[test]
+fn a_halt_that_is_forced_on_it_is_not_called_done() {
+    let (mesh, _, keepers) = two_of_three_parked();
+    keepers.iter().copied().for_each(freeze);
+    mesh.local.nodes()[..2].iter().for_each(|node| node.start().unwrap());
+    eventually("the survivor has no leader", || {
+        mesh.local.nodes()[2].status(TIMEOUT).unwrap().leader.is_none().then_some(())
+    });
+    run(&mut mesh.command(&["recover", "halt", "--cannot-resume"]))
+        .fails(3, "seats [0, 1] may be parked");
+}
+
+#[test]
+fn no_recovery_node_starts_beside_a_silent_keeper() {
+    let (mesh, _, keepers) = two_of_three_parked();
+    let node = &mesh.local.nodes()[0];
+    freeze(keepers[0]);
+    let refusal = node.start_to(to_recover(&mesh)).unwrap_err().to_string();
+    assert!(refusal.contains("keeper does not answer"), "{refusal}");
+    drop(node.take_keeper());
+    node.start_to(to_recover(&mesh)).unwrap();
+}
+
+#[test]
+fn a_recovery_node_in_another_directory_still_ends_its_seats_parked_member() {
+    let (mesh, ..) = two_of_three_parked();
+    for node in &mesh.local.nodes()[..2] {
+        let copy = copy_files(&node.data_dir, &mesh.scratch(&format!("copy-{}", node.seat)));
+        drop(start_in(node, copy, to_recover(&mesh)));
+    }
+    mesh.local.nodes()[..2].iter().for_each(|node| node.start().unwrap());
+    mesh.status_when("it is closed", |it| it["cells"][0]["verdict"] == "closed");
+}
+
+#[test]
+fn a_node_that_spells_its_directory_otherwise_still_resumes() {
+    let (mesh, written, _) = two_of_three_parked();
+    let _nodes = Vec::from_iter(mesh.local.nodes()[..2].iter().map(|node| {
+        let link = mesh.scratch(&format!("link-{}", node.seat));
+        std::os::unix::fs::symlink(&node.data_dir, &link).unwrap();
+        start_in(node, link, FirstLaunch::Join)
+    }));
+    assert_kept(&mesh, &written);
+}
