@@ -5,8 +5,10 @@ use crate::files::config::Name;
 use crate::files::document::exists;
 use crate::files::image::ImageSource;
 use crate::manifests::node_image::{check_image, signed_image};
+use crate::records::receipts::Receipts;
 use crate::records::register::Register;
 use crate::succession::founding::enrolled_seat;
+use crate::volumes::redirects::Redirects;
 use crate::{MeshDir, invalid, margin_advice};
 use anyhow::Result;
 use std::path::PathBuf;
@@ -68,11 +70,18 @@ fn check_cell(mesh: &MeshDir, cell: &Cell) -> Result<String> {
     } else {
         "not yet defined".into()
     };
+    check_signed_files(cell)?;
+    let summary = format!("cell {} has {} seats; it is {stage}", cell.name, seats.len());
+    Ok([summary].into_iter().chain(margin(cell, &seats)?).collect::<Vec<_>>().join("\n  "))
+}
+
+/// Verifies the cell's node manifest, last receipt and saved redirects, if it has them.
+pub(crate) fn check_signed_files(cell: &Cell) -> Result<()> {
     if exists(&cell.node_manifest_path())? {
         signed_image(cell, &cell.node_manifest_path())?;
     }
-    let summary = format!("cell {} has {} seats; it is {stage}", cell.name, seats.len());
-    Ok([summary].into_iter().chain(margin(cell, &seats)?).collect::<Vec<_>>().join("\n  "))
+    Receipts::of(cell).last_order()?;
+    Redirects::load_if_there(cell).map(drop)
 }
 
 /// Only the cell knows who votes today, so this goes by its definition, or else by the most voters

@@ -20,7 +20,7 @@ use crate::records::receipts::Receipts;
 use crate::records::register::Register;
 use crate::records::{directory, floor_records, main_key};
 use crate::volumes::redirects;
-use crate::{Invalid, MeshDir, invalid};
+use crate::{Invalid, MeshDir, checkup, invalid};
 use anyhow::{Context, Result};
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -141,6 +141,7 @@ impl Merge {
             return Ok(());
         }
         let (name, rules) = (&ours.name, theirs.rules()?);
+        checkup::check_signed_files(theirs)?;
         let charter = theirs.is_founded().then(|| latest_charter(theirs)).transpose()?;
         let receipt = charter.as_ref().map(|it| Receipts::of(theirs).activation(it)).transpose()?;
         let receipt = receipt.flatten();
@@ -363,10 +364,11 @@ impl Merge {
         let what = format!("the node manifest of cell {name}");
         self.take_file(what, &manifest, ours.node_manifest_path())?;
         // A receipt's signature does not cover its order's number.
-        let last = |cell| Receipts::of(cell).last_order_file();
-        if let Some((number, path)) = last(theirs)?
-            && last(ours)?.is_none_or(|(own, _)| own < number)
+        let last = |cell| Receipts::of(cell).last_order().map(|it| it.map(|it| it.sequence));
+        if let Some(number) = last(theirs)?
+            && last(ours)? < Some(number)
         {
+            let path = Receipts::of(theirs).order_path(number);
             let what = format!("the receipt for order {number} of cell {name}");
             self.take_file(what, &path, Receipts::of(ours).order_path(number))?;
         }

@@ -9,6 +9,7 @@ use crate::policy::order_checks::{pending_effect, stranded_by};
 use crate::policy::{deciding, pending};
 use crate::records::floor_records;
 use crate::records::unanswered::{self, Fate};
+use crate::records::withdrawals;
 use crate::volumes::moves;
 use crate::{MeshDir, invalid, unavailable, volumes};
 use anyhow::{Context, Result, anyhow};
@@ -43,6 +44,7 @@ pub fn give(
             let outcome =
                 pending::around(&cell, &action, || deciding::order(&mut leader, signer, &action));
             accepted.extend(outcome.as_ref().ok().cloned());
+            outcome.iter().try_for_each(|order| withdrawals::carry_out(&cell, signer, order))?;
             let order = settle_after(mesh, &cell, &mut leader, outcome)
                 .map_err(|error| volumes::after_refusal(mesh, (&cell, &action), error, timeout))?;
             keep_behind_unsettled(&cell, &order)?;

@@ -2,11 +2,11 @@
 //! has them however the command ends.
 
 use crate::cell::Cell;
-use crate::files::document::{Document, create_dir, exists, sync_parent};
-use crate::files::file_lock::FileLock;
+use crate::files::document::{Document, exists, sync_parent};
 use crate::policy::order_checks::NotSent;
-use crate::records::floor_records;
+use crate::records::floor_records::{self, lock_dir_of};
 use crate::records::receipts::Receipts;
+use crate::records::{unanswered, withdrawals};
 use anyhow::{Context, Result};
 use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
@@ -14,17 +14,35 @@ use std::path::{Path, PathBuf};
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::order::{Action, Order, OrderRefused};
 
-/// Runs `give`, which gives `cell` the order. If that is a floor, only a refusal takes it out of the
-/// mesh directory again. A withdrawal never does.
+/// Runs `give`, which gives `cell` the order. If that is a floor, only a refusal or a withdrawal takes
+/// it out of the mesh directory again.
 pub(crate) fn around<T>(
     cell: &Cell,
     action: &Action,
     give: impl FnOnce() -> Result<T>,
 ) -> Result<T> {
-    match PendingFloor::write(cell, action)? {
-        Some(pending) => give().map_err(|error| pending.settle(error)),
-        None => give(),
-    }
+    around_numbered(cell, action, None, give)
+}
+
+/// An order that was not `signed` beforehand gets its number only as it is sent.
+fn around_numbered<T>(
+    cell: &Cell,
+    action: &Action,
+    signed: Option<&Order>,
+    give: impl FnOnce() -> Result<T>,
+) -> Result<T> {
+    let Some((floor, path)) = floor_records::file_for(cell, action) else { return give() };
+    let pending = PendingFloor::put(&floor, path.clone(), || {
+        let is_only_order = !exists(&path)? || withdrawals::noted(cell, action)?.as_ref() == signed;
+        withdrawals::note(cell, action, signed.filter(|_| is_only_order))?;
+        floor_records::record(cell, &floor)
+    })?;
+    let earlier = unanswered::of_cell(cell).unwrap_or_default();
+    give().map_err(|error| {
+        // With no note, the floor only stays pending.
+        pending.note_what_was_sent(cell, action, &earlier).ok();
+        pending.settle(error)
+    })
 }
 
 /// The same for an order that was signed elsewhere. One whose number is known here to be used only
@@ -40,7 +58,7 @@ pub(crate) fn around_signed<T>(
                 "the order's number is used, so it is NOT pending in this directory. If you still \
                  want its effect, give a new order",
             ),
-        _ => around(cell, &order.action, give),
+        _ => around_numbered(cell, &order.action, Some(order), give),
     }
 }
 
@@ -72,11 +90,6 @@ struct PendingFloor {
 }
 
 impl PendingFloor {
-    fn write(cell: &Cell, action: &Action) -> Result<Option<Self>> {
-        let Some((floor, path)) = floor_records::file_for(cell, action) else { return Ok(None) };
-        Self::put(&floor, path, || floor_records::record(cell, &floor)).map(Some)
-    }
-
     fn put(
         floor: &FloorLevels,
         path: PathBuf,
@@ -112,21 +125,26 @@ impl PendingFloor {
         }
     }
 
-    fn take_back(&self) -> Result<bool> {
+    fn note_what_was_sent(&self, cell: &Cell, action: &Action, earlier: &[Order]) -> Result<()> {
+        let (_lock, unanswered) = (lock_dir_of(&self.path)?, unanswered::of_cell(cell)?);
+        match unanswered.iter().rfind(|it| it.action == *action && !earlier.contains(it)) {
+            Some(sent) if self.is_ours()? => withdrawals::note(cell, action, Some(sent)),
+            _ => Ok(()),
+        }
+    }
+
+    fn is_ours(&self) -> Result<bool> {
         let Some(created) = &self.created else { return Ok(false) };
+        Ok(fs::metadata(&self.path)?.ino() == created.metadata()?.ino())
+    }
+
+    fn take_back(&self) -> Result<bool> {
         let _lock = lock_dir_of(&self.path)?;
-        let is_ours = fs::metadata(&self.path)?.ino() == created.metadata()?.ino();
+        let is_ours = self.is_ours()?;
         if is_ours {
             fs::remove_file(&self.path)?;
             sync_parent(&self.path)?;
         }
         Ok(is_ours)
     }
-}
-
-fn lock_dir_of(floor: &Path) -> Result<FileLock> {
-    let dir = floor.parent().expect("a floor's file is in a directory");
-    create_dir(dir)?;
-    let locked = File::open(dir).and_then(|dir| dir.lock().map(|()| FileLock(dir)));
-    locked.with_context(|| format!("cannot lock {dir:?}"))
 }

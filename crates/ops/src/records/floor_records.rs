@@ -9,9 +9,10 @@ use crate::cell::Cell;
 use crate::files::document::{
     Document, create_dir, exists, is_directory, list, list_documents, sync_dir,
 };
+use crate::files::file_lock::FileLock;
 use crate::invalid;
 use crate::records::exported::check_is_whole;
-use anyhow::Result;
+use anyhow::{Context, Result};
 use std::path::{Path, PathBuf};
 use tallyguard_protocol::admin::Review;
 use tallyguard_protocol::floors::FloorLevels;
@@ -195,4 +196,12 @@ fn in_dir(dir: &Path) -> Result<Option<FloorLevels>> {
 
 fn in_single_file(dir: &Path) -> Result<Option<FloorLevels>> {
     FloorLevels::load_if_there(&dir.join(SINGLE_FILE))
+}
+
+/// Whoever adds or takes back a pending floor holds this.
+pub(crate) fn lock_dir_of(floor: &Path) -> Result<FileLock> {
+    let dir = floor.parent().expect("a floor's file is in a directory");
+    create_dir(dir)?;
+    let locked = std::fs::File::open(dir).and_then(|dir| dir.lock().map(|()| FileLock(dir)));
+    locked.with_context(|| format!("cannot lock {dir:?}"))
 }

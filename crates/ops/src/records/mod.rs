@@ -13,3 +13,4 @@ pub(crate) mod receipts;
 pub mod register;
 pub mod tags;
 pub mod unanswered;
+pub(crate) mod withdrawals;

@@ -8,9 +8,11 @@ use crate::files::document::{Document, create_dir, list_documents};
 use crate::invalid;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use tallyguard_protocol::activation::Activation;
 use tallyguard_protocol::founding::{Charter, LastOrder};
+use tallyguard_protocol::ids::CellId;
 use tallyguard_protocol::order::{Order, Receipt};
 use tallyguard_protocol::signed::Statement;
 use tallyguard_protocol::transfer::FromCell;
@@ -56,34 +58,41 @@ impl<'a> Receipts<'a> {
         let sequence = order.sequence;
         let kept = OrderReceipt { sequence, receipt: receipt.clone() };
         kept.replace(&self.order_path(sequence))?;
-        for (_, path) in self.orders()?.iter().filter(|(earlier, _)| *earlier < sequence) {
+        for (_, path) in self.orders()?.range(..sequence) {
             // Another command may have removed it first, and one that stays does no harm.
             std::fs::remove_file(path).ok();
         }
         Ok(())
     }
 
+    /// Leaves out an order that a recovery has lost, since no later log can have it.
     pub fn last_order(&self) -> Result<Option<LastOrder>> {
-        let Some((_, path)) = self.last_order_file()? else { return Ok(None) };
-        let OrderReceipt { sequence, receipt } = OrderReceipt::load(&path)?;
-        let hash = self.verify(&receipt, &path)?.subject;
-        Ok(Some(LastOrder { sequence, hash, is_carried_out: true }))
+        let current = Charter::load_if_there(&self.cell.charter_path())?;
+        for (number, path) in self.orders()?.into_iter().rev() {
+            let OrderReceipt { sequence, receipt } = OrderReceipt::load(&path)?;
+            let hash = self.verify(&receipt, &path)?.subject;
+            if sequence != number {
+                return Err(invalid!("{path:?} has been altered, and now names order {sequence}"));
+            }
+            let order = LastOrder { sequence, hash, is_carried_out: true };
+            let signer = receipt.certificate.unverified().id();
+            if !current.as_ref().is_some_and(|it| began_without(it, signer, order)) {
+                return Ok(Some(order));
+            }
+        }
+        Ok(None)
     }
 
     /// Whether `order`'s own identity has given a receipt for its number, or for a later one. A file
     /// that is damaged shows nothing.
     pub fn show_as_used(&self, order: &Order) -> Result<bool> {
-        let Some((_, path)) = self.last_order_file()? else { return Ok(false) };
+        let Some((_, path)) = self.orders()?.pop_last() else { return Ok(false) };
         let kept = OrderReceipt::load(&path).ok();
         Ok(kept.is_some_and(|OrderReceipt { sequence, receipt }| {
             sequence >= order.sequence
                 && self.verify(&receipt, &path).is_ok()
                 && receipt.certificate.unverified().id() == order.cell
         }))
-    }
-
-    pub fn last_order_file(&self) -> Result<Option<(u64, PathBuf)>> {
-        Ok(self.orders()?.into_iter().max())
     }
 
     pub fn order_path(&self, sequence: u64) -> PathBuf {
@@ -114,7 +123,7 @@ impl<'a> Receipts<'a> {
         self.dir.join(format!("activation-{}.json", charter.generation()))
     }
 
-    fn orders(&self) -> Result<Vec<(u64, PathBuf)>> {
+    fn orders(&self) -> Result<BTreeMap<u64, PathBuf>> {
         let numbered = |path: PathBuf| {
             let sequence = path.file_stem()?.to_str()?.strip_prefix("order-")?.parse().ok()?;
             Some((sequence, path))
@@ -133,4 +142,11 @@ impl<'a> Receipts<'a> {
         }
         Ok(receipt)
     }
+}
+
+/// Whether `charter` succeeds the identity that carried out `order`, and started from logs that lack it.
+fn began_without(charter: &Charter, signer: CellId, order: LastOrder) -> bool {
+    let mut plan = charter.body.recovery.iter().flat_map(|plan| &plan.detail);
+    charter.predecessors().contains(&signer)
+        && plan.any(|plan| order.check_reached_by(plan.last_order).is_err())
 }

@@ -14,7 +14,7 @@ use crate::hearsay::Hearsay;
 use crate::policy::{deciding, floors};
 use crate::records::enrolment::{self, HoldersWord};
 use crate::records::receipts::Receipts;
-use crate::records::{directory, floor_advice, floor_records};
+use crate::records::{directory, floor_advice, floor_records, withdrawals};
 use crate::succession::{local_holders, saved_plan};
 use crate::volumes::tagging;
 use crate::waiting::{in_parallel, retry};
@@ -95,17 +95,6 @@ pub fn install_with(
         .map_err(|error| name_overtaken_plan(cell, error))?;
     if unenrolled.is_some() {
         local_holders::enrol(mesh, cell, timeout)?;
-    }
-    if let Installed::Active(charter) = &installed
-        && charter.body.recovery.is_some()
-        && charter.floors().awaits_entries()
-        && let Err(why) = tagging::tag_successor(cell, &workstation.signer, timeout)
-    {
-        say(format_args!(
-            "warning: cell {0} serves, but creates no volume until `tallyguard cell install --cell \
-             {0}` has tagged it ({why:#})",
-            cell.name
-        ));
     }
     Ok(installed)
 }
@@ -221,7 +210,20 @@ impl Workstation for CellWorkstation<'_> {
     }
 
     fn write(&mut self, change: DirectoryChange) -> Result<()> {
-        directory::write(self.cell, change)
+        directory::write(self.cell, change)?;
+        // The plan is still on file, so a command that is cut off here is taken up again.
+        if let DirectoryChange::Activated(charter, _) = change
+            && charter.body.recovery.is_some()
+            && charter.floors().awaits_entries()
+            && let Err(why) = tagging::tag_successor(self.cell, &self.signer, self.timeout)
+        {
+            say(format_args!(
+                "warning: cell {0} serves, but creates no volume until `tallyguard cell install \
+                 --cell {0}` has tagged it ({why:#})",
+                self.cell.name
+            ));
+        }
+        Ok(())
     }
 
     fn open(&mut self, proposal: &Proposal) -> Result<FromCell<Review>> {
@@ -289,6 +291,9 @@ impl Workstation for CellWorkstation<'_> {
         // Once it serves, a floor that it lacks may have been withdrawn, and only an order raises one.
         let is_left_pending =
             !missing.is_empty() && self.has_been_activated(charter, &review.view)?;
+        if !is_left_pending {
+            withdrawals::check(self.cell, charter, &missing)?;
+        }
         for floor in &missing {
             match is_left_pending {
                 true => {

@@ -4,6 +4,7 @@ pub mod founding;
 pub mod holder;
 pub mod install;
 pub(crate) mod local_holders;
+mod offers;
 pub mod planning;
-pub mod saved_plan;
+mod saved_plan;
 pub mod signing;

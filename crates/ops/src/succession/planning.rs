@@ -1,29 +1,23 @@
-//! Drafting a plan: finding the identity to recover, and asking the recovery nodes for its logs.
+//! Drafting a plan: finding the identity to recover, and weighing the logs on offer.
 
 use crate::asking::gaps;
-use crate::asking::inquiry::{ask_all_until, with_grace};
 use crate::asking::latest;
-use crate::cell::{ANSWER_TIMEOUT, Cell};
-use crate::files::config::SeatConfig;
+use crate::cell::Cell;
 use crate::files::document::Document;
-use crate::hearsay::Hearsay;
 use crate::records::exported;
+use crate::records::withdrawals;
 use crate::records::{directory, floor_records};
 use crate::succession::founding::enrolled_seat;
+use crate::succession::offers::{fetch_logs, offers_of};
+use crate::succession::saved_plan::{self, SavedPlan};
 use crate::waiting::{in_parallel, retry};
 use crate::{MeshDir, unavailable};
-use anyhow::Result;
+use anyhow::{Result, bail};
 use serde::Serialize;
-use std::collections::BTreeSet;
-use std::time::{Duration, Instant};
-use tallyguard_protocol::admin::{AdminReply, AdminRequest};
-use tallyguard_protocol::cell::Seat;
+use std::time::Duration;
 use tallyguard_protocol::founding::{DraftError, LogEnd, LogPosition, LogSummary, VerifiedCharter};
-use tallyguard_protocol::ids::{Hash, SeatId};
+use tallyguard_protocol::ids::SeatId;
 use tallyguard_succession::{CellDirectory, DirectoryChange, PlanOptions, Proposal, SeatOffer};
-
-/// How much longer than the others a seat that is left out may take, to begin its offer.
-const NAMED_SEATS: Duration = Duration::from_millis(500);
 
 /// What the recovery nodes found, and the plan that follows from it, if any does.
 pub struct Survey {
@@ -62,13 +56,17 @@ pub fn take_up_source(
     let directory = with_restriction(cell, directory::read_for_drafting(cell)?)?;
     let source = if waiver { directory.source_under_waiver() } else { directory.source() }?;
     if !dry_run && source.id() != cell.charter()?.id() {
+        if source.id() != directory.source()?.id() {
+            // No holder has confirmed it, so it can still be abandoned.
+            saved_plan::check(cell, false)?;
+        }
         make_current(cell, &source)?;
     }
     Ok((directory, source))
 }
 
 /// The logs may have lost any order, such as the one that restricted the cell.
-pub(super) fn with_restriction(cell: &Cell, mut directory: CellDirectory) -> Result<CellDirectory> {
+fn with_restriction(cell: &Cell, mut directory: CellDirectory) -> Result<CellDirectory> {
     exported::check_is_whole(cell.mesh_path())?;
     if gaps::is_one_of_several(&MeshDir::open(cell.mesh_path())?, cell)? {
         directory.floors.await_entries();
@@ -91,6 +89,7 @@ pub fn draft(
 ) -> Result<Survey> {
     let (directory, source) = take_up_source(cell, options.waiver, dry_run)?;
     let survey = survey(cell, &directory, &source, options, timeout);
+    survey.plan.iter().try_for_each(|plan| check_pending_floors(cell, plan))?;
     match &survey.plan {
         _ if dry_run && source.id() != cell.charter()?.id() => {}
         Ok(_) if dry_run => {}
@@ -99,9 +98,51 @@ pub fn draft(
         Err(_) => _ = latest::check(cell)?,
     }
     if let Some(opened) = survey.opened.as_ref().filter(|_| !dry_run) {
+        saved_plan::check(cell, false)?;
         make_current(cell, opened)?;
     }
     Ok(survey)
+}
+
+/// Drafts again with the `asked` options, if the saved plan has not been sent and no longer stands.
+/// A new plan replaces it.
+pub fn redraft(cell: &Cell, mut asked: PlanOptions, timeout: Duration) -> Result<Option<Survey>> {
+    let directory = with_restriction(cell, directory::read(cell)?)?;
+    let saved = SavedPlan::of(&directory).filter(|it| !directory.has_sent(it.proposal));
+    let Some(saved @ SavedPlan { proposal, records, old }) = saved else { return Ok(None) };
+    let mut offers = saved.present_offers(cell);
+    for offer in offers.iter_mut().filter(|it| proposal.withheld.contains(&it.seat())) {
+        // The plan already warns of a seat that goes on withholding them.
+        fetch_logs(cell, offer, timeout).ok();
+    }
+    let late = Vec::from_iter(directory.late_logs(&offers, &asked.without).into_keys());
+    if late.is_empty() {
+        return Ok(None);
+    }
+    let stays_out = |seat: &&_| !late.contains(seat) || proposal.withheld.contains(seat);
+    asked.without.extend(records.without.iter().filter(stays_out));
+    asked.cleared.extend(&proposal.cleared);
+    asked.waiver |= proposal.charter.has_waiver();
+    let survey = survey(cell, &directory, old, &asked, timeout);
+    if let Ok(fresh) = &survey.plan {
+        let mut lost = fresh.seats_lost_since(proposal);
+        lost.retain(|seat| !late.contains(seat));
+        if !lost.is_empty() {
+            bail!(
+                "seats {late:?} offer logs that the saved plan lacks, but seats {lost:?} no longer \
+                 offer those that it has. Bring them back, or do without them by running \
+                 `tallyguard recover plan`"
+            );
+        }
+        check_pending_floors(cell, fresh)?;
+        fresh.replace(&cell.proposal_path())?;
+    }
+    Ok(Some(survey))
+}
+
+fn check_pending_floors(cell: &Cell, plan: &Proposal) -> Result<()> {
+    let pending = plan.floors_in_logs()?.orders_to_reach(&plan.charter.floors());
+    withdrawals::check(cell, &plan.charter, &pending)
 }
 
 pub fn options(
@@ -178,70 +219,4 @@ fn advise_on_a_doubted_revocation(seat: SeatId) -> String {
          withdrew it and still trust the machine, plan with --revocation-withdrawn {seat}. That \
          helps only if the seat's own log went on without the order."
     )
-}
-
-/// A seat that is left out may have the only log of an acked write. So it is waited out, unless most
-/// seats have offered logs or belong to a cell already.
-pub(super) fn offers_of(
-    cell: &Cell,
-    old: &VerifiedCharter,
-    seats: &[Seat],
-    without: &BTreeSet<SeatId>,
-) -> Vec<(SeatId, Result<SeatOffer, String>)> {
-    let is_enough = with_grace(NAMED_SEATS, |replies| {
-        let is_done = |reply: &AdminReply| match reply {
-            AdminReply::Offer(offer) => !offer.statement.unverified().logs.is_empty(),
-            other => matches!(other, AdminReply::Refused(_)),
-        };
-        let mut silent = cell.seats.iter().zip(replies).filter(|(_, reply)| reply.is_none());
-        silent.all(|(seat, _)| without.contains(&seat.id))
-            && Hearsay::majority(replies.iter().flatten(), replies.len(), is_done)
-    });
-    let nonce = Hash::random();
-    let replies = ask_all_until(cell, &AdminRequest::Offer { nonce }, ANSWER_TIMEOUT, is_enough);
-    in_parallel(seats, |seat| {
-        let reply = replies.iter().find(|(config, _)| config.id == seat.id);
-        let reply = reply.ok_or_else(|| "the config does not list it".to_owned());
-        (seat.id, reply.and_then(|(config, reply)| offer_in(reply, nonce, old, (seat, config))))
-    })
-}
-
-fn offer_in(
-    reply: &Hearsay,
-    nonce: Hash,
-    old: &VerifiedCharter,
-    (seat, config): (&Seat, &SeatConfig),
-) -> Result<SeatOffer, String> {
-    let Some(AdminReply::Offer(offer)) = reply.signed().cloned() else { return Err(reply.note()) };
-    let reply = Hearsay::ask(&config.client, &AdminRequest::LogReport, ANSWER_TIMEOUT);
-    match reply.signed().cloned() {
-        Some(AdminReply::LogReport(report)) => {
-            SeatOffer::verify(old, seat, nonce, *offer, *report).map_err(|why| why.to_string())
-        }
-        _ => Err(format!(
-            "it gave no report of its logs ({}); if it runs an earlier release, start it with this one",
-            reply.note()
-        )),
-    }
-}
-
-/// `timeout` is for the whole, or a host could give each of many parts at the last moment.
-pub(super) fn fetch_logs(
-    cell: &Cell,
-    offer: &mut SeatOffer,
-    timeout: Duration,
-) -> Result<(), String> {
-    let address = &cell.seat(offer.seat()).map_err(|why| why.to_string())?.client;
-    let deadline = Instant::now() + timeout.max(ANSWER_TIMEOUT);
-    let left = || deadline.saturating_duration_since(Instant::now());
-    offer.fetch_logs(|cargo, number| {
-        let part = retry(left(), || {
-            let reply = Hearsay::ask(address, &AdminRequest::LogPart { cargo, number }, left());
-            match reply.signed() {
-                Some(AdminReply::LogPart(part)) => Ok((**part).clone()),
-                _ => Err(unavailable!("{}", reply.note())),
-            }
-        });
-        part.map_err(|why| why.to_string())
-    })
 }

@@ -1,73 +1,36 @@
 //! Before each step, a saved plan is weighed against the logs that are on offer now.
 
-use super::planning::{self, Survey};
+use super::offers::offers_of;
 use crate::cell::Cell;
-use crate::files::document::Document;
 use crate::records::directory;
 use anyhow::{Result, bail};
-use std::time::Duration;
 use tallyguard_protocol::founding::{OperatorRecords, VerifiedCharter};
-use tallyguard_succession::{CellDirectory, LateLog, PlanOptions, Proposal, SeatOffer};
+use tallyguard_succession::{CellDirectory, LateLog, Proposal, SeatOffer};
 
-struct SavedPlan<'a> {
-    proposal: &'a Proposal,
-    records: &'a OperatorRecords,
-    old: &'a VerifiedCharter,
+pub(super) struct SavedPlan<'a> {
+    pub proposal: &'a Proposal,
+    pub records: &'a OperatorRecords,
+    pub old: &'a VerifiedCharter,
 }
 
 impl<'a> SavedPlan<'a> {
-    fn of(directory: &'a CellDirectory) -> Option<Self> {
+    pub fn of(directory: &'a CellDirectory) -> Option<Self> {
         let proposal = directory.saved_plan().filter(|it| !it.is_plan_of_earlier_release())?;
         let (records, old) = (proposal.charter.operator_records()?, directory.current.as_ref()?);
         Some(Self { proposal, records, old })
     }
 
-    fn present_offers(&self, cell: &Cell) -> Vec<SeatOffer> {
+    pub fn present_offers(&self, cell: &Cell) -> Vec<SeatOffer> {
         let OperatorRecords { seats, without, .. } = self.records;
-        let answers = planning::offers_of(cell, self.old, seats, without);
+        let answers = offers_of(cell, self.old, seats, without);
         answers.into_iter().filter_map(|(_, offer)| offer.ok()).collect()
     }
-}
-
-/// Drafts again with the `asked` options, if the saved plan has not been sent and no longer stands.
-/// A new plan replaces it.
-pub fn redraft(cell: &Cell, mut asked: PlanOptions, timeout: Duration) -> Result<Option<Survey>> {
-    let directory = planning::with_restriction(cell, directory::read(cell)?)?;
-    let saved = SavedPlan::of(&directory).filter(|it| !directory.has_sent(it.proposal));
-    let Some(saved @ SavedPlan { proposal, records, old }) = saved else { return Ok(None) };
-    let mut offers = saved.present_offers(cell);
-    for offer in offers.iter_mut().filter(|it| proposal.withheld.contains(&it.seat())) {
-        // The plan already warns of a seat that goes on withholding them.
-        planning::fetch_logs(cell, offer, timeout).ok();
-    }
-    let late = Vec::from_iter(directory.late_logs(&offers, &asked.without).into_keys());
-    if late.is_empty() {
-        return Ok(None);
-    }
-    let stays_out = |seat: &&_| !late.contains(seat) || proposal.withheld.contains(seat);
-    asked.without.extend(records.without.iter().filter(stays_out));
-    asked.cleared.extend(&proposal.cleared);
-    asked.waiver |= proposal.charter.has_waiver();
-    let survey = planning::survey(cell, &directory, old, &asked, timeout);
-    if let Ok(fresh) = &survey.plan {
-        let mut lost = fresh.seats_lost_since(proposal);
-        lost.retain(|seat| !late.contains(seat));
-        if !lost.is_empty() {
-            bail!(
-                "seats {late:?} offer logs that the saved plan lacks, but seats {lost:?} no longer \
-                 offer those that it has. Bring them back, or do without them by running \
-                 `tallyguard recover plan`"
-            );
-        }
-        fresh.replace(&cell.proposal_path())?;
-    }
-    Ok(Some(survey))
 }
 
 /// Fails unless the saved plan stands. Once a holder has confirmed its successor there is no way
 /// back, so only then does it matter whether the operator `accepts_loss`.
 pub(super) fn check(cell: &Cell, accepts_loss: bool) -> Result<()> {
-    let directory = directory::read(cell)?;
+    let directory = directory::read_for_drafting(cell)?;
     // The installation refuses any other, and says why.
     let signed =
         SavedPlan::of(&directory).filter(|it| directory.check_proposal(it.proposal).is_ok());
@@ -84,6 +47,9 @@ pub(super) fn check(cell: &Cell, accepts_loss: bool) -> Result<()> {
     let remedy = if is_confirmed {
         "A holder has confirmed its successor, so the cell cannot go back. Keep those seats' files \
          as evidence, activate it with `tallyguard recover --accept-damage`, and verify every volume"
+    } else if directory.has_sent(saved.proposal) && saved.proposal.charter.has_waiver() {
+        "Let no holder confirm it. Delete the cell's confirmation.json, and move the successor's \
+         files off the nodes' disks. Then start every recovery node again, and plan again"
     } else if directory.has_sent(saved.proposal) {
         "Let no holder confirm it. Start every recovery node again, and plan again"
     } else {

@@ -87,10 +87,10 @@ fn the_same_holds_for_a_named_seat_whose_old_disk_the_plan_has_read() {
     assert_kept(&mesh, &written);
 }
 
-fn with_a_successor_that_lacks_writes() -> (Local, Vec<Written>) {
+fn with_a_successor_that_lacks_writes(flags: &str) -> (Local, Vec<Written>) {
     let (mesh, written, _) = with_two_old_disks();
     mesh.read_logs_on(0..2);
-    mesh.operator("recover --without 2").fails(6, "");
+    mesh.operator(&format!("recover --without 2{flags}")).fails(6, "");
     [1, 3].into_iter().for_each(|root| drop(mesh.sign_plan(root).ok()));
     mesh.apply().fails(6, "");
     mesh.read_logs_on([2]);
@@ -99,7 +99,7 @@ fn with_a_successor_that_lacks_writes() -> (Local, Vec<Written>) {
 
 #[test]
 fn a_successor_that_is_shown_to_lack_writes_is_not_put_up_for_confirmation() {
-    let (mesh, written) = with_a_successor_that_lacks_writes();
+    let (mesh, written) = with_a_successor_that_lacks_writes("");
     for command in ["recover", "recover --accept-damage", "recover apply"] {
         mesh.operator(command).fails(1, "Let no holder confirm it");
     }
@@ -112,9 +112,21 @@ fn a_successor_that_is_shown_to_lack_writes_is_not_put_up_for_confirmation() {
 
 #[test]
 fn one_that_has_been_confirmed_is_activated_only_on_the_operators_word() {
-    let (mesh, _) = with_a_successor_that_lacks_writes();
+    let (mesh, _) = with_a_successor_that_lacks_writes("");
     [1, 3].into_iter().for_each(|root| drop(mesh.confirm(root).ok()));
     mesh.apply().fails(1, "--accept-damage");
     mesh.operator("recover").fails(1, "--accept-damage");
     mesh.operator("recover --accept-damage").ok();
+}
+
+#[test]
+fn nor_does_a_waiver_make_it_the_identity_to_recover() {
+    let (mesh, _) = with_a_successor_that_lacks_writes(" --waiver");
+    let old = mesh.cell().charter().unwrap();
+    mesh.cut_power();
+    mesh.read_logs_on(0..3);
+    mesh.operator("recover --waiver").fails(1, "move the successor's files");
+    fs::remove_file(mesh.cell().confirmation_path()).unwrap();
+    mesh.operator("recover plan --waiver").fails(1, "move the successor's files");
+    assert_eq!(mesh.cell().charter().unwrap(), old);
 }

@@ -1,7 +1,9 @@
 //! A move cannot be called back, so none begins unless its new cell serves.
 
 use super::abandoned::{OTHER, two_cells};
+use crate::middleman::Middleman;
 use crate::support::Local;
+use tallyguard_protocol::admin::AdminRequest;
 
 const MOVE: &str = "order move --volume v --to main --timeout 3";
 
@@ -98,4 +100,21 @@ fn a_higher_floor_does_not_make_a_refused_or_withdrawn_order_carried_out() {
     mesh.operator("order submit refused").fails(1, "floor");
     mesh.operator("order submit withdrawn").fails(2, "was withdrawn");
     assert_eq!(mesh.operator("order submit unsent").ok().stdout.trim(), "there was nothing to do");
+}
+
+/// With the plan gone, a `recover` that had been killed would find nothing left to do.
+#[test]
+fn a_successor_is_tagged_before_its_plan_is_removed() {
+    let mesh = two_cells();
+    mesh.cut_power();
+    mesh.plan().ok();
+    let (plan, (sender, seen)) = (mesh.cell().proposal_path(), std::sync::mpsc::channel());
+    let _middleman = Middleman::new(&mesh, move |_, request, reply| {
+        if matches!(request, AdminRequest::Naming { .. }) {
+            sender.send(plan.exists()).ok();
+        }
+        reply
+    });
+    mesh.sign_and_apply();
+    assert_eq!(seen.try_recv(), Ok(true));
 }

@@ -16,17 +16,24 @@ impl Local {
     }
 
     /// As another workstation would, so this directory gets no receipt.
-    fn use_numbers_elsewhere(&self, last: u64) {
+    fn order_elsewhere(&self, sequence: u64, action: Action) {
         let (cell, addresses) =
             (self.cell().charter().unwrap().id(), self.cell().client_addresses());
-        for sequence in 1..=last {
-            let skip = self.local.signer().sign(Order { cell, sequence, action: Action::Skip });
-            let request = AdminRequest::Order(Box::new(skip));
-            eventually("the cell takes the order", || {
-                let replies = addresses.iter().map(|it| ask(it, &request, TIMEOUT));
-                replies.flatten().find(|reply| matches!(reply, AdminReply::Receipt(_)))
-            });
-        }
+        let order = self.local.signer().sign(Order { cell, sequence, action });
+        let request = AdminRequest::Order(Box::new(order));
+        eventually("the cell takes the order", || {
+            let replies = addresses.iter().map(|it| ask(it, &request, TIMEOUT));
+            replies.flatten().find(|reply| matches!(reply, AdminReply::Receipt(_)))
+        });
+    }
+
+    fn use_numbers_elsewhere(&self, last: u64) {
+        (1..=last).for_each(|sequence| self.order_elsewhere(sequence, Action::Skip));
+    }
+
+    fn delete_pending_floors(&self) {
+        let files = std::fs::read_dir(self.cell().dir.join("floors")).unwrap();
+        files.for_each(|file| std::fs::remove_file(file.unwrap().path()).unwrap());
     }
 
     fn revocations_on_file(&self) -> usize {
@@ -101,8 +108,7 @@ fn assert_is_marked(closed: impl Fn() -> Local) {
         mesh.plan().ok();
         assert!(mesh.sign_plan(1).ok().stderr.contains(MARK));
         if !is_kept {
-            let files = std::fs::read_dir(mesh.cell().dir.join("floors")).unwrap();
-            files.for_each(|file| std::fs::remove_file(file.unwrap().path()).unwrap());
+            mesh.delete_pending_floors();
             assert!(!mesh.operator("recover plan").ok().stdout.contains(MARK));
         }
         mesh.sign_and_apply();
@@ -111,27 +117,34 @@ fn assert_is_marked(closed: impl Fn() -> Local) {
 }
 
 #[test]
-fn a_plan_marks_an_order_that_was_withdrawn_elsewhere_and_then_submitted() {
+fn a_plan_marks_an_order_that_was_submitted_in_the_outage() {
     assert_is_marked(|| {
         let mesh = withdrawn_unseen();
-        mesh.submit_in_an_outage(1);
+        mesh.sign_a_revocation(2);
+        [1, 2].into_iter().for_each(|sequence| mesh.submit_in_an_outage(sequence));
         mesh
     });
 }
 
-/// The revocation gets no receipt, another directory uses its number, and the power fails.
-fn overtaken_unseen() -> Local {
+fn with_an_unanswered_revocation() -> Local {
     let mesh = three_nodes();
     let hosts = Middleman::intercepting(&mesh, |_, node, request| match request {
         AdminRequest::Order(_) => None,
         _ => ask(node, request, TIMEOUT).ok(),
     });
     eventually("the order is sent", || {
+        mesh.delete_pending_floors();
         assert_ne!(mesh.operator("order revoke-machine host --yes --timeout 2").code, Some(0));
         (!unanswered::of_cell(&mesh.cell()).unwrap().is_empty()).then_some(())
     });
     drop(hosts);
-    mesh.use_numbers_elsewhere(1);
+    mesh
+}
+
+/// The revocation gets no receipt, another directory uses its number, and the power fails.
+fn overtaken_unseen() -> Local {
+    let mesh = with_an_unanswered_revocation();
+    mesh.order_elsewhere(1, Action::CancelPermit);
     mesh.cut_power();
     mesh
 }
@@ -139,6 +152,38 @@ fn overtaken_unseen() -> Local {
 #[test]
 fn so_it_does_one_that_was_given_here_and_got_no_receipt() {
     assert_is_marked(overtaken_unseen);
+}
+
+#[test]
+fn a_revocation_that_is_withdrawn_here_is_pending_no_more() {
+    let mesh = with_an_unanswered_revocation();
+    assert!(mesh.operator("order withdraw").ok().stderr.contains("no longer pending"));
+    assert_eq!(mesh.status()["cells"][0]["lacks"], serde_json::json!([]));
+    mesh.cut_power();
+    mesh.plan().ok();
+    mesh.sign_and_apply();
+    assert_eq!(mesh.revocations_in_force(), 0);
+}
+
+#[test]
+fn no_plan_takes_a_revocation_that_was_withdrawn_elsewhere_until_it_is_given_anew() {
+    for was_sent_from_here in [false, true] {
+        let mesh = if was_sent_from_here {
+            let mesh = with_an_unanswered_revocation();
+            mesh.use_numbers_elsewhere(1);
+            mesh.cut_power();
+            mesh
+        } else {
+            let mesh = withdrawn_unseen();
+            (0..2).for_each(|_| mesh.submit_in_an_outage(1));
+            mesh
+        };
+        mesh.plan().fails(1, "withdrawn or void");
+        mesh.operator("order revoke-machine host --yes --timeout 0.1").fails(3, "only pending");
+        mesh.plan().ok();
+        mesh.sign_and_apply();
+        assert_eq!(mesh.revocations_in_force(), 1);
+    }
 }
 
 #[test]
@@ -162,16 +207,31 @@ fn a_plan_marks_no_revocation_that_a_log_has() {
     assert!(shown.contains("  the revoked machine") && !shown.contains("NO LOG"), "{shown}");
 }
 
-/// The holders have signed and confirmed a plan that does not have it.
-#[test]
-fn one_that_is_submitted_after_the_confirmation_is_named_as_it_is_carried_out() {
+/// The holders have signed and confirmed a plan that does not have the revocation.
+fn submitted_after_the_confirmation(sequence: u64) -> Local {
     let mesh = withdrawn_unseen();
+    mesh.sign_a_revocation(2);
     mesh.plan().ok();
     [1, 3].into_iter().for_each(|root| drop(mesh.sign_plan(root).ok()));
     assert_eq!(mesh.apply().code, Some(6));
     [1, 3].into_iter().for_each(|root| drop(mesh.confirm(root).ok()));
-    mesh.submit_in_an_outage(1);
+    mesh.submit_in_an_outage(sequence);
+    mesh
+}
+
+#[test]
+fn one_that_is_submitted_after_the_confirmation_is_named_as_it_is_carried_out() {
+    let mesh = submitted_after_the_confirmation(2);
     let said = mesh.apply().ok();
     assert_eq!(mesh.revocations_in_force(), 1);
     assert!(said.stderr.contains("now also shuts out the revoked machine"), "{}", said.stderr);
+}
+
+#[test]
+fn but_it_is_not_carried_out_if_it_had_been_withdrawn() {
+    let mesh = submitted_after_the_confirmation(1);
+    mesh.apply().fails(1, "withdrawn or void");
+    mesh.delete_pending_floors();
+    mesh.operator("recover").ok();
+    assert_eq!(mesh.revocations_in_force(), 0);
 }

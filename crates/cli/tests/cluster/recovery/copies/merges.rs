@@ -1,7 +1,7 @@
 //! `config merge`, of a copy that a host has had its hands on.
 
 use crate::recovery::{assert_kept, load, three_nodes};
-use crate::support::{Local, Outcome, run};
+use crate::support::{Local, Outcome, Signal, freeze, run, signal};
 use serde_json::json;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -161,4 +161,50 @@ fn the_floors_that_release_0_2_kept_in_one_file_outlive_a_copy_over_it() {
     mesh.operator("status").ok();
     FloorLevels::default().replace(&file).unwrap();
     assert_eq!(highest_in_any_cell(&mesh.dir).unwrap().node, 1);
+}
+
+#[test]
+fn a_trusted_copy_with_a_damaged_file_changes_nothing() {
+    let mesh = three_nodes();
+    mesh.copy_directory();
+    mesh.operator("order cancel-permit").ok();
+    mesh.swap_cells_with_copy();
+    let before = mesh.scratch("before");
+    run(Command::new("cp").arg("-r").arg(mesh.cell().dir).arg(&before)).ok();
+    let cut: fn(&str) -> String = |text| text[..text.len() / 2].into();
+    for (name, spoil) in [
+        ("receipts/order-1.json", cut),
+        ("receipts/order-1.json", |text| text.replace("\"sequence\": 1", "\"sequence\": 7")),
+        ("node.manifest", cut),
+        ("redirects", cut),
+    ] {
+        let path = mesh.in_copys_cell(name);
+        let sound = fs::read_to_string(&path).unwrap_or_default();
+        fs::write(&path, spoil(&sound)).unwrap();
+        mesh.merge(" --trust --yes").fails(2, name);
+        assert_same(&mesh.cell().dir, &before);
+        mesh.in_copy("config check").fails(2, name);
+        fs::write(&path, sound).unwrap();
+    }
+}
+
+#[test]
+fn the_receipt_for_an_order_that_a_recovery_lost_blocks_no_later_recovery() {
+    let mesh = three_nodes();
+    (0..3).for_each(|seat| freeze(mesh.node_pid(seat)));
+    let old = mesh.copy_disks();
+    (0..3).for_each(|seat| signal(mesh.node_pid(seat), Signal::CONT));
+    mesh.operator("order cancel-permit").ok();
+    mesh.copy_directory();
+    let receipt = mesh.cell().dir.join("receipts/order-1.json");
+    fs::remove_file(&receipt).unwrap();
+    mesh.cut_power();
+    mesh.restore_disks(&old, 0..3);
+    mesh.plan().ok();
+    mesh.sign_and_apply();
+
+    mesh.merge(" --trust --yes").ok();
+    assert!(receipt.exists());
+    mesh.cut_power();
+    mesh.plan().ok();
 }
