@@ -140,7 +140,7 @@ impl Holding {
             };
             wanted[id] = wanted[id] || links[id].offers().iter().any(|it| is_the_only_way(it.0));
         }
-        wanted[self.scout.0] |= self.scout.1;
+        wanted[self.scout.0] |= self.scout.1 && gateways.contains(&self.scout.0);
         wanted
     }
 }

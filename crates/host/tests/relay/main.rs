@@ -11,6 +11,7 @@ mod hellos;
 mod hints;
 mod network;
 mod overload;
+mod reloads;
 mod rig;
 mod rules;
 mod sockets;
