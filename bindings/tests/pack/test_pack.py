@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import subprocess
+import time
 import zipfile
 from pathlib import Path
 
@@ -87,6 +88,59 @@ def test_a_library_links_to_packed_ones_and_never_the_hosts(
         pack(mesh, app, app.with_suffix(".pyz"))
 
 
+def without_sections(library: Path) -> None:
+    content = bytearray(library.read_bytes())
+    content[0x28:0x30], content[0x3C:0x40] = bytes(8), bytes(4)
+    library.write_bytes(content)
+
+
+def test_no_library_searches_a_folder_of_the_hosts(mesh: Mesh, app: Path, volume: str) -> None:
+    hosts = build_library(app.parent / "libhosts.so", "int inner(void) { return 0; }")
+    search = f"-Wl,-rpath,{hosts.parent}"
+    caller = "int inner(void); int outer(void) { return inner(); }"
+    opener = (
+        'void *dlopen(const char *, int); int outer(void) { return !dlopen("libhosts.so", 1); }'
+    )
+    without_sections(build_library(app / "stripped.so", caller, hosts, search))
+    without_sections(build_library(app / "runpath.so", opener, search))
+    build_library(app / "rpath.so", opener, search, "-Wl,--disable-new-dtags")
+    build_library(app / "auxiliary.so", opener, search, "-Wl,--auxiliary,libhosts.so")
+    python = start(mesh, app, volume).run("from ctypes import CDLL")
+    assert "needs libhosts.so" in python.failure("CDLL(str(here / 'stripped.so'))")["message"]
+    for name in ("runpath", "rpath", "auxiliary"):
+        assert python(f"CDLL(str(here / '{name}.so')).outer()") == 1, name
+    assert "no library" in python.failure("CDLL(str(here / 'data/limit.txt'))")["message"]
+
+    for link in (f"--auxiliary,{hosts}", f"--filter,{hosts}", "--auxiliary,$LIB"):
+        build_library(app / "auxiliary.so", opener, f"-Wl,{link}")
+        with pytest.raises(AssertionError, match="links to the path"):
+            pack(mesh, app, app.with_suffix(".pyz"))
+
+
+def test_a_packed_file_is_no_older_than_its_launch(mesh: Mesh, app: Path, volume: str) -> None:
+    """A web server sends that date, and a browser keeps its copy unless the date has risen."""
+    python, date = start(mesh, app, volume), "(here / 'data/limit.txt').stat().st_mtime"
+    before = time.time()
+    assert before <= python(date) == python(date) <= time.time()
+
+
+def test_a_packed_file_never_passes_for_a_missing_one(mesh: Mesh, app: Path, volume: str) -> None:
+    python = start(mesh, app, volume).run("import configparser, resource")
+    python.run("resource.setrlimit(resource.RLIMIT_FSIZE, (4, 4))")
+    failure = python.failure("configparser.ConfigParser().read(here / 'data/limit.txt')")
+    assert failure["error"] == "MemoryError"
+
+
+def test_a_pack_has_its_empty_folders_and_the_usual_builtins(
+    mesh: Mesh, app: Path, volume: str
+) -> None:
+    (app / "static/images").mkdir(parents=True)
+    python = start(mesh, app, volume)
+    assert python("list((here / 'static/images').iterdir())") == []
+    python.start("quit, help, copyright, exit(7)")
+    assert python.guest.finish() == 7
+
+
 def test_cffi_loads_libraries_that_need_each_other(mesh: Mesh, app: Path, volume: str) -> None:
     even, odd = (app / f"lib{name}-0123abcd.so.1.0" for name in ("even", "odd"))
     source = "int {1}(int); int {0}(int n) {{ return n ? {1}(n - 1) : {2}; }}".format
@@ -130,7 +184,7 @@ def test_a_signed_pack_runs_confined_and_no_changed_one_runs(mesh: Mesh, app: Pa
 
     python = Python(launch(genuine)).run(HERE, "import sys; Volume.open().put('a', '1')")
     # Data, source, native code, the index, the code that starts it, and the interpreter.
-    parts = [b"three attempts", b"def describe", b"\x7fELF", b'"needs"', b"def start"]
+    parts = [b"three attempts", b"def describe", b"\x7fELF", b'"searches"', b"def start"]
     changes = [genuine.replace(part, part.swapcase(), 1) for part in parts]
     for changed in [*changes, b"#!/bin/sh" + genuine[genuine.index(b" -IS") :], genuine[:-1]]:
         guest = launch(changed)

@@ -2,7 +2,7 @@
 
 use crate::bytecode::{self, ModuleText};
 use crate::interpreter::Interpreter;
-use crate::libraries::Needs;
+use crate::libraries::Libraries;
 use crate::{Contents, PackRoom, Unpackable, launch};
 use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::{Value, json};
@@ -38,19 +38,29 @@ pub fn check_replaceable(out: &Path) -> Result<()> {
     Ok(())
 }
 
-pub fn write(out: &Path, python: &Interpreter, contents: Contents, needs: &Needs) -> Result<()> {
+pub fn write(
+    out: &Path,
+    python: &Interpreter,
+    contents: Contents,
+    libraries: &Libraries,
+) -> Result<()> {
     let draft = tempfile::Builder::new()
         .permissions(Permissions::from_mode(0o777))
         .tempfile_in(out.parent().unwrap_or(out))
         .map_err(|why| Unpackable(format!("cannot write {out:?}: {}", why.kind())))?;
-    fill(draft.as_file(), python, contents, needs)
+    fill(draft.as_file(), python, contents, libraries)
         .with_context(|| format!("cannot write {out:?}"))?;
     PackRoom::default().take(draft.as_file().metadata()?.len(), out)?;
     draft.persist(out)?;
     Ok(())
 }
 
-fn fill(mut file: &File, python: &Interpreter, contents: Contents, needs: &Needs) -> Result<()> {
+fn fill(
+    mut file: &File,
+    python: &Interpreter,
+    contents: Contents,
+    libraries: &Libraries,
+) -> Result<()> {
     // Python reads the outer archive's whole list at each start, and slowly. So that stays short.
     let mut inner = ZipWriter::new(Cursor::new(Vec::new()));
     contents.into_iter().try_for_each(|(path, content)| add(&mut inner, &path, &content))?;
@@ -60,7 +70,7 @@ fn fill(mut file: &File, python: &Interpreter, contents: Contents, needs: &Needs
     let mut outer = ZipWriter::new(file);
     add(&mut outer, "files.zip", &inner)?;
     let tree = tree(&inner, file.stream_position()? - inner.len() as u64)?;
-    let index = json!({"cache_tag": python.cache_tag, "tree": tree, "needs": needs});
+    let index = json!({"cache_tag": python.cache_tag, "tree": tree, "libraries": libraries});
     add(&mut outer, "_tallyguard_pack/index.json", index.to_string().as_bytes())?;
     for ((path, text), code) in STARTER.iter().zip(bytecode::compile(python, &STARTER)?) {
         add(&mut outer, path, text)?;
@@ -81,9 +91,18 @@ fn tree(inner: &[u8], inner_offset: u64) -> Result<Value> {
     for at in 0..archive.len() {
         let member = archive.by_index_raw(at)?;
         let (path, mut node) = (member.name()?, &mut tree);
-        for part in path.split('/') {
+        for part in path.split_terminator('/') {
             ensure!(!node.is_array(), Unpackable(format!("a folder of {path:?} is also a file")));
             node = &mut node[part];
+        }
+        if member.is_dir() {
+            ensure!(
+                node.is_null() || node.is_object(),
+                Unpackable(format!("{path:?} is also a file"))
+            );
+            // It sorts before all that it holds.
+            *node = json!({});
+            continue;
         }
         let offset = member.data_start().expect("its header has been read");
         *node = json!([inner_offset + offset, member.size()]);

@@ -12,19 +12,22 @@ pub fn read(folder: &Path, room: &PackRoom, warnings: &mut Vec<String>) -> Resul
         Unpackable(format!("{folder:?} must be a folder with the program's __main__.py in it"))
     );
     let is_wanted = |entry: &DirEntry| {
-        let is_private = entry.depth() > 0 && is_private(entry);
+        let is_private = is_private(entry);
         if is_private {
             warnings.push(format!("{:?} is left out", entry.path()));
         }
         !is_private && entry.file_name() != "__pycache__"
     };
     let mut contents = Contents::new();
-    let walk = WalkDir::new(folder).follow_links(true).sort_by_file_name();
+    let walk = WalkDir::new(folder).min_depth(1).follow_links(true).sort_by_file_name();
     for entry in walk.into_iter().filter_entry(is_wanted) {
         let entry = entry.with_context(|| Unpackable(format!("cannot pack {folder:?}")))?;
         let path = entry.path();
         let refusal = |why: &dyn Display| Unpackable(format!("cannot pack {path:?}: {why}"));
+        let name = path.strip_prefix(folder)?.to_str();
+        let name = name.ok_or_else(|| refusal(&"its name is not UTF-8"))?;
         if entry.file_type().is_dir() {
+            contents.insert(format!("app/{name}/"), Vec::new());
             continue;
         }
         ensure!(entry.file_type().is_file(), refusal(&"it is not a regular file"));
@@ -32,8 +35,6 @@ pub fn read(folder: &Path, room: &PackRoom, warnings: &mut Vec<String>) -> Resul
         if launch::interpreter_of(path).is_some() {
             continue;
         }
-        let name = path.strip_prefix(folder)?.to_str();
-        let name = name.ok_or_else(|| refusal(&"its name is not UTF-8"))?;
         room.take(entry.metadata()?.len(), path)?;
         contents.insert(format!("app/{name}"), std::fs::read(path).map_err(|why| refusal(&why))?);
     }

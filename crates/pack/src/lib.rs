@@ -45,7 +45,7 @@ pub struct PackSummary {
 #[error("{0}")]
 pub struct Unpackable(String);
 
-/// Each file's content, by its path under `app/` or `packages/`.
+/// Each file's content, by its path under `app/` or `packages/`. A folder's path ends in `/`.
 type Contents = BTreeMap<String, Vec<u8>>;
 
 /// The same files and interpreter give the same bytes. After a failure, `out` is as it was.
@@ -61,9 +61,10 @@ pub fn pack(recipe: &Recipe) -> Result<PackSummary> {
             .any(|top| contents.contains_key(&format!("{top}/tallyguard/libtallyguard.so"))),
         Unpackable("the program needs the package `tallyguard`; name its wheel with --with".into())
     );
-    let (files, needs) = (contents.len(), libraries::needs(&contents, &mut warnings)?);
+    let files = contents.keys().filter(|path| !path.ends_with('/')).count();
+    let libraries = libraries::list(&contents, &mut warnings)?;
     contents.extend(bytecode::caches(&python, &contents)?);
-    archive::write(recipe.out, &python, contents, &needs)?;
+    archive::write(recipe.out, &python, contents, &libraries)?;
     Ok(PackSummary { files, warnings })
 }
 

@@ -20,10 +20,14 @@ def start() -> None:
         sys.exit(f"this pack is for {index['cache_tag']}, not {sys.implementation.cache_tag}")
     files = Files(os.open(pack, os.O_RDONLY), index["tree"])
     redirect_files(files)
-    redirect_libraries(Libraries(files, index["needs"]))
+    redirect_libraries(Libraries(files, index["libraries"]))
     redirect_ssl(files)
 
     sys.path[0] = f"{ROOT}/app"
+    # The interpreter would define these only while it loaded the host's packages.
+    site.setquit()
+    site.setcopyright()
+    site.sethelper()
     site.addsitedir(f"{ROOT}/packages")
     main = sys.modules["__main__"] = ModuleType("__main__")
     main.__file__ = sys.argv[0] = f"{ROOT}/app/__main__.py"

@@ -5,6 +5,7 @@ import errno
 import io
 import os
 import stat
+import time
 from collections.abc import Iterator
 from typing import Any, Self
 
@@ -17,10 +18,6 @@ Node = dict[str, "Node"] | list[int]
 libc = ctypes.CDLL(None, use_errno=True)
 
 _MFD_CLOEXEC = 1
-# The first date that a zip file can hold in every time zone.
-_DATE = 315_619_200
-_TIMES = {f"st_{kind}time": float(_DATE) for kind in "amc"}
-_TIMES |= {f"st_{kind}time_ns": _DATE * 10**9 for kind in "amc"}
 
 
 def is_packed(path: object) -> bool:
@@ -37,6 +34,7 @@ class Files:
         self._pack = pack
         self._tree = tree
         self._copies: dict[int, str] = {}
+        self._dates: dict[int, int] = {}
 
     def _find(self, path: Any) -> Node:
         trail = [self._tree]
@@ -64,8 +62,13 @@ class Files:
             mode, size = stat.S_IFDIR | 0o755, 0
         else:
             mode, size = stat.S_IFREG | 0o644, node[1]
-        further = {"st_blksize": 4096, "st_blocks": -(-size // 512), "st_rdev": 0, **_TIMES}
-        return os.stat_result((mode, id(node), 0, 1, 0, 0, size, _DATE, _DATE, _DATE), further)
+        # A pack holds no dates, so that it is reproducible. This one is later than any that an
+        # earlier launch gave out, so no cache takes another release's file for this one.
+        date = self._dates.setdefault(id(node), time.time_ns())
+        further: dict[str, float] = {"st_blksize": 4096, "st_blocks": -(-size // 512), "st_rdev": 0}
+        for kind in "amc":
+            further |= {f"st_{kind}time": date / 10**9, f"st_{kind}time_ns": date}
+        return os.stat_result((mode, id(node), 0, 1, 0, 0, size, *[date // 10**9] * 3), further)
 
     def access(self, path: Any, mode: int, **_options: Any) -> bool:
         try:
@@ -92,6 +95,13 @@ class Files:
         if flags & (os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC):
             raise _error(errno.EROFS, path)
         offset, size = self._extent(path)
+        try:
+            return self._copy(path, offset, size)
+        except OSError as error:
+            # The host can cause this, and many readers take an `OSError` for a missing file.
+            raise MemoryError(f"no room for a copy of {path}: {error.strerror}") from error
+
+    def _copy(self, path: Any, offset: int, size: int) -> int:
         # Portable builds of Python, such as conda's, have no `os.memfd_create`.
         copy: int = libc.memfd_create(os.fsencode(path)[-200:], _MFD_CLOEXEC)
         if copy < 0:

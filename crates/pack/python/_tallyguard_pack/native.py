@@ -2,29 +2,37 @@
 
 import ctypes
 import os
+from typing import Any
 
 from .files import ROOT, Files, libc
 
 libc.dlopen.restype = ctypes.c_void_p
 libc.dlerror.restype = ctypes.c_char_p
 
+_DT_DEBUG = bytes([21])
+"""A tag that the loader ignores in a library."""
+
 
 class Libraries:
-    def __init__(self, files: Files, needs: dict[str, list[tuple[str, str | None]]]) -> None:
+    def __init__(self, files: Files, libraries: dict[str, dict[str, Any]]) -> None:
         self._files = files
-        self._needs = needs
+        self._libraries = libraries
         self._loaded: set[str] = set()
 
     def prepare(self, path: str, waiting: tuple[str, ...] = ()) -> str:
         """Loads all that a packed library links to, and returns a path from which it loads.
 
-        The system's libraries are among those. Left to itself, the loader would look for them in
-        the library's `RPATH`, which may name a folder that the host can write.
+        That copy has no `RPATH` or `RUNPATH`, which may name a folder that the host can write.
         """
         name, copy = os.path.normpath(path).removeprefix(f"{ROOT}/"), self._files.real_path(path)
         if name in waiting:
             return copy
-        for soname, packed in self._needs.get(name, ()):
+        if name not in self._libraries:
+            raise OSError(f"{name} is no library that `tallyguard pack` could read")
+        with open(copy, "r+b") as file:  # noqa: PTH123
+            for tag in self._libraries[name]["searches"]:
+                os.pwrite(file.fileno(), _DT_DEBUG, tag)
+        for soname, packed in self._libraries[name]["needs"]:
             if soname in self._loaded:
                 continue
             found = self.prepare(f"{ROOT}/{packed}", (*waiting, name)) if packed else soname
@@ -40,7 +48,7 @@ class Libraries:
     def _all_needed_by(self, library: str) -> list[str]:
         found = [library]
         for each in found:
-            found += {it for _, it in self._needs.get(each, ()) if it and it not in found}
+            found += {it for _, it in self._libraries[each]["needs"] if it and it not in found}
         return found
 
 
