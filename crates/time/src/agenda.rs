@@ -16,6 +16,7 @@ pub type Unstamped = BTreeMap<String, u64>;
 pub struct TimeAgenda {
     notes: Mutex<AgendaNotes>,
     changed: Condvar,
+    has_tried: Condvar,
 }
 
 #[derive(Default)]
@@ -25,6 +26,7 @@ struct AgendaNotes {
     unstamped: Unstamped,
     /// The times at which waits end.
     ends: BTreeSet<u64>,
+    has_tried: bool,
     is_stopped: bool,
 }
 
@@ -62,6 +64,17 @@ impl TimeAgenda {
         if stamp != UNSTAMPED && self.notes().ends.insert(stamp.saturating_add(period)) {
             self.changed.notify_one();
         }
+    }
+
+    /// The clock has asked for the time, with or without success.
+    pub fn note_try(&self) {
+        self.notes().has_tried = true;
+        self.has_tried.notify_all();
+    }
+
+    pub fn wait_for_first_try(&self, limit: Duration) {
+        let waited = self.has_tried.wait_timeout_while(self.notes(), limit, |it| !it.has_tried);
+        waited.expect("no holder panics").0.has_tried = true;
     }
 
     pub fn stop(&self) {

@@ -11,7 +11,8 @@ use tallyguard_sdk::{Error, Volume, with_signals_blocked};
 /// Between two queries, however many spends there are.
 const PAUSE: Duration = Duration::from_millis(500);
 
-/// Keeps time for one volume's rules, on a thread of its own. No call waits for a time server.
+/// Keeps time for one volume's rules, on a thread of its own. No spend waits for a time server.
+/// A new rule that finds records of an earlier launch waits for the clock's first query.
 ///
 /// The thread ends once the clock and its rules have been dropped.
 #[derive(Clone)]
@@ -60,7 +61,9 @@ impl Stamper {
     fn run(&self) {
         let mut has_warned = false;
         while let Some(records) = self.agenda.next_query() {
-            match self.stamp(&records) {
+            let stamped = self.stamp(&records);
+            self.agenda.note_try();
+            match stamped {
                 Ok(()) => has_warned = false,
                 Err(StampFailure::Volume(error)) if error.is_fatal() => return,
                 Err(why) => {

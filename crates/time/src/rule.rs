@@ -1,6 +1,7 @@
 //! What lockouts, limits and timers share: a period, and a record for each account.
 
 use crate::clock::Clock;
+use crate::servers::QUERY_TIMEOUT;
 use crate::tally::{SpendTally, UNSTAMPED};
 use std::time::Duration;
 use tallyguard_sdk::protocol::Hash;
@@ -28,11 +29,15 @@ impl TimedRule {
         let prefix = format!("{PREFIX}{:.16}/", Hash::of("tallyguard timed rule", &(kind, name)));
         let rule = Self { clock: clock.clone(), prefix, period };
         // This only sets the agenda, so it needs no confirmation.
-        rule.volume().read_unconfirmed(|view| rule.resume(view))??;
+        if rule.volume().read_unconfirmed(|view| rule.resume(view))?? {
+            // Until it has heard the time, a launch takes every wait for one that still runs.
+            clock.0.agenda.wait_for_first_try(2 * QUERY_TIMEOUT);
+        }
         Ok(rule)
     }
 
-    fn resume(&self, view: &View) -> Result<(), Error> {
+    /// Returns whether there are any.
+    fn resume(&self, view: &View) -> Result<bool, Error> {
         for (key, bytes) in view.scan(&self.prefix) {
             for stamp in SpendTally::decode(bytes)?.stamps() {
                 match stamp {
@@ -41,7 +46,7 @@ impl TimedRule {
                 }
             }
         }
-        Ok(())
+        Ok(view.scan(&self.prefix).next().is_some())
     }
 
     pub fn volume(&self) -> &Volume {

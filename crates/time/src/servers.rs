@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use tallyguard_sdk::Error;
 use tallyguard_sdk::enclave::Enclave;
 
-const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a quorum waits for the other servers, whose answers can outvote a liar's.
 const GRACE: Duration = Duration::from_millis(200);
 

@@ -147,3 +147,21 @@ fn a_later_launch_stamps_what_an_earlier_one_could_not_without_being_asked() {
     rig.relay.advance(HOUR.as_secs() + SLACK);
     until(|| volume.read(|view| timer.state(view, "a")).wait() == Ok(Ok(TimerState::Over)));
 }
+
+#[test]
+fn a_launch_knows_at_once_that_a_wait_has_ended() {
+    let rig = Rig::new();
+    let rules = |clock| {
+        let lockout = Lockout::new(&clock, "pins", 1, HOUR).unwrap();
+        (lockout, SlidingLimit::new(&clock, "money", 5, HOUR).unwrap())
+    };
+    let (volume, clock) = rig.launch();
+    let (lockout, limit) = rules(clock);
+    wait_for_stamp(&volume, lockout.charge("a").wait().unwrap().counter);
+    wait_for_stamp(&volume, limit.spend("a", 4).wait().unwrap().counter);
+
+    rig.relay.advance(2 * HOUR.as_secs());
+    let (lockout, limit) = rules(rig.launch().1);
+    let (guess, spend) = (lockout.charge("a"), limit.spend("a", 1));
+    assert_eq!((guess.wait().unwrap().value, spend.wait().unwrap().value), (0, 4));
+}

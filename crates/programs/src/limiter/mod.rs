@@ -179,13 +179,16 @@ impl PinLimiter {
             is_locked = charged.account.remaining == 0;
             if is_locked || !may_grow {
                 self.save(tx, name, &charged.account)?;
+                if let Some(lockout) = self.lockout.as_ref().filter(|_| may_grow) {
+                    lockout.start(tx, name)?;
+                }
                 return Ok(ChargeOutcome::WithoutGuesses(charged));
             }
             // If this write is refused, each of these is judged again at its next guess.
             std::mem::take(&mut *judged).iter().try_for_each(|(name, it)| it.save(tx, name))?;
             self.save(tx, name, &charged).map(|()| ChargeOutcome::WithGuesses(charged))
         });
-        // A call of its own, so that a full volume refuses only this. The next guess tries it again.
+        // The account may have been locked while the volume was full, or with no `--lockout`.
         if let Some(lockout) = self.lockout.as_ref().filter(|_| is_locked) {
             let _ = self.volume.transact(|tx| start_if_locked(lockout, tx, name)).await;
         }

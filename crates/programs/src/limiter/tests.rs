@@ -118,6 +118,26 @@ fn guesses_that_share_a_charge_get_the_answers_that_they_would_one_by_one() {
     }
 }
 
+/// Its time server never answers.
+fn with_a_lockout(volume: Volume) -> PinLimiter {
+    let silent = Box::leak(Box::new(std::net::UdpSocket::bind("127.0.0.1:0").unwrap()));
+    let (key, address) = ("11".repeat(32).parse().unwrap(), silent.local_addr().unwrap());
+    let servers = TimeServers::new(&[key], None, &address.to_string()).unwrap();
+    let clock = Clock::start(servers, &volume).unwrap();
+    PinLimiter::new(volume, Some(Timer::new(&clock, "lock", Duration::MAX).unwrap()))
+}
+
+#[test]
+fn the_write_that_spends_the_last_attempt_starts_the_lockout() {
+    let mesh = MemoryMesh::new(0);
+    let volume = enrolled(&mesh, &MemoryDisk::default(), Duration::from_secs(120)).volume;
+    let limiter = with_a_lockout(volume.clone());
+    let counter = || volume.transact(|_| Ok::<_, Error>(())).wait().unwrap().counter;
+    let (before, ask) = (counter(), |()| block_on(limiter.guess("a", "0")).unwrap());
+    let [.., locked] = [(); 4].map(ask);
+    assert_eq!((counter() - before, locked["retry_after_s"].is_u64()), (3, true));
+}
+
 #[test]
 fn a_volume_with_no_room_for_a_timer_still_judges_the_last_attempt() {
     let mesh = MemoryMesh::new(0);
@@ -126,11 +146,7 @@ fn a_volume_with_no_room_for_a_timer_still_judges_the_last_attempt() {
     for size in (0..=20).rev().map(|bits| 1 << bits) {
         while volume.put(keys.next().unwrap(), vec![0; size]).wait().is_ok() {}
     }
-    let silent = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
-    let (key, address) = ("11".repeat(32).parse().unwrap(), silent.local_addr().unwrap());
-    let servers = TimeServers::new(&[key], None, &address.to_string()).unwrap();
-    let clock = Clock::start(servers, &volume).unwrap();
-    let limiter = PinLimiter::new(volume, Some(Timer::new(&clock, "lock", Duration::MAX).unwrap()));
+    let limiter = with_a_lockout(volume);
     let ask = |pin| block_on(limiter.guess("a", pin)).unwrap();
     let verdicts = ["0", "0", "1234", "0", "0", "0"].map(|pin| ask(pin)["verdict"] == "right");
     assert_eq!(verdicts, [false, false, true, false, false, false]);
