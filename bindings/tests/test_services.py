@@ -60,6 +60,16 @@ def test_a_python_program_keeps_them_too(mesh: Mesh, evaluator: Program, volume:
     assert (lower <= time.time(), before <= upper, upper - lower) == (True, True, 2)
 
 
+@pytest.mark.parametrize("read", ["v.get('pin')", "db.execute('SELECT * FROM sqlite_schema')"])
+def test_a_failure_of_the_volume_while_a_guess_is_judged_is_in_doubt(
+    mesh: Mesh, evaluator: Program, volume: str, read: str
+) -> None:
+    python = Python(mesh.launch([*evaluator, *time_key(mesh)], volume, "--timeout=60"))
+    python.run("v = Volume.open()", "pins = Lockout(v, 'pins', attempts=2, seconds=3600)")
+    python.run("db = v.connect('db')", f"def is_right(): v.close(); return {read} == b'1'")
+    assert python.failure("pins.attempt('a', is_right)")["in_doubt"]
+
+
 def test_the_host_cannot_name_a_time_server(mesh: Mesh, evaluator: Program, volume: str) -> None:
     setting = f"--set=time-key={time_key(mesh)[1]}"
     python = Python(mesh.launch(evaluator, volume, "--timeout=60", setting))

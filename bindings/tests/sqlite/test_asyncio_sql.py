@@ -3,10 +3,12 @@
 import pytest
 from evaluated import Launch, Python
 from harness import Mesh
-from test_failures import STORED
+from test_failures import FILL, STORED
 from test_interruptions import IN_CHILD
 
 INSERT = "db.execute('INSERT INTO t VALUES (?)', [{}])"
+HOLD_UP = ("import threading; go = threading.Event()", "db.transact(lambda _: go.wait(60)).close()")
+"""The connection's later calls start only after `go.set()`."""
 
 
 def connect(python: Python) -> Python:
@@ -89,3 +91,123 @@ def test_a_fenced_instance_is_told_nothing(launch: Launch) -> None:
     launch().run("Volume.open()")
     for call in (INSERT.format(1), "db.execute('SELECT * FROM t')", "db.transact(lambda _: 1 / 0)"):
         assert old.failure(f"run({call})")["error"] == "Fenced", call
+
+
+@pytest.mark.parametrize("value", ["buffer", "memoryview(buffer)", "Box()"])
+@pytest.mark.parametrize("row", ["[{}]", "{{'v': {}}}"])
+def test_a_call_saves_the_values_that_it_was_given(launch: Launch, value: str, row: str) -> None:
+    python = connect(launch()).run(
+        "buffer, sql = bytearray(1), 'INSERT INTO t VALUES (:v)'",
+        "class Box: __conform__ = lambda *_: bytes(buffer)",
+        "def rows(numbers):",
+        f"    for buffer[0] in numbers: yield {row.format(value)}",
+        *HOLD_UP,
+        "calls = [db.execute(sql, row) for row in rows(range(3))]",
+        "calls += db.executemany(sql, rows(range(3, 6))),",
+        "buffer[0] = 9; go.set(); run(ends(*calls))",
+    )
+    assert python(STORED) == [bytes([number]) for number in range(6)]
+
+
+def test_a_failure_to_bind_is_the_result_of_its_call(launch: Launch) -> None:
+    python = connect(launch()).run(
+        f"calls = [{INSERT.format('object()')}]",
+        "calls += db.executemany('INSERT INTO t VALUES (?)', ([1 / n] for n in (1, 0))),",
+        "plain = sqlite3.connect(':memory:'); plain.row_factory = sqlite3.Row",
+        "calls += db.execute('INSERT INTO t VALUES (?)', plain.execute('SELECT 7').fetchone()),",
+    )
+    kinds = python("[type(it).__name__ for it in run(ends(*calls))]")
+    assert (kinds, python(STORED)) == (["ProgrammingError", "ZeroDivisionError", "Cursor"], [7])
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "db.executemany('INSERT INTO t VALUES (randomblob(?))', [[{}]])",
+        "db.executescript('INSERT INTO t VALUES (randomblob({}))')",
+    ],
+    ids=["many", "script"],
+)
+def test_a_failure_of_the_volume_is_sqlite3s_error_with_the_true_flags(
+    mesh: Mesh, launch: Launch, call: str
+) -> None:
+    python = connect(launch()).run(FILL)
+    python.guest.finish()
+    python = connect(launch(timeout=3)).run(
+        "def failure(call):",
+        "    (error,) = run(ends(call))",
+        "    return type(error).__name__, cause(error).code, cause(error).in_doubt",
+    )
+    assert python(f"failure({call.format(2 << 20)})")[:2] == ("OperationalError", "too_large")
+    with mesh.frozen():
+        assert python(f"failure({call.format(9)})") == ("OperationalError", "unavailable", True)
+        assert python("failure(db.transact(id))")[:2] == ("Unavailable", "unavailable")
+    mesh.wait_until_healthy()
+    assert len(python(STORED)) == 1
+
+
+FAMILY = """
+    PRAGMA foreign_keys = ON;
+    CREATE TABLE parent (id INTEGER PRIMARY KEY);
+    CREATE TABLE child (up REFERENCES parent ON DELETE CASCADE);
+    INSERT INTO parent VALUES (1); INSERT INTO child VALUES (1);
+"""
+REBUILD = """
+    CREATE TABLE new (id INTEGER PRIMARY KEY, note DEFAULT '; PRAGMA foreign_keys = 0;');
+    INSERT INTO new (id) SELECT id FROM parent; DROP TABLE parent; ALTER TABLE new RENAME TO parent;
+"""
+CHILDREN = "run(db.execute('SELECT count(*), (SELECT * FROM pragma_foreign_keys) FROM child'))"
+
+
+@pytest.mark.parametrize(
+    "off", ["PRAGMA foreign_keys=OFF", "-- it's off;\n pragma/**/main . [FOREIGN_KEYS] (0)"]
+)
+def test_a_script_sets_foreign_keys_at_its_ends_or_is_refused(launch: Launch, off: str) -> None:
+    def script(text: str) -> str:
+        return f"run(db.executescript({text!r}))"
+
+    python, on = connect(launch()).run(script(FAMILY)), "PRAGMA foreign_keys = ON; -- done"
+    assert python(f"{CHILDREN}.fetchone()") == (1, 1)
+    python.run(script(f"PRAGMA user_version = 1; {off}; {REBUILD} {on}"))
+    assert python(f"{CHILDREN}.fetchone()") == (1, 1)
+    assert python.failure(script(f"{off}; {REBUILD} FAIL; {on}"))["error"] == "OperationalError"
+    assert python(f"{CHILDREN}.fetchone()") == (1, 1)
+    midway = python.failure(script(f"INSERT INTO t VALUES (1); {off}; {REBUILD} {on}"))
+    assert (midway["error"], "foreign_keys" in midway["message"]) == ("ProgrammingError", True)
+    assert python(f"{CHILDREN}.fetchone(), {STORED}") == ((1, 1), [])
+
+
+@pytest.mark.parametrize("close", ["close()", "__aexit__()"])
+def test_a_volumes_close_waits_for_the_earlier_sql_calls(launch: Launch, close: str) -> None:
+    python = connect(launch()).run(
+        *HOLD_UP,
+        f"calls = [{INSERT.format('n')} for n in range(50)]",
+        "threading.Timer(0.3, go.set).start()",
+        f"run(aio.Volume(v).{close})",
+    )
+    assert python("{it.rowcount for it in run(ends(*calls))}") == {1}
+    assert connect(launch())(STORED) == list(range(50))
+
+
+@pytest.mark.parametrize("end", ["close", "destroy"])
+def test_no_call_overtakes_the_end_of_its_volume(launch: Launch, end: str) -> None:
+    python = connect(launch()).run(
+        *HOLD_UP,
+        f"aio.Volume(v).{end}().close()",
+        f"calls = {INSERT.format(1)}, aio.Volume(v).get('key'), aio.Volume(v).connect('other')",
+        "go.set()",
+    )
+    assert python("[cause(it).in_doubt for it in run(ends(*calls))]") == [False] * 3
+    if end == "destroy":
+        assert launch().failure("Volume.open()")["code"] == "destroyed"
+
+
+def test_a_deletion_of_a_database_has_its_place_among_the_calls(launch: Launch) -> None:
+    python = connect(launch()).run(
+        *HOLD_UP,
+        f"calls = {INSERT.format(1)}, db.close(), aio.Volume(v).delete_database('db')",
+        "opening = aio.Volume(v).connect('db')",
+        "run(run(aio.Volume(v).connect('other')).execute('SELECT 1')); go.set()",
+        "run(run(opening).execute('CREATE TABLE t AS SELECT 2 AS v'))",
+    )
+    assert python(f"run(ends(*calls))[1:], {STORED}") == ([None, None], [2])

@@ -22,6 +22,8 @@ mod _native {
     use pyo3::prelude::*;
 
     #[pymodule_export]
+    use crate::parameters::BoundRows;
+    #[pymodule_export]
     use crate::{closure::PyPending, cursor::PyCursor, handle::PyConnection, handle::open};
 
     /// Removes a database, if it is there.

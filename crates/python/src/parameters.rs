@@ -9,6 +9,19 @@ use pyo3::types::{PyBytes, PyDict, PyFloat, PyInt, PyList, PyMapping, PyMemoryVi
 use pyo3::types::{PyString, PyTuple};
 use tallyguard_sqlite::{ValueRef, Values, parameter_names};
 
+/// Rows whose values were read when `asyncio` made its call. It stands for that call's parameters.
+#[pyclass(module = "tallyguard._native", frozen)]
+pub struct BoundRows(Values);
+
+#[pymethods]
+impl BoundRows {
+    #[new]
+    fn new(sql: &str, rows: &Bound<'_, PyAny>) -> PyResult<Self> {
+        let mut binder = Binder::new(sql);
+        binder.add_rows(rows).map(|()| Self(binder.rows))
+    }
+}
+
 /// The rows of parameters for one statement.
 pub struct Binder<'a> {
     sql: &'a str,
@@ -26,6 +39,9 @@ impl<'a> Binder<'a> {
     pub fn one_row(sql: &'a str, row: Option<&Bound<'_, PyAny>>) -> PyResult<Values> {
         let mut binder = Self::new(sql);
         match row {
+            Some(row) if let Ok(bound) = row.cast::<BoundRows>() => {
+                return Ok(bound.get().0.clone());
+            }
             Some(row) => binder.add_row(row)?,
             None => binder.rows.end_row(),
         }
@@ -52,6 +68,10 @@ impl<'a> Binder<'a> {
     }
 
     pub fn add_rows(&mut self, rows: &Bound<'_, PyAny>) -> PyResult<()> {
+        if let Ok(bound) = rows.cast::<BoundRows>() {
+            self.rows = bound.get().0.clone();
+            return Ok(());
+        }
         for_each(rows, |row| self.add_row(&row))
     }
 

@@ -1,38 +1,43 @@
 """A sealed database for `asyncio`."""
 
-import asyncio
-import os
-from collections import deque
 from collections.abc import Callable, Coroutine, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import suppress
-from contextvars import copy_context
-from copy import copy
 from functools import partial
-from threading import Lock
+from threading import Event
 from typing import TYPE_CHECKING, Any, Self, TypeVar
 
+from ._call_order import CallOrder, result_of
 from ._errors import Error
 
 if TYPE_CHECKING:
     from . import sql
-    from ._native import Parameters, Pending
+    from ._native import BoundRows, Parameters
 
 Result = TypeVar("Result")
+Start = Callable[[], Callable[[], Result]]
+"""It makes a call, and gives the function that waits for its result."""
 
 
-async def _result(future: Future[Result]) -> Result:
-    """`wrap_future` would cancel the call with its task, and never pass on a `StopIteration`."""
-    loop, ended = asyncio.get_running_loop(), asyncio.Event()
+def _as_a_statement(step: Callable[[], Result]) -> Result:
+    """Runs a step of a closure, with the errors that `execute` would raise."""
+    from ._sql_errors import failed_volume
 
-    def wake(_: object) -> None:
-        # The loop may have been closed.
-        with suppress(RuntimeError):
-            loop.call_soon_threadsafe(ended.set)
+    try:
+        return step()
+    except Error as error:
+        raise failed_volume(error) from None
 
-    future.add_done_callback(wake)
-    await ended.wait()
-    return future.result()
+
+def _bind(sql: str, rows: Iterable["Parameters"]) -> "Future[BoundRows]":
+    """Reads the values now. A failure to do so comes out where they are used."""
+    from ._native import BoundRows
+
+    bound: Future[BoundRows] = Future()
+    try:
+        bound.set_result(BoundRows(sql, rows))
+    except Exception as error:
+        bound.set_exception(error)
+    return bound
 
 
 class _CallThreads:
@@ -45,21 +50,28 @@ class _CallThreads:
         self._starter = ThreadPoolExecutor(1, "tallyguard-sql")
         self._waiter = ThreadPoolExecutor(1, "tallyguard-sql-wait")
         self._unfinished: set[Future[Any]] = set()
-        self._unstarted: deque[tuple[Callable[[], object], Future[Any]]] = deque()
-        self._starting = Lock()
+        self._lone_has_started = Event()
 
-    def submit(self, start: Callable[[], "Pending[Result]"]) -> Future[Result]:
-        def wait() -> Result:
-            if is_alone:
-                self._start_up_to(started)
-            return started.result().wait()
+    def submit(self, start: Start[Result]) -> Future[Result]:
+        def alone() -> Result:
+            try:
+                wait = start()
+            finally:
+                has_started.set()
+            return wait()
 
-        started: Future[Pending[Result]] = Future()
-        is_alone = not self._unfinished
-        self._unstarted.append((start, started))
-        if not is_alone:
-            self._starter.submit(self._start_up_to, started)
-        self._unfinished.add(ended := self._waiter.submit(wait))
+        def after_the_lone_call() -> Callable[[], Result]:
+            has_started.wait()
+            return start()
+
+        if self._unfinished:
+            has_started = self._lone_has_started
+            started = self._starter.submit(after_the_lone_call)
+            ended = self._waiter.submit(lambda: started.result()())
+        else:
+            has_started = self._lone_has_started = Event()
+            ended = self._waiter.submit(alone)
+        self._unfinished.add(ended)
         ended.add_done_callback(self._unfinished.discard)
         return ended
 
@@ -69,58 +81,69 @@ class _CallThreads:
         self._waiter.shutdown(wait=False)
         return closed
 
-    def _start_up_to(self, last: Future[Any]) -> None:
-        with self._starting:
-            while not last.done():
-                start, started = self._unstarted.popleft()
-                try:
-                    started.set_result(start())
-                except BaseException as error:
-                    started.set_exception(error)
-
 
 class Connection:
     """Each call is a transaction of its own. Calls that wait together share a sync.
 
     They run on a worker thread, in the order in which their methods were called, even if nobody
-    awaits them. Only a call's own result says whether it worked.
+    awaits them. A method reads its parameters before it returns. Only a call's own result says
+    whether it worked.
     """
 
-    def __init__(self, connection: "sql.Connection") -> None:
+    def __init__(
+        self, connection: "sql.Connection", order: CallOrder | None = None, database: str = ""
+    ) -> None:
         """Use `tallyguard.aio.Volume.connect`."""
         self.blocking = connection
         """The same connection, for its functions and factories."""
         self._threads = _CallThreads()
         self._closed: Future[None] | None = None
-        self._process = os.getpid()
+        self._order, self._database = order or CallOrder(), database
 
     def execute(
         self, sql: str, parameters: "Parameters" = (), /
     ) -> Coroutine[Any, Any, "sql.Cursor"]:
         """Runs one statement. Its cursor holds all the rows, so fetching waits for nothing."""
-        return self._start(self.blocking._start_execute, sql, copy(parameters))
+        bound = _bind(sql, [parameters])
+        return self._start(lambda: self.blocking._start_execute(sql, bound.result()).wait)
 
     def executemany(
         self, sql: str, rows: Iterable["Parameters"], /
     ) -> Coroutine[Any, Any, "sql.Cursor"]:
         """Runs a write for each row, as one closure."""
-        rows = list(map(copy, rows))
-        return self.transact(lambda tx: tx.executemany(sql, rows))
+        bound = _bind(sql, rows)
+        return self._start(partial(self._together, lambda tx: tx.executemany(sql, bound.result())))
 
     def executescript(self, script: str, /) -> Coroutine[Any, Any, "sql.Cursor"]:
-        """Runs the statements as one closure, so they need no `BEGIN` or `COMMIT`."""
-        return self.transact(lambda tx: tx.executescript(script))
+        """Runs the statements as one closure, so they need no `BEGIN` or `COMMIT`.
+
+        It may set `PRAGMA foreign_keys` at its start and its end. Both hold even if the rest fails.
+        """
+        from ._aio_script import foreign_key_settings
+
+        def start() -> Callable[[], "sql.Cursor"]:
+            before, after = foreign_key_settings(script)
+            try:
+                for setting in before:
+                    self.blocking._start_execute(setting, ()).wait()
+                return self._together(lambda tx: tx.executescript(script))
+            finally:
+                for setting in after:
+                    self.blocking._start_execute(setting, ())
+
+        return self._start(start)
 
     def transact(self, body: Callable[["sql.Connection"], Result]) -> Coroutine[Any, Any, Result]:
         """See `tallyguard.Connection.transact`. `body` is a plain function."""
-        return self._start(self.blocking._start_transact, body)
+        return self._start(lambda: self.blocking._start_transact(body).wait)
 
     def close(self) -> Coroutine[Any, Any, None]:
         """Closes the connection, once the earlier calls have ended."""
         if self._closed is None:
             self._check_process()
-            self._closed = self._threads.end_with(self.blocking.close)
-        return _result(self._closed)
+            last = self._threads.end_with
+            self._closed = self._order.start(last, self.blocking.close, self._database)
+        return result_of(self._closed)
 
     async def __aenter__(self) -> Self:
         return self
@@ -128,14 +151,16 @@ class Connection:
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
-    def _start(
-        self, start: Callable[..., "Pending[Result]"], *arguments: object
-    ) -> Coroutine[Any, Any, Result]:
+    def _together(self, body: Callable[["sql.Connection"], Result]) -> Callable[[], Result]:
+        pending = _as_a_statement(lambda: self.blocking._start_transact(body))
+        return partial(_as_a_statement, pending.wait)
+
+    def _start(self, start: Start[Result]) -> Coroutine[Any, Any, Result]:
         if self._closed is not None:
             raise self.blocking.ProgrammingError("Cannot operate on a closed database.")
         self._check_process()
-        return _result(self._threads.submit(partial(copy_context().run, start, *arguments)))
+        return result_of(self._order.start(self._threads.submit, start, self._database))
 
     def _check_process(self) -> None:
-        if os.getpid() != self._process:
+        if self._order.is_inherited:
             raise Error("a child of fork has no worker thread, and cannot use its parent's volume")

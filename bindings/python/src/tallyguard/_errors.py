@@ -70,15 +70,30 @@ def volume_error(
 
 
 def cause(error: BaseException) -> Error | None:
-    """The volume's error behind one of the SQL driver, or of a framework.
+    """The volume's error behind one of the SQL driver or of a framework, or `error` itself.
 
     It is None if the failure was SQLite's own, such as a broken constraint.
     """
+    if isinstance(error, Error):
+        return error
+    return copy(getattr(_drivers_error(error), "_volume_error", None))
+
+
+def _drivers_error(error: BaseException) -> BaseException:
     seen = set()
     while not hasattr(error, "_volume_error") and error.__cause__ and id(error) not in seen:
         seen.add(id(error))
         error = error.__cause__
-    return copy(getattr(error, "_volume_error", None))
+    return error
+
+
+def put_in_doubt(error: BaseException) -> None:
+    """For a call that has written something before this failure, if it is the volume's."""
+    if isinstance(error, Error):
+        error.in_doubt, error.rolled_back = True, False
+    elif found := getattr(carrier := _drivers_error(error), "_volume_error", None):
+        vars(carrier).update(in_doubt=True, rolled_back=False)
+        put_in_doubt(found)
 
 
 class Removed:

@@ -2,7 +2,7 @@
 
 import sqlite3
 
-from ._errors import Error, cause
+from ._errors import Error, cause, put_in_doubt
 
 _PRIMARY_NAMES = (
     *("OK", "ERROR", "INTERNAL", "PERM", "ABORT", "BUSY", "LOCKED", "NOMEM", "READONLY"),
@@ -49,8 +49,8 @@ def failed_volume(found: Error) -> Exception:
 
 def leaving_a_body(error: BaseException) -> BaseException:
     """What a closure raises for its body's error. The body may have written elsewhere before it."""
-    found = error if isinstance(error, Error) else cause(error)
+    found = cause(error)
     if found is None:
         return error
-    found.in_doubt, found.rolled_back = True, False
+    put_in_doubt(found)
     return found.with_traceback(error.__traceback__)

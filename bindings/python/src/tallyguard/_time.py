@@ -5,7 +5,7 @@ from collections.abc import Callable
 from ctypes import POINTER, c_char_p, c_uint32, c_uint64
 from typing import NamedTuple
 
-from ._errors import Error, Limited
+from ._errors import Limited, put_in_doubt
 from ._library import DATA, HANDLE, Data, as_c_string, as_unsigned, function, releaser, sized
 from ._volume import Volume
 
@@ -45,17 +45,17 @@ class Lockout:
         """Spends an attempt, calls `is_right` once that is acked, and restores the budget if so.
 
         Raises `Limited`, and does not call `is_right`, if the account is locked.
+        Any failure of the volume after the charge is in doubt, even one inside `is_right`.
         """
         self.charge(account)
-        verdict = is_right()
-        if not isinstance(verdict, bool):
-            # A coroutine, for one, would count as true.
-            raise TypeError("is_right must return True or False")
         try:
+            if not isinstance(verdict := is_right(), bool):
+                # A coroutine, for one, would count as true.
+                raise TypeError("is_right must return True or False")
             if verdict:
                 self.reset(account)
-        except Error as error:
-            error.in_doubt = True
+        except Exception as error:
+            put_in_doubt(error)
             raise
         return verdict
 

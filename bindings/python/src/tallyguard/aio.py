@@ -9,6 +9,7 @@ disk or the mesh.
 """
 
 import asyncio
+import os
 import struct
 import threading
 from collections.abc import AsyncIterator, Callable, Coroutine
@@ -20,6 +21,7 @@ from weakref import WeakKeyDictionary, WeakValueDictionary, ref
 from . import _queue, _volume
 from ._aio_sql import Connection
 from ._batch import Batch, steps_of
+from ._call_order import CallOrder, on_a_thread, result_of
 from ._callbacks import Outcome
 from ._errors import Error
 from ._library import Data, sized
@@ -123,6 +125,7 @@ class _Shared:
         """By the loop's `id`, since it must keep no loop alive."""
         self.holder: HoldingQueue | None = None
         self.is_closing = False
+        self.order = CallOrder()
         self._lock = ReentrantLock()
         self._watcher: threading.Thread | None = None
         self._waiters: set[Future[Error]] = set()
@@ -235,35 +238,44 @@ class Volume:
         """See `tallyguard.Volume.prove`."""
         return self._read(_text, _queue.PROVE, *sized(challenge))
 
-    async def connect(self, database: str, **options: Any) -> Connection:
+    def connect(self, database: str, **options: Any) -> Waiting[Connection]:
         """Opens a SQLite database in the volume. For `options`, see `tallyguard.sql.connect`."""
         options |= {"isolation_level": None, "check_same_thread": False}
-        return Connection(await asyncio.to_thread(self.blocking.connect, database, **options))
+        order, name = self._shared.order, os.fspath(database)
 
-    async def delete_database(self, database: str) -> None:
+        def connect() -> Connection:
+            return Connection(self.blocking.connect(name, **options), order, name)
+
+        return result_of(order.start(on_a_thread, connect, name))
+
+    def delete_database(self, database: str) -> Waiting[None]:
         """Removes a database, if it is there. No connection may have it open."""
-        await asyncio.to_thread(self.blocking.delete_database, database)
+        return self._alone(lambda: self.blocking.delete_database(database), database)
 
     async def wait_ended(self) -> Error:
         """Waits until the instance ends, and returns why: `Fenced` if a newer one took over."""
         return await self._shared.wait_ended(self.blocking)
 
-    async def close(self) -> None:
-        """Waits for the calls in flight, then erases the library's keys and state."""
-        self._shared.is_closing = True
-        await asyncio.to_thread(self.blocking.close)
+    def close(self) -> Waiting[None]:
+        """Waits for the calls in flight, SQL too, then erases the library's keys and state."""
+        return self._end_with(self.blocking.close)
 
-    async def destroy(self) -> None:
+    def destroy(self) -> Waiting[None]:
         """Retires the volume for ever, and removes its files. No copy will boot again."""
-        self._shared.is_closing = True
-        await asyncio.to_thread(self.blocking.destroy)
+        return self._end_with(self.blocking.destroy)
 
     async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, kind: object = None, *_: object) -> None:
+        await self._end_with(lambda: self.blocking.__exit__(kind))
+
+    def _end_with(self, end: Callable[[], None]) -> Waiting[None]:
         self._shared.is_closing = True
-        await asyncio.to_thread(self.blocking.__exit__, kind)
+        return self._alone(end, None)
+
+    def _alone(self, call: Callable[[], None], database: str | None) -> Waiting[None]:
+        return result_of(self._shared.order.start(on_a_thread, call, database, alone=True))
 
     def _holder(self) -> HoldingQueue:
         shared = self._shared

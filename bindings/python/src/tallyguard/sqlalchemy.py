@@ -23,6 +23,13 @@ Result = TypeVar("Result")
 
 _closures: WeakKeyDictionary[Connection, sql.Connection] = WeakKeyDictionary()
 """The `tx` of each connection that `transact` has made. Nobody else gets such a connection."""
+_autocommits: WeakKeyDictionary[sql.Connection, bool] = WeakKeyDictionary()
+"""For each one with `autocommit=False`, whether SQLAlchemy has since put it under AUTOCOMMIT."""
+
+
+def _unpooled(db: Any) -> Any:
+    """SQLAlchemy passes a dialect the driver's connection at times, and the pool's at others."""
+    return getattr(db, "dbapi_connection", db)
 
 
 class _Context(SQLiteExecutionContext):
@@ -51,13 +58,23 @@ class Dialect(SQLiteDialect_pysqlite):
 
     def connect(self, *arguments: Any, **options: Any) -> Any:
         # The dialect begins whole transactions, which is what a program asks for with False.
-        if options.pop("autocommit", False) is True:
+        if (autocommit := options.pop("autocommit", None)) is True:
             raise ArgumentError('in place of autocommit=True, use isolation_level="AUTOCOMMIT"')
-        return super().connect(*arguments, **options)
+        db = cast(sql.Connection, super().connect(*arguments, **options))
+        if autocommit is False:
+            _autocommits[db] = False
+        return db
+
+    def set_isolation_level(self, db: Any, level: Any) -> None:
+        super().set_isolation_level(db, level)
+        if _unpooled(db) in _autocommits:
+            _autocommits[_unpooled(db)] = level == "AUTOCOMMIT"
+
+    def detect_autocommit_setting(self, db: Any) -> bool:
+        return _autocommits.get(_unpooled(db), db.isolation_level is None)
 
     def do_begin(self, db: Any) -> None:
-        # The level is None under AUTOCOMMIT.
-        if db.isolation_level is not None and not db.in_transaction:
+        if not (self.detect_autocommit_setting(db) or db.in_transaction):
             db.begin()
 
     def do_commit(self, db: Any) -> None:
@@ -77,6 +94,11 @@ class Dialect(SQLiteDialect_pysqlite):
     def do_rollback_twophase(self, connection: Connection, *_: Any, **__: Any) -> None:
         pass
 
+    def do_rollback_to_savepoint(self, connection: Connection, name: str) -> None:
+        # A savepoint that the body left open has gone with its closure.
+        if connection not in _closures or _closures[connection]._is_running:
+            super().do_rollback_to_savepoint(connection, name)  # type: ignore[no-untyped-call]
+
     def do_commit_twophase(self, connection: Connection, *_: Any, **__: Any) -> None:
         if _closures[connection]._is_running:
             raise InvalidRequestError("a closure is one transaction, which its body cannot commit")
@@ -87,7 +109,7 @@ def transact(source: Engine | sessionmaker[Any], body: Callable[[Session], Resul
 
     It returns only if that has committed, and `after_commit` hooks run after the ack. The body must
     let nothing out except by returning, as for `tallyguard.transact`. The session is then closed,
-    and its objects keep their values.
+    and its objects keep their values. A failure, even one in doubt, rolls the session back.
     """
     engine, make = (source, Session) if isinstance(source, Engine) else (source.kw["bind"], source)
     if not isinstance(engine.dialect, Dialect):
@@ -109,8 +131,12 @@ def transact(source: Engine | sessionmaker[Any], body: Callable[[Session], Resul
 
         try:
             result = cast(sql.Connection, connection.connection.dbapi_connection).transact(run)
-        except sql.Error as error:
-            raise DBAPIError.instance(None, None, error, sql.Error) from error
+        except BaseException as error:
+            # After a mere close, the objects that it flushed would pass for saved ones.
+            session.rollback()
+            if isinstance(error, sql.Error):
+                raise DBAPIError.instance(None, None, error, sql.Error) from error
+            raise
         session.commit()
         return result
 

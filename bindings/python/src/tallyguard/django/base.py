@@ -6,6 +6,7 @@
 import sqlite3
 from collections.abc import Callable, Iterable, Mapping
 from contextvars import ContextVar
+from itertools import chain, islice
 from typing import Any, Self, TypeVar
 
 from django.core.exceptions import ImproperlyConfigured
@@ -37,8 +38,10 @@ class Cursor(sql.Cursor):
         return super().execute(self._converted(query, params), params)
 
     def executemany(self, query: str, rows: Iterable[Any], /) -> Self:
-        rows = list(rows)
-        return super().executemany(self._converted(query, rows[0] if rows else ()), rows)
+        # A generator may fill in one row again and again, so none is read before its turn.
+        first = list(islice(rest := iter(rows), 1))
+        converted = self._converted(query, first[0] if first else ())
+        return super().executemany(converted, chain(first, rest))
 
     def _converted(self, query: str, params: object) -> str:
         names = list(params) if isinstance(params, Mapping) else None

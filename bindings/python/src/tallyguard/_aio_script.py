@@ -1,0 +1,40 @@
+"""A script's settings of `foreign_keys`, which SQLite ignores inside the script's transaction."""
+
+import re
+import sqlite3
+from collections.abc import Iterator
+
+_TOKEN = re.compile(
+    r"""--[^\n]*|/\*.*?(?:\*/|\Z)|[\s\ufeff]+|('[^']*'|"[^"]*"|`[^`]*`|\[[^]]*]|\w+|.)""", re.DOTALL
+)
+_SETTING = re.compile(r"""pragma (.* \. )?['"`[]?foreign_keys['"`\]]? [=(]""", re.IGNORECASE)
+
+
+def _statements(script: str) -> Iterator[tuple[str, str]]:
+    """Each one's text, and its first tokens. A trigger comes in pieces, which are no pragmas."""
+    start, tokens = 0, list[str]()
+    for found in _TOKEN.finditer(script):
+        if found[1] == ";":
+            yield script[start : found.start()], " ".join(tokens[:5])
+            start, tokens = found.end(), []
+        elif found[1]:
+            tokens.append(found[1])
+    yield script[start:], " ".join(tokens[:5])
+
+
+def foreign_key_settings(script: str) -> tuple[list[str], list[str]]:
+    """Those to run before the transaction, and those to run after it."""
+    before, after, has_work = list[str](), list[str](), False
+    if "foreign_keys" not in script.lower():
+        return before, after
+    for text, start in _statements(script):
+        if _SETTING.match(start):
+            (after if has_work else before).append(text)
+        elif start and not start.lower().startswith("pragma "):
+            if after:
+                raise sqlite3.ProgrammingError(
+                    "a script is one transaction, so it can set foreign_keys only at its start"
+                    " and its end. Split it there"
+                )
+            has_work = True
+    return before, after
