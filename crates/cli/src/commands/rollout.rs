@@ -5,8 +5,9 @@ use crate::table::table;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use std::ffi::OsString;
+use std::fs::File;
 use std::num::NonZeroUsize;
-use std::process::{Command, Stdio};
+use std::process::Command;
 use std::time::Duration;
 use tallyguard_ops::asking::attendance::Attendance;
 use tallyguard_ops::cell::Cell;
@@ -63,9 +64,11 @@ pub fn run(args: Args, output: OutputMode) -> Result<()> {
     let (canary, others) = rollout::cells(&mesh, &args.among, args.canary.as_deref())?;
     let all = Vec::from_iter([canary.clone()].into_iter().chain(others));
     let Args { name, security_version, soak, cells_at_once, timeout, .. } = args;
-    let (signer, hook) =
-        (args.signer.load(&mesh)?, &|cell: &_, seat: &_| run_hook(&args.hook, cell, seat));
-    let restart_keeper = |cell: &_, seat: &_| run_hook(args.keeper_hook.as_slice(), cell, seat);
+    let (signer, hook) = (args.signer.load(&mesh)?, &|cell: &_, seat: &_, lock: &_| {
+        run_hook(&args.hook, cell, seat, lock)
+    });
+    let restart_keeper =
+        |cell: &_, seat: &_, lock: &_| run_hook(args.keeper_hook.as_slice(), cell, seat, lock);
     let keeper_hook = args.keeper_hook.is_some().then_some::<Hook>(&restart_keeper);
     let rollout = Rollout {
         mesh: &mesh,
@@ -102,11 +105,13 @@ pub fn run(args: Args, output: OutputMode) -> Result<()> {
     )
 }
 
-fn run_hook(hook: &[OsString], cell: &Cell, seat: &SeatConfig) -> Result<()> {
+/// A hook is not ended with the rollout, since what it has begun on another machine would go on
+/// unseen. Its standard input is the `lock`, which is empty.
+fn run_hook(hook: &[OsString], cell: &Cell, seat: &SeatConfig, lock: &File) -> Result<()> {
     let mut command = Command::new(&hook[0]);
     command.args(&hook[1..]).args([&*seat.machine, &*cell.name, &seat.id.to_string()]);
     // Standard output is for this command's own result.
-    let status = command.stdin(Stdio::null()).stdout(std::io::stderr()).status();
+    let status = command.stdin(lock.try_clone()?).stdout(std::io::stderr()).status();
     let status = status.with_context(|| format!("cannot run the hook {:?}", hook[0]))?;
     ensure!(status.success(), "the hook failed ({status})");
     Ok(())

@@ -1,7 +1,8 @@
 use super::ThreeCells;
-use crate::support::{Outcome, eventually, run};
+use crate::support::{Outcome, Process, Signal, eventually, freeze, run, signal};
 use serde_json::json;
 use std::fs;
+use std::process::Command;
 use tallyguard_dev::LocalNode;
 
 /// It names its cell and seat in the file `asked`, and exits with what the test puts in `answer`.
@@ -88,4 +89,100 @@ fn a_canary_with_the_wrong_version_or_that_crashes_is_the_only_node_touched() {
         said.contains("has restarted since") && said.matches("hook main").count() == 1,
         "{said}"
     );
+}
+
+/// They park, and resume as the same members.
+fn crash_together(cells: &ThreeCells, cell: usize) {
+    let pids = Vec::from_iter(cells.nodes(cell).filter_map(LocalNode::pid));
+    cells.nodes(cell).filter(|node| node.pid().is_some()).for_each(|node| {
+        let can_park = || crate::node::metric(node.addresses.metrics, "can_park") == 1;
+        eventually("it can park", || can_park().then_some(()))
+    });
+    pids.iter().copied().for_each(freeze);
+    for how in [Signal::ABORT, Signal::CONT] {
+        pids.iter().for_each(|&pid| signal(pid, how));
+    }
+}
+
+#[test]
+fn a_canary_whose_nodes_crash_together_and_resume_stops_the_rollout() {
+    let cells = ThreeCells::start();
+    let mut rollout = Process::spawn(&mut cells.command("rollout next --soak 86400 -- echo hook"));
+    rollout.await_error_line("hook main");
+    let permit = eventually("it has a permit", || cells.of_cells("view")[0]["permit"].as_u64());
+    let canary = cells.nodes(0).find(|it| u64::from(it.seat) == permit).unwrap();
+    restart(canary);
+    rollout.await_error_line("is watched");
+    // With one seat down, the canary cannot come back as another member.
+    let other = cells.nodes(0).find(|it| it.seat != canary.seat).unwrap();
+    other.kill();
+    crash_together(&cells, 0);
+    other.start().unwrap();
+    rollout.await_error_line("has restarted since");
+    assert_eq!(rollout.finish(), Some(1));
+}
+
+#[test]
+fn a_node_that_restarts_after_its_cell_is_done_stops_the_rollout_and_is_done_again() {
+    let cells = ThreeCells::start();
+    let restarting_one_in = |done: usize| {
+        let mut victim = cells.nodes(done).next();
+        move |node: &LocalNode| {
+            victim.take_if(|_| node.cell > done).map(restart);
+            restart(node)
+        }
+    };
+    let (outcome, touched) = cells.roll("--soak 0.1", restarting_one_in(0));
+    outcome.fails(1, "cell main is no longer done");
+    assert_eq!(touched, [0, 0, 0, 1, 1, 1]);
+    let (outcome, touched) = cells.roll("--soak 0.1", restarting_one_in(1));
+    outcome.fails(1, "cell cell1 is no longer done");
+    assert_eq!(touched, [0, 2, 2, 2]);
+    cells.0.healthy();
+    let (outcome, touched) = cells.roll("--soak 0.1", restart);
+    outcome.ok();
+    assert_eq!(touched, [1]);
+}
+
+#[test]
+fn a_keeper_is_done_only_while_the_one_that_its_hook_started_runs() {
+    let cells = ThreeCells::start();
+    cells.roll("--among main --soak 0.1", restart).0.ok();
+    cells
+        .roll("--among main --timeout 10 --keeper-hook true", restart)
+        .0
+        .fails(1, "its old keeper");
+
+    // Another process writes it, or a child of ours could still have it open when it is run.
+    let write = r#"printf '#!/bin/sh\n%s\n' "$0" > hook; chmod +x hook"#;
+    run(Command::new("sh").args(["-c", write, HOOK]).current_dir(cells.0.scratch("."))).ok();
+    let restart_keeper = |node: &LocalNode| {
+        drop(node.take_keeper());
+        node.start_keeper().map(|()| 0).unwrap()
+    };
+    for seats in [3, 1] {
+        let (outcome, touched) = cells.roll("--among main --keeper-hook ./hook", restart_keeper);
+        outcome.ok();
+        assert_eq!(touched.len(), seats);
+        drop(cells.0.local.nodes()[0].take_keeper());
+        cells.0.status_when("it is missed", |it| it["nodes"][0]["has_keeper"] == false);
+    }
+}
+
+#[test]
+fn no_rollout_touches_a_cell_while_a_stopped_ones_hook_still_runs() {
+    let cells = ThreeCells::start();
+    let mut first = cells.command("rollout earlier --among main -- sh -c");
+    let first = Process::spawn(first.args([HOOK, "hook"]));
+    eventually("the hook runs", || fs::remove_file(cells.0.scratch("asked")).ok());
+    drop(first);
+    cells.run("order cancel-permit --cell main").ok();
+    cells
+        .run("rollout next --among main --timeout 10 -- false")
+        .fails(3, "a hook of one that was stopped");
+
+    fs::write(cells.0.scratch("answer"), "0").unwrap();
+    let (outcome, touched) = cells.roll("--among main --soak 0.1", restart);
+    outcome.ok();
+    assert_eq!(touched, [0, 0, 0]);
 }
