@@ -98,7 +98,7 @@ impl Server {
             let taken = server.listener.accept().and_then(|(host, _)| {
                 let place = match admission.admit(socket_peercred(&host)?.uid, host) {
                     Ok(place) => place,
-                    Err(refused) => return Shim::discard(refused),
+                    Err(refused) => return crate::shim::discard(refused),
                 };
                 let server = server.clone();
                 let attend = move || {

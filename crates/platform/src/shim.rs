@@ -69,6 +69,18 @@ struct Spawned {
     _etc: Option<PublicEtc>,
 }
 
+/// Closes a connection that may have files waiting in it. Closing a socket can wait for as long
+/// as its maker chose, except in a process that is exiting; see `SO_LINGER` in socket(7).
+pub fn discard(host: UnixStream) -> io::Result<()> {
+    host.shutdown(Shutdown::Both)?;
+    if rustix::io::ioctl_fionread(&host)? == 0 {
+        return Ok(());
+    }
+    let mut shim = Shim::holding(OwnedFd::from(host).into(), OnExit::LeaveEnclaves)?;
+    shim.process.kill()?;
+    shim.wait()
+}
+
 /// The platform's handle on a shim.
 pub(crate) struct Shim {
     process: Child,
@@ -78,18 +90,6 @@ pub(crate) struct Shim {
 impl Shim {
     pub fn spawn(on_exit: OnExit) -> io::Result<Self> {
         Self::holding(Stdio::null(), on_exit)
-    }
-
-    /// Closes a connection that may have files waiting in it. Closing a socket can wait for as long
-    /// as its maker chose, except in a process that is exiting; see `SO_LINGER` in socket(7).
-    pub fn discard(host: UnixStream) -> io::Result<()> {
-        host.shutdown(Shutdown::Both)?;
-        if rustix::io::ioctl_fionread(&host)? == 0 {
-            return Ok(());
-        }
-        let mut shim = Self::holding(OwnedFd::from(host).into(), OnExit::LeaveEnclaves)?;
-        shim.process.kill()?;
-        shim.wait()
     }
 
     fn holding(stdout: Stdio, on_exit: OnExit) -> io::Result<Self> {
@@ -140,7 +140,7 @@ fn run() -> io::Result<()> {
     let (job, [host, stages, files @ ..]): (ShimJob, ShimFiles<OwnedFd>) =
         channel::receive(io::stdin())?;
     let further = FurtherFile::receive_all(io::stdin(), job.file_names.len())?;
-    // Only the exit may close `stages`, for the reason that `Shim::discard` gives.
+    // Only the exit may close `stages`, for the reason that `discard` gives.
     let (host, stages) = (UnixStream::from(host), ManuallyDrop::new(stages));
     // However this process ends, these close, and that kills the enclave and its children.
     let tie: [UnixStream; 2] = UnixStream::pair()?.into();

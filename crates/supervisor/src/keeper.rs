@@ -154,8 +154,7 @@ impl<F: FnMut(Option<KeeperState>)> KeeperHost<F> {
     }
 
     fn take_call(&mut self, keeper: &KeeperLaunch) -> io::Result<()> {
-        let (caller, _) = self.listener.accept()?;
-        check_user(&caller)?;
+        let caller = check_user(self.listener.accept()?.0)?;
         caller.set_read_timeout(Some(RETRY_PAUSE))?;
         match channel::receive(&caller)? {
             (order @ KeeperOrder::Link, []) => {

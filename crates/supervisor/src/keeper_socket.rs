@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use tallyguard_control::keeper::KeeperOrder;
 use tallyguard_control::settings::STOP_TIMEOUT;
 use tallyguard_enclave::channel;
+use tallyguard_platform::shim::discard;
 use tallyguard_protocol::ids::{CellId, Hash, PublicKey};
 
 /// An abstract address, for one data directory on one machine.
@@ -53,17 +54,56 @@ impl KeeperSocket {
         rustix::net::connect(&socket, &SocketAddrUnix::new_abstract_name(self.0.as_bytes())?)?;
         let keeper = UnixStream::from(socket);
         keeper.set_nonblocking(false)?;
-        check_user(&keeper)?;
+        let keeper = check_user(keeper)?;
         channel::send(&keeper, &order, &[])?;
         Ok(keeper)
     }
 }
 
 /// Anyone can reach an abstract address, and no other user may end a parked member.
-pub(crate) fn check_user(other: &UnixStream) -> io::Result<()> {
-    let (theirs, ours) = (sockopt::socket_peercred(other)?.uid, rustix::process::geteuid());
-    match theirs == ours || theirs.is_root() {
-        true => Ok(()),
-        false => Err(io::Error::other("a node and its keeper must be run by the same user")),
+pub(crate) fn check_user(other: UnixStream) -> io::Result<UnixStream> {
+    let (theirs, ours) = (sockopt::socket_peercred(&other)?.uid, rustix::process::geteuid());
+    if theirs == ours || theirs.is_root() {
+        return Ok(other);
+    }
+    discard(other)?;
+    Err(io::Error::other("a node and its keeper must be run by the same user"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rustix::process::{Uid, geteuid};
+    use std::io::Write;
+    use std::net::{TcpListener, TcpStream};
+    use std::os::fd::AsFd;
+    use std::sync::mpsc;
+    use std::thread;
+    use std::time::Duration;
+
+    #[test]
+    fn another_users_call_is_refused_though_it_carries_a_socket_that_never_closes() {
+        if !geteuid().is_root() {
+            return io::stderr()
+                .write_all(b"SKIPPED a test of two users: it needs root\n")
+                .unwrap();
+        }
+        let stranger = thread::spawn(|| {
+            rustix::thread::set_thread_uid(Uid::from_raw(65534)).unwrap();
+            UnixStream::pair().unwrap()
+        });
+        let ((theirs, ours), sink) =
+            (stranger.join().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let mut slow = TcpStream::connect(sink.local_addr().unwrap()).unwrap();
+        slow.set_nonblocking(true).unwrap();
+        while slow.write(&[0; 4096]).is_ok() {}
+        sockopt::set_socket_linger(&slow, Some(Duration::from_secs(3600))).unwrap();
+        channel::send(&theirs, &(), &[slow.as_fd()]).unwrap();
+        drop(slow);
+
+        let (finish, finished) = mpsc::channel();
+        thread::spawn(move || finish.send(check_user(ours)));
+        let refusal = finished.recv_timeout(Duration::from_secs(120)).expect("the check hangs");
+        assert!(refusal.unwrap_err().to_string().contains("the same user"));
     }
 }
