@@ -7,6 +7,8 @@ use std::io::{self, ErrorKind, Write};
 use tallyguard_enclave::Dir;
 
 pub const SEGMENT_SIZE: u64 = 8 << 20;
+/// The extension of the file that a launch makes before its first checkpoint, and then deletes.
+pub const STARTING: &str = "starting";
 /// A log has a segment and its successor before its first vote.
 const FIRST_SEGMENTS: u64 = 2;
 /// Those, a launch's two markers and its checkpoint.
@@ -27,10 +29,16 @@ pub fn check_writable(dir: &Dir) -> io::Result<()> {
     let disk = fstatvfs(dir)?;
     // A file system that sets no limit reports a total of zero.
     let lacks_bytes = disk.f_blocks > 0 && free(dir)? <= FIRST_SEGMENTS * SEGMENT_SIZE;
-    if lacks_bytes || (disk.f_files > 0 && disk.f_favail < FIRST_FILES) {
+    let lacks_files = disk.f_files > 0 && disk.f_favail < FIRST_FILES;
+    if (lacks_bytes || lacks_files) && !has_abandoned_files(dir)? {
         return Err(explain(io::Error::new(ErrorKind::StorageFull, "its disk is full")));
     }
     Ok(())
+}
+
+/// Whether several launches have left a first checkpoint unfinished. Only the next can make room.
+fn has_abandoned_files(dir: &Dir) -> io::Result<bool> {
+    Ok(dir.list()?.iter().filter(|name| name.ends_with(STARTING)).count() > 1)
 }
 
 /// The bytes that are left on the disk that holds `dir`.

@@ -169,7 +169,8 @@ impl ReplayedLog {
         member: MemberId,
         records: impl IntoIterator<Item = LogRecord>,
     ) -> Result<Option<Self>, Malformed> {
-        let Some((replay, mut marks)) = LogReplay::of(records)? else { return Ok(None) };
+        let Some(mut replay) = LogReplay::of(records)? else { return Ok(None) };
+        let mut marks = replay.marks.take();
         let replayed = replay.finish()?;
         // Or a host could have its node join again and again, until no report fitted a message.
         if let Some(Marks { heard, .. }) = &mut marks {
@@ -318,17 +319,18 @@ pub struct ResumableLog {
     pub(crate) state: State,
     pub(crate) tail: Vec<Entry>,
     pub(crate) tips: Tips,
+    pub(crate) marks: Option<Marks>,
 }
 
 impl ResumableLog {
     /// None unless the records are a checkpoint and what follows on from it, with no halt.
     pub fn replay(records: impl IntoIterator<Item = LogRecord>) -> Option<Self> {
-        let (replay, _) = LogReplay::of(records).ok()??;
-        let LogReplay { mut state_machine, mut tail, tips, halted, has_gap } = replay;
+        let LogReplay { mut state_machine, mut tail, tips, marks, halted, has_gap } =
+            LogReplay::of(records).ok()??;
         if Bug::ResumeAppliesItsTail.is_planted() {
             tail.drain(..).try_for_each(|entry| state_machine.apply_stored(&entry)).ok()?;
         }
-        let log = Self { state: state_machine.into_state(), tail: tail.into(), tips };
+        let log = Self { state: state_machine.into_state(), tail: tail.into(), tips, marks };
         (!halted && !has_gap).then_some(log)
     }
 
@@ -342,21 +344,21 @@ impl ResumableLog {
     }
 }
 
+/// All that a log holds. A resumed member's first checkpoint replaces the log, so it needs every part.
 struct LogReplay {
     /// Has the entries known to be committed.
     state_machine: StateMachine,
     tail: VecDeque<Entry>,
     tips: Tips,
+    marks: Option<Marks>,
     halted: bool,
     /// It stopped at a record that does not follow on.
     has_gap: bool,
 }
 
 impl LogReplay {
-    /// With the log's marks. None if it has no checkpoint.
-    fn of(
-        records: impl IntoIterator<Item = LogRecord>,
-    ) -> Result<Option<(Self, Option<Marks>)>, Malformed> {
+    /// None if the log has no checkpoint.
+    fn of(records: impl IntoIterator<Item = LogRecord>) -> Result<Option<Self>, Malformed> {
         let (mut replay, mut stored) = (None, StoredRecords::default());
         let mut marks: Option<Marks> = None;
         for LogRecord(content) in records {
@@ -371,6 +373,7 @@ impl LogReplay {
                         state_machine,
                         tail: tail.into(),
                         tips,
+                        marks: None,
                         halted,
                         has_gap: false,
                     });
@@ -400,7 +403,7 @@ impl LogReplay {
                 marks.heard.extend(heard);
             }
         }
-        Ok(replay.map(|replay| (replay, marks)))
+        Ok(replay.map(|replay| Self { marks, ..replay }))
     }
 
     /// False if the entries leave a gap or rewrite what is committed.

@@ -30,9 +30,15 @@ pub(crate) struct MarkKeeper {
 }
 
 impl MarkKeeper {
+    /// Its cell has marks, though the log may not show that level as committed.
+    pub fn resume(first_number: u64, logged: Option<Marks>) -> Self {
+        let heard = logged.unwrap_or_default().heard;
+        Self { is_on: true, first_number, own: None, heard, unwritten: None }
+    }
+
     /// Call whenever the member's state may have changed.
     pub fn follow(&mut self, state: &State) {
-        self.is_on = state.level >= MARKS_LEVEL && !state.is_blank();
+        self.is_on |= state.level >= MARKS_LEVEL && !state.is_blank();
     }
 
     /// Only members get it, since any other peer may be of a release that cannot read it.

@@ -15,7 +15,7 @@ use crate::parking::KeeperSide;
 use crate::peers::attest::Attestor;
 use crate::peers::{Connector, Peers};
 use crate::sleep::Sleep;
-use crate::stopping::StopNote;
+use crate::stopping::{OpenLog, StopNote};
 use crate::threads::{spawn_background, spawn_vital};
 use std::collections::VecDeque;
 use std::io;
@@ -142,24 +142,25 @@ impl CoreLoop {
 
     /// Notes all that this turn's output rests on. It never returns if the node is stopping.
     fn pass_gate(&mut self) -> io::Result<()> {
-        if self.node.resumed_from().is_some() {
-            self.open_log()?;
-        }
+        // In one step, or a stop could both seal the inherited log and give its baton back.
+        let log = if self.node.resumed_from().is_some() { self.open_log()? } else { None };
         let (plan, keeper) = (self.node.take_note(), self.keeper.link.clone());
         self.gate.pass(|note| {
+            log.into_iter().for_each(|log| note.log = Some(log));
+            note.unused_baton = self.node.unused_baton();
             note.keeper = keeper;
             plan.into_iter().for_each(|plan| note.plan = plan);
         });
         Ok(())
     }
 
-    fn open_log(&mut self) -> io::Result<()> {
-        if !self.disk.has_log() {
-            let cell = self.certificate.as_ref().expect("the charter comes first");
-            let log = self.disk.open_log(&self.credentials, cell, self.node.resumed_from())?;
-            self.gate.pass(|note| note.log = Some(log));
+    /// None if it is open already.
+    fn open_log(&mut self) -> io::Result<Option<OpenLog>> {
+        if self.disk.has_log() {
+            return Ok(None);
         }
-        Ok(())
+        let cell = self.certificate.as_ref().expect("the charter comes first");
+        self.disk.open_log(&self.credentials, cell, self.node.resumed_from()).map(Some)
     }
 
     fn take(&mut self, input: Input) {
@@ -228,14 +229,16 @@ impl CoreLoop {
             Output::ReadLog(parked) => {
                 let cell = self.certificate.as_ref().expect("the charter comes first");
                 let keys = LogKeys::new(&self.credentials.sealing_key, cell, parked.member);
-                self.keeper.read_log(parked, self.disk.dir().clone(), keys)
+                self.keeper.read_log(parked, self.disk.dir_for_parked_log(), keys)
             }
             Output::Resumed(parked) => {
                 tracing::info!(member = %parked.member, parked.hop, "resuming the parked member")
             }
             Output::Admitted(secret) => {
                 self.keeper.drop_checkpoint();
-                self.open_log()?;
+                if let Some(log) = self.open_log()? {
+                    self.gate.pass(|note| note.log = Some(log));
+                }
                 self.start_tips_worker()?;
                 self.serve_programs(&secret)
             }

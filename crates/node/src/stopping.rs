@@ -14,14 +14,16 @@ use crate::threads::spawn;
 use signal_hook::consts::SIGINT;
 use signal_hook::low_level;
 use std::io;
+use std::mem::ManuallyDrop;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tallyguard_control::data_dir::store_end;
 use tallyguard_control::settings::STOP_TIMEOUT;
 use tallyguard_mesh::Note;
-use tallyguard_protocol::parking::ToKeeper;
+use tallyguard_protocol::parking::{Parked, ToKeeper};
 use tallyguard_serve::logging;
-/// How long a stop waits for a baton that the keeper may have sent, and that would be lost.
+
+/// How long a stop waits for a baton that may be on its way. A keeper of release 0.5 takes none back.
 const BATON_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Stopper {
@@ -34,6 +36,7 @@ pub struct Stopper {
 #[derive(Default)]
 pub struct StopNote {
     pub plan: Note,
+    pub unused_baton: Option<Parked>,
     pub keeper: Option<Arc<KeeperLink>>,
     pub log: Option<OpenLog>,
 }
@@ -82,27 +85,43 @@ impl Stopper {
             std::thread::sleep(Duration::from_millis(1));
             note = self.gate.close();
         }
-        let StopNote { plan, keeper, log: Some(log) } = &mut *note else {
-            self.exit(LastAct::Vanished)
-        };
-        let noted = log.note.close();
-        let Some((synced, dir)) = &noted.synced else { self.exit(LastAct::Vanished) };
-        if let Note::Park { keeper: adopted, baton } = std::mem::take(plan)
-            && let Some(link) =
-                keeper.as_ref().filter(|it| it.peer.member == adopted && it.is_open())
-            && self.request.signal() != Some(SIGINT)
+        let last_act = self.park_or_end(&mut note);
+        // It goes last, since a keeper of release 0.5 reads nothing after it.
+        if let (Some(link), Some(parked)) = (&note.keeper, note.unused_baton) {
+            link.send(&ToKeeper::GiveBack(parked)).ok();
+        }
+        self.exit(last_act)
+    }
+
+    fn park_or_end(&self, note: &mut StopNote) -> LastAct {
+        let keeper = self.keeper_to_park_with(note);
+        let StopNote { plan, log: Some(log), .. } = note else { return LastAct::Vanished };
+        // The log's gate stays closed until the process has gone.
+        let noted = ManuallyDrop::new(log.note.close());
+        let Some((synced, dir)) = &noted.synced else { return LastAct::Vanished };
+        if let Note::Park { baton, .. } = std::mem::take(plan)
+            && let Some(link) = keeper.filter(|_| noted.may_park())
         {
             let end_file = log.end.pack(*synced, std::mem::take(&mut log.parcel));
             // The host may have kept a message that seemed to fail, so the end is never written too.
-            self.exit(LastAct::Parked(link.send(&ToKeeper::Park { baton, log: *synced, end_file })))
+            return LastAct::Parked(link.send(&ToKeeper::Park { baton, log: *synced, end_file }));
         }
-        self.exit(LastAct::Ended(store_end(dir, &log.end.name, &log.end.seal(*synced))))
+        LastAct::Ended(store_end(dir, &log.end.name, &log.end.seal(*synced)))
     }
 
-    /// A halt writes out memory, and so repairs a log that an end file could only expose.
+    fn keeper_to_park_with(&self, note: &StopNote) -> Option<Arc<KeeperLink>> {
+        let Note::Park { keeper: adopted, .. } = note.plan else { return None };
+        let link = note.keeper.clone().filter(|it| it.peer.member == adopted && it.is_open());
+        link.filter(|_| self.request.signal() != Some(SIGINT))
+    }
+
+    /// A halt writes out memory, and so repairs a log that an end file could only expose. But it
+    /// ends the member, so one that can resume parks.
     fn halt_if_the_log_is_broken(&self) {
         let broken = |note: &mut StopNote| {
-            note.log.as_ref().filter(|log| log.note.is_broken()).map(|log| log.core.clone())
+            let log = note.log.as_ref().filter(|log| log.note.is_broken())?;
+            let parks = log.note.is_resumable() && self.keeper_to_park_with(note).is_some();
+            (!parks).then(|| log.core.clone())
         };
         let Some(core) = self.gate.pass(broken) else { return };
         tracing::warn!("the node's log is broken, so it tries to write out its memory first");

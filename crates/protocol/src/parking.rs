@@ -1,7 +1,7 @@
 //! What a stopping node leaves with its machine's keeper, and what the two say to each other.
 //!
-//! Keepers outlive releases, so every type here is frozen. A later release puts what it adds in
-//! [`Baton::memory`], which no keeper reads.
+//! Keepers outlive releases, so no encoding here changes. A later release puts what it adds to a baton
+//! in [`Baton::memory`], which no keeper reads.
 
 use crate::cell::{CellCertificate, Seated};
 use crate::disk::SyncedLog;
@@ -202,40 +202,27 @@ pub struct RollTally {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum ToKeeper {
     /// The last thing that a launch sends. It has no reply.
-    Park {
-        baton: Box<Baton>,
-        log: SyncedLog,
-        end_file: Vec<u8>,
-    },
+    Park { baton: Box<Baton>, log: SyncedLog, end_file: Vec<u8> },
     /// Asks for the tally. A higher `number` first begins a new roll call.
-    CallRoll {
-        cell: CellId,
-        number: u64,
-        level: u8,
-    },
+    CallRoll { cell: CellId, number: u64, level: u8 },
     /// An answer to the sender's roll call. The reply is the tally.
     Count(Box<RollAnswer>),
     /// The reply is the baton, or else the tally.
     Take(Parked),
     /// Another keeper's roll call, which the launch `asker` has brought.
-    Answer {
-        cell: CellId,
-        nonce: Hash,
-        asker: MemberId,
-    },
-    /// The logs of the cell's other members are being deleted, and those of lower generations.
-    Forget {
-        cell: CellId,
-        except: Vec<MemberId>,
-        generations_below: u16,
-    },
+    Answer { cell: CellId, nonce: Hash, asker: MemberId },
+    /// The logs of the cell's other members are being deleted, and those of lower generations. It
+    /// may come late, so it concerns only the very batons that were kept when its link was made.
+    Forget { cell: CellId, except: Vec<MemberId>, generations_below: u16 },
     /// Erases the cell's batons, for a recovery.
-    End {
-        cell: CellId,
-    },
+    End { cell: CellId },
+    /// Its reply also shows that all before it has been answered.
     List,
     /// The same as [`Self::Count`].
     CountFounder(Box<EnclaveSigned<FounderAnswer>>),
+    /// The sender has not used this baton, and never will. If it went out on this link, the member
+    /// parks again at the next hop. It has no reply. A keeper of release 0.5 closes the link.
+    GiveBack(Parked),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

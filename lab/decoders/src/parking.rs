@@ -8,7 +8,7 @@ use crate::recording::RECORDING;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 use tallyguard_mesh::{
-    AttestedPeer, Keeper, LogRecord, Node, Output, PeerMessage, ResumableLog, Start,
+    AttestedPeer, Keeper, LinkMemory, LogRecord, Node, Output, PeerMessage, ResumableLog, Start,
 };
 use tallyguard_protocol::cell::Seated;
 use tallyguard_protocol::disk::{LogLink, SyncedLog};
@@ -26,18 +26,23 @@ use tallyguard_protocol::wire::{KEEPER_LINK, NODE_LOG};
 pub const TO_KEEPER: Target = Target {
     name: "to_keeper",
     samples: || {
-        [requests(), requests_beside_a_founder(1, |_| {})].map(|it| KEEPER_LINK.encode(&it)).into()
+        let mut undone = requests();
+        undone.insert(undone.len() - 2, ToKeeper::GiveBack(parked()));
+        [requests(), undone, requests_beside_a_founder(1, |_| {})]
+            .map(|it| KEEPER_LINK.encode(&it))
+            .into()
     },
     feed: |bytes| {
         let Ok(messages) = KEEPER_LINK.decode::<Vec<ToKeeper>>(bytes) else { return false };
         let (mut keeper, mut has_the_right) = (keeper_with_a_baton(), false);
+        let mut link = keeper.open_link();
         for message in messages {
             has_the_right |= match &message {
                 ToKeeper::Count(answer) => answer.is_genuine(&FIXTURE.cell.secret),
                 ToKeeper::Park { baton, .. } => has_the_secret(baton),
                 _ => false,
             };
-            if let Some(FromKeeper::Baton(baton)) = keeper.receive(&PEERS[0], message) {
+            if let Some(FromKeeper::Baton(baton)) = keeper.receive(&PEERS[0], &mut link, message) {
                 assert!(has_the_right || !has_the_secret(&baton), "the keeper was fooled");
             }
         }
@@ -48,7 +53,7 @@ pub const TO_KEEPER: Target = Target {
 /// The input is all that a keeper sends to a launch that has yet to join.
 pub const FROM_KEEPER: Target = Target {
     name: "from_keeper",
-    samples: || vec![KEEPER_LINK.encode(&replies())],
+    samples: || vec![KEEPER_LINK.encode(&replies(requests()))],
     feed: |bytes| KEEPER_LINK.decode(bytes).map(tell_a_launch).is_ok(),
 };
 
@@ -64,7 +69,7 @@ pub const PARKED_LOG: Target = Target {
 
 /// What a launch sends to a peer while it resumes.
 pub fn peer_messages() -> Vec<PeerMessage> {
-    tell_a_launch(replies())
+    tell_a_launch(replies(requests()))
 }
 
 /// A launch on each of two seats.
@@ -116,14 +121,15 @@ fn park() -> ToKeeper {
 
 fn keeper_with_a_baton() -> Keeper {
     let mut keeper = Keeper::new(&FIXTURE.cell.nodes[0], Secret::from_bytes([4; 32]));
-    keeper.receive(&PEERS[0], park());
+    keeper.receive(&PEERS[0], &mut LinkMemory::default(), park());
     keeper
 }
 
 /// The first, and the nonce that it gets.
 fn roll_call() -> (ToKeeper, Hash) {
     let call = ToKeeper::CallRoll { cell: parked().cell, number: 1, level: PARKING_LEVEL };
-    let Some(FromKeeper::Tally(tally)) = keeper_with_a_baton().receive(&PEERS[0], call.clone())
+    let Some(FromKeeper::Tally(tally)) =
+        keeper_with_a_baton().receive(&PEERS[0], &mut LinkMemory::default(), call.clone())
     else {
         panic!("the keeper holds a baton")
     };
@@ -167,9 +173,10 @@ fn requests_beside_a_founder(
     vec![again, call, ToKeeper::CountFounder(answer), ToKeeper::Take(Parked { hop, ..parked() })]
 }
 
-fn replies() -> Vec<FromKeeper> {
+fn replies(requests: Vec<ToKeeper>) -> Vec<FromKeeper> {
     let mut keeper = keeper_with_a_baton();
-    requests().into_iter().filter_map(|request| keeper.receive(&PEERS[0], request)).collect()
+    let mut link = keeper.open_link();
+    requests.into_iter().filter_map(|it| keeper.receive(&PEERS[0], &mut link, it)).collect()
 }
 
 fn has_the_secret(baton: &Baton) -> bool {
@@ -203,6 +210,9 @@ fn tell_a_launch(messages: Vec<FromKeeper>) -> Vec<PeerMessage> {
         for output in outputs.drain(..) {
             match output {
                 Output::Send { message, .. } => sent.push(message),
+                Output::ToKeeper(ToKeeper::List) => {
+                    node.hear_keeper(FromKeeper::Parked(Vec::new()))
+                }
                 Output::Resumed(_) => assert!(may_resume, "the launch was fooled"),
                 Output::ReadLog(parked) => {
                     let records = RECORDING.logs.values().next().unwrap().clone();
@@ -228,7 +238,7 @@ mod tests {
     /// Keepers outlive releases. If this fails, a new node could not use the keeper beside it.
     #[test]
     fn what_keepers_read_and_send_never_changes() {
-        let bytes = KEEPER_LINK.encode(&(requests(), replies()));
+        let bytes = KEEPER_LINK.encode(&(requests(), replies(requests())));
         assert_eq!(format!("{:.16}", Hash::of_image(&bytes)), "1c49505938f4fb01");
         let bytes = KEEPER_LINK.encode(&requests_beside_a_founder(1, |_| {}));
         assert_eq!(format!("{:.16}", Hash::of_image(&bytes)), "7567f592ce70648c");
@@ -237,9 +247,7 @@ mod tests {
     #[test]
     fn a_founders_answer_counts_only_if_it_is_fresh_attested_and_from_that_voters_machine() {
         let takes_the_baton = |requests: Vec<ToKeeper>| {
-            let mut keeper = keeper_with_a_baton();
-            let mut replies = requests.into_iter().filter_map(|it| keeper.receive(&PEERS[0], it));
-            replies.any(|reply| matches!(reply, FromKeeper::Baton(_)))
+            replies(requests).iter().any(|reply| matches!(reply, FromKeeper::Baton(_)))
         };
         assert!(takes_the_baton(requests_beside_a_founder(1, |_| {})));
         assert!(!takes_the_baton(requests_beside_a_founder(2, |_| {})));

@@ -126,7 +126,6 @@ impl Consensus {
         if is_better
             && have_crossed
             && self.election.has_just_campaigned(now)
-            && self.last_leader.is_none()
             && std::mem::take(&mut self.may_yield)
         {
             self.step_down();

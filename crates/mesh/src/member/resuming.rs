@@ -4,6 +4,7 @@ use super::Member;
 use crate::cell::CellIdentity;
 use crate::consensus::Consensus;
 use crate::log::ResumableLog;
+use crate::marks::MarkKeeper;
 use crate::output::Output;
 use crate::parking::{BatonMemory, first_number};
 use crate::state::{State, StateMachine};
@@ -18,7 +19,7 @@ impl<T> Member<T> {
         cell: CellIdentity,
         hop: u32,
         BatonMemory { term, vote, admitted }: BatonMemory,
-        ResumableLog { state, tail, tips }: ResumableLog,
+        ResumableLog { state, tail, tips, marks }: ResumableLog,
         now: Duration,
         out: &mut Vec<Output<T>>,
     ) -> Self {
@@ -27,7 +28,7 @@ impl<T> Member<T> {
         let blank = State::blank(&cell.charter.body.rules);
         let mut member = Self::new(me, cell, admitted, blank, now, out);
         member.consensus = Consensus::resume(me, &state, &tail, term, vote);
-        member.consensus.marks.first_number = first_number(hop);
+        member.consensus.marks = MarkKeeper::resume(first_number(hop), marks);
         member.consensus.write_checkpoint(&state, &tips, false, now, out);
         member.state_machine = StateMachine::logged(state);
         member.write_path.resume(tips, first_number(hop));

@@ -216,6 +216,7 @@ impl<T> Node<T> {
 
     fn lose_member(&mut self, member: MemberId) {
         self.failure_detector.link_down(member);
+        self.parking.outbox.lose_peer(member);
         if let NodeStage::Member(me) = &mut self.stage {
             me.consensus.lost_link(member);
         }
@@ -226,7 +227,7 @@ impl<T> Node<T> {
             (_, None) => {}
             (Message::SpeaksFor(claim), _) => self.hear_claim(launch, claim),
             (Message::CallRoll(nonce), Some(from)) => self.answer_roll(from, nonce),
-            (Message::RollAnswer(answer), _) => self.hear_roll_answer(answer),
+            (Message::RollAnswer(answer), Some(from)) => self.hear_roll_answer(from, answer),
             (Message::FounderAnswer(answer), _) => self.hear_founder_answer(launch, answer),
             (message, Some(from)) => self.receive_from_member(from, message),
         }

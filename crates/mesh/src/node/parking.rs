@@ -8,14 +8,15 @@ use crate::member::Member;
 use crate::message::Message;
 use crate::output::{ExitReason, Output};
 use crate::parking::{
-    Adoption, BATON_MEMORY, BatonMemory, KnownRules, MAX_HOP, Note, Resumer, ResumerStep, Speakers,
-    SpeaksFor, Standing, first_number,
+    Adoption, BATON_MEMORY, BatonMemory, KeeperOutbox, KnownRules, MAX_HOP, Note, Resumer,
+    ResumerStep, Speakers, SpeaksFor, Standing, first_number,
 };
 use std::time::Duration;
 use tallyguard_protocol::ids::{Hash, MemberId};
 use tallyguard_protocol::parking::{
     Baton, FounderAnswer, FromKeeper, PARKING_LEVEL, Parked, Presence, RollAnswer, ToKeeper,
 };
+use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::status::{KeeperStatus, LinkedKeeper, ParkingStatus};
 use tallyguard_protocol::token::EnclaveSigned;
 
@@ -30,6 +31,8 @@ pub(super) struct Parking {
     pub rules: KnownRules,
     pub resumer: Resumer,
     pub speakers: Speakers,
+    pub outbox: KeeperOutbox,
+    asked_for: Option<Parked>,
     resumed: Option<(Parked, SpeaksFor)>,
     resumed_at: Duration,
     /// Between the baton's coming and the member's first turn.
@@ -37,6 +40,8 @@ pub(super) struct Parking {
     noted: Gist,
     /// The last log that was read was not its baton's.
     lacks_log: bool,
+    /// No launch could resume from this one's log as it is now.
+    has_unfit_log: bool,
 }
 
 struct BatonArrival {
@@ -90,6 +95,7 @@ impl<T> Node<T> {
     pub fn keeper_down(&mut self) {
         self.parking.lacks_keeper = true;
         self.parking.adoption.linked = None;
+        self.parking.outbox = KeeperOutbox::default();
         self.parking.resumer.start_afresh();
     }
 
@@ -98,12 +104,19 @@ impl<T> Node<T> {
             _ if self.parking.adoption.linked.is_none() || self.exited => {}
             FromKeeper::NoBaton => self.parking.resumer.hear_tally(None, self.now),
             FromKeeper::Tally(tally) => self.parking.resumer.hear_tally(Some(tally), self.now),
-            FromKeeper::Baton(baton) => _ = self.take_baton(*baton),
+            FromKeeper::Baton(baton) => {
+                self.take_baton(*baton);
+                // It may have joined meanwhile, and the cell may yet need the parked member.
+                self.unused_baton()
+                    .into_iter()
+                    .for_each(|it| self.tell_keeper(ToKeeper::GiveBack(it)));
+            }
+            FromKeeper::Parked(_) => self.parking.outbox.hear_list(),
             FromKeeper::Answers { asker, answers } => {
                 let answers = answers.into_iter().map(|it| Message::RollAnswer(Box::new(it)));
                 self.out.extend(answers.map(|answer| answer.to(asker)));
             }
-            FromKeeper::Ended(_) | FromKeeper::Parked(_) => {}
+            FromKeeper::Ended(_) => {}
         }
     }
 
@@ -126,8 +139,19 @@ impl<T> Node<T> {
         })
     }
 
+    /// The baton that a stop must give back, as its very last message. It is noted with each note.
+    pub fn unused_baton(&self) -> Option<Parked> {
+        let is_unused = self.parking.resumed.is_none() || Bug::UsedBatonIsGivenBack.is_planted();
+        self.parking.asked_for.filter(|_| is_unused && !Bug::UnusedBatonIsDropped.is_planted())
+    }
+
+    /// It only affects what the node reports. A stop looks at the log itself.
+    pub fn set_log_is_resumable(&mut self, is_so: bool) {
+        self.parking.has_unfit_log = !is_so;
+    }
+
     fn would_park(&self) -> bool {
-        matches!(self.gist(), Gist::Park { .. })
+        matches!(self.gist(), Gist::Park { .. }) && !self.parking.has_unfit_log
     }
 
     pub fn keeper_status(&self) -> KeeperStatus {
@@ -264,13 +288,16 @@ impl<T> Node<T> {
             }
         }
         if let Some(standing) = self.parking.adoption.linked.and_then(|_| self.standing()) {
-            for step in self.parking.resumer.poll(standing, self.now) {
+            for step in
+                self.parking.resumer.poll(standing, self.parking.outbox.is_answered(), self.now)
+            {
                 self.carry_out_step(step);
             }
         } else if self.parking.resumer.tally().is_some() {
             // It would be stale by the next change of voters.
             self.parking.resumer.start_afresh();
         }
+        self.out.extend(self.parking.outbox.next_batch().into_iter().map(Output::ToKeeper));
     }
 
     fn carry_out_step(&mut self, step: ResumerStep) {
@@ -285,18 +312,27 @@ impl<T> Node<T> {
                 let calls = Vec::from_iter(peers.map(|peer| Message::CallRoll(nonce).to(peer)));
                 self.out.extend(calls);
                 if let Some(own) = self.roll_answer(nonce) {
-                    self.hear_roll_answer(Box::new(own));
+                    self.hear_roll_answer(self.me.member, Box::new(own));
                 }
             }
             ResumerStep::ReadLog(parked) => self.out.push(Output::ReadLog(parked)),
-            ResumerStep::Take(parked) => self.tell_keeper(ToKeeper::Take(parked)),
+            ResumerStep::Take(parked) => {
+                self.parking.asked_for = Some(parked);
+                self.tell_keeper(ToKeeper::Take(parked))
+            }
             ResumerStep::MakeWay => self.exit(ExitReason::MakesWay),
         }
     }
 
     fn tell_keeper(&mut self, message: ToKeeper) {
         if self.parking.adoption.linked.is_some() {
-            self.out.push(Output::ToKeeper(message));
+            self.parking.outbox.push(message);
+        }
+    }
+
+    fn relay_to_keeper(&mut self, from: MemberId, message: ToKeeper) {
+        if self.parking.adoption.linked.is_some() {
+            self.parking.outbox.relay(from, message);
         }
     }
 
@@ -322,7 +358,7 @@ impl<T> Node<T> {
         let answer = self.founder_answer(nonce).map(Box::new);
         self.out.extend(answer.map(|answer| Message::FounderAnswer(answer).to(asker)));
         if let Some((charter, _)) = self.stage.cell() {
-            self.tell_keeper(ToKeeper::Answer { cell: charter.id(), nonce, asker });
+            self.relay_to_keeper(asker, ToKeeper::Answer { cell: charter.id(), nonce, asker });
         }
     }
 
@@ -349,14 +385,14 @@ impl<T> Node<T> {
     ) {
         if self.standing().is_some() {
             self.parking.resumer.hear_again(founder, self.now);
-            self.tell_keeper(ToKeeper::CountFounder(answer));
+            self.relay_to_keeper(founder, ToKeeper::CountFounder(answer));
         }
     }
 
-    pub(super) fn hear_roll_answer(&mut self, answer: Box<RollAnswer>) {
+    pub(super) fn hear_roll_answer(&mut self, from: MemberId, answer: Box<RollAnswer>) {
         if self.standing().is_some() {
             self.parking.resumer.hear_again(answer.member, self.now);
-            self.tell_keeper(ToKeeper::Count(answer));
+            self.relay_to_keeper(from, ToKeeper::Count(answer));
         }
     }
 

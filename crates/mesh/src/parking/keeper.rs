@@ -1,6 +1,6 @@
 //! The enclave that holds its machine's batons. It has no disk, no port and no clock.
 
-use super::check_launch;
+use super::{MAX_HOP, check_launch};
 use crate::attested::AttestedPeer;
 use crate::state::Peer;
 use std::collections::BTreeMap;
@@ -37,6 +37,16 @@ struct KeptBaton {
     end_file: Vec<u8>,
 }
 
+/// What a keeper remembers of one link. Nothing orders the messages of two links.
+#[derive(Default)]
+pub struct LinkMemory {
+    /// Only these are surely older than all that the launch says.
+    earlier: Vec<Parked>,
+    /// The last baton that went out on it. Only that launch's word brings it back, since a send
+    /// that seems to fail may have reached the host.
+    given: Option<KeptBaton>,
+}
+
 /// A keeper's rules may be old. But a floor has its receipt only once a majority has applied it,
 /// so any majority that answers a later nonce knows of it.
 struct OpenRoll {
@@ -70,8 +80,18 @@ impl Keeper {
         Self { machine, origin, entropy, nonces_made: 0, kept, hops, ended, rolls }
     }
 
+    /// Call before the handshake, since the launch may stop at any time after that.
+    pub fn open_link(&self) -> LinkMemory {
+        LinkMemory { earlier: self.parked(), given: None }
+    }
+
     /// The reply must go to `from` alone, over the link that attested it.
-    pub fn receive(&mut self, from: &AttestedPeer, message: ToKeeper) -> Option<FromKeeper> {
+    pub fn receive(
+        &mut self,
+        from: &AttestedPeer,
+        link: &mut LinkMemory,
+        message: ToKeeper,
+    ) -> Option<FromKeeper> {
         if from.machine != self.machine {
             return None;
         }
@@ -94,7 +114,8 @@ impl Keeper {
                 Some(self.tally_for(from))
             }
             ToKeeper::Take(parked) => Some(
-                self.give(from, parked).map_or_else(|| self.tally_for(from), FromKeeper::Baton),
+                self.give(from, link, parked)
+                    .map_or_else(|| self.tally_for(from), FromKeeper::Baton),
             ),
             ToKeeper::Answer { cell, nonce, asker } => {
                 let answer = |KeptBaton { baton, .. }: &KeptBaton| {
@@ -105,10 +126,22 @@ impl Keeper {
                 (!answers.is_empty()).then_some(FromKeeper::Answers { asker, answers })
             }
             ToKeeper::Forget { cell, except, generations_below } => {
-                self.kept.retain(|KeptBaton { baton, .. }| match baton.cell == cell {
+                let is_needed = |baton: &Baton| match baton.cell == cell {
                     true => except.contains(&baton.member),
                     false => baton.certificate.generation >= generations_below,
-                });
+                };
+                if Bug::ForgetErasesLaterBatons.is_planted() {
+                    link.earlier = self.parked();
+                }
+                self.kept.retain(|it| is_needed(&it.baton) || !link.earlier.contains(&it.parked()));
+                None
+            }
+            ToKeeper::GiveBack(parked) => {
+                let mut kept =
+                    link.given.take_if(|it| it.parked() == parked && parked.hop < MAX_HOP)?;
+                kept.baton.hop += 1;
+                link.earlier.push(kept.parked());
+                self.keep(kept);
                 None
             }
             ToKeeper::End { cell } => Some(FromKeeper::Ended(self.end(Some(cell)))),
@@ -239,7 +272,7 @@ impl Keeper {
         Some(RollTally { number, nonce, rules: rules.clone(), answers, batons })
     }
 
-    fn give(&mut self, launch: &Peer, parked: Parked) -> Option<Box<Baton>> {
+    fn give(&mut self, launch: &Peer, link: &mut LinkMemory, parked: Parked) -> Option<Box<Baton>> {
         if !self.tally(launch)?.batons.contains(&(parked, Ok(()))) {
             return None;
         }
@@ -251,6 +284,6 @@ impl Keeper {
             self.ended.push(kept.clone().into_end_file());
         }
         self.rolls.remove(&launch.member);
-        Some(kept.baton)
+        Some(link.given.insert(kept).baton.clone())
     }
 }

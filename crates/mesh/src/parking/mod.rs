@@ -14,13 +14,15 @@
 mod adoption;
 mod keeper;
 mod known_rules;
+mod outbox;
 mod resumer;
 mod seating;
 mod speakers;
 
 pub(crate) use adoption::Adoption;
-pub use keeper::Keeper;
+pub use keeper::{Keeper, LinkMemory};
 pub(crate) use known_rules::KnownRules;
+pub(crate) use outbox::KeeperOutbox;
 pub(crate) use resumer::{Resumer, ResumerStep, Standing};
 pub(crate) use speakers::{Speakers, SpeaksFor};
 
@@ -55,7 +57,7 @@ pub enum Note {
     /// Seal the log's end, if there is a log.
     #[default]
     End,
-    /// A baton is on its way to this launch, and would be lost with it.
+    /// A baton may be on its way to this launch. A keeper of release 0.5 cannot take it back.
     AwaitsBaton,
     /// Send this to that launch of a keeper, and to no other.
     Park { keeper: MemberId, baton: Box<Baton> },

@@ -23,7 +23,7 @@ const TIME_TO_ANSWER: Duration = Duration::from_secs(1);
 const ANSWER_LASTS: Duration = Duration::from_secs(1);
 /// How long a majority that runs gets to elect a leader, and its disks to catch up.
 const TIME_TO_WORK: Duration = Duration::from_secs(3);
-/// After this, a log that was not the baton's is read again, and a baton that never came is given up.
+/// After this, a log that was not the baton's is read again, and a baton that is refused is given up.
 const RETRY: Duration = Duration::from_secs(1);
 
 /// What a launch that calls the roll is so far.
@@ -146,17 +146,23 @@ impl Resumer {
         is_asked_for.then_some((parked, log))
     }
 
-    pub fn poll(&mut self, standing: Standing, now: Duration) -> Vec<ResumerStep> {
+    /// It asks nothing until all that it has asked `is_answered`.
+    pub fn poll(
+        &mut self,
+        standing: Standing,
+        is_answered: bool,
+        now: Duration,
+    ) -> Vec<ResumerStep> {
         self.unreadable.retain(|&(_, until)| now < until);
-        // A keeper that still lists the baton has not sent it, or it would have come first.
-        let has_refused =
-            |parked| self.tally().is_none_or(|it| !it.batons.contains(&(parked, Ok(()))));
+        let has_refused = |parked| {
+            is_answered && self.tally().is_none_or(|it| !it.batons.contains(&(parked, Ok(()))))
+        };
         if matches!(self.phase, ResumerPhase::Taking { parked, until, .. } if now >= until && has_refused(parked))
         {
             self.phase = ResumerPhase::Calling;
         }
         let mut steps = Vec::from_iter(self.choose(standing, now));
-        if now < self.ask_at {
+        if now < self.ask_at || !is_answered {
             return steps;
         }
         let is_idle = self.has_no_baton && standing != Standing::Stranger;

@@ -18,7 +18,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
-use tallyguard_enclave::{Dir, DirLock};
+use tallyguard_enclave::{Dir, DirLock, FileId};
 use tallyguard_mesh::{LogRecord, Node, RecordUpdate, Retention};
 use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::disk::DiskFault;
@@ -45,6 +45,8 @@ pub type AfterSync = Box<dyn FnMut(&[LogRecord]) + Send>;
 
 pub struct NodeDisk {
     dir: Dir,
+    /// Where a parked member's log was last read, until this launch has a log.
+    parked_in: Option<Dir>,
     marker: SeatMarker,
     member: MemberId,
     /// Until the log's thread takes it.
@@ -76,6 +78,8 @@ pub struct NodeDisk {
     shown: Option<DiskFault>,
     /// It has been given another directory, and has not yet said that it relies on that one.
     is_moving: bool,
+    /// What the core was last told.
+    is_resumable: bool,
 }
 
 impl NodeDisk {
@@ -100,6 +104,7 @@ impl NodeDisk {
         host::listen(chores.clone(), credentials.clone(), core.clone())?;
         Ok(Self {
             dir,
+            parked_in: None,
             marker,
             member: me.key.member_id(),
             after_sync: Some(after_sync),
@@ -121,11 +126,12 @@ impl NodeDisk {
             failure: None,
             shown: None,
             is_moving: false,
+            is_resumable: false,
         })
     }
 
-    pub fn dir(&self) -> &Dir {
-        &self.dir
+    pub fn dir_for_parked_log(&mut self) -> Dir {
+        self.parked_in.insert(self.dir.clone()).clone()
     }
 
     pub fn has_log(&self) -> bool {
@@ -157,9 +163,14 @@ impl NodeDisk {
         let keys = LogKeys::new(&credentials.sealing_key, cell, self.member)
             .at_hop(resumed.map_or(0, |parked| parked.hop));
         let end = EndSealer::new(&keys);
-        let log = LogHandle::start(self.dir.clone(), keys, self.marker.clone(), tell)?;
+        // The disk may have been changed since the parked log was read, which must then be deleted.
+        let first = resumed.and(self.parked_in.take()).unwrap_or_else(|| self.dir.clone());
+        let log = LogHandle::start(first.clone(), keys, self.marker.clone(), tell)?;
         let note = log.note().clone();
-        resumed.inspect(|parked| note.inherit(parked.log, self.dir.clone()));
+        resumed.inspect(|parked| note.inherit(parked.log, first.clone()));
+        if FileId::of(&first).ok() != FileId::of(&self.dir).ok() {
+            log.move_to(self.dir.clone());
+        }
         self.log = Some((log, CellLabel::new(cell)));
         Ok(OpenLog { note, parcel: end.parcel(), end, core: self.core.clone() })
     }
@@ -267,6 +278,11 @@ impl NodeDisk {
             self.show_fault(node);
         } else if self.synced > 0 && self.next_probe.take_if(|due| *due <= now).is_some() {
             self.batch.push(LogJob::Probe { sequence_number: self.synced });
+        }
+        // Only a failure ends that, so a sound log's gate is left to its own thread.
+        if !self.is_resumable || self.failure.is_some() {
+            self.is_resumable = self.log.as_ref().is_some_and(|(log, _)| log.note().is_resumable());
+            node.set_log_is_resumable(self.is_resumable);
         }
         if now >= self.next_sizing {
             self.next_sizing = now + SIZING_PERIOD;

@@ -5,7 +5,7 @@
 //! every release can tell a newer release's checkpoint from a damaged one.
 
 use super::blocks::{AlignedBuffer, BLOCK};
-use super::names::{CellLabel, LogFileKind, LogFileName};
+use super::names::{CellLabel, HOP_SHIFT, LogFileKind, LogFileName};
 use super::sealed_blocks::SegmentCipher;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -95,7 +95,7 @@ impl LogKeys {
 
     /// Of this launch's files and frames. No earlier launch came near it, so no nonce repeats.
     pub(super) fn first_number(&self) -> u64 {
-        u64::from(self.hop) << 44
+        u64::from(self.hop) << HOP_SHIFT
     }
 
     pub(super) fn cell(&self) -> CellLabel {

@@ -4,6 +4,7 @@
 //! from the place that it names.
 //! [`crate::formats`] gives the layout.
 
+mod abandoned;
 mod appender;
 mod block_reader;
 mod blocks;

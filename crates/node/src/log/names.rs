@@ -3,10 +3,14 @@
 
 use serde::Serialize;
 use std::io;
+use tallyguard_control::data_dir::STARTING;
 use tallyguard_enclave::Dir;
 use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::founding::LaterIdentity;
 use tallyguard_protocol::ids::{MemberId, Route};
+
+/// A launch's hop is in the high bits of its files' numbers.
+pub(super) const HOP_SHIFT: u32 = 44;
 
 /// Which cell identity a file claims to belong to. Only its key proves that.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize)]
@@ -62,7 +66,7 @@ impl LogFileKind {
             Self::Checkpoint => "checkpoint",
             Self::Owner => "owner",
             Self::Records => "records",
-            Self::Starting => "starting",
+            Self::Starting => STARTING,
             Self::End => "end",
         }
     }

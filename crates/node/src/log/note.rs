@@ -23,7 +23,18 @@ pub struct NotedLog {
     /// An earlier launch wrote it, and this one has touched none of its files.
     is_inherited: bool,
     /// The disk has failed since, and may no longer hold it.
-    pub is_broken: bool,
+    is_broken: bool,
+    /// That failure was the loss of the directory, or of a file in it.
+    is_lost: bool,
+    /// The member may have logs on two disks. Only this launch knows both, so the next would ack
+    /// on one and leave the other to pass for its log.
+    is_between_disks: bool,
+}
+
+impl NotedLog {
+    pub fn may_park(&self) -> bool {
+        self.synced.is_some() && !self.is_between_disks
+    }
 }
 
 /// A checkpoint that has been synced.
@@ -47,6 +58,11 @@ impl LogNote {
         self.0.pass(|note| note.is_broken && note.synced.is_some())
     }
 
+    /// Whether the next launch should find it as it was noted. A failed write harms no synced frame.
+    pub fn is_resumable(&self) -> bool {
+        self.0.pass(|note| note.may_park() && !note.is_lost)
+    }
+
     /// From now on the log reports no sync and deletes no file.
     pub fn close(&self) -> MutexGuard<'_, NotedLog> {
         self.0.close()
@@ -54,6 +70,14 @@ impl LogNote {
 
     pub(super) fn end(&self) -> LogLink {
         self.0.pass(|note| note.end).unwrap_or(LogLink::FIRST)
+    }
+
+    pub(super) fn inherited(&self) -> Option<(SyncedLog, Dir)> {
+        self.0.pass(|note| note.synced.clone().filter(|_| note.is_inherited))
+    }
+
+    pub(super) fn set_between_disks(&self, is_so: bool) {
+        self.0.pass(|note| note.is_between_disks = is_so);
     }
 
     /// Only the log's own thread adds frames.
@@ -82,14 +106,17 @@ impl LogNote {
         }
     }
 
-    /// An inherited log outlasts a failure to write the next one, so its member can still park.
+    /// An inherited log outlasts a failure to write the next one, so it needs no repair.
     pub(super) fn mark_failed(&self, error: &io::Error) {
         let is_lost = error.kind() == ErrorKind::NotFound;
-        self.0.pass(|note| note.is_broken |= is_lost || !note.is_inherited);
+        self.0.pass(|note| {
+            note.is_lost |= is_lost;
+            note.is_broken |= is_lost || !note.is_inherited;
+        });
     }
 
     pub(super) fn mark_working(&self) {
-        self.0.pass(|note| note.is_broken = false);
+        self.0.pass(|note| (note.is_broken, note.is_lost) = (false, false));
     }
 }
 

@@ -3,6 +3,7 @@
 //! After an error it drops every record and asks for a checkpoint, which stands for them all.
 
 use super::Loggable;
+use super::abandoned::remove_abandoned;
 use super::blocks::BLOCK;
 use super::format::{Layout, LogKeys};
 use super::left_behind::LeftLog;
@@ -207,6 +208,9 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
         started: Instant,
     ) -> io::Result<()> {
         self.dir.check_in_place()?;
+        if let Some((log, dir)) = self.note.inherited().filter(|_| self.left.is_empty()) {
+            remove_abandoned(&dir, &self.keys, log)?;
+        }
         self.marker.claim(&self.dir, self.keys.cell(), self.keys.member())?;
         let is_final = checkpoint.is_final();
         let Self { dir, keys, unused, layout, note, .. } = self;
@@ -235,6 +239,7 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
             left.void(newest)?;
             self.left.pop();
         }
+        self.note.set_between_disks(false);
         Ok(())
     }
 
@@ -264,6 +269,7 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
         let left = std::mem::replace(&mut self.dir, dir);
         if self.unused.has_begun() {
             self.left.push(LeftLog::new(left));
+            self.note.set_between_disks(true);
         }
         self.pause = FIRST_PAUSE;
         if self.writer.is_some() {

@@ -10,10 +10,10 @@ use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 use tallyguard_control::keeper::{KeeperOrder, KeeperReport};
 use tallyguard_enclave::channel;
-use tallyguard_mesh::{AttestedPeer, Keeper};
+use tallyguard_mesh::{Keeper, LinkMemory};
 use tallyguard_protocol::ids::{CellId, MemberId};
 use tallyguard_protocol::keys::Secret;
-use tallyguard_protocol::parking::{FromKeeper, ToKeeper};
+use tallyguard_protocol::parking::ToKeeper;
 use tallyguard_protocol::token::Credentials;
 
 struct KeeperProcess {
@@ -43,9 +43,10 @@ pub fn run(credentials: Credentials) -> io::Result<()> {
             (KeeperOrder::Stop, []) => break,
         }
     }
-    // When a machine shuts down, its node has only just parked. What it sent can still be read.
+    // When a machine shuts down, its node has only just parked. What it sent can still be read,
+    // and a baton that has just been erased can still leave.
     for (socket, thread) in links {
-        socket.shutdown(Shutdown::Both).ok();
+        socket.shutdown(Shutdown::Read).ok();
         thread.join().expect("a panic ends the process");
     }
     process.end(None)
@@ -57,15 +58,12 @@ impl KeeperProcess {
     }
 
     fn serve(&self, socket: UnixStream) {
+        let mut memory = lock(&self.keeper).open_link();
         let link = match KeeperLink::respond(&self.credentials, socket) {
             Ok(link) => link,
             Err(why) => return tracing::warn!(%why, "a node did not link to the keeper"),
         };
-        link.receive_all(|message| {
-            if let Some(reply) = self.receive(&link.peer, message) {
-                link.send(&reply).ok();
-            }
-        });
+        link.receive_all(|message| self.answer(&link, &mut memory, message));
         lock(&self.keeper).link_down(link.peer.member);
     }
 
@@ -79,14 +77,20 @@ impl KeeperProcess {
         report(&KeeperReport::Ended(files))
     }
 
-    fn receive(&self, from: &AttestedPeer, message: ToKeeper) -> Option<FromKeeper> {
+    fn answer(&self, link: &KeeperLink, memory: &mut LinkMemory, message: ToKeeper) {
         let mut keeper = lock(&self.keeper);
-        let (before, reply) = (held(&keeper), keeper.receive(from, message));
+        // A launch that was killed cannot give its baton back.
+        if matches!(message, ToKeeper::Take(_)) && !link.is_open() {
+            return;
+        }
+        let before = held(&keeper);
+        if let Some(reply) = keeper.receive(&link.peer, memory, message) {
+            link.send(&reply).ok();
+        }
         if held(&keeper) != before {
             // A host that has gone takes the keeper with it.
             report(&KeeperReport::Holds(held(&keeper))).ok();
         }
-        reply
     }
 }
 

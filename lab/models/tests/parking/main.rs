@@ -2,12 +2,14 @@
 
 mod batons;
 mod ends;
+mod hand_over;
 mod raft;
 mod release;
 mod rounds;
 
 use batons::{Budget, Protocol, World};
 use ends::{Ends, LOST_ACK};
+use hand_over::{HandOver, Host, LOST_BATON, USED_TWICE};
 use raft::{LOST_ENTRY, Raft, TWO_LEADERS};
 use release::{LEAK, Release};
 use rounds::{LOST_WRITE, STALE_READ, Volume};
@@ -48,6 +50,12 @@ pub enum Bug {
     EmptyKeeperIsProof,
     SignersVouchForTheNodeAlone,
     NodeIsKilledBeforeItsKeeper,
+    AsksASilentKeeperAgain,
+    UnusedBatonIsDropped,
+    ForgetErasesLaterBatons,
+    UsedBatonIsGivenBack,
+    AnyLinkGivesBack,
+    KeeperTrustsAFailedSend,
 }
 
 thread_local!(static PLANTED: Cell<Option<Bug>> = const { Cell::new(None) });
@@ -105,6 +113,30 @@ fn a_resumed_member_has_forgotten_no_term_vote_or_entry() {
         &[RetriesAtAnotherKeeper, KeeperTakesReplays, KeeperReleasesTwice, PassKeepsACopy],
     );
     catches(scenario, TWO_LEADERS, &[BatonHasNoTerm, BatonHasNoVote]);
+}
+
+#[test]
+fn no_pause_late_message_or_stop_loses_a_baton() {
+    use Bug::*;
+    let scenario = || search(HandOver::new(Host::Honest), false);
+    scenario().expect(None);
+    catches(
+        scenario,
+        LOST_BATON,
+        &[AsksASilentKeeperAgain, UnusedBatonIsDropped, ForgetErasesLaterBatons],
+    );
+}
+
+#[test]
+fn no_host_gets_a_baton_used_twice_by_having_it_given_back() {
+    use Bug::*;
+    let scenario = || search(HandOver::new(Host::Hostile), false);
+    scenario().expect(None);
+    catches(
+        scenario,
+        USED_TWICE,
+        &[UsedBatonIsGivenBack, AnyLinkGivesBack, KeeperTrustsAFailedSend],
+    );
 }
 
 #[test]

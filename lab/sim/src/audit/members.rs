@@ -3,9 +3,10 @@
 use crate::mesh::NodeId;
 use crate::world::World;
 use std::collections::BTreeMap;
-use tallyguard_mesh::{Note, Output, Pledge};
+use tallyguard_mesh::{LogRecord, Note, Output, Pledge, ReplayedLog};
 use tallyguard_protocol::ids::{CellId, MemberId};
 use tallyguard_protocol::parking::Parked;
+use tallyguard_protocol::planted::Bug;
 
 #[derive(Default)]
 pub struct Members {
@@ -92,6 +93,24 @@ impl World {
         let earlier = std::mem::replace(&mut self.life(baton.member).floors, floors);
         if floors[0] < earlier[0] || floors[1] < earlier[1] {
             self.violate(format!("the member of node {id} has forgotten a floor"));
+        }
+    }
+
+    /// It takes the place of the parked member's log, so a recovery must find the same in both.
+    pub fn audit_first_checkpoint(&mut self, id: NodeId, record: &LogRecord) {
+        let Some(parked) = self.nodes[id].resumed_from else { return };
+        // These are left to show their harm.
+        if Bug::BatonHasNoHash.is_planted() || Bug::ResumeAppliesItsTail.is_planted() {
+            return;
+        }
+        let checkpoint = ReplayedLog::replay(parked.member, [record.clone()]);
+        let checkpoint = checkpoint.ok().flatten().expect("a log starts with a checkpoint");
+        let [before, after] = [self.parked_log(parked), checkpoint].map(|log| {
+            let mut end = log.end();
+            (end.marks.take().unwrap_or_default().heard, end, log.summary().clone())
+        });
+        if before != after {
+            self.violate(format!("node {id} resumed with {after:?} from a log with {before:?}"));
         }
     }
 

@@ -121,6 +121,9 @@ impl Log {
 
 impl World {
     pub fn write(&mut self, id: NodeId, sequence_number: Option<u64>, mut record: LogRecord) {
+        if sequence_number == Some(1) {
+            self.audit_first_checkpoint(id, &record);
+        }
         let full_until = self.machine(self.nodes[id].place).full_until;
         let log = &mut self.nodes[id].log;
         if self.now < full_until {

@@ -58,6 +58,7 @@ pub struct Process {
     pub keeper: Option<KeeperLink>,
     /// What it would do if it were stopped now.
     pub note: Note,
+    pub unused_baton: Option<Parked>,
     pub was_given_baton: bool,
     pub resumed_from: Option<Parked>,
 }

@@ -5,7 +5,6 @@ use crate::mesh::{NodeId, Place};
 use crate::rng::ms;
 use crate::world::{World, log};
 use std::time::Duration;
-use tallyguard_mesh::Note;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum ParkingFault {
@@ -120,10 +119,10 @@ impl World {
         true
     }
 
-    /// Whether it has no log, and so cannot be given a vote, and has asked for no baton.
+    /// Whether it has no log, and so cannot be given a vote, and has used no baton.
     fn holds_nothing(&self, id: NodeId) -> bool {
         let node = &self.nodes[id];
-        matches!(node.note, Note::End) && !node.was_given_baton && node.log.in_memory().is_none()
+        node.resumed_from.is_none() && node.log.in_memory().is_none()
     }
 
     /// Whether the machine's member may be lost. If so, it counts as lost.

@@ -5,12 +5,16 @@ use crate::keys;
 use crate::mesh::{NodeId, Place};
 use crate::rng::ms;
 use crate::world::{World, log};
+use std::collections::BTreeMap;
 use std::time::Duration;
-use tallyguard_mesh::{AttestedPeer, Keeper, Node};
+use tallyguard_mesh::{AttestedPeer, Keeper, LinkMemory, Node};
 use tallyguard_protocol::ids::CellId;
 use tallyguard_protocol::parking::{FromKeeper, PARKING_LEVEL, Parked, ToKeeper};
 
 pub type KeeperId = usize;
+
+/// A real socket has room for about twice as many small messages.
+const SOCKET_ROOM: usize = 80;
 
 pub struct KeeperProcess {
     pub place: Place,
@@ -21,6 +25,8 @@ pub struct KeeperProcess {
     pub was_shut_out: bool,
     /// The batons that are on their way to it or from it.
     pub in_transit: Vec<Parked>,
+    /// By node and serial, each with the number of messages that wait in its socket.
+    links: BTreeMap<(NodeId, usize), (LinkMemory, usize)>,
 }
 
 #[derive(Clone, Copy)]
@@ -60,6 +66,7 @@ impl World {
             core,
             was_shut_out,
             in_transit: Vec::new(),
+            links: BTreeMap::new(),
         });
         self.keepers.len() - 1
     }
@@ -86,6 +93,8 @@ impl World {
 
     pub(super) fn link_to_keeper(&mut self, id: NodeId, keeper: KeeperId) {
         let (serial, peer) = (self.events(), self.keepers[keeper].peer);
+        let memory = self.keepers[keeper].core.as_ref().map(Keeper::open_link).unwrap_or_default();
+        self.keepers[keeper].links.entry((id, serial)).or_insert((memory, 0));
         self.nodes[id].keeper = Some(KeeperLink { keeper, serial, last_arrivals: [self.now; 2] });
         self.at(self.now, move |world| world.feed(id, move |core| core.keeper_up(peer)));
     }
@@ -133,8 +142,13 @@ impl World {
             ToKeeper::Park { baton, log, .. } => {
                 Some(Parked { cell: baton.cell, member: baton.member, hop: baton.hop, log: *log })
             }
+            ToKeeper::GiveBack(parked) => Some(Parked { hop: parked.hop + 1, ..*parked }),
             _ => None,
         };
+        self.keepers_end(id, link).1 += 1;
+        if self.keepers_end(id, link).1 > SOCKET_ROOM {
+            self.violate(format!("node {id} has filled the socket to its keeper"));
+        }
         self.keepers[link.keeper].in_transit.extend(parked);
         let replays = self.plan.parking.filter(|_| !self.is_calm()).map_or(0.0, |it| it.replays);
         if matches!(message, ToKeeper::Park { .. } | ToKeeper::Take(_)) && self.rng.chance(replays)
@@ -146,15 +160,29 @@ impl World {
             });
         }
         self.at(time, move |world| {
+            world.keepers_end(id, link).1 -= 1;
             world.deliver_to_keeper(id, link, message);
             world.end_transit(link.keeper, parked);
         });
     }
 
+    /// Holds up all that is sent from now on, on this link alone. `way` is as for [`Self::next_arrival`].
+    #[cfg(test)]
+    pub fn stall_keeper_link(&mut self, id: NodeId, way: usize, until: Duration) {
+        self.nodes[id].keeper.as_mut().expect("it has a link").last_arrivals[way] = until;
+    }
+
+    fn keepers_end(&mut self, id: NodeId, link: KeeperLink) -> &mut (LinkMemory, usize) {
+        self.keepers[link.keeper].links.get_mut(&(id, link.serial)).expect("it was linked")
+    }
+
     fn deliver_to_keeper(&mut self, id: NodeId, link: KeeperLink, message: ToKeeper) {
-        let Some(core) = &mut self.keepers[link.keeper].core else { return };
+        let KeeperProcess { core: Some(core), links, .. } = &mut self.keepers[link.keeper] else {
+            return;
+        };
+        let (memory, _) = links.get_mut(&(id, link.serial)).expect("it was linked");
         let asked_for = if let ToKeeper::Take(parked) = message { Some(parked) } else { None };
-        let Some(reply) = core.receive(&self.nodes[id].peer, message) else { return };
+        let Some(reply) = core.receive(&self.nodes[id].peer, memory, message) else { return };
         let given = asked_for.filter(|_| matches!(reply, FromKeeper::Baton(_)));
         if let Some(parked) = given {
             self.audit_baton_given(id, parked);

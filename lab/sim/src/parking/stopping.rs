@@ -4,7 +4,7 @@ use crate::hard::Hard;
 use crate::mesh::{Death, NodeId};
 use crate::rng::ms;
 use crate::world::{World, log};
-use tallyguard_mesh::Note;
+use tallyguard_mesh::{Note, ReplayedLog};
 use tallyguard_protocol::disk::{LogLink, SyncedLog};
 use tallyguard_protocol::parking::{Parked, ToKeeper};
 use tallyguard_protocol::planted::Bug;
@@ -34,6 +34,7 @@ impl World {
             self.audit_note(id, &note);
             self.nodes[id].note = note;
         }
+        self.nodes[id].unused_baton = self.nodes[id].running().unused_baton();
         if is_struck {
             let delay = self.rng.up_to(2 * self.plan.sync);
             self.after(delay, move |world| world.stop_with_others(id));
@@ -45,7 +46,6 @@ impl World {
         let node = &self.nodes[id];
         let linked = node.keeper.map(|link| self.keepers[link.keeper].peer.member);
         matches!(node.note, Note::Park { keeper, .. } if Some(keeper) == linked)
-            && !node.log.has_lost_writes()
             && self.noted_log(id).is_some()
     }
 
@@ -72,6 +72,9 @@ impl World {
                 self.audit_parking(id);
                 self.send_to_keeper(id, ToKeeper::Park { baton, log, end_file });
             }
+        }
+        if let Some(parked) = self.nodes[id].unused_baton {
+            self.send_to_keeper(id, ToKeeper::GiveBack(parked));
         }
         self.end_node(id, Death::Exit);
     }
@@ -106,13 +109,17 @@ impl World {
         });
     }
 
+    pub fn parked_log(&self, parked: Parked) -> ReplayedLog {
+        let (launch, records) = named_by(parked.log);
+        self.nodes[launch].log.cut_to(records).expect("it was resumed")
+    }
+
     pub fn resumed(&mut self, id: NodeId, parked: Parked) {
         log!(self, "node {id} resumes member {} at hop {}", parked.member, parked.hop);
         self.nodes[id].resumed_from = Some(parked);
         self.nodes[id].log.member = parked.member;
         self.reach(if parked.hop > 1 { Hard::ResumedAgain } else { Hard::Resumed });
-        let (launch, records) = named_by(parked.log);
-        let log = self.nodes[launch].log.cut_to(records).expect("it was resumed");
+        let log = self.parked_log(parked);
         let position = log.summary().position;
         let reached = [
             (Hard::ResumedInSwap, log.summary().voter_sets.len() > 1),

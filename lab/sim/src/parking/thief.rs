@@ -7,7 +7,7 @@ use super::KeeperId;
 use crate::hard::Hard;
 use crate::mesh::Place;
 use crate::world::World;
-use tallyguard_mesh::{AttestedPeer, LEVEL};
+use tallyguard_mesh::{AttestedPeer, LEVEL, LinkMemory};
 use tallyguard_protocol::ids::{CellId, Hash};
 use tallyguard_protocol::parking::{FromKeeper, RollAnswer, RollTally, ToKeeper};
 
@@ -41,8 +41,10 @@ impl World {
     }
 
     fn rob(&mut self, keeper: KeeperId, thief: AttestedPeer, cell: CellId) -> Option<()> {
+        let link = &mut LinkMemory::default();
         let call = ToKeeper::CallRoll { cell, number: 1, level: LEVEL };
-        let FromKeeper::Tally(tally) = self.keepers[keeper].core.as_mut()?.receive(&thief, call)?
+        let FromKeeper::Tally(tally) =
+            self.keepers[keeper].core.as_mut()?.receive(&thief, link, call)?
         else {
             return None;
         };
@@ -62,9 +64,11 @@ impl World {
         let core = self.keepers[keeper].core.as_mut()?;
         let counts = answers.into_iter().map(|answer| ToKeeper::Count(Box::new(answer)));
         for message in [ToKeeper::List].into_iter().chain(founders).chain(counts) {
-            core.receive(&thief, message);
+            core.receive(&thief, link, message);
             for &(parked, _) in &batons {
-                if let Some(FromKeeper::Baton(_)) = core.receive(&thief, ToKeeper::Take(parked)) {
+                if let Some(FromKeeper::Baton(_)) =
+                    core.receive(&thief, link, ToKeeper::Take(parked))
+                {
                     return Some(());
                 }
             }
@@ -78,7 +82,8 @@ impl World {
         for keeper in &mut self.keepers {
             let ask = ToKeeper::Answer { cell, nonce, asker: keeper.peer.member };
             if let Some(core) = &mut keeper.core
-                && let Some(FromKeeper::Answers { answers, .. }) = core.receive(&keeper.peer, ask)
+                && let Some(FromKeeper::Answers { answers, .. }) =
+                    core.receive(&keeper.peer, &mut LinkMemory::default(), ask)
             {
                 all.extend(answers);
             }

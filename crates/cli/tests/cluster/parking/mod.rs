@@ -1,13 +1,17 @@
 //! Cells whose nodes all stop, and resume with no key.
 
+mod disks;
 mod hostile;
 mod rollouts;
+mod stalls;
 
 use crate::support::{
     BINARY, Dev, Load, Local, Mesh, Signal, Written, eventually, freeze, run, signal,
 };
 use serde_json::Value;
+use std::path::PathBuf;
 use tallyguard_adversary::test_node::{self, Crash};
+use tallyguard_dev::{CellPlan, LocalNode};
 
 const VOLUMES: [&str; 4] = ["a", "b", "c", "d"];
 
@@ -51,6 +55,29 @@ fn await_resumed_majority(mesh: &Mesh, before: &Value) {
     let kept = pairs(&after, "member").map(|(old, new)| old == new);
     let resumed = pairs(&after, "resumes").map(|(old, new)| new.as_u64() > old.as_u64());
     assert!(kept.clone().eq(resumed) && kept.filter(|&it| it).count() >= 3, "{after:#}");
+}
+
+fn three_that_stay_down() -> Local {
+    let mesh = Local::start(|it| (it.cells, it.restart) = (vec![CellPlan::new(3, 0)], false));
+    all_can_park(&mesh);
+    mesh
+}
+
+#[track_caller]
+fn await_logged(node: &LocalNode, words: &str) {
+    eventually(words, || std::fs::read_to_string(&node.log).unwrap().contains(words).then_some(()))
+}
+
+/// Seat 2 is lost, seat 1 resumes, and seat 0 waits for its disk. Returns where that is.
+fn wait_for_a_disk(mesh: &Local) -> PathBuf {
+    let (nodes, away) = (mesh.local.nodes(), mesh.scratch("away"));
+    nodes[2].kill();
+    nodes[..2].iter().for_each(|node| node.stop().unwrap());
+    std::fs::rename(&nodes[0].data_dir, &away).unwrap();
+    nodes.iter().for_each(|node| node.start().unwrap());
+    await_logged(&nodes[0], "this disk lacks its log");
+    await_logged(&nodes[1], "resuming the parked member");
+    away
 }
 
 fn signal_together(pids: &[u32], how: Signal) {

@@ -1,5 +1,6 @@
 //! Seeds with keepers, stops at every step, and the planted bugs of parking.
 
+mod hand_overs;
 mod planted;
 mod roll_calls;
 mod scenarios;

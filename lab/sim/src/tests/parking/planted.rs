@@ -33,6 +33,7 @@ caught_by_seeds! {
     a_keeper_that_keeps_a_resumed_members_end: KeeperKeepsTheEnd, "has an end file";
     a_keeper_that_forgets_an_ended_members_hop: KeeperForgetsTheHop, "has an end file";
     a_node_that_both_parks_and_ends: FallsBackOnItsEnd, "has an end file";
+    a_launch_that_gives_back_a_used_baton: UsedBatonIsGivenBack, "has an end file";
     signers_who_believe_an_empty_keeper: EmptyKeeperIsProof, "has forked its cell";
     applying_the_uncommitted_tail: ResumeAppliesItsTail, "another entry than a peer";
     voting_before_its_own_entry: VotesBeforeCatchingUp, "by an older state";
@@ -42,7 +43,7 @@ caught_by_seeds! {
     a_roll_call_without_a_nonce: RollCallHasNoNonce, LEAK;
 }
 
-fn fails_only_with(bug: Bug, symptom: &str, scenario: impl Fn() -> Checked) {
+pub(super) fn fails_only_with(bug: Bug, symptom: &str, scenario: impl Fn() -> Checked) {
     assert_eq!(scenario(), Ok(()));
     let played = bug.plant(scenario);
     assert!(played.as_ref().is_err_and(|it| it.contains(symptom)), "{played:?}");

@@ -1,0 +1,125 @@
+//! Stops and resumes beside disks that are full, or are being changed.
+
+use super::{
+    all_can_park, assert_kept, await_logged, load, pids, three_that_stay_down, wait_for_a_disk,
+};
+use crate::node::metric;
+use crate::support::{Local, Signal, SmallDisk, TIMEOUT, eventually, freeze, signal};
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::path::Path;
+use tallyguard_dev::LocalNode;
+use tallyguard_enclave::Dir;
+use tallyguard_node::log::{LogFileKind, LogFileName};
+use tallyguard_protocol::disk::DiskFault;
+
+fn file_in(dir: &Path, kind: LogFileKind) -> Option<LogFileName> {
+    LogFileName::list(&Dir::at(dir).unwrap()).unwrap().into_iter().find(|file| file.kind == kind)
+}
+
+fn has_fault(node: &LocalNode, fault: DiskFault) -> bool {
+    node.status(TIMEOUT).unwrap().disk == Some(fault)
+}
+
+fn move_to(disk: &SmallDisk, node: &LocalNode) {
+    let (old, new) = (node.data_dir.with_extension("old"), disk.path.join(node.seat.to_string()));
+    fs::create_dir(&new).unwrap();
+    fs::rename(&node.data_dir, &old).unwrap();
+    symlink(&new, &node.data_dir).unwrap();
+    eventually("the log has moved", || file_in(&new, LogFileKind::Segment));
+}
+
+/// Runs `check` while the first node has a new disk, and cannot delete its log from the old one.
+fn beside_an_old_log(check: impl Fn(&Local, &LocalNode)) {
+    let mesh = three_that_stay_down();
+    let (node, old) = (&mesh.local.nodes()[0], mesh.scratch("old"));
+    fs::rename(&node.data_dir, &old).unwrap();
+    fs::set_permissions(&old, Permissions::from_mode(0o555)).unwrap();
+    fs::create_dir(&node.data_dir).unwrap();
+    eventually("its old log stays", || has_fault(node, DiskFault::OldLog).then_some(()));
+    check(&mesh, node);
+    fs::set_permissions(&old, Permissions::from_mode(0o755)).unwrap();
+}
+
+#[test]
+fn a_node_that_crashes_beside_its_old_log_ends_its_member() {
+    beside_an_old_log(|mesh, node| {
+        signal(node.pid().unwrap(), Signal::ABORT);
+        eventually("it has crashed", || (node.crashes() == 1).then_some(()));
+        assert!(file_in(&node.data_dir, LogFileKind::End).is_some());
+        mesh.local.nodes()[1].kill();
+        mesh.local.nodes()[..2].iter().for_each(|node| node.start().unwrap());
+        mesh.status_when("nothing resumes", |it| it["cells"][0]["verdict"] == "closed");
+    });
+}
+
+#[test]
+fn a_node_does_not_say_that_it_can_park_while_its_log_would_not_let_it() {
+    beside_an_old_log(|_, node| {
+        eventually("it says so", || (metric(node.addresses.metrics, "can_park") == 0).then_some(()))
+    });
+}
+
+#[test]
+fn a_launch_that_gets_a_new_disk_just_before_its_baton_deletes_the_log_on_the_old_one() {
+    let mesh = three_that_stay_down();
+    let (load, keeper) = (load(&mesh), pids(&mesh.status(), "keeper_pid")[0]);
+    let (node, old) = (&mesh.local.nodes()[0], wait_for_a_disk(&mesh));
+    freeze(keeper);
+    fs::rename(&old, &node.data_dir).unwrap();
+    await_logged(node, "holds just what the parked member left");
+    let used = || metric(node.addresses.metrics, "disk_used_bytes");
+    eventually("it has measured the old disk", || (used() > 0).then_some(()));
+    fs::rename(&node.data_dir, &old).unwrap();
+    fs::create_dir(&node.data_dir).unwrap();
+    eventually("it has the new disk", || (used() == 0).then_some(()));
+    signal(keeper, Signal::CONT);
+    load.progress(20);
+    eventually("the old log is void", || {
+        file_in(&old, LogFileKind::Checkpoint).is_none().then_some(())
+    });
+    assert_kept(&mesh, &load.stop_unharmed());
+}
+
+#[test]
+fn nodes_whose_disks_are_full_park_and_resume_once_there_is_room() {
+    let mesh = three_that_stay_down();
+    let Some(disk) = SmallDisk::mount(&mesh.scratch("small"), 160) else { return };
+    let (load, nodes) = (load(&mesh), mesh.local.nodes());
+    nodes.iter().for_each(|node| move_to(&disk, node));
+    all_can_park(&mesh);
+    // A node makes room by summing up its own log, so the filler must take that too.
+    eventually("most have no room", || {
+        disk.fill();
+        (nodes.iter().filter(|node| has_fault(node, DiskFault::Full)).count() >= 2).then_some(())
+    });
+    nodes.iter().for_each(|node| node.stop().unwrap());
+    nodes.iter().for_each(|node| await_logged(node, "has parked"));
+    disk.make_room();
+    nodes.iter().for_each(|node| node.start().unwrap());
+    load.progress(20);
+    assert_kept(&mesh, &load.stop_unharmed());
+}
+
+#[test]
+fn a_member_resumes_on_a_disk_that_its_unfinished_resumes_have_filled() {
+    let mesh = three_that_stay_down();
+    let Some(disk) = SmallDisk::mount(&mesh.scratch("small"), 64) else { return };
+    let (load, nodes) = (load(&mesh), mesh.local.nodes());
+    move_to(&disk, &nodes[0]);
+    all_can_park(&mesh);
+    nodes[2].kill();
+    nodes[..2].iter().for_each(|node| node.stop().unwrap());
+    let checkpoint = file_in(&nodes[0].data_dir, LogFileKind::Checkpoint).unwrap();
+    let path = |kind, hop: u64| {
+        nodes[0].data_dir.join(LogFileName { kind, number: hop << 44, ..checkpoint }.to_string())
+    };
+    for hop in [7, 8] {
+        fs::write(path(LogFileKind::Starting, hop), []).unwrap();
+    }
+    disk.fill();
+    fs::rename(disk.path.join("filler"), path(LogFileKind::Records, 7)).unwrap();
+    nodes[..2].iter().for_each(|node| node.start().unwrap());
+    load.progress(20);
+    assert_kept(&mesh, &load.stop_unharmed());
+}
