@@ -2,19 +2,40 @@
 
 use std::path::PathBuf;
 
-/// SQLite's copy of a value forgets its connection, and so how many digits that gives a real number.
-/// FTS5 would then delete other words than it had inserted, in a database that keeps 15 digits.
-const FORGETFUL: &str = "  pNew->flags &= ~MEM_Dyn;\n  pNew->db = 0;\n";
-const MINDFUL: &str =
-    "  pNew->flags &= ~MEM_Dyn;\n  pNew->db = pNew->flags & MEM_Real ? pOrig->db : 0;\n";
+/// Changes to SQLite's source: a text, how often it occurs, and what takes its place.
+const CHANGES: [(&str, usize, &str); 3] = [
+    // A copy of a value forgets its connection, and so how many digits that gives a real number.
+    // FTS5 would then delete other words than it had inserted, in a database that keeps 15 digits.
+    (
+        "  pNew->flags &= ~MEM_Dyn;\n  pNew->db = 0;\n",
+        1,
+        "  pNew->flags &= ~MEM_Dyn;\n  pNew->db = pNew->flags & MEM_Real ? pOrig->db : 0;\n",
+    ),
+    // `sqlite3_serialize` takes the page size before it has a snapshot, which may have another.
+    (
+        "sz = sqlite3_column_int64(pStmt, 0)*szPage;",
+        2,
+        "szPage = sqlite3BtreeGetPageSize(pBt); sz = sqlite3_column_int64(pStmt, 0)*szPage;",
+    ),
+    // FTS5's check goes by the segments that it has cached, even if another connection has written.
+    (
+        "  rc = sqlite3Fts5StorageIntegrity(pTab->pStorage, 0);\n",
+        1,
+        "  rc = fts5NewTransaction(pTab);\n  \
+         if( rc==SQLITE_OK ) rc = sqlite3Fts5StorageIntegrity(pTab->pStorage, 0);\n",
+    ),
+];
 
 fn main() -> std::io::Result<()> {
     let [from, to] = ["DEP_SQLITE3_INCLUDE", "OUT_DIR"].map(|name| {
         PathBuf::from(std::env::var_os(name).expect("libsqlite3-sys is built with its own source"))
     });
-    let source = std::fs::read_to_string(from.join("sqlite3.c"))?;
-    assert_eq!(source.matches(FORGETFUL).count(), 1, "sqlite3_value_dup has changed");
-    std::fs::write(to.join("sqlite3.c"), source.replace(FORGETFUL, MINDFUL))?;
+    let mut source = std::fs::read_to_string(from.join("sqlite3.c"))?;
+    for (old, count, new) in CHANGES {
+        assert_eq!(source.matches(old).count(), count, "SQLite has changed around {old:?}");
+        source = source.replace(old, new);
+    }
+    std::fs::write(to.join("sqlite3.c"), &source)?;
     let version =
         source.lines().find_map(|line| line.strip_prefix("#define SQLITE_VERSION_NUMBER "));
     println!("cargo:rustc-env=SQLITE_VERSION_NUMBER={}", version.expect("it has a version"));

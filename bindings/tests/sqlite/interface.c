@@ -138,7 +138,6 @@ static void closures(void) {
     CHECK(run(db, "SELECT * FROM t") != TG_OK);
     FAILS(TG_SQL_BUSY, run(other, "INSERT INTO t VALUES (8)"));
     BAD(tg_sql_begin(tx, &inner, &error));
-    BAD(tg_sql_close(tx, &error));
     OK(tg_sql_commit(tx, &error));
     BAD(run(tx, "INSERT INTO t VALUES (8)"));
     BAD(tg_sql_abort(tx, &error));
@@ -146,6 +145,12 @@ static void closures(void) {
     OK(tg_sql_begin(db, &tx, &error));
     OK(run(tx, "DELETE FROM t"));
     OK(tg_sql_abort(tx, &error));
+
+    OK(tg_sql_begin(db, &tx, &error));
+    OK(run(tx, "DELETE FROM t"));
+    BAD(tg_sql_close(tx, &error));
+    CHECK(tg_sql_commit(tx, &error) != TG_OK && error.rolled_back);
+    CHECK(number(db, "SELECT sum(v) FROM t") == 7);
 
     OK(tg_sql_begin(db, &tx, &error));
     OK(run(tx, "DELETE FROM t WHERE v = 1"));

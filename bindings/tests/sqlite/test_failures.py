@@ -101,6 +101,19 @@ def test_without_autocommit_a_commit_in_doubt_is_followed_by_a_new_transaction(
     assert python(STORED) == [1]
 
 
+@pytest.mark.parametrize(
+    ("autocommit", "first"), [(-1, "db.executescript('SELECT 1')"), (False, "db.execute('COMMIT')")]
+)
+def test_no_commit_succeeds_straight_after_a_failed_one(
+    launch: Launch, autocommit: int, first: str
+) -> None:
+    old = launch().run(*CONNECT, f"db.isolation_level, db.autocommit = '', {autocommit}")
+    old.run("db.execute('INSERT INTO t VALUES (1)')", "db.stage('INSERT INTO t VALUES (1)')")
+    for commit in (first, "db.execute('COMMIT')", "db.commit()", "with db: pass"):
+        assert old.failure(commit)["error"] == "IntegrityError", commit
+    assert old("db.rollback()", "db.commit()", STORED) == []
+
+
 def test_a_write_with_returning_takes_no_other_threads_write_into_its_rollback(
     launch: Launch,
 ) -> None:

@@ -20,6 +20,9 @@ class Defaults(dict):
     def __missing__(self, key): return key
 class Point:
     def __conform__(self, _): return 'a point'
+def tried(call, *arguments):
+    try: call(*arguments)
+    except Exception as error: return type(error).__name__
 def outcome(db, program):
     db.executescript('CREATE TABLE t (k INTEGER PRIMARY KEY, v UNIQUE, price MONEY(9))')
     db.executescript("INSERT INTO t VALUES (1, 'a', 1.5), (2, NULL, x'000102'), (3, 7, '')")
@@ -62,6 +65,15 @@ PROGRAMS = [
     "db.executemany('INSERT INTO t (v) VALUES (:v)', [{'v': 'x'}, {'v': 'y'}]).rowcount",
     "db.executemany('DELETE FROM t', []).rowcount",
     "db.executemany('SELECT ?', [[1]])",
+    "tried(run, 'DELETE FROM absent'), db.in_transaction",
+    "tried(run, 'DELETE FROM absent WHERE ?', [object()]), db.in_transaction",
+    "tried(db.executemany, 'UPDATE t SET absent = ?', [[1]]), db.in_transaction",
+    "tried(run, 'DELETE FROM t WHERE ?'), db.in_transaction",
+    "tried(run, 'DELETE FROM t WHERE ?', [object()]), db.in_transaction",
+    "c = run('VALUES (1), (CAST(? AS TEXT)), (3)', [b'\\xff'])\n"
+    "tried(c.fetchall), tried(c.fetchone), setattr(db, 'text_factory', bytes), c.fetchall()",
+    "db.row_factory = lambda _, row: 1 / (row[0] - 2); c = run('SELECT k FROM t ORDER BY k')\n"
+    "tried(c.fetchall), c.fetchall()",
     "run('DELETE FROM t'); db.rollback()\nrun('SELECT count(*) FROM t').fetchall()",
     "run('DELETE FROM t'); db.executescript('SELECT 1')\ndb.in_transaction",
     "run('DELETE FROM t'); db.isolation_level = None; db.rollback()\n[*run('SELECT k FROM t')]",
@@ -122,6 +134,29 @@ def test_a_database_goes_from_an_image_or_a_backup_to_the_next_launch(
         "db.backup(v.connect('copy'))",
     )
     assert launch()("Volume.open().connect('copy').execute('SELECT * FROM t').fetchall()") == [(7,)]
+
+
+@pytest.mark.parametrize("level", ["DEFERRED", "IMMEDIATE", "EXCLUSIVE"])
+def test_a_busy_write_leaves_open_only_a_deferred_transaction(python: Python, level: str) -> None:
+    python.run(
+        "(other := v.connect('db')).executescript('CREATE TABLE t (v); BEGIN IMMEDIATE')",
+        f"db = v.connect('db', timeout=0, isolation_level={level!r})",
+    )
+    assert python.failure("db.execute('DELETE FROM t')")["message"] == "database is locked"
+    assert python("db.in_transaction") == (level == "DEFERRED")
+
+
+def test_a_stage_that_is_refused_begins_no_transaction(python: Python) -> None:
+    refused = "tried((db := v.connect('db')).stage, 'CREATE TABLE t (v)'), db.in_transaction"
+    assert python(refused) == ("ProgrammingError", False)
+
+
+def test_executemany_takes_the_rows_of_its_own_cursor(python: Python) -> None:
+    python.run(
+        "c = v.connect('db').execute('CREATE TABLE t (v)').execute('VALUES (1), (2)')",
+        "c.executemany('INSERT INTO t VALUES (?)', ([n * 10] for (n,) in c))",
+    )
+    assert python("c.execute('SELECT v FROM t').fetchall()") == [(10,), (20,)]
 
 
 def test_a_restore_gets_its_turn_beside_writers(python: Python) -> None:

@@ -14,7 +14,7 @@ use pyo3::{IntoPyObjectExt, PyTraverseError, PyVisit};
 use std::mem::{replace, take};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use tallyguard_sqlite::{BlobPlace, Connection, Function};
+use tallyguard_sqlite::{BlobPlace, Connection, Function, StatementKind};
 
 const LEGACY_TRANSACTION_CONTROL: i64 = -1;
 
@@ -72,7 +72,9 @@ impl PyConnection {
         sql: &str,
         parameters: Option<&Bound<'_, PyAny>>,
     ) -> PyResult<()> {
-        let (rows, begins) = (Binder::one_row(sql, parameters)?, self.begins_before_writes());
+        let rows = Binder::one_row(sql, parameters)?;
+        let is_write = StatementKind::of(sql) == StatementKind::Write;
+        let begins = is_write && self.begin_before_writes().is_some();
         self.run_begun(py, |db| {
             if begins && !db.in_transaction() {
                 db.begin()?;

@@ -6,6 +6,7 @@ use crate::interpreter::call;
 use crate::modules::imports;
 use crate::parameters::Binder;
 use crate::rows::{ResultRows, description};
+use pyo3::exceptions::PyException;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
 use pyo3::{PyTraverseError, PyVisit};
@@ -62,8 +63,8 @@ impl PyCursor {
         parameters: Option<&Bound<'py, PyAny>>,
     ) -> PyResult<Bound<'py, Self>> {
         let (py, cursor) = (this.py(), this.get());
-        cursor.start(py)?;
-        let output = cursor.run(py, sql, &Binder::one_row(sql, parameters)?)?;
+        cursor.check(py)?;
+        let output = cursor.run(py, sql, Binder::one_row(sql, parameters))?;
         cursor.show(py, sql, output, true).map(|()| this)
     }
 
@@ -75,12 +76,12 @@ impl PyCursor {
         rows: &Bound<'py, PyAny>,
     ) -> PyResult<Bound<'py, Self>> {
         let (py, cursor, mut binder) = (this.py(), this.get(), Binder::new(sql));
-        cursor.start(py)?;
+        cursor.check(py)?;
         if !matches!(StatementKind::of(sql), StatementKind::Write | StatementKind::Other) {
+            cursor.start(py)?;
             return Err(misuse(py, "executemany() can only execute DML statements."));
         }
-        binder.add_rows(rows)?;
-        let mut output = cursor.run(py, sql, &binder.rows)?;
+        let mut output = cursor.run(py, sql, binder.add_rows(rows).map(|()| binder.rows))?;
         output.values = Values::default();
         cursor.show(py, sql, output, false).map(|()| this)
     }
@@ -239,13 +240,22 @@ impl PyCursor {
         self.check(py).map(|()| drop(self.change(|state| take(&mut state.last))))
     }
 
-    fn run(&self, py: Python<'_>, sql: &str, rows: &Values) -> PyResult<Output> {
+    /// The rows are bound before the last result is dropped, since they may come from it.
+    fn run(&self, py: Python<'_>, sql: &str, bound: PyResult<Values>) -> PyResult<Output> {
+        self.start(py)?;
         let connection = self.connection.get();
-        let begins = connection.begins_before_writes() && starts_with_write(sql);
-        connection.run_begun(py, |db| match rows.len() {
-            _ if begins => db.run_many(sql, rows, Outside::Begin),
-            1 => db.run(sql, &Vec::from_iter(rows.row(0))),
-            _ => db.run_many(sql, rows, Outside::CommitEach),
+        let begin = connection.begin_before_writes().filter(|_| starts_with_write(sql));
+        // `sqlite3` has begun by the time that it binds, so its rollback undoes what follows.
+        if let (Err(error), Some(begin)) = (&bound, begin)
+            && error.is_instance_of::<PyException>(py)
+            && !connection.db.in_transaction()
+        {
+            connection.run(py, |db| db.run_many(sql, &Values::default(), begin))?;
+        }
+        let rows = &bound?;
+        connection.run_begun(py, |db| match (begin, rows.len()) {
+            (None, 1) => db.run(sql, &Vec::from_iter(rows.row(0))),
+            _ => db.run_many(sql, rows, begin.unwrap_or(Outside::CommitEach)),
         })
     }
 
@@ -255,7 +265,6 @@ impl PyCursor {
         let (rows, first, factory) = cursor.change(|CursorState { last, row_factory, .. }| {
             let (first, rows) = (last.fetched, last.rows.clone());
             last.fetched = first.saturating_add(most);
-            last.rows.take_if(|rows| rows.len() <= last.fetched);
             (rows, first, row_factory.as_ref().map(|it| it.clone_ref(py)))
         });
         let Some(rows) = rows else { return Ok(Vec::new()) };
@@ -265,11 +274,23 @@ impl PyCursor {
         });
         let text_factory =
             cursor.connection.get().settings().text_factory.as_ref().map(|it| it.clone_ref(py));
+        let mut next = first;
         let make = |at| {
             let row = rows.row(py, at, text_factory.as_ref())?.into_any();
+            next = at + 1;
             factory.map_or(Ok(row.clone()), |factory| call(factory, (this, row)))
         };
-        (first..rows.len().min(first.saturating_add(most))).map(make).collect()
+        let made: PyResult<_> =
+            (first..rows.len().min(first.saturating_add(most))).map(make).collect();
+        let _finished = cursor.change(|CursorState { last, .. }| {
+            last.rows.as_ref().filter(|it| Arc::ptr_eq(it, &rows))?;
+            // As in `sqlite3`, the next fetch starts at a row that could not be decoded.
+            if made.is_err() {
+                last.fetched = next;
+            }
+            last.rows.take_if(|rows| rows.len() <= last.fetched)
+        });
+        made
     }
 }
 

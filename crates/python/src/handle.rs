@@ -7,7 +7,7 @@ use pyo3::prelude::*;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
-use tallyguard_sqlite::{Connection, ConnectionOptions};
+use tallyguard_sqlite::{Connection, ConnectionOptions, Outside};
 
 /// A connection to a sealed database, or a closure's `tx` on one.
 #[pyclass(name = "Connection", module = "tallyguard._native", frozen, subclass, weakref)]
@@ -140,16 +140,19 @@ impl PyConnection {
         let begins = self.settings().autocommit == Some(false);
         self.run(py, |db| {
             if begins && !db.in_transaction() {
-                db.run("BEGIN", &[])?;
+                db.keep_transaction_open()?;
             }
             work(db)
         })
     }
 
-    /// Whether a write outside a transaction begins one.
-    pub fn begins_before_writes(&self) -> bool {
+    /// How a write outside a transaction begins one, if it does.
+    pub fn begin_before_writes(&self) -> Option<Outside> {
         let settings = self.settings();
-        settings.autocommit.is_none() && settings.isolation_level.is_some()
+        match settings.isolation_level.filter(|_| settings.autocommit.is_none())? {
+            "IMMEDIATE" | "EXCLUSIVE" => Some(Outside::BeginImmediate),
+            _ => Some(Outside::Begin),
+        }
     }
 
     /// Closes a connection that nothing refers to. Its rollback may wait for another thread.

@@ -7,6 +7,8 @@ use crate::text::StatementKind;
 pub struct Nesting {
     is_begun: bool,
     savepoints: Vec<String>,
+    /// The name that the last statement was to release.
+    released: Option<String>,
 }
 
 impl Nesting {
@@ -32,12 +34,14 @@ impl Nesting {
 
     /// Follows a statement that has succeeded.
     pub fn follow(&mut self, kind: &StatementKind) {
+        self.released = None;
         match kind {
             StatementKind::Begin => self.is_begun |= !self.is_open(),
             StatementKind::Commit | StatementKind::Rollback => *self = Self::default(),
             StatementKind::Savepoint(name) => self.savepoints.push(name.clone()),
             StatementKind::Release(name) if let Some(at) = self.find(name) => {
-                self.savepoints.truncate(at)
+                self.savepoints.truncate(at);
+                self.released = Some(name.clone());
             }
             StatementKind::RollbackTo(name) if let Some(at) = self.find(name) => {
                 self.savepoints.truncate(at + 1)
@@ -46,7 +50,44 @@ impl Nesting {
         }
     }
 
+    /// Follows a statement that a failed transaction has refused, short of ending that. Savepoints
+    /// may share a name, and the `RELEASE` of an inner one must not pass for the outermost's.
+    pub fn follow_refused(&mut self, kind: &StatementKind) {
+        match kind {
+            _ if self.is_committed_by(kind) || *kind == StatementKind::Rollback => {}
+            // The program has seen its `RELEASE` fail, so it still counts on that savepoint.
+            StatementKind::RollbackTo(name) if self.released.as_ref() == Some(name) => {
+                self.savepoints.extend(self.released.take())
+            }
+            _ => self.follow(kind),
+        }
+    }
+
     fn find(&self, name: &str) -> Option<usize> {
         self.savepoints.iter().rposition(|open| open == name)
+    }
+}
+
+/// What a call would do by its text alone. If its gate fails, the program learns only this.
+pub struct Outlook {
+    /// What would be open after it.
+    pub nesting: Nesting,
+    /// Whether a failure that is not in doubt has undone a transaction.
+    pub was_open: bool,
+    /// Whether it could leave anything for good.
+    pub may_last: bool,
+    /// Whether it would commit a transaction.
+    pub commits: bool,
+}
+
+impl Outlook {
+    pub fn new(nesting: Nesting) -> Self {
+        Self { was_open: nesting.is_open(), nesting, may_last: false, commits: false }
+    }
+
+    pub fn follow(&mut self, kind: &StatementKind) {
+        self.may_last |= self.nesting.lasts(kind);
+        self.commits |= self.nesting.is_committed_by(kind);
+        self.nesting.follow(kind);
     }
 }

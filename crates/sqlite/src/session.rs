@@ -3,7 +3,7 @@
 //! What this returns is not confirmed. It notes in a [`Trace`] what the gate has to know.
 
 use crate::code;
-use crate::nesting::Nesting;
+use crate::nesting::{Nesting, Outlook};
 use crate::queue::GrantedTurn;
 use crate::raw::{Database, KeptStatement, RawStatement};
 use crate::review::review;
@@ -24,8 +24,9 @@ pub struct SqlSession {
     /// The closure in progress, by its number, which has the connection's turn.
     pub closure: Option<(u64, GrantedTurn)>,
     pub trace: Trace,
-    /// The error of the last call, if that was a commit which failed and left nothing open.
-    pub failed_commit: Option<Error>,
+    /// What the program was told of a commit that failed and left nothing open. Any later commit is
+    /// a retry, and gets that again, until the program rolls back or runs another statement.
+    failed_commit: Option<Error>,
 }
 
 /// The transaction as the program knows it.
@@ -63,8 +64,8 @@ pub struct Trace {
     pub has_run: bool,
     /// It has done something that no rollback undoes.
     pub has_lasted: bool,
-    /// What the call before it left in [`SqlSession::failed_commit`].
-    pub follows_failed_commit: Option<Error>,
+    /// The error of its last statement, if that was a commit which failed and left nothing open.
+    failed_commit: Option<Error>,
 }
 
 impl SqlSession {
@@ -84,7 +85,7 @@ impl SqlSession {
     }
 
     pub fn start_call(&mut self) {
-        self.trace = Trace { follows_failed_commit: self.failed_commit.take(), ..Trace::default() };
+        self.trace = Trace::default();
         let context = self.db.context();
         context.hold.borrow_mut().start_call();
         context.patience.set_interrupted(false);
@@ -137,6 +138,22 @@ impl SqlSession {
         self.execute(&StatementKind::of(sql), sql, &nulls, &mut Output::default())
     }
 
+    /// Runs the statements of a script until one fails.
+    pub fn run_script(&mut self, script: &str) -> Result<()> {
+        let mut statements = text::statements(script);
+        let outcome = statements.try_for_each(|sql| self.control(sql));
+        statements.for_each(|skipped| self.follow_refused(&StatementKind::of(skipped)));
+        outcome
+    }
+
+    /// Begins a transaction that the program has not asked for, so a commit may still be a retry.
+    pub fn begin_unasked(&mut self) -> Result<()> {
+        let failed_commit = self.failed_commit.take();
+        let begun = self.control("BEGIN");
+        self.failed_commit = failed_commit;
+        begun
+    }
+
     /// Begins a transaction that takes the write lock at its first statement.
     pub fn begin_for_writing(&mut self) -> Result<()> {
         self.control("BEGIN").map(|()| self.transaction.is_for_writing = true)
@@ -152,12 +169,14 @@ impl SqlSession {
         let commits = self.nesting().is_committed_by(kind);
         let ends = commits || *kind == StatementKind::Rollback;
         if ends && self.db.context().is_withheld.get() {
-            // A body that goes on must not have the writes committed that it meant to undo.
-            let refusal = SqlErrorKind::Transaction.because(
+            return Err(self.refuse_end(
                 "a closure is one transaction, and cannot commit it or roll it back by itself; \
                  return or fail instead, or use a savepoint",
-            );
-            return Err(self.earlier_error().unwrap_or_else(|| self.fail(refusal)));
+            ));
+        }
+        let failed_commit = self.failed_commit.take().or(self.trace.failed_commit.take());
+        if let Some(error) = failed_commit.filter(|_| *kind == StatementKind::Commit) {
+            return Err(self.fail_commit(error));
         }
         if *kind == StatementKind::Rollback && self.is_open() {
             self.end();
@@ -165,10 +184,7 @@ impl SqlSession {
             return Ok(T::default());
         }
         if let Some(error) = self.earlier_error() {
-            if commits {
-                self.end()
-            }
-            return Err(error);
+            return Err(self.refuse(kind, error));
         }
         self.trace.tells |= commits || !kind.is_control();
         let lasts = self.nesting().lasts(kind);
@@ -181,7 +197,7 @@ impl SqlSession {
                     self.trace.has_lasted |= lasts;
                     self.follow(kind).map(|()| value)
                 }
-                Err((error, is_fatal)) => Err(self.after_error(kind, error, is_fatal, commits)),
+                Err((error, is_fatal)) => Err(self.after_error(kind, error, is_fatal)),
             };
         if !self.transaction.is_for_writing {
             self.db.context().hold.borrow_mut().release();
@@ -278,13 +294,7 @@ impl SqlSession {
         }
     }
 
-    fn after_error(
-        &mut self,
-        kind: &StatementKind,
-        error: Error,
-        is_fatal: bool,
-        commits: bool,
-    ) -> Error {
+    fn after_error(&mut self, kind: &StatementKind, error: Error, is_fatal: bool) -> Error {
         // These fail for the state of the connection or of the lock, and for no data.
         let is_about_state =
             matches!(kind, StatementKind::Begin | StatementKind::Commit | StatementKind::Rollback)
@@ -298,10 +308,33 @@ impl SqlSession {
             return error;
         }
         let error = self.fail(error);
-        if commits {
-            self.end()
+        self.refuse(kind, error)
+    }
+
+    /// Fails a statement of a transaction that has failed.
+    fn refuse(&mut self, kind: &StatementKind, error: Error) -> Error {
+        if self.nesting().is_committed_by(kind) {
+            return self.fail_commit(error);
         }
+        self.follow_refused(kind);
         error
+    }
+
+    fn follow_refused(&mut self, kind: &StatementKind) {
+        if self.failure().is_some() {
+            self.transaction.nesting.follow_refused(kind);
+        }
+    }
+
+    /// Fails a closure whose body tries to end it. If that goes on, it must not have the writes
+    /// committed that it meant to undo.
+    pub fn refuse_end(&mut self, why: &str) -> Error {
+        self.earlier_error().unwrap_or_else(|| self.fail(SqlErrorKind::Transaction.because(why)))
+    }
+
+    fn fail_commit(&mut self, error: Error) -> Error {
+        self.end();
+        self.trace.failed_commit.insert(error).clone()
     }
 
     /// Rolls back. A transaction that the program has open stays so, and takes only its end.
@@ -317,16 +350,38 @@ impl SqlSession {
         self.transaction = TransactionState { nesting, failure, ..TransactionState::default() };
     }
 
-    /// A commit of nothing. Right after one that failed it is a retry, and must not pass for saved.
-    pub fn commit_nothing(&mut self) -> Result<()> {
-        self.failed_commit = self.trace.follows_failed_commit.take();
-        self.failed_commit.clone().map_or(Ok(()), Err)
+    /// Commits or rolls back whatever is open. Only a closure's transaction outlasts this.
+    pub fn finish(&mut self, commits: bool) -> Result<()> {
+        if !(self.is_open() || commits && self.failed_commit.is_some()) {
+            self.failed_commit = None;
+            return Ok(());
+        }
+        self.control(if commits { "COMMIT" } else { "ROLLBACK" }).map_err(|error| match () {
+            _ if self.closure.is_some() || !self.is_open() => error,
+            // As after the rollback that `sqlite3` makes here, a later commit is no retry.
+            _ if error.is_constraint_violation() => {
+                self.end();
+                error.undone()
+            }
+            _ => self.fail_commit(error.undone()),
+        })
     }
 
-    /// Notes how a commit has ended. No program tries again after a broken constraint.
-    pub fn note_commit(&mut self, error: Option<&Error>) {
-        let has_ended = !self.is_open();
-        self.failed_commit = error.filter(|it| has_ended && !it.is_constraint_violation()).cloned();
+    /// Ends a call whose gate has failed, by its text alone.
+    pub fn fail_call(&mut self, outlook: Outlook, cause: Error) -> Error {
+        let is_undone = !cause.in_doubt() && (outlook.was_open || outlook.nesting.is_open());
+        self.fail_as(outlook.nesting, cause.clone());
+        let error = if is_undone { cause.undone() } else { cause };
+        let commits = outlook.commits || self.trace.failed_commit.is_some();
+        self.trace.failed_commit = (commits && !self.is_open()).then(|| error.clone());
+        error
+    }
+
+    /// Takes note of the error that the program gets for the call's last statement, past the gate.
+    pub fn tell(&mut self, error: Option<&Error>) {
+        if self.trace.failed_commit.take().is_some() {
+            self.failed_commit = error.cloned();
+        }
     }
 
     /// Rolls back whatever is open, and frees the lock.

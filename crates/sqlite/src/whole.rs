@@ -17,6 +17,11 @@ pub fn whole_or_not_at_all(db: &Database, write: impl FnOnce() -> Result<()>) ->
     })
 }
 
+/// Has FTS write the words that it keeps in memory until a commit.
+pub fn flush_words(db: &Database) -> Result<()> {
+    if db.is_in_transaction() { whole_or_not_at_all(db, || Ok(())) } else { Ok(()) }
+}
+
 /// FTS empties its buffer at a savepoint, with statements that overwrite the counts.
 fn unseen(db: &Database, sql: &str) -> Result<()> {
     let before = db.counts();

@@ -2,7 +2,7 @@
 
 use crate::access::Access;
 use crate::gate::{Gate, Withheld};
-use crate::nesting::Nesting;
+use crate::nesting::{Nesting, Outlook};
 use crate::session::SqlSession;
 use crate::text::{self, StatementKind};
 use crate::{Connection, Error, Result};
@@ -17,23 +17,20 @@ pub enum Plan<'a> {
 }
 
 impl Plan<'_> {
-    /// What would be open after the whole call, and whether it could have left anything for good.
-    fn outlook(self, mut nesting: Nesting) -> (Nesting, bool) {
-        if let Self::Begun(_) = self {
-            nesting.follow(&StatementKind::Begin);
-        }
-        let may_last = match self {
-            Self::One(kind) | Self::Begun(kind) => {
-                let may_last = nesting.lasts(kind);
-                nesting.follow(kind);
-                may_last
+    fn outlook(self, nesting: Nesting) -> Outlook {
+        let mut outlook = Outlook::new(nesting);
+        match self {
+            Self::One(kind) => outlook.follow(kind),
+            Self::Begun(kind) => {
+                outlook.follow(&StatementKind::Begin);
+                outlook.follow(kind);
             }
             Self::Script(script) => {
-                text::statements(script).for_each(|sql| nesting.follow(&StatementKind::of(sql)));
-                true
+                text::statements(script).for_each(|sql| outlook.follow(&StatementKind::of(sql)));
+                outlook.may_last = true;
             }
-        };
-        (nesting, may_last)
+        }
+        outlook
     }
 
     fn is_lone(self, nesting: &Nesting) -> bool {
@@ -73,26 +70,18 @@ impl Connection {
         // An instance that has already ended can save nothing.
         let is_alive = self.check_alive().is_ok();
         let was_open = before.is_open();
-        let commits = matches!(plan, Plan::One(kind) if before.is_committed_by(kind));
-        let result =
+        let mut result =
             work(&mut session).map_err(|error| of_whole_call(&mut session, was_open, error));
-        if !session.trace.tells {
-            if commits {
-                session.note_commit(result.as_ref().err());
+        if session.trace.tells {
+            let is_lone = plan.is_lone(&before);
+            let outlook = plan.outlook(before);
+            let gate = Gate::after(&session, &self.shared.released, outlook.may_last && is_alive);
+            if is_lone {
+                return Withheld::new(result, Some(gate));
             }
-            return Withheld::new(result, None);
+            result = pass(&mut session, gate, outlook).and(result);
         }
-        let is_lone = plan.is_lone(&before);
-        let (after, may_last) = plan.outlook(before);
-        let gate = Gate::after(&session, &self.shared.released, may_last && is_alive);
-        if is_lone {
-            return Withheld::new(result, Some(gate));
-        }
-        let passed = pass(&mut session, gate, was_open, after);
-        let result = passed.and(result);
-        if commits {
-            session.note_commit(result.as_ref().err());
-        }
+        session.tell(result.as_ref().err());
         Withheld::new(result, None)
     }
 
@@ -103,12 +92,8 @@ impl Connection {
 }
 
 /// Waits for the gate. Its failure fails the transaction, so no other call may come between.
-pub fn pass(session: &mut SqlSession, gate: Gate, was_open: bool, after: Nesting) -> Result<()> {
-    gate.watch().block_on(gate).map_err(|error| {
-        let is_undone = !error.in_doubt() && (was_open || after.is_open());
-        session.fail_as(after, error.clone());
-        if is_undone { error.undone() } else { error }
-    })
+pub fn pass(session: &mut SqlSession, gate: Gate, outlook: Outlook) -> Result<()> {
+    gate.watch().block_on(gate).map_err(|cause| session.fail_call(outlook, cause))
 }
 
 /// A volume's error with no flag says that the call did nothing, so it must tell of the call's

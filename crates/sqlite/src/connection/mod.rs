@@ -10,7 +10,8 @@ use crate::patience::Patience;
 use crate::raw::Database;
 use crate::session::SqlSession;
 use crate::storage::Hold;
-use crate::text::{self, StatementKind};
+use crate::text::StatementKind;
+use crate::whole::flush_words;
 use crate::{
     BlobPlace, ChangeCounts, ConnectionOptions, Error, Output, Result, SqlErrorKind, ValueRef,
     Values,
@@ -39,8 +40,10 @@ pub enum Outside {
     CommitEach,
     /// All runs commit together, or none does.
     CommitAll,
-    /// It first does what [`Connection::begin`] does, and leaves that transaction open.
+    /// Once the statement is prepared, it runs `BEGIN`, and leaves that transaction open.
     Begin,
+    /// The same with `BEGIN IMMEDIATE`, so nothing is open if it gets no lock.
+    BeginImmediate,
 }
 
 impl Connection {
@@ -98,10 +101,13 @@ impl Connection {
             }
             Ok(output)
         };
-        let plan = if outside == Outside::Begin { Plan::Begun(&kind) } else { Plan::One(&kind) };
+        let begins = matches!(outside, Outside::Begin | Outside::BeginImmediate);
+        let plan = if begins { Plan::Begun(&kind) } else { Plan::One(&kind) };
         self.call(plan, |session| match outside {
-            Outside::Begin if !session.is_open() => {
-                session.begin_for_writing().and_then(|()| each(session))
+            _ if begins && !session.is_open() => {
+                let begin = if outside == Outside::Begin { "BEGIN" } else { "BEGIN IMMEDIATE" };
+                session.check(&kind, sql)?;
+                session.control(begin).and_then(|()| each(session))
             }
             Outside::CommitAll if !session.is_open() => {
                 session.begin_for_writing()?;
@@ -119,9 +125,7 @@ impl Connection {
         if script.contains('\0') {
             return Err(SqlErrorKind::Text.because("the script has a zero byte"));
         }
-        self.call(Plan::Script(script), |session| {
-            text::statements(script).try_for_each(|sql| session.control(sql))
-        })
+        self.call(Plan::Script(script), |session| session.run_script(script))
     }
 
     /// Makes an `INSERT`, `UPDATE` or `DELETE` inside a transaction, and tells nothing, not even
@@ -143,24 +147,19 @@ impl Connection {
         self.call(Plan::One(&StatementKind::Begin), SqlSession::begin_for_writing)
     }
 
+    /// Runs `BEGIN` unless a transaction is open, for a driver that always has one. A commit that
+    /// follows a failed one with only this between still gives the same error.
+    pub fn keep_transaction_open(&self) -> Result<()> {
+        self.call(Plan::One(&StatementKind::Begin), |session| {
+            if session.is_open() { Ok(()) } else { session.begin_unasked() }
+        })
+    }
+
     /// Ends the open transaction, if there is one. Unlike `COMMIT`, it leaves none open even if a
     /// deferred constraint fails. Committing again right after a failed commit gives the same error.
     pub fn end(&self, commits: bool) -> Result<()> {
-        let (kind, sql) = if commits {
-            (StatementKind::Commit, "COMMIT")
-        } else {
-            (StatementKind::Rollback, "ROLLBACK")
-        };
-        self.call(Plan::One(&kind), |session| {
-            match session.is_open().then(|| session.control(sql)) {
-                Some(Err(error)) if session.closure.is_none() => {
-                    session.end();
-                    Err(error.undone())
-                }
-                None if commits => session.commit_nothing(),
-                outcome => outcome.unwrap_or(Ok(())),
-            }
-        })
+        let kind = if commits { StatementKind::Commit } else { StatementKind::Rollback };
+        self.call(Plan::One(&kind), |session| session.finish(commits))
     }
 
     /// How many bytes a blob has.
@@ -180,7 +179,9 @@ impl Connection {
 
     /// The bytes of a plain file with the database `schema`, such as `main`.
     pub fn serialize(&self, schema: &str) -> Result<Vec<u8>> {
-        self.without_sql(StatementKind::Query, |db| db.serialize(schema))
+        self.without_sql(StatementKind::Query, |db| {
+            flush_words(db).and_then(|()| db.serialize(schema))
+        })
     }
 
     /// Replaces the whole database with the bytes of a plain file, in one commit. It is refused
@@ -244,10 +245,10 @@ impl Connection {
     }
 
     /// Rolls back an open transaction, and closes the connection for all of its clones. Dropping
-    /// the last one does the same. A `tx` refuses.
+    /// the last one does the same. A `tx` refuses, and its closure then writes nothing.
     pub fn close(&self) -> Result<()> {
         if self.closure.is_some() {
-            return Err(SqlErrorKind::Transaction.because("a closure cannot close its connection"));
+            return Err(self.enter()?.refuse_end("a closure cannot close its connection"));
         }
         match self.enter() {
             Err(error) if error.sql_kind() == Some(SqlErrorKind::Closed) => Ok(()),

@@ -2,6 +2,7 @@
 
 use super::call::pass;
 use crate::gate::Gate;
+use crate::nesting::Outlook;
 use crate::text::StatementKind;
 use crate::{Connection, Error, Output, Result, SqlErrorKind, Value, ValueRef};
 
@@ -24,12 +25,13 @@ impl Connection {
             );
         }
         let mut session = self.enter()?;
-        let (mut nesting, is_alive) = (session.nesting().clone(), self.check_alive().is_ok());
+        let mut outlook = Outlook::new(session.nesting().clone());
+        let is_alive = self.check_alive().is_ok();
         let (mut outcomes, mut bytes) = (Vec::new(), 0);
-        let (mut was_open, mut may_last) = (nesting.is_open(), false);
         for (sql, parameters) in statements {
             let kind = StatementKind::of(sql);
-            if !nesting.is_open() && !kind.is_control() || bytes > session.max_result_bytes() {
+            let is_lone = !outlook.nesting.is_open() && !kind.is_control();
+            if is_lone || bytes > session.max_result_bytes() {
                 break;
             }
             let (parameters, mut output) =
@@ -38,26 +40,27 @@ impl Connection {
                 session.execute(&kind, sql, &parameters.collect::<Vec<_>>(), &mut output);
             bytes += output.values.size();
             if session.trace.tells {
-                may_last |= nesting.lasts(&kind);
-                nesting.follow(&kind);
+                outlook.follow(&kind);
             } else {
                 // No data has had a say yet, so the session's own state can be shown.
-                nesting = session.nesting().clone();
+                outlook.nesting = session.nesting().clone();
             }
-            was_open |= nesting.is_open();
+            let is_open = outlook.nesting.is_open();
+            outlook.was_open |= is_open;
             // The volume has failed a `BEGIN`, and what was sent behind it must not commit alone.
-            if nesting.is_open() && !session.is_open() && matches!(outcome, Err(Error::Volume(_))) {
+            if is_open && !session.is_open() && matches!(outcome, Err(Error::Volume(_))) {
                 outcome = outcome.map_err(|cause| {
-                    session.fail_as(nesting.clone(), cause.clone());
+                    session.fail_as(outlook.nesting.clone(), cause.clone());
                     cause.undone()
                 });
             }
             outcomes.push(outcome.map(|()| output));
         }
-        let gate = Gate::after(&session, &self.shared.released, may_last && is_alive);
-        if let Err(error) = pass(&mut session, gate, was_open, nesting) {
+        let gate = Gate::after(&session, &self.shared.released, outlook.may_last && is_alive);
+        if let Err(error) = pass(&mut session, gate, outlook) {
             outcomes.fill(Err(error));
         }
+        session.tell(outcomes.last().and_then(|last| last.as_ref().err()));
         Ok(outcomes)
     }
 }

@@ -4,7 +4,7 @@ use super::api::{self, Blob};
 use super::database::OPEN_FLAGS;
 use super::{Database, c_string};
 use crate::code;
-use crate::storage::{STAMP_OFFSET, WriterStamp};
+use crate::storage::image::{mark, unmark};
 use crate::{BlobPlace, Error, Result, SqlErrorKind};
 use std::ffi::c_int;
 use std::ptr::{null, null_mut};
@@ -83,12 +83,8 @@ impl Database {
             }
             let mut copy = std::slice::from_raw_parts(image, length as usize).to_vec();
             api::tgs_free(image.cast());
-            // SQLite's cached first page has its own version in place of the stamp.
-            if let Some(field) = copy.get_mut(STAMP_OFFSET..STAMP_OFFSET + 4)
-                && schema.eq_ignore_ascii_case("main")
-            {
-                field.copy_from_slice(&self.context().hold.borrow().reviewed_stamp.to_bytes());
-            }
+            // A temporary or attached database has the digits of its connection too.
+            mark(&mut copy, self.context().hold.borrow().reviewed_stamp);
             Ok(copy)
         }
     }
@@ -103,7 +99,7 @@ impl Database {
         if let Some(versions @ [2, 2]) = image.get_mut(FORMAT_VERSIONS) {
             versions.fill(1);
         }
-        self.context().hold.borrow_mut().replacement = Some(WriterStamp::of(&image));
+        self.context().hold.borrow_mut().replacement = Some(unmark(&mut image));
         let (mut source, main, length) = (null_mut(), c"main".as_ptr(), image.len() as i64);
         // SAFETY: the source only reads the image, and is closed before that is dropped.
         unsafe {

@@ -91,8 +91,7 @@ unsafe extern "C" fn read(file: &mut File, into: *mut u8, length: c_int, offset:
             scratch.read(offset, buffer);
             code::OK
         }
-        (context, None) => context
-            .code_of(context.hold.borrow().contents().map_or(Ok(()), |it| it.read(offset, buffer))),
+        (context, None) => context.code_of(context.hold.borrow().read(offset, buffer)),
     };
     let is_short = offset + length as u64 > length_of(file);
     if result == code::OK && is_short { code::IOERR_SHORT_READ } else { result }

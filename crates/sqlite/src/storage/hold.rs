@@ -158,7 +158,16 @@ impl Hold {
         if is_newest { Ok(()) } else { Err(LockRefusal::Outdated) }
     }
 
-    /// Outside a transaction SQLite reads only the page size, and checks it again afterwards.
+    pub fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<(), Error> {
+        let Some(contents) = &self.contents else {
+            // With no lock SQLite reads only the header, as it opens. A failure is left for the
+            // first statement to meet, since that has a gate.
+            let _ = FileContents::newest(&self.shared).and_then(|it| it.read(offset, buffer));
+            return Ok(());
+        };
+        contents.read(offset, buffer)
+    }
+
     pub fn contents(&self) -> Option<&FileContents> {
         self.contents.as_ref()
     }

@@ -1,8 +1,9 @@
 //! What a database says of the SQLite that computed its indexes.
 //!
 //! Every SQLite writes its version into the file's header at each commit, and none reads it. The
-//! engine's commits put a stamp there instead, in the same write. So a commit by any other SQLite
-//! removes the stamp, and none of the engine's can hide that the indexes are still to be checked.
+//! engine's commits put a stamp there instead, in the same write. So another SQLite's commit to the
+//! stored file removes the stamp, and none of the engine's can hide that the indexes are still to be
+//! checked. A database that leaves the volume needs [more](super::image).
 
 /// Where the four bytes lie in the file.
 pub const OFFSET: usize = 96;

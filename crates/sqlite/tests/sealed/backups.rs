@@ -1,0 +1,111 @@
+//! An image holds the whole database, and means the same when it comes back.
+
+use crate::*;
+
+/// The image after the program's own SQLite has had it as a file.
+fn through_plain(image: &[u8], work: impl FnOnce(&rusqlite::Connection)) -> Vec<u8> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, image).unwrap();
+    work(&rusqlite::Connection::open(&file).unwrap());
+    std::fs::read(&file).unwrap()
+}
+
+#[track_caller]
+fn assert_holds(image: &[u8], count: &str, expected: i64) {
+    through_plain(image, |plain| {
+        let check = plain.query_row("PRAGMA integrity_check", [], |row| row.get(0));
+        assert_eq!(check, Ok("ok".to_owned()));
+        assert_eq!(plain.query_row(count, [], |row| row.get(0)), Ok(expected));
+    });
+}
+
+#[test]
+fn an_image_is_whole_whatever_page_size_its_connection_has_last_seen() {
+    for size in [512, 1024, 8192, 65536] {
+        let (launch, restored) = (Launch::new(), Launch::new());
+        let earlier = launch.connect();
+        earlier.execute_batch(&fill(300, 100)).unwrap();
+        launch.db.execute_batch(&format!("PRAGMA page_size = {size}; VACUUM")).unwrap();
+        restored.db.restore(&launch.db.serialize("main").unwrap()).unwrap();
+        for db in [launch.connect(), earlier, restored.db] {
+            assert_holds(&db.serialize("main").unwrap(), "SELECT count(*) FROM t", 301);
+        }
+        assert_eq!(one::<i64>(&launch.take_over(), "PRAGMA page_size"), size);
+    }
+}
+
+#[test]
+fn an_image_from_inside_a_transaction_has_the_words_that_fts_has_yet_to_write() {
+    for module in ["fts4", "fts5"] {
+        let launch = Launch::new();
+        let db = &launch.db;
+        db.execute_batch(&format!("CREATE VIRTUAL TABLE f USING {module} (line); BEGIN")).unwrap();
+        db.execute("INSERT INTO f (rowid, line) VALUES (7, 'word')", []).unwrap();
+        let count = "SELECT count(*) FROM f WHERE f MATCH 'word'";
+        assert_holds(&db.serialize("main").unwrap(), count, 1);
+        assert_eq!((db.changes(), db.last_insert_rowid()), (1, 7));
+        db.end(false).unwrap();
+        assert_eq!(one::<i64>(db, count), 0);
+    }
+}
+
+#[test]
+fn a_check_of_an_fts5_table_sees_another_connections_write() {
+    let launch = Launch::new();
+    launch.db.execute_batch("CREATE VIRTUAL TABLE f USING fts5 (line)").unwrap();
+    for word in ["one", "two", "three"] {
+        launch.connect().execute("INSERT INTO f VALUES (?)", [word]).unwrap();
+        assert_intact(&launch.db);
+    }
+}
+
+#[test]
+fn a_database_keeps_its_digits_whichever_sqlite_has_had_its_image() {
+    let as_written_by = |version: u32, mut image: Vec<u8>| {
+        image[96..100].copy_from_slice(&version.to_be_bytes());
+        image
+    };
+    for (first, later, text) in
+        [(3_055_000, 3_040_001, "0.30000000000000004"), (3_040_001, 3_055_000, "0.3")]
+    {
+        for (edit, cache) in [("INSERT INTO t VALUES (1)", 0), ("VACUUM", 0), ("VACUUM", 77)] {
+            let launch = Launch::new();
+            let schema = format!("CREATE TABLE t (v); PRAGMA default_cache_size = {cache}");
+            let file = plain_file(|plain| plain.execute_batch(&schema).unwrap());
+            launch.db.restore(&as_written_by(first, file)).unwrap();
+            let cache: i64 = one(&launch.db, "PRAGMA default_cache_size");
+            let image = launch.db.serialize("main").unwrap();
+            let edited = through_plain(&image, |plain| plain.execute_batch(edit).unwrap());
+            launch.db.restore(&as_written_by(later, edited)).unwrap();
+            let db = launch.take_over();
+            assert_eq!(one::<String>(&db, "SELECT (0.1 + 0.2) || ''"), text, "{edit}");
+            assert_eq!(one::<i64>(&db, "PRAGMA default_cache_size"), cache);
+        }
+    }
+}
+
+#[test]
+fn an_image_that_was_edited_under_its_stamp_has_its_indexes_checked() {
+    let launch = Launch::new();
+    launch.db.execute_batch("CREATE TABLE u (v); CREATE INDEX i ON u (upper(v))").unwrap();
+    let image = launch.db.serialize("main").unwrap();
+    let mut edited = through_plain(&image, |plain| {
+        let flags = rusqlite::functions::FunctionFlags::SQLITE_DETERMINISTIC;
+        plain.create_scalar_function("upper", 1, flags, |it| it.get::<String>(0)).unwrap();
+        plain.execute_batch("INSERT INTO u VALUES ('a')").unwrap();
+    });
+    // A database in memory leaves the header as it is.
+    edited[..100].copy_from_slice(&image[..100]);
+    launch.db.restore(&edited).unwrap();
+    assert_eq!(one::<i64>(&launch.take_over(), "SELECT count(*) FROM u WHERE upper(v) = 'A'"), 1);
+}
+
+#[test]
+fn one_that_nobody_has_edited_is_restored_without_failing_other_connections() {
+    let launch = Launch::new();
+    launch.db.execute_batch("CREATE INDEX i ON t (upper(v))").unwrap();
+    let (image, other) = (launch.db.serialize("main").unwrap(), launch.connect());
+    other.begin().unwrap();
+    launch.db.restore(&image).unwrap();
+    assert_eq!(other.execute("DELETE FROM t", []), Ok(1));
+}

@@ -1,0 +1,118 @@
+//! A statement, a script, a pipe and a closure all leave a transaction in the same state.
+
+use crate::*;
+use tallyguard_sqlite::{Outside, Values};
+
+const SUM: &str = "SELECT sum(v) FROM t";
+
+type Path = fn(&Connection, &str) -> Result<(), Error>;
+const PATHS: [Path; 3] = [
+    |db, sql| db.run(sql, &[]).map(drop),
+    |db, sql| db.execute_batch(sql),
+    |db, sql| db.run_together([(sql, Vec::new())])?.remove(0).map(drop),
+];
+
+fn run_begun(db: &Connection, sql: &str, outside: Outside) -> Result<(), Error> {
+    let mut row = Values::default();
+    row.end_row();
+    db.run_many(sql, &row, outside).map(drop)
+}
+
+#[test]
+fn the_release_of_a_refused_savepoint_does_not_end_a_failed_transaction() {
+    let behind_a_write: Path = |db, sql| db.execute_batch(&format!("DELETE FROM t; {sql}"));
+    for (mark, run) in PATHS.into_iter().zip(PATHS).chain([(behind_a_write, PATHS[0])]) {
+        for is_staged in [false, true] {
+            let launch = Launch::new();
+            let db = &launch.db;
+            db.execute_batch("SAVEPOINT s; INSERT INTO t VALUES (2)").unwrap();
+            match is_staged {
+                true => db.stage("INSERT INTO t VALUES (1)", []).unwrap(),
+                false => drop(failure(db, "INSERT OR ROLLBACK INTO t VALUES (1)")),
+            }
+            assert!(mark(db, "SAVEPOINT s").unwrap_err().rolled_back());
+            for sql in ["ROLLBACK TO s", "RELEASE s", "INSERT INTO t VALUES (4)", "RELEASE s"] {
+                assert!(db.is_transaction_failed(), "it has ended before {sql}");
+                assert!(run(db, sql).unwrap_err().rolled_back(), "{sql}");
+            }
+            assert!(db.is_autocommit());
+            assert_eq!(one::<i64>(&launch.take_over(), SUM), 1);
+        }
+    }
+}
+
+#[test]
+fn nor_does_that_of_the_savepoint_which_has_failed_it() {
+    let words: String = (0..700).map(|n| format!("w{n} ")).collect();
+    for run in PATHS {
+        let launch = Launch::new();
+        let db = &launch.db;
+        let full = "CREATE VIRTUAL TABLE f USING fts5 (line); PRAGMA max_page_count = 1";
+        db.execute_batch(&format!("{full}; SAVEPOINT s; INSERT INTO f VALUES ('{words}')"))
+            .unwrap();
+        for sql in ["SAVEPOINT s", "RELEASE s", "DELETE FROM t"] {
+            assert!(run(db, sql).unwrap_err().rolled_back() && db.is_transaction_failed(), "{sql}");
+        }
+    }
+}
+
+#[test]
+fn a_commit_after_a_failed_one_gives_its_error_by_whichever_way_either_comes() {
+    each(PATHS.into_iter().flat_map(|run| [0, 1, 2].map(|fault| (run, fault))), |(run, fault)| {
+        let launch = if fault == 0 { Launch::waiting(TIMEOUT) } else { Launch::new() };
+        let db = &launch.db;
+        db.begin().unwrap();
+        db.stage("INSERT INTO t VALUES (?)", [if fault == 2 { 1 } else { 2 }]).unwrap();
+        let _successor = (fault == 1).then(|| launch.take_over());
+        let silent = (fault == 0).then(|| launch.mesh.cell());
+        let first = Err(run(db, "COMMIT").unwrap_err());
+        drop(silent);
+        assert_eq!(db.end(true), first);
+        db.busy_timeout(TIMEOUT).unwrap();
+        assert_eq!(PATHS[0](db, "COMMIT"), first);
+        if fault != 1 {
+            db.keep_transaction_open().unwrap();
+        }
+        assert_eq!(PATHS[1](db, "END"), first);
+        assert_eq!(db.end(true), first);
+        db.end(false).and_then(|()| db.end(true)).unwrap();
+    });
+}
+
+#[test]
+fn a_script_that_fails_after_its_commit_has_not_failed_that() {
+    let launch = Launch::new();
+    for last in ["SELECT * FROM absent", "ATTACH 'file' AS side"] {
+        launch.db.execute_batch(&format!("BEGIN; DELETE FROM t; COMMIT; {last}")).unwrap_err();
+        assert_eq!(launch.db.end(true), Ok(()), "{last}");
+    }
+}
+
+#[test]
+fn a_write_that_cannot_be_prepared_begins_no_transaction() {
+    let launch = Launch::new();
+    for sql in ["DELETE FROM absent", "INSERT INTO t VALUES (", "DELETE FROM t; SELECT 1"] {
+        let error = run_begun(&launch.db, sql, Outside::Begin).unwrap_err();
+        assert!(!error.rolled_back() && launch.db.is_autocommit(), "{sql}");
+    }
+}
+
+#[test]
+fn a_closure_that_tries_to_close_its_tx_writes_nothing() {
+    let launch = Launch::new();
+    let body = |tx: &Connection| tx.execute("DELETE FROM t", []).map(|_| tx.close().unwrap_err());
+    assert!(transact(&launch.db, body).wait().unwrap_err().rolled_back());
+    assert_eq!(one::<i64>(&launch.db, SUM), 1);
+}
+
+#[test]
+fn a_busy_write_leaves_open_only_a_deferred_transaction_whose_queries_take_no_lock() {
+    for (outside, stays_open) in [(Outside::Begin, true), (Outside::BeginImmediate, false)] {
+        let launch = Launch::new();
+        let (db, other) = (&launch.db, launch.connect());
+        db.busy_timeout(Duration::ZERO).unwrap();
+        other.execute_batch("BEGIN IMMEDIATE").unwrap();
+        assert!(run_begun(db, "DELETE FROM t", outside).unwrap_err().is_busy());
+        assert_eq!((db.in_transaction(), one::<i64>(db, SUM)), (stays_open, 1));
+    }
+}
