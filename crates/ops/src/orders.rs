@@ -9,7 +9,7 @@ use crate::policy::order_checks::{pending_effect, stranded_by};
 use crate::policy::{deciding, pending};
 use crate::records::floor_records;
 use crate::records::unanswered::{self, Fate};
-use crate::volumes::moves;
+use crate::volumes::{move_harm, moves};
 use crate::{MeshDir, invalid, unavailable, volumes};
 use anyhow::{Context, Result, anyhow};
 use std::time::Duration;
@@ -33,6 +33,17 @@ pub fn give(
     drafts: Vec<(Cell, Action)>,
     timeout: Duration,
 ) -> Result<Vec<Order>> {
+    give_while(mesh, signer, drafts, |_| Ok(()), timeout)
+}
+
+/// The same, for as long as `check` passes before each order.
+fn give_while(
+    mesh: &MeshDir,
+    signer: &Signer,
+    drafts: Vec<(Cell, Action)>,
+    check: impl Fn(&mut Leader) -> Result<()>,
+    timeout: Duration,
+) -> Result<Vec<Order>> {
     drafts.iter().try_for_each(|(_, action)| keys::check_may_order(signer, action))?;
     let (mut accepted, count) = (Vec::new(), drafts.len());
     let give_all = || {
@@ -40,6 +51,7 @@ pub fn give(
         for (cell, action) in drafts {
             let mut leader = Leader::of(cell.clone(), timeout)?;
             moves::check(mesh, &mut leader, signer.delegation.unverified(), &action)?;
+            check(&mut leader)?;
             let outcome =
                 pending::around(&cell, &action, || deciding::order(&mut leader, signer, &action));
             accepted.extend(outcome.as_ref().ok().cloned());
@@ -89,6 +101,7 @@ pub fn submit(mesh: &MeshDir, signed: &SignedOrder, timeout: Duration) -> Result
     let order = signed.verify(&mesh.authority).map_err(|error| invalid!("{error}"))?;
     let cell = addressee(mesh, order)?;
     let mut leader = Leader::of(cell.clone(), timeout)?;
+    let stands = || describe_accepted(std::slice::from_ref(order), 1);
     if order.cell != leader.id() {
         let (history, floors) =
             (leader.order_history()?, FloorLevels::from(&leader.review()?.view));
@@ -97,7 +110,8 @@ pub fn submit(mesh: &MeshDir, signed: &SignedOrder, timeout: Duration) -> Result
         return match history.fate_of(order) {
             Fate::CarriedOut => await_effect(&mut leader, &order.action)
                 .and_then(|()| moves::check_arrived(mesh, &order.action, timeout))
-                .map(|()| Some(order.clone())),
+                .map(|()| Some(order.clone()))
+                .with_context(stands),
             Fate::Refused(refusal) => Err(refusal.into()),
             _ if is_in_force && history.fate_of(&withdrawal) == Fate::CarriedOut => Err(invalid!(
                 "order {} was withdrawn, though cell {} now enforces at least as much",
@@ -133,13 +147,16 @@ pub fn submit(mesh: &MeshDir, signed: &SignedOrder, timeout: Duration) -> Result
         deciding::submit(&mut leader, signed, &view)
     });
     settle_after(mesh, &cell, &mut leader, outcome)?;
-    if is_news {
-        keep_behind_unsettled(&cell, order)?;
-    }
-    // A repeat of an old order must not undo what later ones have put in the register.
-    volumes::record(mesh, is_news.then_some(&order.action).into_iter())?;
-    await_effect(&mut leader, &order.action)?;
-    moves::check_arrived(mesh, &order.action, timeout).map(|()| Some(order.clone()))
+    let mut finish = || {
+        // A repeat of an old order must not undo what later ones have put in the register.
+        if is_news {
+            keep_behind_unsettled(&cell, order)?;
+            volumes::record(mesh, [&order.action].into_iter())?;
+        }
+        await_effect(&mut leader, &order.action)?;
+        moves::check_arrived(mesh, &order.action, timeout)
+    };
+    finish().map(|()| Some(order.clone())).with_context(stands)
 }
 
 pub fn addressee(mesh: &MeshDir, order: &Order) -> Result<Cell> {
@@ -232,13 +249,14 @@ fn settle_after<T>(
     outcome
 }
 
-/// Gives the `drafts` that bring the volumes to `to`, and returns once they have all arrived.
+/// Gives the `drafts` that bring the volumes to `to`, and returns once they have all arrived. The operator
+/// knows what these `floors` of that cell would stop.
 pub fn move_volumes(
     mesh: &MeshDir,
     signer: &Signer,
     drafts: Vec<(Cell, Action)>,
     names: &[String],
-    to: &Cell,
+    (to, floors): (&Cell, &FloorLevels),
     timeout: Duration,
 ) -> Result<Vec<Order>> {
     // The old cell would have the volumes' programs pin this identity.
@@ -248,9 +266,14 @@ pub fn move_volumes(
     let mut noted = volumes::registered(mesh, names)?;
     noted.retain(|(_, entry)| entry.home.kept_by == lineage);
     let awaited = Vec::from_iter(noted.iter().map(|(volume, _)| volume.clone()));
-    let (mut done, have_arrived) = (Vec::new(), moves::have_arrived(&awaited, to, timeout));
+    let (mut done, mut have_arrived) = (Vec::new(), moves::have_arrived(&awaited, to, timeout));
+    let mut sources = Vec::new();
     for from in mesh.cells().into_iter().filter(|cell| cell.name != to.name && cell.is_founded()) {
-        let source = Some(from.rules()?.lineage());
+        sources.push((Some(from.rules()?.lineage()), from));
+    }
+    // Those that the register names come first, so that no other is needed if it is right.
+    sources.sort_by_key(|(source, _)| noted.iter().all(|(_, entry)| entry.came_from != *source));
+    for (source, from) in sources {
         // Release 0.1 did not note where a volume came from, so any cell may hold one up.
         let may_be_anywhere = drafts.is_empty() && !have_arrived;
         let sent = noted.iter().filter(|(_, entry)| entry.came_from == source || may_be_anywhere);
@@ -263,9 +286,11 @@ pub fn move_volumes(
         };
         if review.is_some_and(|review| review.view.moving > 0) {
             done.extend(give(mesh, signer, moves::resends_of(&from, &sent, to, false)?, timeout)?);
+            have_arrived = moves::have_arrived(&awaited, to, timeout);
         }
     }
     moves::check_all_held(mesh, &awaited, to, timeout)?;
-    done.extend(give(mesh, signer, drafts, timeout)?);
+    let check = |from: &mut Leader| move_harm::check_has_not_grown(from, to, floors);
+    done.extend(give_while(mesh, signer, drafts, check, timeout)?);
     Ok(done)
 }

@@ -6,6 +6,7 @@
 use crate::asking::gaps;
 use crate::asking::leader::Leader;
 use crate::asking::listing::VolumePages;
+use crate::asking::standing::Standing;
 use crate::cell::Cell;
 use crate::files::keys;
 use crate::policy::order_checks::check_running_nodes;
@@ -13,7 +14,7 @@ use crate::policy::{deciding, floors};
 use crate::records::names::Names;
 use crate::records::{exported, floor_advice, floor_records};
 use crate::waiting::in_parallel;
-use crate::{MeshDir, orders, unavailable};
+use crate::{MeshDir, orders};
 use anyhow::{Context, Result};
 use std::time::Duration;
 use tallyguard_protocol::admin::Review;
@@ -42,12 +43,14 @@ impl Reconciliation {
     ) -> Result<Self> {
         exported::check_is_whole(&mesh.path)?;
         let (cells, names) = (mesh.founded_cells(only)?, Names::read(mesh)?);
-        let reviews = in_parallel(&cells, |cell| gaps::review_unless_down(cell, timeout));
+        let reviews = in_parallel(&cells, |cell| Standing::of(cell, timeout));
         let (mut plan, mut seen) = (Self::default(), Vec::new());
         for (cell, review) in cells.into_iter().zip(reviews) {
-            match review? {
-                Some(review) => seen.push((cell, FloorLevels::from(&review.view), review)),
-                None => plan.obstacles.push(unavailable!("cell {} does not answer", cell.name)),
+            match review?.review(&cell) {
+                Ok(review) => seen.push((cell, FloorLevels::from(&review.view), review)),
+                Err(why) => {
+                    plan.obstacles.push(why.context(format!("cell {} does not answer", cell.name)))
+                }
             }
         }
         let closings = in_parallel(&seen, |(cell, _, review)| {

@@ -8,7 +8,7 @@ use crate::policy::{admission, deciding, pending};
 use crate::records::mesh_dir::CONFIG;
 use crate::records::{enrolment, floor_records};
 use crate::succession::founding;
-use crate::waiting::in_parallel;
+use crate::waiting::{in_parallel, retry};
 use crate::{MeshDir, Unavailable};
 use crate::{invalid, unavailable};
 use anyhow::{Context, Result, anyhow};
@@ -77,7 +77,8 @@ pub fn carry_out(
         }
     }
     if is_for_every_cell && !done.is_empty() {
-        floor_records::record_for_every_cell(&mesh.path, &floor)?;
+        floor_records::record_for_every_cell(&mesh.path, &floor)
+            .with_context(|| report.join("\n"))?;
     }
     match report.join("\n") {
         _ if done.len() == cells.len() => {}
@@ -107,10 +108,22 @@ pub fn check_others_have_it(
     note_for_every_cell(mesh, machine)?;
     let mut others = mesh.founded_cells(None)?;
     others.retain(|cell| cell.name != done.name);
-    let views = in_parallel(&others, |cell| Leader::of(cell.clone(), timeout)?.review());
+    let serves_it = |cell: &Cell| {
+        let mut leader = Leader::of(cell.clone(), timeout)?;
+        let review = leader.review()?;
+        if !review.view.revoked_machines.contains(&machine) {
+            return Ok(true);
+        }
+        retry(timeout, || match leader.closed_floors(&review) {
+            Ok(closed) if !closed.revoked.contains(&machine) => {
+                Err(unavailable!("cell {} has the order, but does not enforce it yet", cell.name))
+            }
+            closed => Ok(closed.map(|_| false)),
+        })?
+    };
     let mut serving = Vec::new();
-    for (cell, review) in others.iter().zip(views) {
-        serving.extend((!review?.view.revoked_machines.contains(&machine)).then_some(&*cell.name));
+    for (cell, serves_it) in others.iter().zip(in_parallel(&others, serves_it)) {
+        serving.extend(serves_it?.then_some(&*cell.name));
     }
     if !serving.is_empty() {
         return Err(invalid!(

@@ -6,6 +6,7 @@ use crate::census::{OpenMoveById, ReleaseCount, Whereabouts};
 use crate::disk::DiskFault;
 use crate::envelope::MAX_ADMIN;
 use crate::event::{DetailedEvent, RecordedEvent};
+use crate::floors::FloorLevels;
 use crate::founding::{
     Cargo, Charter, DraftError, LogPart, LogReport, LoggedFloors, Offer, OperatorRecords,
 };
@@ -82,6 +83,8 @@ pub enum AdminRequest {
     MovesById { nonce: Hash, after: u64 },
     /// Any node answers with [`AdminReply::Parking`].
     Parking,
+    /// Any member answers with [`AdminReply::ClosedFloors`]. From level 6.
+    ClosedFloors { nonce: Hash },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,6 +117,8 @@ pub enum AdminReply {
     Whereabouts(Box<FromCell<Page<(VolumeId, Whereabouts)>>>),
     MovesById(Box<FromCell<Page<OpenMoveById>>>),
     Parking(ParkingStatus),
+    /// One item: the floors below which no write can be acked or take effect. A view shows them sooner.
+    ClosedFloors(Box<FromCell<Page<FloorLevels>>>),
 }
 
 /// A volume's state at some moment after the nonce arrived.
@@ -218,6 +223,12 @@ impl Statement for Page<(VolumeId, Whereabouts)> {
 impl Statement for Page<OpenMoveById> {
     const KIND: &'static str = "page of moves by id";
 }
+
+impl Statement for Page<FloorLevels> {
+    const KIND: &'static str = "closed floors";
+}
+
+pub const CLOSED_FLOORS_FROM_LEVEL: u8 = 6;
 
 impl AdminRequest {
     /// A follower passes these to the leader and returns its reply.

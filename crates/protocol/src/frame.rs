@@ -117,6 +117,9 @@ pub struct Session {
     /// The volume was born in this cell, which would yet not let this caller create it.
     #[serde(skip)]
     pub lacks_room: bool,
+    /// The volume was born in this cell, and its name ends in a tag, so no caller may create it.
+    #[serde(skip)]
+    pub needs_an_entry: bool,
 }
 
 impl Session {
@@ -160,7 +163,13 @@ impl SessionRoot {
         let mut keys = zeroize::Zeroizing::new([0; 64]);
         blake3::Hasher::new_keyed(self.0.expose()).update(header).finalize_xof().fill(&mut *keys);
         let key = |at: usize| Secret::from_bytes(prefix(&keys[at..]));
-        Session { caller, request_key: key(0), reply_key: key(32), lacks_room: false }
+        Session {
+            caller,
+            request_key: key(0),
+            reply_key: key(32),
+            lacks_room: false,
+            needs_an_entry: false,
+        }
     }
 
     pub fn open_request(&self, frame: &[u8]) -> Result<(AuthenticatedRequest, ReplyTo), BadFrame> {

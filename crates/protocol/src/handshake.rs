@@ -12,7 +12,9 @@ use crate::frame::{Caller, Session, SessionRoot};
 use crate::ids::{CellId, Lineage, MachineTag, PublicKey};
 use crate::keys::{CellSecret, LaunchPublic};
 use crate::keys::{Secret, SigningKey};
+use crate::manifest::Manifest;
 use crate::manifest::SignedManifest;
+use crate::naming::Tag;
 use crate::signed::{Signed, Statement, Untrusted};
 use crate::token::{Credentials, Token};
 use crate::token::{Enrolment, Machine};
@@ -110,12 +112,19 @@ fn token_in(hello: &[u8]) -> Option<Token> {
     wire::HANDSHAKE.decode(hello.get(KEYS_IN_A_HELLO..)?).ok()
 }
 
+/// No first boot creates a name that ends like a tag. A cell that was given up may run on, unaware that
+/// another has that name.
+fn needs_an_entry(manifest: &Manifest) -> bool {
+    manifest.program().is_ok_and(|program| Tag::ending(&program.volume).is_some())
+}
+
 /// A program's side of the handshake.
 pub struct Initiator {
     noise: Box<snow::HandshakeState>,
     hello: Vec<u8>,
     authority: Authority,
     born_in: Lineage,
+    needs_an_entry: bool,
     pinned: CellRef,
     signer_serial: u32,
     /// The identity that answered, once its node has been verified.
@@ -137,6 +146,7 @@ impl Initiator {
             hello,
             authority,
             born_in: credentials.identity().manifest.origin.lineage(),
+            needs_an_entry: needs_an_entry(&credentials.identity().manifest),
             pinned: cell,
             signer_serial,
             certificate: None,
@@ -166,7 +176,9 @@ impl Initiator {
         };
         let mut session = session.map_err(HandshakeError::Refused)?;
         let is_born_here = self.certificate.as_ref().is_some_and(|it| it.lineage == self.born_in);
-        session.lacks_room = is_born_here && !session.caller().sender.native;
+        session.needs_an_entry = is_born_here && self.needs_an_entry;
+        session.lacks_room =
+            is_born_here && !self.needs_an_entry && !session.caller().sender.native;
         Ok(session)
     }
 
@@ -263,7 +275,8 @@ impl Responder {
             .and_then(|program| Caller::new(&program, self.introduction.certificate.lineage));
         if let Ok(caller) = &mut caller {
             // A limited key's volume is created by an entry, which charges the key for it.
-            caller.sender.native &= !token.has_limited_signer();
+            caller.sender.native &=
+                !token.has_limited_signer() && !needs_an_entry(&token.unverified().manifest);
         }
         let session = caller
             .as_ref()
@@ -280,6 +293,7 @@ impl Responder {
         let token = token_in(hello)?;
         let manifest = &token.unverified().manifest;
         let is_born_here = manifest.origin.lineage() == self.introduction.certificate.lineage;
-        is_born_here.then(|| Creation { caller, key: token.signing_key() })
+        (is_born_here && !needs_an_entry(manifest))
+            .then(|| Creation { caller, key: token.signing_key() })
     }
 }

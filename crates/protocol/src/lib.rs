@@ -28,6 +28,7 @@ pub mod leavers;
 pub mod limits;
 pub mod manifest;
 pub mod naming;
+pub mod newcomers;
 pub mod order;
 pub mod parking;
 pub mod planted;

@@ -357,6 +357,10 @@ pub enum OrderRefused {
     NotNew(VolumeId),
     #[error("that cell is being retired, and gets no more volumes")]
     CellIsLeaving,
+    #[error(
+        "the new cell is not fully installed; run `tallyguard cell install` for it while all cells serve"
+    )]
+    CellIsNew,
 }
 
 /// The order that a cell's nodes write out their memory and stop, before a recovery. Only nodes of

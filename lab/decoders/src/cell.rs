@@ -152,6 +152,7 @@ fn signed_part(reply: &AdminReply) -> Option<&dyn Claim> {
         AdminReply::MovesById(signed) => Some(&**signed),
         AdminReply::Whereabouts(signed) => Some(&**signed),
         AdminReply::Census(signed) => Some(&**signed),
+        AdminReply::ClosedFloors(signed) => Some(&**signed),
         AdminReply::Orders(signed) => Some(&**signed),
         AdminReply::Status(_)
         | AdminReply::Parking(_)

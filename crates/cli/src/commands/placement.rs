@@ -13,10 +13,9 @@ use std::time::Duration;
 use tallyguard_ops::asking::leader::Leader;
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::placement::giving_up::{self, Departed};
-use tallyguard_ops::placement::{Grouping, MovePlan, Mover, PlannedMove};
-use tallyguard_ops::{MeshDir, orders, unavailable};
+use tallyguard_ops::placement::{Grouping, MovePlan, Mover, PlannedMove, cordon};
+use tallyguard_ops::{MeshDir, unavailable};
 use tallyguard_protocol::cell::MAX_VOLUMES;
-use tallyguard_protocol::order::Action;
 
 #[derive(clap::Subcommand)]
 pub enum Verb {
@@ -24,10 +23,10 @@ pub enum Verb {
     Cordon(OrderArgs),
     /// Let a cordoned or drained cell take volumes again.
     Uncordon {
-        /// The most records that it may hold.
-        #[arg(long, value_name = "RECORDS", default_value_t = MAX_VOLUMES)]
+        /// The most records that it may hold [default: as before this mesh directory cordoned it].
+        #[arg(long, value_name = "RECORDS")]
         #[arg(value_parser = clap::value_parser!(u64).range(1..=MAX_VOLUMES))]
-        limit: u64,
+        limit: Option<u64>,
         #[command(flatten)]
         ordering: OrderArgs,
     },
@@ -138,7 +137,7 @@ pub fn run(verb: Verb, named: &CellArg, timeout: Duration, output: OutputMode) -
     let mesh = named.mesh.open()?;
     let cell = || mesh.cell(named.name().as_deref());
     match verb {
-        Verb::Cordon(ordering) => set_limit(&mesh, (cell()?, 0), ordering, timeout, output),
+        Verb::Cordon(ordering) => set_limit(&mesh, (cell()?, Some(0)), ordering, timeout, output),
         Verb::Uncordon { limit, ordering } => {
             set_limit(&mesh, (cell()?, limit), ordering, timeout, output)
         }
@@ -187,12 +186,17 @@ pub fn run(verb: Verb, named: &CellArg, timeout: Duration, output: OutputMode) -
 
 fn set_limit(
     mesh: &MeshDir,
-    (cell, limit): (Cell, u64),
+    (cell, limit): (Cell, Option<u64>),
     OrderArgs { signer, dry_run }: OrderArgs,
     timeout: Duration,
     output: OutputMode,
 ) -> Result<()> {
-    let before = Leader::of(cell.clone(), timeout)?.review()?.view.volume_limit;
+    let mut leader = Leader::of(cell.clone(), timeout)?;
+    let view = leader.review()?.view;
+    let (before, limit) = match (view.volume_limit, limit) {
+        (0, None) => (0, cordon::limit_before(&mut leader)?),
+        (before, limit) => (before, limit.unwrap_or(before)),
+    };
     let verb = if dry_run { "would be" } else { "is" };
     let state = if limit == 0 { "cordoned" } else { "open" };
     let text = format!(
@@ -200,7 +204,7 @@ fn set_limit(
         cell.name
     );
     if !dry_run {
-        orders::give(mesh, &signer.load(mesh)?, vec![(cell, Action::VolumeLimit(limit))], timeout)?;
+        cordon::set_limit(mesh, &signer.load(mesh)?, (&cell, &view), limit, timeout)?;
     }
     let report = json!({"ok": true, "dry_run": dry_run, "limit": limit, "limit_before": before});
     Ok(output.print(&report, text)?)
@@ -232,7 +236,32 @@ fn give_up(
     output: OutputMode,
 ) -> Result<()> {
     let name = &cell.name;
-    let meaning = if giving_up::has_begun(mesh, cell)? {
+    let meaning = check_give_up(mesh, cell, &args, timeout, output)?;
+    let report = json!({"ok": true, "dry_run": args.dry_run});
+    if args.dry_run {
+        return Ok(output.print(&report, format!("Cell {name} can be given up. {meaning}"))?);
+    }
+    args.confirm.ask(&meaning, "give up")?;
+    if !args.confirm.yes {
+        // The question may have stood for hours.
+        check_give_up(mesh, cell, &args, timeout, output)?;
+    }
+    giving_up::give_up(mesh, cell, args.lost)?;
+    let text =
+        format!("Cell {name} is given up. Copy the config to the relays, and stop its nodes.");
+    Ok(output.print(&report, text)?)
+}
+
+/// Returns what giving the cell up would mean.
+fn check_give_up(
+    mesh: &MeshDir,
+    cell: &Cell,
+    args: &GiveUp,
+    timeout: Duration,
+    output: OutputMode,
+) -> Result<String> {
+    let name = &cell.name;
+    Ok(if giving_up::has_begun(cell)? {
         format!("This finishes giving up cell {name}.")
     } else if args.lost {
         giving_up::check_may_be_lost(mesh, cell, timeout)?;
@@ -241,22 +270,13 @@ fn give_up(
         )
     } else {
         let departed = Departed::from(mesh, cell, timeout)?;
-        check_none_needs_it(mesh, &departed, &args, timeout, output)?;
+        check_none_needs_it(mesh, &departed, args, timeout, output)?;
         format!(
             "{} volumes have left cell {name}. Any whose host still has a manifest from before that \
              will not boot until it gets a new one.",
             departed.count()
         )
-    };
-    let report = json!({"ok": true, "dry_run": args.dry_run});
-    if args.dry_run {
-        return Ok(output.print(&report, format!("Cell {name} can be given up. {meaning}"))?);
-    }
-    args.confirm.ask(&meaning, "give up")?;
-    giving_up::give_up(mesh, cell, args.lost)?;
-    let text =
-        format!("Cell {name} is given up. Copy the config to the relays, and stop its nodes.");
-    Ok(output.print(&report, text)?)
+    })
 }
 
 fn check_none_needs_it(

@@ -1,11 +1,14 @@
 //! No name gets a twin that only reads the same, and names that are in use keep their bytes.
 
-use crate::support::{BINARY, Local, Outcome, Program, run};
+use crate::support::{BINARY, Local, Outcome, Program, TIMEOUT, run};
 use std::fs;
 use tallyguard_dev::CellPlan;
+use tallyguard_mesh::LEVEL;
 use tallyguard_ops::files::document::Document;
 use tallyguard_ops::manifests::{self, Release};
+use tallyguard_ops::orders;
 use tallyguard_ops::records::register::{Home, Register, RegisterEntry};
+use tallyguard_protocol::order::{Action, MovingVolume, OrderRefused};
 
 const COMPOSED: &str = "Z\u{fc}rich";
 const DECOMPOSED: &str = "Zu\u{308}rich";
@@ -118,4 +121,66 @@ fn no_seat_is_given_a_second_spelling_of_a_zone() {
         [seat(1, "main-0", COMPOSED), seat(2, "main-1", DECOMPOSED), seat(3, "host", "Bern")];
     fs::write(&path, format!("{config}\n[[cell]]\nname = 'next'\n{}", seats.concat())).unwrap();
     operator(&mesh, "cell define --cell next --voters 3").fails(2, "look alike");
+}
+
+#[test]
+fn a_stray_line_end_or_space_makes_no_twin() {
+    let mesh = one_cell();
+    let sign_one = |name: &str| {
+        let words = "manifest program --name kv --security-version 1 --out out";
+        let mut sign = mesh.command(&words.split(' ').collect::<Vec<_>>());
+        run(sign.args(["--volume", name, "--image", BINARY, "--", "enclave", "kv"]))
+    };
+    for twin in ["logins\r", "logins\n", "log\tins", "logins ", " logins", "\u{feff}logins"] {
+        sign_one(twin).fails(2, "looks like");
+        run(&mut mesh.command(&["volume", "name", twin])).fails(2, "looks like");
+    }
+    sign(&mesh, "kv\r", "--volume logins").fails(2, "looks like");
+
+    // An earlier release took such a name. It is still signed, and its clean form is not.
+    let lineage = mesh.local.charters()[0].body.rules.lineage();
+    let entry = RegisterEntry::new(Home { born_in: lineage, kept_by: lineage });
+    Register::update(&mesh.dir, |register| register.set("logins\r", entry)).unwrap();
+    sign_one("logins\r").ok();
+    sign_one("logins").fails(2, "looks like");
+}
+
+#[test]
+fn a_directory_that_lacks_a_name_gives_it_no_twin() {
+    let mesh = one_cell();
+    mesh.copy_to("unaware");
+    sign(&mesh, "kv", "--volume cape").ok();
+    launch(&mesh, "cape").put("attempts", "0");
+    fs::remove_dir_all(mesh.dir.join("volumes")).unwrap();
+    fs::copy(mesh.scratch("unaware/volumes.json"), mesh.dir.join("volumes.json")).unwrap();
+    for twin in ["c\u{430}pe", "\u{ff43}ape", "ca\u{200d}pe", "\u{441}\u{430}\u{440}\u{435}"] {
+        sign(&mesh, "kv", &format!("--volume {twin}")).fails(2, "looks like");
+    }
+    sign(&mesh, "kv", "--volume user-\u{440}\u{435}\u{441}\u{443}\u{440}\u{441}").ok();
+}
+
+/// Release 0.4 signs such a name for a lone cell, though a later cell may have it.
+#[test]
+fn a_lone_cell_creates_no_name_that_ends_like_a_tag() {
+    let (mesh, name) = (one_cell(), "logins@0123456789abcdef");
+    let (charter, image) =
+        (&mesh.local.charters()[0], manifests::measure(BINARY.as_ref()).unwrap());
+    let args = vec!["enclave".into(), "kv".into()];
+    let release = Release { program: "kv".into(), image, args, files: vec![], security_version: 1 };
+    let manifest = release.manifest(name, charter.body.rules.origin(), charter.reference());
+    mesh.local.signer().sign(manifest).create(&mesh.scratch("twin")).unwrap();
+    let mut kv = mesh.command(&["run", "kv", "--timeout=60", "--disk=disk", "--manifest=twin"]);
+    Program::start(&mut kv).refused("not_attested", 5);
+
+    mesh.status_when("it is upgraded", |it| it["cells"][0]["view"]["level"] == LEVEL);
+    let volumes = vec![MovingVolume { born_in: charter.body.rules.lineage(), name: name.into() }];
+    for order in [
+        Action::SetProgram { volumes: volumes.clone(), program: "kv".into() },
+        Action::Enter { volumes, to_leave: false, nonce: image },
+    ] {
+        let dir = mesh.local.dir();
+        let order = vec![(dir.cells().remove(0), order)];
+        let given = orders::give(dir, &dir.signer(None).unwrap(), order, TIMEOUT);
+        assert!(given.unwrap_err().is::<OrderRefused>());
+    }
 }

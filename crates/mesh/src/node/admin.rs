@@ -107,6 +107,11 @@ impl<T> Node<T> {
                     (state.volumes(), listed.collect())
                 }))
             }
+            AdminRequest::ClosedFloors { .. } => {
+                Some(self.page(&request, AdminReply::ClosedFloors, |state| {
+                    (1, vec![state.closed_floors()])
+                }))
+            }
             AdminRequest::Census { .. } => Some(match &self.stage {
                 NodeStage::Member(me) => self.page(&request, AdminReply::Census, |_| me.census()),
                 _ => AdminReply::NotLeader,

@@ -89,6 +89,13 @@ impl StateMachine {
             && self.state.floors.programs.contains_key(&ProgramId::new(ENTERED_ONLY))
     }
 
+    /// Whether the name has no record and ends like a tag, so that another cell may have it.
+    pub(super) fn is_kept_for_an_entry(&self, volume: &MovingVolume) -> bool {
+        self.state.level >= 6
+            && Tag::ending(&volume.name).is_some()
+            && self.state.rows.get(volume.id()).is_none()
+    }
+
     /// Whether `program`'s `command` must fail for want of an entry.
     pub(super) fn lacks_entry(
         &self,
@@ -122,7 +129,9 @@ impl StateMachine {
     /// It changes no record that exists, so it gives no volume away.
     pub(super) fn enter_by_order(&mut self, volumes: &[MovingVolume], to_leave: bool) -> Outcome {
         check_count(volumes)?;
-        if self.state.is_restricted() && !Bug::RestrictedCellTakesOldEntries.is_planted() {
+        let is_barred =
+            self.state.is_restricted() || volumes.iter().any(|it| self.is_kept_for_an_entry(it));
+        if is_barred && !Bug::RestrictedCellTakesOldEntries.is_planted() {
             return Err(OrderRefused::NotItsTag);
         }
         if let Some(stranger) = volumes.iter().find(|it| it.born_in != self.state.lineage) {

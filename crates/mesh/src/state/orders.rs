@@ -228,7 +228,9 @@ impl StateMachine {
 
     /// The record of a volume that is live here, or was born here and never claimed.
     pub(super) fn record_here(&self, volume: &MovingVolume) -> Result<Record, OrderRefused> {
-        let may_be_born = volume.born_in == self.state.lineage && !self.awaits_entry(volume.id());
+        let may_be_born = volume.born_in == self.state.lineage
+            && !self.awaits_entry(volume.id())
+            && !self.is_kept_for_an_entry(volume);
         match self.volume_state(volume.id()) {
             VolumeState::Live(record) => Ok(record),
             VolumeState::Unknown if may_be_born && !self.state.is_leaving() => Ok(Record::UNBORN),

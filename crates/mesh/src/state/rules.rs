@@ -8,6 +8,7 @@ use super::State;
 use super::policy::Floors;
 use super::row::ClaimantToken;
 use serde::{Deserialize, Serialize};
+use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::Record;
 use tallyguard_protocol::transfer::Binding;
@@ -49,6 +50,10 @@ impl State {
     pub fn is_closing_a_floor(&self) -> bool {
         self.rules.is_draining()
             && self.floors.retires_more_than(&self.rules.closed_floors, self.level)
+    }
+
+    pub fn closed_floors(&self) -> FloorLevels {
+        if self.is_closing_a_floor() { &self.rules.closed_floors } else { &self.floors }.levels()
     }
 
     /// Until the outgoing voters have drained their tips, an acked write may be theirs alone.

@@ -1,9 +1,8 @@
 //! For commands that concern several cells, and still have a use while some are down.
 
 use crate::asking::gaps;
-use crate::asking::latest::ANSWER_TIMEOUT;
 use crate::asking::leader::Leader;
-use crate::asking::recovery::Statuses;
+use crate::asking::standing::Standing;
 use crate::cell::Cell;
 use crate::files::config::Name;
 use crate::waiting::in_parallel;
@@ -13,7 +12,7 @@ use std::time::Duration;
 use tallyguard_protocol::admin::Review;
 
 /// How long a cell's nodes get to claim a majority, before the others' answers go out without it.
-const SIGN_OF_LIFE: Duration = Duration::from_secs(3);
+pub(crate) const SIGN_OF_LIFE: Duration = Duration::from_secs(3);
 
 /// What each cell that answered gave, in the order in which they were named.
 pub struct Attendance<T> {
@@ -38,17 +37,11 @@ impl Attendance<Review> {
 
     /// A cell gets all of `timeout` only if it is alone, or its nodes claim a majority.
     pub fn of(cells: Vec<Cell>, timeout: Duration) -> Result<Self> {
-        let brief = if cells.len() == 1 { timeout } else { timeout.min(ANSWER_TIMEOUT) };
+        let is_alone = cells.len() == 1;
         let present = cells.into_iter().map(|cell| (cell, ())).collect();
-        Attendance { present, missing: Missing::default() }.ask(|cell, ()| {
-            let review = |timeout| Leader::of(cell.clone(), timeout)?.review();
-            let nodes = || Statuses::ask_within(cell, timeout.min(SIGN_OF_LIFE));
-            match review(brief) {
-                Err(_) if brief < timeout && !nodes().linked_to_a_majority().is_empty() => {
-                    review(timeout)
-                }
-                review => review,
-            }
+        Attendance { present, missing: Missing::default() }.ask(|cell, ()| match is_alone {
+            true => Leader::of(cell.clone(), timeout)?.review(),
+            false => Standing::within(cell, timeout, timeout.min(SIGN_OF_LIFE))?.review(cell),
         })
     }
 }

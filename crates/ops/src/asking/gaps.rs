@@ -2,11 +2,12 @@
 //!
 //! A command that is meant for every cell must not pass over one in silence.
 
-use crate::asking::latest::{self, ANSWER_TIMEOUT};
+use crate::asking::latest;
 use crate::asking::leader::Leader;
-use crate::asking::recovery::Statuses;
+use crate::asking::standing::Standing;
 use crate::cell::Cell;
 use crate::files::document::{exists, is_directory, list};
+pub(crate) use crate::records::gone::{given_up, gone_path, in_gone_files, short};
 use crate::records::mesh_dir::{CELLS, CONFIG, has_throwaway_keys};
 use crate::records::register::Register;
 use crate::records::{enrolment, tags};
@@ -17,11 +18,10 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 use tallyguard_protocol::admin::Review;
-use tallyguard_protocol::ids::{Lineage, Route};
+use tallyguard_protocol::ids::Lineage;
 use tallyguard_protocol::order::OTHER_CELL;
 use tallyguard_protocol::status::CellView;
 
-const GONE: &str = "gone-";
 pub(crate) const HOW_TO_MERGE: &str =
     "Merge a newer directory in, with `tallyguard config merge --trust`";
 
@@ -34,13 +34,9 @@ pub fn every_cell(mesh: &MeshDir, only: Option<&str>, timeout: Duration) -> Resu
     mesh.founded_cells(only)
 }
 
-/// For a command that must work while a cell is down. A cell that is only slow gets `timeout`.
+/// For a command that must work while a cell is down. See [`Standing::unless_down`].
 pub fn review_unless_down(cell: &Cell, timeout: Duration) -> Result<Option<Review>> {
-    let ask = |timeout| anyhow::Ok(Leader::of(cell.clone(), timeout)?.review().ok());
-    match ask(ANSWER_TIMEOUT)? {
-        None if !Statuses::ask_even_if_slow(cell).linked_to_a_majority().is_empty() => ask(timeout),
-        review => Ok(review),
-    }
+    Standing::of(cell, timeout)?.unless_down()
 }
 
 /// Fails if a charter, or what a cell has signed, shows a cell that cannot be used from here. It
@@ -159,27 +155,6 @@ pub(crate) fn is_one_of_several(mesh: &MeshDir, cell: &Cell) -> Result<bool> {
         || (!has_throwaway_keys(&mesh.path) && mesh.cells().iter().any(is_another)))
 }
 
-/// A file's name may be all that is left of a cell, so zeros stand for the digits that it lacks.
-pub(crate) fn in_gone_files(mesh: &MeshDir) -> Result<Vec<Lineage>> {
-    let named = |path: PathBuf| {
-        let digits = path.file_name()?.to_str()?.strip_prefix(GONE)?;
-        let lineage = format!("{digits:0<64}").parse().ok()?;
-        (short(lineage) == digits).then_some(lineage)
-    };
-    Ok(list(&mesh.path)?.into_iter().filter_map(named).collect())
-}
-
-/// The cells that have a `gone-` file, and are not in use here in spite of it.
-pub(crate) fn given_up(mesh: &MeshDir) -> Result<Vec<Route>> {
-    let routes = in_gone_files(mesh)?.into_iter().map(|lineage| lineage.route());
-    Ok(routes.filter(|&route| !mesh.cell_on(route).is_ok_and(|cell| cell.is_founded())).collect())
-}
-
-/// As much of a lineage as a `gone-` file's name has.
-pub(crate) fn short(lineage: Lineage) -> String {
-    format!("{lineage:.16}")
-}
-
 fn check_config_lacks_no_cell(mesh: &MeshDir) -> Result<()> {
     let listed: Vec<PathBuf> = mesh.cells().into_iter().map(|cell| cell.dir).collect();
     for dir in list(&mesh.path.join(CELLS))? {
@@ -196,11 +171,6 @@ fn check_config_lacks_no_cell(mesh: &MeshDir) -> Result<()> {
 pub(crate) fn founded_lineages(mesh: &MeshDir) -> Result<BTreeSet<Lineage>> {
     let founded = mesh.cells().into_iter().filter(Cell::is_founded);
     founded.map(|cell| Ok(cell.rules()?.lineage())).collect()
-}
-
-/// The operator makes this file to say that the cell of that lineage will never serve again.
-pub(crate) fn gone_path(mesh: &MeshDir, lineage: Lineage) -> PathBuf {
-    mesh.path.join(format!("{GONE}{}", short(lineage)))
 }
 
 pub(crate) fn lacks_cell(mesh: &MeshDir, witness: &str, lineage: Lineage) -> anyhow::Error {

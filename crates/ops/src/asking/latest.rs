@@ -119,7 +119,7 @@ pub(crate) fn check_within(cell: &Cell, timeout: Duration) -> Result<bool> {
     check_answers(cell, &charter, timeout)
 }
 
-fn check_answers(cell: &Cell, charter: &Charter, timeout: Duration) -> Result<bool> {
+pub(crate) fn check_answers(cell: &Cell, charter: &Charter, timeout: Duration) -> Result<bool> {
     let (lineage, mut serves) = (charter.body.rules.lineage(), false);
     for SignedAnswer { signer, is_fresh } in answers_within(cell, timeout) {
         // A later identity's answer need not be fresh. Any other that is no predecessor comes of

@@ -10,9 +10,12 @@ use crate::{invalid, unavailable};
 use anyhow::{Context, Result};
 use std::time::Duration;
 use tallyguard_protocol::activation::{RootConfirmation, SignedActivation};
-use tallyguard_protocol::admin::{AdminReply, AdminRequest, Inspection, Page, Review};
+use tallyguard_protocol::admin::{
+    AdminReply, AdminRequest, CLOSED_FLOORS_FROM_LEVEL, Inspection, Page, Review,
+};
 use tallyguard_protocol::authority::Authority;
 use tallyguard_protocol::census::ReleaseCount;
+use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::founding::VerifiedCharter;
 use tallyguard_protocol::ids::{CellId, Hash, VolumeId};
 use tallyguard_protocol::naming::{Naming, NamingReport, TAGS_FROM_LEVEL};
@@ -152,6 +155,22 @@ impl Leader {
             AdminReply::Census(page) => Some(page),
             _ => None,
         })
+    }
+
+    /// The floors that hold for every write, at `review` or later. It fails below level 6.
+    pub(crate) fn closed_floors(&mut self, review: &Review) -> Result<FloorLevels> {
+        if review.view.level < CLOSED_FLOORS_FROM_LEVEL {
+            return Err(unavailable!(
+                "cell {} has nodes of an older release, so only `tallyguard order reconcile` can show that its floors hold",
+                self.cell.name
+            ));
+        }
+        let request = AdminRequest::ClosedFloors { nonce: Hash::random() };
+        let mut page = self.page(&request, review.index, |reply| match reply {
+            AdminReply::ClosedFloors(page) => Some(page),
+            _ => None,
+        })?;
+        Ok(page.items.pop().unwrap_or_default())
     }
 
     /// Which names the cell creates, at `review` or later.

@@ -9,6 +9,7 @@ pub mod listing;
 pub mod progress;
 pub mod recovery;
 pub(crate) mod seat_line;
+pub mod standing;
 pub mod status;
 pub(crate) mod unlisted;
 pub(crate) mod whereabouts;

@@ -6,8 +6,9 @@
 use crate::invalid;
 use anyhow::Result;
 use std::collections::HashMap;
-use unicode_normalization::{UnicodeNormalization, is_nfc, is_nfd};
-use unicode_security::skeleton;
+use tallyguard_protocol::naming::Tag;
+use unicode_normalization::{UnicodeNormalization, is_nfc};
+use unicode_security::{MixedScript, skeleton};
 
 /// What is left of a name once its width, its invisible characters and its letters' scripts are gone.
 fn looks(name: &str) -> String {
@@ -25,9 +26,52 @@ fn spelled_out(name: &str) -> String {
     format!("\"{}\"", name.escape_default())
 }
 
-/// The other standard form of `name`, if it has one.
-pub(crate) fn decomposed(name: &str) -> Option<String> {
-    (!is_nfd(name)).then(|| name.nfd().collect())
+/// `name` up to its tag, if it has one, and the tag.
+fn stem_and_tag(name: &str) -> (&str, &str) {
+    name.split_at(name.rfind('@').filter(|_| Tag::ending(name).is_some()).unwrap_or(name.len()))
+}
+
+/// The spellings under which `name` is likeliest to be in use: its other standard form, and in ASCII.
+pub(crate) fn likely_twins(name: &str) -> Vec<String> {
+    let in_ascii = |it: char| if it.is_ascii() { it.into() } else { looks(&it.to_string()) };
+    let plain = Some(String::from_iter(name.chars().map(in_ascii))).filter(|it| it.is_ascii());
+    plain.into_iter().chain([name.nfd().collect()]).filter(|twin| twin != name).collect()
+}
+
+/// What a careless script makes of `name`. Earlier releases took these.
+pub(crate) fn with_stray_ends(name: &str) -> [String; 4] {
+    let (stem, tag) = stem_and_tag(name);
+    [("", "\r"), ("", "\n"), ("", " "), (" ", "")]
+        .map(|(start, end)| [start, stem, end, tag].concat())
+}
+
+pub(crate) fn twin_error(kind: &str, new: &str, known: &str) -> anyhow::Error {
+    invalid!(
+        "the new {kind} {} looks like {}, and would be another; use one spelling",
+        spelled_out(new),
+        spelled_out(known)
+    )
+}
+
+/// What makes `name` look like a plainer one, whether or not that is in use.
+fn disguise(name: &str) -> Option<&'static str> {
+    let (stem, _) = stem_and_tag(name);
+    let beyond_ascii =
+        |text: &str| Vec::from_iter(text.matches(|it: char| !it.is_ascii()).map(String::from));
+    let mixes_scripts = |word: &str| {
+        beyond_ascii(word).iter().any(|it| looks(it).is_ascii()) && !word.is_single_script()
+    };
+    if stem.contains(char::is_control) || beyond_ascii(stem).iter().any(|it| looks(it).is_empty()) {
+        Some("a character that does not show")
+    } else if stem.trim() != stem {
+        Some("a space at one end")
+    } else if beyond_ascii(stem).iter().any(|it| it.nfkc().all(|it| it.is_ascii())) {
+        Some("another form of an ASCII character")
+    } else if stem.split(|it: char| !it.is_lowercase() && !it.is_uppercase()).any(mixes_scripts) {
+        Some("a word with a like letter of another script")
+    } else {
+        None
+    }
 }
 
 /// Names that are about to be used for the first time.
@@ -39,8 +83,8 @@ pub(crate) struct NewNames<'a> {
 }
 
 impl<'a> NewNames<'a> {
-    /// Fails if one is not in Unicode's composed form, or is another's twin. The form needs no list
-    /// of names, so it holds between copies of the mesh directory too.
+    /// Fails if one is not in Unicode's composed form, is disguised, or is another's twin. The first two
+    /// need no list of names, so they hold between copies of the mesh directory too.
     pub fn check(kind: &'static str, names: impl IntoIterator<Item = &'a str>) -> Result<Self> {
         let names = Vec::from_iter(names);
         if let Some(name) = names.iter().find(|name| !is_nfc(name)) {
@@ -50,6 +94,14 @@ impl<'a> NewNames<'a> {
                  merge in the mesh directory that knows it, or sign it with its --cell",
                 spelled_out(name),
                 spelled_out(&String::from_iter(name.nfc()))
+            ));
+        }
+        if let Some((name, fault)) = names.iter().find_map(|name| Some((name, disguise(name)?))) {
+            return Err(invalid!(
+                "the {kind} {} is not known here, and looks like another, since it has {fault}. If it \
+                 is in use with that spelling, merge in the mesh directory that knows it, or sign it \
+                 with its --cell",
+                spelled_out(name)
             ));
         }
         let are_ascii = names.iter().all(|name| name.is_ascii());
@@ -70,12 +122,7 @@ impl<'a> NewNames<'a> {
         });
         let mut alike = by_looks.get(&looks(known)).into_iter().flatten();
         match alike.find(|new| differ_beyond_ascii(new, known)) {
-            Some(new) => Err(invalid!(
-                "the new {} {} looks like {}, and would be another; use one spelling",
-                self.kind,
-                spelled_out(new),
-                spelled_out(known)
-            )),
+            Some(new) => Err(twin_error(self.kind, new, known)),
             None => Ok(()),
         }
     }
@@ -146,6 +193,10 @@ mod tests {
             "m\u{fc}ller-1",
             "m\u{fc}ller-l",
             "muller-1",
+            "two words",
+            "I\u{15f}\u{131}k",
+            "user\u{30ce}\u{30fc}\u{30c8}",
+            "db-\u{440}\u{435}\u{441}\u{443}\u{440}\u{441}",
             "\u{6771}",
             "\u{897f}",
         ];

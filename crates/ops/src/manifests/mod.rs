@@ -170,11 +170,12 @@ pub fn sign_programs(
         let what = format_args!("the program {:?} for the volume {volume:?}", release.program);
         check_may_sign(signer, what, |limits| limits.allow_launch(&release.program, volume))?;
     }
-    hints.cell.map(|name| mesh.cell(Some(name))).transpose()?;
+    let named = hints.cell.map(|name| mesh.cell(Some(name))).transpose()?;
     check_size(mesh, signer, release, volumes)?;
     Register::read(&mesh.path)?.check_spelling_of_program(&release.program)?;
     old_cells::check_take_entered_only(mesh, hints.timeout)?;
-    find_missed_moves(mesh, volumes, hints.timeout)?;
+    let vouched = named.as_ref().filter(|_| hints.cell_is_binding && !hints.new);
+    find_missed_moves(mesh, volumes, vouched, hints.timeout)?;
     let mut pins = Pins::new(mesh, signer, release, hints)?;
     if hints.cell_is_binding && !hints.new {
         let (cell, program) = (mesh.cell(hints.cell)?, claimant(release, hints));
@@ -198,6 +199,7 @@ pub fn sign_programs(
     }
     birthplaces.enter(mesh, signer, claimant(release, hints), hints.timeout)?;
     let homes = enter_in_register(mesh, signer, release, volumes, &birthplaces, hints)?;
+    birthplaces.forget_entries()?;
     let pins = pins.of(&homes)?;
     let placed: Vec<_> = volumes.iter().zip(&homes).collect();
     Ok(on_all_cores(&placed, |&(volume, home)| {

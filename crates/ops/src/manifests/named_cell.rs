@@ -61,7 +61,9 @@ pub(super) fn adopt(
     }
     let trails = Vec::from_iter(volumes.into_iter().map(|volume| (volume, from)));
     let mut entries = Vec::new();
-    for ((volume, _), (_, end)) in trails.iter().zip(follow_all(mesh, &trails, timeout)?) {
+    for ((volume, _), (_, end)) in
+        trails.iter().zip(follow_all(mesh, &trails, Some(cell), timeout)?)
+    {
         let end = end.unless_in_transit(&volume.name)?;
         if let Some((program, signed)) = program.zip(end.signed.as_ref()) {
             check_is_free(mesh, volume, signed.statement.unverified(), program)?;

@@ -6,13 +6,13 @@ use crate::cell::Cell;
 use crate::files::key_memory;
 use crate::files::spelling::{self, NewNames};
 use crate::manifests::Hints;
-use crate::records::enrolment;
 use crate::records::register::{REGISTER, Register};
+use crate::records::{enrolment, entering};
 use crate::volumes::births::{self, NotNew};
 use crate::volumes::full_names;
 use crate::waiting::in_parallel;
 use crate::{MeshDir, invalid};
-use anyhow::Result;
+use anyhow::{Context, Result};
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
@@ -96,9 +96,16 @@ impl Birthplaces {
         timeout: Duration,
     ) -> Result<()> {
         let enter = |(cell, _, names): &(Cell, Lineage, Vec<String>)| {
+            check_no_other_has_entered(cell, names, timeout)?;
+            entering::note(cell, names)?;
             births::enter(mesh, signer, cell, (names, program), timeout)
         };
         in_parallel(self.tagged.values(), enter).into_iter().collect()
+    }
+
+    /// Call once the register has the names.
+    pub fn forget_entries(&self) -> Result<()> {
+        self.tagged.values().try_for_each(|(cell, _, names)| entering::forget(cell, names))
     }
 
     /// Refuses plain names if the signing key or the cell knows of a further cell, or if the cell
@@ -132,10 +139,27 @@ fn cells_in_use(mesh: &MeshDir, only: Option<&str>) -> Result<Vec<Cell>> {
     })
 }
 
+/// A cell takes the entry of a name that has yet to boot for a repeat, whoever sends it.
+fn check_no_other_has_entered(cell: &Cell, names: &[String], timeout: Duration) -> Result<()> {
+    let twins = Vec::from_iter(names.iter().flat_map(|name| spelling::likely_twins(name)));
+    if let Some(twin) = with_a_record(cell, twins.iter(), timeout)?.pop() {
+        NewNames::check("volume", names.iter().map(String::as_str))?.check_against(&twin)?;
+    }
+    let recorded = with_a_record(cell, names.iter(), timeout).context(births::RUN_AGAIN)?;
+    // A command here notes a name, enters it, registers it, and then forgets the note.
+    let unnoted = entering::without_noted(cell, recorded)?;
+    match Register::read(cell.mesh_path())?.unlisted(&unnoted)?.first() {
+        Some(&name) => {
+            Err(NotNew { name: name.clone(), cell: cell.name.to_string() }.with_advice())
+        }
+        None => Ok(()),
+    }
+}
+
 /// It passes if `cell` is down, since a mesh of one cell signs with no network.
 fn check_are_unused(cell: &Cell, names: &[&String], hints: Hints) -> Result<()> {
-    // Release 0.4 created names in any form, perhaps from a directory that this one has never seen.
-    let twins = Vec::from_iter(names.iter().filter_map(|name| spelling::decomposed(name)));
+    // A directory that this one has never seen may have created one.
+    let twins = Vec::from_iter(names.iter().flat_map(|name| spelling::likely_twins(name)));
     if twins.is_empty() && !hints.new {
         return Ok(());
     }
@@ -143,26 +167,27 @@ fn check_are_unused(cell: &Cell, names: &[&String], hints: Hints) -> Result<()> 
         say(format_args!("note: cell {} is down, so the names may be in use", cell.name));
         return Ok(());
     };
-    if let Some(twin) = first_with_a_record(cell, twins.iter(), hints.timeout)? {
+    if let Some(twin) = with_a_record(cell, twins.iter(), hints.timeout)?.pop() {
         NewNames::check("volume", names.iter().map(|name| name.as_str()))?.check_against(&twin)?;
     }
     if hints.new
-        && let Some(name) = first_with_a_record(cell, names.iter().copied(), hints.timeout)?
+        && let Some(name) =
+            with_a_record(cell, names.iter().copied(), hints.timeout)?.into_iter().next()
     {
         return Err(NotNew { name, cell: cell.name.to_string() }.with_advice());
     }
     if review.view.awaits_entries() { Err(needs_a_tag(names[0])) } else { Ok(()) }
 }
 
-fn first_with_a_record<'a>(
+fn with_a_record<'a>(
     cell: &Cell,
     names: impl Iterator<Item = &'a String>,
     timeout: Duration,
-) -> Result<Option<String>> {
+) -> Result<Vec<String>> {
     let born_in = cell.rules()?.lineage();
     let volumes = Vec::from_iter(names.map(|name| MovingVolume { born_in, name: name.clone() }));
     let recorded = births::records(cell, &volumes, timeout)?;
-    Ok(volumes.into_iter().find(|it| recorded.contains(&it.id())).map(|it| it.name))
+    Ok(volumes.into_iter().filter(|it| recorded.contains(&it.id())).map(|it| it.name).collect())
 }
 
 /// Refuses to call a registered plain name new if its cell has no record of it, and will make none.

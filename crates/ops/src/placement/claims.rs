@@ -6,14 +6,17 @@
 
 use super::plan::Homes;
 use super::{MovePlan, Mover};
-use crate::asking::attendance::Attendance;
-use crate::asking::gaps::HOW_TO_MERGE;
+use crate::asking::attendance::{Attendance, SIGN_OF_LIFE};
+use crate::asking::gaps::{self, HOW_TO_MERGE};
+use crate::asking::standing::Standing;
 use crate::cell::Cell;
 use crate::invalid;
 use crate::records::register::{REGISTER, Register};
+use crate::volumes::heirs;
 use crate::volumes::trails::{self, Trail};
 use crate::waiting::in_parallel;
 use anyhow::{Context, Result};
+use std::collections::{HashMap, HashSet};
 use tallyguard_protocol::admin::Review;
 use tallyguard_protocol::census::Whereabouts;
 use tallyguard_protocol::ids::VolumeId;
@@ -23,7 +26,50 @@ impl Mover<'_> {
         Register::read(&self.mesh.path)?.by_id(|it| Some(it.home.kept_by))
     }
 
-    /// It asks no cell about a volume that the register places where the plan found it.
+    /// The register may have missed a move, so it vouches for no cell against another's record. This asks
+    /// the cells that are `named`, or all, and those that their redirects lead to. It needs none to answer.
+    pub(super) fn check_none_is_elsewhere(&self, plan: &MovePlan, named: &[String]) -> Result<()> {
+        let mut sources = HashMap::new();
+        for planned in &plan.0 {
+            let source = (&planned.from, planned.from.rules()?.lineage().route());
+            sources.extend(planned.groups.iter().flatten().map(|&volume| (volume, source)));
+        }
+        let mut trails = Vec::new();
+        for cell in self.mesh.founded_cells_among(named)? {
+            let at = cell.rules()?.lineage().route();
+            let of_others = sources.iter().filter(|(_, (_, source))| *source != at);
+            trails.extend(of_others.map(|(&volume, _)| Trail::from(volume, at)));
+        }
+        let patience = self.timeout.min(SIGN_OF_LIFE);
+        trails::follow_by(&mut trails, |at, volumes| {
+            let Some(cell) = self.mesh.cell_on(at).ok().filter(Cell::is_founded) else {
+                return trails::rows_in(self.mesh, at, volumes, self.timeout);
+            };
+            match Standing::within(&cell, self.timeout, patience)? {
+                Standing::Answering(review) => {
+                    trails::rows_of(&cell, &review, volumes, self.timeout)
+                }
+                Standing::GivenUp | Standing::Unknown(..) => Ok(HashMap::new()),
+            }
+        })?;
+        let is_live_in = |cell: &Cell, volume| {
+            let rows = trails::inspect(cell, &[volume], self.timeout)?;
+            anyhow::Ok(matches!(rows.get(&volume), Some(Whereabouts::Here { .. })))
+        };
+        for Trail { volume, at, row, .. } in trails {
+            let (source, route) = sources[&volume];
+            // An earlier order may have moved it since it was listed.
+            if at != route
+                && matches!(row, Some(Whereabouts::Here { .. } | Whereabouts::Destroyed))
+                && is_live_in(source, volume)?
+            {
+                return Err(disputed(source, volume));
+            }
+        }
+        Ok(())
+    }
+
+    /// Every cell must answer for a volume that the register does not place where the plan found it.
     pub(super) fn check_claims(&self, plan: &MovePlan, homes: &Homes) -> Result<()> {
         for moves in plan.0.chunk_by(|one, other| one.from.name == other.from.name) {
             let (source, lineage) = (&moves[0].from, moves[0].from.rules()?.lineage());
@@ -32,13 +78,7 @@ impl Mover<'_> {
             if !doubted.is_empty()
                 && let Some(volume) = self.first_disputed(source, &doubted, homes)?
             {
-                return Err(invalid!(
-                    "cell {} claims to keep volume {volume}, but another cell's record says \
-                     otherwise. If another command has just moved it, run this again. If not, one \
-                     of them is compromised or has lost a move; see `tallyguard volume inspect`, \
-                     and move volumes by name",
-                    source.name
-                ));
+                return Err(disputed(source, volume));
             }
             let nameless = doubted.iter().filter(|id| !homes.contains_key(id)).count();
             if nameless > 0 && !self.moves_unregistered {
@@ -88,8 +128,42 @@ impl Mover<'_> {
             }
         }
         let home = source.rules()?.lineage().route();
+        self.check_left_given_up_cells(source, volumes, homes, &sent_on)?;
         sent_on.retain(|trail| trail.at != home);
         trails::follow(self.mesh, &mut sent_on, self.timeout)?;
         Ok(sent_on.iter().find(|trail| trail.at != home).map(|trail| trail.volume))
     }
+
+    /// For those of `volumes` that the register has in a given-up cell, and that no other has `sent_on`.
+    fn check_left_given_up_cells(
+        &self,
+        source: &Cell,
+        volumes: &[VolumeId],
+        homes: &Homes,
+        sent_on: &[Trail],
+    ) -> Result<()> {
+        let (given_up, home) = (gaps::given_up(self.mesh)?, source.rules()?.lineage().route());
+        let witnessed: HashSet<_> = sent_on.iter().map(|trail| trail.volume).collect();
+        let starts =
+            volumes.iter().filter_map(|&id| Some(Trail::from(id, homes.get(&id)?.route())));
+        let mut trails = Vec::from_iter(starts.filter(|it| given_up.contains(&it.at)));
+        trails::follow(self.mesh, &mut trails, self.timeout)?;
+        for Trail { volume, row, .. } in trails.into_iter().filter(|it| it.at != home) {
+            match row {
+                Some(_) => return Err(disputed(source, volume)),
+                None if witnessed.contains(&volume) => {}
+                None => return Err(heirs::lone_claim(source, volume)),
+            }
+        }
+        Ok(())
+    }
+}
+
+fn disputed(source: &Cell, volume: VolumeId) -> anyhow::Error {
+    invalid!(
+        "cell {} claims to keep volume {volume}, but another cell's record says otherwise. If another \
+         command has just moved it, run this again. If not, one of them is compromised or has lost a \
+         move; see `tallyguard volume inspect`, and move volumes by name",
+        source.name
+    )
 }

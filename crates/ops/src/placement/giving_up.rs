@@ -4,15 +4,16 @@
 //! until no manifest and no instance still leads through it.
 
 use crate::asking::gaps;
-use crate::asking::leader::Leader;
+use crate::asking::standing::{LifeSigns, Standing};
+use crate::asking::whereabouts::SignedRows;
 use crate::cell::{Cell, RULES};
 use crate::files::document::{
     Document, create_dir, exists, list, read_text, replace_file, sync_dir,
 };
-use crate::records::floor_records;
 use crate::records::mesh_dir::CONFIG;
 use crate::records::names::Names;
-use crate::volumes::redirects::{LOST, REDIRECTS, Redirects};
+use crate::records::{floor_records, gone};
+use crate::volumes::redirects::{GIVEN_UP_ELSEWHERE, LOST, REDIRECTS, Redirects};
 use crate::volumes::trails::{self, Trail};
 use crate::waiting::on_all_cores;
 use crate::{MeshDir, invalid, unavailable};
@@ -47,14 +48,8 @@ pub struct Departed {
 impl Departed {
     /// Fails unless `cell` has been retired, and each of its volumes has arrived.
     pub fn from(mesh: &MeshDir, cell: &Cell, timeout: Duration) -> Result<Self> {
-        let saved = Redirects::load_if_there(cell)?.filter(|_| !has_live_volumes(cell, timeout));
-        let saved = saved.ok_or_else(|| {
-            invalid!(
-                "cell {} has not been retired; run `tallyguard cell retire` first, or if the cell \
-                 will never serve again, add --lost",
-                cell.name
-            )
-        })?;
+        let saved = Redirects::load_if_there(cell)?.ok_or_else(|| not_retired(cell))?;
+        check_is_as_saved(cell, &saved, timeout)?;
         let (route, mut trails, mut owned) =
             (cell.rules()?.lineage().route(), Vec::new(), HashMap::new());
         for (volume, row) in saved.rows.rows() {
@@ -63,7 +58,17 @@ impl Departed {
                 owned.extend(owned_at.map(|counter| (volume, counter)));
             }
         }
-        trails::follow(mesh, &mut trails, timeout)?;
+        trails::follow_by(&mut trails, |at, volumes| {
+            let rows = trails::rows_in(mesh, at, volumes, timeout)?;
+            // Only here may the saved rows of a silent cell stand in for it, since no order rests on them.
+            match mesh.cell_on(at) {
+                Ok(other) if rows.is_empty() && exists(&other.dir.join(GIVEN_UP_ELSEWHERE))? => {
+                    Ok(Redirects::load_if_there(&other)?
+                        .map_or(rows, |it| it.rows.rows().collect()))
+                }
+                _ => Ok(rows),
+            }
+        })?;
         let given_up = gaps::given_up(mesh)?;
         trails.retain(|it| it.row != Some(Whereabouts::Destroyed) && !given_up.contains(&it.at));
         match trails.iter().find(|it| !matches!(it.row, Some(Whereabouts::Here { .. }))) {
@@ -133,29 +138,58 @@ impl Departed {
     }
 }
 
-/// A recovery that lost a move can bring one back after the retirement.
-fn has_live_volumes(cell: &Cell, timeout: Duration) -> bool {
-    let review = gaps::review_unless_down(cell, timeout).ok().flatten();
-    let census = review.map(|review| Leader::of(cell.clone(), timeout)?.census(review.index));
-    census.is_some_and(|census| census.is_ok_and(|census| census.total > 0))
+fn not_retired(cell: &Cell) -> anyhow::Error {
+    invalid!(
+        "cell {} has not been retired; run `tallyguard cell retire` first, or if the cell will never \
+         serve again, add --lost",
+        cell.name
+    )
+}
+
+/// A recovery that lost a move can bring a volume back after the retirement.
+fn check_is_as_saved(cell: &Cell, saved: &Redirects, timeout: Duration) -> Result<()> {
+    match Standing::of(cell, timeout)?.unless_down()? {
+        Some(review)
+            if SignedRows::read(cell, review.index, timeout)?.rows().eq(saved.rows.rows()) =>
+        {
+            Ok(())
+        }
+        Some(_) => Err(not_retired(cell).context("its records have changed since they were saved")),
+        None if exists(&cell.dir.join(GIVEN_UP_ELSEWHERE))? => Ok(()),
+        None => Err(unavailable!(
+            "cell {} does not answer, so nothing shows that it is still empty. Try again once it \
+             serves, or merge in the directory that gave it up, with `tallyguard config merge \
+             --trust`. If it will never serve again, add --lost",
+            cell.name
+        )),
+    }
 }
 
 /// Whether an earlier [`give_up`] has passed the point of no return.
-pub fn has_begun(mesh: &MeshDir, cell: &Cell) -> Result<bool> {
-    exists(&gaps::gone_path(mesh, cell.rules()?.lineage()))
+pub fn has_begun(cell: &Cell) -> Result<bool> {
+    gone::is_given_up(cell)
 }
 
-/// Refuses to call a cell lost that answers, was never founded, or is the only one.
+/// Refuses to call a cell lost that shows signs of life, was never founded, or is the only one.
 pub fn check_may_be_lost(mesh: &MeshDir, cell: &Cell, timeout: Duration) -> Result<()> {
+    let name = &cell.name;
     cell.charter()?;
-    let objection = if mesh.founded_cells(None)?.len() == 1 {
-        "is the mesh's last; found another first, or see `tallyguard recover`"
-    } else if gaps::review_unless_down(cell, timeout)?.is_some() {
-        "serves, so it is not lost; see `tallyguard cell retire`"
-    } else {
-        return Ok(());
-    };
-    Err(invalid!("cell {} {objection}", cell.name))
+    if mesh.founded_cells(None)?.len() == 1 {
+        return Err(invalid!(
+            "cell {name} is the mesh's last; found another first, or see `tallyguard recover`"
+        ));
+    }
+    match Standing::of(cell, timeout)? {
+        Standing::GivenUp | Standing::Unknown(LifeSigns::None, _) => Ok(()),
+        Standing::Answering(_) => {
+            Err(invalid!("cell {name} serves, so it is not lost; see `tallyguard cell retire`"))
+        }
+        Standing::Unknown(LifeSigns::Superseded, why) => Err(why),
+        Standing::Unknown(LifeSigns::HasAMajority, why) => Err(why.context(format!(
+            "cell {name} may not be lost, since a node reports a majority. If `tallyguard status` \
+             shows that it is wrong, stop that node, or take its seat out of {CONFIG}"
+        ))),
+    }
 }
 
 /// The config changes last, so that the same command can finish a run that was cut off.

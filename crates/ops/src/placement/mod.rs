@@ -4,6 +4,7 @@
 //! was cut off is resumed by running it again, from any mesh directory that has the volumes' names.
 
 mod claims;
+pub mod cordon;
 mod gateways;
 pub mod giving_up;
 mod plan;

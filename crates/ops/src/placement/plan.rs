@@ -8,11 +8,11 @@ use crate::asking::leader::Leader;
 use crate::asking::whereabouts::SignedRows;
 use crate::cell::Cell;
 use crate::files::keys;
-use crate::invalid;
 use crate::records::enrolment;
 use crate::records::register::Register;
 use crate::volumes::moves;
-use crate::waiting::in_parallel;
+use crate::waiting::{in_parallel, retry};
+use crate::{invalid, unavailable};
 use anyhow::Result;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
@@ -77,6 +77,10 @@ impl ReviewedCell {
     fn floors(&self) -> FloorLevels {
         FloorLevels::from(&self.review.view).for_a_move()
     }
+
+    fn room(&self) -> u64 {
+        self.review.view.volume_limit.saturating_sub(self.review.view.volumes)
+    }
 }
 
 pub(super) fn check_is_upgraded(cell: &Cell, review: &Review) -> Result<()> {
@@ -97,7 +101,7 @@ impl Mover<'_> {
         let (source, mut plan) = (ReviewedCell { cell: from.clone(), review }, MovePlan::default());
         let groups = self.groups_in(&source)?;
         if groups.is_empty() {
-            return self.checked(plan, &Homes::new());
+            return self.checked(plan, &Homes::new(), to);
         }
         let takers = self.takers(to, Some(&source))?;
         let mut loads = self.loads_of(&takers)?;
@@ -112,7 +116,7 @@ impl Mover<'_> {
             })?;
             plan.add(from, &takers[at].cell, group);
         }
-        self.checked(plan, &self.homes()?)
+        self.checked(plan, &self.homes()?, to)
     }
 
     /// Evens out the live volumes of the cells `among`, or of all. Volumes move only between cells
@@ -131,7 +135,7 @@ impl Mover<'_> {
             }
             self.even_out(&equals, &homes, &mut plan)?;
         }
-        self.checked(plan, &homes)
+        self.checked(plan, &homes, among)
     }
 
     fn even_out(&self, cells: &[ReviewedCell], homes: &Homes, plan: &mut MovePlan) -> Result<()> {
@@ -191,13 +195,33 @@ impl Mover<'_> {
         }
     }
 
+    /// For each order of a plan, which may be hours old by then.
+    pub(super) fn check_still_takes(
+        &self,
+        from: &mut Leader,
+        to: &mut Leader,
+        count: usize,
+    ) -> Result<()> {
+        let ask = |leader: &mut Leader| {
+            leader.turn_to_leading_seat();
+            leader.review().map(|review| ReviewedCell { cell: leader.cell().clone(), review })
+        };
+        // An order for every cell reaches one of them first.
+        retry(moves::BRIEF_TIMEOUT, || {
+            let (source, taker) = (ask(from)?, ask(to)?);
+            self.check_takes(&taker, Some(&source))
+                .map_err(|why| unavailable!("the plan no longer holds: {why:#}"))?;
+            match taker.room() < count as u64 {
+                true => Err(unavailable!("cell {} lacks the room by now", taker.cell.name)),
+                false => Ok(()),
+            }
+        })
+    }
+
     fn loads_of(&self, cells: &[ReviewedCell]) -> Result<Vec<CellLoad>> {
-        let load = |ReviewedCell { cell, review }: &ReviewedCell| {
+        let load = |it @ ReviewedCell { cell, review }: &ReviewedCell| {
             let live = Leader::of(cell.clone(), self.timeout)?.census(review.index)?.total;
-            Ok(CellLoad {
-                live,
-                room: review.view.volume_limit.saturating_sub(review.view.volumes),
-            })
+            Ok(CellLoad { live, room: it.room() })
         };
         in_parallel(cells, load).into_iter().collect()
     }
@@ -235,7 +259,7 @@ impl Mover<'_> {
     }
 
     /// Makes every check of an ordinary move, once for each pair of cells.
-    fn checked(&self, plan: MovePlan, homes: &Homes) -> Result<MovePlan> {
+    fn checked(&self, plan: MovePlan, homes: &Homes, named: &[String]) -> Result<MovePlan> {
         keys::check_may_sign(&self.signer, "a move of volumes by their ids", |_| false)?;
         let check = |PlannedMove { from, to, .. }: &PlannedMove| {
             latest::check(to)?;
@@ -245,6 +269,7 @@ impl Mover<'_> {
         };
         in_parallel(&plan.0, check).into_iter().collect::<Result<()>>()?;
         self.check_claims(&plan, homes)?;
+        self.check_none_is_elsewhere(&plan, named)?;
         gateways::check_reach(self.mesh, plan.0.iter().map(|it| &it.to), self.timeout)?;
         Ok(plan)
     }

@@ -76,9 +76,10 @@ impl Mover<'_> {
         let review = leader.signed_review()?;
         let rows = SignedRows::read(leaver, review.statement.unverified().index, self.timeout)?;
         let redirects = Redirects { review, rows };
-        if !redirects.show_the_end_of(leaver)? || leader.review()?.view.moving > 0 {
+        if !redirects.show_the_end_of(leaver)? {
             return Err(unavailable!("cell {} has volumes again; run this again", leaver.name));
         }
+        moves::await_all_that_can_arrive(self.mesh, &mut leader)?;
         redirects.save(leaver)
     }
 }

@@ -3,17 +3,17 @@
 //! A volume is out of service until it has arrived. So the first order between two cells takes only
 //! the smallest group, and a cell gets its next order only once the last has arrived.
 
-use super::Mover;
 use super::plan::{MovePlan, PlannedMove, VolumeGroup};
+use super::{Mover, cordon};
 use crate::asking::attendance::Attendance;
 use crate::asking::leader::Leader;
 use crate::cell::Cell;
-use crate::orders;
 use crate::policy::deciding;
 use crate::records::register::Register;
 use crate::volumes::moves::{self, BRIEF_TIMEOUT};
 use crate::volumes::trails;
 use crate::waiting::in_parallel;
+use crate::{orders, unavailable};
 use anyhow::{Context, Result};
 use std::sync::{Mutex, MutexGuard};
 use std::thread;
@@ -41,9 +41,9 @@ impl Mover<'_> {
         let review = leader.review()?;
         self.resend_what_is_stuck(cell, &review);
         let mut plan = self.plan_drain(cell, to)?;
-        if review.view.takes_volumes() {
-            let cordon = vec![(cell.clone(), Action::VolumeLimit(0))];
-            orders::give(self.mesh, &self.signer, cordon, self.timeout)?;
+        let view = leader.review()?.view;
+        if view.takes_volumes() {
+            cordon::set_limit(self.mesh, &self.signer, (cell, &view), 0, self.timeout)?;
         }
         loop {
             self.carry_out(&plan)?;
@@ -55,8 +55,14 @@ impl Mover<'_> {
             }
             plan = self.plan_drain(cell, to)?;
         }
-        moves::await_arrival_of(&mut leader, |_, _| true)?;
-        self.correct_register(std::slice::from_ref(cell)).map(|()| done)
+        moves::await_all_that_can_arrive(self.mesh, &mut leader)?;
+        self.correct_register(std::slice::from_ref(cell))?;
+        match leader.review()?.view.takes_volumes() {
+            true => {
+                Err(unavailable!("cell {} was uncordoned meanwhile; run this again", cell.name))
+            }
+            false => Ok(done),
+        }
     }
 
     /// Returns once the volumes of [`Self::plan_rebalance`] have arrived.
@@ -74,7 +80,7 @@ impl Mover<'_> {
     pub(super) fn resend_what_is_stuck(&self, cell: &Cell, review: &Review) {
         let resend = || {
             let mut leader = Leader::of(cell.clone(), self.timeout.min(BRIEF_TIMEOUT))?;
-            moves::await_arrival_of(&mut leader, |_, _| true).or_else(|_| {
+            moves::await_all_that_can_arrive(self.mesh, &mut leader).or_else(|_| {
                 let resends = moves::resends_of_all(self.mesh, cell, self.timeout)?;
                 orders::give(self.mesh, &self.signer, resends, self.timeout).map(drop)
             })
@@ -112,10 +118,12 @@ impl Mover<'_> {
 
     fn send(&self, planned: &PlannedMove, progress: &Mutex<MoveProgress>) -> Result<()> {
         let mut leader = Leader::of(planned.from.clone(), self.timeout)?;
+        let mut taker = Leader::of(planned.to.clone(), self.timeout)?;
         let (to, rate) = (moves::destination(&planned.to)?, self.rate.get());
         for volumes in in_orders(&planned.groups, rate as usize / ORDERS_A_SECOND) {
             let wait = lock(progress).take_turn(Duration::from_secs(volumes.len() as u64) / rate);
             thread::sleep(wait);
+            self.check_still_takes(&mut leader, &mut taker, volumes.len())?;
             let order = Action::MoveById { volumes: volumes.clone(), to: to.clone() };
             leader.turn_to_leading_seat();
             deciding::order(&mut leader, &self.signer, &order)?;

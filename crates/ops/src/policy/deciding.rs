@@ -181,7 +181,8 @@ fn decide(
         Err(refusal) => Fate::Refused(refusal),
     };
     if let (Fate::CarriedOut, Some(raised)) = (&fate, FloorLevels::of(&order.action)) {
-        floor_records::record_enforced(&cell, &raised)?;
+        floor_records::record_enforced(&cell, &raised)
+            .context("the cell has carried out the order, but that could not be noted")?;
     }
     let kept = Receipts::of(&cell).keep_order(order, &receipt);
     kept.context("the cell has decided the order, but its receipt could not be kept")?;

@@ -2,9 +2,11 @@
 
 pub mod directory;
 pub mod enrolment;
+pub(crate) mod entering;
 pub(crate) mod exported;
 pub(crate) mod floor_advice;
 pub mod floor_records;
+pub(crate) mod gone;
 pub mod machines;
 pub(crate) mod main_key;
 pub mod mesh_dir;

@@ -21,6 +21,9 @@ use tallyguard_protocol::order::{MovingVolume, OrderRefused, PER_ORDER};
 use tallyguard_protocol::record::VolumeState;
 use tallyguard_protocol::signed::Statement;
 
+pub(crate) const RUN_AGAIN: &str =
+    "the volumes may not exist yet; run this again, with the same names";
+
 /// A name that was said to be new has been used, or belongs to another program.
 #[derive(Debug, thiserror::Error)]
 #[error("the volume {name:?} is not new: it was created in cell {cell}")]
@@ -62,8 +65,7 @@ pub fn enter(
         keys::check_may_sign(signer, what, |limits| entry.is_within(limits))?;
         let (subject, request) = (entry.hash(), AdminRequest::Enter(Box::new(signer.sign(entry))));
         let receipt = leader.receipt(&request, subject, |_| true, timeout);
-        let receipt = receipt
-            .context("the volumes may not exist yet; run this again, with the same names")?;
+        let receipt = receipt.context(RUN_AGAIN)?;
         let Err(refusal) = &receipt.statement.unverified().outcome else { continue };
         let is_used =
             |name: &&String| *refusal == OrderRefused::NotNew(VolumeId::new(lineage, name));
@@ -98,8 +100,8 @@ pub(crate) fn records(
     if volumes.is_empty() {
         return Ok(HashSet::new());
     }
-    let held = Leader::of(cell.clone(), timeout)?.review()?.view.volumes;
-    if held / PAGE_ITEMS as u64 > volumes.len() as u64 {
+    let held = || anyhow::Ok(Leader::of(cell.clone(), timeout)?.review()?.view.volumes);
+    if volumes.len() == 1 || held()? / PAGE_ITEMS as u64 > volumes.len() as u64 {
         let found = Mutex::new(HashSet::new());
         inspect_each(cell, volumes, timeout, |volume, seen| {
             if seen.volume_state != VolumeState::Unknown {

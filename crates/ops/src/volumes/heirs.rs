@@ -2,7 +2,8 @@
 //!
 //! A cell gives a volume away before another takes it, and every move has a higher number. So the
 //! record with the highest is the last word of the cells that remain. But no redirect vouches for it,
-//! and a compromised cell can claim any number. So where two cells' claims conflict, neither counts.
+//! and a compromised cell can claim any number. So where two cells' claims conflict, neither counts,
+//! and a claim that no other cell bears out needs the operator's word.
 
 use crate::asking::gaps;
 use crate::asking::leader::Leader;
@@ -20,8 +21,13 @@ use tallyguard_protocol::leavers::leaver_in;
 use tallyguard_protocol::record::VolumeState;
 
 /// The remaining cell that has the volume, or that has sent it on to another of them. The trail
-/// has led to the cell on `gone`, of which no redirects are on file.
-pub(super) fn find(mesh: &MeshDir, id: VolumeId, gone: Route, timeout: Duration) -> Result<Cell> {
+/// has led to the cell on `gone`, of which no redirects are on file. The operator may have `vouched` for a cell.
+pub(super) fn find(
+    mesh: &MeshDir,
+    (id, gone): (VolumeId, Route),
+    vouched: Option<&Cell>,
+    timeout: Duration,
+) -> Result<Cell> {
     let (mut cells, given_up) = (mesh.founded_cells(None)?, gaps::given_up(mesh)?);
     let is_lost = former_cell(mesh, gone)?.map_or(Ok(false), |it| exists(&it.dir.join(LOST)))?;
     let check = |floors| if is_lost { Ok(()) } else { check_was_not_leaving(gone, floors) };
@@ -37,7 +43,13 @@ pub(super) fn find(mesh: &MeshDir, id: VolumeId, gone: Route, timeout: Duration)
         answers.context("every cell must answer, to find what has left a given-up one")?;
     floors.into_iter().flatten().try_for_each(check)?;
     match last_word(&claims, &given_up) {
-        Ok(Some(at)) => Ok(cells.swap_remove(at)),
+        Ok(Some(at))
+            if is_borne_out(claims[at], &claims)
+                || vouched.is_some_and(|it| it.name == cells[at].name) =>
+        {
+            Ok(cells.swap_remove(at))
+        }
+        Ok(Some(at)) => Err(lone_claim(&cells[at], id)),
         Err([one, other]) => Err(conflict([one, other].map(|at| (&cells[at], claims[at].1)))),
         Ok(None) => {
             gaps::every_cell(mesh, None, timeout)?;
@@ -46,6 +58,26 @@ pub(super) fn find(mesh: &MeshDir, id: VolumeId, gone: Route, timeout: Duration)
             ))
         }
     }
+}
+
+/// Whether another of the `claims` is the redirect that brought the volume to this cell.
+fn is_borne_out((cell, claim): (Route, VolumeState), claims: &[(Route, VolumeState)]) -> bool {
+    claims.iter().any(|&(other, theirs)| match (theirs, claim) {
+        (VolumeState::Moved { to, .. }, _) if other == cell || to.route != cell => false,
+        (VolumeState::Moved { moves, .. }, VolumeState::Live(record)) => record.moves == moves,
+        (VolumeState::Moved { .. }, VolumeState::Destroyed) => true,
+        _ => false,
+    })
+}
+
+pub(crate) fn lone_claim(cell: &Cell, volume: VolumeId) -> anyhow::Error {
+    invalid!(
+        "volume {volume} was last seen in a cell that is lost, and only cell {0} says that it has had \
+         it since, which a compromised cell could make up. {1}. Or if you know that it moved there, \
+         sign it with `tallyguard manifest program --cell {0}`",
+        cell.name,
+        gaps::HOW_TO_MERGE
+    )
 }
 
 /// A retired cell's tombstones are only on file. Without them, a compromised cell's claim would

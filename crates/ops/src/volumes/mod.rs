@@ -2,11 +2,12 @@
 
 pub mod births;
 pub mod full_names;
-mod heirs;
+pub(crate) mod heirs;
 pub mod move_harm;
 pub mod moves;
 pub mod old_cells;
 pub(crate) mod redirects;
+pub mod restores;
 pub mod siblings;
 pub mod tagging;
 pub(crate) mod trails;
@@ -15,7 +16,9 @@ use crate::asking::attendance::Attendance;
 use crate::asking::gaps;
 use crate::asking::leader::Leader;
 use crate::cell::Cell;
+use crate::files::document::exists;
 use crate::files::keys::check_name;
+use crate::records::exported::EXPORTED;
 use crate::records::register::{Home, Register, RegisterEntry};
 use crate::waiting::in_parallel;
 use crate::{MeshDir, invalid, unavailable};
@@ -151,6 +154,16 @@ impl Located {
 
 /// Ends at the cell that has the volume, or that it is on its way to.
 fn follow(mesh: &MeshDir, id: VolumeId, from: Lineage, timeout: Duration) -> Result<Located> {
+    follow_believing(mesh, (id, from), None, timeout)
+}
+
+/// The same. The operator may have `vouched` that it went from a lost cell to that one.
+fn follow_believing(
+    mesh: &MeshDir,
+    (id, from): (VolumeId, Lineage),
+    vouched: Option<&Cell>,
+    timeout: Duration,
+) -> Result<Located> {
     let given_up = gaps::given_up(mesh)?;
     let (mut next, mut sender, mut moves_seen) = (from.route(), None, 0);
     for _ in 0..MAX_HOPS {
@@ -171,7 +184,7 @@ fn follow(mesh: &MeshDir, id: VolumeId, from: Lineage, timeout: Duration) -> Res
                 }
             }
             (sender, moves_seen) = (None, 0);
-            heirs::find(mesh, id, next, timeout)?
+            heirs::find(mesh, (id, next), vouched, timeout)?
         } else {
             mesh.cell_on(next)?
         };
@@ -192,8 +205,13 @@ fn follow(mesh: &MeshDir, id: VolumeId, from: Lineage, timeout: Duration) -> Res
 }
 
 /// Corrects the register for those of `names` that it has in a given-up cell, or fails if one was
-/// lost there. It asks no cell about any other.
-pub fn find_stranded(mesh: &MeshDir, names: &[String], timeout: Duration) -> Result<()> {
+/// lost there. It asks no cell about any other. The operator may have `vouched` for the cell that has them.
+pub fn find_stranded(
+    mesh: &MeshDir,
+    names: &[String],
+    vouched: Option<&Cell>,
+    timeout: Duration,
+) -> Result<()> {
     let given_up = gaps::given_up(mesh)?;
     if given_up.is_empty() {
         return Ok(());
@@ -202,16 +220,22 @@ pub fn find_stranded(mesh: &MeshDir, names: &[String], timeout: Duration) -> Res
     trails::correct_register(mesh, &stranded()?, timeout)?;
     let lost =
         |(name, home): (String, Home)| (MovingVolume { born_in: home.born_in, name }, home.kept_by);
-    correct_register(mesh, &Vec::from_iter(stranded()?.into_iter().map(lost)), timeout).map(drop)
+    correct_register(mesh, &Vec::from_iter(stranded()?.into_iter().map(lost)), vouched, timeout)
+        .map(drop)
 }
 
 /// Corrects the register for those of `names` that have left their registered cell, unless that is
 /// down. Another copy of the directory may have moved them.
-pub fn find_missed_moves(mesh: &MeshDir, names: &[String], timeout: Duration) -> Result<()> {
+pub fn find_missed_moves(
+    mesh: &MeshDir,
+    names: &[String],
+    vouched: Option<&Cell>,
+    timeout: Duration,
+) -> Result<()> {
     if gaps::has_had_several_cells(mesh)? {
         trails::correct_register(mesh, &homes_of(mesh, names, |_| true)?, timeout)?;
     }
-    find_stranded(mesh, names, timeout)
+    find_stranded(mesh, names, vouched, timeout)
 }
 
 /// Leaves out, with a note, the volumes whose tombstones went with a retired cell. No cell could
@@ -278,7 +302,7 @@ fn follow_those_that_left(
         Ok(())
     })?;
     let sent = sent.into_inner().expect("no holder panics");
-    correct_register(mesh, &sent, timeout).map(|found| found.len())
+    correct_register(mesh, &sent, None, timeout).map(|found| found.len())
 }
 
 /// If `cell` refused `action` since a volume has left it, corrects the register and says so.
@@ -312,12 +336,13 @@ pub(crate) fn after_refusal(
 pub(crate) fn correct_register<'a>(
     mesh: &MeshDir,
     volumes: &'a [(MovingVolume, Lineage)],
+    vouched: Option<&Cell>,
     timeout: Duration,
 ) -> Result<Vec<(&'a String, Located)>> {
     if volumes.is_empty() {
         return Ok(Vec::new());
     }
-    let found = follow_all(mesh, volumes, timeout)?;
+    let found = follow_all(mesh, volumes, vouched, timeout)?;
     Register::update(&mesh.path, |register| {
         for (name, Located { cell, sender, .. }) in &found {
             let Some(mut entry) = register.get(name)? else { continue };
@@ -334,10 +359,11 @@ pub(crate) fn correct_register<'a>(
 pub(crate) fn follow_all<'a>(
     mesh: &MeshDir,
     volumes: &'a [(MovingVolume, Lineage)],
+    vouched: Option<&Cell>,
     timeout: Duration,
 ) -> Result<Vec<(&'a String, Located)>> {
     let find = |(volume, from): &'a (MovingVolume, Lineage)| {
-        let found = follow(mesh, volume.id(), *from, timeout);
+        let found = follow_believing(mesh, (volume.id(), *from), vouched, timeout);
         Ok((&volume.name, found.with_context(|| format!("cannot find {:?}", volume.name))?))
     };
     let found = in_parallel(shares(volumes), |it| it.iter().map(find).collect::<Result<Vec<_>>>());
@@ -390,7 +416,8 @@ pub fn record<'a>(mesh: &MeshDir, done: impl Iterator<Item = &'a Action>) -> Res
         _ => None,
     };
     let mut done = done.filter_map(changes).peekable();
-    if done.peek().is_none() {
+    // A machine's copy has no register.
+    if done.peek().is_none() || exists(&mesh.path.join(EXPORTED))? {
         return Ok(());
     }
     Register::update(&mesh.path, |register| {

@@ -2,8 +2,8 @@
 //!
 //! Such a move cannot be taken back, since no cell takes volumes from one with higher floors.
 
-use crate::MeshDir;
 use crate::asking::leader::Leader;
+use crate::asking::standing::Standing;
 use crate::cell::Cell;
 use crate::records::floor_advice;
 use crate::records::floor_records;
@@ -11,6 +11,7 @@ use crate::records::names::Names;
 use crate::records::register::Register;
 use crate::volumes::inspect_each;
 use crate::volumes::moves::BRIEF_TIMEOUT;
+use crate::{MeshDir, unavailable};
 use anyhow::Result;
 use std::collections::{BTreeMap, HashMap, btree_map};
 use std::sync::Mutex;
@@ -33,7 +34,7 @@ pub fn describe(
         let to = mesh.cell_on(to.certificate.unverified().lineage.route())?;
         for cell in [from, &to] {
             if let btree_map::Entry::Vacant(place) = known.entry(cell.name.to_string()) {
-                place.insert(floors_of(cell, timeout.min(BRIEF_TIMEOUT))?);
+                place.insert(floors_of(cell, timeout)?);
             }
         }
         let higher = known[&*from.name].orders_to_reach(&known[&*to.name]);
@@ -56,9 +57,22 @@ pub fn describe(
     }))
 }
 
+/// Fails if `to` has a floor that is neither among the `known` ones, nor the old cell's too.
+pub(crate) fn check_has_not_grown(from: &mut Leader, to: &Cell, known: &FloorLevels) -> Result<()> {
+    let there = FloorLevels::from(&Leader::of(to.clone(), from.timeout())?.review()?.view);
+    let mut harmless = FloorLevels::from(&from.review()?.view);
+    harmless.raise_to(known);
+    match harmless.cover(&there.for_a_move()) {
+        true => Ok(()),
+        false => {
+            Err(unavailable!("a floor of cell {} has risen meanwhile; run this again", to.name))
+        }
+    }
+}
+
 /// The directory's record stands in for a cell that does not answer.
-fn floors_of(cell: &Cell, timeout: Duration) -> Result<FloorLevels> {
-    match Leader::of(cell.clone(), timeout)?.review() {
+pub fn floors_of(cell: &Cell, timeout: Duration) -> Result<FloorLevels> {
+    match Standing::within(cell, timeout, timeout.min(BRIEF_TIMEOUT))?.review(cell) {
         Ok(review) => Ok(FloorLevels::from(&review.view)),
         Err(_) => Ok(floor_records::recorded(cell)?.unwrap_or_default()),
     }

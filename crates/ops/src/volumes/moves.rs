@@ -5,12 +5,12 @@ use crate::asking::leader::{Leader, check_level};
 use crate::asking::status::Placement;
 use crate::cell::Cell;
 use crate::policy::{admission, floors};
-use crate::records::enrolment;
-use crate::volumes::{correct_register, in_batches, inspect_each, registered};
+use crate::records::{enrolment, exported};
+use crate::volumes::{correct_register, in_batches, inspect_each, registered, restores};
 use crate::waiting::retry;
 use crate::{MeshDir, invalid, unavailable};
 use anyhow::{Context, Result, bail};
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Mutex;
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest, Inspection, OpenMove, Page, Review};
@@ -127,6 +127,13 @@ pub(crate) fn await_arrival(
     await_arrival_of(from, |_, volume| awaited.contains(&volume))
 }
 
+/// The same for every volume, but those on their way to a given-up cell. Their redirects stay, since
+/// they may have arrived and been written.
+pub(crate) fn await_all_that_can_arrive(mesh: &MeshDir, from: &mut Leader) -> Result<()> {
+    let given_up = gaps::given_up(mesh)?;
+    await_arrival_of(from, |to, _| !given_up.contains(&to.route()))
+}
+
 /// The same for each volume that `is_awaited`, which is also told the volume's destination.
 pub(crate) fn await_arrival_of(
     from: &mut Leader,
@@ -220,9 +227,11 @@ pub(crate) fn check_as(
     let to = mesh.cell_on(named.lineage.route())?;
     enrolment::check(&mesh.path, &to)?;
     if matches!(action, Action::Resend { delivered_too: true, .. }) {
-        check_were_last_sent(mesh, from, volumes, &to)?;
+        restores::check_were_last_sent(mesh, from, volumes, &to)?;
     }
     if is_move {
+        // The new cell is checked against the revocations on file.
+        exported::check_is_whole(&mesh.path).context("nothing was moved")?;
         check_serves(&to, named.id(), from.timeout())?;
     }
     let here = from.review()?.view;
@@ -254,55 +263,6 @@ pub(crate) fn check_as(
         return Ok(());
     };
     Err(invalid!("cell {} {objection}", to.name))
-}
-
-/// The cell would pass over in silence a volume that it did not send to `to`. And if `to` has lost a
-/// later move too, it would take the old record for the latest.
-fn check_were_last_sent(
-    mesh: &MeshDir,
-    from: &Leader,
-    volumes: &[MovingVolume],
-    to: &Cell,
-) -> Result<()> {
-    let (route, sent) = (to.rules()?.lineage().route(), Mutex::new(HashMap::new()));
-    inspect_each(from.cell(), volumes, from.timeout(), |volume, seen| match seen.volume_state {
-        VolumeState::Moved { to: went, moves } if went.route == route => {
-            sent.lock().expect("no holder panics").insert(volume.id(), moves);
-            Ok(())
-        }
-        VolumeState::Destroyed => Ok(()),
-        _ => Err(invalid!(
-            "cell {} did not send volume {:?} to cell {}, or has had it back since, so it cannot \
-             restore it there; name the two cells of its last move",
-            from.cell().name,
-            volume.name,
-            to.name
-        )),
-    })?;
-    let sent = sent.into_inner().expect("no holder panics");
-    let mut others = mesh.founded_cells(None)?;
-    others.retain(|it| it.name != from.cell().name && it.name != to.name);
-    for other in &others {
-        inspect_each(other, volumes, from.timeout(), |volume, seen| {
-            let is_later = |&number: &_| match seen.volume_state {
-                VolumeState::Live(record) => record.moves > number,
-                VolumeState::Moved { moves, .. } => moves > number,
-                VolumeState::Destroyed => true,
-                VolumeState::Unknown => false,
-            };
-            if sent.get(&volume.id()).is_some_and(is_later) {
-                return Err(invalid!(
-                    "volume {:?} has been in cell {} since that move, so restoring it could roll \
-                     it back; name the two cells of its last move",
-                    volume.name,
-                    other.name
-                ));
-            }
-            Ok(())
-        })?;
-    }
-    let view = Leader::of(from.cell().clone(), from.timeout())?.review()?.view;
-    gaps::check_siblings(mesh, from.cell(), &view, &gaps::founded_lineages(mesh)?)
 }
 
 /// Programs follow a move to the identity that its order names.
@@ -364,7 +324,7 @@ pub(crate) fn check_all_held(
         Ok(())
     })?;
     let sent_on = sent_on.into_inner().expect("no holder panics");
-    let sent_on = correct_register(mesh, &sent_on, timeout)?;
+    let sent_on = correct_register(mesh, &sent_on, None, timeout)?;
     // A cell keeps its redirect for a volume that was retired further on.
     let astray = sent_on.iter().find(|(_, it)| it.volume_state != VolumeState::Destroyed);
     let Some((name, found)) = astray else { return Ok(()) };

@@ -5,6 +5,7 @@ use crate::cell::Cell;
 use crate::error::unreadable;
 use crate::files::config::CellConfig;
 use crate::files::document::{exists, list, replace_file};
+use crate::records::gone;
 use crate::records::mesh_dir::CELLS;
 use crate::{MeshDir, invalid};
 use anyhow::Result;
@@ -20,6 +21,8 @@ use tallyguard_protocol::wire::Format;
 pub(crate) const REDIRECTS: &str = "redirects";
 /// An empty file in its place, with which the operator says that the cell was lost unretired.
 pub(crate) const LOST: &str = "lost";
+/// An empty file beside it: a trusted copy of the directory has given the cell up, so it may be stopped.
+pub(crate) const GIVEN_UP_ELSEWHERE: &str = "given-up-elsewhere";
 const FORMAT: Format = Format::new("saved redirects", 1);
 
 #[derive(Serialize, Deserialize)]
@@ -84,6 +87,17 @@ pub(crate) fn only_in(copy: &Path, mesh: &MeshDir) -> Result<Vec<(PathBuf, Vec<u
             if theirs.is_file() && !exists(&ours)? {
                 lacking.push((ours, std::fs::read(&theirs).map_err(|it| unreadable(&theirs, it))?));
             }
+        }
+    }
+    let theirs = MeshDir { path: copy.into(), ..mesh.clone() };
+    for (cell, in_copy) in mesh.cells().into_iter().zip(theirs.cells()) {
+        let mark = cell.dir.join(GIVEN_UP_ELSEWHERE);
+        if cell.is_founded()
+            && exists(&in_copy.dir.join(REDIRECTS))?
+            && gone::is_given_up(&in_copy)?
+            && !exists(&mark)?
+        {
+            lacking.push((mark, Vec::new()));
         }
     }
     Ok(lacking)

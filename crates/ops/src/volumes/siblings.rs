@@ -10,7 +10,8 @@
 use crate::asking::gaps;
 use crate::asking::leader::Leader;
 use crate::cell::Cell;
-use crate::policy::deciding;
+use crate::policy::{admission, deciding};
+use crate::records::mesh_dir::has_throwaway_keys;
 use crate::records::names::Names;
 use crate::records::register::Register;
 use crate::records::{floor_advice, floor_records, tags};
@@ -25,6 +26,7 @@ use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::ids::Lineage;
 use tallyguard_protocol::leavers::leaver_in;
+use tallyguard_protocol::newcomers::{is_a_newcomer, new_entry, tagged_entry};
 use tallyguard_protocol::order::{Action, OTHER_CELL};
 use tallyguard_protocol::status::CellView;
 
@@ -62,11 +64,22 @@ pub fn introduce(
     if !untold.is_empty() && introduction.all.len() > 1 {
         return Ok(untold.into_iter().map(line).collect());
     }
-    let untagged = tagging::tag_if_due(mesh, &seen, signer, timeout).err();
-    Ok(Vec::from_iter(
-        untagged
-            .map(|why| format!("a cell has no tag, and so creates no volume; {again} ({why:#})")),
-    ))
+    if let Err(why) = tagging::tag_if_due(mesh, &seen, signer, timeout) {
+        return Ok(vec![format!("a cell has no tag, and so creates no volume; {again} ({why:#})")]);
+    }
+    let welcome = |it: &SeenCell| {
+        let why = introduction.tell_of_tags(&it.cell, &seen).err()?;
+        Some(format!("cell {} may send no volume to a new one; {again} ({why:#})", it.cell.name))
+    };
+    Ok(in_parallel(&seen, welcome).into_iter().flatten().collect())
+}
+
+fn has_entry(view: &CellView, name: &str) -> bool {
+    view.program_floors.iter().any(|(it, _)| it == name)
+}
+
+fn entry(program: String) -> Action {
+    Action::ProgramFloor { program, version: 0 }
 }
 
 struct CellIntroduction<'a> {
@@ -74,6 +87,8 @@ struct CellIntroduction<'a> {
     all: BTreeSet<Lineage>,
     /// Those that did not answer, and may be new.
     silent: BTreeSet<Lineage>,
+    /// Those that have never had a tag or a volume.
+    empty: BTreeSet<Lineage>,
     /// Each cell that has never had a tag, with the floors that it may be given. It gets one at a time.
     untagged: BTreeMap<Lineage, Mutex<(&'a Cell, FloorLevels)>>,
     for_every_cell: FloorLevels,
@@ -127,7 +142,9 @@ impl<'a> CellIntroduction<'a> {
                 silent.insert(lineage);
             }
         }
-        Ok(Self { all, silent, untagged, for_every_cell, signer, timeout })
+        let is_empty = |it: &&SeenCell| untagged.contains_key(&it.lineage) && it.view.volumes == 0;
+        let empty = seen.iter().filter(is_empty).map(|it| it.lineage).collect();
+        Ok(Self { all, silent, empty, untagged, for_every_cell, signer, timeout })
     }
 
     fn tell(&self, seen: &SeenCell) -> Result<()> {
@@ -141,7 +158,10 @@ impl<'a> CellIntroduction<'a> {
 
     /// The record takes the number that follows the view which was passed on, so no floor comes between.
     fn tell_of(&self, leader: &mut Leader, other: Lineage) -> Result<()> {
-        let record = Action::ProgramFloor { program: format!("{OTHER_CELL}{other}"), version: 0 };
+        if self.empty.contains(&other) || self.silent.contains(&other) {
+            deciding::order(leader, self.signer, &entry(new_entry(other)))?;
+        }
+        let record = entry(format!("{OTHER_CELL}{other}"));
         for _ in 0..ATTEMPTS {
             let view = leader.review()?.view;
             self.pass_on(FloorLevels::from(&view), other)?;
@@ -152,6 +172,21 @@ impl<'a> CellIntroduction<'a> {
             leader.turn_to_next_seat();
         }
         Err(unavailable!("other orders keep taking the next number"))
+    }
+
+    /// Lets `cell` send volumes to those of the `others` that have got their tags. Cells of `dev` need none.
+    fn tell_of_tags(&self, cell: &Cell, others: &[SeenCell]) -> Result<()> {
+        let mut leader = Leader::of(cell.clone(), self.timeout)?;
+        let view = leader.review()?.view;
+        for other in others {
+            if is_a_newcomer(other.lineage, |name| has_entry(&view, name))
+                && (has_throwaway_keys(cell.mesh_path())
+                    || admission::was_tagged(&other.cell, self.timeout)?)
+            {
+                deciding::order(&mut leader, self.signer, &entry(tagged_entry(other.lineage)))?;
+            }
+        }
+        Ok(())
     }
 
     /// Has that cell enforce `floors`, unless it has been tagged or given up.

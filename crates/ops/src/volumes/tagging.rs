@@ -14,7 +14,7 @@ use anyhow::{Context, Result};
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::ids::{Hash, Lineage};
-use tallyguard_protocol::naming::{Naming, TAGS_FROM_LEVEL};
+use tallyguard_protocol::naming::{Naming, TAGS_FROM_LEVEL, Tag};
 use tallyguard_protocol::order::{Action, OrderRefused, in_orders};
 use tallyguard_protocol::status::CellView;
 use tallyguard_serve::logging::say;
@@ -138,7 +138,11 @@ fn enter_registered(
     leader: &mut Leader,
     signer: &Signer,
 ) -> Result<()> {
-    let registered = Register::read(&mesh.path)?.born_in(it.lineage)?;
+    let mut registered = Register::read(&mesh.path)?.born_in(it.lineage)?;
+    if !tags::has_had_one(&it.cell)? {
+        // Release 0.4 signed such names, and no order creates one.
+        registered.retain(|volume| Tag::ending(&volume.name).is_none());
+    }
     let unborn = births::without_record(&it.cell, &registered, leader.timeout())?;
     let (Some(first), count, name) = (unborn.first(), unborn.len(), &it.cell.name) else {
         return Ok(());

@@ -42,13 +42,21 @@ impl Trail {
 
 /// Takes each trail to its end, or to a cell that is down, lost, or not in this directory.
 pub(crate) fn follow(mesh: &MeshDir, trails: &mut [Trail], timeout: Duration) -> Result<()> {
+    follow_by(trails, |at, volumes| rows_in(mesh, at, volumes, timeout))
+}
+
+/// The same, where `rows_in` gives what a cell has of some volumes.
+pub(crate) fn follow_by(
+    trails: &mut [Trail],
+    rows_in: impl Fn(Route, &[VolumeId]) -> Result<RowsById> + Sync,
+) -> Result<()> {
     let mut open = Vec::from_iter(trails);
     for _ in 0..super::MAX_HOPS {
         let mut by_cell = BTreeMap::<Route, Vec<&mut Trail>>::new();
         open.drain(..).for_each(|trail| by_cell.entry(trail.at).or_default().push(trail));
         let asked = in_parallel(by_cell, |(at, trails)| {
             let volumes = Vec::from_iter(trails.iter().map(|trail| trail.volume));
-            (rows_in(mesh, at, &volumes, timeout), trails)
+            (rows_in(at, &volumes), trails)
         });
         for (rows, trails) in asked {
             let rows = rows?;
@@ -69,7 +77,13 @@ pub(crate) fn follow(mesh: &MeshDir, trails: &mut [Trail], timeout: Duration) ->
     Ok(())
 }
 
-fn rows_in(mesh: &MeshDir, at: Route, volumes: &[VolumeId], timeout: Duration) -> Result<RowsById> {
+/// Nothing, if the cell is silent or lost.
+pub(crate) fn rows_in(
+    mesh: &MeshDir,
+    at: Route,
+    volumes: &[VolumeId],
+    timeout: Duration,
+) -> Result<RowsById> {
     let Some(cell) = mesh.cell_on(at).ok().filter(Cell::is_founded) else {
         let saved = redirects::of_retired(mesh, at)?;
         return Ok(saved.map(|(_, saved)| saved.rows().collect()).unwrap_or_default());

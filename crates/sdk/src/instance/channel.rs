@@ -191,7 +191,8 @@ impl MeshChannel {
     /// What a reply frame says of the volume, if it is genuine and the volume is in that cell.
     pub fn hear(&mut self, frame: &[u8]) -> Option<Heard> {
         let session = self.session.as_ref()?;
-        let born_here = session.caller().sender.native && self.moves == 0;
+        let born_here =
+            (session.caller().sender.native || session.needs_an_entry) && self.moves == 0;
         let lacks_room = session.lacks_room && self.moves == 0;
         let reply = session.open_reply(frame).ok()?;
         let latest = self.next_serial.checked_sub(1)?;

@@ -15,6 +15,7 @@ use tallyguard_ops::succession::founding;
 use tallyguard_ops::volumes::{move_harm, moves};
 use tallyguard_ops::{in_parallel, revocation, volumes};
 use tallyguard_protocol::authority::Signer;
+use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::ids::{MachineTag, SeatId};
 use tallyguard_protocol::order::Action;
 
@@ -123,8 +124,8 @@ pub enum Sending {
     InTurn,
     /// One floor or revocation, to every cell or to --cell.
     AtOnce(Action),
-    /// Also finishes earlier moves of these volumes.
-    Move(Vec<String>, Box<Cell>),
+    /// Also finishes earlier moves of these volumes. It has the new cell's floors, from before the question.
+    Move(Vec<String>, Box<Cell>, FloorLevels),
 }
 
 impl DraftedOrders {
@@ -142,7 +143,7 @@ pub fn draft(verb: OrderVerb, setting: &Setting, signer: &Signer) -> Result<Draf
     let plain = |action| Ok(DraftedOrders::of(vec![(setting.cell()?, action)]));
     let found = |volumes: VolumesArg| {
         let names = volumes::without_long_destroyed(mesh, volumes.read()?, timeout)?;
-        volumes::find_stranded(mesh, &names, timeout).map(|()| names)
+        volumes::find_stranded(mesh, &names, None, timeout).map(|()| names)
     };
     match verb {
         OrderVerb::Permit { seat } => plain(Action::Permit(seat)),
@@ -190,9 +191,10 @@ pub fn draft(verb: OrderVerb, setting: &Setting, signer: &Signer) -> Result<Draf
                 return Ok(DraftedOrders::of(moves::drafts(mesh, &names, &to)?));
             }
             let orders = moves::drafts(mesh, &names, &to)?;
+            let floors = move_harm::floors_of(&to, timeout)?;
             let harm = move_harm::describe(mesh, &orders, timeout)?;
             let draft = DraftedOrders::of(orders).asking(harm, "move");
-            Ok(DraftedOrders { sending: Sending::Move(names, Box::new(to)), ..draft })
+            Ok(DraftedOrders { sending: Sending::Move(names, Box::new(to), floors), ..draft })
         }
         OrderVerb::Resend { volumes, to, delivered } => {
             let (from, to, names) = (setting.cell()?, mesh.cell(Some(&to))?, volumes.read()?);

@@ -15,7 +15,7 @@ use tallyguard_ops::asking::leader::Leader;
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::files::document::Document;
 use tallyguard_ops::files::keys;
-use tallyguard_ops::volumes::move_harm;
+use tallyguard_ops::volumes::{move_harm, restores};
 use tallyguard_ops::{MeshDir, orders, revocation, volumes};
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::order::{Action, Order, SignedOrder};
@@ -37,6 +37,11 @@ pub struct Args {
     /// With --out: the cell's next order number, which `order next` shows.
     #[arg(long, value_name = "NUMBER", global = true, requires = "out")]
     sequence: Option<u64>,
+    // Gains a restore in a mesh that has lost a cell; nothing to measure. Off, since a volume that went
+    // there would be rolled back. See journal/bugs/L20-a-restore-forked-a-volume-that-had-moved-on.md.
+    /// For `resend --delivered`: none of the volumes has been in a lost cell since that move.
+    #[arg(long, global = true)]
+    never_in_lost_cells: bool,
     #[command(flatten)]
     confirm: Confirm,
     #[command(subcommand)]
@@ -66,11 +71,17 @@ struct Setting {
     timeout: Duration,
     confirm: Confirm,
     is_offline: bool,
+    never_in_lost_cells: bool,
 }
 
 impl Setting {
     fn cell(&self) -> Result<Cell> {
         self.mesh.cell(self.named.name().as_deref())
+    }
+
+    fn check_restores(&self, orders: &[(Cell, Action)]) -> Result<()> {
+        let mut doubted = orders.iter().filter(|_| !self.never_in_lost_cells);
+        doubted.try_for_each(|(_, action)| restores::check_no_cell_is_lost(&self.mesh, action))
     }
 
     /// Every order passes here before it is asked about, signed or sent, so no verb can overlook --cell.
@@ -101,9 +112,25 @@ impl Setting {
 }
 
 pub fn run(args: Args, output: OutputMode) -> Result<()> {
-    let Args { cell, signer, timeout: TimeoutArg { timeout }, out, sequence, confirm, verb } = args;
+    let Args {
+        cell,
+        signer,
+        timeout: TimeoutArg { timeout },
+        out,
+        sequence,
+        never_in_lost_cells,
+        confirm,
+        verb,
+    } = args;
     let (mesh, offline) = (cell.mesh.open()?, out.zip(sequence));
-    let setting = Setting { mesh, named: cell, timeout, confirm, is_offline: offline.is_some() };
+    let setting = Setting {
+        mesh,
+        named: cell,
+        timeout,
+        confirm,
+        is_offline: offline.is_some(),
+        never_in_lost_cells,
+    };
     match (verb, offline) {
         (Verb::Give(verb), offline) => {
             give(verb, &setting, &signer.load(&setting.mesh)?, offline, output)
@@ -135,6 +162,7 @@ fn give(
     if !matches!(sending, Sending::AtOnce(_)) {
         setting.check_cell_of(&orders)?;
     }
+    setting.check_restores(&orders)?;
     if let Some((meaning, word)) = question {
         setting.confirm.ask(&meaning, word)?;
     }
@@ -150,8 +178,8 @@ fn give(
     }
     let done = match sending {
         Sending::InTurn => orders::give(mesh, signer, orders, timeout)?,
-        Sending::Move(names, to) => {
-            orders::move_volumes(mesh, signer, orders, &names, &to, timeout)?
+        Sending::Move(names, to, floors) => {
+            orders::move_volumes(mesh, signer, orders, &names, (&to, &floors), timeout)?
         }
         Sending::AtOnce(action) => {
             let cells = Vec::from_iter(orders.into_iter().map(|(cell, _)| cell));
@@ -185,6 +213,7 @@ fn submit(setting: &Setting, file: &Path, output: OutputMode) -> Result<()> {
     let (cell, action) = (orders::addressee(mesh, order.unverified())?, &order.unverified().action);
     let orders = [(cell.clone(), action.clone())];
     setting.check_cell_of(&orders)?;
+    setting.check_restores(&orders)?;
     // An order to a replaced identity is not sent.
     if cell.charter()?.id() == order.unverified().cell
         && let Some(harm) = move_harm::describe(mesh, &orders, timeout)?

@@ -160,7 +160,7 @@ fn a_drain_passes_over_a_cell_with_other_floors_or_no_room_or_no_answer() {
     cells.run("cell retire --cell main --yes").fails(2, "is cordoned");
     cells.create("still-open", 1, "main");
 
-    cells.run("cell uncordon --cell cell2").ok();
+    cells.run("cell uncordon --cell cell2 --limit 100").ok();
     cells.nodes(1).for_each(LocalNode::kill);
     cells.run("cell drain --cell main --to cell1,cell2").fails(3, "are missing");
     cells.run("cell retire --cell main --yes").fails(3, "every cell must learn");

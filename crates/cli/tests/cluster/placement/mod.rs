@@ -3,6 +3,8 @@
 
 mod dead_cells;
 mod draining;
+mod giving_up;
+mod late_changes;
 mod retiring;
 mod rolling;
 

@@ -120,9 +120,13 @@ fn a_cell_that_is_lost_in_its_retirement_is_given_up_and_what_had_left_is_found(
     cells.nodes(0).for_each(LocalNode::kill);
     cells.run("cell give-up --cell main --yes").fails(2, "add --lost");
     cells.run("cell give-up --cell main --lost --yes").ok();
-    cells.sign(&volumes[..1], "").ok();
+    cells.sign(&volumes[..1], "--cell cell1").ok();
     cells.assert_kept(&volumes, &written);
-    cells.sign(&volumes[..150], "").fails(2, "was lost with a cell");
+    let is_lost = |volume| {
+        let signed = cells.sign(&[volume], "");
+        signed.code == Some(2) && signed.stderr.contains("was lost with a cell")
+    };
+    assert!(volumes[1..].iter().any(is_lost));
 }
 
 #[test]

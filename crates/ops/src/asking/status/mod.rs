@@ -1,5 +1,6 @@
 //! Whether a cell serves, which only its signed answer shows, and what its nodes say besides.
 
+mod closing;
 mod link_faults;
 mod node_report;
 mod node_views;
@@ -159,12 +160,17 @@ fn of_cell(cell: &Cell, timeout: Option<Duration>) -> Result<CellStatus> {
     let unanswered_orders = unanswered::of_cell(cell)?.iter().map(|it| it.sequence).collect();
     let status = survey::survey(cell, charter.as_ref(), timeout);
     let mut lacks = status.view.as_ref().map_or(Vec::new(), |it| floor_advice::lacking(cell, it));
+    let mut shown = status.view.clone().filter(|_| status.open);
     // A node may have yet to apply an order that the cell has signed for.
     if status.open
         && !lacks.is_empty()
-        && let Some(view) = charter.as_ref().and_then(|it| survey::signed_view(cell, it.id()))
+        && let Some(review) = charter.as_ref().and_then(|it| survey::signed_review(cell, it.id()))
     {
-        lacks = floor_advice::lacking(cell, &view);
+        lacks = floor_advice::lacking(cell, &review.view);
+        shown = Some(review.view);
+    }
+    if let Some((charter, view)) = charter.as_ref().zip(shown) {
+        lacks.extend(closing::unproved_floors(cell, charter.id(), &view));
     }
     let seen = charter.as_ref().zip(status.view.as_ref());
     let placement = seen.map(|(charter, view)| Placement::of(charter.body.rules.lineage(), view));

@@ -16,7 +16,7 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 use tallyguard_control::admin_client::AdminError;
-use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::admin::{AdminReply, AdminRequest, Review};
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::{CellId, Hash};
 use tallyguard_protocol::status::{CellView, Condition, SeatState};
@@ -119,15 +119,15 @@ pub(super) fn live_volumes(cell: &Cell, id: CellId) -> Option<u64> {
     seats.ask(&request, 2 * PROBE_TIMEOUT, || true, total).ok()
 }
 
-pub(super) fn signed_view(cell: &Cell, id: CellId) -> Option<CellView> {
+pub(super) fn signed_review(cell: &Cell, id: CellId) -> Option<Review> {
     let nonce = Hash::random();
-    let view = |reply: &AdminReply| {
+    let review = |reply: &AdminReply| {
         let AdminReply::Review(signed) = reply else { return None };
         let (signer, review) = signed.verify(&cell.authority).ok()?;
-        (signer.id() == id && review.nonce == nonce).then(|| review.view.clone())
+        (signer.id() == id && review.nonce == nonce).then(|| review.clone())
     };
     let mut seats = AnySeat::new(cell.seats.iter().map(SeatLine::open).collect());
-    seats.ask(&AdminRequest::Review { nonce }, SLOW_LINK, || true, view).ok()
+    seats.ask(&AdminRequest::Review { nonce }, SLOW_LINK, || true, review).ok()
 }
 
 /// For the error of a command that got no answer. None if some node says that nothing is amiss.

@@ -6,7 +6,7 @@
 
 mod files;
 
-use crate::files::spelling::NewNames;
+use crate::files::spelling::{self, NewNames};
 use crate::records::exported::check_is_whole;
 use anyhow::{Context, Result};
 use files::RegisterFiles;
@@ -136,11 +136,18 @@ impl Register {
     }
 
     /// Refuses volumes' names that it lacks, if one could pass for another.
-    pub(crate) fn check_spelling_of_volumes(&self, unlisted: &[&String]) -> Result<()> {
+    pub(crate) fn check_spelling_of_volumes(&mut self, unlisted: &[&String]) -> Result<()> {
         if unlisted.is_empty() {
             return Ok(());
         }
         let new = NewNames::check("volume", unlisted.iter().map(|name| name.as_str()))?;
+        for name in unlisted {
+            for stray in spelling::with_stray_ends(name) {
+                if self.get(&stray)?.is_some() {
+                    return Err(spelling::twin_error("volume", name, &stray));
+                }
+            }
+        }
         let twin = |known: &str, _: &RegisterEntry| new.check_against(known).err();
         let twins = match unlisted.iter().all(|name| name.is_ascii()) {
             true => self.0.scan_beyond_ascii(twin),

@@ -1,6 +1,6 @@
 //! Creating a volume touches one cell, and no copy of the mesh directory gives a name a second birthplace, whatever it has missed.
 
-mod false_claims;
+pub(super) mod false_claims;
 mod given_up;
 
 use super::second_cell::{LAPTOP, PUT, add_a_cell, fails, set_up};
@@ -37,6 +37,21 @@ fn records(operator: &mut Rehearsal) -> [u64; 2] {
     ["main", "second"].map(|name| leader(name).review().unwrap().view.volumes)
 }
 
+/// Kills a `--new` of `$logins` and this list before it can write the register, once the cells have `total` records.
+fn cut_off_after_the_entries(operator: &mut Rehearsal, list: &str, total: u64) {
+    let register = std::fs::File::open(operator.path("mesh")).unwrap();
+    register.lock().unwrap();
+    operator.shell(&format!(
+        r#"tallyguard manifest program --name kv --image "$(command -v tallyguard)" --security-version 1 \
+          --new --volume $logins --volumes {list} --out manifests -- enclave kv &"#
+    ));
+    eventually("all are entered", || {
+        (records(operator).iter().sum::<u64>() == total).then_some(())
+    });
+    operator.shell("kill -KILL $!; wait $! || true");
+    register.unlock().unwrap();
+}
+
 #[track_caller]
 fn assert_does_not_boot(operator: &mut Rehearsal) {
     fails(operator, "rm -rf host-1/$logins; kv host-1 $logins", 5, "may be in use in another");
@@ -47,8 +62,7 @@ fn a_name_that_has_not_booted_is_not_taken_for_new_from_an_old_register() {
     let mut operator = with_two_cells();
     operator.shell("create second; cp manifests/$logins.manifest true");
     fails(&mut operator, &format!("sign {LAPTOP} --new --cell main"), 2, "tag of cell second");
-    operator
-        .shell(&format!("sign {LAPTOP} --new --cell second; cmp manifests/$logins.manifest true"));
+    operator.shell(&format!("sign {LAPTOP} --cell second; cmp manifests/$logins.manifest true"));
 }
 
 #[test]
@@ -84,9 +98,10 @@ fn a_true_disk_raises_no_alarm_in_a_directory_that_lacks_its_birthplace() {
 fn a_command_that_is_run_again_takes_each_birthplace_that_it_had_entered() {
     let mut operator = with_two_cells();
     let before = records(&mut operator);
-    operator.shell("name_in main; name_users 1200; sign --new --volumes names; mv manifests first");
+    operator.shell("name_in main; name_users 1200");
+    cut_off_after_the_entries(&mut operator, "names", before[0] + 1201);
     let after = records(&mut operator);
-    assert_eq!([after[0] - before[0], after[1]].iter().sum::<u64>(), 1201);
+    operator.shell("rm -r old; cp -r mesh old; sign --new --volumes names; mv manifests first");
     operator.shell(&format!("tac names > again; sign {LAPTOP} --new --volumes again"));
     operator.shell("for file in manifests/*; do cmp $file first/${file#*/}; done");
     assert_eq!(records(&mut operator), after);
@@ -361,10 +376,10 @@ fn a_cell_learns_of_a_given_up_birthplace_that_the_config_still_lists() {
 #[test]
 fn a_batch_that_was_partly_entered_is_finished_once_there_is_room_for_the_rest() {
     let mut operator = with_two_cells();
-    operator.shell(&format!(
-        "name_in second; name_users 9 --cell second; sign {LAPTOP} --new --volumes <(head -4 names)
-        tallyguard order volume-limit 9 --cell second"
-    ));
+    operator.shell("name_in second; name_users 9 --cell second; head -4 names > some");
+    let before = records(&mut operator);
+    cut_off_after_the_entries(&mut operator, "some", before[0] + 5);
+    operator.shell("tallyguard order volume-limit 9 --cell second");
     fails(&mut operator, "sign --new --volumes names", 1, "at its limit on records");
     operator.shell("tallyguard order volume-limit 10 --cell second; sign --new --volumes names");
     assert_eq!(records(&mut operator)[1], 10);
@@ -418,9 +433,9 @@ fn a_name_that_was_lost_with_its_cell_is_not_new_to_an_old_register() {
     assert_does_not_boot(&mut operator);
 
     operator.shell(&format!(
-        "for name in $kept $(tallyguard volume name fresh --mesh old); do
-          sign_only $name {LAPTOP} --new; kv host-1 $name
-        done"
+        "sign_only $kept {LAPTOP} --cell main; kv host-1 $kept
+        name=$(tallyguard volume name fresh --mesh old)
+        sign_only $name {LAPTOP} --new; kv host-1 $name"
     ));
 }
 

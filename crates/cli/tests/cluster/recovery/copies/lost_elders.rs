@@ -2,10 +2,13 @@
 //!
 //! The operator does what each refusal says. Once a revocation has exited 0, no cell may serve the machine.
 
+use super::births::false_claims::send;
 use super::second_cell::{LAPTOP, add_a_cell, fails, set_up};
 use crate::runbooks::assert_says;
 use crate::support::eventually;
 use crate::support::rehearsal::Rehearsal;
+use tallyguard_ops::MeshDir;
+use tallyguard_ops::volumes::moves;
 
 const REVOKE: &str = "tallyguard order revoke-machine host-2 --yes";
 
@@ -185,4 +188,23 @@ fn an_install_refuses_a_founding_whose_signers_did_not_see_an_elders_revocation(
         2,
         "lacks a floor or a revocation",
     );
+}
+
+/// Release 0.4's tools give this move, which a revocation could then miss.
+#[test]
+fn a_cell_itself_sends_nothing_to_one_whose_install_has_not_finished() {
+    let mut operator = set_up_for_a_third_cell();
+    add_a_cell(&mut operator);
+    operator.shell("list_third; propose_third; cut_off 1; tallyguard cell install --cell third");
+    let mesh = MeshDir::open(&operator.path("mesh")).unwrap();
+    let third = mesh.cell(Some("third")).unwrap();
+    let (_, order) = moves::drafts(&mesh, &["account-1".into()], &third).unwrap().remove(0);
+    let refusal = send(&mut operator, "laptop.key", "main", order.clone()).unwrap_err();
+    assert_says(&refusal, &["is not fully installed"]);
+    operator.shell("reconnect");
+    eventually("every cell is told", || {
+        let said = operator.shell("tallyguard cell install --cell third 2>&1");
+        (!said.contains("while all serve")).then_some(())
+    });
+    send(&mut operator, "laptop.key", "main", order).unwrap();
 }

@@ -211,3 +211,27 @@ fn a_new_name_waits_half_a_minute_for_a_cell_that_may_be_slow() {
     fails(&mut operator, "sign --new", 3, "with the same names");
     assert!(start.elapsed().as_secs() >= 25, "it gave up after {:?}", start.elapsed());
 }
+
+#[test]
+fn a_cell_that_a_colleague_has_recovered_is_not_given_up_as_lost() {
+    let mut operator = set_up();
+    add_a_cell(&mut operator);
+    operator.shell("cp -r mesh old; for n in 1 2 3; do stop node-$n node; done");
+    operator.shell("export TALLYGUARD_CELL=main");
+    operator.turn_to("recovery.md", "Read the logs").rest();
+    operator.shell("tallyguard recover plan");
+    operator.sign_and_apply("mesh");
+    let give_up = format!("tallyguard cell give-up --lost --yes --timeout 5 {OLD}");
+    fails(&mut operator, &give_up, 2, "not the cell's latest identity");
+}
+
+#[test]
+fn a_name_that_another_directory_entered_is_not_new_before_its_first_boot() {
+    let mut operator = set_up();
+    add_a_cell(&mut operator);
+    operator.shell("cp -r mesh old; create second");
+    for _once_and_again in 0..2 {
+        fails(&mut operator, &format!("sign --new {OLD}"), 2, "is not new");
+    }
+    operator.shell(&format!("sign --cell second {OLD}; {PUT}"));
+}

@@ -14,7 +14,7 @@ use tallyguard_protocol::ids::{Lineage, VolumeId};
 use tallyguard_protocol::order::{Action, Order};
 
 /// Gives the order with none of the tools' checks. Returns the leader's reason if it turns it away.
-fn send(operator: &mut Rehearsal, key: &str, cell: &str, action: Action) -> Result<(), String> {
+pub fn send(operator: &mut Rehearsal, key: &str, cell: &str, action: Action) -> Result<(), String> {
     let sequence = operator.shell(&format!("tallyguard order next --cell {cell}"));
     let mesh = MeshDir::open(&operator.path("mesh")).unwrap();
     let (cell, signer) = (mesh.cell(Some(cell)).unwrap(), mesh.signer(Some(operator.path(key))));
@@ -86,4 +86,26 @@ fn a_record_that_was_forged_earlier_is_excused_like_a_cell_that_is_gone() {
     fails(&mut operator, "tallyguard volume list", 2, "a limited key made the record up");
     give_up(&mut operator, "tallyguard volume list");
     operator.shell(&format!("create main; {PUT}; tallyguard volume list"));
+}
+
+/// To the tools, `main` is just like a compromised cell that claims a volume which was lost.
+#[test]
+fn one_cells_claim_to_a_lost_cells_volume_needs_the_operators_word() {
+    let mut operator = with_three_cells();
+    operator.shell(&format!(
+        "create second; {PUT}; cp -r mesh other; cp manifests/$logins.manifest before
+        tallyguard order move --volume $logins --to main --mesh other"
+    ));
+    give_up_second(&mut operator);
+    for command in [
+        "sign",
+        "sign --cell third",
+        "tallyguard volume inspect $logins",
+        "tallyguard order move --volume $logins --to third",
+        "tallyguard cell drain --cell main",
+    ] {
+        fails(&mut operator, command, 2, "only cell main says");
+    }
+    operator.shell("cmp manifests/$logins.manifest before");
+    operator.shell(&format!("sign --cell main; sign; {PUT}"));
 }

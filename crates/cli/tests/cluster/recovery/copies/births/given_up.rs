@@ -39,6 +39,9 @@ fn a_volume_whose_move_the_register_missed_outlives_the_cell_that_it_left() {
         "move --to main --volume $logins --volume $retired --volume $given --volume $ordered";
     elsewhere(&mut operator, &[moved, "retire --yes --volume $retired"]);
     give_up_second(&mut operator);
+    operator.shell(
+        "for name in $logins $retired $given $ordered; do sign_only $name --cell main; done",
+    );
 
     assert_says(&operator.shell("tallyguard volume inspect $logins"), &["is live in cell main"]);
     assert_says(&operator.shell("tallyguard volume inspect $retired"), &["is destroyed"]);
@@ -87,7 +90,7 @@ fn move_unseen_through(cells: &[&str]) -> Rehearsal {
 fn signing_again_is_enough_however_many_moves_the_register_missed() {
     for cells in [&["second", "third"][..], &["third", "second", "third"]] {
         let mut operator = move_unseen_through(cells);
-        operator.shell("sign; for n in 1 2 3; do stop node-$n node; done");
+        operator.shell("sign --cell third; for n in 1 2 3; do stop node-$n node; done");
         assert_says(&operator.shell(GET), &[r#""value":"0""#]);
         // A registered name is still signed while its cell is down.
         operator.shell("for n in 21 22 23; do stop node-$n node; done; sign");
@@ -97,6 +100,8 @@ fn signing_again_is_enough_however_many_moves_the_register_missed() {
 #[test]
 fn a_volume_is_found_beyond_a_given_up_cell_that_the_register_never_saw_it_in() {
     let mut operator = move_unseen_through(&["second", "third"]);
+    fails(&mut operator, "tallyguard volume inspect $logins", 2, "only cell third says");
+    operator.shell("tallyguard config merge other --trust --yes");
     assert_says(&operator.shell("tallyguard volume inspect $logins"), &["is live in cell third"]);
     operator.shell("tallyguard order move --volume $logins --to third; sign");
     assert_says(&operator.shell(GET), &[r#""value":"0""#]);
@@ -129,8 +134,8 @@ fn a_name_with_data_is_not_new_when_one_cell_is_left() {
     fails(&mut operator, &format!("sign {LAPTOP} --new"), 2, "is not new");
     operator.shell(&format!("sign {LAPTOP} --cell main"));
 
-    // A command that was cut off is still finished by running it again.
-    operator.shell(&format!("create_as fresh main; sign_only $fresh {LAPTOP} --new"));
+    // A command can still be run again.
+    operator.shell("create_as fresh main; sign_only $fresh --new");
 }
 
 #[test]

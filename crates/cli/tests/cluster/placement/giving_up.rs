@@ -1,0 +1,95 @@
+//! Neither silence nor a file shows that a cell can be given up.
+
+use super::ThreeCells;
+use crate::middleman::Middleman;
+use crate::support::{Process, TIMEOUT};
+use tallyguard_control::admin_client::ask;
+use tallyguard_dev::LocalNode;
+use tallyguard_protocol::admin::AdminRequest;
+
+#[test]
+fn a_cell_whose_nodes_report_a_majority_is_not_lost() {
+    let cells = ThreeCells::start();
+    let _middleman = Middleman::intercepting(&cells.0, |_, node, request| match request {
+        AdminRequest::Review { .. } => None,
+        _ => ask(node, request, TIMEOUT).ok(),
+    });
+    cells.run("cell give-up --cell main --lost --yes --timeout 2").fails(3, "may not be lost");
+}
+
+#[test]
+fn a_gone_file_does_not_stand_in_for_the_checks() {
+    let cells = ThreeCells::start();
+    let lineage = cells.0.local.charters()[0].body.rules.lineage();
+    std::fs::write(cells.0.dir.join(format!("gone-{lineage:.16}")), "").unwrap();
+    cells.run("cell give-up --cell main --yes").fails(2, "has not been retired");
+    cells.run("cell give-up --cell main --lost --yes").fails(2, "serves, so it is not lost");
+}
+
+#[test]
+fn silent_retired_cells_are_given_up_only_after_a_directory_that_heard_them() {
+    let cells = ThreeCells::start();
+    cells.create("a", 1, "main");
+    cells.create("b", 1, "cell1");
+    cells.run("order move --volume a0 --to cell1").ok();
+    cells.run("order move --volume b0 --to main").ok();
+    let give_up = |cell| format!("cell give-up --cell {cell} --yes");
+    for cell in ["main", "cell1"] {
+        cells.run(&format!("cell retire --cell {cell} --to cell2 --yes")).ok();
+    }
+    cells.0.copy_to("copy");
+    for (at, cell) in ["main", "cell1"].into_iter().enumerate() {
+        cells.run(&give_up(cell)).ok();
+        cells.nodes(at).for_each(LocalNode::kill);
+    }
+    cells.run(&(give_up("main") + " --mesh copy")).fails(3, "nothing shows that it is still empty");
+    cells.run("config merge mesh --trust --yes --mesh copy").ok();
+    for cell in ["main", "cell1"] {
+        cells.run(&(give_up(cell) + " --mesh copy")).ok();
+    }
+}
+
+#[test]
+fn a_move_to_a_lost_cell_does_not_keep_its_source_from_retiring() {
+    let cells = ThreeCells::start();
+    cells.create("v", 2, "main");
+    let middleman = Middleman::intercepting(&cells.0, |_, node, request| match request {
+        AdminRequest::Import(_) => None,
+        _ => ask(node, request, TIMEOUT).ok(),
+    });
+    let stuck = Process::spawn(&mut cells.command("order move --volume v0 --to cell1"));
+    cells.await_live([1, 0, 0]);
+    drop((stuck, middleman));
+    cells.nodes(1).for_each(LocalNode::kill);
+    cells.run("cell give-up --cell cell1 --lost --yes").ok();
+    cells.run("cell retire --cell main --yes").ok();
+    cells.run("cell give-up --cell main --yes").ok();
+    assert_eq!(cells.cell_of("v1"), "cell2");
+    cells.sign(&["v0"], "").fails(2, "was lost with a cell");
+}
+
+#[test]
+fn no_restore_passes_over_a_cell_that_was_given_up() {
+    for is_lost in [false, true] {
+        let cells = ThreeCells::start();
+        cells.create("v", 2, "main");
+        cells.run("order move --volumes volumes.txt --to cell1").ok();
+        cells.run("order move --volume v0 --to cell2").ok();
+        cells.run("order retire --volume v0 --yes").ok();
+        let restore = |flags: &str| {
+            cells.run(&format!("order resend --delivered --cell main --to cell1 --yes {flags}"))
+        };
+        if is_lost {
+            cells.nodes(2).for_each(LocalNode::kill);
+            cells.run("cell give-up --cell cell2 --lost --yes").ok();
+            restore("--volume v1").fails(2, "add --never-in-lost-cells");
+            restore("--volume v0 --never-in-lost-cells").fails(2, "could roll it back");
+            restore("--volume v1 --never-in-lost-cells").ok();
+        } else {
+            cells.run("cell retire --cell cell2 --yes").ok();
+            cells.run("cell give-up --cell cell2 --yes").ok();
+            restore("--volume v0").fails(2, "has been in cell cell2 since");
+            restore("--volume v1").ok();
+        }
+    }
+}

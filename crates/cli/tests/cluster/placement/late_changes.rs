@@ -1,0 +1,133 @@
+//! A command goes by what the cells say now, and not by its plan or its register.
+
+use super::ThreeCells;
+use crate::middleman::Middleman;
+use crate::support::{Outcome, TIMEOUT, run};
+use std::sync::Mutex;
+use tallyguard_control::admin_client::ask;
+use tallyguard_ops::orders;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::ids::VolumeId;
+use tallyguard_protocol::order::{Action, PER_ORDER};
+
+/// Runs `command`. A colleague runs `change` just as the cell has taken its first move.
+fn with_a_change(cells: &ThreeCells, command: &str, change: &str) -> Outcome {
+    cells.0.copy_to("copy");
+    let change = Mutex::new(Some(cells.command(&format!("{change} --mesh copy"))));
+    let _middleman = Middleman::new(&cells.0, move |_, request, reply| {
+        if let (AdminRequest::Order(order), AdminReply::Receipt(_)) = (request, &reply)
+            && order.unverified().action.as_move().is_some()
+            && let Some(mut change) = change.lock().unwrap().take()
+        {
+            run(&mut change).ok();
+        }
+        reply
+    });
+    cells.run(command)
+}
+
+#[test]
+fn a_rebalance_stops_once_its_new_cell_is_cordoned_or_full_or_has_a_higher_floor() {
+    let cells = ThreeCells::start();
+    cells.create("v", 20, "main");
+    for (moved, change, why) in [
+        (1, "cell cordon", "is cordoned"),
+        (2, "order volume-limit 2", "lacks the room"),
+        (3, "order program-floor kv 1 --yes", "has other floors"),
+    ] {
+        let change = format!("{change} --cell cell1");
+        with_a_change(&cells, "cell rebalance --among main,cell1", &change).fails(3, why);
+        cells.await_live([20 - moved, moved, 0]);
+        cells.run("order volume-limit 100 --cell cell1").ok();
+    }
+}
+
+#[test]
+fn a_long_move_by_name_stops_at_a_floor_that_it_did_not_ask_about() {
+    let cells = ThreeCells::start();
+    cells.create("v", PER_ORDER + 1, "main");
+    let floor = "order program-floor kv 1 --yes --cell cell1";
+    with_a_change(&cells, "order move --volumes volumes.txt --to cell1", floor)
+        .fails(3, "has risen meanwhile");
+    cells.await_live([1, PER_ORDER as u64, 0]);
+}
+
+#[test]
+fn a_drain_fails_if_its_cell_was_opened_meanwhile() {
+    let cells = ThreeCells::start();
+    cells.create("v", 2, "main");
+    with_a_change(&cells, "cell drain --cell main", "cell uncordon --cell main --limit 9")
+        .fails(3, "was uncordoned meanwhile");
+}
+
+/// To the tools, `main` is just like a compromised cell that lists a volume which has left it.
+#[test]
+fn the_register_does_not_vouch_for_a_cell_against_another() {
+    let cells = ThreeCells::start();
+    cells.create("v", 1, "main");
+    let mesh = cells.0.local.dir();
+    let id = VolumeId::new(cells.0.local.charters()[0].body.rules.lineage(), "v0");
+    let tombstone = vec![(mesh.cells().remove(2), Action::Destroy(vec![id]))];
+    orders::give(mesh, &mesh.signer(None).unwrap(), tombstone, TIMEOUT).unwrap();
+    cells.run("cell drain --cell main").fails(2, "another cell's record says otherwise");
+    cells.await_live([1, 0, 0]);
+}
+
+/// The hosts let through all but the cells' word on which floors they have closed.
+#[test]
+fn a_view_alone_does_not_show_that_a_revocation_holds() {
+    let cells = ThreeCells::start();
+    for cell in ["cell1", "cell2"] {
+        cells.run(&format!("order revoke-machine host --yes --cell {cell}")).ok();
+    }
+    cells.run("order revoke-machine host --yes --cell main --sequence 1 --out revocation").ok();
+    let middleman = Middleman::intercepting(&cells.0, move |_, node, request| match request {
+        AdminRequest::Status
+        | AdminRequest::Parking
+        | AdminRequest::Review { .. }
+        | AdminRequest::Inspect { .. }
+        | AdminRequest::Census { .. }
+        | AdminRequest::Orders { .. }
+        | AdminRequest::Order(_) => ask(node, request, TIMEOUT).ok(),
+        _ => None,
+    });
+    cells.run("order submit revocation --timeout 10").fails(3, "MAY STILL SERVE");
+    assert!(cells.of_cells("lacks")[1].to_string().contains("has yet to sign"));
+    drop(middleman);
+    cells.run("order submit revocation").ok();
+    assert_eq!(cells.of_cells("lacks").to_string(), "[[],[],[]]");
+}
+
+#[test]
+fn on_a_machines_copy_an_order_succeeds_or_is_not_sent() {
+    let cells = ThreeCells::start();
+    cells.create("v", 1, "main");
+    cells.run("config export published").ok();
+    let next = || cells.run("order next --cell main").ok().stdout;
+    let submit = |order: &str, file: &str| {
+        cells
+            .run(&format!("order {order} --volume v0 --yes --sequence {} --out {file}", next()))
+            .ok();
+        cells.run(&format!("order submit {file} --mesh published"))
+    };
+    assert!(submit("set-program other", "give").ok().stdout.contains("has carried out"));
+    let before = next();
+    submit("move --to cell1", "move").fails(2, "is a machine's copy");
+    assert_eq!(next(), before);
+}
+
+#[test]
+fn the_end_of_a_cordon_lifts_no_limit() {
+    let cells = ThreeCells::start();
+    cells.0.copy_to("copy");
+    cells.run("order volume-limit 10 --cell main").ok();
+    for cordon in ["cell cordon", "cell drain"] {
+        for _once_and_again in 0..2 {
+            cells.run(&format!("{cordon} --cell main")).ok();
+        }
+        cells.run("cell uncordon --cell main --mesh copy").fails(2, "--limit");
+        for _once_and_again in 0..2 {
+            assert_eq!(cells.run("cell uncordon --cell main --json").ok().json()["limit"], 10);
+        }
+    }
+}
