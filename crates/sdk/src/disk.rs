@@ -10,8 +10,7 @@ use std::{fmt, io};
 pub enum DiskOp {
     /// Answered with [`DiskReply::Files`]: every name that [`FileName::parse`] accepts.
     /// Until a boot's next listing or its sync, a disk may go on reading out a file that has been removed
-    /// since. Otherwise a boot must load faster than a live owner replaces its checkpoint. It may do so
-    /// for the last log of a sync until the next sync, which spares a standby a load from nothing.
+    /// since. Otherwise a boot must load faster than a live owner replaces its checkpoint.
     List,
     /// Answered with [`DiskReply::Bytes`]: short at the end of a file, empty if there is none.
     Read {
@@ -34,7 +33,10 @@ pub enum DiskOp {
         bytes: Vec<u8>,
     },
     /// Syncs those of the files that exist, and the directory. No append may succeed until what is
-    /// durable matches their fingerprints. A boot asks for this at each head that it verifies, and the last counts.
+    /// durable matches their fingerprints. A boot asks for this before each claim. Only the last counts:
+    /// others may have written to the files since an earlier one, so none of the work may be skipped.
+    ///
+    /// A standby ends each look with a sync of no files. Keep none open then, since its owner needs their room.
     ///
     /// If an earlier launch began this and did not succeed, a second sync proves nothing. The answer
     /// is then [`DiskReply::Doubted`], and the files must be written afresh.

@@ -1,9 +1,10 @@
 //! `run --standby`, `volume promote`, and stops.
 
 use crate::support::{
-    Dev, Load, Mesh, Process, Program, Signal, copy_files, eventually, freeze, is_alive, run,
-    signal,
+    Dev, Load, Mesh, Process, Program, Signal, SmallDisk, copy_files, descendants, eventually,
+    freeze, is_alive, run, signal,
 };
+use std::path::Path;
 use std::process::Command;
 
 fn command(mesh: &Mesh, disk: &str) -> Command {
@@ -91,6 +92,37 @@ fn a_standby_on_a_copy_is_not_promoted_by_the_copied_file_and_is_refused_once_it
     primary.put("key", "new");
     Program::of(on_copy).refused("stale", 5);
     primary.put("key", "newer");
+}
+
+#[test]
+fn a_standbys_write_outlasts_a_power_cut_though_its_files_were_copied_again() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    let Some(replica) = SmallDisk::with_a_cache(&mesh.scratch("replica")) else { return };
+    let mut primary = mesh.kv("hot", &mesh.scratch("disk")).booted();
+    primary.put("key", "old");
+    primary.finish();
+    let dir = replica.path.join("hot");
+    copy_files(&mesh.scratch("disk"), &dir);
+    let standby = standby(&mesh, dir.to_str().unwrap());
+    let enclave = holder_of_a_promotion_in(&dir);
+    freeze(enclave);
+    copy_files(&mesh.scratch("disk"), &dir);
+    signal(enclave, Signal::CONT);
+    run(&mut promote(&mesh, dir.to_str().unwrap(), &["--timeout=60"])).ok();
+    let mut successor = Program::of(standby).booted();
+    successor.put("key", "acked");
+
+    let left = SmallDisk::after_a_power_cut(&mesh.scratch("replica"), &mesh.scratch("left"));
+    assert_eq!(mesh.kv("hot", &left.path.join("hot")).booted().get("key").unwrap(), "acked");
+}
+
+/// A standby has not printed its process yet.
+fn holder_of_a_promotion_in(dir: &Path) -> u32 {
+    let mut names =
+        dir.read_dir().unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
+    let name = names.find(|it| it.ends_with(".promotion")).unwrap();
+    let maps = |pid: &u32| std::fs::read_to_string(format!("/proc/{pid}/maps")).unwrap_or_default();
+    descendants(std::process::id()).into_iter().find(|pid| maps(pid).contains(&name)).unwrap()
 }
 
 #[test]

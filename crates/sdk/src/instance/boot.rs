@@ -2,6 +2,7 @@
 //!
 //! It lists, surveys, loads and syncs them. Nothing is written until the claim is acked. It keeps the
 //! state that it has verified, so the check of the next head reads only what has been written since.
+//! It keeps nothing else: the round that claims syncs every file, as if it were the first.
 
 use super::Purpose;
 use super::bootable::BootableCheck;
@@ -9,7 +10,7 @@ use super::claimant::Claimant;
 use super::load::{LoadStep, Loader};
 use super::replay::Loaded;
 use super::survey::{FileSurvey, Findings};
-use crate::disk::{DiskOp, DiskReply, FileName};
+use crate::disk::{BootFiles, DiskOp, DiskReply, FileName};
 use crate::format::Keys;
 use crate::format::chain::{counter_of, labelled};
 use crate::limits::MAX_FILES;
@@ -23,6 +24,9 @@ enum CheckStage {
     Loading(Box<Loader>),
     Bootable,
     Syncing,
+    /// A standby's disk is letting go of the files.
+    Releasing,
+    Released,
 }
 
 pub(super) struct DiskCheck {
@@ -65,6 +69,15 @@ impl DiskCheck {
 
     /// Starts a check if there is a new head.
     pub fn drive(&mut self, claimant: &mut Claimant) -> Option<DiskOp> {
+        match self.stage {
+            CheckStage::Releasing => return None,
+            CheckStage::Released => {}
+            _ if claimant.is_resting() => {
+                self.stage = CheckStage::Releasing;
+                return Some(DiskOp::Sync(BootFiles::default()));
+            }
+            _ => {}
+        }
         self.head = claimant.begin_check()?;
         self.stage = CheckStage::Listing;
         Some(DiskOp::List)
@@ -92,7 +105,12 @@ impl DiskCheck {
             }
             (CheckStage::Syncing, reply) => {
                 self.is_doubted = reply == DiskReply::Doubted;
-                return self.end_well(claimant);
+                claimant.claim();
+                return Ok(None);
+            }
+            (CheckStage::Releasing, _) => {
+                self.stage = CheckStage::Released;
+                return Ok(None);
             }
             _ => return Err(Error::wrong_disk_reply()),
         };
@@ -115,7 +133,7 @@ impl DiskCheck {
             }
             Ok(LoadStep::Done(loaded)) => {
                 self.loaded = *loaded;
-                return self.sync(claimant);
+                return self.end_well(claimant);
             }
             Err(_) if had_a_state => return self.load_afresh(self.head, claimant),
             Err(refusal) => self.findings.explain(refusal),
@@ -148,16 +166,7 @@ impl DiskCheck {
             return self.load_afresh(self.head, claimant);
         }
         self.lacked_a_file = self.bootable.has_failed();
-        self.sync(claimant)
-    }
-
-    /// The files may be a copy that was never synced, and new writes will rest on it.
-    fn sync(&mut self, claimant: &mut Claimant) -> CheckProgress {
-        if self.purpose == Purpose::Verify {
-            return self.end_well(claimant);
-        }
-        self.stage = CheckStage::Syncing;
-        Ok(Some(DiskOp::Sync(self.loaded.files())))
+        self.end_well(claimant)
     }
 
     fn end_well(&mut self, claimant: &mut Claimant) -> CheckProgress {
@@ -165,7 +174,9 @@ impl DiskCheck {
         if self.lacked_a_file {
             claimant.check_again()?;
         } else if claimant.judge(Ok(()), true)? {
-            claimant.claim();
+            // The files may be a copy that was never synced, and new writes will rest on it.
+            self.stage = CheckStage::Syncing;
+            return Ok(Some(DiskOp::Sync(self.loaded.files())));
         }
         Ok(None)
     }

@@ -110,6 +110,10 @@ impl Claimant {
         matches!(self.stage, ClaimStage::Checking)
     }
 
+    pub(super) fn is_resting(&self) -> bool {
+        matches!(self.stage, ClaimStage::Resting { .. })
+    }
+
     /// Gives each new head once. Answer with [`Self::note_listing`], and then [`Self::judge`].
     pub fn begin_check(&mut self) -> Option<Record> {
         self.has_new_head().then(|| {
@@ -136,7 +140,7 @@ impl Claimant {
     pub(super) fn keep_up(&mut self) {
         let is_hurried = self.standby.as_ref().is_some_and(StandbyRole::is_hurried);
         let had_the_head = self.refusal.as_ref().is_none_or(|it| it.code() == Code::MeshBehind);
-        if is_hurried && had_the_head && matches!(self.stage, ClaimStage::Resting { .. }) {
+        if is_hurried && had_the_head && self.is_resting() {
             self.ask(Command::Head);
         }
     }
@@ -145,7 +149,7 @@ impl Claimant {
     pub(super) fn promote(&mut self, epoch: u64) {
         if self.standby.as_mut().is_some_and(|it| it.promote(epoch)) {
             (self.takeover, self.attempts) = (Takeover::default(), 1);
-            if matches!(self.stage, ClaimStage::Resting { .. }) {
+            if self.is_resting() {
                 self.ask(Command::Head);
             }
         }

@@ -20,6 +20,8 @@ pub(super) struct Takeover {
     sealed: u64,
     /// The new heads that the disk has grown to hold, since it last lacked one.
     held: u32,
+    /// How many it has lacked. A copy that lags can have a few in a row by luck, so it must hold as many.
+    lacked: u32,
     /// The last look verified a state at its head, or past it.
     is_verified: bool,
     has_fenced: bool,
@@ -37,7 +39,7 @@ impl Takeover {
         let has_grown = std::mem::replace(&mut self.sealed, sealed) < sealed;
         self.is_verified = is_verified;
         if sealed < counter_of(head.digest) {
-            self.held = 0;
+            (self.held, self.lacked) = (0, self.lacked.saturating_add(1));
         } else if is_verified && has_grown && self.moves > 0 {
             self.held = self.held.saturating_add(1);
         }
@@ -54,7 +56,8 @@ impl Takeover {
 
     /// Call it after an attempt that failed. A boot fences at most once.
     pub fn decide_to_fence(&mut self) -> bool {
-        let fences = self.is_verified && self.held >= HEADS_TO_FENCE && self.may_fence();
+        let fences =
+            self.is_verified && self.held >= HEADS_TO_FENCE.max(self.lacked) && self.may_fence();
         self.has_fenced |= fences;
         fences
     }

@@ -23,7 +23,7 @@ pub struct Directory {
     log: Mutex<Option<Growing>>,
     checkpoint: Mutex<Option<Growing>>,
     needed: Mutex<NeededFiles>,
-    /// From a boot's listing until its sync. None before the first listing, which most boots do not repeat.
+    /// From a boot's listing until its sync. None until the first listing since then, which most boots do not repeat.
     held: Mutex<Option<HeldFiles>>,
     /// From the boot's sync until the files are known to be durable.
     inherited: Mutex<Option<InheritedFiles>>,
@@ -103,24 +103,16 @@ impl Directory {
         let is_booting = self.slot(FileKind::Log).is_none();
         let mut held = self.held();
         let is_contested = held.is_some();
-        let held = held.get_or_insert_default();
-        self.keep_the_last_log(held);
+        let held = held.insert(HeldFiles::default());
         if is_booting && is_contested {
             held.hold(&self.dir, MOST_HELD, listed.iter().map(FileName::to_string));
         }
     }
 
-    /// The boot's next round reads on in that log, even if the owner has removed it.
-    fn keep_the_last_log(&self, held: &mut HeldFiles) {
-        held.keep_only(self.needed().last().filter(|it| it.1.is_none()).map(|it| it.0));
-    }
-
     fn read(&self, name: FileName, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let (name, mut bytes) = (name.to_string(), Vec::with_capacity(length));
         let (found, held) = (self.dir.open_if_regular(&name)?, self.held());
-        let found =
-            found.map(Arc::new).or_else(|| self.needed().last().filter(|it| it.0 == name)?.1);
-        if let Some(mut file) = found.as_deref().or_else(|| held.as_ref()?.get(&name)) {
+        if let Some(mut file) = found.as_ref().or_else(|| held.as_ref()?.get(&name)) {
             file.seek(SeekFrom::Start(offset))?;
             file.take(length as u64).read_to_end(&mut bytes)?;
         }
@@ -146,9 +138,7 @@ impl Directory {
     }
 
     fn create(&self, name: FileName) -> io::Result<File> {
-        // The lock tells a standby that this is no copy. Without it, the standby syncs the file too.
-        let created = self.dir.create(&name.to_string()).inspect(|file| drop(file.try_lock()));
-        created.map_err(|error| match error.kind() {
+        self.dir.create(&name.to_string()).map_err(|error| match error.kind() {
             ErrorKind::AlreadyExists => io::Error::new(
                 error.kind(),
                 "the name is taken; give each volume a directory of its own",
@@ -158,21 +148,12 @@ impl Directory {
     }
 
     fn sync(&self, boot: BootFiles) -> DiskResult {
-        let read =
-            Vec::from_iter(boot.verified.iter().map(|(file, read)| (file.to_string(), *read)));
-        let growing = boot.verified.last().map(|(log, _)| log.its_checkpoint().to_string());
+        let read = boot.verified.iter().map(|(file, read)| (file.to_string(), Some(*read)));
+        let found = InheritedFiles::find(&self.dir, "store", read)?;
         // This comes first, so that a file which the sync has missed cannot come back and count.
-        let needed = NeededFiles::inherit(&self.dir, boot)?;
-        self.needed().replace(needed);
-        self.keep_the_last_log(self.held().get_or_insert_default());
-        let earlier = self.inherited().take();
-        let synced = InheritedFiles::sync_after_reading(
-            &self.dir,
-            "store",
-            read.into_iter(),
-            growing,
-            earlier,
-        )?;
+        *self.needed() = NeededFiles::inherit(&self.dir, boot)?;
+        *self.held() = None;
+        let synced = found.sync()?;
         let reply = if synced.is_settled() { DiskReply::Done } else { DiskReply::Doubted };
         *self.inherited() = Some(synced);
         Ok(reply)
@@ -241,5 +222,18 @@ mod tests {
         assert!(path.exists());
         let appended = directory.perform(DiskOp::Append { file, offset: 0, bytes: vec![2; 64] });
         assert!(appended.unwrap_err().to_string().contains("has been deleted"));
+    }
+
+    #[test]
+    fn a_predecessors_repair_that_ends_during_the_boots_sync_stops_no_append() {
+        let scratch = tempfile::tempdir().unwrap();
+        let directory = Directory::new(Dir::at(scratch.path()).unwrap());
+        let [old, file] = [1, 2].map(|counter| FileName { counter, kind: FileKind::Log });
+        let [path, copy] = [&old.to_string(), "1-store.copying"].map(|it| scratch.path().join(it));
+        [&path, &copy].into_iter().for_each(|it| std::fs::write(it, [1; 64]).unwrap());
+        AFTER_SYNC.set(Some(Box::new(move || std::fs::rename(copy, path).unwrap())));
+        let verified = vec![(old, Fingerprint::of(&[1; 64][..]).unwrap())];
+        directory.perform(DiskOp::Sync(BootFiles { verified, unfinished: Vec::new() })).unwrap();
+        directory.perform(DiskOp::Append { file, offset: 0, bytes: vec![2; 64] }).unwrap();
     }
 }

@@ -77,12 +77,6 @@ impl HeldFiles {
         self.files.keys().filter(|name| !listed.contains(name)).cloned().collect()
     }
 
-    /// Starts afresh, but for this file.
-    pub fn keep_only(&mut self, name: Option<String>) {
-        self.files.retain(|held, _| Some(held) == name.as_ref());
-        self.tried.clear();
-    }
-
     pub fn get(&self, name: &str) -> Option<&File> {
         self.files.get(name)
     }

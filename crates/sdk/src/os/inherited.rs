@@ -15,7 +15,6 @@
 //! the claim is then still there. The successor lists those markers too. It removes them, and then
 //! every copy, so whichever step the old launch has reached, its rename cannot happen any more.
 
-use super::durable::{DurableParts, check_same};
 use super::end_of_data;
 use crate::Fingerprint;
 use crate::format::bare_name::strip_tagged_suffix;
@@ -48,51 +47,43 @@ pub(crate) struct InheritedFiles {
     needs_sync: bool,
     /// Another launch may yet replace a file.
     is_contested: bool,
-    durable: DurableParts,
 }
 
 impl InheritedFiles {
-    /// Syncs those of the files that exist, and the directory. Call it before the claim.
-    /// What the boot's `earlier` round made durable is not read again. A later round may need
-    /// the `growing` checkpoint, so its second read keeps pace with its maker.
-    pub fn sync_after_reading(
+    /// Call it before opening the files, so that no launch can replace one unnoticed.
+    pub fn find(
         dir: &Dir,
         tag: &str,
-        read: impl Iterator<Item = (String, Fingerprint)>,
-        growing: Option<String>,
-        earlier: Option<Self>,
+        files: impl Iterator<Item = (String, Option<Fingerprint>)>,
     ) -> io::Result<Self> {
-        let mut known = earlier.map(|it| it.durable).unwrap_or_default();
-        let files = read.map(|(name, read)| (name, Some(read))).collect();
-        let mut synced = Self::sync(dir, tag, files, &mut known)?;
-        if let Some(name) = growing.filter(|name| synced.files.iter().all(|it| it.0 != *name)) {
-            // After a failure, the round that needs the file reads the rest.
-            let _ =
-                dir.open(&name).and_then(|it| synced.durable.read_ahead(&mut known, &name, &it));
-        }
-        Ok(synced)
+        let (markers, needs_sync, is_contested) = Default::default();
+        let (dir, files, tag) = (dir.clone(), files.collect(), tag.into());
+        Self { dir, files, tag, markers, needs_sync, is_contested }.with_other_launches()
     }
 
-    /// The same, for files that a program is about to read by itself. The cache only ever loses
+    fn with_other_launches(mut self) -> io::Result<Self> {
+        if !self.files.is_empty() {
+            let listed = self.dir.list()?;
+            self.markers = self.select(&listed, MARKER);
+            self.is_contested |= !self.markers.is_empty() || !self.select(&listed, COPY).is_empty();
+        }
+        Ok(self)
+    }
+
+    /// For files that a program is about to read by itself. The cache only ever loses
     /// bytes, so what the program goes on to verify is there now too.
     pub fn sync_before_reading(
         dir: &Dir,
         tag: &str,
         names: impl Iterator<Item = String>,
     ) -> io::Result<Self> {
-        Self::sync(
-            dir,
-            tag,
-            names.map(|name| (name, None)).collect(),
-            &mut DurableParts::default(),
-        )?
-        .fingerprinted()
+        Self::find(dir, tag, names.map(|name| (name, None)))?.sync()?.fingerprinted()
     }
 
     /// Call it once the program has read them, since they may be a copy that was still growing.
     pub fn sync_again(self) -> io::Result<Self> {
-        let names = self.files.iter().map(|(name, _)| (name.clone(), None)).collect();
-        let mut again = Self::sync(&self.dir, &self.tag, names, &mut DurableParts::default())?;
+        let names = self.files.iter().map(|(name, _)| (name.clone(), None));
+        let mut again = Self::find(&self.dir, &self.tag, names)?.sync()?;
         again.is_contested |= self.is_contested;
         Self { files: self.files, ..again }.fingerprinted()
     }
@@ -112,50 +103,31 @@ impl InheritedFiles {
         Ok(self)
     }
 
-    fn sync(
-        dir: &Dir,
-        tag: &str,
-        files: Vec<(String, Option<Fingerprint>)>,
-        known: &mut DurableParts,
-    ) -> io::Result<Self> {
-        let (markers, needs_sync, is_contested, durable) = Default::default();
-        let (dir, tag) = (dir.clone(), tag.into());
-        let mut files = Self { dir, files, tag, markers, needs_sync, is_contested, durable };
-        if files.files.is_empty() {
-            return Ok(files);
+    /// Syncs those of the files that exist, and the directory. Call it just before the claim: others
+    /// may write to the files, so an earlier sync says nothing of them now.
+    pub fn sync(mut self) -> io::Result<Self> {
+        if self.files.is_empty() {
+            return Ok(self);
         }
-        let earlier = files.list(MARKER)?.len();
-        let (mut durable, mut is_durable) = (DurableParts::default(), true);
-        files.for_each_file(|name, read, file| {
-            is_durable &= read.map_or(Ok(false), |it| durable.carry_over(known, name, it, file))?;
-            Ok(())
-        })?;
-        if !is_durable {
-            match (earlier < MAX_MARKERS).then(|| create(&files.dir, &files.tag, MARKER)) {
-                Some(Ok((marker, _))) => files.sync_under(&marker, &mut durable)?,
-                _ => files.needs_sync = true,
-            }
+        match (self.markers.len() < MAX_MARKERS).then(|| create(&self.dir, &self.tag, MARKER)) {
+            Some(Ok((marker, _))) => self.sync_under(&marker)?,
+            _ => self.needs_sync = true,
         }
-        files.durable = durable;
         #[cfg(test)]
         AFTER_SYNC.take().into_iter().for_each(|hook| hook());
-        let listed = files.dir.list()?;
-        files.markers = files.select(&listed, MARKER);
-        files.is_contested =
-            earlier > 0 || !files.markers.is_empty() || !files.select(&listed, COPY).is_empty();
-        Ok(files)
+        self.with_other_launches()
     }
 
     /// Linux forgets an error that it has not reported when it drops a file from its cache. The
-    /// pages have gone then too, so the read after the sync shows it.
-    fn sync_under(&self, marker: &str, durable: &mut DurableParts) -> io::Result<()> {
+    /// pages have gone then too, so any read after the sync shows it.
+    fn sync_under(&self, marker: &str) -> io::Result<()> {
         let directory = self.dir.prepare_sync()?;
-        self.for_each_file(|name, read, file| {
-            file.sync_data()?;
-            read.map_or(Ok(()), |read| durable.note_sync(name, read, file))
-        })?;
+        self.for_each_file(|_, _, file| file.sync_data())?;
         directory.sync()?;
-        self.dir.remove_if_present(marker)
+        self.dir.remove_if_present(marker)?;
+        self.for_each_file(|_, read, file| {
+            read.map_or(Ok(()), |read| check_same(read, Fingerprint::of(file.take(read.length()))?))
+        })
     }
 
     /// Whether [`Self::settle`] has nothing to do.
@@ -171,10 +143,7 @@ impl InheritedFiles {
     pub fn settle(&self, mut found: impl FnMut(&str, &File) -> io::Result<()>) -> io::Result<()> {
         let is_written = self.is_contested && self.resolve_doubt()?;
         if self.needs_sync && !is_written {
-            self.sync_under(
-                &create(&self.dir, &self.tag, MARKER)?.0,
-                &mut DurableParts::default(),
-            )?;
+            self.sync_under(&create(&self.dir, &self.tag, MARKER)?.0)?;
             // A marker that came after the claim gives no right to replace a file.
             if !self.list(MARKER)?.is_empty() {
                 return Err(io::Error::other("another launch has not finished syncing the files"));
@@ -260,6 +229,11 @@ fn create(dir: &Dir, tag: &str, kind: &str) -> io::Result<(String, File)> {
     let name = format!("{number:016x}-{tag}.{kind}");
     let file = dir.create(&name).map_err(about(&name))?;
     Ok((name, file))
+}
+
+fn check_same(at_boot: Fingerprint, now: Fingerprint) -> io::Result<()> {
+    let why = "the file no longer holds what the boot read; if it is a copy, copy it again";
+    if now == at_boot { Ok(()) } else { Err(io::Error::new(ErrorKind::InvalidData, why)) }
 }
 
 pub(super) fn about(file: impl std::fmt::Display) -> impl Fn(io::Error) -> io::Error {

@@ -2,7 +2,6 @@
 
 mod dir_disk;
 mod directory;
-mod durable;
 mod held;
 mod inherited;
 mod needed;
@@ -16,7 +15,6 @@ mod tcp_link;
 
 pub use dir_disk::{DirDisk, DiskThreads};
 pub use directory::Directory;
-pub(crate) use durable::is_held_by_its_maker;
 pub(crate) use held::HeldFiles;
 pub(crate) use inherited::InheritedFiles;
 pub(crate) use padding::{end_of_data, uncache_room};
@@ -24,7 +22,7 @@ pub use port::SharedPort;
 pub use promotion::Promotion;
 pub use settings::{HostSettings, setting};
 pub use signals::with_signals_blocked;
-pub(crate) use stamps::BootStamps;
+pub(crate) use stamps::{BootStamps, is_held_by_its_maker};
 pub use tcp_link::TcpLink;
 
 use crate::driver::Driver;

@@ -3,7 +3,6 @@
 //! A write to a deleted file syncs like any other, so without this a volume would go on acking
 //! writes that no boot can ever show.
 
-use super::signals::with_signals_blocked;
 use crate::fingerprint::Tail;
 use crate::format::file::{LastBlock, is_empty_block};
 use crate::{BootFiles, FileName};
@@ -12,9 +11,6 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use tallyguard_enclave::{Dir, FileId};
-
-/// The last close of a removed file frees its pages, at about 3 MiB a millisecond.
-const SLOW_CLOSE_BYTES: u64 = 16 << 20;
 
 struct Needed {
     name: FileName,
@@ -42,17 +38,6 @@ impl NeededFiles {
             Ok(Needed { name, text, held, length: read.length(), tail: Some(read.tail) })
         });
         Ok(Self { files: files.collect::<io::Result<_>>()?, unfinished: boot.unfinished })
-    }
-
-    /// A standby must go on reading while the files that its owner has removed are freed.
-    pub fn replace(&mut self, later: Self) {
-        let mut old = std::mem::replace(self, later).files;
-        old.retain(|it| it.length > SLOW_CLOSE_BYTES && self.id_of(it.name).is_none());
-        if !old.is_empty() {
-            // If no thread starts, they are closed here.
-            let closer = std::thread::Builder::new().name("volume-close".into());
-            let _ = with_signals_blocked(|| closer.spawn(move || drop(old)));
-        }
     }
 
     /// Call it after each append, of `bytes` that end at `length`.
@@ -85,12 +70,6 @@ impl NeededFiles {
 
     pub fn id_of(&self, name: FileName) -> Option<FileId> {
         self.files.iter().find(|needed| needed.name == name)?.held.as_ref().map(|(id, _)| *id)
-    }
-
-    /// During a boot, the log in which its state ends. The file is absent if it had gone by the sync.
-    pub fn last(&self) -> Option<(String, Option<Arc<File>>)> {
-        let Needed { text, held, .. } = self.files.last()?;
-        Some((text.clone(), held.as_ref().map(|it| it.1.clone())))
     }
 
     pub fn forget(&mut self, names: &[FileName]) {

@@ -3,11 +3,10 @@
 //! They may be a copy that is still being made. Bytes that came after the sync are neither durable nor
 //! in a fingerprint, and the cache can lose them without a trace, so no second read can vouch for them.
 
-use super::durable::is_held_by_its_maker;
 use super::inherited::about;
 use rustix::fs::{AtFlags, SeekFrom, StatxFlags, seek, statx};
 use rustix::io::Errno;
-use std::fs::File;
+use std::fs::{File, TryLockError};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -89,4 +88,10 @@ fn wait_for_writes(file: &File) -> io::Result<()> {
         Ok(_) | Err(Errno::NXIO) => file.read_at(&mut [0], 0).map(drop),
         Err(error) => Err(error.into()),
     }
+}
+
+/// The program that made a file has it locked for as long as it can write to it.
+pub(crate) fn is_held_by_its_maker(file: &File) -> bool {
+    let probed = file.try_lock_shared().map(|()| file.unlock());
+    matches!(probed, Err(TryLockError::WouldBlock))
 }

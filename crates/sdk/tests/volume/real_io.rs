@@ -4,6 +4,7 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 use tallyguard_protocol::activation;
 use tallyguard_protocol::envelope::Envelope;
@@ -11,8 +12,8 @@ use tallyguard_sdk::blocking::{self, Volume};
 use tallyguard_sdk::enclave::{Dir, Enclave};
 use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
 use tallyguard_sdk::{
-    BootFiles, Code, Directory, DiskOp, DiskReply, FileKind, FileName, Fingerprint, HostSettings,
-    Link, Options, TcpLink,
+    BootFiles, Code, Completion, Directory, Disk, DiskOp, DiskReply, FileKind, FileName,
+    Fingerprint, HostSettings, Link, Options, Standby, TcpLink,
 };
 
 /// Answers `quota` envelopes on each connection, and then sends half of an envelope and hangs up.
@@ -305,57 +306,82 @@ fn nothing_rests_on_a_file_that_changed_between_the_boots_read_and_its_sync() {
 }
 
 #[test]
-fn each_later_sync_of_a_boot_rereads_what_is_new_and_any_file_that_was_replaced() {
+fn each_sync_of_a_boot_rereads_all_of_a_file_whoever_has_it_locked() {
     let sync = |read: &[u8]| {
         let verified = vec![(log(10), Fingerprint::of(read).unwrap())];
         DiskOp::Sync(BootFiles { verified, unfinished: Vec::new() })
     };
-    for (lost, is_replaced) in [(None, false), (None, true), (Some(150), false), (Some(50), true)] {
-        let dir = tempfile::tempdir().unwrap();
-        let (path, other) = (dir.path().join(log(10).to_string()), dir.path().join("other"));
-        let (standby, mut found) = (Directory::new(Dir::at(dir.path()).unwrap()), [1; 200]);
-        fs::write(&path, [1; 100]).unwrap();
-        standby.perform(sync(&[1; 100])).unwrap();
-        lost.into_iter().for_each(|at| found[at] = 0);
-        fs::write(if is_replaced { &other } else { &path }, found).unwrap();
-        assert_eq!(fs::rename(other, path).is_ok(), is_replaced);
-        assert_eq!(standby.perform(sync(&[1; 200])).is_ok(), lost.is_none(), "{lost:?}");
+    for lost in [None, Some(50), Some(150)] {
+        for (is_replaced, is_locked) in [(false, false), (false, true), (true, false)] {
+            let dir = tempfile::tempdir().unwrap();
+            let (path, other) = (dir.path().join(log(10).to_string()), dir.path().join("other"));
+            let (boot, mut found) = (Directory::new(Dir::at(dir.path()).unwrap()), [1; 200]);
+            fs::write(&path, [1; 100]).unwrap();
+            let maker = fs::File::open(&path).unwrap();
+            is_locked.then(|| maker.lock().unwrap());
+            boot.perform(sync(&[1; 100])).unwrap();
+            lost.into_iter().for_each(|at| found[at] = 0);
+            fs::write(if is_replaced { &other } else { &path }, found).unwrap();
+            assert_eq!(fs::rename(other, path).is_ok(), is_replaced);
+            assert_eq!(boot.perform(sync(&[1; 200])).is_ok(), lost.is_none(), "{lost:?}");
+        }
     }
 }
 
 #[test]
-fn a_boot_rereads_a_checkpoint_as_it_grows_unless_that_may_be_a_copy() {
-    let checkpoint = FileName { counter: 9, kind: FileKind::Checkpoint };
-    let sync = |files: &[FileName]| {
-        let read = files.iter().map(|file| (*file, Fingerprint::of(&[1; 200][..]).unwrap()));
-        DiskOp::Sync(BootFiles { verified: read.collect(), unfinished: Vec::new() })
-    };
-    // The first half's bytes at each round show in which round they were read.
-    for (is_locked, early, late) in (0..8).map(|bits| (bits & 4 != 0, bits >> 1 & 1, bits & 1)) {
-        let dir = tempfile::tempdir().unwrap();
-        let path = |file: FileName| dir.path().join(file.to_string());
-        let standby = Directory::new(Dir::at(dir.path()).unwrap());
-        fs::write(path(log(10)), [1; 200]).unwrap();
-        fs::write(path(checkpoint), [early; 100]).unwrap();
-        let maker = fs::File::open(path(checkpoint)).unwrap();
-        is_locked.then(|| maker.lock().unwrap());
-        standby.perform(sync(&[log(10)])).unwrap();
-        fs::write(path(checkpoint), [[late; 100], [1; 100]].concat()).unwrap();
-        let is_taken = standby.perform(sync(&[checkpoint, log(10)])).is_ok();
-        assert_eq!(is_taken, 1 == if is_locked { early } else { late }, "{is_locked}");
-    }
-}
-
-#[test]
-fn a_boot_can_read_the_end_of_its_last_log_after_the_owner_has_removed_it() {
+fn a_boot_past_its_first_round_can_read_a_listed_log_after_the_owner_has_removed_it() {
     let dir = tempfile::tempdir().unwrap();
-    let (old, new, sync) = two_instances(dir.path(), &[]);
-    new.perform(sync).unwrap();
+    let (old, new, _) = two_instances(dir.path(), &[]);
+    (0..2).for_each(|_| drop(new.perform(DiskOp::List).unwrap()));
     old.perform(append(log(20), 100)).unwrap();
     old.perform(DiskOp::Remove(vec![log(10), log(20)])).unwrap();
-    assert_eq!(new.perform(DiskOp::List).unwrap(), DiskReply::Files(Vec::new()));
     let read = DiskOp::Read { file: log(20), offset: 100, length: 100 };
     assert_eq!(new.perform(read).unwrap(), DiskReply::Bytes(vec![1; 100]));
+}
+
+/// Tells, after each operation, whether that was a listing and how many of its files are open.
+struct WatchedDisk(Sender<(DiskOp, Completion)>);
+
+impl WatchedDisk {
+    fn at(dir: &Path) -> (Self, Receiver<(bool, usize)>) {
+        let ((submit, ops), (tell, told)) = (channel::<(DiskOp, Completion)>(), channel());
+        let (files, dir) = (Directory::new(Dir::at(dir).unwrap()), dir.canonicalize().unwrap());
+        std::thread::spawn(move || {
+            for (op, done) in ops {
+                let is_listing = op == DiskOp::List;
+                done.finish(files.perform(op));
+                let all = fs::read_dir("/proc/self/fd").unwrap().flatten();
+                let open = all.filter_map(|it| it.path().read_link().ok());
+                let _ =
+                    tell.send((is_listing, open.filter(|it| it.parent() == Some(&dir)).count()));
+            }
+        });
+        (Self(submit), told)
+    }
+}
+
+impl Disk for WatchedDisk {
+    fn submit(&self, op: DiskOp, done: Completion) {
+        self.0.send((op, done)).unwrap();
+    }
+}
+
+#[test]
+fn a_standby_keeps_no_file_open_whose_room_its_owner_may_need() {
+    let (mesh, dir) = (MemoryMesh::new(0), tempfile::tempdir().unwrap());
+    let disk = MemoryDisk::default();
+    let owner = mesh.open("v", &disk).unwrap();
+    owner.put("a", "1").unwrap();
+    for (name, bytes) in &disk.files().0 {
+        fs::write(dir.path().join(name.to_string()), bytes).unwrap();
+    }
+    let (disk, told) = WatchedDisk::at(dir.path());
+    let standby = Standby::start(mesh.launch("v"), disk, mesh.link(), Options::default()).unwrap();
+    let ops = told.iter().inspect(|(_, open)| assert_eq!(*open, 0));
+    assert!(ops.filter(|(is_listing, _)| *is_listing).nth(2).is_some());
+    standby.control().promote(owner.epoch());
+    let successor = pollster::block_on(standby.open()).unwrap();
+    assert_eq!(successor.get("a").wait(), Ok(Some("1".into())));
 }
 
 /// To the sender's kernel, a full window is as good as a network that drops everything.

@@ -400,15 +400,24 @@ fn a_copy_that_lags_slightly_boots_or_fences_nobody() {
     }
 }
 
+fn assert_passes_boot_or_fence_nobody(interval: usize) {
+    for seed in 0..30 {
+        let (booted, fenced) =
+            mirror(seed, seed as usize, interval, 4000, |owners, own| own.0.extend(owners.0));
+        assert!(booted.is_ok() || !fenced, "seed {seed}: no instance is left");
+    }
+}
+
+#[test]
+fn a_copy_that_is_updated_in_quick_passes_boots_or_fences_nobody() {
+    assert_passes_boot_or_fence_nobody(10);
+}
+
 /// Expected to fail: two heads can each be read just before a pass.
 #[test]
 #[should_panic = "no instance is left"]
-fn known_issue_a_copy_that_is_updated_in_quick_passes_boots_or_fences_nobody() {
-    for seed in 0..30 {
-        let (booted, fenced) =
-            mirror(seed, seed as usize, 10, 4000, |owners, own| own.0.extend(owners.0));
-        assert!(booted.is_ok() || !fenced, "seed {seed}: no instance is left");
-    }
+fn known_issue_a_copy_that_is_updated_in_passes_of_any_pace_boots_or_fences_nobody() {
+    (2..30).for_each(assert_passes_boot_or_fence_nobody);
 }
 
 #[test]

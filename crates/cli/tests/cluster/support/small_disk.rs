@@ -29,6 +29,19 @@ impl SmallDisk {
         Self::hold(at, "-m", script, "of large sectors: it needs root, mkfs.xfs and Linux 6.15")
     }
 
+    /// An ext4 that is in no hurry to write a file which has been copied over.
+    pub fn with_a_cache(at: &Path) -> Option<Self> {
+        let script = r#"[ -e "$0.image" ] || { truncate -s 32M "$0.image" && mkfs.ext4 -q "$0.image"; }
+            mount -o loop,noauto_da_alloc "$0.image" "$0""#;
+        Self::hold(at, "-m", script, "of a power cut: it needs root and mkfs.ext4")
+    }
+
+    /// What a power cut would leave now of the disk [with a cache](Self::with_a_cache) at `of`.
+    pub fn after_a_power_cut(of: &Path, at: &Path) -> Self {
+        fs::copy(of.with_extension("image"), at.with_extension("image")).unwrap();
+        Self::with_a_cache(at).unwrap()
+    }
+
     fn hold(at: &Path, namespaces: &str, mount: &str, skipped: &str) -> Option<Self> {
         fs::create_dir(at).unwrap();
         let (script, mut unshare) =
