@@ -8,6 +8,7 @@ use std::fs::File;
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 use tallyguard_enclave::Dir;
 
 /// A log is filled with zeros this far ahead, more as it grows. A sync then has no size or
@@ -16,6 +17,9 @@ const LEAST_AHEAD: u64 = 48 << 10;
 const MOST_AHEAD: u64 = 1 << 20;
 /// A busy owner has a few checkpoints and logs at a time, and earlier launches may have left some logs.
 const MOST_HELD: usize = 32;
+/// A removed file keeps its room until a standby's read of it has ended, and its pages are freed.
+const ROOM_PATIENCE: Duration = Duration::from_secs(5);
+const ROOM_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Carries out one volume's disk operations, blocking, for a [`crate::Disk`] with threads of its own.
 pub struct Directory {
@@ -27,6 +31,7 @@ pub struct Directory {
     held: Mutex<Option<HeldFiles>>,
     /// From the boot's sync until the files are known to be durable.
     inherited: Mutex<Option<InheritedFiles>>,
+    last_removal: Mutex<Option<Instant>>,
 }
 
 /// A file that this instance created. It appends to no other.
@@ -40,8 +45,8 @@ struct Growing {
 impl Directory {
     /// Takes the directory of one instance of one volume.
     pub fn new(dir: Dir) -> Self {
-        let (log, checkpoint, needed, held, inherited) = Default::default();
-        Self { dir, log, checkpoint, needed, held, inherited }
+        let (log, checkpoint, needed, held, inherited, last_removal) = Default::default();
+        Self { dir, log, checkpoint, needed, held, inherited, last_removal }
     }
 
     /// Carries out `op`, and returns once it is done.
@@ -72,6 +77,7 @@ impl Directory {
             DiskOp::Repair => self.settle_inherited()?,
             DiskOp::Trim { file, length } => self.trim(file, length).map_err(about(file))?,
             DiskOp::Remove(files) => {
+                *self.last_removal() = Some(Instant::now());
                 *self.slot(FileKind::Checkpoint) = None;
                 // What is to replace the files must still be there.
                 self.needed().check(&self.dir)?;
@@ -97,6 +103,10 @@ impl Directory {
 
     fn held(&self) -> MutexGuard<'_, Option<HeldFiles>> {
         self.held.lock().expect("no disk operation panics")
+    }
+
+    fn last_removal(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.last_removal.lock().expect("no disk operation panics")
     }
 
     fn hold(&self, listed: &[FileName]) {
@@ -126,7 +136,7 @@ impl Directory {
             *slot = Some(Growing { name, file: self.create(name)?.into(), length: 0 });
         }
         let growing = slot.as_mut().filter(|open| open.name == name).ok_or(ErrorKind::NotFound)?;
-        let synced = growing.write(offset, bytes).and_then(|()| growing.file.sync_data());
+        let synced = self.write(growing, offset, bytes).and_then(|()| growing.file.sync_data());
         if let Err(error) = synced.and_then(|()| directory.map_or(Ok(()), |it| it.sync())) {
             // With no header, no later launch could prove the file its own and remove it.
             if offset == 0 {
@@ -135,6 +145,19 @@ impl Directory {
             return Err(error);
         }
         self.needed().note_append(name, &growing.file, offset + bytes.len() as u64, bytes)
+    }
+
+    /// Unlike a sync, a write that found no room can be repeated.
+    fn write(&self, growing: &mut Growing, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let is_room_due = || self.last_removal().is_some_and(|it| it.elapsed() < ROOM_PATIENCE);
+        loop {
+            match growing.write(offset, bytes) {
+                Err(it) if it.kind() == ErrorKind::StorageFull && is_room_due() => {
+                    std::thread::sleep(ROOM_INTERVAL);
+                }
+                written => return written,
+            }
+        }
     }
 
     fn create(&self, name: FileName) -> io::Result<File> {
