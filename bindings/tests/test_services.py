@@ -82,6 +82,10 @@ def test_clients_attest_the_vault(mesh: Mesh, in_c: Path, volume: str, tmp_path:
     with pytest.raises(tallyguard.Error, match="its volume") as refusal:
         attest(other_url, authority, program="vault", volume=volume, timeout=60)
     assert refusal.value.code == "not_attested"
+    alone = tmp_path / "authority.json"
+    alone.write_bytes(authority.read_bytes())
+    with pytest.raises(tallyguard.Error, match="a revoked machine would be believed"):
+        attest(url, alone, program="vault", volume=volume, timeout=60)
 
     def call(url: str, context: ssl.SSLContext) -> object:
         context.load_cert_chain(tmp_path / "app.pem")

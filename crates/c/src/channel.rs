@@ -21,7 +21,7 @@ impl Object for tg_channel {
 /// Whom a client means to talk to. All but the first three may be left zero.
 #[repr(C)]
 pub struct tg_trust {
-    /// The path of the mesh's authority.json. The folder `floors` beside it counts too.
+    /// The path of the mesh's authority.json. The folder `floors` must be beside it.
     pub authority: *const c_char,
     pub program: *const c_char,
     pub volume: *const c_char,

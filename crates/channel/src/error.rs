@@ -7,6 +7,9 @@ pub enum ChannelError {
     /// Mend the caller's URL or files.
     #[error("{0}")]
     BadArgument(String),
+    /// The caller has the authority, but not the floors and revocations that go with it.
+    #[error("{0}")]
+    NoFloors(String),
     /// Try again. Nobody answered in time, or the program could not confirm that it owns its volume.
     #[error("the server gave no quote: {0}")]
     NoQuote(String),
@@ -19,7 +22,7 @@ impl ChannelError {
     /// The failure's stable name.
     pub fn code(&self) -> Code {
         match self {
-            Self::BadArgument(_) => Code::BadRequest,
+            Self::BadArgument(_) | Self::NoFloors(_) => Code::BadRequest,
             Self::NoQuote(_) => Code::Unavailable,
             Self::Untrusted(_) => Code::NotAttested,
         }

@@ -20,6 +20,7 @@ mod error;
 mod identity;
 mod program;
 mod trust;
+mod trust_files;
 mod verifier;
 
 pub use client::{AttestedServer, attest, read_quote};

@@ -1,12 +1,10 @@
 //! Which launches a client believes.
 
 use crate::error::ChannelError;
-use serde::Deserialize;
-use serde::de::DeserializeOwned;
-use std::fmt::Display;
-use std::path::{Path, PathBuf};
+use crate::trust_files::{floors_beside, is_there, read};
+use std::path::Path;
 use tallyguard_sdk::protocol::{
-    Authority, EnclaveSigned, FloorLevels, Hash, Lineage, MachineTag, Manifest, Statement,
+    Authority, EnclaveSigned, FloorLevels, Hash, Lineage, Manifest, Statement,
 };
 
 /// Whom a client means to talk to. A field that is `None` admits any.
@@ -33,11 +31,11 @@ pub struct Trust {
 
 impl Trust {
     /// `path` is the mesh's `authority.json`, or a directory that holds it. The floors and revocations
-    /// are those in the folder `floors` beside that file, if there is one, and in each cell's.
+    /// are those in the folder `floors` beside that file, and in each cell's.
     ///
     /// # Errors
-    /// [`ChannelError::BadArgument`] if any of those files cannot be read, or if it is a machine's copy
-    /// of the mesh directory that has not been given `floors`.
+    /// [`ChannelError::NoFloors`] if that folder is missing, and [`ChannelError::BadArgument`] if any of
+    /// those files cannot be read.
     pub fn load(path: &Path, program: &str, volume: &str) -> Result<Self, ChannelError> {
         let file = if path.is_dir() { &path.join("authority.json") } else { path };
         let mut trust = Self::in_any_program(read(file, "authority")?);
@@ -48,27 +46,16 @@ impl Trust {
     /// Reads the folder `floors` beside the file `authority`, as after the operator has added to it.
     ///
     /// # Errors
-    /// Those of [`Self::load`].
+    /// Those of [`Self::load`], and [`ChannelError::BadArgument`] if that file is another mesh's.
     pub fn add_floors_beside(&mut self, authority: &Path) -> Result<(), ChannelError> {
-        let floors = authority.with_file_name("floors");
-        if is_there(&authority.with_file_name("exported")) && !is_there(&floors) {
-            let why =
-                "a machine's copy of the mesh directory has none; copy the workstation's there";
-            return Err(unreadable(&floors, why));
+        if is_there(authority)? && read::<Authority>(authority, "authority")? != self.authority {
+            let why = format!("{authority:?} is another mesh's, and so are the floors beside it");
+            return Err(ChannelError::BadArgument(why));
         }
-        let mut files = entries(&floors)?;
-        // A mesh directory has pending orders, and those of early releases, only under their cells.
-        for cell in entries(&authority.with_file_name("cells"))? {
-            files.extend(entries(&cell.join("floors"))?);
-            files.extend(Some(cell.join("floors.json")).filter(|it| is_there(it)));
-        }
-        for file in files.iter().filter(|file| file.extension().is_some_and(|it| it == "json")) {
-            self.floors.raise_to(&read(file, "floors")?);
-        }
-        Ok(())
+        floors_beside(authority).map(|found| self.floors.raise_to(&found))
     }
 
-    /// Believes every program of the fleet, until its fields say more.
+    /// Believes every program and volume of the fleet, even on a revoked machine, until its fields say more.
     pub fn in_any_program(authority: Authority) -> Self {
         Self {
             authority,
@@ -100,10 +87,11 @@ impl Trust {
     /// A sentence that says which check failed.
     pub fn verify<'s, T: Statement>(&self, signed: &'s EnclaveSigned<T>) -> Result<&'s T, String> {
         let (launch, statement) = signed.verify(&self.authority).map_err(|it| it.to_string())?;
-        let (manifest, floors) = (launch.manifest, &self.floors);
+        let manifest = launch.manifest;
         let program = manifest.program().map_err(|it| it.to_string())?;
         let expected = tallyguard_sdk::Expected {
             authority: &self.authority,
+            floors: &self.floors,
             cell: self.lineage.unwrap_or(manifest.origin.lineage()),
             program: self.program.as_ref().unwrap_or(&program.name),
             volume: self.volume.as_ref().unwrap_or(&program.volume),
@@ -111,54 +99,11 @@ impl Trust {
             min_signer_serial: self.min_signer_serial,
         };
         expected.admit(&launch).map_err(|it| it.to_string())?;
-        let checks = [
-            (
-                !floors.revoked.contains(&MachineTag::new(launch.machine)),
-                "its machine has been revoked",
-            ),
-            (launch.signer_serial >= floors.signer, "the key that signed its manifest is retired"),
-            (
-                floors.programs.get(&program.name) <= Some(&manifest.security_version),
-                "its release is below the program's floor",
-            ),
-            (
-                self.release.is_none_or(|it| it == manifest.release()),
-                "it ran another image, file or argument",
-            ),
-        ];
-        checks.iter().find(|(holds, _)| !holds).map_or(Ok(statement), |(_, why)| Err((*why).into()))
+        let is_its_release = self.release.is_none_or(|it| it == manifest.release());
+        if is_its_release {
+            Ok(statement)
+        } else {
+            Err("it ran another image, file or argument".into())
+        }
     }
-}
-
-fn is_there(path: &Path) -> bool {
-    path.symlink_metadata().is_ok()
-}
-
-/// A folder that is not there has none.
-fn entries(dir: &Path) -> Result<Vec<PathBuf>, ChannelError> {
-    if !is_there(dir) {
-        return Ok(Vec::new());
-    }
-    let paths = dir.read_dir().and_then(|all| all.map(|entry| Ok(entry?.path())).collect());
-    paths.map_err(|why| unreadable(dir, why))
-}
-
-/// Each body refuses fields that it does not know, so a later version cannot be misread.
-fn read<T: DeserializeOwned>(path: &Path, wanted: &str) -> Result<T, ChannelError> {
-    #[derive(Deserialize)]
-    struct Document {
-        format: String,
-        body: serde_json::Value,
-    }
-    let text = std::fs::read_to_string(path).map_err(|why| unreadable(path, why))?;
-    let document = serde_json::from_str(text.trim_start_matches('\u{feff}'));
-    let Document { format, body } = document.map_err(|why| unreadable(path, why))?;
-    if format != wanted {
-        return Err(unreadable(path, format_args!("it holds a {format:?}, not the {wanted}")));
-    }
-    T::deserialize(body).map_err(|why| unreadable(path, why))
-}
-
-fn unreadable(path: &Path, why: impl Display) -> ChannelError {
-    ChannelError::BadArgument(format!("cannot read {path:?}: {why}"))
 }

@@ -1,28 +1,33 @@
 //! What `attest` and `proof check` share: the flags that say whom to believe, and what they found.
 
-use crate::args::MeshArg;
 use crate::failure::Failure;
 use anyhow::Result;
 use serde::Serialize;
+use std::collections::BTreeSet;
 use std::fmt;
-use std::path::{Path, PathBuf};
-use tallyguard_channel::Trust;
-use tallyguard_ops::files::document::{Document, exists};
+use std::path::PathBuf;
+use tallyguard_channel::{ChannelError, Trust};
+use tallyguard_ops::files::document::Document;
 use tallyguard_ops::manifests;
-use tallyguard_ops::records::floor_records;
+use tallyguard_pack::Invocation;
 use tallyguard_protocol::authority::Authority;
-use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::ids::{Hash, Lineage, MachineTag, PublicKey};
 use tallyguard_protocol::manifest::{MeasuredFile, SignedManifest};
 use tallyguard_protocol::token::Token;
 
+const AUTHORITY: &str = "authority.json";
+
 #[derive(clap::Args)]
 pub struct TrustArgs {
-    /// The fleet's root keys. The default is authority.json in the mesh directory.
+    /// The fleet's root keys, with the folder `floors` beside them. The default is authority.json in the mesh directory.
     #[arg(long, value_name = "FILE")]
     authority: Option<PathBuf>,
-    #[command(flatten)]
-    mesh: MeshArg,
+    /// The mesh directory, whose floors count too. Without --authority, the default is the current one.
+    #[arg(long, value_name = "DIR", env = "TALLYGUARD_MESH")]
+    mesh: Option<PathBuf>,
+    /// Go on if there are no floors to read. A revoked machine is then believed.
+    #[arg(long)]
+    no_floors: bool,
     /// The signed manifest that must have run: its program, volume, lineage and release.
     #[arg(long, value_name = "FILE")]
     #[arg(conflicts_with_all = ["program", "volume", "lineage", "release", "image"])]
@@ -33,10 +38,16 @@ pub struct TrustArgs {
     /// The volume's name.
     #[arg(long, value_name = "NAME")]
     volume: Option<String>,
+    /// Believe any program of the fleet, though each can attest any text.
+    #[arg(long, conflicts_with_all = ["program", "manifest"])]
+    any_program: bool,
+    /// Believe the owner of any volume, though a host can put a decoy in the place of yours.
+    #[arg(long, conflicts_with_all = ["volume", "manifest"])]
+    any_volume: bool,
     /// The digest of the image, files and arguments that must have run, as `manifest program` printed it.
     #[arg(long, value_name = "HEX", conflicts_with = "image")]
     release: Option<Hash>,
-    /// The executable that must have run, with exactly these further files and arguments.
+    /// The executable or pack that must have run, with exactly these further files and arguments.
     #[arg(long, value_name = "FILE")]
     image: Option<PathBuf>,
     /// With --image: a further file, such as a script. Name it among the arguments too.
@@ -60,13 +71,41 @@ pub struct TrustArgs {
 }
 
 impl TrustArgs {
-    pub fn authority(&self) -> PathBuf {
-        self.authority.clone().unwrap_or(self.mesh.mesh.join("authority.json"))
+    /// Fails unless the flags say whose word counts.
+    pub fn require_names(&self) -> Result<(), Failure> {
+        let has_program = self.program.is_some() || self.any_program;
+        let has_volume = self.volume.is_some() || self.any_volume;
+        if self.manifest.is_some() || has_program && has_volume {
+            return Ok(());
+        }
+        Err(Failure::usage(
+            "a decoy would pass too; give --program and --volume, or --manifest. To believe \
+             whichever it is, give --any-program or --any-volume",
+        ))
+    }
+
+    /// A mesh directory that is named must have the floors, and the authority then need not.
+    fn authority_and_floors(&self) -> Result<Trust> {
+        let in_mesh = self.mesh.as_ref().map(|mesh| mesh.join(AUTHORITY));
+        let authority = self.authority.clone().or(in_mesh.clone()).unwrap_or(AUTHORITY.into());
+        let mut trust = Trust::in_any_program(Authority::load(&authority)?);
+        let needed = in_mesh.as_ref().unwrap_or(&authority);
+        for file in BTreeSet::from([&authority, needed]) {
+            match trust.add_floors_beside(file) {
+                Err(ChannelError::NoFloors(_)) if self.no_floors || file != needed => {}
+                Err(ChannelError::NoFloors(why)) => {
+                    return Err(
+                        Failure::usage(format!("{why}. To do without, give --no-floors")).into()
+                    );
+                }
+                added => added.map_err(Failure::usage)?,
+            }
+        }
+        Ok(trust)
     }
 
     pub fn load(&self) -> Result<Trust> {
-        let mut trust = Trust::in_any_program(Authority::load(&self.authority())?);
-        trust.floors = floors_in(&self.mesh.mesh)?;
+        let mut trust = self.authority_and_floors()?;
         for key in &self.revoked_machines {
             trust.floors.revoked.insert(MachineTag::new(PublicKey::load(key)?));
         }
@@ -83,19 +122,10 @@ impl TrustArgs {
     /// The digest that the flags pin, if they do.
     fn release(&self) -> Result<Option<Hash>> {
         let Some(image) = &self.image else { return Ok(self.release) };
-        let files = manifests::measure_files(&self.files, &self.args)?;
-        Ok(Some(manifests::digest(manifests::measure(image)?, &files, &self.args)))
+        let Invocation { image, files, args } = Invocation::of(image, &self.files, &self.args);
+        let files = manifests::measure_files(&files, &args)?;
+        Ok(Some(manifests::digest(manifests::measure(&image)?, &files, &args)))
     }
-}
-
-/// With --authority no mesh directory is needed, but one that is named must be there.
-fn floors_in(mesh: &Path) -> Result<FloorLevels> {
-    let has = |name| exists(&mesh.join(name));
-    if mesh != Path::new(".") && !has("authority.json")? && !has("cells")? {
-        let why = format!("{mesh:?} is not a mesh directory, so its revocations cannot be read");
-        return Err(Failure::usage(why).into());
-    }
-    floor_records::highest_in_any_cell(mesh)
 }
 
 #[derive(Serialize)]

@@ -1,11 +1,14 @@
 //! Comparing the security floors of cells.
 
-use crate::ids::{Lineage, MachineTag};
+use crate::ids::{Hash, Lineage, MachineTag};
 use crate::leavers::{leaver_entry, leaver_in};
 use crate::order::Action;
 use crate::status::CellView;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+
+/// Of its content's hash, in a file's name.
+const DIGITS: usize = 32;
 
 /// How high each of a cell's floors stands, which machines it has revoked, and which cells it knows
 /// to be leaving.
@@ -51,6 +54,18 @@ impl FloorLevels {
         }
         orders.extend(other.revoked.difference(&self.revoked).copied().map(Action::RevokeMachine));
         orders
+    }
+
+    /// What the name of a file with these floors ends in, before its extension.
+    pub fn digest(&self) -> String {
+        format!("{:.DIGITS$}", Hash::of("tallyguard floor", self))
+    }
+
+    /// Whether a file with this stem is named after other floors, and so has lost them.
+    pub fn belie(&self, stem: &str) -> bool {
+        let is_digest =
+            |it: &&str| it.len() == DIGITS && it.chars().all(|it| it.is_ascii_hexdigit());
+        stem.rsplit('-').next().filter(is_digest).is_some_and(|named| named != self.digest())
     }
 
     pub fn is_leaving(&self, cell: Lineage) -> bool {

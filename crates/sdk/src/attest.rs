@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use tallyguard_protocol::authority::Authority;
-use tallyguard_protocol::ids::{CellId, Hash, Lineage};
+use tallyguard_protocol::floors::FloorLevels;
+use tallyguard_protocol::ids::{CellId, Hash, Lineage, MachineTag};
 use tallyguard_protocol::manifest::Manifest;
 use tallyguard_protocol::signed::{Signed, Statement, Untrusted};
 use tallyguard_protocol::token::{Credentials, EnclaveSigned, VerifiedToken};
@@ -75,6 +76,9 @@ impl ExpectedCell for CellId {
 pub struct Expected<'a, Cell = CellId> {
     /// The fleet's root keys and platform root.
     pub authority: &'a Authority,
+    /// The machines, signing keys and releases that the operator has shut out. `tallyguard-channel`'s
+    /// `Trust::load` reads them, together with the authority.
+    pub floors: &'a FloorLevels,
     /// See [`ExpectedCell`]. Give a [`Lineage`] unless the client must notice new manifests.
     pub cell: Cell,
     /// The program's name in its manifest.
@@ -97,6 +101,9 @@ pub enum BadAttestation {
     /// The attestation is genuine, but differs from [`Expected`] in the part that this names.
     #[error("the attestation is genuine, but its {0} is not the expected one")]
     Unexpected(&'static str),
+    /// [`Expected::floors`] shut the launch out, for the reason that this gives.
+    #[error("{0}")]
+    ShutOut(&'static str),
 }
 
 impl<Cell: ExpectedCell> Expected<'_, Cell> {
@@ -127,10 +134,24 @@ impl<Cell: ExpectedCell> Expected<'_, Cell> {
             ("security version", manifest.security_version >= self.min_security_version),
             ("signing key", identity.signer_serial >= self.min_signer_serial),
         ];
-        match checks.into_iter().find(|(_, holds)| !holds) {
-            Some((what, _)) => Err(BadAttestation::Unexpected(what)),
-            None => Ok(manifest),
-        }
+        let floors = [
+            (
+                "its machine has been revoked",
+                !self.floors.revoked.contains(&MachineTag::new(identity.machine)),
+            ),
+            (
+                "the key that signed its manifest is retired",
+                identity.signer_serial >= self.floors.signer,
+            ),
+            (
+                "its release is below the program's floor",
+                self.floors.programs.get(&program.name) <= Some(&manifest.security_version),
+            ),
+        ];
+        let failed =
+            |checks: &[(&'static str, bool)]| checks.iter().find(|it| !it.1).map(|it| it.0);
+        let unexpected = failed(&checks).map(BadAttestation::Unexpected);
+        unexpected.or(failed(&floors).map(BadAttestation::ShutOut)).map_or(Ok(manifest), Err)
     }
 
     /// Like [`Self::verify`], and returns the proof's counter.

@@ -67,6 +67,7 @@ pub const PROOF: Target = Target {
             WRITTEN.proof.quote.verify(&WRITTEN.mesh.testbed.authority).unwrap().0.manifest;
         let expected = Expected {
             authority: &WRITTEN.mesh.testbed.authority,
+            floors: &Default::default(),
             cell: genuine.origin.lineage(),
             program: &genuine.program().unwrap().name,
             volume: VOLUME,

@@ -99,7 +99,7 @@ def attest(
 ) -> AttestedServer:
     """Checks that the server at `url` is that program, and that it owns that volume now.
 
-    `authority` is the mesh's authority.json. The folder `floors` beside it counts too. Raises an
+    `authority` is the mesh's authority.json. The folder `floors` must be beside it. Raises an
     `Error` with the code "not_attested" if somebody else answers, or `Unavailable` if nobody does.
     """
     trust = _Trust(

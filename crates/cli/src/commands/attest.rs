@@ -8,12 +8,11 @@ use std::fmt;
 use std::path::PathBuf;
 use tallyguard_channel::{ChannelError, attest};
 use tallyguard_ops::files::document::replace_file;
-use tallyguard_serve::logging::say;
 
 /// Check who answers at a program's URL, and give the certificate and the pin to call it with.
 ///
 /// Both hold until the program is launched again. A host can lead the URL to any program of the fleet,
-/// so give --manifest, or --program and --volume. It exits 1 if the server is not to be trusted, and
+/// so it needs --manifest, or --program and --volume. It exits 1 if the server is not to be trusted, and
 /// 3 if it gave no quote in time.
 #[derive(clap::Args)]
 pub struct Args {
@@ -41,8 +40,8 @@ struct AttestReport {
 }
 
 pub fn run(args: Args, output: OutputMode) -> Result<()> {
-    let mut trust = args.trust.load()?;
-    trust.add_floors_beside(&args.trust.authority()).map_err(Failure::usage)?;
+    args.trust.require_names()?;
+    let trust = args.trust.load()?;
     let server = attest(&args.url, &trust, args.timeout.timeout).map_err(|why| match why {
         ChannelError::BadArgument(_) => Failure::usage(why).into(),
         ChannelError::NoQuote(_) => Failure::new(why.code(), why).into(),
@@ -51,9 +50,6 @@ pub fn run(args: Args, output: OutputMode) -> Result<()> {
     let (pin, certificate) = (server.pin.to_string(), server.certificate_pem());
     for (path, text) in [(&args.certificate, &certificate), (&args.pin, &format!("{pin}\n"))] {
         path.iter().try_for_each(|path| replace_file(path, text.as_bytes(), false))?;
-    }
-    if trust.volume.is_none() {
-        say("warning: any volume would have passed; name the one that you mean with --volume");
     }
     let report =
         AttestReport { ok: true, pin, certificate, launch: LaunchFacts::of(&server.quote.token)? };

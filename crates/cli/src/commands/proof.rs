@@ -24,9 +24,9 @@ pub struct Args {
 enum Verb {
     /// Check a proof's signatures, and print what it proves. Exits 1 if it fails or differs from a flag.
     ///
-    /// Any program of the fleet can attest any text, so name the program and the volume that you mean.
+    /// Any program of the fleet can attest any text, so it needs --manifest, or --program and --volume.
     /// A name is only the signer's word. To pin the code, give --manifest, --release, or --image as it was signed.
-    /// It refuses a machine, a signing key or a release that any cell of the mesh directory shuts out.
+    /// It refuses a machine, a signing key or a release that the floors shut out.
     Check(Check),
 }
 
@@ -89,6 +89,8 @@ pub fn run(Args { verb: Verb::Check(check) }: Args, output: OutputMode) -> Resul
     let finding = verify(&check, &trust, saved).map_err(|why| {
         Failure::new(Code::BadRequest, format_args!("{:?} proves nothing: {why}", check.file))
     })?;
+    // A proof that fails whatever it is about is told so first.
+    check.trust.require_names()?;
     Ok(output.print(&finding, &finding)?)
 }
 
@@ -118,6 +120,7 @@ fn verify(check: &Check, trust: &Trust, saved: Saved) -> Result<Finding> {
     let launch = LaunchFacts::of(&quote.token)?;
     let expected = Expected {
         authority: &trust.authority,
+        floors: &trust.floors,
         cell: launch.lineage,
         program: &launch.program,
         volume: &launch.volume,

@@ -3,6 +3,7 @@
 use crate::support::{BINARY, Dev, Outcome, Program, run, tallyguard};
 use serde_json::{Value, json};
 use std::fs;
+use std::path::Path;
 use tallyguard_ops::files::document::Document;
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::manifest::SignedManifest;
@@ -23,17 +24,24 @@ fn a_deletion_proof_is_checked_offline_and_any_change_to_it_is_caught() {
     let boot = vault.boot.clone();
     drop(vault);
     let machine = mesh.dir.join("machines/host.pub");
+    let auditor = mesh.copy_for_a_client("auditor");
     run(&mut mesh.command(&["order", "revoke-machine", "host", "--yes"])).ok();
     mesh.stop();
 
-    let check_with = |authority: &Dev, text: String, flags: &str| -> Outcome {
+    let check_with = |dir: &Path, text: String, flags: &str| -> Outcome {
         fs::write(mesh.scratch("proof.json"), text).unwrap();
         let mut command = tallyguard();
         command.args(["proof", "check", "--json"]).arg(mesh.scratch("proof.json"));
-        command.arg("--authority").arg(authority.dir.join("authority.json"));
+        command.arg("--authority").arg(dir.join("authority.json"));
         run(command.args(flags.split_whitespace()))
     };
-    let check = |saved: &Value, flags: &str| check_with(&mesh, saved.to_string(), flags);
+    let check = |saved: &Value, flags: &str| {
+        let names = [("--program", "vault"), ("--volume", "keys")];
+        let names = names.iter().filter(|it| !flags.contains(it.0));
+        let flags =
+            names.fold(flags.to_owned(), |all, (flag, name)| format!("{all} {flag} {name}"));
+        check_with(&auditor, saved.to_string(), &flags)
+    };
 
     let all =
         format!("--program vault --volume keys --deleted-key k --nonce n --min-counter {counter}");
@@ -41,7 +49,23 @@ fn a_deletion_proof_is_checked_offline_and_any_change_to_it_is_caught() {
     assert_eq!([&found["counter"], &proof["counter"]], [counter; 2]);
     assert_eq!(found["deleted"], json!({"key": "k", "public_key": public_key, "nonce": "n"}));
     let as_an_editor_saves_it = format!("\u{feff}{boot}\r\n{proof:#}\r\n");
-    assert_eq!(check_with(&mesh, as_an_editor_saves_it, &all).ok().json(), found);
+    assert_eq!(check_with(&auditor, as_an_editor_saves_it, &all).ok().json(), found);
+
+    let in_dir = |dir: &Path, flags: &str| check_with(dir, proof.to_string(), flags);
+    for unnamed in ["", "--program vault", "--volume keys", "--any-volume"] {
+        in_dir(&auditor, unnamed).fails(2, "a decoy would pass");
+    }
+    in_dir(&auditor, "--any-program --any-volume").ok();
+    let current = mesh.copy_for_a_client("current");
+    for dir in [&mesh.dir, &current] {
+        in_dir(dir, &all).fails(1, "has been revoked");
+        in_dir(dir, &format!("{all} --no-floors")).fails(1, "has been revoked");
+    }
+    fs::remove_dir_all(current.join("floors")).unwrap();
+    in_dir(&current, &all).fails(2, "a revoked machine would be believed");
+    in_dir(&current, &format!("{all} --mesh {}", stranger.dir.display()))
+        .fails(2, "another mesh's");
+    in_dir(&current, &format!("{all} --no-floors")).ok();
 
     // Release 0.1's vault gave the quote and the record alone.
     for old in [json!({"quote": proof["quote"], "record": proof["record"]}), proof["quote"].clone()]
@@ -99,10 +123,10 @@ fn a_deletion_proof_is_checked_offline_and_any_change_to_it_is_caught() {
         *altered.pointer_mut(place).unwrap() = forged;
         check(&altered, "").fails(1, complaint);
     }
-    check_with(&stranger, proof.to_string(), "").fails(1, "other root keys");
+    check_with(&stranger.dir, proof.to_string(), "").fails(1, "other root keys");
     check(&boot, "").fails(2, "holds 0 quotes");
-    check_with(&mesh, format!("{proof}\n{later}"), "").fails(2, "holds 2 quotes");
-    check_with(&mesh, "{\"quote\": ".into(), "").fails(2, "is not JSON");
+    check_with(&auditor, format!("{proof}\n{later}"), "").fails(2, "holds 2 quotes");
+    check_with(&auditor, "{\"quote\": ".into(), "").fails(2, "is not JSON");
 }
 
 /// The manifests differ only in a further file or an argument, as two scripts of one interpreter do.
@@ -117,22 +141,24 @@ fn a_proof_shows_and_pins_all_that_its_program_ran() {
         command
     };
     let code = |last| format!("--image {BINARY} --file script -- enclave vault script {last}");
-    let prove = |script: &str, last| {
+    let prove = |script: &str, code: &str| {
         fs::write(mesh.scratch("script"), script).unwrap();
         let sign =
             "manifest program --json --name vault --security-version 1 --volume keys --out .";
-        let signed = run(&mut command(&format!("{sign} {}", code(last)))).ok().json();
+        let signed = run(&mut command(&format!("{sign} {code}"))).ok().json();
         let mut manifest =
             SignedManifest::load(&mesh.scratch("keys.manifest")).unwrap().unverified().clone();
         manifest.origin = keys.rules(3, 0).origin();
         let quote = keys.launch(0, manifest).sign(Attestation { challenge: b"deleted".into() });
         (json!(quote), signed["release"].as_str().unwrap().to_owned())
     };
-    let others = [prove("keeps the key", "a"), prove("deletes the key", "b")];
-    let (honest, release) = prove("deletes the key", "a");
+    let others = [prove("keeps the key", &code("a")), prove("deletes the key", &code("b"))];
+    let (honest, release) = prove("deletes the key", &code("a"));
     let check = |proof: &Value, flags: &str| {
         fs::write(mesh.scratch("proof.json"), proof.to_string()).unwrap();
-        run(&mut command(&format!("proof check proof.json --authority authority.json {flags}")))
+        let trust = "--authority authority.json --no-floors --program vault --volume keys";
+        run(command(&format!("proof check proof.json {trust} {flags}"))
+            .env_remove("TALLYGUARD_MESH"))
     };
 
     let (found, text) = (check(&honest, "--json").ok().json(), check(&honest, "").ok().stdout);
@@ -148,4 +174,10 @@ fn a_proof_shows_and_pins_all_that_its_program_ran() {
     }
     // An interpreter alone pins no script.
     check(&honest, &format!("--image {BINARY}")).fails(1, "another image, file or argument");
+
+    let pack = "--image script -- a";
+    let header = format!("#!{BINARY} -IS\n# A Tallyguard pack\n");
+    let [other, packed] = ["keeps", "deletes"].map(|it| prove(&format!("{header}{it}"), pack).0);
+    check(&packed, pack).ok();
+    check(&other, pack).fails(1, "another image, file or argument");
 }

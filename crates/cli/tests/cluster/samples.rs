@@ -171,6 +171,7 @@ fn the_vault_proves_a_deletion_to_someone_who_trusts_only_the_owner() {
     let (quote, dir) = (field(vault.call(prove), "quote"), MeshDir::open(&mesh.dir).unwrap());
     let expected = Expected {
         authority: &dir.authority,
+        floors: &Default::default(),
         cell: dir.cell(None).unwrap().charter().unwrap().reference().id,
         program: "vault",
         volume: "volume",

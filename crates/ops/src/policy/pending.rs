@@ -22,7 +22,9 @@ pub(crate) fn around<T>(
     give: impl FnOnce() -> Result<T>,
 ) -> Result<T> {
     match PendingFloor::write(cell, action)? {
-        Some(pending) => give().map_err(|error| pending.settle(error)),
+        Some(pending) => give()
+            .map_err(|error| pending.settle(error))
+            .inspect_err(|_| floor_records::copy_for_clients(cell.mesh_path())),
         None => give(),
     }
 }

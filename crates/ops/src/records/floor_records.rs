@@ -9,13 +9,14 @@ use crate::cell::Cell;
 use crate::files::document::{
     Document, create_dir, exists, is_directory, list, list_documents, sync_dir,
 };
+use crate::files::file_lock::FileLock;
 use crate::invalid;
 use crate::records::exported::check_is_whole;
 use anyhow::Result;
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use tallyguard_protocol::admin::Review;
 use tallyguard_protocol::floors::FloorLevels;
-use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::limits::OrderKind;
 use tallyguard_protocol::order::Action;
 use tallyguard_serve::logging::say;
@@ -23,8 +24,6 @@ use tallyguard_serve::logging::say;
 pub(crate) const DIR: &str = "floors";
 /// Stands for each cell, even one that the directory has yet to learn of.
 pub(crate) const EVERY_CELL: &str = "every-cell";
-/// Of its content's hash, in a file's name.
-const DIGITS: usize = 32;
 /// Release 0.2 kept them all in this one file.
 pub(crate) const SINGLE_FILE: &str = "floors.json";
 
@@ -36,7 +35,28 @@ impl Document for FloorLevels {
 pub(crate) fn record(cell: &Cell, floors: &FloorLevels) -> Result<()> {
     let mut floors = floors.clone();
     floors.raise_to(&in_single_file(&cell.dir)?.unwrap_or_default());
-    write_in(&cell.dir, &floors)
+    write_in(&cell.dir, &floors)?;
+    copy_for_clients(cell.mesh_path());
+    Ok(())
+}
+
+/// Clients get only the folder `floors`, so that has a copy of each cell's, with the pending ones.
+/// A failure must stop no revocation.
+pub(crate) fn copy_for_clients(mesh: &Path) {
+    let copies = mesh.join(DIR).join("cells");
+    let copy = |cell: &Path| -> Result<()> {
+        let path = copies.join(cell.file_name().unwrap_or_default()).with_added_extension("json");
+        create_dir(&copies)?;
+        let _lock = File::open(&copies).and_then(|dir| dir.lock().map(|()| FileLock(dir)))?;
+        let floors = in_dir(cell)?.unwrap_or_default();
+        let is_current = FloorLevels::load(&path).is_ok_and(|it| it == floors);
+        if is_current { Ok(()) } else { floors.replace(&path) }
+    };
+    for cell in list(&mesh.join("cells")).unwrap_or_default().iter().filter(|it| it.is_dir()) {
+        if let Err(why) = copy(cell) {
+            say(format_args!("warning: {copies:?} lacks the floors of {cell:?}: {why:#}"));
+        }
+    }
 }
 
 /// The same for floors that `cell` enforces, which must outlive its directory.
@@ -114,20 +134,14 @@ pub(crate) fn file_for(cell: &Cell, order: &Action) -> Option<(FloorLevels, Path
 
 pub(crate) fn file_in(parent: &Path, order: &Action) -> Option<(FloorLevels, PathBuf)> {
     let (floor, kind) = (FloorLevels::of(order)?, OrderKind::of(order)?.as_str());
-    let path = parent.join(DIR).join(format!("{kind}-{}.json", digest(&floor)));
+    let path = parent.join(DIR).join(format!("{kind}-{}.json", floor.digest()));
     Some((floor, path))
-}
-
-fn digest(floor: &FloorLevels) -> String {
-    format!("{:.DIGITS$}", Hash::of("tallyguard floor", floor))
 }
 
 /// A file that is not what its name says has lost a floor, so it is never passed over.
 fn load(path: &Path) -> Result<FloorLevels> {
     let floor = FloorLevels::load(path)?;
-    let named = path.file_stem().and_then(|stem| stem.to_str()?.rsplit('-').next());
-    let is_digest = |it: &&str| it.len() == DIGITS && it.chars().all(|it| it.is_ascii_hexdigit());
-    if named.filter(is_digest).is_some_and(|named| named != digest(&floor)) {
+    if floor.belie(&path.file_stem().unwrap_or_default().to_string_lossy()) {
         return Err(invalid!(
             "{path:?} has been altered, and no longer holds the floor or revocation that it is \
              named after; put the true file back, or delete it and give that order again"

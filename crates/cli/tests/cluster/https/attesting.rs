@@ -15,16 +15,22 @@ use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::ids::MachineTag;
 use tallyguard_protocol::order::Action;
 
+const NAMES: [&str; 2] = ["--program=limiter", "--volume=pins"];
+
 #[test]
 fn attest_gives_a_pin_only_for_the_expected_program() {
     let mesh = Dev::start(&["--nodes=3"]);
     let limiter = Service::start(&mesh, "limiter", "pins", &[]);
-    let check =
+    let unnamed =
         |flags: &[&str]| run(mesh.command(&["attest", &limiter.url, "--pin=pin"]).args(flags));
+    let check = |flags: &[&str]| unnamed(&[&NAMES, flags].concat());
+    unnamed(&["--program=vault", "--any-volume"]).fails(1, "its program");
+    unnamed(&["--any-program", "--volume=other"]).fails(1, "its volume");
+    for flags in [&[], &NAMES[..1], &NAMES[1..]] {
+        unnamed(flags).fails(2, "a decoy would pass");
+    }
     let zeros = "0".repeat(64);
     for (flags, words) in [
-        (["--program", "vault"], "its program"),
-        (["--volume", "other"], "its volume"),
         (["--lineage", &zeros], "its cell"),
         (["--release", &zeros], "another image"),
         (["--min-security-version", "2"], "its security version"),
@@ -33,7 +39,7 @@ fn attest_gives_a_pin_only_for_the_expected_program() {
         check(&flags).fails(1, words);
     }
     assert!(!mesh.scratch("pin").exists());
-    let found = check(&["--json", "--program=limiter", "--volume=pins"]).ok().json();
+    let found = check(&["--json"]).ok().json();
     assert_eq!(found["certificate"], limiter.server.certificate_pem());
     assert_eq!(found["pin"], fs::read_to_string(mesh.scratch("pin")).unwrap().trim());
 
@@ -58,7 +64,7 @@ fn attest_gives_a_pin_only_for_the_expected_program() {
     }
 
     for url in [limiter.url.replace("https", "http"), format!("{}000", limiter.url)] {
-        run(&mut mesh.command(&["attest", &url])).fails(2, "https://HOST:PORT");
+        run(mesh.command(&["attest", &url]).args(NAMES)).fails(2, "https://HOST:PORT");
     }
     (0..3).map(|node| mesh.node_pid(node)).collect::<Vec<_>>().into_iter().for_each(freeze);
     check(&["--timeout=1"]).fails(3, "gave no quote");
@@ -71,7 +77,9 @@ fn a_client_takes_no_mesh_directory_for_one_without_floors() {
     let check = |dir: &Path| {
         run(tallyguard()
             .args(["attest", &limiter.url, "--authority"])
-            .arg(dir.join("authority.json")))
+            .arg(dir.join("authority.json"))
+            .args(NAMES)
+            .current_dir(&mesh.dir))
     };
     run(&mut mesh.command(&["config", "export", "host"])).ok();
     check(&mesh.scratch("host")).fails(2, "a machine's copy");
@@ -85,6 +93,26 @@ fn a_client_takes_no_mesh_directory_for_one_without_floors() {
         check(&mesh.dir).fails(1, "retired");
         fs::remove_file(mesh.dir.join(file)).unwrap();
     }
+
+    let client = mesh.copy_for_a_client("client");
+    check(&client).ok();
+    fs::remove_dir_all(client.join("floors")).unwrap();
+    check(&client).fails(2, "a revoked machine would be believed");
+    assert!(matches!(Trust::load(&client, "limiter", "pins"), Err(ChannelError::NoFloors(_))));
+}
+
+#[test]
+fn the_folder_that_clients_get_has_a_revocation_that_is_only_pending() {
+    let mut mesh = Dev::start(&["--nodes=3"]);
+    let floors = |mesh: &Dev, client| {
+        Trust::load(&mesh.copy_for_a_client(client), "limiter", "pins").unwrap().floors
+    };
+    run(&mut mesh.command(&["order", "node-floor", "9", "--yes"])).fails(2, "was not sent");
+    assert_eq!(floors(&mesh, "after-a-refusal").node, 0);
+    mesh.stop();
+    run(&mut mesh.command(&["order", "revoke-machine", "host", "--yes", "--timeout=0.2"]))
+        .fails(3, "pending");
+    assert_eq!(floors(&mesh, "after-a-timeout").revoked.len(), 1);
 }
 
 #[test]

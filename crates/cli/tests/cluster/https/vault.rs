@@ -33,8 +33,11 @@ fn an_imported_key_signs_and_once_deleted_cannot_come_back() {
 
     let proof = vault.demand(json!({"op": "prove_deleted", "key": "k", "nonce": "n"}));
     std::fs::write(mesh.scratch("proof"), proof.to_string()).unwrap();
-    let check =
-        |key| run(&mut mesh.command(&["proof", "check", "proof", "--json", "--public-key", key]));
+    let check = |key| {
+        run(mesh
+            .command(&["proof", "check", "proof", "--json", "--public-key", key])
+            .args(["--program=vault", "--volume=keys"]))
+    };
     assert_eq!(check(PUBLIC_KEY).ok().json()["deleted"]["imported"], true);
     check(SEED).fails(1, "no deletion of that public key");
 }

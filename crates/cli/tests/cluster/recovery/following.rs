@@ -182,6 +182,7 @@ fn a_clients_check_and_a_saved_proof_survive_a_recovery_a_move_and_new_manifests
     let authority = mesh.cell().authority;
     let expected = Expected {
         authority: &authority,
+        floors: &Default::default(),
         cell: mesh.cell().rules().unwrap().lineage(),
         program: "vault",
         volume: "vault",

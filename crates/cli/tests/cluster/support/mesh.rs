@@ -18,6 +18,18 @@ pub struct Mesh {
 }
 
 impl Mesh {
+    /// A new directory with what the manual says to give to clients.
+    pub fn copy_for_a_client(&self, name: &str) -> PathBuf {
+        let dir = self.scratch(name);
+        std::fs::create_dir(&dir).unwrap();
+        run(Command::new("cp")
+            .args(["-r", "authority.json", "floors"])
+            .arg(&dir)
+            .current_dir(&self.dir))
+        .ok();
+        dir
+    }
+
     /// Nothing runs in it yet.
     pub fn empty() -> Self {
         let (_slot, scratch) = (Slot::take(), tempfile::tempdir().unwrap());
