@@ -125,3 +125,16 @@ def test_attack_drives_a_python_service(mesh: Mesh, flag: str, attacks: str, ver
     )
     findings = json.loads(ran.stdout)["findings"]
     assert [it["verdict"] for it in findings] == [verdict] * len(attacks.split(",")), findings
+
+
+def test_only_launches_on_one_volume_share_a_port(
+    mesh: Mesh, evaluator: Program, volume: str
+) -> None:
+    first, second, other = (
+        Python(mesh.launch(evaluator, name, "--timeout=60"))
+        for name in (volume, volume, f"{volume}-2")
+    )
+    port = first("listener = SharedPort('127.0.0.1:0').listen()", "listener.getsockname()[1]")
+    bind = f"SharedPort('127.0.0.1:{port}')"
+    assert "another volume" in other.failure(bind)["message"]
+    assert second(f"{bind}.listen().getsockname()[1]") == port

@@ -33,6 +33,10 @@ fn with_launch<T>(take: impl FnOnce(&mut EnteredEnclave) -> T) -> Result<T, Erro
     }
 }
 
+pub(crate) fn enter_once() -> Result<(), Error> {
+    with_launch(|_| ())
+}
+
 pub(crate) fn take_enclave() -> Result<Enclave, Error> {
     let reused = || Error::BadLaunch("this launch has already opened its volume".into());
     with_launch(|launch| launch.enclave.take())?.ok_or_else(reused)

@@ -11,6 +11,7 @@ mod error;
 mod handles;
 mod launch;
 mod memory;
+mod port;
 mod queue;
 mod scan;
 mod sql;

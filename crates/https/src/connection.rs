@@ -2,6 +2,7 @@
 
 use crate::drain::ServerDrain;
 use crate::refusal::{json_response, on_the_wire, refusal, status_of};
+use crate::slow_reader::TimedWrites;
 use bytes::Bytes;
 use http::{Method, Request, Response, StatusCode};
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
@@ -24,8 +25,8 @@ use tokio_rustls::{TlsAcceptor, server::TlsStream};
 const MAX_CONNECTIONS: usize = 512;
 const MAX_HEAD: usize = 16 << 10;
 const MAX_BODY: usize = 1 << 20;
-/// For a handshake, for a request's head, for its body, and for a stop. An idle connection lasts as long.
-pub const PATIENCE: Duration = Duration::from_secs(10);
+/// For a handshake, for a request's head, for its body, and for reading its answer. An idle connection lasts as long.
+const PATIENCE: Duration = Duration::from_secs(10);
 const TLS_HANDSHAKE: u8 = 22;
 
 pub struct Frontend<H> {
@@ -117,7 +118,7 @@ where
             .half_close(true)
             // It would be the host's word.
             .auto_date_header(false)
-            .serve_connection(TokioIo::new(stream), service);
+            .serve_connection(TokioIo::new(TimedWrites::new(stream, PATIENCE)), service);
         // No stranger may delay a stop.
         let mut hold = matches!(visitor, Visitor::Caller(_)).then(|| self.drain.hold());
         let stop = async {
@@ -163,13 +164,17 @@ where
                 return refusal(StatusCode::SERVICE_UNAVAILABLE, "unavailable", why);
             }
         };
-        match read_whole(body).await {
-            // hyper drops this future if the connection fails, so the handler gets a task of its own.
-            Ok(body) => tokio::spawn((self.handler)(Request::from_parts(head, body)))
-                .await
-                .unwrap_or_else(|panic| std::panic::resume_unwind(Box::new(panic))),
-            Err(refusal) => *refusal,
-        }
+        let handling = match read_whole(body).await {
+            Ok(body) => (self.handler)(Request::from_parts(head, body)),
+            Err(refusal) => return *refusal,
+        };
+        // hyper drops this future if the connection fails, so the handler gets a task of its own.
+        let hold = self.drain.hold();
+        let task = tokio::spawn(async move {
+            let _hold = hold;
+            handling.await
+        });
+        task.await.unwrap_or_else(|panic| std::panic::resume_unwind(Box::new(panic)))
     }
 }
 

@@ -25,6 +25,7 @@ mod drain;
 mod port;
 mod refusal;
 mod server;
+mod slow_reader;
 
 pub use bytes::Bytes;
 pub use http;

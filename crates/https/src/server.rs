@@ -1,6 +1,6 @@
 //! Accepting connections, until the instance ends or the host stops it.
 
-use crate::connection::{Frontend, PATIENCE};
+use crate::connection::Frontend;
 use bytes::Bytes;
 use http::{Request, Response};
 use std::collections::VecDeque;
@@ -14,7 +14,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 /// Connections that have shown no known key. One more pushes out the oldest, so strangers cannot
 /// keep callers out by staying.
@@ -95,7 +95,8 @@ impl HttpsServer {
             };
             drop(listener);
             match ended {
-                Ok(()) => drop(timeout(PATIENCE, frontend.drain.finish()).await),
+                // Each wait for a client has its own limit, and the volume's timeout bounds a handler's.
+                Ok(()) => frontend.drain.finish().await,
                 Err(_) => sleep(PAUSE).await,
             }
             ended

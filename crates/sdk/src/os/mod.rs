@@ -7,6 +7,7 @@ mod inherited;
 mod needed;
 mod padding;
 mod port;
+mod port_owner;
 mod promotion;
 mod settings;
 mod signals;
@@ -42,7 +43,9 @@ use tallyguard_enclave::{DefaultPlatform, Enclave, Platform};
 /// The alarm [`Refusal::NotAttested`](crate::Refusal::NotAttested) if no platform launched this
 /// process, and [`Error::BadLaunch`] on a second call.
 pub fn enter() -> Result<Enclave, Error> {
-    Ok(DefaultPlatform::default().enter()?)
+    let enclave = DefaultPlatform::default().enter()?;
+    port::note_launch(&enclave);
+    Ok(enclave)
 }
 
 /// Opens the volume that this program's manifest names. Call it first thing in `main`,
@@ -104,6 +107,7 @@ pub(crate) fn is_standby(enclave: &Enclave) -> Result<bool, Error> {
 /// Connects to the agent that the host's settings name.
 pub(crate) fn connect(enclave: &Enclave) -> Result<(TcpLink, Options), Error> {
     crate::check_process()?;
+    port::note_launch(enclave);
     let (agent, options) = HostSettings::read(&enclave.settings)?;
     Ok((TcpLink::connect(agent).map_err(no_threads)?, options))
 }

@@ -1,24 +1,41 @@
 //! A TCP port that one launch hands to the next.
 
+use super::port_owner::reserve;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, bind, listen, socket_with, sockopt};
+use std::fs::File;
 use std::io;
 use std::net::{SocketAddr, TcpListener};
-use std::os::fd::OwnedFd;
+use std::sync::OnceLock;
+use tallyguard_enclave::Enclave;
+use tallyguard_protocol::ids::VolumeId;
 
 const BACKLOG: i32 = 1024;
+
+/// A process is one launch, on one volume.
+static VOLUME: OnceLock<VolumeId> = OnceLock::new();
+
+pub(super) fn note_launch(enclave: &Enclave) {
+    if let Ok(volume) = enclave.credentials.identity().manifest.volume_id() {
+        VOLUME.get_or_init(|| volume);
+    }
+}
 
 /// A port that is bound, and takes no connections yet.
 ///
 /// Bind it before opening the volume, so that a launch which could not serve fences nobody. It is
 /// shared with the launch that still serves there, which keeps every connection until this one listens.
 #[derive(Debug)]
-pub struct SharedPort(OwnedFd);
+pub struct SharedPort {
+    socket: TcpListener,
+    is_fresh: bool,
+    reservation: Option<File>,
+}
 
 impl SharedPort {
     /// Binds `address` with `SO_REUSEPORT`.
     ///
     /// # Errors
-    /// The operating system's, as when another user has the port, or a program that does not share it.
+    /// The operating system's, as when another user or another volume has the port, or a program that does not share it.
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
         let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
         let socket = socket_with(family, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
@@ -32,15 +49,26 @@ impl SharedPort {
         } else {
             share().and_then(|()| bind(&socket, &address))?;
         }
-        Ok(Self(socket))
+        Self { socket: socket.into(), is_fresh: address.port() == 0, reservation: None }.reserved()
+    }
+
+    /// The volume is unknown until the program has entered its enclave.
+    fn reserved(mut self) -> io::Result<Self> {
+        if let (None, Some(&volume)) = (&self.reservation, VOLUME.get()) {
+            self.reservation = Some(reserve(self.socket.local_addr()?, volume, self.is_fresh)?);
+        }
+        Ok(self)
     }
 
     /// Begins to take connections. Call it once the volume is open.
     ///
     /// # Errors
-    /// The operating system's.
+    /// The operating system's, and those of [`Self::bind`] if that came before [`enter`](crate::enter).
     pub fn listen(self) -> io::Result<TcpListener> {
-        listen(&self.0, BACKLOG)?;
-        Ok(self.0.into())
+        let Self { socket, reservation, .. } = self.reserved()?;
+        listen(&socket, BACKLOG)?;
+        // The listener may last as long as the process.
+        std::mem::forget(reservation);
+        Ok(socket)
     }
 }

@@ -1,7 +1,8 @@
 use super::{Service, caller_flag, enrol, guess, launch};
-use crate::support::{Dev, Mesh, Process, Program, Signal, eventually, signal};
+use crate::support::{Dev, Mesh, Process, Program, Signal, eventually, freeze, signal};
 use serde_json::json;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use tallyguard_adversary::net::HttpsClient;
 
 /// A primary, and a standby that has bound the same port.
 fn pair(mesh: &Mesh, program: &str) -> (Service, Process) {
@@ -55,4 +56,55 @@ fn a_vaults_standby_lacks_the_key_that_was_deleted_just_before_the_primary_died(
     let successor = Service::of(&mesh, Program::of(standby), "vault", "volume");
     let sign = |name| successor.call(json!({"op": "sign", "key": name, "message": "00"})).0;
     assert_eq!(["kept", "deleted"].map(sign), [200, 400]);
+}
+
+#[test]
+fn a_stop_waits_for_each_request_that_it_has_taken_however_long_the_mesh_stalls() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    let (mut primary, standby) = pair(&mesh, "limiter");
+    primary.demand(enrol("ann", 1));
+    let nodes = [0, 1, 2].map(|node| mesh.node_pid(node));
+    let stored = || {
+        let files = mesh.scratch("volume").read_dir().unwrap();
+        Vec::from_iter(files.map(|file| std::fs::read(file.unwrap().path()).unwrap()))
+    };
+    let before = stored();
+    nodes.into_iter().for_each(freeze);
+    let mut client = primary.connect();
+    client.send(HttpsClient::request(&guess("ann", "right").to_string())).unwrap();
+    eventually("the guess is charged", || (stored() != before).then_some(()));
+    signal(primary.program.process.pid(), Signal::TERM);
+    // Longer than the server waits for any client.
+    std::thread::sleep(std::time::Duration::from_secs(11));
+    nodes.into_iter().for_each(|node| signal(node, Signal::CONT));
+    assert!(client.receive().unwrap().1.contains("secret"));
+    assert_eq!(primary.program.finish(), Some(0));
+    assert_eq!(Service::of(&mesh, Program::of(standby), "limiter", "volume").remaining("ann"), 1);
+}
+
+#[test]
+fn a_caller_that_reads_no_answer_loses_its_connection() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    let vault = Service::start(&mesh, "vault", "keys", &[]);
+    let mut client = vault.connect();
+    for key in 0..50 {
+        client.post(&json!({"op": "create", "key": format!("{key:0900}")}).to_string()).unwrap();
+    }
+    let list = HttpsClient::request(&format!("{:1000}", r#"{"op": "list"}"#));
+    let asking = std::thread::spawn(move || while client.send(&list).is_ok() {});
+    eventually("the server hangs up", || asking.is_finished().then_some(()));
+}
+
+#[test]
+fn another_volume_is_refused_the_port_before_it_claims() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    let [first, second] = ["first", "second"].map(|it| Service::start(&mesh, "limiter", it, &[]));
+    for ip in ["127.0.0.1", "0.0.0.0"] {
+        let listen = format!("--set=listen={ip}:{}", first.address().port());
+        let clash =
+            Program::start(&mut launch(&mesh, "limiter", "second", &[&listen], &[&caller_flag()]));
+        assert!(clash.boot.to_string().contains("another volume"), "{}", clash.boot);
+        clash.refused("bad_request", 1);
+    }
+    second.demand(enrol("ann", 1));
 }
