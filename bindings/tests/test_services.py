@@ -92,6 +92,10 @@ def test_clients_attest_the_vault(mesh: Mesh, in_c: Path, volume: str, tmp_path:
     with pytest.raises(tallyguard.Error, match="its volume") as refusal:
         attest(other_url, authority, program="vault", volume=volume, timeout=60)
     assert refusal.value.code == "not_attested"
+    alone = tmp_path / "authority.json"
+    alone.write_bytes(authority.read_bytes())
+    with pytest.raises(tallyguard.Error, match="a revoked machine would be believed"):
+        attest(url, alone, program="vault", volume=volume, timeout=60)
 
     def call(url: str, context: ssl.SSLContext) -> object:
         context.load_cert_chain(tmp_path / "app.pem")
@@ -131,3 +135,16 @@ def test_attack_drives_a_python_service(mesh: Mesh, flag: str, attacks: str, ver
     )
     findings = json.loads(ran.stdout)["findings"]
     assert [it["verdict"] for it in findings] == [verdict] * len(attacks.split(",")), findings
+
+
+def test_only_launches_on_one_volume_share_a_port(
+    mesh: Mesh, evaluator: Program, volume: str
+) -> None:
+    first, second, other = (
+        Python(mesh.launch(evaluator, name, "--timeout=60"))
+        for name in (volume, volume, f"{volume}-2")
+    )
+    port = first("listener = SharedPort('127.0.0.1:0').listen()", "listener.getsockname()[1]")
+    bind = f"SharedPort('127.0.0.1:{port}')"
+    assert "another volume" in other.failure(bind)["message"]
+    assert second(f"{bind}.listen().getsockname()[1]") == port
