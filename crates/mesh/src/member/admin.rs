@@ -108,6 +108,15 @@ impl<T> Member<T> {
             {
                 return Some(AdminReply::NotLeader);
             }
+            Ok((Body::Order(vetted), _))
+                if vetted.signed.unverified().sequence >= self.state().next_order()
+                    && let Some(serial) = self.state().owed_before(vetted.signed.delegation()) =>
+            {
+                return Some(AdminReply::Refused(format!(
+                    "the next number is owed to the unlimited key of serial {serial}, whose order \
+                     lost its own; with that key, give the order again or run `order withdraw`"
+                )));
+            }
             Ok((Body::Order(vetted), _)) if self.needs_a_roll_call(&vetted) => {
                 self.hold_for_a_roll_call(vetted, ticket, failure_detector)
             }

@@ -6,7 +6,7 @@
 //!
 //! Every member keeps this from the entries that it applies, so it outlasts a leader.
 
-use crate::state::State;
+use crate::state::{State, strength};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallyguard_protocol::authority::Delegation;
@@ -33,11 +33,6 @@ pub(crate) struct OrderTurns {
 struct OwedTurn {
     signer: Delegation,
     until: Duration,
-}
-
-/// Every limited key is weaker than any unlimited one, and a newer one of those can retire an older.
-fn strength(signer: &Delegation) -> Option<u32> {
-    signer.limits.is_none().then_some(signer.serial)
 }
 
 impl OrderTurns {
@@ -78,7 +73,9 @@ impl OrderTurns {
         let [seen_from, _] = self.mark_of_unlimited_orders(state);
         let is_known = self.last_of.get(&signer.key).is_some_and(|&last| sequence <= last);
         let is_old = sequence < seen_from.min(next - 1);
-        sequence < next && (is_known || is_old || signer.serial < state.floors.signer)
+        sequence < next
+            && !state.is_a_new_try(signed)
+            && (is_known || is_old || signer.serial < state.floors.signer)
     }
 
     /// Whether the leader must hold this verified order back. If so, its key waits its turn too.

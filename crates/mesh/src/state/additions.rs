@@ -7,6 +7,7 @@
 
 use super::State;
 use super::floor_shares::TakenByKeys;
+use super::owed_numbers::OwedNumbers;
 use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -47,7 +48,9 @@ pub(crate) struct Level5 {
 
 /// What level 6 adds to the state.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Level6 {}
+pub(crate) struct Level6 {
+    pub(super) owed_numbers: OwedNumbers,
+}
 
 impl State {
     /// The only way in which the level changes. A field that starts from the older state gets its
@@ -66,8 +69,9 @@ impl State {
             self.level_5.get_or_insert_default();
             self.close_if_leaving();
         }
-        if self.level >= 6 {
-            self.level_6.get_or_insert_default();
+        if self.level >= 6 && self.level_6.is_none() {
+            self.level_6.get_or_insert_default().owed_numbers =
+                OwedNumbers::from_number(self.next_order());
         }
     }
 }

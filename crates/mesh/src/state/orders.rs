@@ -78,6 +78,12 @@ impl State {
 
 impl StateMachine {
     pub(super) fn obey(&mut self, vetted: &Arc<Vetted>) -> Outcome {
+        let outcome = self.obey_in_sequence(vetted);
+        self.state.note_try(&vetted.signed);
+        outcome
+    }
+
+    fn obey_in_sequence(&mut self, vetted: &Arc<Vetted>) -> Outcome {
         let order = vetted.signed.unverified();
         let (hash, sequence, next) = (order.hash(), order.sequence, self.state.next_order());
         match &self.state.last_order {

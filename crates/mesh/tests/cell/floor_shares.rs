@@ -72,15 +72,21 @@ fn a_new_key_can_revoke_machines_though_a_leaked_one_filled_the_list_at_any_leve
     }
 }
 
-/// Expected to fail: a leaked key took its half of the room in each of two cells, with other machines.
+/// A leaked key took its half of the room in each of two cells, with other machines.
 #[test]
-#[should_panic = "left: Err(TooManyRevoked)"]
-fn known_issue_a_new_key_can_revoke_machines_in_a_cell_that_inherited_from_two_filled_ones() {
+fn a_new_key_can_revoke_machines_in_a_cell_that_inherited_from_two_filled_ones() {
     let mut cell = Cell::found(3, 0);
     let invented = (1..=2 * MAX_REVOKED as u64).map(|number| MachineTag(number.to_le_bytes()));
     cell.keys.signer = cell.keys.signer(2);
-    cell.found_anew(FloorLevels { revoked: invented.collect(), ..FloorLevels::default() });
-    assert_eq!(cell.order(revoke(0)), Ok(()));
+    let programs = (1..160).map(|number| (format!("{number:0200}"), 1)).collect();
+    cell.found_anew(FloorLevels {
+        revoked: invented.collect(),
+        programs,
+        ..FloorLevels::default()
+    });
+    assert_eq!([revoke(0), floor(0)].map(|action| cell.order(action)), [Ok(()), Ok(())]);
+    cell.keys.signer = provisioning_key(&cell, 2);
+    assert_eq!(cell.order(revoke(u64::MAX)), Err(OrderRefused::TooManyRevoked));
 }
 
 /// The other half of a message is for the offers that travel with a charter.
@@ -92,7 +98,8 @@ fn all_that_any_number_of_keys_can_add_fits_half_a_message() {
         fill(&mut cell, floor);
         fill(&mut cell, revoke);
     }
-    assert_eq!(cell.view().revoked_machines.len(), 2 * MAX_REVOKED - 1);
+    // The first six keys leave room for 128, and each of the other nine has that many in reserve.
+    assert_eq!(cell.view().revoked_machines.len(), 2 * MAX_REVOKED + 8 * 128);
     let review = cell.admin(cell.leader().unwrap(), AdminRequest::Review { nonce: Hash([0; 32]) });
     cell.recover(&[0, 1, 2, 3, 4, 5, 6]).unwrap();
     for size in [wire::ADMIN.encode(&review).len(), wire::ADMIN.encode(cell.charter()).len()] {

@@ -96,16 +96,42 @@ fn neither_replays_nor_a_retired_key_keep_other_keys_waiting() {
 
 /// The stronger key tries again after 600 ms, which the leader takes for more than a turn's 10 s.
 #[test]
-#[should_panic(expected = "lost every number")]
-fn known_issue_a_leader_with_a_fast_clock_lets_a_limited_key_take_every_number() {
-    let mut cell = Cell::found(3, 0);
-    let (main, limited) = (cell.keys.signer.clone(), provisioning_key(&cell, 3));
-    let leader = cell.leader().unwrap();
-    cell.node(leader).clock_rate = 20;
-    let has_a_number = (0..5).any(|_| {
-        cell.run(600);
-        assert_eq!(cell.leader(), Some(leader));
-        race(&mut cell, &main, Action::NodeFloor(1), &limited)
-    });
-    assert!(has_a_number, "the stronger key has lost every number");
+fn a_leader_with_a_fast_clock_lets_no_weaker_key_take_every_number() {
+    for (action, tries) in [(Action::NodeFloor(1), 2), (Action::CancelPermit, 3)] {
+        for is_limited in [true, false] {
+            let mut cell = Cell::found(3, 0);
+            let weak = if is_limited { provisioning_key(&cell, 3) } else { cell.keys.signer(1) };
+            let (main, leader) = (cell.keys.signer(2), cell.leader().unwrap());
+            cell.node(leader).clock_rate = 20;
+            let needed = (1..=5).find(|_| {
+                cell.run(600);
+                assert_eq!(cell.leader(), Some(leader));
+                race(&mut cell, &main, action.clone(), &weak)
+            });
+            assert_eq!(needed, Some(tries), "{action:?}");
+            assert!(take_next(&mut cell, &weak));
+        }
+    }
+}
+
+#[test]
+fn a_floor_that_is_signed_offline_is_owed_a_number_until_it_is_given_again_or_withdrawn() {
+    for answer in [Action::NodeFloor(1), Action::Skip] {
+        let mut cell = Cell::found(3, 0);
+        let (main, limited) = (cell.keys.signer.clone(), provisioning_key(&cell, 3));
+        let restart_each = |cell: &mut Cell| {
+            for seat in 0..3 {
+                cell.restart_at(seat, tallyguard_mesh::LEVEL);
+            }
+            cell.run(11_000);
+        };
+        let late = request(&cell, &main, 1, Action::NodeFloor(1));
+        (0..3).for_each(|_| assert!(take_next(&mut cell, &limited)));
+        restart_each(&mut cell);
+        assert!(!send(&mut cell, late.clone()));
+        restart_each(&mut cell);
+        assert!(race(&mut cell, &main, answer, &limited));
+        send(&mut cell, late);
+        assert!(take_next(&mut cell, &limited));
+    }
 }
