@@ -23,7 +23,7 @@ A longer run passed 1,301 seeds and then failed. The retired cell held only a to
 
 - **By id.** No one register has every name. An order by id passes over a volume that is not live, where an order by name is refused whole. Otherwise one
   program that destroys its volume would fail a drain.
-- **Checks once for each pair of cells.** `order move` checks the destination before each order, and inspects every volume afterwards.
+- **Checks once for each pair of cells,** which [proved wrong](bugs/W18-a-rebalance-ignored-a-later-cordon-or-floor.md). `order move` checks the destination before each order, and inspects every volume afterwards.
 - **No file of progress.** A rerun lists the cells again. The register is corrected at the end from the old cells' redirects, so that covers a run that was killed too.
   Taking the plan's word for it would be wrong for a volume that was passed over.
 - **One volume first.** A volume in transit is out of service, and the old cell may have no route to the new one. So the first order between two cells takes the smallest

@@ -138,8 +138,9 @@ What is new is in bold.
 
 Each has a counterexample in a test called `limits_that_remain`.
 
-- If the first cell lies, or runs on unrestricted after it was given up, an old directory can give a name a second volume there.
-- 0.4's tools believe a lying cell once a cell is given up. Their moves also ignore rule 16, so finding 12 stays open to them.
+- If the first cell lies, 0.4's tools can give a name a second volume there. One that only runs on after it was given up [no longer does](bugs/K105-a-given-up-cell-gave-a-name-a-second-volume.md).
+- 0.4's tools believe a lying cell once a cell is given up. Their moves also ignore rule 16, so finding 12 stays open to them,
+  unless [release 0.6 installed the cell](bugs/K104-a-revocation-missed-a-cell-that-old-tools-moved-to.md).
 - A recovery from old logs, planned in a directory that never heard of the revocation, drops it.
 - A revocation can miss a cell if the only tagged cell that its directory knows lies. So it can if every cell that took it is lost, and the
   founding's directory was never merged.

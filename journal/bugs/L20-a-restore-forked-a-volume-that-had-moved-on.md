@@ -16,4 +16,7 @@ B's state, so the test leaves the recovery out. The whole sequence was run once 
 
 **Cost.** With three cells or more, the others must answer, with one inspection for each volume. A list is refused if any volume in it has moved on.
 
-**Limits.** A given-up cell cannot be asked. The order's question covers that: it says that later writes are undone.
+## Cells that were given up
+
+Release 0.5 passed over these. A retired cell's saved redirects and tombstones now count as its answer. A lost cell has none, so the restore is refused unless the operator adds
+`--never-in-lost-cells`. Even then it is refused if the register has the volume there. The test is `no_restore_passes_over_a_cell_that_was_given_up`, in `crates/cli/tests/cluster/placement/giving_up.rs`.

@@ -1,6 +1,6 @@
 # With `--cell` or its variable, `--new` signed another program's live volume
 
-Status: fixed
+Status: fixed, but for two directories that both send an entry, and for a lone cell
 
 Found by: a tester who ran a fleet of ten cells as a new user
 
@@ -17,4 +17,16 @@ and another program's volume is refused.
 
 **Rejected, on paper.** `set-program` right after the entry, which needs no new order. A host could boot an old manifest between the two, and its data would be given away.
 
-**Limit.** A name that was entered for the same program, and has yet to boot, passes for new, since a command that was cut off must be able to finish.
+## A name that has yet to boot
+
+In release 0.5 such a name passed for new in any directory, since a command that was cut off must be able to finish. Two tenants of one program could so get one volume.
+Now a directory notes the names before it enters them, and `--new` refuses one that has a record and neither a note nor a place in the register.
+
+**Test.** `a_name_that_another_directory_entered_is_not_new_before_its_first_boot`. Two older tests let another directory stand in for a command that was cut off, and now kill a real one.
+
+**Cost.** An inspection or a listing, and one synced file, for each command. It was not measured. A job that retries from a fresh directory must take its name up with `--cell`.
+
+**Open.** Two directories that have both sent an entry for one name both succeed: if they ask at the same moment, or if one's first try failed.
+The test is `known_issue_of_two_directories_that_both_sent_an_entry_only_one_succeeds`. Only the cell could tell them apart. Two ways were thought through, and neither was built.
+A mark in the empty record would reach programs of 0.5, which were never tested with one. A cell that refuses all but its latest entries' repeats would refuse the retries of 0.5's tools, which draw a new nonce.
+A lone cell has no record before the first boot, so there nothing shows another directory's name.

@@ -25,4 +25,14 @@ when the config is read, as before: the nodes of a cell that has such twins coul
 **Cost.** Signing a new name reads the whole register. With 100,000 names in it, one command took 35 to 37 ms of CPU for an ASCII name and 161 to 187 ms for another, against 12 to 15 ms
 in release 0.4. Those are three runs each, of a test build on a busy machine.
 
-**Limit.** A look-alike in another script is caught only by a register that has the first name. A cell that has twin zones keeps them until a seat is replaced, and `config check` says so.
+## With a register that lacks the first name
+
+Release 0.5 caught a look-alike only by the register. Now a new name is refused by its own spelling if it has a character that does not show, another form of an ASCII character,
+or a word that borrows a like letter from another script. A word that is wholly in another script may be honest, so the cell is asked for its ASCII twin.
+
+**Test.** `a_directory_that_lacks_a_name_gives_it_no_twin`.
+
+**Cost.** New names cannot have joiners, variation selectors or full-width ASCII, though some languages use them.
+
+**Limit.** A cell has only hashes, so it cannot be searched by looks. An ASCII name still passes if only another directory knows its twin wholly in another script, and so does that twin
+while a lone cell is down. A cell that has twin zones keeps them until a seat is replaced, and `config check` says so.

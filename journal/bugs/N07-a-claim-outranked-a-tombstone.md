@@ -15,4 +15,13 @@ the second. `volume inspect` of an id likewise took the first cell that had any 
 
 **Tests.** `a_live_record_in_one_cell_does_not_outrank_a_tombstone_in_another`, in `crates/cli/tests/cluster/recovery/copies/births/false_claims.rs`, and the table in `volumes/heirs.rs`.
 
-**Limit.** If a volume or its tombstone was lost with the given-up cell, nothing contradicts a compromised cell that claims it.
+## A claim that nothing contradicts
+
+In release 0.5 a compromised cell could claim any volume of a lost cell, even a destroyed one. Now a claim counts only if another cell's redirect brought the volume there,
+or if the operator names that cell with `manifest program --cell`. A drain, which had its own poll, refuses such a volume too, and now also heeds a retired cell's saved tombstones.
+
+**Test.** `one_cells_claim_to_a_lost_cells_volume_needs_the_operators_word`. An honest move that the register missed stands in for the lie, since the tools cannot tell them apart.
+
+**Cost.** That honest case needs a merge, or the flag.
+
+**Rejected, on paper.** Having the cell show the signed order of the move. Cells would have to keep every such order, and an old one would still pass after the volume had gone back and been destroyed.

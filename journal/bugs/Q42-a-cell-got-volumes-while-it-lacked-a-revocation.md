@@ -12,5 +12,6 @@ served the machine.
 Registered volumes are still signed with no network.
 
 **Limit.** If the colleague's directory is never merged, nothing that is left knows of the revocation. That is the threat model's cell that is lost for good.
+[K30](K30-giving-up-a-cell-forgot-its-revocations.md) shows why no fix exists.
 
 **Test.** `a_cell_gets_no_new_volume_while_it_lacks_a_revocation_that_was_for_every_cell` and `nor_does_one_move_there_from_a_cell_that_lacks_it_too`.

@@ -1,6 +1,6 @@
 # A drain signed an order for any id that its cell listed
 
-Status: fixed
+Status: fixed, unless the cell that has the volume is down or is not asked
 Found by: a model that read rule 9 of [the model of many cells](../many-cells-model.md), which no search covers
 
 **How it showed.** A cell's key writes to another cell only with the operator's order, which confines a compromised cell to the volumes that it was given.
@@ -32,6 +32,15 @@ so jobs that go on creating seldom stop it.
 **Cost.** Each plan reads the whole register once. Before a drain, the operator must merge the directories that created volumes in that cell. Where the names are lost, as a benchmark's are,
 `--unregistered` goes back to the first fix.
 
-**As in release 0.4,** a register that has missed a move still vouches for the cell that the volume left, and a cell that alone claims a volume of a lost cell is believed.
-
 **Tests.** `no_order_names_a_volume_that_only_its_cell_knows_of` and `no_order_names_a_volume_on_the_word_of_its_cell_against_anothers`. An old directory, and tombstones in another cell, stand in for the lies.
+
+## A register that has missed a move
+
+In release 0.5 it still vouched for the cell that the volume had left. Now every cell that answers is asked about every volume of a plan, and its redirects are followed.
+A live record or a tombstone elsewhere stops the command. That also keeps a drain from spreading a volume that a recovery has brought back, which takes no compromised node.
+The test is `the_register_does_not_vouch_for_a_cell_against_another`, in `crates/cli/tests/cluster/placement/late_changes.rs`.
+
+**Cost.** A plan reads the other cells' lists. It was not measured.
+
+**Open.** If the cell that has the volume is down, or `--to` or `--among` leaves it out, a compromised source is still believed. Needing every cell would close that, and would break the promise
+that a drain works while another cell is down. The test is `known_issue_a_drain_doubts_the_register_though_the_cell_that_knows_better_is_down`.

@@ -20,6 +20,15 @@ On real processes that worked in 4 of 8 tries. It lasts until the followers hear
 
 **Cost.** One more commit in each cell. A successor that awaits its activation signs no receipt, so the command fails until then.
 
-**Left.** `status`, and `order submit`'s check that the other cells have a revocation too, still go by views. Each cell's own order waits for its receipt.
-
 **Test.** `reconcile_calls_a_revocation_enforced_only_on_a_later_receipt`
+
+## `status` and `order submit`
+
+Release 0.5 left these two going by views. Neither needs a signing key, so neither can get a receipt. From level 6 any member signs for the floors
+whose drain is complete. `order submit` waits until each other cell has signed for the revocation, and `status` warns of any floor in a view that lacks that word.
+
+**Rejected, on paper.** Showing only closed floors in a view: `cell install` must pass on those that are still closing. Replaying the activation for a receipt: nothing in that is fresh.
+
+**Cost.** One more request in each cell that has floors. While another cell is below level 6, `order submit` of a revocation exits 3 and names `order reconcile`, and `status` goes by views.
+
+**Tests.** `a_view_alone_does_not_show_that_a_revocation_holds`, in `crates/cli/tests/cluster/placement/late_changes.rs`, and `a_floor_is_reported_as_closed_only_after_its_drain`, in `crates/mesh/src/state/rules.rs`. The race itself was not played again.

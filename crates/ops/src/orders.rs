@@ -7,8 +7,8 @@ use crate::files::document::Document;
 use crate::files::keys;
 use crate::policy::order_checks::{pending_effect, stranded_by};
 use crate::policy::{deciding, pending};
-use crate::records::floor_records;
 use crate::records::unanswered::{self, Fate};
+use crate::records::{exported, floor_records};
 use crate::volumes::{move_harm, moves};
 use crate::{MeshDir, invalid, unavailable, volumes};
 use anyhow::{Context, Result, anyhow};
@@ -45,6 +45,7 @@ fn give_while(
     timeout: Duration,
 ) -> Result<Vec<Order>> {
     drafts.iter().try_for_each(|(_, action)| keys::check_may_order(signer, action))?;
+    drafts.iter().try_for_each(|(_, action)| exported::check_can_note(&mesh.path, action))?;
     let (mut accepted, count) = (Vec::new(), drafts.len());
     let give_all = || {
         let mut resends = Vec::new();
@@ -99,6 +100,7 @@ fn describe_accepted(accepted: &[Order], count: usize) -> String {
 /// the effect came about in another way.
 pub fn submit(mesh: &MeshDir, signed: &SignedOrder, timeout: Duration) -> Result<Option<Order>> {
     let order = signed.verify(&mesh.authority).map_err(|error| invalid!("{error}"))?;
+    exported::check_can_note(&mesh.path, &order.action)?;
     let cell = addressee(mesh, order)?;
     let mut leader = Leader::of(cell.clone(), timeout)?;
     let stands = || describe_accepted(std::slice::from_ref(order), 1);

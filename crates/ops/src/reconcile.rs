@@ -6,7 +6,7 @@
 use crate::asking::gaps;
 use crate::asking::leader::Leader;
 use crate::asking::listing::VolumePages;
-use crate::asking::standing::Standing;
+use crate::asking::standing::CellStanding;
 use crate::cell::Cell;
 use crate::files::keys;
 use crate::policy::order_checks::check_running_nodes;
@@ -43,7 +43,7 @@ impl Reconciliation {
     ) -> Result<Self> {
         exported::check_is_whole(&mesh.path)?;
         let (cells, names) = (mesh.founded_cells(only)?, Names::read(mesh)?);
-        let reviews = in_parallel(&cells, |cell| Standing::of(cell, timeout));
+        let reviews = in_parallel(&cells, |cell| CellStanding::of(cell, timeout));
         let (mut plan, mut seen) = (Self::default(), Vec::new());
         for (cell, review) in cells.into_iter().zip(reviews) {
             match review?.review(&cell) {

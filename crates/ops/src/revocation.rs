@@ -6,7 +6,7 @@ use crate::cell::Cell;
 use crate::files::keys;
 use crate::policy::{admission, deciding, pending};
 use crate::records::mesh_dir::CONFIG;
-use crate::records::{enrolment, floor_records};
+use crate::records::{enrolment, exported, floor_records};
 use crate::succession::founding;
 use crate::waiting::{in_parallel, retry};
 use crate::{MeshDir, Unavailable};
@@ -44,6 +44,7 @@ pub fn carry_out(
     timeout: Duration,
 ) -> Result<Vec<Order>> {
     keys::check_may_order(signer, action)?;
+    exported::check_can_note(&mesh.path, action)?;
     let floor = FloorLevels::of(action).expect("the caller passes a floor");
     let (has, lacks) = match action {
         Action::RevokeMachine(_) => ("revoked the machine", "MAY STILL SERVE the machine"),
@@ -93,9 +94,13 @@ pub fn carry_out(
     Ok(done)
 }
 
-fn note_for_every_cell(mesh: &MeshDir, machine: MachineTag) -> Result<()> {
+/// Makes a revocation pending for every cell, if it is on file for this one.
+pub fn note_for_every_cell(cell: &Cell, machine: MachineTag) -> Result<()> {
     let revoked = FloorLevels { revoked: [machine].into(), ..FloorLevels::default() };
-    floor_records::record_for_every_cell(&mesh.path, &revoked)
+    match floor_records::owed_by(cell)?.cover(&revoked) {
+        true => floor_records::record_for_every_cell(cell.mesh_path(), &revoked),
+        false => Ok(()),
+    }
 }
 
 /// An order that was signed offline reaches only the cell `done`. Fails unless all the others have one too.
@@ -105,7 +110,6 @@ pub fn check_others_have_it(
     done: &Cell,
     timeout: Duration,
 ) -> Result<()> {
-    note_for_every_cell(mesh, machine)?;
     let mut others = mesh.founded_cells(None)?;
     others.retain(|cell| cell.name != done.name);
     let serves_it = |cell: &Cell| {

@@ -68,3 +68,18 @@ impl State {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::state::LEVEL;
+
+    #[test]
+    fn a_floor_is_reported_as_closed_only_after_its_drain() {
+        let mut state = State::blank_at(LEVEL);
+        (state.floors.signer, state.rules.index) = (2, 7);
+        assert_eq!(state.closed_floors().signer, 0);
+        state.rules.drained = 7;
+        assert_eq!(state.closed_floors().signer, 2);
+    }
+}

@@ -2,7 +2,7 @@
 
 use crate::asking::gaps;
 use crate::asking::leader::Leader;
-use crate::asking::standing::Standing;
+use crate::asking::standing::CellStanding;
 use crate::cell::Cell;
 use crate::files::config::Name;
 use crate::waiting::in_parallel;
@@ -41,7 +41,7 @@ impl Attendance<Review> {
         let present = cells.into_iter().map(|cell| (cell, ())).collect();
         Attendance { present, missing: Missing::default() }.ask(|cell, ()| match is_alone {
             true => Leader::of(cell.clone(), timeout)?.review(),
-            false => Standing::within(cell, timeout, timeout.min(SIGN_OF_LIFE))?.review(cell),
+            false => CellStanding::within(cell, timeout, timeout.min(SIGN_OF_LIFE))?.review(cell),
         })
     }
 }

@@ -4,7 +4,7 @@
 
 use crate::asking::latest;
 use crate::asking::leader::Leader;
-use crate::asking::standing::Standing;
+use crate::asking::standing::CellStanding;
 use crate::cell::Cell;
 use crate::files::document::{exists, is_directory, list};
 pub(crate) use crate::records::gone::{given_up, gone_path, in_gone_files, short};
@@ -34,9 +34,9 @@ pub fn every_cell(mesh: &MeshDir, only: Option<&str>, timeout: Duration) -> Resu
     mesh.founded_cells(only)
 }
 
-/// For a command that must work while a cell is down. See [`Standing::unless_down`].
+/// For a command that must work while a cell is down. See [`CellStanding::unless_down`].
 pub fn review_unless_down(cell: &Cell, timeout: Duration) -> Result<Option<Review>> {
-    Standing::of(cell, timeout)?.unless_down()
+    CellStanding::of(cell, timeout)?.unless_down()
 }
 
 /// Fails if a charter, or what a cell has signed, shows a cell that cannot be used from here. It

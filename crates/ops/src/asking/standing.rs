@@ -11,7 +11,7 @@ use std::thread;
 use std::time::Duration;
 use tallyguard_protocol::admin::Review;
 
-pub enum Standing {
+pub enum CellStanding {
     /// The identity that the mesh directory has for it has just signed this.
     Answering(Box<Review>),
     GivenUp,
@@ -28,7 +28,7 @@ pub enum LifeSigns {
     Superseded,
 }
 
-impl Standing {
+impl CellStanding {
     /// A cell gets all of `timeout` only if its nodes claim a majority.
     pub fn of(cell: &Cell, timeout: Duration) -> Result<Self> {
         Self::within(cell, timeout, SLOW_LINK)

@@ -13,7 +13,7 @@ use tallyguard_protocol::manifest::SignedManifest;
 
 /// A node runs on with such a manifest on its disk, and then does not come back from a crash.
 pub fn check_node(cell: &Cell, signer: &Signer, version: u32) -> Result<()> {
-    let floors = floor_records::recorded(cell)?.unwrap_or_default();
+    let floors = floor_records::owed_by(cell)?;
     let serial = signer.delegation.unverified().serial;
     if version < floors.node || serial < floors.signer {
         return Err(invalid!(
@@ -33,7 +33,7 @@ pub fn check_programs(mesh: &MeshDir, manifests: &[SignedManifest], dir: &Path) 
     let mut count = 0;
     for cell in mesh.founded_cells(None)? {
         let route = cell.rules()?.lineage().route();
-        let floors = floor_records::recorded(&cell)?.unwrap_or_default();
+        let floors = floor_records::owed_by(&cell)?;
         for manifest in manifests.iter().filter(|it| is_below(it, &floors)) {
             let program = manifest.unverified().program()?;
             if program.cell.route != route {

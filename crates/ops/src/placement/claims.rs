@@ -8,7 +8,7 @@ use super::plan::Homes;
 use super::{MovePlan, Mover};
 use crate::asking::attendance::{Attendance, SIGN_OF_LIFE};
 use crate::asking::gaps::{self, HOW_TO_MERGE};
-use crate::asking::standing::Standing;
+use crate::asking::standing::CellStanding;
 use crate::cell::Cell;
 use crate::invalid;
 use crate::records::register::{REGISTER, Register};
@@ -45,11 +45,11 @@ impl Mover<'_> {
             let Some(cell) = self.mesh.cell_on(at).ok().filter(Cell::is_founded) else {
                 return trails::rows_in(self.mesh, at, volumes, self.timeout);
             };
-            match Standing::within(&cell, self.timeout, patience)? {
-                Standing::Answering(review) => {
+            match CellStanding::within(&cell, self.timeout, patience)? {
+                CellStanding::Answering(review) => {
                     trails::rows_of(&cell, &review, volumes, self.timeout)
                 }
-                Standing::GivenUp | Standing::Unknown(..) => Ok(HashMap::new()),
+                CellStanding::GivenUp | CellStanding::Unknown(..) => Ok(HashMap::new()),
             }
         })?;
         let is_live_in = |cell: &Cell, volume| {

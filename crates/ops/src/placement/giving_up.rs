@@ -4,7 +4,7 @@
 //! until no manifest and no instance still leads through it.
 
 use crate::asking::gaps;
-use crate::asking::standing::{LifeSigns, Standing};
+use crate::asking::standing::{CellStanding, LifeSigns};
 use crate::asking::whereabouts::SignedRows;
 use crate::cell::{Cell, RULES};
 use crate::files::document::{
@@ -148,7 +148,7 @@ fn not_retired(cell: &Cell) -> anyhow::Error {
 
 /// A recovery that lost a move can bring a volume back after the retirement.
 fn check_is_as_saved(cell: &Cell, saved: &Redirects, timeout: Duration) -> Result<()> {
-    match Standing::of(cell, timeout)?.unless_down()? {
+    match CellStanding::of(cell, timeout)?.unless_down()? {
         Some(review)
             if SignedRows::read(cell, review.index, timeout)?.rows().eq(saved.rows.rows()) =>
         {
@@ -179,13 +179,13 @@ pub fn check_may_be_lost(mesh: &MeshDir, cell: &Cell, timeout: Duration) -> Resu
             "cell {name} is the mesh's last; found another first, or see `tallyguard recover`"
         ));
     }
-    match Standing::of(cell, timeout)? {
-        Standing::GivenUp | Standing::Unknown(LifeSigns::None, _) => Ok(()),
-        Standing::Answering(_) => {
+    match CellStanding::of(cell, timeout)? {
+        CellStanding::GivenUp | CellStanding::Unknown(LifeSigns::None, _) => Ok(()),
+        CellStanding::Answering(_) => {
             Err(invalid!("cell {name} serves, so it is not lost; see `tallyguard cell retire`"))
         }
-        Standing::Unknown(LifeSigns::Superseded, why) => Err(why),
-        Standing::Unknown(LifeSigns::HasAMajority, why) => Err(why.context(format!(
+        CellStanding::Unknown(LifeSigns::Superseded, why) => Err(why),
+        CellStanding::Unknown(LifeSigns::HasAMajority, why) => Err(why.context(format!(
             "cell {name} may not be lost, since a node reports a majority. If `tallyguard status` \
              shows that it is wrong, stop that node, or take its seat out of {CONFIG}"
         ))),

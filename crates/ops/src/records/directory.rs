@@ -83,7 +83,7 @@ fn read_records(cell: &Cell) -> Result<CellDirectory> {
         sent,
         activated,
         last_order: receipts.last_order()?,
-        floors: floor_records::recorded(cell)?.unwrap_or_default(),
+        floors: floor_records::owed_by(cell)?,
         refusals: load_all(cell.documents(REFUSAL)?)?,
         confirmation: load_if_there(&cell.confirmation_path())?,
         ..identities

@@ -3,7 +3,7 @@
 //! Such a move cannot be taken back, since no cell takes volumes from one with higher floors.
 
 use crate::asking::leader::Leader;
-use crate::asking::standing::Standing;
+use crate::asking::standing::CellStanding;
 use crate::cell::Cell;
 use crate::records::floor_advice;
 use crate::records::floor_records;
@@ -72,7 +72,7 @@ pub(crate) fn check_has_not_grown(from: &mut Leader, to: &Cell, known: &FloorLev
 
 /// The directory's record stands in for a cell that does not answer.
 pub fn floors_of(cell: &Cell, timeout: Duration) -> Result<FloorLevels> {
-    match Standing::within(cell, timeout, timeout.min(BRIEF_TIMEOUT))?.review(cell) {
+    match CellStanding::within(cell, timeout, timeout.min(BRIEF_TIMEOUT))?.review(cell) {
         Ok(review) => Ok(FloorLevels::from(&review.view)),
         Err(_) => Ok(floor_records::recorded(cell)?.unwrap_or_default()),
     }

@@ -16,7 +16,7 @@ use tallyguard_ops::cell::Cell;
 use tallyguard_ops::files::document::Document;
 use tallyguard_ops::files::keys;
 use tallyguard_ops::volumes::{move_harm, restores};
-use tallyguard_ops::{MeshDir, orders, revocation, volumes};
+use tallyguard_ops::{MeshDir, Unavailable, orders, revocation, volumes};
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::order::{Action, Order, SignedOrder};
 
@@ -220,14 +220,23 @@ fn submit(setting: &Setting, file: &Path, output: OutputMode) -> Result<()> {
     {
         setting.confirm.ask(&harm, "move")?;
     }
-    let done = orders::submit(mesh, &order, timeout)?;
-    if let Action::RevokeMachine(machine) = *action
-        && setting.named.flag().is_none()
-    {
-        revocation::check_others_have_it(mesh, machine, &cell, timeout).with_context(|| {
-            format!("cell {} has revoked it, but another MAY STILL SERVE it", cell.name)
-        })?;
-    }
+    let outcome = orders::submit(mesh, &order, timeout);
+    let done = match *action {
+        Action::RevokeMachine(machine) if setting.named.flag().is_none() => {
+            let may_hold = outcome.as_ref().err().is_none_or(|why| why.is::<Unavailable>());
+            let is_noted = outcome.is_ok() || (may_hold && mesh.cells().len() > 1);
+            let noted =
+                is_noted.then(|| revocation::note_for_every_cell(&cell, machine)).transpose();
+            let done = outcome?;
+            noted
+                .and_then(|_| revocation::check_others_have_it(mesh, machine, &cell, timeout))
+                .with_context(|| {
+                    format!("cell {} has revoked it, but another MAY STILL SERVE it", cell.name)
+                })?;
+            done
+        }
+        _ => outcome?,
+    };
     print_done(mesh, done.as_slice(), output)
 }
 

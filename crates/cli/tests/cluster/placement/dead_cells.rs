@@ -1,8 +1,11 @@
 use super::ThreeCells;
-use crate::support::{Program, freeze};
+use crate::middleman::Middleman;
+use crate::support::{Program, TIMEOUT, freeze};
 use serde_json::{Value, json};
 use std::net::TcpListener;
+use tallyguard_control::admin_client::ask;
 use tallyguard_dev::LocalNode;
+use tallyguard_protocol::admin::AdminRequest;
 
 fn with_a_volume_in_each() -> ThreeCells {
     let cells = ThreeCells::start();
@@ -100,4 +103,19 @@ fn volumes_are_counted_by_the_version_that_last_booted() {
     assert!(cells.run("status").ok().stdout.contains("LIVE VOLUMES"));
     let of_one = cells.run("status --cell cell1 --json").ok().json();
     assert_eq!((&of_one["cells"][0]["name"], &of_one["cells"][1]), (&json!("cell1"), &Value::Null));
+}
+
+#[test]
+fn a_stuck_move_is_finished_while_an_unrelated_cell_is_down() {
+    let cells = ThreeCells::start();
+    cells.create("v", 1, "cell1");
+    let middleman = Middleman::intercepting(&cells.0, |_, node, request| match request {
+        AdminRequest::Import(_) => None,
+        _ => ask(node, request, TIMEOUT).ok(),
+    });
+    cells.run("order move --volume v0 --to cell2 --timeout 10").fails(3, "not yet confirmed");
+    drop(middleman);
+    cells.nodes(0).for_each(LocalNode::kill);
+    cells.run("order move --volume v0 --to cell2").ok();
+    assert_eq!(cells.cell_of("v0"), "cell2");
 }

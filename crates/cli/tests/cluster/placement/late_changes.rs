@@ -5,6 +5,7 @@ use crate::middleman::Middleman;
 use crate::support::{Outcome, TIMEOUT, run};
 use std::sync::Mutex;
 use tallyguard_control::admin_client::ask;
+use tallyguard_dev::LocalNode;
 use tallyguard_ops::orders;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::VolumeId;
@@ -61,14 +62,27 @@ fn a_drain_fails_if_its_cell_was_opened_meanwhile() {
 }
 
 /// To the tools, `main` is just like a compromised cell that lists a volume which has left it.
-#[test]
-fn the_register_does_not_vouch_for_a_cell_against_another() {
+fn with_a_disputed_volume() -> ThreeCells {
     let cells = ThreeCells::start();
     cells.create("v", 1, "main");
     let mesh = cells.0.local.dir();
     let id = VolumeId::new(cells.0.local.charters()[0].body.rules.lineage(), "v0");
     let tombstone = vec![(mesh.cells().remove(2), Action::Destroy(vec![id]))];
     orders::give(mesh, &mesh.signer(None).unwrap(), tombstone, TIMEOUT).unwrap();
+    cells
+}
+
+#[test]
+#[should_panic = "the disputed volume moved"]
+fn known_issue_a_drain_doubts_the_register_though_the_cell_that_knows_better_is_down() {
+    let cells = with_a_disputed_volume();
+    cells.nodes(2).for_each(LocalNode::kill);
+    assert_ne!(cells.run("cell drain --cell main").code, Some(0), "the disputed volume moved");
+}
+
+#[test]
+fn the_register_does_not_vouch_for_a_cell_against_another() {
+    let cells = with_a_disputed_volume();
     cells.run("cell drain --cell main").fails(2, "another cell's record says otherwise");
     cells.await_live([1, 0, 0]);
 }
@@ -113,6 +127,9 @@ fn on_a_machines_copy_an_order_succeeds_or_is_not_sent() {
     assert!(submit("set-program other", "give").ok().stdout.contains("has carried out"));
     let before = next();
     submit("move --to cell1", "move").fails(2, "is a machine's copy");
+    let revoke = "order revoke-machine host --yes --cell main";
+    cells.run(&format!("{revoke} --sequence {before} --out revocation")).ok();
+    cells.run("order submit revocation --cell main --mesh published").fails(2, "was not sent");
     assert_eq!(next(), before);
 }
 

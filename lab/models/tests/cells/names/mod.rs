@@ -19,6 +19,8 @@ enum Hazard {
     FirstCellLies,
     LaterCellLies,
     GivenUpCellRuns,
+    /// No cell has nodes of 0.4 or 0.5, which create a name that ends like a tag as they do any other.
+    OnlyNewNodes,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Hash)]
@@ -112,8 +114,13 @@ fn an_entry_need_name_the_identity_only_if_the_tag_does_not() {
 }
 
 #[test]
-fn limits_that_remain() {
+fn a_given_up_cell_that_runs_on_creates_no_tagged_name() {
+    run(&[OldTools, GivenUpCellRuns, OnlyNewNodes], &[]).expect(None);
     breaks(run(&[OldTools, GivenUpCellRuns], &[]), TWO_VOLUMES, "is given up");
+}
+
+#[test]
+fn limits_that_remain() {
     breaks(run(&[OldTools, FirstCellLies], &[]), TWO_VOLUMES, "lies, and serves it");
 }
 

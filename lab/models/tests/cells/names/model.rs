@@ -125,6 +125,10 @@ impl Names {
         tag.identity <= cell.identity && (tag.salt == KNOWN_SALT || tag.salt < cell.salts_drawn)
     }
 
+    fn needs_an_entry(&self) -> bool {
+        self.may(Hazard::OnlyNewNodes) && self.name != Some(Name::Plain)
+    }
+
     fn is_own_name(&self, c: usize) -> bool {
         let is_oldest = c == 0 || self.cells[0].is_gone;
         match self.name {
@@ -297,7 +301,7 @@ impl Names {
         };
         let is_new =
             self.cells.iter().all(|it| takes_it(it) && !it.is_gone && it.row == Row::Unknown);
-        if self.may(Hazard::OldTools) && is_new && self.can_be_spelt() {
+        if self.may(Hazard::OldTools) && is_new && self.can_be_spelt() && !self.needs_an_entry() {
             step(out, self, (me, "takes 0.4's Enter", NOBODY), |w| {
                 (w.cells[c].row, w.cells[c].has_manifest) = (Row::Empty, true);
             });
@@ -306,7 +310,8 @@ impl Names {
 
     fn serve(&self, c: usize, out: &mut Steps) {
         let (me, now) = (c as u8, self.cells[c]);
-        let is_empty = now.row == Row::Empty || (now.row == Row::Unknown && now.mode == Mode::Open);
+        let is_empty = now.row == Row::Empty
+            || (now.row == Row::Unknown && now.mode == Mode::Open && !self.needs_an_entry());
         if now.has_manifest && self.lies(c) {
             step(out, self, (me, "lies, and serves it", NOBODY), |w| w.cells[c].was_used = true);
         } else if now.has_manifest && is_empty {

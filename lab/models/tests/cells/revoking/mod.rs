@@ -11,6 +11,8 @@ use {Bug::*, Hazard::*};
 enum Hazard {
     TwoFoundings,
     OldTools,
+    /// Release 0.4's tools give moves, and install no cell.
+    OldMoves,
     /// The first cells come from release 0.4, and any cell may stay without a tag.
     Upgrade,
     Loss,
@@ -51,6 +53,7 @@ enum Bug {
     LateEnrolmentVouches,
     UntaggedMoveAsksOnlyItsSender,
     UntaggedMoveIgnoresTheDirectory,
+    RecordMayPrecedeTheNote,
 }
 
 fn run(hazards: &'static [Hazard], bugs: &'static [Bug]) -> Outcome {
@@ -74,6 +77,13 @@ fn so_it_does_while_an_upgraded_mesh_moves_volumes_to_cells_with_no_tag() {
     run(&[Upgrade, Loss, Recovery], &[]).expect(None);
     breaks(run(BOTH, &[LateEnrolmentVouches]), UNBOUND, "is enrolled");
     breaks(run(&[Upgrade, Loss], &[UntaggedMoveAsksOnlyItsSender]), UNBOUND, MOVED);
+}
+
+#[test]
+fn so_it_does_whichever_tools_give_the_moves() {
+    run(&[OldMoves, Loss], &[]).expect(None);
+    let early = "imports a volume before its tag";
+    breaks(run(&[OldMoves, Loss], &[RecordMayPrecedeTheNote]), UNBOUND, early);
 }
 
 #[test]
@@ -123,6 +133,7 @@ fn nor_does_it_miss_one_when_two_foundings_meet_more_hazards() {
     run(&[TwoFoundings, Loss, Recovery], &[]).expect(None);
     run(&[TwoFoundings, Loss, Recovery, Liar], &[]).expect(None);
     run(&[TwoFoundings, OldTools, Recovery], &[]).expect(None);
+    run(&[TwoFoundings, OldMoves, Loss], &[]).expect(None);
 }
 
 #[test]

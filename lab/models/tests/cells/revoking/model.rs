@@ -29,6 +29,8 @@ struct Cell {
     /// It enforces, or says that it does, a revocation that no operator gave.
     has_invention: bool,
     records: u8,
+    /// Those that it has been told are new.
+    newcomers: u8,
     /// Records with the next order number, which a host holds. Any other order voids them.
     held_records: u8,
     has_volumes: bool,
@@ -213,6 +215,16 @@ impl Revoking {
         if self.cells[to].records >> of & 1 == 1 {
             return;
         }
+        let needs_a_note = self.may(Hazard::OldMoves) && !self.cells[of].has_volumes;
+        if needs_a_note && self.cells[to].newcomers >> of & 1 == 0 {
+            step(out, self, (to as u8, "is told that this cell is new:", of as u8), |w| {
+                w.cells[to].newcomers |= 1 << of;
+                w.cells[to].held_records = 0;
+            });
+            if !self.has(Bug::RecordMayPrecedeTheNote) {
+                return;
+            }
+        }
         let mut send = |what, owes: bool| {
             step(out, self, (to as u8, what, of as u8), |w| {
                 if owes && self.cells[to].has_revoked && !self.has(Bug::NothingIsPassedOn) {
@@ -298,7 +310,10 @@ impl Revoking {
             }
         }
         let needs_no_tag = self.has(Bug::MoveNeedsNoTag) || self.may(Hazard::OldTools);
-        if needs_no_tag && each(others).any(may_send) {
+        let obeys = |c: usize| {
+            needs_no_tag || (self.may(Hazard::OldMoves) && self.cells[c].newcomers >> new & 1 == 0)
+        };
+        if each(others).any(|c| may_send(c) && obeys(c)) {
             let name = (me, "imports a volume before its tag", NOBODY);
             step(out, self, name, |w| w.give_volumes(d, new));
         }
@@ -393,7 +408,9 @@ impl Revoking {
     /// Clears what no later step reads, so that states which differ only there are searched once.
     fn forget(&mut self) {
         let has_seniority = self.has(Bug::OnlyEldersPassOn) || self.may(Hazard::OldTools);
+        let tagged = self.reached(Stage::Tagged);
         for it in &mut self.cells {
+            it.newcomers &= !self.gone & !tagged;
             it.held_records &= !self.gone;
             it.records &= !self.gone;
             it.elders &= if has_seniority { !self.gone } else { 0 };

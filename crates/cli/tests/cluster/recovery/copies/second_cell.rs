@@ -235,3 +235,32 @@ fn a_name_that_another_directory_entered_is_not_new_before_its_first_boot() {
     }
     operator.shell(&format!("sign --cell second {OLD}; {PUT}"));
 }
+
+#[test]
+#[should_panic = "both directories took the name for new"]
+fn known_issue_of_two_directories_that_both_sent_an_entry_only_one_succeeds() {
+    let mut operator = set_up();
+    add_a_cell(&mut operator);
+    operator.shell("cp -r mesh old; name_in second; tallyguard cell cordon --cell second");
+    fails(&mut operator, &format!("sign --new {OLD}"), 1, "at its limit on records");
+    operator.shell("tallyguard cell uncordon --cell second; sign --new");
+    let said = operator.shell(&format!("sign --new {OLD} 2>&1 || true"));
+    assert!(!said.contains("signed 1 manifest"), "both directories took the name for new");
+}
+
+#[test]
+fn a_recovery_has_a_revocation_that_was_submitted_to_another_cell() {
+    let mut operator = set_up();
+    add_a_cell(&mut operator);
+    operator.shell(
+        "tallyguard order revoke-machine host-1 --cell second --yes --out revocation \
+          --sequence $(tallyguard order next --cell second)
+        for n in 1 2 3 11 12 13; do stop node-$n node; done",
+    );
+    fails(&mut operator, "tallyguard order submit revocation --timeout 1", 3, "only pending");
+    operator.shell("export TALLYGUARD_CELL=main");
+    operator.turn_to("recovery.md", "Read the logs").rest();
+    operator.shell("tallyguard recover plan");
+    operator.sign_and_apply("mesh");
+    fails(&mut operator, "kv host-1 account-1", 5, "revoked");
+}
