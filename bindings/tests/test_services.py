@@ -60,6 +60,16 @@ def test_a_python_program_keeps_them_too(mesh: Mesh, evaluator: Program, volume:
     assert (lower <= time.time(), before <= upper, upper - lower) == (True, True, 2)
 
 
+@pytest.mark.parametrize("read", ["v.get('pin')", "db.execute('SELECT * FROM sqlite_schema')"])
+def test_a_failure_of_the_volume_while_a_guess_is_judged_is_in_doubt(
+    mesh: Mesh, evaluator: Program, volume: str, read: str
+) -> None:
+    python = Python(mesh.launch([*evaluator, *time_key(mesh)], volume, "--timeout=60"))
+    python.run("v = Volume.open()", "pins = Lockout(v, 'pins', attempts=2, seconds=3600)")
+    python.run("db = v.connect('db')", f"def is_right(): v.close(); return {read} == b'1'")
+    assert python.failure("pins.attempt('a', is_right)")["in_doubt"]
+
+
 def test_the_host_cannot_name_a_time_server(mesh: Mesh, evaluator: Program, volume: str) -> None:
     setting = f"--set=time-key={time_key(mesh)[1]}"
     python = Python(mesh.launch(evaluator, volume, "--timeout=60", setting))
@@ -82,6 +92,10 @@ def test_clients_attest_the_vault(mesh: Mesh, in_c: Path, volume: str, tmp_path:
     with pytest.raises(tallyguard.Error, match="its volume") as refusal:
         attest(other_url, authority, program="vault", volume=volume, timeout=60)
     assert refusal.value.code == "not_attested"
+    alone = tmp_path / "authority.json"
+    alone.write_bytes(authority.read_bytes())
+    with pytest.raises(tallyguard.Error, match="a revoked machine would be believed"):
+        attest(url, alone, program="vault", volume=volume, timeout=60)
 
     def call(url: str, context: ssl.SSLContext) -> object:
         context.load_cert_chain(tmp_path / "app.pem")
@@ -121,3 +135,16 @@ def test_attack_drives_a_python_service(mesh: Mesh, flag: str, attacks: str, ver
     )
     findings = json.loads(ran.stdout)["findings"]
     assert [it["verdict"] for it in findings] == [verdict] * len(attacks.split(",")), findings
+
+
+def test_only_launches_on_one_volume_share_a_port(
+    mesh: Mesh, evaluator: Program, volume: str
+) -> None:
+    first, second, other = (
+        Python(mesh.launch(evaluator, name, "--timeout=60"))
+        for name in (volume, volume, f"{volume}-2")
+    )
+    port = first("listener = SharedPort('127.0.0.1:0').listen()", "listener.getsockname()[1]")
+    bind = f"SharedPort('127.0.0.1:{port}')"
+    assert "another volume" in other.failure(bind)["message"]
+    assert second(f"{bind}.listen().getsockname()[1]") == port

@@ -15,7 +15,7 @@ use crate::naming::{NamingReport, SignedEntry};
 use crate::order::{Halt, ListedOrder, MovingVolume, Receipt, RootHalt, SignedOrder, SurvivorHalt};
 use crate::record::VolumeState;
 use crate::signed::{Signed, Statement};
-use crate::status::{CellView, NodeStatus, ParkingStatus};
+use crate::status::{CellView, KeeperStatus, NodeStatus, ParkingStatus};
 use crate::token::EnclaveSigned;
 use crate::transfer::{FromCell, MigrationBatch};
 use crate::wire;
@@ -83,6 +83,8 @@ pub enum AdminRequest {
     MovesById { nonce: Hash, after: u64 },
     /// Any node answers with [`AdminReply::Parking`].
     Parking,
+    /// Any node after release 0.5 answers with [`AdminReply::Keeper`].
+    Keeper,
     /// Any member answers with [`AdminReply::ClosedFloors`]. From level 6.
     ClosedFloors { nonce: Hash },
 }
@@ -117,6 +119,7 @@ pub enum AdminReply {
     Whereabouts(Box<FromCell<Page<(VolumeId, Whereabouts)>>>),
     MovesById(Box<FromCell<Page<OpenMoveById>>>),
     Parking(ParkingStatus),
+    Keeper(KeeperStatus),
     /// One item: the floors below which no write can be acked or take effect. A view shows them sooner.
     ClosedFloors(Box<FromCell<Page<FloorLevels>>>),
 }

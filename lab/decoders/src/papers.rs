@@ -219,6 +219,7 @@ fn is_believed(request: &AdminRequest) -> bool {
         | AdminRequest::Census { .. }
         | AdminRequest::ClosedFloors { .. }
         | AdminRequest::Parking
+        | AdminRequest::Keeper
         | AdminRequest::Volumes { .. }
         | AdminRequest::Orders { .. }
         | AdminRequest::Naming { .. }

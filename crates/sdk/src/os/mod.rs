@@ -2,12 +2,12 @@
 
 mod dir_disk;
 mod directory;
-mod durable;
 mod held;
 mod inherited;
 mod needed;
 mod padding;
 mod port;
+mod port_owner;
 mod promotion;
 mod settings;
 mod signals;
@@ -16,7 +16,6 @@ mod tcp_link;
 
 pub use dir_disk::{DirDisk, DiskThreads};
 pub use directory::Directory;
-pub(crate) use durable::is_held_by_its_maker;
 pub(crate) use held::HeldFiles;
 pub(crate) use inherited::InheritedFiles;
 pub(crate) use padding::{end_of_data, uncache_room};
@@ -24,7 +23,7 @@ pub use port::SharedPort;
 pub use promotion::Promotion;
 pub use settings::{HostSettings, setting};
 pub use signals::with_signals_blocked;
-pub(crate) use stamps::BootStamps;
+pub(crate) use stamps::{BootStamps, is_held_by_its_maker};
 pub use tcp_link::TcpLink;
 
 use crate::driver::Driver;
@@ -44,7 +43,9 @@ use tallyguard_enclave::{DefaultPlatform, Enclave, Platform};
 /// The alarm [`Refusal::NotAttested`](crate::Refusal::NotAttested) if no platform launched this
 /// process, and [`Error::BadLaunch`] on a second call.
 pub fn enter() -> Result<Enclave, Error> {
-    Ok(DefaultPlatform::default().enter()?)
+    let enclave = DefaultPlatform::default().enter()?;
+    port::note_launch(&enclave);
+    Ok(enclave)
 }
 
 /// Opens the volume that this program's manifest names. Call it first thing in `main`,
@@ -106,6 +107,7 @@ pub(crate) fn is_standby(enclave: &Enclave) -> Result<bool, Error> {
 /// Connects to the agent that the host's settings name.
 pub(crate) fn connect(enclave: &Enclave) -> Result<(TcpLink, Options), Error> {
     crate::check_process()?;
+    port::note_launch(enclave);
     let (agent, options) = HostSettings::read(&enclave.settings)?;
     Ok((TcpLink::connect(agent).map_err(no_threads)?, options))
 }
