@@ -2,7 +2,7 @@
 
 use super::Owner;
 use super::files::{StateFiles, is_through};
-use super::key::{self, Key};
+use super::key::{self, GapMark, Key};
 use crate::driver::Driver;
 use crate::format::chain::counter_of;
 use crate::instance::Claimant;
@@ -138,8 +138,11 @@ impl Boot {
             for (&(counter, _), entry) in files.entries().iter() {
                 claimant.witness.note_write(counter, entry.acked);
             }
-            claimant
-                .note_listing(self.head.as_ref().is_some_and(|it| it.files() == files.keys()))?;
+            let last = self.head.as_ref();
+            claimant.note_listing(last.is_some_and(|it| it.files.has_the_names_of(&files)))?;
+            if last.is_some_and(|it| it.digest == record.digest && it.files.head_has_none()) {
+                files.note_that_head_has_none();
+            }
             let is_trial = has_gone_file || claimant.is_outrun();
             let (digest, has_predecessor) = (record.digest, record.epoch > 0);
             Ok((Head { digest, has_predecessor, files: Arc::new(files) }, is_trial))
@@ -195,7 +198,7 @@ impl Boot {
         })?;
         let Some(booted) = self.wait_for_mesh().transpose()? else { return Ok(None) };
         if head.has_predecessor {
-            head.files.note_claim(counter_of(head.digest) + 1..booted.counter)?;
+            head.files.note_claim(counter_of(head.digest) + 1..booted.counter);
         }
         Ok(Some(Owner::new(head.files.clone(), head.counter(), booted.counter)))
     }
@@ -231,9 +234,10 @@ impl Head {
     }
 
     /// The counter and label of each of the volume's files, oldest first. The host may have added
-    /// old ones, and those past [`Self::counter`] were never acked.
+    /// old ones, and those past [`Self::counter`] were never acked. If it could have added an
+    /// earlier one that was never acked, [`Self::verify`] fails.
     pub fn files(&self) -> Vec<(u64, String)> {
-        self.files.keys()
+        self.files.listed()
     }
 
     /// Opens, for reading, the file that the draft of state `counter` created as `label`.
@@ -269,10 +273,18 @@ impl Head {
     /// # Errors
     /// The alarm [`Refusal::Corrupt`], if it is not.
     pub fn verify(&self, state: &[u8]) -> Result<Verified, Error> {
-        let digest = key::digest(&self.files.driver, counter_of(self.digest), state)?;
-        let other =
-            || Refusal::Corrupt.because("the disk holds another state than the mesh's head");
-        (digest == self.digest).then_some(Verified(digest)).ok_or_else(other)
+        for mark in self.files.marks_of_head() {
+            if key::digest(&self.files.driver, counter_of(self.digest), mark, state)? == self.digest
+            {
+                if mark == GapMark::NoFiles {
+                    self.files.note_that_head_has_none();
+                }
+                return Ok(Verified(self.digest));
+            }
+        }
+        Err(Refusal::Corrupt.because(
+            "the disk holds another state than the mesh's head, or lacks that state's .gaps file",
+        ))
     }
 
     /// Checks that no state was ever acked, so that the program may start empty.

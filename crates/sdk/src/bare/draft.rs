@@ -71,6 +71,9 @@ impl Owner {
         })?;
         progress.drafted += 1;
         self.files.discard(advanced + 1..progress.drafted);
+        if progress.last_with_a_file > advanced {
+            self.files.note_gap(advanced + 1..progress.drafted);
+        }
         let acked_write = if acked > self.epoch() { acked } else { self.inherited.unwrap_or(0) };
         Ok(Draft::new(self.clone(), progress.drafted, acked_write))
     }
@@ -98,9 +101,10 @@ impl Draft {
     /// directory has [`MAX_DIRECTORY`](crate::limits::MAX_DIRECTORY) entries. [`Error::Io`] ends the instance.
     pub fn create(&mut self, label: &str) -> Result<File, Error> {
         let key = (self.counter, label.to_owned());
-        let created = self
-            .while_latest()
-            .and_then(|_progress| self.owner.files.create(key.clone(), self.acked_write));
+        let created = self.while_latest().and_then(|mut progress| {
+            progress.last_with_a_file = self.counter;
+            self.owner.files.create(key.clone(), self.acked_write)
+        });
         let [file, to_sync] = created.map_err(|error| {
             if error.io_kind().is_some() { self.owner.fail(error) } else { error }
         })?;
@@ -184,7 +188,7 @@ impl Draft {
         files.check_room(self.created.len(), &self.retired)?;
         let synced = files.sync_with(|| self.sync_files());
         let measured = synced.map_err(|error| self.owner.fail(Error::disk(error)))?;
-        let digest = key::digest(&files.driver, self.counter, state)?;
+        let digest = key::digest(&files.driver, self.counter, files.mark_for(self.counter), state)?;
         Ok(Synced { draft: self, digest, measured })
     }
 
@@ -204,14 +208,14 @@ impl Draft {
     fn sync_files(&self) -> io::Result<Vec<(FileKey, InUse)>> {
         let files = &self.owner.files;
         if self.created.is_empty() && self.included.is_empty() {
-            return files.sync_names(false).map(|()| Vec::new());
+            return files.sync_names(false, self.acked_write).map(|()| Vec::new());
         }
         self.included.iter().try_for_each(|(_, file)| file.sync_data())?;
         for (key, file) in &self.created {
             file.sync_data()?;
             files.note_in_use(key, file)?;
         }
-        files.sync_names(!self.created.is_empty())?;
+        files.sync_names(!self.created.is_empty(), self.acked_write)?;
         let written = self.created.iter().chain(&self.included);
         let measured = written.map(|file| files.measure(file)).collect::<io::Result<_>>()?;
         files.check_in_place().map(|()| measured)

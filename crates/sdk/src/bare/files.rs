@@ -2,9 +2,9 @@
 
 use super::FileKey;
 use super::appendable::{Appendable, WatchedFile};
-use super::gaps::Gaps;
+use super::gaps::GapRecord;
 use super::in_use::InUse;
-use super::key::Key;
+use super::key::{GapMark, Key};
 use super::look::Look;
 use super::retired::RetiredList;
 use crate::Error;
@@ -16,6 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
 use std::ops::{Range, RangeInclusive};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use tallyguard_enclave::{Dir, DirSync, FileId};
 use tallyguard_protocol::keys::Secret;
@@ -60,7 +61,9 @@ pub(super) struct StateFiles {
     syncs: Mutex<SyncHistory>,
     /// From the boot's first sync until its second.
     look: Mutex<Option<Look>>,
-    gaps: Mutex<Gaps>,
+    record: Mutex<GapRecord>,
+    /// The head has turned out to have no files.
+    has_none: AtomicBool,
     /// The files of this instance's abandoned drafts, until they are known to be gone for good.
     discarded: Mutex<Vec<String>>,
     /// Those of the listing that are in a gap.
@@ -87,7 +90,7 @@ impl StateFiles {
         let gone = held.keep(|name| is_through(head, name), &listed);
         listed.extend(gone.iter().cloned());
         let names = dir.prepare_sync().map_err(Error::disk)?;
-        let gaps = Gaps::read(&driver, &dir, &listed)?.into();
+        let record = GapRecord::read(&driver, &dir, &listed)?.into();
         let tag = bare_name::tag(&driver.derive(bare_name::PURPOSE, b"")?);
         let lists: Vec<_> = listed.iter().filter_map(|it| RetiredList::parse(it, &tag)).collect();
         let mut files = Self {
@@ -99,7 +102,8 @@ impl StateFiles {
             appendable: Mutex::default(),
             syncs: Mutex::default(),
             look: Mutex::default(),
-            gaps,
+            record,
+            has_none: AtomicBool::default(),
             discarded: Mutex::default(),
             strays: Vec::new(),
             lists: Mutex::default(),
@@ -114,14 +118,16 @@ impl StateFiles {
                 continue;
             }
             files.other_names -= 1;
-            if lock(&files.gaps).contains(key.0) {
+            if lock(&files.record).gaps.contains(key.0) {
                 files.strays.push(name);
             } else {
                 files.entries().insert(key, StateFile::new(name, acked, true));
             }
         }
         for (list, proofs) in lists {
-            if proofs.contains(&head) || lock(&files.gaps).heads().any(|it| proofs.contains(&it)) {
+            if proofs.contains(&head)
+                || lock(&files.record).gaps.heads().any(|it| proofs.contains(&it))
+            {
                 files.note_acked_list(&list).map_err(Error::disk)?;
             }
             lock(&files.lists).push(list);
@@ -149,7 +155,44 @@ impl StateFiles {
         lock(&self.entries)
     }
 
-    pub fn keys(&self) -> Vec<FileKey> {
+    /// Those that the program is shown.
+    pub fn listed(&self) -> Vec<FileKey> {
+        let (mut keys, record) = (self.keys(), lock(&self.record));
+        keys.retain(|key| !record.gaps.cannot_vouch_for(key.0));
+        keys
+    }
+
+    pub fn has_the_names_of(&self, other: &Self) -> bool {
+        self.keys() == other.keys() && lock(&self.record).names == lock(&other.record).names
+    }
+
+    /// What the head's digest may say of its gaps, if this listing has enough of them.
+    pub fn marks_of_head(&self) -> Vec<GapMark> {
+        let recorded = lock(&self.record).gaps.mark_for(self.head);
+        let mut marks = vec![recorded, GapMark::None, GapMark::NoFiles];
+        marks.dedup();
+        marks
+    }
+
+    /// Call it once the state `counter` is synced.
+    pub fn mark_for(&self, counter: u64) -> GapMark {
+        let mark = lock(&self.record).gaps.mark_for(counter);
+        if mark != GapMark::None && self.entries().is_empty() { GapMark::NoFiles } else { mark }
+    }
+
+    pub fn head_has_none(&self) -> bool {
+        self.has_none.load(Relaxed)
+    }
+
+    /// If the loader was shown any file of that state, the boot must go round again.
+    pub fn note_that_head_has_none(&self) {
+        let was_misled = self.listed().iter().any(|key| key.0 <= self.head);
+        lock(&self.look).take_if(|_| was_misled);
+        lock(&self.record).gaps.raise_horizon(self.head + 1, []);
+        self.has_none.store(true, Relaxed);
+    }
+
+    fn keys(&self) -> Vec<FileKey> {
         self.entries().keys().cloned().collect()
     }
 
@@ -354,6 +397,7 @@ impl StateFiles {
     /// Fails with `NotFound` if the next boot would not find the files that are in use.
     pub fn check_in_place(&self) -> io::Result<()> {
         self.dir.check_in_place()?;
+        lock(&self.record).check_in_place(&self.dir)?;
         let (mut entries, appendable) = (self.entries(), self.appendable_files());
         entries.iter_mut().try_for_each(|(key, StateFile { name, in_use, .. })| {
             in_use.as_mut().map_or(Ok(()), |it| it.check(&self.dir, name, appendable.get(key)))
@@ -361,12 +405,15 @@ impl StateFiles {
     }
 
     /// Takes the counters that the claim has jumped over, whose states will never be acked.
-    pub fn note_claim(&self, gap: Range<u64>) -> Result<(), Error> {
+    pub fn note_claim(&self, gap: Range<u64>) {
         self.remove(self.keys().into_iter().filter(|key| gap.contains(&key.0)));
         self.strays.iter().for_each(|name| drop(self.dir.remove(name)));
         lock(&self.lists).drain(..).for_each(|list| list.release(&self.dir));
-        lock(&self.gaps).note_claim(&Key::for_gaps(&self.driver)?, gap);
-        Ok(())
+        self.note_gap(gap);
+    }
+
+    pub fn note_gap(&self, gap: Range<u64>) {
+        lock(&self.record).add(gap);
     }
 
     /// Removes the files of the drafts with these counters, which will never be advanced to.
@@ -382,9 +429,12 @@ impl StateFiles {
 
     /// Syncs the directory if it has to be. No boot then lists a file that is below the next state
     /// and was never acked.
-    pub fn sync_names(&self, has_new_names: bool) -> io::Result<()> {
-        if !self.entries().is_empty() {
-            lock(&self.gaps).write(&self.dir)?;
+    pub fn sync_names(&self, has_new_names: bool, acked: u64) -> io::Result<()> {
+        let is_unwritten = lock(&self.record).is_unwritten();
+        if is_unwritten && !self.entries().is_empty() {
+            let key = Key::for_gaps(&self.driver).map_err(io::Error::other)?;
+            let listed = self.listed().iter().map(|key| key.0).collect();
+            lock(&self.record).write(&self.dir, &key, acked, listed)?;
         }
         let discarded = std::mem::take(&mut *lock(&self.discarded));
         discarded.iter().try_for_each(|name| self.dir.remove_if_present(name))?;
@@ -393,7 +443,7 @@ impl StateFiles {
 
     pub fn remove_all(&self) {
         self.remove(self.keys());
-        lock(&self.gaps).remove_records(&self.dir);
+        lock(&self.record).remove(&self.dir);
     }
 
     /// A file that cannot be removed only takes room, and a later launch lists it again.

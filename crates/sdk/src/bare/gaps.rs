@@ -1,94 +1,157 @@
-//! The counters that claims have jumped over, none of which was ever acked.
+//! The counters that claims and drafts have jumped over, none of which was ever acked.
 //!
-//! A fenced instance can make a file with such a counter at any time. Once the head is past it, only
-//! this record tells that file from an acked one. A gap is one for ever and on every disk, so a record
-//! that is old, lost or damaged hides too little, and never too much.
+//! A fenced instance can make a file with such a counter at any time, and a host can put one back. Once
+//! the head is past it, only this record tells that file from an acked one. Each record has all that
+//! earlier ones had, and a state's digest covers its last gap. So no state verifies with too old a record.
 
-use super::key::Key;
+use super::in_use::InUse;
+use super::key::{GapMark, Key};
 use crate::Error;
 use crate::driver::Driver;
 use crate::format::bare_name;
-use std::collections::BTreeMap;
+use crate::limits::MAX_DIRECTORY;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read, Write};
 use std::ops::Range;
 use tallyguard_enclave::Dir;
+use tallyguard_protocol::record::WINDOW;
 
-/// Older ones are forgotten: the instances that their claims fenced have long gone.
+/// Older ones give way to a horizon.
 const MAX_GAPS: usize = 4096;
-const MAX_BYTES: usize = MAX_GAPS * size_of::<[u64; 2]>() + Key::OVERHEAD;
+const MAX_NUMBERS: usize = 2 * (MAX_GAPS + WINDOW as usize) + MAX_DIRECTORY;
+const MAX_BYTES: usize = MAX_NUMBERS * size_of::<u64>() + Key::OVERHEAD;
 
+#[derive(Debug, Default, PartialEq)]
 pub(super) struct Gaps {
-    /// The end of each, by its start.
+    /// The end of each, by its start. None overlaps another.
     ends: BTreeMap<u64, u64>,
-    /// The files that they were read from, or written to.
-    records: Vec<String>,
-    /// The end of this volume's records' names.
-    suffix: String,
-    /// This launch's record, until it is written.
-    unwritten: Option<(String, Vec<u8>)>,
+    /// Below this counter the gaps are forgotten, and only the states in `kept` have files.
+    horizon: u64,
+    kept: BTreeSet<u64>,
 }
 
 impl Gaps {
-    pub fn read(driver: &Driver, dir: &Dir, listed: &[String]) -> Result<Self, Error> {
-        let suffix = format!("-{}.gaps", bare_name::tag(&driver.derive(bare_name::PURPOSE, b"")?));
-        let is_record = |name: &&String| bare_name::strip_tagged_suffix(name, &suffix).is_some();
-        let records = listed.iter().filter(is_record).cloned().collect();
-        let mut gaps = Self { ends: BTreeMap::new(), records, suffix, unwritten: None };
-        let key = Key::for_gaps(driver)?;
-        for name in gaps.records.clone() {
-            let Some(file) = dir.open_if_regular(&name).map_err(Error::disk)? else { continue };
-            let mut sealed = Vec::new();
-            file.take(MAX_BYTES as u64).read_to_end(&mut sealed).map_err(Error::disk)?;
-            let bytes = key.open(&sealed).unwrap_or_default();
-            for &[start, end] in bytes.as_chunks().0.as_chunks().0 {
-                gaps.add(u64::from_le_bytes(start)..u64::from_le_bytes(end));
-            }
+    fn add(&mut self, Range { mut start, mut end }: Range<u64>) {
+        while let Some((&from, &to)) = self.ends.range(..end).next_back().filter(|it| *it.1 > start)
+        {
+            self.ends.remove(&from);
+            (start, end) = (start.min(from), end.max(to));
         }
-        Ok(gaps)
-    }
-
-    fn add(&mut self, gap: Range<u64>) {
-        let end = self.ends.entry(gap.start).or_default();
-        *end = gap.end.max(*end);
-        if self.ends.len() > MAX_GAPS {
-            self.ends.pop_first();
-        }
+        self.ends.insert(start, end);
     }
 
     pub fn contains(&self, counter: u64) -> bool {
         self.ends.range(..=counter).next_back().is_some_and(|(_, &end)| counter < end)
     }
 
-    /// The counters of the heads on which those claims were made.
+    /// Such a file is not listed. It is not removed either: it may have been missing from a copy.
+    pub fn cannot_vouch_for(&self, counter: u64) -> bool {
+        counter < self.horizon && !self.kept.contains(&counter)
+    }
+
+    pub fn mark_for(&self, counter: u64) -> GapMark {
+        self.ends.range(..counter).next_back().map_or(GapMark::None, |it| GapMark::LastEnd(*it.1))
+    }
+
+    /// The counters of the heads on which claims were made. Drafts cannot jump so far.
     pub fn heads(&self) -> impl Iterator<Item = u64> {
-        self.ends.keys().map(|start| start.saturating_sub(1))
+        let of_claims = self.ends.iter().filter(|(start, end)| *end - *start >= WINDOW);
+        of_claims.map(|(start, _)| start - 1)
     }
 
-    /// Adds the gap of this launch's claim.
-    pub fn note_claim(&mut self, key: &Key, gap: Range<u64>) {
-        let name = format!("unacked-{:016x}{}", gap.end, self.suffix);
-        self.add(gap);
-        let numbers = self.ends.iter().flat_map(|(start, end)| [start, end]);
-        let bytes: Vec<u8> = numbers.flat_map(|number| number.to_le_bytes()).collect();
-        self.unwritten = Some((name, key.seal(&bytes)));
+    pub fn raise_horizon(&mut self, horizon: u64, kept: impl IntoIterator<Item = u64>) {
+        if horizon > self.horizon {
+            self.kept = kept.into_iter().filter(|it| *it < horizon).collect();
+            self.horizon = horizon;
+        }
     }
 
-    /// Makes the record durable, once, and removes those that it replaces.
-    pub fn write(&mut self, dir: &Dir) -> io::Result<()> {
-        let Some((name, sealed)) = self.unwritten.take() else { return Ok(()) };
-        let names = dir.prepare_sync()?;
+    /// The state `acked` must keep its mark. `listed` are the counters of the volume's files.
+    fn forget_the_oldest(&mut self, acked: u64, listed: impl IntoIterator<Item = u64>) {
+        let mut horizon = 0;
+        while self.ends.len() > MAX_GAPS && self.ends.values().nth(1) <= Some(&acked) {
+            horizon = self.ends.pop_first().map_or(0, |(_, end)| end);
+        }
+        self.raise_horizon(horizon, listed);
+    }
+
+    /// No gap starts or ends at 0, so that sets the horizon apart.
+    fn encode(&self) -> Vec<u8> {
+        let gaps = self.ends.iter().flat_map(|(&start, &end)| [start, end]);
+        let numbers = gaps.chain([0, self.horizon]).chain(self.kept.iter().copied());
+        numbers.flat_map(u64::to_le_bytes).collect()
+    }
+
+    fn merge(&mut self, encoded: &[u8]) {
+        let mut numbers = encoded.as_chunks().0.iter().map(|it| u64::from_le_bytes(*it));
+        while let Some((start, end)) = numbers.next().zip(numbers.next()) {
+            if start == 0 {
+                return self.raise_horizon(end, numbers);
+            }
+            self.add(start..end.max(start));
+        }
+    }
+}
+
+/// The gaps, and the files that hold them.
+pub(super) struct GapRecord {
+    pub gaps: Gaps,
+    /// The files that they were read from, or written to.
+    pub names: Vec<String>,
+    /// The end of this volume's records' names.
+    suffix: String,
+    /// The end of the last gap, until that is written.
+    unwritten: Option<u64>,
+    written: Option<(String, InUse)>,
+}
+
+impl GapRecord {
+    pub fn read(driver: &Driver, dir: &Dir, listed: &[String]) -> Result<Self, Error> {
+        let suffix = format!("-{}.gaps", bare_name::tag(&driver.derive(bare_name::PURPOSE, b"")?));
+        let is_record = |name: &&String| bare_name::strip_tagged_suffix(name, &suffix).is_some();
+        let names: Vec<_> = listed.iter().filter(is_record).cloned().collect();
+        let (key, mut gaps) = (Key::for_gaps(driver)?, Gaps::default());
+        for name in &names {
+            let Some(file) = dir.open_if_regular(name).map_err(Error::disk)? else { continue };
+            let mut sealed = Vec::new();
+            file.take(MAX_BYTES as u64).read_to_end(&mut sealed).map_err(Error::disk)?;
+            gaps.merge(&key.open(&sealed).unwrap_or_default());
+        }
+        Ok(Self { gaps, names, suffix, unwritten: None, written: None })
+    }
+
+    pub fn add(&mut self, gap: Range<u64>) {
+        self.unwritten = Some(gap.end);
+        self.gaps.add(gap);
+    }
+
+    pub fn is_unwritten(&self) -> bool {
+        self.unwritten.is_some()
+    }
+
+    /// Makes any new gap durable, and removes the records that this replaces.
+    pub fn write(&mut self, dir: &Dir, key: &Key, acked: u64, listed: Vec<u64>) -> io::Result<()> {
+        let Some(end) = self.unwritten.take() else { return Ok(()) };
+        self.gaps.forget_the_oldest(acked, listed);
+        let (name, names) = (format!("unacked-{end:016x}{}", self.suffix), dir.prepare_sync()?);
         let mut file = dir.create(&name)?;
-        file.write_all(&sealed)?;
+        file.write_all(&key.seal(&self.gaps.encode()))?;
         file.sync_data()?;
         names.sync()?;
-        self.remove_records(dir);
-        self.records.push(name);
+        self.remove(dir);
+        self.names.push(name.clone());
+        self.written = Some((name, InUse::of(&file, None)?));
         Ok(())
     }
 
+    /// Fails with `NotFound` if the next boot would not find what this launch has written.
+    pub fn check_in_place(&mut self, dir: &Dir) -> io::Result<()> {
+        self.written.as_mut().map_or(Ok(()), |(name, in_use)| in_use.check(dir, name, None))
+    }
+
     /// One that cannot be removed only takes room.
-    pub fn remove_records(&mut self, dir: &Dir) {
-        self.records.drain(..).for_each(|name| drop(dir.remove(&name)));
+    pub fn remove(&mut self, dir: &Dir) {
+        self.names.drain(..).for_each(|name| drop(dir.remove(&name)));
     }
 }
 
@@ -96,14 +159,28 @@ impl Gaps {
 mod tests {
     use super::*;
 
-    /// Expected to fail: the instance that the first of these claims fenced may still be paused.
     #[test]
-    #[should_panic = "the oldest is forgotten"]
-    fn known_issue_a_gap_is_kept_however_many_launches_follow() {
-        let (ends, records, suffix, unwritten) = Default::default();
-        let mut gaps = Gaps { ends, records, suffix, unwritten };
-        (0..=MAX_GAPS as u64).for_each(|launch| gaps.add(10 * launch..10 * launch + 5));
-        assert!(gaps.contains(10));
-        assert!(gaps.contains(0), "the oldest is forgotten");
+    fn no_file_in_a_gap_is_listed_however_many_launches_follow() {
+        let (mut gaps, launches) = (Gaps::default(), MAX_GAPS as u64 + 9);
+        (1..=launches).for_each(|launch| gaps.add(10 * launch..10 * launch + 5));
+        gaps.forget_the_oldest(37, [16, 37]);
+        assert_eq!(gaps.mark_for(37), GapMark::LastEnd(35));
+        gaps.forget_the_oldest(u64::MAX, [16, 37]);
+        assert_eq!(gaps.ends.len(), MAX_GAPS);
+        let mut read = Gaps::default();
+        read.merge(&gaps.encode());
+        assert_eq!(read, gaps);
+        let is_listed = |counter| !read.contains(counter) && !read.cannot_vouch_for(counter);
+        assert!(is_listed(16) && is_listed(37) && is_listed(10 * launches + 5));
+        assert!(!(1..=launches).any(|launch| is_listed(10 * launch)));
+    }
+
+    #[test]
+    fn a_claims_gap_takes_in_those_of_drafts_that_were_never_acked() {
+        for order in [[12..14, 10..90, 20..22], [10..90, 20..22, 10..12]] {
+            let mut gaps = Gaps::default();
+            order.into_iter().for_each(|gap| gaps.add(gap));
+            assert_eq!(gaps.ends, [(10, 90)].into());
+        }
     }
 }

@@ -74,8 +74,29 @@ impl Key {
     }
 }
 
+/// What a state's digest says of the [gaps](super::gaps) below it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum GapMark {
+    /// There are none, or the state is from release 0.5 or earlier.
+    None,
+    LastEnd(u64),
+    /// The state has no file, and so needs no record.
+    NoFiles,
+}
+
 /// What the mesh keeps for `state`. It is keyed, so it tells the mesh nothing.
-pub(super) fn digest(driver: &Driver, counter: u64, state: &[u8]) -> Result<Digest, Error> {
-    let key = driver.derive("tallyguard bare digest", &counter.to_le_bytes())?;
+pub(super) fn digest(
+    driver: &Driver,
+    counter: u64,
+    mark: GapMark,
+    state: &[u8],
+) -> Result<Digest, Error> {
+    let mut context = counter.to_le_bytes().to_vec();
+    match mark {
+        GapMark::None => {}
+        GapMark::LastEnd(end) => context.extend(end.to_le_bytes()),
+        GapMark::NoFiles => context.push(0),
+    }
+    let key = driver.derive("tallyguard bare digest", &context)?;
     Ok(labelled(counter, blake3::keyed_hash(key.expose(), state)))
 }

@@ -22,6 +22,8 @@ pub struct Owner {
 pub(super) struct DraftProgress {
     /// The counter of the last draft that was begun.
     pub drafted: u64,
+    /// That of the last one that made a file.
+    pub last_with_a_file: u64,
     /// The files to remove once each of these states is acked, oldest first.
     pub retired: VecDeque<(u64, Vec<FileKey>)>,
 }
@@ -29,7 +31,8 @@ pub(super) struct DraftProgress {
 impl Owner {
     pub(super) fn new(files: Arc<StateFiles>, inherited: Option<u64>, epoch: u64) -> Self {
         files.repair();
-        let progress = DraftProgress { drafted: epoch, retired: VecDeque::new() };
+        let progress =
+            DraftProgress { drafted: epoch, last_with_a_file: 0, retired: VecDeque::new() };
         Self { files, progress: Arc::new(Mutex::new(progress)), epoch, inherited }
     }
 
@@ -60,7 +63,7 @@ impl Owner {
     ///
     /// After a crash this may list files that an acked state had retired. Retire them again.
     pub fn files(&self) -> Vec<(u64, String)> {
-        self.files.keys()
+        self.files.listed()
     }
 
     /// Opens, for reading, the file that the draft of state `counter` created as `label`.

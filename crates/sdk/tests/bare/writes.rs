@@ -65,7 +65,9 @@ fn a_draft_that_is_dropped_superseded_or_empty_changes_nothing() {
     assert_eq!(draft.include(&stranger).unwrap_err().code(), Code::BadRequest);
     assert_eq!(draft.sync(b"no files").unwrap_err().code(), Code::BadRequest);
     owner.close().unwrap();
-    assert_eq!(files(&site.dir("disk")), before);
+    let mut after = files(&site.dir("disk"));
+    assert_eq!(after.pop().unwrap().extension().unwrap(), "gaps");
+    assert_eq!(after, before);
     assert_eq!(site.open("disk").unwrap().1, "kept");
 }
 
@@ -584,10 +586,10 @@ fn the_list_of_a_state_that_never_landed_does_not_count_where_no_gap_was_recorde
     stage(&old, "lost").unwrap().start_advance().wait().unwrap();
     site.mesh.cell().volumes = acked;
     site.copy("disk", "before");
-    add(&open()).unwrap();
+    let counter = add(&open()).unwrap();
     // Release 0.3 neither removes the list nor records its gap.
     site.copy("before", "disk");
-    fs::remove_file(files(&site.dir("disk")).pop().unwrap()).unwrap();
+    crate::strays::pass_for_release_0_3(&site, counter, b"needed");
     assert!(is_a_list(files(&site.dir("disk")).last().unwrap()));
     let owner = open();
     fs::remove_file(&files(&site.dir("disk"))[0]).unwrap();
