@@ -157,6 +157,7 @@ pub struct ReplayedLog {
     pub(crate) tips: Tips,
     pub(crate) committed: CommitPoint,
     marks: Option<Marks>,
+    ends_in_a_change: bool,
     is_damaged: bool,
     is_unchecked: bool,
     is_ended: bool,
@@ -169,7 +170,8 @@ impl ReplayedLog {
         member: MemberId,
         records: impl IntoIterator<Item = LogRecord>,
     ) -> Result<Option<Self>, Malformed> {
-        let Some((replay, mut marks)) = LogReplay::of(records)? else { return Ok(None) };
+        let Some(mut replay) = LogReplay::of(records)? else { return Ok(None) };
+        let mut marks = replay.marks.take();
         let replayed = replay.finish()?;
         // Or a host could have its node join again and again, until no report fitted a message.
         if let Some(Marks { heard, .. }) = &mut marks {
@@ -236,6 +238,7 @@ impl ReplayedLog {
             tips,
             committed,
             marks: None,
+            ends_in_a_change: memberships.last().is_some_and(Membership::is_swapping),
             is_damaged: false,
             is_unchecked: false,
             is_ended: false,
@@ -282,6 +285,10 @@ impl ReplayedLog {
         &self.summary
     }
 
+    pub(crate) fn offered_summary(&self) -> LogSummary {
+        self.summary.as_offered(self.ends_in_a_change)
+    }
+
     /// Its member could read this level, or it would not have stored the entry that raises it.
     pub fn level(&self) -> u8 {
         self.state_machine.state().level
@@ -318,17 +325,18 @@ pub struct ResumableLog {
     pub(crate) state: State,
     pub(crate) tail: Vec<Entry>,
     pub(crate) tips: Tips,
+    pub(crate) marks: Option<Marks>,
 }
 
 impl ResumableLog {
     /// None unless the records are a checkpoint and what follows on from it, with no halt.
     pub fn replay(records: impl IntoIterator<Item = LogRecord>) -> Option<Self> {
-        let (replay, _) = LogReplay::of(records).ok()??;
-        let LogReplay { mut state_machine, mut tail, tips, halted, has_gap } = replay;
+        let LogReplay { mut state_machine, mut tail, tips, marks, halted, has_gap } =
+            LogReplay::of(records).ok()??;
         if Bug::ResumeAppliesItsTail.is_planted() {
             tail.drain(..).try_for_each(|entry| state_machine.apply_stored(&entry)).ok()?;
         }
-        let log = Self { state: state_machine.into_state(), tail: tail.into(), tips };
+        let log = Self { state: state_machine.into_state(), tail: tail.into(), tips, marks };
         (!halted && !has_gap).then_some(log)
     }
 
@@ -342,21 +350,21 @@ impl ResumableLog {
     }
 }
 
+/// All that a log holds. A resumed member's first checkpoint replaces the log, so it needs every part.
 struct LogReplay {
     /// Has the entries known to be committed.
     state_machine: StateMachine,
     tail: VecDeque<Entry>,
     tips: Tips,
+    marks: Option<Marks>,
     halted: bool,
     /// It stopped at a record that does not follow on.
     has_gap: bool,
 }
 
 impl LogReplay {
-    /// With the log's marks. None if it has no checkpoint.
-    fn of(
-        records: impl IntoIterator<Item = LogRecord>,
-    ) -> Result<Option<(Self, Option<Marks>)>, Malformed> {
+    /// None if the log has no checkpoint.
+    fn of(records: impl IntoIterator<Item = LogRecord>) -> Result<Option<Self>, Malformed> {
         let (mut replay, mut stored) = (None, StoredRecords::default());
         let mut marks: Option<Marks> = None;
         for LogRecord(content) in records {
@@ -371,6 +379,7 @@ impl LogReplay {
                         state_machine,
                         tail: tail.into(),
                         tips,
+                        marks: None,
                         halted,
                         has_gap: false,
                     });
@@ -400,7 +409,7 @@ impl LogReplay {
                 marks.heard.extend(heard);
             }
         }
-        Ok(replay.map(|replay| (replay, marks)))
+        Ok(replay.map(|replay| Self { marks, ..replay }))
     }
 
     /// False if the entries leave a gap or rewrite what is committed.
