@@ -78,6 +78,12 @@ impl State {
 
 impl StateMachine {
     pub(super) fn obey(&mut self, vetted: &Arc<Vetted>) -> Outcome {
+        let outcome = self.obey_in_sequence(vetted);
+        self.state.note_try(&vetted.signed);
+        outcome
+    }
+
+    fn obey_in_sequence(&mut self, vetted: &Arc<Vetted>) -> Outcome {
         let order = vetted.signed.unverified();
         let (hash, sequence, next) = (order.hash(), order.sequence, self.state.next_order());
         match &self.state.last_order {
@@ -228,7 +234,9 @@ impl StateMachine {
 
     /// The record of a volume that is live here, or was born here and never claimed.
     pub(super) fn record_here(&self, volume: &MovingVolume) -> Result<Record, OrderRefused> {
-        let may_be_born = volume.born_in == self.state.lineage && !self.awaits_entry(volume.id());
+        let may_be_born = volume.born_in == self.state.lineage
+            && !self.awaits_entry(volume.id())
+            && !self.is_kept_for_an_entry(volume);
         match self.volume_state(volume.id()) {
             VolumeState::Live(record) => Ok(record),
             VolumeState::Unknown if may_be_born && !self.state.is_leaving() => Ok(Record::UNBORN),

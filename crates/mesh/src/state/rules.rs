@@ -8,6 +8,7 @@ use super::State;
 use super::policy::Floors;
 use super::row::ClaimantToken;
 use serde::{Deserialize, Serialize};
+use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::Record;
 use tallyguard_protocol::transfer::Binding;
@@ -51,6 +52,10 @@ impl State {
             && self.floors.retires_more_than(&self.rules.closed_floors, self.level)
     }
 
+    pub fn closed_floors(&self) -> FloorLevels {
+        if self.is_closing_a_floor() { &self.rules.closed_floors } else { &self.floors }.levels()
+    }
+
     /// Until the outgoing voters have drained their tips, an acked write may be theirs alone.
     pub fn may_leave_joint(&self) -> bool {
         self.membership.is_swapping() && !self.rules.is_draining()
@@ -61,5 +66,20 @@ impl State {
         if self.rules.is_draining() && self.majority_index(|progress| progress.drained) >= index {
             self.rules = Rules { index, drained: index, closed_floors: self.floors.clone() };
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::state::LEVEL;
+
+    #[test]
+    fn a_floor_is_reported_as_closed_only_after_its_drain() {
+        let mut state = State::blank_at(LEVEL);
+        (state.floors.signer, state.rules.index) = (2, 7);
+        assert_eq!(state.closed_floors().signer, 0);
+        state.rules.drained = 7;
+        assert_eq!(state.closed_floors().signer, 2);
     }
 }

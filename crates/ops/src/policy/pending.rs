@@ -43,6 +43,7 @@ fn around_numbered<T>(
         pending.note_what_was_sent(cell, action, &earlier).ok();
         pending.settle(error)
     })
+.inspect_err(|_| floor_records::copy_for_clients(cell.mesh_path()))
 }
 
 /// The same for an order that was signed elsewhere. One whose number is known here to be used only
