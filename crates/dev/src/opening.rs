@@ -72,7 +72,11 @@ fn recover(mesh: &MeshDir, cell: &Cell, keys: &Throwaway, nodes: &[&LocalNode]) 
         let waiver = !keys.records_cover(&*directory::read_for_drafting(cell)?.source()?)?;
         match step {
             NextStep::Plan | NextStep::Halt(_) => {
-                let (_, source) = planning::take_up_source(cell, waiver, false)?;
+                let (_, source) = planning::take_up_source(
+                    cell,
+                    &planning::options(mesh, cell, &[], waiver)?,
+                    false,
+                )?;
                 let (named, others): (Vec<&LocalNode>, Vec<_>) =
                     nodes.iter().partition(|node| without.contains(&node.seat));
                 named.iter().for_each(|node| node.kill());

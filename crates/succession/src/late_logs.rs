@@ -1,14 +1,16 @@
-//! Whether a saved plan still stands, given the logs that are on offer now.
+//! Whether a saved plan, or a successor that never served, still stands, given the logs that are on offer now.
 
 use crate::directory::CellDirectory;
+use crate::error::SuccessionError;
 use crate::planning::saw_more_committed;
 use crate::proposal::Proposal;
 use crate::seat_offer::SeatOffer;
 use std::collections::{BTreeMap, BTreeSet};
 use tallyguard_protocol::founding::{
-    LogEnd, LogSummary, ReadLog, check_intact_logs_suffice, is_shut_out,
+    Charter, LogEnd, LogSummary, ReadLog, Recovery, VerifiedCharter, check_intact_logs_suffice,
+    choose_log, is_shut_out,
 };
-use tallyguard_protocol::ids::{MachineTag, SeatId};
+use tallyguard_protocol::ids::{Hash, MachineTag, SeatId};
 
 /// What a new plan would gain from a log that the saved one has not read.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -27,6 +29,43 @@ impl CellDirectory {
 
     pub fn has_sent(&self, plan: &Proposal) -> bool {
         self.sent.iter().any(|sent| sent.id() == plan.charter.id())
+    }
+
+    /// The identity to recover, before any log is weighed. A successor that no quorum is known to have
+    /// confirmed is taken unseen only if no log that turns up could improve on it.
+    pub fn presumed_source(&self, waiver: bool) -> Result<VerifiedCharter, SuccessionError> {
+        let is_beyond_doubt = |charter: &Charter| {
+            let plan = self.proposal.as_ref().filter(|it| it.charter.id() == charter.id());
+            plan.is_some_and(|it| it.damaged_logs().is_empty())
+                && charter.body.recovery.iter().all(Recovery::is_complete)
+        };
+        match &self.confirmation {
+            Some(it) if !it.is_complete() && !is_beyond_doubt(&it.charter) => {
+                Self { confirmation: None, ..self.clone() }.source()
+            }
+            _ if waiver => self.source_under_waiver(),
+            _ => self.source(),
+        }
+    }
+
+    /// Whether `offers` of the current identity's logs make a plan that keeps more than `successor` did.
+    /// Honest nodes delete those logs once a successor serves.
+    pub fn is_outdone(&self, successor: &Charter, offers: &[SeatOffer]) -> bool {
+        let (Some(old), Some(plan)) = (&self.current, &successor.body.recovery) else {
+            return false;
+        };
+        let floors = [&successor.floors(), &self.floors];
+        let believed =
+            offers.iter().filter(|it| !floors.iter().any(|of| is_shut_out(&it.quote, of)));
+        let logs = Vec::from_iter(believed.flat_map(|it| it.reported().read_logs()).map(|it| it.0));
+        let is_new = |tips| plan.detail.iter().flat_map(|it| &it.tips).all(|it| it.1 != tips);
+        let has_new_tips = logs.iter().filter_map(|it| tips(it.log)).any(is_new);
+        let keeps_more = |best: usize| {
+            (logs[best].log.position.rank(), has_new_tips) > (plan.chosen.rank(), false)
+        };
+        plan.from == old.id()
+            && self.chosen.iter().all(|it| it.cell != successor.id())
+            && choose_log(&logs, &old.vacant_members()).is_ok_and(keeps_more)
     }
 
     /// The seats whose `offers` have a log that the saved plan has not read, and that matters.
@@ -96,8 +135,11 @@ fn is_among((offered, end): ReadLog, read: &[ReadLog]) -> bool {
 
 /// Whether the log has entries or tips that none in `read` has.
 fn adds_to((offered, _): ReadLog, read: &[ReadLog]) -> bool {
-    let tips = |log: &LogSummary| log.detail.as_ref().and_then(|it| it.tips);
     let (log, others) = (offered.log, || read.iter().map(|(it, _)| it.log));
     others().all(|it| it.position.rank() < log.position.rank())
         || (tips(log).is_some() && others().all(|it| tips(it) != tips(log)))
+}
+
+fn tips(log: &LogSummary) -> Option<Hash> {
+    log.detail.as_ref()?.tips
 }

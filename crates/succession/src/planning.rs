@@ -12,7 +12,7 @@ use tallyguard_protocol::founding::{
     OperatorRecords, Recovery, VerifiedCharter, check_intact_logs_suffice, check_not_shut_out,
     damage_to, draft_genesis, draft_recovery, floors_in_logs, is_shut_out,
 };
-use tallyguard_protocol::ids::{MachineTag, SeatId};
+use tallyguard_protocol::ids::{CellId, MachineTag, SeatId};
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::token::EnclaveSigned;
 
@@ -28,6 +28,8 @@ pub struct PlanOptions {
     pub accept_damage: bool,
     /// The machines whose revocations the operator withdrew, and still trusts.
     pub cleared: BTreeSet<MachineTag>,
+    /// The successors from this directory that are given up, since the logs hold more than they do.
+    pub outdone: Vec<CellId>,
 }
 
 /// Why an offer is no part of the plan.
@@ -87,7 +89,9 @@ impl CellDirectory {
             |sent| most_founders(sent, &used, false) && !has_had_a_joiner(sent, &used);
         let is_abandoned = |sent: &&'a VerifiedCharter| {
             sent.generation() > old.generation()
-                && (self.check_is_latest(sent).is_err() || never_committed(sent))
+                && (self.check_is_latest(sent).is_err()
+                    || never_committed(sent)
+                    || options.outdone.contains(&sent.id()))
         };
         let operator = OperatorRecords {
             seats: options.seats.clone(),

@@ -110,7 +110,8 @@ impl NodeJob {
             // Or a parked majority could resume beside the successor.
             keeper.end(old.id()).context(
                 "the seat's keeper does not answer, and may hold a parked member that could resume \
-                 beside the successor. Stop that keeper, and start this node again",
+                 beside the successor. Start this node again as the keeper's user, or once that \
+                 keeper has been stopped",
             )?;
             settings.left_under_0_4 = left_under_0_4::may_be_left(&self.data_dir, &opened);
         } else {

@@ -5,7 +5,7 @@ use crate::asking::recovery::Statuses;
 use crate::cell::Cell;
 use crate::records::directory;
 use crate::unavailable;
-use anyhow::Result;
+use anyhow::{Result, bail};
 use std::time::Duration;
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::{CellId, MemberId, SeatId};
@@ -54,11 +54,15 @@ pub fn next_step(cell: &Cell, without: &[SeatId], waiver: bool) -> Result<NextSt
     }
     let mut leader = Leader::of(cell.clone(), ANSWER_TIMEOUT)?;
     if leader.challenge(&current).is_ok() {
-        return Ok(NextStep::Nothing(current.id()));
+        return nothing_to_do(cell, &directory, current.id());
     } else if leader.has_a_majority() {
         let serves = nodes.awaiting_activation(current.id()).is_empty()
             && Leader::of(cell.clone(), SLOW_ANSWER_TIMEOUT)?.challenge(&current).is_ok();
-        return Ok(if serves { NextStep::Nothing(current.id()) } else { NextStep::Apply });
+        return if serves {
+            nothing_to_do(cell, &directory, current.id())
+        } else {
+            Ok(NextStep::Apply)
+        };
     }
     nodes.check_majority_is_lost(cell)?;
     // A host can say for ever that its node still runs.
@@ -75,6 +79,21 @@ pub fn next_step(cell: &Cell, without: &[SeatId], waiver: bool) -> Result<NextSt
         ));
     }
     Ok(if members.is_empty() { NextStep::Plan } else { NextStep::Halt(members) })
+}
+
+/// All is not well if the identity that `serves` has a confirmed successor.
+fn nothing_to_do(cell: &Cell, directory: &CellDirectory, serves: CellId) -> Result<NextStep> {
+    if let Some(successor) = directory.source().ok().filter(|it| it.id() != serves) {
+        bail!(
+            "cell {} serves as {serves:.16}, but a holder has confirmed its successor {:.16}, which \
+             lacks all that the cell acks now. Make sure that none of that one's nodes runs. If it \
+             never served, delete the cell's proposal.json, confirmation.json and refusal files, \
+             and have each holder who confirmed it delete its record and run `root enrol`",
+            cell.name,
+            successor.id()
+        );
+    }
+    Ok(NextStep::Nothing(serves))
 }
 
 /// The step for the plan on file, if that will do in place of `fresh`. Its nodes may have given no

@@ -46,11 +46,15 @@ pub(crate) fn carry_out(cell: &Cell, signer: &Signer, accepted: &Order) -> Resul
         }
         remove(&own)?;
         note(cell, &action, None)?;
-        if !floor_records::all_on_file(cell.mesh_path())?.cover(&floor) {
-            floor_records::files_that_ask_for(cell, &action)?
-                .iter()
-                .try_for_each(|it| remove(it))?;
+        floor_records::copy_for_clients(cell.mesh_path());
+        // A revocation that any other cell has, or awaits, is still owed by every cell.
+        let for_every_cell = floor_records::files_that_ask_for(cell, &action)?;
+        if !for_every_cell.is_empty() && floor_records::all_on_file(cell.mesh_path())?.cover(&floor)
+        {
+            say(format_args!("it is still pending for every cell, in {for_every_cell:?}"));
+            continue;
         }
+        for_every_cell.iter().try_for_each(|it| remove(it))?;
         say(format_args!(
             "cell {} will NOT shut out {}: that order is withdrawn, and no longer pending",
             cell.name,
@@ -69,17 +73,17 @@ pub(crate) fn check(cell: &Cell, plan: &Charter, floors: &[Action]) -> Result<()
     let Some(last) = recovery.detail.as_ref().and_then(|it| it.last_order) else { return Ok(()) };
     for floor in floors {
         if let Some(order) = noted(cell, floor)?
-            && let Some((_, path)) = floor_records::file_for(cell, floor)
             && order.cell == recovery.from
             && order.sequence <= last.sequence
             && order.hash() != last.hash
             && (withdrawal_of(&order).hash() == last.hash
                 || !unanswered::of_cell(cell)?.contains(&order))
         {
+            let files = floor_records::files_that_ask_for(cell, floor)?;
             bail!(
                 "the recovery would shut out {} for ever, on order {}, which the logs show to be \
                  withdrawn or void. If you still want that, give a new order for it, which will be \
-                 pending. If not, delete {path:?}. Then run this again",
+                 pending. If not, delete {files:?}. Then run this again",
                 floor_advice::shut_out_by(floor),
                 order.sequence
             );

@@ -89,7 +89,7 @@ pub fn install_with(
             proposal.map_or(Ok(()), |it| it.replace(&cell.founding_path()))?;
         }
     }
-    saved_plan::check(cell, accepts_loss)?;
+    saved_plan::check(mesh, cell, accepts_loss)?;
     let mut workstation = CellWorkstation { cell, signer, signing_key, timeout };
     let installed = tallyguard_succession::install(&mut workstation)
         .map_err(|error| name_overtaken_plan(cell, error))?;

@@ -82,3 +82,13 @@ pub(super) fn fetch_logs(
         part.map_err(|why| why.to_string())
     })
 }
+
+/// Those that the `seats` make now, with no second try.
+pub(super) fn present_offers(
+    cell: &Cell,
+    old: &VerifiedCharter,
+    seats: &[Seat],
+    without: &BTreeSet<SeatId>,
+) -> Vec<SeatOffer> {
+    offers_of(cell, old, seats, without).into_iter().filter_map(|(_, offer)| offer.ok()).collect()
+}

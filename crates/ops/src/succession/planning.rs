@@ -8,14 +8,17 @@ use crate::records::exported;
 use crate::records::withdrawals;
 use crate::records::{directory, floor_records};
 use crate::succession::founding::enrolled_seat;
-use crate::succession::offers::{fetch_logs, offers_of};
-use crate::succession::saved_plan::{self, SavedPlan};
+use crate::succession::offers::{fetch_logs, offers_of, present_offers};
+use crate::succession::saved_plan::SavedPlan;
 use crate::waiting::{in_parallel, retry};
 use crate::{MeshDir, unavailable};
 use anyhow::{Result, bail};
 use serde::Serialize;
 use std::time::Duration;
-use tallyguard_protocol::founding::{DraftError, LogEnd, LogPosition, LogSummary, VerifiedCharter};
+use tallyguard_protocol::cell::Seat;
+use tallyguard_protocol::founding::{
+    Charter, DraftError, LogEnd, LogPosition, LogSummary, VerifiedCharter,
+};
 use tallyguard_protocol::ids::SeatId;
 use tallyguard_succession::{CellDirectory, DirectoryChange, PlanOptions, Proposal, SeatOffer};
 
@@ -46,7 +49,7 @@ pub struct FoundLog {
 /// Finds the identity to recover, and unless this is a dry run, makes it the current one.
 pub fn take_up_source(
     cell: &Cell,
-    waiver: bool,
+    options: &PlanOptions,
     dry_run: bool,
 ) -> Result<(CellDirectory, VerifiedCharter)> {
     if !dry_run {
@@ -54,15 +57,33 @@ pub fn take_up_source(
         floor_records::split_single_file(cell)?;
     }
     let directory = with_restriction(cell, directory::read_for_drafting(cell)?)?;
-    let source = if waiver { directory.source_under_waiver() } else { directory.source() }?;
-    if !dry_run && source.id() != cell.charter()?.id() {
-        if source.id() != directory.source()?.id() {
-            // No holder has confirmed it, so it can still be abandoned.
-            saved_plan::check(cell, false)?;
-        }
+    let source = directory.presumed_source(options.waiver)?;
+    if source.id() == cell.charter()?.id() {
+        return Ok((directory, source));
+    }
+    if !options.accept_damage && is_outdone(cell, &directory, &source, options) {
+        bail!(
+            "the cell would go on from its successor {:.16}, but the logs on offer hold more than \
+             that one began with, so acked writes may be lost. If it never served, delete the \
+             cell's confirmation.json and refusal files, and have the next plan signed by a quorum \
+             of holders who have not confirmed it. If there is none, add --accept-damage",
+            source.id()
+        );
+    }
+    if !dry_run {
         make_current(cell, &source)?;
     }
     Ok((directory, source))
+}
+
+fn is_outdone(
+    cell: &Cell,
+    directory: &CellDirectory,
+    successor: &Charter,
+    options: &PlanOptions,
+) -> bool {
+    let offers = |old| present_offers(cell, old, &options.seats, &options.without);
+    directory.current.iter().any(|old| directory.is_outdone(successor, &offers(old)))
 }
 
 /// The logs may have lost any order, such as the one that restricted the cell.
@@ -87,8 +108,12 @@ pub fn draft(
     dry_run: bool,
     timeout: Duration,
 ) -> Result<Survey> {
-    let (directory, source) = take_up_source(cell, options.waiver, dry_run)?;
-    let survey = survey(cell, &directory, &source, options, timeout);
+    let (directory, source) = take_up_source(cell, options, dry_run)?;
+    let mut survey = survey(cell, &directory, &source, options, timeout);
+    if let Some(opened) = survey.opened.take_if(|it| is_outdone(cell, &directory, it, options)) {
+        let options = PlanOptions { outdone: vec![opened.id()], ..options.clone() };
+        survey = self::survey(cell, &directory, &source, &options, timeout);
+    }
     survey.plan.iter().try_for_each(|plan| check_pending_floors(cell, plan))?;
     match &survey.plan {
         _ if dry_run && source.id() != cell.charter()?.id() => {}
@@ -98,30 +123,36 @@ pub fn draft(
         Err(_) => _ = latest::check(cell)?,
     }
     if let Some(opened) = survey.opened.as_ref().filter(|_| !dry_run) {
-        saved_plan::check(cell, false)?;
         make_current(cell, opened)?;
     }
     Ok(survey)
 }
 
-/// Drafts again with the `asked` options, if the saved plan has not been sent and no longer stands.
-/// A new plan replaces it.
+/// Drafts again with the `asked` options, if the saved plan has not been sent, and the logs on offer,
+/// the seats or the pending floors have changed. A new plan replaces it.
 pub fn redraft(cell: &Cell, mut asked: PlanOptions, timeout: Duration) -> Result<Option<Survey>> {
     let directory = with_restriction(cell, directory::read(cell)?)?;
     let saved = SavedPlan::of(&directory).filter(|it| !directory.has_sent(it.proposal));
-    let Some(saved @ SavedPlan { proposal, records, old }) = saved else { return Ok(None) };
-    let mut offers = saved.present_offers(cell);
+    let Some(SavedPlan { proposal, records, old }) = saved else { return Ok(None) };
+    let mut offers = present_offers(cell, old, &asked.seats, &records.without);
     for offer in offers.iter_mut().filter(|it| proposal.withheld.contains(&it.seat())) {
         // The plan already warns of a seat that goes on withholding them.
         fetch_logs(cell, offer, timeout).ok();
     }
     let late = Vec::from_iter(directory.late_logs(&offers, &asked.without).into_keys());
-    if late.is_empty() {
+    let mut owed = proposal.floors_in_logs()?;
+    owed.raise_to(&directory.floors);
+    if late.is_empty() && asked.seats == records.seats && owed.cover(&proposal.charter.floors()) {
         return Ok(None);
     }
-    let stays_out = |seat: &&_| !late.contains(seat) || proposal.withheld.contains(seat);
+    let is_listed = |id: SeatId, seats: &[Seat]| seats.iter().any(|seat| seat.id == id);
+    let stays_out = |&&seat: &&SeatId| {
+        (!late.contains(&seat) || proposal.withheld.contains(&seat))
+            && is_listed(seat, &asked.seats) == is_listed(seat, &records.seats)
+    };
     asked.without.extend(records.without.iter().filter(stays_out));
     asked.cleared.extend(&proposal.cleared);
+    asked.outdone.extend(&records.abandoned);
     asked.waiver |= proposal.charter.has_waiver();
     let survey = survey(cell, &directory, old, &asked, timeout);
     if let Ok(fresh) = &survey.plan {

@@ -1,11 +1,13 @@
 //! Before each step, a saved plan is weighed against the logs that are on offer now.
 
-use super::offers::offers_of;
+use super::founding::enrolled_seat;
+use super::offers::present_offers;
+use crate::MeshDir;
 use crate::cell::Cell;
 use crate::records::directory;
 use anyhow::{Result, bail};
 use tallyguard_protocol::founding::{OperatorRecords, VerifiedCharter};
-use tallyguard_succession::{CellDirectory, LateLog, Proposal, SeatOffer};
+use tallyguard_succession::{CellDirectory, LateLog, Proposal};
 
 pub(super) struct SavedPlan<'a> {
     pub proposal: &'a Proposal,
@@ -19,37 +21,30 @@ impl<'a> SavedPlan<'a> {
         let (records, old) = (proposal.charter.operator_records()?, directory.current.as_ref()?);
         Some(Self { proposal, records, old })
     }
-
-    pub fn present_offers(&self, cell: &Cell) -> Vec<SeatOffer> {
-        let OperatorRecords { seats, without, .. } = self.records;
-        let answers = offers_of(cell, self.old, seats, without);
-        answers.into_iter().filter_map(|(_, offer)| offer.ok()).collect()
-    }
 }
 
-/// Fails unless the saved plan stands. Once a holder has confirmed its successor there is no way
+/// Fails unless the saved plan stands. Once the holders have confirmed its successor there is no way
 /// back, so only then does it matter whether the operator `accepts_loss`.
-pub(super) fn check(cell: &Cell, accepts_loss: bool) -> Result<()> {
-    let directory = directory::read_for_drafting(cell)?;
+pub(super) fn check(mesh: &MeshDir, cell: &Cell, accepts_loss: bool) -> Result<()> {
+    let directory = directory::read(cell)?;
     // The installation refuses any other, and says why.
     let signed =
         SavedPlan::of(&directory).filter(|it| directory.check_proposal(it.proposal).is_ok());
     let Some(saved) = signed else { return Ok(()) };
     let id = saved.proposal.charter.id();
-    let mut late = directory.late_logs(&saved.present_offers(cell), &saved.records.without);
+    let seats = Vec::from_iter(cell.seats.iter().flat_map(|seat| enrolled_seat(mesh, seat)));
+    let offers = present_offers(cell, saved.old, &seats, &saved.records.without);
+    let mut late = directory.late_logs(&offers, &saved.records.without);
     late.retain(|_, log| *log == LateLog::MayKeepMore);
     let late = Vec::from_iter(late.into_keys());
     let is_confirmed =
-        directory.confirmation.iter().any(|it| it.charter.id() == id && it.signatures() > 0);
+        directory.confirmation.iter().any(|it| it.charter.id() == id && it.is_complete());
     if late.is_empty() || (is_confirmed && accepts_loss) {
         return Ok(());
     }
     let remedy = if is_confirmed {
-        "A holder has confirmed its successor, so the cell cannot go back. Keep those seats' files \
+        "The holders have confirmed its successor, so the cell cannot go back. Keep those seats' files \
          as evidence, activate it with `tallyguard recover --accept-damage`, and verify every volume"
-    } else if directory.has_sent(saved.proposal) && saved.proposal.charter.has_waiver() {
-        "Let no holder confirm it. Delete the cell's confirmation.json, and move the successor's \
-         files off the nodes' disks. Then start every recovery node again, and plan again"
     } else if directory.has_sent(saved.proposal) {
         "Let no holder confirm it. Start every recovery node again, and plan again"
     } else {

@@ -64,7 +64,8 @@ fn take(step: NextStep, args: &Args, mesh: &MeshDir, cell: &Cell) -> Result<Stag
         && let Some(survey) = planning::redraft(cell, args.plan.options(mesh, cell)?, timeout)?
     {
         logging::say(format_args!(
-            "The saved plan lacks the logs of a seat that now offers them, in cell {}.",
+            "The saved plan lacks logs that are now on offer, or its seats or floors have changed, \
+             in cell {}.",
             cell.name
         ));
         return drafted(cell, on_file, survey);
@@ -74,7 +75,7 @@ fn take(step: NextStep, args: &Args, mesh: &MeshDir, cell: &Cell) -> Result<Stag
         NextStep::Halt(seats) => Ok(Stage::Halt(seats)),
         NextStep::Plan => {
             // The nodes of a later identity may be running, and then the next step is another.
-            if plan::take_up_source(cell, &args.plan, false)? {
+            if plan::take_up_source(cell, &args.plan.options(mesh, cell)?, false)? {
                 return advance(args, mesh, cell);
             }
             if on_file.is_some() {

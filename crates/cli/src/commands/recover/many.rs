@@ -9,6 +9,7 @@ use crate::table::table;
 use anyhow::Result;
 use serde_json::{Value, json};
 use tallyguard_ops::MeshDir;
+use tallyguard_ops::asking::gaps;
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::succession::signing::bundle;
 use tallyguard_ops::waiting::in_parallel;
@@ -64,7 +65,11 @@ pub fn run(args: &Args, mesh: &MeshDir, cells: &[Cell], output: OutputMode) -> R
     output.print(&json!({"cells": Vec::from_iter(reports), "bundle": path}), text.join("\n"))?;
     // A cell that is stuck comes first, so that a script does not take it for one in the bundle.
     let exit = rows.iter().map(|row| row.exit).filter(|&exit| exit != 0).min();
-    exit.map_or(Ok(()), |exit| Err(Exit(exit).into()))
+    let lacks_a_cell = || {
+        let why = args.all.then(|| gaps::every_cell(mesh, None, args.timeout.timeout))?.err()?;
+        Some(failure::report(&why, OutputMode { json: false }))
+    };
+    exit.or_else(lacks_a_cell).map_or(Ok(()), |exit| Err(Exit(exit).into()))
 }
 
 /// Brings the cell's part of the bundle up to `stage`.

@@ -63,9 +63,9 @@ impl PlanArgs {
 }
 
 /// Returns whether the identity to recover is another than the current one, and says so.
-pub fn take_up_source(cell: &Cell, args: &PlanArgs, dry_run: bool) -> anyhow::Result<bool> {
+pub fn take_up_source(cell: &Cell, options: &PlanOptions, dry_run: bool) -> anyhow::Result<bool> {
     let current = cell.charter()?.id();
-    let (_, source) = planning::take_up_source(cell, args.waiver, dry_run)?;
+    let (_, source) = planning::take_up_source(cell, options, dry_run)?;
     let has_gone_on = source.id() != current;
     if has_gone_on {
         announce_source(cell, &source, dry_run);
@@ -92,8 +92,9 @@ pub fn draft(
     dry_run: bool,
     timeout: Duration,
 ) -> anyhow::Result<Survey> {
-    take_up_source(cell, args, dry_run)?;
-    let survey = planning::draft(cell, &args.options(mesh, cell)?, dry_run, timeout)?;
+    let options = args.options(mesh, cell)?;
+    take_up_source(cell, &options, dry_run)?;
+    let survey = planning::draft(cell, &options, dry_run, timeout)?;
     survey.opened.iter().for_each(|opened| announce_source(cell, opened, dry_run));
     Ok(survey)
 }

@@ -6,7 +6,9 @@ use serde_json::{Value, json};
 use std::fs;
 use std::path::{Path, PathBuf};
 use tallyguard_dev::{CellPlan, LocalNode};
+use tallyguard_ops::files::document::Document;
 use tallyguard_protocol::keys::Secret;
+use tallyguard_protocol::order::{Action, OTHER_CELL, Order};
 use tallyguard_supervisor::supervisor::FirstLaunch;
 
 fn cells(count: usize) -> Local {
@@ -211,4 +213,17 @@ fn the_survivors_of_every_cell_are_halted_on_one_word() {
     assert_eq!(running(), 5);
     recover(&mesh, "--all --yes", 3, &["stuck", "stuck", "serving"]);
     crate::support::eventually("the survivors have exited", || (running() == 3).then_some(()));
+}
+
+#[test]
+fn all_cells_are_not_called_recovered_from_a_directory_that_lacks_one() {
+    let mesh = super::three_nodes();
+    let (cell, program) =
+        (mesh.cell().charter().unwrap().id(), OTHER_CELL.to_owned() + &"07".repeat(32));
+    let order = Order { cell, sequence: 1, action: Action::ProgramFloor { program, version: 0 } };
+    mesh.local.signer().sign(order).create(&mesh.scratch("record")).unwrap();
+    mesh.operator("recover --all").ok();
+    mesh.operator("order submit record").ok();
+    mesh.operator("recover --all").fails(2, "knows of a cell");
+    mesh.operator("recover --cells main").ok();
 }

@@ -307,6 +307,7 @@ fn a_halt_says_that_it_covers_only_the_seats_that_the_nodes_have_heard_of() {
             Some(AdminReply::Status(status))
         }
         AdminRequest::RootHalt(_) if seat == 0 => Some(AdminReply::Done),
+        AdminRequest::Keeper | AdminRequest::Parking => ask(node, request, TIMEOUT).ok(),
         _ => Some(AdminReply::Refused("the node has no majority".into())),
     });
     // On a busy machine, one run may fail for want of an answer.

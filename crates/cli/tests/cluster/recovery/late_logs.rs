@@ -2,9 +2,25 @@
 
 use super::marks::{await_marks, exchange};
 use super::{assert_kept, load, three_nodes};
-use crate::support::{Local, Signal, Written, copy_files, freeze, signal};
+use crate::middleman::Middleman;
+use crate::support::{Local, Signal, TIMEOUT, Written, copy_files, freeze, signal};
 use std::fs;
 use std::path::PathBuf;
+use tallyguard_control::admin_client::ask;
+use tallyguard_ops::files::document::Document;
+use tallyguard_succession::{HolderRecord, Proposal};
+use tallyguard_supervisor::node::{NodeJob, Ports};
+use tallyguard_supervisor::supervisor::{FirstLaunch, Policy, Supervisor};
+
+/// They are of one moment, so none shows another to be old.
+fn copy_all_disks(mesh: &Local) -> [PathBuf; 3] {
+    let pids = [0, 1, 2].map(|seat| mesh.node_pid(seat));
+    pids.into_iter().for_each(freeze);
+    let copy = |seat| copy_files(&mesh.disk(seat), &mesh.scratch(&format!("old-{seat}")));
+    let copies = [0, 1, 2].map(copy);
+    pids.into_iter().for_each(|pid| signal(pid, Signal::CONT));
+    copies
+}
 
 /// The power is off, and seats 0 and 1 have old disks. Also returns an old disk of seat 2.
 fn with_two_old_disks() -> (Local, Vec<Written>, PathBuf) {
@@ -13,11 +29,7 @@ fn with_two_old_disks() -> (Local, Vec<Written>, PathBuf) {
     mesh.status_when("it has marks", |it| {
         it["cells"][0]["view"]["level"] == tallyguard_mesh::LEVEL
     });
-    let pids = [0, 1, 2].map(|seat| mesh.node_pid(seat));
-    pids.into_iter().for_each(freeze);
-    let copy = |seat| copy_files(&mesh.disk(seat), &mesh.scratch(&format!("old-{seat}")));
-    let [first, second, third] = [0, 1, 2].map(copy);
-    pids.into_iter().for_each(|pid| signal(pid, Signal::CONT));
+    let [first, second, third] = copy_all_disks(&mesh);
     await_marks(&mesh, &load, 2);
     // From here on, seat 2 has every acked write.
     mesh.nodes()[0].kill();
@@ -119,14 +131,72 @@ fn one_that_has_been_confirmed_is_activated_only_on_the_operators_word() {
     mesh.operator("recover --accept-damage").ok();
 }
 
-#[test]
-fn nor_does_a_waiver_make_it_the_identity_to_recover() {
-    let (mesh, _) = with_a_successor_that_lacks_writes(" --waiver");
-    let old = mesh.cell().charter().unwrap();
+/// The operator starts again by the checklist.
+fn start_again(mesh: &Local, flags: &str) {
     mesh.cut_power();
+    mesh.operator(&format!("recover --timeout 0.1{flags}")).fails(3, "waits for nodes");
     mesh.read_logs_on(0..3);
-    mesh.operator("recover --waiver").fails(1, "move the successor's files");
-    fs::remove_file(mesh.cell().confirmation_path()).unwrap();
-    mesh.operator("recover plan --waiver").fails(1, "move the successor's files");
-    assert_eq!(mesh.cell().charter().unwrap(), old);
+    mesh.operator(&format!("recover --accept-damage{flags}")).fails(6, "");
+}
+
+#[test]
+fn a_waiver_does_not_go_on_from_an_abandoned_successor_that_lacks_writes() {
+    let (mesh, written) = with_a_successor_that_lacks_writes(" --waiver");
+    start_again(&mesh, " --waiver");
+    mesh.sign_and_apply();
+    assert_kept(&mesh, &written);
+}
+
+#[test]
+fn nor_does_one_holders_confirmation_choose_it() {
+    let (mesh, written) = with_a_successor_that_lacks_writes("");
+    mesh.confirm(1).ok();
+    start_again(&mesh, "");
+    mesh.sign_plan(1).fails(2, "latest identity");
+    mesh.operator("recover").fails(1, "holders who have not confirmed it");
+    [2, 3].into_iter().for_each(|root| drop(mesh.sign_plan(root).ok()));
+    mesh.finish([2, 3]);
+    assert_kept(&mesh, &written);
+}
+
+#[test]
+fn a_seat_that_is_listed_after_the_draft_is_asked_too() {
+    let (mesh, written, _) = with_two_old_disks();
+    mesh.read_logs_on(0..3);
+    let path = mesh.dir.join("tallyguard.toml");
+    let config = fs::read_to_string(&path).unwrap();
+    fs::write(&path, config.replace("id = 2\n", "id = 9\n")).unwrap();
+    let hidden = Middleman::intercepting(&mesh, |seat, node, request| {
+        ask((seat < 2).then_some(node)?, request, TIMEOUT).ok()
+    });
+    mesh.operator("recover --without 2 --without 9").fails(6, "");
+    drop(hidden);
+    fs::write(&path, config).unwrap();
+    mesh.operator("recover --accept-damage").fails(6, "saved plan lacks");
+    mesh.sign_and_apply();
+    assert_kept(&mesh, &written);
+}
+
+#[test]
+fn a_cell_that_serves_beside_a_confirmed_successor_is_not_called_well() {
+    let mesh = three_nodes();
+    mesh.healthy();
+    let to_recover = FirstLaunch::Recover(Box::new(mesh.cell().charter().unwrap()));
+    let readers = mesh.nodes().iter().zip(copy_all_disks(&mesh)).map(|(node, data_dir)| {
+        let job = NodeJob { data_dir, ports: Ports::Free, ..node.job() };
+        Supervisor::start(job, to_recover.clone(), Policy::default()).unwrap()
+    });
+    let readers = Vec::from_iter(readers);
+    let to_readers = Middleman::intercepting(&mesh, move |seat, _, request| {
+        ask(&readers[seat].process()?.listening.client.to_string(), request, TIMEOUT).ok()
+    });
+    mesh.operator("recover plan").ok();
+    drop(to_readers);
+    [1, 3].into_iter().for_each(|root| drop(mesh.sign_plan(root).ok()));
+    mesh.operator("recover").ok();
+
+    let mut record = HolderRecord::default();
+    record.confirmed = Some(Proposal::load(&mesh.cell().proposal_path()).unwrap().charter);
+    record.create(&mesh.cell().dir.join("refusal-1.json")).unwrap();
+    mesh.operator("recover").fails(1, "a holder has confirmed its successor");
 }

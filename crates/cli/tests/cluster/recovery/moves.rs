@@ -3,7 +3,9 @@
 use super::abandoned::{OTHER, two_cells};
 use crate::middleman::Middleman;
 use crate::support::Local;
+use tallyguard_ops::files::document::Document;
 use tallyguard_protocol::admin::AdminRequest;
+use tallyguard_protocol::floors::FloorLevels;
 
 const MOVE: &str = "order move --volume v --to main --timeout 3";
 
@@ -104,17 +106,22 @@ fn a_higher_floor_does_not_make_a_refused_or_withdrawn_order_carried_out() {
 
 /// With the plan gone, a `recover` that had been killed would find nothing left to do.
 #[test]
-fn a_successor_is_tagged_before_its_plan_is_removed() {
+fn a_successor_is_asked_about_its_tag_before_its_plan_is_removed() {
     let mesh = two_cells();
+    // A `dev` mesh needs no tags by itself.
+    let mut restriction = FloorLevels::default();
+    restriction.await_entries();
+    restriction.replace(&mesh.cell().dir.join("floors/restriction.json")).unwrap();
     mesh.cut_power();
     mesh.plan().ok();
     let (plan, (sender, seen)) = (mesh.cell().proposal_path(), std::sync::mpsc::channel());
-    let _middleman = Middleman::new(&mesh, move |_, request, reply| {
-        if matches!(request, AdminRequest::Naming { .. }) {
-            sender.send(plan.exists()).ok();
-        }
+    let _middleman = Middleman::new(&mesh, move |_, _, reply| {
+        sender.send(plan.exists()).ok();
         reply
     });
-    mesh.sign_and_apply();
-    assert_eq!(seen.try_recv(), Ok(true));
+    [1, 2].into_iter().for_each(|root| drop(mesh.sign_plan(root).ok()));
+    mesh.apply().fails(6, "");
+    [1, 2].into_iter().for_each(|root| drop(mesh.confirm(root).ok()));
+    assert!(mesh.apply().ok().stderr.contains("no earlier tag"));
+    assert_eq!(seen.try_iter().last(), Some(true));
 }

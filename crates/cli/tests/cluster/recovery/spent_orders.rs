@@ -32,8 +32,10 @@ impl Local {
     }
 
     fn delete_pending_floors(&self) {
-        let files = std::fs::read_dir(self.cell().dir.join("floors")).unwrap();
-        files.for_each(|file| std::fs::remove_file(file.unwrap().path()).unwrap());
+        for dir in [self.cell().dir, self.dir.join("every-cell")] {
+            let files = std::fs::read_dir(dir.join("floors")).into_iter().flatten();
+            files.for_each(|file| std::fs::remove_file(file.unwrap().path()).unwrap());
+        }
     }
 
     fn revocations_on_file(&self) -> usize {
@@ -233,5 +235,15 @@ fn but_it_is_not_carried_out_if_it_had_been_withdrawn() {
     mesh.apply().fails(1, "withdrawn or void");
     mesh.delete_pending_floors();
     mesh.operator("recover").ok();
+    assert_eq!(mesh.revocations_in_force(), 0);
+}
+
+#[test]
+fn the_guide_drops_a_draft_once_its_pending_revocation_has_been_deleted() {
+    let mesh = overtaken_unseen();
+    mesh.plan().ok();
+    mesh.delete_pending_floors();
+    mesh.operator("recover").fails(6, "floors have changed");
+    mesh.sign_and_apply();
     assert_eq!(mesh.revocations_in_force(), 0);
 }

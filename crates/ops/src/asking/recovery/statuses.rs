@@ -93,7 +93,10 @@ impl Statuses {
     /// Only a node with no vote can be waiting to resume one. It may just have started, so its keeper
     /// is given `patience`.
     pub fn with_parking(mut self, cell: &Cell, patience: Duration) -> Self {
-        let unseated = self.nodes.iter_mut().filter(|(_, node)| node.state != SeatState::Voter);
+        let unseated = self
+            .nodes
+            .iter_mut()
+            .filter(|(_, node)| node.state != SeatState::Voter || node.view.is_none());
         in_parallel(unseated, |(seat, node)| {
             let line = SeatLine::open(cell.seat(*seat)?);
             retry(patience, || {

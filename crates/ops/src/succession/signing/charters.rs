@@ -171,7 +171,21 @@ pub(super) fn pending_floors(plan: &Proposal) -> Vec<Action> {
 
 pub(super) fn warnings(proposal: &Proposal) -> Vec<String> {
     let dropped = proposal.cleared.iter().map(warn_of_a_dropped_revocation).collect();
-    [warn_of_later_identities(proposal), warn_of_unread_writes(proposal), dropped].concat()
+    let inherited = Vec::from_iter(warn_of_an_unused_source(proposal));
+    [warn_of_later_identities(proposal), warn_of_unread_writes(proposal), dropped, inherited]
+        .concat()
+}
+
+fn warn_of_an_unused_source(proposal: &Proposal) -> Option<String> {
+    let earlier = proposal.succeeds.as_ref()?.body.recovery.as_ref()?;
+    let logs = proposal.offers.iter().flat_map(|offer| &offer.statement.unverified().logs);
+    logs.flat_map(|log| &log.detail).all(|log| !log.activated).then(|| {
+        format!(
+            "WARNING: the identity being recovered never served. Its logs hold only what its own \
+             plan took from {:.16}, so any acked write that plan lacked is lost here too.",
+            earlier.from
+        )
+    })
 }
 
 /// What a recovery's document says that other cells' may say too.
