@@ -1,5 +1,6 @@
-//! What earlier releases stored, and the meshes and programs that still run release 0.4.
+//! What earlier releases stored, and the meshes and programs that still run release 0.4 or 0.5.
 
+mod beside_keepers;
 mod left_disks;
 mod new_logs;
 mod rolling;

@@ -1,4 +1,4 @@
-//! A running mesh of release 0.4's real binaries.
+//! A running mesh of an earlier release's real binaries.
 
 use crate::support::rehearsal::{LOADED, Rehearsal};
 use crate::support::{BINARY, Load, Program, Written, eventually};
