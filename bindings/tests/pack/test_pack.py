@@ -119,9 +119,9 @@ def test_no_library_searches_a_folder_of_the_hosts(mesh: Mesh, app: Path, volume
 
 def test_a_packed_file_is_no_older_than_its_launch(mesh: Mesh, app: Path, volume: str) -> None:
     """A web server sends that date, and a browser keeps its copy unless the date has risen."""
-    python, date = start(mesh, app, volume), "(here / 'data/limit.txt').stat().st_mtime"
     before = time.time()
-    assert before <= python(date) == python(date) <= time.time()
+    (date,) = start(mesh, app, volume)("{it.stat().st_mtime for it in here.rglob('*')}")
+    assert before <= date <= time.time()
 
 
 def test_a_packed_file_never_passes_for_a_missing_one(mesh: Mesh, app: Path, volume: str) -> None:

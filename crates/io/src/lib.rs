@@ -1,9 +1,11 @@
 //! The I/O plumbing that programs, relays and nodes share. It is trusted code.
 #![forbid(unsafe_code)]
 
+mod address;
 mod busy_poll;
 mod clients;
 mod dial;
+mod endpoint;
 mod rate_limit;
 mod socket;
 mod spare_cores;
@@ -12,9 +14,11 @@ mod stream;
 mod tests;
 mod threads;
 
+pub use address::port_of;
 pub use busy_poll::{Awaited, BusyPoll};
 pub use clients::{Client, ClientTable, ConnectionId, MAX_UNSENT};
 pub use dial::refuse_self_connection;
+pub use endpoint::{Endpoint, resolve};
 pub use rate_limit::RateLimit;
 pub use socket::Socket;
 pub use stream::{Envelopes, ReadBuffer, ReadError, Stream};

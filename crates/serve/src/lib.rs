@@ -3,21 +3,18 @@
 //! Nodes and relays share this, so it is trusted code.
 #![forbid(unsafe_code)]
 
-mod address;
 mod connect;
 mod contain;
-mod endpoint;
 mod guests;
 mod hearing;
 mod listen;
 pub mod logging;
 mod monitor;
 
-pub use address::port_of;
 pub use connect::connect;
 pub use contain::{contain, is_contained};
-pub use endpoint::{Endpoint, resolve};
 pub use guests::serve_each;
 pub use hearing::{HeardLinks, LastHeard};
 pub use listen::{accept, bind, keep_alive, raise_file_limit, send_at_once};
 pub use monitor::{Monitored, serve_monitoring};
+pub use tallyguard_io::{Endpoint, port_of, resolve};

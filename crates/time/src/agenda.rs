@@ -1,9 +1,10 @@
 //! What a clock knows, and when it should ask again. The host's clock decides only the latter.
 
-use crate::tally::UNSTAMPED;
+use crate::tally::{SpendTally, UNSTAMPED};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
+use tallyguard_sdk::{Error, View};
 
 /// While any wait runs, a bound that a liar has spoiled is replaced at least this often.
 const LONGEST_SLEEP: Duration = Duration::from_secs(60);
@@ -15,6 +16,7 @@ pub type Unstamped = BTreeMap<String, u64>;
 #[derive(Default)]
 pub struct TimeAgenda {
     notes: Mutex<AgendaNotes>,
+    unsaved: Mutex<BTreeMap<String, SpendTally>>,
     changed: Condvar,
     has_tried: Condvar,
 }
@@ -26,13 +28,28 @@ struct AgendaNotes {
     unstamped: Unstamped,
     /// The times at which waits end.
     ends: BTreeSet<u64>,
-    has_tried: bool,
+    /// Counts of the clock's tries to hear the time and to stamp.
+    tries_wanted: u64,
+    tries_begun: u64,
+    tries_ended: u64,
+    last_try_failed: bool,
+    /// The prefixes of the rules that have been made.
+    rules: BTreeSet<String>,
     is_stopped: bool,
 }
 
 impl TimeAgenda {
     fn notes(&self) -> MutexGuard<'_, AgendaNotes> {
         self.notes.lock().expect("no holder of the lock panics")
+    }
+
+    /// The records that the volume had no room for.
+    pub fn unsaved(&self) -> MutexGuard<'_, BTreeMap<String, SpendTally>> {
+        self.unsaved.lock().expect("no holder of the lock panics")
+    }
+
+    pub fn tally(&self, view: &View, key: &str) -> Result<Option<SpendTally>, Error> {
+        Ok(SpendTally::load(view, key)?.or_else(|| self.unsaved().get(key).cloned()))
     }
 
     pub fn lower(&self) -> u64 {
@@ -66,15 +83,27 @@ impl TimeAgenda {
         }
     }
 
-    /// The clock has asked for the time, with or without success.
-    pub fn note_try(&self) {
-        self.notes().has_tried = true;
+    /// Ends a try, and waits out `pause` unless a rule wants the next one.
+    pub fn end_try(&self, has_failed: bool, pause: Duration) {
+        let mut notes = self.notes();
+        (notes.tries_ended, notes.last_try_failed) = (notes.tries_begun, has_failed);
         self.has_tried.notify_all();
+        drop(self.changed.wait_timeout_while(notes, pause, |it| it.tries_wanted <= it.tries_begun));
     }
 
-    pub fn wait_for_first_try(&self, limit: Duration) {
-        let waited = self.has_tried.wait_timeout_while(self.notes(), limit, |it| !it.has_tried);
-        waited.expect("no holder panics").0.has_tried = true;
+    /// True only the first time for each rule.
+    pub fn add_rule(&self, prefix: &str) -> bool {
+        self.notes().rules.insert(prefix.into())
+    }
+
+    /// Waits for a try that begins after now, unless the clock is failing.
+    pub fn wait_for_a_try(&self, limit: Duration) {
+        let mut notes = self.notes();
+        let wanted = notes.tries_begun + 1;
+        notes.tries_wanted = wanted;
+        self.changed.notify_one();
+        let is_open = |it: &mut AgendaNotes| it.tries_ended < wanted && !it.last_try_failed;
+        drop(self.has_tried.wait_timeout_while(notes, limit, is_open));
     }
 
     pub fn stop(&self) {
@@ -87,7 +116,8 @@ impl TimeAgenda {
         let mut notes = self.notes();
         while !notes.is_stopped {
             let sleep = notes.sleep();
-            if sleep.is_zero() {
+            if sleep.is_zero() || notes.tries_wanted > notes.tries_begun {
+                notes.tries_begun += 1;
                 return Some(std::mem::take(&mut notes.unstamped));
             }
             notes = self.changed.wait_timeout(notes, sleep).expect("no holder panics").0;

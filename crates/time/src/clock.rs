@@ -12,7 +12,7 @@ use tallyguard_sdk::{Error, Volume, with_signals_blocked};
 const PAUSE: Duration = Duration::from_millis(500);
 
 /// Keeps time for one volume's rules, on a thread of its own. No spend waits for a time server.
-/// A new rule that finds records of an earlier launch waits for the clock's first query.
+/// A new rule that finds records of an earlier launch waits for one query.
 ///
 /// The thread ends once the clock and its rules have been dropped.
 #[derive(Clone)]
@@ -59,28 +59,26 @@ enum StampFailure {
 
 impl Stamper {
     fn run(&self) {
-        let mut has_warned = false;
+        let mut is_failing = false;
         while let Some(records) = self.agenda.next_query() {
-            let stamped = self.stamp(&records);
-            self.agenda.note_try();
-            match stamped {
-                Ok(()) => has_warned = false,
+            match self.stamp(&records) {
+                Ok(()) => is_failing = false,
                 Err(StampFailure::Volume(error)) if error.is_fatal() => return,
                 Err(why) => {
-                    if !std::mem::replace(&mut has_warned, true) {
+                    if !std::mem::replace(&mut is_failing, true) {
                         let line = format!("warning: lockouts and limits may end late: {why}\n");
                         let _ = io::Write::write_all(&mut io::stderr(), line.as_bytes());
                     }
                     self.agenda.ask_for_stamps(records);
                 }
             }
-            thread::sleep(PAUSE);
+            self.agenda.end_try(is_failing, PAUSE);
         }
     }
 
     fn stamp(&self, records: &Unstamped) -> Result<(), StampFailure> {
         // The upper bound holds only for what was acked before the query's nonce was made.
-        let read = |key| self.volume.read(|view| Some(SpendTally::load(view, key).ok()??.seen()));
+        let read = |key| self.volume.read(|view| Some(self.agenda.tally(view, key).ok()??.seen()));
         let reads: Vec<_> = records.keys().map(String::as_str).map(read).collect();
         let acked = reads.into_iter().map(|it| it.wait()).collect::<Result<Vec<_>, _>>()?;
         let bounds = self.servers.query()?;
@@ -89,6 +87,14 @@ impl Stamper {
         let mut writes = Vec::new();
         for ((key, &period), seen) in records.iter().zip(acked) {
             let Some(seen) = seen else { continue };
+            if self
+                .agenda
+                .unsaved()
+                .get_mut(key)
+                .is_some_and(|it| it.stamp(seen, bounds.upper, period))
+            {
+                self.agenda.note_wait(bounds.upper, period);
+            }
             writes.push(self.volume.transact(|tx| {
                 let Some(mut tally) = SpendTally::load(tx, key)? else { return Ok(()) };
                 if !tally.stamp(seen, bounds.upper, period) {

@@ -1,5 +1,6 @@
 //! What lockouts, limits and timers share: a period, and a record for each account.
 
+use crate::agenda::TimeAgenda;
 use crate::clock::Clock;
 use crate::servers::QUERY_TIMEOUT;
 use crate::tally::{SpendTally, UNSTAMPED};
@@ -29,9 +30,10 @@ impl TimedRule {
         let prefix = format!("{PREFIX}{:.16}/", Hash::of("tallyguard timed rule", &(kind, name)));
         let rule = Self { clock: clock.clone(), prefix, period };
         // This only sets the agenda, so it needs no confirmation.
-        if rule.volume().read_unconfirmed(|view| rule.resume(view))?? {
+        let has_records = rule.volume().read_unconfirmed(|view| rule.resume(view))??;
+        if rule.agenda().add_rule(&rule.prefix) && has_records {
             // Until it has heard the time, a launch takes every wait for one that still runs.
-            clock.0.agenda.wait_for_first_try(2 * QUERY_TIMEOUT);
+            rule.agenda().wait_for_a_try(2 * QUERY_TIMEOUT);
         }
         Ok(rule)
     }
@@ -51,6 +53,10 @@ impl TimedRule {
 
     pub fn volume(&self) -> &Volume {
         &self.clock.0.volume
+    }
+
+    pub fn agenda(&self) -> &TimeAgenda {
+        &self.clock.0.agenda
     }
 
     /// Hashed, so that an account's name may have any length.
@@ -78,6 +84,7 @@ impl TimedRule {
 
     pub fn clear(&self, tx: &mut Transaction, account: &[u8]) -> Result<(), Error> {
         let key = self.key(account);
+        self.agenda().unsaved().remove(&key);
         if tx.get(&key).is_some() { tx.delete(key) } else { Ok(()) }
     }
 }

@@ -4,21 +4,24 @@ use crate::roughtime::{TimeBounds, TimeKey, fresh_request};
 use roughenough_protocol::request::MAX_RESPONSE_SIZE;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::{Duration, Instant};
-use tallyguard_sdk::Error;
+use tallyguard_io::Endpoint;
 use tallyguard_sdk::enclave::Enclave;
+use tallyguard_sdk::{Error, with_signals_blocked};
 
 pub(crate) const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a quorum waits for the other servers, whose answers can outvote a liar's.
+/// How long a quorum that agrees waits for the other servers, whose answers can outvote a liar's.
 const GRACE: Duration = Duration::from_millis(200);
+/// How often a query looks for the end of a lookup.
+const BETWEEN_LOOKS: Duration = Duration::from_millis(10);
 
 /// Keys, which the manifest names, and addresses, which the host may choose.
 #[derive(Debug, Clone)]
 pub struct TimeServers {
     keys: BTreeSet<TimeKey>,
     quorum: usize,
-    addresses: Vec<String>,
+    addresses: Vec<Endpoint>,
 }
 
 impl TimeServers {
@@ -45,17 +48,18 @@ impl TimeServers {
     pub fn new(keys: &[TimeKey], quorum: Option<usize>, addresses: &str) -> Result<Self, Error> {
         let keys = BTreeSet::from_iter(keys.iter().copied());
         let quorum = quorum.unwrap_or(keys.len() / 2 + 1);
-        let addresses: Vec<String> = addresses.split(',').map(|it| it.trim().into()).collect();
-        let has_port =
-            |it: &String| it.rsplit_once(':').is_some_and(|it| it.1.parse::<u16>().is_ok());
+        // A name starts a thread.
+        let addresses: io::Result<_> = with_signals_blocked(|| {
+            addresses.split(',').map(|it| Endpoint::new(it.trim())).collect()
+        });
         if keys.is_empty() {
             Err(bad_launch("the manifest names no time server; sign it with --time-key KEY"))
         } else if !(1..=keys.len()).contains(&quorum) {
             Err(bad_launch("--time-quorum must be from 1 to the number of distinct time keys"))
-        } else if !addresses.iter().all(has_port) {
-            Err(bad_launch("say where the time servers are, with --set time=HOST:PORT,HOST:PORT"))
-        } else {
+        } else if let Ok(addresses) = addresses {
             Ok(Self { keys, quorum, addresses })
+        } else {
+            Err(bad_launch("say where the time servers are, with --set time=HOST:PORT,HOST:PORT"))
         }
     }
 
@@ -64,19 +68,27 @@ impl TimeServers {
     /// # Errors
     /// Fails if no quorum answers.
     pub fn query(&self) -> io::Result<TimeBounds> {
+        with_signals_blocked(|| {
+            self.addresses.iter().for_each(|it| _ = it.refresh());
+            Ok(())
+        })?;
         let request = fresh_request();
-        let socket = self.send(&request)?;
+        let (socket, mut asked) = (self.bind()?, BTreeSet::new());
         let (mut said, mut answer) = (BTreeMap::new(), [0; MAX_RESPONSE_SIZE]);
         let mut deadline = Instant::now() + QUERY_TIMEOUT;
         while said.len() < self.keys.len()
             && let left = deadline.saturating_duration_since(Instant::now())
             && !left.is_zero()
         {
-            socket.set_read_timeout(Some(left))?;
+            // A server that cannot be found or reached is one that does not answer.
+            for server in self.known().filter(|&server| asked.insert(server)) {
+                socket.send_to(&request, server).ok();
+            }
+            socket.set_read_timeout(Some(left.min(BETWEEN_LOOKS)))?;
             let Ok(length) = socket.recv(&mut answer) else { continue };
             let verify = |key: &TimeKey| Some((*key, key.verify(&request, &answer[..length])?));
             said.extend(self.keys.iter().find_map(verify));
-            if said.len() >= self.quorum {
+            if most_that_agree(&said) >= self.quorum {
                 deadline = deadline.min(Instant::now() + GRACE);
             }
         }
@@ -87,17 +99,22 @@ impl TimeServers {
         })
     }
 
-    /// A server that cannot be found or reached is one that does not answer.
-    fn send(&self, request: &[u8]) -> io::Result<UdpSocket> {
-        let found = self.addresses.iter().filter_map(|it| it.to_socket_addrs().ok());
-        let found: Vec<SocketAddr> = found.flatten().collect();
+    fn known(&self) -> impl Iterator<Item = SocketAddr> {
+        self.addresses.iter().flat_map(Endpoint::known)
+    }
+
+    fn bind(&self) -> io::Result<UdpSocket> {
+        let is_ipv4 =
+            !self.addresses.iter().any(Endpoint::is_awaited) && self.known().all(|it| it.is_ipv4());
         // On Linux an IPv6 socket reaches both families.
         let families: [IpAddr; 2] = [Ipv6Addr::UNSPECIFIED.into(), Ipv4Addr::UNSPECIFIED.into()];
-        let local = families.map(|any| SocketAddr::new(any, 0));
-        let socket = UdpSocket::bind(&local[found.iter().all(SocketAddr::is_ipv4).into()..])?;
-        found.iter().for_each(|server| drop(socket.send_to(request, server)));
-        Ok(socket)
+        UdpSocket::bind(&families.map(|any| SocketAddr::new(any, 0))[is_ipv4.into()..])
     }
+}
+
+fn most_that_agree(said: &BTreeMap<TimeKey, TimeBounds>) -> usize {
+    let allow = |time| said.values().filter(|it| (it.lower..=it.upper).contains(&time)).count();
+    said.values().map(|it| allow(it.lower)).max().unwrap_or(0)
 }
 
 /// The tightest bounds that `quorum` servers each vouch for.

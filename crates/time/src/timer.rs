@@ -38,6 +38,17 @@ impl Timer {
         tally.save(tx, &key).map(|()| self.0.ask_for_stamp(key))
     }
 
+    /// For a volume with no room for [`Self::start`]. It starts a wait that only this launch knows,
+    /// from the time at which all that `view` shows is acked, unless the account has a wait.
+    pub fn start_unsaved(&self, view: &View, account: impl AsRef<[u8]>) {
+        let (key, mut tally) = (self.0.key(account.as_ref()), SpendTally::new());
+        tally.spend(1);
+        if view.get(&key).is_none() {
+            self.0.agenda().unsaved().entry(key.clone()).or_insert(tally);
+            self.0.ask_for_stamp(key);
+        }
+    }
+
     /// Deletes the account's record.
     ///
     /// # Errors
@@ -52,7 +63,7 @@ impl Timer {
     /// [`Error::BadRequest`] if something else has written the record.
     pub fn state(&self, view: &View, account: impl AsRef<[u8]>) -> Result<TimerState, Error> {
         let key = self.0.key(account.as_ref());
-        Ok(match SpendTally::load(view, &key)?.map(|tally| tally.stamp_of(1)) {
+        Ok(match self.0.agenda().tally(view, &key)?.map(|tally| tally.stamp_of(1)) {
             None => TimerState::Unset,
             Some(stamp) if self.0.is_over(stamp) => TimerState::Over,
             Some(stamp) => TimerState::Running(self.0.refuse(key, stamp)),

@@ -1,7 +1,9 @@
 //! The rules on a mesh in memory, with time servers whose clock the test moves.
 
+use std::net::UdpSocket;
 use std::time::{Duration, Instant};
 use tallyguard_adversary::net::{TimeRelay, TimeTrick};
+use tallyguard_sdk::protocol::Secret;
 use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
 use tallyguard_sdk::{Error, Options, Volume};
 use tallyguard_time::{
@@ -164,4 +166,46 @@ fn a_launch_knows_at_once_that_a_wait_has_ended() {
     let (lockout, limit) = rules(rig.launch().1);
     let (guess, spend) = (lockout.charge("a"), limit.spend("a", 1));
     assert_eq!((guess.wait().unwrap().value, spend.wait().unwrap().value), (0, 4));
+}
+
+#[test]
+fn a_rule_that_is_made_later_stamps_its_records_and_knows_the_time_too() {
+    let rig = Rig::new();
+    let limit = |clock: &Clock, name| SlidingLimit::new(clock, name, 5, HOUR).unwrap();
+    rig.relay.play(TimeTrick::Hold);
+    let (_, clock) = rig.launch();
+    for name in ["first", "second"] {
+        limit(&clock, name).spend("a", 5).wait().unwrap();
+    }
+    let (_, clock) = rig.launch();
+    rig.relay.play(TimeTrick::None);
+    let _rules = ["first", "second"].map(|name| limit(&clock, name));
+
+    let (_, clock) = rig.launch();
+    let _first = limit(&clock, "first");
+    rig.relay.advance(2 * HOUR.as_secs());
+    assert_eq!(limit(&clock, "second").spend("a", 1).wait().unwrap().value, 4);
+}
+
+#[test]
+fn a_slow_clock_is_outvoted_by_a_far_server() {
+    const NOW: u64 = 1_800_000_000;
+    let serve = |(time, delay)| {
+        let (socket, signer) =
+            (UdpSocket::bind("127.0.0.1:0").unwrap(), TimeSigner::new(&Secret::random()));
+        let found = (signer.key(), socket.local_addr().unwrap().to_string());
+        std::thread::spawn(move || {
+            let mut request = [0; 2048];
+            while let Ok((length, client)) = socket.recv_from(&mut request) {
+                std::thread::sleep(Duration::from_millis(delay));
+                socket.send_to(&signer.answer(&request[..length], time).unwrap(), client).unwrap();
+            }
+        });
+        found
+    };
+    let (keys, addresses): (Vec<_>, Vec<_>) =
+        [(NOW - 3600, 0), (NOW, 0), (NOW, 400)].map(serve).into_iter().unzip();
+    let servers = TimeServers::new(&keys, None, &addresses.join(",")).unwrap();
+    // A crowded machine may miss a query's deadline.
+    assert!((0..20).any(|_| servers.query().is_ok_and(|it| it.lower + SLACK >= NOW)));
 }

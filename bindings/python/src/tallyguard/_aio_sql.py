@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Coroutine, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 from threading import Event
 from typing import TYPE_CHECKING, Any, Self, TypeVar
@@ -129,7 +130,9 @@ class Connection:
                 return self._together(lambda tx: tx.executescript(script))
             finally:
                 for setting in after:
-                    self.blocking._start_execute(setting, ())
+                    # The script holds it too, and so has any error of its own.
+                    with suppress(self.blocking.Error):
+                        self.blocking._start_execute(setting, ()).wait()
 
         return self._start(start)
 

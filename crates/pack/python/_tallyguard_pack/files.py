@@ -34,7 +34,9 @@ class Files:
         self._pack = pack
         self._tree = tree
         self._copies: dict[int, str] = {}
-        self._dates: dict[int, int] = {}
+        # A pack holds no dates, so that it is reproducible. With one fixed date, a browser would
+        # keep an earlier release's files.
+        self._date = time.time_ns()
 
     def _find(self, path: Any) -> Node:
         trail = [self._tree]
@@ -62,9 +64,7 @@ class Files:
             mode, size = stat.S_IFDIR | 0o755, 0
         else:
             mode, size = stat.S_IFREG | 0o644, node[1]
-        # A pack holds no dates, so that it is reproducible. This one is later than any that an
-        # earlier launch gave out, so no cache takes another release's file for this one.
-        date = self._dates.setdefault(id(node), time.time_ns())
+        date = self._date
         further: dict[str, float] = {"st_blksize": 4096, "st_blocks": -(-size // 512), "st_rdev": 0}
         for kind in "amc":
             further |= {f"st_{kind}time": date / 10**9, f"st_{kind}time_ns": date}

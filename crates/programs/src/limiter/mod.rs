@@ -221,7 +221,12 @@ impl PinLimiter {
 fn start_if_locked(lockout: &Timer, tx: &mut Transaction, name: &str) -> Result<(), Error> {
     let is_due =
         Account::load(tx, name)?.remaining == 0 && lockout.state(tx, name)? == TimerState::Unset;
-    if is_due { lockout.start(tx, name) } else { Ok(()) }
+    if !is_due {
+        return Ok(());
+    }
+    // The volume may refuse the write for its size.
+    lockout.start_unsaved(tx, name);
+    lockout.start(tx, name)
 }
 
 impl AccountState {

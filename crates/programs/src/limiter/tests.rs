@@ -1,5 +1,6 @@
 use super::*;
 use pollster::block_on;
+use tallyguard_adversary::net::{TimeRelay, TimeTrick};
 use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
 use tallyguard_sdk::{Code, Options};
 use tallyguard_time::{Clock, TimeServers};
@@ -118,20 +119,19 @@ fn guesses_that_share_a_charge_get_the_answers_that_they_would_one_by_one() {
     }
 }
 
-/// Its time server never answers.
-fn with_a_lockout(volume: Volume) -> PinLimiter {
-    let silent = Box::leak(Box::new(std::net::UdpSocket::bind("127.0.0.1:0").unwrap()));
-    let (key, address) = ("11".repeat(32).parse().unwrap(), silent.local_addr().unwrap());
-    let servers = TimeServers::new(&[key], None, &address.to_string()).unwrap();
+fn with_a_lockout(volume: Volume, relay: &TimeRelay) -> PinLimiter {
+    let servers = TimeServers::new(&relay.keys(), None, &relay.address().to_string()).unwrap();
     let clock = Clock::start(servers, &volume).unwrap();
-    PinLimiter::new(volume, Some(Timer::new(&clock, "lock", Duration::MAX).unwrap()))
+    PinLimiter::new(volume, Some(Timer::new(&clock, "lock", Duration::from_secs(3600)).unwrap()))
 }
 
 #[test]
 fn the_write_that_spends_the_last_attempt_starts_the_lockout() {
     let mesh = MemoryMesh::new(0);
     let volume = enrolled(&mesh, &MemoryDisk::default(), Duration::from_secs(120)).volume;
-    let limiter = with_a_lockout(volume.clone());
+    let relay = TimeRelay::open().unwrap();
+    relay.play(TimeTrick::Hold);
+    let limiter = with_a_lockout(volume.clone(), &relay);
     let counter = || volume.transact(|_| Ok::<_, Error>(())).wait().unwrap().counter;
     let (before, ask) = (counter(), |()| block_on(limiter.guess("a", "0")).unwrap());
     let [.., locked] = [(); 4].map(ask);
@@ -139,18 +139,28 @@ fn the_write_that_spends_the_last_attempt_starts_the_lockout() {
 }
 
 #[test]
-fn a_volume_with_no_room_for_a_timer_still_judges_the_last_attempt() {
+fn a_volume_with_no_room_for_a_timer_still_judges_the_last_attempt_and_ends_each_lockout_in_time() {
     let mesh = MemoryMesh::new(0);
     let volume = enrolled(&mesh, &MemoryDisk::default(), Duration::from_secs(120)).volume;
     let mut keys = (0u32..).map(u32::to_be_bytes);
     for size in (0..=20).rev().map(|bits| 1 << bits) {
         while volume.put(keys.next().unwrap(), vec![0; size]).wait().is_ok() {}
     }
-    let limiter = with_a_lockout(volume);
+    let relay = TimeRelay::open().unwrap();
+    let limiter = with_a_lockout(volume, &relay);
     let ask = |pin| block_on(limiter.guess("a", pin)).unwrap();
     let verdicts = ["0", "0", "1234", "0", "0", "0"].map(|pin| ask(pin)["verdict"] == "right");
     assert_eq!(verdicts, [false, false, true, false, false, false]);
-    assert_eq!(ask("1234"), json!({"verdict": "locked", "remaining": 0}));
+    let is_locked = || {
+        std::thread::sleep(Duration::from_millis(10));
+        ask("1234")["verdict"] == "locked"
+    };
+    for _ in 0..2 {
+        let queries = relay.queries();
+        assert!((0..12_000).take_while(|_| is_locked()).any(|_| relay.queries() > queries + 2));
+        assert!((0..12_000).inspect(|_| relay.advance(3600)).any(|_| !is_locked()));
+        assert_eq!(["0"; 3].map(|pin| ask(pin)["remaining"].clone()), [2, 1, 0]);
+    }
 }
 
 #[test]

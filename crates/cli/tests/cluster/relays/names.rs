@@ -6,6 +6,8 @@ use crate::support::{Signal, descendants, eventually, freeze, is_alive, signal, 
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
 use std::time::Duration;
+use tallyguard_adversary::net::TimeRelay;
+use tallyguard_time::TimeServers;
 
 /// A name server that is silent holds a lookup for longer than a test may wait. A platform that ran
 /// as this namespace's root would look for other users in it.
@@ -123,4 +125,24 @@ fn an_agent_links_to_each_gateway_of_a_name() {
     let _agent = relay("agent", "127.0.0.1:7400", ["--gateway", "gateways.test:7403"]);
     let is_linked_to_all = || gateways.iter().all(|(_, address)| links_to(address) == 1);
     eventually("each gateway has a link", || is_linked_to_all().then_some(()));
+}
+
+#[test]
+fn a_query_of_the_time_needs_no_name_server_that_it_can_do_without() {
+    let test = "relays::names::a_query_of_the_time_needs_no_name_server_that_it_can_do_without";
+    if !has_own_network(test, WITH_OWN_NAMES) {
+        return;
+    }
+    let relay = TimeRelay::open().unwrap();
+    fs::write("/etc/hosts", "127.0.0.1 time.test\n").unwrap();
+    let addresses = format!("unknown.test:1,time.test:{}", relay.address().port());
+    let servers = TimeServers::new(&relay.keys(), None, &addresses).unwrap();
+    let is_answered = || (0..20).any(|_| servers.query().is_ok());
+    assert!(is_answered());
+    // Lookups fail at once, and then they hang.
+    fs::write("/etc/hosts", "").unwrap();
+    assert!(is_answered());
+    let _silent = UdpSocket::bind((Ipv4Addr::new(127, 0, 0, 53), 53)).unwrap();
+    std::thread::sleep(Duration::from_secs(1));
+    assert!(is_answered());
 }
