@@ -6,7 +6,7 @@ use crate::invalid;
 use anyhow::{Context, Result};
 use tallyguard_protocol::admin::Review;
 use tallyguard_protocol::authority::Delegation;
-use tallyguard_protocol::ids::SeatId;
+use tallyguard_protocol::ids::{MachineTag, SeatId};
 use tallyguard_protocol::order::{Action, OrderRefused};
 use tallyguard_protocol::status::{CellView, SeatState, SeatView};
 
@@ -40,7 +40,7 @@ fn check_zone(action: &Action, view: &CellView) -> Result<()> {
 pub fn check_running_nodes(action: &Action, view: &CellView) -> Result<()> {
     match stranded_by(action, view) {
         Some((voters, words)) if 2 * voters > usize::from(view.voters) => {
-            Err(invalid!("{words}; upgrade or stop them first"))
+            Err(invalid!("{words}; upgrade or replace them first"))
         }
         _ => Ok(()),
     }
@@ -55,11 +55,19 @@ pub(crate) fn stranded_by(action: &Action, view: &CellView) -> Option<(usize, St
         }
         _ => return None,
     };
+    // A node that is down may only be paused, and a removed seat votes until it is replaced.
     let runs_below = |seen: &SeatView| {
-        let runs = seen.state != SeatState::Down && !seen.retired;
-        runs && level(seen).is_some_and(|level| level < floor)
+        let is_out = view.revoked_machines.contains(&MachineTag::new(seen.seat.machine))
+            || seen.retired && seen.state == SeatState::Spare;
+        !is_out && level(seen).is_some_and(|level| level < floor)
     };
-    let voters = seats_that(view, |seen| runs_below(seen) && seen.state != SeatState::Spare).len();
+    let below = |state| seats_that(view, |seen| runs_below(seen) && seen.state == state).len();
+    // The view does not say which of the seats that are down have a vote.
+    let voters_up = seats_that(view, |seen| seen.state == SeatState::Voter).len();
+    let voters_down = usize::from(view.voters).saturating_sub(voters_up);
+    let voters = below(SeatState::Voter)
+        + below(SeatState::Joining)
+        + below(SeatState::Down).min(voters_down);
     let seats = seats_that(view, runs_below);
     let words = format!("seats {seats:?} run {fault} below {floor}, and could never rejoin");
     (!seats.is_empty()).then_some((voters, words))
@@ -131,6 +139,22 @@ mod tests {
             let review = Review { nonce: Hash::random(), leader: MemberId([1; 8]), index: 1, view };
             for action in [Action::SetVoters(3), Action::RemoveSeat(4)] {
                 assert_eq!(pending_effect(&action, &review).is_some(), swap_is_open);
+            }
+        }
+    }
+
+    #[test]
+    fn a_voter_that_is_down_counts_against_a_floor_and_a_spare_does_not() {
+        for (down, is_refused) in [(1, true), (3, false)] {
+            let mut view = CellView { voters: 3, ..view_of(4) };
+            view.seats[3].state = SeatState::Spare;
+            view.seats[down].state = SeatState::Down;
+            for old in [0, down] {
+                (view.seats[old].security_version, view.seats[old].signer_serial) =
+                    (Some(1), Some(1));
+            }
+            for floor in [Action::NodeFloor(2), Action::SignerFloor(2)] {
+                assert_eq!(check_running_nodes(&floor, &view).is_err(), is_refused);
             }
         }
     }
