@@ -116,9 +116,10 @@ impl NodeJob {
             tallyguard_control::data_dir::check_writable(&opened)?;
         }
         let given = Mutex::new(GivenDir::new(&self.data_dir, &opened)?);
-        let joins = match &settings.start {
-            StartMode::Join(charter) => Some(charter.id()),
-            StartMode::Found | StartMode::Recover(_) => None,
+        let (joins, recovers) = match &settings.start {
+            StartMode::Join(charter) => (Some(charter.id()), None),
+            StartMode::Recover(old) => (None, Some(old.id())),
+            StartMode::Found => (None, None),
         };
         let current = joins.or_else(|| cell.charter().ok().map(|charter| charter.id()));
         let settings = settings.to_json();
@@ -137,6 +138,10 @@ impl NodeJob {
                 Some(log) => anyhow!("the node stopped before it opened its ports; see {log:?}"),
                 None => anyhow!("the node stopped before it opened its ports; its log is above"),
             })?;
+        if let Some(old) = recovers {
+            // Only now that it has the directory and the ports has the seat's last node surely parked.
+            keeper.end(old);
+        }
         let launched = Launched { manifest, current, joins };
         let names = learns_addresses.then(|| Mutex::new(names));
         let keeper_link = parks.then(Mutex::default);

@@ -39,17 +39,10 @@ pub fn run(credentials: Credentials) -> io::Result<()> {
                     Err(why) => tracing::warn!(%why, "the keeper cannot take a node's link"),
                 }
             }
-            (KeeperOrder::End(cell), []) => process.end(Some(cell))?,
-            (KeeperOrder::Stop, []) => break,
+            (KeeperOrder::End(cell), []) => process.end(Some(cell), &mut links)?,
+            (KeeperOrder::Stop, []) => return process.end(None, &mut links),
         }
     }
-    // When a machine shuts down, its node has only just parked. What it sent can still be read,
-    // and a baton that has just been erased can still leave.
-    for (socket, thread) in links {
-        socket.shutdown(Shutdown::Read).ok();
-        thread.join().expect("a panic ends the process");
-    }
-    process.end(None)
 }
 
 impl KeeperProcess {
@@ -67,7 +60,17 @@ impl KeeperProcess {
         lock(&self.keeper).link_down(link.peer.member);
     }
 
-    fn end(&self, cell: Option<CellId>) -> io::Result<()> {
+    /// A node may have only just parked, so every link is first read to its end. A baton that has
+    /// just been erased can still leave, and a node that runs on gets another link.
+    fn end(
+        &self,
+        cell: Option<CellId>,
+        links: &mut Vec<(UnixStream, JoinHandle<()>)>,
+    ) -> io::Result<()> {
+        for (socket, thread) in links.drain(..) {
+            socket.shutdown(Shutdown::Read).ok();
+            thread.join().expect("a panic ends the process");
+        }
         let mut keeper = lock(&self.keeper);
         let files = keeper.end(cell);
         if cell.is_some() {
