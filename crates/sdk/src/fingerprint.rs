@@ -37,7 +37,7 @@ impl Fingerprint {
 }
 
 /// Makes a [`Fingerprint`] of bytes that come in pieces.
-#[derive(Clone, Default)]
+#[derive(Debug, Clone, Default)]
 pub(crate) struct Fingerprinter {
     hasher: blake3::Hasher,
     tail: Tail,

@@ -224,16 +224,14 @@ impl StateFiles {
     }
 
     fn in_use(&self, key: &FileKey) -> Option<InUse> {
-        self.entries().get(key)?.in_use
+        self.entries().get(key)?.in_use.clone()
     }
 
     /// A loader may open a file that its state does not need, and that a predecessor will remove.
     pub fn note_in_use(&self, key: &FileKey, file: &File) -> io::Result<()> {
         if self.entries().get(key).is_some_and(|it| it.in_use.is_none() && !it.was_retired) {
             let found = InUse::of(file, None)?;
-            self.entries()
-                .entry(key.clone())
-                .and_modify(|it| it.in_use = it.in_use.or(Some(found)));
+            self.entries().entry(key.clone()).and_modify(|it| _ = it.in_use.get_or_insert(found));
         }
         Ok(())
     }
@@ -267,7 +265,7 @@ impl StateFiles {
     /// The file with this identity, if a draft may include it.
     pub fn appendable(&self, file: FileId) -> Option<WatchedFile> {
         let (entries, appendable) = (self.entries(), self.appendable_files());
-        let id_of = |key| Some(entries.get(key)?.in_use?.id);
+        let id_of = |key| Some(entries.get(key)?.in_use.as_ref()?.id);
         let (key, watched) = appendable.iter().find(|(key, _)| id_of(*key) == Some(file))?;
         Some((key.clone(), watched.clone()))
     }

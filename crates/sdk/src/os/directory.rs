@@ -1,8 +1,9 @@
 //! A volume's disk operations, as system calls on a real directory.
 
 use super::held::HeldFiles;
-use super::inherited::{InheritedFiles, about};
+use super::inherited::{InheritedFiles, STORE, about};
 use super::needed::NeededFiles;
+use crate::fingerprint::Fingerprinter;
 use crate::{BootFiles, DiskOp, DiskReply, DiskResult, FileKind, FileName};
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
@@ -40,6 +41,7 @@ struct Growing {
     file: Arc<File>,
     /// With the zeros.
     length: u64,
+    content: Box<Fingerprinter>,
 }
 
 impl Directory {
@@ -133,7 +135,12 @@ impl Directory {
         let mut slot = self.slot(name.kind);
         let directory = (offset == 0).then(|| self.dir.prepare_sync()).transpose()?;
         if offset == 0 {
-            *slot = Some(Growing { name, file: self.create(name)?.into(), length: 0 });
+            *slot = Some(Growing {
+                name,
+                file: self.create(name)?.into(),
+                length: 0,
+                content: Box::default(),
+            });
         }
         let growing = slot.as_mut().filter(|open| open.name == name).ok_or(ErrorKind::NotFound)?;
         let synced = self.write(growing, offset, bytes).and_then(|()| growing.file.sync_data());
@@ -144,20 +151,28 @@ impl Directory {
             }
             return Err(error);
         }
-        self.needed().note_append(name, &growing.file, offset + bytes.len() as u64, bytes)
+        growing.content.add(bytes);
+        self.needed().note_append(name, &growing.file, growing.content.finish())
     }
 
     /// Unlike a sync, a write that found no room can be repeated.
     fn write(&self, growing: &mut Growing, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let is_room_due = || self.last_removal().is_some_and(|it| it.elapsed() < ROOM_PATIENCE);
         loop {
-            match growing.write(offset, bytes) {
+            match self.change(growing.name, || growing.write(offset, bytes)) {
                 Err(it) if it.kind() == ErrorKind::StorageFull && is_room_due() => {
                     std::thread::sleep(ROOM_INTERVAL);
                 }
                 written => return written,
             }
         }
+    }
+
+    /// Sets this instance's own changes to a file apart from those of others.
+    fn change(&self, name: FileName, change: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        self.needed().begin_change(&self.dir, name)?;
+        let changed = change();
+        changed.and(self.needed().end_change(name))
     }
 
     fn create(&self, name: FileName) -> io::Result<File> {
@@ -172,7 +187,7 @@ impl Directory {
 
     fn sync(&self, boot: BootFiles) -> DiskResult {
         let read = boot.verified.iter().map(|(file, read)| (file.to_string(), Some(*read)));
-        let found = InheritedFiles::find(&self.dir, "store", read)?;
+        let found = InheritedFiles::find(&self.dir, STORE, read)?;
         // This comes first, so that a file which the sync has missed cannot come back and count.
         *self.needed() = NeededFiles::inherit(&self.dir, boot)?;
         *self.held() = None;
@@ -194,7 +209,7 @@ impl Directory {
 
     fn trim(&self, name: FileName, length: u64) -> io::Result<()> {
         let Some(id) = self.needed().id_of(name) else { return Ok(()) };
-        match self.dir.shorten(&name.to_string(), id, length) {
+        match self.change(name, || self.dir.shorten(&name.to_string(), id, length)) {
             // A restored file may be read-only, and a successor may have removed it.
             Err(it) if matches!(it.kind(), ErrorKind::PermissionDenied | ErrorKind::NotFound) => {
                 Ok(())

@@ -23,6 +23,8 @@ use std::io::{self, ErrorKind, Read};
 use tallyguard_enclave::Dir;
 use tallyguard_protocol::keys::Secret;
 
+/// The tag of every key-value volume.
+pub(super) const STORE: &str = "store";
 const MARKER: &str = "syncing";
 const COPY: &str = "copying";
 
@@ -86,6 +88,17 @@ impl InheritedFiles {
         let mut again = Self::find(&self.dir, &self.tag, names)?.sync()?;
         again.is_contested |= self.is_contested;
         Self { files: self.files, ..again }.fingerprinted()
+    }
+
+    /// For a file that another may have written to since the claim. It is `InvalidData` if that has lost `content`.
+    pub fn sync_one_again(
+        dir: &Dir,
+        tag: &str,
+        name: &str,
+        content: Fingerprint,
+    ) -> io::Result<()> {
+        let file = Self::find(dir, tag, [(name.into(), Some(content))].into_iter())?;
+        file.sync_under(&create(dir, tag, MARKER)?.0)
     }
 
     /// Gives each file that lacks one its fingerprint, if they may have to be read again. It leaves

@@ -1,14 +1,16 @@
 //! The files that the next boot will need, and the check that it would find them.
 //!
 //! A write to a deleted file syncs like any other, so without this a volume would go on acking
-//! writes that no boot can ever show.
+//! writes that no boot can ever show. Nor does anything keep others from writing to a file. One whose
+//! change time has moved is synced and read through again.
 
+use super::inherited::{InheritedFiles, STORE};
 use crate::fingerprint::Tail;
 use crate::format::file::{LastBlock, is_empty_block};
-use crate::{BootFiles, FileName};
+use crate::{BootFiles, FileName, Fingerprint};
 use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Arc;
 use tallyguard_enclave::{Dir, FileId};
 
@@ -18,11 +20,13 @@ struct Needed {
     /// None if it had gone by the time of the boot's sync. It is held open so that a write needs no
     /// free descriptor.
     held: Option<(FileId, Arc<File>)>,
-    /// How much of it is needed.
-    length: u64,
-    /// What that part ends with.
-    tail: Option<Tail>,
+    /// The part of it that is needed.
+    content: Fingerprint,
+    /// From when it last had that, or before. None while this instance is changing it.
+    changed: Option<ChangeTime>,
 }
+
+type ChangeTime = (i64, i64);
 
 #[derive(Default)]
 pub(super) struct NeededFiles {
@@ -33,39 +37,47 @@ pub(super) struct NeededFiles {
 impl NeededFiles {
     pub fn inherit(dir: &Dir, boot: BootFiles) -> io::Result<Self> {
         let files = boot.verified.into_iter().map(|(name, read)| {
-            let text = name.to_string();
-            let held = dir.open_if_regular(&text)?.map(hold).transpose()?;
-            Ok(Needed { name, text, held, length: read.length(), tail: Some(read.tail) })
+            Needed::new(name, dir.open_if_regular(&name.to_string())?.map(Arc::new), read)
         });
         Ok(Self { files: files.collect::<io::Result<_>>()?, unfinished: boot.unfinished })
     }
 
-    /// Call it after each append, of `bytes` that end at `length`.
+    /// Call it before this instance changes the file, and [`Self::end_change`] right after.
+    pub fn begin_change(&mut self, dir: &Dir, name: FileName) -> io::Result<()> {
+        let Some(needed) = self.named(name) else { return Ok(()) };
+        needed.check_content(dir).map(|()| needed.changed = None)
+    }
+
+    pub fn end_change(&mut self, name: FileName) -> io::Result<()> {
+        self.named(name).map_or(Ok(()), |it| it.change_time().map(|now| it.changed = now))
+    }
+
+    /// Call it once an append is synced.
     pub fn note_append(
         &mut self,
         name: FileName,
         file: &Arc<File>,
-        length: u64,
-        bytes: &[u8],
+        content: Fingerprint,
     ) -> io::Result<()> {
-        let tail = bytes.last_chunk().copied();
-        if let Some(needed) = self.files.iter_mut().find(|needed| needed.name == name) {
-            needed.check_tail(file)?;
-            (needed.length, needed.tail) = (length, tail);
-        } else {
-            let (text, held) = (name.to_string(), Some(hold(file.clone())?));
-            self.files.push(Needed { name, text, held, length, tail });
+        match self.named(name) {
+            Some(needed) => needed.check_tail(file).map(|()| needed.content = content),
+            None => Needed::new(name, Some(file.clone()), content).map(|it| self.files.push(it)),
         }
-        Ok(())
     }
 
     /// Takes `copy` in place of the inherited file that had its name.
     pub fn note_replacement(&mut self, name: &str, copy: &File) -> io::Result<()> {
-        let named = self.files.iter_mut().filter(|needed| needed.text == name);
-        for held in named.flat_map(|needed| &mut needed.held) {
-            *held = hold(copy.try_clone()?)?;
+        let id = FileId::of(copy)?;
+        let is_replaced =
+            |it: &&mut Needed| it.text == name && it.held.as_ref().is_some_and(|it| it.0 != id);
+        if let Some(needed) = self.files.iter_mut().find(is_replaced) {
+            *needed = Needed::new(needed.name, Some(copy.try_clone()?.into()), needed.content)?;
         }
         Ok(())
+    }
+
+    fn named(&mut self, name: FileName) -> Option<&mut Needed> {
+        self.files.iter_mut().find(|needed| needed.name == name)
     }
 
     pub fn id_of(&self, name: FileName) -> Option<FileId> {
@@ -80,7 +92,7 @@ impl NeededFiles {
     pub fn check(&mut self, dir: &Dir) -> io::Result<()> {
         dir.check_in_place()?;
         while let Some((lost, error)) =
-            self.files.iter().find_map(|it| it.check(dir).err().map(|error| (it.name, error)))
+            self.files.iter_mut().find_map(|it| it.check(dir).err().map(|error| (it.name, error)))
         {
             if error.kind() != ErrorKind::NotFound || !self.adopt_replacement(dir, lost)? {
                 return Err(error);
@@ -92,14 +104,13 @@ impl NeededFiles {
     /// An earlier instance that wakes may finish a checkpoint, and remove the files before it.
     fn adopt_replacement(&mut self, dir: &Dir, lost: FileName) -> io::Result<bool> {
         while let Some(name) = self.unfinished.pop_if(|checkpoint| *checkpoint > lost) {
-            let text = name.to_string();
-            let Some(file) = dir.open_if_regular(&text)? else { continue };
+            let Some(file) = dir.open_if_regular(&name.to_string())? else { continue };
             let (length, mut last) = (file.metadata()?.len(), LastBlock::default());
             file.read_at(&mut last, length.saturating_sub(size_of::<LastBlock>() as u64))?;
             if is_empty_block(&last) {
-                let (held, tail) = (Some(hold(file)?), last.last_chunk().copied());
+                let content = Fingerprint::of(&file)?;
                 self.files.retain(|needed| needed.name > name);
-                self.files.push(Needed { name, text, held, length, tail });
+                self.files.push(Needed::new(name, Some(file.into()), content)?);
                 return Ok(true);
             }
         }
@@ -107,24 +118,45 @@ impl NeededFiles {
     }
 }
 
-fn hold(file: impl Into<Arc<File>>) -> io::Result<(FileId, Arc<File>)> {
-    let file = file.into();
-    Ok((FileId::of(&file)?, file))
-}
-
 impl Needed {
-    fn check(&self, dir: &Dir) -> io::Result<()> {
-        let (id, file) = self.held.as_ref().ok_or_else(|| self.gone("deleted"))?;
-        dir.check_holds(&self.text, *id, self.length)?;
-        self.check_tail(file)
+    fn new(name: FileName, file: Option<Arc<File>>, content: Fingerprint) -> io::Result<Self> {
+        let held = file.map(|file| FileId::of(&file).map(|id| (id, file))).transpose()?;
+        let needed = Self { name, text: name.to_string(), held, content, changed: None };
+        Ok(Self { changed: needed.change_time()?, ..needed })
     }
 
-    /// Copying a backup over a file keeps its identity, and with the zeros perhaps its length.
+    fn change_time(&self) -> io::Result<Option<ChangeTime>> {
+        let found = self.held.as_ref().map(|(_, file)| file.metadata()).transpose()?;
+        Ok(found.map(|it| (it.ctime(), it.ctime_nsec())))
+    }
+
+    fn check(&mut self, dir: &Dir) -> io::Result<()> {
+        let (id, _) = self.held.as_ref().ok_or_else(|| self.gone("deleted"))?;
+        dir.check_holds(&self.text, *id, self.content.length())?;
+        self.check_content(dir)
+    }
+
+    fn check_content(&mut self, dir: &Dir) -> io::Result<()> {
+        let Some((_, file)) = &self.held else { return Ok(()) };
+        self.check_tail(file)?;
+        let now = self.change_time()?;
+        if self.changed.is_some() && self.changed != now {
+            match InheritedFiles::sync_one_again(dir, STORE, &self.text, self.content) {
+                Err(it) if it.kind() == ErrorKind::InvalidData => {
+                    return Err(self.gone("overwritten"));
+                }
+                synced => synced?,
+            }
+            self.changed = now;
+        }
+        Ok(())
+    }
+
+    /// Times can be too coarse to show that a backup has been copied over a file.
     fn check_tail(&self, file: &File) -> io::Result<()> {
-        let Some(expected) = self.tail else { return Ok(()) };
         let mut found = Tail::default();
-        file.read_at(&mut found, self.length.saturating_sub(expected.len() as u64))?;
-        if found == expected { Ok(()) } else { Err(self.gone("overwritten")) }
+        file.read_at(&mut found, self.content.length().saturating_sub(size_of::<Tail>() as u64))?;
+        if found == self.content.tail { Ok(()) } else { Err(self.gone("overwritten")) }
     }
 
     fn gone(&self, fate: &str) -> io::Error {

@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
@@ -165,7 +166,7 @@ type Backup = Vec<(PathBuf, Vec<u8>)>;
 type Mishap = fn(&Path, &Backup);
 
 /// What can happen to a running volume's directory, and what the error then says.
-const MISHAPS: [(&str, Mishap); 8] = [
+const MISHAPS: [(&str, Mishap); 10] = [
     ("deleted", |dir, _| fs::remove_dir_all(dir).unwrap()),
     ("moved", |dir, _| fs::rename(dir, dir.with_extension("old")).unwrap()),
     ("replaced", |dir, old| {
@@ -177,7 +178,29 @@ const MISHAPS: [(&str, Mishap); 8] = [
     ("cut short", |dir, _| fs::write(&files(dir)[0], "").unwrap()),
     ("overwritten", |_, old| fs::write(&old[1].0, &old[1].1).unwrap()),
     ("overwritten", |_, old| fs::write(&old[0].0, vec![0; old[0].1.len()]).unwrap()),
+    ("overwritten", |dir, _| damage_the_middle(&files(dir)[0])),
+    ("overwritten", |dir, _| damage_the_middle(&files(dir)[1])),
 ];
+
+fn damage_the_middle(path: &Path) {
+    // Before Linux 6.13, writes within one tick leave the same time.
+    std::thread::sleep(Duration::from_millis(30));
+    fs::File::options().write(true).open(path).unwrap().write_all_at(&[0; 8], 60).unwrap();
+}
+
+#[test]
+fn an_owner_goes_on_when_its_files_are_linked_or_copied_over_with_the_same_bytes() {
+    let (mesh, scratch) = (MemoryMesh::new(0), tempfile::tempdir().unwrap());
+    let dir = scratch.path().join("volume");
+    let (volume, _) = with_two_logs(&mesh, &dir);
+    for file in files(&dir) {
+        fs::hard_link(&file, scratch.path().join(file.file_name().unwrap())).unwrap();
+        volume.put("a", "4").unwrap();
+        fs::write(&file, fs::read(&file).unwrap()).unwrap();
+        volume.put("a", "5").unwrap();
+    }
+    assert_eq!(files(&dir).len(), 2);
+}
 
 /// A running volume with an earlier launch's log and its own, and a copy from one write ago.
 fn with_two_logs(mesh: &MemoryMesh, dir: &Path) -> (Volume, Backup) {
