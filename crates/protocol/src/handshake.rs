@@ -146,7 +146,7 @@ impl Initiator {
             hello,
             authority,
             born_in: credentials.identity().manifest.origin.lineage(),
-            needs_an_entry: needs_an_entry(&credentials.identity().manifest),
+            needs_an_entry: needs_an_entry(credentials.identity().manifest),
             pinned: cell,
             signer_serial,
             certificate: None,
@@ -276,7 +276,7 @@ impl Responder {
         if let Ok(caller) = &mut caller {
             // A limited key's volume is created by an entry, which charges the key for it.
             caller.sender.native &=
-                !token.has_limited_signer() && !needs_an_entry(&token.unverified().manifest);
+                !token.has_limited_signer() && !needs_an_entry(token.unverified().manifest);
         }
         let session = caller
             .as_ref()

@@ -143,7 +143,7 @@ impl NodeJob {
             })?;
         if let Some(old) = recovers {
             // Only now that it has the directory and the ports has the seat's last node surely parked.
-            keeper.end(old);
+            keeper.end(old)?;
         }
         let launched = Launched { manifest, current, joins };
         let names = learns_addresses.then(|| Mutex::new(names));
