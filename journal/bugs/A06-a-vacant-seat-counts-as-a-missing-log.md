@@ -37,3 +37,6 @@ left-out ones in every run. It found nothing new.
 **The founder that never wrote.** A plan still cannot tell, so the cell now [vacates that seat](../unwritten-founders.md) before its activation. The
 expected failure became `a_founder_that_never_wrote_is_no_missing_log_once_its_seat_is_vacated`. On real nodes the test is
 `a_disk_can_be_lost_after_a_founder_has_died_before_its_first_write`.
+
+A leader of 0.4, or one whose host skips the wait, still leaves that founder its vote. The proof above then applies, and
+`known_issue_a_founder_that_never_wrote_and_kept_its_vote_counts_as_a_lost_disk` shows the refusal.

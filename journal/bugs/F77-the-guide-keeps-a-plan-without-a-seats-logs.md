@@ -17,3 +17,5 @@ at most.
 `crates/cli/tests/cluster/recovery/links.rs`.
 
 **Cost.** Each run waits up to 5 s for a named seat that drops packets.
+
+**Since then.** [W47](W47-a-draft-outlived-a-returned-seat.md) replaced this rule.

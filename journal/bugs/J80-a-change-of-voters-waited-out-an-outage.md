@@ -1,6 +1,6 @@
 # A change of voters waited out an outage, and closed the cell at its end
 
-Status: partly fixed (a recovery during a change still needs the new voters' logs)
+Status: fixed
 Found by: a tester of the core, with real processes
 
 **How it showed.** Of three voters, two could not sync, or one could not and one had stopped. A spare restarted meanwhile. When the disks
@@ -36,12 +36,21 @@ in any change of members. Since J84 the voters that stay are a majority of the n
   second always say that they do not sync, so no spare would ever have relieved them.
 - Asking that a majority keeps up. That reads the leader's clock, so its host could have kept a seat empty.
 
-**A recovery without the new voters' logs** was tried in the model, and not built. No other log can prove that a new voter never voted: it
-may have had the entry, and acked writes. But that need not be proved. Until `LeaveJoint` commits, every ack and commit takes a majority of the old
-voters, and so does that entry. So if the best log ends before it, a majority of the old voters' logs is enough. `log_choice_model` agreed
-within its usual bounds, where one voter is swapped, lying hosts included.
+## The change that gave votes to dead spares
 
-However, an offer lists the same two sets for such a log as for one whose tail holds `LeaveJoint`, and there the new voters' logs are
-needed. Telling them apart takes a new field in the signed offers, and a laxer rule for every founder and signer. With the probe, it would help
-only if the disks of a majority of the new voters are lost during the change itself. The manual states that limit, and the plan is refused, so no
-wrong state opens. The test is `known_issue_a_recovery_during_a_change_of_voters_needs_most_of_the_new_voters_logs_too` in `crates/mesh/tests/cell/voter_stops.rs`.
+**How it showed.** The tester of the operator's tools needed no slow disk. One voter of three and both spares were lost with their disks, and `order voters 5` came just after. The leader gave
+the dead spares votes, and the cell closed. Two sound logs held every write, and no flag made a plan.
+
+**Cause.** Only the old voters had to sync the probe, and a plan needed the logs of a majority of both sets.
+
+**Fix.** The leader proposes a change only once a majority of the new set has synced the probe too. And a log that ends in joint consensus is offered with only its old voters. Until `LeaveJoint` commits,
+every ack and commit takes a majority of them, and so does that entry. So if the best of their logs lacks it, the new set never decided anything alone. The successor starts with the old number of voters, and then makes the change again.
+
+**A wrong guess.** We had left this unbuilt, since an offer lists the same two sets whether or not its tail holds `LeaveJoint`, and we took that to need a new signed field. But the node that reads the log knows, and can just leave a set out.
+No format changes, and nor does any rule of the founders or signers.
+
+**Tests.** `log_choice_model` runs the rule, and has a new property: any two old voters make a plan until the change has ended in one of their logs. It catches the planted bug of leaving the new set out after `LeaveJoint` too.
+In `lab/sim/src/operator/sequences.rs`, `most_of_the_new_voters_lose_their_disks_as_the_change_begins` and `spares_that_have_just_died_get_no_votes` each fail with the old rule planted. The expected failure in
+`crates/mesh/tests/cell/voter_stops.rs` is now a plain test.
+
+**Cost.** A change that needs a newcomer for its majority waits for one sync of that newcomer's disk. Once `LeaveJoint` is in a log, the new voters may have acked alone, so their logs are needed, as for any voters.

@@ -21,3 +21,7 @@ one, the cell stays slow until the dead one returns. No format changes.
 **What is left.** A change counts on each voter that stays, until a majority has found it failing for 3 s. If one of three stops in or just before a change,
 and so does the spare that is coming in, the new set has no majority, and the cell needs a recovery. No wrong state opens. A change cannot be withdrawn, so
 some such window is in any change of members. The test is `known_issue_a_voter_and_a_spare_that_stop_during_a_change_of_voters_close_the_cell`.
+
+**Narrowed again, and why the rest stays.** A majority of the new set must now sync the probe (J80), so a spare that had died before it no longer closes the cell, and the old voters' logs recover a cell that does close.
+We also tried, on paper, to let the old majority alone withdraw an open change. That only moves the moment from which the new majority is needed, from `EnterJoint` to `LeaveJoint`. Every scheme has such a moment, it comes after
+the last sign of life from the new voters, and they can stop in between. Two of the three new voters have then stopped, which no promise covers.

@@ -29,3 +29,4 @@ that is pending in an outage can cost that step too, if a cell is founded before
 has found an online order void, it says that the floor is still pending, and names the file to delete (B06).
 
 **Since then.** [N04](N04-status-hid-a-pending-revocation.md) deleted the notes, the question and these tests. A withdrawal leaves a floor pending, and the plan marks it for the signers.
+[Q02](Q02-a-late-pending-floor-was-raised-in-silence.md) has since brought back a narrower note, with which a withdrawal reaches its floor.

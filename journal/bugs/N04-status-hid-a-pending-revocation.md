@@ -21,3 +21,4 @@ every cell: a recovery would then carry out what may have been meant for one.
 **Tests.** `status_warns_while_a_cell_lacks_what_it_must_enforce`, in `crates/cli/tests/cluster/recovery/copies/late_revocations.rs`, and the marks in `recovery/spent_orders.rs`.
 
 **Cost.** A withdrawn floor is carried out by a recovery or a new cell unless its file is deleted. The signers see it first, except for one that is submitted after they have confirmed.
+[Q02](Q02-a-late-pending-floor-was-raised-in-silence.md) has since removed most of that cost.

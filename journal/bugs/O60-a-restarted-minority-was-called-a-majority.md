@@ -13,5 +13,9 @@ it says to start those nodes or check the firewall, and to ask again.
 
 **Test.** `a_restarted_minority_calls_for_no_recovery_though_the_rest_refuse_the_connection`.
 
-**What is left.** If that many spares have restarted, or the cell has since grown, and a firewall refuses the tool at the voters, it still names the
-recovery, on the condition that no node runs there.
+**What that left.** If that many spares had restarted, or the cell had since grown, and a firewall refused the tool at the voters, it still named the recovery.
+
+**Second fix.** Nodes with no state cannot know who votes, so no count of them will do. `status` now names a recovery only when it says `CLOSED`: too few seats are left to serve, even if every one that refuses does.
+The test is `restarted_nodes_call_for_a_recovery_only_if_the_refusing_seats_could_not_serve`, which replaces one that asserted the old answer.
+
+**Cost.** This takes back part of [F81](F81-status-misses-a-restarted-majority.md). Beside two stopped nodes, `status` says to start them and ask again, and only then that a majority has restarted.

@@ -1,6 +1,6 @@
 # A floor that became pending after the signatures was raised in silence
 
-Status: fixed, and never released. A limit remains.
+Status: fixed
 
 Found by: a reader of the code, and then shown on real processes
 
@@ -13,6 +13,21 @@ Found by: a reader of the code, and then shown on real processes
 
 **Rejected, on paper.** Refusing to activate. A revocation that is given during a recovery must bind the successor from its first moment, and should not cost a new plan.
 
-**Limit.** The holders never see such a floor. Only the operator who made it pending was told that a recovery would carry it out.
-
 **Test.** `one_that_is_submitted_after_the_confirmation_is_named_as_it_is_carried_out`, in `crates/cli/tests/cluster/recovery/spent_orders.rs`.
+
+## The withdrawn order was still carried out
+
+Naming it stopped nothing, and the holders never saw it. The cause was that of K08: a floor's file does not say which order it rests on.
+
+**Fix.** `cells/CELL/pending-orders` names that order, for as long as no other command has asked for the floor. A floor with no note stays pending, so a crash or a merge drops no revocation.
+
+- `order withdraw` removes the floor if it uses up that very number, with a key that could have given the order.
+- A plan, and the activation, stop if the logs end in that order's withdrawal, or if it was submitted after its number had been used. The operator deletes the file, or gives a new order.
+
+K08's notes were read in four places and merged, and asked about every order with no receipt. These are read by the recovery alone, and only on evidence.
+
+**Rejected.** Stopping for an order that another has merely overtaken. It is still wanted, and a leaked limited key could bring that about.
+
+**Tests.** `but_it_is_not_carried_out_if_it_had_been_withdrawn`, `a_revocation_that_is_withdrawn_here_is_pending_no_more` and the test after it, in the same file.
+
+**Cost.** One more kind of file. With no evidence a floor stays pending, and is marked for the signers: if it never got a number, if it was sent from here and withdrawn elsewhere before further orders, or if a new cell takes it.

@@ -253,6 +253,15 @@ fn the_signers_may_agree_that_a_revocation_is_void_if_its_machine_is_the_only_wi
     assert_eq!(plan.check().err(), Some(SuccessionError::LacksLoggedFloors));
 }
 
+/// Seats 0 and 2 committed the revocation, and a thief of seat 1's machine has forged its log.
+#[test]
+#[should_panic(expected = "the thief's log is chosen")]
+fn known_issue_signers_who_wrongly_call_a_revocation_withdrawn_let_a_forged_log_in() {
+    let ruin = Ruin::new();
+    let options = PlanOptions { cleared: [ruin.machine(1)].into(), ..without_the_last() };
+    assert!(ruin.plan(&[DEPOSED, WENT_ON], options).is_err(), "the thief's log is chosen");
+}
+
 /// Every two or three disks out of these, with every set of cleared machines.
 #[test]
 fn a_revocation_is_dropped_only_if_a_later_log_that_is_believed_lacks_it() {
@@ -287,18 +296,25 @@ fn a_revocation_is_dropped_only_if_a_later_log_that_is_believed_lacks_it() {
 
 /// Seat 1's founder died before its first write, so seat 0 has every acked one. Seat 2 is lost. While
 /// that founder has its vote, its empty disk could be a wiped one.
-#[test]
-fn a_founder_that_never_wrote_is_no_missing_log_once_its_seat_is_vacated() {
+fn plan_beside_an_unwritten_founder(vacated: Option<SeatId>) -> Result<Proposal, DraftError> {
     let ruin = Ruin::new();
     let node = ruin.bed.launch(1, Testbed::node_manifest(ruin.old.body.rules.origin()));
     let offer = node.sign(Offer { recovering: Some(ruin.old.id()), ..empty_offer(&ruin.bed) });
     let (seats, report) = (ruin.old.body.rules.seats.clone(), node.sign(LogReport::default()));
     let empty = SeatOffer::verify(&ruin.old, &seats[1], NONCE, offer, report.statement).unwrap();
     let options = PlanOptions { seats, ..without_the_last() };
-    let plan = |vacated| {
-        let offers = [ruin.offer(0, Disk { vacated, ..PLAIN }), empty.clone()];
-        ruin.directory.plan(&ruin.old, &options, &offers).plan
-    };
-    plan(Some(1)).unwrap().check().unwrap();
-    assert_eq!(plan(None), Err(DraftError::TooFewLogs(vec![1, 2])));
+    let offers = [ruin.offer(0, Disk { vacated, ..PLAIN }), empty];
+    ruin.directory.plan(&ruin.old, &options, &offers).plan
+}
+
+#[test]
+fn a_founder_that_never_wrote_is_no_missing_log_once_its_seat_is_vacated() {
+    plan_beside_an_unwritten_founder(Some(1)).unwrap().check().unwrap();
+    assert_eq!(plan_beside_an_unwritten_founder(None), Err(DraftError::TooFewLogs(vec![1, 2])));
+}
+
+#[test]
+#[should_panic(expected = "TooFewLogs([1, 2])")]
+fn known_issue_a_founder_that_never_wrote_and_kept_its_vote_counts_as_a_lost_disk() {
+    plan_beside_an_unwritten_founder(None).unwrap();
 }

@@ -52,6 +52,8 @@ pub(super) struct MeshChannel {
     /// The session may not create the volume, but the node that said so may be out of date.
     asks_for_room: bool,
     prompt_resends: u8,
+    /// Some cell has told this instance of its volume.
+    has_heard: bool,
 }
 
 impl MeshChannel {
@@ -72,6 +74,7 @@ impl MeshChannel {
             doubt: None,
             asks_for_room: false,
             prompt_resends: 0,
+            has_heard: false,
         }
     }
 
@@ -261,6 +264,7 @@ impl MeshChannel {
         (self.backoff, self.doubt) = (Backoff::default(), None);
         // The timer has just been reset, but no answer will come for what was turned away.
         self.resend_due |= self.turned_away && serial < latest;
+        self.has_heard = true;
         Some(Heard { serial, record })
     }
 
@@ -286,6 +290,19 @@ impl MeshChannel {
         } else {
             self.resend_soon();
         }
+    }
+
+    /// The session is with an identity that a recovery has replaced. If nothing rests on its word yet,
+    /// as when one of its nodes has outlived it, another handshake can lead to the successor.
+    pub fn cell_recovered(&mut self, out: &mut Outputs) -> Result<(), Error> {
+        if self.has_heard {
+            return Err(Error::Recovered);
+        }
+        if self.session.take().is_some() {
+            out.push_back(Output::Complaint { tag: HELLO_TAG });
+            self.start_over();
+        }
+        Ok(())
     }
 
     /// Forgets what is unanswered, and sends at the next chance.

@@ -229,7 +229,7 @@ impl Instance {
 
     /// The operator has activated a successor of the cell that this instance talks to.
     pub fn cell_recovered(&mut self) {
-        self.with_bare(|bare| bare.end_on(Err(Error::Recovered)));
+        self.with_bare(BareInstance::cell_recovered);
     }
 
     /// Has an owner ask where its volume is now, and follow it there.

@@ -106,6 +106,31 @@ fn no_welcome_that_a_host_can_forge_or_replay_ends_a_boot_with_an_alarm() {
 }
 
 #[test]
+fn a_welcome_by_a_node_that_has_outlived_a_recovery_only_delays_a_boot() {
+    let mut rig = Rig::new(0);
+    let (cell, survivor) = (rig.cells[0].charter.reference(), rig.cells[1].sessions.clone());
+    let program = rig.launch(0, Purpose::Serve);
+    let caller = rig.programs[program].caller(1);
+    let instance = rig.instance(program);
+    instance.handshake_done(cell, Ok(survivor.session(caller)));
+    instance.cell_recovered();
+    let mut complaints = 0;
+    while let Some(output) = instance.next_output() {
+        match output {
+            Output::Complaint { tag: 0 } => complaints += 1,
+            Output::Disk(lane, op) => instance.disk_done(lane, Files::default().perform(op)),
+            _ => {}
+        }
+    }
+    assert_eq!(complaints, 1);
+    rig.programs[program].events.push(Event::Handshake(cell));
+    rig.finish_boot(program).unwrap();
+
+    rig.instance(program).cell_recovered();
+    assert!(matches!(rig.instance(program).ended(), Some(Error::Recovered)));
+}
+
+#[test]
 fn only_the_cells_log_ends_a_boot_for_want_of_room() {
     for (is_full, stale_welcomes, outcome) in [
         (true, 1, Err(Code::CellFull)),

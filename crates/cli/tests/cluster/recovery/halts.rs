@@ -185,9 +185,8 @@ fn nodes_with_no_state_that_hear_of_a_leader_do_not_show_that_the_cell_has_stopp
     }
 }
 
-/// Their nodes reach no member, so they answer just as after a power cut.
-#[test]
-fn a_cell_is_called_closed_only_on_the_condition_that_the_config_lists_every_seat() {
+/// Their nodes reach no member, so they answer just as after a power cut. Also returns the true config.
+fn with_only_removed_seats_listed() -> (Local, String) {
     let mesh = Local::start(|it| {
         it.cells = vec![CellPlan::new(3, 3)];
         // The new seats do not dial the old ones, as once those have left their configs.
@@ -215,6 +214,23 @@ fn a_cell_is_called_closed_only_on_the_condition_that_the_config_lists_every_sea
     eventually("the cell serves", || {
         mesh.local.nodes()[3].status(TIMEOUT).ok().filter(|it| it.condition == Condition::Open)
     });
+    (mesh, config)
+}
+
+#[test]
+#[should_panic(expected = "a serving cell is called closed")]
+fn known_issue_seats_that_no_node_in_reach_has_heard_of_are_overlooked() {
+    let (mesh, _) = with_only_removed_seats_listed();
+    let status = mesh.status_when("the nodes answer", |it| {
+        it["cells"][0]["reason"].to_string().contains("[0, 1, 2] started anew, with no state")
+    });
+    assert_ne!(status["cells"][0]["verdict"], "closed", "a serving cell is called closed");
+}
+
+#[test]
+fn a_cell_is_called_closed_only_on_the_condition_that_the_config_lists_every_seat() {
+    let (mesh, config) = with_only_removed_seats_listed();
+    let path = mesh.dir.join("tallyguard.toml");
     let status = mesh.status_when("the nodes answer", |it| it["cells"][0]["verdict"] == "closed");
     let cell = &status["cells"][0];
     assert_eq!(cell["covers"], serde_json::json!([0, 1, 2]));

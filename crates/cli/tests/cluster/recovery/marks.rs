@@ -109,3 +109,20 @@ fn the_signers_are_told_that_an_end_may_be_lost_with_no_witness() {
     assert!(shown.contains("a lost end of a log that no peer witnessed"), "{shown}");
     assert!(!shown.contains("DAMAGED"), "{shown}");
 }
+
+#[test]
+#[should_panic(expected = "the recovery has lost a volume")]
+fn known_issue_a_recovery_from_equally_old_disks_loses_acked_writes() {
+    let mesh = three_nodes();
+    (0..3).for_each(|seat| freeze(mesh.node_pid(seat)));
+    let copies = mesh.copy_disks();
+    (0..3).for_each(|seat| signal(mesh.node_pid(seat), Signal::CONT));
+    mesh.kv("a", &mesh.scratch("a")).booted().put("key", "value");
+    mesh.cut_power();
+    mesh.restore_disks(&copies, 0..3);
+    let planned = mesh.plan().json();
+    assert!(
+        planned["ok"] == false || planned["plan"]["volumes"] == 1,
+        "the recovery has lost a volume"
+    );
+}

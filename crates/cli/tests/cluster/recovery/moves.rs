@@ -3,9 +3,6 @@
 use super::abandoned::{OTHER, two_cells};
 use crate::middleman::Middleman;
 use crate::support::Local;
-use tallyguard_ops::files::document::Document;
-use tallyguard_protocol::admin::AdminRequest;
-use tallyguard_protocol::floors::FloorLevels;
 
 const MOVE: &str = "order move --volume v --to main --timeout 3";
 
@@ -108,10 +105,8 @@ fn a_higher_floor_does_not_make_a_refused_or_withdrawn_order_carried_out() {
 #[test]
 fn a_successor_is_asked_about_its_tag_before_its_plan_is_removed() {
     let mesh = two_cells();
-    // A `dev` mesh needs no tags by itself.
-    let mut restriction = FloorLevels::default();
-    restriction.await_entries();
-    restriction.replace(&mesh.cell().dir.join("floors/restriction.json")).unwrap();
+    // A `dev` mesh needs no tags until it has one.
+    std::fs::write(mesh.dir.join("cells").join(OTHER).join("tag@0"), "").unwrap();
     mesh.cut_power();
     mesh.plan().ok();
     let (plan, (sender, seen)) = (mesh.cell().proposal_path(), std::sync::mpsc::channel());
@@ -122,6 +117,7 @@ fn a_successor_is_asked_about_its_tag_before_its_plan_is_removed() {
     [1, 2].into_iter().for_each(|root| drop(mesh.sign_plan(root).ok()));
     mesh.apply().fails(6, "");
     [1, 2].into_iter().for_each(|root| drop(mesh.confirm(root).ok()));
-    assert!(mesh.apply().ok().stderr.contains("no earlier tag"));
+    mesh.apply().ok();
+    assert!(mesh.cell().charter().unwrap().floors().awaits_entries());
     assert_eq!(seen.try_iter().last(), Some(true));
 }

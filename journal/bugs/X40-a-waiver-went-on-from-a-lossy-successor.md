@@ -1,0 +1,15 @@
+# `recover --waiver` went on from an abandoned successor that lacked writes
+
+Status: fixed
+Found by: a tester of recovery
+
+**How it showed.** A plan with `--waiver --accept-damage` opened, and nobody confirmed it. The true disk was found, and the recovery was started again. It took that successor for its source,
+and told the signers that no write was missing. A deleted key signed again.
+
+**Cause.** Under a waiver, any successor that had opened became the source, in case it had served.
+
+**Fix.** It is abandoned if the old logs on offer make a plan that keeps more. See [logs that turn up late](../late-logs.md). The signers of any plan whose source is a successor that never served are warned of that.
+
+**Test.** `a_waiver_does_not_go_on_from_an_abandoned_successor_that_lacks_writes`, in `crates/cli/tests/cluster/recovery/late_logs.rs`.
+
+**Cost.** If the abandoned plan left a seat out or had damage, the nodes are started once more before it becomes the source.
