@@ -6,7 +6,7 @@ use crate::client_io::{IoThreads, RequestOutcome};
 use crate::disk::NodeDisk;
 use crate::gate::StopGate;
 use crate::giving_way::giving_way;
-use crate::input::{Input, Ticket};
+use crate::input::{DiskEvent, Input, Ticket};
 use crate::log::LogKeys;
 use crate::mailbox::{MailboxReceiver, Urgency};
 use crate::migration_sender::MigrationSender;
@@ -168,7 +168,13 @@ impl CoreLoop {
             Input::Request(request, ticket) => self.requests.push_back((request, ticket)),
             Input::Creation(creation, ticket) => self.node.create_record(*creation, ticket),
             Input::Admin(call) => self.admin_queue.enqueue(call),
-            Input::Disk(event) => self.disk.hear(event, &mut self.node),
+            Input::Disk(event) => {
+                // Or the old disk's checkpoint would let the new disk pass for a parked member's.
+                if matches!(event, DiskEvent::Moved(_)) {
+                    self.keeper.drop_checkpoint();
+                }
+                self.disk.hear(event, &mut self.node)
+            }
             Input::RestartObstacle(obstacle) => self.node.set_restart_obstacle(obstacle),
             Input::Halt => self.node.halt_unasked(),
             Input::Keeper(event) => self.keeper.hear(*event, &mut self.node),

@@ -158,6 +158,8 @@ fn run(
         .with_later_identities(later)
         .with_configured_seats(peers.len() + 1);
     let (sizes, [client, peer, monitoring]) = (sizes()?, open_ports(listen)?);
+    let copies = [client.try_clone()?, peer.try_clone()?, monitoring.try_clone()?];
+    stopper.listeners.set(copies).expect("a process runs one node");
 
     let inbox = MailboxReceiver::new()?;
     let mailbox = &inbox.mailbox;

@@ -15,7 +15,8 @@ use signal_hook::consts::SIGINT;
 use signal_hook::low_level;
 use std::io;
 use std::mem::ManuallyDrop;
-use std::sync::Arc;
+use std::net::TcpListener;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use tallyguard_control::data_dir::store_end;
 use tallyguard_control::settings::STOP_TIMEOUT;
@@ -29,6 +30,7 @@ const BATON_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct Stopper {
     /// The core passes it after it has decided a turn's output, and before it sends any.
     pub gate: StopGate<StopNote>,
+    pub listeners: OnceLock<[TcpListener; 3]>,
     request: &'static StopRequest,
     before_exit: fn(),
 }
@@ -58,8 +60,12 @@ enum LastAct {
 impl Stopper {
     /// A process has one.
     pub fn start(before_exit: fn()) -> io::Result<&'static Self> {
-        let stopper =
-            Self { gate: StopGate::default(), request: StopRequest::listen()?, before_exit };
+        let stopper = Self {
+            gate: StopGate::default(),
+            listeners: OnceLock::new(),
+            request: StopRequest::listen()?,
+            before_exit,
+        };
         let stopper = &*Box::leak(Box::new(stopper));
         spawn("stopping", || stopper.run())?;
         Ok(stopper)
@@ -85,6 +91,7 @@ impl Stopper {
             std::thread::sleep(Duration::from_millis(1));
             note = self.gate.close();
         }
+        self.free_ports();
         let last_act = self.park_or_end(&mut note);
         // It goes last, since a keeper of release 0.5 reads nothing after it.
         if let (Some(link), Some(parked)) = (&note.keeper, note.unused_baton) {
@@ -131,7 +138,15 @@ impl Stopper {
         self.exit(LastAct::Vanished)
     }
 
+    /// A thread that waits for a hung disk keeps the process and its sockets from going.
+    fn free_ports(&self) {
+        for listener in self.listeners.get().into_iter().flatten() {
+            rustix::net::shutdown(listener, rustix::net::Shutdown::Both).ok();
+        }
+    }
+
     fn exit(&self, last_act: LastAct) -> ! {
+        self.free_ports();
         let exit_code = self.request.exit_code();
         if exit_code != Some(EXIT_ABORTED) {
             match last_act {

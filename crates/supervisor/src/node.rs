@@ -36,6 +36,8 @@ use tallyguard_protocol::status::{NodeStatus, RestartObstacle};
 const PLATFORM_TIMEOUT: Duration = Duration::from_secs(5);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 const DIRECTORY_CHECK_PERIOD: Duration = Duration::from_millis(250);
+const SILENT_KEEPER: &str = "the seat's keeper does not answer, and may hold a parked member that \
+    could resume beside the successor. Stop that keeper, and start this node again";
 
 /// How to launch the node of one seat. The files that it names are read again at each launch.
 #[derive(Debug, Clone)]
@@ -108,10 +110,7 @@ impl NodeJob {
         // A recovery needs the logs on a disk that takes no more writes, too.
         if let StartMode::Recover(old) = &settings.start {
             // Or a parked majority could resume beside the successor.
-            keeper.end(old.id()).context(
-                "the seat's keeper does not answer, and may hold a parked member that could resume \
-                 beside the successor. Stop that keeper, and start this node again",
-            )?;
+            keeper.end(old.id()).context(SILENT_KEEPER)?;
             settings.left_under_0_4 = left_under_0_4::may_be_left(&self.data_dir, &opened);
         } else {
             data_dir::sync_path(&self.data_dir)
@@ -143,7 +142,7 @@ impl NodeJob {
             })?;
         if let Some(old) = recovers {
             // Only now that it has the directory and the ports has the seat's last node surely parked.
-            keeper.end(old);
+            keeper.end(old).context(SILENT_KEEPER)?;
         }
         let launched = Launched { manifest, current, joins };
         let names = learns_addresses.then(|| Mutex::new(names));

@@ -14,7 +14,7 @@ use std::process::ExitStatus;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
-use tallyguard_control::settings::{EXIT_HALTED, EXIT_REPLACED, StartMode};
+use tallyguard_control::settings::{EXIT_HALTED, EXIT_REPLACED, STOP_TIMEOUT, StartMode};
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::files::document::exists;
 use tallyguard_ops::{invalid, unavailable};
@@ -119,13 +119,19 @@ impl Supervisor {
     }
 
     /// Sends the node a `signal`, and waits for its exit. It is killed if that takes too long.
-    pub fn stop(self, signal: fn(&Running) -> io::Result<()>) -> io::Result<()> {
+    pub fn stop(mut self, signal: fn(&Running) -> io::Result<()>) -> io::Result<()> {
         let mut state = self.watch.state();
         state.stopping = true;
         self.watch.stopped.notify_all();
         state.process.iter().try_for_each(|process| signal(&process.enclave))?;
         let runs = |state: &mut SupervisorState| state.process.is_some();
         drop(self.watch.stopped.wait_timeout_while(state, STOP_GRACE, runs));
+        self.kill();
+        drop(self.watch.stopped.wait_timeout_while(self.watch.state(), STOP_TIMEOUT, runs));
+        if self.process().is_some() {
+            tracing::warn!("the node is stopped, but its process stays until its disk answers");
+            self.thread = None;
+        }
         Ok(())
     }
 

@@ -8,10 +8,13 @@ use crate::support::{Local, Signal, SmallDisk, TIMEOUT, eventually, freeze, sign
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::Path;
+use tallyguard_adversary::test_node;
 use tallyguard_dev::LocalNode;
 use tallyguard_enclave::Dir;
 use tallyguard_node::log::{LogFileKind, LogFileName};
 use tallyguard_protocol::disk::DiskFault;
+use tallyguard_supervisor::node::NodeJob;
+use tallyguard_supervisor::supervisor::{FirstLaunch, Policy, Supervisor};
 
 fn file_in(dir: &Path, kind: LogFileKind) -> Option<LogFileName> {
     LogFileName::list(&Dir::at(dir).unwrap()).unwrap().into_iter().find(|file| file.kind == kind)
@@ -27,6 +30,14 @@ fn move_to(disk: &SmallDisk, node: &LocalNode) {
     fs::rename(&node.data_dir, &old).unwrap();
     symlink(&new, &node.data_dir).unwrap();
     eventually("the log has moved", || file_in(&new, LogFileKind::Segment));
+}
+
+fn change_to_an_empty_disk(node: &LocalNode, old: &Path) {
+    let used = || metric(node.addresses.metrics, "disk_used_bytes");
+    eventually("it has measured the old disk", || (used() > 0).then_some(()));
+    fs::rename(&node.data_dir, old).unwrap();
+    fs::create_dir(&node.data_dir).unwrap();
+    eventually("it has the new disk", || (used() == 0).then_some(()));
 }
 
 /// Runs `check` while the first node has a new disk, and cannot delete its log from the old one.
@@ -68,11 +79,7 @@ fn a_launch_that_gets_a_new_disk_just_before_its_baton_deletes_the_log_on_the_ol
     freeze(keeper);
     fs::rename(&old, &node.data_dir).unwrap();
     await_logged(node, "holds just what the parked member left");
-    let used = || metric(node.addresses.metrics, "disk_used_bytes");
-    eventually("it has measured the old disk", || (used() > 0).then_some(()));
-    fs::rename(&node.data_dir, &old).unwrap();
-    fs::create_dir(&node.data_dir).unwrap();
-    eventually("it has the new disk", || (used() == 0).then_some(()));
+    change_to_an_empty_disk(node, &old);
     signal(keeper, Signal::CONT);
     load.progress(20);
     eventually("the old log is void", || {
@@ -122,4 +129,43 @@ fn a_member_resumes_on_a_disk_that_its_unfinished_resumes_have_filled() {
     nodes[..2].iter().for_each(|node| node.start().unwrap());
     load.progress(20);
     assert_kept(&mesh, &load.stop_unharmed());
+}
+
+/// Its log is only the checkpoint that the launch reads at its start.
+#[test]
+fn a_waiting_launch_does_not_take_a_new_and_empty_disk_for_the_parked_members() {
+    let mesh = three_that_stay_down();
+    let (nodes, old) = (mesh.local.nodes(), mesh.scratch("old"));
+    let node = &nodes[0];
+    nodes[2].kill();
+    nodes[1].stop().unwrap();
+    eventually("it has no leader", || node.status(TIMEOUT).unwrap().leader.is_none().then_some(()));
+    fs::rename(&node.data_dir, mesh.scratch("first")).unwrap();
+    fs::create_dir(&node.data_dir).unwrap();
+    eventually("its log starts afresh", || file_in(&node.data_dir, LogFileKind::Segment));
+    eventually("it has no fault", || node.status(TIMEOUT).unwrap().disk.is_none().then_some(()));
+    node.stop().unwrap();
+    node.start().unwrap();
+    change_to_an_empty_disk(node, &old);
+    nodes[1].start().unwrap();
+    await_logged(node, "this disk lacks its log");
+    fs::rename(&old, &node.data_dir).unwrap();
+    mesh.kv("a", &mesh.scratch("a")).booted().put("key", "value");
+}
+
+/// A thread that waits for a hung disk holds a process in the same way.
+#[test]
+fn a_node_whose_process_cannot_end_leaves_its_ports_to_one_on_another_disk() {
+    let mesh = Local::with_slowable_disks(3);
+    let node = &mesh.local.nodes()[0];
+    mesh.healthy();
+    test_node::hold_exit(&node.process().unwrap()).unwrap();
+    mesh.kv("a", &mesh.scratch("a")).booted().put("key", "value");
+    await_logged(node, "will hold up the exit");
+    signal(node.pid().unwrap(), Signal::TERM);
+    let job = NodeJob { data_dir: mesh.scratch("sound"), ..node.job() };
+    let start = || Supervisor::start(job.clone(), FirstLaunch::Join, Policy::default()).ok();
+    let _successor = eventually("its successor starts", start);
+    mesh.healthy();
+    assert!(node.pid().is_some());
 }
