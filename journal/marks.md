@@ -67,3 +67,23 @@ directory. Such a log has no marks, and nor have its peers'. If a majority's old
 - A spare of a busy cell syncs about ten times a second, and from level 5 adds an empty frame after each. It synced once a second before. Its cost to a busy cell was not timed.
 - Where most hosts show old logs and an honest one outreaches them, a plan now needs `--accept-damage`. It cannot know that the
   honest log has every write.
+
+## Why an unwitnessed end stays a limit
+
+Could an ack wait for its witness? Take three voters, A, B and C.
+
+1. C is down, and the cell must go on. So A and B ack a write, and no byte of it, and no mark, can reach C.
+2. The power fails, and B's disk is lost. A recovery must do without a minority of the disks, so it reads A and C.
+3. A's disk has lost its end. Its files are now exactly those of a power cut just before the write, and so are C's.
+
+No rule can tell the two stories apart, and the second must be recovered. The same holds at any size, with two majorities that share one seat.
+
+| Way out | What it gives up |
+|---|---|
+| Ack only once a majority and one more have the write or its mark | A cell of three stops with one node, and one of five with two. |
+| Recover only with every voter's log | One lost disk loses the cell. With all the logs, one lost end already loses nothing. |
+| Send marks sooner than every 100 ms | It narrows one case, at a sync on each peer for each write. C is still down. |
+| Ask the keeper | It dies in the same power cut. After an orderly stop, the end file already proves the log whole. |
+| A counter in hardware | The platform has none, which is why the mesh exists. |
+
+`log_choice_model` finds this loss with `OneOldLogIsUnwitnessed`, and `a_log_that_lost_just_its_last_frames_has_the_very_files_that_it_had_before_them` shows step 3 on real files.

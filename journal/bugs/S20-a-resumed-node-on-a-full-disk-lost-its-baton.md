@@ -13,4 +13,6 @@ inherited one, which the launch had not touched. The halt needed the same disk, 
 
 **Test.** `an_inherited_log_is_broken_by_the_loss_of_its_directory_but_not_by_a_failed_write`, in `crates/node/src/log/tests/vouching.rs`.
 
-**Still so.** Once a launch's own checkpoint is noted, a failed write breaks its log, and SIGTERM then halts the node.
+**The rest of it.** Once a launch had its own checkpoint, a failed write still turned SIGTERM into a halt. Equal disks fill together, so a restart of full nodes closed the cell. But a failed write harms no synced frame, and
+a crash already parked with such a log. Now a node halts only if its log is lost or it cannot park. The simulator's nodes park on full disks too. The test is
+`nodes_whose_disks_are_full_park_and_resume_once_there_is_room`, in `crates/cli/tests/cluster/parking/disks.rs`.

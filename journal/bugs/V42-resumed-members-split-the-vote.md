@@ -12,3 +12,6 @@ That seed's longest wait fell from 462 to 248 ms. Of 400 other seeds, 6 wait ove
 
 **A wrong guess.** We first blamed the test, which draws 300 ms for a third of its seeds though a simulated read of a log can take as long. A second reader showed that the replacement was less strict,
 and that slow reads were not this seed's cause. The test is unchanged. Slow reads can still fail it after some later shift of timing.
+
+**Later.** A change to the keeper's messages shifted the timing, and seed 47 waited 399 ms. Two resumed members had briefly had a leader. Meeting a third restarted both their timers, their campaigns crossed, and neither
+could yield. A resumed member now yields once whether or not it has known a leader. Before that change, 18 of 1,200 seeds waited over 300 ms. That was not counted again, and slow reads are as they were.

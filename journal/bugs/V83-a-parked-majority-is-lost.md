@@ -1,17 +1,14 @@
-# A cell loses its majority, though only a minority was ever down
+# A cell lost its majority, though only a minority was ever down
 
-Status: open
-Found by: the release's 500,000 simulator seeds, from 7,000,000. A tenth had `--shrunk`. 226,000 ran at ab8f62f4 and the rest at 06f2550b, which has the same simulator and rules.
+Status: fixed
+Found by: release 0.5's 500,000 simulator seeds, from 7,000,000
 
-**How it shows.** Seeds 7150734 and 7240696 end with "cell 0 lost its majority, though only a minority was ever down". No other seed failed. Only the first was traced. It shows no wrong answer, but it ended before the last check of its history.
+**How it showed.** In seed 7150734 a host withheld its keeper's messages. Its node sent `Forget` and parked, and its successor, a voter, parked too. The keeper then held no voter's baton. In seed 7240696 the simulated operator stopped a launch that awaited its baton.
 
-1. From 1,779 to 5,174 ms, one machine's host withholds its keeper's messages.
-2. At 2,338 its node deletes an old log, and so sends `Forget`, with the members to keep. It then parks.
-3. At 3,172 its successor, a voter, parks. So do the other nodes, while another seat changes its voter.
-4. At 5,475 that keeper holds no voter's baton, though it has not died. No majority is left.
+**Cause.** The old `Forget` came after the successor's `Park`, on another link, and erased every baton that it did not list. A real keeper has a thread for each link, so nothing orders them there either. The second seed is [W20](W20-a-stalled-keeper-lost-its-baton.md), without the second that a real node waits.
 
-**Cause, inferred.** The old `Forget` came after the successor's `Park`, on another link, and a keeper erases every baton that is not listed. We have not checked whether an honest machine can reorder two links so.
+**Fix.** [`Forget` concerns only the members and hops that were kept when its link was made](../hand-over.md). That is in the keeper, so it holds once the keepers of 0.5 have been restarted.
 
-**A fix to try.** Have `Forget` name the batons to drop, by member and hop. It was found too late to go through the model and a second reader.
+**Test.** `a_late_order_to_forget_spares_the_baton_of_a_later_launch`, in `lab/sim/src/tests/parking/hand_overs.rs`, and the model. The seeds replay only on their own commit.
 
-**Test.** Only the seeds.
+**Cost.** A needless baton may stay until the seat's next launch.

@@ -5,6 +5,7 @@ mod layers;
 mod links;
 mod names;
 mod node_image;
+mod resuming;
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -38,12 +38,13 @@ fn around_numbered<T>(
         floor_records::record(cell, &floor)
     })?;
     let earlier = unanswered::of_cell(cell).unwrap_or_default();
-    give().map_err(|error| {
-        // With no note, the floor only stays pending.
-        pending.note_what_was_sent(cell, action, &earlier).ok();
-        pending.settle(error)
-    })
-.inspect_err(|_| floor_records::copy_for_clients(cell.mesh_path()))
+    give()
+        .map_err(|error| {
+            // With no note, the floor only stays pending.
+            pending.note_what_was_sent(cell, action, &earlier).ok();
+            pending.settle(error)
+        })
+        .inspect_err(|_| floor_records::copy_for_clients(cell.mesh_path()))
 }
 
 /// The same for an order that was signed elsewhere. One whose number is known here to be used only

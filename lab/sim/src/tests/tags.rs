@@ -1,6 +1,7 @@
 //! Restricted cells in the chaos, whose hosts replay every entry, and deliver some that must fail.
 
 use crate::fleet::Program;
+use crate::hard::Hard;
 use crate::keys;
 use crate::plan::Plan;
 use crate::rng::{SeededRng, ms};
@@ -78,6 +79,9 @@ fn play(seed: u64) -> Checked {
     world.chaos()?;
     world.finish()?;
     for cell in 0..world.cells.len() {
+        if world.reached.contains(&Hard::BeyondRecovery) && world.leader(cell).is_none() {
+            continue;
+        }
         for name in FORBIDDEN {
             let volume = VolumeId::new(world.cells[cell].origin.lineage(), name);
             let inspect = AdminRequest::Inspect { volume, nonce: NONCE };

@@ -1,0 +1,16 @@
+# A node whose disk hung could not be stopped, or started on another
+
+Status: fixed
+Found by: the tester of the core
+
+**How it showed.** With its file system frozen, `tallyguard node` did not end after SIGTERM. Each launch on a sound disk found its ports in use.
+
+**Cause.** A thread that sleeps in the kernel keeps its process and sockets, and the supervisor waited for that process with no limit.
+
+**Fix.** A stopping node shuts its listeners first. The supervisor leaves four seconds after it has killed the node.
+
+**Test.** `a_node_whose_process_cannot_end_leaves_its_ports_to_one_on_another_disk`, in `crates/cli/tests/cluster/parking/disks.rs`. The supervisor's part needs a frozen file system, and no test of the project has one.
+
+**Cost.** None.
+
+**Still so.** A node that is killed with no SIGTERM first keeps its ports until its disk answers.
