@@ -159,6 +159,19 @@ def test_executemany_takes_the_rows_of_its_own_cursor(python: Python) -> None:
     assert python("c.execute('SELECT v FROM t').fetchall()") == [(10,), (20,)]
 
 
+def test_a_converter_gets_the_text_that_its_database_makes_of_a_real(python: Python) -> None:
+    python.run(
+        "(plain := sqlite3.connect(':memory:')).execute('CREATE TABLE t (v)')",
+        "image = bytearray(plain.serialize()); image[96:100] = (3_040_001).to_bytes(4)",
+        "old, new = (v.connect(name, detect_types=3) for name in 'ab'); old.restore(image)",
+    )
+    both = 'SELECT ?1 AS "[money]", CAST(?1 AS TEXT) AS "[money]"'
+    for db in "old", "new":
+        for real in "0.1 + 0.2", "1e20", "-1e-7", "1e999", "3.0":
+            converted, cast = python(f"{db}.execute({both!r}, [{real}]).fetchone()")
+            assert converted == cast
+
+
 def test_a_restore_gets_its_turn_beside_writers(python: Python) -> None:
     python.run(
         "db = v.connect('db', timeout=60); db.execute('CREATE TABLE t AS SELECT 0 AS n')",

@@ -23,6 +23,8 @@ const BUDGET: usize = 16 << 20;
 /// What even the smallest request counts for, which bounds their number.
 const OVERHEAD: usize = 4 << 10;
 const BUFFER: usize = 64 << 10;
+/// For the thread that makes the calls. SQLite recurses, as once for each wildcard of a pattern.
+const STACK: usize = 64 << 20;
 
 /// Those of a successful answer, or why there is none.
 pub type Fields = Result<Value, LimitError>;
@@ -133,9 +135,9 @@ fn serve<R: DeserializeOwned>(
     let ((made, answers), (release, released)) = (mpsc::channel(), mpsc::channel());
     let made = Arc::new(Mutex::new(made));
     report_ending(&volume, Arc::downgrade(&made));
-    let reader = std::thread::spawn(move || {
+    let reader = std::thread::Builder::new().stack_size(STACK).spawn(move || {
         make_calls(|requests| program(&volume, requests), &made, &released).map(|()| volume)
-    });
+    })?;
     let ended = write_answers(&answers, &release, output)?;
     if ended.is_none() {
         let volume = reader.join().expect("the reader does not panic")?;

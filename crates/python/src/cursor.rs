@@ -206,10 +206,10 @@ impl PyCursor {
 
     /// Makes `output` the cursor's result.
     pub fn show(&self, py: Python<'_>, sql: &str, output: Output, is_one: bool) -> PyResult<()> {
-        let Output { columns, values, changes, last_insert_rowid, .. } = output;
+        let Output { columns, values, changes, last_insert_rowid, float_digits, .. } = output;
         let detect_types = self.connection.get().common.detect_types;
         let rows = (!values.is_empty())
-            .then(|| ResultRows::new(py, values, columns.clone(), detect_types));
+            .then(|| ResultRows::new(py, values, columns.clone(), float_digits, detect_types));
         let last = LastResult {
             rows: rows.transpose()?.map(Arc::new),
             columns: Some(columns),

@@ -7,7 +7,7 @@ use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyString, PyTuple};
 use std::sync::Arc;
-use tallyguard_sqlite::{Column, SqlErrorKind, ValueRef, Values};
+use tallyguard_sqlite::{Column, SqlErrorKind, ValueRef, Values, real_to_text};
 
 const PARSE_DECLTYPES: u8 = 1;
 const PARSE_COLNAMES: u8 = 2;
@@ -16,6 +16,7 @@ const PARSE_COLNAMES: u8 = 2;
 pub struct ResultRows {
     values: Values,
     columns: Arc<[Column]>,
+    float_digits: i32,
     /// For each column, or empty if types are not detected.
     converters: Vec<Option<Py<PyAny>>>,
 }
@@ -25,11 +26,12 @@ impl ResultRows {
         py: Python<'_>,
         values: Values,
         columns: Arc<[Column]>,
+        float_digits: i32,
         detect: u8,
     ) -> PyResult<Self> {
         let detected = if detect == 0 { &[] } else { &columns[..] };
         let converters = detected.iter().map(|column| converter(py, column, detect));
-        Ok(Self { values, converters: converters.collect::<PyResult<_>>()?, columns })
+        Ok(Self { values, converters: converters.collect::<PyResult<_>>()?, columns, float_digits })
     }
 
     pub fn len(&self) -> usize {
@@ -47,7 +49,7 @@ impl ResultRows {
             value,
             text_factory,
         ) {
-            (Some(Some(converter)), ..) => convert(converter.bind(py), value),
+            (Some(Some(converter)), ..) => convert(converter.bind(py), value, self.float_digits),
             (_, ValueRef::Text(text), Some(factory)) => {
                 call(factory.bind(py), (PyBytes::new(py, text),))
             }
@@ -106,14 +108,18 @@ fn converter(py: Python<'_>, column: &Column, detect: u8) -> PyResult<Option<Py<
 }
 
 /// A converter takes every value as bytes, and is not called for one that has none.
-fn convert<'py>(converter: &Bound<'py, PyAny>, value: ValueRef<'_>) -> PyResult<Bound<'py, PyAny>> {
+fn convert<'py>(
+    converter: &Bound<'py, PyAny>,
+    value: ValueRef<'_>,
+    digits: i32,
+) -> PyResult<Bound<'py, PyAny>> {
     let py = converter.py();
     let bytes = match value {
         ValueRef::Null | ValueRef::Text([]) | ValueRef::Blob([]) => {
             return Ok(py.None().into_bound(py));
         }
         ValueRef::Integer(integer) => PyBytes::new(py, integer.to_string().as_bytes()),
-        ValueRef::Real(real) => PyBytes::new(py, format!("{real:?}").as_bytes()),
+        ValueRef::Real(real) => PyBytes::new(py, real_to_text(real, digits).as_bytes()),
         ValueRef::Text(bytes) | ValueRef::Blob(bytes) => PyBytes::new(py, bytes),
     };
     call(converter, (bytes,))

@@ -54,7 +54,7 @@ pub use error::{Error, OptionalExtension, Result, SqlError, SqlErrorKind};
 pub use functions::{Aggregate, CallbackResult, Collation, Function, NewAggregate, Scalar};
 pub use gate::Withheld;
 pub use options::ConnectionOptions;
-pub use raw::{is_complete, sqlite_version};
+pub use raw::{is_complete, real_to_text, sqlite_version};
 pub use text::{StatementKind, parameter_names};
 pub use typed::*;
 pub use value::{BlobPlace, Column, Output, Value, ValueRef, Values};

@@ -27,9 +27,7 @@ impl Nesting {
 
     /// Whether such a statement may leave something that no rollback undoes.
     pub fn lasts(&self, kind: &StatementKind) -> bool {
-        let is_change =
-            matches!(kind, StatementKind::Write | StatementKind::Explain | StatementKind::Other);
-        self.is_committed_by(kind) || is_change && !self.is_open()
+        self.is_committed_by(kind) || kind.may_change() && !self.is_open()
     }
 
     /// Follows a statement that has succeeded.

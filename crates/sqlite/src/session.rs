@@ -62,6 +62,8 @@ pub struct Trace {
     pub tells: bool,
     /// Some statement of it has succeeded.
     pub has_run: bool,
+    /// One of those may have changed something.
+    has_changed: bool,
     /// It has done something that no rollback undoes.
     pub has_lasted: bool,
     /// The error of its last statement, if that was a commit which failed and left nothing open.
@@ -194,6 +196,7 @@ impl SqlSession {
             match self.attempt(self.transaction.is_for_writing && !kind.is_control(), work) {
                 Ok(value) => {
                     self.trace.has_run = true;
+                    self.trace.has_changed |= kind.may_change();
                     self.trace.has_lasted |= lasts;
                     self.follow(kind).map(|()| value)
                 }
@@ -259,7 +262,8 @@ impl SqlSession {
         let context = self.db.context();
         context.hold.borrow_mut().start_statement().map_err(|error| (error.into(), true))?;
         if context.patience.is_interrupted() {
-            return Err((Error::sqlite(code::INTERRUPT), false));
+            // SQLite rolls back at an interrupted write, and so leaves no part of the call.
+            return Err((Error::sqlite(code::INTERRUPT), self.trace.has_changed));
         }
         if takes_lock {
             context
@@ -270,7 +274,7 @@ impl SqlSession {
         }
         let outcome = work(self);
         let context = self.db.context();
-        context.hold.borrow_mut().expects_write = false;
+        context.expects_write.set(false);
         match (context.take_failure(), context.take_reason(), outcome) {
             (Some(failure), ..) => Err((failure, true)),
             // SQLite has dropped the error, or it has reached the commit.
@@ -421,7 +425,6 @@ impl SqlSession {
         output: &mut Output,
     ) -> Result<()> {
         let statement = self.prepare(kind, sql)?;
-        self.db.context().hold.borrow_mut().expects_write = statement.may_write();
         let (rows, max_size) = (&mut output.values, self.options.max_result_bytes);
         match *kind == StatementKind::Write && self.options.for_untrusted_sql {
             true => {
@@ -431,7 +434,7 @@ impl SqlSession {
         }
         let counts = self.db.counts();
         if let Some(columns) = statement.columns() {
-            output.columns = columns;
+            (output.columns, output.float_digits) = (columns, self.db.float_digits());
         }
         output.changes += if *kind == StatementKind::Write { counts.changes } else { 0 };
         output.last_insert_rowid = counts.last_insert_rowid;

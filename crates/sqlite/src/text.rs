@@ -76,6 +76,10 @@ impl StatementKind {
         Self::Other
     }
 
+    pub(crate) fn may_change(&self) -> bool {
+        matches!(self, Self::Write | Self::Explain | Self::Other)
+    }
+
     /// Whether it only begins, ends or marks a transaction.
     pub fn is_control(&self) -> bool {
         !matches!(self, Self::Empty | Self::Query | Self::Write | Self::Explain | Self::Other)

@@ -143,6 +143,8 @@ pub struct Output {
     pub changes: u64,
     /// The connection's last inserted rowid, after the statement.
     pub last_insert_rowid: i64,
+    /// How many digits its database gives a real number's text. See [`crate::real_to_text`].
+    pub float_digits: i32,
 }
 
 /// Where a blob is.

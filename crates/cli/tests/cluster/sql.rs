@@ -25,6 +25,17 @@ fn rows(program: &mut Program, sql: &str) -> Value {
 }
 
 #[test]
+fn the_longest_pattern_that_sqlite_takes_is_answered() {
+    let mesh = Dev::start(&["--nodes", "3"]);
+    let mut sql = launch(&mesh, &mesh.scratch("disk")).booted();
+    for (operator, part) in [("like", "%a"), ("glob", "*a")] {
+        let (text, pattern) = ("a".repeat(25_000), part.repeat(25_000));
+        let answer = sql.call(request(&format!("select '{text}' {operator} '{pattern}'")));
+        assert_eq!(answer["rows"], json!([[1]]), "{operator}");
+    }
+}
+
+#[test]
 fn values_keep_their_types_and_a_bad_request_changes_nothing() {
     let mesh = Dev::start(&["--nodes", "3"]);
     let mut sql = launch(&mesh, &mesh.scratch("disk")).booted();

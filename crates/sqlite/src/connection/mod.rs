@@ -110,7 +110,8 @@ impl Connection {
                 session.control(begin).and_then(|()| each(session))
             }
             Outside::CommitAll if !session.is_open() => {
-                session.begin_for_writing()?;
+                session.check(&kind, sql)?;
+                session.control("BEGIN")?;
                 let outcome =
                     each(session).and_then(|output| session.control("COMMIT").map(|()| output));
                 session.end();
@@ -199,12 +200,7 @@ impl Connection {
         kind: StatementKind,
         work: impl FnOnce(&Database) -> Result<T>,
     ) -> Result<T> {
-        self.call(Plan::One(&kind), |session| {
-            session.step(&kind, |session| {
-                session.db.context().hold.borrow_mut().expects_write = kind != StatementKind::Query;
-                work(&session.db)
-            })
-        })
+        self.call(Plan::One(&kind), |session| session.step(&kind, |session| work(&session.db)))
     }
 
     /// Defines a SQL function for this connection, or with `None` removes it. An `arity` of -1

@@ -26,6 +26,12 @@ unsafe extern "C" {
     pub fn tgs_is_in_child() -> c_int;
     pub fn tgs_roll_back(db: *mut Db);
     pub fn tgs_show_busy_timeout(db: *mut Db, ms: c_int);
+    pub fn tgs_shown_busy_timeout(db: *mut Db) -> c_int;
+    pub fn tgs_writes_main(statement: *mut Stmt) -> c_int;
+    pub fn tgs_avoid_index(db: *mut Db, name: Text) -> c_int;
+    pub fn tgs_avoid_no_index(db: *mut Db);
+    pub fn tgs_real_to_text(real: f64, digits: c_int, into: *mut u8, room: c_int) -> Text;
+    pub fn tgs_float_digits(db: *mut Db) -> c_int;
     pub fn tgs_set_float_digits(db: *mut Db, digits: c_int);
     pub fn tgs_set_query_only(db: *mut Db, is_on: c_int) -> c_int;
     pub fn tgs_set_changes(db: *mut Db, last: i64, total: i64);

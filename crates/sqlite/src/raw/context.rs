@@ -1,6 +1,6 @@
 //! What SQLite's callbacks share with the call in progress. It belongs to one connection.
 
-use super::api::{Db, tgs_interrupt};
+use super::api::{Db, Stmt, tgs_interrupt, tgs_writes_main};
 use crate::Error;
 use crate::code;
 use crate::patience::Patience;
@@ -14,7 +14,11 @@ pub struct Context {
     pub patience: Arc<Patience>,
     /// A closure's body runs. So callbacks wait for nothing, and nothing may commit.
     pub is_withheld: Cell<bool>,
+    /// The call is to write to the sealed database without a statement.
+    pub expects_write: Cell<bool>,
     pub(super) db: Cell<*mut Db>,
+    /// Null between statements.
+    pub(super) running: Cell<*mut Stmt>,
     /// A failure that SQLite may drop, or leave half undone. Nothing commits while it is here.
     failure: RefCell<Option<Error>>,
     /// A reason for the error that SQLite has been told to give.
@@ -27,7 +31,9 @@ impl Context {
             hold: hold.into(),
             patience,
             is_withheld: false.into(),
+            expects_write: false.into(),
             db: Cell::default(),
+            running: Cell::default(),
             failure: RefCell::default(),
             reason: RefCell::default(),
         }
@@ -41,6 +47,12 @@ impl Context {
     /// SQLite is about to fail the statement, and will undo it as usual.
     pub(super) fn explain(&self, error: Error) {
         self.reason.borrow_mut().get_or_insert(error);
+    }
+
+    /// It is asked as SQLite locks, since a statement that is prepared again may write elsewhere.
+    pub(super) fn is_about_to_write(&self) -> bool {
+        // SAFETY: a statement lives while it runs, and null is allowed.
+        self.expects_write.get() || unsafe { tgs_writes_main(self.running.get()) } != 0
     }
 
     pub(super) fn has_reason(&self) -> bool {

@@ -30,6 +30,7 @@ impl Database {
     }
 
     pub fn write_blob(&self, place: BlobPlace<'_>, offset: usize, bytes: &[u8]) -> Result<()> {
+        self.context().expects_write.set(place.schema.eq_ignore_ascii_case("main"));
         self.with_blob(place, true, |blob| unsafe {
             if offset.saturating_add(bytes.len()) > api::tgs_blob_bytes(blob) as usize {
                 let why = "a write cannot pass the end of its blob";
@@ -99,6 +100,7 @@ impl Database {
         if let Some(versions @ [2, 2]) = image.get_mut(FORMAT_VERSIONS) {
             versions.fill(1);
         }
+        self.context().expects_write.set(true);
         self.context().hold.borrow_mut().replacement = Some(unmark(&mut image));
         let (mut source, main, length) = (null_mut(), c"main".as_ptr(), image.len() as i64);
         // SAFETY: the source only reads the image, and is closed before that is dropped.

@@ -123,6 +123,12 @@ impl Database {
         unsafe { api::tgs_show_busy_timeout(self.raw(), ms) }
     }
 
+    /// Takes over what `PRAGMA busy_timeout` has set, which it does as it is prepared.
+    pub(super) fn adopt_busy_timeout(&self) {
+        let ms = unsafe { api::tgs_shown_busy_timeout(self.raw()) };
+        self.context().patience.set_timeout(Duration::from_millis(ms.unsigned_abs().into()));
+    }
+
     pub fn configure(&self, foreign_keys: bool, is_defensive: bool) {
         for (op, is_on) in [(CONFIG_FOREIGN_KEYS, foreign_keys), (CONFIG_DEFENSIVE, is_defensive)] {
             unsafe { api::tgs_db_config(self.raw(), op, c_int::from(is_on), null_mut::<c_int>()) };
@@ -151,10 +157,6 @@ unsafe extern "C" fn authorize(
         ACTION_PRAGMA
             if let Some((name, value)) = unsafe { bytes_of(name).zip(bytes_of(value)) } =>
         {
-            if name.eq_ignore_ascii_case(b"busy_timeout") {
-                let ms = String::from_utf8_lossy(value).parse().unwrap_or(0);
-                context.patience.set_timeout(Duration::from_millis(ms));
-            }
             policy::refused_pragma(name, value)
         }
         _ => None,

@@ -140,7 +140,11 @@ extern "C" fn lock(file: &mut File, level: c_int) -> c_int {
         return code::BUSY;
     }
     let mut hold = context.hold.borrow_mut();
-    let outcome = if level == LOCK_SHARED { hold.start_reading() } else { hold.start_writing() };
+    let outcome = if level == LOCK_SHARED {
+        hold.start_reading(context.is_about_to_write())
+    } else {
+        hold.start_writing()
+    };
     match outcome {
         Ok(()) => code::OK,
         Err(LockRefusal::Volume(error)) => context.code_of(Err(error)),

@@ -47,7 +47,20 @@ impl Database {
         self.check(unsafe { api::tgs_db_cacheflush(self.raw()) })
     }
 
+    /// Keeps this connection's queries off an index. Writes still keep it up.
+    pub fn avoid_index(&self, name: &str) -> Result<()> {
+        self.check(unsafe { api::tgs_avoid_index(self.raw(), c_string(name)?.as_ptr()) })
+    }
+
+    pub fn avoid_no_index(&self) {
+        unsafe { api::tgs_avoid_no_index(self.raw()) }
+    }
+
     /// How many digits a real number's text has.
+    pub fn float_digits(&self) -> c_int {
+        unsafe { api::tgs_float_digits(self.raw()) }
+    }
+
     pub fn set_float_digits(&self, digits: c_int) {
         unsafe { api::tgs_set_float_digits(self.raw(), digits) }
     }

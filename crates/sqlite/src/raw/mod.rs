@@ -36,6 +36,14 @@ pub fn is_complete(sql: &str) -> bool {
     CString::new(sql).is_ok_and(|sql| unsafe { api::tgs_complete(sql.as_ptr()) } == 1)
 }
 
+/// The text that SQLite makes of a real number, with up to this many digits.
+pub fn real_to_text(real: f64, digits: i32) -> String {
+    let mut text = [0; 32];
+    // SAFETY: it writes a C string that fits the room.
+    unsafe { string_of(api::tgs_real_to_text(real, digits, text.as_mut_ptr(), text.len() as i32)) }
+        .unwrap_or_default()
+}
+
 impl crate::Error {
     /// With SQLite's general words for `code`.
     pub(crate) fn sqlite(code: i32) -> Self {

@@ -26,6 +26,9 @@
 #define HAVE_ISNAN 1
 #define HAVE_LOCALTIME_R 1
 
+/* For the changes that build.rs makes to the planner. See tgs_avoid_index. */
+#define IS_AVOIDED(parse, index) (index->zName && sqlite3_get_clientdata(parse->db, index->zName))
+
 #include "sqlite3.c"
 #include <pthread.h>
 
@@ -100,6 +103,36 @@ HIDDEN int tgs_set_query_only(sqlite3 *db, int is_on) {
 }
 
 HIDDEN void tgs_show_busy_timeout(sqlite3 *db, int ms) { db->busyTimeout = ms; }
+HIDDEN int tgs_shown_busy_timeout(sqlite3 *db) { return db->busyTimeout; }
+
+/* Unlike sqlite3_stmt_readonly, this leaves out temporary and attached databases. */
+HIDDEN int tgs_writes_main(Vdbe *statement) {
+  for (int at = 0; statement && !statement->readOnly && at < statement->nOp; at++) {
+    const Op *op = &statement->aOp[at];
+    int writes = (op->opcode == OP_Transaction && op->p2) || op->opcode == OP_Vacuum ||
+                 (op->opcode == OP_JournalMode && op->p3 != PAGER_JOURNALMODE_QUERY);
+    if (writes && op->p1 == 0) return 1;
+  }
+  return 0;
+}
+
+/* The planner passes over each index that has client data by its name. */
+HIDDEN int tgs_avoid_index(sqlite3 *db, const char *name) {
+  sqlite3ExpirePreparedStatements(db, 0);
+  return sqlite3_set_clientdata(db, name, db, NULL);
+}
+
+HIDDEN void tgs_avoid_no_index(sqlite3 *db) {
+  if (db->pDbData) sqlite3ExpirePreparedStatements(db, 0);
+  while (db->pDbData) sqlite3_set_clientdata(db, db->pDbData->zName, NULL, NULL);
+}
+
+/* As vdbeMemRenderNum does. */
+HIDDEN const char *tgs_real_to_text(double real, int digits, char *into, int room) {
+  return sqlite3_snprintf(room, into, "%!.*g", digits, real);
+}
+
+HIDDEN int tgs_float_digits(sqlite3 *db) { return db->nFpDigit; }
 
 /* A statement may have a number's text built in, so each is prepared again. */
 HIDDEN void tgs_set_float_digits(sqlite3 *db, int digits) {

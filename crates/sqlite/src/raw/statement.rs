@@ -34,7 +34,9 @@ impl RawStatement {
         // SAFETY: SQLite copies the text, and leaves `rest` inside it.
         let used = unsafe {
             let start = sql.as_ptr().cast();
-            db.check(api::tgs_prepare_v3(db.raw(), start, length, 0, &mut raw, &mut rest))?;
+            let result = api::tgs_prepare_v3(db.raw(), start, length, 0, &mut raw, &mut rest);
+            db.adopt_busy_timeout();
+            db.check(result)?;
             rest.offset_from_unsigned(start)
         };
         let statement = Self { db: db.clone(), raw, columns: RefCell::default() };
@@ -44,7 +46,7 @@ impl RawStatement {
         Ok(statement)
     }
 
-    pub fn may_write(&self) -> bool {
+    fn may_write(&self) -> bool {
         // SAFETY: the statement lives.
         unsafe { api::tgs_stmt_readonly(self.raw) == 0 }
     }
@@ -60,8 +62,10 @@ impl RawStatement {
     ) -> Result<()> {
         // SAFETY: the parameters are unbound before their borrow ends.
         unsafe {
+            self.db.context().running.set(self.raw);
             let outcome =
                 self.bind(parameters).and_then(|()| self.step_to_end(rows, max_size, is_enclosed));
+            self.db.context().running.set(null_mut());
             api::tgs_reset(self.raw);
             api::tgs_clear_bindings(self.raw);
             outcome

@@ -2,9 +2,10 @@
 
 use crate::raw::{Database, RawStatement};
 use crate::text::{Tokens, is, unquoted};
-use crate::{Result, ValueRef, Values};
+use crate::{Error, Result, ValueRef, Values, code};
 
-const ALL: &str = "SELECT list.name, own.tbl_name, own.rootpage, ifnull(own.sql, ''), tables.sql
+const ALL: &str = "SELECT list.name, own.tbl_name, own.rootpage, ifnull(own.sql, ''), tables.sql,
+        list.[unique]
     FROM main.sqlite_schema AS tables, pragma_index_list(tables.name, 'main') AS list
     JOIN main.sqlite_schema AS own ON own.type = 'index' AND own.name = list.name
     WHERE tables.type = 'table' AND tables.rootpage > 0 AND (list.partial OR EXISTS (
@@ -15,7 +16,8 @@ const ALL: &str = "SELECT list.name, own.tbl_name, own.rootpage, ifnull(own.sql,
 const COLUMNS: &str = "SELECT part.cid, part.desc, part.coll, ifnull(part.name, ifnull((
         SELECT column1 FROM (VALUES ('rowid'), ('_rowid_'), ('oid'))
         WHERE column1 NOT IN (SELECT lower(name) FROM pragma_table_xinfo(?2, 'main'))), '')),
-    part.cid = -1 OR part.cid IN (SELECT cid FROM pragma_table_xinfo(?2, 'main') WHERE pk)
+    part.cid = -1 OR part.cid IN (SELECT cid FROM pragma_table_xinfo(?2, 'main') WHERE pk),
+    part.key
     FROM pragma_index_xinfo(?1, 'main') AS part ORDER BY part.seqno";
 
 /// The program's functions that have the name of a built-in one.
@@ -32,6 +34,8 @@ pub struct ComputedIndex {
     pub has_stand_in: bool,
     /// Columns have taken every name of the rowid, so `entries` has none, and only `REINDEX` mends it.
     pub lacks_rowid: bool,
+    /// How many of its first columns no two rows may share, if it is `UNIQUE`.
+    unique_columns: Option<usize>,
 }
 
 pub struct IndexColumn {
@@ -83,7 +87,25 @@ impl ComputedIndex {
         };
         let has_stand_in = (0..stand_ins.len()).any(|at| is_named(text(&stand_ins, at, 0)));
         let root_page = integer(all, row, 2) as i32;
-        Ok(Self { name, root_page, columns, entries, has_stand_in, lacks_rowid })
+        let keys = (0..parts.len()).filter(|at| integer(&parts, *at, 5) != 0).count();
+        let unique_columns = (integer(all, row, 5) != 0).then_some(keys);
+        Ok(Self { name, root_page, columns, entries, has_stand_in, lacks_rowid, unique_columns })
+    }
+
+    /// Fails if rows whose keys differed now share one. A search would stop at the first of them.
+    pub fn check_unique(&self, db: &Database) -> Result<()> {
+        let Some(keys) = self.unique_columns else { return Ok(()) };
+        let names: Vec<_> = (0..self.columns.len()).map(|at| format!("c{at}")).collect();
+        let key = |at: usize| format!("c{at} COLLATE {}", quoted(&self.columns[at].collation));
+        let sql = format!(
+            "WITH entries ({}) AS ({}) SELECT 1 FROM entries WHERE {} NOTNULL
+             GROUP BY {} HAVING count(*) > 1 LIMIT 1",
+            names.join(", "),
+            self.entries,
+            names[..keys].join(" NOTNULL AND "),
+            (0..keys).map(key).collect::<Vec<_>>().join(", "),
+        );
+        if db.query(&sql, &[])?.is_empty() { Ok(()) } else { Err(Error::sqlite(code::CONSTRAINT)) }
     }
 
     /// Fails if this connection lacks one of its functions or collations.

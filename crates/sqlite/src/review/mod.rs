@@ -5,7 +5,8 @@
 //! The stamp says "checked" only after the last, and until then each connection comes here first. So
 //! no statement uses an index that is half mended, and after a crash the next launch goes on.
 //!
-//! An index that needs a function which this connection lacks is left for one that has it.
+//! An index that needs a function which this connection lacks is left for one that has it. One
+//! that cannot be made right is left too, and queries do without it.
 
 mod index;
 mod mend;
@@ -23,6 +24,7 @@ pub fn review(db: &Database) -> Result<bool> {
     let provenance = hold.borrow().provenance();
     let stamp = hold.borrow_mut().accept_generation()?;
     db.set_float_digits(if stamp.has_short_floats { 15 } else { 17 });
+    db.avoid_no_index();
     if stamp.is_checked && !stamp.is_mended {
         return Ok(false);
     }
@@ -52,7 +54,8 @@ fn check_under_lock(db: &Database, provenance: &Provenance) -> Result<bool> {
     // Another connection may have done it meanwhile.
     let (indexes, mut has_others) = due(db, provenance)?;
     for index in &indexes {
-        let outcome = unless_impossible(db, db.with_writes_allowed(|| mend::mend(db, index)));
+        let mended = db.with_writes_allowed(|| mend::mend(db, index));
+        let outcome = unless_impossible(db, mended.and_then(|()| index.check_unique(db)));
         let mut known = provenance.known();
         match outcome {
             Ok(Some(())) => drop(known.checked.insert(index.name.clone(), index.has_stand_in)),
@@ -63,7 +66,7 @@ fn check_under_lock(db: &Database, provenance: &Provenance) -> Result<bool> {
             {
                 return Err(error);
             }
-            _ => has_others = true,
+            _ => has_others = db.avoid_index(&index.name).map(|()| true)?,
         }
     }
     if !has_others && !indexes.is_empty() {

@@ -6,16 +6,18 @@
 //! A large transaction sends the blocks that it appends ahead of its commit, so that they are sealed
 //! and synced while SQLite works. They lie past the committed length, where no reader looks, until
 //! the commit moves that length. The volume keeps its writes in order, so the commit's ack covers them.
+//! One that would be too large also sends ahead the blocks that replace zeros, such as freed pages. The
+//! header lists those, and readers take them for zeros until the commit.
 
-use super::block::{BLOCK, PlainBlock, blocks_in, pieces};
-use super::draft::{BlockMap, UncommittedBlocks};
+use super::block::{BLOCK, PlainBlock, blocks_in, is_zero, pieces};
+use super::draft::{BlockMap, UncommittedBlocks, bytes_of};
 use super::shared::{Ack, SharedDatabase, Snapshot};
 use super::stamp::{self, WriterStamp};
 use super::stored::Header;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use tallyguard_sdk::Error;
-use tallyguard_sdk::limits::{MAX_LIVE, MAX_TRANSACTION};
+use tallyguard_sdk::limits::{MAX_BACKLOG, MAX_LIVE, MAX_TRANSACTION};
 
 /// This leaves room in the volume's transaction for the blocks' keys.
 const MAX_DRAFT: usize = MAX_TRANSACTION / 16 * 15;
@@ -23,6 +25,8 @@ const MAX_DRAFT: usize = MAX_TRANSACTION / 16 * 15;
 const SEND_AHEAD_BYTES: u64 = 2 << 20;
 /// A transaction waits for the disk and the mesh once it has this many such writes in flight.
 const MAX_SENT_AHEAD: usize = 4;
+/// It also waits before a write that takes those past this, so that it cannot fill the backlog.
+const MAX_BYTES_IN_FLIGHT: usize = MAX_BACKLOG / 4;
 
 /// A write that the volume has taken.
 pub struct SentCommit {
@@ -36,9 +40,10 @@ pub struct FileContents {
     header: Header,
     draft: UncommittedBlocks,
     length: u64,
-    /// Whether the stored blocks past the committed length are this transaction's.
+    /// Whether the stored blocks that belong to no commit are this transaction's.
     is_writing: bool,
-    sent_ahead: VecDeque<Ack>,
+    /// The writes in flight, with the size of each.
+    sent_ahead: VecDeque<(Ack, usize)>,
     /// Why one of this transaction's changes failed. It can then only be rolled back.
     failure: Option<Error>,
 }
@@ -48,9 +53,9 @@ impl FileContents {
         let (snapshot, header) = shared.snapshot()?;
         Ok(Self {
             snapshot,
+            length: header.length,
             header,
             draft: UncommittedBlocks::default(),
-            length: header.length,
             is_writing: false,
             sent_ahead: VecDeque::new(),
             failure: None,
@@ -79,8 +84,7 @@ impl FileContents {
     }
 
     fn with_stored<T>(&self, index: u64, take: impl FnOnce(&[u8]) -> T) -> Result<T, Error> {
-        let end = if self.is_writing { self.header.blocks } else { self.committed_blocks() };
-        if index >= end {
+        if !(self.is_writing && index < self.header.blocks || self.header.has_committed(index)) {
             return Ok(take(&[0; BLOCK]));
         }
         self.snapshot.with_block(index, take)
@@ -115,7 +119,7 @@ impl FileContents {
         let outcome = check("database", length as usize, MAX_LIVE).and_then(|()| {
             if is_first {
                 // Since the snapshot, another writer may have sent blocks ahead and given up.
-                self.header = self.snapshot.newest_header()?;
+                self.header = self.snapshot.catch_up()?;
                 self.remove_uncommitted()?;
             }
             self.length = length;
@@ -150,26 +154,57 @@ impl FileContents {
         // A block that is changed again waits for the commit if it can, or an index that SQLite
         // keeps spilling would be sealed over and over.
         if self.draft.bytes() > MAX_DRAFT {
-            self.send_ahead(self.committed_blocks())?;
+            self.send_appended(self.committed_blocks())?;
         } else if self.length >= self.header.blocks * BLOCK as u64 + SEND_AHEAD_BYTES {
-            self.send_ahead(self.header.blocks)?;
+            self.send_appended(self.header.blocks)?;
+        }
+        if self.draft.bytes() > MAX_DRAFT {
+            self.send_in_place_of_zeros()?;
         }
         check("transaction", self.draft.bytes(), MAX_DRAFT)
     }
 
-    fn send_ahead(&mut self, first: u64) -> Result<(), Error> {
-        if self.sent_ahead.len() >= MAX_SENT_AHEAD {
+    fn send_appended(&mut self, first: u64) -> Result<(), Error> {
+        let blocks = self.draft.split_off(first);
+        self.send_ahead(blocks, self.header.filled.clone())
+    }
+
+    fn send_in_place_of_zeros(&mut self) -> Result<(), Error> {
+        let mut filled = BTreeSet::from_iter(self.header.filled.iter().copied());
+        for index in self.draft.indexes() {
+            filled.extend(self.with_stored(index, is_zero)?.then_some(index));
+        }
+        let filled = Vec::from_iter(filled);
+        let blocks = self.draft.take(&filled);
+        self.send_ahead(blocks, filled)
+    }
+
+    fn send_ahead(&mut self, blocks: BlockMap, filled: Vec<u64>) -> Result<(), Error> {
+        let bytes = bytes_of(blocks.values());
+        self.wait_for_room(MAX_SENT_AHEAD - 1, bytes)?;
+        let end = blocks_in(self.length).max(self.header.blocks);
+        let header = Header { blocks: end, filled, ..self.header.settled(self.header.length) };
+        let ack = self.send(header, blocks, false)?;
+        self.sent_ahead.push_back((ack, bytes));
+        Ok(())
+    }
+
+    /// Waits until no more than `most` writes are in flight, and `bytes` more fit beside them.
+    fn wait_for_room(&mut self, most: usize, bytes: usize) -> Result<(), Error> {
+        while (self.sent_ahead.len() > most || self.bytes_in_flight() + bytes > MAX_BYTES_IN_FLIGHT)
+            && let Some((oldest, _)) = self.sent_ahead.pop_front()
+        {
             // This write is no commit, so nothing that a caller can see is in doubt.
-            let oldest = self.sent_ahead.pop_front().expect("there are some");
             oldest.wait().map_err(|error| match error {
                 Error::InDoubt(cause) => *cause,
                 other => other,
             })?;
         }
-        let (blocks, end) = (self.draft.split_off(first), blocks_in(self.length));
-        let ack = self.send(self.header.length, end.max(self.header.blocks), blocks, false)?;
-        self.sent_ahead.push_back(ack);
         Ok(())
+    }
+
+    fn bytes_in_flight(&self) -> usize {
+        self.sent_ahead.iter().map(|(_, bytes)| bytes).sum()
     }
 
     fn has_changes(&self) -> bool {
@@ -195,9 +230,10 @@ impl FileContents {
             return Ok(None);
         }
         self.write_stamp(stamp)?;
-        let bytes = self.draft.bytes() + self.sent_ahead.len() * SEND_AHEAD_BYTES as usize;
+        self.wait_for_room(MAX_SENT_AHEAD, self.draft.bytes())?;
+        let bytes = self.draft.bytes() + self.bytes_in_flight();
         let blocks = self.draft.split_off(0);
-        let ack = self.send(self.length, blocks_in(self.length), blocks, true)?;
+        let ack = self.send(self.header.settled(self.length), blocks, true)?;
         Ok(Some(SentCommit { ack, bytes }))
     }
 
@@ -214,23 +250,15 @@ impl FileContents {
     }
 
     fn remove_uncommitted(&mut self) -> Result<(), Error> {
-        let uncommitted = self.committed_blocks()..self.header.blocks;
-        if uncommitted.is_empty() {
+        let zeros: BlockMap = self.header.uncommitted().map(|index| (index, None)).collect();
+        if zeros.is_empty() {
             return Ok(());
         }
-        let zeros = uncommitted.map(|index| (index, None)).collect();
-        self.send(self.header.length, self.committed_blocks(), zeros, false).map(drop)
+        self.send(self.header.settled(self.header.length), zeros, false).map(drop)
     }
 
-    fn send(
-        &mut self,
-        length: u64,
-        end: u64,
-        blocks: BlockMap,
-        commits: bool,
-    ) -> Result<Ack, Error> {
-        let header = Header { length, blocks: end, writes: self.header.writes + 1 };
-        let ack = self.snapshot.write(header, blocks, commits)?;
+    fn send(&mut self, header: Header, blocks: BlockMap, commits: bool) -> Result<Ack, Error> {
+        let ack = self.snapshot.write(&header, blocks, commits)?;
         self.header = header;
         Ok(ack)
     }

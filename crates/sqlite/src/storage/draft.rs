@@ -14,7 +14,7 @@ pub struct UncommittedBlocks {
     bytes: usize,
 }
 
-fn bytes_of<'a>(blocks: impl IntoIterator<Item = &'a Option<PlainBlock>>) -> usize {
+pub fn bytes_of<'a>(blocks: impl IntoIterator<Item = &'a Option<PlainBlock>>) -> usize {
     blocks.into_iter().flatten().count() * BLOCK
 }
 
@@ -38,6 +38,17 @@ impl UncommittedBlocks {
 
     pub fn remove(&mut self, index: u64) {
         self.bytes -= bytes_of(&self.blocks.remove(&index));
+    }
+
+    pub fn indexes(&self) -> impl Iterator<Item = u64> {
+        self.blocks.keys().copied()
+    }
+
+    pub fn take(&mut self, indexes: &[u64]) -> BlockMap {
+        let taken: BlockMap =
+            indexes.iter().filter_map(|it| self.blocks.remove_entry(it)).collect();
+        self.bytes -= bytes_of(taken.values());
+        taken
     }
 
     /// Takes out the blocks from `first` on.

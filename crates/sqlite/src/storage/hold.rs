@@ -27,8 +27,6 @@ pub struct Hold {
     write_lock: Option<GrantedTurn>,
     /// Whether SQLite has a write transaction.
     is_writing: bool,
-    /// The running statement may write, so it takes the lock before its snapshot.
-    pub expects_write: bool,
     /// The generation that this connection has reviewed. It takes no snapshot of another.
     generation: Option<u64>,
     /// The stamp as the last review left it.
@@ -62,7 +60,6 @@ impl Hold {
             contents: None,
             write_lock: None,
             is_writing: false,
-            expects_write: false,
             generation: None,
             reviewed_stamp: WriterStamp::of(&[]),
             replacement: None,
@@ -126,9 +123,10 @@ impl Hold {
         }
     }
 
-    pub fn start_reading(&mut self) -> Result<(), LockRefusal> {
+    /// What `expects_write` takes the lock first, so that no commit can outdate its snapshot.
+    pub fn start_reading(&mut self, expects_write: bool) -> Result<(), LockRefusal> {
         if self.contents.is_none() {
-            if self.expects_write {
+            if expects_write {
                 self.take_write_lock()?;
             }
             let contents = FileContents::newest(&self.shared).map_err(LockRefusal::Volume)?;

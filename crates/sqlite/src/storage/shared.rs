@@ -98,8 +98,16 @@ impl Snapshot {
         lock(&self.shared.versions).commits == self.commit
     }
 
-    /// The header that the volume has now.
-    pub fn newest_header(&self) -> Result<Header, Error> {
+    /// For the holder of the write lock, whose snapshot is the newest. From now on it reads what the
+    /// volume has, and this gives the header of that.
+    pub fn catch_up(&self) -> Result<Header, Error> {
+        let header = self.newest_header()?;
+        let mut versions = lock(&self.shared.versions);
+        versions.snapshots.get_mut(&self.id).expect("a snapshot is listed").blocks.clear();
+        Ok(header)
+    }
+
+    fn newest_header(&self) -> Result<Header, Error> {
         self.shared.with_versions(|view, versions| versions.keys.header(view))
     }
 
@@ -115,7 +123,12 @@ impl Snapshot {
 
     /// Makes one write to the volume, for the holder of the write lock. An error means that the
     /// volume did not take it. After a commit, this snapshot shows that commit.
-    pub fn write(&mut self, header: Header, blocks: BlockMap, commits: bool) -> Result<Ack, Error> {
+    pub fn write(
+        &mut self,
+        header: &Header,
+        blocks: BlockMap,
+        commits: bool,
+    ) -> Result<Ack, Error> {
         let ack = self.shared.volume.transact_reserved(|tx| {
             let mut versions = lock(&self.shared.versions);
             // If the volume refuses the write after this, other snapshots merely seem outdated.
@@ -133,7 +146,7 @@ impl Snapshot {
             Ok(())
         });
         // The volume gives its verdict only with the mesh's answer, but shows a write at once.
-        if self.newest_header() != Ok(header) {
+        if self.newest_header().as_ref() != Ok(header) {
             ack.wait()?;
             return Err(Error::InDoubt(Box::new(Error::Closed)));
         }

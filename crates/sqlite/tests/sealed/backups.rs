@@ -3,10 +3,12 @@
 use crate::*;
 
 /// The image after the program's own SQLite has had it as a file.
-fn through_plain(image: &[u8], work: impl FnOnce(&rusqlite::Connection)) -> Vec<u8> {
+pub fn through_plain(image: &[u8], work: impl FnOnce(&rusqlite::Connection)) -> Vec<u8> {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, image).unwrap();
-    work(&rusqlite::Connection::open(&file).unwrap());
+    let plain = rusqlite::Connection::open(&file).unwrap();
+    plain.execute_batch("PRAGMA synchronous = OFF").unwrap();
+    work(&plain);
     std::fs::read(&file).unwrap()
 }
 

@@ -126,3 +126,41 @@ fn a_write_whose_rows_are_too_large_keeps_nothing() {
         assert_eq!(one::<i64>(&launch.take_over(), "SELECT count(*) FROM t"), 1);
     }
 }
+
+#[test]
+fn freed_pages_that_are_used_again_do_not_count_and_nobody_sees_them_before_the_commit() {
+    let launch = Launch::new();
+    let (db, other) = (&launch.db, launch.connect());
+    db.execute_batch(&format!("DROP TABLE t; CREATE TABLE t (v); {}", fill(64, MIB))).unwrap();
+    // Its pages are zeros too, or nearly, but they are in use.
+    db.execute_batch("CREATE TABLE b AS SELECT zeroblob(5000) AS v").unwrap();
+    let full = db.serialize("main").unwrap();
+    db.execute_batch("DELETE FROM t").unwrap();
+    let (emptied, stored) = (db.serialize("main").unwrap(), launch.stored().len());
+    let assert_emptied = |db: &Connection| assert!(db.serialize("main").unwrap() == emptied);
+
+    let earlier = launch.connect();
+    earlier.execute_batch("BEGIN; SELECT * FROM t").unwrap();
+    db.begin().and_then(|()| db.write_blob(BLOB, 0, &[1; 5000])).unwrap();
+    db.execute_batch(&fill(64, MIB)).unwrap();
+    other.execute_batch("BEGIN; SELECT * FROM t").unwrap();
+    [&earlier, &launch.connect()].into_iter().for_each(assert_emptied);
+    db.end(false).unwrap();
+    [&earlier, &other, &launch.connect()].into_iter().for_each(assert_emptied);
+    // SQLite does not undo what it has put on free pages, so the writer's cache has other bytes.
+    assert_eq!(one::<i64>(db, "SELECT count(*) FROM t"), 0);
+    assert_intact(db);
+    assert_eq!(launch.stored().len(), stored);
+
+    // Its snapshot is from the middle of the transaction that was rolled back.
+    other.execute_batch(&fill(64, MIB)).unwrap();
+    assert!(one::<bool>(&other, "SELECT v = zeroblob(5000) FROM b"));
+    let successor = launch.mesh.open("v", &launch.disk.snapshot()).unwrap();
+    let db = tallyguard_sqlite::open(successor.pipelined(), NAME).unwrap();
+    assert_emptied(&db);
+    assert!(successor.pipelined().usage().wait().unwrap().bytes < MIB as _);
+
+    db.restore(&full).unwrap();
+    let db = tallyguard_sqlite::open(successor.pipelined(), NAME).unwrap();
+    assert!(db.serialize("main").unwrap()[100..] == full[100..]);
+}

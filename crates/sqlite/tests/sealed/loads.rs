@@ -164,3 +164,20 @@ fn many_rows_commit_together_or_one_by_one_as_they_are_asked_to() {
     assert_eq!(launch.db.execute_many("INSERT INTO t VALUES (?)", (2..1000).map(|v| [v])), Ok(998));
     assert_eq!(launch.counter(), before + 1);
 }
+
+#[test]
+fn a_load_waits_for_a_slow_disk_before_it_has_filled_the_backlog() {
+    let launch = Launch::with_schema(Duration::from_secs(600), "DROP TABLE t; CREATE TABLE t (v)");
+    let db = &launch.db;
+    db.execute_batch(&format!("BEGIN; {}", fill(190, 1 << 20))).unwrap();
+    let rewritten = std::thread::scope(|scope| {
+        let stopped = launch.disk.files();
+        let load = scope.spawn(|| db.execute_batch("UPDATE t SET v = randomblob(1 << 20); COMMIT"));
+        // The load gets as far as it can. On a machine too slow for that, this only proves less.
+        std::thread::sleep(Duration::from_secs(8));
+        drop(stopped);
+        load.join().unwrap()
+    });
+    assert_eq!(rewritten, Ok(()));
+    assert_eq!(one::<i64>(db, "SELECT count(*) FROM t"), 190);
+}

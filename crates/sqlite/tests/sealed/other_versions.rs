@@ -201,6 +201,42 @@ fn an_index_on_the_programs_stand_in_for_a_built_in_function_ends_up_as_that_com
     }
 }
 
+#[test]
+fn no_query_uses_an_index_that_could_not_be_checked() {
+    let launch = Launch::new();
+    store(&launch.volume, "old", &with_wrong_index("", 300, 1, 3_040_001));
+    let db = tallyguard_sqlite::open(&launch.volume, "old").unwrap();
+    let upper = |it: &[ValueRef]| match String::column_result(it[0])?.to_uppercase() {
+        text if text == "0000007X" => Err(SqlErrorKind::Callback.because("one bad row")),
+        text => Ok(text),
+    };
+    db.create_scalar_function("upper", 1, true, upper).unwrap();
+    assert_refused(failure(&db, "SELECT 1 FROM t"), "one bad row");
+    let find = "SELECT count(*) FROM t WHERE v <> '0000007x' AND upper(v) = '0000008X'";
+    assert_eq!(one::<i64>(&db, find), 1);
+    db.execute_batch("DROP INDEX i; DELETE FROM t WHERE v = '0000007x'").unwrap();
+    db.execute_batch("CREATE INDEX i ON t (upper(v))").unwrap();
+    assert_eq!(one::<i64>(&db, FOUND), 299);
+}
+
+#[test]
+fn nor_a_unique_one_in_which_two_rows_now_have_the_same_key() {
+    let launch = Launch::new();
+    let clash = "CREATE TABLE u (v); CREATE UNIQUE INDEX j ON u (upper(v));
+        INSERT INTO u VALUES ('a'), ('A')";
+    store(&launch.volume, "old", &with_wrong_index(clash, 3, 20, 3_040_001));
+    let open = || tallyguard_sqlite::open(&launch.volume, "old").unwrap();
+    for db in &[open(), open()] {
+        assert_eq!(one::<i64>(db, "SELECT count(*) FROM u WHERE upper(v) = 'A'"), 2);
+        assert!(failure(db, "INSERT INTO u VALUES ('a')").is_constraint_violation());
+    }
+    open()
+        .execute_batch("DELETE FROM u WHERE v = 'a'; INSERT INTO u VALUES (NULL), (NULL)")
+        .unwrap();
+    assert_eq!(one::<i64>(&open(), "SELECT count(*) FROM u INDEXED BY j WHERE upper(v) = 'A'"), 1);
+    assert_intact(&open());
+}
+
 /// Fails once this many bytes have been appended.
 struct SmallDisk(MemoryDisk, Arc<AtomicI64>);
 

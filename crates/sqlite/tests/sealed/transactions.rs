@@ -116,3 +116,40 @@ fn a_busy_write_leaves_open_only_a_deferred_transaction_whose_queries_take_no_lo
         assert_eq!((db.in_transaction(), one::<i64>(db, SUM)), (stays_open, 1));
     }
 }
+
+#[test]
+fn an_interrupt_between_the_writes_of_one_call_rolls_back_the_earlier_ones() {
+    let calls: [Path; 2] = [
+        |db, sql| db.execute_many(sql, [[2], [4]]).map(drop),
+        |db, sql| db.execute_batch(&format!("{sql}; {sql}")),
+    ];
+    for call in calls {
+        let launch = Launch::new();
+        let (db, handle) = (&launch.db, launch.db.clone());
+        db.create_scalar_function("stop", 0, false, move |_| Ok((handle.interrupt(), 0).1))
+            .unwrap();
+        db.begin().unwrap();
+        // With no loop in it, the first run ends before SQLite looks for the interrupt.
+        assert!(call(db, "INSERT INTO t VALUES (stop() + ?)").unwrap_err().rolled_back());
+        assert_eq!(db.total_changes(), 1);
+        assert!(db.end(true).is_err());
+        assert_eq!(one::<i64>(db, "SELECT count(*) FROM t"), 1);
+        db.close().unwrap();
+    }
+}
+
+#[test]
+fn only_a_write_to_the_sealed_database_takes_its_lock() {
+    let launch = Launch::new();
+    let (db, other) = (&launch.db, launch.connect());
+    [db, &other].into_iter().for_each(|db| db.busy_timeout(Duration::ZERO).unwrap());
+    other.execute_batch("BEGIN IMMEDIATE").unwrap();
+    db.execute_batch("CREATE TEMP TABLE own (v); CREATE TABLE IF NOT EXISTS t (v)").unwrap();
+    db.execute_batch("ATTACH '' AS side; CREATE TABLE side.s (v); VACUUM side").unwrap();
+    db.execute_many("INSERT INTO own VALUES (?)", [[1], [2]]).unwrap();
+    run_begun(db, "INSERT INTO own SELECT v FROM t", Outside::Begin).unwrap();
+    other.execute_batch("COMMIT; DELETE FROM t").unwrap();
+    db.end(true).unwrap();
+    db.run_many("DELETE FROM t", &Values::default(), Outside::Begin).unwrap();
+    other.execute_batch("DELETE FROM t").unwrap();
+}
