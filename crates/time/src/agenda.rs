@@ -1,9 +1,10 @@
 //! What a clock knows, and when it should ask again. The host's clock decides only the latter.
 
-use crate::tally::UNSTAMPED;
+use crate::tally::{SpendTally, UNSTAMPED};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
+use tallyguard_sdk::{Error, View};
 
 /// While any wait runs, a bound that a liar has spoiled is replaced at least this often.
 const LONGEST_SLEEP: Duration = Duration::from_secs(60);
@@ -15,7 +16,9 @@ pub type Unstamped = BTreeMap<String, u64>;
 #[derive(Default)]
 pub struct TimeAgenda {
     notes: Mutex<AgendaNotes>,
+    unsaved: Mutex<BTreeMap<String, SpendTally>>,
     changed: Condvar,
+    has_tried: Condvar,
 }
 
 #[derive(Default)]
@@ -25,12 +28,28 @@ struct AgendaNotes {
     unstamped: Unstamped,
     /// The times at which waits end.
     ends: BTreeSet<u64>,
+    /// Counts of the clock's tries to hear the time and to stamp.
+    tries_wanted: u64,
+    tries_begun: u64,
+    tries_ended: u64,
+    last_try_failed: bool,
+    /// The prefixes of the rules that have been made.
+    rules: BTreeSet<String>,
     is_stopped: bool,
 }
 
 impl TimeAgenda {
     fn notes(&self) -> MutexGuard<'_, AgendaNotes> {
         self.notes.lock().expect("no holder of the lock panics")
+    }
+
+    /// The records that the volume had no room for.
+    pub fn unsaved(&self) -> MutexGuard<'_, BTreeMap<String, SpendTally>> {
+        self.unsaved.lock().expect("no holder of the lock panics")
+    }
+
+    pub fn tally(&self, view: &View, key: &str) -> Result<Option<SpendTally>, Error> {
+        Ok(SpendTally::load(view, key)?.or_else(|| self.unsaved().get(key).cloned()))
     }
 
     pub fn lower(&self) -> u64 {
@@ -64,6 +83,29 @@ impl TimeAgenda {
         }
     }
 
+    /// Ends a try, and waits out `pause` unless a rule wants the next one.
+    pub fn end_try(&self, has_failed: bool, pause: Duration) {
+        let mut notes = self.notes();
+        (notes.tries_ended, notes.last_try_failed) = (notes.tries_begun, has_failed);
+        self.has_tried.notify_all();
+        drop(self.changed.wait_timeout_while(notes, pause, |it| it.tries_wanted <= it.tries_begun));
+    }
+
+    /// True only the first time for each rule.
+    pub fn add_rule(&self, prefix: &str) -> bool {
+        self.notes().rules.insert(prefix.into())
+    }
+
+    /// Waits for a try that begins after now, unless the clock is failing.
+    pub fn wait_for_a_try(&self, limit: Duration) {
+        let mut notes = self.notes();
+        let wanted = notes.tries_begun + 1;
+        notes.tries_wanted = wanted;
+        self.changed.notify_one();
+        let is_open = |it: &mut AgendaNotes| it.tries_ended < wanted && !it.last_try_failed;
+        drop(self.has_tried.wait_timeout_while(notes, limit, is_open));
+    }
+
     pub fn stop(&self) {
         self.notes().is_stopped = true;
         self.changed.notify_one();
@@ -74,7 +116,8 @@ impl TimeAgenda {
         let mut notes = self.notes();
         while !notes.is_stopped {
             let sleep = notes.sleep();
-            if sleep.is_zero() {
+            if sleep.is_zero() || notes.tries_wanted > notes.tries_begun {
+                notes.tries_begun += 1;
                 return Some(std::mem::take(&mut notes.unstamped));
             }
             notes = self.changed.wait_timeout(notes, sleep).expect("no holder panics").0;

@@ -217,7 +217,9 @@ fn is_believed(request: &AdminRequest) -> bool {
         | AdminRequest::MovesById { .. }
         | AdminRequest::Whereabouts { .. }
         | AdminRequest::Census { .. }
+        | AdminRequest::ClosedFloors { .. }
         | AdminRequest::Parking
+        | AdminRequest::Keeper
         | AdminRequest::Volumes { .. }
         | AdminRequest::Orders { .. }
         | AdminRequest::Naming { .. }

@@ -38,6 +38,7 @@ impl<T> Node<T> {
                 None
             }
             AdminRequest::Parking => Some(AdminReply::Parking(self.parking_status())),
+            AdminRequest::Keeper => Some(AdminReply::Keeper(self.keeper_status())),
             AdminRequest::Offer { nonce } => {
                 Some(self.as_founder(|node| AdminReply::Offer(Box::new(node.offer(nonce)))))
             }
@@ -105,6 +106,11 @@ impl<T> Node<T> {
                     let listed =
                         rows.filter_map(|(volume, row)| Some((volume, row.whereabouts()?)));
                     (state.volumes(), listed.collect())
+                }))
+            }
+            AdminRequest::ClosedFloors { .. } => {
+                Some(self.page(&request, AdminReply::ClosedFloors, |state| {
+                    (1, vec![state.closed_floors()])
                 }))
             }
             AdminRequest::Census { .. } => Some(match &self.stage {

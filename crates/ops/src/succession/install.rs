@@ -14,8 +14,8 @@ use crate::hearsay::Hearsay;
 use crate::policy::{deciding, floors};
 use crate::records::enrolment::{self, HoldersWord};
 use crate::records::receipts::Receipts;
-use crate::records::{directory, floor_advice, floor_records};
-use crate::succession::local_holders;
+use crate::records::{directory, floor_advice, floor_records, withdrawals};
+use crate::succession::{local_holders, saved_plan};
 use crate::volumes::tagging;
 use crate::waiting::{in_parallel, retry};
 use crate::{MeshDir, unavailable};
@@ -59,6 +59,18 @@ pub fn install(
     signing_key: &Path,
     timeout: Duration,
 ) -> Result<Installed> {
+    install_with(mesh, cell, signing_key, false, timeout)
+}
+
+/// The same. If the operator `accepts_loss`, it activates a confirmed successor though a log that
+/// has turned up since shows that it may lack writes.
+pub fn install_with(
+    mesh: &MeshDir,
+    cell: &Cell,
+    signing_key: &Path,
+    accepts_loss: bool,
+    timeout: Duration,
+) -> Result<Installed> {
     cell.rules()?;
     let _lock = lock(cell)?;
     let signer = keys::load_signer(&cell.authority, signing_key)?;
@@ -77,22 +89,12 @@ pub fn install(
             proposal.map_or(Ok(()), |it| it.replace(&cell.founding_path()))?;
         }
     }
+    saved_plan::check(cell, accepts_loss)?;
     let mut workstation = CellWorkstation { cell, signer, signing_key, timeout };
     let installed = tallyguard_succession::install(&mut workstation)
         .map_err(|error| name_overtaken_plan(cell, error))?;
     if unenrolled.is_some() {
         local_holders::enrol(mesh, cell, timeout)?;
-    }
-    if let Installed::Active(charter) = &installed
-        && charter.body.recovery.is_some()
-        && charter.floors().awaits_entries()
-        && let Err(why) = tagging::tag_successor(cell, &workstation.signer, timeout)
-    {
-        say(format_args!(
-            "warning: cell {0} serves, but creates no volume until `tallyguard cell install --cell \
-             {0}` has tagged it ({why:#})",
-            cell.name
-        ));
     }
     Ok(installed)
 }
@@ -208,7 +210,20 @@ impl Workstation for CellWorkstation<'_> {
     }
 
     fn write(&mut self, change: DirectoryChange) -> Result<()> {
-        directory::write(self.cell, change)
+        directory::write(self.cell, change)?;
+        // The plan is still on file, so a command that is cut off here is taken up again.
+        if let DirectoryChange::Activated(charter, _) = change
+            && charter.body.recovery.is_some()
+            && charter.floors().awaits_entries()
+            && let Err(why) = tagging::tag_successor(self.cell, &self.signer, self.timeout)
+        {
+            say(format_args!(
+                "warning: cell {0} serves, but creates no volume until `tallyguard cell install \
+                 --cell {0}` has tagged it ({why:#})",
+                self.cell.name
+            ));
+        }
+        Ok(())
     }
 
     fn open(&mut self, proposal: &Proposal) -> Result<FromCell<Review>> {
@@ -276,6 +291,9 @@ impl Workstation for CellWorkstation<'_> {
         // Once it serves, a floor that it lacks may have been withdrawn, and only an order raises one.
         let is_left_pending =
             !missing.is_empty() && self.has_been_activated(charter, &review.view)?;
+        if !is_left_pending {
+            withdrawals::check(self.cell, charter, &missing)?;
+        }
         for floor in &missing {
             match is_left_pending {
                 true => {

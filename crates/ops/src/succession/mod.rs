@@ -4,5 +4,7 @@ pub mod founding;
 pub mod holder;
 pub mod install;
 pub(crate) mod local_holders;
+mod offers;
 pub mod planning;
+mod saved_plan;
 pub mod signing;

@@ -179,13 +179,16 @@ impl PinLimiter {
             is_locked = charged.account.remaining == 0;
             if is_locked || !may_grow {
                 self.save(tx, name, &charged.account)?;
+                if let Some(lockout) = self.lockout.as_ref().filter(|_| may_grow) {
+                    lockout.start(tx, name)?;
+                }
                 return Ok(ChargeOutcome::WithoutGuesses(charged));
             }
             // If this write is refused, each of these is judged again at its next guess.
             std::mem::take(&mut *judged).iter().try_for_each(|(name, it)| it.save(tx, name))?;
             self.save(tx, name, &charged).map(|()| ChargeOutcome::WithGuesses(charged))
         });
-        // A call of its own, so that a full volume refuses only this. The next guess tries it again.
+        // The account may have been locked while the volume was full, or with no `--lockout`.
         if let Some(lockout) = self.lockout.as_ref().filter(|_| is_locked) {
             let _ = self.volume.transact(|tx| start_if_locked(lockout, tx, name)).await;
         }
@@ -218,7 +221,12 @@ impl PinLimiter {
 fn start_if_locked(lockout: &Timer, tx: &mut Transaction, name: &str) -> Result<(), Error> {
     let is_due =
         Account::load(tx, name)?.remaining == 0 && lockout.state(tx, name)? == TimerState::Unset;
-    if is_due { lockout.start(tx, name) } else { Ok(()) }
+    if !is_due {
+        return Ok(());
+    }
+    // The volume may refuse the write for its size.
+    lockout.start_unsaved(tx, name);
+    lockout.start(tx, name)
 }
 
 impl AccountState {

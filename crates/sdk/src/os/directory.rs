@@ -1,13 +1,15 @@
 //! A volume's disk operations, as system calls on a real directory.
 
 use super::held::HeldFiles;
-use super::inherited::{InheritedFiles, about};
+use super::inherited::{InheritedFiles, STORE, about};
 use super::needed::NeededFiles;
+use crate::fingerprint::Fingerprinter;
 use crate::{BootFiles, DiskOp, DiskReply, DiskResult, FileKind, FileName};
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 use tallyguard_enclave::Dir;
 
 /// A log is filled with zeros this far ahead, more as it grows. A sync then has no size or
@@ -16,6 +18,9 @@ const LEAST_AHEAD: u64 = 48 << 10;
 const MOST_AHEAD: u64 = 1 << 20;
 /// A busy owner has a few checkpoints and logs at a time, and earlier launches may have left some logs.
 const MOST_HELD: usize = 32;
+/// A removed file keeps its room until a standby's read of it has ended, and its pages are freed.
+const ROOM_PATIENCE: Duration = Duration::from_secs(5);
+const ROOM_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Carries out one volume's disk operations, blocking, for a [`crate::Disk`] with threads of its own.
 pub struct Directory {
@@ -23,10 +28,11 @@ pub struct Directory {
     log: Mutex<Option<Growing>>,
     checkpoint: Mutex<Option<Growing>>,
     needed: Mutex<NeededFiles>,
-    /// From a boot's listing until its sync. None before the first listing, which most boots do not repeat.
+    /// From a boot's listing until its sync. None until the first listing since then, which most boots do not repeat.
     held: Mutex<Option<HeldFiles>>,
     /// From the boot's sync until the files are known to be durable.
     inherited: Mutex<Option<InheritedFiles>>,
+    last_removal: Mutex<Option<Instant>>,
 }
 
 /// A file that this instance created. It appends to no other.
@@ -35,13 +41,14 @@ struct Growing {
     file: Arc<File>,
     /// With the zeros.
     length: u64,
+    content: Box<Fingerprinter>,
 }
 
 impl Directory {
     /// Takes the directory of one instance of one volume.
     pub fn new(dir: Dir) -> Self {
-        let (log, checkpoint, needed, held, inherited) = Default::default();
-        Self { dir, log, checkpoint, needed, held, inherited }
+        let (log, checkpoint, needed, held, inherited, last_removal) = Default::default();
+        Self { dir, log, checkpoint, needed, held, inherited, last_removal }
     }
 
     /// Carries out `op`, and returns once it is done.
@@ -72,6 +79,7 @@ impl Directory {
             DiskOp::Repair => self.settle_inherited()?,
             DiskOp::Trim { file, length } => self.trim(file, length).map_err(about(file))?,
             DiskOp::Remove(files) => {
+                *self.last_removal() = Some(Instant::now());
                 *self.slot(FileKind::Checkpoint) = None;
                 // What is to replace the files must still be there.
                 self.needed().check(&self.dir)?;
@@ -99,28 +107,24 @@ impl Directory {
         self.held.lock().expect("no disk operation panics")
     }
 
+    fn last_removal(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.last_removal.lock().expect("no disk operation panics")
+    }
+
     fn hold(&self, listed: &[FileName]) {
         let is_booting = self.slot(FileKind::Log).is_none();
         let mut held = self.held();
         let is_contested = held.is_some();
-        let held = held.get_or_insert_default();
-        self.keep_the_last_log(held);
+        let held = held.insert(HeldFiles::default());
         if is_booting && is_contested {
             held.hold(&self.dir, MOST_HELD, listed.iter().map(FileName::to_string));
         }
     }
 
-    /// The boot's next round reads on in that log, even if the owner has removed it.
-    fn keep_the_last_log(&self, held: &mut HeldFiles) {
-        held.keep_only(self.needed().last().filter(|it| it.1.is_none()).map(|it| it.0));
-    }
-
     fn read(&self, name: FileName, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let (name, mut bytes) = (name.to_string(), Vec::with_capacity(length));
         let (found, held) = (self.dir.open_if_regular(&name)?, self.held());
-        let found =
-            found.map(Arc::new).or_else(|| self.needed().last().filter(|it| it.0 == name)?.1);
-        if let Some(mut file) = found.as_deref().or_else(|| held.as_ref()?.get(&name)) {
+        if let Some(mut file) = found.as_ref().or_else(|| held.as_ref()?.get(&name)) {
             file.seek(SeekFrom::Start(offset))?;
             file.take(length as u64).read_to_end(&mut bytes)?;
         }
@@ -131,10 +135,15 @@ impl Directory {
         let mut slot = self.slot(name.kind);
         let directory = (offset == 0).then(|| self.dir.prepare_sync()).transpose()?;
         if offset == 0 {
-            *slot = Some(Growing { name, file: self.create(name)?.into(), length: 0 });
+            *slot = Some(Growing {
+                name,
+                file: self.create(name)?.into(),
+                length: 0,
+                content: Box::default(),
+            });
         }
         let growing = slot.as_mut().filter(|open| open.name == name).ok_or(ErrorKind::NotFound)?;
-        let synced = growing.write(offset, bytes).and_then(|()| growing.file.sync_data());
+        let synced = self.write(growing, offset, bytes).and_then(|()| growing.file.sync_data());
         if let Err(error) = synced.and_then(|()| directory.map_or(Ok(()), |it| it.sync())) {
             // With no header, no later launch could prove the file its own and remove it.
             if offset == 0 {
@@ -142,13 +151,32 @@ impl Directory {
             }
             return Err(error);
         }
-        self.needed().note_append(name, &growing.file, offset + bytes.len() as u64, bytes)
+        growing.content.add(bytes);
+        self.needed().note_append(name, &growing.file, growing.content.finish())
+    }
+
+    /// Unlike a sync, a write that found no room can be repeated.
+    fn write(&self, growing: &mut Growing, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let is_room_due = || self.last_removal().is_some_and(|it| it.elapsed() < ROOM_PATIENCE);
+        loop {
+            match self.change(growing.name, || growing.write(offset, bytes)) {
+                Err(it) if it.kind() == ErrorKind::StorageFull && is_room_due() => {
+                    std::thread::sleep(ROOM_INTERVAL);
+                }
+                written => return written,
+            }
+        }
+    }
+
+    /// Sets this instance's own changes to a file apart from those of others.
+    fn change(&self, name: FileName, change: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        self.needed().begin_change(&self.dir, name)?;
+        let changed = change();
+        changed.and(self.needed().end_change(name))
     }
 
     fn create(&self, name: FileName) -> io::Result<File> {
-        // The lock tells a standby that this is no copy. Without it, the standby syncs the file too.
-        let created = self.dir.create(&name.to_string()).inspect(|file| drop(file.try_lock()));
-        created.map_err(|error| match error.kind() {
+        self.dir.create(&name.to_string()).map_err(|error| match error.kind() {
             ErrorKind::AlreadyExists => io::Error::new(
                 error.kind(),
                 "the name is taken; give each volume a directory of its own",
@@ -158,21 +186,12 @@ impl Directory {
     }
 
     fn sync(&self, boot: BootFiles) -> DiskResult {
-        let read =
-            Vec::from_iter(boot.verified.iter().map(|(file, read)| (file.to_string(), *read)));
-        let growing = boot.verified.last().map(|(log, _)| log.its_checkpoint().to_string());
+        let read = boot.verified.iter().map(|(file, read)| (file.to_string(), Some(*read)));
+        let found = InheritedFiles::find(&self.dir, STORE, read)?;
         // This comes first, so that a file which the sync has missed cannot come back and count.
-        let needed = NeededFiles::inherit(&self.dir, boot)?;
-        self.needed().replace(needed);
-        self.keep_the_last_log(self.held().get_or_insert_default());
-        let earlier = self.inherited().take();
-        let synced = InheritedFiles::sync_after_reading(
-            &self.dir,
-            "store",
-            read.into_iter(),
-            growing,
-            earlier,
-        )?;
+        *self.needed() = NeededFiles::inherit(&self.dir, boot)?;
+        *self.held() = None;
+        let synced = found.sync()?;
         let reply = if synced.is_settled() { DiskReply::Done } else { DiskReply::Doubted };
         *self.inherited() = Some(synced);
         Ok(reply)
@@ -190,7 +209,7 @@ impl Directory {
 
     fn trim(&self, name: FileName, length: u64) -> io::Result<()> {
         let Some(id) = self.needed().id_of(name) else { return Ok(()) };
-        match self.dir.shorten(&name.to_string(), id, length) {
+        match self.change(name, || self.dir.shorten(&name.to_string(), id, length)) {
             // A restored file may be read-only, and a successor may have removed it.
             Err(it) if matches!(it.kind(), ErrorKind::PermissionDenied | ErrorKind::NotFound) => {
                 Ok(())
@@ -241,5 +260,18 @@ mod tests {
         assert!(path.exists());
         let appended = directory.perform(DiskOp::Append { file, offset: 0, bytes: vec![2; 64] });
         assert!(appended.unwrap_err().to_string().contains("has been deleted"));
+    }
+
+    #[test]
+    fn a_predecessors_repair_that_ends_during_the_boots_sync_stops_no_append() {
+        let scratch = tempfile::tempdir().unwrap();
+        let directory = Directory::new(Dir::at(scratch.path()).unwrap());
+        let [old, file] = [1, 2].map(|counter| FileName { counter, kind: FileKind::Log });
+        let [path, copy] = [&old.to_string(), "1-store.copying"].map(|it| scratch.path().join(it));
+        [&path, &copy].into_iter().for_each(|it| std::fs::write(it, [1; 64]).unwrap());
+        AFTER_SYNC.set(Some(Box::new(move || std::fs::rename(copy, path).unwrap())));
+        let verified = vec![(old, Fingerprint::of(&[1; 64][..]).unwrap())];
+        directory.perform(DiskOp::Sync(BootFiles { verified, unfinished: Vec::new() })).unwrap();
+        directory.perform(DiskOp::Append { file, offset: 0, bytes: vec![2; 64] }).unwrap();
     }
 }

@@ -65,7 +65,9 @@ fn a_draft_that_is_dropped_superseded_or_empty_changes_nothing() {
     assert_eq!(draft.include(&stranger).unwrap_err().code(), Code::BadRequest);
     assert_eq!(draft.sync(b"no files").unwrap_err().code(), Code::BadRequest);
     owner.close().unwrap();
-    assert_eq!(files(&site.dir("disk")), before);
+    let mut after = files(&site.dir("disk"));
+    assert_eq!(after.pop().unwrap().extension().unwrap(), "gaps");
+    assert_eq!(after, before);
     assert_eq!(site.open("disk").unwrap().1, "kept");
 }
 
@@ -584,10 +586,10 @@ fn the_list_of_a_state_that_never_landed_does_not_count_where_no_gap_was_recorde
     stage(&old, "lost").unwrap().start_advance().wait().unwrap();
     site.mesh.cell().volumes = acked;
     site.copy("disk", "before");
-    add(&open()).unwrap();
+    let counter = add(&open()).unwrap();
     // Release 0.3 neither removes the list nor records its gap.
     site.copy("before", "disk");
-    fs::remove_file(files(&site.dir("disk")).pop().unwrap()).unwrap();
+    crate::strays::pass_for_release_0_3(&site, counter, b"needed");
     assert!(is_a_list(files(&site.dir("disk")).last().unwrap()));
     let owner = open();
     fs::remove_file(&files(&site.dir("disk"))[0]).unwrap();
@@ -626,4 +628,33 @@ fn a_log_from_fallocate_is_not_read_again_and_again_once_a_backup_has_read_it() 
     append(ROOM / 2).unwrap();
     log.write_all_at(&[0], ROOM / 2).unwrap();
     assert_eq!(append(ROOM / 2 + 1).unwrap_err().code(), Code::Io);
+}
+
+fn write_after_damage_to_the_middle_of_a_file(is_kept_open: bool) -> Result<u64, Code> {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    let add = || {
+        let mut draft = owner.draft()?;
+        let file = draft.create("data")?;
+        file.write_all_at(&[1; 100], 0)?;
+        Ok::<_, Error>((draft.sync(b"")?.advance()?, is_kept_open.then_some(file)))
+    };
+    let _open = [add().unwrap(), add().unwrap()];
+    // Before Linux 6.13, writes within one tick leave the same time.
+    std::thread::sleep(std::time::Duration::from_millis(30));
+    let damaged = fs::File::options().write(true).open(&files(&site.dir("disk"))[1]).unwrap();
+    damaged.write_all_at(&[0], 50).unwrap();
+    add().map(|it| it.0).map_err(|error| error.code())
+}
+
+#[test]
+fn nothing_is_acked_after_damage_to_the_middle_of_a_closed_file() {
+    assert_eq!(write_after_damage_to_the_middle_of_a_file(false), Err(Code::Io));
+}
+
+/// Expected to fail: the SDK cannot tell another's write to that file from the program's own.
+#[test]
+#[should_panic = "it was acked"]
+fn known_issue_nothing_is_acked_after_damage_to_the_middle_of_a_file_that_is_still_open() {
+    assert_eq!(write_after_damage_to_the_middle_of_a_file(true), Err(Code::Io), "it was acked");
 }

@@ -61,8 +61,7 @@ pub fn advance(args: &Args, mesh: &MeshDir, cell: &Cell) -> Result<Stage> {
 fn take(step: NextStep, args: &Args, mesh: &MeshDir, cell: &Cell) -> Result<Stage> {
     let (timeout, on_file) = (args.timeout.timeout, progress::signatures_on_file(cell)?);
     if matches!(step, NextStep::SignPlan(_) | NextStep::Apply)
-        && let Some(survey) =
-            planning::redraft_with_more_logs(mesh, cell, args.plan.accept_damage, timeout)?
+        && let Some(survey) = planning::redraft(cell, args.plan.options(mesh, cell)?, timeout)?
     {
         logging::say(format_args!(
             "The saved plan lacks the logs of a seat that now offers them, in cell {}.",
@@ -92,15 +91,16 @@ fn take(step: NextStep, args: &Args, mesh: &MeshDir, cell: &Cell) -> Result<Stag
         }
         NextStep::SignPlan(charter) => Ok(Stage::Planned(charter, None)),
         NextStep::Apply => {
-            install::install(mesh, cell, &args.signer.path(mesh)?, timeout).map(Stage::Installed)
+            let (key, accepts_loss) = (args.signer.path(mesh)?, args.plan.accept_damage);
+            install::install_with(mesh, cell, &key, accepts_loss, timeout).map(Stage::Installed)
         }
     }
 }
 
 pub fn describe_halt(cell: &Cell, seats: &[SeatId]) -> String {
     format!(
-        "Seats {seats:?} of cell {} still run, with no majority. If the others are only paused or \
-         cut off, bring them back instead, and the cell resumes. After a halt, only the root \
+        "Seats {seats:?} of cell {} still run, with no majority. If the others are only paused, \
+         parked or cut off, bring them back instead, and the cell resumes. After a halt, only the root \
          holders can open it. Only seats {:?} were asked, so check that the cell has no others, \
          which could be serving.",
         cell.name,
