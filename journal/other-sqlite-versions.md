@@ -32,7 +32,7 @@ The test mends an index of 72 MiB in which every entry is wrong, with a power cu
 ## Who knows that it is done
 
 A key of its own beside the blocks would outlive a commit by an older release, unless every commit rewrote it. So the engine uses the four bytes in which every SQLite writes its
-version, and which none reads. Its commits put a stamp there: its own version and four flags. Any other SQLite's commit removes the stamp, and a serialized copy carries it.
+version, and which none reads. Its commits put a stamp there: its own version and four flags. Any other SQLite's commit to the file removes the stamp.
 A plain version number means "unchecked" even if it is ours.
 
 The check runs before a connection's first statement, not at `connect`. Pragmas and `DROP INDEX` do not start it. An index whose function is missing waits for a connection that has it.
@@ -47,6 +47,20 @@ the count as a field of the connection, so the stamp keeps it for each database.
 
 We first thought that was all. The fixture then failed FTS5's integrity check after a `DELETE`: FTS5 copies a value before it deletes its words, and the copy forgets its connection, so it had 17 digits
 where the insert had 15. `build.rs` changes that one line of SQLite, and stops the build if it has moved.
+
+## Images that leave the volume
+
+We first let a serialized copy carry only the stamp, and that failed both ways. A commit by SQLite 3.40 to a file overwrote it, so a database of 17 digits came back with 15.
+A commit to a copy in memory left it, so wrong entries came back as checked. An image now says both things itself, and `restore` takes the marks off.
+
+| Where to keep the digits | Outlasts a commit and a backup | Outlasts `VACUUM` | |
+|---|---|---|---|
+| The stamp | No | No | |
+| The header's reserved bytes | Yes | No | |
+| `user_version`, `application_id`, or a table | Yes | Yes | They are the program's |
+| **The suggested cache size, as a negative number** | Yes | Yes | Chosen. It is only a hint, SQLite never writes it negative, and the program's own value is kept inside it. |
+
+The reserved bytes hold a digest of the rest instead, where being lost is safe: an image without the right one has its indexes checked.
 
 ## What else differs
 
@@ -64,5 +78,5 @@ The fixture `crates/sqlite/tests/release-0.4` has the keys that release 0.4's Py
 ## Limits
 
 - A stale stored generated column keeps its value until its row is updated, as on any upgrade of SQLite.
-- If two rows have the same new key in a `UNIQUE` index, both stay, and `integrity_check` says so.
+- If two rows have the same new key in a `UNIQUE` index, both stay, and `integrity_check` says so. [Queries avoid that index](bugs/K106-queries-used-an-index-that-was-not-mended.md).
 - Going back to release 0.4 on 3.40 needs `REINDEX` by hand.

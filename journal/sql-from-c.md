@@ -22,7 +22,7 @@ the engine in `crates/sqlite`, and this page is about the shape of those calls.
 `test_steps.py` used to take its right answers from each worker on a plain database. No worker can open one now, so Python's own `sqlite3` gives them, for all three
 languages. `speedtest1` runs unchanged through macros that turn its calls into `tg_sql`'s, and its hash equals that of the system's SQLite on a file.
 
-Two failures of `PRAGMA integrity_check` looked like lost pages, and were SQLite's own. Both repeat on plain files:
+Two failures of `PRAGMA integrity_check` looked like lost pages, and were SQLite's own. Both repeat on plain files, and the engine [now mends both](bugs/K107-an-image-lacked-fts-words.md):
 
 - An image that is serialized inside a transaction lacks the terms that FTS5 has yet to write, so its index is malformed.
 - A connection that has checked an FTS5 table reports a wrong checksum if another has written to it since. That was seen with SQLite 3.55.

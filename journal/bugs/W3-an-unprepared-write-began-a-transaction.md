@@ -1,0 +1,15 @@
+# A write that could not be prepared left a transaction open, and later work was lost
+
+Status: fixed
+
+Found by: the tester of SQL.
+
+**How it showed.** In Python, `DELETE` from a missing table began a transaction. A later `DROP TABLE` joined it, and a restart undid that.
+
+**Cause.** The engine began before it prepared, and `sqlite3` does the reverse.
+
+**Fix.** It prepares, begins and binds in `sqlite3`'s order. So a value that cannot be bound now leaves a transaction open, as there. A `stage` that is refused begins none.
+
+**Cost.** A first write whose value cannot be bound waits for the mesh before it raises.
+
+**Tests.** `a_write_that_cannot_be_prepared_begins_no_transaction` in `crates/sqlite/tests/sealed/transactions.rs`, and `test_each_program_ends_as_it_does_with_sqlite3` in `bindings/tests/sqlite/test_like_sqlite3.py`.

@@ -1,0 +1,15 @@
+# A large backup could not be restored after its rows were deleted
+
+Status: fixed
+
+Found by: the tester of the drivers.
+
+**How it showed.** With 82 KB in the volume, a restore of 70 MiB was `too_large`.
+
+**Cause.** Only blocks past the committed length could be sent ahead, and freed pages lie before it.
+
+**Fix.** A transaction that would be too large also sends ahead the blocks that replace zeros. The database's header lists them, readers take them for zeros, and a rollback or the next launch removes them. That is right for a `zeroblob`'s pages too.
+
+**Cost.** The header has version 2 while it lists any. If the program crashes just then, release 0.5 refuses that database until this one has opened it.
+
+**Tests.** `freed_pages_that_are_used_again_do_not_count_and_nobody_sees_them_before_the_commit` in `crates/sqlite/tests/sealed/limits.rs`.
