@@ -1,6 +1,6 @@
 # With `--cell` or its variable, `--new` signed another program's live volume
 
-Status: fixed, but for two directories that both send an entry, and for a lone cell
+Status: fixed, but for a mesh of one cell
 
 Found by: a tester who ran a fleet of ten cells as a new user
 
@@ -26,7 +26,11 @@ Now a directory notes the names before it enters them, and `--new` refuses one t
 
 **Cost.** An inspection or a listing, and one synced file, for each command. It was not measured. A job that retries from a fresh directory must take its name up with `--cell`.
 
-**Open.** Two directories that have both sent an entry for one name both succeed: if they ask at the same moment, or if one's first try failed.
-The test is `known_issue_of_two_directories_that_both_sent_an_entry_only_one_succeeds`. Only the cell could tell them apart. Two ways were thought through, and neither was built.
-A mark in the empty record would reach programs of 0.5, which were never tested with one. A cell that refuses all but its latest entries' repeats would refuse the retries of 0.5's tools, which draw a new nonce.
-A lone cell has no record before the first boot, so there nothing shows another directory's name.
+**The notes alone were not enough.** Two directories that had both sent an entry both succeeded: if they asked at the same moment, or if one's first try had failed.
+So from level 6 a cell remembers its last 4,096 entries that found every name free, and a note counts only if the cell remembers its entry. That takes 128 KiB, and two more requests.
+A retry that comes later than that needs `--cell`. The test is `of_two_directories_that_both_sent_an_entry_only_one_succeeds`.
+
+**Rejected, on paper.** A mark in the empty record, which would reach programs of 0.5. Having the cell refuse any second entry, which would refuse the retries of 0.5's tools.
+
+**Open.** A lone cell has no record before the first boot, and its manifests are signed with no network. So nothing there can show another directory's name.
+The test is `known_issue_a_lone_cell_knows_of_a_name_that_another_directory_has_signed`.

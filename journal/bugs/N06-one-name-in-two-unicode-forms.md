@@ -35,4 +35,4 @@ or a word that borrows a like letter from another script. A word that is wholly 
 **Cost.** New names cannot have joiners, variation selectors or full-width ASCII, though some languages use them.
 
 **Limit.** A cell has only hashes, so it cannot be searched by looks. An ASCII name still passes if only another directory knows its twin wholly in another script, and so does that twin
-while a lone cell is down. A cell that has twin zones keeps them until a seat is replaced, and `config check` says so.
+while a lone cell is down. The test is `known_issue_an_ascii_name_is_refused_if_only_the_cell_has_its_twin_in_another_script`. A cell that has twin zones keeps them until a seat is replaced, and `config check` says so.

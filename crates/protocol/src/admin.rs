@@ -87,6 +87,8 @@ pub enum AdminRequest {
     Keeper,
     /// Any member answers with [`AdminReply::ClosedFloors`]. From level 6.
     ClosedFloors { nonce: Hash },
+    /// Any member answers with [`AdminReply::WasFirst`]. From level 6.
+    WasFirst { entry: Hash },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -122,6 +124,8 @@ pub enum AdminReply {
     Keeper(KeeperStatus),
     /// One item: the floors below which no write can be acked or take effect. A view shows them sooner.
     ClosedFloors(Box<FromCell<Page<FloorLevels>>>),
+    /// One item: whether that entry of volumes is remembered to have found every name free.
+    WasFirst(Box<FromCell<Page<bool>>>),
 }
 
 /// A volume's state at some moment after the nonce arrived.
@@ -231,7 +235,12 @@ impl Statement for Page<FloorLevels> {
     const KIND: &'static str = "closed floors";
 }
 
+impl Statement for Page<bool> {
+    const KIND: &'static str = "word on an entry of volumes";
+}
+
 pub const CLOSED_FLOORS_FROM_LEVEL: u8 = 6;
+pub const WAS_FIRST_FROM_LEVEL: u8 = 6;
 
 impl AdminRequest {
     /// A follower passes these to the leader and returns its reply.

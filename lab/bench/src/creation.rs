@@ -74,6 +74,7 @@ impl Setup<'_> {
                 &site.signer,
                 &cell,
                 (&names, Some(BENCHMARK_PROGRAM)),
+                |_| Ok(()),
                 TIMEOUT,
             )
         };

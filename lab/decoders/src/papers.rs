@@ -217,6 +217,7 @@ fn is_believed(request: &AdminRequest) -> bool {
         | AdminRequest::MovesById { .. }
         | AdminRequest::Whereabouts { .. }
         | AdminRequest::Census { .. }
+        | AdminRequest::WasFirst { .. }
         | AdminRequest::ClosedFloors { .. }
         | AdminRequest::Parking
         | AdminRequest::Keeper

@@ -145,14 +145,18 @@ fn a_stray_line_end_or_space_makes_no_twin() {
     sign_one("logins").fails(2, "looks like");
 }
 
+fn create_unregistered(mesh: &Local, name: &str) {
+    mesh.copy_to("unaware");
+    sign(mesh, "kv", &format!("--volume {name}")).ok();
+    launch(mesh, name).put("attempts", "0");
+    fs::remove_dir_all(mesh.dir.join("volumes")).unwrap();
+    fs::copy(mesh.scratch("unaware/volumes.json"), mesh.dir.join("volumes.json")).unwrap();
+}
+
 #[test]
 fn a_directory_that_lacks_a_name_gives_it_no_twin() {
     let mesh = one_cell();
-    mesh.copy_to("unaware");
-    sign(&mesh, "kv", "--volume cape").ok();
-    launch(&mesh, "cape").put("attempts", "0");
-    fs::remove_dir_all(mesh.dir.join("volumes")).unwrap();
-    fs::copy(mesh.scratch("unaware/volumes.json"), mesh.dir.join("volumes.json")).unwrap();
+    create_unregistered(&mesh, "cape");
     for twin in ["c\u{430}pe", "\u{ff43}ape", "ca\u{200d}pe", "\u{441}\u{430}\u{440}\u{435}"] {
         sign(&mesh, "kv", &format!("--volume {twin}")).fails(2, "looks like");
     }
@@ -183,4 +187,12 @@ fn a_lone_cell_creates_no_name_that_ends_like_a_tag() {
         let given = orders::give(dir, &dir.signer(None).unwrap(), order, TIMEOUT);
         assert!(given.unwrap_err().is::<OrderRefused>());
     }
+}
+
+#[test]
+#[should_panic = "the twin was signed"]
+fn known_issue_an_ascii_name_is_refused_if_only_the_cell_has_its_twin_in_another_script() {
+    let (mesh, cyrillic) = (one_cell(), "\u{441}\u{430}\u{440}\u{435}");
+    create_unregistered(&mesh, cyrillic);
+    assert_ne!(sign(&mesh, "kv", "--volume cape").code, Some(0), "the twin was signed");
 }

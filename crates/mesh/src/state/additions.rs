@@ -12,7 +12,7 @@ use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::{BTreeMap, VecDeque};
-use tallyguard_protocol::ids::{OwnerId, PublicKey};
+use tallyguard_protocol::ids::{Hash, OwnerId, PublicKey};
 use tallyguard_protocol::naming::Naming;
 use tallyguard_protocol::wire::Format;
 
@@ -50,6 +50,8 @@ pub(crate) struct Level5 {
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Level6 {
     pub(super) owed_numbers: OwedNumbers,
+    /// The latest entries of volumes that found every name free.
+    pub(super) first_entries: VecDeque<Hash>,
 }
 
 impl State {

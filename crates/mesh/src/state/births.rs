@@ -6,16 +6,24 @@
 use super::orders::check_count;
 use super::{Outcome, Row, State, StateMachine};
 use std::collections::BTreeSet;
-use tallyguard_protocol::ids::{CellId, ProgramId, VolumeId};
+use tallyguard_protocol::ids::{CellId, Hash, ProgramId, VolumeId};
 use tallyguard_protocol::naming::{Naming, SignedEntry, Tag};
 use tallyguard_protocol::order::{
     BENCHMARK_PROGRAM, ENTERED_ONLY, MovingVolume, OrderRefused, SignedOrder,
 };
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::{Command, Record, VolumeState};
+use tallyguard_protocol::signed::Statement;
 use tallyguard_protocol::transfer::Binding;
 
+const REMEMBERED_ENTRIES: usize = 4096;
+
 impl State {
+    /// False too if it was long ago.
+    pub fn was_first_entry(&self, entry: Hash) -> bool {
+        self.level_6.as_ref().is_some_and(|added| added.first_entries.contains(&entry))
+    }
+
     pub fn naming(&self) -> Option<&Naming> {
         self.level_5.as_ref().map(|added| &added.naming)
     }
@@ -118,6 +126,13 @@ impl StateMachine {
             new.iter().for_each(|&volume| this.create(volume, program));
             Ok(())
         })?;
+        let is_first = !new.is_empty() && new.len() == signed.unverified().names.len();
+        if let Some(added) = self.state.level_6.as_mut().filter(|_| is_first) {
+            if added.first_entries.len() >= REMEMBERED_ENTRIES {
+                added.first_entries.pop_front();
+            }
+            added.first_entries.push_back(signed.unverified().hash());
+        }
         if let Some(naming) = self.state.naming_mut().filter(|_| !new.is_empty()) {
             let entered = naming.entered.entry(signer.key).or_default();
             entered.serial = signer.serial;

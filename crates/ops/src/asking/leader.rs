@@ -173,6 +173,19 @@ impl Leader {
         Ok(page.items.pop().unwrap_or_default())
     }
 
+    /// Whether the cell remembers that this entry of volumes found every name free. From level 6.
+    pub(crate) fn was_first(&mut self, entry: Hash) -> Result<bool> {
+        let ask = |this: &mut Self, index| {
+            let page = this.page(&AdminRequest::WasFirst { entry }, index, |reply| match reply {
+                AdminReply::WasFirst(page) => Some(page),
+                _ => None,
+            });
+            page.map(|page| page.items == [true])
+        };
+        // A member may lag, but a review costs a commit.
+        Ok(ask(self, 0)? || self.review().and_then(|review| ask(self, review.index))?)
+    }
+
     /// Which names the cell creates, at `review` or later.
     pub fn naming(&mut self, review: &Review) -> Result<Naming> {
         // Its nodes may be of a release that does not know the request.

@@ -1,6 +1,7 @@
 //! Where the names that the register lacks are created, and whether they are really new. In an old
 //! register a used name looks just the same, and a second birthplace would make it a second volume.
 
+use crate::asking::leader::Leader;
 use crate::asking::{gaps, latest};
 use crate::cell::Cell;
 use crate::files::key_memory;
@@ -13,9 +14,10 @@ use crate::volumes::full_names;
 use crate::waiting::in_parallel;
 use crate::{MeshDir, invalid};
 use anyhow::{Context, Result};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::Duration;
+use tallyguard_protocol::admin::WAS_FIRST_FROM_LEVEL;
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::ids::Lineage;
 use tallyguard_protocol::naming::Tag;
@@ -96,9 +98,23 @@ impl Birthplaces {
         timeout: Duration,
     ) -> Result<()> {
         let enter = |(cell, _, names): &(Cell, Lineage, Vec<String>)| {
-            check_no_other_has_entered(cell, names, timeout)?;
-            entering::note(cell, names)?;
-            births::enter(mesh, signer, cell, (names, program), timeout)
+            let report = Leader::of(cell.clone(), timeout)?.naming_report(0);
+            let remembers = report.context(births::RUN_AGAIN)?.view.level >= WAS_FIRST_FROM_LEVEL;
+            check_have_no_twin(cell, &Vec::from_iter(names), timeout)?;
+            let recorded = with_a_record(cell, names.iter(), timeout).context(births::RUN_AGAIN)?;
+            let mut free = BTreeSet::from_iter(names);
+            recorded.iter().for_each(|name| _ = free.remove(name));
+            let free = Vec::from_iter(free.into_iter().cloned());
+            check_were_entered_here(cell, recorded, remembers, timeout)?;
+            births::enter(
+                mesh,
+                signer,
+                cell,
+                (&free, program),
+                |it| entering::note(cell, it),
+                timeout,
+            )?;
+            check_were_entered_here(cell, free, remembers, timeout)
         };
         in_parallel(self.tagged.values(), enter).into_iter().collect()
     }
@@ -139,16 +155,24 @@ fn cells_in_use(mesh: &MeshDir, only: Option<&str>) -> Result<Vec<Cell>> {
     })
 }
 
-/// A cell takes the entry of a name that has yet to boot for a repeat, whoever sends it.
-fn check_no_other_has_entered(cell: &Cell, names: &[String], timeout: Duration) -> Result<()> {
-    let twins = Vec::from_iter(names.iter().flat_map(|name| spelling::likely_twins(name)));
-    if let Some(twin) = with_a_record(cell, twins.iter(), timeout)?.pop() {
-        NewNames::check("volume", names.iter().map(String::as_str))?.check_against(&twin)?;
+/// Fails unless this directory's own entries gave these names their records. A cell takes any entry of
+/// a name that has yet to boot for a repeat, so its receipt does not show that.
+fn check_were_entered_here(
+    cell: &Cell,
+    mut names: Vec<String>,
+    cell_remembers: bool,
+    timeout: Duration,
+) -> Result<()> {
+    let mut leader = Leader::of(cell.clone(), timeout)?;
+    for note in entering::notes(cell)? {
+        if names.iter().any(|name| note.names.contains(name))
+            && (!cell_remembers || leader.was_first(note.entry).context(births::RUN_AGAIN)?)
+        {
+            names.retain(|name| !note.names.contains(name));
+        }
     }
-    let recorded = with_a_record(cell, names.iter(), timeout).context(births::RUN_AGAIN)?;
-    // A command here notes a name, enters it, registers it, and then forgets the note.
-    let unnoted = entering::without_noted(cell, recorded)?;
-    match Register::read(cell.mesh_path())?.unlisted(&unnoted)?.first() {
+    // Another command here removes its notes only once the register has the names.
+    match Register::read(cell.mesh_path())?.unlisted(&names)?.first() {
         Some(&name) => {
             Err(NotNew { name: name.clone(), cell: cell.name.to_string() }.with_advice())
         }
@@ -156,20 +180,25 @@ fn check_no_other_has_entered(cell: &Cell, names: &[String], timeout: Duration) 
     }
 }
 
+/// A directory that this one has never seen may have created a twin.
+fn check_have_no_twin(cell: &Cell, names: &[&String], timeout: Duration) -> Result<()> {
+    let twins = Vec::from_iter(names.iter().flat_map(|name| spelling::likely_twins(name)));
+    for twin in with_a_record(cell, twins.iter(), timeout)? {
+        NewNames::check("volume", names.iter().map(|name| name.as_str()))?.check_against(&twin)?;
+    }
+    Ok(())
+}
+
 /// It passes if `cell` is down, since a mesh of one cell signs with no network.
 fn check_are_unused(cell: &Cell, names: &[&String], hints: Hints) -> Result<()> {
-    // A directory that this one has never seen may have created one.
-    let twins = Vec::from_iter(names.iter().flat_map(|name| spelling::likely_twins(name)));
-    if twins.is_empty() && !hints.new {
+    if names.iter().all(|name| spelling::likely_twins(name).is_empty()) && !hints.new {
         return Ok(());
     }
     let Some(review) = gaps::review_unless_down(cell, hints.timeout)? else {
         say(format_args!("note: cell {} is down, so the names may be in use", cell.name));
         return Ok(());
     };
-    if let Some(twin) = with_a_record(cell, twins.iter(), hints.timeout)?.pop() {
-        NewNames::check("volume", names.iter().map(|name| name.as_str()))?.check_against(&twin)?;
-    }
+    check_have_no_twin(cell, names, hints.timeout)?;
     if hints.new
         && let Some(name) =
             with_a_record(cell, names.iter().copied(), hints.timeout)?.into_iter().next()

@@ -10,51 +10,55 @@ use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::PathBuf;
 use tallyguard_protocol::ids::Hash;
+use tallyguard_protocol::naming::VolumeEntry;
+use tallyguard_protocol::signed::Statement;
 
 const DIR: &str = "entering";
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct EntryNote {
-    names: BTreeSet<String>,
+pub(crate) struct EntryNote {
+    pub entry: Hash,
+    pub names: BTreeSet<String>,
 }
 
 impl Document for EntryNote {
     const FORMAT: &'static str = "names being entered";
 }
 
-fn path(cell: &Cell, names: &[String]) -> PathBuf {
-    cell.dir
-        .join(DIR)
-        .join(format!("{:.32}.json", Hash::of("tallyguard names being entered", names)))
+fn path(cell: &Cell, entry: Hash) -> PathBuf {
+    cell.dir.join(DIR).join(format!("{entry:.32}.json"))
 }
 
-pub(crate) fn note(cell: &Cell, names: &[String]) -> Result<()> {
+pub(crate) fn note(cell: &Cell, entry: &VolumeEntry) -> Result<()> {
     exported::check_is_whole(cell.mesh_path())?;
-    let path = path(cell, names);
+    let note = EntryNote { entry: entry.hash(), names: entry.names.iter().cloned().collect() };
+    let path = path(cell, note.entry);
     create_dir(parent(&path))?;
-    EntryNote { names: names.iter().cloned().collect() }.replace(&path)
+    note.replace(&path)
 }
 
-pub(crate) fn forget(cell: &Cell, names: &[String]) -> Result<()> {
-    let path = path(cell, names);
-    match std::fs::remove_file(&path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        removed => removed.with_context(|| format!("cannot remove {path:?}")),
-    }
-}
-
-pub(crate) fn without_noted(cell: &Cell, mut names: Vec<String>) -> Result<Vec<String>> {
-    if names.is_empty() {
-        return Ok(names);
-    }
+pub(crate) fn notes(cell: &Cell) -> Result<Vec<EntryNote>> {
+    let mut notes = Vec::new();
     for path in list_documents(&cell.dir.join(DIR))? {
         match EntryNote::load(&path) {
-            Ok(note) => names.retain(|name| !note.names.contains(name)),
             // Its command has just ended.
             Err(_) if !exists(&path)? => {}
-            Err(error) => return Err(error),
+            note => notes.push(note?),
         }
     }
-    Ok(names)
+    Ok(notes)
+}
+
+/// Removes each note that has only `registered` names.
+pub(crate) fn forget(cell: &Cell, registered: &[String]) -> Result<()> {
+    let registered = BTreeSet::from_iter(registered.iter().cloned());
+    for note in notes(cell)?.iter().filter(|note| note.names.is_subset(&registered)) {
+        let path = path(cell, note.entry);
+        match std::fs::remove_file(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            removed => removed.with_context(|| format!("cannot remove {path:?}"))?,
+        }
+    }
+    Ok(())
 }

@@ -237,15 +237,19 @@ fn a_name_that_another_directory_entered_is_not_new_before_its_first_boot() {
 }
 
 #[test]
-#[should_panic = "both directories took the name for new"]
-fn known_issue_of_two_directories_that_both_sent_an_entry_only_one_succeeds() {
+fn of_two_directories_that_both_sent_an_entry_only_one_succeeds() {
     let mut operator = set_up();
     add_a_cell(&mut operator);
     operator.shell("cp -r mesh old; name_in second; tallyguard cell cordon --cell second");
     fails(&mut operator, &format!("sign --new {OLD}"), 1, "at its limit on records");
     operator.shell("tallyguard cell uncordon --cell second; sign --new");
-    let said = operator.shell(&format!("sign --new {OLD} 2>&1 || true"));
-    assert!(!said.contains("signed 1 manifest"), "both directories took the name for new");
+    fails(&mut operator, &format!("sign --new {OLD}"), 2, "is not new");
+    for _race in 0..5 {
+        let said = operator.shell(&format!(
+            "name_in second; sign --new & sign --new {OLD} || true; wait $! || true"
+        ));
+        assert_eq!(said.matches("signed 1 manifest").count(), 1, "{said}");
+    }
 }
 
 #[test]
@@ -263,4 +267,13 @@ fn a_recovery_has_a_revocation_that_was_submitted_to_another_cell() {
     operator.shell("tallyguard recover plan");
     operator.sign_and_apply("mesh");
     fails(&mut operator, "kv host-1 account-1", 5, "revoked");
+}
+
+#[test]
+#[should_panic = "both directories took the name for new"]
+fn known_issue_a_lone_cell_knows_of_a_name_that_another_directory_has_signed() {
+    let mut operator = set_up();
+    operator.shell("cp -r mesh old; sign --new");
+    let said = operator.shell(&format!("sign --new {OLD} 2>&1 || true"));
+    assert!(!said.contains("signed 1 manifest"), "both directories took the name for new");
 }
