@@ -8,7 +8,7 @@ use crate::files::keys;
 use crate::policy::order_checks::{pending_effect, stranded_by};
 use crate::policy::{deciding, pending};
 use crate::records::unanswered::{self, Fate};
-use crate::records::{exported, floor_records};
+use crate::records::{exported, floor_records, withdrawals};
 use crate::volumes::{move_harm, moves};
 use crate::{MeshDir, invalid, unavailable, volumes};
 use anyhow::{Context, Result, anyhow};
@@ -56,6 +56,7 @@ fn give_while(
             let outcome =
                 pending::around(&cell, &action, || deciding::order(&mut leader, signer, &action));
             accepted.extend(outcome.as_ref().ok().cloned());
+            outcome.iter().try_for_each(|order| withdrawals::carry_out(&cell, signer, order))?;
             let order = settle_after(mesh, &cell, &mut leader, outcome)
                 .map_err(|error| volumes::after_refusal(mesh, (&cell, &action), error, timeout))?;
             keep_behind_unsettled(&cell, &order)?;

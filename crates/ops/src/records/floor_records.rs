@@ -12,7 +12,7 @@ use crate::files::document::{
 use crate::files::file_lock::FileLock;
 use crate::invalid;
 use crate::records::exported::check_is_whole;
-use anyhow::Result;
+use anyhow::{Context, Result};
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use tallyguard_protocol::admin::Review;
@@ -209,4 +209,12 @@ fn in_dir(dir: &Path) -> Result<Option<FloorLevels>> {
 
 fn in_single_file(dir: &Path) -> Result<Option<FloorLevels>> {
     FloorLevels::load_if_there(&dir.join(SINGLE_FILE))
+}
+
+/// Whoever adds or takes back a pending floor holds this.
+pub(crate) fn lock_dir_of(floor: &Path) -> Result<FileLock> {
+    let dir = floor.parent().expect("a floor's file is in a directory");
+    create_dir(dir)?;
+    let locked = File::open(dir).and_then(|dir| dir.lock().map(|()| FileLock(dir)));
+    locked.with_context(|| format!("cannot lock {dir:?}"))
 }
