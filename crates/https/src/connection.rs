@@ -1,8 +1,8 @@
 //! One connection: who is calling, and the limits on what they send.
 
 use crate::drain::ServerDrain;
+use crate::outgoing::OutgoingAnswers;
 use crate::refusal::{json_response, on_the_wire, refusal, status_of};
-use crate::slow_reader::TimedWrites;
 use bytes::Bytes;
 use http::{Method, Request, Response, StatusCode};
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
@@ -62,6 +62,10 @@ where
         }
     }
 
+    pub fn free_places(&self) -> usize {
+        self.room.available_permits()
+    }
+
     /// An error ends only this connection, and there is nobody to tell.
     pub async fn converse(
         self: Arc<Self>,
@@ -114,11 +118,12 @@ where
             .timer(TokioTimer::new())
             .header_read_timeout(PATIENCE)
             .max_buf_size(MAX_HEAD)
+            .max_headers(MAX_HEAD / "a:\r\n".len())
             .keep_alive(matches!(visitor, Visitor::Caller(_)))
             .half_close(true)
             // It would be the host's word.
             .auto_date_header(false)
-            .serve_connection(TokioIo::new(TimedWrites::new(stream, PATIENCE)), service);
+            .serve_connection(TokioIo::new(OutgoingAnswers::new(stream, PATIENCE)), service);
         // No stranger may delay a stop.
         let mut hold = matches!(visitor, Visitor::Caller(_)).then(|| self.drain.hold());
         let stop = async {
@@ -135,9 +140,13 @@ where
         };
         drop(hold);
         let rest = connection.into_parts();
-        let is_slow = ended.is_err_and(|why| why.is_timeout()) && !rest.read_buf.is_empty();
-        let last_words = if is_slow { on_the_wire(&too_slow()) } else { Vec::new() };
-        close(rest.io.into_inner(), &last_words).await
+        let (stream, held_back) = rest.io.into_inner().into_parts();
+        let last_words = match ended {
+            Err(why) if why.is_timeout() && !rest.read_buf.is_empty() => on_the_wire(&too_slow()),
+            Err(why) if why.is_parse() && !held_back.is_empty() => on_the_wire(&bad_head(&why)),
+            _ => held_back,
+        };
+        close(stream, &last_words).await
     }
 
     async fn answer(
@@ -186,12 +195,28 @@ async fn read_whole(body: Incoming) -> Result<Bytes, Box<Response<Bytes>>> {
     if body.size_hint().lower() > MAX_BODY as u64 {
         return Err(too_large().into());
     }
-    Err(Box::new(match timeout(PATIENCE, Limited::new(body, MAX_BODY).collect()).await {
-        Ok(Ok(whole)) => return Ok(whole.to_bytes()),
+    // `collect` would keep a buffer for each chunk, however small.
+    let gather = async {
+        let (mut body, mut whole) = (Limited::new(body, MAX_BODY), Vec::new());
+        while let Some(frame) = body.frame().await {
+            whole.extend_from_slice(&frame?.into_data().unwrap_or_default());
+        }
+        Ok::<_, Box<dyn std::error::Error + Send + Sync>>(whole)
+    };
+    Err(Box::new(match timeout(PATIENCE, gather).await {
+        Ok(Ok(whole)) => return Ok(whole.into()),
         Ok(Err(why)) if why.is::<LengthLimitError>() => too_large(),
         Ok(Err(why)) => refusal(StatusCode::BAD_REQUEST, "bad_request", why),
         Err(_) => too_slow(),
     }))
+}
+
+fn bad_head(why: &hyper::Error) -> Response<Bytes> {
+    if !why.is_parse_too_large() {
+        return refusal(StatusCode::BAD_REQUEST, "bad_request", why);
+    }
+    let why = format!("the request's headers are over the limit of {MAX_HEAD} bytes");
+    refusal(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, "too_large", why)
 }
 
 fn too_slow() -> Response<Bytes> {

@@ -22,10 +22,10 @@
 
 mod connection;
 mod drain;
+mod outgoing;
 mod port;
 mod refusal;
 mod server;
-mod slow_reader;
 
 pub use bytes::Bytes;
 pub use http;

@@ -16,8 +16,8 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-/// Connections that have shown no known key. One more pushes out the oldest, so strangers cannot
-/// keep callers out by staying.
+/// Connections that have shown no known key, beyond those in the callers' free places. One more pushes
+/// out the oldest, so strangers cannot keep callers out by staying.
 const MAX_STRANGERS: usize = 256;
 /// For the answers that say why the instance has ended, and after a failure to accept.
 const PAUSE: Duration = Duration::from_millis(200);
@@ -84,7 +84,7 @@ impl HttpsServer {
                     continue;
                 };
                 strangers.retain(|place| !place.is_closed());
-                if strangers.len() == MAX_STRANGERS {
+                while strangers.len() >= MAX_STRANGERS + frontend.free_places() {
                     strangers.pop_front();
                 }
                 let (place, pushed_out) = oneshot::channel();

@@ -2,6 +2,7 @@
 
 use super::{Service, caller_flag, enrol, guess, launch, time_flag};
 use crate::support::{Dev, Program, run};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::io::{Write, read_to_string};
 use std::net::{TcpListener, TcpStream};
 use tallyguard_adversary::net::HttpsClient;
@@ -24,11 +25,16 @@ fn a_bad_slow_or_huge_request_is_told_why_and_costs_no_attempt() {
         (HttpsClient::request(&huge), 413, "too_large"),
         (chunked(&huge), 413, "too_large"),
         (chunked(&body).replace("\r\n0\r\n", "\r\nzz\r\n"), 400, "bad_request"),
-        (whole.replace("localhost", &"h".repeat(100_000)), 431, ""),
+        (whole.replace("localhost", &"h".repeat(100_000)), 431, "too_large"),
         (whole.replace("POST", "GET"), 405, "POST each request"),
         (whole.replace("POST /", "POST /guess"), 404, "POST each request"),
         ("GET /.well-known/tallyguard/quote/00 HTTP/1.1\r\n\r\n".into(), 400, "64 hex digits"),
-        ("nonsense\r\n\r\n".into(), 400, ""),
+        ("nonsense\r\n\r\n".into(), 400, "bad_request"),
+        (
+            whole.replace("POST", "GET").replace("host:", &("a: b\r\n".repeat(999) + "host:")),
+            405,
+            "POST each",
+        ),
         (HttpsClient::request(""), 400, "one JSON object"),
         (HttpsClient::request(&body.repeat(2)), 400, "trailing characters"),
         (HttpsClient::request(&body.replace("\"pin\"", "\"pen\"")), 400, "unknown field"),
@@ -66,14 +72,20 @@ fn a_bad_slow_or_huge_request_is_told_why_and_costs_no_attempt() {
 fn a_crowd_of_strangers_keeps_no_caller_out() {
     let mesh = Dev::start(&["--nodes=3"]);
     let limiter = Service::start(&mesh, "limiter", "pins", &[]);
-    let _crowd = [(); 500].map(|()| TcpStream::connect(limiter.address()).unwrap());
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
+    // Until their handshakes, these look like strangers too.
+    let mut burst = Vec::from_iter((0..400).map(|_| limiter.connect()));
+    assert_eq!([399, 0].map(|at| burst[at].post("{}").unwrap().0), [400; 2]);
+    drop(burst);
+    let _crowd = [(); 1000].map(|()| TcpStream::connect(limiter.address()).unwrap());
     limiter.demand(enrol("a", 3));
     let tcp = std::fs::read_to_string("/proc/net/tcp").unwrap();
     let port = format!(":{:04X}", limiter.address().port());
     let rows = tcp.lines().map(|row| Vec::from_iter(row.split_whitespace()));
     let established =
         rows.filter(|row| row[1].ends_with(&port) && row[3] == "01").map(|row| row[2]);
-    assert!(std::collections::BTreeSet::from_iter(established).len() < 300);
+    assert!(std::collections::BTreeSet::from_iter(established).len() < 812);
 }
 
 #[test]
@@ -106,4 +118,20 @@ fn a_launch_that_could_not_serve_says_why_and_fences_nobody() {
         run(&mut launch(&mesh, program, "pins", &[], &[arg])).fails(2, words);
     }
     owner.demand(enrol("a", 3));
+}
+
+#[test]
+fn a_body_in_tiny_chunks_takes_little_more_memory_than_its_size() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    let limiter = Service::start(&mesh, "limiter", "pins", &[]);
+    let peak_kib = || {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", limiter.program.pid()));
+        let rest = status.unwrap().split_once("VmHWM:").unwrap().1.to_owned();
+        rest.split_whitespace().next().unwrap().parse::<u64>().unwrap()
+    };
+    let head = "POST / HTTP/1.1\r\nhost: localhost\r\ntransfer-encoding: chunked\r\n\r\n";
+    let (before, mut client) = (peak_kib(), limiter.connect());
+    client.send([head, &"1\r\n \r\n".repeat(1 << 19), "0\r\n\r\n"].concat()).unwrap();
+    client.receive().unwrap();
+    assert!(peak_kib() < before + (10 << 10), "from {before} to {}", peak_kib());
 }

@@ -1,4 +1,4 @@
-//! The limit on how long a client may take to read an answer.
+//! What hyper has no settings for: a limit on slow readers, and its own refusals, which have no body.
 
 use std::io::{self, ErrorKind, IoSlice};
 use std::pin::Pin;
@@ -8,15 +8,21 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Sleep, sleep};
 
 /// A stream whose writes fail unless it is flushed within a limit of the first that had to wait.
-pub struct TimedWrites<S> {
+pub struct OutgoingAnswers<S> {
     stream: S,
     limit: Duration,
     deadline: Option<Pin<Box<Sleep>>>,
+    /// A refusal with no body that ends the connection. It has not been sent.
+    held_back: Vec<u8>,
 }
 
-impl<S: Unpin> TimedWrites<S> {
+impl<S: Unpin> OutgoingAnswers<S> {
     pub fn new(stream: S, limit: Duration) -> Self {
-        Self { stream, limit, deadline: None }
+        Self { stream, limit, deadline: None, held_back: Vec::new() }
+    }
+
+    pub fn into_parts(self) -> (S, Vec<u8>) {
+        (self.stream, self.held_back)
     }
 
     fn in_time<T>(
@@ -33,7 +39,7 @@ impl<S: Unpin> TimedWrites<S> {
     }
 }
 
-impl<S: AsyncRead + Unpin> AsyncRead for TimedWrites<S> {
+impl<S: AsyncRead + Unpin> AsyncRead for OutgoingAnswers<S> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context,
@@ -43,13 +49,13 @@ impl<S: AsyncRead + Unpin> AsyncRead for TimedWrites<S> {
     }
 }
 
-impl<S: AsyncWrite + Unpin> AsyncWrite for TimedWrites<S> {
+impl<S: AsyncWrite + Unpin> AsyncWrite for OutgoingAnswers<S> {
     fn poll_write(
         mut self: Pin<&mut Self>,
         context: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.in_time(context, |stream, context| stream.poll_write(context, bytes))
+        self.as_mut().poll_write_vectored(context, &[IoSlice::new(bytes)])
     }
 
     fn poll_write_vectored(
@@ -57,6 +63,14 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for TimedWrites<S> {
         context: &mut Context,
         pieces: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
+        if let [head] = pieces
+            && head.starts_with(b"HTTP/1.1 4")
+            && head.ends_with(b"\r\nconnection: close\r\ncontent-length: 0\r\n\r\n")
+            && head.iter().filter(|it| **it == b'\n').count() == 4
+        {
+            self.held_back = head.to_vec();
+            return Poll::Ready(Ok(head.len()));
+        }
         self.in_time(context, |stream, context| stream.poll_write_vectored(context, pieces))
     }
 
