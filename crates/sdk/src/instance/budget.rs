@@ -25,6 +25,8 @@ pub(super) struct DiskBudget {
     pub stored_bytes: usize,
     /// How much of that earlier launches left.
     pub inherited_bytes: usize,
+    /// The boot has kept files that it did not read, and which may have taken all the room.
+    pub has_uncounted_files: bool,
     /// These two count writes as they are queued.
     pub bytes_since_snapshot: usize,
     pub records_since_snapshot: usize,
@@ -38,6 +40,7 @@ impl DiskBudget {
             checkpoint_after,
             stored_bytes,
             inherited_bytes: stored_bytes,
+            has_uncounted_files: false,
             bytes_since_snapshot: log_bytes,
             records_since_snapshot: 0,
             logged_beside_checkpoint: 0,
@@ -63,7 +66,9 @@ impl DiskBudget {
         // A predecessor may have spent some of it on a checkpoint that never ended.
         let left = self.limit(store).saturating_sub(self.inherited_bytes);
         let held_back = (self.headroom(store).min(left) as f64 * PACED_SHARE * share_left) as usize;
-        self.stored_bytes + bytes + held_back <= self.limit(store) && files < MAX_FILES
+        self.stored_bytes + bytes + held_back <= self.limit(store)
+            && files < MAX_FILES
+            && !self.has_uncounted_files
     }
 
     fn limit(&self, store: &Store) -> usize {

@@ -98,8 +98,12 @@ impl Log {
         let doubtful = loaded.doubtful_checkpoint();
         let fallback = doubtful.map(|checkpoint| replaced_by(checkpoint, own_files));
         let is_fallback = |file| fallback.as_ref().is_some_and(|range| range.contains(file));
-        let (files, dead) = earlier.partition(|file| loaded.may_need(**file) || is_fallback(*file));
+        let (files, dead): (Vec<FileName>, _) =
+            earlier.partition(|file| loaded.may_need(**file) || is_fallback(*file));
         let stored_bytes = loaded.sources.iter().map(|source| source.used.length() as usize).sum();
+        let mut budget = DiskBudget::new(checkpoint_after, stored_bytes, loaded.log_bytes);
+        budget.has_uncounted_files =
+            files.iter().any(|it| fallback.as_ref().is_some_and(|kept| kept.contains(it)));
         Self {
             keys,
             epoch,
@@ -110,7 +114,7 @@ impl Log {
             files,
             dead,
             trims: loaded.trims().collect(),
-            budget: DiskBudget::new(checkpoint_after, stored_bytes, loaded.log_bytes),
+            budget,
             bytes_before_last_write: 0,
             checkpointing: false,
             checkpoint: None,
@@ -151,9 +155,11 @@ impl Log {
         if length > 0 || !self.checkpointing {
             self.bytes_before_last_write = store.encoded_bytes();
         }
+        let frees_room = |it: KeyChange| it.value.is_none() && store.get(it.key).is_some();
         let is_due = std::mem::take(&mut self.must_replace_checkpoint)
             || !self.checkpointing
-                && self.budget.checkpoint_is_due(store, self.files.len(), self.backlog_bytes);
+                && self.budget.checkpoint_is_due(store, self.files.len(), self.backlog_bytes)
+                && !(length > 0 && self.is_past_its_room(store) && entries.clone().all(frees_room));
         let snapshot = is_due.then(|| {
             self.checkpointing = true;
             self.budget.bytes_since_snapshot = 0;
@@ -171,6 +177,11 @@ impl Log {
         self.backlog_bytes += length;
         self.budget.bytes_since_snapshot += length;
         self.backlog.push_back(batch);
+    }
+
+    /// A checkpoint may then not fit, and would end the instance. So deletions go before it.
+    fn is_past_its_room(&self, store: &Store) -> bool {
+        !self.budget.has_room(store, self.files.len(), 0, 0.0)
     }
 
     /// Starts what the disk is free for.
@@ -241,9 +252,12 @@ impl Log {
 
     /// Whether an empty write is needed, since none is queued: to carry a checkpoint's hash,
     /// or to start the checkpoint that gives back the room of what was deleted.
-    pub fn wants_a_record(&self, store: &Store) -> bool {
+    pub fn wants_a_record(&self, store: &Store, is_all_acked: bool) -> bool {
         let has_shrunk = store.encoded_bytes() < self.bytes_before_last_write;
-        let can_shrink = !self.checkpointing && has_shrunk && self.budget.is_nearly_full(store, 0);
+        let can_shrink = !self.checkpointing
+            && has_shrunk
+            && self.budget.is_nearly_full(store, 0)
+            && (is_all_acked || !self.is_past_its_room(store));
         self.backlog.is_empty()
             && (can_shrink || self.checkpoint.as_ref().is_some_and(|it| it.awaits_record()))
     }
@@ -257,7 +271,7 @@ impl Log {
         let logged = self.writer.as_ref().map_or(0, Writer::flushed_bytes);
         self.budget.logged_beside_checkpoint = logged;
         self.budget.stored_bytes = done.flushed_bytes + logged;
-        self.budget.inherited_bytes = 0;
+        (self.budget.inherited_bytes, self.budget.has_uncounted_files) = (0, false);
         let replaced = self.files.extract_if(.., |old| *old < done.file).collect();
         Some((Task::Tidying, DiskOp::Remove(replaced)))
     }

@@ -61,7 +61,7 @@ impl ServingStore {
             return self.log.abandon(&mut bare.outputs);
         }
         self.log.drive(&bare.ownership, &self.store, &mut bare.outputs);
-        if self.log.wants_a_record(&self.store) {
+        if self.log.wants_a_record(&self.store, bare.ownership.acked() >= bare.ownership.taken) {
             self.write(Changes::default(), bare);
             bare.demand_confirmation();
             self.log.drive(&bare.ownership, &self.store, &mut bare.outputs);

@@ -254,10 +254,8 @@ fn known_issue_a_long_backlog_stays_within_the_room() {
     assert!(peak <= 3 * LIVE_BYTES, "the files are past their room");
 }
 
-/// Expected to fail: the files that a boot keeps behind a small checkpoint are not counted.
 #[test]
-#[should_panic = "past their room"]
-fn known_issue_a_small_volume_stays_within_its_room_after_a_crash_before_a_removal() {
+fn a_small_volume_stays_within_its_room_after_a_crash_before_a_removal() {
     let mut rig = Rig::new(0);
     rig.options = Options::default();
     let (program, value) = (rig.boot(0).unwrap(), "x".repeat(VALUE_BYTES));
@@ -270,4 +268,20 @@ fn known_issue_a_small_volume_stays_within_its_room_after_a_crash_before_a_remov
     rig.programs.clear();
     let program = rig.boot(0).unwrap();
     assert!(peak_bytes(&mut rig, program, &[1; 64], 1) <= room, "the files are past their room");
+}
+
+#[test]
+fn keys_can_be_deleted_while_no_checkpoint_fits() {
+    let (mut rig, program) = filled();
+    peak_bytes(&mut rig, program, &[vec![1; KEYS / 3], vec![3 * KEYS / 4]].concat(), 1);
+    for key in 0..20 {
+        rig.programs.clear();
+        let program = rig.boot(0).unwrap();
+        let ticket = rig.instance(program).transact(|tx| tx.delete(key.to_string())).unwrap().1;
+        while !rig.programs[program].events.iter().any(is_checkpoint_write) {
+            assert!(rig.step());
+            rig.step_where(|_| false);
+        }
+        rig.instance(program).outcome(&ticket).expect("it waits for a checkpoint").unwrap();
+    }
 }
