@@ -192,9 +192,18 @@ impl Dir {
 
     /// Opens a file for reading. A link, FIFO, device, socket or directory is `InvalidData`.
     pub fn open(&self, name: &str) -> io::Result<File> {
+        self.open_with(name, OFlags::RDONLY)
+    }
+
+    /// Like [`Self::open`], for writing too.
+    pub fn open_to_rewrite(&self, name: &str) -> io::Result<File> {
+        self.open_with(name, OFlags::RDWR)
+    }
+
+    fn open_with(&self, name: &str, access: OFlags) -> io::Result<File> {
         let irregular =
             || io::Error::new(ErrorKind::InvalidData, format!("{name:?} is not a regular file"));
-        match rustix::fs::openat(self, plain(name)?, WARY | OFlags::RDONLY, Mode::empty()) {
+        match rustix::fs::openat(self, plain(name)?, WARY | access, Mode::empty()) {
             Err(Errno::LOOP | Errno::NXIO) => Err(irregular()),
             opened => {
                 let file = File::from(opened?);

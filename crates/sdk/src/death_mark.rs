@@ -35,13 +35,18 @@ impl DeathMark {
         let (keeper, dropped) = mpsc::sync_channel(0);
         // A thread has one list, and the C library needs that of any thread which runs other code.
         let thread = std::thread::Builder::new().name("volume-alive".into());
-        let stay =
-            move || stay_armed(&file, &dropped).unwrap_or_else(|_| dropped.iter().for_each(drop));
+        let stay = move || stay_armed(&file, &dropped).unwrap_or_else(|_| hold(&file, &dropped));
         thread.spawn(stay)?;
         // This returns once the thread has done what it can.
         keeper.send(()).map_err(io::Error::other)?;
         Ok(Self { _keeps_the_thread: keeper })
     }
+}
+
+/// A child of `fork` has the file open too, so a close would not lift the lock.
+fn hold(file: &File, dropped: &Receiver<()>) {
+    dropped.iter().for_each(drop);
+    let _ = file.unlock();
 }
 
 fn stay_armed(file: &File, dropped: &Receiver<()>) -> io::Result<()> {
@@ -57,8 +62,27 @@ fn stay_armed(file: &File, dropped: &Receiver<()>) -> io::Result<()> {
         let head: *mut _ = &mut RobustListHead { next: null(), futex_offset: 0, pending };
         (*head).next = head;
         register(head);
-        dropped.iter().for_each(drop);
+        hold(file, dropped);
         register(null());
         Ok(munmap(pending, length)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::{Duration, Instant};
+
+    #[test]
+    fn the_lock_goes_with_the_mark_though_a_child_of_fork_has_the_file_open() {
+        let named = tempfile::NamedTempFile::new().unwrap();
+        let (in_child, in_standby) = (named.reopen().unwrap(), named.reopen().unwrap());
+        in_child.lock().unwrap();
+        drop(DeathMark::arm(in_child.try_clone().unwrap()).unwrap());
+        let began = Instant::now();
+        while in_standby.try_lock_shared().is_err() {
+            assert!(began.elapsed() < Duration::from_secs(60), "it stays locked");
+            std::thread::sleep(Duration::from_millis(1));
+        }
     }
 }

@@ -70,7 +70,7 @@ pub use instance::{Booted, StandbyState};
 pub use options::{Options, TICK};
 pub use os::{
     DirDisk, Directory, DiskThreads, HostSettings, Promotion, SharedPort, TcpLink, enter, open_in,
-    open_in_enclave, setting, verify_in, with_signals_blocked,
+    open_in_enclave, setting, tell_host, verify_in, with_signals_blocked,
 };
 pub use pending::{CallWatch, Pending, writes_of_this_thread};
 pub use process::check_process;

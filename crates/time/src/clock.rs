@@ -68,8 +68,9 @@ impl Stamper {
                 Err(StampFailure::Volume(error)) if error.is_fatal() => return,
                 Err(why) => {
                     if !std::mem::replace(&mut has_warned, true) {
-                        let line = format!("warning: lockouts and limits may end late: {why}\n");
-                        let _ = io::Write::write_all(&mut io::stderr(), line.as_bytes());
+                        tallyguard_sdk::tell_host(format_args!(
+                            "warning: lockouts and limits may end late: {why}"
+                        ));
                     }
                     self.agenda.ask_for_stamps(records);
                 }

@@ -9,6 +9,7 @@ use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
+use tallyguard_channel::TlsIdentity;
 
 fn limit_a_key(mesh: &Mesh) {
     let new = ["signer", "new", "limited.key", "--serial", "1", "--volume-prefix", "trial-"];
@@ -70,6 +71,22 @@ fn the_samples_work_under_a_limited_key() {
         assert_eq!(program.finish(), Some(0));
         Program::start(&mut launch).booted();
     }
+}
+
+#[test]
+fn confined_services_share_a_port_only_on_one_volume() {
+    let dev = Dev::start(&[]);
+    limit_a_key(&dev);
+    let caller = format!("--caller={}", TlsIdentity::generate(&["app"]).unwrap().pin());
+    let serve = |volume: &str, address: &str| {
+        let (args, disk) = (["enclave", "limiter", &caller], dev.scratch(volume));
+        let mut launch = by_limited_key(&dev, volume, BINARY, &args, &disk);
+        Program::start(launch.arg(format!("--set=listen={address}")))
+    };
+    let first = serve("trial-1", "127.0.0.1:0").booted();
+    let address = first.boot["url"].as_str().unwrap().trim_start_matches("https://");
+    serve("trial-2", address).refused("bad_request", 1);
+    serve("trial-1", address).booted();
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! What a program makes of the disks and clones that a host can give it.
 
-use crate::support::{Dev, Local, Program, Signal, copy_files, signal, tallyguard};
+use crate::support::{Dev, Local, Program, Signal, SmallDisk, copy_files, signal, tallyguard};
 use serde_json::json;
 use std::fs;
 use std::os::unix::fs::DirBuilderExt;
@@ -160,4 +160,18 @@ fn the_disk_of_a_fenced_instance_never_boots_once_its_successor_has_written() {
 
     mesh.kv("notes", &disk).refused("stale", 5);
     assert_eq!(clone.get("a").unwrap(), "true");
+}
+
+#[test]
+fn files_that_a_killed_boot_left_in_doubt_need_no_room_for_a_copy() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    let Some(small) = SmallDisk::mount(&mesh.scratch("small"), 4) else { return };
+    let (disk, value) = (small.path.join("disk"), "x".repeat(900_000));
+    let mut first = mesh.kv("notes", &disk).booted();
+    ["a", "b", "c"].iter().for_each(|key| _ = first.put(key, &value));
+    first.finish();
+    fs::write(disk.join("0-store.syncing"), "").unwrap();
+    mesh.kv("notes", &disk).booted().put("d", "acked");
+    assert!(!disk.join("0-store.syncing").exists());
+    assert!(mesh.kv("notes", &disk).booted().get("c").unwrap() == value);
 }

@@ -1,11 +1,13 @@
 //! `run --standby`, `volume promote`, and stops.
 
 use crate::support::{
-    Dev, Load, Mesh, Process, Program, Signal, SmallDisk, copy_files, descendants, eventually,
-    freeze, is_alive, run, signal,
+    BINARY, Dev, Load, Mesh, Process, Program, Signal, SmallDisk, copy_files, descendants,
+    eventually, freeze, is_alive, run, signal,
 };
+use std::io::Write;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 fn command(mesh: &Mesh, disk: &str) -> Command {
     let mut command = mesh.run_command("kv", "hot", &mesh.scratch(disk));
@@ -150,4 +152,36 @@ fn a_program_that_does_not_heed_a_stop_is_killed_after_its_time() {
     heedless.process.await_error_line("did not stop within 200ms");
     assert_eq!(heedless.finish(), Some(1));
     assert!(!is_alive(heedless.pid()));
+}
+
+#[test]
+fn a_promotion_can_be_read_by_the_standbys_user_whatever_the_umask() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    mesh.kv("hot", &mesh.scratch("disk")).booted();
+    let script = r#"umask 077; exec "$0" volume promote hot --timeout=1 --disk "$1" --mesh "$2""#;
+    let file = eventually("it leaves the promotion", || {
+        run(Command::new("sh")
+            .args(["-c", script, BINARY])
+            .args([&mesh.scratch("disk"), &mesh.dir]));
+        mesh.scratch("disk").read_dir().unwrap().next()
+    });
+    assert_eq!(file.unwrap().metadata().unwrap().mode() & 0o777, 0o644);
+}
+
+#[test]
+fn a_standby_takes_over_though_nobody_reads_its_log() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    let _primary = mesh.kv("hot", &mesh.scratch("disk")).booted();
+    let (_unread, mut log) = std::io::pipe().unwrap();
+    rustix::io::ioctl_fionbio(&log, true).unwrap();
+    while log.write(b"x").is_ok() {}
+    rustix::io::ioctl_fionbio(&log, false).unwrap();
+    let mut standby = command(&mesh, "disk");
+    let mut standby =
+        standby.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log).spawn().unwrap();
+    // Time to say that it is ready, which nothing can show.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let promoted = run(&mut promote(&mesh, "disk", &["--timeout=60"]));
+    standby.kill().and_then(|()| standby.wait()).unwrap();
+    promoted.ok();
 }

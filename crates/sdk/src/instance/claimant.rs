@@ -327,6 +327,7 @@ impl Claimant {
             // Having stopped the owner, this boot must not give up for what that has cost it.
             self.attempts = self.attempts.min(MAX_ATTEMPTS / 2);
             self.idle_ticks = 0;
+            self.standby.iter_mut().for_each(StandbyRole::note_own_fence);
         }
         self.attempts += u32::from(!self.is_gaining);
         if self.attempts > MAX_ATTEMPTS {

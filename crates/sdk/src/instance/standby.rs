@@ -30,6 +30,8 @@ pub enum StandbyState {
 pub(super) struct StandbyRole {
     /// The only epoch that it may fence or claim.
     promotion: Option<u64>,
+    /// The promotion came while it followed an owner. If another launch has fenced that, it goes first.
+    yields_to_a_fence: bool,
     /// The epoch of the last head, if that had no owner, and the ticks since it was first seen so.
     ownerless: Option<(u64, u64)>,
     rest: u32,
@@ -44,11 +46,19 @@ pub(super) struct StandbyRole {
 impl StandbyRole {
     /// Returns whether that is news.
     pub fn promote(&mut self, epoch: u64) -> bool {
-        self.promotion.replace(epoch) != Some(epoch)
+        let is_news = self.promotion.replace(epoch) != Some(epoch);
+        let follows_an_owner = self.follows.is_some_and(|it| it.owner.is_some());
+        self.yields_to_a_fence = follows_an_owner && (is_news || self.yields_to_a_fence);
+        is_news
+    }
+
+    pub fn note_own_fence(&mut self) {
+        self.yields_to_a_fence = false;
     }
 
     pub fn may_take(&self, head: &Record) -> bool {
         self.promotion.is_some_and(|it| it == head.epoch || Bug::PromotionHasNoEpoch.is_planted())
+            && (head.owner.is_some() || !self.yields_to_a_fence)
     }
 
     pub fn note_catch_up(&mut self, new_bytes: usize) {

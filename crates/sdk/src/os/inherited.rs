@@ -20,6 +20,7 @@ use crate::Fingerprint;
 use crate::format::bare_name::strip_tagged_suffix;
 use std::fs::File;
 use std::io::{self, ErrorKind, Read};
+use std::os::unix::fs::FileExt;
 use tallyguard_enclave::Dir;
 use tallyguard_protocol::keys::Secret;
 
@@ -219,7 +220,15 @@ impl InheritedFiles {
         };
         let replaced = replace();
         let removed = self.dir.remove_if_present(&temporary);
-        replaced.and_then(|replaced| removed.map(|()| replaced))
+        match replaced {
+            Err(full)
+                if matches!(full.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =>
+            {
+                let file = removed.and(self.dir.open_to_rewrite(name)).map_err(|_| full)?;
+                write_in_place(&file, read).map(|()| true)
+            }
+            replaced => replaced.and_then(|replaced| removed.map(|()| replaced)),
+        }
     }
 
     fn list(&self, kind: &str) -> io::Result<Vec<String>> {
@@ -242,6 +251,18 @@ fn create(dir: &Dir, tag: &str, kind: &str) -> io::Result<(String, File)> {
     let name = format!("{number:016x}-{tag}.{kind}");
     let file = dir.create(&name).map_err(about(&name))?;
     Ok((name, file))
+}
+
+/// It changes no byte, so a launch that has been fenced can do no harm with it.
+fn write_in_place(file: &File, read: Fingerprint) -> io::Result<()> {
+    const PIECE: u64 = 1 << 20;
+    for start in (0..read.length()).step_by(PIECE as usize) {
+        let mut piece = vec![0; PIECE.min(read.length() - start) as usize];
+        file.read_exact_at(&mut piece, start)?;
+        file.write_all_at(&piece, start)?;
+    }
+    file.sync_data()?;
+    check_same(read, Fingerprint::of(file.take(read.length()))?)
 }
 
 fn check_same(at_boot: Fingerprint, now: Fingerprint) -> io::Result<()> {

@@ -3,6 +3,7 @@
 mod dir_disk;
 mod directory;
 mod held;
+mod host_log;
 mod inherited;
 mod needed;
 mod padding;
@@ -17,6 +18,7 @@ mod tcp_link;
 pub use dir_disk::{DirDisk, DiskThreads};
 pub use directory::Directory;
 pub(crate) use held::HeldFiles;
+pub use host_log::tell_host;
 pub(crate) use inherited::InheritedFiles;
 pub(crate) use padding::{end_of_data, uncache_room};
 pub use port::SharedPort;

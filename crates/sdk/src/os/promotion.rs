@@ -4,16 +4,16 @@
 //! its process ends. The file counts once the lock has gone, or it has the [`DeathMark`]. It holds its own
 //! identity, so a copy of it promotes nobody. All this only prevents accidents: a host can always stop an owner.
 
-use super::{DirDisk, is_held_by_its_maker, no_threads, with_signals_blocked};
+use super::{DirDisk, is_held_by_its_maker, no_threads, tell_host, with_signals_blocked};
 use crate::death_mark::{DEAD, DeathMark, DeathWord};
 use crate::{Error, Link, Options, Standby, StandbyControl, StandbyState, Volume};
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::sync::mpsc::{self, Sender};
 use std::time::{Duration, UNIX_EPOCH};
 use tallyguard_enclave::{Dir, Enclave};
-use tallyguard_protocol::ids::OwnerId;
+use tallyguard_protocol::ids::{Hash, OwnerId};
 
 const SUFFIX: &str = ".promotion";
 /// It adds to each takeover. A notification would not come from another machine's file system.
@@ -32,21 +32,23 @@ impl Promotion {
     /// # Errors
     /// The operating system's.
     pub fn prepare(dir: &Dir, owner: OwnerId) -> io::Result<Self> {
-        let names = dir.prepare_sync()?;
-        dir.remove_if_present(&name(owner))?;
-        let mut file = dir.create(&name(owner))?;
-        file.try_lock()?;
-        file.write_all(&[&DeathWord::default(), identity(&file)?.as_bytes()].concat())?;
-        file.sync_data()?;
+        let (names, temporary) = (dir.prepare_sync()?, format!("{}.promoting", Hash::random()));
+        let mut file = dir.create(&temporary)?;
+        // The standby may be another user. A confined enclave may set no mode, and keeps its umask's.
+        let _ = file.set_permissions(Permissions::from_mode(0o644));
+        let mut put_in_place = || {
+            file.try_lock()?;
+            file.write_all(&[&DeathWord::default(), identity(&file)?.as_bytes()].concat())?;
+            file.sync_all()?;
+            dir.rename(&temporary, &name(owner))
+        };
+        put_in_place().inspect_err(|_| drop(dir.remove(&temporary)))?;
         names.sync().map(|()| Self { locked: file })
     }
 
-    fn is_given(dir: &Dir, name: &str) -> bool {
-        let check = |file: File| {
-            Ok(is_released(&file)
-                && io::read_to_string((&file).take(MAX_LENGTH))? == identity(&file)?)
-        };
-        dir.open(name).and_then(check).unwrap_or(false)
+    fn is_given(dir: &Dir, name: &str) -> io::Result<bool> {
+        let Some(file) = dir.open_if_regular(name)?.filter(is_released) else { return Ok(false) };
+        Ok(io::read_to_string((&file).take(MAX_LENGTH))? == identity(&file)?)
     }
 
     /// The files that any later claim leaves without a use.
@@ -86,7 +88,9 @@ pub(super) async fn stand_by(
     let me = credentials.identity().key.owner_id();
     let arm = |it: Promotion| with_signals_blocked(|| DeathMark::arm(it.locked));
     let next = Promotion::prepare(&dir, me).and_then(arm).inspect_err(|error| {
-        tell_host(&format!("none will take over from this launch unless promoted: {error}"));
+        tell_host(format_args!(
+            "standby: none will take over from this launch unless promoted: {error}"
+        ));
     });
     let standby = Standby::start(credentials, disk, link, options)?;
     let (control, driver, watched) = (standby.control(), standby.0.clone(), dir.clone());
@@ -110,12 +114,16 @@ fn watch(dir: &Dir, standby: &StandbyControl, to_remove: &Sender<Vec<String>>) {
         }
         match standby.state() {
             StandbyState::Following { epoch, owner } if epoch > 0 && promoted != Some(epoch) => {
-                if owner.is_some_and(|owner| Promotion::is_given(dir, &name(owner))) {
+                let is_given = owner.map_or(Ok(false), |it| Promotion::is_given(dir, &name(it)));
+                if let Ok(true) = is_given {
                     // Only a list from before the claim is sure to lack a successor's file.
                     let _ = to_remove.send(Promotion::released(dir));
                     standby.promote(*promoted.insert(epoch));
-                } else if told.replace(epoch) != Some(epoch) {
-                    tell_host(&format!("ready to take over from epoch {epoch}"));
+                } else if told.replace((epoch, is_given.is_ok())) != told {
+                    tell_host(match is_given {
+                        Ok(_) => format!("standby: ready to take over from epoch {epoch}"),
+                        Err(why) => format!("standby: cannot read the owner's promotion: {why}"),
+                    });
                 }
             }
             StandbyState::Over => return,
@@ -123,9 +131,4 @@ fn watch(dir: &Dir, standby: &StandbyControl, to_remove: &Sender<Vec<String>>) {
         }
         std::thread::sleep(INTERVAL);
     }
-}
-
-/// The program goes on whether or not its host reads this.
-fn tell_host(news: &str) {
-    let _ = io::stderr().write_all(format!("standby: {news}\n").as_bytes());
 }

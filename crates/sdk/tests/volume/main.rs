@@ -9,6 +9,7 @@ mod handles;
 mod handshakes;
 mod hints;
 mod moves;
+mod ports;
 mod quorum_replies;
 mod real_io;
 mod rig;

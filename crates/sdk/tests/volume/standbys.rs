@@ -349,3 +349,20 @@ fn it_looks_between_ticks_only_while_the_owner_writes_much() {
     assert!(!looks_early(&mut pair));
     pair.promote().unwrap();
 }
+
+#[test]
+fn the_end_of_a_fenced_owner_leaves_its_timeout_to_the_launch_that_fenced() {
+    let mut pair = Pair::large(0);
+    (0..2).for_each(|_| _ = pair.look());
+    let (head, standby) = (pair.rig.head(), pair.standby);
+    pair.rig.cells[0].volumes.insert(VOLUME, VolumeState::Live(Record { owner: None, ..head }));
+    pair.rig.instance(standby).promote(head.epoch);
+    pair.rig.programs[standby].paused = false;
+    for _ in 1..OPTIONS.timeout.div_duration_f32(TICK) as usize {
+        pair.rig.instance(standby).tick();
+        pair.rig.settle();
+    }
+    assert_eq!(pair.rig.instance(standby).booted(), None);
+    pair.run_standby(|_| false);
+    assert_eq!(pair.rig.finish_boot(standby).unwrap().keys, 100);
+}

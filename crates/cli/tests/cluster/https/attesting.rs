@@ -86,6 +86,7 @@ fn a_client_takes_no_mesh_directory_for_one_without_floors() {
     fs::create_dir(mesh.scratch("host/floors")).unwrap();
     check(&mesh.scratch("host")).ok();
 
+    let client = mesh.copy_for_a_client("client");
     let floor = FloorLevels::of(&Action::SignerFloor(9)).unwrap();
     fs::create_dir_all(mesh.dir.join("cells/main/floors")).unwrap();
     for file in ["cells/main/floors/pending.json", "cells/main/floors.json"] {
@@ -94,7 +95,6 @@ fn a_client_takes_no_mesh_directory_for_one_without_floors() {
         fs::remove_file(mesh.dir.join(file)).unwrap();
     }
 
-    let client = mesh.copy_for_a_client("client");
     check(&client).ok();
     fs::remove_dir_all(client.join("floors")).unwrap();
     check(&client).fails(2, "a revoked machine would be believed");

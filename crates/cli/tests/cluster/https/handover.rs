@@ -1,5 +1,5 @@
 use super::{Service, caller_flag, enrol, guess, launch};
-use crate::support::{Dev, Mesh, Process, Program, Signal, eventually, freeze, signal};
+use crate::support::{Dev, Mesh, Process, Program, Signal, eventually, freeze, run, signal};
 use serde_json::json;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use tallyguard_adversary::net::HttpsClient;
@@ -107,4 +107,15 @@ fn another_volume_is_refused_the_port_before_it_claims() {
         clash.refused("bad_request", 1);
     }
     second.demand(enrol("ann", 1));
+}
+
+#[test]
+fn a_hung_owner_gets_no_connection_once_its_standby_serves() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    let (primary, standby) = pair(&mesh, "limiter");
+    primary.demand(enrol("ann", 3));
+    freeze(primary.program.pid());
+    run(&mut mesh.command(&["volume", "promote", "volume", "--disk=volume", "--timeout=60"])).ok();
+    let successor = Service::of(&mesh, Program::of(standby), "limiter", "volume");
+    (0..20).for_each(|_| assert_eq!(successor.remaining("ann"), 3));
 }
