@@ -2,6 +2,7 @@
 
 mod disks;
 mod hostile;
+mod recoveries;
 mod rollouts;
 mod stalls;
 
