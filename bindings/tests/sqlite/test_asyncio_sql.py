@@ -172,7 +172,7 @@ def test_a_script_sets_foreign_keys_at_its_ends_or_is_refused(launch: Launch, of
     assert python(f"{CHILDREN}.fetchone()") == (1, 1)
     assert python.failure(script(f"{off}; {REBUILD} FAIL; {on}"))["error"] == "OperationalError"
     assert python(f"{CHILDREN}.fetchone()") == (1, 1)
-    assert "syntax error" in python.failure(script(f"SELECT 1; {off} SELECT 2"))["message"]
+    assert "syntax error" in python.failure(script("SELECT 1; PRAGMA foreign_keys=1 x"))["message"]
     midway = python.failure(script(f"INSERT INTO t VALUES (1); {off}; {REBUILD} {on}"))
     assert (midway["error"], "foreign_keys" in midway["message"]) == ("ProgrammingError", True)
     assert python(f"{CHILDREN}.fetchone(), {STORED}") == ((1, 1), [])

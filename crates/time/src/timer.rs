@@ -49,7 +49,13 @@ impl Timer {
         }
     }
 
-    /// Deletes the account's record.
+    /// Whether only this launch knows of the account's wait.
+    pub fn is_unsaved(&self, view: &View, account: impl AsRef<[u8]>) -> bool {
+        let key = self.0.key(account.as_ref());
+        view.get(&key).is_none() && self.0.agenda().unsaved().contains_key(&key)
+    }
+
+    /// Deletes the account's record. An unsaved wait is gone even if `tx` is then refused.
     ///
     /// # Errors
     /// Those of [`Transaction::delete`].

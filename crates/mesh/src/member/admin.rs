@@ -113,8 +113,8 @@ impl<T> Member<T> {
                     && let Some(serial) = self.state().owed_before(vetted.signed.delegation()) =>
             {
                 return Some(AdminReply::Refused(format!(
-                    "the next number is owed to the unlimited key of serial {serial}, whose order \
-                     lost its own; with that key, give the order again or run `order withdraw`"
+                    "this key has twice taken a number from the unlimited key of serial {serial}, and \
+                     must wait until that key gives an order, such as `order withdraw`"
                 )));
             }
             Ok((Body::Order(vetted), _)) if self.needs_a_roll_call(&vetted) => {

@@ -13,7 +13,7 @@ use tallyguard_protocol::order::{MAX_REVOKED, OrderRefused, PROGRAM_FLOOR_BYTES}
 
 /// The most that a floor's version and the length of its name take, encoded.
 const BESIDE_A_NAME: usize = 8;
-/// So many reserves make a room.
+/// So many reserves make a room. All keys together add about an eighth more than the room at most.
 const RESERVES: usize = 64;
 
 /// How much of one room each key has taken.
@@ -30,9 +30,10 @@ impl TakenByKeys {
         room: usize,
         level: u8,
     ) -> bool {
+        let has_reserves = level >= 6 && self.0.values().sum::<u64>() < (room + room / 8) as u64;
         let (room, reserve) = match signer.limits {
             Some(_) => (room - room / 4, 0),
-            None => (room, if level >= 6 { room / RESERVES } else { 0 }),
+            None => (room, if has_reserves { room / RESERVES } else { 0 }),
         };
         let taken = self.0.get(&signer.key).unwrap_or(&0).saturating_add(new as u64);
         let fits = taken <= room.saturating_sub(used + new).max(reserve) as u64;

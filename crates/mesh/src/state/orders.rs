@@ -78,8 +78,9 @@ impl State {
 
 impl StateMachine {
     pub(super) fn obey(&mut self, vetted: &Arc<Vetted>) -> Outcome {
+        let before = self.state.next_order();
         let outcome = self.obey_in_sequence(vetted);
-        self.state.note_try(&vetted.signed);
+        self.state.note_try(&vetted.signed, before);
         outcome
     }
 

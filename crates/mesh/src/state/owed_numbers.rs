@@ -1,35 +1,32 @@
 //! Which unlimited keys weaker ones must wait for, however long that takes.
 //!
 //! An ordinary turn ends by the leader's clock, which its host can hurry, and is too
-//! short for a key that signs offline. So from level 6, a key that has lost a floor's number to a
-//! weaker key, or any two numbers in a row, is owed the next until it or a stronger key uses one.
+//! short for a key that signs offline. So from level 6, a key that has lost a number, signed again and
+//! lost again is owed the next. The weaker keys that took numbers between its tries must wait, until
+//! it or a stronger key uses one.
 
 use super::State;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tallyguard_protocol::authority::Delegation;
-use tallyguard_protocol::floors::FloorLevels;
-use tallyguard_protocol::order::SignedOrder;
+use tallyguard_protocol::ids::PublicKey;
+use tallyguard_protocol::order::{ListedOrder, SignedOrder};
 use tallyguard_protocol::signed::Statement;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct OwedNumbers {
     /// Earlier numbers were used before the cell kept this.
     first: u64,
-    by_serial: BTreeMap<u32, LatestTry>,
+    by_serial: BTreeMap<u32, LatestTries>,
 }
 
-#[derive(Debug, Clone, Serialize, Deserialize)]
-struct LatestTry {
-    sequence: u64,
-    result: TryResult,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
-enum TryResult {
-    Used,
-    Lost,
-    Owed,
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+struct LatestTries {
+    /// The next number after the last try. An order with a lower one may be a replay, or held back.
+    then_next: u64,
+    lost_in_a_row: u8,
+    /// The keys that have used a number since the first of those losses.
+    takers: BTreeSet<PublicKey>,
 }
 
 /// Every limited key is weaker than any unlimited one, and a newer one of those can retire an older.
@@ -41,17 +38,31 @@ impl OwedNumbers {
     pub(super) fn from_number(first: u64) -> Self {
         Self { first, by_serial: BTreeMap::new() }
     }
+
+    fn note_use(&mut self, signer: &Delegation, then_next: u64) {
+        for loser in self.by_serial.values_mut().filter(|it| it.lost_in_a_row > 0) {
+            loser.takers.insert(signer.key);
+        }
+        if let Some(serial) = strength(signer) {
+            self.settle(serial, then_next);
+        }
+    }
+
+    fn settle(&mut self, serial: u32, then_next: u64) {
+        self.by_serial.retain(|&other, _| other > serial);
+        self.by_serial.insert(serial, LatestTries { then_next, ..LatestTries::default() });
+    }
 }
 
 impl State {
-    /// The serial of a stronger key than `signer` that is owed the next number.
+    /// The serial of a key that `signer` must leave the next number to.
     pub fn owed_before(&self, signer: &Delegation) -> Option<u32> {
         let mut tries = self.level_6.as_ref()?.owed_numbers.by_serial.iter();
-        let (&serial, _) = tries.rfind(|(_, it)| it.result == TryResult::Owed)?;
-        (Some(serial) > strength(signer) && serial >= self.floors.signer).then_some(serial)
+        let owed = tries.rfind(|(_, it)| it.lost_in_a_row > 1 && it.takers.contains(&signer.key));
+        owed.map(|(&serial, _)| serial).filter(|&serial| serial >= self.floors.signer)
     }
 
-    /// Whether it is an unlimited key's, and later than all that it and stronger keys have tried.
+    /// Whether it is an unlimited key's, for a number that was used since its or a stronger key's last try.
     pub fn is_a_new_try(&self, signed: &SignedOrder) -> bool {
         let (Some(added), Some(serial)) = (&self.level_6, strength(signed.delegation())) else {
             return false;
@@ -59,31 +70,30 @@ impl State {
         let (OwedNumbers { first, by_serial }, order) = (&added.owed_numbers, signed.unverified());
         (*first..self.next_order()).contains(&order.sequence)
             && serial >= self.floors.signer
-            && by_serial.range(serial..).all(|(_, it)| it.sequence < order.sequence)
+            && by_serial.range(serial..).all(|(_, it)| it.then_next <= order.sequence)
     }
 
-    /// Call after each order, whatever became of it.
-    pub(super) fn note_try(&mut self, signed: &SignedOrder) {
-        if !self.is_a_new_try(signed) {
-            return;
-        }
-        let (order, serial) = (signed.unverified(), signed.signer_serial());
-        // A weaker key may have given the very same order.
-        let (hash, sequence) = (order.hash(), order.sequence);
-        let is_done = self.latest_orders().iter().any(|listed| listed.hash == hash);
-        let lacks_its_floor = !is_done
-            && FloorLevels::of(&order.action).is_some_and(|it| !self.floors.levels().cover(&it));
+    /// Call after each order, whatever became of it. The next number was `before` until then.
+    pub(super) fn note_try(&mut self, signed: &SignedOrder, before: u64) {
+        let (next, is_new, serial) =
+            (self.next_order(), self.is_a_new_try(signed), signed.signer_serial());
+        let is_met = next == before && is_new && self.has_decided_its_twin(signed);
         let Some(added) = &mut self.level_6 else { return };
-        let tries = &mut added.owed_numbers.by_serial;
-        let has_lost_before = tries.get(&serial).is_some_and(|it| it.result != TryResult::Used);
-        let result = if is_done {
-            tries.retain(|&other, _| other > serial);
-            TryResult::Used
-        } else if lacks_its_floor || has_lost_before {
-            TryResult::Owed
-        } else {
-            TryResult::Lost
-        };
-        tries.insert(serial, LatestTry { sequence, result });
+        if next != before {
+            added.owed_numbers.note_use(signed.delegation(), next);
+        } else if is_met {
+            added.owed_numbers.settle(serial, next);
+        } else if is_new {
+            let tries = added.owed_numbers.by_serial.entry(serial).or_default();
+            (tries.then_next, tries.lost_in_a_row) = (next, tries.lost_in_a_row.saturating_add(1));
+        }
+    }
+
+    /// Another key may have given the very same order.
+    fn has_decided_its_twin(&self, signed: &SignedOrder) -> bool {
+        let hash = signed.unverified().hash();
+        let holds_for_any_key =
+            |it: &ListedOrder| !matches!(&it.outcome, Some(Err(why)) if why.depends_on_the_key());
+        self.latest_orders().iter().any(|it| it.hash == hash && holds_for_any_key(it))
     }
 }

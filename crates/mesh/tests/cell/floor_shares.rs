@@ -93,12 +93,12 @@ fn a_new_key_can_revoke_machines_in_a_cell_that_inherited_from_two_filled_ones()
 #[test]
 fn all_that_any_number_of_keys_can_add_fits_half_a_message() {
     let mut cell = Cell::found(7, 0);
-    for serial in 1..16 {
+    for serial in 1..20 {
         cell.keys.signer = cell.keys.signer(serial);
         fill(&mut cell, floor);
         fill(&mut cell, revoke);
     }
-    // The first six keys leave room for 128, and each of the other nine has that many in reserve.
+    // The first six keys leave room for 128, and the next nine each have that many in reserve.
     assert_eq!(cell.view().revoked_machines.len(), 2 * MAX_REVOKED + 8 * 128);
     let review = cell.admin(cell.leader().unwrap(), AdminRequest::Review { nonce: Hash([0; 32]) });
     cell.recover(&[0, 1, 2, 3, 4, 5, 6]).unwrap();

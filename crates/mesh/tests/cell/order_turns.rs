@@ -97,7 +97,7 @@ fn neither_replays_nor_a_retired_key_keep_other_keys_waiting() {
 /// The stronger key tries again after 600 ms, which the leader takes for more than a turn's 10 s.
 #[test]
 fn a_leader_with_a_fast_clock_lets_no_weaker_key_take_every_number() {
-    for (action, tries) in [(Action::NodeFloor(1), 2), (Action::CancelPermit, 3)] {
+    for action in [Action::NodeFloor(1), Action::CancelPermit] {
         for is_limited in [true, false] {
             let mut cell = Cell::found(3, 0);
             let weak = if is_limited { provisioning_key(&cell, 3) } else { cell.keys.signer(1) };
@@ -108,14 +108,14 @@ fn a_leader_with_a_fast_clock_lets_no_weaker_key_take_every_number() {
                 assert_eq!(cell.leader(), Some(leader));
                 race(&mut cell, &main, action.clone(), &weak)
             });
-            assert_eq!(needed, Some(tries), "{action:?}");
+            assert_eq!(needed, Some(3), "{action:?}");
             assert!(take_next(&mut cell, &weak));
         }
     }
 }
 
 #[test]
-fn a_floor_that_is_signed_offline_is_owed_a_number_until_it_is_given_again_or_withdrawn() {
+fn an_offline_key_that_loses_twice_holds_back_only_the_taker_until_it_gives_an_order() {
     for answer in [Action::NodeFloor(1), Action::Skip] {
         let mut cell = Cell::found(3, 0);
         let (main, limited) = (cell.keys.signer.clone(), provisioning_key(&cell, 3));
@@ -125,13 +125,32 @@ fn a_floor_that_is_signed_offline_is_owed_a_number_until_it_is_given_again_or_wi
             }
             cell.run(11_000);
         };
-        let late = request(&cell, &main, 1, Action::NodeFloor(1));
-        (0..3).for_each(|_| assert!(take_next(&mut cell, &limited)));
-        restart_each(&mut cell);
-        assert!(!send(&mut cell, late.clone()));
-        restart_each(&mut cell);
+        let bystander = provisioning_key(&cell, 4);
+        let lost = [(); 2].map(|()| {
+            let next = cell.view().next_order;
+            let batch = [next, next + 1].map(|at| request(&cell, &main, at, Action::NodeFloor(1)));
+            (0..3).for_each(|_| assert!(take_next(&mut cell, &limited)));
+            restart_each(&mut cell);
+            assert!(!batch.iter().any(|late| send(&mut cell, late.clone())));
+            restart_each(&mut cell);
+            batch
+        });
+        assert!(take_next(&mut cell, &bystander));
         assert!(race(&mut cell, &main, answer, &limited));
-        send(&mut cell, late);
+        lost.into_iter().flatten().for_each(|replay| _ = send(&mut cell, replay));
         assert!(take_next(&mut cell, &limited));
     }
+}
+
+#[test]
+fn a_key_cannot_put_off_its_retirement_by_giving_that_order_first() {
+    let mut cell = Cell::found(3, 0);
+    let keys = [1, 2].map(|serial| cell.keys.signer(serial));
+    let needed = (1..=5).find(|_| {
+        cell.run(11_000);
+        let next = cell.view().next_order;
+        let twins = keys.each_ref().map(|key| request(&cell, key, next, Action::SignerFloor(2)));
+        twins.into_iter().any(|twin| send(&mut cell, twin))
+    });
+    assert_eq!(needed, Some(3));
 }

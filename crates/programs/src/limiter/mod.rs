@@ -173,6 +173,9 @@ impl PinLimiter {
                     return Ok(ChargeOutcome::Locked(left));
                 }
             };
+            // A write that is refused for its size would take the ended wait with it.
+            let may_grow =
+                may_grow && !self.lockout.as_ref().is_some_and(|it| it.is_unsaved(tx, name));
             pins.truncate(account.remaining.div_ceil(SHARES) as usize);
             let (charged, mut judged) = (account.charge(pins), lock(&self.judged));
             judged.remove(name);
