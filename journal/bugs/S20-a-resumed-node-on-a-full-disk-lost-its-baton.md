@@ -16,3 +16,5 @@ inherited one, which the launch had not touched. The halt needed the same disk, 
 **The rest of it.** Once a launch had its own checkpoint, a failed write still turned SIGTERM into a halt. Equal disks fill together, so a restart of full nodes closed the cell. But a failed write harms no synced frame, and
 a crash already parked with such a log. Now a node halts only if its log is lost or it cannot park. The simulator's nodes park on full disks too. The test is
 `nodes_whose_disks_are_full_park_and_resume_once_there_is_room`, in `crates/cli/tests/cluster/parking/disks.rs`.
+
+**What its tester tried.** Full nodes parked and resumed, and were recovered with no loss after a shutdown. It found [X72](X72-a-node-parked-with-a-deleted-log.md).

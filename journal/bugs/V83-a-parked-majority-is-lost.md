@@ -12,3 +12,5 @@ Found by: release 0.5's 500,000 simulator seeds, from 7,000,000
 **Test.** `a_late_order_to_forget_spares_the_baton_of_a_later_launch`, in `lab/sim/src/tests/parking/hand_overs.rs`, and the model. The seeds replay only on their own commit.
 
 **Cost.** A needless baton may stay until the seat's next launch.
+
+**What its tester tried.** Nodes were replaced while their keepers were paused, and the cell resumed. The late `Forget` was not forced on real processes.

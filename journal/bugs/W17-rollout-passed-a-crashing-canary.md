@@ -12,3 +12,5 @@ Found by: the tester of recovery
 **Test.** `a_canary_whose_nodes_crash_together_and_resume_stops_the_rollout`, in `crates/cli/tests/cluster/placement/rolling.rs`.
 
 **Cost.** It must reach every node, and not only a majority.
+
+**What its tester tried.** A rollout from 0.5 with a spare and keepers failed no write.

@@ -12,3 +12,5 @@ Found by: the tester of the nodes' life cycle, and the audit of release 0.5
 **Test.** `a_keeper_that_stalls_as_its_node_wants_the_baton_loses_nothing` and `nor_does_it_if_the_nodes_are_restarted_meanwhile`, in `crates/cli/tests/cluster/parking/stalls.rs`, and three in `lab/sim/src/tests/parking/hand_overs.rs`.
 
 **Cost.** One more message and its reply for each batch, during roll calls only. There is one new kind of message.
+
+**What its tester tried.** Pauses of 12 s, SIGTERM around the request, and batons given back several times in a row. In 995 resumes, most beside keepers of 0.5 during an upgrade, no hop came twice and no write was lost. It found [X73](X73-a-keeper-of-0.5-still-loses-its-baton.md).

@@ -14,3 +14,5 @@ Found by: the tester of the nodes' life cycle
 **Cost.** One listing of the directory, and two syncs if there is anything to delete.
 
 **Not built.** Deleting in the supervisor. Without the baton, it cannot know that a later hop acked nothing.
+
+**What its tester tried.** After 39 restarts the files took 45 MiB of 394.

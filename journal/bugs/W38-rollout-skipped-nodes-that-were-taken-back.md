@@ -12,3 +12,5 @@ Found by: the tester of symptoms that users of similar systems report
 **Test.** `a_node_that_restarts_after_its_cell_is_done_stops_the_rollout_and_is_done_again`, in `crates/cli/tests/cluster/placement/rolling.rs`.
 
 **Cost.** A node that restarted for another reason gets its hook again. So does each seat of a rollout that tools of 0.5 began.
+
+**What its tester tried.** After every node had resumed, each seat was done again.

@@ -12,3 +12,5 @@ Found by: the tester of symptoms that users of similar systems report
 **Test.** `a_keeper_is_done_only_while_the_one_that_its_hook_started_runs`, in `crates/cli/tests/cluster/placement/rolling.rs`.
 
 **Cost.** Nodes of 0.5 cannot say, so `--keeper-hook` stops before it touches their keepers.
+
+**What its tester tried.** With nodes that stay at 0.5, `--keeper-hook` exits 3, but only after it has restarted them all.

@@ -7,8 +7,10 @@ Found by: the tester of symptoms that users of similar systems report
 
 **Cause.** Nothing knew of the hook once its parent had gone.
 
-**Fix.** A hook holds its cell's lock, and every rollout waits for that. [Killing it](../judging-a-rollout.md) would not stop what it has begun on another machine.
+**Fix.** A hook holds a lock for its cell, and every rollout waits for that. [Killing it](../judging-a-rollout.md) would not stop what it has begun on another machine.
 
 **Test.** `no_rollout_touches_a_cell_while_a_stopped_ones_hook_still_runs`, in `crates/cli/tests/cluster/placement/rolling.rs`.
 
 **Cost.** A hook that hangs for good must be ended by hand. The error says how to find it.
+
+**What its tester tried.** It found [X71](X71-a-killed-hooks-command-ran-beside-the-next-rollout.md).

@@ -12,3 +12,5 @@ Found by: the tester of the nodes' life cycle
 **Test.** The simulator compares each resumed launch's first checkpoint with the log that it replaces (`audit_first_checkpoint`), so `hundreds_of_seeds_with_keepers_keep_every_promise_and_reach_their_hard_states` fails without the fix.
 
 **Cost.** None.
+
+**What its tester tried.** It read for other ways to drop a logged mark, and found none.

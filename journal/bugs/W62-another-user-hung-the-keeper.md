@@ -12,3 +12,5 @@ Found by: the tester of the core
 **Test.** `another_users_call_is_refused_though_it_carries_a_socket_that_never_closes`, in `crates/supervisor/src/keeper_socket.rs`. It needs root.
 
 **Cost.** A short-lived process for each refused call that has sent anything.
+
+**What its tester tried.** Only the first case again.

@@ -26,6 +26,8 @@ use tallyguard_serve::logging;
 
 /// How long a stop waits for a baton that may be on its way. A keeper of release 0.5 takes none back.
 const BATON_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a stop waits for a sound log's thread, which may be stuck in a sync.
+const CHECK_TIMEOUT: Duration = Duration::from_millis(250);
 
 pub struct Stopper {
     /// The core passes it after it has decided a turn's output, and before it sends any.
@@ -45,6 +47,7 @@ pub struct StopNote {
 
 pub struct OpenLog {
     pub note: LogNote,
+    pub check: Arc<dyn Fn(Duration) + Send + Sync>,
     pub end: EndSealer,
     pub parcel: Vec<u8>,
     pub core: Arc<Mailbox<Input>>,
@@ -82,6 +85,7 @@ impl Stopper {
     fn run(&self) {
         self.request.wait();
         if self.request.exit_code().is_none() {
+            self.check_the_log();
             self.halt_if_the_log_is_broken();
         }
         let began = Instant::now();
@@ -120,6 +124,16 @@ impl Stopper {
         let Note::Park { keeper: adopted, .. } = note.plan else { return None };
         let link = note.keeper.clone().filter(|it| it.peer.member == adopted && it.is_open());
         link.filter(|_| self.request.signal() != Some(SIGINT))
+    }
+
+    /// Its files may have only just been deleted, and then memory is all that is left.
+    fn check_the_log(&self) {
+        let look = |note: &mut StopNote| {
+            note.log.as_ref().map(|it| (it.check.clone(), it.note.is_broken()))
+        };
+        if let Some((check, is_broken)) = self.gate.pass(look) {
+            check(if is_broken { STOP_TIMEOUT } else { CHECK_TIMEOUT });
+        }
     }
 
     /// A halt writes out memory, and so repairs a log that an end file could only expose. But it

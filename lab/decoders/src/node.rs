@@ -155,7 +155,7 @@ fn log_keys(member: MemberId) -> LogKeys {
 }
 
 /// As a checkpoint, it rests on a file of all the lower numbers.
-#[derive(Clone, Copy, Serialize)]
+#[derive(Clone, Copy, Serialize, serde::Deserialize)]
 struct Numbered(u64);
 
 impl Loggable for Numbered {

@@ -166,13 +166,13 @@ impl NodeDisk {
         // The disk may have been changed since the parked log was read, which must then be deleted.
         let first = resumed.and(self.parked_in.take()).unwrap_or_else(|| self.dir.clone());
         let log = LogHandle::start(first.clone(), keys, self.marker.clone(), tell)?;
-        let note = log.note().clone();
+        let (note, check) = (log.note().clone(), Arc::new(log.checker()));
         resumed.inspect(|parked| note.inherit(parked.log, first.clone()));
         if FileId::of(&first).ok() != FileId::of(&self.dir).ok() {
             log.move_to(self.dir.clone());
         }
         self.log = Some((log, CellLabel::new(cell)));
-        Ok(OpenLog { note, parcel: end.parcel(), end, core: self.core.clone() })
+        Ok(OpenLog { note, check, parcel: end.parcel(), end, core: self.core.clone() })
     }
 
     pub fn write(&mut self, sequence_number: u64, record: LogRecord) {

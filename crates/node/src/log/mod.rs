@@ -50,7 +50,7 @@ use tallyguard_mesh::{LogRecord, RecordUpdate};
 use tallyguard_protocol::ids::VolumeId;
 
 /// What a log holds.
-pub trait Loggable: serde::Serialize + Sized + Send + 'static {
+pub trait Loggable: serde::Serialize + serde::de::DeserializeOwned + Send + 'static {
     /// Takes from a whole checkpoint what belongs in files of records, if anything.
     fn take_records(&mut self) -> Option<Box<dyn RecordSource<Self>>> {
         None

@@ -72,6 +72,10 @@ impl LogNote {
         self.0.pass(|note| note.end).unwrap_or(LogLink::FIRST)
     }
 
+    pub(super) fn synced(&self) -> Option<(SyncedLog, Dir)> {
+        self.0.pass(|note| note.synced.clone())
+    }
+
     pub(super) fn inherited(&self) -> Option<(SyncedLog, Dir)> {
         self.0.pass(|note| note.synced.clone().filter(|_| note.is_inherited))
     }

@@ -12,6 +12,7 @@ use super::names::LogFileName;
 use super::note::LogNote;
 use super::opening::{Opening, Unused};
 use super::segments::LogSizes;
+use super::vouched::{NotAsNoted, read_vouched};
 use super::writer::{LogJob, LogWriter};
 use crate::threads::spawn;
 use std::io;
@@ -49,6 +50,8 @@ enum LogMessage<R> {
     UseBlocks,
     Jobs(Vec<LogJob<R>>),
     MoveTo(Dir),
+    /// The sender is dropped once the note has the result.
+    Check(Sender<()>),
 }
 
 /// The handle to the thread that writes one member's log. Its first job is a [`LogJob::Replace`].
@@ -125,6 +128,16 @@ impl<R: Loggable> LogHandle<R> {
         self.send(LogMessage::MoveTo(dir));
     }
 
+    /// Has the note say whether the log is still on its disk. It waits no longer than `patience`.
+    pub fn checker(&self) -> impl Fn(Duration) + Send + Sync + use<R> {
+        let queue = self.queue.clone();
+        move |patience| {
+            let (finish, finished) = channel();
+            queue.send(LogMessage::Check(finish)).ok();
+            finished.recv_timeout(patience).ok();
+        }
+    }
+
     fn send(&self, message: LogMessage<R>) {
         self.queue.send(message).expect("the thread runs for as long as its handle");
     }
@@ -167,6 +180,7 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
                     LogMessage::Jobs(jobs) if group.is_empty() => group = jobs,
                     LogMessage::Jobs(jobs) => group.extend(jobs),
                     LogMessage::MoveTo(dir) => self.move_to(dir),
+                    LogMessage::Check(_finish) => self.check_noted_log(),
                 }
             }
             if let Err(error) = self.commit(group, started).and_then(|()| self.do_what_is_due()) {
@@ -263,6 +277,20 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
             }
         }
         Ok(())
+    }
+
+    fn check_noted_log(&mut self) {
+        if let Some(writer) = &mut self.writer {
+            if let Err(error) = writer.check_files(usize::MAX) {
+                self.fail(error, Duration::ZERO);
+            }
+        } else if let Some((log, dir)) = self.note.synced() {
+            // Only a writer knows its files. A disk that cannot be read may yet be mended.
+            match read_vouched::<R, _>(&dir, &self.keys, log, |_| ()) {
+                Ok(()) | Err(NotAsNoted::Unreadable(_) | NotAsNoted::NoThread(_)) => {}
+                Err(_) => self.note.mark_failed(&io::ErrorKind::NotFound.into()),
+            }
+        }
     }
 
     fn move_to(&mut self, dir: Dir) {

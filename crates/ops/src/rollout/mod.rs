@@ -9,7 +9,6 @@ mod notes;
 use crate::asking::leader::Leader;
 use crate::cell::Cell;
 use crate::files::config::{Name, SeatConfig};
-use crate::files::file_lock::FileLock;
 use crate::files::keys;
 use crate::waiting::{in_parallel, retry};
 use crate::{MeshDir, Unavailable, invalid, orders, unavailable};
@@ -32,7 +31,7 @@ use tallyguard_serve::logging::say;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
-/// The file is the cell's lock. A hook's process must hold it, since that may outlive the rollout.
+/// The file is a lock. A hook's process must hold it, since that may outlive the rollout.
 pub type Hook<'a> = &'a (dyn Fn(&Cell, &SeatConfig, &File) -> Result<()> + Sync);
 
 pub struct Rollout<'a> {
@@ -146,10 +145,10 @@ impl Rollout<'_> {
 
     fn roll(&self, cell: &Cell, soak: Duration, has_stopped: &AtomicBool) -> Result<()> {
         let roll = || {
-            let lock = notes::lock(self.mesh, cell, self.timeout)?;
+            let _lock = notes::lock_cell(self.mesh, cell, self.timeout)?;
             let (mut done, left) = self.survey(cell)?;
             for (at, &seat) in left.iter().enumerate().take_while(|_| !has_stopped.load(SeqCst)) {
-                let member = self.renew(cell, seat, &lock)?;
+                let member = self.renew(cell, seat)?;
                 done.push(Seated { seat, member });
                 let is_at_an_end = at == 0 || at + 1 == left.len();
                 self.watch(cell, &done, if is_at_an_end { soak } else { Duration::ZERO })?;
@@ -162,7 +161,7 @@ impl Rollout<'_> {
             }
             // Keepers go last, so that a bad release finds the old ones to park with.
             let mut seats = done.iter().take_while(|_| !has_stopped.load(SeqCst));
-            seats.try_for_each(|it| self.renew_keeper(cell, it.seat, &lock))
+            seats.try_for_each(|it| self.renew_keeper(cell, it.seat))
         };
         roll()
             .inspect_err(|why| _ = has_stopped.fetch_or(why.is::<Unwell>(), SeqCst))
@@ -176,7 +175,7 @@ impl Rollout<'_> {
     }
 
     /// A keeper that stops ends any member that is parked with it, so the cell must be healthy first.
-    fn renew_keeper(&self, cell: &Cell, seat: SeatId, lock: &FileLock) -> Result<()> {
+    fn renew_keeper(&self, cell: &Cell, seat: SeatId) -> Result<()> {
         let Some(hook) = self.keeper_hook else { return Ok(()) };
         if self.has_its_new_keeper(cell, seat)? {
             return Ok(());
@@ -185,7 +184,7 @@ impl Rollout<'_> {
         Leader::of(cell.clone(), self.timeout)?.view_when(|review| trouble(&review.view, seat))?;
         let old = retry(self.timeout, || keeper_of(config))?.map(|it| it.id);
         let restart = || {
-            hook(cell, config, &lock.0)?;
+            notes::with_hooks_lock(self.mesh, cell, |lock| hook(cell, config, lock))?;
             let new = retry(self.timeout, || match keeper_of(config)? {
                 Some(it) if Some(it.id) == old => Err(unavailable!("it still has its old keeper")),
                 Some(it) if it.is_in_use => Ok(it),
@@ -201,7 +200,7 @@ impl Rollout<'_> {
     }
 
     /// Returns the seat's new member, once the cell is healthy again.
-    fn renew(&self, cell: &Cell, seat: SeatId, lock: &FileLock) -> Result<MemberId> {
+    fn renew(&self, cell: &Cell, seat: SeatId) -> Result<MemberId> {
         let (mut leader, notes) = (Leader::of(cell.clone(), self.timeout)?, self.notes(cell));
         let (view, has_begun) = (leader.review()?.view, notes.has_begun(seat)?);
         // No permit is given beside a voter that is down. It needs none if it is the only one.
@@ -218,7 +217,9 @@ impl Rollout<'_> {
         }
         let old = seen(&leader.review()?.view, seat).and_then(|seen| seen.member);
         let mut restart = || {
-            (self.hook)(cell, cell.seat(seat)?, &lock.0)?;
+            notes::with_hooks_lock(self.mesh, cell, |lock| {
+                (self.hook)(cell, cell.seat(seat)?, lock)
+            })?;
             let view = leader.view_when(|review| {
                 let is_new = seen(&review.view, seat).is_some_and(|seen| seen.member != old);
                 let is_replaced = is_new && review.view.permit != Some(seat);

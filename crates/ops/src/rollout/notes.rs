@@ -66,11 +66,27 @@ impl<'a> RolloutNotes<'a> {
     }
 }
 
-/// Keeps every other rollout away from `cell`, whatever its name.
-pub(super) fn lock(mesh: &MeshDir, cell: &Cell, timeout: Duration) -> Result<FileLock> {
+/// Keeps every other rollout away from `cell`, whatever its name, and waits for any earlier hook.
+pub(super) fn lock_cell(mesh: &MeshDir, cell: &Cell, timeout: Duration) -> Result<FileLock> {
+    let held = lock(mesh, cell, "lock", timeout)?;
+    lock(mesh, cell, "hook", timeout).map(|_| held)
+}
+
+/// Gives `hook` a lock that its processes share. One that fails may have left a command running, so
+/// then the lock lasts until they have all gone.
+pub(super) fn with_hooks_lock(
+    mesh: &MeshDir,
+    cell: &Cell,
+    hook: impl FnOnce(&File) -> Result<()>,
+) -> Result<()> {
+    let held = lock(mesh, cell, "hook", Duration::ZERO)?;
+    hook(&held.0).inspect_err(|_| std::mem::forget(held))
+}
+
+fn lock(mesh: &MeshDir, cell: &Cell, extension: &str, timeout: Duration) -> Result<FileLock> {
     let folder = mesh.path.join(FOLDER);
     create_dir(&folder)?;
-    let path = folder.join(format!(".{}.lock", cell.name));
+    let path = folder.join(format!(".{}.{extension}", cell.name));
     let file = File::options().read(true).append(true).create(true).open(&path);
     let (file, mut has_said) = (file.with_context(|| format!("cannot open {path:?}"))?, false);
     retry(timeout, || match file.try_lock() {

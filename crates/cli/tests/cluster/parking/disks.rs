@@ -88,18 +88,34 @@ fn a_launch_that_gets_a_new_disk_just_before_its_baton_deletes_the_log_on_the_ol
     assert_kept(&mesh, &load.stop_unharmed());
 }
 
-#[test]
-fn nodes_whose_disks_are_full_park_and_resume_once_there_is_room() {
-    let mesh = three_that_stay_down();
-    let Some(disk) = SmallDisk::mount(&mesh.scratch("small"), 160) else { return };
-    let (load, nodes) = (load(&mesh), mesh.local.nodes());
-    nodes.iter().for_each(|node| move_to(&disk, node));
-    all_can_park(&mesh);
+fn run_out_of_room(mesh: &Local, disk: &SmallDisk) {
+    let nodes = mesh.local.nodes();
+    nodes.iter().for_each(|node| move_to(disk, node));
+    all_can_park(mesh);
     // A node makes room by summing up its own log, so the filler must take that too.
     eventually("most have no room", || {
         disk.fill();
         (nodes.iter().filter(|node| has_fault(node, DiskFault::Full)).count() >= 2).then_some(())
     });
+}
+
+#[test]
+fn a_node_whose_log_has_just_been_deleted_leaves_its_memory_on_the_disk() {
+    let mesh = three_that_stay_down();
+    for node in mesh.local.nodes() {
+        let checkpoint = file_in(&node.data_dir, LogFileKind::Checkpoint).unwrap();
+        fs::remove_file(node.data_dir.join(checkpoint.to_string())).ok();
+        node.stop().unwrap();
+        assert!(file_in(&node.data_dir, LogFileKind::Checkpoint).is_some());
+    }
+}
+
+#[test]
+fn nodes_whose_disks_are_full_park_and_resume_once_there_is_room() {
+    let mesh = three_that_stay_down();
+    let Some(disk) = SmallDisk::mount(&mesh.scratch("small"), 160) else { return };
+    let (load, nodes) = (load(&mesh), mesh.local.nodes());
+    run_out_of_room(&mesh, &disk);
     nodes.iter().for_each(|node| node.stop().unwrap());
     nodes.iter().for_each(|node| await_logged(node, "has parked"));
     disk.make_room();

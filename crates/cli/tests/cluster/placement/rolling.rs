@@ -186,3 +186,15 @@ fn no_rollout_touches_a_cell_while_a_stopped_ones_hook_still_runs() {
     outcome.ok();
     assert_eq!(touched, [0, 0, 0]);
 }
+
+#[test]
+fn nor_while_a_command_of_a_killed_hook_does() {
+    let cells = ThreeCells::start();
+    let mut first = cells.command("rollout next --among main -- sh -c");
+    let mut first = Process::spawn(first.args([&format!("(kill $$; {HOOK}); true"), "hook"]));
+    assert_eq!(first.finish(), Some(1));
+    cells
+        .run("rollout next --among main --timeout 10 -- false")
+        .fails(3, "a hook of one that was stopped");
+    fs::write(cells.0.scratch("answer"), "0").unwrap();
+}

@@ -159,3 +159,22 @@ fn a_resumed_launch_notes_its_first_checkpoint_without_being_told_the_level() {
     replace_in_vain(&log);
     assert!(log.log.note().is_broken());
 }
+
+#[test]
+fn a_check_finds_deleted_segments_whether_or_not_the_disk_has_failed() {
+    for has_failed in [false, true] {
+        let mut log = Written::honest();
+        log.append(2, 10);
+        if has_failed {
+            fs::create_dir(log.path(LogFileKind::Checkpoint, 1)).unwrap();
+            replace_in_vain(&log);
+        }
+        let is_resumable = || {
+            log.log.checker()(Duration::MAX);
+            log.log.note().is_resumable()
+        };
+        assert!(is_resumable());
+        fs::remove_file(log.path(LogFileKind::Segment, 0)).unwrap();
+        assert!(!is_resumable());
+    }
+}

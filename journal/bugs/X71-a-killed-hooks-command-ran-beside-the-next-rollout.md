@@ -1,0 +1,14 @@
+# A killed hook's command ran on beside the next rollout
+
+Status: fixed
+Found by: the tester of the fix of W42
+
+**How it showed.** A hook's command stalled, and the operator killed the hook's shell. The next rollout began at once, the old command then stopped its node, and a write failed.
+
+**Cause.** A rollout that ended in good order freed the lock for every process that shared it.
+
+**Fix.** Each hook gets a lock of its own, which is freed only if it succeeds. Otherwise that lasts until its last process has gone.
+
+**Test.** `nor_while_a_command_of_a_killed_hook_does`, in `crates/cli/tests/cluster/placement/rolling.rs`.
+
+**Cost.** A daemon that a failed hook has started holds up the next rollout, if it keeps the hook's standard input.
