@@ -1,6 +1,6 @@
 # After an outage, a move slept for up to as long again
 
-Status: fixed
+Status: fixed, but a move still resumes up to 16 s late, or more after a long outage
 
 Found by: a tester of the fixes to relays
 
@@ -22,3 +22,5 @@ took 0.25 s, but never finished a move whose answers took over a second. One mor
 **What failed.** With a probe every 2 s, C16's `a_move_ends_though_every_answer_of_the_new_cell_is_late` failed: its far end
 takes requests one by one, and the probes kept its queue growing. With one every 8 s it passed, in 40 to 48 s in place of 33.
 TCP keepalive would not help, since a proxy answers it.
+
+`known_issue_a_batch_is_sent_again_within_seconds_of_an_outages_end` shows the delay that remains. Any fixed rate of probes outruns some slow address, so none was tried again.

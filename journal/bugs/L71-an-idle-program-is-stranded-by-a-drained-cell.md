@@ -1,6 +1,6 @@
 # A program that was idle during a move is stranded once the old cell stops
 
-Status: fixed
+Status: open, if the old cell stops before `cell give-up` has succeeded
 
 Found by: a tester of the operator's tools
 
@@ -16,4 +16,7 @@ The old cell's redirect has the counter at which the volume left, so any higher 
 
 **What remains.** An operator who stops the cell's nodes first, or wrongly says `--idle-are-stopped`, still stalls such a program until it is restarted. So does a cell that is lost.
 
-**Tests.** `cells_are_rebalanced_drained_and_retired_and_an_idle_program_is_not_stranded` in `crates/cli/tests/cluster/runbooks.rs`, and the first in `placement/retiring.rs`.
+**Rejected, on paper.** Ending a program after a long silence, so that its unit starts it with the new manifest. It cannot tell this from an outage, after which it is promised to go on.
+Asking the other cells lets a compromised one capture it, as the model's `ProgramAsksAnyCell` shows.
+
+**Tests.** `known_issue_an_idle_program_follows_its_volume_though_the_old_cell_has_stopped` shows what remains. The check has `cells_are_rebalanced_drained_and_retired_and_an_idle_program_is_not_stranded` in `crates/cli/tests/cluster/runbooks.rs`, and the first in `placement/retiring.rs`.

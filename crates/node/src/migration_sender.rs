@@ -256,6 +256,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic = "the move sleeps on"]
+    fn known_issue_a_batch_is_sent_again_within_seconds_of_an_outages_end() {
+        let (lane, parcel) = (AddressLane::new("127.0.0.1:0"), parcel(0, Instant::now()));
+        lane.lock().patience = Duration::from_secs(32);
+        assert!(lane.needs_a_thread_for(&parcel, true));
+        assert!(lane.needs_a_probe(parcel.offered + Duration::from_secs(5)), "the move sleeps on");
+    }
+
+    #[test]
     fn a_batch_is_sent_again_beside_a_long_wait_but_seldom() {
         let lane = AddressLane::new("127.0.0.1:0");
         lane.lock().patience = Duration::from_secs(3600);

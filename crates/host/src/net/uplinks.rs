@@ -37,6 +37,11 @@ pub(crate) trait Downlinks {
     fn prefetch(&mut self, _clients: impl Iterator<Item = ClientId>) {}
 }
 
+enum Carrier {
+    Stream,
+    Datagram,
+}
+
 struct Uplink {
     /// The routes of probes that ask for what makes this kind of link cheaper.
     wanted: &'static [Route],
@@ -313,7 +318,7 @@ impl Uplinked {
         }
         down.prefetch(self.relay.prefetch_answers(envelopes.clone().map(|it| it.tag)).into_iter());
         for envelope in envelopes {
-            self.take(id, envelope, now, registry, down)?;
+            self.take(id, Carrier::Stream, envelope, now, registry, down)?;
         }
         Ok(more)
     }
@@ -336,7 +341,7 @@ impl Uplinked {
                 envelopes.filter(|it| matches!(it.kind, Kind::Reply | Kind::Busy | Kind::Timing))
             {
                 // Nothing in a datagram is worth closing the link for.
-                self.take(id, envelope, now, registry, down).ok();
+                self.take(id, Carrier::Datagram, envelope, now, registry, down).ok();
             }
             if !self.sockets.links[id].lane.as_ref().is_some_and(|lane| lane.expects_more()) {
                 return false;
@@ -348,6 +353,7 @@ impl Uplinked {
     fn take(
         &mut self,
         id: LinkId,
+        carrier: Carrier,
         envelope: Envelope,
         now: Instant,
         registry: &Registry,
@@ -366,7 +372,10 @@ impl Uplinked {
         link.lane.iter_mut().for_each(|lane| lane.note(envelope, now));
         let envelope = restore(envelope, &self.relay, &mut self.restored);
         let mut wiring = Wiring { sockets: &mut self.sockets, registry, down };
-        Ok(self.relay.upstream_sent(id, envelope, now, &mut wiring)?)
+        Ok(match carrier {
+            Carrier::Stream => self.relay.upstream_sent(id, envelope, now, &mut wiring),
+            Carrier::Datagram => self.relay.upstream_sent_datagram(id, envelope, now, &mut wiring),
+        }?)
     }
 
     fn close(&mut self, id: LinkId, why: &Broken, now: Instant) {

@@ -249,6 +249,30 @@ impl Relay {
         out: &mut impl RelayLinks,
     ) -> Result<(), Violation> {
         self.routes.heard(link, now);
+        self.take_envelope(link, envelope, now, out)
+    }
+
+    /// The same for a datagram. It answers no probe, since the link's connection may have died.
+    pub fn upstream_sent_datagram(
+        &mut self,
+        link: LinkId,
+        envelope: Envelope,
+        now: Instant,
+        out: &mut impl RelayLinks,
+    ) -> Result<(), Violation> {
+        if self.routes.links[link].can_be_probed() {
+            self.routes.heard(link, now);
+        }
+        self.take_envelope(link, envelope, now, out)
+    }
+
+    fn take_envelope(
+        &mut self,
+        link: LinkId,
+        envelope: Envelope,
+        now: Instant,
+        out: &mut impl RelayLinks,
+    ) -> Result<(), Violation> {
         let slot = self.table.find(envelope.tag);
         match envelope.kind {
             Kind::RoutingHint => {

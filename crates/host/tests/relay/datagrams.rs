@@ -131,7 +131,8 @@ fn a_flooded_port_falls_silent_and_tcp_goes_on() {
 }
 
 /// A gateway that answers over TCP, and deals with the datagrams for which `passes` holds, by their
-/// number. Returns its address, and its count of datagrams with requests.
+/// number. Returns its address, and its count of datagrams with requests. Its first connection falls
+/// silent at a hello.
 fn lossy_gateway(passes: fn(u64) -> bool) -> (String, Arc<AtomicU64>) {
     const KEY: &[u8; DATAGRAM_KEY_LEN] = b"a secret key";
     let bind = |_| {
@@ -142,12 +143,21 @@ fn lossy_gateway(passes: fn(u64) -> bool) -> (String, Arc<AtomicU64>) {
     let (address, count) =
         (listener.local_addr().unwrap().to_string(), Arc::<AtomicU64>::default());
     thread::spawn(move || {
-        let mut link = Link::new(listener.accept().unwrap().0);
-        while let Some(Owned { kind, route, tag, body }) = link.receive() {
-            match kind {
-                Kind::Probe if route == DATAGRAMS_WANTED => link.send(Kind::DatagramKey, tag, KEY),
-                Kind::Probe => link.send(Kind::RoutingHint, tag, &wire::ENVELOPE.encode(&leads(1))),
-                _ => link.send(Kind::Reply, tag, &body),
+        for (number, socket) in listener.incoming().enumerate() {
+            let (mut link, mut is_dead) = (Link::new(socket.unwrap()), false);
+            while let Some(Owned { kind, route, tag, body }) = link.receive() {
+                is_dead |= number == 0 && kind == Kind::Hello;
+                match kind {
+                    _ if is_dead => {}
+                    Kind::Hello => link.send(Kind::Welcome, tag, &body),
+                    Kind::Probe if route == DATAGRAMS_WANTED => {
+                        link.send(Kind::DatagramKey, tag, KEY)
+                    }
+                    Kind::Probe => {
+                        link.send(Kind::RoutingHint, tag, &wire::ENVELOPE.encode(&leads(1)))
+                    }
+                    _ => link.send(Kind::Reply, tag, &body),
+                }
             }
         }
     });
@@ -192,4 +202,25 @@ fn an_agent_whose_pings_are_dropped_sends_no_request_as_a_datagram() {
     let mut program = Link::to(&agent);
     (0..200).for_each(|tag| program.assert_echoes(tag));
     assert_eq!(datagrams.load(SeqCst), 0);
+}
+
+#[test]
+fn replies_by_datagram_do_not_keep_an_agent_on_a_dead_connection() {
+    let (address, datagrams) = lossy_gateway(|_| true);
+    let agent = relay(Vec::new(), vec![address]);
+    let (mut writer, mut newcomer) = (Link::to(&agent), Link::to(&agent));
+    while datagrams.load(SeqCst) < 30 {
+        writer.assert_echoes(1);
+    }
+    let is_welcomed = move |tag| {
+        newcomer.send(Kind::Hello, tag, b"hello");
+        newcomer.response().unwrap().kind == Kind::Welcome
+    };
+    let boot = thread::spawn(move || (1..=5).any(is_welcomed));
+    while !boot.is_finished() {
+        writer.send(Kind::Request, 1, b"ping");
+        writer.response().unwrap();
+        thread::sleep(std::time::Duration::from_millis(2));
+    }
+    assert!(boot.join().unwrap(), "every hello was turned away");
 }

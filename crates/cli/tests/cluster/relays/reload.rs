@@ -72,6 +72,17 @@ fn a_cell_is_added_and_taken_away_with_no_restart_and_a_broken_config_changes_no
         kv.put("key", complaint);
     }
 
+    // A copy stalls at the end of the first cell, for several of the gateway's readings.
+    list(2);
+    let whole = fs::read_to_string(copy.join("tallyguard.toml")).unwrap();
+    let (part, rest) = whole.split_at(whole.rfind("[[cell]]").unwrap());
+    let mut file = fs::File::create(copy.join("tallyguard.toml")).unwrap();
+    file.write_all(part.as_bytes()).unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    kv.put("key", "during the copy");
+    file.write_all(rest.as_bytes()).unwrap();
+    drop(file);
+
     list(1);
     eventually("the cell is forgotten", || (!shows(&answered)).then_some(()));
     load.progress(20);

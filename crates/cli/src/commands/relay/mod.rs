@@ -1,16 +1,17 @@
+mod following;
+mod writers;
+
 use crate::args::MeshArg;
 use crate::failure::Failure;
 use crate::output::OutputMode;
+use following::{Dialled, complete, follow_config, needs_upstreams};
 use serde_json::json;
-use std::time::Duration;
 pub use tallyguard_host::RelayKind;
-use tallyguard_host::{RelayError, RelayServer, RelaySettings, Reloader};
+use tallyguard_host::{RelayError, RelayServer, RelaySettings};
 use tallyguard_ops::MeshDir;
-use tallyguard_ops::files::config::{Address, Config};
+use tallyguard_ops::files::config::Address;
 use tallyguard_ops::records::mesh_dir::CONFIG;
-
-/// A change counts once it has been read twice, so a file that is being written is not taken for whole.
-const BETWEEN_READINGS: Duration = Duration::from_millis(500);
+use writers::Writers;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -46,59 +47,23 @@ pub fn run(kind: RelayKind, args: Args, output: OutputMode) -> anyhow::Result<()
     let missing = || Failure::usage("say where to listen, with --listen or `listen` in the config");
     (given.listen, given.metrics) = (listen.ok_or_else(missing)?, metrics);
 
-    let settings = mesh.as_ref().map_or_else(|| given.clone(), |mesh| complete(&given, mesh));
+    let settings = mesh.as_ref().map_or_else(
+        || given.clone(),
+        |mesh| complete(&given, mesh, &Dialled::of(&given, &mesh.config)),
+    );
     let server = match RelayServer::bind(&settings) {
         Err(error @ (RelayError::Listen { .. } | RelayError::EventLoop(_))) => Err(error)?,
         bound => bound.map_err(Failure::usage)?,
     };
     if let Some(mesh) = mesh {
         let relay = server.reloader();
+        let writers = Writers::of(&mesh.path.join(CONFIG))
+            .inspect_err(|why| tracing::warn!(%why, "cannot see who writes the config; replace it only by a rename")).ok();
         let follower = std::thread::Builder::new().name("config".into());
-        follower.spawn(move || follow_config(mesh, &given, settings, &relay))?;
+        follower.spawn(move || follow_config(mesh, &given, writers, &relay))?;
     }
     let address = server.local_addr();
     output
         .announce(&json!({"ready": true, "address": address}), format_args!("ready {address}"))?;
     Ok(server.run()?)
-}
-
-fn needs_upstreams(given: &RelaySettings) -> bool {
-    given.cells.is_empty() && given.gateways.is_empty()
-}
-
-/// Adds what the mesh directory says to what was `given` at the start.
-fn complete(given: &RelaySettings, mesh: &MeshDir) -> RelaySettings {
-    let (mut settings, cells) = (given.clone(), mesh.cells());
-    for cell in &cells {
-        if let Ok(rules) = cell.rules() {
-            settings.cell_names.insert(rules.lineage().route(), cell.name.to_string());
-        }
-    }
-    if needs_upstreams(given) && given.kind == RelayKind::Agent && !mesh.config.gateways.is_empty()
-    {
-        settings.gateways = mesh.config.gateways.iter().map(Address::to_string).collect();
-    } else if needs_upstreams(given) {
-        settings.cells = cells.iter().map(|cell| cell.client_addresses()).collect();
-    }
-    settings
-}
-
-fn follow_config(mut mesh: MeshDir, given: &RelaySettings, first: RelaySettings, relay: &Reloader) {
-    let (mut last_read, mut dealt_with) = (Ok(first.clone()), Ok(first));
-    loop {
-        std::thread::sleep(BETWEEN_READINGS);
-        let config = Config::load(&mesh.path.join(CONFIG)).map_err(|why| format!("{why:#}"));
-        let read = config.map(|config| {
-            mesh.config = config;
-            complete(given, &mesh)
-        });
-        if std::mem::replace(&mut last_read, read.clone()) != read || read == dealt_with {
-            continue;
-        }
-        dealt_with = read.clone();
-        match read.and_then(|settings| relay.reload(&settings).map_err(|why| why.to_string())) {
-            Ok(()) => tracing::info!("reloaded the config"),
-            Err(why) => tracing::error!(why, "cannot reload the config, so the last one stays"),
-        }
-    }
 }
