@@ -22,3 +22,5 @@ Found by: the model of many cells, and then the tester of the operator's tools
 | Earlier tools also gave the unfinished install | They write no note. A cell could take every record for one, but then no cell that 0.5's tools finish installing would get a volume. That was not built. |
 | A recovery from old logs, planned in a directory that never heard of the revocation | The logs and the directory are just as if there had been none. Another cell's revocation may have been meant for it alone, or be its invention, so `order reconcile` only shows it. |
 | The only tagged cell that the directory knows lies | It needs a compromised node, and the directory has nobody else to ask. |
+
+**What its tester tried.** The first script passes.

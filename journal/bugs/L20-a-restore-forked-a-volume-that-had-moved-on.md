@@ -20,3 +20,5 @@ B's state, so the test leaves the recovery out. The whole sequence was run once 
 
 Release 0.5 passed over these. A retired cell's saved redirects and tombstones now count as its answer. A lost cell has none, so the restore is refused unless the operator adds
 `--never-in-lost-cells`. Even then it is refused if the register has the volume there. The test is `no_restore_passes_over_a_cell_that_was_given_up`, in `crates/cli/tests/cluster/placement/giving_up.rs`.
+
+**What its tester tried.** Only read. Nothing was seen beyond the limits that are listed.

@@ -34,3 +34,5 @@ A retry that comes later than that needs `--cell`. The test is `of_two_directori
 
 **Open.** A lone cell has no record before the first boot, and its manifests are signed with no network. So nothing there can show another directory's name.
 The test is `known_issue_a_lone_cell_knows_of_a_name_that_another_directory_has_signed`.
+
+**What its tester tried.** Only read. Nothing was seen beyond the limits that are listed.

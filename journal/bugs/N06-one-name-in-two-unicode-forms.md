@@ -36,3 +36,5 @@ or a word that borrows a like letter from another script. A word that is wholly 
 
 **Limit.** A cell has only hashes, so it cannot be searched by looks. An ASCII name still passes if only another directory knows its twin wholly in another script, and so does that twin
 while a lone cell is down. The test is `known_issue_an_ascii_name_is_refused_if_only_the_cell_has_its_twin_in_another_script`. A cell that has twin zones keeps them until a seat is replaced, and `config check` says so.
+
+**What its tester tried.** The first script of W37 passes, and 22 more spellings were tried. Most invisible characters are refused; U+2800, U+2028, U+FFF9 and U+FFFC are still taken beside the plain name. Keys can still be made for prefixes that 0.5 took. Those four are now refused.

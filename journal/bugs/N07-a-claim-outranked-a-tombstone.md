@@ -17,11 +17,13 @@ the second. `volume inspect` of an id likewise took the first cell that had any 
 
 ## A claim that nothing contradicts
 
-In release 0.5 a compromised cell could claim any volume of a lost cell, even a destroyed one. Now a claim counts only if another cell's redirect brought the volume there,
-or if the operator names that cell with `manifest program --cell`. A drain, which had its own poll, refuses such a volume too, and now also heeds a retired cell's saved tombstones.
+In release 0.5 a compromised cell could claim any volume of a lost cell, even a destroyed one. Now a claim counts only
+if the operator names that cell with `manifest program --cell`. A drain, which had its own poll, refuses such a volume too, and now also heeds a retired cell's saved tombstones.
 
 **Test.** `one_cells_claim_to_a_lost_cells_volume_needs_the_operators_word`. An honest move that the register missed stands in for the lie, since the tools cannot tell them apart.
 
 **Cost.** That honest case needs a merge, or the flag.
 
 **Rejected, on paper.** Having the cell show the signed order of the move. Cells would have to keep every such order, and an old one would still pass after the volume had gone back and been destroyed.
+
+**What its tester tried.** A cell that had the volume before the lost cell is still believed without the operator's word, and a deleted key signed again (X82). A recovery from old logs stood in for the compromise. That has since been fixed.

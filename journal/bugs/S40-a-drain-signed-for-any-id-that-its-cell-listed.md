@@ -44,3 +44,5 @@ The test is `the_register_does_not_vouch_for_a_cell_against_another`, in `crates
 
 **Open.** If the cell that has the volume is down, or `--to` or `--among` leaves it out, a compromised source is still believed. Needing every cell would close that, and would break the promise
 that a drain works while another cell is down. The test is `known_issue_a_drain_doubts_the_register_though_the_cell_that_knows_better_is_down`.
+
+**What its tester tried.** Only read. Nothing was seen beyond the limits that are listed.

@@ -32,3 +32,5 @@ whose drain is complete. `order submit` waits until each other cell has signed f
 **Cost.** One more request in each cell that has floors. While another cell is below level 6, `order submit` of a revocation exits 3 and names `order reconcile`, and `status` goes by views.
 
 **Tests.** `a_view_alone_does_not_show_that_a_revocation_holds`, in `crates/cli/tests/cluster/placement/late_changes.rs`, and `a_floor_is_reported_as_closed_only_after_its_drain`, in `crates/mesh/src/state/rules.rs`. The race itself was not played again.
+
+**What its tester tried.** `status` warns of a revocation that the leader's host has forged into its view, but not if that host also lowers the level (X88). The check in `order submit` was only read. That has since been fixed.

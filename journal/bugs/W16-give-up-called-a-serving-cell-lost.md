@@ -19,3 +19,5 @@ Found by: the tester of volumes and several cells
 **Cost.** A host that falsely reports a majority holds the command up until its seat is taken out of the config.
 
 **Limit.** A cell that was recovered wholly onto machines which this config lacks cannot be seen. The operator's word that it is lost then stands.
+
+**What its tester tried.** The first script passes. A dry run of `give-up --lost` still accepts a cell whose nodes were stopped cleanly beside their keepers; that was seen once and not followed up.

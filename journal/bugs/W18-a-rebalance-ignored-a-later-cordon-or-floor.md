@@ -14,3 +14,5 @@ Found by: the tester of volumes and several cells
 **Cost.** Two more reviews for each order of up to 512 volumes. The effect on the rate was not measured.
 
 **Rejected, on paper.** Having the new cell refuse the import. The volumes have left by then, and would be out of service. So one order that was signed before the change can still arrive.
+
+**What its tester tried.** The first script passes, and `order move` stops for a floor that rises during its question. `order submit` does not (X86). Drains, rebalances and moves for 100 seconds, while leaders were killed and paused, lost none of 643 acked writes. That has since been fixed.

@@ -14,3 +14,5 @@ Found by: the tester of volumes and several cells
 **Cost.** None.
 
 **Left.** The cell still counts those volumes as moving, so `TallyguardMoveStuck` goes on firing. Serving them again was rejected: they may have arrived and been written.
+
+**What its tester tried.** The first scripts pass.

@@ -12,3 +12,5 @@ Found by: the tester of volumes and several cells
 **Test.** `a_stuck_move_is_finished_while_an_unrelated_cell_is_down`, in `crates/cli/tests/cluster/placement/dead_cells.rs`.
 
 **Cost.** One more inspection of each volume after a resend.
+
+**What its tester tried.** The first scripts pass.

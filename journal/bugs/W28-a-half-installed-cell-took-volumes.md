@@ -12,3 +12,5 @@ Found by: the tester of volumes and several cells
 **Test.** `holders_may_enrol_in_copies_of_their_own`, in `crates/cli/tests/cluster/recovery/copies/second_founding.rs`, which used to make that very move.
 
 **Cost.** As for K104.
+
+**What its tester tried.** The first script passes. It still fails with the new tools if the old cell runs 0.5 (X84). That has since been fixed.

@@ -12,3 +12,5 @@ Found by: the tester of volumes and several cells
 **Test.** `silent_retired_cells_are_given_up_only_after_a_directory_that_heard_them`, in `crates/cli/tests/cluster/placement/giving_up.rs`.
 
 **Cost.** One more empty file.
+
+**What its tester tried.** The first script passes. A retired cell could be given up after its nodes had restarted and after a recovery, and not while it was silent.

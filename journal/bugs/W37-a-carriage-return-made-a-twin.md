@@ -14,3 +14,5 @@ Found by: the tester of the public interface
 **Cost.** Four more look-ups in the register for each new name.
 
 **Rejected, on paper.** Trimming the name. A volume that was created with the stray character would boot empty.
+
+**What its tester tried.** The first script of W37 passes, and 22 more spellings were tried. Most invisible characters are refused; U+2800, U+2028, U+FFF9 and U+FFFC are still taken beside the plain name. Keys can still be made for prefixes that 0.5 took. Those four are now refused.

@@ -12,3 +12,5 @@ Found by: the tester of the operator's tools
 **Test.** `on_a_machines_copy_an_order_succeeds_or_is_not_sent`, in `crates/cli/tests/cluster/placement/late_changes.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** The first scripts pass. Reading showed no other way.

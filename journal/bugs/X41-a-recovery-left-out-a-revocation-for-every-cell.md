@@ -12,3 +12,5 @@ Found by: the tester of the operator's tools
 **Test.** `a_recovery_has_a_revocation_that_was_submitted_to_another_cell`, in `crates/cli/tests/cluster/recovery/copies/second_cell.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** The first script passes. The fix makes a recovery carry out a withdrawn revocation that `order submit` calls not pending (X85). That has since been fixed.

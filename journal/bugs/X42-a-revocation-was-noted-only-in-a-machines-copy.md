@@ -14,3 +14,5 @@ Found by: the tester of the operator's tools
 **Cost.** Such an order needs a whole mesh directory that reaches the nodes.
 
 **Rejected, on paper.** Noting it when it is signed. An order that is signed ahead of need would then take effect at the next recovery.
+
+**What its tester tried.** The first scripts pass. Reading showed no other way.

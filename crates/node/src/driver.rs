@@ -94,6 +94,9 @@ impl CoreLoop {
                 return Ok(Some(reason));
             }
         }
+        if self.node.awaits_entries() {
+            self.io_threads.note_cell_awaits_entries();
+        }
         // The other voters' syncs start a hop later than our own, so their messages go first.
         self.io_threads.flush();
         self.peers.flush(now, &mut self.node);

@@ -12,6 +12,7 @@ use crate::waiting::{in_parallel, retry};
 use crate::{MeshDir, Unavailable};
 use crate::{invalid, unavailable};
 use anyhow::{Context, Result, anyhow};
+use std::path::PathBuf;
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::floors::FloorLevels;
@@ -94,13 +95,13 @@ pub fn carry_out(
     Ok(done)
 }
 
-/// Makes a revocation pending for every cell, if it is on file for this one.
-pub fn note_for_every_cell(cell: &Cell, machine: MachineTag) -> Result<()> {
+/// Makes a revocation pending for every cell, if it is on file for this one. Returns all its files.
+pub fn note_for_every_cell(cell: &Cell, machine: MachineTag) -> Result<Vec<PathBuf>> {
     let revoked = FloorLevels { revoked: [machine].into(), ..FloorLevels::default() };
-    match floor_records::owed_by(cell)?.cover(&revoked) {
-        true => floor_records::record_for_every_cell(cell.mesh_path(), &revoked),
-        false => Ok(()),
+    if floor_records::owed_by(cell)?.cover(&revoked) {
+        floor_records::record_for_every_cell(cell.mesh_path(), &revoked)?;
     }
+    floor_records::files_that_ask_for(cell, &Action::RevokeMachine(machine))
 }
 
 /// An order that was signed offline reaches only the cell `done`. Fails unless all the others have one too.

@@ -20,6 +20,7 @@ use crate::token::{Credentials, Token};
 use crate::token::{Enrolment, Machine};
 use crate::wire;
 use serde::{Deserialize, Serialize};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use zeroize::Zeroizing;
 
 /// No hello or welcome is longer.
@@ -146,7 +147,7 @@ impl Initiator {
             hello,
             authority,
             born_in: credentials.identity().manifest.origin.lineage(),
-            needs_an_entry: needs_an_entry(&credentials.identity().manifest),
+            needs_an_entry: needs_an_entry(credentials.identity().manifest),
             pinned: cell,
             signer_serial,
             certificate: None,
@@ -249,6 +250,7 @@ pub struct Responder {
     key: Zeroizing<[u8; 32]>,
     introduction: Introduction,
     sessions: SessionRoot,
+    cell_awaits_entries: AtomicBool,
 }
 
 impl Responder {
@@ -258,7 +260,18 @@ impl Responder {
             key: node.launch_key.exchange(),
             introduction: Introduction { token: node.token.clone(), certificate, endorsement },
             sessions: SessionRoot::new(secret),
+            cell_awaits_entries: AtomicBool::new(false),
         }
+    }
+
+    /// The cell's state now refuses every first boot, for good. Sessions then need not, and programs of
+    /// release 0.5 check their disks only in a session that may create the volume.
+    pub fn note_cell_awaits_entries(&self) {
+        self.cell_awaits_entries.store(true, Relaxed);
+    }
+
+    fn bars_creation(&self, manifest: &Manifest) -> bool {
+        needs_an_entry(manifest) && !self.cell_awaits_entries.load(Relaxed)
     }
 
     /// The welcome to send back, and whom it admits or why it refuses.
@@ -276,7 +289,7 @@ impl Responder {
         if let Ok(caller) = &mut caller {
             // A limited key's volume is created by an entry, which charges the key for it.
             caller.sender.native &=
-                !token.has_limited_signer() && !needs_an_entry(&token.unverified().manifest);
+                !token.has_limited_signer() && !self.bars_creation(token.unverified().manifest);
         }
         let session = caller
             .as_ref()
@@ -293,7 +306,7 @@ impl Responder {
         let token = token_in(hello)?;
         let manifest = &token.unverified().manifest;
         let is_born_here = manifest.origin.lineage() == self.introduction.certificate.lineage;
-        (is_born_here && !needs_an_entry(manifest))
+        (is_born_here && !self.bars_creation(manifest))
             .then(|| Creation { caller, key: token.signing_key() })
     }
 }

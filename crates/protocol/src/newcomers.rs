@@ -6,6 +6,7 @@
 
 use crate::ids::Lineage;
 use crate::order::OTHER_CELL;
+use crate::status::CellView;
 
 /// A cell heeds the notes from this level on.
 pub const NEWCOMERS_FROM_LEVEL: u8 = 6;
@@ -21,4 +22,11 @@ pub fn tagged_entry(cell: Lineage) -> String {
 /// Whether `cell` must get no volume yet, from a cell that `has` some entries.
 pub fn is_a_newcomer(cell: Lineage, has: impl Fn(&str) -> bool) -> bool {
     has(&new_entry(cell)) && !has(&tagged_entry(cell))
+}
+
+impl CellView {
+    /// Whether it lists a program floor of this name, even one of 0.
+    pub fn has_entry(&self, name: &str) -> bool {
+        self.program_floors.iter().any(|(it, _)| it == name)
+    }
 }

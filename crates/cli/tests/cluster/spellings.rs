@@ -131,7 +131,15 @@ fn a_stray_line_end_or_space_makes_no_twin() {
         let mut sign = mesh.command(&words.split(' ').collect::<Vec<_>>());
         run(sign.args(["--volume", name, "--image", BINARY, "--", "enclave", "kv"]))
     };
-    for twin in ["logins\r", "logins\n", "log\tins", "logins ", " logins", "\u{feff}logins"] {
+    for twin in [
+        "logins\r",
+        "logins\n",
+        "log\tins",
+        "logins ",
+        " logins",
+        "\u{feff}logins",
+        "logins\u{2800}",
+    ] {
         sign_one(twin).fails(2, "looks like");
         run(&mut mesh.command(&["volume", "name", twin])).fails(2, "looks like");
     }

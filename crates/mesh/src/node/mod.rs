@@ -463,6 +463,11 @@ impl<T> Node<T> {
         (until > self.now).then(|| until - self.now)
     }
 
+    /// Whether a first boot creates no volume in its cell.
+    pub fn awaits_entries(&self) -> bool {
+        matches!(&self.stage, NodeStage::Member(me) if me.state().awaits_entries())
+    }
+
     /// Whether it coordinates one round of writes after another.
     pub fn is_in_full_swing(&self) -> bool {
         matches!(&self.stage, NodeStage::Member(me) if me.write_path.coordinator.is_in_full_swing())

@@ -6,6 +6,7 @@
 use super::orders::check_count;
 use super::{Outcome, Row, State, StateMachine};
 use std::collections::BTreeSet;
+use std::sync::LazyLock;
 use tallyguard_protocol::ids::{CellId, Hash, ProgramId, VolumeId};
 use tallyguard_protocol::naming::{Naming, SignedEntry, Tag};
 use tallyguard_protocol::order::{
@@ -30,6 +31,11 @@ impl State {
 
     fn naming_mut(&mut self) -> Option<&mut Naming> {
         self.level_5.as_mut().map(|added| &mut added.naming)
+    }
+
+    pub fn awaits_entries(&self) -> bool {
+        static ENTRY: LazyLock<ProgramId> = LazyLock::new(|| ProgramId::new(ENTERED_ONLY));
+        self.level >= 4 && self.floors.programs.contains_key(&ENTRY)
     }
 
     fn is_restricted(&self) -> bool {
@@ -92,9 +98,7 @@ fn is_unused_and_free_for(row: &Row, program: Option<ProgramId>) -> bool {
 impl StateMachine {
     /// Whether the volume has no record, and only an entry may give it one.
     pub(super) fn awaits_entry(&self, volume: VolumeId) -> bool {
-        self.state.level >= 4
-            && self.state.rows.get(volume).is_none()
-            && self.state.floors.programs.contains_key(&ProgramId::new(ENTERED_ONLY))
+        self.state.rows.get(volume).is_none() && self.state.awaits_entries()
     }
 
     /// Whether the name has no record and ends like a tag, so that another cell may have it.

@@ -103,6 +103,10 @@ impl HandshakePool {
         self.clone()
     }
 
+    pub fn responder(&self) -> Option<&Responder> {
+        self.pool_state.responder.get()
+    }
+
     pub fn share_pace_among(&self, voters: usize) {
         lock(&self.pool_state.pace).voters_up = voters.max(1) as u32;
     }

@@ -202,6 +202,10 @@ impl IoThreads {
         self.tell_all(|| IoMessage::Admitted(authenticator.clone()));
     }
 
+    pub fn note_cell_awaits_entries(&self) {
+        self.handshake_pool.responder().into_iter().for_each(Responder::note_cell_awaits_entries);
+    }
+
     pub fn show_activation(&mut self, signed: &SignedActivation) {
         self.tell_all(|| IoMessage::Activated(activation::encode_answer(Some(signed))));
     }

@@ -10,6 +10,10 @@ use tallyguard_protocol::naming::Tag;
 use unicode_normalization::{UnicodeNormalization, is_nfc};
 use unicode_security::{MixedScript, skeleton};
 
+/// These show as nothing, though Unicode does not call them ignorable.
+const BLANKS: [char; 7] =
+    ['\u{2028}', '\u{2029}', '\u{2800}', '\u{fff9}', '\u{fffa}', '\u{fffb}', '\u{fffc}'];
+
 /// What is left of a name once its width, its invisible characters and its letters' scripts are gone.
 fn looks(name: &str) -> String {
     skeleton(&String::from_iter(name.nfkc())).collect()
@@ -61,7 +65,9 @@ fn disguise(name: &str) -> Option<&'static str> {
     let mixes_scripts = |word: &str| {
         beyond_ascii(word).iter().any(|it| looks(it).is_ascii()) && !word.is_single_script()
     };
-    if stem.contains(char::is_control) || beyond_ascii(stem).iter().any(|it| looks(it).is_empty()) {
+    if stem.contains(|it: char| it.is_control() || BLANKS.contains(&it))
+        || beyond_ascii(stem).iter().any(|it| looks(it).is_empty())
+    {
         Some("a character that does not show")
     } else if stem.trim() != stem {
         Some("a space at one end")

@@ -16,7 +16,7 @@ use crate::volumes::heirs;
 use crate::volumes::trails::{self, Trail};
 use crate::waiting::in_parallel;
 use anyhow::{Context, Result};
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use tallyguard_protocol::admin::Review;
 use tallyguard_protocol::census::Whereabouts;
 use tallyguard_protocol::ids::VolumeId;
@@ -128,34 +128,29 @@ impl Mover<'_> {
             }
         }
         let home = source.rules()?.lineage().route();
-        self.check_left_given_up_cells(source, volumes, homes, &sent_on)?;
+        self.check_left_given_up_cells(source, volumes, homes)?;
         sent_on.retain(|trail| trail.at != home);
         trails::follow(self.mesh, &mut sent_on, self.timeout)?;
         Ok(sent_on.iter().find(|trail| trail.at != home).map(|trail| trail.volume))
     }
 
-    /// For those of `volumes` that the register has in a given-up cell, and that no other has `sent_on`.
+    /// For those of `volumes` that the register has in a given-up cell.
     fn check_left_given_up_cells(
         &self,
         source: &Cell,
         volumes: &[VolumeId],
         homes: &Homes,
-        sent_on: &[Trail],
     ) -> Result<()> {
         let (given_up, home) = (gaps::given_up(self.mesh)?, source.rules()?.lineage().route());
-        let witnessed: HashSet<_> = sent_on.iter().map(|trail| trail.volume).collect();
         let starts =
             volumes.iter().filter_map(|&id| Some(Trail::from(id, homes.get(&id)?.route())));
         let mut trails = Vec::from_iter(starts.filter(|it| given_up.contains(&it.at)));
         trails::follow(self.mesh, &mut trails, self.timeout)?;
-        for Trail { volume, row, .. } in trails.into_iter().filter(|it| it.at != home) {
-            match row {
-                Some(_) => return Err(disputed(source, volume)),
-                None if witnessed.contains(&volume) => {}
-                None => return Err(heirs::lone_claim(source, volume)),
-            }
+        match trails.into_iter().find(|it| it.at != home) {
+            Some(Trail { volume, row: Some(_), .. }) => Err(disputed(source, volume)),
+            Some(Trail { volume, .. }) => Err(heirs::lone_claim(source, volume)),
+            None => Ok(()),
         }
-        Ok(())
     }
 }
 

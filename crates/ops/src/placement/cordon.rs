@@ -46,7 +46,7 @@ pub fn set_limit(
     orders::give(mesh, signer, vec![(cell.clone(), Action::VolumeLimit(limit))], timeout).map(drop)
 }
 
-/// The limit that a cordoned cell had. It fails if the cell lists an order that may have changed that.
+/// The limit that a cordoned cell had. It fails unless the cell's list of orders shows that none has changed that.
 pub fn limit_before(leader: &mut Leader) -> Result<u64> {
     if FloorLevels::from(&leader.review()?.view).is_leaving(leader.cell().rules()?.lineage()) {
         return Err(OrderRefused::CellIsLeaving.into());
@@ -60,7 +60,9 @@ pub fn limit_before(leader: &mut Leader) -> Result<u64> {
                 && !matches!(it.outcome, Some(Err(_)))
                 && it.hash != cordon.hash()
         };
-        if !leader.order_history()?.latest.iter().any(outdates_it) {
+        let listed = leader.order_history()?.latest;
+        let reaches_back = listed.first().is_some_and(|it| it.sequence <= note.next_order);
+        if reaches_back && !listed.iter().any(outdates_it) {
             return Ok(note.limit_before);
         }
     }

@@ -13,7 +13,8 @@ use crate::waiting::in_parallel;
 use crate::{MeshDir, invalid};
 use anyhow::{Context, Result};
 use std::time::Duration;
-use tallyguard_protocol::order::Action;
+use tallyguard_protocol::newcomers::is_a_newcomer;
+use tallyguard_protocol::order::{Action, OrderRefused};
 use tallyguard_protocol::status::CellView;
 
 /// Refuses a move to a cell that a revocation has missed, or could miss. Each comes with its signed view.
@@ -29,10 +30,18 @@ pub(crate) fn check_move(
         return Ok(());
     }
     check_knows(from, here, to)?;
-    if there.volumes > 0 || was_tagged(to, timeout)? {
-        return Ok(());
+    if there.volumes == 0 && !was_tagged(to, timeout)? {
+        check_others_know(mesh, from, to, timeout)?;
     }
-    // A mesh that is being upgraded has no tags, so this asks what a tag would have shown.
+    // A cell below level 6 would not refuse it.
+    if is_a_newcomer(to.rules()?.lineage(), |name| here.has_entry(name)) {
+        return Err(anyhow::Error::from(OrderRefused::CellIsNew).context("nothing was moved"));
+    }
+    Ok(())
+}
+
+/// A mesh that is being upgraded has no tags, so this asks what a tag would have shown.
+fn check_others_know(mesh: &MeshDir, from: &Cell, to: &Cell, timeout: Duration) -> Result<()> {
     let mut others = mesh.founded_cells(None)?;
     others.retain(|it| it.name != from.name && it.name != to.name);
     let check = |other: &Cell| {

@@ -38,12 +38,13 @@ fn around_numbered<T>(
         floor_records::record(cell, &floor)
     })?;
     let earlier = unanswered::of_cell(cell).unwrap_or_default();
-    give().map_err(|error| {
-        // With no note, the floor only stays pending.
-        pending.note_what_was_sent(cell, action, &earlier).ok();
-        pending.settle(error)
-    })
-.inspect_err(|_| floor_records::copy_for_clients(cell.mesh_path()))
+    give()
+        .map_err(|error| {
+            // With no note, the floor only stays pending.
+            pending.note_what_was_sent(cell, action, &earlier).ok();
+            pending.settle(error)
+        })
+        .inspect_err(|_| floor_records::copy_for_clients(cell.mesh_path()))
 }
 
 /// The same for an order that was signed elsewhere. One whose number is known here to be used only
@@ -54,11 +55,15 @@ pub(crate) fn around_signed<T>(
     give: impl FnOnce() -> Result<T>,
 ) -> Result<T> {
     match floor_records::file_for(cell, &order.action) {
-        Some((_, path)) if Receipts::of(cell).show_as_used(order)? && !exists(&path)? => give()
-            .context(
+        Some(_)
+            if Receipts::of(cell).show_as_used(order)?
+                && floor_records::files_that_ask_for(cell, &order.action)?.is_empty() =>
+        {
+            give().context(
                 "the order's number is used, so it is NOT pending in this directory. If you still \
                  want its effect, give a new order",
-            ),
+            )
+        }
         _ => around_numbered(cell, &order.action, Some(order), give),
     }
 }

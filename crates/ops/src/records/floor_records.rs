@@ -156,14 +156,15 @@ pub(crate) fn warn_if_still_pending(
     order: &Action,
     review: impl FnOnce() -> Result<Review>,
 ) -> Result<()> {
-    if let Some((floor, path)) = file_for(cell, order)
-        && exists(&path)?
+    if let Some(floor) = FloorLevels::of(order)
+        && let files @ [_, ..] = &files_that_ask_for(cell, order)?[..]
         && !FloorLevels::from(&review()?.view).cover(&floor)
     {
         say(format_args!(
             "cell {} does not enforce an order that is still pending in this directory, so a \
-             recovery or a new cell will. Give it again, or if it was a mistake, delete {path:?}",
-            cell.name
+             recovery or a new cell will. Give it again, or if it was a mistake, delete{}",
+            cell.name,
+            String::from_iter(files.iter().map(|file| format!(" {file:?}")))
         ));
     }
     Ok(())

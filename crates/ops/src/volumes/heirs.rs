@@ -3,7 +3,7 @@
 //! A cell gives a volume away before another takes it, and every move has a higher number. So the
 //! record with the highest is the last word of the cells that remain. But no redirect vouches for it,
 //! and a compromised cell can claim any number. So where two cells' claims conflict, neither counts,
-//! and a claim that no other cell bears out needs the operator's word.
+//! and any other needs the operator's word.
 
 use crate::asking::gaps;
 use crate::asking::leader::Leader;
@@ -43,10 +43,7 @@ pub(super) fn find(
         answers.context("every cell must answer, to find what has left a given-up one")?;
     floors.into_iter().flatten().try_for_each(check)?;
     match last_word(&claims, &given_up) {
-        Ok(Some(at))
-            if is_borne_out(claims[at], &claims)
-                || vouched.is_some_and(|it| it.name == cells[at].name) =>
-        {
+        Ok(Some(at)) if vouched.is_some_and(|it| it.name == cells[at].name) => {
             Ok(cells.swap_remove(at))
         }
         Ok(Some(at)) => Err(lone_claim(&cells[at], id)),
@@ -58,16 +55,6 @@ pub(super) fn find(
             ))
         }
     }
-}
-
-/// Whether another of the `claims` is the redirect that brought the volume to this cell.
-fn is_borne_out((cell, claim): (Route, VolumeState), claims: &[(Route, VolumeState)]) -> bool {
-    claims.iter().any(|&(other, theirs)| match (theirs, claim) {
-        (VolumeState::Moved { to, .. }, _) if other == cell || to.route != cell => false,
-        (VolumeState::Moved { moves, .. }, VolumeState::Live(record)) => record.moves == moves,
-        (VolumeState::Moved { .. }, VolumeState::Destroyed) => true,
-        _ => false,
-    })
 }
 
 pub(crate) fn lone_claim(cell: &Cell, volume: VolumeId) -> anyhow::Error {

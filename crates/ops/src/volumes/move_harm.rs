@@ -46,7 +46,8 @@ pub fn describe(
         }
     }
     let line = |(floor, names): (&String, &Vec<String>)| {
-        format!("\n  {} volumes, such as {:?}, since `{floor}`", names.len(), names[0])
+        let first = names.iter().min().expect("each floor here stops one");
+        format!("\n  {} volumes, such as {:?}, since `{floor}`", names.len(), first)
     };
     Ok((!stopped.is_empty()).then(|| {
         format!(

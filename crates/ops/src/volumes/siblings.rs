@@ -74,10 +74,6 @@ pub fn introduce(
     Ok(in_parallel(&seen, welcome).into_iter().flatten().collect())
 }
 
-fn has_entry(view: &CellView, name: &str) -> bool {
-    view.program_floors.iter().any(|(it, _)| it == name)
-}
-
 fn entry(program: String) -> Action {
     Action::ProgramFloor { program, version: 0 }
 }
@@ -179,7 +175,7 @@ impl<'a> CellIntroduction<'a> {
         let mut leader = Leader::of(cell.clone(), self.timeout)?;
         let view = leader.review()?.view;
         for other in others {
-            if is_a_newcomer(other.lineage, |name| has_entry(&view, name))
+            if is_a_newcomer(other.lineage, |name| view.has_entry(name))
                 && (has_throwaway_keys(cell.mesh_path())
                     || admission::was_tagged(&other.cell, self.timeout)?)
             {

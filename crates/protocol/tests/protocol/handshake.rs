@@ -202,3 +202,14 @@ fn exactly_the_manifests_that_fit_in_a_hello_get_a_session() {
     let node = Responder::new(&cell.nodes[0], certificate, &cell.secret);
     assert!(node.answer(hello(too_large - 1).unwrap().hello()).unwrap().1.is_ok());
 }
+
+#[test]
+fn a_session_bars_a_tagged_name_only_until_the_cells_state_does() {
+    let scene = Scene::new(1);
+    let program = scene.bed.launch_program(&scene.cell.charter, "keys@0123456789abcdef");
+    let responder = scene.true_responder();
+    let may_create = || scene.shake(&program, &responder).unwrap().caller().sender.native;
+    assert!(!may_create());
+    responder.note_cell_awaits_entries();
+    assert!(may_create());
+}

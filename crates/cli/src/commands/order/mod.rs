@@ -16,7 +16,7 @@ use tallyguard_ops::cell::Cell;
 use tallyguard_ops::files::document::Document;
 use tallyguard_ops::files::keys;
 use tallyguard_ops::volumes::{move_harm, restores};
-use tallyguard_ops::{MeshDir, Unavailable, orders, revocation, volumes};
+use tallyguard_ops::{MeshDir, Unavailable, orders, revocation, unavailable, volumes};
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::order::{Action, Order, SignedOrder};
 
@@ -219,6 +219,13 @@ fn submit(setting: &Setting, file: &Path, output: OutputMode) -> Result<()> {
         && let Some(harm) = move_harm::describe(mesh, &orders, timeout)?
     {
         setting.confirm.ask(&harm, "move")?;
+        if !setting.confirm.yes
+            && move_harm::describe(mesh, &orders, timeout)?.is_some_and(|now| now != harm)
+        {
+            return Err(unavailable!(
+                "what the move would stop has changed meanwhile; run this again"
+            ));
+        }
     }
     let outcome = orders::submit(mesh, &order, timeout);
     let done = match *action {
@@ -227,7 +234,12 @@ fn submit(setting: &Setting, file: &Path, output: OutputMode) -> Result<()> {
             let is_noted = outcome.is_ok() || (may_hold && mesh.cells().len() > 1);
             let noted =
                 is_noted.then(|| revocation::note_for_every_cell(&cell, machine)).transpose();
-            let done = outcome?;
+            let done = outcome.map_err(|why| match &noted {
+                Ok(Some(files)) if !files.is_empty() => {
+                    why.context(format!("it is pending for every cell, in {files:?}"))
+                }
+                _ => why,
+            })?;
             noted
                 .and_then(|_| revocation::check_others_have_it(mesh, machine, &cell, timeout))
                 .with_context(|| {

@@ -2,14 +2,16 @@
 
 use super::ThreeCells;
 use crate::middleman::Middleman;
-use crate::support::{Outcome, TIMEOUT, run};
+use crate::support::{Outcome, TIMEOUT, eventually, run};
+use rustix::pty::{self, OpenptFlags};
+use std::fs::File;
 use std::sync::Mutex;
 use tallyguard_control::admin_client::ask;
 use tallyguard_dev::LocalNode;
 use tallyguard_ops::orders;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
-use tallyguard_protocol::ids::VolumeId;
-use tallyguard_protocol::order::{Action, PER_ORDER};
+use tallyguard_protocol::ids::{MachineTag, VolumeId};
+use tallyguard_protocol::order::{Action, LISTED_ORDERS, PER_ORDER};
 
 /// Runs `command`. A colleague runs `change` just as the cell has taken its first move.
 fn with_a_change(cells: &ThreeCells, command: &str, change: &str) -> Outcome {
@@ -147,4 +149,61 @@ fn the_end_of_a_cordon_lifts_no_limit() {
             assert_eq!(cells.run("cell uncordon --cell main --json").ok().json()["limit"], 10);
         }
     }
+    // The cell no longer lists the order that outdated the note.
+    cells.run("order volume-limit 5 --cell main").ok();
+    let mesh = cells.0.local.dir();
+    let idle = vec![(mesh.cells().remove(0), Action::CancelPermit); LISTED_ORDERS];
+    orders::give(mesh, &mesh.signer(None).unwrap(), idle, TIMEOUT).unwrap();
+    cells.run("cell cordon --cell main --mesh copy").ok();
+    cells.run("cell uncordon --cell main").fails(2, "--limit");
+}
+
+#[test]
+fn a_submitted_move_stops_at_a_floor_that_rose_during_its_question() {
+    let cells = ThreeCells::start();
+    cells.load(&cells.create("v", 1, "main")).stop_unharmed();
+    cells.sign(&["v0"], "--security-version 2").ok();
+    cells.run("order program-floor kv 2 --cell cell1 --yes").ok();
+    let next = cells.run("order next --cell main").ok().stdout;
+    cells.run(&format!("order move --volume v0 --to cell1 --sequence {next} --out move")).ok();
+
+    let keyboard =
+        pty::openpt(OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC).unwrap();
+    pty::unlockpt(&keyboard).unwrap();
+    let terminal = pty::ioctl_tiocgptpeer(
+        &keyboard,
+        OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC,
+    )
+    .unwrap();
+    let (mut submit, log) = (cells.command("order submit move"), cells.0.scratch("said"));
+    let mut submit = submit.stdin(terminal).stderr(File::create(&log).unwrap()).spawn().unwrap();
+    let says = |words| std::fs::read_to_string(&log).unwrap().contains(words);
+    eventually("it asks", || says("to go ahead").then_some(()));
+    cells.run("order revoke-machine host --cell cell1 --yes").ok();
+    rustix::io::write(&keyboard, b"move\n").unwrap();
+    assert_eq!(submit.wait().unwrap().code(), Some(3));
+    assert!(says("has changed meanwhile"));
+    assert_eq!(cells.cell_of("v0"), "main");
+}
+
+#[test]
+fn no_host_hides_that_a_revocation_is_only_pending() {
+    let cells = ThreeCells::start();
+    cells.run("order revoke-machine host --yes --cell main --sequence 1 --out revocation").ok();
+    let machine = MachineTag::new(cells.0.local.dir().machine("host").unwrap());
+    let _middleman = Middleman::intercepting(&cells.0, move |_, node, request| {
+        if matches!(request, AdminRequest::Order(_)) {
+            return None;
+        }
+        let mut reply = ask(node, request, TIMEOUT).ok()?;
+        if let AdminReply::Status(status) = &mut reply
+            && let Some(view) = &mut status.view
+        {
+            view.revoked_machines.insert(machine);
+            view.level = 5;
+        }
+        Some(reply)
+    });
+    cells.run("order submit revocation --timeout 2").fails(3, "every-cell/floors");
+    assert!(cells.of_cells("lacks")[0].to_string().contains("lacks a revocation"));
 }

@@ -113,7 +113,8 @@ fn a_cell_that_is_lost_in_its_retirement_is_given_up_and_what_had_left_is_found(
     let written = cells.load(&volumes[..1]).stop_unharmed();
     cells.0.copy_to("copy");
     cells.run("order move --volume v0 --to cell1 --mesh copy").ok();
-    let slow = Process::spawn(&mut cells.command("cell retire --cell main --rate 1 --yes"));
+    let slow =
+        Process::spawn(&mut cells.command("cell retire --cell main --to cell1 --rate 1 --yes"));
     let has_begun = || (cells.of_cells("live_volumes")[0].as_u64()? < 299).then_some(());
     eventually("the drain has begun", has_begun);
     drop(slow);
@@ -122,11 +123,7 @@ fn a_cell_that_is_lost_in_its_retirement_is_given_up_and_what_had_left_is_found(
     cells.run("cell give-up --cell main --lost --yes").ok();
     cells.sign(&volumes[..1], "--cell cell1").ok();
     cells.assert_kept(&volumes, &written);
-    let is_lost = |volume| {
-        let signed = cells.sign(&[volume], "");
-        signed.code == Some(2) && signed.stderr.contains("was lost with a cell")
-    };
-    assert!(volumes[1..].iter().any(is_lost));
+    cells.sign(&volumes[..150], "--cell cell1").fails(2, "was lost with a cell");
 }
 
 #[test]

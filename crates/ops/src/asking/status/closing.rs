@@ -11,10 +11,15 @@ use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::ids::{CellId, Hash};
 use tallyguard_protocol::status::CellView;
 
+/// Whether `view` has floors, and says that its cell is too old to sign for them in any other way.
+pub(super) fn needs_a_review(view: &CellView) -> bool {
+    view.level < CLOSED_FLOORS_FROM_LEVEL && FloorLevels::from(view) != FloorLevels::default()
+}
+
 /// A warning for each floor or revocation in `view` that the identity `id` has not signed as closed.
 pub(super) fn unproved_floors(cell: &Cell, id: CellId, view: &CellView) -> Vec<String> {
     let shown = FloorLevels::from(view);
-    if view.level < CLOSED_FLOORS_FROM_LEVEL || shown == FloorLevels::default() {
+    if shown == FloorLevels::default() {
         return Vec::new();
     }
     let closed = closed_floors(cell, id, 0).and_then(|closed| match closed.cover(&shown) {

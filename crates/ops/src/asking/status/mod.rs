@@ -161,15 +161,18 @@ fn of_cell(cell: &Cell, timeout: Option<Duration>) -> Result<CellStatus> {
     let status = survey::survey(cell, charter.as_ref(), timeout);
     let mut lacks = status.view.as_ref().map_or(Vec::new(), |it| floor_advice::lacking(cell, it));
     let mut shown = status.view.clone().filter(|_| status.open);
+    let mut is_signed = false;
     // A node may have yet to apply an order that the cell has signed for.
     if status.open
-        && !lacks.is_empty()
+        && (!lacks.is_empty() || shown.as_ref().is_some_and(closing::needs_a_review))
         && let Some(review) = charter.as_ref().and_then(|it| survey::signed_review(cell, it.id()))
     {
         lacks = floor_advice::lacking(cell, &review.view);
-        shown = Some(review.view);
+        (shown, is_signed) = (Some(review.view), true);
     }
-    if let Some((charter, view)) = charter.as_ref().zip(shown) {
+    if let Some((charter, view)) = charter.as_ref().zip(shown)
+        && !(is_signed && closing::needs_a_review(&view))
+    {
         lacks.extend(closing::unproved_floors(cell, charter.id(), &view));
     }
     let seen = charter.as_ref().zip(status.view.as_ref());

@@ -175,7 +175,7 @@ fn holders_may_enrol_in_copies_of_their_own() {
     assert_says(&seen, &["is live in cell main"]);
 
     operator.shell("tallyguard config merge third --trust");
-    fails(&mut operator, moved, 1, "is not fully installed");
+    fails(&mut operator, moved, 1, "nothing was moved: the new cell is not fully installed");
     operator.shell(&format!("tallyguard cell install --cell second; {moved}"));
     operator.shell(&format!("tallyguard config merge mesh --trust {OLD}"));
     operator.shell(&format!("tallyguard order move --volume $logins --to second {OLD}"));

@@ -92,8 +92,10 @@ fn a_record_that_was_forged_earlier_is_excused_like_a_cell_that_is_gone() {
 #[test]
 fn one_cells_claim_to_a_lost_cells_volume_needs_the_operators_word() {
     let mut operator = with_three_cells();
+    // The third cell's redirect could as well be from before the volume went to the lost cell.
     operator.shell(&format!(
         "create second; {PUT}; cp -r mesh other; cp manifests/$logins.manifest before
+        tallyguard order move --volume $logins --to third --mesh other
         tallyguard order move --volume $logins --to main --mesh other"
     ));
     give_up_second(&mut operator);
@@ -102,6 +104,8 @@ fn one_cells_claim_to_a_lost_cells_volume_needs_the_operators_word() {
         "sign --cell third",
         "tallyguard volume inspect $logins",
         "tallyguard order move --volume $logins --to third",
+        "tallyguard order set-program kv-next --volume $logins --yes",
+        "tallyguard volume verify $logins --machine host-1 --disk host-1/$logins",
         "tallyguard cell drain --cell main",
     ] {
         fails(&mut operator, command, 2, "only cell main says");
