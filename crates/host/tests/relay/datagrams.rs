@@ -217,10 +217,10 @@ fn replies_by_datagram_do_not_keep_an_agent_on_a_dead_connection() {
         newcomer.response().unwrap().kind == Kind::Welcome
     };
     let boot = thread::spawn(move || (1..=5).any(is_welcomed));
-    while !boot.is_finished() {
-        writer.send(Kind::Request, 1, b"ping");
-        writer.response().unwrap();
-        thread::sleep(std::time::Duration::from_millis(2));
+    // It stands for many programs, so it waits for no reply.
+    for tag in (2..).take_while(|_| !boot.is_finished()) {
+        writer.send(Kind::Request, tag, b"ping");
+        thread::sleep(std::time::Duration::from_millis(5));
     }
     assert!(boot.join().unwrap(), "every hello was turned away");
 }
