@@ -55,11 +55,15 @@ pub(crate) fn around_signed<T>(
     give: impl FnOnce() -> Result<T>,
 ) -> Result<T> {
     match floor_records::file_for(cell, &order.action) {
-        Some((_, path)) if Receipts::of(cell).show_as_used(order)? && !exists(&path)? => give()
-            .context(
+        Some(_)
+            if Receipts::of(cell).show_as_used(order)?
+                && floor_records::files_that_ask_for(cell, &order.action)?.is_empty() =>
+        {
+            give().context(
                 "the order's number is used, so it is NOT pending in this directory. If you still \
                  want its effect, give a new order",
-            ),
+            )
+        }
         _ => around_numbered(cell, &order.action, Some(order), give),
     }
 }
