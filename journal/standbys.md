@@ -104,3 +104,21 @@ seeds until the host could also leave a copy just as the standby had last seen i
 The pauses and the kept heads for a copy that lags, the wait after a fence, and the snapshots for a bare loader (H36, H46, J20,
 J24, J32). A mirror that falls behind just at the fence now leaves the volume with no owner at once, where it had a timeout
 to catch up. A standby in the owner's directory takes over after such a fence.
+
+## A standby keeps only its state
+
+Two of the savings above were unsound, and went in 0.6. Remembering syncs, and trusting a locked file, [lost a volume](bugs/W5-a-standby-trusted-an-earlier-sync.md).
+Holding files open [filled the owner's disk](bugs/W24-a-standby-held-removed-files.md). A standby now keeps nothing between looks but the state that it has verified.
+
+| Option for the round that claims | Verdict |
+|---|---|
+| Sync only the files whose change time has moved, or that nobody has locked | Times are coarse, and a lock keeps no `cp` out. |
+| Sync everything, and read nothing again | A failed writeback whose pages were dropped leaves no error, and damage in the middle would go unseen. |
+| **Sync and reread everything** | Chosen. It is the cold boot's code, without the decrypting and the replay. |
+
+Milliseconds from a kill of the idle owner to the standby's first ack, in alternate runs on 32 cores at a load average of 81 to 95. Only the difference in the last row stands out from that noise.
+
+| Live data | 0.5, release build | Now, dev build |
+|---|---|---|
+| 1 MB | 249, 42, 58 | 42, 36, 67 |
+| 200 MB | 28, 16, 42 | 85, 116, 112 |

@@ -1,6 +1,6 @@
 # A fenced instance's file stopped its successor's loader
 
-Status: partly fixed
+Status: fixed, but for gaps that an earlier release never recorded
 
 Found by: the review of release 0.3, by reading.
 
@@ -24,8 +24,7 @@ can still leave a file. Nothing shows the gaps of claims that 0.3 made and wrote
 Recording the live files in place of the gaps: a boot on an incomplete copy would then condemn an acked file.
 
 **What is left.** A stray in the gap of a claim that 0.3 made, and wrote past, is still listed.
-`known_issue_a_stray_stays_if_its_gap_was_never_recorded` in the same file shows it. So is one from an instance that outlives 4,096
-writing successors, as `known_issue_a_gap_is_kept_however_many_launches_follow` in `bare/gaps.rs` shows. The record is rewritten at each launch, so it needs a bound.
+`known_issue_a_stray_stays_if_its_gap_was_never_recorded` in the same file shows it.
 
 **Why no release can mend that.** Take an instance of 0.3 whose head is *h*. It syncs a file for state *h* + 1, and asks to advance.
 
@@ -39,3 +38,19 @@ same too, since they were fixed before the histories parted. The program's bytes
 That leaves the mesh's epoch, which differs by one. The next claim replaces it, and any launch of 0.3 may have made that. From then
 on the SDK sees the same in both histories. The file is acked data in the first and a stray in the second, so any rule that
 hides it loses data. Only the program's own state can tell, and a loader that opens just the files which its state names is not affected.
+
+## A host that deleted the record
+
+Nothing tied the record to the head, so a host could delete it and have the stray listed. It could also put back the file of a draft that was passed over.
+
+**Fix.** A state's digest covers the end of its last gap. Each record has all that earlier ones had, so any that verifies is enough, and older ones can still go at once. Drafts that
+made a file and were passed over are gaps too. Past 4,096 gaps the record lists the old counters that have files, and a state with no files says so in its digest. Files that those two rules hide
+are kept and still open by name, so an incomplete copy condemns nothing.
+
+**What failed.** The record became a needed file, and the boot did not sync it with the others. `test_a_launch_that_only_reads_writes_the_files_in_doubt_afresh` caught that.
+
+**Rejected.** A digest over the list of live files. Retired files linger after a crash, so the boot would have to guess which subset was meant.
+
+**Cost.** This is a new format of digest, which 0.5 cannot verify. A directory that lacks its record is `corrupt`. The write after a draft that was passed over takes two more syncs.
+
+**Tests.** `a_host_that_withholds_the_latest_record_of_the_gaps_gets_no_stray_listed` and `a_state_with_no_files_needs_no_record_and_its_loader_ends_on_no_stray` in `crates/sdk/tests/bare/strays.rs`, and `no_file_in_a_gap_is_listed_however_many_launches_follow` in `crates/sdk/src/bare/gaps.rs`.

@@ -1,6 +1,6 @@
 # A large transaction leaves a volume unable to write, on a disk of three times its data
 
-Status: open
+Status: partly fixed
 
 Found by: a tester, with the stock `sql` program on a small tmpfs. It is in release 0.3. It breaks P74, and loses nothing.
 
@@ -45,3 +45,12 @@ Both cases above pass on a disk of five times the live data.
 
 **Tests.** In `crates/sdk/tests/volume/space.rs`, `known_issue_a_large_transaction_leaves_room_for_the_next_checkpoint` and `known_issue_a_long_backlog_stays_within_the_room` are expected to fail.
 `the_files_pass_their_room_by_at_most_twice_what_waits_for_acks` checks the true bound.
+
+## Deletions
+
+While the files are past their room, a write that only deletes keys starts no checkpoint, and so waits for none. The checkpoint starts once it is acked, on the smaller state. If that
+does not fit either, the instance ends, and the next launch can delete more. The bound itself is as above, and SQL's deletions are not helped, since they write pages.
+
+**Rejected.** Going on after a checkpoint that did not fit. The log would then take the last of the room, and not even a deletion could be written.
+
+**Tests.** `keys_can_be_deleted_while_no_checkpoint_fits` in `crates/sdk/tests/volume/space.rs`, beside the two expected failures.

@@ -1,6 +1,6 @@
 # The files that a boot keeps behind a small checkpoint are not counted
 
-Status: open
+Status: fixed
 
 Found by: random stories in the SDK's rig, while the bound of [L80](L80-a-large-transaction-wedges-a-full-volume.md) was measured. It breaks P74, and loses nothing.
 
@@ -10,6 +10,8 @@ could go on. It has not been seen on a real disk.
 **Cause.** Release 0.2 may not have synced a checkpoint under 1.5 MiB, so a boot keeps the files that such a checkpoint replaced until its own is acked. `DiskBudget` counts only the files that
 the boot read. It takes a crash between a checkpoint's ack and its removal, and then several MiB of writes during a checkpoint of two or three syncs.
 
-**Why it is open.** No fix was tried. Writes could wait for the first checkpoint whenever such files are kept. That changes the order of events in the simulator's stories, which were frozen.
+**Fix.** While such files are kept, writes wait for the launch's first checkpoint, but for the one that carries its hash.
 
-**Tests.** `known_issue_a_small_volume_stays_within_its_room_after_a_crash_before_a_removal`, in `crates/sdk/tests/volume/space.rs`, is expected to fail.
+**Cost.** After such a crash, the first writes wait for a few more syncs.
+
+**Tests.** `a_small_volume_stays_within_its_room_after_a_crash_before_a_removal` in `crates/sdk/tests/volume/space.rs`.

@@ -14,3 +14,12 @@ directory has pending orders, and those of releases 0.2 and 0.3, only under `cel
 **Limit.** A client that gets a copy of `floors` alone still lacks those orders. The manual now says to add the cells' files.
 
 **Test.** `a_client_takes_no_mesh_directory_for_one_without_floors`.
+
+## The folder alone
+
+That limit is gone. Each order for a floor or a revocation also writes `floors/cells/CELL.json`, with all that the cell's folder holds, before any node is asked. A client
+reads those, and [refuses to go without the folder](W8-proof-check-read-no-floors.md). A pending file that is deleted by hand stays in that copy until the next order, which only makes clients refuse more.
+
+**Rejected.** A command that writes a client's folder. Those who went on copying `floors` would have stayed exposed.
+
+**Tests.** `the_folder_that_clients_get_has_a_revocation_that_is_only_pending` in `crates/cli/tests/cluster/https/attesting.rs`.

@@ -333,7 +333,8 @@ impl StateFiles {
     pub fn sync_through_head(&self, held: HeldFiles, is_trial: bool) -> Result<(), Error> {
         let earlier =
             |(key, entry): (&FileKey, &StateFile)| (key.0 <= self.head).then(|| entry.name.clone());
-        let names: Vec<_> = self.entries().iter().filter_map(earlier).collect();
+        let mut names: Vec<_> = self.entries().iter().filter_map(earlier).collect();
+        names.extend_from_slice(&lock(&self.record).names);
         let look =
             Look::begin(&self.dir, &self.tag, &names, held, is_trial).map_err(Error::disk)?;
         *lock(&self.look) = Some(look);

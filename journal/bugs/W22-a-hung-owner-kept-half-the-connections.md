@@ -1,0 +1,20 @@
+# After a takeover, the paused owner still got half of all new connections
+
+Status: fixed
+
+Found by: the tester of the services. It is in release 0.5.
+
+**How it showed.** After `volume promote`, 15 to 20 of 40 connections got no answer.
+
+**Cause.** The kernel spreads connections over all the listeners of a shared port, and a process that hangs never closes its own.
+
+**Fix.** `SharedPort::listen` counts the listeners of its address, and attaches a filter that chooses the newest. Once an older one closes, that number is out of range and the kernel ignores it. No other volume can join the port.
+
+**Tests.** `a_hung_owner_gets_no_connection_once_its_standby_serves` in `crates/cli/tests/cluster/https/handover.rs`, and `the_newest_listener_gets_every_connection` in `crates/sdk/tests/volume/ports.rs`.
+
+**Cost.** None.
+
+**What is left.** If an owner hangs through two takeovers and the middle one then exits, it gets half again. The kernel renumbers the listeners, and tells nobody.
+`known_issue_a_listener_that_hangs_through_two_takeovers_gets_no_connection` shows it.
+
+**Rejected.** Having `promote` kill the owner. A plain launch promotes nobody, and the command may be another user's, or in another PID namespace.
