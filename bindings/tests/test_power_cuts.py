@@ -134,7 +134,8 @@ def test_no_write_rests_on_a_copy_that_was_evicted_after_its_sync_failed(
     outcomes = set()
     # The eviction comes at each step of the launch, or when it has booted and perhaps failed to
     # write the files afresh.
-    for fail, stop in [*((-1, step) for step in range(14)), *((sync, -1) for sync in range(-1, 9))]:
+    steps, syncs = range(19), range(-1, 12)
+    for fail, stop in [*((-1, step) for step in steps), *((sync, -1) for sync in syncs)]:
         site = Site(mesh, program, f"{volume}{fail}{stop}")
         copied = site.start_from_a_copy()
         original = shutil.copytree(site.disk.root, site.disk.root.with_suffix(".original"))
@@ -146,7 +147,7 @@ def test_no_write_rests_on_a_copy_that_was_evicted_after_its_sync_failed(
                 site.disk.evict()
             answer = site.put(guest, site.hear_past_an_eviction)
         guest.finish()
-        if program.name != "failing-kv" and stop in range(4):
+        if program.name != "failing-kv" and stop in range(5):
             # Before a loader has run, only the loader can tell, and these need just the last file.
             del copied[min(copied)]
         outcomes.add(is_acked := json.loads(answer)["ok"])
@@ -178,7 +179,7 @@ def test_a_launch_that_only_reads_writes_the_files_in_doubt_afresh(
 
 
 def test_no_write_rests_on_a_copy_whose_sync_failed(mesh: Mesh, program: Path, volume: str) -> None:
-    for first, second in [(0, -1), (1, -1), (2, -1), *((0, second) for second in range(11))]:
+    for first, second in [(0, -1), (1, -1), (2, -1), (3, -1), *((0, sync) for sync in range(14))]:
         site = Site(mesh, program, f"{volume}{first}{second}")
         copied = site.start_from_a_copy()
         site.launch(puts=1, fail=first)
@@ -206,7 +207,7 @@ def test_a_launch_that_is_fenced_while_it_copies_replaces_nothing_under_its_succ
     mesh: Mesh, program: Path, volume: str
 ) -> None:
     # The first step after the claim. A boot on the bare API syncs before it loads, and after.
-    first, fenced = 4 if program.name == "failing-kv" else 8, 0
+    first, fenced = 4 if program.name == "failing-kv" else 10, 0
     for step, wakes_first in itertools.product(range(first, first + 7), [False, True]):
         site = Site(mesh, program, f"{volume}{step}{wakes_first}")
         copied = site.start_from_a_copy()
