@@ -1,6 +1,6 @@
 # A limited key took every order number, and voided the roots' halt order
 
-Status: partly fixed (open under a leader whose clock runs fast)
+Status: fixed (from level 6)
 
 Found by: the review of release 0.3, by reading
 
@@ -23,11 +23,16 @@ A halt challenge now hashes a count of unlimited keys' orders, which a snapshot 
 **Cost.** A key that loses a number and never tries again delays its equals and weaker keys by 10 s. `order withdraw`
 cancels a halt order only with an unlimited key.
 
-**What remains.** A leader whose host runs its clock fast forgets turns early: stop that node. An order that is signed
-offline has 10 s to be signed again. An unlimited key can still void a halt order, since that is how one is withdrawn.
+**Without a clock.** A leader with a fast clock forgot turns early, and a key that signs offline had only 10 s. So from level 6 the cell's
+state notes an unlimited key's losses (`state/owed_numbers.rs`). After two in a row, the keys that took those numbers wait until it or a stronger key has
+used one. If the operator gives up just then, those keys stay refused until the next such order, and their error says so. Ending turns by
+a majority's clocks was rejected, since it does nothing for an offline key. The first version held back every weaker key after one lost floor (X80, X81).
+
+An unlimited key can still void a halt order, since that is how one is withdrawn.
 
 **What failed.** Counting only the orders that used a number. A limited key could give `withdraw` first, and the operator's
 identical order then got a good receipt and left the halt order alive. Floors that ignore the number were not built: a
 host could deliver a withdrawn revocation later.
 
-**Expected to fail.** `known_issue_a_leader_with_a_fast_clock_lets_a_limited_key_take_every_number`, in `order_turns.rs`.
+**What its tester tried.** Offline keys against limited and older ones, on real processes. That found X80 and X81. A fast clock is only in
+`a_leader_with_a_fast_clock_lets_no_weaker_key_take_every_number`.

@@ -1,6 +1,6 @@
 # A leaked key used up every place for a revocation, for good
 
-Status: partly fixed (a new cell can be born with no room for a revocation)
+Status: partly fixed (a new key can revoke, but cells that a thief has filled may refuse moves)
 
 Found by: the review of release 0.3, by reading
 
@@ -18,10 +18,14 @@ floors follow the same rule. The tool believes this refusal only if the cell lis
 
 **Cost.** A review or a move can carry 72 KiB of revocations, twice as much as before. Limited keys can revoke 3,072.
 
-**What remains.** The thief's revocations stand, as its floors do. A new cell inherits those of all cells, so it is full if
-two were filled with different machines, and volumes move only to a cell that has their old cell's. That breaks the manual's word that
-a new key always has room. `known_issue_a_new_key_can_revoke_machines_in_a_cell_that_inherited_from_two_filled_ones`, in the same file, founds a cell
-with such a list. The order is refused, so no wrong answer is given.
+**A cell that is born full.** A new cell inherits the revocations of all cells, so it was full if two were filled with different machines. From level 6
+each unlimited key may add a 64th of the room however full that is, which is 128 revocations. That ends once the cell's own orders have added an eighth more
+than the room, which takes 15 keys that each use all they have. The test is `a_new_key_can_revoke_machines_in_a_cell_that_inherited_from_two_filled_ones`.
+It costs up to 14 KiB in a charter. Its tester filled three cells with program floors. A fourth took a volume, a floor and a revocation, and was recovered.
+
+**What remains.** The thief's revocations stand, as its floors do. Volumes move only to a cell that has their old cell's, and a filled cell has no room for another's.
+`known_issue_a_filled_cell_can_take_on_the_revocations_of_another` shows that. By reading, the lists of many filled cells may also not fit one charter.
+Both need a way for the roots to drop a revocation, which is not built.
 
 **Not built.** Letting a recovery drop the revocations of machines that the mesh directory does not know. An old directory
 would then drop true ones.

@@ -89,6 +89,18 @@ fn a_new_key_can_revoke_machines_in_a_cell_that_inherited_from_two_filled_ones()
     assert_eq!(cell.order(revoke(u64::MAX)), Err(OrderRefused::TooManyRevoked));
 }
 
+/// Until it has, no volume can move here from that cell.
+#[test]
+#[should_panic = "no room for the other's"]
+fn known_issue_a_filled_cell_can_take_on_the_revocations_of_another() {
+    let mut cell = Cell::found(3, 0);
+    for serial in [1, 2] {
+        cell.keys.signer = cell.keys.signer(serial);
+        fill(&mut cell, revoke);
+    }
+    assert!(cell.view().revoked_machines.len() >= 2 * MAX_REVOKED, "no room for the other's");
+}
+
 /// The other half of a message is for the offers that travel with a charter.
 #[test]
 fn all_that_any_number_of_keys_can_add_fits_half_a_message() {
