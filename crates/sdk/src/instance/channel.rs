@@ -194,8 +194,8 @@ impl MeshChannel {
     /// What a reply frame says of the volume, if it is genuine and the volume is in that cell.
     pub fn hear(&mut self, frame: &[u8]) -> Option<Heard> {
         let session = self.session.as_ref()?;
-        let born_here =
-            (session.caller().sender.native || session.needs_an_entry) && self.moves == 0;
+        let born_here = session.caller().sender.native && self.moves == 0;
+        let needs_an_entry = session.needs_an_entry && self.moves == 0;
         let lacks_room = session.lacks_room && self.moves == 0;
         let reply = session.open_reply(frame).ok()?;
         let latest = self.next_serial.checked_sub(1)?;
@@ -204,6 +204,12 @@ impl MeshChannel {
             return None;
         }
         let asked_for_room = std::mem::take(&mut self.asks_for_room);
+        let not_entered = || {
+            Refusal::NotAttested.because(
+                "the volume is new to its cell, and its name may be in use in another; have the \
+                 operator create a volume under a name from `tallyguard volume name`",
+            )
+        };
         let record = match reply.answer {
             // The answer to a fence is no head.
             Answer::VolumeState(VolumeState::Live(_)) if asked_for_room => {
@@ -212,6 +218,7 @@ impl MeshChannel {
             }
             Answer::VolumeState(VolumeState::Live(record)) => Ok(record),
             Answer::VolumeState(VolumeState::Unknown) if born_here => Ok(Record::UNBORN),
+            Answer::VolumeState(VolumeState::Unknown) if needs_an_entry => Err(not_entered()),
             Answer::VolumeState(VolumeState::Unknown) if lacks_room && !asked_for_room => {
                 self.asks_for_room = true;
                 self.start_over();
@@ -250,10 +257,7 @@ impl MeshChannel {
                 "the volume is new, and its cell holds as many records as it may; have the \
                  operator move the volume to another cell, or run `tallyguard order volume-limit`",
             )),
-            Answer::NotEntered => Err(Refusal::NotAttested.because(
-                "the volume is new to its cell, and its name may be in use in another; have the \
-                 operator create a volume under a name from `tallyguard volume name`",
-            )),
+            Answer::NotEntered => Err(not_entered()),
             Answer::WrongProgram => Err(Refusal::WrongProgram.because(
                 "the volume belongs to another program; launch that one, or have the operator \
                  run `tallyguard order set-program`",
