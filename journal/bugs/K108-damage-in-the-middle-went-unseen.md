@@ -9,13 +9,14 @@ Found by: a review of the known limits, by reading. It is in release 0.5.
 **Cause.** Only the length and the last 16 bytes were compared.
 
 **Fix.** A standby rereads everything before it claims. A key-value owner keeps each needed file's hash and change time, and syncs and rereads a file whose time another has moved.
-On the bare API a file is compared with its hash when its maker has closed it, if it was written since, and any later write to it ends the instance.
+The bare API [does the same](X101-a-bare-owner-missed-cp-a.md) once a file's maker has closed it.
 
 **Tests.** `no_write_is_acked_once_the_next_boot_would_not_find_the_files` in `crates/sdk/tests/volume/real_io.rs`, and `nothing_is_acked_after_damage_to_the_middle_of_a_closed_file` in `crates/sdk/tests/bare/writes.rs`.
 
 **Cost.** Every byte written is hashed once more, and an append makes two more `stat` calls, and one for each file. On a crowded machine a lone write's median was 2.6 to 5.0 ms, against 3.2 to 4.9 ms
-for 0.5, in six runs each. A hard link or `chmod` costs an owner one read of that file. `touch` ends a bare instance with `io`.
+for 0.5, in six runs each. A hard link or `chmod` costs an owner one read of that file.
 
 **What is left.** A write to a log that a bare program still has open looks like the program's own, and only hashing the whole log at each sync would tell.
-`known_issue_nothing_is_acked_after_damage_to_the_middle_of_a_file_that_is_still_open` shows it. Before Linux 6.13, a write in the same tick as the owner's leaves the same time.
+`known_issue_nothing_is_acked_after_damage_to_the_middle_of_a_file_that_is_still_open` shows it. The store misses [one that comes during its own write](X102-damage-during-an-owners-own-write.md).
+Before Linux 6.13, a write in the same tick as the owner's leaves the same time.
 Damage beneath the file system moves no time, and no check can rule it out: it can come just after any read.

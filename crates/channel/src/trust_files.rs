@@ -20,9 +20,7 @@ pub(crate) fn floors_beside(authority: &Path) -> Result<FloorLevels, ChannelErro
         files.extend(documents(&own)?);
         files.extend(is_there(&of_release_0_2)?.then_some(of_release_0_2));
     }
-    if !has_each_cells {
-        files.extend(documents(&folder.join("cells"))?);
-    }
+    files.extend(documents(&folder.join("cells"))?);
     if !has_each_cells && !is_there(&folder)? {
         let why = if is_export { ", as in a machine's copy of the mesh directory" } else { "" };
         return Err(ChannelError::NoFloors(format!(

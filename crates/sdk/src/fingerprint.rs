@@ -1,6 +1,7 @@
 //! What the start of a file held when it was read, so that a second read need not be trusted.
 
-use std::io::{self, Read};
+use std::fs::File;
+use std::io::{self, Read, Seek};
 
 /// The last bytes of a sealed block are its tag.
 pub(crate) type Tail = [u8; 16];
@@ -20,6 +21,13 @@ impl Fingerprint {
     /// Those of the reads.
     pub fn of(bytes: impl Read) -> io::Result<Self> {
         Self::copy(bytes, io::sink(), u64::MAX)
+    }
+
+    /// Of the first `length` bytes of `file`, which it leaves at its start.
+    pub(crate) fn of_start(mut file: &File, length: u64) -> io::Result<Self> {
+        file.rewind()?;
+        let found = Self::of(file.take(length))?;
+        file.rewind().map(|()| found)
     }
 
     /// How many bytes it covers.

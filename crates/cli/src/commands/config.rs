@@ -100,6 +100,7 @@ fn check(
         manifest: node.manifest(&mesh),
         must_be_checked: node.names_either(),
     };
+    tallyguard_ops::records::floor_records::refresh_for_clients(&mesh.path);
     let mut lines = checkup::check(&mesh, &node)?;
     let fingerprint = mesh.authority.fingerprint();
     lines.push(format!("the mesh's fingerprint is {fingerprint}"));

@@ -27,6 +27,7 @@ pub struct Args {
 
 pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let mesh = args.cell.mesh.open()?;
+    tallyguard_ops::records::floor_records::refresh_for_clients(&mesh.path);
     let cells = match args.cell.flag() {
         None => mesh.cells(),
         name => vec![mesh.cell(name)?],

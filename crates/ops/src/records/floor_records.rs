@@ -14,6 +14,7 @@ use crate::invalid;
 use crate::records::exported::check_is_whole;
 use anyhow::{Context, Result};
 use std::fs::File;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use tallyguard_protocol::admin::Review;
 use tallyguard_protocol::floors::FloorLevels;
@@ -46,8 +47,11 @@ pub(crate) fn copy_for_clients(mesh: &Path) {
     let copies = mesh.join(DIR).join("cells");
     let copy = |cell: &Path| -> Result<()> {
         let path = copies.join(cell.file_name().unwrap_or_default()).with_added_extension("json");
-        create_dir(&copies)?;
-        let _lock = File::open(&copies).and_then(|dir| dir.lock().map(|()| FileLock(dir)))?;
+        // A machine's copy has no floors, and must not come to look as if there were none.
+        if !exists(&cell.join(DIR))? {
+            return Ok(());
+        }
+        let _lock = lock_dir_of(&path)?;
         let floors = in_dir(cell)?.unwrap_or_default();
         let is_current = FloorLevels::load(&path).is_ok_and(|it| it == floors);
         if is_current { Ok(()) } else { floors.replace(&path) }
@@ -59,7 +63,15 @@ pub(crate) fn copy_for_clients(mesh: &Path) {
     }
 }
 
-/// The same for floors that `cell` enforces, which must outlive its directory.
+/// Catches up with earlier releases' orders, and with files deleted by hand. Only the directory's owner
+/// does, who must be able to change the copies.
+pub fn refresh_for_clients(mesh: &Path) {
+    if mesh.metadata().is_ok_and(|dir| dir.uid() == rustix::process::geteuid().as_raw()) {
+        copy_for_clients(mesh);
+    }
+}
+
+/// Like [`record`], for floors that `cell` enforces, which must outlive its directory.
 pub(crate) fn record_enforced(cell: &Cell, floors: &FloorLevels) -> Result<()> {
     record(cell, floors)?;
     record_for_later_cells(cell.mesh_path(), floors)

@@ -396,10 +396,12 @@ impl StateFiles {
     /// Fails with `NotFound` if the next boot would not find the files that are in use.
     pub fn check_in_place(&self) -> io::Result<()> {
         self.dir.check_in_place()?;
-        lock(&self.record).check_in_place(&self.dir)?;
+        lock(&self.record).check_in_place(&self.dir, &self.tag)?;
         let (mut entries, appendable) = (self.entries(), self.appendable_files());
         entries.iter_mut().try_for_each(|(key, StateFile { name, in_use, .. })| {
-            in_use.as_mut().map_or(Ok(()), |it| it.check(&self.dir, name, appendable.get(key)))
+            in_use
+                .as_mut()
+                .map_or(Ok(()), |it| it.check(&self.dir, &self.tag, name, appendable.get(key)))
         })
     }
 

@@ -145,8 +145,8 @@ impl GapRecord {
     }
 
     /// Fails with `NotFound` if the next boot would not find what this launch has written.
-    pub fn check_in_place(&mut self, dir: &Dir) -> io::Result<()> {
-        self.written.as_mut().map_or(Ok(()), |(name, in_use)| in_use.check(dir, name, None))
+    pub fn check_in_place(&mut self, dir: &Dir, tag: &str) -> io::Result<()> {
+        self.written.as_mut().map_or(Ok(()), |(name, in_use)| in_use.check(dir, tag, name, None))
     }
 
     /// One that cannot be removed only takes room.

@@ -262,6 +262,21 @@ mod tests {
         assert!(appended.unwrap_err().to_string().contains("has been deleted"));
     }
 
+    /// Expected to fail: one change time cannot show two writes.
+    #[test]
+    #[should_panic = "it goes on"]
+    fn known_issue_damage_that_comes_during_the_owners_own_write_stops_the_next() {
+        let scratch = tempfile::tempdir().unwrap();
+        let directory = Directory::new(Dir::at(scratch.path()).unwrap());
+        let file = FileName { counter: 1, kind: FileKind::Log };
+        let append =
+            |offset| directory.perform(DiskOp::Append { file, offset, bytes: vec![1; 64] });
+        append(0).unwrap();
+        let another = directory.dir.open_to_rewrite(&file.to_string()).unwrap();
+        directory.change(file, || another.write_all_at(&[0], 20)).unwrap();
+        assert!(append(64).is_err(), "it goes on");
+    }
+
     #[test]
     fn a_predecessors_repair_that_ends_during_the_boots_sync_stops_no_append() {
         let scratch = tempfile::tempdir().unwrap();

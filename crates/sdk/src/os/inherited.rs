@@ -91,17 +91,6 @@ impl InheritedFiles {
         Self { files: self.files, ..again }.fingerprinted()
     }
 
-    /// For a file that another may have written to since the claim. It is `InvalidData` if that has lost `content`.
-    pub fn sync_one_again(
-        dir: &Dir,
-        tag: &str,
-        name: &str,
-        content: Fingerprint,
-    ) -> io::Result<()> {
-        let file = Self::find(dir, tag, [(name.into(), Some(content))].into_iter())?;
-        file.sync_under(&create(dir, tag, MARKER)?.0)
-    }
-
     /// Gives each file that lacks one its fingerprint, if they may have to be read again. It leaves
     /// out the zeros at the end, over which an older instance may still append.
     fn fingerprinted(mut self) -> io::Result<Self> {
@@ -140,7 +129,9 @@ impl InheritedFiles {
         directory.sync()?;
         self.dir.remove_if_present(marker)?;
         self.for_each_file(|_, read, file| {
-            read.map_or(Ok(()), |read| check_same(read, Fingerprint::of(file.take(read.length()))?))
+            read.map_or(Ok(()), |read| {
+                check_same(read, Fingerprint::of_start(file, read.length())?)
+            })
         })
     }
 
@@ -253,6 +244,16 @@ fn create(dir: &Dir, tag: &str, kind: &str) -> io::Result<(String, File)> {
     Ok((name, file))
 }
 
+/// For a file that another may have written to since the claim. A busy server may have no descriptor for
+/// a marker, and must go on all the same.
+pub(crate) fn sync_rewritten(dir: &Dir, tag: &str, file: &File) -> io::Result<()> {
+    let mark = || create(dir, tag, MARKER).map(|(marker, _)| marker);
+    match mark() {
+        Ok(marker) => file.sync_data().and_then(|()| dir.remove_if_present(&marker)),
+        Err(_) => file.sync_data().inspect_err(|_| drop(mark())),
+    }
+}
+
 /// It changes no byte, so a launch that has been fenced can do no harm with it.
 fn write_in_place(file: &File, read: Fingerprint) -> io::Result<()> {
     const PIECE: u64 = 1 << 20;
@@ -262,7 +263,7 @@ fn write_in_place(file: &File, read: Fingerprint) -> io::Result<()> {
         file.write_all_at(&piece, start)?;
     }
     file.sync_data()?;
-    check_same(read, Fingerprint::of(file.take(read.length()))?)
+    check_same(read, Fingerprint::of_start(file, read.length())?)
 }
 
 fn check_same(at_boot: Fingerprint, now: Fingerprint) -> io::Result<()> {

@@ -19,7 +19,7 @@ pub use dir_disk::{DirDisk, DiskThreads};
 pub use directory::Directory;
 pub(crate) use held::HeldFiles;
 pub use host_log::tell_host;
-pub(crate) use inherited::InheritedFiles;
+pub(crate) use inherited::{InheritedFiles, sync_rewritten};
 pub(crate) use padding::{end_of_data, uncache_room};
 pub use port::SharedPort;
 pub use promotion::Promotion;

@@ -4,7 +4,7 @@
 //! writes that no boot can ever show. Nor does anything keep others from writing to a file. One whose
 //! change time has moved is synced and read through again.
 
-use super::inherited::{InheritedFiles, STORE};
+use super::inherited::{STORE, sync_rewritten};
 use crate::fingerprint::Tail;
 use crate::format::file::{LastBlock, is_empty_block};
 use crate::{BootFiles, FileName, Fingerprint};
@@ -141,11 +141,9 @@ impl Needed {
         self.check_tail(file)?;
         let now = self.change_time()?;
         if self.changed.is_some() && self.changed != now {
-            match InheritedFiles::sync_one_again(dir, STORE, &self.text, self.content) {
-                Err(it) if it.kind() == ErrorKind::InvalidData => {
-                    return Err(self.gone("overwritten"));
-                }
-                synced => synced?,
+            sync_rewritten(dir, STORE, file)?;
+            if Fingerprint::of_start(file, self.content.length())? != self.content {
+                return Err(self.gone("overwritten"));
             }
             self.changed = now;
         }

@@ -630,31 +630,49 @@ fn a_log_from_fallocate_is_not_read_again_and_again_once_a_backup_has_read_it() 
     assert_eq!(append(ROOM / 2 + 1).unwrap_err().code(), Code::Io);
 }
 
-fn write_after_damage_to_the_middle_of_a_file(is_kept_open: bool) -> Result<u64, Code> {
+#[derive(PartialEq)]
+enum FileUse {
+    Open,
+    Closed,
+    Inherited,
+}
+
+/// Another puts `byte` in the middle of a file of ones.
+fn write_after_another(file_use: FileUse, byte: u8) -> Result<u64, Code> {
     let site = Site::new();
-    let (owner, _) = site.open("disk").unwrap();
-    let add = || {
+    let (mut owner, _) = site.open("disk").unwrap();
+    let add = |owner: &Owner| {
         let mut draft = owner.draft()?;
         let file = draft.create("data")?;
         file.write_all_at(&[1; 100], 0)?;
-        Ok::<_, Error>((draft.sync(b"")?.advance()?, is_kept_open.then_some(file)))
+        Ok::<_, Error>((draft.sync(b"")?.advance()?, (file_use == FileUse::Open).then_some(file)))
     };
-    let _open = [add().unwrap(), add().unwrap()];
+    let made = [add(&owner).unwrap(), add(&owner).unwrap()];
+    if file_use == FileUse::Inherited {
+        let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
+        owner = boot.open(|head| Ok((head.verify(b"")?, head.open(made[1].0, "data")?))).unwrap().0;
+    }
     // Before Linux 6.13, writes within one tick leave the same time.
     std::thread::sleep(std::time::Duration::from_millis(30));
     let damaged = fs::File::options().write(true).open(&files(&site.dir("disk"))[1]).unwrap();
-    damaged.write_all_at(&[0], 50).unwrap();
-    add().map(|it| it.0).map_err(|error| error.code())
+    // `cp -a` puts the time back.
+    let modified = damaged.metadata().unwrap().modified().unwrap();
+    damaged.write_all_at(&[byte], 50).and_then(|()| damaged.set_modified(modified)).unwrap();
+    add(&owner).map(|it| it.0).map_err(|error| error.code())
 }
 
 #[test]
 fn nothing_is_acked_after_damage_to_the_middle_of_a_closed_file() {
-    assert_eq!(write_after_damage_to_the_middle_of_a_file(false), Err(Code::Io));
+    for byte in [0, 1] {
+        for file_use in [FileUse::Closed, FileUse::Inherited] {
+            assert_eq!(write_after_another(file_use, byte).err(), (byte == 0).then_some(Code::Io));
+        }
+    }
 }
 
 /// Expected to fail: the SDK cannot tell another's write to that file from the program's own.
 #[test]
 #[should_panic = "it was acked"]
 fn known_issue_nothing_is_acked_after_damage_to_the_middle_of_a_file_that_is_still_open() {
-    assert_eq!(write_after_damage_to_the_middle_of_a_file(true), Err(Code::Io), "it was acked");
+    assert_eq!(write_after_another(FileUse::Open, 0), Err(Code::Io), "it was acked");
 }

@@ -113,6 +113,13 @@ fn the_folder_that_clients_get_has_a_revocation_that_is_only_pending() {
     run(&mut mesh.command(&["order", "revoke-machine", "host", "--yes", "--timeout=0.2"]))
         .fails(3, "pending");
     assert_eq!(floors(&mesh, "after-a-timeout").revoked.len(), 1);
+
+    // Release 0.5 made no copies.
+    fs::remove_dir_all(mesh.dir.join("floors/cells")).unwrap();
+    run(&mut mesh.command(&["status", "--timeout=0.2"]));
+    let client = mesh.copy_for_a_client("once-given-everything");
+    fs::create_dir_all(client.join("cells/main/floors")).unwrap();
+    assert_eq!(Trust::load(&client, "limiter", "pins").unwrap().floors.revoked.len(), 1);
 }
 
 #[test]

@@ -1,0 +1,15 @@
+# A bare owner acked on top of closed files that `cp -a` had written again
+
+Status: fixed
+
+Found by: the tester of the fixes to boots and verifiers. It is in release 0.5.
+
+**How it showed.** After a power cut no disk booted.
+
+**Cause.** K108's first fix compared the time of modification, which `cp -a` puts back.
+
+**Fix.** As in the store, a new change time has the file synced and compared with its hash. So `touch` ends nothing any more. An earlier launch's file of over 64 MiB has no hash, and is only synced.
+
+**Test.** `nothing_is_acked_after_damage_to_the_middle_of_a_closed_file` in `crates/sdk/tests/bare/writes.rs`.
+
+**Cost.** The first open of an earlier launch's file reads up to 64 MiB.
