@@ -55,7 +55,6 @@ pub(crate) fn carry_out(cell: &Cell, signer: &Signer, accepted: &Order) -> Resul
             continue;
         }
         for_every_cell.iter().try_for_each(|it| remove(it))?;
-        floor_records::copy_for_clients(cell.mesh_path());
         say(format_args!(
             "cell {} will NOT shut out {}: that order is withdrawn, and no longer pending",
             cell.name,
