@@ -54,3 +54,5 @@ In `lab/sim/src/operator/sequences.rs`, `most_of_the_new_voters_lose_their_disks
 `crates/mesh/tests/cell/voter_stops.rs` is now a plain test.
 
 **Cost.** A change that needs a newcomer for its majority waits for one sync of that newcomer's disk. Once `LeaveJoint` is in a log, the new voters may have acked alone, so their logs are needed, as for any voters.
+
+**What its tester tried.** Thirty power cuts under writes, each within about 35 ms of an order for three or five voters, with two seats left out that came back at a random step. No acked write was lost.

@@ -17,4 +17,6 @@ and what was rejected. A log that a named seat withholds now also counts as a wi
 
 **What failed.** At first `recover apply` refused any log that the plan had not read. That stopped an ordinary recovery whose absent seat came up with nothing new.
 
-**Cost.** One more round of questions in each step, which waits up to 5 s for a seat that drops packets and is not left out.
+**Cost.** One more round of questions in each step, which waits up to 5 s for a seat that drops packets.
+
+**What its tester tried.** A slow link to the returned seat (X90), and a restart of that seat after the refusal (X93). Both brought the loss back, and are fixed.

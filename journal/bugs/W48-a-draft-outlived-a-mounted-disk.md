@@ -14,3 +14,5 @@ went on with the old plan, and a deleted key signed again.
 forth between two disks, which voids no signature.
 
 **Cost.** None beyond W47's.
+
+**What its tester tried.** `recover --all`, with a bundle that was signed already. It held.

@@ -13,3 +13,5 @@ such logs, if ended, pass for proof that no write was missing.
 **Test.** `logs_of_replaced_voters_vouch_for_no_later_log`, in `crates/succession/tests/planning.rs`. The model of logs runs the same function, and found nothing.
 
 **Cost.** None. Backups with no readable later log beside them still look like an earlier power cut, which is [K101](K101-a-recovery-from-old-logs.md).
+
+**What its tester tried.** Reading the new count gave no variation to try.

@@ -22,3 +22,5 @@ A recovery could fork such a cell too, since a recovery node only warned of a si
 The halt exits 3, and the question before it names parked voters.
 
 **Cost.** One more question to each node, and up to 5 s for a silent keeper.
+
+**What its tester tried.** Paused supervisors of the keepers, and parked seats whose disks were away, which both held. Nodes on another directory than their keepers' did not (X97).

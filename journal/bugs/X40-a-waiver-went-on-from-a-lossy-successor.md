@@ -13,3 +13,5 @@ and told the signers that no write was missing. A deleted key signed again.
 **Test.** `a_waiver_does_not_go_on_from_an_abandoned_successor_that_lacks_writes`, in `crates/cli/tests/cluster/recovery/late_logs.rs`.
 
 **Cost.** If the abandoned plan left a seat out or had damage, the nodes are started once more before it becomes the source.
+
+**What its tester tried.** A plain draft before the waiver, which got past the first fix (X91).

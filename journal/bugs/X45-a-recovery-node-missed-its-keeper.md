@@ -14,7 +14,9 @@ node ends the batons at all three addresses, and does not start if a keeper is t
 
 **Rejected.** One address for each seat. Keepers of 0.5 have only the old one. And a node on another directory must not link there, since it would have the keeper forget batons whose logs it cannot see.
 
-**Tests.** The last two in `crates/cli/tests/cluster/parking/recoveries.rs`, and `a_cell_that_serves_beside_a_confirmed_successor_is_not_called_well` in `crates/cli/tests/cluster/recovery/late_logs.rs`.
+**Tests.** `a_recovery_node_in_another_directory_still_ends_its_seats_parked_member` and `a_node_that_spells_its_directory_otherwise_still_resumes` in `crates/cli/tests/cluster/parking/recoveries.rs`, and `a_cell_that_serves_beside_a_confirmed_successor_is_not_called_well` in `crates/cli/tests/cluster/recovery/late_logs.rs`.
 The tester's script passes. With `user` it cannot set up, since the recovery node refuses to start.
 
 **Cost.** A recovery node must be run by its keeper's user. A keeper of 0.5 is found only by its own spelling, or if that is the resolved path.
+
+**What its tester tried.** Stalled keepers, a hasty start, another spelling and another user. All held.

@@ -49,6 +49,11 @@ impl KeeperSockets {
         }
     }
 
+    /// Whether a keeper runs for the seat, perhaps with another directory.
+    pub fn seat_has_one(&self) -> bool {
+        !self.seat.connect().is_err_and(|why| is_absent(&why))
+    }
+
     /// Has any keeper erase the batons of `cell`, and put their end files in its data directory.
     pub fn end(&self, cell: CellId) -> io::Result<()> {
         let mut all = [&self.own].into_iter().chain(&self.resolved).chain([&self.seat]);
@@ -94,13 +99,17 @@ impl KeeperSocket {
         channel::receive::<(), 0>(&keeper).map(drop)
     }
 
-    fn give(&self, order: KeeperOrder) -> io::Result<UnixStream> {
+    fn connect(&self) -> io::Result<UnixStream> {
         let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
         let socket = socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?;
         rustix::net::connect(&socket, &SocketAddrUnix::new_abstract_name(self.0.as_bytes())?)?;
         let keeper = UnixStream::from(socket);
         keeper.set_nonblocking(false)?;
-        let keeper = check_user(keeper)?;
+        check_user(keeper)
+    }
+
+    fn give(&self, order: KeeperOrder) -> io::Result<UnixStream> {
+        let keeper = self.connect()?;
         channel::send(&keeper, &order, &[])?;
         Ok(keeper)
     }

@@ -150,7 +150,9 @@ impl NodeJob {
         let process =
             NodeProcess { enclave, listening, stdin, launched, given, names, keeper, keeper_link };
         let linked = process.link_to_keeper();
-        if awaits_keeper && linked.is_err_and(|why| why.kind() == io::ErrorKind::ConnectionRefused)
+        if awaits_keeper
+            && linked.is_err_and(|why| why.kind() == io::ErrorKind::ConnectionRefused)
+            && !process.keeper.seat_has_one()
         {
             process.send(Instruction::NoKeeper).ok();
         }

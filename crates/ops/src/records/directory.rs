@@ -108,7 +108,7 @@ pub fn write(cell: &Cell, change: DirectoryChange) -> Result<()> {
             Receipts::of(cell).keep_activation(charter, receipt)
         }
         DirectoryChange::Finished => {
-            let spent = [cell.proposal_path(), cell.confirmation_path()];
+            let spent = [cell.proposal_path(), cell.confirmation_path(), objection_path(cell)];
             for path in spent.into_iter().chain(cell.documents(REFUSAL)?) {
                 if exists(&path)? {
                     std::fs::remove_file(&path)
@@ -118,6 +118,10 @@ pub fn write(cell: &Cell, change: DirectoryChange) -> Result<()> {
             Ok(())
         }
     }
+}
+
+pub(crate) fn objection_path(cell: &Cell) -> PathBuf {
+    cell.dir.join("objection.json")
 }
 
 fn chosen_dir(cell: &Cell) -> PathBuf {

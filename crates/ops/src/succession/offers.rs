@@ -12,13 +12,14 @@ use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::Seat;
 use tallyguard_protocol::founding::VerifiedCharter;
 use tallyguard_protocol::ids::{Hash, SeatId};
+use tallyguard_serve::logging::say;
 use tallyguard_succession::SeatOffer;
 
 /// How much longer than the others a seat that is left out may take, to begin its offer.
 const NAMED_SEATS: Duration = Duration::from_millis(500);
 
 /// A seat that is left out may have the only log of an acked write. So it is waited out, unless most
-/// seats have offered logs or belong to a cell already.
+/// seats have offered logs.
 pub(super) fn offers_of(
     cell: &Cell,
     old: &VerifiedCharter,
@@ -26,13 +27,10 @@ pub(super) fn offers_of(
     without: &BTreeSet<SeatId>,
 ) -> Vec<(SeatId, Result<SeatOffer, String>)> {
     let is_enough = with_grace(NAMED_SEATS, |replies| {
-        let is_done = |reply: &AdminReply| match reply {
-            AdminReply::Offer(offer) => !offer.statement.unverified().logs.is_empty(),
-            other => matches!(other, AdminReply::Refused(_)),
-        };
+        let has_logs = |reply: &AdminReply| matches!(reply, AdminReply::Offer(offer) if !offer.statement.unverified().logs.is_empty());
         let mut silent = cell.seats.iter().zip(replies).filter(|(_, reply)| reply.is_none());
         silent.all(|(seat, _)| without.contains(&seat.id))
-            && Hearsay::majority(replies.iter().flatten(), replies.len(), is_done)
+            && Hearsay::majority(replies.iter().flatten(), replies.len(), has_logs)
     });
     let nonce = Hash::random();
     let replies = ask_all_until(cell, &AdminRequest::Offer { nonce }, ANSWER_TIMEOUT, is_enough);
@@ -83,12 +81,23 @@ pub(super) fn fetch_logs(
     })
 }
 
-/// Those that the `seats` make now, with no second try.
+/// Those that the `seats` make now, with no second try. A seat that was left out may be back, so none
+/// is hurried. The operator is told why each of the `missed` seats has made none.
 pub(super) fn present_offers(
     cell: &Cell,
     old: &VerifiedCharter,
     seats: &[Seat],
-    without: &BTreeSet<SeatId>,
+    missed: &BTreeSet<SeatId>,
 ) -> Vec<SeatOffer> {
-    offers_of(cell, old, seats, without).into_iter().filter_map(|(_, offer)| offer.ok()).collect()
+    let mut offers = Vec::new();
+    for (seat, answer) in offers_of(cell, old, seats, &BTreeSet::new()) {
+        match answer {
+            Ok(offer) => offers.push(offer),
+            Err(why) if missed.contains(&seat) => {
+                say(format_args!("note: seat {seat} of cell {} makes no offer: {why}", cell.name))
+            }
+            Err(_) => {}
+        }
+    }
+    offers
 }

@@ -9,7 +9,7 @@ use crate::records::withdrawals;
 use crate::records::{directory, floor_records};
 use crate::succession::founding::enrolled_seat;
 use crate::succession::offers::{fetch_logs, offers_of, present_offers};
-use crate::succession::saved_plan::SavedPlan;
+use crate::succession::saved_plan::{SavedPlan, objectors};
 use crate::waiting::{in_parallel, retry};
 use crate::{MeshDir, unavailable};
 use anyhow::{Result, bail};
@@ -139,7 +139,10 @@ pub fn redraft(cell: &Cell, mut asked: PlanOptions, timeout: Duration) -> Result
         // The plan already warns of a seat that goes on withholding them.
         fetch_logs(cell, offer, timeout).ok();
     }
-    let late = Vec::from_iter(directory.late_logs(&offers, &asked.without).into_keys());
+    let on_offer = directory.late_logs(&offers, &asked.without);
+    let mut late = objectors(cell, proposal, &on_offer)?;
+    late.retain(|seat| !on_offer.contains_key(seat));
+    late.extend(on_offer.keys());
     let mut owed = proposal.floors_in_logs()?;
     owed.raise_to(&directory.floors);
     if late.is_empty() && asked.seats == records.seats && owed.cover(&proposal.charter.floors()) {
@@ -147,7 +150,8 @@ pub fn redraft(cell: &Cell, mut asked: PlanOptions, timeout: Duration) -> Result
     }
     let is_listed = |id: SeatId, seats: &[Seat]| seats.iter().any(|seat| seat.id == id);
     let stays_out = |&&seat: &&SeatId| {
-        (!late.contains(&seat) || proposal.withheld.contains(&seat))
+        let withholds = on_offer.contains_key(&seat) && proposal.withheld.contains(&seat);
+        (!late.contains(&seat) || withholds)
             && is_listed(seat, &asked.seats) == is_listed(seat, &records.seats)
     };
     asked.without.extend(records.without.iter().filter(stays_out));

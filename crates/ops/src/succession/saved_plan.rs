@@ -4,9 +4,14 @@ use super::founding::enrolled_seat;
 use super::offers::present_offers;
 use crate::MeshDir;
 use crate::cell::Cell;
+use crate::files::document::Document;
 use crate::records::directory;
 use anyhow::{Result, bail};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
 use tallyguard_protocol::founding::{OperatorRecords, VerifiedCharter};
+use tallyguard_protocol::ids::{CellId, SeatId};
+use tallyguard_serve::logging::say;
 use tallyguard_succession::{CellDirectory, LateLog, Proposal};
 
 pub(super) struct SavedPlan<'a> {
@@ -23,6 +28,36 @@ impl<'a> SavedPlan<'a> {
     }
 }
 
+/// The seats whose logs may keep more than one plan does.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Objection {
+    plan: CellId,
+    seats: BTreeSet<SeatId>,
+}
+
+impl Document for Objection {
+    const FORMAT: &'static str = "objection to a plan";
+}
+
+/// Every seat that has ever offered a log which may keep more than `plan`. They are kept on file, since
+/// such a seat may go away again.
+pub(super) fn objectors(
+    cell: &Cell,
+    plan: &Proposal,
+    late: &BTreeMap<SeatId, LateLog>,
+) -> Result<Vec<SeatId>> {
+    let (path, plan) = (directory::objection_path(cell), plan.charter.id());
+    let known = Objection::load_if_there(&path)?.filter(|it| it.plan == plan);
+    let mut objection = known.unwrap_or(Objection { plan, seats: BTreeSet::new() });
+    let before = objection.seats.len();
+    objection.seats.extend(late.iter().filter(|it| *it.1 == LateLog::MayKeepMore).map(|it| it.0));
+    if objection.seats.len() > before {
+        objection.replace(&path)?;
+    }
+    Ok(objection.seats.into_iter().collect())
+}
+
 /// Fails unless the saved plan stands. Once the holders have confirmed its successor there is no way
 /// back, so only then does it matter whether the operator `accepts_loss`.
 pub(super) fn check(mesh: &MeshDir, cell: &Cell, accepts_loss: bool) -> Result<()> {
@@ -34,12 +69,16 @@ pub(super) fn check(mesh: &MeshDir, cell: &Cell, accepts_loss: bool) -> Result<(
     let id = saved.proposal.charter.id();
     let seats = Vec::from_iter(cell.seats.iter().flat_map(|seat| enrolled_seat(mesh, seat)));
     let offers = present_offers(cell, saved.old, &seats, &saved.records.without);
-    let mut late = directory.late_logs(&offers, &saved.records.without);
-    late.retain(|_, log| *log == LateLog::MayKeepMore);
-    let late = Vec::from_iter(late.into_keys());
+    let late =
+        objectors(cell, saved.proposal, &directory.late_logs(&offers, &saved.records.without))?;
     let is_confirmed =
         directory.confirmation.iter().any(|it| it.charter.id() == id && it.is_complete());
-    if late.is_empty() || (is_confirmed && accepts_loss) {
+    let finding =
+        format!("seats {late:?} offer logs that the plan lacks, so it may lose acked writes");
+    if late.is_empty() {
+        return Ok(());
+    } else if is_confirmed && accepts_loss {
+        say(format_args!("WARNING: {finding}. Verify every volume of cell {}", cell.name));
         return Ok(());
     }
     let remedy = if is_confirmed {
@@ -50,5 +89,5 @@ pub(super) fn check(mesh: &MeshDir, cell: &Cell, accepts_loss: bool) -> Result<(
     } else {
         "Plan again"
     };
-    bail!("seats {late:?} offer logs that the plan lacks, so it may lose acked writes. {remedy}")
+    bail!("{finding}. {remedy}")
 }

@@ -79,6 +79,15 @@ fn a_recovery_node_in_another_directory_still_ends_its_seats_parked_member() {
 }
 
 #[test]
+fn nodes_that_are_started_in_other_directories_than_their_keepers_are_not_called_empty() {
+    let (mesh, ..) = two_of_three_parked();
+    let _nodes = Vec::from_iter(mesh.local.nodes()[..2].iter().map(|node| {
+        start_in(node, mesh.scratch(&format!("other-{}", node.seat)), FirstLaunch::Join)
+    }));
+    run(&mut mesh.command(&["recover", "halt"])).fails(3, "keepers of seats [0, 1]");
+}
+
+#[test]
 fn a_node_that_spells_its_directory_otherwise_still_resumes() {
     let (mesh, written, _) = two_of_three_parked();
     let _nodes = Vec::from_iter(mesh.local.nodes()[..2].iter().map(|node| {

@@ -6,8 +6,10 @@ use crate::middleman::Middleman;
 use crate::support::{Local, Signal, TIMEOUT, Written, copy_files, freeze, signal};
 use std::fs;
 use std::path::PathBuf;
+use std::time::Duration;
 use tallyguard_control::admin_client::ask;
 use tallyguard_ops::files::document::Document;
+use tallyguard_protocol::admin::AdminRequest;
 use tallyguard_succession::{HolderRecord, Proposal};
 use tallyguard_supervisor::node::{NodeJob, Ports};
 use tallyguard_supervisor::supervisor::{FirstLaunch, Policy, Supervisor};
@@ -61,6 +63,26 @@ fn a_seat_that_returns_and_shows_the_plans_logs_old_stops_that_plan() {
     mesh.operator("recover --accept-damage").fails(6, "signatures are void");
     mesh.sign_and_apply();
     assert_kept(&mesh, &written);
+}
+
+#[test]
+fn so_does_one_that_answers_slowly_and_then_goes_away_again() {
+    let (mesh, ..) = with_two_old_disks();
+    mesh.read_logs_on(0..2);
+    mesh.operator("recover --without 2").fails(6, "");
+    [1, 3].into_iter().for_each(|root| drop(mesh.sign_plan(root).ok()));
+    mesh.read_logs_on([2]);
+    let far = Middleman::new(&mesh, |seat, request, reply| {
+        if seat == 2 && matches!(request, AdminRequest::Offer { .. }) {
+            std::thread::sleep(Duration::from_secs(1));
+        }
+        reply
+    });
+    mesh.operator("recover").fails(1, "damaged or old copies");
+    drop(far);
+    mesh.nodes()[2].kill();
+    mesh.operator("recover --timeout 0.1").fails(3, "waits for nodes");
+    mesh.apply().fails(1, "seats [2] offer logs that the plan lacks");
 }
 
 #[test]
@@ -143,6 +165,9 @@ fn start_again(mesh: &Local, flags: &str) {
 fn a_waiver_does_not_go_on_from_an_abandoned_successor_that_lacks_writes() {
     let (mesh, written) = with_a_successor_that_lacks_writes(" --waiver");
     start_again(&mesh, " --waiver");
+    // Nor once a plain draft has replaced that successor's plan.
+    mesh.plan_despite_damage(&[]).ok();
+    mesh.operator("recover --accept-damage --waiver").fails(6, "");
     mesh.sign_and_apply();
     assert_kept(&mesh, &written);
 }

@@ -145,8 +145,9 @@ impl Statuses {
         if !unsure.is_empty() && 2 * (unsure.len() + parked.len() + running.len()) > voters.into() {
             return Err(unavailable!(
                 "cell {} may yet resume with no recovery: the keepers of seats {unsure:?} have not \
-                 answered, and may hold parked voters. Find out what holds them up, and restart no \
-                 keeper. If they cannot be brought to answer, add --cannot-resume",
+                 answered, and may hold parked voters. Find out what holds them up, or whether they \
+                 have other data directories than their nodes, and restart no keeper. \
+                 If they cannot be brought to answer, add --cannot-resume",
                 cell.name
             ));
         }

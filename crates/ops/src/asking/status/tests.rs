@@ -331,8 +331,12 @@ fn a_restarted_minority_calls_for_no_recovery_though_the_rest_refuse_the_connect
         let answer = |seat| (seat < count).then(|| blank(seat, Condition::NoMajority))?;
         summarise(&five, ID, &probes(&[0, 1, 2, 3, 4].map(answer), 0), None)
     };
-    let cell = with_restarted(2);
-    assert_eq!((cell.verdict, cell.condition), (CellVerdict::OutOfReach, Condition::NoMajority));
-    assert!(!cell.reason.contains("recover") && cell.reason.contains("firewall"), "{cell:?}");
+    for cell in [2, 3].map(with_restarted) {
+        assert_eq!(
+            (cell.verdict, cell.condition),
+            (CellVerdict::OutOfReach, Condition::NoMajority)
+        );
+        assert!(!cell.reason.contains("recover") && cell.reason.contains("firewall"), "{cell:?}");
+    }
     assert_eq!(with_restarted(4).condition, Condition::MajorityRestarted);
 }
