@@ -38,6 +38,8 @@ pub(crate) enum ReconcileStep {
     RaiseLevel(u8),
     /// See [`SyncProbe`].
     Probe,
+    /// An empty entry, which shows whose disk is better than the leader's.
+    TryDisks,
 }
 
 pub(crate) struct Reconciler<'a> {
@@ -89,10 +91,17 @@ impl<'a> Reconciler<'a> {
                     || self.links.sync_time_of(voter) < STALLS_AT_TIMES
                     || Bug::HandoverIgnoresDisks.is_planted()
             };
-            let handover =
-                self.hand_over(&membership.voters.iter().copied().filter(will_do).collect());
+            // A voter with nothing to write looks healthy on any disk, so it must sync an entry first.
+            let (consensus, own) = (self.consensus, self.consensus.matched(self.me));
+            let needs_proof = !must_leave && consensus.can_propose();
+            let has_proof = |&voter: &MemberId| !needs_proof || consensus.matched(voter) > own;
+            let voters = membership.voters.iter().copied().filter(will_do);
+            let handover = self.hand_over(&voters.clone().filter(has_proof).collect());
             if handover.is_some() {
                 return handover;
+            }
+            if own == consensus.last_index() && self.hand_over(&voters.collect()).is_some() {
+                return Some(ReconcileStep::TryDisks);
             }
         }
         if !self.consensus.can_change_members() {

@@ -177,6 +177,10 @@ impl Consensus {
         self.settled
     }
 
+    pub fn last_index(&self) -> u64 {
+        self.node.raft.raft_log.last_index()
+    }
+
     /// How far the leader knows `member`'s synced log to match its own.
     pub fn matched(&self, member: MemberId) -> u64 {
         self.node.raft.prs().get(raft_id(member)).map_or(0, |progress| progress.matched)

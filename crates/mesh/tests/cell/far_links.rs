@@ -312,3 +312,18 @@ fn a_bare_majority_is_called_lost_if_one_of_it_is_not_heard() {
     cell.node(mute).mute = true;
     assert_eq!(links.confirmed_status(&mut cell, mute).condition, Condition::NoMajority);
 }
+
+/// The followers have nothing to write, so they cannot know that their disks have stalled too.
+#[test]
+fn a_leader_whose_disk_stalls_hands_over_only_to_a_voter_that_has_synced_since() {
+    for others_stall in [true, false] {
+        let mut cell = Cell::found(3, 0);
+        cell.run(1000);
+        let (before, leader) = (term(&cell), cell.leader().unwrap());
+        cell.nodes.values_mut().for_each(|it| it.disk_stalled = others_stall);
+        cell.node(leader).disk_stalled = true;
+        cell.node(leader).node.set_disk_fault(Some(tallyguard_protocol::disk::DiskFault::Hung));
+        cell.run(2000);
+        assert_eq!(term(&cell) == before, others_stall);
+    }
+}
