@@ -41,7 +41,8 @@ upgrade's loop, so the loop ends before it stops a node.
 
 At level 4, or the logs' level if that is higher. Starting at 5 would give level 5's rules from the first entry, but an offer does not say
 what its node reads, and a founder of 0.4 would be shut out in the middle of an outage. The cell rises as soon as its founders have been
-heard. A recovery that leaves a seat empty stays at 4 until that seat is filled or removed, and `status` says so.
+heard. A recovery that leaves a seat empty stays at 4 until that seat is filled or removed, and `status` says so. Later,
+[a founding with one image](bugs/K102-a-log-below-level-5-can-lose-an-acked-frame.md) came to start at that image's level.
 
 ## Several cells
 

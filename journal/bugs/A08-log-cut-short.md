@@ -53,3 +53,5 @@ and all of every later frame, while the edges of the last two segments stay whol
 dropped write does it only if the power fails that soon. Then only [a mark in another log](../marks.md) exposes it, as in `a_log_that_lost_its_end_counts_only_on_the_signers_word`.
 `a_log_that_lost_just_its_last_frames_has_the_very_files_that_it_had_before_them` shows that no reader can do better. In 0.4's layout it takes
 the last frame and its trailer, and a power cut during the next write can itself take the trailer.
+
+[No rule can expose an end that has no witness](../marks.md#why-an-unwitnessed-end-stays-a-limit), unless the cell gives up outliving a minority.

@@ -16,3 +16,5 @@ the mark with each stay, and tell twins apart after the record settles. Neither 
 no such mark it cannot be told from an earlier power cut, which is a limit that the signers are shown.
 
 **Test.** `old_clones_of_every_voters_disk_are_shown_up_by_the_spare`, in `crates/cli/tests/cluster/recovery/marks.rs`.
+
+[No rule can expose an end that has no witness](../marks.md#why-an-unwitnessed-end-stays-a-limit), unless the cell gives up outliving a minority.

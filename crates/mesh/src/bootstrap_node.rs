@@ -31,6 +31,8 @@ pub(crate) struct Bootstrapper {
     /// The seats that the plan adds to it, and those that it has.
     pub planned_seats: Vec<Seat>,
     pub arriving: ArrivingLogs,
+    /// The cell is new, and every founder runs this image, so all read what this node reads.
+    pub is_of_one_release: bool,
     generation: u16,
     floors: FloorLevels,
     founders: Vec<(SeatId, Peer)>,
@@ -56,6 +58,7 @@ impl Bootstrapper {
             inherited: inherited.into(),
             planned_seats: Vec::new(),
             arriving: ArrivingLogs::default(),
+            is_of_one_release: false,
             generation,
             floors,
             founders,

@@ -118,6 +118,8 @@ impl FoundingNode {
         );
         let seats = plan.iter().flat_map(|plan| plan.operator.seats_not_left_out());
         bootstrap_node.planned_seats = seats.cloned().collect();
+        bootstrap_node.is_of_one_release = charter.body.recovery.is_none()
+            && offers.iter().all(|it| it.token.unverified().manifest.image == me.manifest.image);
         for (offer, cargo) in charter.cargoes(offers) {
             let reader = offer.token.unverified().key;
             bootstrap_node.arriving.expect(reader.member_id(), reader.signing, cargo);

@@ -242,6 +242,10 @@ mod tests {
         assert_eq!(format!("{:.16}", Hash::of_image(&bytes)), "1c49505938f4fb01");
         let bytes = KEEPER_LINK.encode(&requests_beside_a_founder(1, |_| {}));
         assert_eq!(format!("{:.16}", Hash::of_image(&bytes)), "7567f592ce70648c");
+        let [take, mut give_back] =
+            [ToKeeper::Take, ToKeeper::GiveBack].map(|it| KEEPER_LINK.encode(&it(parked())));
+        assert_eq!(std::mem::replace(&mut give_back[1], take[1]), 9);
+        assert_eq!(give_back, take);
     }
 
     #[test]

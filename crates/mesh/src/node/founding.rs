@@ -99,10 +99,12 @@ impl<T> Node<T> {
             && let Some(bootstrap_node) =
                 stranger.bootstrap_node.take_if(|bootstrap_node| bootstrap_node.is_ready())
         {
+            // An offer does not say what its node reads. A cell that may have an earlier release
+            // rises further once every member has said that it reads more.
+            let own = self.failure_detector.level;
+            let level = if bootstrap_node.is_of_one_release { own } else { own.min(OLDEST_LEVEL) };
             let (secret, mut state) = bootstrap_node.first_state();
-            // An offer does not say what its node reads, and some founders may run the last release.
-            // The cell rises further once every member has said that it reads more.
-            state.raise_level(self.failure_detector.level.min(OLDEST_LEVEL));
+            state.raise_level(level);
             self.enter(secret, FIRST_INDEX, Some(state));
         }
     }

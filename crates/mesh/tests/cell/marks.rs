@@ -82,3 +82,12 @@ fn a_checkpoint_has_the_very_marks_of_the_log_that_it_replaces() {
         assert_eq!(alone.marks(), marks(&cell, member).as_ref());
     }
 }
+
+#[test]
+fn a_new_cell_has_them_from_its_first_checkpoint() {
+    let mut cell = Cell::found(3, 0);
+    for member in cell.members() {
+        let first = ReplayedLog::replay(member, [cell.disk_of(member)[0].clone()]);
+        assert!(first.unwrap().unwrap().marks().is_some());
+    }
+}

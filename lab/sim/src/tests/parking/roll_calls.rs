@@ -77,7 +77,7 @@ fn a_parked_founder_resumes_beside_one_that_has_yet_to_get_the_secret() -> Check
     let mut world = kept_world(3, 0, 0, ms(0))?;
     world.shut_down(0)?;
     cut_off_a_founder_as_the_cell_begins(&mut world);
-    assert!(world.recover(0)?.is_ok());
+    assert!(world.recover_with_care(0)?.is_ok());
     world.finish()?;
     assert!(world.reached.contains(&Hard::Resumed));
     Ok(())

@@ -1,10 +1,12 @@
 //! Stops and losses that are aimed at open changes of voters, which a free draw seldom hits.
 
 use super::scenarios::{kept_world, stop_all};
+use crate::calm::CALM_TIMEOUT;
 use crate::hard::Hard;
-use crate::mesh::Death;
+use crate::mesh::{Death, NodeId};
 use crate::parking::ParkingFault;
 use crate::rng::{SeededRng, ms};
+use crate::tests::scenarios::leader;
 use crate::world::{Checked, World};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -74,4 +76,37 @@ fn a_cell_that_is_struck_in_a_swap_opens_by_itself_if_its_majority_is_left() {
         (0..60).flat_map(|seed| play(seed).unwrap_or_else(|it| panic!("seed {seed}: {it}")));
     let reached = BTreeSet::from_iter(played);
     assert!(reached.is_superset(&[Hard::ResumedInSwap, Hard::MadeWay, Hard::MajorityLost].into()));
+}
+
+/// Restarts `count` followers, and loses another for good once their joiners have votes.
+fn lose_a_voter_in_a_swap(voters: u8, count: usize) -> (World, Vec<NodeId>) {
+    let mut world = kept_world(voters, 0, 0, ms(1000)).unwrap();
+    let (leader, seats) = (leader(&world), usize::from(voters));
+    let joiners = Vec::from_iter((1..=count).map(|step| (leader + step) % seats).map(|id| {
+        world.stop_node(id);
+        world.launch_joiner(world.nodes[id].place)
+    }));
+    while !joiners.iter().all(|&id| world.nodes[id].running().has_a_vote()) {
+        assert!(world.step(CALM_TIMEOUT).unwrap(), "the joiners get no vote");
+    }
+    world.end_node((leader + count + 1) % seats, Death::PowerLoss);
+    (world, joiners)
+}
+
+/// Both sets of voters have a majority that lives, but one seat would have to run two members.
+#[test]
+#[should_panic(expected = "lost its majority")]
+fn known_issue_a_cell_of_three_outlives_a_lost_voter_while_another_seats_vote_passes_on() {
+    lose_a_voter_in_a_swap(3, 1).0.finish().unwrap();
+}
+
+/// Either seat could go back to its old member, and one of them has lost that member's log.
+#[test]
+#[should_panic(expected = "of calm")]
+fn known_issue_a_seat_goes_back_to_its_old_member_if_the_chosen_seat_cannot() {
+    for unlucky in 0..2 {
+        let (mut world, joiners) = lose_a_voter_in_a_swap(5, 2);
+        world.forget_launches(joiners[unlucky], &[]);
+        world.finish().unwrap();
+    }
 }
