@@ -5,8 +5,11 @@ use crate::support::{
     BINARY, Dev, Local, Process, Program, Signal, copy_files, delay_syncs, descendants, eventually,
     is_alive, run, signal,
 };
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tallyguard_dev::{LocalMesh, LocalOptions};
+use tallyguard_enclave::Dir;
+use tallyguard_node::read_logs;
 use tallyguard_ops::MeshDir;
 use tallyguard_ops::files::document::Document;
 use tallyguard_protocol::record::generation_of;
@@ -55,6 +58,18 @@ fn a_recovered_cell_still_refuses_an_old_disk() {
     assert_eq!(dev.kv("v", &disk).booted().get("key").as_deref(), Some("new"));
 }
 
+/// A plan does not list those that are only coming in.
+fn voters_in_the_best_log(mesh: &Local) -> usize {
+    let ((secrets, _), charter) = (mesh.first_nodes_secrets(), mesh.cell().charter().unwrap());
+    let logs = mesh.nodes().iter().flat_map(|node| {
+        let dir = Dir::at(&node.data_dir).unwrap();
+        read_logs(&dir, &secrets.sealing_key, charter.certificate.unverified()).unwrap()
+    });
+    let best =
+        logs.max_by_key(|it| (it.summary().position.rank(), it.summary().position.committed));
+    BTreeSet::from_iter(best.unwrap().summary().voter_sets.concat()).len()
+}
+
 #[test]
 fn a_cut_at_each_step_of_a_swap_loses_nothing() {
     let mesh = Local::with_slowable_disks(5);
@@ -85,9 +100,8 @@ fn a_cut_at_each_step_of_a_swap_loses_nothing() {
             .then_some(())
         });
         let written = mesh.cut_power_under(load);
-        let plan = mesh.plan().ok().json()["plan"].clone();
-        let count = |field: &str| plan[field].as_array().unwrap().len();
-        most_voters = most_voters.max(count("found") + count("missing"));
+        most_voters = most_voters.max(voters_in_the_best_log(&mesh));
+        mesh.plan().ok();
         mesh.sign_and_apply();
         mesh.healthy();
         assert_kept(&mesh, &written);
