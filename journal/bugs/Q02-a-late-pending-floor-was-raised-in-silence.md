@@ -31,3 +31,8 @@ K08's notes were read in four places and merged, and asked about every order wit
 **Tests.** `but_it_is_not_carried_out_if_it_had_been_withdrawn`, `a_revocation_that_is_withdrawn_here_is_pending_no_more` and the test after it, in the same file.
 
 **Cost.** One more kind of file. With no evidence a floor stays pending, and is marked for the signers: if it never got a number, if it was sent from here and withdrawn elsewhere before further orders, or if a new cell takes it.
+
+## Removing the floor was a wrong guess
+
+`order withdraw` names no order, so it also removed wanted revocations. It now removes none, and a recovery or a new cell stops at whatever was pending at a withdrawal.
+See [X94](X94-a-withdrawal-dropped-a-wanted-revocation.md).

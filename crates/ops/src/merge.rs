@@ -18,7 +18,7 @@ use crate::records::mesh_dir::{AUTHORITY, CELLS, CONFIG, MACHINES};
 use crate::records::names::Names;
 use crate::records::receipts::Receipts;
 use crate::records::register::Register;
-use crate::records::{directory, floor_records, main_key};
+use crate::records::{directory, floor_records, main_key, withdrawals};
 use crate::volumes::redirects;
 use crate::{Invalid, MeshDir, checkup, invalid};
 use anyhow::{Context, Result};
@@ -47,7 +47,7 @@ pub struct Merge {
     /// What the copy calls the cells that have been given up here.
     given_up: Vec<Name>,
     /// The floors that it has gone through cell by cell.
-    floors_of_cells: FloorLevels,
+    floors_of_cells: Vec<Action>,
 }
 
 /// Works out what `copy` adds. It `is_trusted` if no host can have written to it.
@@ -141,7 +141,9 @@ impl Merge {
             return Ok(());
         }
         let (name, rules) = (&ours.name, theirs.rules()?);
-        checkup::check_signed_files(theirs)?;
+        if self.is_trusted {
+            checkup::check_signed_files(theirs)?;
+        }
         let charter = theirs.is_founded().then(|| latest_charter(theirs)).transpose()?;
         let receipt = charter.as_ref().map(|it| Receipts::of(theirs).activation(it)).transpose()?;
         let receipt = receipt.flatten();
@@ -158,6 +160,9 @@ impl Merge {
             Some(charter) => self.successor(ours, own.as_ref(), charter, receipt.is_some())?,
             None => None,
         };
+        if self.is_trusted {
+            self.withdrawals(ours, theirs)?;
+        }
         // Floors come first, so that a merge which is cut off leaves no newer charter without them.
         self.floors(mesh, ours, theirs, successor.as_ref())?;
         for generation in theirs.generations()? {
@@ -179,6 +184,7 @@ impl Merge {
         {
             self.enrolment(copy, ours, theirs, own.id())?;
         }
+        let current = successor.clone().or(own.clone());
         if let Some(charter) = successor {
             let (cell, what) = (ours.clone(), format!("cell {name} as {:.16}", charter.id()));
             let text = self.text_of(&charter, &theirs.charter_path())?;
@@ -186,6 +192,7 @@ impl Merge {
                 make_current(&cell, own.as_ref(), (&charter, &text), receipt.as_ref())
             });
         }
+        self.last_receipt(ours, theirs, current.as_ref())?;
         self.unsigned_files(ours, theirs)
     }
 
@@ -300,41 +307,60 @@ impl Merge {
         theirs: &Cell,
         successor: Option<&VerifiedCharter>,
     ) -> Result<()> {
-        let own = floor_records::recorded(ours)?.unwrap_or_default();
-        let mut signed = own.clone();
-        signed.raise_to(&successor.map(|charter| charter.floors()).unwrap_or_default());
-        let mut all: FloorLevels = signed.clone();
+        let signed = successor.map(|charter| charter.floors()).unwrap_or_default();
+        let mut offered = FloorLevels::default().orders_to_reach(&signed);
         if self.is_trusted {
-            all.raise_to(&floor_records::recorded(theirs)?.unwrap_or_default());
+            offered.extend(lacking(&offered, each_in(&theirs.dir)?));
         }
-        let names = Names::read(mesh)?;
-        let commands = signed.orders_to_reach(&all);
-        self.unsigned_floors
-            .extend(commands.iter().map(|it| floor_advice::command(it, ours, &names)));
-        self.floors_of_cells.raise_to(&all);
-        if let count @ 1.. = own.orders_to_reach(&all).len() {
-            let what = format!("{count} floors and revocations of cell {}", ours.name);
+        let own = each_in(&ours.dir)?;
+        let (new, names) = (lacking(&own, offered), Names::read(mesh)?);
+        let unsigned = new.iter().filter(|order| !signed.cover(&floor_of(order)));
+        self.unsigned_floors.extend(unsigned.map(|it| floor_advice::command(it, ours, &names)));
+        self.floors_of_cells.extend(new.clone());
+        if !new.is_empty() {
+            let what = format!("{} floors and revocations of cell {}", new.len(), ours.name);
             let cell = ours.clone();
-            self.take(what, move || floor_records::record(&cell, &all));
+            self.take(what, move || {
+                new.iter().try_for_each(|order| floor_records::record(&cell, &floor_of(order)))
+            });
+        }
+        Ok(())
+    }
+
+    /// A floor that is in question there must not pass for a wanted one here.
+    fn withdrawals(&mut self, ours: &Cell, theirs: &Cell) -> Result<()> {
+        let dirs = [ours, theirs]
+            .map(|it| [it.dir.clone(), it.mesh_path().join(floor_records::EVERY_CELL)]);
+        for floor in floor_records::each_in(dirs.as_flattened())? {
+            if let Some(withdrawal) = withdrawals::of(theirs, &floor)?
+                && withdrawals::of(ours, &floor)?.is_none()
+            {
+                let (cell, shut_out) = (ours.clone(), floor_advice::shut_out_by(&floor));
+                let what = format!(
+                    "the withdrawal of cell {}'s order to shut out {shut_out}, which stays on file",
+                    cell.name
+                );
+                self.take(what, move || withdrawals::note_withdrawal(&cell, &floor, &withdrawal));
+            }
         }
         Ok(())
     }
 
     /// Takes the copy's remaining floors, such as those of a cell that has been given up.
     fn floors_of_former_cells(&mut self, mesh: &MeshDir, copy: &Path) -> Result<()> {
-        let mut known = floor_records::all_on_file(&mesh.path)?;
-        known.raise_to(&self.floors_of_cells);
+        let mut known = floor_records::each_on_file(&mesh.path)?;
+        known.append(&mut self.floors_of_cells);
         if !self.is_trusted {
-            if !floor_records::all_on_file(copy).is_ok_and(|theirs| known.cover(&theirs)) {
+            if !floor_records::each_on_file(copy).is_ok_and(|it| lacking(&known, it).is_empty()) {
                 self.left_out.push("floors and revocations, which only --trust takes".into());
             }
             return Ok(());
         }
         let names = Names::read(mesh)?;
-        for order in known.orders_to_reach(&floor_records::all_on_file(copy)?) {
+        for order in lacking(&known, floor_records::each_on_file(copy)?) {
             let command = floor_advice::command_for_any_cell(&order, &names);
             let what = format!("`{command}` for later cells; give it to the present ones yourself");
-            let (path, floor) = (mesh.path.clone(), FloorLevels::of(&order).unwrap_or_default());
+            let (path, floor) = (mesh.path.clone(), floor_of(&order));
             self.take(what, move || {
                 // A floor may have been one cell's alone, but no cell should serve that machine.
                 if matches!(order, Action::RevokeMachine(_)) {
@@ -344,17 +370,49 @@ impl Merge {
             });
             self.unsigned_floors.push(command);
         }
-        let (path, theirs) = (mesh.path.clone(), floor_records::for_every_cell(copy)?);
-        if !floor_records::for_every_cell(&path)?.cover(&theirs) {
+        let [own, theirs] =
+            [&mesh.path, copy].map(|it| each_in(&it.join(floor_records::EVERY_CELL)));
+        let (path, new) = (mesh.path.clone(), lacking(&own?, theirs?));
+        if !new.is_empty() {
             let what = "the floors and revocations that were meant for every cell".into();
-            self.take(what, move || floor_records::record_for_every_cell(&path, &theirs));
+            self.take(what, move || {
+                new.iter()
+                    .try_for_each(|it| floor_records::record_for_every_cell(&path, &floor_of(it)))
+            });
         }
         // The rest are on file or asked about already, but perhaps only in a cell's directory.
-        let own = floor_records::for_later_cells(&mesh.path)?;
-        let orders = own.orders_to_reach(&floor_records::for_later_cells(copy)?);
-        for floor in orders.iter().filter_map(FloorLevels::of).filter(|it| known.cover(it)) {
+        let orders = lacking(&each_in(&mesh.path)?, each_in(copy)?);
+        for floor in orders.iter().filter(|order| known.contains(order)).map(floor_of) {
             let (what, path) = ("a floor or revocation for later cells".into(), mesh.path.clone());
             self.take(what, move || floor_records::record_for_later_cells(&path, &floor));
+        }
+        Ok(())
+    }
+
+    /// A receipt's signature does not cover its order's number, so none comes from a host.
+    fn last_receipt(
+        &mut self,
+        ours: &Cell,
+        theirs: &Cell,
+        current: Option<&VerifiedCharter>,
+    ) -> Result<()> {
+        let (name, own) = (&ours.name, Receipts::of(ours).last()?);
+        let other = match Receipts::of(theirs).last() {
+            Err(_) if !self.is_trusted => None,
+            other => other?,
+        };
+        let believed = own.iter().chain(other.iter().filter(|_| self.is_trusted));
+        let lost = believed.filter(|it| current.is_some_and(|charter| it.is_lost_by(charter)));
+        if let Some(number) = lost.map(|it| it.order().sequence).max() {
+            self.left_out.push(format!(
+                "the effect of order {number} of cell {name}, which a recovery has LOST, perhaps \
+                 with earlier ones; see `tallyguard order list`, and give them again"
+            ));
+        }
+        if let Some(later) = other.filter(|it| own.is_none_or(|own| own.rank() < it.rank())) {
+            let what = format!("the receipt for order {} of cell {name}", later.order().sequence);
+            let cell = ours.clone();
+            self.take_if_trusted(what, move || Receipts::of(&cell).add(&later));
         }
         Ok(())
     }
@@ -363,15 +421,6 @@ impl Merge {
         let (name, manifest) = (&ours.name, theirs.node_manifest_path());
         let what = format!("the node manifest of cell {name}");
         self.take_file(what, &manifest, ours.node_manifest_path())?;
-        // A receipt's signature does not cover its order's number.
-        let last = |cell| Receipts::of(cell).last_order().map(|it| it.map(|it| it.sequence));
-        if let Some(number) = last(theirs)?
-            && last(ours)? < Some(number)
-        {
-            let path = Receipts::of(theirs).order_path(number);
-            let what = format!("the receipt for order {number} of cell {name}");
-            self.take_file(what, &path, Receipts::of(ours).order_path(number))?;
-        }
         if let Some(serial) = main_key::recorded(theirs)?
             && main_key::recorded(ours)? < Some(serial)
         {
@@ -456,6 +505,20 @@ impl Merge {
         }
         Ok(())
     }
+}
+
+fn each_in(dir: &Path) -> Result<Vec<Action>> {
+    floor_records::each_in(&[dir.to_owned()])
+}
+
+/// A higher floor does not stand in for a lower one, since it may be a mistake that is deleted later.
+fn lacking(own: &[Action], mut offered: Vec<Action>) -> Vec<Action> {
+    offered.retain(|order| !own.contains(order));
+    offered
+}
+
+fn floor_of(order: &Action) -> FloorLevels {
+    FloorLevels::of(order).expect("the caller passes a floor")
 }
 
 fn listed(kind: &str, mut names: Vec<String>) -> String {

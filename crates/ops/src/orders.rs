@@ -53,10 +53,15 @@ fn give_while(
             let mut leader = Leader::of(cell.clone(), timeout)?;
             moves::check(mesh, &mut leader, signer.delegation.unverified(), &action)?;
             check(&mut leader)?;
+            if action == Action::Skip {
+                let view = leader.review()?.view;
+                let next =
+                    Order { cell: leader.id(), sequence: view.next_order, action: Action::Skip };
+                withdrawals::put_in_question(&cell, &next, &FloorLevels::from(&view))?;
+            }
             let outcome =
                 pending::around(&cell, &action, || deciding::order(&mut leader, signer, &action));
             accepted.extend(outcome.as_ref().ok().cloned());
-            outcome.iter().try_for_each(|order| withdrawals::carry_out(&cell, signer, order))?;
             let order = settle_after(mesh, &cell, &mut leader, outcome)
                 .map_err(|error| volumes::after_refusal(mesh, (&cell, &action), error, timeout))?;
             keep_behind_unsettled(&cell, &order)?;
@@ -146,6 +151,9 @@ pub fn submit(mesh: &MeshDir, signed: &SignedOrder, timeout: Duration) -> Result
         // An order whose number is used may have moved the volumes already.
         if order.sequence >= view.next_order {
             moves::check(mesh, &mut leader, signed.delegation(), &order.action)?;
+        }
+        if order.action == Action::Skip && is_news && order.sequence <= view.next_order {
+            withdrawals::put_in_question(&cell, order, &FloorLevels::from(&view))?;
         }
         deciding::submit(&mut leader, signed, &view)
     });

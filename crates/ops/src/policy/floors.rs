@@ -8,9 +8,12 @@ use crate::asking::listing::VolumePages;
 use crate::cell::Cell;
 use crate::policy::stranded::{Bar, Stranded};
 use crate::records::floor_advice::command;
-use crate::records::floor_records::{highest_in_any_cell, recorded};
+use crate::records::floor_records::{
+    for_every_cell, for_later_cells, highest_in_any_cell, recorded,
+};
 use crate::records::names::Names;
 use crate::records::register::Register;
+use crate::records::withdrawals;
 use crate::waiting::retry;
 use crate::{MeshDir, invalid};
 use anyhow::{Context, Result};
@@ -92,7 +95,7 @@ pub(crate) fn of_other_cells(
     timeout: Duration,
 ) -> Result<FloorLevels> {
     gaps::check_lacks_no_cell_but(mesh, cell, timeout)?;
-    let mut fleet = highest_in_any_cell(&mesh.path)?;
+    let (on_file, mut fleet) = (highest_in_any_cell(&mesh.path)?, for_later_cells(&mesh.path)?);
     for other in mesh.cells().iter().filter(|it| it.name != cell.name && it.is_founded()) {
         let ask = || Leader::of(other.clone(), timeout)?.review();
         let review = match recorded(other)? {
@@ -101,5 +104,11 @@ pub(crate) fn of_other_cells(
         };
         fleet.raise_to(&review.map(|review| FloorLevels::from(&review.view)).unwrap_or_default());
     }
+    let mut owed = for_every_cell(&mesh.path)?;
+    owed.raise_to(&on_file);
+    for pending in fleet.orders_to_reach(&owed) {
+        withdrawals::check_in_every_cell(mesh, &pending)?;
+    }
+    fleet.raise_to(&on_file);
     Ok(fleet)
 }

@@ -14,8 +14,8 @@ use std::path::{Path, PathBuf};
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::order::{Action, Order, OrderRefused};
 
-/// Runs `give`, which gives `cell` the order. If that is a floor, only a refusal or a withdrawal takes
-/// it out of the mesh directory again.
+/// Runs `give`, which gives `cell` the order. If that is a floor, only a refusal takes it out
+/// of the mesh directory again.
 pub(crate) fn around<T>(
     cell: &Cell,
     action: &Action,
@@ -33,8 +33,7 @@ fn around_numbered<T>(
 ) -> Result<T> {
     let Some((floor, path)) = floor_records::file_for(cell, action) else { return give() };
     let pending = PendingFloor::put(&floor, path.clone(), || {
-        let is_only_order = !exists(&path)? || withdrawals::noted(cell, action)?.as_ref() == signed;
-        withdrawals::note(cell, action, signed.filter(|_| is_only_order))?;
+        withdrawals::note_request(cell, action, signed, !exists(&path)?)?;
         floor_records::record(cell, &floor)
     })?;
     let earlier = unanswered::of_cell(cell).unwrap_or_default();
@@ -42,7 +41,8 @@ fn around_numbered<T>(
         .map_err(|error| {
             // With no note, the floor only stays pending.
             pending.note_what_was_sent(cell, action, &earlier).ok();
-            pending.settle(error)
+            let files = floor_records::files_that_ask_for(cell, action);
+            pending.settle(error, &files.unwrap_or(vec![path]))
         })
         .inspect_err(|_| floor_records::copy_for_clients(cell.mesh_path()))
 }
@@ -110,12 +110,12 @@ impl PendingFloor {
         Ok(Self { path, created })
     }
 
-    /// Adds to the order's `error` what is left of it.
-    fn settle(self, error: anyhow::Error) -> anyhow::Error {
-        let path = &self.path;
+    /// Adds to the order's `error` what is left of it, in `files`.
+    fn settle(self, error: anyhow::Error, files: &[PathBuf]) -> anyhow::Error {
+        let files = Vec::from_iter(files.iter().map(|file| format!("{file:?}"))).join(" and ");
         if !is_a_refusal(&error) {
             return error.context(format!(
-                "the order is only pending in this directory, in {path:?}. It holds once this \
+                "the order is only pending in this directory, in {files}. It holds once this \
                  command succeeds, or a recovery that was planned here is confirmed"
             ));
         }
@@ -123,10 +123,10 @@ impl PendingFloor {
             Ok(true) => error,
             Ok(false) => error.context(format!(
                 "another command has left it pending or recorded it, so a recovery or a new cell \
-                 will have it; if that was a mistake, delete {path:?}"
+                 will have it; if that was a mistake, delete {files}"
             )),
             Err(kept) => {
-                error.context(format!("it is still pending, so delete {path:?} ({kept:#})"))
+                error.context(format!("it is still pending, so delete {files} ({kept:#})"))
             }
         }
     }
@@ -134,7 +134,7 @@ impl PendingFloor {
     fn note_what_was_sent(&self, cell: &Cell, action: &Action, earlier: &[Order]) -> Result<()> {
         let (_lock, unanswered) = (lock_dir_of(&self.path)?, unanswered::of_cell(cell)?);
         match unanswered.iter().rfind(|it| it.action == *action && !earlier.contains(it)) {
-            Some(sent) if self.is_ours()? => withdrawals::note(cell, action, Some(sent)),
+            Some(sent) if self.is_ours()? => withdrawals::note_sent(cell, sent),
             _ => Ok(()),
         }
     }

@@ -7,7 +7,7 @@
 
 use crate::cell::Cell;
 use crate::files::document::{
-    Document, create_dir, exists, is_directory, list, list_documents, sync_dir,
+    Document, create_dir, exists, is_directory, list, list_documents, parent, sync_dir,
 };
 use crate::files::file_lock::FileLock;
 use crate::invalid;
@@ -43,20 +43,34 @@ pub(crate) fn record(cell: &Cell, floors: &FloorLevels) -> Result<()> {
 /// Clients get only the folder `floors`, so that has a copy of each cell's, with the pending ones.
 /// A failure must stop no revocation.
 pub(crate) fn copy_for_clients(mesh: &Path) {
-    let copies = mesh.join(DIR).join("cells");
-    let copy = |cell: &Path| -> Result<()> {
-        let path = copies.join(cell.file_name().unwrap_or_default()).with_added_extension("json");
-        create_dir(&copies)?;
-        let _lock = File::open(&copies).and_then(|dir| dir.lock().map(|()| FileLock(dir)))?;
-        let floors = in_dir(cell)?.unwrap_or_default();
-        let is_current = FloorLevels::load(&path).is_ok_and(|it| it == floors);
-        if is_current { Ok(()) } else { floors.replace(&path) }
-    };
     for cell in list(&mesh.join("cells")).unwrap_or_default().iter().filter(|it| it.is_dir()) {
-        if let Err(why) = copy(cell) {
-            say(format_args!("warning: {copies:?} lacks the floors of {cell:?}: {why:#}"));
+        let copy = clients_copy(mesh, cell);
+        if let Err(why) = update_copy(cell, &copy) {
+            say(format_args!("warning: {:?} lacks the floors of {cell:?}: {why:#}", parent(&copy)));
         }
     }
+}
+
+/// Takes out of that copy the floors whose files the operator has deleted.
+pub(crate) fn refresh_for_clients(cell: &Cell) -> Result<()> {
+    check_is_whole(cell.mesh_path())?;
+    let copy = clients_copy(cell.mesh_path(), &cell.dir);
+    match (recorded(cell)?, FloorLevels::load_if_there(&copy)?) {
+        (Some(floors), Some(copied)) if floors != copied => update_copy(&cell.dir, &copy),
+        _ => Ok(()),
+    }
+}
+
+fn clients_copy(mesh: &Path, cell: &Path) -> PathBuf {
+    let name = cell.file_name().unwrap_or_default();
+    mesh.join(DIR).join("cells").join(name).with_added_extension("json")
+}
+
+fn update_copy(cell: &Path, copy: &Path) -> Result<()> {
+    let _lock = lock_dir_of(copy)?;
+    let floors = in_dir(cell)?.unwrap_or_default();
+    let is_current = FloorLevels::load(copy).is_ok_and(|it| it == floors);
+    if is_current { Ok(()) } else { floors.replace(copy) }
 }
 
 /// The same for floors that `cell` enforces, which must outlive its directory.
@@ -161,8 +175,8 @@ pub(crate) fn warn_if_still_pending(
         && !FloorLevels::from(&review()?.view).cover(&floor)
     {
         say(format_args!(
-            "cell {} does not enforce an order that is still pending in this directory, so a \
-             recovery or a new cell will. Give it again, or if it was a mistake, delete{}",
+            "cell {} does not enforce an order that is still pending in this directory. Give \
+             it again, or if it was a mistake, delete{}",
             cell.name,
             String::from_iter(files.iter().map(|file| format!(" {file:?}")))
         ));
@@ -191,11 +205,9 @@ pub fn highest_in_any_cell(mesh: &Path) -> Result<FloorLevels> {
 
 /// The same, of a directory that need not be whole.
 pub(crate) fn all_on_file(mesh: &Path) -> Result<FloorLevels> {
-    let mut highest = for_later_cells(mesh)?;
-    for dir in list(&mesh.join("cells"))? {
-        if is_directory(&dir)? {
-            highest.raise_to(&in_dir(&dir)?.unwrap_or_default());
-        }
+    let mut highest = FloorLevels::default();
+    for dir in own_and_cells(mesh)? {
+        highest.raise_to(&in_dir(&dir)?.unwrap_or_default());
     }
     Ok(highest)
 }
@@ -206,6 +218,39 @@ fn in_dir(dir: &Path) -> Result<Option<FloorLevels>> {
         highest.get_or_insert_default().raise_to(&load(&path)?);
     }
     Ok(highest)
+}
+
+/// The order for each floor that `dirs` hold, even for one below another, which may be a mistake.
+pub(crate) fn each_in(dirs: &[PathBuf]) -> Result<Vec<Action>> {
+    let mut files = Vec::new();
+    for dir in dirs {
+        files.extend(in_single_file(dir)?);
+        for path in list_documents(&dir.join(DIR))? {
+            files.push(load(&path)?);
+        }
+    }
+    let mut orders = Vec::new();
+    for order in files.iter().flat_map(|floors| FloorLevels::default().orders_to_reach(floors)) {
+        if !orders.contains(&order) {
+            orders.push(order);
+        }
+    }
+    Ok(orders)
+}
+
+/// The same for all that a later cell would start with.
+pub(crate) fn each_on_file(mesh: &Path) -> Result<Vec<Action>> {
+    each_in(&own_and_cells(mesh)?)
+}
+
+fn own_and_cells(mesh: &Path) -> Result<Vec<PathBuf>> {
+    let mut dirs = vec![mesh.to_owned()];
+    for dir in list(&mesh.join("cells"))? {
+        if is_directory(&dir)? {
+            dirs.push(dir);
+        }
+    }
+    Ok(dirs)
 }
 
 fn in_single_file(dir: &Path) -> Result<Option<FloorLevels>> {

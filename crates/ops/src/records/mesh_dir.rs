@@ -77,6 +77,7 @@ impl MeshDir {
         for cell in mesh.cells() {
             if cell.dir.metadata().is_ok_and(|dir| dir.uid() == user) {
                 _ = floor_records::split_single_file(&cell);
+                _ = floor_records::refresh_for_clients(&cell);
             }
         }
         Ok(mesh)

@@ -12,7 +12,6 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use tallyguard_protocol::activation::Activation;
 use tallyguard_protocol::founding::{Charter, LastOrder};
-use tallyguard_protocol::ids::CellId;
 use tallyguard_protocol::order::{Order, Receipt};
 use tallyguard_protocol::signed::Statement;
 use tallyguard_protocol::transfer::FromCell;
@@ -23,13 +22,32 @@ impl Document for FromCell<Receipt> {
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct OrderReceipt {
+pub(crate) struct OrderReceipt {
     sequence: u64,
     receipt: FromCell<Receipt>,
 }
 
 impl Document for OrderReceipt {
     const FORMAT: &'static str = "order receipt";
+}
+
+impl OrderReceipt {
+    pub fn order(&self) -> LastOrder {
+        let hash = self.receipt.statement.unverified().subject;
+        LastOrder { sequence: self.sequence, hash, is_carried_out: true }
+    }
+
+    /// A successor uses the numbers of lost orders again, so the generation comes first.
+    pub fn rank(&self) -> (u16, u64) {
+        (self.receipt.certificate.unverified().generation, self.sequence)
+    }
+
+    /// Whether `charter` succeeds the identity that carried out the order, and started from logs that lack it.
+    pub fn is_lost_by(&self, charter: &Charter) -> bool {
+        let mut plan = charter.body.recovery.iter().flat_map(|plan| &plan.detail);
+        charter.predecessors().contains(&self.receipt.certificate.unverified().id())
+            && plan.any(|plan| self.order().check_reached_by(plan.last_order).is_err())
+    }
 }
 
 pub(crate) struct Receipts<'a> {
@@ -55,29 +73,36 @@ impl<'a> Receipts<'a> {
         if receipt.statement.unverified().outcome.is_err() {
             return Ok(());
         }
-        let sequence = order.sequence;
-        let kept = OrderReceipt { sequence, receipt: receipt.clone() };
-        kept.replace(&self.order_path(sequence))?;
-        for (_, path) in self.orders()?.range(..sequence) {
+        self.add(&OrderReceipt { sequence: order.sequence, receipt: receipt.clone() })?;
+        for (_, path) in self.orders()?.range(..order.sequence) {
             // Another command may have removed it first, and one that stays does no harm.
             std::fs::remove_file(path).ok();
         }
         Ok(())
     }
 
+    /// Replaces only a receipt of the same number.
+    pub fn add(&self, kept: &OrderReceipt) -> Result<()> {
+        create_dir(&self.dir)?;
+        kept.replace(&self.order_path(kept.sequence))
+    }
+
     /// Leaves out an order that a recovery has lost, since no later log can have it.
     pub fn last_order(&self) -> Result<Option<LastOrder>> {
+        Ok(self.last()?.map(|kept| kept.order()))
+    }
+
+    /// The verified receipt for that order.
+    pub fn last(&self) -> Result<Option<OrderReceipt>> {
         let current = Charter::load_if_there(&self.cell.charter_path())?;
         for (number, path) in self.orders()?.into_iter().rev() {
-            let OrderReceipt { sequence, receipt } = OrderReceipt::load(&path)?;
-            let hash = self.verify(&receipt, &path)?.subject;
+            let kept @ OrderReceipt { sequence, .. } = OrderReceipt::load(&path)?;
+            self.verify(&kept.receipt, &path)?;
             if sequence != number {
                 return Err(invalid!("{path:?} has been altered, and now names order {sequence}"));
             }
-            let order = LastOrder { sequence, hash, is_carried_out: true };
-            let signer = receipt.certificate.unverified().id();
-            if !current.as_ref().is_some_and(|it| began_without(it, signer, order)) {
-                return Ok(Some(order));
+            if !current.as_ref().is_some_and(|charter| kept.is_lost_by(charter)) {
+                return Ok(Some(kept));
             }
         }
         Ok(None)
@@ -86,16 +111,16 @@ impl<'a> Receipts<'a> {
     /// Whether `order`'s own identity has given a receipt for its number, or for a later one. A file
     /// that is damaged shows nothing.
     pub fn show_as_used(&self, order: &Order) -> Result<bool> {
-        let Some((_, path)) = self.orders()?.pop_last() else { return Ok(false) };
-        let kept = OrderReceipt::load(&path).ok();
-        Ok(kept.is_some_and(|OrderReceipt { sequence, receipt }| {
-            sequence >= order.sequence
-                && self.verify(&receipt, &path).is_ok()
-                && receipt.certificate.unverified().id() == order.cell
+        Ok(self.orders()?.values().any(|path| {
+            OrderReceipt::load(path).is_ok_and(|OrderReceipt { sequence, receipt }| {
+                sequence >= order.sequence
+                    && self.verify(&receipt, path).is_ok()
+                    && receipt.certificate.unverified().id() == order.cell
+            })
         }))
     }
 
-    pub fn order_path(&self, sequence: u64) -> PathBuf {
+    fn order_path(&self, sequence: u64) -> PathBuf {
         self.dir.join(format!("order-{sequence}.json"))
     }
 
@@ -142,11 +167,4 @@ impl<'a> Receipts<'a> {
         }
         Ok(receipt)
     }
-}
-
-/// Whether `charter` succeeds the identity that carried out `order`, and started from logs that lack it.
-fn began_without(charter: &Charter, signer: CellId, order: LastOrder) -> bool {
-    let mut plan = charter.body.recovery.iter().flat_map(|plan| &plan.detail);
-    charter.predecessors().contains(&signer)
-        && plan.any(|plan| order.check_reached_by(plan.last_order).is_err())
 }

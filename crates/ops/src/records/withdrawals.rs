@@ -1,110 +1,158 @@
-//! The numbered order that a pending floor rests on, so that a withdrawal of that order reaches it.
+//! Which pending floors a withdrawal has put in question.
 //!
-//! A floor has such a note only while no other command has asked for it. One with no note stays
-//! pending whatever is withdrawn, so a lost note drops no revocation.
+//! A withdrawal names no order, so it does not show whether a floor was a mistake. It removes none.
+//! A recovery or a founding stops at such a floor, until the operator gives it again or deletes it.
+//!
+//! A floor's note is the withdrawal that came after it, or else the one order that has asked for it.
+//! Notes only ever stop a command, so a wrong or lost one drops no revocation.
 
+use crate::MeshDir;
 use crate::cell::Cell;
 use crate::files::document::{Document, create_dir, exists, parent, sync_parent};
-use crate::files::keys;
 use crate::records::{floor_advice, floor_records, unanswered};
 use anyhow::{Context, Result, bail};
-use std::path::{Path, PathBuf};
-use tallyguard_protocol::authority::Signer;
+use std::path::PathBuf;
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::order::{Action, Order};
 use tallyguard_protocol::signed::Statement;
 use tallyguard_serve::logging::say;
 
-/// Notes that `floor` rests on this order alone, or else on none.
-pub(crate) fn note(cell: &Cell, floor: &Action, order: Option<&Order>) -> Result<()> {
+/// Before a `withdrawal` is sent, puts in question each floor that `cell` owes and has not `enforced`.
+pub(crate) fn put_in_question(
+    cell: &Cell,
+    withdrawal: &Order,
+    enforced: &FloorLevels,
+) -> Result<()> {
+    let every_cell = cell.mesh_path().join(floor_records::EVERY_CELL);
+    for action in floor_records::each_in(&[cell.dir.clone(), every_cell])? {
+        if FloorLevels::of(&action).is_some_and(|floor| !enforced.cover(&floor)) {
+            note_withdrawal(cell, &action, withdrawal)?;
+            say(format_args!(
+                "cell {} does not shut out {}. That is still pending in this directory, and `order \
+                 reconcile` would give it again. No recovery goes ahead until you choose. {}",
+                cell.name,
+                floor_advice::shut_out_by(&action),
+                choice(cell, &action)?
+            ));
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn note_withdrawal(cell: &Cell, floor: &Action, withdrawal: &Order) -> Result<()> {
+    let (_, file) = floor_records::file_for(cell, floor).expect("the caller passes a floor");
+    let _lock = floor_records::lock_dir_of(&file)?;
+    note(cell, floor, Some(withdrawal))
+}
+
+/// The withdrawal that has put `floor` in question, if any has.
+pub(crate) fn of(cell: &Cell, floor: &Action) -> Result<Option<Order>> {
+    Ok(noted(cell, floor)?.filter(|order| order.action == Action::Skip))
+}
+
+/// A command asks for `floor`, perhaps with an order that was `signed` beforehand. The caller holds
+/// the lock of the cell's floors.
+pub(crate) fn note_request(
+    cell: &Cell,
+    floor: &Action,
+    signed: Option<&Order>,
+    is_new: bool,
+) -> Result<()> {
+    if let (Some(order), Some(withdrawal)) = (signed, of(cell, floor)?)
+        && order.cell == withdrawal.cell
+        && order.sequence <= withdrawal.sequence
+    {
+        return Ok(());
+    }
+    let is_only_order = is_new || noted(cell, floor)?.as_ref() == signed;
+    note(cell, floor, signed.filter(|_| is_only_order))
+}
+
+/// The only command that has asked for a floor has `sent` this. The caller holds the same lock.
+pub(crate) fn note_sent(cell: &Cell, sent: &Order) -> Result<()> {
+    match of(cell, &sent.action)? {
+        Some(_) => Ok(()),
+        None => note(cell, &sent.action, Some(sent)),
+    }
+}
+
+/// Fails if one of `floors`, which `plan` would raise with no log's word for them, is in question.
+pub(crate) fn check(cell: &Cell, plan: &Charter, floors: &[Action]) -> Result<()> {
+    for floor in floors {
+        let (_, own) = floor_records::file_for(cell, floor).expect("the caller passes floors");
+        if !exists(&own)? {
+            check_in_every_cell(&MeshDir::open(cell.mesh_path())?, floor)?;
+        } else if of(cell, floor)?.is_some() || is_void_in_logs(cell, plan, floor)? {
+            return refuse(cell, floor);
+        }
+    }
+    Ok(())
+}
+
+/// The same for a floor that a cell would take over from the others.
+pub(crate) fn check_in_every_cell(mesh: &MeshDir, floor: &Action) -> Result<()> {
+    for cell in mesh.cells() {
+        if of(&cell, floor)?.is_some()
+            && !floor_records::files_that_ask_for(&cell, floor)?.is_empty()
+        {
+            return refuse(&cell, floor);
+        }
+    }
+    Ok(())
+}
+
+/// For a withdrawal from another directory. An order that was sent from here, and that another has
+/// merely overtaken, is still wanted.
+fn is_void_in_logs(cell: &Cell, plan: &Charter, floor: &Action) -> Result<bool> {
+    let (Some(recovery), Some(order)) = (&plan.body.recovery, noted(cell, floor)?) else {
+        return Ok(false);
+    };
+    let Some(last) = recovery.detail.as_ref().and_then(|it| it.last_order) else {
+        return Ok(false);
+    };
+    Ok(order.cell == recovery.from
+        && order.sequence <= last.sequence
+        && order.hash() != last.hash
+        && (Order { action: Action::Skip, ..order }.hash() == last.hash
+            || !unanswered::of_cell(cell)?.contains(&order)))
+}
+
+fn refuse(cell: &Cell, floor: &Action) -> Result<()> {
+    bail!(
+        "this would shut out {} for ever, though that order to cell {} is withdrawn or void. {}. \
+         Then run this again",
+        floor_advice::shut_out_by(floor),
+        cell.name,
+        choice(cell, floor)?
+    )
+}
+
+fn choice(cell: &Cell, floor: &Action) -> Result<String> {
+    let files = floor_records::files_that_ask_for(cell, floor)?;
+    Ok(format!(
+        "If you still want it, give a new order, even while the cell is down. If not, delete {files:?}, \
+         and run `tallyguard status`, which updates the floors for clients"
+    ))
+}
+
+fn note(cell: &Cell, floor: &Action, order: Option<&Order>) -> Result<()> {
     let Some(path) = path(cell, floor) else { return Ok(()) };
     match order {
         Some(order) => create_dir(parent(&path)).and_then(|()| order.replace(&path)),
-        None => remove(&path),
+        None if exists(&path)? => {
+            std::fs::remove_file(&path).with_context(|| format!("cannot remove {path:?}"))?;
+            sync_parent(&path)
+        }
+        None => Ok(()),
     }
 }
 
-pub(crate) fn noted(cell: &Cell, floor: &Action) -> Result<Option<Order>> {
+fn noted(cell: &Cell, floor: &Action) -> Result<Option<Order>> {
     path(cell, floor).map_or(Ok(None), |path| Order::load_if_sound(&path))
-}
-
-/// If the order that the cell has just `accepted` from here withdraws a floor, that is pending no more.
-/// It takes a `signer` that could have ordered the floor.
-pub(crate) fn carry_out(cell: &Cell, signer: &Signer, accepted: &Order) -> Result<()> {
-    if accepted.action != Action::Skip {
-        return Ok(());
-    }
-    let on_file = floor_records::recorded(cell)?.unwrap_or_default();
-    for action in FloorLevels::default().orders_to_reach(&on_file) {
-        let (floor, own) = floor_records::file_for(cell, &action).expect("it sets a floor");
-        let _lock = floor_records::lock_dir_of(&own)?;
-        if noted(cell, &action)?.is_none_or(|order| withdrawal_of(&order) != *accepted)
-            || keys::check_may_order(signer, &action).is_err()
-        {
-            continue;
-        }
-        remove(&own)?;
-        note(cell, &action, None)?;
-        floor_records::copy_for_clients(cell.mesh_path());
-        // A revocation that any other cell has, or awaits, is still owed by every cell.
-        let for_every_cell = floor_records::files_that_ask_for(cell, &action)?;
-        if !for_every_cell.is_empty() && floor_records::all_on_file(cell.mesh_path())?.cover(&floor)
-        {
-            say(format_args!("it is still pending for every cell, in {for_every_cell:?}"));
-            continue;
-        }
-        for_every_cell.iter().try_for_each(|it| remove(it))?;
-        say(format_args!(
-            "cell {} will NOT shut out {}: that order is withdrawn, and no longer pending",
-            cell.name,
-            floor_advice::shut_out_by(&action)
-        ));
-    }
-    Ok(())
-}
-
-/// Fails if the recovery `plan` would raise one of `floors` on an order that its logs show to be void.
-/// A thief can forge those, so the operator decides.
-///
-/// An order that was sent from here, and that another has merely overtaken, is still wanted.
-pub(crate) fn check(cell: &Cell, plan: &Charter, floors: &[Action]) -> Result<()> {
-    let Some(recovery) = &plan.body.recovery else { return Ok(()) };
-    let Some(last) = recovery.detail.as_ref().and_then(|it| it.last_order) else { return Ok(()) };
-    for floor in floors {
-        if let Some(order) = noted(cell, floor)?
-            && order.cell == recovery.from
-            && order.sequence <= last.sequence
-            && order.hash() != last.hash
-            && (withdrawal_of(&order).hash() == last.hash
-                || !unanswered::of_cell(cell)?.contains(&order))
-        {
-            let files = floor_records::files_that_ask_for(cell, floor)?;
-            bail!(
-                "the recovery would shut out {} for ever, on order {}, which the logs show to be \
-                 withdrawn or void. If you still want that, give a new order for it, which will be \
-                 pending. If not, delete {files:?}. Then run this again",
-                floor_advice::shut_out_by(floor),
-                order.sequence
-            );
-        }
-    }
-    Ok(())
-}
-
-fn withdrawal_of(order: &Order) -> Order {
-    Order { action: Action::Skip, ..*order }
 }
 
 fn path(cell: &Cell, floor: &Action) -> Option<PathBuf> {
     let (_, file) = floor_records::file_for(cell, floor)?;
     Some(cell.dir.join("pending-orders").join(file.file_name()?))
-}
-
-fn remove(path: &Path) -> Result<()> {
-    if exists(path)? {
-        std::fs::remove_file(path).with_context(|| format!("cannot remove {path:?}"))?;
-        sync_parent(path)?;
-    }
-    Ok(())
 }

@@ -4,9 +4,11 @@ use super::three_nodes;
 use crate::middleman::Middleman;
 use crate::support::{Local, TIMEOUT, eventually};
 use tallyguard_control::admin_client::ask;
+use tallyguard_ops::files::document::Document;
 use tallyguard_ops::records::floor_records::highest_in_any_cell;
 use tallyguard_ops::records::unanswered;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::order::{Action, LISTED_ORDERS, Order};
 
 impl Local {
@@ -157,14 +159,57 @@ fn so_it_does_one_that_was_given_here_and_got_no_receipt() {
 }
 
 #[test]
-fn a_revocation_that_is_withdrawn_here_is_pending_no_more() {
+fn a_withdrawal_drops_no_revocation() {
     let mesh = with_an_unanswered_revocation();
-    assert!(mesh.operator("order withdraw").ok().stderr.contains("no longer pending"));
-    assert_eq!(mesh.status()["cells"][0]["lacks"], serde_json::json!([]));
+    assert!(mesh.operator("order withdraw").ok().stderr.contains("still pending"));
+    mesh.operator("order reconcile --yes").ok();
+    assert_eq!(mesh.revocations_in_force(), 1);
+}
+
+#[test]
+fn after_any_withdrawal_a_recovery_waits_for_the_operators_choice() {
+    for (withdrawal, is_wanted) in [("order withdraw", true), ("order submit skip", false)] {
+        let mesh = with_an_unanswered_revocation();
+        let revoke = "order revoke-machine host --yes --timeout 0.1";
+        let outage = Middleman::intercepting(&mesh, |_, _, _| None);
+        mesh.operator(revoke).fails(3, "only pending");
+        drop(outage);
+        mesh.sign_a_revocation(1);
+        mesh.operator("order withdraw --sequence 1 --out skip").ok();
+        assert!(mesh.operator(withdrawal).ok().stderr.contains("still pending"));
+        mesh.cut_power();
+        mesh.submit_in_an_outage(1);
+        mesh.plan().fails(1, "withdrawn or void");
+        match is_wanted {
+            true => _ = mesh.operator(revoke).fails(3, "only pending"),
+            false => mesh.delete_pending_floors(),
+        }
+        mesh.plan().ok();
+        mesh.sign_and_apply();
+        assert_eq!(mesh.revocations_in_force(), usize::from(is_wanted));
+    }
+}
+
+#[test]
+fn so_it_does_in_a_directory_that_has_merged_the_revocation() {
+    let mesh = with_an_unanswered_revocation();
+    mesh.operator("order withdraw").ok();
+    mesh.copy_directory();
+    mesh.delete_pending_floors();
+    std::fs::remove_dir_all(mesh.cell().dir.join("pending-orders")).unwrap();
+    mesh.operator("config merge copy --trust --yes").ok();
     mesh.cut_power();
-    mesh.plan().ok();
-    mesh.sign_and_apply();
-    assert_eq!(mesh.revocations_in_force(), 0);
+    mesh.plan().fails(1, "withdrawn or void");
+}
+
+#[test]
+fn the_clients_floors_lose_a_revocation_once_its_file_is_deleted() {
+    let mesh = with_an_unanswered_revocation();
+    let revoked = || FloorLevels::load(&mesh.dir.join("floors/cells/main.json")).unwrap().revoked;
+    assert_eq!(revoked().len(), 1);
+    mesh.delete_pending_floors();
+    mesh.status();
+    assert_eq!(revoked().len(), 0);
 }
 
 #[test]

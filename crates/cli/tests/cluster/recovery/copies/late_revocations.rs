@@ -238,6 +238,23 @@ fn a_cell_founded_while_another_is_down_takes_a_pending_revocation_unless_its_fi
 }
 
 #[test]
+fn a_new_cell_waits_for_the_operators_choice_after_a_withdrawal() {
+    let mut operator = set_up();
+    operator.enrol("host-2");
+    operator.shell(
+        r#"cp mesh/tallyguard.toml true.toml
+        sed -i -E 's/^(client = "127.0.0.[123]):[0-9]+"/\1:1"/' mesh/tallyguard.toml"#,
+    );
+    let revoke = "tallyguard order revoke-machine host-2 --yes";
+    fails(&mut operator, &format!("{revoke} --timeout 0.1"), 3, "only pending");
+    operator.shell("cp true.toml mesh/tallyguard.toml; tallyguard order withdraw");
+    let founding = start_to_found_a_second_cell(&mut operator);
+    fails(&mut operator, "tallyguard cell propose --cell second", 1, "withdrawn or void");
+    operator.shell(&format!("{revoke} --cell main; {founding}"));
+    assert_eq!(revoked_in_second(&mut operator), 1);
+}
+
+#[test]
 fn a_submitted_revocation_reaches_a_new_cell_while_its_cell_is_down() {
     let mut operator = set_up();
     operator.enrol("host-2");

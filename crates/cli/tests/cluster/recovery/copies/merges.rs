@@ -6,6 +6,7 @@ use serde_json::json;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use tallyguard_adversary::disk::Snapshot;
 use tallyguard_ops::files::document::Document;
 use tallyguard_ops::records::floor_records::highest_in_any_cell;
 use tallyguard_protocol::floors::FloorLevels;
@@ -188,23 +189,74 @@ fn a_trusted_copy_with_a_damaged_file_changes_nothing() {
     }
 }
 
-#[test]
-fn the_receipt_for_an_order_that_a_recovery_lost_blocks_no_later_recovery() {
-    let mesh = three_nodes();
+fn disks_as_of_now(mesh: &Local) -> Vec<Snapshot> {
     (0..3).for_each(|seat| freeze(mesh.node_pid(seat)));
-    let old = mesh.copy_disks();
+    let disks = mesh.copy_disks();
     (0..3).for_each(|seat| signal(mesh.node_pid(seat), Signal::CONT));
+    disks
+}
+
+fn recovered_without_the_copys_order() -> Local {
+    let mesh = three_nodes();
+    let old = disks_as_of_now(&mesh);
     mesh.operator("order cancel-permit").ok();
     mesh.copy_directory();
-    let receipt = mesh.cell().dir.join("receipts/order-1.json");
-    fs::remove_file(&receipt).unwrap();
+    fs::remove_file(mesh.cell().dir.join("receipts/order-1.json")).unwrap();
     mesh.cut_power();
     mesh.restore_disks(&old, 0..3);
     mesh.plan().ok();
     mesh.sign_and_apply();
+    mesh
+}
 
+#[test]
+fn the_receipt_for_an_order_that_a_recovery_lost_blocks_no_later_recovery() {
+    let mesh = recovered_without_the_copys_order();
     mesh.merge(" --trust --yes").ok();
-    assert!(receipt.exists());
+    assert!(mesh.cell().dir.join("receipts/order-1.json").exists());
     mesh.cut_power();
     mesh.plan().ok();
+}
+
+#[test]
+fn nor_does_it_keep_out_the_successors_receipt_of_the_same_number() {
+    let mesh = recovered_without_the_copys_order();
+    let old = disks_as_of_now(&mesh);
+    mesh.operator("order cancel-permit").ok();
+    mesh.swap_cells_with_copy();
+    let merged = mesh.merge(" --trust --yes").ok();
+    mesh.cut_power();
+    mesh.restore_disks(&old, 0..3);
+    mesh.plan().fails(1, "lack order 1");
+    assert!((merged.stdout + &merged.stderr).contains("a recovery has LOST"));
+}
+
+#[test]
+fn a_higher_floor_that_is_only_pending_hides_none_of_the_copys() {
+    let mesh = three_nodes();
+    mesh.copy_directory();
+    for dir in ["cells/main/floors", "every-cell/floors", "cells/former/floors"] {
+        let put = |root: &Path, node| {
+            let floor = FloorLevels { node, ..Default::default() };
+            let path = root.join(dir).join(format!("node-floor-{}.json", floor.digest()));
+            fs::create_dir_all(root.join(dir)).unwrap();
+            floor.create(&path).map(|()| path).unwrap()
+        };
+        let copy = mesh.scratch("copy");
+        let files = [put(&mesh.dir, 20), put(&copy, 20), put(&copy, 2)];
+        mesh.merge(" --trust --yes").ok();
+        files.iter().for_each(|file| fs::remove_file(file).unwrap());
+        let kept_in = if dir.contains("former") { "floors" } else { dir };
+        fs::remove_file(mesh.dir.join(kept_in).join(files[2].file_name().unwrap())).expect(dir);
+    }
+}
+
+#[test]
+fn damage_to_what_only_trust_takes_stops_no_other_merge() {
+    let mesh = three_nodes();
+    mesh.copy_directory();
+    for name in ["node.manifest", "receipts/order-1.json", "redirects"] {
+        fs::write(mesh.in_copys_cell(name), "{").unwrap();
+    }
+    mesh.merge("").ok();
 }
