@@ -7,9 +7,9 @@ Found by: the tester of the fixes to recovery
 
 **Cause.** That copy was written only when a floor was added.
 
-**Fix.** Any command that opens the mesh directory as its owner brings the copy up to date. The withdrawal and the runbook say to run `status` after deleting the files.
+**Fix.** Since the fix of X104, `status` and `config check` bring the copy up to date. The withdrawal and the runbook say to run `status` after deleting the files.
 Since a withdrawal now deletes nothing, the tester's script needs one more line, which deletes the files that the withdrawal names. With that it passes.
 
 **Test.** `the_clients_floors_lose_a_revocation_once_its_file_is_deleted`, in `crates/cli/tests/cluster/recovery/spent_orders.rs`.
 
-**Cost.** Each command reads the cells' floors.
+**Cost.** The copy is stale between the deletion and that command.

@@ -7,13 +7,14 @@
 
 use crate::cell::Cell;
 use crate::files::document::{
-    Document, create_dir, exists, is_directory, list, list_documents, parent, sync_dir,
+    Document, create_dir, exists, is_directory, list, list_documents, sync_dir,
 };
 use crate::files::file_lock::FileLock;
 use crate::invalid;
 use crate::records::exported::check_is_whole;
 use anyhow::{Context, Result};
 use std::fs::File;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use tallyguard_protocol::admin::Review;
 use tallyguard_protocol::floors::FloorLevels;
@@ -43,37 +44,34 @@ pub(crate) fn record(cell: &Cell, floors: &FloorLevels) -> Result<()> {
 /// Clients get only the folder `floors`, so that has a copy of each cell's, with the pending ones.
 /// A failure must stop no revocation.
 pub(crate) fn copy_for_clients(mesh: &Path) {
+    let copies = mesh.join(DIR).join("cells");
+    let copy = |cell: &Path| -> Result<()> {
+        let path = copies.join(cell.file_name().unwrap_or_default()).with_added_extension("json");
+        // A machine's copy has no floors, and must not come to look as if there were none.
+        if !exists(&cell.join(DIR))? {
+            return Ok(());
+        }
+        let _lock = lock_dir_of(&path)?;
+        let floors = in_dir(cell)?.unwrap_or_default();
+        let is_current = FloorLevels::load(&path).is_ok_and(|it| it == floors);
+        if is_current { Ok(()) } else { floors.replace(&path) }
+    };
     for cell in list(&mesh.join("cells")).unwrap_or_default().iter().filter(|it| it.is_dir()) {
-        let copy = clients_copy(mesh, cell);
-        if let Err(why) = update_copy(cell, &copy) {
-            say(format_args!("warning: {:?} lacks the floors of {cell:?}: {why:#}", parent(&copy)));
+        if let Err(why) = copy(cell) {
+            say(format_args!("warning: {copies:?} lacks the floors of {cell:?}: {why:#}"));
         }
     }
 }
 
-/// Takes out of that copy the floors whose files the operator has deleted.
-pub(crate) fn refresh_for_clients(cell: &Cell) -> Result<()> {
-    check_is_whole(cell.mesh_path())?;
-    let copy = clients_copy(cell.mesh_path(), &cell.dir);
-    match (recorded(cell)?, FloorLevels::load_if_there(&copy)?) {
-        (Some(floors), Some(copied)) if floors != copied => update_copy(&cell.dir, &copy),
-        _ => Ok(()),
+/// Catches up with earlier releases' orders, and with files deleted by hand. Only the directory's owner
+/// does, who must be able to change the copies.
+pub fn refresh_for_clients(mesh: &Path) {
+    if mesh.metadata().is_ok_and(|dir| dir.uid() == rustix::process::geteuid().as_raw()) {
+        copy_for_clients(mesh);
     }
 }
 
-fn clients_copy(mesh: &Path, cell: &Path) -> PathBuf {
-    let name = cell.file_name().unwrap_or_default();
-    mesh.join(DIR).join("cells").join(name).with_added_extension("json")
-}
-
-fn update_copy(cell: &Path, copy: &Path) -> Result<()> {
-    let _lock = lock_dir_of(copy)?;
-    let floors = in_dir(cell)?.unwrap_or_default();
-    let is_current = FloorLevels::load(copy).is_ok_and(|it| it == floors);
-    if is_current { Ok(()) } else { floors.replace(copy) }
-}
-
-/// The same for floors that `cell` enforces, which must outlive its directory.
+/// Like [`record`], for floors that `cell` enforces, which must outlive its directory.
 pub(crate) fn record_enforced(cell: &Cell, floors: &FloorLevels) -> Result<()> {
     record(cell, floors)?;
     record_for_later_cells(cell.mesh_path(), floors)
