@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 /// Changes to SQLite's source: a text, how often it occurs, and what takes its place.
-const CHANGES: [(&str, usize, &str); 6] = [
+const CHANGES: [(&str, usize, &str); 8] = [
     // A copy of a value forgets its connection, and so how many digits that gives a real number.
     // FTS5 would then delete other words than it had inserted, in a database that keeps 15 digits.
     (
@@ -24,7 +24,7 @@ const CHANGES: [(&str, usize, &str); 6] = [
         "  rc = fts5NewTransaction(pTab);\n  \
          if( rc==SQLITE_OK ) rc = sqlite3Fts5StorageIntegrity(pTab->pStorage, 0);\n",
     ),
-    // The three places where a query picks an index. SQLite's own flag covers only the first, and is
+    // The four places where a query relies on an index. SQLite's own flag covers only the first, and is
     // lost whenever it reads the schema again.
     ("if( pProbe->bNoQuery )", 1, "if( pProbe->bNoQuery || IS_AVOIDED(pWInfo->pParse, pProbe) )"),
     (
@@ -33,6 +33,17 @@ const CHANGES: [(&str, usize, &str); 6] = [
         "|| pIdx->nKeyCol>ArraySize(pLoop->aLTermSpace) || IS_AVOIDED(pWInfo->pParse, pIdx)",
     ),
     ("if( pIdx->nColumn<nExpr )", 1, "if( pIdx->nColumn<nExpr || IS_AVOIDED(pParse, pIdx) )"),
+    (
+        "if( !IsUniqueIndex(pIdx) ) continue;\n    if( pIdx->pPartIdxWhere )",
+        1,
+        "if( !IsUniqueIndex(pIdx) || IS_AVOIDED(pParse, pIdx) || pIdx->pPartIdxWhere )",
+    ),
+    // A free page that is used again gets no journal, so a rollback would leave its rows on it.
+    (
+        "noContent = !btreeGetHasContent(pBt, *pPgno)",
+        1,
+        "noContent = !(pBt->btsFlags & BTS_SECURE_DELETE) && !btreeGetHasContent(pBt, *pPgno)",
+    ),
 ];
 
 fn main() -> std::io::Result<()> {

@@ -7,7 +7,7 @@ use crate::text::StatementKind;
 pub struct Nesting {
     is_begun: bool,
     savepoints: Vec<String>,
-    /// The name that the last statement was to release.
+    /// The name in the last savepoint statement, if that was a `RELEASE` which may have failed.
     released: Option<String>,
 }
 
@@ -50,15 +50,22 @@ impl Nesting {
 
     /// Follows a statement that a failed transaction has refused, short of ending that. Savepoints
     /// may share a name, and the `RELEASE` of an inner one must not pass for the outermost's.
-    pub fn follow_refused(&mut self, kind: &StatementKind) {
+    /// The program still counts on the first `kept` savepoints if their `RELEASE` fails.
+    pub fn follow_refused(&mut self, kind: &StatementKind, kept: usize) {
         match kind {
             _ if self.is_committed_by(kind) || *kind == StatementKind::Rollback => {}
-            // The program has seen its `RELEASE` fail, so it still counts on that savepoint.
+            _ if !kind.is_control() || *kind == StatementKind::Begin => {}
+            StatementKind::Release(name) if self.find(name).is_some_and(|at| at < kept) => {}
+            // This shows that it has seen its `RELEASE` fail, and counts on that savepoint too.
             StatementKind::RollbackTo(name) if self.released.as_ref() == Some(name) => {
                 self.savepoints.extend(self.released.take())
             }
             _ => self.follow(kind),
         }
+    }
+
+    pub fn depth(&self) -> usize {
+        self.savepoints.len()
     }
 
     fn find(&self, name: &str) -> Option<usize> {

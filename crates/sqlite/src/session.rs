@@ -41,6 +41,8 @@ struct TransactionState {
     staged_error: Option<Error>,
     /// Why it was rolled back, once the program has been told.
     failure: Option<Error>,
+    /// How many savepoints it had then.
+    depth_at_failure: usize,
 }
 
 /// Where this connection is with the [`review`] of the database.
@@ -60,6 +62,8 @@ struct ReviewState {
 pub struct Trace {
     /// Its outcome may depend on data.
     pub tells: bool,
+    /// Its statements were sent before the outcomes of earlier ones were known.
+    pub is_piped: bool,
     /// Some statement of it has succeeded.
     pub has_run: bool,
     /// One of those may have changed something.
@@ -326,7 +330,8 @@ impl SqlSession {
 
     fn follow_refused(&mut self, kind: &StatementKind) {
         if self.failure().is_some() {
-            self.transaction.nesting.follow_refused(kind);
+            let kept = if self.trace.is_piped { 0 } else { self.transaction.depth_at_failure };
+            self.transaction.nesting.follow_refused(kind, kept);
         }
     }
 
@@ -351,7 +356,12 @@ impl SqlSession {
     pub fn fail_as(&mut self, nesting: Nesting, cause: Error) {
         self.end();
         let failure = nesting.is_open().then(|| cause.bare());
-        self.transaction = TransactionState { nesting, failure, ..TransactionState::default() };
+        self.transaction = TransactionState {
+            depth_at_failure: nesting.depth(),
+            nesting,
+            failure,
+            ..TransactionState::default()
+        };
     }
 
     /// Commits or rolls back whatever is open. Only a closure's transaction outlasts this.
@@ -402,6 +412,7 @@ impl SqlSession {
         if self.transaction.failure.is_some() {
             return self.earlier_error().map_or(Ok(()), Err);
         }
+        self.failed_commit = None;
         // Freeing the lock would tell of an error.
         (self.transaction.has_staged, self.transaction.is_for_writing) = (true, true);
         if self.transaction.staged_error.is_none() {

@@ -25,6 +25,7 @@ impl Connection {
             );
         }
         let mut session = self.enter()?;
+        session.trace.is_piped = true;
         let mut outlook = Outlook::new(session.nesting().clone());
         let is_alive = self.check_alive().is_ok();
         let (mut outcomes, mut bytes) = (Vec::new(), 0);

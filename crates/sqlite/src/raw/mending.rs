@@ -10,12 +10,12 @@ const TESTCTRL_IMPOSTER: c_int = 25;
 // SAFETY, for each call: the connection is open, and none of its statements runs.
 impl Database {
     /// Runs `body` while the tree at `root_page` can also be used as the table that `create` makes.
-    pub fn with_imposter(
+    pub fn with_imposter<T>(
         &self,
         root_page: i32,
         create: &str,
-        body: impl FnOnce() -> Result<()>,
-    ) -> Result<()> {
+        body: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
         let control = |is_on: c_int, page: c_int| unsafe {
             api::tgs_test_control(TESTCTRL_IMPOSTER, self.raw(), c"main".as_ptr(), is_on, page)
         };

@@ -2,7 +2,7 @@
 
 use crate::raw::{Database, RawStatement};
 use crate::text::{Tokens, is, unquoted};
-use crate::{Error, Result, ValueRef, Values, code};
+use crate::{Result, ValueRef, Values};
 
 const ALL: &str = "SELECT list.name, own.tbl_name, own.rootpage, ifnull(own.sql, ''), tables.sql,
         list.[unique]
@@ -35,7 +35,7 @@ pub struct ComputedIndex {
     /// Columns have taken every name of the rowid, so `entries` has none, and only `REINDEX` mends it.
     pub lacks_rowid: bool,
     /// How many of its first columns no two rows may share, if it is `UNIQUE`.
-    unique_columns: Option<usize>,
+    pub unique_columns: Option<usize>,
 }
 
 pub struct IndexColumn {
@@ -90,22 +90,6 @@ impl ComputedIndex {
         let keys = (0..parts.len()).filter(|at| integer(&parts, *at, 5) != 0).count();
         let unique_columns = (integer(all, row, 5) != 0).then_some(keys);
         Ok(Self { name, root_page, columns, entries, has_stand_in, lacks_rowid, unique_columns })
-    }
-
-    /// Fails if rows whose keys differed now share one. A search would stop at the first of them.
-    pub fn check_unique(&self, db: &Database) -> Result<()> {
-        let Some(keys) = self.unique_columns else { return Ok(()) };
-        let names: Vec<_> = (0..self.columns.len()).map(|at| format!("c{at}")).collect();
-        let key = |at: usize| format!("c{at} COLLATE {}", quoted(&self.columns[at].collation));
-        let sql = format!(
-            "WITH entries ({}) AS ({}) SELECT 1 FROM entries WHERE {} NOTNULL
-             GROUP BY {} HAVING count(*) > 1 LIMIT 1",
-            names.join(", "),
-            self.entries,
-            names[..keys].join(" NOTNULL AND "),
-            (0..keys).map(key).collect::<Vec<_>>().join(", "),
-        );
-        if db.query(&sql, &[])?.is_empty() { Ok(()) } else { Err(Error::sqlite(code::CONSTRAINT)) }
     }
 
     /// Fails if this connection lacks one of its functions or collations.

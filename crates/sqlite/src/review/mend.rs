@@ -18,6 +18,26 @@ pub fn mend(db: &Database, index: &ComputedIndex) -> Result<()> {
         note_change(db, index);
         return db.query(&format!("REINDEX main.{}", quoted(&index.name)), &[]).map(drop);
     }
+    as_table(db, index, || replace_entries(db, index).inspect_err(|_| db.roll_back()))
+}
+
+/// Whether two entries share a key that is `UNIQUE`. A search would stop at the first of them.
+pub fn has_duplicates(db: &Database, index: &ComputedIndex) -> Result<bool> {
+    let Some(columns) = index.unique_columns else { return Ok(false) };
+    let key = Vec::from_iter((0..columns).map(|at| format!("c{at}")));
+    let sql = format!(
+        "SELECT 1 FROM main.{IMPOSTER} WHERE {} NOTNULL GROUP BY {} HAVING count(*) > 1 LIMIT 1",
+        key.join(" NOTNULL AND "),
+        key.join(", "),
+    );
+    as_table(db, index, || Ok(!db.query(&sql, &[])?.is_empty()))
+}
+
+fn as_table<T>(
+    db: &Database,
+    index: &ComputedIndex,
+    body: impl FnOnce() -> Result<T>,
+) -> Result<T> {
     let (mut columns, mut key) = (Vec::new(), Vec::new());
     for (at, column) in index.columns.iter().enumerate() {
         columns.push(format!("c{at} COLLATE {}", quoted(&column.collation)));
@@ -25,9 +45,7 @@ pub fn mend(db: &Database, index: &ComputedIndex) -> Result<()> {
     }
     let (columns, key) = (columns.join(", "), key.join(", "));
     let table = format!("CREATE TABLE {IMPOSTER} ({columns}, PRIMARY KEY ({key})) WITHOUT ROWID");
-    db.with_imposter(index.root_page, &table, || {
-        replace_entries(db, index).inspect_err(|_| db.roll_back())
-    })
+    db.with_imposter(index.root_page, &table, body)
 }
 
 fn replace_entries(db: &Database, index: &ComputedIndex) -> Result<()> {
@@ -79,7 +97,9 @@ fn replace_entries(db: &Database, index: &ComputedIndex) -> Result<()> {
 
 fn note_change(db: &Database, index: &ComputedIndex) {
     let hold = &db.context().hold;
-    hold.borrow().provenance().known().checked.remove(&index.name);
+    let provenance = hold.borrow().provenance();
+    provenance.known().checked.remove(&index.name);
+    provenance.known().without_duplicates.remove(&index.name);
     hold.borrow()
         .amend_stamp(|stamp| (stamp.is_checked, stamp.is_mended) = (false, !index.has_stand_in));
 }

@@ -5,8 +5,8 @@
 //! The stamp says "checked" only after the last, and until then each connection comes here first. So
 //! no statement uses an index that is half mended, and after a crash the next launch goes on.
 //!
-//! An index that needs a function which this connection lacks is left for one that has it. One
-//! that cannot be made right is left too, and queries do without it.
+//! An index that needs a function which this connection lacks is left for one that has it. Queries
+//! do without such an index, and without one that cannot be made right.
 
 mod index;
 mod mend;
@@ -38,6 +38,7 @@ fn check_all(db: &Database, provenance: &Provenance) -> Result<bool> {
     let hold = &db.context().hold;
     let (indexes, has_others) = due(db, provenance)?;
     if indexes.is_empty() {
+        avoid_duplicates(db, provenance)?;
         // No commit is needed for this: the next one takes it along.
         hold.borrow().amend_stamp(|stamp| stamp.is_checked |= !has_others);
         return Ok(has_others);
@@ -54,8 +55,7 @@ fn check_under_lock(db: &Database, provenance: &Provenance) -> Result<bool> {
     // Another connection may have done it meanwhile.
     let (indexes, mut has_others) = due(db, provenance)?;
     for index in &indexes {
-        let mended = db.with_writes_allowed(|| mend::mend(db, index));
-        let outcome = unless_impossible(db, mended.and_then(|()| index.check_unique(db)));
+        let outcome = unless_impossible(db, db.with_writes_allowed(|| mend::mend(db, index)));
         let mut known = provenance.known();
         match outcome {
             Ok(Some(())) => drop(known.checked.insert(index.name.clone(), index.has_stand_in)),
@@ -69,12 +69,38 @@ fn check_under_lock(db: &Database, provenance: &Provenance) -> Result<bool> {
             _ => has_others = db.avoid_index(&index.name).map(|()| true)?,
         }
     }
+    avoid_duplicates(db, provenance)?;
     if !has_others && !indexes.is_empty() {
         let mut hold = db.context().hold.borrow_mut();
         hold.amend_stamp(|stamp| stamp.is_checked = true);
         hold.commit_stamp()?;
     }
     Ok(has_others)
+}
+
+/// Mending can give two rows one key. Until the program corrects that, each review looks again.
+fn avoid_duplicates(db: &Database, provenance: &Provenance) -> Result<()> {
+    // It takes no lock, so only a snapshot keeps each index at its page.
+    db.query("BEGIN", &[])?;
+    let outcome = avoid_each_with_duplicates(db, provenance);
+    db.roll_back();
+    outcome
+}
+
+fn avoid_each_with_duplicates(db: &Database, provenance: &Provenance) -> Result<()> {
+    for index in ComputedIndex::all_computed(db)? {
+        if provenance.known().without_duplicates.contains(&index.name) {
+            continue;
+        }
+        match unless_impossible(db, mend::has_duplicates(db, &index))? {
+            Some(false) => drop(provenance.known().without_duplicates.insert(index.name)),
+            _ => {
+                db.avoid_index(&index.name)?;
+                db.context().hold.borrow().amend_stamp(|stamp| stamp.is_mended = true);
+            }
+        }
+    }
+    Ok(())
 }
 
 /// The indexes that this connection is to check, and whether there are others that it cannot.
@@ -93,7 +119,7 @@ fn due(db: &Database, provenance: &Provenance) -> Result<(Vec<ComputedIndex>, bo
         if is_due {
             match unless_impossible(db, index.check_computable(db))? {
                 Some(()) => due.push(index),
-                None => has_others = true,
+                None => has_others = db.avoid_index(&index.name).map(|()| true)?,
             }
         }
     }

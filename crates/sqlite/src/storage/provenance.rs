@@ -24,6 +24,8 @@ pub struct Known {
     pub checked: HashMap<String, bool>,
     /// The indexes whose check a function or a collation of the program's has failed.
     pub failed_in_function: HashSet<String>,
+    /// The indexes in which no two rows were found to share a key that is `UNIQUE`.
+    pub without_duplicates: HashSet<String>,
 }
 
 impl Provenance {
@@ -38,6 +40,7 @@ impl Provenance {
 
     pub fn start_generation(&self, known: &mut Known) {
         known.checked.clear();
+        known.without_duplicates.clear();
         known.failed_in_function.clear();
         self.generation.fetch_add(1, SeqCst);
     }

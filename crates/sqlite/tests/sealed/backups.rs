@@ -111,3 +111,14 @@ fn one_that_nobody_has_edited_is_restored_without_failing_other_connections() {
     launch.db.restore(&image).unwrap();
     assert_eq!(other.execute("DELETE FROM t", []), Ok(1));
 }
+
+#[test]
+fn rows_that_were_rolled_back_to_a_savepoint_are_not_left_on_free_pages() {
+    let launch = Launch::new();
+    launch.db.execute_batch(&format!("{}; DELETE FROM t", fill(20, 9000))).unwrap();
+    let undone = "INSERT INTO t VALUES (replace(hex(zeroblob(9000)), '00', 'undone'))";
+    launch.db.execute_batch(&format!("SAVEPOINT s; {undone}; ROLLBACK TO s; RELEASE s")).unwrap();
+    assert!(!contains(&launch.stored(), "undone"));
+    launch.db.execute_batch(&format!("BEGIN; {undone}; ROLLBACK")).unwrap();
+    assert!(!contains(&launch.db.serialize("main").unwrap(), "undone"));
+}

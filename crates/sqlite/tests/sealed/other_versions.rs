@@ -237,6 +237,34 @@ fn nor_a_unique_one_in_which_two_rows_now_have_the_same_key() {
     assert_intact(&open());
 }
 
+#[test]
+fn a_later_launch_avoids_that_one_too_and_needs_no_lock_for_it() {
+    let launch = Launch::new();
+    let clash = "CREATE TABLE u (v, c NOT NULL AS (upper(v))); CREATE UNIQUE INDEX j ON u (c);
+        INSERT INTO u VALUES ('a'), ('A')";
+    launch.db.restore(&with_wrong_index(clash, 3, 20, 3_040_001)).unwrap();
+    launch.db.execute_batch("BEGIN IMMEDIATE").unwrap();
+    let reader = launch.connect();
+    reader.busy_timeout(Duration::ZERO).unwrap();
+    assert_eq!(one::<i64>(&reader, "SELECT count(DISTINCT c) FROM u"), 1);
+    assert_eq!(one::<i64>(&launch.take_over(), "SELECT count(*) FROM u WHERE c = 'A'"), 2);
+}
+
+#[test]
+fn a_connection_that_lacks_an_old_indexs_function_does_not_search_by_its_other_terms() {
+    let launch = Launch::new();
+    let mut file = with_wrong_index(
+        "CREATE TABLE u (v); CREATE INDEX j ON u (upper(v), lower(v)); INSERT INTO u VALUES ('a')",
+        3,
+        20,
+        3_040_001,
+    );
+    let name = file.windows(5).position(|it| it == b"lower").unwrap();
+    file[name] = b'm';
+    launch.db.restore(&file).unwrap();
+    assert_eq!(one::<i64>(&launch.db, "SELECT count(*) FROM u WHERE upper(v) = 'A'"), 1);
+}
+
 /// Fails once this many bytes have been appended.
 struct SmallDisk(MemoryDisk, Arc<AtomicI64>);
 

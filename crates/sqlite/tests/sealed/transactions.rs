@@ -153,3 +153,30 @@ fn only_a_write_to_the_sealed_database_takes_its_lock() {
     db.run_many("DELETE FROM t", &Values::default(), Outside::Begin).unwrap();
     other.execute_batch("DELETE FROM t").unwrap();
 }
+
+#[test]
+fn a_release_that_the_program_has_seen_fail_leaves_its_savepoint() {
+    let handler = ["SELECT 1", "ROLLBACK TO s", "RELEASE s"];
+    for (run, rest) in
+        PATHS.map(|run| (run, &handler[..])).into_iter().chain([(PATHS[0], &handler[2..])])
+    {
+        let launch = Launch::new();
+        let db = &launch.db;
+        db.execute_batch("SAVEPOINT s; SAVEPOINT s").unwrap();
+        db.stage("INSERT INTO t VALUES (1)", []).unwrap();
+        for sql in [&["RELEASE s"], rest, &["DELETE FROM t"]].concat() {
+            assert!(run(db, sql).unwrap_err().rolled_back() && db.is_transaction_failed(), "{sql}");
+        }
+    }
+}
+
+#[test]
+fn a_commit_of_newly_staged_writes_is_no_retry() {
+    let launch = Launch::new();
+    for value in [1, 2] {
+        launch.db.keep_transaction_open().unwrap();
+        launch.db.stage("INSERT INTO t VALUES (?)", [value]).unwrap();
+        assert_eq!(launch.db.end(true).is_ok(), value == 2);
+    }
+    assert_eq!(one::<i64>(&launch.take_over(), SUM), 3);
+}
