@@ -39,6 +39,8 @@ pub struct FileContents {
     /// As the volume had it at the snapshot. Only the holder of the write lock changes it.
     header: Header,
     draft: UncommittedBlocks,
+    /// How many of the draft's bytes lie before the committed length.
+    overwritten: usize,
     length: u64,
     /// Whether the stored blocks that belong to no commit are this transaction's.
     is_writing: bool,
@@ -56,6 +58,7 @@ impl FileContents {
             length: header.length,
             header,
             draft: UncommittedBlocks::default(),
+            overwritten: 0,
             is_writing: false,
             sent_ahead: VecDeque::new(),
             failure: None,
@@ -140,28 +143,40 @@ impl FileContents {
                 amended[piece.in_block].copy_from_slice(part);
                 &amended
             };
+            let before = self.draft.bytes();
             // SQLite writes all of a large row's pages, though most have not changed.
             if self.with_stored(piece.index, |stored| stored == block)? {
                 self.draft.remove(piece.index);
             } else {
                 self.draft.insert(piece.index, PlainBlock::unless_zero(block));
             }
+            if piece.index < self.committed_blocks() {
+                self.overwritten = self.overwritten + self.draft.bytes() - before;
+            }
         }
         Ok(())
     }
 
     fn send_ahead_if_due(&mut self) -> Result<(), Error> {
-        // A block that is changed again waits for the commit if it can, or an index that SQLite
-        // keeps spilling would be sealed over and over.
-        if self.draft.bytes() > MAX_DRAFT {
-            self.send_appended(self.committed_blocks())?;
-        } else if self.length >= self.header.blocks * BLOCK as u64 + SEND_AHEAD_BYTES {
+        // A block that is changed again waits for the commit, or an index that SQLite keeps
+        // spilling would be sealed over and over.
+        if self.length >= self.header.blocks * BLOCK as u64 + SEND_AHEAD_BYTES {
             self.send_appended(self.header.blocks)?;
         }
-        if self.draft.bytes() > MAX_DRAFT {
+        if self.overwritten > MAX_DRAFT {
             self.send_in_place_of_zeros()?;
         }
-        check("transaction", self.draft.bytes(), MAX_DRAFT)
+        check("transaction", self.overwritten, MAX_DRAFT)
+    }
+
+    /// Sends ahead the last of the appended blocks, until the rest of the draft fits one write.
+    fn trim_draft(&mut self) -> Result<(), Error> {
+        while self.draft.bytes() > MAX_DRAFT.max(self.overwritten) {
+            let first =
+                self.draft.indexes().nth_back(MAX_BYTES_IN_FLIGHT / MAX_SENT_AHEAD / BLOCK - 1);
+            self.send_appended(first.unwrap_or(0).max(self.committed_blocks()))?;
+        }
+        Ok(())
     }
 
     fn send_appended(&mut self, first: u64) -> Result<(), Error> {
@@ -171,11 +186,12 @@ impl FileContents {
 
     fn send_in_place_of_zeros(&mut self) -> Result<(), Error> {
         let mut filled = BTreeSet::from_iter(self.header.filled.iter().copied());
-        for index in self.draft.indexes() {
+        for index in self.draft.indexes().take_while(|index| *index < self.committed_blocks()) {
             filled.extend(self.with_stored(index, is_zero)?.then_some(index));
         }
         let filled = Vec::from_iter(filled);
         let blocks = self.draft.take(&filled);
+        self.overwritten -= bytes_of(blocks.values());
         self.send_ahead(blocks, filled)
     }
 
@@ -230,9 +246,13 @@ impl FileContents {
             return Ok(None);
         }
         self.write_stamp(stamp)?;
-        self.wait_for_room(MAX_SENT_AHEAD, self.draft.bytes())?;
+        self.change(self.length, |contents| {
+            contents.trim_draft()?;
+            contents.wait_for_room(MAX_SENT_AHEAD, contents.draft.bytes())
+        })?;
         let bytes = self.draft.bytes() + self.bytes_in_flight();
         let blocks = self.draft.split_off(0);
+        self.overwritten = 0;
         let ack = self.send(self.header.settled(self.length), blocks, true)?;
         Ok(Some(SentCommit { ack, bytes }))
     }
@@ -242,7 +262,7 @@ impl FileContents {
         if std::mem::take(&mut self.is_writing) {
             // If this fails, the next writer removes them.
             let _ = self.remove_uncommitted();
-            self.draft = UncommittedBlocks::default();
+            (self.draft, self.overwritten) = Default::default();
             self.length = self.header.length;
             self.sent_ahead.clear();
             self.failure = None;

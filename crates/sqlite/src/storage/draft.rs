@@ -40,7 +40,7 @@ impl UncommittedBlocks {
         self.bytes -= bytes_of(&self.blocks.remove(&index));
     }
 
-    pub fn indexes(&self) -> impl Iterator<Item = u64> {
+    pub fn indexes(&self) -> impl DoubleEndedIterator<Item = u64> {
         self.blocks.keys().copied()
     }
 

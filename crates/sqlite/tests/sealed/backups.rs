@@ -12,6 +12,11 @@ pub fn through_plain(image: &[u8], work: impl FnOnce(&rusqlite::Connection)) -> 
     std::fs::read(&file).unwrap()
 }
 
+fn as_written_by(version: u32, mut image: Vec<u8>) -> Vec<u8> {
+    image[96..100].copy_from_slice(&version.to_be_bytes());
+    image
+}
+
 #[track_caller]
 fn assert_holds(image: &[u8], count: &str, expected: i64) {
     through_plain(image, |plain| {
@@ -63,10 +68,6 @@ fn a_check_of_an_fts5_table_sees_another_connections_write() {
 
 #[test]
 fn a_database_keeps_its_digits_whichever_sqlite_has_had_its_image() {
-    let as_written_by = |version: u32, mut image: Vec<u8>| {
-        image[96..100].copy_from_slice(&version.to_be_bytes());
-        image
-    };
     for (first, later, text) in
         [(3_055_000, 3_040_001, "0.30000000000000004"), (3_040_001, 3_055_000, "0.3")]
     {
@@ -121,4 +122,18 @@ fn rows_that_were_rolled_back_to_a_savepoint_are_not_left_on_free_pages() {
     assert!(!contains(&launch.stored(), "undone"));
     launch.db.execute_batch(&format!("BEGIN; {undone}; ROLLBACK")).unwrap();
     assert!(!contains(&launch.db.serialize("main").unwrap(), "undone"));
+}
+
+/// Expected to fail: no one number of digits is right for a file with rows from both kinds of SQLite.
+#[test]
+#[should_panic = "the key is not found"]
+fn known_issue_a_text_key_that_an_older_sqlite_made_of_a_real_in_an_image_is_found_by_that_real() {
+    let launch = Launch::new();
+    launch.db.execute_batch("CREATE TABLE used (key TEXT PRIMARY KEY)").unwrap();
+    let edited = through_plain(&launch.db.serialize("main").unwrap(), |plain| {
+        plain.execute_batch("INSERT INTO used VALUES (printf('%!.15g', 0.1 + 0.2))").unwrap()
+    });
+    launch.db.restore(&as_written_by(3_040_001, edited)).unwrap();
+    let is_found: bool = one(&launch.db, "SELECT count(*) FROM used WHERE key = 0.1 + 0.2");
+    assert!(is_found, "the key is not found");
 }
