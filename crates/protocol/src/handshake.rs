@@ -9,12 +9,13 @@ use crate::activation::{self, NotFollowed, Pin};
 use crate::authority::Authority;
 use crate::cell::{CellCertificate, CellRef};
 use crate::frame::{Caller, Session, SessionRoot};
-use crate::ids::{CellId, Lineage, MachineTag, PublicKey};
+use crate::ids::{CellId, Lineage, MachineTag, ProgramId, PublicKey};
 use crate::keys::{CellSecret, LaunchPublic};
 use crate::keys::{Secret, SigningKey};
 use crate::manifest::Manifest;
 use crate::manifest::SignedManifest;
 use crate::naming::Tag;
+use crate::order::BENCHMARK_PROGRAM;
 use crate::signed::{Signed, Statement, Untrusted};
 use crate::token::{Credentials, Token};
 use crate::token::{Enrolment, Machine};
@@ -264,14 +265,16 @@ impl Responder {
         }
     }
 
-    /// The cell's state now refuses every first boot, for good. Sessions then need not, and programs of
-    /// release 0.5 check their disks only in a session that may create the volume.
+    /// The cell's state now refuses every first boot, for good. Sessions then need not, and programs
+    /// check their disks only in a session that may create the volume.
     pub fn note_cell_awaits_entries(&self) {
         self.cell_awaits_entries.store(true, Relaxed);
     }
 
-    fn bars_creation(&self, manifest: &Manifest) -> bool {
-        needs_an_entry(manifest) && !self.cell_awaits_entries.load(Relaxed)
+    /// Whether the state is known to refuse a first boot of this tagged name.
+    fn state_bars(&self, caller: &Caller) -> bool {
+        self.cell_awaits_entries.load(Relaxed)
+            && caller.program != ProgramId::new(BENCHMARK_PROGRAM)
     }
 
     /// The welcome to send back, and whom it admits or why it refuses.
@@ -287,9 +290,11 @@ impl Responder {
             .and_then(|program| program.holds(noise.get_remote_static()))
             .and_then(|program| Caller::new(&program, self.introduction.certificate.lineage));
         if let Ok(caller) = &mut caller {
-            // A limited key's volume is created by an entry, which charges the key for it.
-            caller.sender.native &=
-                !token.has_limited_signer() && !self.bars_creation(token.unverified().manifest);
+            caller.sender.native &= match needs_an_entry(token.unverified().manifest) {
+                true => self.state_bars(caller),
+                // A limited key's volume is created by an entry, which charges the key for it.
+                false => !token.has_limited_signer(),
+            };
         }
         let session = caller
             .as_ref()
@@ -306,7 +311,7 @@ impl Responder {
         let token = token_in(hello)?;
         let manifest = &token.unverified().manifest;
         let is_born_here = manifest.origin.lineage() == self.introduction.certificate.lineage;
-        (is_born_here && !self.bars_creation(manifest))
+        (is_born_here && !needs_an_entry(manifest))
             .then(|| Creation { caller, key: token.signing_key() })
     }
 }

@@ -105,15 +105,11 @@ impl Birthplaces {
             let mut free = BTreeSet::from_iter(names);
             recorded.iter().for_each(|name| _ = free.remove(name));
             let free = Vec::from_iter(free.into_iter().cloned());
-            check_were_entered_here(cell, recorded, remembers, timeout)?;
-            births::enter(
-                mesh,
-                signer,
-                cell,
-                (&free, program),
-                |it| entering::note(cell, it),
-                timeout,
-            )?;
+            check_were_entered_here(cell, recorded.clone(), remembers, timeout)?;
+            // The cell refuses this repeat if a name has been used since, or is another program's.
+            births::enter(mesh, signer, cell, (&recorded, program), |_| Ok(()), timeout)?;
+            let note = |entry: &_| entering::note(cell, entry);
+            births::enter(mesh, signer, cell, (&free, program), note, timeout)?;
             check_were_entered_here(cell, free, remembers, timeout)
         };
         in_parallel(self.tagged.values(), enter).into_iter().collect()

@@ -156,3 +156,20 @@ fn limits_survive_a_released_program_and_cannot_be_removed_or_changed() {
     assert_eq!(altered(|it| it.signatures.truncate(2)).verify(&bed.authority), unsigned);
     assert_eq!(altered(|it| it.signatures[2].1.0[2] ^= 1).verify(&bed.authority), unsigned);
 }
+
+#[test]
+fn a_limited_keys_program_compares_its_disk_once_the_cell_awaits_entries() {
+    let bed = Testbed::new(1);
+    let (cell, signer) = (bed.paper_cell(), bed.limited_signer(provisioning(&[])));
+    let node =
+        Responder::new(&cell.nodes[0], cell.charter.certificate.unverified().clone(), &cell.secret);
+    let is_native = |volume| {
+        let launch = bed.launch_unchecked(9, signer.sign(manifest(&cell, "test", volume)));
+        let initiator = Initiator::new(&launch, cell.charter.reference()).unwrap();
+        node.answer(initiator.hello()).unwrap().1.unwrap().sender.native
+    };
+    let names = ["trial-1", "trial-1@0123456789abcdef"];
+    assert_eq!(names.map(is_native), [false, false]);
+    node.note_cell_awaits_entries();
+    assert_eq!(names.map(is_native), [false, true]);
+}

@@ -481,3 +481,13 @@ fn the_only_cell_is_remembered_by_the_one_that_is_defined_in_its_place() {
     fails(&mut operator, "sign --new", 2, NEEDS_A_TAG);
     operator.shell("create main");
 }
+
+#[test]
+fn a_name_that_was_used_after_a_command_was_cut_off_is_not_new_to_its_retry() {
+    let mut operator = with_two_cells();
+    let before = records(&mut operator);
+    operator.shell("name_in second; echo $logins > one");
+    cut_off_after_the_entries(&mut operator, "one", before[0] + 1);
+    operator.shell(&format!("sign {LAPTOP} --cell second; {PUT}"));
+    fails(&mut operator, "sign --new", 2, "is not new");
+}
