@@ -63,7 +63,7 @@ impl TimeServers {
         }
     }
 
-    /// Asks every server now, and blocks for up to a second.
+    /// Asks every server now, and blocks for up to a second after any first lookup that it needs.
     ///
     /// # Errors
     /// Fails if no quorum answers.
@@ -90,6 +90,8 @@ impl TimeServers {
             said.extend(self.keys.iter().find_map(verify));
             if most_that_agree(&said) >= self.quorum {
                 deadline = deadline.min(Instant::now() + GRACE);
+            } else if said.len() < self.quorum && self.addresses.iter().any(Endpoint::is_awaited) {
+                deadline = Instant::now() + QUERY_TIMEOUT;
             }
         }
         let (found, needed) = (said.len(), self.quorum);

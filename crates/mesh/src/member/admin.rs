@@ -113,7 +113,7 @@ impl<T> Member<T> {
                     && let Some(serial) = self.state().owed_before(vetted.signed.delegation()) =>
             {
                 return Some(AdminReply::Refused(format!(
-                    "this key has twice taken a number from the unlimited key of serial {serial}, and \
+                    "this key took the number of a second try by the unlimited key of serial {serial}, and \
                      must wait until that key gives an order, such as `order withdraw`"
                 )));
             }

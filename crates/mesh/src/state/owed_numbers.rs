@@ -2,7 +2,7 @@
 //!
 //! An ordinary turn ends by the leader's clock, which its host can hurry, and is too
 //! short for a key that signs offline. So from level 6, a key that has lost a number, signed again and
-//! lost again is owed the next. The weaker keys that took numbers between its tries must wait, until
+//! lost again is owed the next. The weaker keys that took that second number must wait, until
 //! it or a stronger key uses one.
 
 use super::State;
@@ -24,8 +24,10 @@ pub(crate) struct OwedNumbers {
 struct LatestTries {
     /// The next number after the last try. An order with a lower one may be a replay, or held back.
     then_next: u64,
-    lost_in_a_row: u8,
-    /// The keys that have used a number since the first of those losses.
+    has_lost: bool,
+    /// The first and last number that each key has used since a lost try.
+    used_since: BTreeMap<PublicKey, (u64, u64)>,
+    /// The keys that must wait.
     takers: BTreeSet<PublicKey>,
 }
 
@@ -40,8 +42,9 @@ impl OwedNumbers {
     }
 
     fn note_use(&mut self, signer: &Delegation, then_next: u64) {
-        for loser in self.by_serial.values_mut().filter(|it| it.lost_in_a_row > 0) {
-            loser.takers.insert(signer.key);
+        for loser in self.by_serial.values_mut().filter(|it| it.has_lost) {
+            let used = then_next - 1;
+            loser.used_since.entry(signer.key).or_insert((used, used)).1 = used;
         }
         if let Some(serial) = strength(signer) {
             self.settle(serial, then_next);
@@ -58,7 +61,7 @@ impl State {
     /// The serial of a key that `signer` must leave the next number to.
     pub fn owed_before(&self, signer: &Delegation) -> Option<u32> {
         let mut tries = self.level_6.as_ref()?.owed_numbers.by_serial.iter();
-        let owed = tries.rfind(|(_, it)| it.lost_in_a_row > 1 && it.takers.contains(&signer.key));
+        let owed = tries.rfind(|(_, it)| it.takers.contains(&signer.key));
         owed.map(|(&serial, _)| serial).filter(|&serial| serial >= self.floors.signer)
     }
 
@@ -85,7 +88,12 @@ impl State {
             added.owed_numbers.settle(serial, next);
         } else if is_new {
             let tries = added.owed_numbers.by_serial.entry(serial).or_default();
-            (tries.then_next, tries.lost_in_a_row) = (next, tries.lost_in_a_row.saturating_add(1));
+            for (key, (first, last)) in std::mem::take(&mut tries.used_since) {
+                tries
+                    .takers
+                    .extend((first..=last).contains(&signed.unverified().sequence).then_some(key));
+            }
+            (tries.then_next, tries.has_lost) = (next, true);
         }
     }
 

@@ -127,6 +127,7 @@ fn an_offline_key_that_loses_twice_holds_back_only_the_taker_until_it_gives_an_o
         };
         let bystander = provisioning_key(&cell, 4);
         let lost = [(); 2].map(|()| {
+            assert!(take_next(&mut cell, &bystander));
             let next = cell.view().next_order;
             let batch = [next, next + 1].map(|at| request(&cell, &main, at, Action::NodeFloor(1)));
             (0..3).for_each(|_| assert!(take_next(&mut cell, &limited)));
@@ -135,7 +136,7 @@ fn an_offline_key_that_loses_twice_holds_back_only_the_taker_until_it_gives_an_o
             restart_each(&mut cell);
             batch
         });
-        assert!(take_next(&mut cell, &bystander));
+        (0..2).for_each(|_| assert!(take_next(&mut cell, &bystander)));
         assert!(race(&mut cell, &main, answer, &limited));
         lost.into_iter().flatten().for_each(|replay| _ = send(&mut cell, replay));
         assert!(take_next(&mut cell, &limited));

@@ -146,3 +146,22 @@ fn a_query_of_the_time_needs_no_name_server_that_it_can_do_without() {
     std::thread::sleep(Duration::from_secs(1));
     assert!(is_answered());
 }
+
+#[test]
+fn a_query_of_the_time_waits_for_a_first_lookup_that_it_needs() {
+    let test = "relays::names::a_query_of_the_time_waits_for_a_first_lookup_that_it_needs";
+    if !has_own_network(test, WITH_OWN_NAMES) {
+        return;
+    }
+    let relay = TimeRelay::open().unwrap();
+    let _silent = UdpSocket::bind((Ipv4Addr::new(127, 0, 0, 53), 53)).unwrap();
+    // A crowded machine may miss a server's second, so there are several names to try.
+    assert!((0..10).any(|number| {
+        let address = format!("time-{number}.test:{}", relay.address().port());
+        let servers = TimeServers::new(&relay.keys(), None, &address).unwrap();
+        let query = std::thread::spawn(move || servers.query());
+        std::thread::sleep(Duration::from_millis(1500));
+        tallyguard_serve::Endpoint::new(&address).unwrap().learn(vec![relay.address()]);
+        query.join().unwrap().is_ok()
+    }));
+}
