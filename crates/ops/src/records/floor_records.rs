@@ -173,8 +173,8 @@ pub(crate) fn warn_if_still_pending(
         && !FloorLevels::from(&review()?.view).cover(&floor)
     {
         say(format_args!(
-            "cell {} does not enforce an order that is still pending in this directory, so a \
-             recovery or a new cell will. Give it again, or if it was a mistake, delete{}",
+            "cell {} does not enforce an order that is still pending in this directory. Give \
+             it again, or if it was a mistake, delete{}",
             cell.name,
             String::from_iter(files.iter().map(|file| format!(" {file:?}")))
         ));
@@ -203,11 +203,9 @@ pub fn highest_in_any_cell(mesh: &Path) -> Result<FloorLevels> {
 
 /// The same, of a directory that need not be whole.
 pub(crate) fn all_on_file(mesh: &Path) -> Result<FloorLevels> {
-    let mut highest = for_later_cells(mesh)?;
-    for dir in list(&mesh.join("cells"))? {
-        if is_directory(&dir)? {
-            highest.raise_to(&in_dir(&dir)?.unwrap_or_default());
-        }
+    let mut highest = FloorLevels::default();
+    for dir in own_and_cells(mesh)? {
+        highest.raise_to(&in_dir(&dir)?.unwrap_or_default());
     }
     Ok(highest)
 }
@@ -218,6 +216,39 @@ fn in_dir(dir: &Path) -> Result<Option<FloorLevels>> {
         highest.get_or_insert_default().raise_to(&load(&path)?);
     }
     Ok(highest)
+}
+
+/// The order for each floor that `dirs` hold, even for one below another, which may be a mistake.
+pub(crate) fn each_in(dirs: &[PathBuf]) -> Result<Vec<Action>> {
+    let mut files = Vec::new();
+    for dir in dirs {
+        files.extend(in_single_file(dir)?);
+        for path in list_documents(&dir.join(DIR))? {
+            files.push(load(&path)?);
+        }
+    }
+    let mut orders = Vec::new();
+    for order in files.iter().flat_map(|floors| FloorLevels::default().orders_to_reach(floors)) {
+        if !orders.contains(&order) {
+            orders.push(order);
+        }
+    }
+    Ok(orders)
+}
+
+/// The same for all that a later cell would start with.
+pub(crate) fn each_on_file(mesh: &Path) -> Result<Vec<Action>> {
+    each_in(&own_and_cells(mesh)?)
+}
+
+fn own_and_cells(mesh: &Path) -> Result<Vec<PathBuf>> {
+    let mut dirs = vec![mesh.to_owned()];
+    for dir in list(&mesh.join("cells"))? {
+        if is_directory(&dir)? {
+            dirs.push(dir);
+        }
+    }
+    Ok(dirs)
 }
 
 fn in_single_file(dir: &Path) -> Result<Option<FloorLevels>> {
