@@ -15,3 +15,5 @@ Found by: the tester of SQL.
 **Rejected.** The header's reserved bytes, which `VACUUM` clears.
 
 **Tests.** `a_database_keeps_its_digits_whichever_sqlite_has_had_its_image` in `crates/sqlite/tests/sealed/backups.rs`.
+
+**What its tester tried.** The first script passes. The fix caused X113, its other direction: real numbers that SQLite 3.40 added to an image come back with a lost key and a corrupt FTS5 index.

@@ -13,3 +13,5 @@ Found by: the tester of SQL.
 **Cost.** None.
 
 **Tests.** `test_a_converter_gets_the_text_that_its_database_makes_of_a_real` in `bindings/tests/sqlite/test_like_sqlite3.py`.
+
+**What its tester tried.** For 40,000 random reals and the infinities, a converter got the same text as `CAST`, with 15 digits and with 17.

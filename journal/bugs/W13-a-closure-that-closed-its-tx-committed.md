@@ -13,3 +13,5 @@ Found by: the tester of SQL.
 **Cost.** A closure in C that calls `tg_sql_close(tx)` can no longer commit. `interface.c` did so, and now checks that it cannot.
 
 **Tests.** `a_closure_that_tries_to_close_its_tx_writes_nothing` in `crates/sqlite/tests/sealed/transactions.rs`.
+
+**What its tester tried.** Only the first scripts were run. They pass.

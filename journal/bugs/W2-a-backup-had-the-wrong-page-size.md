@@ -15,3 +15,5 @@ Found by: the tester of SQL.
 **Rejected.** A query before the copy. Another connection can change the size between the two.
 
 **Tests.** `an_image_is_whole_whatever_page_size_its_connection_has_last_seen` in `crates/sqlite/tests/sealed/backups.rs`.
+
+**What its tester tried.** 300 random steps changed the page size by `VACUUM` and `restore`, among new and old connections. Every image was whole.

@@ -13,3 +13,5 @@ Found by: the tester of SQL.
 **Cost.** None.
 
 **Tests.** `only_a_write_to_the_sealed_database_takes_its_lock` in `crates/sqlite/tests/sealed/transactions.rs`.
+
+**What its tester tried.** Four writers raced with temporary triggers that write to the sealed database, views, FTS, R*Tree, `ANALYZE`, `REINDEX`, pragmas and `VACUUM`. None was refused, and no update was lost.

@@ -15,3 +15,5 @@ Found by: the tester of SQL.
 **Rejected.** Failing a repeated `executescript` likewise. A program that repeats a whole script in doubt would never get through.
 
 **Tests.** `a_commit_after_a_failed_one_gives_its_error_by_whichever_way_either_comes` in `crates/sqlite/tests/sealed/transactions.rs`, and `test_no_commit_succeeds_straight_after_a_failed_one` in `bindings/tests/sqlite/test_failures.py`.
+
+**What its tester tried.** The first script passes. The fix caused X110: under `autocommit=False`, one failed commit fails every later transaction that only stages.

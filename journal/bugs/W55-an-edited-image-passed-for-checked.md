@@ -15,3 +15,5 @@ Found by: the tester of the drivers.
 **Rejected.** Checking after every restore. A restore that needs a check fails the writers that wait for the lock with `SQLITE_BUSY`.
 
 **Tests.** `an_image_that_was_edited_under_its_stamp_has_its_indexes_checked` in `crates/sqlite/tests/sealed/backups.rs`.
+
+**What its tester tried.** The first script passes. Reals that SQLite 3.40 added to an FTS5 table in memory still come back corrupt, as in 0.5. That is X113's kind.

@@ -13,3 +13,5 @@ Found by: the tester of the drivers.
 **Cost.** `Outside` has a new variant, `BeginImmediate`.
 
 **Tests.** `a_busy_write_leaves_open_only_a_deferred_transaction_whose_queries_take_no_lock` in `crates/sqlite/tests/sealed/transactions.rs`, and `test_a_busy_write_leaves_open_only_a_deferred_transaction` in `bindings/tests/sqlite/test_like_sqlite3.py`.
+
+**What its tester tried.** 300 random programs of 40 calls, with missing tables, values that cannot be bound, savepoints and three isolation levels, matched `sqlite3` in rows and in what stayed open. The class of a binding's error was not compared. W56's first script passes.

@@ -13,3 +13,5 @@ Found by: the tester of the drivers.
 **Cost.** None.
 
 **Tests.** `test_executemany_takes_the_rows_of_its_own_cursor` in `bindings/tests/sqlite/test_like_sqlite3.py`.
+
+**What its tester tried.** Only the first scripts were run. They pass.

@@ -15,3 +15,5 @@ Found by: the tester of the drivers.
 **Rejected.** A lower limit on patterns, which would refuse what a plain file answers.
 
 **Tests.** `the_longest_pattern_that_sqlite_takes_is_answered` in `crates/cli/tests/cluster/sql.rs`.
+
+**What its tester tried.** Only the first scripts were run. They pass.

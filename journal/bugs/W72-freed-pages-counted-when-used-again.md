@@ -13,3 +13,5 @@ Found by: the tester of the drivers.
 **Cost.** The header has version 2 while it lists any. If the program crashes just then, release 0.5 refuses that database until this one has opened it.
 
 **Tests.** `freed_pages_that_are_used_again_do_not_count_and_nobody_sees_them_before_the_commit` in `crates/sqlite/tests/sealed/limits.rs`.
+
+**What its tester tried.** Loads of about 85 MB into freed pages, with pages of 1, 4 and 16 KiB, met commits, rollbacks, savepoints, restores, kills and a paused majority, beside snapshots from before and during the load. No data was lost or seen early. But after `ROLLBACK TO` the free pages keep the load's rows, and count again (X116).

@@ -13,3 +13,5 @@ Found by: the tester of the drivers.
 **Cost.** A timeout is at most SQLite's, which is 24 days.
 
 **Tests.** `a_busy_timeout_is_the_number_that_its_pragma_shows` in `crates/sqlite/tests/sealed/connections.rs`.
+
+**What its tester tried.** The first script passes, and the four writers above all waited under a timeout of 30000.5.

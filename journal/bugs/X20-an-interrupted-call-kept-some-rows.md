@@ -13,3 +13,5 @@ Found by: the tester of the clients.
 **Cost.** None.
 
 **Tests.** `an_interrupt_between_the_writes_of_one_call_rolls_back_the_earlier_ones` in `crates/sqlite/tests/sealed/transactions.rs`.
+
+**What its tester tried.** Of 60 interrupts at random times in a call of 20,000 rows, 8 hit. Each call saved all of its rows or none. The first script, in C, passes.

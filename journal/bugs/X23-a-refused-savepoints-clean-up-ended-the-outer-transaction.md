@@ -13,3 +13,5 @@ Found by: the tester of the clients.
 **Cost.** None.
 
 **Tests.** `the_release_of_a_refused_savepoint_does_not_end_a_failed_transaction` in `crates/sqlite/tests/sealed/transactions.rs`.
+
+**What its tester tried.** Both first scripts pass, the pipe and the one in C. The fix caused X111: if one statement comes between a refused inner `RELEASE` and its clean-up, or that `RELEASE` is repeated, half the transaction is saved.

@@ -61,6 +61,7 @@ pub enum Bug {
     KeeperKeepsTheEnd,
     KeeperForgetsTheHop,
     ForgetErasesLaterBatons,
+    ForgetSparesNobody,
     AsksASilentKeeperAgain,
     UnusedBatonIsDropped,
     UsedBatonIsGivenBack,

@@ -182,8 +182,10 @@ impl Report {
             let figure = self.figure(field).filter(|figure| figure > bound)?;
             Some(format!("{field} is {figure}, and at most {bound} was expected"))
         });
+        let crashes = Some(self.mesh.crashes).filter(|count| *count > 0);
         (violations.map(|found| format!("broken promise: {found}")))
             .chain(unbootable.map(|found| format!("unbootable: {found}")))
+            .chain(crashes.map(|count| format!("nodes crashed by themselves: {count}")))
             .chain(missed)
             .collect()
     }
@@ -255,5 +257,18 @@ impl fmt::Display for Report {
         write!(f, "checks  {} violations, {} unbootable", self.violations, self.unbootable)?;
         self.failures.iter().try_for_each(|failure| write!(f, "\nFAILED  {failure}"))?;
         breakdown::write_table(&self.breakdown, f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_has_crashed_by_itself_fails_the_run() {
+        let mut results = Results::default();
+        assert!(Report::new(&results).failures.is_empty());
+        results.mesh.crashes = 1;
+        assert_eq!(Report::new(&results).failures, ["nodes crashed by themselves: 1"]);
     }
 }

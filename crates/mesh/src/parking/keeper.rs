@@ -127,7 +127,7 @@ impl Keeper {
             }
             ToKeeper::Forget { cell, except, generations_below } => {
                 let is_needed = |baton: &Baton| match baton.cell == cell {
-                    true => except.contains(&baton.member),
+                    true => except.contains(&baton.member) && !Bug::ForgetSparesNobody.is_planted(),
                     false => baton.certificate.generation >= generations_below,
                 };
                 if Bug::ForgetErasesLaterBatons.is_planted() {

@@ -137,7 +137,9 @@ impl OwnMesh {
         }
         match kind {
             FaultKind::NodePanic { .. } => {
-                return self.restart(&Vec::from_iter(running()), |node| mesh.panic(node));
+                let victims = Vec::from_iter(running());
+                self.usage().panics += victims.len() as u32;
+                return self.restart(&victims, |node| mesh.panic(node));
             }
             FaultKind::NodePause { .. } => {
                 let _paused = running().map(|node| mesh.pause(node)).collect::<Result<Vec<_>>>()?;

@@ -19,6 +19,8 @@ pub struct Usage {
     /// How often each node's present supervisor has seen it die, and the sum over all.
     crashes_seen: HashMap<usize, u32>,
     crashes: u32,
+    /// Those that a fault has asked for.
+    pub panics: u32,
 }
 
 /// Sums over the whole run so far.
@@ -52,7 +54,8 @@ impl OwnMesh {
         }
         let seconds = usage.cpu_ticks.values().sum::<u64>() as f64
             / rustix::param::clock_ticks_per_second() as f64;
-        let Usage { peak_rss_mib, crashes, .. } = *usage;
+        let Usage { peak_rss_mib, crashes, panics, .. } = *usage;
+        let crashes = crashes.saturating_sub(panics);
         Reading { cpu: Duration::from_secs_f64(seconds), peak_rss_mib, crashes }
     }
 

@@ -4,9 +4,11 @@ use super::records::{Rank, Shown};
 use crate::hard::Hard;
 use crate::mesh::NodeId;
 use crate::world::{Checked, World};
+use std::time::Duration;
 use tallyguard_mesh::ReplayedLog;
 use tallyguard_protocol::founding::Recovery;
-use tallyguard_protocol::ids::CellId;
+use tallyguard_protocol::ids::{CellId, MemberId};
+use tallyguard_protocol::parking::Parked;
 use tallyguard_protocol::record::VolumeState;
 
 impl World {
@@ -43,9 +45,23 @@ impl World {
             && self.audit.volumes.iter().all(is_held)
     }
 
-    /// Once every move has ended, exactly one cell must be ready to serve each volume.
-    pub fn audit_homes(&self) -> Checked {
+    /// The cells that a volume has been in, or has left for.
+    pub fn homes_of(&self, volume: usize) -> impl Iterator<Item = usize> {
+        let shown = self.audit.volumes.get(&volume).into_iter().flat_map(|it| it.homes.values());
+        shown.copied().chain([self.volumes[volume].born_in, self.volumes[volume].home])
+    }
+
+    /// Whether one of those was being recovered between these times, which leaves it with no owner.
+    pub fn was_recovered(&self, volume: usize, from: Duration, until: Duration) -> bool {
+        let mut spans = self.homes_of(volume).flat_map(|cell| &self.cells[cell].recoveries);
+        spans.any(|span| span.start <= until && from <= span.end)
+    }
+
+    /// No two cells may be ready to serve a volume, and one must be unless some cell is `lost`.
+    /// Returns the volumes that need none of those.
+    pub fn audit_homes(&self, lost: &[usize]) -> Checked<Vec<usize>> {
         let logs: Vec<_> = (0..self.cells.len()).map(|cell| self.furthest_log(cell)).collect();
+        let mut spared = Vec::new();
         for (number, volume) in self.volumes.iter().enumerate() {
             let serves =
                 |&cell: &usize| match logs[cell].as_ref().map(|it| it.volume_state(volume.id)) {
@@ -54,12 +70,14 @@ impl World {
                     _ => false,
                 };
             match (0..logs.len()).filter(serves).count() {
+                0 if !lost.is_empty() => {}
                 0 if !volume.is_condemned => return Err(format!("volume {number} is in no cell")),
-                0 | 1 => {}
+                1 if self.homes_of(number).any(|cell| lost.contains(&cell)) => {}
+                0 | 1 => spared.push(number),
                 _ => return Err(format!("volume {number} is live in two cells")),
             }
         }
-        Ok(())
+        Ok(spared)
     }
 
     fn furthest_log(&self, cell: usize) -> Option<ReplayedLog> {
@@ -71,14 +89,25 @@ impl World {
     pub fn audit_dismissal(&mut self, id: NodeId) {
         self.reach(Hard::Dismissed);
         let leaver = &self.nodes[id];
-        let peers = self.nodes.iter().filter(|node| node.identity == leaver.identity);
+        if self.is_voter(leaver.identity, leaver.member()) {
+            self.violate(format!("node {id} was dismissed, though it is a voter"));
+        }
+    }
+
+    /// So would one whose baton is erased unasked. In most runs a recovery would then hide that.
+    pub fn audit_baton_dropped(&mut self, keeper: usize, Parked { cell, member, .. }: Parked) {
+        let its = &self.cells[self.keepers[keeper].place.cell];
+        let is_current = !its.in_operators_hands && its.charter().id() == cell;
+        if is_current && self.is_voter(Some(cell), member) {
+            self.violate_later(format!("keeper {keeper} dropped the baton of the voter {member}"));
+        }
+    }
+
+    fn is_voter(&self, identity: Option<CellId>, member: MemberId) -> bool {
+        let peers = self.nodes.iter().filter(|node| node.identity == identity);
         let furthest = peers
             .filter_map(|node| node.log.in_memory())
             .max_by_key(|log| log.summary().position.rank());
-        if furthest.is_some_and(|log| {
-            log.summary().voter_sets[0].iter().any(|voter| voter.member == leaver.member())
-        }) {
-            self.violate(format!("node {id} was dismissed, though it is a voter"));
-        }
+        furthest.is_some_and(|log| log.summary().voter_sets[0].iter().any(|it| it.member == member))
     }
 }

@@ -23,6 +23,7 @@ pub struct Program {
     pub purpose: Purpose,
     pub release: u32,
     pub machine: MachineTag,
+    pub launched_at: Duration,
     /// None once it is dead.
     pub core: Option<Box<Instance>>,
     /// Why it ended by itself.
@@ -102,6 +103,7 @@ impl World {
             core: Some(Box::new(Instance::new(launch, self.plan.options))),
             ended: None,
             booting: None,
+            launched_at: self.now,
             has_booted: false,
             waiting: Vec::new(),
             writes: 0,

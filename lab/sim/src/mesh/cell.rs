@@ -55,6 +55,8 @@ pub struct Cell {
     /// The one that the hosts have been given. None until the founding has opened.
     pub charter: Option<Charter>,
     pub current_since: Duration,
+    /// From the signing of each plan until some successor became current.
+    pub recoveries: Vec<std::ops::Range<Duration>>,
     /// When a leader was last cut off with many uncommitted entries. Hosts have kept those disks.
     pub leader_deposed_at: Option<Duration>,
     pub office: Office,
@@ -87,6 +89,7 @@ impl Cell {
             route: rules.lineage().route(),
             charter: None,
             current_since: Duration::ZERO,
+            recoveries: Vec::new(),
             leader_deposed_at: None,
             office: Office::new(&rules),
             machines: vec![Machine::default(); rules.seats.len()],

@@ -78,6 +78,7 @@ impl World {
         let new = &mut self.cells[cell];
         new.charter = Some(charter);
         new.current_since = self.now;
+        new.recoveries.iter_mut().for_each(|span| span.end = span.end.min(self.now));
         new.in_operators_hands = false;
         new.has_served = false;
         new.wounded = (0..new.machines.len()).collect();

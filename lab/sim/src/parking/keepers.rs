@@ -182,8 +182,14 @@ impl World {
         };
         let (memory, _) = links.get_mut(&(id, link.serial)).expect("it was linked");
         let asked_for = if let ToKeeper::Take(parked) = message { Some(parked) } else { None };
-        let Some(reply) = core.receive(&self.nodes[id].peer, memory, message) else { return };
-        let given = asked_for.filter(|_| matches!(reply, FromKeeper::Baton(_)));
+        let mut dropped =
+            if matches!(message, ToKeeper::End { .. }) { vec![] } else { core.parked() };
+        let reply = core.receive(&self.nodes[id].peer, memory, message);
+        let given = asked_for.filter(|_| matches!(reply, Some(FromKeeper::Baton(_))));
+        let kept = Vec::from_iter(core.parked().into_iter().chain(given).map(|it| it.member));
+        dropped.retain(|it| !kept.contains(&it.member));
+        dropped.into_iter().for_each(|parked| self.audit_baton_dropped(link.keeper, parked));
+        let Some(reply) = reply else { return };
         if let Some(parked) = given {
             self.audit_baton_given(id, parked);
         }

@@ -4,6 +4,8 @@
 #[cfg(debug_assertions)]
 mod bad_disks;
 #[cfg(debug_assertions)]
+mod excuses;
+#[cfg(debug_assertions)]
 mod parking;
 #[cfg(debug_assertions)]
 mod planted;

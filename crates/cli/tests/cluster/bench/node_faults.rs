@@ -14,6 +14,12 @@ fn a_killed_leader_and_a_killed_follower_rejoin_on_old_and_empty_disks() {
 }
 
 #[test]
+fn a_panic_that_a_fault_has_asked_for_is_no_crash() {
+    let report = play(&[r#"at_s = 0.3, kind = "node-panic", target = "follower""#]);
+    assert!(report.get("mesh.rejoin_s") > 0.0);
+}
+
+#[test]
 fn a_leader_rejoins_a_growing_cell_whose_snapshot_has_many_parts() {
     let workload = with_faults(&[
         r#"at_s = 0, kind = "cell-growth", volumes = 10000"#,

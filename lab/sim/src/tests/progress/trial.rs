@@ -226,7 +226,7 @@ impl Trial {
         let votes = |id: NodeId| world.nodes[id].core.as_ref().is_some_and(|it| it.has_a_vote());
         harm.well_voters_replaced = well_voters.into_iter().filter(|&id| !votes(id)).count();
         world.history[first_call..].iter().for_each(|call| harm.add(call, end));
-        world.check_history(false)?;
+        world.check_history(&[])?;
         Ok(harm)
     }
 }

@@ -1,0 +1,17 @@
+# Real numbers that an older SQLite puts into an image as text are not found by the same numbers after `restore`
+
+Status: open
+
+Found by: the tester of the fixes of SQL.
+
+**How it showed.** SQLite 3.40 stored 0.1 + 0.2 as a `TEXT` key and in an FTS5 table of an image. After `restore` the key was not found, and a `DELETE` left its word in the index.
+
+**Cause.** The image has 17 digits, and its editor wrote 15. Before the fix of W11 such rows were right, and those from before the backup were wrong. A plain SQLite 3.55 does the same with that file.
+
+**Fix.** None. The manual says not to do it.
+
+**Cost.** None.
+
+**Rejected.** Going by the last writer, which is W11, and harms a backup that nobody has edited. No one number is right for a file with rows from both, and a stored text does not say that it was made from a real.
+
+**Tests.** `known_issue_a_text_key_that_an_older_sqlite_made_of_a_real_in_an_image_is_found_by_that_real` in `crates/sqlite/tests/sealed/backups.rs`.
