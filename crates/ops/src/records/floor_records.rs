@@ -14,6 +14,7 @@ use crate::invalid;
 use crate::records::exported::check_is_whole;
 use anyhow::{Context, Result};
 use std::fs::File;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use tallyguard_protocol::admin::Review;
 use tallyguard_protocol::floors::FloorLevels;
@@ -46,8 +47,11 @@ pub(crate) fn copy_for_clients(mesh: &Path) {
     let copies = mesh.join(DIR).join("cells");
     let copy = |cell: &Path| -> Result<()> {
         let path = copies.join(cell.file_name().unwrap_or_default()).with_added_extension("json");
-        create_dir(&copies)?;
-        let _lock = File::open(&copies).and_then(|dir| dir.lock().map(|()| FileLock(dir)))?;
+        // A machine's copy has no floors, and must not come to look as if there were none.
+        if !exists(&cell.join(DIR))? {
+            return Ok(());
+        }
+        let _lock = lock_dir_of(&path)?;
         let floors = in_dir(cell)?.unwrap_or_default();
         let is_current = FloorLevels::load(&path).is_ok_and(|it| it == floors);
         if is_current { Ok(()) } else { floors.replace(&path) }
@@ -59,7 +63,15 @@ pub(crate) fn copy_for_clients(mesh: &Path) {
     }
 }
 
-/// The same for floors that `cell` enforces, which must outlive its directory.
+/// Catches up with earlier releases' orders, and with files deleted by hand. Only the directory's owner
+/// does, who must be able to change the copies.
+pub fn refresh_for_clients(mesh: &Path) {
+    if mesh.metadata().is_ok_and(|dir| dir.uid() == rustix::process::geteuid().as_raw()) {
+        copy_for_clients(mesh);
+    }
+}
+
+/// Like [`record`], for floors that `cell` enforces, which must outlive its directory.
 pub(crate) fn record_enforced(cell: &Cell, floors: &FloorLevels) -> Result<()> {
     record(cell, floors)?;
     record_for_later_cells(cell.mesh_path(), floors)
@@ -161,8 +173,8 @@ pub(crate) fn warn_if_still_pending(
         && !FloorLevels::from(&review()?.view).cover(&floor)
     {
         say(format_args!(
-            "cell {} does not enforce an order that is still pending in this directory, so a \
-             recovery or a new cell will. Give it again, or if it was a mistake, delete{}",
+            "cell {} does not enforce an order that is still pending in this directory. Give \
+             it again, or if it was a mistake, delete{}",
             cell.name,
             String::from_iter(files.iter().map(|file| format!(" {file:?}")))
         ));
@@ -191,11 +203,9 @@ pub fn highest_in_any_cell(mesh: &Path) -> Result<FloorLevels> {
 
 /// The same, of a directory that need not be whole.
 pub(crate) fn all_on_file(mesh: &Path) -> Result<FloorLevels> {
-    let mut highest = for_later_cells(mesh)?;
-    for dir in list(&mesh.join("cells"))? {
-        if is_directory(&dir)? {
-            highest.raise_to(&in_dir(&dir)?.unwrap_or_default());
-        }
+    let mut highest = FloorLevels::default();
+    for dir in own_and_cells(mesh)? {
+        highest.raise_to(&in_dir(&dir)?.unwrap_or_default());
     }
     Ok(highest)
 }
@@ -206,6 +216,39 @@ fn in_dir(dir: &Path) -> Result<Option<FloorLevels>> {
         highest.get_or_insert_default().raise_to(&load(&path)?);
     }
     Ok(highest)
+}
+
+/// The order for each floor that `dirs` hold, even for one below another, which may be a mistake.
+pub(crate) fn each_in(dirs: &[PathBuf]) -> Result<Vec<Action>> {
+    let mut files = Vec::new();
+    for dir in dirs {
+        files.extend(in_single_file(dir)?);
+        for path in list_documents(&dir.join(DIR))? {
+            files.push(load(&path)?);
+        }
+    }
+    let mut orders = Vec::new();
+    for order in files.iter().flat_map(|floors| FloorLevels::default().orders_to_reach(floors)) {
+        if !orders.contains(&order) {
+            orders.push(order);
+        }
+    }
+    Ok(orders)
+}
+
+/// The same for all that a later cell would start with.
+pub(crate) fn each_on_file(mesh: &Path) -> Result<Vec<Action>> {
+    each_in(&own_and_cells(mesh)?)
+}
+
+fn own_and_cells(mesh: &Path) -> Result<Vec<PathBuf>> {
+    let mut dirs = vec![mesh.to_owned()];
+    for dir in list(&mesh.join("cells"))? {
+        if is_directory(&dir)? {
+            dirs.push(dir);
+        }
+    }
+    Ok(dirs)
 }
 
 fn in_single_file(dir: &Path) -> Result<Option<FloorLevels>> {
