@@ -27,7 +27,7 @@ Now a directory notes the names before it enters them, and `--new` refuses one t
 **Cost.** An inspection or a listing, and one synced file, for each command. It was not measured. A job that retries from a fresh directory must take its name up with `--cell`.
 
 **The notes alone were not enough.** Two directories that had both sent an entry both succeeded: if they asked at the same moment, or if one's first try had failed.
-So from level 6 a cell remembers its last 4,096 entries that found every name free, and a note counts only if the cell remembers its entry. That takes 128 KiB, and two more requests.
+So from level 6 a cell remembers which names each of its last 4,096 entries created, and a note counts only for those. That takes under 1 MiB, and two more requests.
 A retry that comes later than that needs `--cell`. The test is `of_two_directories_that_both_sent_an_entry_only_one_succeeds`.
 
 **Rejected, on paper.** A mark in the empty record, which would reach programs of 0.5. Having the cell refuse any second entry, which would refuse the retries of 0.5's tools.
@@ -36,3 +36,5 @@ A retry that comes later than that needs `--cell`. The test is `of_two_directori
 The test is `known_issue_a_lone_cell_knows_of_a_name_that_another_directory_has_signed`.
 
 **What its tester tried.** Only read. Nothing was seen beyond the limits that are listed.
+
+**What the tester of the last fix tried.** The fix caused two bugs. After a failed `--new`, its note lets `--new` sign a name that has since been used or retired, even for another program (X120). Two jobs in one directory whose batches share a name make one refuse its own name (X124). That has since been fixed.

@@ -14,3 +14,5 @@ Found by: the tester who recorded calls under faults
 **Cost.** With one gateway, that host's writes wait for the 3 s until the agent dials again.
 
 **Rejected, on paper.** `TCP_USER_TIMEOUT` alone, which a proxy on the way would satisfy.
+
+**What the tester of the last fix tried.** The first script passes: boots took under 4 s after the connection died, and no write failed.

@@ -14,3 +14,5 @@ Found by: the tester of the public interface
 **Cost.** While a gateway's name is mistyped, no gateway is removed. The relay warns of that.
 
 **Rejected, on paper.** Refusing the whole reload. One such name would keep a new cell out.
+
+**What the tester of the last fix tried.** The first script passes. Other changes of addresses were only read.

@@ -12,3 +12,5 @@ Found by: the tester of the fixes for several cells
 **Test.** `one_cells_claim_to_a_lost_cells_volume_needs_the_operators_word`, in `crates/cli/tests/cluster/recovery/copies/births/false_claims.rs`.
 
 **Cost.** A few more honest cases need `--cell`.
+
+**What the tester of the last fix tried.** The first scripts pass, and reading the changes showed no other way.

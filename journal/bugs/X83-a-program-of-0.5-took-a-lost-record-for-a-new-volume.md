@@ -12,3 +12,5 @@ Found by: the tester of the fixes for several cells
 **Test.** `a_session_bars_a_tagged_name_only_until_the_cells_state_does`, in `crates/protocol/tests/protocol/handshake.rs`.
 
 **Cost.** One look-up in each turn of a node.
+
+**What the tester of the last fix tried.** The first script passes. The later change makes a limited key's program call its lost volume new again, as in 0.5 (X122). No boot was raced against a move. That has since been fixed.

@@ -12,3 +12,5 @@ Found by: the tester of the fixes for several cells
 **Test.** `holders_may_enrol_in_copies_of_their_own`, in `crates/cli/tests/cluster/recovery/copies/second_founding.rs`.
 
 **Cost.** A cell that is added beside one of 0.4 gets no volume until all are upgraded and tagged.
+
+**What the tester of the last fix tried.** The first scripts pass, and reading the changes showed no other way.

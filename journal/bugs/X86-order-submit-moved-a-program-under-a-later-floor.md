@@ -12,3 +12,5 @@ Found by: the tester of the fixes for several cells
 **Test.** `a_submitted_move_stops_at_a_floor_that_rose_during_its_question`, in `crates/cli/tests/cluster/placement/late_changes.rs`.
 
 **Cost.** One more inspection of each volume, after a question.
+
+**What the tester of the last fix tried.** The first scripts pass, and reading the changes showed no other way.

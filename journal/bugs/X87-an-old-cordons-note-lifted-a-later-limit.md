@@ -12,3 +12,5 @@ Found by: the tester of the fixes for several cells
 **Test.** `the_end_of_a_cordon_lifts_no_limit`, in `crates/cli/tests/cluster/placement/late_changes.rs`.
 
 **Cost.** After a drain of more than 255 orders, `uncordon` needs `--limit`.
+
+**What the tester of the last fix tried.** The first script passes. A cell that was cordoned and then recovered got its old limit back.

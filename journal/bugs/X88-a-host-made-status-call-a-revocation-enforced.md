@@ -12,3 +12,5 @@ Found by: the tester of the fixes for several cells
 **Test.** `no_host_hides_that_a_revocation_is_only_pending`, in `crates/cli/tests/cluster/placement/late_changes.rs`.
 
 **Cost.** One commit for each `status`, in an older cell that has floors.
+
+**What the tester of the last fix tried.** The first scripts pass, and reading the changes showed no other way.

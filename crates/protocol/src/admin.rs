@@ -87,8 +87,8 @@ pub enum AdminRequest {
     Keeper,
     /// Any member answers with [`AdminReply::ClosedFloors`]. From level 6.
     ClosedFloors { nonce: Hash },
-    /// Any member answers with [`AdminReply::WasFirst`]. From level 6.
-    WasFirst { entry: Hash },
+    /// Any member answers with [`AdminReply::CreatedBy`]. From level 6.
+    CreatedBy { entry: Hash },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,8 +124,8 @@ pub enum AdminReply {
     Keeper(KeeperStatus),
     /// One item: the floors below which no write can be acked or take effect. A view shows them sooner.
     ClosedFloors(Box<FromCell<Page<FloorLevels>>>),
-    /// One item: whether that entry of volumes is remembered to have found every name free.
-    WasFirst(Box<FromCell<Page<bool>>>),
+    /// For each name in that entry of volumes, whether the entry is remembered to have created it.
+    CreatedBy(Box<FromCell<Page<bool>>>),
 }
 
 /// A volume's state at some moment after the nonce arrived.
@@ -240,7 +240,7 @@ impl Statement for Page<bool> {
 }
 
 pub const CLOSED_FLOORS_FROM_LEVEL: u8 = 6;
-pub const WAS_FIRST_FROM_LEVEL: u8 = 6;
+pub const CREATED_BY_FROM_LEVEL: u8 = 6;
 
 impl AdminRequest {
     /// A follower passes these to the leader and returns its reply.

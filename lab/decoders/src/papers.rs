@@ -217,7 +217,7 @@ fn is_believed(request: &AdminRequest) -> bool {
         | AdminRequest::MovesById { .. }
         | AdminRequest::Whereabouts { .. }
         | AdminRequest::Census { .. }
-        | AdminRequest::WasFirst { .. }
+        | AdminRequest::CreatedBy { .. }
         | AdminRequest::ClosedFloors { .. }
         | AdminRequest::Parking
         | AdminRequest::Keeper

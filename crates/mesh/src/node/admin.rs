@@ -113,11 +113,11 @@ impl<T> Node<T> {
                     (1, vec![state.closed_floors()])
                 }))
             }
-            AdminRequest::WasFirst { entry } => {
-                Some(self.page(&request, AdminReply::WasFirst, |state| {
-                    (1, vec![state.was_first_entry(entry)])
-                }))
-            }
+            AdminRequest::CreatedBy { entry } => Some(self.page(
+                &request,
+                AdminReply::CreatedBy,
+                |state| (1, state.created_by(entry)),
+            )),
             AdminRequest::Census { .. } => Some(match &self.stage {
                 NodeStage::Member(me) => self.page(&request, AdminReply::Census, |_| me.census()),
                 _ => AdminReply::NotLeader,

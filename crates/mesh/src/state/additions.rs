@@ -50,8 +50,8 @@ pub(crate) struct Level5 {
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Level6 {
     pub(super) owed_numbers: OwedNumbers,
-    /// The latest entries of volumes that found every name free.
-    pub(super) first_entries: VecDeque<Hash>,
+    /// The latest entries of volumes by their hashes, with a bit for each name: whether the entry created it.
+    pub(super) entries: VecDeque<(Hash, Vec<u8>)>,
 }
 
 impl State {

@@ -20,9 +20,11 @@ use tallyguard_protocol::transfer::Binding;
 const REMEMBERED_ENTRIES: usize = 4096;
 
 impl State {
-    /// False too if it was long ago.
-    pub fn was_first_entry(&self, entry: Hash) -> bool {
-        self.level_6.as_ref().is_some_and(|added| added.first_entries.contains(&entry))
+    /// Whether that entry created each of its names, in their order. Nothing, if it was long ago.
+    pub fn created_by(&self, entry: Hash) -> Vec<bool> {
+        let entries = self.level_6.iter().flat_map(|added| &added.entries);
+        let bytes = entries.filter(|(hash, _)| *hash == entry).flat_map(|(_, created)| created);
+        bytes.flat_map(|byte| (0..8).map(move |bit| byte >> bit & 1 == 1)).collect()
     }
 
     pub fn naming(&self) -> Option<&Naming> {
@@ -130,12 +132,16 @@ impl StateMachine {
             new.iter().for_each(|&volume| this.create(volume, program));
             Ok(())
         })?;
-        let is_first = !new.is_empty() && new.len() == signed.unverified().names.len();
-        if let Some(added) = self.state.level_6.as_mut().filter(|_| is_first) {
-            if added.first_entries.len() >= REMEMBERED_ENTRIES {
-                added.first_entries.pop_front();
+        if let Some(added) = self.state.level_6.as_mut().filter(|_| !new.is_empty()) {
+            if added.entries.len() >= REMEMBERED_ENTRIES {
+                added.entries.pop_front();
             }
-            added.first_entries.push_back(signed.unverified().hash());
+            let bit =
+                |name: &String| u8::from(new.contains(&VolumeId::new(self.state.lineage, name)));
+            let byte =
+                |names: &[String]| names.iter().rev().fold(0, |byte, name| byte << 1 | bit(name));
+            let entry = signed.unverified();
+            added.entries.push_back((entry.hash(), entry.names.chunks(8).map(byte).collect()));
         }
         if let Some(naming) = self.state.naming_mut().filter(|_| !new.is_empty()) {
             let entered = naming.entered.entry(signer.key).or_default();

@@ -173,17 +173,20 @@ impl Leader {
         Ok(page.items.pop().unwrap_or_default())
     }
 
-    /// Whether the cell remembers that this entry of volumes found every name free. From level 6.
-    pub(crate) fn was_first(&mut self, entry: Hash) -> Result<bool> {
+    /// Whether the cell remembers that this entry of `count` names created each. From level 6.
+    pub(crate) fn created_by(&mut self, entry: Hash, count: usize) -> Result<Vec<bool>> {
         let ask = |this: &mut Self, index| {
-            let page = this.page(&AdminRequest::WasFirst { entry }, index, |reply| match reply {
-                AdminReply::WasFirst(page) => Some(page),
+            let page = this.page(&AdminRequest::CreatedBy { entry }, index, |reply| match reply {
+                AdminReply::CreatedBy(page) => Some(page),
                 _ => None,
             });
-            page.map(|page| page.items == [true])
+            page.map(|page| page.items)
         };
-        // A member may lag, but a review costs a commit.
-        Ok(ask(self, 0)? || self.review().and_then(|review| ask(self, review.index))?)
+        match ask(self, 0)? {
+            created if created.len() >= count => Ok(created),
+            // A member may lag, but a review costs a commit.
+            _ => self.review().and_then(|review| ask(self, review.index)),
+        }
     }
 
     /// Which names the cell creates, at `review` or later.

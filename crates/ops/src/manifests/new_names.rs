@@ -17,7 +17,7 @@ use anyhow::{Context, Result};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::Duration;
-use tallyguard_protocol::admin::WAS_FIRST_FROM_LEVEL;
+use tallyguard_protocol::admin::CREATED_BY_FROM_LEVEL;
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::ids::Lineage;
 use tallyguard_protocol::naming::Tag;
@@ -99,7 +99,7 @@ impl Birthplaces {
     ) -> Result<()> {
         let enter = |(cell, _, names): &(Cell, Lineage, Vec<String>)| {
             let report = Leader::of(cell.clone(), timeout)?.naming_report(0);
-            let remembers = report.context(births::RUN_AGAIN)?.view.level >= WAS_FIRST_FROM_LEVEL;
+            let remembers = report.context(births::RUN_AGAIN)?.view.level >= CREATED_BY_FROM_LEVEL;
             check_have_no_twin(cell, &Vec::from_iter(names), timeout)?;
             let recorded = with_a_record(cell, names.iter(), timeout).context(births::RUN_AGAIN)?;
             let mut free = BTreeSet::from_iter(names);
@@ -155,18 +155,25 @@ fn cells_in_use(mesh: &MeshDir, only: Option<&str>) -> Result<Vec<Cell>> {
 /// a name that has yet to boot for a repeat, so its receipt does not show that.
 fn check_were_entered_here(
     cell: &Cell,
-    mut names: Vec<String>,
+    names: Vec<String>,
     cell_remembers: bool,
     timeout: Duration,
 ) -> Result<()> {
     let mut leader = Leader::of(cell.clone(), timeout)?;
+    let mut names = BTreeSet::from_iter(names);
     for note in entering::notes(cell)? {
-        if names.iter().any(|name| note.names.contains(name))
-            && (!cell_remembers || leader.was_first(note.entry).context(births::RUN_AGAIN)?)
-        {
-            names.retain(|name| !note.names.contains(name));
-        }
+        let created = match cell_remembers {
+            _ if !note.names.iter().any(|name| names.contains(name)) => continue,
+            true => leader.created_by(note.entry, note.names.len()).context(births::RUN_AGAIN)?,
+            false => vec![true; note.names.len()],
+        };
+        note.names
+            .iter()
+            .zip(created)
+            .filter(|it| it.1)
+            .for_each(|(name, _)| _ = names.remove(name));
     }
+    let names = Vec::from_iter(names);
     // Another command here removes its notes only once the register has the names.
     match Register::read(cell.mesh_path())?.unlisted(&names)?.first() {
         Some(&name) => {

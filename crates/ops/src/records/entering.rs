@@ -19,7 +19,7 @@ const DIR: &str = "entering";
 #[serde(deny_unknown_fields)]
 pub(crate) struct EntryNote {
     pub entry: Hash,
-    pub names: BTreeSet<String>,
+    pub names: Vec<String>,
 }
 
 impl Document for EntryNote {
@@ -32,7 +32,7 @@ fn path(cell: &Cell, entry: Hash) -> PathBuf {
 
 pub(crate) fn note(cell: &Cell, entry: &VolumeEntry) -> Result<()> {
     exported::check_is_whole(cell.mesh_path())?;
-    let note = EntryNote { entry: entry.hash(), names: entry.names.iter().cloned().collect() };
+    let note = EntryNote { entry: entry.hash(), names: entry.names.clone() };
     let path = path(cell, note.entry);
     create_dir(parent(&path))?;
     note.replace(&path)
@@ -53,7 +53,9 @@ pub(crate) fn notes(cell: &Cell) -> Result<Vec<EntryNote>> {
 /// Removes each note that has only `registered` names.
 pub(crate) fn forget(cell: &Cell, registered: &[String]) -> Result<()> {
     let registered = BTreeSet::from_iter(registered.iter().cloned());
-    for note in notes(cell)?.iter().filter(|note| note.names.is_subset(&registered)) {
+    for note in
+        notes(cell)?.iter().filter(|note| note.names.iter().all(|it| registered.contains(it)))
+    {
         let path = path(cell, note.entry);
         match std::fs::remove_file(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => {}

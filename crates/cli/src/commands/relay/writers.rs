@@ -5,42 +5,60 @@ use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 pub(super) struct Writers {
     events: OwnedFd,
-    name: Vec<u8>,
+    path: PathBuf,
+    /// The watch on the file's directory, and its name there.
+    watched: (i32, Vec<u8>),
     /// A change of the file's time is reported as a write, though nobody has it open.
     opens: u32,
     is_written: bool,
 }
 
+/// It watches the directory, since the file may be replaced. One that is watched already keeps its number.
+fn watch(events: &OwnedFd, file: &Path) -> io::Result<(i32, Vec<u8>)> {
+    let file = file.canonicalize()?;
+    let (dir, name) = file.parent().zip(file.file_name()).ok_or(io::ErrorKind::IsADirectory)?;
+    let wanted = WatchFlags::OPEN
+        | WatchFlags::MODIFY
+        | WatchFlags::CLOSE
+        | WatchFlags::MOVED_TO
+        | WatchFlags::EXCL_UNLINK;
+    Ok((inotify::add_watch(events, dir, wanted)?, name.as_bytes().into()))
+}
+
 impl Writers {
-    /// It watches the directory, since the file may be replaced.
     pub fn of(file: &Path) -> io::Result<Self> {
-        let file = file.canonicalize()?;
-        let (dir, name) = file.parent().zip(file.file_name()).ok_or(io::ErrorKind::IsADirectory)?;
         let events = inotify::init(CreateFlags::NONBLOCK | CreateFlags::CLOEXEC)?;
-        let wanted = WatchFlags::OPEN
-            | WatchFlags::MODIFY
-            | WatchFlags::CLOSE
-            | WatchFlags::MOVED_TO
-            | WatchFlags::EXCL_UNLINK;
-        inotify::add_watch(&events, dir, wanted)?;
-        Ok(Self { events, name: name.as_bytes().into(), opens: 0, is_written: false })
+        Ok(Self {
+            watched: watch(&events, file)?,
+            events,
+            path: file.into(),
+            opens: 0,
+            is_written: false,
+        })
     }
 
     /// Whether somebody has written to the file, and has yet to close it.
     pub fn are_at_work(&mut self) -> bool {
+        if let Ok(watched) = watch(&self.events, &self.path)
+            && watched != self.watched
+        {
+            (self.watched, self.opens, self.is_written) = (watched, 0, false);
+        }
         let mut buffer = [MaybeUninit::uninit(); 4096];
         let mut reader = inotify::Reader::new(&self.events, &mut buffer);
         while let Ok(event) = reader.next() {
             match event.events() {
-                _ if event.file_name().is_some_and(|name| name.to_bytes() != self.name) => {}
+                ReadFlags::QUEUE_OVERFLOW => (self.opens, self.is_written) = (0, false),
+                _ if event.wd() != self.watched.0 => {}
+                _ if event.file_name().is_some_and(|name| name.to_bytes() != self.watched.1) => {}
                 ReadFlags::OPEN => self.opens += 1,
                 ReadFlags::CLOSE_NOWRITE => self.opens = self.opens.saturating_sub(1),
                 ReadFlags::MODIFY => self.is_written = true,
-                // It has been closed or replaced, or events were lost.
+                // It has been closed or replaced.
                 _ => (self.opens, self.is_written) = (0, false),
             }
         }
@@ -53,6 +71,20 @@ mod tests {
     use super::*;
     use std::fs::{self, File};
     use std::io::Write;
+
+    #[test]
+    fn it_follows_a_directory_that_is_replaced() {
+        let parent = tempfile::tempdir().unwrap();
+        let [dir, path, old] = ["mesh", "mesh/config", "old"].map(|name| parent.path().join(name));
+        let publish = || fs::create_dir(&dir).and_then(|()| fs::write(&path, "whole")).unwrap();
+        publish();
+        let mut writers = Writers::of(&path).unwrap();
+        fs::rename(&dir, old).unwrap();
+        publish();
+        assert!(!writers.are_at_work());
+        let _file = File::create(&path).unwrap();
+        assert!(writers.are_at_work());
+    }
 
     #[test]
     fn a_writer_is_at_work_until_it_closes_the_file_or_that_is_replaced() {

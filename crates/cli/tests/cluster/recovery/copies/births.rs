@@ -491,3 +491,15 @@ fn a_name_that_was_used_after_a_command_was_cut_off_is_not_new_to_its_retry() {
     operator.shell(&format!("sign {LAPTOP} --cell second; {PUT}"));
     fails(&mut operator, "sign --new", 2, "is not new");
 }
+
+#[test]
+fn two_jobs_in_one_directory_may_share_a_name() {
+    let mut operator = with_two_cells();
+    operator.shell(
+        "for race in {1..6}; do
+          tallyguard volume name --stems <(seq -f job-$race-%g 19) --cell second > names
+          logins=$(sed -n 10p names); head -9 names > first; tail -9 names > last
+          sign --new --volumes first & sign --new --volumes last; wait $!
+        done",
+    );
+}
