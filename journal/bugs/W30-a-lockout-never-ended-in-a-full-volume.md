@@ -16,3 +16,5 @@ Found by: the audit of release 0.5, by reading
 **Cost.** After a restart, that wait starts afresh at the next guess.
 
 **What failed.** At first the guess after the wait cleared the timer in a write that was then refused for its size, so the wait began again.
+
+**What its tester tried.** 28 lockouts in a full volume, with one wrong clock, paused nodes and kills. None ended early.

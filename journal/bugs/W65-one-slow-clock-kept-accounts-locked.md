@@ -13,3 +13,5 @@ Found by: the tester of the clients, on release 0.5
 **Test.** `a_slow_clock_is_outvoted_by_a_far_server`, in `crates/time/tests/rules.rs`.
 
 **Cost.** While servers disagree, a query can take its whole second.
+
+**What its tester tried.** The first script, and the runs for W30.

@@ -14,3 +14,5 @@ soon as it has an address.
 **Test.** `a_query_of_the_time_needs_no_name_server_that_it_can_do_without`, in `crates/cli/tests/cluster/relays/names.rs`.
 
 **Cost.** `Endpoint` moved to `crates/io`, so programs now link `tracing`.
+
+**What its tester tried.** The first script, and a slow name server, which found X123.

@@ -13,3 +13,5 @@ Found by: the tester of the drivers' fixes. The fix of Y01 caused it.
 **Test.** `test_a_script_sets_foreign_keys_at_its_ends_or_is_refused`, in `bindings/tests/sqlite/test_asyncio_sql.py`.
 
 **Cost.** A round trip.
+
+**What its tester tried.** Its script, which passes.

@@ -13,3 +13,5 @@ Found by: the tester of the drivers' fixes. The fix of W40 caused it.
 **Test.** `a_rule_that_is_made_later_stamps_its_records_and_knows_the_time_too`, in `crates/time/tests/rules.rs`.
 
 **Cost.** One query for each rule.
+
+**What its tester tried.** Its script, which passes.

@@ -13,3 +13,5 @@ Found by: the tester of the drivers' fixes
 **Test.** `a_rule_that_is_made_later_stamps_its_records_and_knows_the_time_too`, in `crates/time/tests/rules.rs`.
 
 **Cost.** As for X61.
+
+**What its tester tried.** Its script, which passes.

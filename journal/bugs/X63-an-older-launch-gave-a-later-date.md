@@ -13,3 +13,5 @@ Found by: the tester of the drivers' fixes
 **Test.** `test_a_packed_file_is_no_older_than_its_launch`, in `bindings/tests/pack/test_pack.py`.
 
 **Cost.** None.
+
+**What its tester tried.** Its script, which passes.

@@ -13,3 +13,5 @@ Found by: the tester of the cells' fixes
 **Test.** `a_key_cannot_put_off_its_retirement_by_giving_that_order_first`, in `crates/mesh/tests/cell/order_turns.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** Its script, which passes.

@@ -80,6 +80,9 @@ impl TimeServers {
             && let left = deadline.saturating_duration_since(Instant::now())
             && !left.is_zero()
         {
+            if said.len() < self.quorum && self.addresses.iter().any(Endpoint::is_awaited) {
+                deadline = Instant::now() + QUERY_TIMEOUT;
+            }
             // A server that cannot be found or reached is one that does not answer.
             for server in self.known().filter(|&server| asked.insert(server)) {
                 socket.send_to(&request, server).ok();
@@ -90,8 +93,6 @@ impl TimeServers {
             said.extend(self.keys.iter().find_map(verify));
             if most_that_agree(&said) >= self.quorum {
                 deadline = deadline.min(Instant::now() + GRACE);
-            } else if said.len() < self.quorum && self.addresses.iter().any(Endpoint::is_awaited) {
-                deadline = Instant::now() + QUERY_TIMEOUT;
             }
         }
         let (found, needed) = (said.len(), self.quorum);
