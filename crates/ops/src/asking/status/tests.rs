@@ -161,7 +161,11 @@ fn the_wait_ends_early_only_if_no_answer_can_come() {
 }
 
 fn blank(seat: SeatId, condition: Condition) -> Option<NodeStatus> {
-    let node = answer(seat, [SeatState::Joining; 3])?;
+    let node = NodeStatus {
+        member: member(seat),
+        seat: Some(seat),
+        ..answer(0, [SeatState::Joining; 3])?
+    };
     Some(NodeStatus { view: None, applied: 0, leader: None, condition, ..node })
 }
 
