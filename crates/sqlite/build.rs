@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 /// Changes to SQLite's source: a text, how often it occurs, and what takes its place.
-const CHANGES: [(&str, usize, &str); 8] = [
+const CHANGES: [(&str, usize, &str); 10] = [
     // A copy of a value forgets its connection, and so how many digits that gives a real number.
     // FTS5 would then delete other words than it had inserted, in a database that keeps 15 digits.
     (
@@ -37,6 +37,13 @@ const CHANGES: [(&str, usize, &str); 8] = [
         "if( !IsUniqueIndex(pIdx) ) continue;\n    if( pIdx->pPartIdxWhere )",
         1,
         "if( !IsUniqueIndex(pIdx) || IS_AVOIDED(pParse, pIdx) || pIdx->pPartIdxWhere )",
+    ),
+    // An entry that cannot be NULL is deleted by its key alone. A mended index may have two of those.
+    ("pIndex->bHasVCol = 1;", 1, "pIndex->bHasVCol = 1; pIndex->uniqNotNull = 0;"),
+    (
+        "pIndex->pPartIdxWhere = pPIWhere;",
+        1,
+        "pIndex->pPartIdxWhere = pPIWhere; pIndex->uniqNotNull = 0;",
     ),
     // A free page that is used again gets no journal, so a rollback would leave its rows on it.
     (

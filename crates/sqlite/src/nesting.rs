@@ -9,6 +9,8 @@ pub struct Nesting {
     savepoints: Vec<String>,
     /// The name in the last savepoint statement, if that was a `RELEASE` which may have failed.
     released: Option<String>,
+    /// An inner savepoint has had the outermost one's name.
+    pub has_reused_name: bool,
 }
 
 impl Nesting {
@@ -36,7 +38,11 @@ impl Nesting {
         match kind {
             StatementKind::Begin => self.is_begun |= !self.is_open(),
             StatementKind::Commit | StatementKind::Rollback => *self = Self::default(),
-            StatementKind::Savepoint(name) => self.savepoints.push(name.clone()),
+            StatementKind::Savepoint(name) => {
+                self.has_reused_name =
+                    self.is_open() && self.has_reused_name || self.savepoints.first() == Some(name);
+                self.savepoints.push(name.clone())
+            }
             StatementKind::Release(name) if let Some(at) = self.find(name) => {
                 self.savepoints.truncate(at);
                 self.released = Some(name.clone());
@@ -50,22 +56,16 @@ impl Nesting {
 
     /// Follows a statement that a failed transaction has refused, short of ending that. Savepoints
     /// may share a name, and the `RELEASE` of an inner one must not pass for the outermost's.
-    /// The program still counts on the first `kept` savepoints if their `RELEASE` fails.
-    pub fn follow_refused(&mut self, kind: &StatementKind, kept: usize) {
+    pub fn follow_refused(&mut self, kind: &StatementKind) {
         match kind {
             _ if self.is_committed_by(kind) || *kind == StatementKind::Rollback => {}
             _ if !kind.is_control() || *kind == StatementKind::Begin => {}
-            StatementKind::Release(name) if self.find(name).is_some_and(|at| at < kept) => {}
-            // This shows that it has seen its `RELEASE` fail, and counts on that savepoint too.
+            // The program has seen its `RELEASE` fail, and still counts on that savepoint.
             StatementKind::RollbackTo(name) if self.released.as_ref() == Some(name) => {
                 self.savepoints.extend(self.released.take())
             }
             _ => self.follow(kind),
         }
-    }
-
-    pub fn depth(&self) -> usize {
-        self.savepoints.len()
     }
 
     fn find(&self, name: &str) -> Option<usize> {

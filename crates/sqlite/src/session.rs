@@ -41,8 +41,6 @@ struct TransactionState {
     staged_error: Option<Error>,
     /// Why it was rolled back, once the program has been told.
     failure: Option<Error>,
-    /// How many savepoints it had then.
-    depth_at_failure: usize,
 }
 
 /// Where this connection is with the [`review`] of the database.
@@ -321,7 +319,12 @@ impl SqlSession {
 
     /// Fails a statement of a transaction that has failed.
     fn refuse(&mut self, kind: &StatementKind, error: Error) -> Error {
-        if self.nesting().is_committed_by(kind) {
+        // A program that reads its errors may repeat a `RELEASE` or skip one, so nothing tells which
+        // savepoint of that name it means. In a pipe the text does.
+        let is_ambiguous = *kind != StatementKind::Commit
+            && self.nesting().has_reused_name
+            && !self.trace.is_piped;
+        if self.nesting().is_committed_by(kind) && !is_ambiguous {
             return self.fail_commit(error);
         }
         self.follow_refused(kind);
@@ -330,8 +333,7 @@ impl SqlSession {
 
     fn follow_refused(&mut self, kind: &StatementKind) {
         if self.failure().is_some() {
-            let kept = if self.trace.is_piped { 0 } else { self.transaction.depth_at_failure };
-            self.transaction.nesting.follow_refused(kind, kept);
+            self.transaction.nesting.follow_refused(kind);
         }
     }
 
@@ -356,12 +358,7 @@ impl SqlSession {
     pub fn fail_as(&mut self, nesting: Nesting, cause: Error) {
         self.end();
         let failure = nesting.is_open().then(|| cause.bare());
-        self.transaction = TransactionState {
-            depth_at_failure: nesting.depth(),
-            nesting,
-            failure,
-            ..TransactionState::default()
-        };
+        self.transaction = TransactionState { nesting, failure, ..TransactionState::default() };
     }
 
     /// Commits or rolls back whatever is open. Only a closure's transaction outlasts this.

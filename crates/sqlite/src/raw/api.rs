@@ -34,6 +34,7 @@ unsafe extern "C" {
     pub fn tgs_float_digits(db: *mut Db) -> c_int;
     pub fn tgs_set_float_digits(db: *mut Db, digits: c_int);
     pub fn tgs_set_query_only(db: *mut Db, is_on: c_int) -> c_int;
+    pub fn tgs_defer_keys(db: *mut Db, is_on: c_int) -> c_int;
     pub fn tgs_set_changes(db: *mut Db, last: i64, total: i64);
 
     pub fn tgs_libversion() -> Text;

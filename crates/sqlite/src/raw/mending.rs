@@ -42,6 +42,11 @@ impl Database {
         outcome
     }
 
+    /// Sets `PRAGMA defer_foreign_keys`, and gives its earlier value.
+    pub fn defer_foreign_keys(&self, is_on: bool) -> bool {
+        unsafe { api::tgs_defer_keys(self.raw(), is_on.into()) != 0 }
+    }
+
     /// Writes the transaction's changed pages to the file, whatever the cache's size.
     pub fn flush_cache(&self) -> Result<()> {
         self.check(unsafe { api::tgs_db_cacheflush(self.raw()) })

@@ -26,8 +26,11 @@
 #define HAVE_ISNAN 1
 #define HAVE_LOCALTIME_R 1
 
-/* For the changes that build.rs makes to the planner. See tgs_avoid_index. */
-#define IS_AVOIDED(parse, index) (index->zName && sqlite3_get_clientdata(parse->db, index->zName))
+/* For the changes that build.rs makes to the planner. See tgs_avoid_index. A constraint's index is
+   renamed with its table, so each computed one of those is avoided while any index is. */
+#define IS_AVOIDED(parse, index) \
+  (parse->db->pDbData && index->zName && (sqlite3_get_clientdata(parse->db, index->zName) || \
+                                          (index->idxType == SQLITE_IDXTYPE_UNIQUE && index->bHasVCol)))
 
 #include "sqlite3.c"
 #include <pthread.h>
@@ -95,12 +98,14 @@ HIDDEN void tgs_set_changes(sqlite3 *db, sqlite3_int64 last, sqlite3_int64 total
   db->nTotalChange = total;
 }
 
-/* Unlike the pragma, this cannot fail. It returns the earlier setting. */
-HIDDEN int tgs_set_query_only(sqlite3 *db, int is_on) {
-  int was_on = (db->flags & SQLITE_QueryOnly) != 0;
-  db->flags = is_on ? db->flags | SQLITE_QueryOnly : db->flags & ~(u64)SQLITE_QueryOnly;
+/* Unlike a pragma, this cannot fail. It returns the earlier setting. */
+static int set_flag(sqlite3 *db, u64 flag, int is_on) {
+  int was_on = (db->flags & flag) != 0;
+  db->flags = is_on ? db->flags | flag : db->flags & ~flag;
   return was_on;
 }
+HIDDEN int tgs_set_query_only(sqlite3 *db, int is_on) { return set_flag(db, SQLITE_QueryOnly, is_on); }
+HIDDEN int tgs_defer_keys(sqlite3 *db, int is_on) { return set_flag(db, SQLITE_DeferFKs, is_on); }
 
 HIDDEN void tgs_show_busy_timeout(sqlite3 *db, int ms) { db->busyTimeout = ms; }
 HIDDEN int tgs_shown_busy_timeout(sqlite3 *db) { return db->busyTimeout; }

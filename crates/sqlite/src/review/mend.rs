@@ -98,10 +98,12 @@ fn replace_entries(db: &Database, index: &ComputedIndex) -> Result<()> {
 fn note_change(db: &Database, index: &ComputedIndex) {
     let hold = &db.context().hold;
     let provenance = hold.borrow().provenance();
-    provenance.known().checked.remove(&index.name);
-    provenance.known().without_duplicates.remove(&index.name);
     hold.borrow()
         .amend_stamp(|stamp| (stamp.is_checked, stamp.is_mended) = (false, !index.has_stand_in));
+    let mut known = provenance.known();
+    known.checked.remove(&index.name);
+    known.without_duplicates.remove(&index.name);
+    known.changes += 1;
 }
 
 /// Each row's old entry and its new one, which change in one transaction. So even a half mended index

@@ -28,9 +28,11 @@ pub fn review(db: &Database) -> Result<bool> {
     if stamp.is_checked && !stamp.is_mended {
         return Ok(false);
     }
-    let counts = db.counts();
+    // The end of each of the check's own transactions would switch that off.
+    let (counts, defers) = (db.counts(), db.defer_foreign_keys(false));
     let outcome = check_all(db, &provenance);
     db.set_counts(counts);
+    db.defer_foreign_keys(defers);
     Ok(unless_impossible(db, outcome)?.unwrap_or(true))
 }
 
@@ -88,12 +90,21 @@ fn avoid_duplicates(db: &Database, provenance: &Provenance) -> Result<()> {
 }
 
 fn avoid_each_with_duplicates(db: &Database, provenance: &Provenance) -> Result<()> {
+    // From before the snapshot, which the first query takes.
+    let before = provenance.known().clone();
+    let were_all_checked = before.stamp.is_some_and(|stamp| stamp.is_checked);
     for index in ComputedIndex::all_computed(db)? {
-        if provenance.known().without_duplicates.contains(&index.name) {
+        if before.without_duplicates.contains(&index.name) {
             continue;
         }
         match unless_impossible(db, mend::has_duplicates(db, &index))? {
-            Some(false) => drop(provenance.known().without_duplicates.insert(index.name)),
+            Some(false) => {
+                let mut known = provenance.known();
+                let was_checked = were_all_checked || before.checked.contains_key(&index.name);
+                if was_checked && known.changes == before.changes {
+                    known.without_duplicates.insert(index.name);
+                }
+            }
             _ => {
                 db.avoid_index(&index.name)?;
                 db.context().hold.borrow().amend_stamp(|stamp| stamp.is_mended = true);

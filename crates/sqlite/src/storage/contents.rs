@@ -169,9 +169,9 @@ impl FileContents {
         check("transaction", self.overwritten, MAX_DRAFT)
     }
 
-    /// Sends ahead the last of the appended blocks, until the rest of the draft fits one write.
+    /// Sends ahead the last of the appended blocks, until they cannot make the commit too large.
     fn trim_draft(&mut self) -> Result<(), Error> {
-        while self.draft.bytes() > MAX_DRAFT.max(self.overwritten) {
+        while self.draft.bytes() > MAX_BYTES_IN_FLIGHT.max(self.overwritten) {
             let first =
                 self.draft.indexes().nth_back(MAX_BYTES_IN_FLIGHT / MAX_SENT_AHEAD / BLOCK - 1);
             self.send_appended(first.unwrap_or(0).max(self.committed_blocks()))?;

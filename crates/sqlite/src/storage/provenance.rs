@@ -16,7 +16,7 @@ pub struct Provenance {
     pub is_mending: AtomicBool,
 }
 
-#[derive(Default)]
+#[derive(Default, Clone)]
 pub struct Known {
     /// What the next commit writes. None until it has been read.
     pub stamp: Option<WriterStamp>,
@@ -26,6 +26,8 @@ pub struct Known {
     pub failed_in_function: HashSet<String>,
     /// The indexes in which no two rows were found to share a key that is `UNIQUE`.
     pub without_duplicates: HashSet<String>,
+    /// How often an index has been mended or the database replaced, which outdates a look in progress.
+    pub changes: u64,
 }
 
 impl Provenance {
@@ -39,6 +41,7 @@ impl Provenance {
     }
 
     pub fn start_generation(&self, known: &mut Known) {
+        known.changes += 1;
         known.checked.clear();
         known.without_duplicates.clear();
         known.failed_in_function.clear();

@@ -161,3 +161,16 @@ fn freed_pages_that_are_used_again_do_not_count_and_nobody_sees_them_before_the_
     let db = tallyguard_sqlite::open(successor.pipelined(), NAME).unwrap();
     assert!(db.serialize("main").unwrap()[100..] == full[100..]);
 }
+
+#[test]
+fn the_keys_of_a_long_name_do_not_fail_a_load_that_rewrites_its_rows() {
+    let launch = Launch::new();
+    let db = tallyguard_sqlite::open(&launch.volume, &"n".repeat(255)).unwrap();
+    db.execute_batch(&format!("CREATE TABLE t (v); {}; BEGIN; {}", fill(4, MIB), fill(62, MIB)))
+        .unwrap();
+    db.execute_batch(
+        "DELETE FROM t WHERE rowid <= 4; UPDATE t SET v = randomblob(1 << 20); COMMIT",
+    )
+    .unwrap();
+    assert_eq!(one::<i64>(&db, "SELECT count(*) FROM t"), 62);
+}

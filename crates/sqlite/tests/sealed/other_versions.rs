@@ -265,6 +265,67 @@ fn a_connection_that_lacks_an_old_indexs_function_does_not_search_by_its_other_t
     assert_eq!(one::<i64>(&launch.db, "SELECT count(*) FROM u WHERE upper(v) = 'A'"), 1);
 }
 
+#[test]
+fn an_index_with_duplicates_outlasts_a_rename_and_the_deletion_of_either_row() {
+    for gone in ["a", "A"] {
+        let launch = Launch::new();
+        let clash = "CREATE TABLE u (v, c AS (upper(v)) NOT NULL UNIQUE); INSERT INTO u VALUES ('a'), ('A')";
+        launch.db.restore(&with_wrong_index(clash, 3, 20, 3_040_001)).unwrap();
+        launch.db.execute_batch("ALTER TABLE u RENAME TO w").unwrap();
+        let found: i64 = one(&launch.db, "SELECT count(*) FROM w WHERE c = 'A'");
+        launch.db.execute("DELETE FROM w WHERE v = ?", [gone]).unwrap();
+        assert_eq!(
+            (found, one(&launch.take_over(), "PRAGMA integrity_check")),
+            (2, "ok".to_owned())
+        );
+    }
+}
+
+#[test]
+fn a_reader_that_connects_during_the_mending_does_not_hide_its_duplicates() {
+    let launch = Launch::new();
+    let clash = "CREATE TABLE u (v); CREATE UNIQUE INDEX j ON u (upper(v) COLLATE rtrim);
+        INSERT INTO u VALUES ('a'), ('A')";
+    let mut file = with_wrong_index(clash, 3, 20, 3_040_001);
+    let name = file.windows(5).position(|it| it == b"rtrim").unwrap();
+    file[name] = b'x';
+    launch.db.restore(&file).unwrap();
+    launch.db.execute_batch("SELECT * FROM t").unwrap();
+    let volume = launch.volume.clone();
+    let compare = move |left: &str, right: &str| {
+        tallyguard_sqlite::open(&volume, NAME).unwrap().execute_batch("SELECT * FROM t").unwrap();
+        left.cmp(right)
+    };
+    launch.db.create_collation("xtrim", compare).unwrap();
+    let find = "SELECT count(*) FROM u WHERE upper(v) COLLATE xtrim = 'A'";
+    assert_eq!(one::<i64>(&launch.db, find), 2);
+}
+
+#[test]
+fn a_look_at_a_mended_database_leaves_foreign_keys_deferred() {
+    let launch = Launch::new();
+    launch.db.restore(&with_wrong_index("", 3, 20, 3_040_001)).unwrap();
+    launch.db.execute_batch("SELECT * FROM t; PRAGMA defer_foreign_keys = ON; BEGIN").unwrap();
+    assert!(one::<bool>(&launch.db, "PRAGMA defer_foreign_keys"));
+}
+
+/// Expected to fail: each new connection tries to mend that index again, which takes the write lock.
+#[test]
+#[should_panic = "database is locked"]
+fn known_issue_a_reader_waits_for_no_writer_beside_an_index_whose_function_keeps_failing() {
+    let launch = Launch::new();
+    launch.db.restore(&with_wrong_index("", 3, 20, 3_040_001)).unwrap();
+    let [writer, reader] = [(); 2].map(|()| launch.connect());
+    for db in [&writer, &reader] {
+        let fail = |_: &[ValueRef]| Err::<i64, _>(SqlErrorKind::Callback.because("a bad row"));
+        db.create_scalar_function("upper", 1, true, fail).unwrap();
+        db.busy_timeout(Duration::ZERO).unwrap();
+    }
+    assert_refused(failure(&writer, "SELECT 1"), "a bad row");
+    writer.execute_batch("BEGIN IMMEDIATE").unwrap();
+    assert_eq!(one::<i64>(&reader, "SELECT count(*) FROM t"), 3);
+}
+
 /// Fails once this many bytes have been appended.
 struct SmallDisk(MemoryDisk, Arc<AtomicI64>);
 

@@ -21,7 +21,8 @@ fn run_begun(db: &Connection, sql: &str, outside: Outside) -> Result<(), Error> 
 #[test]
 fn the_release_of_a_refused_savepoint_does_not_end_a_failed_transaction() {
     let behind_a_write: Path = |db, sql| db.execute_batch(&format!("DELETE FROM t; {sql}"));
-    for (mark, run) in PATHS.into_iter().zip(PATHS).chain([(behind_a_write, PATHS[0])]) {
+    let ways = PATHS.into_iter().zip(PATHS).chain([(behind_a_write, PATHS[0])]);
+    for ((mark, run), is_piped) in ways.zip([false, false, true, false]) {
         for is_staged in [false, true] {
             let launch = Launch::new();
             let db = &launch.db;
@@ -35,7 +36,7 @@ fn the_release_of_a_refused_savepoint_does_not_end_a_failed_transaction() {
                 assert!(db.is_transaction_failed(), "it has ended before {sql}");
                 assert!(run(db, sql).unwrap_err().rolled_back(), "{sql}");
             }
-            assert!(db.is_autocommit());
+            assert_eq!(db.is_autocommit(), is_piped);
             assert_eq!(one::<i64>(&launch.take_over(), SUM), 1);
         }
     }
@@ -179,4 +180,19 @@ fn a_commit_of_newly_staged_writes_is_no_retry() {
         assert_eq!(launch.db.end(true).is_ok(), value == 2);
     }
     assert_eq!(one::<i64>(&launch.take_over(), SUM), 3);
+}
+
+#[test]
+fn outside_a_pipe_no_release_ends_a_failed_transaction_that_has_nested_its_name() {
+    each([true, false], |is_outage| {
+        let launch = Launch::waiting(if is_outage { TIMEOUT } else { PATIENT });
+        let db = &launch.db;
+        db.execute_batch("SAVEPOINT s").unwrap();
+        db.stage("INSERT INTO t VALUES (1)", []).unwrap();
+        let _silent = is_outage.then(|| launch.mesh.cell());
+        db.execute_batch("SAVEPOINT s; RELEASE s").unwrap_err();
+        for sql in ["RELEASE s", "RELEASE s", "DELETE FROM t"] {
+            assert!(failure(db, sql).rolled_back() && db.is_transaction_failed(), "{sql}");
+        }
+    });
 }
