@@ -4,6 +4,7 @@ use crate::support::{Local, Mesh, Program, copy_files, eventually, run};
 use serde_json::{Value, json};
 use tallyguard_dev::CellPlan;
 use tallyguard_ops::MeshDir;
+use tallyguard_ops::records::register::{Home, Register, RegisterEntry};
 use tallyguard_protocol::admin::Inspection;
 use tallyguard_protocol::ids::{MachineTag, PublicKey, Signature, VolumeId};
 use tallyguard_protocol::signed::Statement;
@@ -32,6 +33,10 @@ fn fields<const N: usize>(events: &[Value], names: [&str; N]) -> Value {
 fn rollbacks_and_clones_are_named_in_order_and_outlive_every_node() {
     let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 0)]);
     let (name, disk) = ("a \"ledger\"\n", mesh.scratch("disk"));
+    // An earlier release signed this name.
+    let lineage = mesh.local.charters()[0].body.rules.lineage();
+    let entry = RegisterEntry::new(Home { born_in: lineage, kept_by: lineage });
+    Register::update(&mesh.dir, |register| register.set(name, entry)).unwrap();
     let mut writer = mesh.kv(name, &disk).booted();
     writer.put("key", "old");
     let old = copy_files(&disk, &mesh.scratch("old"));

@@ -1,6 +1,6 @@
 //! What each verb would order, and what the operator is asked first. Nothing here sends an order.
 
-use super::Setting;
+use super::{LostCellsArg, Setting};
 use crate::args::VolumesArg;
 use crate::failure::Failure;
 use anyhow::Result;
@@ -96,6 +96,8 @@ pub enum OrderVerb {
         /// Also send those that it had confirmed, as they were then, if a recovery has lost them.
         #[arg(long)]
         delivered: bool,
+        #[command(flatten)]
+        lost_cells: LostCellsArg,
     },
     /// Have a cell send again all that it has in transit, whichever key ordered it.
     ResendAll,
@@ -196,7 +198,7 @@ pub fn draft(verb: OrderVerb, setting: &Setting, signer: &Signer) -> Result<Draf
             let draft = DraftedOrders::of(orders).asking(harm, "move");
             Ok(DraftedOrders { sending: Sending::Move(names, Box::new(to), floors), ..draft })
         }
-        OrderVerb::Resend { volumes, to, delivered } => {
+        OrderVerb::Resend { volumes, to, delivered, lost_cells } => {
             let (from, to, names) = (setting.cell()?, mesh.cell(Some(&to))?, volumes.read()?);
             let meaning = format!(
                 "If cell {} has lost any of {}, this restores it as it was when it moved. Writes \
@@ -205,6 +207,7 @@ pub fn draft(verb: OrderVerb, setting: &Setting, signer: &Signer) -> Result<Draf
                 listed(&names)
             );
             let orders = moves::resends(mesh, &from, &names, &to, delivered)?;
+            lost_cells.check(mesh, &orders)?;
             Ok(DraftedOrders::of(orders).asking(delivered.then_some(meaning), "restore"))
         }
         OrderVerb::ResendAll => {

@@ -37,11 +37,6 @@ pub struct Args {
     /// With --out: the cell's next order number, which `order next` shows.
     #[arg(long, value_name = "NUMBER", global = true, requires = "out")]
     sequence: Option<u64>,
-    // Gains a restore in a mesh that has lost a cell; nothing to measure. Off, since a volume that went
-    // there would be rolled back. See journal/bugs/L20-a-restore-forked-a-volume-that-had-moved-on.md.
-    /// For `resend --delivered`: none of the volumes has been in a lost cell since that move.
-    #[arg(long, global = true)]
-    never_in_lost_cells: bool,
     #[command(flatten)]
     confirm: Confirm,
     #[command(subcommand)]
@@ -61,7 +56,27 @@ enum Verb {
     /// It also shows those that only other cells have, and orders none of them.
     Reconcile,
     /// Submit an order that was written with --out.
-    Submit { file: PathBuf },
+    Submit {
+        file: PathBuf,
+        #[command(flatten)]
+        lost_cells: LostCellsArg,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct LostCellsArg {
+    // Gains a restore in a mesh that has lost a cell; nothing to measure. Off, since a volume that went
+    // there would be rolled back. See journal/bugs/L20-a-restore-forked-a-volume-that-had-moved-on.md.
+    /// For `resend --delivered`: none of the volumes has been in a lost cell since that move.
+    #[arg(long)]
+    never_in_lost_cells: bool,
+}
+
+impl LostCellsArg {
+    fn check(&self, mesh: &MeshDir, orders: &[(Cell, Action)]) -> Result<()> {
+        let mut doubted = orders.iter().filter(|_| !self.never_in_lost_cells);
+        doubted.try_for_each(|(_, action)| restores::check_no_cell_is_lost(mesh, action))
+    }
 }
 
 /// What the flags say, whichever verb follows them.
@@ -71,17 +86,11 @@ struct Setting {
     timeout: Duration,
     confirm: Confirm,
     is_offline: bool,
-    never_in_lost_cells: bool,
 }
 
 impl Setting {
     fn cell(&self) -> Result<Cell> {
         self.mesh.cell(self.named.name().as_deref())
-    }
-
-    fn check_restores(&self, orders: &[(Cell, Action)]) -> Result<()> {
-        let mut doubted = orders.iter().filter(|_| !self.never_in_lost_cells);
-        doubted.try_for_each(|(_, action)| restores::check_no_cell_is_lost(&self.mesh, action))
     }
 
     /// Every order passes here before it is asked about, signed or sent, so no verb can overlook --cell.
@@ -112,25 +121,9 @@ impl Setting {
 }
 
 pub fn run(args: Args, output: OutputMode) -> Result<()> {
-    let Args {
-        cell,
-        signer,
-        timeout: TimeoutArg { timeout },
-        out,
-        sequence,
-        never_in_lost_cells,
-        confirm,
-        verb,
-    } = args;
+    let Args { cell, signer, timeout: TimeoutArg { timeout }, out, sequence, confirm, verb } = args;
     let (mesh, offline) = (cell.mesh.open()?, out.zip(sequence));
-    let setting = Setting {
-        mesh,
-        named: cell,
-        timeout,
-        confirm,
-        is_offline: offline.is_some(),
-        never_in_lost_cells,
-    };
+    let setting = Setting { mesh, named: cell, timeout, confirm, is_offline: offline.is_some() };
     match (verb, offline) {
         (Verb::Give(verb), offline) => {
             give(verb, &setting, &signer.load(&setting.mesh)?, offline, output)
@@ -140,7 +133,7 @@ pub fn run(args: Args, output: OutputMode) -> Result<()> {
                 "`list`, `next`, `reconcile` and `submit` need the cell, so they take no --out";
             Err(Failure::usage(why).into())
         }
-        (Verb::Submit { file }, None) => submit(&setting, &file, output),
+        (Verb::Submit { file, lost_cells }, None) => submit(&setting, &file, &lost_cells, output),
         (Verb::Reconcile, None) => reconcile::run(&setting, &signer, output),
         (Verb::List, None) => list::run(&setting.mesh, &setting.cell()?, timeout, output),
         (Verb::Next, None) => {
@@ -162,7 +155,6 @@ fn give(
     if !matches!(sending, Sending::AtOnce(_)) {
         setting.check_cell_of(&orders)?;
     }
-    setting.check_restores(&orders)?;
     if let Some((meaning, word)) = question {
         setting.confirm.ask(&meaning, word)?;
     }
@@ -207,13 +199,18 @@ fn sign_offline(
     Ok(signer.sign(Order { cell: cell.charter()?.id(), sequence, action }))
 }
 
-fn submit(setting: &Setting, file: &Path, output: OutputMode) -> Result<()> {
+fn submit(
+    setting: &Setting,
+    file: &Path,
+    lost_cells: &LostCellsArg,
+    output: OutputMode,
+) -> Result<()> {
     let &Setting { ref mesh, timeout, .. } = setting;
     let order = SignedOrder::load(file)?;
     let (cell, action) = (orders::addressee(mesh, order.unverified())?, &order.unverified().action);
     let orders = [(cell.clone(), action.clone())];
     setting.check_cell_of(&orders)?;
-    setting.check_restores(&orders)?;
+    lost_cells.check(mesh, &orders)?;
     // An order to a replaced identity is not sent.
     if cell.charter()?.id() == order.unverified().cell
         && let Some(harm) = move_harm::describe(mesh, &orders, timeout)?
