@@ -18,7 +18,7 @@ directory has pending orders, and those of releases 0.2 and 0.3, only under `cel
 ## The folder alone
 
 That limit is gone. Each order for a floor or a revocation also writes `floors/cells/CELL.json`, with all that the cell's folder holds, before any node is asked. A client
-reads those, and [refuses to go without the folder](W8-proof-check-read-no-floors.md). A pending file that is deleted by hand stays in that copy until the next order, which only makes clients refuse more.
+reads those, and [refuses to go without the folder](W8-proof-check-read-no-floors.md). A pending file that is deleted by hand stays in that copy until that is deleted too, which only makes clients refuse more.
 
 **Rejected.** A command that writes a client's folder. Those who went on copying `floors` would have stayed exposed.
 

@@ -12,4 +12,4 @@ Found by: the tester of the fixes to boots and verifiers. It is what S41's fix h
 
 **Test.** `the_folder_that_clients_get_has_a_revocation_that_is_only_pending` in `crates/cli/tests/cluster/https/attesting.rs`.
 
-**Cost.** A pending file that is deleted by hand counts for `proof check` until the next of those commands.
+**Cost.** It caused [X130](X130-status-wiped-a-pending-revocation.md).

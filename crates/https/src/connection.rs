@@ -24,6 +24,8 @@ use tokio_rustls::{TlsAcceptor, server::TlsStream};
 /// With the strangers', this leaves the volume enough of the usual 1,024 descriptors.
 const MAX_CONNECTIONS: usize = 512;
 const MAX_HEAD: usize = 16 << 10;
+/// Each takes about 100 bytes of memory, however short it is.
+const MAX_STRANGERS_HEADERS: usize = 100;
 const MAX_BODY: usize = 1 << 20;
 /// For a handshake, for a request's head, for its body, and for reading its answer. An idle connection lasts as long.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -109,7 +111,7 @@ where
         stream: TlsStream<TcpStream>,
         visitor: Visitor,
     ) -> io::Result<()> {
-        let frontend = self.clone();
+        let (frontend, is_caller) = (self.clone(), matches!(visitor, Visitor::Caller(_)));
         let service = hyper::service::service_fn(move |request| {
             let answer = frontend.clone().answer(request, visitor);
             Box::pin(async { Ok::<_, Infallible>(answer.await.map(Full::new)) })
@@ -118,14 +120,14 @@ where
             .timer(TokioTimer::new())
             .header_read_timeout(PATIENCE)
             .max_buf_size(MAX_HEAD)
-            .max_headers(MAX_HEAD / "a:\r\n".len())
-            .keep_alive(matches!(visitor, Visitor::Caller(_)))
+            .max_headers(if is_caller { MAX_HEAD / "a:\r\n".len() } else { MAX_STRANGERS_HEADERS })
+            .keep_alive(is_caller)
             .half_close(true)
             // It would be the host's word.
             .auto_date_header(false)
             .serve_connection(TokioIo::new(OutgoingAnswers::new(stream, PATIENCE)), service);
         // No stranger may delay a stop.
-        let mut hold = matches!(visitor, Visitor::Caller(_)).then(|| self.drain.hold());
+        let mut hold = is_caller.then(|| self.drain.hold());
         let stop = async {
             hold.as_mut()?.stop_has_begun().await;
             Some(())

@@ -7,13 +7,16 @@ use crate::requests;
 use crate::serve::{self, Fields, PendingAnswer};
 use serde::de::DeserializeOwned;
 use std::process::ExitCode;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
 use tallyguard_channel::KeyPin;
 use tallyguard_https::http::header::{ALLOW, RETRY_AFTER};
 use tallyguard_https::http::{HeaderValue, Method, Request, Response, StatusCode};
 use tallyguard_https::{Bytes, HttpsPort, json_response, status_of};
 use tallyguard_sdk::{Error, Volume};
 use tallyguard_time::{Clock, LimitError, TimeServers};
+
+const LAST_LINE_PATIENCE: Duration = Duration::from_secs(5);
 
 pub trait SampleService: Send + Sync + 'static {
     type Request: DeserializeOwned;
@@ -66,14 +69,26 @@ pub fn main<S: SampleService>(booted: Result<(S, ServiceLaunch), Error>) -> Exit
     let mut greeting = serve::greeting(&volume);
     greeting["url"] = format!("https://{}", server.address()).into();
     // Callers are served whether or not the host reads these two lines.
-    let _ = serve::write_line(&mut std::io::stdout(), true, greeting);
-    let Err(ended) = server.serve(move |request| respond(&service, &request)) else {
-        // Every request has had its answer. Closing lets a standby claim before this process has gone.
-        let _ = volume.close().wait();
-        return ExitCode::SUCCESS;
+    let ((tell_end, end), (printing, printed)) = (mpsc::channel::<Error>(), mpsc::channel::<()>());
+    std::thread::spawn(move || {
+        let _ = serve::write_line(&mut std::io::stdout(), true, greeting);
+        let _ = end.recv().map(|it| serve::write_answer(&mut std::io::stdout(), Err(it.into())));
+        drop(printing);
+    });
+    let code = match server.serve(move |request| respond(&service, &request)) {
+        Ok(()) => {
+            // Every request has had its answer. Closing lets a standby claim before this process has gone.
+            let _ = volume.close().wait();
+            ExitCode::SUCCESS
+        }
+        Err(ended) => {
+            let _ = tell_end.send(ended.clone());
+            ended.code().exit_code().into()
+        }
     };
-    let _ = serve::write_answer(&mut std::io::stdout(), Err(ended.clone().into()));
-    ended.code().exit_code().into()
+    drop(tell_end);
+    let _ = printed.recv_timeout(LAST_LINE_PATIENCE);
+    code
 }
 
 fn respond<S: SampleService>(

@@ -5,10 +5,10 @@ use crate::support::{
 };
 use serde_json::json;
 use std::fs;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use tallyguard_sdk::enclave::Dir;
-use tallyguard_sdk::{Directory, DiskOp, DiskResult, FileKind, FileName};
+use tallyguard_sdk::{BootFiles, Directory, DiskOp, DiskResult, FileKind, FileName, Fingerprint};
 
 fn files(dir: &Path) -> Vec<PathBuf> {
     let mut files: Vec<_> = fs::read_dir(dir).unwrap().map(|file| file.unwrap().path()).collect();
@@ -209,4 +209,18 @@ fn files_that_a_killed_boot_left_in_doubt_need_no_room_for_a_copy() {
     mesh.kv("notes", &disk).booted().put("d", "acked");
     assert!(!disk.join("0-store.syncing").exists());
     assert!(mesh.kv("notes", &disk).booted().get("c").unwrap() == value);
+}
+
+#[test]
+fn a_file_in_doubt_needs_no_room_for_its_holes() {
+    let scratch = tempfile::tempdir().unwrap();
+    let Some(small) = SmallDisk::mount(&scratch.path().join("small"), 1) else { return };
+    let file = FileName { counter: 1, kind: FileKind::Log };
+    let path = small.path.join(file.to_string());
+    fs::File::create(&path).unwrap().write_all_at(&[1; 100], 2 << 20).unwrap();
+    fs::write(small.path.join("0-store.syncing"), "").unwrap();
+    let verified = vec![(file, Fingerprint::of(fs::File::open(path).unwrap()).unwrap())];
+    let boot = Directory::new(Dir::at(&small.path).unwrap());
+    boot.perform(DiskOp::Sync(BootFiles { verified, unfinished: Vec::new() })).unwrap();
+    boot.perform(DiskOp::Repair).unwrap();
 }

@@ -2,9 +2,8 @@
 
 use crate::support::{
     BINARY, Dev, Load, Mesh, Process, Program, Signal, SmallDisk, copy_files, descendants,
-    eventually, freeze, is_alive, run, signal,
+    eventually, freeze, full_pipe, is_alive, run, signal,
 };
-use std::io::Write;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -172,10 +171,7 @@ fn a_promotion_can_be_read_by_the_standbys_user_whatever_the_umask() {
 fn a_standby_takes_over_though_nobody_reads_its_log() {
     let mesh = Dev::start(&["--nodes=3"]);
     let _primary = mesh.kv("hot", &mesh.scratch("disk")).booted();
-    let (_unread, mut log) = std::io::pipe().unwrap();
-    rustix::io::ioctl_fionbio(&log, true).unwrap();
-    while log.write(b"x").is_ok() {}
-    rustix::io::ioctl_fionbio(&log, false).unwrap();
+    let (_unread, log) = full_pipe();
     let mut standby = command(&mesh, "disk");
     let mut standby =
         standby.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log).spawn().unwrap();

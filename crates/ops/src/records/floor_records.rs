@@ -52,9 +52,18 @@ pub(crate) fn copy_for_clients(mesh: &Path) {
             return Ok(());
         }
         let _lock = lock_dir_of(&path)?;
-        let floors = in_dir(cell)?.unwrap_or_default();
-        let is_current = FloorLevels::load(&path).is_ok_and(|it| it == floors);
-        if is_current { Ok(()) } else { floors.replace(&path) }
+        let (own, note) = (in_dir(cell)?.unwrap_or_default(), cell.join("copied-floors.json"));
+        let (copied, noted) =
+            (FloorLevels::load_if_sound(&path)?, FloorLevels::load_if_sound(&note)?);
+        // The copy may be from a newer directory, so only what this one put there may go.
+        let foreign =
+            noted.clone().unwrap_or_default().orders_to_reach(&copied.clone().unwrap_or_default());
+        let mut floors = own.clone();
+        foreign.iter().filter_map(FloorLevels::of).for_each(|it| floors.raise_to(&it));
+        if copied.as_ref() != Some(&floors) {
+            floors.replace(&path)?;
+        }
+        if noted.unwrap_or_default() == own { Ok(()) } else { own.replace(&note) }
     };
     for cell in list(&mesh.join("cells")).unwrap_or_default().iter().filter(|it| it.is_dir()) {
         if let Err(why) = copy(cell) {

@@ -155,11 +155,12 @@ impl Log {
         if length > 0 || !self.checkpointing {
             self.bytes_before_last_write = store.encoded_bytes();
         }
-        let frees_room = |it: KeyChange| it.value.is_none() && store.get(it.key).is_some();
         let is_due = std::mem::take(&mut self.must_replace_checkpoint)
             || !self.checkpointing
                 && self.budget.checkpoint_is_due(store, self.files.len(), self.backlog_bytes)
-                && !(length > 0 && self.is_past_its_room(store) && entries.clone().all(frees_room));
+                && !(length > 0
+                    && self.is_past_its_room(store)
+                    && frees_its_room(entries.clone(), store));
         let snapshot = is_due.then(|| {
             self.checkpointing = true;
             self.budget.bytes_since_snapshot = 0;
@@ -396,4 +397,15 @@ impl Log {
 fn replaced_by(checkpoint: FileName, files: &[FileName]) -> Range<FileName> {
     let earlier = files.iter().filter(|it| it.kind == FileKind::Checkpoint && **it < checkpoint);
     earlier.max().copied().unwrap_or(FileName { counter: 0, kind: FileKind::Log })..checkpoint
+}
+
+/// Whether a write shrinks the state by as much as it adds to the log.
+fn frees_its_room<'a>(entries: impl Iterator<Item = KeyChange<'a>>, store: &Store) -> bool {
+    let (mut freed, mut taken) = (0, 0);
+    for entry in entries {
+        let old = KeyChange { key: entry.key, value: store.get(entry.key) };
+        freed += old.value.map_or(0, |_| old.encoded_len());
+        taken += entry.encoded_len() * if entry.value.is_some() { 2 } else { 1 };
+    }
+    freed >= taken
 }

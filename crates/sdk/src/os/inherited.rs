@@ -15,7 +15,7 @@
 //! the claim is then still there. The successor lists those markers too. It removes them, and then
 //! every copy, so whichever step the old launch has reached, its rename cannot happen any more.
 
-use super::end_of_data;
+use super::padding::{end_of_data, extents};
 use crate::Fingerprint;
 use crate::format::bare_name::strip_tagged_suffix;
 use std::fs::File;
@@ -210,6 +210,7 @@ impl InheritedFiles {
             }
         };
         let replaced = replace();
+        drop(copy);
         let removed = self.dir.remove_if_present(&temporary);
         match replaced {
             Err(full)
@@ -257,10 +258,13 @@ pub(crate) fn sync_rewritten(dir: &Dir, tag: &str, file: &File) -> io::Result<()
 /// It changes no byte, so a launch that has been fenced can do no harm with it.
 fn write_in_place(file: &File, read: Fingerprint) -> io::Result<()> {
     const PIECE: u64 = 1 << 20;
-    for start in (0..read.length()).step_by(PIECE as usize) {
-        let mut piece = vec![0; PIECE.min(read.length() - start) as usize];
-        file.read_exact_at(&mut piece, start)?;
-        file.write_all_at(&piece, start)?;
+    for extent in extents(file, 0)? {
+        let end = extent.end.min(read.length());
+        for start in (extent.start..end).step_by(PIECE as usize) {
+            let mut piece = vec![0; PIECE.min(end - start) as usize];
+            file.read_exact_at(&mut piece, start)?;
+            file.write_all_at(&piece, start)?;
+        }
     }
     file.sync_data()?;
     check_same(read, Fingerprint::of_start(file, read.length())?)

@@ -46,7 +46,7 @@ pub(crate) fn uncache_room(file: &File, end: u64, written: u64) -> io::Result<u6
 }
 
 /// The parts from `start` on that are not holes.
-fn extents(file: &File, mut start: u64) -> io::Result<Vec<Range<u64>>> {
+pub(super) fn extents(file: &File, mut start: u64) -> io::Result<Vec<Range<u64>>> {
     let (position, mut extents) = (tell(file)?, Vec::new());
     loop {
         let next = seek(file, SeekFrom::Data(start))

@@ -676,3 +676,17 @@ fn nothing_is_acked_after_damage_to_the_middle_of_a_closed_file() {
 fn known_issue_nothing_is_acked_after_damage_to_the_middle_of_a_file_that_is_still_open() {
     assert_eq!(write_after_another(FileUse::Open, 0), Err(Code::Io), "it was acked");
 }
+
+/// Expected to fail: such a file has no hash, so a new time may mean any damage.
+#[test]
+#[should_panic = "has been overwritten"]
+fn known_issue_an_owner_goes_on_when_an_earlier_launchs_huge_file_is_touched() {
+    let site = Site::new();
+    let mut draft = site.open("disk").unwrap().0.draft().unwrap();
+    draft.create("huge").unwrap().write_all_at(b"end", 64 << 20).unwrap();
+    let counter = draft.sync(b"").unwrap().advance().unwrap();
+    let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
+    let (owner, huge) = boot.open(|it| Ok((it.verify(b"")?, it.open(counter, "huge")?))).unwrap();
+    huge.set_modified(std::time::UNIX_EPOCH).unwrap();
+    save(&owner, "next").unwrap();
+}

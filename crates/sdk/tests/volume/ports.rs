@@ -37,3 +37,14 @@ fn known_issue_a_listener_that_hangs_through_two_takeovers_gets_no_connection() 
     drop(fenced);
     assert_the_last_gets_all(&[hung, newest]);
 }
+
+/// Expected to fail: the kernel prefers the narrower address, and a filter chooses only within one.
+#[test]
+#[should_panic = "an older one got a connection"]
+fn known_issue_a_newer_listener_on_a_wider_address_gets_every_connection() {
+    let [hung] = listeners();
+    let wider = ([0; 4], hung.local_addr().unwrap().port()).into();
+    let newest = SharedPort::bind(wider).unwrap().listen().unwrap();
+    newest.set_nonblocking(true).unwrap();
+    assert_the_last_gets_all(&[hung, newest]);
+}

@@ -277,7 +277,12 @@ fn keys_can_be_deleted_while_no_checkpoint_fits() {
     for key in 0..20 {
         rig.programs.clear();
         let program = rig.boot(0).unwrap();
-        let ticket = rig.instance(program).transact(|tx| tx.delete(key.to_string())).unwrap().1;
+        let shrink = |tx: &mut Transaction| match key % 3 {
+            0 => tx.delete(key.to_string()),
+            1 => tx.delete(key.to_string()).and(tx.delete("absent")),
+            _ => tx.put(key.to_string(), "tombstone"),
+        };
+        let ticket = rig.instance(program).transact(shrink).unwrap().1;
         while !rig.programs[program].events.iter().any(is_checkpoint_write) {
             assert!(rig.step());
             rig.step_where(|_| false);

@@ -117,6 +117,11 @@ fn the_folder_that_clients_get_has_a_revocation_that_is_only_pending() {
     // Release 0.5 made no copies.
     fs::remove_dir_all(mesh.dir.join("floors/cells")).unwrap();
     run(&mut mesh.command(&["status", "--timeout=0.2"]));
+    // As in an older copy of the mesh directory that has been given the new `floors`.
+    let own = mesh.dir.join("cells/main/floors");
+    fs::remove_dir_all(&own).and_then(|()| fs::create_dir(&own)).unwrap();
+    fs::remove_file(own.with_file_name("copied-floors.json")).unwrap();
+    run(&mut mesh.command(&["status", "--timeout=0.2"]));
     let client = mesh.copy_for_a_client("once-given-everything");
     fs::create_dir_all(client.join("cells/main/floors")).unwrap();
     assert_eq!(Trust::load(&client, "limiter", "pins").unwrap().floors.revoked.len(), 1);

@@ -1,5 +1,7 @@
 use super::{Service, caller_flag, enrol, guess, launch};
-use crate::support::{Dev, Mesh, Process, Program, Signal, eventually, freeze, run, signal};
+use crate::support::{
+    Dev, Mesh, Process, Program, Signal, eventually, freeze, full_pipe, run, signal,
+};
 use serde_json::json;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use tallyguard_adversary::net::HttpsClient;
@@ -118,4 +120,19 @@ fn a_hung_owner_gets_no_connection_once_its_standby_serves() {
     run(&mut mesh.command(&["volume", "promote", "volume", "--disk=volume", "--timeout=60"])).ok();
     let successor = Service::of(&mesh, Program::of(standby), "limiter", "volume");
     (0..20).for_each(|_| assert_eq!(successor.remaining("ann"), 3));
+}
+
+#[test]
+fn a_successor_serves_though_nobody_reads_its_output() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    let old = Service::start(&mesh, "limiter", "pins", &[]);
+    let (_unread, log) = full_pipe();
+    let listen = format!("--set=listen={}", old.address());
+    let mut new = launch(&mesh, "limiter", "pins", &[&listen], &[&caller_flag()]);
+    let mut new = new.stdin(std::process::Stdio::null()).stdout(log).spawn().unwrap();
+    let Service { mut program, url, .. } = old;
+    assert_eq!(program.finish(), Some(4));
+    let mut attest = mesh.command(&["attest", &url, "--program=limiter", "--volume=pins"]);
+    eventually("it answers", || (run(&mut attest).code == Some(0)).then_some(()));
+    new.kill().and_then(|()| new.wait()).unwrap();
 }

@@ -57,6 +57,9 @@ fn a_bad_slow_or_huge_request_is_told_why_and_costs_no_attempt() {
         let answer = client.post(&body).unwrap();
         assert!(answer.0 == 403 && answer.1.contains(&words), "{answer:?}");
     }
+    let mut wordy = HttpsClient::connect(limiter.address(), &limiter.server, None).unwrap();
+    wordy.send(whole.replace("host:", &("a:\r\n".repeat(999) + "host:"))).unwrap();
+    assert_eq!(wordy.receive().unwrap().0, 431);
     let mut plain = TcpStream::connect(limiter.address()).unwrap();
     plain.write_all(whole.as_bytes()).unwrap();
     assert!(read_to_string(plain).unwrap().contains("use https"));

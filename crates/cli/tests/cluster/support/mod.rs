@@ -47,3 +47,12 @@ pub fn eventually<T>(what: &str, mut check: impl FnMut() -> Option<T>) -> T {
         std::thread::sleep(Duration::from_millis(20));
     }
 }
+
+/// As a log's is when its reader hangs.
+pub fn full_pipe() -> (std::io::PipeReader, std::io::PipeWriter) {
+    let (unread, log) = std::io::pipe().unwrap();
+    rustix::io::ioctl_fionbio(&log, true).unwrap();
+    while rustix::io::write(&log, b"x").is_ok() {}
+    rustix::io::ioctl_fionbio(&log, false).unwrap();
+    (unread, log)
+}

@@ -1,0 +1,15 @@
+# `touch` ends a bare owner with `io`, if an earlier launch's file is over 64 MiB or was still open at the takeover
+
+Status: open
+
+Found by: the second tester of the fixes to boots and services. The fix of K108 caused it.
+
+**How it showed.** The next write failed. Nothing was lost, and the next launch boots.
+
+**Cause.** Such a file has no hash, so a new time of modification may mean any damage.
+
+**Fix.** None. Hashing it when it is opened would read a file of any size for a program that wants a little of it. Going on would bring back K108, which is worse.
+
+**Test.** `known_issue_an_owner_goes_on_when_an_earlier_launchs_huge_file_is_touched` in `crates/sdk/tests/bare/writes.rs`.
+
+**Cost.** None.
