@@ -13,3 +13,5 @@ Found by: the second tester of the cells' fixes. The fix of A38 caused it.
 **Test.** `an_offline_key_that_loses_twice_holds_back_only_the_taker_until_it_gives_an_order`, in `crates/mesh/tests/cell/order_turns.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** Its script, and orders on both sides of the number, which found X172.

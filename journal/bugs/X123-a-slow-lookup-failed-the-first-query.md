@@ -13,3 +13,5 @@ Found by: the second tester of the cells' fixes. The fix of W66 caused it.
 **Test.** `a_query_of_the_time_waits_for_a_first_lookup_that_it_needs`, in `crates/cli/tests/cluster/relays/names.rs`.
 
 **Cost.** Such a query takes as long as the lookup. A new rule still waits only 2 s for it.
+
+**What its tester tried.** Its script, failing names and a lost datagram, which found X170 and X171.

@@ -103,6 +103,12 @@ impl Endpoint {
         matches!(&self.0, Target::Named(host, _) if host.lock().is_awaited())
     }
 
+    /// Whether the name's first lookup has yet to give an address or to fail.
+    pub fn is_new(&self) -> bool {
+        self.is_awaited()
+            && matches!(&self.0, Target::Named(host, _) if host.lock().looked_at.is_none())
+    }
+
     /// Starts another lookup, at most once a second, so that a name that has moved is followed.
     pub fn refresh(&self) -> &Self {
         if let Target::Named(host, _) = &self.0 {

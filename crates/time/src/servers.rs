@@ -80,7 +80,7 @@ impl TimeServers {
             && let left = deadline.saturating_duration_since(Instant::now())
             && !left.is_zero()
         {
-            if said.len() < self.quorum && self.addresses.iter().any(Endpoint::is_awaited) {
+            if said.len() < self.quorum && self.needs_a_first_lookup() {
                 deadline = Instant::now() + QUERY_TIMEOUT;
             }
             // A server that cannot be found or reached is one that does not answer.
@@ -100,6 +100,11 @@ impl TimeServers {
             let why = format!("{found} of the {needed} time servers that are needed answered");
             io::Error::new(io::ErrorKind::TimedOut, why)
         })
+    }
+
+    fn needs_a_first_lookup(&self) -> bool {
+        let found = self.addresses.iter().filter(|it| !it.known().is_empty());
+        found.count() < self.quorum && self.addresses.iter().any(Endpoint::is_new)
     }
 
     fn known(&self) -> impl Iterator<Item = SocketAddr> {

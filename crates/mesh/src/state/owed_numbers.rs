@@ -81,6 +81,9 @@ impl State {
         let (next, is_new, serial) =
             (self.next_order(), self.is_a_new_try(signed), signed.signer_serial());
         let is_met = next == before && is_new && self.has_decided_its_twin(signed);
+        let sequence = signed.unverified().sequence;
+        let mut listed = self.level_3.iter().flat_map(|added| &added.orders);
+        let taker = listed.find(|it| it.sequence == sequence).map(|it| it.signer);
         let Some(added) = &mut self.level_6 else { return };
         if next != before {
             added.owed_numbers.note_use(signed.delegation(), next);
@@ -89,9 +92,10 @@ impl State {
         } else if is_new {
             let tries = added.owed_numbers.by_serial.entry(serial).or_default();
             for (key, (first, last)) in std::mem::take(&mut tries.used_since) {
-                tries
-                    .takers
-                    .extend((first..=last).contains(&signed.unverified().sequence).then_some(key));
+                // A busy key can push the number off the list.
+                let took_it =
+                    (first..=last).contains(&sequence) && taker.is_none_or(|it| it == key);
+                tries.takers.extend(took_it.then_some(key));
             }
             (tries.then_next, tries.has_lost) = (next, true);
         }

@@ -165,3 +165,22 @@ fn a_query_of_the_time_waits_for_a_first_lookup_that_it_needs() {
         query.join().unwrap().is_ok()
     }));
 }
+
+#[test]
+fn a_query_of_the_time_waits_for_no_other_lookup() {
+    if !has_own_network(
+        "relays::names::a_query_of_the_time_waits_for_no_other_lookup",
+        WITH_OWN_NAMES,
+    ) {
+        return;
+    }
+    let keys = TimeRelay::open().unwrap().keys();
+    let endpoint = |name| tallyguard_serve::Endpoint::new(name).unwrap();
+    endpoint("failed.test:1").addresses().unwrap_err();
+    let _silent = UdpSocket::bind((Ipv4Addr::new(127, 0, 0, 53), 53)).unwrap();
+    std::thread::sleep(Duration::from_secs(1));
+    for (name, others) in [("failed.test:1", ""), ("spare.test:1", ",127.0.0.1:1,127.0.0.1:2")] {
+        TimeServers::new(&keys, None, &format!("{name}{others}")).unwrap().query().unwrap_err();
+        assert!(endpoint(name).is_awaited(), "{name}");
+    }
+}
