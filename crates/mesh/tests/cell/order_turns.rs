@@ -160,7 +160,7 @@ fn a_key_cannot_put_off_its_retirement_by_giving_that_order_first() {
 fn a_key_with_orders_on_both_sides_of_a_lost_number_is_not_held_back() {
     let mut cell = Cell::found(3, 0);
     let ([online, offline], limited) =
-        ([1, 2].map(|it| cell.keys.signer(it)), provisioning_key(&cell, 1));
+        ([1, 2].map(|it| cell.keys.signer(it)), provisioning_key(&cell, 3));
     for _ in 0..2 {
         let late = request(&cell, &offline, cell.view().next_order + 1, Action::NodeFloor(1));
         assert!([&online, &limited, &online].iter().all(|key| take_next(&mut cell, key)));
