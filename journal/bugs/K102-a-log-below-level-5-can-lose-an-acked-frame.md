@@ -13,3 +13,5 @@ Found by: [the search of the node's log](../node-log.md#the-search)
 The same holds for a recovery of such logs that leaves a seat empty. `status` names the seats that hold a cell there.
 
 **Cost.** None.
+
+**What its tester tried.** Foundings with a dead or paused founder, with tools of 0.5, and with one founder of 0.5. Each parked, resumed and was recovered with no loss. Most tests no longer pass through the rise from level 4.

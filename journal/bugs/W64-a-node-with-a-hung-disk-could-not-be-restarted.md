@@ -14,3 +14,5 @@ Found by: the tester of the core
 **Cost.** None.
 
 **Still so.** A node that is killed with no SIGTERM first keeps its ports until its disk answers.
+
+**What its tester tried.** SIGINT, and a restart on the hung disk. It found X150 and X151.

@@ -1,6 +1,6 @@
 # A stall of every disk caused an election
 
-Status: fixed for disks (the stall of the network was not traced)
+Status: partly fixed (X153 is left, and the stall of the network was not traced)
 Found by: the tester of the core
 
 **How it showed.** The file system under all three nodes was frozen for 2 s. The term rose in 9 of 12 stalls. No write failed.
@@ -14,3 +14,5 @@ Found by: the tester of the core
 **Cost.** A hand-over from a stalled disk takes one more sync and tick.
 
 **Left.** On real processes, 8 of 24 stalls of the network of about 0.7 s were followed by an election. The simulator's stalls cause none.
+
+**What its tester tried.** No stall of 1.3 to 5 s raised the term while it lasted, and a leader whose disk alone hung was replaced in 1.1 s. It found X153.

@@ -12,3 +12,5 @@ Found by: the tester of the operator's tools
 **Test.** `a_voter_that_is_down_counts_against_a_floor_and_a_spare_does_not`, in `crates/ops/src/policy/order_checks.rs`.
 
 **Cost.** A dead voter of the old version may have to be replaced or revoked first.
+
+**What its tester tried.** Shrinking a cell with two voters below the floor. `signer-floor` was not run.

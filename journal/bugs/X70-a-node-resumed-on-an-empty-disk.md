@@ -12,3 +12,5 @@ Found by: the tester of the fix of W50
 **Test.** `a_waiting_launch_does_not_take_a_new_and_empty_disk_for_the_parked_members`, in `crates/cli/tests/cluster/parking/disks.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** It found X152.

@@ -1,6 +1,6 @@
 # A killed hook's command ran on beside the next rollout
 
-Status: fixed
+Status: partly fixed (a command with a standard input of its own holds no lock)
 Found by: the tester of the fix of W42
 
 **How it showed.** A hook's command stalled, and the operator killed the hook's shell. The next rollout began at once, the old command then stopped its node, and a write failed.
@@ -12,3 +12,5 @@ Found by: the tester of the fix of W42
 **Test.** `nor_while_a_command_of_a_killed_hook_does`, in `crates/cli/tests/cluster/placement/rolling.rs`.
 
 **Cost.** A daemon that a failed hook has started holds up the next rollout, if it keeps the hook's standard input.
+
+**What its tester tried.** If the killed hook's command reads a here-document, the lock is still freed, and a write failed.

@@ -13,3 +13,5 @@ Found by: the tester of the fix of S20, which caused most of it
 `crates/cli/tests/cluster/parking/disks.rs`.
 
 **Cost.** A stop waits for the sync that is under way, for 250 ms at most, or up to 4 s if the disk has failed. The node serves meanwhile.
+
+**What its tester tried.** Directories that were made anew, and files cut to nothing, on full and sound disks. A log too large to check in time was not tried.

@@ -173,7 +173,7 @@ impl CoreLoop {
             Input::Admin(call) => self.admin_queue.enqueue(call),
             Input::Disk(event) => {
                 // Or the old disk's checkpoint would let the new disk pass for a parked member's.
-                if matches!(event, DiskEvent::Moved(_)) {
+                if matches!(event, DiskEvent::Moved { .. }) {
                     self.keeper.drop_checkpoint();
                 }
                 self.disk.hear(event, &mut self.node)

@@ -65,7 +65,11 @@ pub enum DiskEvent {
     WantsCheckpoint,
     Working,
     /// The host has handed over another directory, and this node has locked it.
-    Moved(Dir),
+    Moved {
+        to: Dir,
+        /// The last one, unless it is known to hold no log.
+        left: Option<Dir>,
+    },
 }
 
 /// What the threads that deal with the keeper tell the core. All that is said of one link comes

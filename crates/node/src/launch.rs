@@ -194,6 +194,7 @@ fn run(
     }
     .run()
     .inspect(|reason| {
+        stopper.free_ports();
         if *reason == ExitReason::Halted {
             stopper.exit_if_signalled()
         }

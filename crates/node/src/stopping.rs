@@ -153,7 +153,7 @@ impl Stopper {
     }
 
     /// A thread that waits for a hung disk keeps the process and its sockets from going.
-    fn free_ports(&self) {
+    pub fn free_ports(&self) {
         for listener in self.listeners.get().into_iter().flatten() {
             rustix::net::shutdown(listener, rustix::net::Shutdown::Both).ok();
         }

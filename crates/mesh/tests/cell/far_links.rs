@@ -327,3 +327,20 @@ fn a_leader_whose_disk_stalls_hands_over_only_to_a_voter_that_has_synced_since()
         assert_eq!(term(&cell) == before, others_stall);
     }
 }
+
+#[test]
+#[should_panic(expected = "there was an election")]
+fn known_issue_a_stall_of_every_disk_keeps_a_leader_whose_disk_comes_back_last() {
+    let mut cell = Cell::found(3, 0);
+    cell.run(1000);
+    let (before, leader) = (term(&cell), cell.leader().unwrap());
+    cell.nodes.values_mut().for_each(|it| it.disk_stalled = true);
+    cell.node(leader).node.set_disk_fault(Some(tallyguard_protocol::disk::DiskFault::Hung));
+    cell.run(2000);
+    cell.followers().into_iter().for_each(|it| cell.node(it).disk_stalled = false);
+    cell.run(50);
+    cell.node(leader).disk_stalled = false;
+    cell.node(leader).node.set_disk_fault(None);
+    cell.run(1000);
+    assert_eq!(term(&cell), before, "there was an election");
+}

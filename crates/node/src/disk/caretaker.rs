@@ -2,7 +2,7 @@
 
 use super::room;
 use crate::input::{DiskEvent, Input};
-use crate::log::{LogFileName, SeatMarker};
+use crate::log::{LogFileKind, LogFileName, SeatMarker};
 use crate::mailbox::Mailbox;
 use crate::monitor::Metrics;
 use crate::threads::spawn;
@@ -98,9 +98,12 @@ impl Caretaker {
     fn try_move(&mut self) -> io::Result<()> {
         let Some(dir) = &self.offered else { return Ok(()) };
         self._lock = dir.lock()?;
-        self.dir = dir.clone();
+        let old = std::mem::replace(&mut self.dir, dir.clone());
         self.offered = None;
-        self.core.post(Input::Disk(DiskEvent::Moved(self.dir.clone())));
+        let has_no_log = LogFileName::list(&old)
+            .is_ok_and(|files| files.iter().all(|it| it.kind != LogFileKind::Checkpoint));
+        let (to, left) = (self.dir.clone(), (!has_no_log).then_some(old));
+        self.core.post(Input::Disk(DiskEvent::Moved { to, left }));
         Ok(())
     }
 }

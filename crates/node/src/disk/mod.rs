@@ -47,6 +47,8 @@ pub struct NodeDisk {
     dir: Dir,
     /// Where a parked member's log was last read, until this launch has a log.
     parked_in: Option<Dir>,
+    /// The directories that it has left by then, which may hold that log too.
+    left: Vec<Dir>,
     marker: SeatMarker,
     member: MemberId,
     /// Until the log's thread takes it.
@@ -105,6 +107,7 @@ impl NodeDisk {
         Ok(Self {
             dir,
             parked_in: None,
+            left: Vec::new(),
             marker,
             member: me.key.member_id(),
             after_sync: Some(after_sync),
@@ -163,14 +166,16 @@ impl NodeDisk {
         let keys = LogKeys::new(&credentials.sealing_key, cell, self.member)
             .at_hop(resumed.map_or(0, |parked| parked.hop));
         let end = EndSealer::new(&keys);
-        // The disk may have been changed since the parked log was read, which must then be deleted.
-        let first = resumed.and(self.parked_in.take()).unwrap_or_else(|| self.dir.clone());
-        let log = LogHandle::start(first.clone(), keys, self.marker.clone(), tell)?;
+        // A resumed member's log follows the launch from disk to disk, and so is deleted from each.
+        let mut way = std::mem::take(&mut self.left);
+        way.retain(|it| resumed.is_some() && FileId::of(it).ok() != FileId::of(&self.dir).ok());
+        way.push(self.dir.clone());
+        let log = LogHandle::start(way.remove(0), keys, self.marker.clone(), tell)?;
         let (note, check) = (log.note().clone(), Arc::new(log.checker()));
-        resumed.inspect(|parked| note.inherit(parked.log, first.clone()));
-        if FileId::of(&first).ok() != FileId::of(&self.dir).ok() {
-            log.move_to(self.dir.clone());
+        if let Some((parked, dir)) = resumed.zip(self.parked_in.take()) {
+            note.inherit(parked.log, dir);
         }
+        way.into_iter().for_each(|dir| log.move_to(dir));
         self.log = Some((log, CellLabel::new(cell)));
         Ok(OpenLog { note, check, parcel: end.parcel(), end, core: self.core.clone() })
     }
@@ -262,7 +267,8 @@ impl NodeDisk {
             DiskEvent::Failed(error) => self.failure = Some(error),
             DiskEvent::WantsCheckpoint => node.rewrite_log(),
             DiskEvent::Working => self.failure = None,
-            DiskEvent::Moved(dir) => {
+            DiskEvent::Moved { to: dir, left } => {
+                self.left.extend(left.filter(|_| self.log.is_none()));
                 self.log.iter().for_each(|(log, _)| log.move_to(dir.clone()));
                 (self.dir, self.is_moving) = (dir, true);
             }

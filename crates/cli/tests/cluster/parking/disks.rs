@@ -4,7 +4,7 @@ use super::{
     all_can_park, assert_kept, await_logged, load, pids, three_that_stay_down, wait_for_a_disk,
 };
 use crate::node::metric;
-use crate::support::{Local, Signal, SmallDisk, TIMEOUT, eventually, freeze, signal};
+use crate::support::{Local, Signal, SmallDisk, TIMEOUT, copy_files, eventually, freeze, signal};
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::Path;
@@ -184,4 +184,18 @@ fn a_node_whose_process_cannot_end_leaves_its_ports_to_one_on_another_disk() {
     let _successor = eventually("its successor starts", start);
     mesh.healthy();
     assert!(node.pid().is_some());
+}
+
+#[test]
+fn a_waiting_launch_that_resumes_on_a_copy_deletes_the_log_on_the_disk_that_it_left() {
+    let mesh = three_that_stay_down();
+    let (nodes, old) = (mesh.local.nodes(), mesh.scratch("old"));
+    nodes[2].kill();
+    nodes[..2].iter().for_each(|node| node.stop().unwrap());
+    nodes[0].start().unwrap();
+    change_to_an_empty_disk(&nodes[0], &old);
+    fs::rename(copy_files(&old, &mesh.scratch("copy")), &nodes[0].data_dir).unwrap();
+    nodes[1].start().unwrap();
+    mesh.kv("a", &mesh.scratch("a")).booted().put("key", "value");
+    assert_eq!(file_in(&old, LogFileKind::Checkpoint), None);
 }
