@@ -16,4 +16,4 @@ Found by: the tester of SQL.
 
 **Tests.** `an_image_is_whole_whatever_page_size_its_connection_has_last_seen` in `crates/sqlite/tests/sealed/backups.rs`.
 
-**What its tester tried.** 300 random steps changed the page size by `VACUUM` and `restore`, among new and old connections. Every image was whole.
+**What its tester tried.** 300 random steps changed the page size by `VACUUM` and `restore`, among new and old connections. Every image was whole. 162 cases took an image by `serialize` or `backup` after another connection's `restore`, with three page sizes, from new and used connections, snapshots and closures. 135 images were whole, and the 27 calls in a transaction that had begun but not yet read failed as busy.

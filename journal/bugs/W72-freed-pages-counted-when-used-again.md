@@ -14,4 +14,4 @@ Found by: the tester of the drivers.
 
 **Tests.** `freed_pages_that_are_used_again_do_not_count_and_nobody_sees_them_before_the_commit` in `crates/sqlite/tests/sealed/limits.rs`.
 
-**What its tester tried.** Loads of about 85 MB into freed pages, with pages of 1, 4 and 16 KiB, met commits, rollbacks, savepoints, restores, kills and a paused majority, beside snapshots from before and during the load. No data was lost or seen early. But after `ROLLBACK TO` the free pages keep the load's rows, and count again (X116).
+**What its tester tried.** Loads of about 85 MB into freed pages, with pages of 1, 4 and 16 KiB, met commits, rollbacks, savepoints, restores, kills and a paused majority, beside snapshots from before and during the load. No data was lost or seen early. But after `ROLLBACK TO` the free pages keep the load's rows, and count again (X116). Loads of 70 to 160 MB that were rewritten before their commit were right, with and without `auto_vacuum`. Five kills and two pauses of all nodes in such a commit left all of it or none, but a name of 255 bytes can fail one (X167). No slow disk was tried.

@@ -13,3 +13,5 @@ Found by: the tester of the fixes of SQL.
 **Cost.** None.
 
 **Tests.** `a_commit_of_newly_staged_writes_is_no_retry` in `crates/sqlite/tests/sealed/transactions.rs`.
+
+**What its tester tried.** The first script passes. 3,000 random transactions of `stage`, `execute` and `executemany`, with and without `autocommit=False`, failed exactly when they had a duplicate.

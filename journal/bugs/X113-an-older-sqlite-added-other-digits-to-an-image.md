@@ -15,3 +15,5 @@ Found by: the tester of the fixes of SQL.
 **Rejected.** Going by the last writer, which is W11, and harms a backup that nobody has edited. No one number is right for a file with rows from both, and a stored text does not say that it was made from a real.
 
 **Tests.** `known_issue_a_text_key_that_an_older_sqlite_made_of_a_real_in_an_image_is_found_by_that_real` in `crates/sqlite/tests/sealed/backups.rs`.
+
+**What its tester tried.** The first script still fails. The manual now warns of it, and a test that is expected to fail shows it.

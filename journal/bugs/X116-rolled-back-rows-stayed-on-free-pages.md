@@ -13,3 +13,5 @@ Found by: the tester of the fixes of SQL.
 **Cost.** A longer journal, in memory. Free pages that were never zeroed, as in a restored plain file, still count toward the 60 MiB.
 
 **Tests.** `rows_that_were_rolled_back_to_a_savepoint_are_not_left_on_free_pages` in `crates/sqlite/tests/sealed/backups.rs`.
+
+**What its tester tried.** The first script passes. A load of 80 MB into freed pages, with another 80 MB that was rolled back to a savepoint, was right after a restart.

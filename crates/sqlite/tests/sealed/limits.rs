@@ -166,11 +166,11 @@ fn freed_pages_that_are_used_again_do_not_count_and_nobody_sees_them_before_the_
 fn the_keys_of_a_long_name_do_not_fail_a_load_that_rewrites_its_rows() {
     let launch = Launch::new();
     let db = tallyguard_sqlite::open(&launch.volume, &"n".repeat(255)).unwrap();
-    db.execute_batch(&format!("CREATE TABLE t (v); {}; BEGIN; {}", fill(4, MIB), fill(62, MIB)))
+    db.execute_batch(&format!("CREATE TABLE t (v); {}; BEGIN; {}", fill(30, MIB), fill(63, MIB)))
         .unwrap();
     db.execute_batch(
-        "DELETE FROM t WHERE rowid <= 4; UPDATE t SET v = randomblob(1 << 20); COMMIT",
+        "DELETE FROM t WHERE rowid <= 30; UPDATE t SET v = randomblob(1 << 20); COMMIT",
     )
     .unwrap();
-    assert_eq!(one::<i64>(&db, "SELECT count(*) FROM t"), 62);
+    assert_eq!(one::<i64>(&db, "SELECT count(*) FROM t"), 63);
 }

@@ -284,11 +284,11 @@ fn an_index_with_duplicates_outlasts_a_rename_and_the_deletion_of_either_row() {
 #[test]
 fn a_reader_that_connects_during_the_mending_does_not_hide_its_duplicates() {
     let launch = Launch::new();
-    let clash = "CREATE TABLE u (v); CREATE UNIQUE INDEX j ON u (upper(v) COLLATE rtrim);
+    let clash = "CREATE TABLE u (v); CREATE UNIQUE INDEX j ON u (upper(v) COLLATE rtrim, lower(v));
         INSERT INTO u VALUES ('a'), ('A')";
     let mut file = with_wrong_index(clash, 3, 20, 3_040_001);
-    let name = file.windows(5).position(|it| it == b"rtrim").unwrap();
-    file[name] = b'x';
+    let name = file.windows(5).position(|it| it == b"lower").unwrap();
+    file[name] = b'm';
     launch.db.restore(&file).unwrap();
     launch.db.execute_batch("SELECT * FROM t").unwrap();
     let volume = launch.volume.clone();
@@ -296,8 +296,9 @@ fn a_reader_that_connects_during_the_mending_does_not_hide_its_duplicates() {
         tallyguard_sqlite::open(&volume, NAME).unwrap().execute_batch("SELECT * FROM t").unwrap();
         left.cmp(right)
     };
-    launch.db.create_collation("xtrim", compare).unwrap();
-    let find = "SELECT count(*) FROM u WHERE upper(v) COLLATE xtrim = 'A'";
+    launch.db.create_collation("rtrim", compare).unwrap();
+    launch.db.create_scalar_function("mower", 1, true, |_| Ok(0)).unwrap();
+    let find = "SELECT count(*) FROM u WHERE upper(v) COLLATE rtrim = 'A' AND mower(v) = 0";
     assert_eq!(one::<i64>(&launch.db, find), 2);
 }
 
