@@ -63,7 +63,7 @@ impl TimeServers {
         }
     }
 
-    /// Asks every server now, and blocks for up to a second.
+    /// Asks every server now, and blocks for up to a second after any first lookup that it needs.
     ///
     /// # Errors
     /// Fails if no quorum answers.
@@ -80,6 +80,9 @@ impl TimeServers {
             && let left = deadline.saturating_duration_since(Instant::now())
             && !left.is_zero()
         {
+            if said.len() < self.quorum && self.addresses.iter().any(Endpoint::is_awaited) {
+                deadline = Instant::now() + QUERY_TIMEOUT;
+            }
             // A server that cannot be found or reached is one that does not answer.
             for server in self.known().filter(|&server| asked.insert(server)) {
                 socket.send_to(&request, server).ok();
