@@ -54,3 +54,5 @@ are kept and still open by name, so an incomplete copy condemns nothing.
 **Cost.** This is a new format of digest, which 0.5 cannot verify. A directory that lacks its record is `corrupt`. The write after a draft that was passed over takes two more syncs.
 
 **Tests.** `a_host_that_withholds_the_latest_record_of_the_gaps_gets_no_stray_listed` and `a_state_with_no_files_needs_no_record_and_its_loader_ends_on_no_stray` in `crates/sdk/tests/bare/strays.rs`, and `no_file_in_a_gap_is_listed_however_many_launches_follow` in `crates/sdk/src/bare/gaps.rs`.
+
+**What its tester tried.** Bare volumes of 0.5 opened whole: one with dropped drafts and fenced writers, and one after 4,110 launches, even with a return to 0.5 before the first new ack. About 80 boots beside a busy owner that drops drafts all succeeded. But a boot did not sync the record that it now needs, so a power cut lost a volume that had just been moved (X100). Bare volumes of 0.4 were not tried.

@@ -20,3 +20,5 @@ for 0.5, in six runs each. A hard link or `chmod` costs an owner one read of tha
 `known_issue_nothing_is_acked_after_damage_to_the_middle_of_a_file_that_is_still_open` shows it. The store misses [one that comes during its own write](X102-damage-during-an-owners-own-write.md).
 Before Linux 6.13, a write in the same tick as the owner's leaves the same time.
 Damage beneath the file system moves no time, and no check can rule it out: it can come just after any read.
+
+**What its tester tried.** Key-value owners served on through `cp -al`, `chmod` and `rsync`, and a bare owner also through `chown` and `tar`. `touch` ends a bare owner, as the upgrade steps warn. A busy key-value owner still misses a few percent of single writes to its log (X102), a bare owner misses one that keeps the time of modification (X101), and a backup by hard links now ends an owner with no spare descriptor (X103).

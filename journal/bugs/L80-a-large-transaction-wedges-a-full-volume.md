@@ -54,3 +54,5 @@ does not fit either, the instance ends, and the next launch can delete more. The
 **Rejected.** Going on after a checkpoint that did not fit. The log would then take the last of the room, and not even a deletion could be written.
 
 **Tests.** `keys_can_be_deleted_while_no_checkpoint_fits` in `crates/sdk/tests/volume/space.rs`, beside the two expected failures.
+
+**What its tester tried.** A wedged volume acked one deletion in each of 30 launches, and then took writes again. A deletion still fails if it also names an absent key, or leaves a tombstone (X133).

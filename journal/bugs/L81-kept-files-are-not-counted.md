@@ -15,3 +15,5 @@ the boot read. It takes a crash between a checkpoint's ack and its removal, and 
 **Cost.** After such a crash, the first writes wait for a few more syncs.
 
 **Tests.** `a_small_volume_stays_within_its_room_after_a_crash_before_a_removal` in `crates/sdk/tests/volume/space.rs`.
+
+**What its tester tried.** Owners were killed at random 236 times, with standbys taking over and nodes paused, on disks of 23 and 50 MiB that were close to the manual's room. None of 20,000 acked writes was lost, and no write found the disk full. The kills were not aimed at the moment before a removal.

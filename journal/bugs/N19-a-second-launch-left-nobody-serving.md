@@ -29,3 +29,5 @@ address and its volume, and is refused before its claim if another volume has on
 It only prevents accidents. A program of 0.5, or one that sets `SO_REUSEPORT` itself, holds no lock, and any local user could hold a false one.
 
 **Tests.** `another_volume_is_refused_the_port_before_it_claims` in `crates/cli/tests/cluster/https/handover.rs`, `confined_services_share_a_port_only_on_one_volume` in `crates/cli/tests/cluster/confinement.rs`, and `test_only_launches_on_one_volume_share_a_port` in `bindings/tests/test_services.py`.
+
+**What its tester tried.** Another volume was refused the port on the same address, on both wildcards and on the mapped address. C and Python were not tried.

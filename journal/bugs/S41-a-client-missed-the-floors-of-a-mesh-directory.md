@@ -23,3 +23,5 @@ reads those, and [refuses to go without the folder](W8-proof-check-read-no-floor
 **Rejected.** A command that writes a client's folder. Those who went on copying `floors` would have stayed exposed.
 
 **Tests.** `the_folder_that_clients_get_has_a_revocation_that_is_only_pending` in `crates/cli/tests/cluster/https/attesting.rs`.
+
+**What its tester tried.** A client refuses a machine whose revocation the new tools made pending. It still believes one that 0.5's tools made pending, and any pending one if it also has an older copy of `cells` (X104).

@@ -13,3 +13,5 @@ Found by: the tester of the services. It is in release 0.5.
 **Tests.** `a_stop_waits_for_each_request_that_it_has_taken_however_long_the_mesh_stalls` in `crates/cli/tests/cluster/https/handover.rs`.
 
 **Cost.** A stop can take as long as `--stop-timeout`.
+
+**What its tester tried.** A stop answered a request that waited out a timeout of 14 s, the first of several pipelined ones, and one whose body came after the signal. An idle caller and one with half a head held it for under 10 s.

@@ -18,3 +18,5 @@ Found by: the tester of the services. It is in release 0.5.
 `known_issue_a_listener_that_hangs_through_two_takeovers_gets_no_connection` shows it.
 
 **Rejected.** Having `promote` kill the owner. A plain launch promotes nobody, and the command may be another user's, or in another PID namespace.
+
+**What its tester tried.** Its script passes, and so did three promotions in a row on `0.0.0.0` and on `[::]`, with each hung owner killed before the next. A hung owner still keeps every connection from a successor that listens on a wider address (X136).

@@ -17,3 +17,5 @@ frees the room just after the owner's next checkpoint needs it. So a write that 
 
 **What is left.** A standby that is paused within a read keeps that one file's room, as any reader would. `known_issue_a_standby_that_is_paused_within_a_read_keeps_that_files_room`
 shows it. Cutting removed files short would end that, but a successor or a backup may be reading them.
+
+**What its tester tried.** Its script passes in both forms, once each. No variation was tried.

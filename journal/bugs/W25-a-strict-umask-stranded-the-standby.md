@@ -13,3 +13,5 @@ Found by: the tester of the services. It is in release 0.5.
 **Tests.** `a_promotion_can_be_read_by_the_standbys_user_whatever_the_umask` in `crates/cli/tests/cluster/standbys.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** Their scripts pass. No variation was run.

@@ -13,3 +13,5 @@ Found by: the tester of the services. It is in release 0.5.
 **Tests.** `a_crowd_of_strangers_keeps_no_caller_out` in `crates/cli/tests/cluster/https/refusals.rs`.
 
 **Cost.** Strangers can hold 768 descriptors while no caller needs them.
+
+**What its tester tried.** Its script passes. In bursts of 512 and 700 callers every connection got a status, and none was cut.

@@ -13,3 +13,5 @@ Found by: the tester of the services. It is in release 0.5.
 **Tests.** `a_proof_shows_and_pins_all_that_its_program_ran` in `crates/cli/tests/cluster/proofs.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** Their scripts pass, and reading the code gave no further way in. No variation was run.

@@ -13,3 +13,5 @@ Found by: the tester of the SDK. It is in release 0.5.
 **Tests.** `a_standby_takes_over_though_nobody_reads_its_log` in `crates/cli/tests/cluster/standbys.rs`.
 
 **Cost.** One more thread, from the first line on.
+
+**What its tester tried.** Its script passes. But if standard output is in the same stuck pipe, an HTTPS standby still never serves (X131).

@@ -20,3 +20,5 @@ predecessor's repair that ends meanwhile no longer ends the successor with `io`.
 after lacking ten, and fenced its owner. A disk must now hold as many heads in a row as it has lacked. The expected failure on quick passes then passed, so a new one tries every pace.
 
 **Rejected.** Forgetting a sync when the change time moves. Times are coarse, so that can still skip one.
+
+**What its tester tried.** Its script passes with default ext4 and XFS. So did 18 takeovers of a busy owner, cold and by standbys, among 0.4, 0.5 and this release, with every key checked after each. The bare API has a sibling: its owner acks on files that `cp -a` has written again (X101).

@@ -13,3 +13,5 @@ Found by: the tester of the clients. It is in release 0.5.
 **Tests.** `a_standby_takes_over_though_nobody_reads_its_log` in `crates/cli/tests/cluster/standbys.rs` covers that writer.
 
 **Cost.** None.
+
+**What its tester tried.** Their scripts pass. No variation was run.

@@ -13,3 +13,5 @@ Found by: the tester of the clients. It is in release 0.5.
 **Tests.** `a_caller_that_reads_no_answer_loses_its_connection` in `crates/cli/tests/cluster/https/handover.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** Their scripts pass. No variation was run.

@@ -13,3 +13,5 @@ Found by: the tester of the clients. It is in release 0.5.
 **Tests.** `the_lock_goes_with_the_mark_though_a_child_of_fork_has_the_file_open` in `crates/sdk/src/death_mark.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** Their scripts pass. No variation was run.

@@ -13,3 +13,5 @@ Found by: the tester of the clients. It is in release 0.5.
 **Tests.** `a_body_in_tiny_chunks_takes_little_more_memory_than_its_size` in `crates/cli/tests/cluster/https/refusals.rs`.
 
 **Cost.** One copy of each body.
+
+**What its tester tried.** Its script passes. But since W76's fix a head of empty headers takes 25 times its size, even from a stranger (X132).

@@ -13,3 +13,5 @@ Found by: the tester of the clients. It is in release 0.5.
 **Tests.** `a_bad_slow_or_huge_request_is_told_why_and_costs_no_attempt` in `crates/cli/tests/cluster/https/refusals.rs`.
 
 **Cost.** It depends on the form of hyper's answer, which that test checks.
+
+**What its tester tried.** A bad head was refused in JSON after a good request, behind a pipelined one and after `HEAD`, as were bad lengths, bad encodings and a huge path. After a kept-alive HTTP/1.0 request the refusal still has no body, and HTTP/2's preface gets no answer.

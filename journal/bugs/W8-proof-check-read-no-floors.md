@@ -14,3 +14,5 @@ With `--authority` the current directory plays no part, and another mesh's direc
 **Tests.** `a_deletion_proof_is_checked_offline_and_any_change_to_it_is_caught` in `crates/cli/tests/cluster/proofs.rs`, and `a_client_takes_no_mesh_directory_for_one_without_floors` in `crates/cli/tests/cluster/https/attesting.rs`.
 
 **Cost.** A client that had only `authority.json` needs the folder too, and code that builds an `Expected` needs one more field.
+
+**What its tester tried.** Their scripts pass, and reading the code gave no further way in. No variation was run.

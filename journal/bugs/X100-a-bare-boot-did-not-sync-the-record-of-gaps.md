@@ -13,3 +13,5 @@ Found by: the tester of the fixes to boots and verifiers. The fix of A12 caused 
 **Test.** `test_a_launch_that_only_reads_writes_the_files_in_doubt_afresh` in `bindings/tests/test_power_cuts.py`.
 
 **Cost.** A bare boot syncs one more file.
+
+**What its tester tried.** Their scripts pass. No variation was run.

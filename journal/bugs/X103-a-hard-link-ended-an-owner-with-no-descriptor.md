@@ -13,3 +13,5 @@ Found by: the tester of the fixes to boots and verifiers. The fix of K108 caused
 **Test.** `an_append_needs_no_descriptor_even_after_a_backup_by_hard_links` in `crates/sdk/tests/descriptors.rs`.
 
 **Cost.** If that very sync fails too, the next launch is not warned.
+
+**What its tester tried.** Their scripts pass. No variation was run.

@@ -13,3 +13,5 @@ Found by: the tester of the fixes to boots and verifiers. It is what S41's fix h
 **Test.** `the_folder_that_clients_get_has_a_revocation_that_is_only_pending` in `crates/cli/tests/cluster/https/attesting.rs`.
 
 **Cost.** It caused [X130](X130-status-wiped-a-pending-revocation.md).
+
+**What its tester tried.** Its script passes in both forms. But `status` or `config check` on an older copy of the mesh directory now wipes the pending revocation from its new `floors` (X130).

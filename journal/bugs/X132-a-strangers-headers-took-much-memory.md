@@ -1,6 +1,6 @@
 # A stranger's head of empty headers took 25 times its size in memory
 
-Status: fixed
+Status: fixed for strangers. The same heads from named callers take as much as before.
 
 Found by: the second tester of the fixes to boots and services. The fix of W76 caused it, and no release has it.
 

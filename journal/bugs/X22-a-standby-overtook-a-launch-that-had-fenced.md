@@ -13,3 +13,5 @@ Found by: the tester of the clients. It is in release 0.5.
 **Tests.** `the_end_of_a_fenced_owner_leaves_its_timeout_to_the_launch_that_fenced` in `crates/sdk/tests/volume/standbys.rs`.
 
 **Cost.** If that launch dies after its fence, nobody serves for a timeout.
+
+**What its tester tried.** Its script passes, and so did 30 more launches beside a standby and an owner that wrote values of 100 kB.

@@ -13,3 +13,5 @@ Found by: the tester of the clients. It is in release 0.5.
 **Tests.** `files_that_a_killed_boot_left_in_doubt_need_no_room_for_a_copy` in `crates/cli/tests/cluster/disks.rs`.
 
 **Cost.** None. A file that the enclave may not write still needs the room.
+
+**What its tester tried.** It passes on tmpfs, ext4 and XFS. On all three, a file with a hole of 4 MiB still stops every write (X134).
