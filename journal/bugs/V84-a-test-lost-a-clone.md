@@ -9,3 +9,5 @@ Found by: CI, on a machine whose load was about 170
 
 **The change.** Before the voter is killed, the test allows one clone to have exited, if the log shows its dismissal, and launches another. A first version allowed any number at any time, and its second reader found that weaker.
 This is the form that the reader proposed. It still does not check that the voter was unhealthy, so it would miss one wrongful admission. The mesh's own tests cover that.
+
+**Seen again** during the work on 0.6, once, on 32 cores with a load of over 100. This time a clone had exited during the race itself. Its log was again not kept.

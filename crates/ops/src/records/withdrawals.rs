@@ -83,11 +83,21 @@ pub(crate) fn check(cell: &Cell, plan: &Charter, floors: &[Action]) -> Result<()
         let (_, own) = floor_records::file_for(cell, floor).expect("the caller passes floors");
         if !exists(&own)? {
             check_in_every_cell(&MeshDir::open(cell.mesh_path())?, floor)?;
-        } else if of(cell, floor)?.is_some() || is_void_in_logs(cell, plan, floor)? {
+        } else if of(cell, floor)?.is_some()
+            || is_void_in_logs(cell, plan, floor)?
+            || is_withdrawn_anywhere(cell, floor)?
+        {
             return refuse(cell, floor);
         }
     }
     Ok(())
+}
+
+/// A revocation goes to every cell, so a withdrawal in one puts it in question in all.
+fn is_withdrawn_anywhere(cell: &Cell, floor: &Action) -> Result<bool> {
+    let cells = MeshDir::open(cell.mesh_path())?.cells();
+    let notes = cells.iter().map(|cell| of(cell, floor)).collect::<Result<Vec<_>>>()?;
+    Ok(matches!(floor, Action::RevokeMachine(_)) && notes.iter().any(Option::is_some))
 }
 
 /// The same for a floor that a cell would take over from the others.

@@ -270,6 +270,24 @@ fn a_recovery_has_a_revocation_that_was_submitted_to_another_cell() {
 }
 
 #[test]
+fn a_recovery_stops_at_a_revocation_that_was_withdrawn_in_another_cell() {
+    let mut operator = set_up();
+    add_a_cell(&mut operator);
+    operator
+        .shell("cp mesh/tallyguard.toml true.toml; sed -i 's/:7401/:7499/' mesh/tallyguard.toml");
+    let revoke = "tallyguard order revoke-machine host-1 --yes --timeout 1";
+    fails(&mut operator, revoke, 3, "only pending");
+    operator.shell(
+        "mv true.toml mesh/tallyguard.toml; tallyguard order withdraw --cell second
+        for n in 1 2 3; do stop node-$n node; done; export TALLYGUARD_CELL=main",
+    );
+    operator.turn_to("recovery.md", "Read the logs").rest();
+    fails(&mut operator, "tallyguard recover plan", 1, "withdrawn or void");
+    fails(&mut operator, &format!("env -u TALLYGUARD_CELL {revoke}"), 3, "only pending");
+    operator.shell("tallyguard recover plan");
+}
+
+#[test]
 #[should_panic = "both directories took the name for new"]
 fn known_issue_a_lone_cell_knows_of_a_name_that_another_directory_has_signed() {
     let mut operator = set_up();
