@@ -281,7 +281,7 @@ fn a_recovery_stops_at_a_revocation_that_was_withdrawn_in_another_cell() {
         "mv true.toml mesh/tallyguard.toml; tallyguard order withdraw --cell second
         for n in 1 2 3; do stop node-$n node; done; export TALLYGUARD_CELL=main",
     );
-    operator.turn_to("recovery.md", "Read the logs").rest();
+    operator.shell("for n in 1 2 3; do start node-$n node --start recover; done");
     fails(&mut operator, "tallyguard recover plan", 1, "withdrawn or void");
     fails(&mut operator, &format!("env -u TALLYGUARD_CELL {revoke}"), 3, "only pending");
     operator.shell("tallyguard recover plan");
