@@ -1,6 +1,6 @@
 # Python aborted at exit if a thread was in a body
 
-Status: fixed
+Status: fixed for Python's exit, but open for C++ exceptions
 
 Found by: the review of release 0.3, by reading.
 
@@ -25,3 +25,6 @@ which it does with glibc, though Rust does not promise it. The second test fails
 **Rejected.** Stopping every thread that unwinds, since a C++ exception in a body would then hang a running program. It still
 aborts. Waiting without a limit, which lets a stuck body keep a fenced program from exiting. `os._exit`, which needs the exit code
 that an exit handler is not told.
+
+**What is open.** A C++ exception that leaves a transaction's body aborts the program.
+`test_known_issue_a_program_outlives_an_exception_in_a_body`, in `bindings/tests/test_c.py`, is expected to fail.

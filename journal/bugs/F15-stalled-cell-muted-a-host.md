@@ -1,6 +1,6 @@
 # A stalled cell muted a host's way to the others
 
-Status: fixed
+Status: fixed, but open for a host with over a thousand programs of the stalled cell
 
 Found by: a tester of the core
 
@@ -17,3 +17,7 @@ holds when the cell says "busy", and when it answers reads but no writes.
 
 **Cost.** An agent that has been idle sends a gateway 512 requests of a burst at once, and the rest as replies come.
 Three cells that each answer only some requests, of thousands of programs on one host, could still reach the limit.
+
+**What is open.** A stalled cell can hold up a host's calls to healthy cells, if the host has over a thousand of its programs.
+`known_issue_an_agent_of_very_many_programs_sends_a_stalled_cell_too_little_to_be_muted`, in `crates/host/tests/relay/overload.rs`, is expected to fail.
+Each program has a pass ([G22](G22-stuck-move-stopped-a-hosts-writes.md)), so the agent sends 2,000 requests where a gateway allows 1,024 in vain.

@@ -1,6 +1,6 @@
 # A move sent volumes into a closed cell, or to an identity that had been replaced
 
-Status: fixed
+Status: fixed, but open for a cell that closes after the tool's check
 
 Found by: a tester of the operator's tools
 
@@ -17,3 +17,7 @@ which nothing answered. Those addresses now answer the operator, and drop the vo
 cell with the tool, and now hand the old cell that order directly.
 
 **Cost.** No move begins while the workstation cannot reach the new cell.
+
+**What is open.** If the new cell closes just as a move begins, neither cell serves the volume until that cell is recovered.
+`known_issue_a_volume_is_served_though_its_new_cell_closes_as_the_move_begins`, in `crates/mesh/tests/cell/moves.rs`, is expected to fail.
+It also checks that the volume arrives whole after the recovery.

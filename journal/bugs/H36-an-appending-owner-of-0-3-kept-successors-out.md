@@ -1,6 +1,6 @@
 # No successor booted beside an appending bare owner of 0.3
 
-Status: closed. Its fix went with [the waits for mirrors](../standbys.md#what-went), so stop an owner of 0.3 before its successor boots.
+Status: open. Its fix went with [the waits for mirrors](../standbys.md#what-went), as did the tests of that fix, so stop an owner of 0.3 before its successor boots.
 
 Found by: a tester of the fixes to the SDK. It came from the second fix of A01, and was never released.
 
@@ -17,3 +17,6 @@ starts with those bytes after the second sync, and a repair must find them too. 
 **Cost.** Such a boot copies that file, and hashes all the files. Without room for the copy, it ends `unavailable` as before.
 
 **Rejected.** Fencing the owner, which goes on appending until its next call. Trusting two loads in a row, between which a copy can start again.
+
+**What is open.** No successor boots beside a bare owner that appends to a log which it has not locked, as those of 0.3 do.
+`known_issue_appends_to_a_log_that_has_no_lock_keep_no_successor_out`, in `crates/sdk/tests/bare/repairs.rs`, is expected to fail.

@@ -1,6 +1,6 @@
 # A bare boot on a lagging, incomplete copy fenced its owner
 
-Status: fixed. The second fix below went with [the waits for mirrors](../standbys.md#what-went): a copy that lags is refused.
+Status: the fence is fixed, but the refusal of a sound copy that lags is open. The second fix below and its tests went with [the waits for mirrors](../standbys.md#what-went).
 
 Found by: a tester of the fixes to the SDK.
 
@@ -26,11 +26,15 @@ looks cost no attempt, for up to the timeout. With a lag of 2 s, 4 boots of 4 su
 
 **Cost.** A copy that lags, grows and never verifies is refused only after the timeout, where it took under 2 s.
 
-**Still open.** A bare state can be verified only against a head, and a boot reads ten a second. A mirror that takes snapshots of a much faster owner may
+**What that fix left.** A bare state can be verified only against a head, and a boot reads ten a second. A mirror that takes snapshots of a much faster owner may
 have none of them. With a snapshot every 0.3 s and up to a thousand writes a second, 3 boots of 8 succeeded, and 2 of 8 with 0.3. With one every 50 ms, 16 of 16
-did, and 7 of 16. `known_issue_a_takeover_ends_on_a_copy_that_skips_every_head_that_the_boot_reads` is expected to fail.
+did, and 7 of 16.
 
 **What failed.** Keeping only one head until the copy had passed it. Each miss then cost a whole lag, and 1 boot of 4 succeeded where 0.3 had 3. Syncing for a claim on a head that was known to
 be old: `cp -u` rewrote the log meanwhile, and 2 key-value boots of 10 ended `io`.
 
 **Rejected.** Bringing the pause back, which leaves the fence at any longer lag. Reading heads without a pause, each of which is an entry in the cell's log.
+
+**What is open.** A boot on a sound mirror that lags behind a busy owner is refused as `stale`, which looks like a rollback.
+`known_issue_a_claimant_waits_for_a_sound_copy_that_lags`, in `crates/sdk/tests/volume/takeovers.rs`, is expected to fail.
+It uses the key-value store.

@@ -1,6 +1,6 @@
 # Resumed members split the vote
 
-Status: fixed
+Status: fixed for the split votes that were traced, but open for slow reads of the log
 Found by: the simulator's test of unpaced stops, at seed 21, after a change to the relays had shifted its timing.
 
 **How it showed.** Four of five members had resumed. Two campaigned within a millisecond, and each got two votes. The next round came 220 ms later, so calls with a timeout of 300 ms failed.
@@ -15,3 +15,7 @@ and that slow reads were not this seed's cause. The test is unchanged. Slow read
 
 **Later.** A change to the keeper's messages shifted the timing, and seed 47 waited 399 ms. Two resumed members had briefly had a leader. Meeting a third restarted both their timers, their campaigns crossed, and neither
 could yield. A resumed member now yields once whether or not it has known a leader. Before that change, 18 of 1,200 seeds waited over 300 ms. That was not counted again, and slow reads are as they were.
+
+**What is open.** After every node stops at once, calls sometimes wait over 300 ms.
+`known_issue_slow_reads_of_the_logs_hold_up_no_call_after_an_unpaced_stop`, in `lab/sim/src/tests/parking/scenarios.rs`, is expected to fail.
+It fixes each read at 400 ms. With drawn reads, only 1 seed of 300 waited 300 ms, and any shift of timing would change which.

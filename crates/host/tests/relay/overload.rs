@@ -135,6 +135,25 @@ fn an_agent_sends_a_stalled_or_busy_cell_too_little_to_be_muted() {
     }
 }
 
+/// Expected to fail: each program's last answer has earned it a pass, which no limit stops.
+#[test]
+#[should_panic = "the host of 2000 programs would be muted"]
+fn known_issue_an_agent_of_very_many_programs_sends_a_stalled_cell_too_little_to_be_muted() {
+    for programs in [500, 2000] {
+        let mut rig = relay(GATEWAY, 1);
+        // Too few replies a second for the gateway to allow more than its 1,024 in vain.
+        for program in 0..programs {
+            rig.send(program, Request, NORTH, 0);
+            rig.respond(0, |_| Reply);
+            rig.wait(3);
+        }
+        assert_eq!(rig.delivered().len(), programs);
+        (0..programs).for_each(|program| rig.send(program, Request, NORTH, 1));
+        let in_vain = rig.held()[0];
+        assert!(in_vain <= 1024, "the host of {programs} programs would be muted: {in_vain}");
+    }
+}
+
 /// Programs 1 to 300 keep asking, and are ignored or told "busy". Program 0 writes ten times a second.
 /// Returns how many of its last 50 writes were acked at once.
 fn prompt_writes_beside_unanswered_programs(role: UpstreamRole, says_busy: bool) -> usize {

@@ -141,6 +141,30 @@ fn a_stall_of_every_link_causes_no_election() {
     }
 }
 
+/// Expected to fail: TCP resends on each link in its own time, so a stall does not end on all at once.
+#[test]
+#[should_panic = "an uneven end caused an election"]
+fn known_issue_a_short_stall_that_ends_last_on_the_leaders_links_causes_no_election() {
+    for late in [0, 50, 200] {
+        let (mut cell, mut links) = (Cell::found(3, 0), SlowLinks::default());
+        let (before, leader) = (term(&cell), cell.leader().unwrap());
+        links.run(&mut cell, 700, STALLED);
+        let seat = cell.node(leader).seat;
+        let mut held = VecDeque::new();
+        for _ in 0..late {
+            let (leaders, others): (VecDeque<_>, _) =
+                links.0.drain(..).partition(|(_, (from, to), _)| *from == seat || *to == seat);
+            held.extend(leaders);
+            links.0 = others;
+            links.run(&mut cell, 1, 1);
+        }
+        held.append(&mut links.0);
+        SlowLinks(held).run(&mut cell, 2000, 0);
+        let end = if late == 0 { "even" } else { "uneven" };
+        assert_eq!(term(&cell), before, "an {end} end caused an election, at {late} ms");
+    }
+}
+
 #[test]
 fn a_leader_whose_links_are_the_last_to_come_back_keeps_its_place_and_serves() {
     for (voters, early) in [(3, 0), (5, 0), (5, 1)] {

@@ -71,6 +71,33 @@ fn a_moved_volume_keeps_its_owner_and_its_program() {
     assert_eq!(b.record(abroad(owner), Command::Head), Record { moves: 1, ..record });
 }
 
+/// Expected to fail: the old cell cannot know that the volume never arrived, so it cannot take it back.
+#[test]
+#[should_panic = "neither cell served the volume"]
+fn known_issue_a_volume_is_served_though_its_new_cell_closes_as_the_move_begins() {
+    let (mut a, mut b) = two_cells();
+    let (owner, record) = a.written_volume("v");
+    a.order(move_to(b.charter(), named(&a, &["v"]))).unwrap();
+    b.followers().into_iter().for_each(|member| _ = b.kill(member));
+    for _ in 0..30 {
+        let (_, shipment) = migration(&mut a);
+        b.node(b.members()[0]).node.admin(shipment, 0);
+        b.run(300);
+    }
+    let serves = |cell: &mut Cell, caller| {
+        cell.members().into_iter().any(|member| {
+            let answer = cell.ask(member, caller, Command::Head);
+            matches!(answer, Some(Answer::VolumeState(VolumeState::Live(_))))
+        })
+    };
+    let was_served = serves(&mut a, owner) || serves(&mut b, abroad(owner));
+
+    b.recover(&[0, 1, 2, 3]).unwrap();
+    deliver(&mut a, &mut b).unwrap();
+    assert_eq!(b.record(abroad(a.caller("v")), Command::Head).digest, record.digest);
+    assert!(was_served, "neither cell served the volume until the recovery");
+}
+
 #[test]
 fn a_volume_waits_until_its_new_cell_has_every_floor_of_the_old_one() {
     let program_floor = Action::ProgramFloor { program: "test".into(), version: 1 };

@@ -195,6 +195,18 @@ fn a_copy_that_is_appended_to_under_every_load_claims_nothing() {
     }
 }
 
+/// Expected to fail: a boot cannot tell such a log from a copy that is still being made.
+#[test]
+#[should_panic = "no successor boots: Unavailable(Contested)"]
+fn known_issue_appends_to_a_log_that_has_no_lock_keep_no_successor_out() {
+    let site = Site::new();
+    let (old, mut log) = owner_with_an_unlocked_log(&site);
+    let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
+    let opened = boot.open(|head| log.write_all(b"more").map(|()| load_log(head))?);
+    save(&opened.expect("no successor boots").0, "new").unwrap();
+    assert_eq!(old.confirm(), Err(Error::Fenced));
+}
+
 #[test]
 fn no_claim_rests_on_bytes_that_came_or_went_after_a_changing_file_was_synced() {
     // Whether the copy has the end of the record before each load, and after it.

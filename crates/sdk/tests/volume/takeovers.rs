@@ -263,6 +263,13 @@ fn a_copy_that_lags_is_stale_and_fences_nobody() {
     }
 }
 
+/// Expected to fail: each look is against a head that is newer than the copy.
+#[test]
+#[should_panic = "left: (Err(Stale), false)"]
+fn known_issue_a_claimant_waits_for_a_sound_copy_that_lags() {
+    assert_eq!(lagging(25, 25), (Ok(()), true));
+}
+
 #[test]
 fn a_copy_that_gets_new_checkpoints_and_no_new_logs_fences_nobody() {
     for seed in 0..30 {

@@ -32,6 +32,8 @@ pub struct Machine {
     pub full_until: Duration,
     /// About how long its syncs take, in place of the plan's time.
     pub slow_sync: Option<Duration>,
+    /// How long each read of a parked log takes, if a test has fixed that.
+    pub log_read: Option<Duration>,
     /// Until this, its node gets nothing of the log from any peer but the leader.
     pub unhelped_until: Duration,
     /// Until this, its node's submissions are lost.

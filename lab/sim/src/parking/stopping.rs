@@ -89,7 +89,8 @@ impl World {
     /// A host that shows another log than the baton's is found out.
     pub fn read_parked_log(&mut self, id: NodeId, parked: Parked) {
         let longest = self.rng.one_of(&[1, 20, 20, 300]);
-        let delay = self.rng.up_to(ms(longest));
+        let drawn = self.rng.up_to(ms(longest));
+        let delay = self.machine(self.nodes[id].place).log_read.unwrap_or(drawn);
         self.after(delay, move |world| {
             let (launch, whole) = named_by(parked.log);
             let bad_until = world.machine(world.nodes[id].place).bad_disk_until;

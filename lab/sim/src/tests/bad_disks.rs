@@ -291,6 +291,24 @@ fn slow_cell(sync: Duration, seed: u64) -> Checked<World> {
     Ok(world)
 }
 
+/// Expected to fail: an election and a boot take several commits in a row.
+#[test]
+#[should_panic = "with syncs of 2s, the boot ended Some(Unavailable"]
+fn known_issue_a_boot_after_the_leaders_death_succeeds_on_very_slow_disks() {
+    for (sync, seed) in [100, 2000].into_iter().flat_map(|it| (0..4).map(move |n| (ms(it), n))) {
+        let mut world = slow_cell(sync, seed).unwrap();
+        world.plan.hosts_meddle = false;
+        world.plan.options.timeout = ms(10_000);
+        assert!(world.run_until(CALM_TIMEOUT, |world| world.leader(0).is_some()).unwrap());
+        world.end_node(leader(&world), Death::Kill);
+        let id = world.launch_on_true_disk(0);
+        let is_over = |world: &World| world.programs[id].booting.is_none();
+        assert!(world.run_until(CALM_TIMEOUT, is_over).unwrap());
+        let program = &world.programs[id];
+        assert!(program.has_booted, "with syncs of {sync:?}, the boot ended {:?}", program.ended);
+    }
+}
+
 #[test]
 fn a_leader_keeps_its_place_among_disks_that_all_stall_at_times() -> Checked {
     let elections = |seed| -> Checked<u64> {
