@@ -29,9 +29,13 @@ Those that are not wholly fixed come first.
 | [A12](A12-fenced-write-stopped-a-loader.md) | A host that deleted the `.gaps` file got a fenced instance's unacked file listed as part of a bare state. | fixed, but for gaps that an earlier release never recorded | `a_host_that_withholds_the_latest_record_of_the_gaps_gets_no_stray_listed`, `a_state_with_no_files_needs_no_record_and_its_loader_ends_on_no_stray`, `no_file_in_a_gap_is_listed_however_many_launches_follow` |
 | [A17](A17-an-abandoned-founding-is-finished.md), A18 | A quorum of holders who have lost their records can put an abandoned founding to use beside the true cell. | tried without success (proof in the journal) | `known_issue_holders_who_have_lost_their_records_can_put_a_second_founding_to_use` |
 | [A40](A40-a-leaked-key-uses-up-every-revocation.md), the rest | No volume moves between two cells that a leaked key has filled. | not reached | `known_issue_a_filled_cell_can_take_on_the_revocations_of_another` |
+| [C08](C08-python-aborted-at-exit.md) | A C++ exception that leaves a transaction's body aborts the program. | not reached | `test_known_issue_a_program_outlives_an_exception_in_a_body` |
+| [F15](F15-stalled-cell-muted-a-host.md) | A stalled cell can hold up a host's calls to healthy cells, if the host has over a thousand of its programs. | not reached | `known_issue_an_agent_of_very_many_programs_sends_a_stalled_cell_too_little_to_be_muted` |
 | [F62](F62-a-withdrawn-revocation-blocks-a-recovery.md) | Holders who wrongly agree to `--revocation-withdrawn` let a thief's log in. | tried without success (proof in the journal) | `known_issue_signers_who_wrongly_call_a_revocation_withdrawn_let_a_forged_log_in` |
 | [G23](G23-a-move-slept-after-an-outage.md) | After an outage between cells, a move resumes 16 s to a minute late. | open; the earlier attempt failed, none new | `known_issue_a_batch_is_sent_again_within_seconds_of_an_outages_end` |
-| [H36](H36-an-appending-owner-of-0-3-kept-successors-out.md), H46, H17, C08, F15, K117 | Older stops that the known issues do not yet list. | not reached | None |
+| [H17](H17-a-move-into-a-closed-cell.md) | If the new cell closes just as a move begins, neither cell serves the volume until that cell is recovered. | not reached | `known_issue_a_volume_is_served_though_its_new_cell_closes_as_the_move_begins` |
+| [H36](H36-an-appending-owner-of-0-3-kept-successors-out.md) | No successor boots beside a bare owner that appends to a log which it has not locked, as those of 0.3 do. | not reached | `known_issue_appends_to_a_log_that_has_no_lock_keep_no_successor_out` |
+| [H46](H46-a-lagging-copy-fenced-a-bare-owner.md) | A boot on a sound mirror that lags behind a busy owner is refused as `stale`, which looks like a rollback. | not reached | `known_issue_a_claimant_waits_for_a_sound_copy_that_lags` |
 | [H96](H96-a-copy-that-takes-each-file-once-fences.md), J20, J21, J26, J31, H37, H38, H47 | Boots on mirrors, and bare programs that end with `io`. | not reached | See the known issues. |
 | [J43](J43-verify-does-not-judge-a-bare-volume.md), L26, H16, N21, U02, V81 | Lesser faults from before 0.5. | not reached | See the known issues. |
 | [J64](J64-a-halt-beside-an-old-log-never-ended.md), T71, D05, V82 | Stops and delays of nodes, from before 0.5. | not reached | See the known issues. V82 has none. |
@@ -43,27 +47,35 @@ Those that are not wholly fixed come first.
 | [K105](K105-a-given-up-cell-gave-a-name-a-second-volume.md), the rest | With 0.4's tools, a compromised cell can give a name a second volume, or capture one after a retirement. | open; no code of this release takes part | `limits_that_remain` |
 | [K108](K108-damage-in-the-middle-went-unseen.md) | An owner or a standby went on acking after the middle of a needed file was damaged. | partly fixed | `no_write_is_acked_once_the_next_boot_would_not_find_the_files`, `nothing_is_acked_after_damage_to_the_middle_of_a_closed_file` |
 | [K113](K113-a-lost-voter-during-a-change-of-voters-closes-the-cell.md) | A cell stays closed if it loses a voter while another seat's vote is passing on. | not reached | `known_issue_a_cell_of_three_outlives_a_lost_voter_while_another_seats_vote_passes_on` |
+| [K117](K117-a-boot-times-out-on-very-slow-disks.md) | With syncs of 2 s, a boot just after the leader's death ends `unavailable` at the default timeout. | not reached | `known_issue_a_boot_after_the_leaders_death_succeeds_on_very_slow_disks` |
 | [L71](L71-an-idle-program-is-stranded-by-a-drained-cell.md) | A program that was idle during its move stalls if the old cell stops before `cell give-up` has succeeded. | open; exiting after silence would break P178, nothing built | `known_issue_an_idle_program_follows_its_volume_though_the_old_cell_has_stopped` |
 | [L80](L80-a-large-transaction-wedges-a-full-volume.md) | After one large write, a disk of three times the data has no room for a checkpoint, and writes fail until it grows. Deletions of keys now work. | partly fixed | `keys_can_be_deleted_while_no_checkpoint_fits` |
-| [M50](M50-a-review-never-got-over-four-seconds.md), D01, D08, J65, F83, A29, N09 | Older, lesser faults that the known issues do not yet list. | not reached | None |
+| [M50](M50-a-review-never-got-over-four-seconds.md), D01, D08, J65, F83, A29, N09 | Older, lesser faults. | not reached | None |
 | [N03](N03-new-signed-a-name-in-use.md), one cell | In a mesh of one cell, two directories can both sign an unbooted name as new. | open; no fix while a lone cell's manifests are signed offline | `known_issue_a_lone_cell_knows_of_a_name_that_another_directory_has_signed` |
 | [N06](N06-one-name-in-two-unicode-forms.md) | A look-alike name got a second volume if the register lacked the first. | fixed, but for an ASCII name whose twin, wholly in another script, only another directory knows | `a_directory_that_lacks_a_name_gives_it_no_twin`, `known_issue_an_ascii_name_is_refused_if_only_the_cell_has_its_twin_in_another_script` |
 | [S40](S40-a-drain-signed-for-any-id-that-its-cell-listed.md) | A stale register vouched for a compromised cell in a drain. | fixed, unless the true keeper is down or left out by `--to`/`--among` | `the_register_does_not_vouch_for_a_cell_against_another`, `known_issue_a_drain_doubts_the_register_though_the_cell_that_knows_better_is_down` |
 | [T70](T70-reconcile-took-a-view-for-a-receipt.md) | `status` and `order submit` called a revocation enforced before it held. | fixed (`status`: from level 6) | `a_view_alone_does_not_show_that_a_revocation_holds` |
 | [V40](V40-a-seat-counted-on-a-member-that-was-gone.md) | A cell that was changing two seats stays closed if the chosen old log is unreadable. | not reached | `known_issue_a_seat_goes_back_to_its_old_member_if_the_chosen_seat_cannot` |
-| [V42](V42-resumed-members-split-the-vote.md) | After an unpaced stop, calls sometimes wait over 300 ms. | one more cause fixed; the rest not reached | `no_call_fails_and_no_program_restarts_when_every_node_stops_with_any_pacing` |
+| [V42](V42-resumed-members-split-the-vote.md) | After every node stops at once, calls sometimes wait over 300 ms. | not reached | `known_issue_slow_reads_of_the_logs_hold_up_no_call_after_an_unpaced_stop` |
 | [V84](V84-a-test-lost-a-clone.md), R83, K118 to K121, K125, K126, K134, K139, K140 | Weakened tests, unexplained runs, older `Status` lines, and checks that CI skips. | not reached | None |
 | [W26](W26-a-move-to-a-lost-cell-blocked-its-source.md) | A move to a lost cell kept its source from being drained or retired. | fixed (TallyguardMoveStuck still fires) | `a_move_to_a_lost_cell_does_not_keep_its_source_from_retiring` |
 | [W29](W29-three-long-tests-of-the-simulator-failed.md) | Three of the simulator's long tests failed. | tags: the test's bug, mended. The other two pass with their limits, but probably only as timing has shifted: cause not reached | `cargo test -p tallyguard-sim --lib -- --ignored` |
 | [W44](W44-an-agent-loaded-a-half-copied-config.md) | An agent loaded a half-copied config. | fixed (a copy that is killed just at a cell's end still looks whole) | `a_cell_is_added_and_taken_away` |
-| [W77](W77-a-stall-of-every-disk-caused-an-election.md) | A stall of every disk caused an election. So can a stall of the network. | fixed for disks; the network's half not reached, and has no test | `a_leader_whose_disk_stalls_hands_over_only_to_a_voter_that_has_synced_since` |
+| [W77](W77-a-stall-of-every-disk-caused-an-election.md) | A stall of every disk caused an election. So can a stall of the network. | partly fixed (X153 is left); the network's half not reached, and has no test | `a_leader_whose_disk_stalls_hands_over_only_to_a_voter_that_has_synced_since` |
+| [W77](W77-a-stall-of-every-disk-caused-an-election.md), the network | A short stall of the whole network can cause an election. | not reached | `known_issue_a_short_stall_that_ends_last_on_the_leaders_links_causes_no_election` |
 | [X50](X50-a-permit-outlives-a-resume.md) | A permit stays open after its node has resumed. | not a bug, by my reading (ending it could take two voters down; see its journal file) | `a_resumed_member_keeps_its_permit_and_its_recorded_version` |
 | [X65](X65-a-rollback-discards-an-objects-change.md) | A repeated SQLAlchemy closure drops a change that was made outside it. | no bug: SQLAlchemy's own backend does the same | `test_sqlalchemy` |
+| [X71](X71-a-killed-hooks-command-ran-beside-the-next-rollout.md) | A killed hook's command ran on beside the next rollout. | partly fixed (not if that command has its own standard input; no test of that) | `nor_while_a_command_of_a_killed_hook_does` |
 | [X73](X73-a-keeper-of-0.5-still-loses-its-baton.md) | A stalled keeper of 0.5 still loses its baton if its node is stopped. | fixed once the keepers are restarted (no node can mend it) | as W20 |
 | [X102](X102-damage-during-an-owners-own-write.md) | A busy key-value owner takes damage that comes during its own write to a log for that write, and acks on. | tried without success | `known_issue_damage_that_comes_during_the_owners_own_write_stops_the_next` |
 | [X113](X113-an-older-sqlite-added-other-digits-to-an-image.md) | Real numbers that an older SQLite puts into an image as text are not found by the same numbers after `restore`. | tried without success | `known_issue_a_text_key_that_an_older_sqlite_made_of_a_real_in_an_image_is_found_by_that_real` |
-| X135 | `touch` ends a bare owner with `io`, if an earlier launch's file is over 64 MiB or was still open at the takeover. | tried without success | `known_issue_an_owner_goes_on_when_an_earlier_launchs_huge_file_is_touched` |
-| X136 | A hung owner keeps every connection from a successor that listens on a wider address. | not reached | `known_issue_a_newer_listener_on_a_wider_address_gets_every_connection` |
+| [X135](X135-touch-ends-an-owner-of-a-huge-file.md) | `touch` ends a bare owner with `io`, if an earlier launch's file is over 64 MiB or was still open at the takeover. | tried without success | `known_issue_an_owner_goes_on_when_an_earlier_launchs_huge_file_is_touched` |
+| [X136](X136-a-hung-owner-on-a-narrower-address.md) | A hung owner keeps every connection from a successor that listens on a wider address. | not reached | `known_issue_a_newer_listener_on_a_wider_address_gets_every_connection` |
+| [X146](X146-boots-hang-beside-two-survivors.md) | Beside two nodes that have outlived a recovery, some boots hang until their timeout. | not reached | None |
+| [X151](X151-a-keeper-that-stops-beside-a-hung-disk-blocks-the-next.md) | A keeper that is stopped beside a hung disk never ends, and no other can start. | not reached | none in the project (needs a frozen file system) |
+| [X153](X153-a-stall-of-every-disk-can-end-in-an-election.md) | A stall of every disk can still cause an election as it ends. | not reached | `known_issue_a_stall_of_every_disk_keeps_a_leader_whose_disk_comes_back_last` |
+| [X164](X164-readers-wait-beside-an-index-whose-function-fails.md) | Beside an old index whose function keeps failing, a new reader waits for the write lock. | not reached | `known_issue_a_reader_waits_for_no_writer_beside_an_index_whose_function_keeps_failing` |
+| [X173](X173-a-recopied-directory-loads-half-a-config.md) | After its mesh directory is removed and copied anew, an agent can load half a config. | not reached | None |
 | [A38](A38-a-weak-key-takes-every-order-number.md) | A leaked key took every order number, under a fast clock or from an offline key. | fixed | `a_leader_with_a_fast_clock_lets_no_weaker_key_take_every_number` |
 | [A40](A40-a-leaked-key-uses-up-every-revocation.md) | A new cell could be born with no room for a revocation. | fixed | `a_new_key_can_revoke_machines_in_a_cell_that_inherited_from_two_filled_ones` |
 | [J80](J80-a-change-of-voters-waited-out-an-outage.md) | A change of voters gave votes to dead spares, and then no recovery could be planned. | fixed | `spares_that_have_just_died_get_no_votes`, `most_of_the_new_voters_lose_their_disks_as_the_change_begins` |
@@ -182,7 +194,6 @@ Those that are not wholly fixed come first.
 | [X63](X63-an-older-launch-gave-a-later-date.md) | Beside the old release, a new pack still answered "not modified". | fixed | `test_a_packed_file_is_no_older_than_its_launch` |
 | [X64](X64-a-packed-file-seemed-outdated.md) | A packed file seemed older than its source. | fixed | `test_a_packed_file_is_no_older_than_its_launch` |
 | [X70](X70-a-node-resumed-on-an-empty-disk.md) | A waiting node resumed on a new, empty disk, and acked beside its old log. | fixed | `a_waiting_launch_does_not_take_a_new_and_empty_disk_for_the_parked_members` |
-| [X71](X71-a-killed-hooks-command-ran-beside-the-next-rollout.md) | A killed hook's command ran on beside the next rollout. | fixed | `nor_while_a_command_of_a_killed_hook_does` |
 | [X72](X72-a-node-parked-with-a-deleted-log.md) | A node parked with a log that had just been deleted (caused by the fix of S20). | fixed | `a_check_finds_deleted_segments_whether_or_not_the_disk_has_failed` |
 | [X80](X80-one-lost-floor-locked-other-keys-out.md) | One offline floor that lost its number locked every weaker key out. | fixed | `an_offline_key_that_loses_twice_holds_back_only_the_taker_until_it_gives_an_order` |
 | [X81](X81-a-refused-twin-took-every-number.md) | A leaked key took every number by giving the same order first. | fixed | `a_key_cannot_put_off_its_retirement_by_giving_that_order_first` |
@@ -218,11 +229,29 @@ Those that are not wholly fixed come first.
 | [X123](X123-a-slow-lookup-failed-the-first-query.md) | With a slow name server, each launch's first query of the time failed. | fixed | `a_query_of_the_time_waits_for_a_first_lookup_that_it_needs` |
 | [X124](X124-new-refused-a-name-that-it-had-created.md) | `--new` refused a name that it had itself created. | fixed | `two_jobs_in_one_directory_may_share_a_name` |
 | [X125](X125-a-relay-lost-sight-of-a-replaced-directory.md) | A relay whose directory was replaced loaded a half-copied config. | fixed | `it_follows_a_directory_that_is_replaced` |
-| X130 | `status` wiped a pending revocation from a new copy of `floors` in an older mesh directory. | fixed | `the_folder_that_clients_get_has_a_revocation_that_is_only_pending` |
-| X131 | An HTTPS standby whose standard output was stuck claimed the volume, and never served. | fixed | `a_successor_serves_though_nobody_reads_its_output` |
-| X132 | A stranger's head of empty headers took 25 times its size in memory. | fixed | `a_bad_slow_or_huge_request_is_told_why_and_costs_no_attempt` |
-| X133 | While no checkpoint fitted, a deletion still failed if it named an absent key or left a tombstone. | fixed | `keys_can_be_deleted_while_no_checkpoint_fits` |
-| X134 | A file in doubt that had a hole could not be repaired on a disk with little room. | fixed | `a_file_in_doubt_needs_no_room_for_its_holes` |
+| [X130](X130-status-wiped-a-pending-revocation.md) | `status` wiped a pending revocation from a new copy of `floors` in an older mesh directory. | fixed | `the_folder_that_clients_get_has_a_revocation_that_is_only_pending` |
+| [X131](X131-a-stuck-output-kept-a-service-from-serving.md) | An HTTPS standby whose standard output was stuck claimed the volume, and never served. | fixed | `a_successor_serves_though_nobody_reads_its_output` |
+| [X132](X132-a-strangers-headers-took-much-memory.md) | A stranger's head of empty headers took 25 times its size in memory. | fixed | `a_bad_slow_or_huge_request_is_told_why_and_costs_no_attempt` |
+| [X133](X133-a-mixed-deletion-waited-for-a-checkpoint.md) | While no checkpoint fitted, a deletion still failed if it named an absent key or left a tombstone. | fixed | `keys_can_be_deleted_while_no_checkpoint_fits` |
+| [X134](X134-a-repair-in-place-filled-holes.md) | A file in doubt that had a hole could not be repaired on a disk with little room. | fixed | `a_file_in_doubt_needs_no_room_for_its_holes` |
+| X140 | `recover --waiver` gave up a successor that had served. | fixed | `a_waiver_does_not_give_up_a_successor_that_has_served` |
+| X141 | A returned seat's older log was said to hold more than a lossless successor. | fixed | `an_older_log_that_returns_does_not_stop_a_successor_that_lacks_nothing` |
+| X142 | With a node down, `recover` went on from the lossy successor that it had just refused. | fixed | `a_refused_successor_stays_refused_while_the_nodes_are_down` |
+| X143 | A new draft of a disproved plan voided the objection to it. | fixed | `a_seat_that_has_stopped_a_plan_stops_the_next_if_its_disk_is_gone_again` |
+| [X144](X144-another-cells-recovery-passed-a-withdrawal.md) | Another cell's recovery carried out a withdrawn revocation. | fixed | `a_recovery_stops_at_a_revocation_that_was_withdrawn_in_another_cell` |
+| X145 | A saved draft carried out a revocation whose withdrawal had been merged. | fixed | `and_in_one_that_merges_the_withdrawal_after_its_draft` |
+| [X150](X150-a-replaced-node-on-a-hung-disk-kept-its-ports.md) | A node that a spare had replaced kept its ports while its disk hung. | fixed | none in the project (needs a frozen file system) |
+| [X152](X152-a-node-resumed-on-a-copy-beside-its-old-log.md) | A waiting node resumed on a copy of its log, and acked beside the old one. | fixed | `a_waiting_launch_that_resumes_on_a_copy_deletes_the_log_on_the_disk_that_it_left` |
+| [X160](X160-deleting-a-duplicate-corrupted-its-index.md) | Deleting one of two rows that share a key in a mended index corrupted it. | fixed | `an_index_with_duplicates_outlasts_a_rename_and_the_deletion_of_either_row` |
+| [X161](X161-a-release-that-the-mesh-failed-counted.md) | An inner `RELEASE` that the mesh had failed counted, so its retry ended the outer transaction. | fixed | `outside_a_pipe_no_release_ends_a_failed_transaction_that_has_nested_its_name` |
+| [X162](X162-a-reader-hid-duplicates-during-the-mending.md) | A reader that connected during the mending marked an index as free of duplicates. | fixed | `a_reader_that_connects_during_the_mending_does_not_hide_its_duplicates` |
+| [X163](X163-a-rename-brought-back-an-avoided-index.md) | Renaming a table brought back its avoided index. | fixed | `an_index_with_duplicates_outlasts_a_rename_and_the_deletion_of_either_row` |
+| [X165](X165-a-mended-database-stopped-deferring-keys.md) | A database that was once mended switched `defer_foreign_keys` off. | fixed | `a_look_at_a_mended_database_leaves_foreign_keys_deferred` |
+| [X166](X166-a-release-that-a-script-skipped-counted.md) | A `RELEASE` that a failed script had skipped counted, so a clean-up ended the outer transaction. | fixed | `outside_a_pipe_no_release_ends_a_failed_transaction_that_has_nested_its_name` |
+| [X167](X167-a-long-name-failed-a-loads-commit.md) | In a database with a very long name, a load that also freed pages failed at its commit. | fixed | `the_keys_of_a_long_name_do_not_fail_a_load_that_rewrites_its_rows` |
+| [X170](X170-queries-of-the-time-kept-each-other-open.md) | While two names failed to resolve, queries of the time kept each other open. | fixed | `a_query_of_the_time_waits_for_no_other_lookup` |
+| [X171](X171-a-lockout-waited-for-a-needless-lookup.md) | After a lost datagram, a lockout waited for a lookup that the quorum did not need. | fixed | `a_query_of_the_time_waits_for_no_other_lookup` |
+| [X172](X172-orders-round-a-lost-number-locked-a-key-out.md) | A key with an order on each side of a lost number was locked out. | fixed | `a_key_with_orders_on_both_sides_of_a_lost_number_is_not_held_back` |
 | [Y01](Y01-an-asyncio-script-ignored-foreign-keys.md) | An `asyncio` script's `PRAGMA foreign_keys` was ignored, so a migration deleted rows. | fixed | `test_a_script_sets_foreign_keys_at_its_ends_or_is_refused` |
 | [Y02](Y02-a-packed-file-passed-for-missing.md) | Under a limit on file sizes, a packed file passed for a missing one. | fixed | `test_a_packed_file_never_passes_for_a_missing_one` |
 | [Y10](Y10-a-killed-recovery-left-its-cell-untagged.md) | A `recover` that was killed just before it tagged the successor then said that nothing was left. | fixed | `a_successor_is_asked_about_its_tag_before_its_plan_is_removed` |

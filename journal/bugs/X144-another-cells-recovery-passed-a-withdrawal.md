@@ -15,3 +15,5 @@ the machine.
 `crates/cli/tests/cluster/recovery/copies/second_cell.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** Its script, and the advice in the refusal, which found X193.

@@ -13,3 +13,5 @@ Found by: the third tester of the cells' fixes. The fix of X123 caused it.
 **Test.** `a_query_of_the_time_waits_for_no_other_lookup`, in `crates/cli/tests/cluster/relays/names.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** Its script, which passes.

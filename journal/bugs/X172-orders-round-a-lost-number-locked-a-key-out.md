@@ -14,3 +14,5 @@ Found by: the third tester of the cells' fixes. It was the rest of X121.
 
 **Cost.** If over 256 orders have passed since, the list lacks that number, and the ranges still decide. Such a key then waits for the
 offline one.
+
+**What its tester tried.** Its script, which passes.

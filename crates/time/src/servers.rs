@@ -75,16 +75,19 @@ impl TimeServers {
         let request = fresh_request();
         let (socket, mut asked) = (self.bind()?, BTreeSet::new());
         let (mut said, mut answer) = (BTreeMap::new(), [0; MAX_RESPONSE_SIZE]);
-        let mut deadline = Instant::now() + QUERY_TIMEOUT;
+        let began = Instant::now();
+        let mut deadline = began + QUERY_TIMEOUT;
         while said.len() < self.keys.len()
             && let left = deadline.saturating_duration_since(Instant::now())
             && !left.is_zero()
         {
-            if said.len() < self.quorum && self.needs_a_first_lookup() {
+            if said.len() < self.quorum && self.addresses.iter().any(Endpoint::is_new) {
                 deadline = Instant::now() + QUERY_TIMEOUT;
             }
             // A server that cannot be found or reached is one that does not answer.
-            for server in self.known().filter(|&server| asked.insert(server)) {
+            // While a lookup keeps the query open, each is asked again every second.
+            let second = began.elapsed().as_secs();
+            for server in self.known().filter(|&server| asked.insert((server, second))) {
                 socket.send_to(&request, server).ok();
             }
             socket.set_read_timeout(Some(left.min(BETWEEN_LOOKS)))?;
@@ -100,11 +103,6 @@ impl TimeServers {
             let why = format!("{found} of the {needed} time servers that are needed answered");
             io::Error::new(io::ErrorKind::TimedOut, why)
         })
-    }
-
-    fn needs_a_first_lookup(&self) -> bool {
-        let found = self.addresses.iter().filter(|it| !it.known().is_empty());
-        found.count() < self.quorum && self.addresses.iter().any(Endpoint::is_new)
     }
 
     fn known(&self) -> impl Iterator<Item = SocketAddr> {

@@ -83,21 +83,18 @@ pub(crate) fn check(cell: &Cell, plan: &Charter, floors: &[Action]) -> Result<()
         let (_, own) = floor_records::file_for(cell, floor).expect("the caller passes floors");
         if !exists(&own)? {
             check_in_every_cell(&MeshDir::open(cell.mesh_path())?, floor)?;
-        } else if of(cell, floor)?.is_some()
-            || is_void_in_logs(cell, plan, floor)?
-            || is_withdrawn_anywhere(cell, floor)?
-        {
-            return refuse(cell, floor);
+        } else if of(cell, floor)?.is_some() || is_void_in_logs(cell, plan, floor)? {
+            return refuse(cell, cell, floor);
+        } else if matches!(floor, Action::RevokeMachine(_)) {
+            // A revocation goes to every cell, so a withdrawal in one puts it in question in all.
+            for other in MeshDir::open(cell.mesh_path())?.cells() {
+                if of(&other, floor)?.is_some() {
+                    return refuse(cell, &other, floor);
+                }
+            }
         }
     }
     Ok(())
-}
-
-/// A revocation goes to every cell, so a withdrawal in one puts it in question in all.
-fn is_withdrawn_anywhere(cell: &Cell, floor: &Action) -> Result<bool> {
-    let cells = MeshDir::open(cell.mesh_path())?.cells();
-    let notes = cells.iter().map(|cell| of(cell, floor)).collect::<Result<Vec<_>>>()?;
-    Ok(matches!(floor, Action::RevokeMachine(_)) && notes.iter().any(Option::is_some))
 }
 
 /// The same for a floor that a cell would take over from the others.
@@ -106,7 +103,7 @@ pub(crate) fn check_in_every_cell(mesh: &MeshDir, floor: &Action) -> Result<()> 
         if of(&cell, floor)?.is_some()
             && !floor_records::files_that_ask_for(&cell, floor)?.is_empty()
         {
-            return refuse(&cell, floor);
+            return refuse(&cell, &cell, floor);
         }
     }
     Ok(())
@@ -128,12 +125,12 @@ fn is_void_in_logs(cell: &Cell, plan: &Charter, floor: &Action) -> Result<bool> 
             || !unanswered::of_cell(cell)?.contains(&order)))
 }
 
-fn refuse(cell: &Cell, floor: &Action) -> Result<()> {
+fn refuse(cell: &Cell, withdrawn_in: &Cell, floor: &Action) -> Result<()> {
     bail!(
         "this would shut out {} for ever, though that order to cell {} is withdrawn or void. {}. \
          Then run this again",
         floor_advice::shut_out_by(floor),
-        cell.name,
+        withdrawn_in.name,
         choice(cell, floor)?
     )
 }

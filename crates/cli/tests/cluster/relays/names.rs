@@ -6,7 +6,7 @@ use crate::support::{Signal, descendants, eventually, freeze, is_alive, signal, 
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
 use std::time::Duration;
-use tallyguard_adversary::net::TimeRelay;
+use tallyguard_adversary::net::{TimeRelay, TimeTrick};
 use tallyguard_time::TimeServers;
 
 /// A name server that is silent holds a lookup for longer than a test may wait. A platform that ran
@@ -158,7 +158,9 @@ fn a_query_of_the_time_waits_for_a_first_lookup_that_it_needs() {
     // A crowded machine may miss a server's second, so there are several names to try.
     assert!((0..10).any(|number| {
         let address = format!("time-{number}.test:{}", relay.address().port());
-        let servers = TimeServers::new(&relay.keys(), None, &address).unwrap();
+        let servers =
+            TimeServers::new(&relay.keys(), None, &format!("{address},127.0.0.1:1,127.0.0.1:2"))
+                .unwrap();
         let query = std::thread::spawn(move || servers.query());
         std::thread::sleep(Duration::from_millis(1500));
         tallyguard_serve::Endpoint::new(&address).unwrap().learn(vec![relay.address()]);
@@ -174,13 +176,21 @@ fn a_query_of_the_time_waits_for_no_other_lookup() {
     ) {
         return;
     }
-    let keys = TimeRelay::open().unwrap().keys();
+    let relay = TimeRelay::open().unwrap();
     let endpoint = |name| tallyguard_serve::Endpoint::new(name).unwrap();
     endpoint("failed.test:1").addresses().unwrap_err();
     let _silent = UdpSocket::bind((Ipv4Addr::new(127, 0, 0, 53), 53)).unwrap();
     std::thread::sleep(Duration::from_secs(1));
-    for (name, others) in [("failed.test:1", ""), ("spare.test:1", ",127.0.0.1:1,127.0.0.1:2")] {
-        TimeServers::new(&keys, None, &format!("{name}{others}")).unwrap().query().unwrap_err();
-        assert!(endpoint(name).is_awaited(), "{name}");
-    }
+    let servers = |addresses: &str| TimeServers::new(&relay.keys(), None, addresses).unwrap();
+    servers("failed.test:1").query().unwrap_err();
+    assert!(endpoint("failed.test:1").is_awaited());
+
+    // The first answers are lost.
+    relay.play(TimeTrick::Hold);
+    let servers = servers(&format!("spare.test:1,{}", relay.address()));
+    let query = std::thread::spawn(move || servers.query());
+    eventually("it has asked", || (relay.queries() > 0).then_some(()));
+    relay.play(TimeTrick::None);
+    query.join().unwrap().unwrap();
+    assert!(endpoint("spare.test:1").is_awaited());
 }

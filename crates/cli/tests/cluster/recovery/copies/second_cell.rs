@@ -282,7 +282,7 @@ fn a_recovery_stops_at_a_revocation_that_was_withdrawn_in_another_cell() {
         for n in 1 2 3; do stop node-$n node; done; export TALLYGUARD_CELL=main",
     );
     operator.shell("for n in 1 2 3; do start node-$n node --start recover; done");
-    fails(&mut operator, "tallyguard recover plan", 1, "withdrawn or void");
+    fails(&mut operator, "tallyguard recover plan", 1, "to cell second is withdrawn");
     fails(&mut operator, &format!("env -u TALLYGUARD_CELL {revoke}"), 3, "only pending");
     operator.shell("tallyguard recover plan");
 }
