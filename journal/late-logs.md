@@ -21,8 +21,11 @@ Each step compares the logs on offer with those that the plan has read, by membe
 
 A host has no such sign while a majority of the plan's logs is whole, so naming its seat ends its influence.
 
-A successor that was never activated is weighed by its charter alone, since its proposal may be gone. It is *outdone* if the old logs on offer make a plan with a later log, or with tips that it lacked. That takes a majority of the old
-logs, which honest nodes delete once a successor serves. The holders' records still decide what may be signed, so this choice can cost a round, but cannot fork the cell. Under a waiver the signers vouch for that, as before.
+A successor that was never activated is weighed by its charter alone, since its proposal may be gone. It is *outdone* if the old logs on offer make a plan with a later log, or with tips that it lacked. Tips are only hashes, so an older log's look new too. The successor is
+therefore cleared if the logs that it was planned from are on offer, unchanged and an intact majority, and no other saw more committed. The finding is kept on file.
+
+Old logs do not show that a successor never served: a seat that was left out deletes nothing. So a waiver gives one up only after reading a sound majority of its own logs, none of them activated.
+The holders' records still decide what may be signed, so this choice can cost a round, but cannot fork the cell. Under a waiver the signers vouch for that, as before.
 
 ## Other options
 

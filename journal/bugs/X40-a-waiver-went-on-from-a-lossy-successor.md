@@ -8,7 +8,7 @@ and told the signers that no write was missing. A deleted key signed again.
 
 **Cause.** Under a waiver, any successor that had opened became the source, in case it had served.
 
-**Fix.** It is abandoned if the old logs on offer make a plan that keeps more. See [logs that turn up late](../late-logs.md). The signers of any plan whose source is a successor that never served are warned of that.
+**Fix.** It is abandoned if the old logs on offer make a plan that keeps more, and its own logs show that it never served. See [logs that turn up late](../late-logs.md). The signers of any plan whose source is a successor that never served are warned of that.
 
 **Test.** `a_waiver_does_not_go_on_from_an_abandoned_successor_that_lacks_writes`, in `crates/cli/tests/cluster/recovery/late_logs.rs`.
 

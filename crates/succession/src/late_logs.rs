@@ -10,7 +10,7 @@ use tallyguard_protocol::founding::{
     Charter, LogEnd, LogSummary, ReadLog, Recovery, VerifiedCharter, check_intact_logs_suffice,
     choose_log, is_shut_out,
 };
-use tallyguard_protocol::ids::{Hash, MachineTag, SeatId};
+use tallyguard_protocol::ids::{CellId, Hash, MachineTag, SeatId};
 
 /// What a new plan would gain from a log that the saved one has not read.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -18,6 +18,16 @@ pub enum LateLog {
     /// Its signers would have less to vouch for.
     Agrees,
     MayKeepMore,
+}
+
+/// What becomes of a successor beside old logs that have something which it did not begin with.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Verdict {
+    /// The logs that it was planned from are an intact majority, so it has every acked write.
+    BorneOut,
+    /// Too few of those are on offer to tell.
+    InDoubt,
+    Outdone,
 }
 
 impl CellDirectory {
@@ -48,24 +58,38 @@ impl CellDirectory {
         }
     }
 
-    /// Whether `offers` of the current identity's logs make a plan that keeps more than `successor` did.
-    /// Honest nodes delete those logs once a successor serves.
-    pub fn is_outdone(&self, successor: &Charter, offers: &[SeatOffer]) -> bool {
-        let (Some(old), Some(plan)) = (&self.current, &successor.body.recovery) else {
-            return false;
-        };
+    pub fn has_chosen(&self, identity: CellId) -> bool {
+        self.chosen.iter().any(|it| it.cell == identity)
+    }
+
+    /// `None` unless `offers` of the current identity's logs make a plan that keeps more than `successor`
+    /// did. No verdict says whether it has served.
+    pub fn weigh_successor(&self, successor: &Charter, offers: &[SeatOffer]) -> Option<Verdict> {
+        let old = self.current.as_ref()?;
+        let plan = successor.body.recovery.as_ref().filter(|plan| plan.from == old.id())?;
         let floors = [&successor.floors(), &self.floors];
         let believed =
             offers.iter().filter(|it| !floors.iter().any(|of| is_shut_out(&it.quote, of)));
-        let logs = Vec::from_iter(believed.flat_map(|it| it.reported().read_logs()).map(|it| it.0));
+        let lacks_a_commit = believed.clone().any(|it| saw_more_committed(it, &plan.chosen));
+        let logs = Vec::from_iter(believed.flat_map(|it| it.reported().read_logs()));
+        let vacant = old.vacant_members();
         let is_new = |tips| plan.detail.iter().flat_map(|it| &it.tips).all(|it| it.1 != tips);
-        let has_new_tips = logs.iter().filter_map(|it| tips(it.log)).any(is_new);
-        let keeps_more = |best: usize| {
-            (logs[best].log.position.rank(), has_new_tips) > (plan.chosen.rank(), false)
+        // `None` if they are too few for a plan.
+        let keep_more = |logs: &[ReadLog]| {
+            let logs = Vec::from_iter(logs.iter().map(|it| it.0));
+            let best = logs[choose_log(&logs, &vacant).ok()?].log.position;
+            let has_new_tips = logs.iter().filter_map(|it| tips(it.log)).any(is_new);
+            Some((best.rank(), has_new_tips) > (plan.chosen.rank(), false))
         };
-        plan.from == old.id()
-            && self.chosen.iter().all(|it| it.cell != successor.id())
-            && choose_log(&logs, &old.vacant_members()).is_ok_and(keeps_more)
+        let (unread, read): (Vec<ReadLog>, Vec<ReadLog>) = logs
+            .iter()
+            .partition(|it| plan.missing.iter().any(|of| of.member == it.0.log.position.member));
+        let is_intact = check_intact_logs_suffice(&read, &unread, &vacant).is_ok();
+        keep_more(&logs)?.then(|| match keep_more(&read) {
+            None if !lacks_a_commit => Verdict::InDoubt,
+            Some(false) if !lacks_a_commit && is_intact => Verdict::BorneOut,
+            _ => Verdict::Outdone,
+        })
     }
 
     /// The seats whose `offers` have a log that the saved plan has not read, and that matters.
@@ -102,6 +126,12 @@ impl CellDirectory {
 }
 
 impl Proposal {
+    /// Whether any of the plan's logs shows that the identity being recovered was activated.
+    pub fn reads_an_activation(&self) -> bool {
+        let logs = self.offers.iter().flat_map(|offer| &offer.statement.unverified().logs);
+        logs.flat_map(|log| &log.detail).any(|log| log.activated)
+    }
+
     /// The seats on which `earlier` read a log that this plan does not have in full.
     pub fn seats_lost_since(&self, earlier: &Self) -> Vec<SeatId> {
         let (read, mut lost) = (self.read_logs(), earlier.read_logs());

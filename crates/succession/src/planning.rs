@@ -28,7 +28,7 @@ pub struct PlanOptions {
     pub accept_damage: bool,
     /// The machines whose revocations the operator withdrew, and still trusts.
     pub cleared: BTreeSet<MachineTag>,
-    /// The successors from this directory that are given up, since the logs hold more than they do.
+    /// The successors from this directory that are given up. Their own logs show that they never served.
     pub outdone: Vec<CellId>,
 }
 

@@ -109,7 +109,9 @@ pub fn write(cell: &Cell, change: DirectoryChange) -> Result<()> {
         }
         DirectoryChange::Finished => {
             let spent = [cell.proposal_path(), cell.confirmation_path(), objection_path(cell)];
-            for path in spent.into_iter().chain(cell.documents(REFUSAL)?) {
+            for path in
+                spent.into_iter().chain(cell.documents(REFUSAL)?).chain(cell.documents(OUTDONE)?)
+            {
                 if exists(&path)? {
                     std::fs::remove_file(&path)
                         .with_context(|| format!("cannot remove {path:?}"))?;
@@ -119,6 +121,8 @@ pub fn write(cell: &Cell, change: DirectoryChange) -> Result<()> {
         }
     }
 }
+
+pub(crate) const OUTDONE: &str = "outdone-";
 
 pub(crate) fn objection_path(cell: &Cell) -> PathBuf {
     cell.dir.join("objection.json")

@@ -9,7 +9,8 @@ use crate::records::withdrawals;
 use crate::records::{directory, floor_records};
 use crate::succession::founding::enrolled_seat;
 use crate::succession::offers::{fetch_logs, offers_of, present_offers};
-use crate::succession::saved_plan::{SavedPlan, objectors};
+use crate::succession::outdone::Outdone;
+use crate::succession::saved_plan::{SavedPlan, objections, objectors};
 use crate::waiting::{in_parallel, retry};
 use crate::{MeshDir, unavailable};
 use anyhow::{Result, bail};
@@ -20,7 +21,10 @@ use tallyguard_protocol::founding::{
     Charter, DraftError, LogEnd, LogPosition, LogSummary, VerifiedCharter,
 };
 use tallyguard_protocol::ids::SeatId;
-use tallyguard_succession::{CellDirectory, DirectoryChange, PlanOptions, Proposal, SeatOffer};
+use tallyguard_serve::logging::say;
+use tallyguard_succession::{
+    CellDirectory, DirectoryChange, PlanOptions, Proposal, SeatOffer, Verdict,
+};
 
 /// What the recovery nodes found, and the plan that follows from it, if any does.
 pub struct Survey {
@@ -61,9 +65,14 @@ pub fn take_up_source(
     if source.id() == cell.charter()?.id() {
         return Ok((directory, source));
     }
-    if !options.accept_damage && is_outdone(cell, &directory, &source, options) {
+    if !options.accept_damage
+        && let Some(finding) = weigh(cell, &directory, &source, options)?
+    {
+        if !dry_run {
+            finding.note(cell, source.id())?;
+        }
         bail!(
-            "the cell would go on from its successor {:.16}, but the logs on offer hold more than \
+            "the cell would go on from its successor {:.16}, but the old logs may hold more than \
              that one began with, so acked writes may be lost. If it never served, delete the \
              cell's confirmation.json and refusal files, and have the next plan signed by a quorum \
              of holders who have not confirmed it. If there is none, add --accept-damage",
@@ -76,14 +85,97 @@ pub fn take_up_source(
     Ok((directory, source))
 }
 
-fn is_outdone(
+/// What speaks against going on from `successor`, on file or on offer.
+fn weigh(
     cell: &Cell,
     directory: &CellDirectory,
     successor: &Charter,
     options: &PlanOptions,
-) -> bool {
-    let offers = |old| present_offers(cell, old, &options.seats, &options.without);
-    directory.current.iter().any(|old| directory.is_outdone(successor, &offers(old)))
+) -> Result<Option<Outdone>> {
+    let id = successor.id();
+    let Some(old) = directory.current.as_ref().filter(|_| !directory.has_chosen(id)) else {
+        return Ok(None);
+    };
+    let verdict = match objections(cell, old.id())?.iter().any(|it| it.1 == id) {
+        true => Some(Verdict::Outdone),
+        false => {
+            let offers = present_offers(cell, old, &options.seats, &options.without);
+            directory.weigh_successor(successor, &offers)
+        }
+    };
+    Ok(match (Outdone::of(cell, id)?, verdict) {
+        (None | Some(Outdone::InDoubt), Some(verdict)) => match verdict {
+            Verdict::BorneOut => None,
+            Verdict::InDoubt => Some(Outdone::InDoubt),
+            Verdict::Outdone => Some(Outdone::Refused),
+        },
+        (on_file, _) => on_file,
+    })
+}
+
+/// If `plan` has read the logs of an outdone successor, and they show that it never served, goes back
+/// to that one's source. Nothing else shows it: old logs may outlive a successor's activation.
+fn settle_outdone_source(
+    cell: &Cell,
+    directory: &CellDirectory,
+    plan: &Proposal,
+    accepts_loss: bool,
+) -> Result<()> {
+    let id = cell.charter()?.id();
+    let verdict = Outdone::of(cell, id)?.filter(|_| !directory.has_chosen(id));
+    let Some(Outdone::BeingRead { source }) = verdict else { return Ok(()) };
+    if plan.reads_an_activation() {
+        say(format_args!(
+            "WARNING: {id:.16} has served, so the cell cannot go back, though the logs of {:.16} may \
+             hold acked writes that it lacks. Verify every volume of cell {}",
+            source.id(),
+            cell.name
+        ));
+        return Ok(());
+    }
+    if plan.damaged_logs().is_empty() && plan.withheld.is_empty() {
+        let source = source.into_verified(&directory.rules.origin())?;
+        // In this order, a crash only has the logs read again.
+        make_current(cell, &source)?;
+        Outdone::NeverServed.note(cell, id)?;
+        return Err(unavailable!(
+            "the logs of {id:.16} show that it never served, and those of {:.16} hold more, so that is \
+             the identity to recover. Copy {:?} to each node's machine, start every recovery node \
+             again, and run this again",
+            source.id(),
+            cell.charter_path()
+        ));
+    }
+    if !accepts_loss {
+        bail!(
+            "{id:.16} may have served, but the logs of {:.16} may hold acked writes that it lacks. Go \
+             on from it with --accept-damage, and verify every volume. Or, if it never served, have \
+             its seats hand over sound logs that show it, and run this again",
+            source.id()
+        );
+    }
+    Ok(())
+}
+
+/// A seat that has stopped one plan stops every other that has no log of it, unless it is named.
+fn check_objectors_are_heard(
+    cell: &Cell,
+    source: &Charter,
+    logs: &[FoundLog],
+    options: &PlanOptions,
+) -> Result<()> {
+    for (seat, _) in objections(cell, source.id())? {
+        let is_awaited =
+            options.seats.iter().any(|it| it.id == seat) && !options.without.contains(&seat);
+        if is_awaited && logs.iter().all(|log| log.on_seat != seat) {
+            bail!(
+                "seat {seat} has offered a log that may hold acked writes which the others lack, and \
+                 now offers none. Put its disk back, and start its recovery node again. Or do without \
+                 that log, with `--without {seat}`"
+            );
+        }
+    }
+    Ok(())
 }
 
 /// The logs may have lost any order, such as the one that restricted the cell.
@@ -109,12 +201,20 @@ pub fn draft(
     timeout: Duration,
 ) -> Result<Survey> {
     let (directory, source) = take_up_source(cell, options, dry_run)?;
-    let mut survey = survey(cell, &directory, &source, options, timeout);
-    if let Some(opened) = survey.opened.take_if(|it| is_outdone(cell, &directory, it, options)) {
-        let options = PlanOptions { outdone: vec![opened.id()], ..options.clone() };
-        survey = self::survey(cell, &directory, &source, &options, timeout);
+    let mut options = options.clone();
+    for sent in &directory.sent {
+        if matches!(Outdone::of(cell, sent.id())?, Some(Outdone::NeverServed)) {
+            options.outdone.push(sent.id());
+        }
     }
-    survey.plan.iter().try_for_each(|plan| check_pending_floors(cell, plan))?;
+    let survey = survey(cell, &directory, &source, &options, timeout);
+    if let Ok(plan) = &survey.plan {
+        if !dry_run {
+            settle_outdone_source(cell, &directory, plan, options.accept_damage)?;
+        }
+        check_objectors_are_heard(cell, &source, &survey.logs, &options)?;
+        check_pending_floors(cell, plan)?;
+    }
     match &survey.plan {
         _ if dry_run && source.id() != cell.charter()?.id() => {}
         Ok(_) if dry_run => {}
@@ -123,6 +223,10 @@ pub fn draft(
         Err(_) => _ = latest::check(cell)?,
     }
     if let Some(opened) = survey.opened.as_ref().filter(|_| !dry_run) {
+        if weigh(cell, &directory, opened, &options)?.is_some() {
+            Outdone::BeingRead { source: Box::new(Charter::clone(&source)) }
+                .note(cell, opened.id())?;
+        }
         make_current(cell, opened)?;
     }
     Ok(survey)
@@ -146,7 +250,7 @@ pub fn redraft(cell: &Cell, mut asked: PlanOptions, timeout: Duration) -> Result
     let mut owed = proposal.floors_in_logs()?;
     owed.raise_to(&directory.floors);
     if late.is_empty() && asked.seats == records.seats && owed.cover(&proposal.charter.floors()) {
-        return Ok(None);
+        return check_pending_floors(cell, proposal).map(|()| None);
     }
     let is_listed = |id: SeatId, seats: &[Seat]| seats.iter().any(|seat| seat.id == id);
     let stays_out = |&&seat: &&SeatId| {
@@ -169,13 +273,14 @@ pub fn redraft(cell: &Cell, mut asked: PlanOptions, timeout: Duration) -> Result
                  `tallyguard recover plan`"
             );
         }
+        check_objectors_are_heard(cell, old, &survey.logs, &asked)?;
         check_pending_floors(cell, fresh)?;
         fresh.replace(&cell.proposal_path())?;
     }
     Ok(Some(survey))
 }
 
-fn check_pending_floors(cell: &Cell, plan: &Proposal) -> Result<()> {
+pub(super) fn check_pending_floors(cell: &Cell, plan: &Proposal) -> Result<()> {
     let pending = plan.floors_in_logs()?.orders_to_reach(&plan.charter.floors());
     withdrawals::check(cell, &plan.charter, &pending)
 }

@@ -2,6 +2,7 @@
 
 use super::founding::enrolled_seat;
 use super::offers::present_offers;
+use super::planning::check_pending_floors;
 use crate::MeshDir;
 use crate::cell::Cell;
 use crate::files::document::Document;
@@ -28,12 +29,12 @@ impl<'a> SavedPlan<'a> {
     }
 }
 
-/// The seats whose logs may keep more than one plan does.
+/// The seats whose logs may keep more than a plan to recover `source` does, each with that plan.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Objection {
-    plan: CellId,
-    seats: BTreeSet<SeatId>,
+    source: CellId,
+    seats: BTreeSet<(SeatId, CellId)>,
 }
 
 impl Document for Objection {
@@ -47,15 +48,21 @@ pub(super) fn objectors(
     plan: &Proposal,
     late: &BTreeMap<SeatId, LateLog>,
 ) -> Result<Vec<SeatId>> {
-    let (path, plan) = (directory::objection_path(cell), plan.charter.id());
-    let known = Objection::load_if_there(&path)?.filter(|it| it.plan == plan);
-    let mut objection = known.unwrap_or(Objection { plan, seats: BTreeSet::new() });
-    let before = objection.seats.len();
-    objection.seats.extend(late.iter().filter(|it| *it.1 == LateLog::MayKeepMore).map(|it| it.0));
-    if objection.seats.len() > before {
-        objection.replace(&path)?;
+    let Some(source) = plan.succeeds.as_ref().map(|it| it.id()) else { return Ok(Vec::new()) };
+    let (plan, mut seats) = (plan.charter.id(), objections(cell, source)?);
+    let before = seats.len();
+    seats.extend(late.iter().filter(|it| *it.1 == LateLog::MayKeepMore).map(|it| (*it.0, plan)));
+    let objectors = seats.iter().filter(|it| it.1 == plan).map(|it| it.0).collect();
+    if seats.len() > before {
+        Objection { source, seats }.replace(&directory::objection_path(cell))?;
     }
-    Ok(objection.seats.into_iter().collect())
+    Ok(objectors)
+}
+
+/// Each seat that has stopped a plan to recover `source`, with that plan.
+pub(super) fn objections(cell: &Cell, source: CellId) -> Result<BTreeSet<(SeatId, CellId)>> {
+    let known = Objection::load_if_there(&directory::objection_path(cell))?;
+    Ok(known.filter(|it| it.source == source).map(|it| it.seats).unwrap_or_default())
 }
 
 /// Fails unless the saved plan stands. Once the holders have confirmed its successor there is no way
@@ -66,6 +73,9 @@ pub(super) fn check(mesh: &MeshDir, cell: &Cell, accepts_loss: bool) -> Result<(
     let signed =
         SavedPlan::of(&directory).filter(|it| directory.check_proposal(it.proposal).is_ok());
     let Some(saved) = signed else { return Ok(()) };
+    if !directory.has_sent(saved.proposal) {
+        check_pending_floors(cell, saved.proposal)?;
+    }
     let id = saved.proposal.charter.id();
     let seats = Vec::from_iter(cell.seats.iter().flat_map(|seat| enrolled_seat(mesh, seat)));
     let offers = present_offers(cell, saved.old, &seats, &saved.records.without);

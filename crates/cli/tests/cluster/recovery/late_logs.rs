@@ -154,20 +154,23 @@ fn one_that_has_been_confirmed_is_activated_only_on_the_operators_word() {
 }
 
 /// The operator starts again by the checklist.
-fn start_again(mesh: &Local, flags: &str) {
+fn start_again(mesh: &Local) {
     mesh.cut_power();
-    mesh.operator(&format!("recover --timeout 0.1{flags}")).fails(3, "waits for nodes");
+    mesh.operator("recover --timeout 0.1").fails(3, "waits for nodes");
     mesh.read_logs_on(0..3);
-    mesh.operator(&format!("recover --accept-damage{flags}")).fails(6, "");
+    mesh.operator("recover --accept-damage").fails(6, "");
 }
 
 #[test]
 fn a_waiver_does_not_go_on_from_an_abandoned_successor_that_lacks_writes() {
     let (mesh, written) = with_a_successor_that_lacks_writes(" --waiver");
-    start_again(&mesh, " --waiver");
-    // Nor once a plain draft has replaced that successor's plan.
-    mesh.plan_despite_damage(&[]).ok();
-    mesh.operator("recover --accept-damage --waiver").fails(6, "");
+    // Not even once a plain draft has replaced that successor's plan.
+    start_again(&mesh);
+    for (code, said) in [(3, "has gone on to"), (3, "show that it never served"), (6, "")] {
+        mesh.cut_power();
+        mesh.read_logs_on(0..3);
+        mesh.operator("recover --accept-damage --waiver").fails(code, said);
+    }
     mesh.sign_and_apply();
     assert_kept(&mesh, &written);
 }
@@ -176,12 +179,93 @@ fn a_waiver_does_not_go_on_from_an_abandoned_successor_that_lacks_writes() {
 fn nor_does_one_holders_confirmation_choose_it() {
     let (mesh, written) = with_a_successor_that_lacks_writes("");
     mesh.confirm(1).ok();
-    start_again(&mesh, "");
+    start_again(&mesh);
     mesh.sign_plan(1).fails(2, "latest identity");
     mesh.operator("recover").fails(1, "holders who have not confirmed it");
     [2, 3].into_iter().for_each(|root| drop(mesh.sign_plan(root).ok()));
     mesh.finish([2, 3]);
     assert_kept(&mesh, &written);
+}
+
+#[test]
+fn a_waiver_does_not_give_up_a_successor_that_has_served() {
+    let (mesh, _) = with_a_successor_that_lacks_writes("");
+    mesh.nodes()[2].kill();
+    let copy = |dir: PathBuf, name| (copy_files(&dir, &mesh.scratch(name)), dir);
+    let disks = [copy(mesh.disk(0), "before-0"), copy(mesh.disk(1), "before-1")];
+    mesh.copy_directory();
+    [1, 3].into_iter().for_each(|root| drop(mesh.confirm(root).ok()));
+    mesh.apply().ok();
+    mesh.cut_power();
+    // Neither the directory nor the old logs, which are put back, tell of the activation.
+    exchange(&mesh.cell().dir, &mesh.scratch("copy/cells/main"));
+    for (before, disk) in disks {
+        for file in fs::read_dir(before).unwrap().map(Result::unwrap) {
+            if !disk.join(file.file_name()).exists() {
+                fs::copy(file.path(), disk.join(file.file_name())).unwrap();
+            }
+        }
+    }
+    for (code, said) in [(3, "has gone on to"), (6, "has served")] {
+        mesh.cut_power();
+        mesh.read_logs_on(0..3);
+        mesh.operator("recover --waiver").fails(code, said);
+    }
+    assert_eq!(mesh.cell().charter().unwrap().predecessors().len(), 1);
+}
+
+#[test]
+fn an_older_log_that_returns_does_not_stop_a_successor_that_lacks_nothing() {
+    let mesh = three_nodes();
+    let load = load(&mesh);
+    load.progress(20);
+    mesh.nodes()[2].kill();
+    load.progress(20);
+    let written = mesh.cut_power_under(load);
+    mesh.read_logs_on(0..2);
+    mesh.operator("recover --without 2").fails(6, "");
+    [1, 3].into_iter().for_each(|root| drop(mesh.sign_plan(root).ok()));
+    mesh.apply().fails(6, "");
+    [1, 3].into_iter().for_each(|root| drop(mesh.confirm(root).ok()));
+    mesh.cut_power();
+    mesh.read_logs_on(0..3);
+    mesh.operator("recover --timeout 0.1").fails(3, "has gone on to");
+    mesh.cut_power();
+    mesh.plan().ok();
+    mesh.sign_and_apply();
+    assert_kept(&mesh, &written);
+}
+
+#[test]
+fn a_refused_successor_stays_refused_while_the_nodes_are_down() {
+    for is_restarted in [false, true] {
+        let (mesh, _) = with_a_successor_that_lacks_writes("");
+        [1, 3].into_iter().for_each(|root| drop(mesh.confirm(root).ok()));
+        if is_restarted {
+            mesh.cut_power();
+            mesh.read_logs_on(0..3);
+        }
+        mesh.operator("recover").fails(1, "--accept-damage");
+        mesh.cut_power();
+        mesh.operator("recover --timeout 0.1").fails(1, "--accept-damage");
+        mesh.operator("recover --timeout 0.1 --accept-damage").fails(3, "has gone on to");
+    }
+}
+
+#[test]
+fn a_seat_that_has_stopped_a_plan_stops_the_next_if_its_disk_is_gone_again() {
+    let (mesh, ..) = with_two_old_disks();
+    let aside = mesh.scratch("not-mounted");
+    fs::create_dir(&aside).unwrap();
+    exchange(&mesh.disk(2), &aside);
+    mesh.plan().ok();
+    restart_on(&mesh, 2, &aside);
+    mesh.operator("recover").fails(1, "damaged or old copies");
+    restart_on(&mesh, 2, &aside);
+    for command in ["recover", "recover plan"] {
+        mesh.operator(command).fails(1, "now offers none");
+    }
+    mesh.operator("recover --without 2").fails(6, "");
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use super::abandoned::{OTHER, two_cells};
 use crate::middleman::Middleman;
 use crate::support::Local;
+use tallyguard_protocol::admin::AdminRequest;
 
 const MOVE: &str = "order move --volume v --to main --timeout 3";
 
@@ -107,11 +108,17 @@ fn a_successor_is_asked_about_its_tag_before_its_plan_is_removed() {
     let mesh = two_cells();
     // A `dev` mesh needs no tags until it has one.
     std::fs::write(mesh.dir.join("cells").join(OTHER).join("tag@0"), "").unwrap();
+    // A cell is not asked below the level that has tags.
+    mesh.status_when("both cells are at the last level", |it| {
+        (0..2).all(|cell| it["cells"][cell]["view"]["level"] == tallyguard_mesh::LEVEL)
+    });
     mesh.cut_power();
     mesh.plan().ok();
     let (plan, (sender, seen)) = (mesh.cell().proposal_path(), std::sync::mpsc::channel());
-    let _middleman = Middleman::new(&mesh, move |_, _, reply| {
-        sender.send(plan.exists()).ok();
+    let _middleman = Middleman::new(&mesh, move |_, request, reply| {
+        if matches!(request, AdminRequest::Naming { .. }) {
+            sender.send(plan.exists()).ok();
+        }
         reply
     });
     [1, 2].into_iter().for_each(|root| drop(mesh.sign_plan(root).ok()));
@@ -119,5 +126,5 @@ fn a_successor_is_asked_about_its_tag_before_its_plan_is_removed() {
     [1, 2].into_iter().for_each(|root| drop(mesh.confirm(root).ok()));
     mesh.apply().ok();
     assert!(mesh.cell().charter().unwrap().floors().awaits_entries());
-    assert_eq!(seen.try_iter().last(), Some(true));
+    assert_eq!(seen.try_recv(), Ok(true));
 }

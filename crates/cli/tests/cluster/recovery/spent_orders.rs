@@ -203,6 +203,20 @@ fn so_it_does_in_a_directory_that_has_merged_the_revocation() {
 }
 
 #[test]
+fn and_in_one_that_merges_the_withdrawal_after_its_draft() {
+    let mesh = with_an_unanswered_revocation();
+    mesh.operator("order withdraw").ok();
+    mesh.copy_directory();
+    std::fs::remove_dir_all(mesh.cell().dir.join("pending-orders")).unwrap();
+    mesh.cut_power();
+    mesh.plan().ok();
+    mesh.operator("config merge copy --trust --yes").ok();
+    mesh.operator("recover").fails(1, "withdrawn or void");
+    [1, 3].into_iter().for_each(|root| drop(mesh.sign_plan(root).ok()));
+    mesh.apply().fails(1, "withdrawn or void");
+}
+
+#[test]
 fn the_clients_floors_lose_a_revocation_once_its_file_is_deleted() {
     let mesh = with_an_unanswered_revocation();
     let revoked = || FloorLevels::load(&mesh.dir.join("floors/cells/main.json")).unwrap().revoked;

@@ -178,8 +178,7 @@ pub(super) fn warnings(proposal: &Proposal) -> Vec<String> {
 
 fn warn_of_an_unused_source(proposal: &Proposal) -> Option<String> {
     let earlier = proposal.succeeds.as_ref()?.body.recovery.as_ref()?;
-    let logs = proposal.offers.iter().flat_map(|offer| &offer.statement.unverified().logs);
-    logs.flat_map(|log| &log.detail).all(|log| !log.activated).then(|| {
+    (!proposal.reads_an_activation()).then(|| {
         format!(
             "WARNING: the identity being recovered never served. Its logs hold only what its own \
              plan took from {:.16}, so any acked write that plan lacked is lost here too.",
