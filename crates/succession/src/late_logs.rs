@@ -22,7 +22,7 @@ pub enum LateLog {
 
 /// What becomes of a successor beside old logs that have something which it did not begin with.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Verdict {
+pub enum SuccessorVerdict {
     /// The logs that it was planned from are an intact majority, so it has every acked write.
     BorneOut,
     /// Too few of those are on offer to tell.
@@ -64,7 +64,11 @@ impl CellDirectory {
 
     /// `None` unless `offers` of the current identity's logs make a plan that keeps more than `successor`
     /// did. No verdict says whether it has served.
-    pub fn weigh_successor(&self, successor: &Charter, offers: &[SeatOffer]) -> Option<Verdict> {
+    pub fn weigh_successor(
+        &self,
+        successor: &Charter,
+        offers: &[SeatOffer],
+    ) -> Option<SuccessorVerdict> {
         let old = self.current.as_ref()?;
         let plan = successor.body.recovery.as_ref().filter(|plan| plan.from == old.id())?;
         let floors = [&successor.floors(), &self.floors];
@@ -86,9 +90,9 @@ impl CellDirectory {
             .partition(|it| plan.missing.iter().any(|of| of.member == it.0.log.position.member));
         let is_intact = check_intact_logs_suffice(&read, &unread, &vacant).is_ok();
         keep_more(&logs)?.then(|| match keep_more(&read) {
-            None if !lacks_a_commit => Verdict::InDoubt,
-            Some(false) if !lacks_a_commit && is_intact => Verdict::BorneOut,
-            _ => Verdict::Outdone,
+            None if !lacks_a_commit => SuccessorVerdict::InDoubt,
+            Some(false) if !lacks_a_commit && is_intact => SuccessorVerdict::BorneOut,
+            _ => SuccessorVerdict::Outdone,
         })
     }
 

@@ -32,7 +32,7 @@ pub use confirmation::{CheckedConfirmation, ConfirmationRequest};
 pub use directory::{CellDirectory, DirectoryChange};
 pub use error::SuccessionError;
 pub use install::{Installed, Workstation, install};
-pub use late_logs::{LateLog, Verdict};
+pub use late_logs::{LateLog, SuccessorVerdict};
 pub use planning::{Drafted, PlanOptions, SetAside};
 pub use proposal::{CheckedProposal, Proposal};
 pub use records::{HolderRecord, HolderRecords};

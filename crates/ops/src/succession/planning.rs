@@ -5,12 +5,11 @@ use crate::asking::latest;
 use crate::cell::Cell;
 use crate::files::document::Document;
 use crate::records::exported;
-use crate::records::withdrawals;
 use crate::records::{directory, floor_records};
 use crate::succession::founding::enrolled_seat;
 use crate::succession::offers::{fetch_logs, offers_of, present_offers};
 use crate::succession::outdone::Outdone;
-use crate::succession::saved_plan::{SavedPlan, objections, objectors};
+use crate::succession::saved_plan::{SavedPlan, check_pending_floors, objections, objectors};
 use crate::waiting::{in_parallel, retry};
 use crate::{MeshDir, unavailable};
 use anyhow::{Result, bail};
@@ -23,7 +22,7 @@ use tallyguard_protocol::founding::{
 use tallyguard_protocol::ids::SeatId;
 use tallyguard_serve::logging::say;
 use tallyguard_succession::{
-    CellDirectory, DirectoryChange, PlanOptions, Proposal, SeatOffer, Verdict,
+    CellDirectory, DirectoryChange, PlanOptions, Proposal, SeatOffer, SuccessorVerdict,
 };
 
 /// What the recovery nodes found, and the plan that follows from it, if any does.
@@ -97,7 +96,7 @@ fn weigh(
         return Ok(None);
     };
     let verdict = match objections(cell, old.id())?.iter().any(|it| it.1 == id) {
-        true => Some(Verdict::Outdone),
+        true => Some(SuccessorVerdict::Outdone),
         false => {
             let offers = present_offers(cell, old, &options.seats, &options.without);
             directory.weigh_successor(successor, &offers)
@@ -105,9 +104,9 @@ fn weigh(
     };
     Ok(match (Outdone::of(cell, id)?, verdict) {
         (None | Some(Outdone::InDoubt), Some(verdict)) => match verdict {
-            Verdict::BorneOut => None,
-            Verdict::InDoubt => Some(Outdone::InDoubt),
-            Verdict::Outdone => Some(Outdone::Refused),
+            SuccessorVerdict::BorneOut => None,
+            SuccessorVerdict::InDoubt => Some(Outdone::InDoubt),
+            SuccessorVerdict::Outdone => Some(Outdone::Refused),
         },
         (on_file, _) => on_file,
     })
@@ -278,11 +277,6 @@ pub fn redraft(cell: &Cell, mut asked: PlanOptions, timeout: Duration) -> Result
         fresh.replace(&cell.proposal_path())?;
     }
     Ok(Some(survey))
-}
-
-pub(super) fn check_pending_floors(cell: &Cell, plan: &Proposal) -> Result<()> {
-    let pending = plan.floors_in_logs()?.orders_to_reach(&plan.charter.floors());
-    withdrawals::check(cell, &plan.charter, &pending)
 }
 
 pub fn options(

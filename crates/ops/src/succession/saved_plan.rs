@@ -2,11 +2,10 @@
 
 use super::founding::enrolled_seat;
 use super::offers::present_offers;
-use super::planning::check_pending_floors;
 use crate::MeshDir;
 use crate::cell::Cell;
 use crate::files::document::Document;
-use crate::records::directory;
+use crate::records::{directory, withdrawals};
 use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -63,6 +62,11 @@ pub(super) fn objectors(
 pub(super) fn objections(cell: &Cell, source: CellId) -> Result<BTreeSet<(SeatId, CellId)>> {
     let known = Objection::load_if_there(&directory::objection_path(cell))?;
     Ok(known.filter(|it| it.source == source).map(|it| it.seats).unwrap_or_default())
+}
+
+pub(super) fn check_pending_floors(cell: &Cell, plan: &Proposal) -> Result<()> {
+    let pending = plan.floors_in_logs()?.orders_to_reach(&plan.charter.floors());
+    withdrawals::check(cell, &plan.charter, &pending)
 }
 
 /// Fails unless the saved plan stands. Once the holders have confirmed its successor there is no way
