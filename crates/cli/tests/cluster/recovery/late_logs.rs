@@ -167,7 +167,6 @@ fn a_waiver_does_not_go_on_from_an_abandoned_successor_that_lacks_writes() {
     // Not even once a plain draft has replaced that successor's plan.
     start_again(&mesh);
     for (code, said) in [(3, "has gone on to"), (3, "show that it never served"), (6, "")] {
-        mesh.cut_power();
         mesh.read_logs_on(0..3);
         mesh.operator("recover --accept-damage --waiver").fails(code, said);
     }
@@ -207,7 +206,6 @@ fn a_waiver_does_not_give_up_a_successor_that_has_served() {
         }
     }
     for (code, said) in [(3, "has gone on to"), (6, "has served")] {
-        mesh.cut_power();
         mesh.read_logs_on(0..3);
         mesh.operator("recover --waiver").fails(code, said);
     }
