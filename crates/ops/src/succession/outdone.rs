@@ -6,6 +6,7 @@ use crate::files::document::Document;
 use crate::records::directory::OUTDONE;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::CellId;
@@ -21,6 +22,8 @@ pub(super) enum Outdone {
     BeingRead { source: Box<Charter> },
     /// Its own logs have shown that it was never activated.
     NeverServed,
+    /// The old logs gave no plan that keeps as much, and the operator has chosen to go on from it.
+    Kept,
 }
 
 impl Document for Outdone {
@@ -35,6 +38,16 @@ impl Outdone {
     pub fn note(&self, cell: &Cell, successor: CellId) -> Result<()> {
         self.replace(&path(cell, successor))
     }
+}
+
+/// Whether `plan` reaches further than `successor` did, or as far with all the logs that it read.
+pub(super) fn keeps_as_much(plan: &Charter, successor: &Charter) -> bool {
+    let (Some(new), Some(old)) = (&plan.body.recovery, &successor.body.recovery) else {
+        return false;
+    };
+    let [read, needed] = [new, old]
+        .map(|it| BTreeSet::from_iter(it.detail.iter().flat_map(|it| &it.tips).map(|it| it.0)));
+    (new.chosen.rank(), read.is_superset(&needed)) >= (old.chosen.rank(), true)
 }
 
 fn path(cell: &Cell, successor: CellId) -> PathBuf {

@@ -8,7 +8,7 @@ use crate::records::exported;
 use crate::records::{directory, floor_records};
 use crate::succession::founding::enrolled_seat;
 use crate::succession::offers::{fetch_logs, offers_of, present_offers};
-use crate::succession::outdone::Outdone;
+use crate::succession::outdone::{Outdone, keeps_as_much};
 use crate::succession::saved_plan::{SavedPlan, check_pending_floors, objections, objectors};
 use crate::waiting::{in_parallel, retry};
 use crate::{MeshDir, unavailable};
@@ -108,6 +108,7 @@ fn weigh(
             SuccessorVerdict::InDoubt => Some(Outdone::InDoubt),
             SuccessorVerdict::Outdone => Some(Outdone::Refused),
         },
+        (Some(Outdone::Kept), _) => None,
         (on_file, _) => on_file,
     })
 }
@@ -206,7 +207,29 @@ pub fn draft(
             options.outdone.push(sent.id());
         }
     }
-    let survey = survey(cell, &directory, &source, &options, timeout);
+    let mut survey = survey(cell, &directory, &source, &options, timeout);
+    let has_no_way_back = |successor: &Charter| match &survey.plan {
+        Ok(plan) => options.waiver && !keeps_as_much(&plan.charter, successor),
+        Err(_) => survey.opened.as_ref().is_some_and(|it| it.id() == successor.id()),
+    };
+    let is_of_source =
+        |it: &Charter| it.body.recovery.as_ref().is_some_and(|it| it.from == source.id());
+    let mut given_up = directory.sent.iter().filter(|it| options.outdone.contains(&it.id()));
+    if let Some(id) = given_up.find(|it| is_of_source(it) && has_no_way_back(it)).map(|it| it.id())
+    {
+        if !options.accept_damage {
+            bail!(
+                "{id:.16} never served, but the old logs now on offer may hold less than it began \
+                 with. Bring back those that it was planned from. Or go on from it with \
+                 --accept-damage, and verify every volume"
+            );
+        }
+        if !dry_run {
+            Outdone::Kept.note(cell, id)?;
+        }
+        options.outdone.retain(|&it| it != id);
+        survey = self::survey(cell, &directory, &source, &options, timeout);
+    }
     if let Ok(plan) = &survey.plan {
         if !dry_run {
             settle_outdone_source(cell, &directory, plan, options.accept_damage)?;

@@ -175,6 +175,27 @@ fn a_waiver_does_not_go_on_from_an_abandoned_successor_that_lacks_writes() {
 }
 
 #[test]
+fn a_waiver_keeps_that_successor_if_the_old_logs_then_give_no_plan_as_good() {
+    let (mesh, _) = with_a_successor_that_lacks_writes(" --waiver");
+    let (old, waive) = (format!("{:.16}", mesh.cell().charter().unwrap().id()), "recover --waiver");
+    let round = |flag, code, said| {
+        mesh.read_logs_on(0..3);
+        mesh.operator(&format!("{waive}{flag}")).fails(code, said);
+    };
+    start_again(&mesh);
+    round(" --accept-damage", 3, "has gone on to");
+    round("", 3, "show that it never served");
+    for file in (0..2).flat_map(|seat| fs::read_dir(mesh.disk(seat)).unwrap().map(Result::unwrap)) {
+        if file.file_name().to_string_lossy().contains(&old) {
+            fs::remove_file(file.path()).unwrap();
+        }
+    }
+    round("", 1, "may hold less");
+    round(" --accept-damage", 3, "has gone on to");
+    round("", 6, "");
+}
+
+#[test]
 fn nor_does_one_holders_confirmation_choose_it() {
     let (mesh, written) = with_a_successor_that_lacks_writes("");
     mesh.confirm(1).ok();
