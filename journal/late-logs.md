@@ -36,3 +36,8 @@ The holders' records still decide what may be signed, so this choice can cost a 
 | Have `recover apply` refuse any unread log | It was built. It stopped a recovery whose absent seat came up with nothing new, so now the log must add something. |
 | Refuse for good once a confirmed successor is shown to lack writes | Its holders can sign nothing else, so every volume would be lost instead of some writes. It takes `--accept-damage`. |
 | Never go on from a half-confirmed successor until a holder refuses | It costs a round of signatures in the common case, where the plan had every sound log. |
+
+## A way back that fails
+
+The old logs may have gone by the time that a waiver returns to them. The plan is therefore compared with the successor that it gives up (X203), and the
+operator can choose that successor for good (X200). This mechanism has now had three rounds of bugs. If it has another, delete the way back under a waiver, and only stop.

@@ -14,3 +14,5 @@ Found by: the third tester of SQL's fixes. The fix of X144 caused it.
 `crates/cli/tests/cluster/recovery/copies/second_cell.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** An order to the cell that is now named, which freed the recovery.

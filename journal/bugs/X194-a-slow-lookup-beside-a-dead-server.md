@@ -13,3 +13,5 @@ Found by: the third tester of SQL's fixes. The first fix of X171 caused it.
 **Test.** `a_query_of_the_time_waits_for_a_first_lookup_that_it_needs`, in `crates/cli/tests/cluster/relays/names.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** Its script, and those of X170 and X171, which pass.
