@@ -40,6 +40,15 @@ const CHANGES: [(&str, usize, &str); 10] = [
     ),
     // An entry that cannot be NULL is deleted by its key alone. A mended index may have two of those.
     ("pIndex->bHasVCol = 1;", 1, "pIndex->bHasVCol = 1; pIndex->uniqNotNull = 0;"),
+    // A column's `UNIQUE` makes its index before the rest of the column has been read.
+    (
+        "  estimateTableWidth(p);\n  for(pIdx=p->pIndex; pIdx; pIdx=pIdx->pNext){\n",
+        1,
+        "  estimateTableWidth(p);\n  for(pIdx=p->pIndex; pIdx; pIdx=pIdx->pNext){\n    \
+         for(int k=0; k<pIdx->nKeyCol; k++) if( pIdx->aiColumn[k]>=0 \
+         && (p->aCol[pIdx->aiColumn[k]].colFlags & COLFLAG_VIRTUAL) )\
+         { pIdx->bHasVCol = 1; pIdx->uniqNotNull = 0; }\n",
+    ),
     (
         "pIndex->pPartIdxWhere = pPIWhere;",
         1,

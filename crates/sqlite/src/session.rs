@@ -41,6 +41,8 @@ struct TransactionState {
     staged_error: Option<Error>,
     /// Why it was rolled back, once the program has been told.
     failure: Option<Error>,
+    /// Since then, it has refused a write after its last `RELEASE`.
+    has_written_since_release: bool,
 }
 
 /// Where this connection is with the [`review`] of the database.
@@ -320,10 +322,10 @@ impl SqlSession {
     /// Fails a statement of a transaction that has failed.
     fn refuse(&mut self, kind: &StatementKind, error: Error) -> Error {
         // A program that reads its errors may repeat a `RELEASE` or skip one, so nothing tells which
-        // savepoint of that name it means. In a pipe the text does.
+        // savepoint of that name it means. In a pipe, a write since the last one does.
         let is_ambiguous = *kind != StatementKind::Commit
             && self.nesting().has_reused_name
-            && !self.trace.is_piped;
+            && !(self.trace.is_piped && self.transaction.has_written_since_release);
         if self.nesting().is_committed_by(kind) && !is_ambiguous {
             return self.fail_commit(error);
         }
@@ -334,6 +336,9 @@ impl SqlSession {
     fn follow_refused(&mut self, kind: &StatementKind) {
         if self.failure().is_some() {
             self.transaction.nesting.follow_refused(kind);
+            if matches!(kind, StatementKind::Write | StatementKind::Release(_)) {
+                self.transaction.has_written_since_release = *kind == StatementKind::Write;
+            }
         }
     }
 

@@ -267,10 +267,15 @@ fn a_connection_that_lacks_an_old_indexs_function_does_not_search_by_its_other_t
 
 #[test]
 fn an_index_with_duplicates_outlasts_a_rename_and_the_deletion_of_either_row() {
-    for gone in ["a", "A"] {
+    let columns = [
+        "AS (upper(v)) NOT NULL UNIQUE",
+        "AS (upper(v)) UNIQUE NOT NULL",
+        "NOT NULL UNIQUE AS (upper(v))",
+    ];
+    for (column, gone) in columns.into_iter().flat_map(|it| [(it, "a"), (it, "A")]) {
         let launch = Launch::new();
-        let clash = "CREATE TABLE u (v, c AS (upper(v)) NOT NULL UNIQUE); INSERT INTO u VALUES ('a'), ('A')";
-        launch.db.restore(&with_wrong_index(clash, 3, 20, 3_040_001)).unwrap();
+        let clash = format!("CREATE TABLE u (v, c {column}); INSERT INTO u VALUES ('a'), ('A')");
+        launch.db.restore(&with_wrong_index(&clash, 3, 20, 3_040_001)).unwrap();
         launch.db.execute_batch("ALTER TABLE u RENAME TO w").unwrap();
         let found: i64 = one(&launch.db, "SELECT count(*) FROM w WHERE c = 'A'");
         launch.db.execute("DELETE FROM w WHERE v = ?", [gone]).unwrap();

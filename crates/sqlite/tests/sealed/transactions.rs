@@ -158,8 +158,10 @@ fn only_a_write_to_the_sealed_database_takes_its_lock() {
 #[test]
 fn a_release_that_the_program_has_seen_fail_leaves_its_savepoint() {
     let handler = ["SELECT 1", "ROLLBACK TO s", "RELEASE s"];
-    for (run, rest) in
-        PATHS.map(|run| (run, &handler[..])).into_iter().chain([(PATHS[0], &handler[2..])])
+    for (run, rest) in PATHS
+        .map(|run| (run, &handler[..]))
+        .into_iter()
+        .chain(PATHS.map(|run| (run, &handler[2..])))
     {
         let launch = Launch::new();
         let db = &launch.db;
