@@ -76,6 +76,11 @@ Those that are not wholly fixed come first.
 | [X153](X153-a-stall-of-every-disk-can-end-in-an-election.md) | A stall of every disk can still cause an election as it ends. | not reached | `known_issue_a_stall_of_every_disk_keeps_a_leader_whose_disk_comes_back_last` |
 | [X164](X164-readers-wait-beside-an-index-whose-function-fails.md) | Beside an old index whose function keeps failing, a new reader waits for the write lock. | not reached | `known_issue_a_reader_waits_for_no_writer_beside_an_index_whose_function_keeps_failing` |
 | [X173](X173-a-recopied-directory-loads-half-a-config.md) | After its mesh directory is removed and copied anew, an agent can load half a config. | not reached | None |
+| [X174](X174-a-second-panic-excuses-a-crash.md) | In `bench`, a panic that killed nothing excuses a real crash. | not reached | None |
+| [X191](X191-a-reused-savepoint-needs-a-rollback.md) | A failed transaction that has reused a savepoint's name needs a `ROLLBACK`. | not reached | None |
+| [X195](X195-sound-indexes-are-avoided-too.md) | While any old index is avoided, sound `UNIQUE` generated columns are scanned. | not reached | None |
+| [X201](X201-apply-carries-out-a-deleted-revocation.md) | `recover apply` carries out a signed plan's withdrawn revocation once its file is deleted. | not reached | None |
+| [X202](X202-a-doubt-stays-on-file.md) | A doubt of a successor stays on file though its logs bear it out. | not reached | None |
 | [A38](A38-a-weak-key-takes-every-order-number.md) | A leaked key took every order number, under a fast clock or from an offline key. | fixed | `a_leader_with_a_fast_clock_lets_no_weaker_key_take_every_number` |
 | [A40](A40-a-leaked-key-uses-up-every-revocation.md) | A new cell could be born with no room for a revocation. | fixed | `a_new_key_can_revoke_machines_in_a_cell_that_inherited_from_two_filled_ones` |
 | [J80](J80-a-change-of-voters-waited-out-an-outage.md) | A change of voters gave votes to dead spares, and then no recovery could be planned. | fixed | `spares_that_have_just_died_get_no_votes`, `most_of_the_new_voters_lose_their_disks_as_the_change_begins` |
@@ -234,12 +239,12 @@ Those that are not wholly fixed come first.
 | [X132](X132-a-strangers-headers-took-much-memory.md) | A stranger's head of empty headers took 25 times its size in memory. | fixed | `a_bad_slow_or_huge_request_is_told_why_and_costs_no_attempt` |
 | [X133](X133-a-mixed-deletion-waited-for-a-checkpoint.md) | While no checkpoint fitted, a deletion still failed if it named an absent key or left a tombstone. | fixed | `keys_can_be_deleted_while_no_checkpoint_fits` |
 | [X134](X134-a-repair-in-place-filled-holes.md) | A file in doubt that had a hole could not be repaired on a disk with little room. | fixed | `a_file_in_doubt_needs_no_room_for_its_holes` |
-| X140 | `recover --waiver` gave up a successor that had served. | fixed | `a_waiver_does_not_give_up_a_successor_that_has_served` |
-| X141 | A returned seat's older log was said to hold more than a lossless successor. | fixed | `an_older_log_that_returns_does_not_stop_a_successor_that_lacks_nothing` |
-| X142 | With a node down, `recover` went on from the lossy successor that it had just refused. | fixed | `a_refused_successor_stays_refused_while_the_nodes_are_down` |
-| X143 | A new draft of a disproved plan voided the objection to it. | fixed | `a_seat_that_has_stopped_a_plan_stops_the_next_if_its_disk_is_gone_again` |
+| [X140](X140-a-waiver-gave-up-a-successor-that-served.md) | `recover --waiver` gave up a successor that had served. | fixed | `a_waiver_does_not_give_up_a_successor_that_has_served` |
+| [X141](X141-an-older-log-stopped-a-lossless-successor.md) | A returned seat's older log was said to hold more than a lossless successor. | fixed | `an_older_log_that_returns_does_not_stop_a_successor_that_lacks_nothing` |
+| [X142](X142-a-refused-successor-was-adopted.md) | With a node down, `recover` went on from the lossy successor that it had just refused. | fixed | `a_refused_successor_stays_refused_while_the_nodes_are_down` |
+| [X143](X143-a-new-draft-voided-an-objection.md) | A new draft of a disproved plan voided the objection to it. | fixed | `a_seat_that_has_stopped_a_plan_stops_the_next_if_its_disk_is_gone_again` |
 | [X144](X144-another-cells-recovery-passed-a-withdrawal.md) | Another cell's recovery carried out a withdrawn revocation. | fixed | `a_recovery_stops_at_a_revocation_that_was_withdrawn_in_another_cell` |
-| X145 | A saved draft carried out a revocation whose withdrawal had been merged. | fixed | `and_in_one_that_merges_the_withdrawal_after_its_draft` |
+| [X145](X145-a-draft-outlived-a-merged-withdrawal.md) | A saved draft carried out a revocation whose withdrawal had been merged. | fixed | `and_in_one_that_merges_the_withdrawal_after_its_draft` |
 | [X150](X150-a-replaced-node-on-a-hung-disk-kept-its-ports.md) | A node that a spare had replaced kept its ports while its disk hung. | fixed | none in the project (needs a frozen file system) |
 | [X152](X152-a-node-resumed-on-a-copy-beside-its-old-log.md) | A waiting node resumed on a copy of its log, and acked beside the old one. | fixed | `a_waiting_launch_that_resumes_on_a_copy_deletes_the_log_on_the_disk_that_it_left` |
 | [X160](X160-deleting-a-duplicate-corrupted-its-index.md) | Deleting one of two rows that share a key in a mended index corrupted it. | fixed | `an_index_with_duplicates_outlasts_a_rename_and_the_deletion_of_either_row` |
@@ -252,6 +257,13 @@ Those that are not wholly fixed come first.
 | [X170](X170-queries-of-the-time-kept-each-other-open.md) | While two names failed to resolve, queries of the time kept each other open. | fixed | `a_query_of_the_time_waits_for_no_other_lookup` |
 | [X171](X171-a-lockout-waited-for-a-needless-lookup.md) | After a lost datagram, a lockout waited for a lookup that the quorum did not need. | fixed | `a_query_of_the_time_waits_for_no_other_lookup` |
 | [X172](X172-orders-round-a-lost-number-locked-a-key-out.md) | A key with an order on each side of a lost number was locked out. | fixed | `a_key_with_orders_on_both_sides_of_a_lost_number_is_not_held_back` |
+| [X190](X190-the-order-of-constraints-hid-a-generated-column.md) | With `UNIQUE` before `NOT NULL` or `AS`, deleting a duplicate still corrupted a mended index. | fixed | `an_index_with_duplicates_outlasts_a_rename_and_the_deletion_of_either_row` |
+| [X192](X192-advice-that-could-not-be-followed.md) | The manual said to correct rows that cannot be changed. | fixed | None, since only the manual changed |
+| [X193](X193-a-refusal-named-the-wrong-cell.md) | A recovery's refusal named the wrong cell. | fixed | `a_recovery_stops_at_a_revocation_that_was_withdrawn_in_another_cell` |
+| [X194](X194-a-slow-lookup-beside-a-dead-server.md) | With one time server down, a slow lookup of another failed each launch's first query. | fixed | `a_query_of_the_time_waits_for_a_first_lookup_that_it_needs` |
+| [X196](X196-a-repeated-release-in-a-pipe-saved-half.md) | In the sample `sql`, a repeated inner `RELEASE` saved half a transaction. | fixed | `a_release_that_the_program_has_seen_fail_leaves_its_savepoint` |
+| [X200](X200-a-waiver-went-back-and-forth.md) | `recover --waiver` went back and forth between two identities for ever. | fixed | `a_waiver_keeps_that_successor_if_the_old_logs_then_give_no_plan_as_good` |
+| [X203](X203-a-waiver-went-back-to-less.md) | `recover --waiver` gave up a lossless successor for old logs that held less. | fixed | `a_waiver_keeps_that_successor_if_the_old_logs_then_give_no_plan_as_good` |
 | [Y01](Y01-an-asyncio-script-ignored-foreign-keys.md) | An `asyncio` script's `PRAGMA foreign_keys` was ignored, so a migration deleted rows. | fixed | `test_a_script_sets_foreign_keys_at_its_ends_or_is_refused` |
 | [Y02](Y02-a-packed-file-passed-for-missing.md) | Under a limit on file sizes, a packed file passed for a missing one. | fixed | `test_a_packed_file_never_passes_for_a_missing_one` |
 | [Y10](Y10-a-killed-recovery-left-its-cell-untagged.md) | A `recover` that was killed just before it tagged the successor then said that nothing was left. | fixed | `a_successor_is_asked_about_its_tag_before_its_plan_is_removed` |
