@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 /// Changes to SQLite's source: a text, how often it occurs, and what takes its place.
-const CHANGES: [(&str, usize, &str); 10] = [
+const CHANGES: [(&str, usize, &str); 11] = [
     // A copy of a value forgets its connection, and so how many digits that gives a real number.
     // FTS5 would then delete other words than it had inserted, in a database that keeps 15 digits.
     (
