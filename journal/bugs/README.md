@@ -81,6 +81,9 @@ Those that are not wholly fixed come first.
 | [X195](X195-sound-indexes-are-avoided-too.md) | While any old index is avoided, sound `UNIQUE` generated columns are scanned. | not reached | None |
 | [X201](X201-apply-carries-out-a-deleted-revocation.md) | `recover apply` carries out a signed plan's withdrawn revocation once its file is deleted. | not reached | None |
 | [X202](X202-a-doubt-stays-on-file.md) | A doubt of a successor stays on file though its logs bear it out. | not reached | None |
+| [X210](X210-a-repeated-write-and-release-save-half.md) | In the sample `sql`, a repeated write and inner `RELEASE` save half a transaction. | not reached | None |
+| [X211](X211-two-releases-leave-a-pipe-failed.md) | In the sample `sql`, a failed transaction that ends in two `RELEASE`s of one name stays failed. | not reached | None |
+| [X220](X220-a-left-read-only-disk-keeps-a-cell-down.md) | A parked cell stays down if the disk that a waiting node has left is read-only. | not reached | None |
 | [A38](A38-a-weak-key-takes-every-order-number.md) | A leaked key took every order number, under a fast clock or from an offline key. | fixed | `a_leader_with_a_fast_clock_lets_no_weaker_key_take_every_number` |
 | [A40](A40-a-leaked-key-uses-up-every-revocation.md) | A new cell could be born with no room for a revocation. | fixed | `a_new_key_can_revoke_machines_in_a_cell_that_inherited_from_two_filled_ones` |
 | [J80](J80-a-change-of-voters-waited-out-an-outage.md) | A change of voters gave votes to dead spares, and then no recovery could be planned. | fixed | `spares_that_have_just_died_get_no_votes`, `most_of_the_new_voters_lose_their_disks_as_the_change_begins` |

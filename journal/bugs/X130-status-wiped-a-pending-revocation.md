@@ -15,3 +15,5 @@ Found by: the second tester of the fixes to boots and services. The fix of X104 
 **Cost.** One more file for each cell.
 
 **What failed.** A copy that only rises. A mistaken order is undone by deleting its files, and clients must then lose it too.
+
+**What its tester tried.** Its script, which passes.

@@ -13,3 +13,5 @@ Found by: the second tester of the fixes to boots and services. It is in release
 **Test.** `a_successor_serves_though_nobody_reads_its_output` in `crates/cli/tests/cluster/https/handover.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** Its script, which passes.

@@ -13,3 +13,5 @@ Found by: the second tester of the fixes to boots and services. It is what L80's
 **Test.** `keys_can_be_deleted_while_no_checkpoint_fits` in `crates/sdk/tests/volume/space.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** Its script, which passes.

@@ -13,3 +13,5 @@ Found by: the second tester of the fixes to boots and services. It is what X25's
 **Test.** `a_file_in_doubt_needs_no_room_for_its_holes` in `crates/cli/tests/cluster/disks.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** Its script, which passes.

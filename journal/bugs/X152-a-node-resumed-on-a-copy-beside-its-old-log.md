@@ -14,3 +14,5 @@ Found by: the tester of the fix of X70
 **Cost.** Such a disk stays open until the launch has joined or resumed, and causes `old_log` if it is dead.
 
 **Still so.** No node can know of a copy that was made while none ran. The old disk is then a clone, which only [marks](../marks.md) expose.
+
+**What its tester tried.** Its script, a move to a copy and back, and a read-only old disk, which found X220.

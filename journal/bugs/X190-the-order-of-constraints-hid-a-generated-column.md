@@ -13,3 +13,5 @@ Found by: the third tester of SQL's fixes. It was the rest of X160 and X163.
 **Test.** `an_index_with_duplicates_outlasts_a_rename_and_the_deletion_of_either_row`, in `crates/sqlite/tests/sealed/other_versions.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** Its script, which passes.

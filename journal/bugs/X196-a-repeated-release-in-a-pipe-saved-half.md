@@ -14,3 +14,5 @@ takes a `ROLLBACK`.
 **Test.** `a_release_that_the_program_has_seen_fail_leaves_its_savepoint`, in `crates/sqlite/tests/sealed/transactions.rs`.
 
 **Cost.** A client that sends a write between a refused `RELEASE` and its repeat, and ignores that error too, still ends the transaction.
+
+**What its tester tried.** Its script, and repeats of the write too, which found X210 and X211.

@@ -13,3 +13,5 @@ Found by: the third tester of the recovery's fixes. The fix of X140 caused it.
 **Test.** `a_waiver_keeps_that_successor_if_the_old_logs_then_give_no_plan_as_good`, in `crates/cli/tests/cluster/recovery/late_logs.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** Its script, which passes.

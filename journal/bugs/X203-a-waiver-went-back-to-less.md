@@ -15,3 +15,5 @@ Found by: the third tester of the recovery's fixes. The fix of X140 caused it.
 That covers the stop. The comparison of two plans is shown only by the tester's script.
 
 **Cost.** None.
+
+**What its tester tried.** Both forms of its script, which pass.
