@@ -71,7 +71,7 @@ impl DiskBudget {
             && !self.has_uncounted_files
     }
 
-    fn limit(&self, store: &Store) -> usize {
+    pub fn limit(&self, store: &Store) -> usize {
         let live = store.encoded_bytes();
         let least_log = self.checkpoint_after.saturating_mul(FAR_PAST).max(HEADROOM);
         live.saturating_add(live.saturating_sub(MARGIN).max(least_log.saturating_add(HEADROOM)))

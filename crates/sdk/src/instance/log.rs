@@ -22,6 +22,8 @@ use tallyguard_protocol::record::{Record, WINDOW};
 /// A batch takes no more writes once it has this many bytes, or this many writes.
 const BATCH_BYTES: usize = 1 << 20;
 const BATCH_WRITES: u64 = WINDOW / 4;
+/// The budget's margin has room for a batch of this size to end a checkpoint.
+const SMALL_BATCH_BYTES: usize = 2 * BATCH_BYTES;
 
 /// Writes that are in memory and not yet sealed.
 struct Batch {
@@ -30,12 +32,16 @@ struct Batch {
     block: Block,
     /// The state before `first`, if a checkpoint and a new log are to start there.
     snapshot: Option<Vec<StorePage>>,
+    /// The digest of that state, if it has writes that are in no log.
+    unlogged: Option<Digest>,
+    /// The files may reach this size with it, however far deletions have lowered the limit since.
+    limit: usize,
 }
 
 impl Batch {
     fn is_open(&self) -> bool {
         let small = self.block.plaintext().len() < BATCH_BYTES;
-        small && self.last - self.first + 1 < BATCH_WRITES
+        small && self.last - self.first + 1 < BATCH_WRITES && self.unlogged.is_none()
     }
 }
 
@@ -155,29 +161,69 @@ impl Log {
         if length > 0 || !self.checkpointing {
             self.bytes_before_last_write = store.encoded_bytes();
         }
-        let is_due = std::mem::take(&mut self.must_replace_checkpoint)
-            || !self.checkpointing
-                && self.budget.checkpoint_is_due(store, self.files.len(), self.backlog_bytes)
-                && !(length > 0
-                    && self.is_past_its_room(store)
-                    && frees_its_room(entries.clone(), store));
-        let snapshot = is_due.then(|| {
-            self.checkpointing = true;
-            self.budget.bytes_since_snapshot = 0;
-            self.budget.records_since_snapshot = 0;
-            store.snapshot()
-        });
+        let is_due = !self.checkpointing
+            && self.budget.checkpoint_is_due(store, self.files.len(), self.backlog_bytes);
+        let goes_first = is_due
+            && length > 0
+            && self.is_past_its_room(store)
+            && frees_its_room(entries.clone(), store);
+        let is_due = std::mem::take(&mut self.must_replace_checkpoint) || is_due && !goes_first;
+        let snapshot = is_due.then(|| self.take_snapshot(store));
         let open = self.backlog.pop_back_if(|batch| batch.is_open() && snapshot.is_none());
         let mut batch = open.unwrap_or_else(|| {
             self.budget.records_since_snapshot += 1;
             let block = Block::with_capacity(length + Trailer::USUAL_LEN);
-            Batch { first: counter, last: counter, block, snapshot }
+            let limit = self.budget.limit(store);
+            Batch { first: counter, last: counter, block, snapshot, unlogged: None, limit }
         });
         batch.last = counter;
+        if goes_first {
+            batch.limit = usize::MAX;
+        }
         entries.for_each(|entry| entry.append_to(batch.block.buffer()));
         self.backlog_bytes += length;
         self.budget.bytes_since_snapshot += length;
         self.backlog.push_back(batch);
+    }
+
+    fn take_snapshot(&mut self, store: &Store) -> Vec<StorePage> {
+        self.checkpointing = true;
+        self.budget.bytes_since_snapshot = 0;
+        self.budget.records_since_snapshot = 0;
+        store.snapshot()
+    }
+
+    /// Whether logging the oldest batch would take the room of a checkpoint.
+    fn is_overflowing(&self, store: &Store) -> bool {
+        let (Some(oldest), Some(newest)) = (self.backlog.front(), self.backlog.back()) else {
+            return false;
+        };
+        let bytes = oldest.block.plaintext().len();
+        let ends_a_checkpoint = oldest.snapshot.is_some() || self.checkpoint.is_some();
+        self.budget.stored_bytes + bytes > oldest.limit.max(self.budget.limit(store))
+            && (bytes > SMALL_BATCH_BYTES || !ends_a_checkpoint)
+            // One advance could not cover more.
+            && newest.last - oldest.first + 1 < WINDOW
+    }
+
+    /// Replaces an overflowing backlog with a checkpoint of `store`, which shows all of it, and an
+    /// empty write to carry the hash. Returns that write's counter.
+    pub fn skip_the_log(&mut self, ownership: &Ownership, store: &Store) -> Option<u64> {
+        let counter = ownership.taken + 1;
+        let is_free = self.checkpoint.is_none() && counter <= ownership.window_end();
+        (is_free && self.is_overflowing(store)).then(|| {
+            self.backlog = VecDeque::from([Batch {
+                first: counter,
+                last: counter,
+                block: Block::with_capacity(Trailer::USUAL_LEN),
+                snapshot: Some(self.take_snapshot(store)),
+                // No record is empty, so no replay of the older files can reach this.
+                unlogged: Some(self.keys.extend(self.tip, ownership.taken, &[])),
+                limit: usize::MAX,
+            }]);
+            self.backlog_bytes = 0;
+            counter
+        })
     }
 
     /// A checkpoint may then not fit, and would end the instance. So deletions go before it.
@@ -202,7 +248,7 @@ impl Log {
         if self.background.is_none() && writes {
             let is_awaited = self.checkpoint_holds_back_tip();
             let trim = self.trims.pop_if(|_| !is_awaited).map(|trim| (Task::Tidying, trim));
-            if let Some((task, op)) = trim.or_else(|| self.continue_checkpoint(acked)) {
+            if let Some((task, op)) = trim.or_else(|| self.continue_checkpoint(acked, store)) {
                 self.submit(Lane::Background, task, op, out);
             }
         }
@@ -214,10 +260,12 @@ impl Log {
 
     /// Starts the checkpoint that the oldest batch brings, and takes that batch if it need not wait.
     fn next_batch(&mut self, window_end: u64, store: &Store) -> Option<Batch> {
-        let batch = self.backlog.front_mut().filter(|batch| batch.last <= window_end)?;
+        let fits = !self.is_overflowing(store);
+        let batch = self.backlog.front_mut().filter(|batch| fits && batch.last <= window_end)?;
         if let Some(pages) = batch.snapshot.take() {
             let file = FileName { counter: batch.first, kind: FileKind::Log }.its_checkpoint();
-            let checkpoint = Checkpoint::new(&self.keys, file, self.tip, pages);
+            let checkpoint =
+                Checkpoint::new(&self.keys, file, batch.unlogged.unwrap_or(self.tip), pages);
             self.files.push(file);
             self.checkpoint = Some(Box::new(checkpoint));
             self.writer = None;
@@ -225,13 +273,16 @@ impl Log {
         let may_go = self.checkpoint.as_ref().is_none_or(|checkpoint| {
             let (files, bytes) = (self.files.len(), batch.block.plaintext().len());
             checkpoint.awaits_record()
-                || self.budget.has_room(store, files, bytes, checkpoint.share_left())
+                || batch.unlogged.is_none()
+                    && self.budget.has_room(store, files, bytes, checkpoint.share_left())
         });
         self.checkpoint.iter_mut().filter(|_| !may_go).for_each(|checkpoint| checkpoint.hurry());
         self.backlog.pop_front_if(|_| may_go)
     }
 
-    fn seal(&mut self, Batch { first, last, mut block, .. }: Batch, acked: u64) -> (Task, DiskOp) {
+    fn seal(&mut self, batch: Batch, acked: u64) -> (Task, DiskOp) {
+        let Batch { first, last, mut block, unlogged, .. } = batch;
+        self.tip = unlogged.unwrap_or(self.tip);
         self.backlog_bytes -= block.plaintext().len();
         let mut task = Task::Record;
         let writer = self.writer.get_or_insert_with(|| {
@@ -263,7 +314,14 @@ impl Log {
             && (can_shrink || self.checkpoint.as_ref().is_some_and(|it| it.awaits_record()))
     }
 
-    fn continue_checkpoint(&mut self, acked: u64) -> Option<(Task, DiskOp)> {
+    fn continue_checkpoint(&mut self, acked: u64, store: &Store) -> Option<(Task, DiskOp)> {
+        // No record could carry its hash, and one of the newer state needs its room.
+        let is_in_vain = self.checkpoint.is_some() && self.is_overflowing(store);
+        if let Some(vain) = self.checkpoint.take_if(|it| is_in_vain && it.is_disposable()) {
+            self.checkpointing = false;
+            self.files.retain(|file| *file != vain.file);
+            return Some((Task::Tidying, DiskOp::Remove(vec![vain.file])));
+        }
         if let Some(piece) = self.checkpoint.as_mut()?.next_piece() {
             return Some((Task::Piece, piece));
         }

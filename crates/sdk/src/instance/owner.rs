@@ -60,6 +60,9 @@ impl ServingStore {
         if bare.ownership.has_failed() {
             return self.log.abandon(&mut bare.outputs);
         }
+        if let Some(counter) = self.log.skip_the_log(&bare.ownership, &self.store) {
+            bare.ownership.taken = counter;
+        }
         self.log.drive(&bare.ownership, &self.store, &mut bare.outputs);
         if self.log.wants_a_record(&self.store, bare.ownership.acked() >= bare.ownership.taken) {
             self.write(Changes::default(), bare);

@@ -200,14 +200,14 @@ fn is_removal(event: &Event) -> bool {
 /// Has transactions overwrite these numbers of values, with `at_once` of them waiting for acks, and
 /// returns the most that the files held. Removals are prompt, and checkpoints as slow as they can be.
 fn peak_bytes(rig: &mut Rig, program: usize, sizes: &[usize], at_once: usize) -> usize {
-    let value = "y".repeat(VALUE_BYTES);
-    let (mut tickets, mut sizes, mut peak) = (VecDeque::new(), sizes.iter(), 0);
+    let (mut tickets, mut sizes, mut peak) = (VecDeque::new(), sizes.iter().enumerate(), 0);
     loop {
         while let Some(outcome) = tickets.front().and_then(|it| rig.instance(program).outcome(it)) {
             outcome.unwrap();
             tickets.pop_front();
         }
-        for &size in sizes.by_ref().take(at_once - tickets.len()) {
+        for (number, &size) in sizes.by_ref().take(at_once - tickets.len()) {
+            let value = format!("{number:04}").repeat(VALUE_BYTES / 4);
             let update =
                 |tx: &mut Transaction| (0..size).try_for_each(|it| tx.put(it.to_string(), &value));
             tickets.push_back(rig.instance(program).transact(update).unwrap().1);
@@ -224,19 +224,22 @@ fn peak_bytes(rig: &mut Rig, program: usize, sizes: &[usize], at_once: usize) ->
 }
 
 #[test]
-fn the_files_pass_their_room_by_at_most_twice_what_waits_for_acks() {
-    for (size, at_once, transactions) in [(KEYS, 1, 3), (KEYS / 2, 2, 6), (4, 32, 80)] {
-        let (mut rig, program) = filled();
-        let sizes = [vec![1; 3 * KEYS / 4], vec![size; transactions], vec![1]].concat();
-        let peak = peak_bytes(&mut rig, program, &sizes, at_once);
-        assert!(peak <= 3 * LIVE_BYTES + 2 * at_once * size * VALUE_BYTES, "{size}: {peak}");
+fn large_transactions_and_long_backlogs_stay_within_the_room() {
+    let shapes = [(KEYS, 1, 3), (3 * KEYS / 4, 1, 4), (KEYS / 4, 1, 9), (KEYS / 2, 2, 6)];
+    for (size, at_once, transactions) in shapes.into_iter().chain([(4, 32, 80), (4, 63, 130)]) {
+        for logged in [0, KEYS / 3, 3 * KEYS / 4] {
+            let (mut rig, program) = filled();
+            let sizes = [vec![1; logged], vec![size; transactions], vec![1]].concat();
+            let peak = peak_bytes(&mut rig, program, &sizes, at_once);
+            assert!(peak <= 3 * LIVE_BYTES, "{at_once} of {size} after {logged}: {peak}");
+            let (acked, successor) = (rig.content(program).unwrap(), rig.boot(0).unwrap());
+            assert!(rig.content(successor).unwrap() == acked);
+        }
     }
 }
 
-/// Expected to fail: the transaction goes into the old log, and the next write waits for a checkpoint.
 #[test]
-#[should_panic = "no room for a small write"]
-fn known_issue_a_large_transaction_leaves_room_for_the_next_checkpoint() {
+fn a_large_transaction_leaves_room_for_the_next_checkpoint() {
     let (mut rig, program) = filled();
     let sizes = [vec![1; KEYS / 3], vec![3 * KEYS / 4]].concat();
     assert!(peak_bytes(&mut rig, program, &sizes, 1) <= 3 * LIVE_BYTES);
@@ -245,13 +248,31 @@ fn known_issue_a_large_transaction_leaves_room_for_the_next_checkpoint() {
     assert!(peak_bytes(&mut rig, program, &[1], 1) <= 3 * LIVE_BYTES, "no room for a small write");
 }
 
-/// Expected to fail: no snapshot is taken between writes that queue up behind a checkpoint.
 #[test]
-#[should_panic = "past their room"]
-fn known_issue_a_long_backlog_stays_within_the_room() {
-    let (mut rig, program) = filled();
-    let peak = peak_bytes(&mut rig, program, &[4; 80], 32);
-    assert!(peak <= 3 * LIVE_BYTES, "the files are past their room");
+fn a_crash_at_any_step_leaves_all_or_none_of_a_transaction_that_skips_the_log() {
+    let (mut rig, mut program) = filled();
+    let (mut saved, mut outcomes) = ("x".repeat(VALUE_BYTES), [0; 2]);
+    // The last steps are those that matter: the hash's record, its advance, and the removal.
+    for steps in 0..16 {
+        let value = format!("{steps:02}").repeat(VALUE_BYTES / 2);
+        let update =
+            |tx: &mut Transaction| (0..KEYS).try_for_each(|it| tx.put(it.to_string(), &value));
+        let ticket = rig.instance(program).transact(update).unwrap().1;
+        while rig.step_where(|event| checkpoint_length(event) < Some(LIVE_BYTES)) {}
+        (0..steps).for_each(|_| _ = rig.step());
+        let was_acked = rig.instance(program).outcome(&ticket).is_some();
+        rig.programs.clear();
+        program = rig.boot(0).unwrap();
+        let content = rig.content(program).unwrap();
+        let is_new = was_acked || content[&b"0"[..]] == value.as_bytes();
+        saved = if is_new { value } else { saved };
+        assert!(
+            content.len() == KEYS && content.values().all(|it| it == saved.as_bytes()),
+            "{steps}"
+        );
+        outcomes[usize::from(is_new)] += 1;
+    }
+    assert!(outcomes.iter().all(|&count| count >= 3), "{outcomes:?}");
 }
 
 #[test]
@@ -272,8 +293,13 @@ fn a_small_volume_stays_within_its_room_after_a_crash_before_a_removal() {
 
 #[test]
 fn keys_can_be_deleted_while_no_checkpoint_fits() {
-    let (mut rig, program) = filled();
+    let (mut rig, _) = filled();
+    // This launch leaves the files past their room, as an earlier release could.
+    rig.options.checkpoint_after = 4 * LIVE_BYTES;
+    let program = rig.boot(0).unwrap();
     peak_bytes(&mut rig, program, &[vec![1; KEYS / 3], vec![3 * KEYS / 4]].concat(), 1);
+    assert!(stored_bytes(&rig) > 2 * LIVE_BYTES);
+    rig.options = Options::default();
     for key in 0..20 {
         rig.programs.clear();
         let program = rig.boot(0).unwrap();

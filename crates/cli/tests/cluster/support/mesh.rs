@@ -17,6 +17,22 @@ pub struct Mesh {
     _slot: Arc<Slot>,
 }
 
+/// The nodes' logs go with the directory, and a rare failure cannot be explained without them.
+impl Drop for Mesh {
+    fn drop(&mut self) {
+        const LAST_LINES: usize = 40;
+        if !std::thread::panicking() {
+            return;
+        }
+        for seat in std::fs::read_dir(self.dir.join("nodes")).into_iter().flatten().flatten() {
+            let log = std::fs::read_to_string(seat.path().join("node.log")).unwrap_or_default();
+            eprintln!("== The end of the log of {}", seat.file_name().display());
+            let skipped = log.lines().count().saturating_sub(LAST_LINES);
+            log.lines().skip(skipped).for_each(|line| eprintln!("{line}"));
+        }
+    }
+}
+
 impl Mesh {
     /// A new directory with what the manual says to give to clients.
     pub fn copy_for_a_client(&self, name: &str) -> PathBuf {
