@@ -30,8 +30,8 @@ choices, and what the simulator made of them. [The manual](../crates/mesh/src/pa
 - **A voter with no keeper yet.** A joiner could get its vote before it had adopted its keeper, and a second restart then ended it. A learner
   now does not look ready until its entry has come back.
 - **An open change of voters.** The old set may need a seat's parked member while the new set needs its joiner. Five of the first 1,500
-  seeds closed so, each after other members had been killed outright. One seat runs one node, so this stays a limit. It needs as many
-  losses as closed a cell before parking.
+  seeds closed so, each after other members had been killed outright. One seat runs one node, so this stayed a limit until
+  [second launches](second-launches.md), which replace the seating of the next point too.
 - **Two seats in one change.** Beside one lost voter of five, each set needs one of those seats. Each seat chose by itself, and both took
   their new member (seed 1008380). They now work out one seating for the whole cell, and a voter that it leaves out makes way.
 - **A change that only the batons show as over.** The seats then resumed their new members, whose logs still needed the old ones (seed

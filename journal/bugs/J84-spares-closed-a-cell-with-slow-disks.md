@@ -25,3 +25,6 @@ some such window is in any change of members. The test is `known_issue_a_voter_a
 **Narrowed again, and why the rest stays.** A majority of the new set must now sync the probe (J80), so a spare that had died before it no longer closes the cell, and the old voters' logs recover a cell that does close.
 We also tried, on paper, to let the old majority alone withdraw an open change. That only moves the moment from which the new majority is needed, from `EnterJoint` to `LeaveJoint`. Every scheme has such a moment, it comes after
 the last sign of life from the new voters, and they can stop in between. Two of the three new voters have then stopped, which no promise covers.
+
+**Looked at again with [second launches](../second-launches.md).** Those help where each set's majority still exists, running or parked. So does plain parking here, if the voter or the spare gets SIGTERM or panics beside
+a keeper. What is left takes two kills. The survivors cannot tell them from a cut, behind which the two are a majority of the new voters and may have left the change. So the stop stays.

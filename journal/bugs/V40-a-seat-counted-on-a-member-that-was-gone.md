@@ -1,6 +1,6 @@
 # A seat counted on a parked member that was gone
 
-Status: partly fixed (a seat does not go back to its old member if the chosen seat cannot)
+Status: fixed
 Found by: the simulator, in two of 124,000 seeds at ab172882 (5014153, and 5039450 with shrunk limits).
 
 **How it showed.** A cell of five was changing the voters of two seats, and one of those had lost its old member. A third voter parked, its keeper answered a roll call,
@@ -20,5 +20,6 @@ A new nonce each second was the other option. Each would empty the tally for a r
 
 **Tests.** The first three in `lab/sim/src/tests/parking/roll_calls.rs` fail without the fix. `struck_swaps.rs` aims random losses at open changes of voters.
 
-**Left.** An answer does not say whether a parked member's log can be read. So if two changing seats must split between old and new members, and the one that is
-picked to go back has a bad old log, the other does not try. Mending that disk opens the cell. No fix has been tried. `known_issue_a_seat_goes_back_to_its_old_member_if_the_chosen_seat_cannot`, in `lab/sim/src/tests/parking/struck_swaps.rs`, is expected to fail.
+**The rest.** An answer does not say whether a parked member's log can be read. So if two changing seats had to split between old and new members, and the one that was
+picked to go back had a bad old log, the other did not try. That was the fourth bug in the choice, so the choice is deleted. Each seat now runs both of its voters, in
+[two launches](../second-launches.md). The test is `either_of_two_changing_seats_can_do_without_its_old_members_log`, in `lab/sim/src/tests/parking/struck_swaps.rs`.

@@ -38,6 +38,9 @@ pub enum StartMode {
     Found,
     /// Joins this cell as a new member.
     Join(Box<Charter>),
+    /// Resumes the seat's other voter, beside a node that has said [`WANTS_SECOND`]. It shares that
+    /// node's directory and keeper, and needs it among its peers. Stop it when that node ends.
+    Second(Box<Charter>),
     /// Reads this cell's logs, offers to found its successor, and waits for the charter.
     Recover(Box<Charter>),
 }
@@ -100,8 +103,12 @@ pub enum Instruction {
     NoKeeper,
 }
 
-/// All that a node sends on that socket, once it holds its seat.
-pub const JOINED: &[u8] = b"joined\n";
+/// What a node sends on that socket.
+pub type Notice = [u8; 7];
+/// The node holds its seat.
+pub const JOINED: Notice = *b"joined\n";
+/// The cell needs a launch with [`StartMode::Second`]. It is repeated for as long as that holds.
+pub const WANTS_SECOND: Notice = *b"second\n";
 
 impl Settings {
     pub fn to_json(&self) -> Vec<u8> {

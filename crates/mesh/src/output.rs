@@ -84,6 +84,8 @@ pub enum Output<T> {
     ReadLog(Parked),
     /// This launch now speaks for that member. Its first write is a checkpoint of that log.
     Resumed(Parked),
+    /// Start a [`crate::Start::Second`] beside this launch, unless one runs. Stop it when this one ends.
+    LaunchSecond,
     Exit(ExitReason),
 }
 
@@ -95,6 +97,8 @@ pub enum ExitReason {
     Halted,
     /// The majority that it was joining has gone. A new launch can resume the seat's parked voter.
     MakesWay,
+    /// It is a second launch, and found no member that it need resume.
+    NotNeeded,
 }
 
 impl Message {

@@ -3,7 +3,7 @@
 
 use crate::admin_queue::AdminQueue;
 use crate::client_io::{IoThreads, RequestOutcome};
-use crate::disk::NodeDisk;
+use crate::disk::{NodeDisk, tell_host};
 use crate::gate::StopGate;
 use crate::giving_way::giving_way;
 use crate::input::{DiskEvent, Input, Ticket};
@@ -22,6 +22,7 @@ use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tallyguard_control::settings::WANTS_SECOND;
 use tallyguard_io::Awaited;
 use tallyguard_mesh::{ExitReason, Node, Output, SnapshotTask};
 use tallyguard_protocol::cell::CellCertificate;
@@ -251,6 +252,7 @@ impl CoreLoop {
                 self.start_tips_worker()?;
                 self.serve_programs(&secret)
             }
+            Output::LaunchSecond => tell_host(WANTS_SECOND),
             Output::Exit(reason) => return Ok(Some(reason)),
         }
         Ok(None)

@@ -92,6 +92,10 @@ pub fn main_with_hook(
             tracing::warn!("the cell has lost its majority, so the node starts again to resume");
             stop_with(EXIT_REPLACED.into())
         }
+        Ok(Some(ExitReason::NotNeeded)) => {
+            tracing::info!("the second launch has no member to resume, and stops");
+            stop_with(EXIT_REPLACED.into())
+        }
         Ok(Some(ExitReason::Replaced)) => {
             tracing::warn!(
                 "the cell has dropped or replaced this member; start it again to rejoin"
@@ -125,7 +129,7 @@ fn run(
         return Err(LaunchFailure::TooManyPeers(peers.len()));
     }
     let credentials = Arc::new(credentials);
-    let lock = disk::lock(&dir)?;
+    let lock = (!matches!(start, StartMode::Second(_))).then(|| disk::lock(&dir)).transpose()?;
     match (check_writable(&dir), &start) {
         // Its logs may be the ones that the recovery needs.
         (Err(why), StartMode::Recover(_)) => {
@@ -141,6 +145,10 @@ fn run(
             (checkpoint, cache) =
                 stored_logs::read_cache(&dir, &credentials.sealing_key, cell).unzip();
             Start::Join(*charter)
+        }
+        StartMode::Second(charter) => {
+            tracing::info!("the cell needs both of this seat's voters, so a second launch starts");
+            Start::Second(*charter)
         }
         StartMode::Recover(old) => {
             let mut logs =

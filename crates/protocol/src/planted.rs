@@ -63,6 +63,7 @@ pub enum Bug {
     ForgetErasesLaterBatons,
     ForgetSparesNobody,
     AsksASilentKeeperAgain,
+    RollCallSkipsSecondLaunches,
     UnusedBatonIsDropped,
     UsedBatonIsGivenBack,
     NoRollCall,

@@ -17,7 +17,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 use tallyguard_control::admin_client::ask;
 use tallyguard_control::settings::{
-    Addresses, Instruction, JOINED, Listening, Settings, StartMode,
+    Addresses, Instruction, JOINED, Listening, Notice, Settings, StartMode, WANTS_SECOND,
 };
 use tallyguard_enclave::channel;
 use tallyguard_ops::cell::Cell;
@@ -99,11 +99,25 @@ pub struct LaunchEnd {
 
 impl NodeJob {
     pub fn launch(&self, start: impl FnOnce(&Cell) -> Result<StartMode>) -> Result<NodeProcess> {
+        self.launch_with(|cell| self.settings(cell, start(cell)?, self.ports))
+    }
+
+    /// Launches the node that runs the seat's other voter beside `first`.
+    pub(crate) fn launch_second(&self, first: &NodeProcess) -> Result<NodeProcess> {
+        self.launch_with(|cell| {
+            let start = StartMode::Second(Box::new(cell.charter()?));
+            let mut settings = self.settings(cell, start, Ports::Free)?;
+            settings.peers.push(first.listening.peer.to_string());
+            Ok(settings)
+        })
+    }
+
+    fn launch_with(&self, settings: impl FnOnce(&Cell) -> Result<Settings>) -> Result<NodeProcess> {
         let mesh = MeshDir::open(&self.mesh)?;
         let cell = mesh.cell(Some(&self.cell))?;
         let machine = mesh.machine(&cell.seat(self.seat)?.machine)?;
         let names = SeatNames::look_up(&self.mesh, &self.cell);
-        let mut settings = self.settings(&cell, start(&cell)?)?;
+        let mut settings = settings(&cell)?;
         let manifest = SignedManifest::load(&self.manifest)?;
         let opened = data_dir::open(&self.data_dir)?;
         let keeper = KeeperSockets::of(&self.data_dir, machine, &self.cell)?;
@@ -119,7 +133,7 @@ impl NodeJob {
         }
         let given = Mutex::new(GivenDir::new(&self.data_dir, &opened)?);
         let (joins, recovers) = match &settings.start {
-            StartMode::Join(charter) => (Some(charter.id()), None),
+            StartMode::Join(charter) | StartMode::Second(charter) => (Some(charter.id()), None),
             StartMode::Recover(old) => (None, Some(old.id())),
             StartMode::Found => (None, None),
         };
@@ -180,10 +194,10 @@ impl NodeJob {
         })
     }
 
-    fn settings(&self, cell: &Cell, start: StartMode) -> Result<Settings> {
+    fn settings(&self, cell: &Cell, start: StartMode, ports: Ports) -> Result<Settings> {
         let seat = cell.seat(self.seat)?;
         let free = SocketAddr::from(([127, 0, 0, 1], 0));
-        let listen = match self.ports {
+        let listen = match ports {
             Ports::Free => Addresses { client: free, peer: free, metrics: free },
             Ports::Configured(bind) => Addresses {
                 client: listen_address(&seat.client, bind)?,
@@ -233,23 +247,21 @@ impl NodeProcess {
         channel::send(&self.stdin, &instruction, &[])
     }
 
-    /// Waits for the node's exit. Until then, if another directory takes the data directory's path,
-    /// the node is given that one: a restart would cost it its memory. It is also told of each
-    /// change in what `find_obstacle` finds, which is given whether the node has joined.
-    pub fn attend(
+    /// Waits for the node's exit, and tends it until then. It is told of each change in what
+    /// `find_obstacle` finds, which is given whether the node has joined.
+    pub(crate) fn attend(
         &self,
+        mut launch_second: impl FnMut(),
         mut find_obstacle: impl FnMut(bool) -> Option<RestartObstacle>,
     ) -> LaunchEnd {
-        let mut joined = false;
+        let (mut joined, mut notice) = (false, Notice::default());
         let mut reported = None;
         loop {
-            match (&self.stdin).read(&mut [0; JOINED.len()]) {
-                Ok(1..) => joined = true,
-                Err(_) if matches!(self.enclave.try_wait(), Ok(None)) => {
-                    // It is tried again, and meanwhile the node says what it lacks.
-                    self.follow_data_dir().ok();
-                    self.link_to_keeper().ok();
-                    self.tell_addresses();
+            match (&self.stdin).read(&mut notice) {
+                Ok(1..) if notice == WANTS_SECOND => launch_second(),
+                Ok(1..) => joined |= notice == JOINED,
+                Err(_) if self.is_running() => {
+                    self.tend();
                     let obstacle = find_obstacle(joined);
                     if obstacle != reported && self.send(Instruction::Report(obstacle)).is_ok() {
                         reported = obstacle;
@@ -258,6 +270,18 @@ impl NodeProcess {
                 _ => return LaunchEnd { exit: self.enclave.wait(), joined },
             }
         }
+    }
+
+    pub(crate) fn is_running(&self) -> bool {
+        matches!(self.enclave.try_wait(), Ok(None))
+    }
+
+    /// If another directory has taken the data directory's path, the node is given that one: a
+    /// restart would cost it its memory. What fails is tried again, and the node says what it lacks.
+    pub(crate) fn tend(&self) {
+        self.follow_data_dir().ok();
+        self.link_to_keeper().ok();
+        self.tell_addresses();
     }
 
     /// A node that cannot be told has exited.

@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 use tallyguard_control::settings::{EXIT_HALTED, EXIT_REPLACED, STOP_TIMEOUT, StartMode};
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::files::document::exists;
+use tallyguard_ops::waiting::retry;
 use tallyguard_ops::{invalid, unavailable};
 use tallyguard_platform::Running;
 use tallyguard_protocol::founding::Charter;
@@ -65,8 +66,16 @@ struct Watch {
 #[derive(Default)]
 struct SupervisorState {
     process: Option<Arc<NodeProcess>>,
+    /// It runs the seat's other voter, and ends with `process`.
+    second: Option<Arc<NodeProcess>>,
     stopping: bool,
     crashes: u32,
+}
+
+impl SupervisorState {
+    fn signal(&self, signal: fn(&Running) -> io::Result<()>) -> io::Result<()> {
+        self.second.iter().chain(&self.process).try_for_each(|it| signal(&it.enclave))
+    }
 }
 
 struct RestartBackoff {
@@ -113,7 +122,7 @@ impl Supervisor {
         let mut state = self.watch.state();
         state.stopping = true;
         self.watch.stopped.notify_all();
-        if let Some(Err(error)) = state.process.as_ref().map(|process| process.enclave.kill()) {
+        if let Err(error) = state.signal(Running::kill) {
             tracing::warn!(%error, "cannot kill the node");
         }
     }
@@ -123,7 +132,7 @@ impl Supervisor {
         let mut state = self.watch.state();
         state.stopping = true;
         self.watch.stopped.notify_all();
-        state.process.iter().try_for_each(|process| signal(&process.enclave))?;
+        state.signal(signal)?;
         let runs = |state: &mut SupervisorState| state.process.is_some();
         drop(self.watch.stopped.wait_timeout_while(state, STOP_GRACE, runs));
         self.kill();
@@ -201,7 +210,9 @@ impl Watch {
 
     fn attend(&self, process: &NodeProcess, check: &mut RestartCheck) -> LaunchEnd {
         let mut identity = process.launched.joins;
-        let ending = process.attend(|joined| {
+        let launch_second = || self.launch_second(process);
+        let ending = process.attend(launch_second, |joined| {
+            self.running_second().inspect(|second| second.tend());
             if joined && identity.is_none() {
                 identity = process.status().and_then(|status| status.cell);
             }
@@ -225,6 +236,7 @@ impl Watch {
                 }
             })
         });
+        self.stop_second();
         // A halt also stops a member that an earlier launch parked here.
         if ending.exit.as_ref().is_ok_and(|exit| exit.code() == Some(EXIT_HALTED.into()))
             && let Some(Err(why)) = identity.map(|cell| process.keeper.end(cell))
@@ -232,6 +244,39 @@ impl Watch {
             tracing::warn!(%why, "the keeper does not answer, and may still hold a parked member");
         }
         ending
+    }
+
+    /// One that has exited is dropped, since it would keep its disk from being unmounted.
+    fn running_second(&self) -> Option<Arc<NodeProcess>> {
+        let second = self.state().second.clone();
+        let running = second.filter(|it| it.is_running());
+        self.state().second = running.clone();
+        running
+    }
+
+    fn launch_second(&self, first: &NodeProcess) {
+        if self.running_second().is_some() || self.state().stopping || !first.is_running() {
+            return;
+        }
+        match self.job.launch_second(first) {
+            Ok(second) => self.state().second = Some(Arc::new(second)),
+            Err(error) => {
+                tracing::error!(problem = format!("{error:#}"), "cannot start the second launch")
+            }
+        }
+    }
+
+    /// It gets time to park, however the first has ended.
+    fn stop_second(&self) {
+        if let Some(second) = self.running_second() {
+            second.enclave.terminate().ok();
+            let stopped = || match second.is_running() {
+                true => Err(unavailable!("the second launch does not stop")),
+                false => Ok(()),
+            };
+            retry(STOP_GRACE, stopped).unwrap_or_else(|why| tracing::warn!(%why, "killing it"));
+        }
+        self.state().second = None;
     }
 
     /// Says whether to launch another.

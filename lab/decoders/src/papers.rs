@@ -105,7 +105,7 @@ pub const NODE_SETTINGS: Target = Target {
     },
     feed: |bytes| match serde_json::from_slice::<Settings>(bytes).map(|settings| settings.start) {
         Ok(StartMode::Found) => true,
-        Ok(StartMode::Join(charter) | StartMode::Recover(charter)) => {
+        Ok(StartMode::Join(charter) | StartMode::Second(charter) | StartMode::Recover(charter)) => {
             let believed = charter.verify(&FIXTURE.cell.charter.body.rules.origin()).is_ok();
             assert!(!believed || charter.body == FIXTURE.cell.charter.body);
             believed

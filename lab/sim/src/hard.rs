@@ -42,6 +42,7 @@ hard_states! {
     ResumedAgain: "A member resumed more than once",
     ResumedInSwap: "A member resumed in a change of voters",
     ResumedWithTail: "A member resumed with entries that it did not know to be committed",
+    SecondLaunchResumed: "A seat ran both of its voters",
     MadeWay: "A joiner exited so that its seat's parked voter could resume",
     ParkedLogRefused: "A resuming launch was shown another log than its baton's",
     BatonReplayed: "A host gave a keeper the same baton again",

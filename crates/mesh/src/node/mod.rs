@@ -64,7 +64,12 @@ const LONGEST_SLEEP: Duration = Duration::from_millis(5);
 pub enum Start {
     Found,
     Join(Charter),
-    Recover { old: Charter, logs: Vec<ReplayedLog> },
+    /// Resumes the other voter of a seat whose node runs one already. It never joins.
+    Second(Charter),
+    Recover {
+        old: Charter,
+        logs: Vec<ReplayedLog>,
+    },
 }
 
 /// A mesh node. `T` is the caller's ticket for one request.
@@ -73,6 +78,7 @@ pub struct Node<T> {
     me: Peer,
     stage: NodeStage<T>,
     took_part_in_founding: bool,
+    is_second: bool,
     failure_detector: FailureDetector,
     retention: Retention,
     /// Until it is a member.
@@ -128,12 +134,13 @@ impl<T> Node<T> {
                 packed: Default::default(),
             })
         };
+        let is_second = matches!(start, Start::Second(_));
         let stage = match start {
             Start::Found => NodeStage::FoundingNode(founding_node(None, Vec::new())),
             Start::Recover { old, logs } => {
                 NodeStage::FoundingNode(founding_node(Some(old.into_verified(origin)?), logs))
             }
-            Start::Join(charter) => {
+            Start::Join(charter) | Start::Second(charter) => {
                 NodeStage::stranger(charter.into_verified(origin)?, Vec::new(), None, &mut out)
             }
         };
@@ -141,6 +148,7 @@ impl<T> Node<T> {
             credentials,
             me,
             took_part_in_founding: matches!(stage, NodeStage::FoundingNode(_)),
+            is_second,
             stage,
             failure_detector: FailureDetector::new(me.member),
             retention: Retention::default(),
@@ -217,6 +225,7 @@ impl<T> Node<T> {
     fn lose_member(&mut self, member: MemberId) {
         self.failure_detector.link_down(member);
         self.parking.outbox.lose_peer(member);
+        self.parking.askers.remove(&member);
         if let NodeStage::Member(me) = &mut self.stage {
             me.consensus.lost_link(member);
         }
@@ -526,7 +535,7 @@ impl<T> Node<T> {
             _ => (Heartbeat::default(), None, None),
         };
         let mut heartbeat = self.failure_detector.heartbeat_for(peer, heartbeat);
-        if self.stays_out() {
+        if self.stays_out() || self.is_second && matches!(self.stage, NodeStage::Stranger(_)) {
             // No cell admits a node that reads nothing.
             heartbeat.level = 0;
         }
@@ -559,7 +568,7 @@ impl<T> Node<T> {
                 .drain(..)
                 .map(|ticket| Output::Admin { ticket, reply: AdminReply::Done }),
         );
-        self.has_left_for_good |= reason != ExitReason::MakesWay;
+        self.has_left_for_good |= matches!(reason, ExitReason::Replaced | ExitReason::Halted);
         if !std::mem::replace(&mut self.exited, true) {
             self.out.push(Output::Exit(reason));
         }

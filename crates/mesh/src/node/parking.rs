@@ -11,6 +11,7 @@ use crate::parking::{
     Adoption, BATON_MEMORY, BatonMemory, KeeperOutbox, KnownRules, MAX_HOP, Note, Resumer,
     ResumerStep, Speakers, SpeaksFor, Standing, first_number,
 };
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tallyguard_protocol::ids::{Hash, MemberId};
 use tallyguard_protocol::parking::{
@@ -32,6 +33,8 @@ pub(super) struct Parking {
     pub resumer: Resumer,
     pub speakers: Speakers,
     pub outbox: KeeperOutbox,
+    /// The last nonce of each peer whose roll call was passed on to this machine's other voter.
+    pub askers: BTreeMap<MemberId, Hash>,
     asked_for: Option<Parked>,
     resumed: Option<(Parked, SpeaksFor)>,
     resumed_at: Duration,
@@ -260,8 +263,9 @@ impl<T> Node<T> {
         let is_settled = rules.votes(me) && rules.voter_sets.len() == 1;
         match &self.stage {
             _ if self.exited || is_settled || self.has_a_new_baton() => None,
+            NodeStage::Stranger(_) if self.is_second => Some(Standing::Second),
             NodeStage::Stranger(_) if !self.took_part_in_founding => Some(Standing::Stranger),
-            NodeStage::Member(member) if !member.halted => Some(Standing::Member(me)),
+            NodeStage::Member(it) if !it.halted && !self.is_second => Some(Standing::Member(me)),
             _ => None,
         }
     }
@@ -293,6 +297,8 @@ impl<T> Node<T> {
             {
                 self.carry_out_step(step);
             }
+        } else if self.standing() == Some(Standing::Second) && self.parking.lacks_keeper {
+            self.exit(ExitReason::NotNeeded);
         } else if self.parking.resumer.tally().is_some() {
             // It would be stale by the next change of voters.
             self.parking.resumer.start_afresh();
@@ -320,7 +326,9 @@ impl<T> Node<T> {
                 self.parking.asked_for = Some(parked);
                 self.tell_keeper(ToKeeper::Take(parked))
             }
+            ResumerStep::MakeWay if self.is_second => self.exit(ExitReason::NotNeeded),
             ResumerStep::MakeWay => self.exit(ExitReason::MakesWay),
+            ResumerStep::LaunchSecond => self.out.push(Output::LaunchSecond),
         }
     }
 
@@ -360,6 +368,22 @@ impl<T> Node<T> {
         if let Some((charter, _)) = self.stage.cell() {
             self.relay_to_keeper(asker, ToKeeper::Answer { cell: charter.id(), nonce, asker });
         }
+        // A second launch has no port that its peers know, so two of them have no link.
+        if !self.shares_machine_with(asker) && !Bug::RollCallSkipsSecondLaunches.is_planted() {
+            let is_other_voter = |&it: &MemberId| {
+                self.shares_machine_with(it)
+                    && self.parking.rules.votes(it)
+                    && self.knows_parking(it)
+            };
+            if let Some(other) = self.failure_detector.linked().find(is_other_voter) {
+                self.parking.askers.insert(asker, nonce);
+                self.out.push(Message::CallRoll(nonce).to(other));
+            }
+        }
+    }
+
+    fn shares_machine_with(&self, member: MemberId) -> bool {
+        self.failure_detector.peer(member).is_some_and(|it| it.machine == self.me.machine)
     }
 
     /// What this member says to any attested launch that brings `nonce`.
@@ -390,6 +414,10 @@ impl<T> Node<T> {
     }
 
     pub(super) fn hear_roll_answer(&mut self, from: MemberId, answer: Box<RollAnswer>) {
+        if self.shares_machine_with(from) {
+            let askers = self.parking.askers.iter().filter(|&(_, &nonce)| nonce == answer.nonce);
+            self.out.extend(askers.map(|(&to, _)| Message::RollAnswer(answer.clone()).to(to)));
+        }
         if self.standing().is_some() {
             self.parking.resumer.hear_again(answer.member, self.now);
             self.relay_to_keeper(from, ToKeeper::Count(answer));

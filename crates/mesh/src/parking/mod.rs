@@ -16,7 +16,6 @@ mod keeper;
 mod known_rules;
 mod outbox;
 mod resumer;
-mod seating;
 mod speakers;
 
 pub(crate) use adoption::Adoption;

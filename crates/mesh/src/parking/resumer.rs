@@ -5,8 +5,10 @@
 //!
 //! The keeper counts an answer for good, since it asks only whether it has the newest rules. The
 //! launch must know who is there now, so it counts an answer only while that keeps coming.
+//!
+//! In a change of voters a seat may have two, and the cell may need both. A launch is never two
+//! members, so the one that runs has its host start a *second launch*, which resumes the other.
 
-use super::seating::{is_final, runs, seating};
 use crate::log::ResumableLog;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,13 +25,16 @@ const TIME_TO_ANSWER: Duration = Duration::from_secs(1);
 const ANSWER_LASTS: Duration = Duration::from_secs(1);
 /// How long a majority that runs gets to elect a leader, and its disks to catch up.
 const TIME_TO_WORK: Duration = Duration::from_secs(3);
-/// After this, a log that was not the baton's is read again, and a baton that is refused is given up.
+/// After this, a log that was not the baton's is read again, a baton that is refused is given up, and
+/// the host is asked again for a second launch.
 const RETRY: Duration = Duration::from_secs(1);
 
 /// What a launch that calls the roll is so far.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Standing {
     Stranger,
+    /// A second launch that has yet to resume. It never joins.
+    Second,
     /// A learner, or a voter during a change of voters.
     Member(MemberId),
 }
@@ -39,8 +44,9 @@ pub(crate) enum ResumerStep {
     AskPeers(Hash),
     ReadLog(Parked),
     Take(Parked),
-    /// A launch is never two members, so the next one must resume.
+    /// The cell has no use for this launch as it is.
     MakeWay,
+    LaunchSecond,
 }
 
 #[derive(Default)]
@@ -59,6 +65,7 @@ pub(crate) struct Resumer {
     phase: ResumerPhase,
     /// Each log that was not its baton's, and when to read it again.
     unreadable: Vec<(Parked, Duration)>,
+    ask_host_at: Duration,
 }
 
 #[derive(Default)]
@@ -181,6 +188,9 @@ impl Resumer {
     }
 
     fn choose(&mut self, standing: Standing, now: Duration) -> Option<ResumerStep> {
+        if standing == Standing::Second && !self.may_need_a_voter() {
+            return Some(ResumerStep::MakeWay);
+        }
         let may_resume = |tally: &&RollTally| {
             !majority_works(tally) && tally.batons.iter().any(|(_, verdict)| verdict.is_ok())
         };
@@ -197,32 +207,31 @@ impl Resumer {
             && !rules.has_majority(|voter| answers.get(&voter) != Some(&Presence::Parked));
         let has_waited = now >= self.idle_since? + TIME_TO_WORK && majority_runs(tally)
             || self.short_since.is_some_and(|since| now >= since + TIME_TO_ANSWER);
-        // A seat with two voters must choose as the others do, who may have more answers by now.
-        let is_clear = match standing {
-            Standing::Stranger => !seating(tally).is_empty(),
-            Standing::Member(me) => !rules.votes(me) || is_final(tally),
-        };
-        if !(is_needed && is_clear || has_waited) {
-            return None;
-        }
         match standing {
-            Standing::Stranger => {
+            _ if !is_needed && !has_waited => None,
+            Standing::Stranger | Standing::Second => {
                 self.phase = ResumerPhase::Reading(parked);
                 Some(ResumerStep::ReadLog(parked))
             }
-            Standing::Member(me) => {
-                let is_better = match rules.votes(me) {
-                    true => seating(tally).contains(&parked.member),
-                    false => rules.votes(parked.member),
-                };
-                (is_better && !majority_runs(tally)).then_some(ResumerStep::MakeWay)
-            }
+            Standing::Member(_) if !rules.votes(parked.member) => None,
+            Standing::Member(me) if rules.votes(me) => (now >= self.ask_host_at).then(|| {
+                self.ask_host_at = now + RETRY;
+                ResumerStep::LaunchSecond
+            }),
+            Standing::Member(_) => (!majority_runs(tally)).then_some(ResumerStep::MakeWay),
         }
+    }
+
+    /// Whether the keeper may hold a voter that the cell cannot do without.
+    fn may_need_a_voter(&self) -> bool {
+        let holds_one =
+            |tally: &RollTally| tally.batons.iter().any(|(it, _)| tally.rules.votes(it.member));
+        !self.has_no_baton && self.tally().is_none_or(|it| holds_one(it) && !majority_works(it))
     }
 }
 
-fn majority_runs(tally: &RollTally) -> bool {
-    tally.rules.has_majority(|voter| runs(tally, voter))
+fn majority_runs(RollTally { rules, answers, .. }: &RollTally) -> bool {
+    rules.has_majority(|voter| answers.get(&voter).is_some_and(|&it| it != Presence::Parked))
 }
 
 fn majority_works(RollTally { rules, answers, .. }: &RollTally) -> bool {
@@ -231,54 +240,12 @@ fn majority_works(RollTally { rules, answers, .. }: &RollTally) -> bool {
 
 /// The batons worth taking, the best last. One with no vote in the newest rules is a last resort:
 /// the members that resume may have logs that still need it.
-fn best_batons(tally @ RollTally { rules, batons, .. }: &RollTally) -> Vec<Parked> {
+fn best_batons(RollTally { rules, batons, .. }: &RollTally) -> Vec<Parked> {
     let has_a_voter = batons.iter().any(|(it, _)| rules.votes(it.member));
     let allowed = batons.iter().filter(|(_, verdict)| verdict.is_ok()).map(|&(parked, _)| parked);
     let mut best = Vec::from_iter(allowed.filter(|it| rules.votes(it.member) || !has_a_voter));
-    let seated = seating(tally);
-    best.sort_by_key(|it| seated.contains(&it.member));
+    // The voter that stays gets the seat's ports.
+    let staying = || rules.voter_sets.first().into_iter().flatten();
+    best.sort_by_key(|it| staying().any(|voter| voter.member == it.member));
     best
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use tallyguard_protocol::cell::Seated;
-    use tallyguard_protocol::disk::{LogLink, SyncedLog};
-    use tallyguard_protocol::ids::{CellId, MachineTag, PublicKey, SeatId};
-    use tallyguard_protocol::parking::CellRules;
-
-    /// Seats 1 and 2 are passing to members 11 and 12, and seat 3 is lost. So one must run its old
-    /// member, and the other its new one.
-    #[test]
-    fn a_member_makes_way_only_if_no_majority_can_run_with_it() {
-        let (id, nonce) = (|number| MemberId([number; 8]), Hash([0; 32]));
-        let seated = |number| Seated { seat: SeatId::from(number % 10), member: id(number) };
-        let sets = [[0, 11, 12, 3, 4], [0, 1, 2, 3, 4]].map(|set| set.map(seated).into());
-        let (start, end) = (LogLink::FIRST, LogLink::FIRST);
-        let log = SyncedLog { checkpoint: 0, contents: nonce, start, end };
-        let baton = Parked { cell: CellId([0; 32]), member: id(11), hop: 1, log };
-        let makes_way = |parked: &[u8]| {
-            let answers = [0, 1, 4].map(|it| (id(it), Presence::Waiting)).into_iter();
-            let mut resumer = Resumer::default();
-            let tally = RollTally {
-                number: 0,
-                nonce,
-                rules: CellRules {
-                    voter_sets: sets.to_vec(),
-                    seats: (0..5).map(|seat| (seat, MachineTag::new(PublicKey([0; 32])))).collect(),
-                    ..CellRules::default()
-                },
-                answers: answers
-                    .chain(parked.iter().map(|&it| (id(it), Presence::Parked)))
-                    .collect(),
-                batons: vec![(baton, Ok(()))],
-            };
-            resumer.hear_tally(Some(Box::new(tally)), Duration::ZERO);
-            let mut choose = |now| resumer.choose(Standing::Member(id(1)), now);
-            choose(Duration::ZERO).or(choose(TIME_TO_WORK)).is_some()
-        };
-        assert!(!makes_way(&[11, 2, 12]));
-        assert!(makes_way(&[11, 2]));
-    }
 }

@@ -43,7 +43,8 @@ pub enum Chore {
 
 pub struct Caretaker {
     pub dir: Dir,
-    pub _lock: DirLock,
+    /// A second launch has none, since the first holds it.
+    pub lock: Option<DirLock>,
     /// The directory to move to, once no other process has it.
     pub offered: Option<Dir>,
     pub marker: SeatMarker,
@@ -97,7 +98,9 @@ impl Caretaker {
 
     fn try_move(&mut self) -> io::Result<()> {
         let Some(dir) = &self.offered else { return Ok(()) };
-        self._lock = dir.lock()?;
+        if let Some(lock) = &mut self.lock {
+            *lock = dir.lock()?;
+        }
         let old = std::mem::replace(&mut self.dir, dir.clone());
         self.offered = None;
         let has_no_log = LogFileName::list(&old)

@@ -10,7 +10,7 @@ use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
-use tallyguard_control::settings::{Instruction, JOINED};
+use tallyguard_control::settings::{Instruction, Notice};
 use tallyguard_enclave::{Dir, channel};
 use tallyguard_protocol::token::Credentials;
 use tallyguard_serve::Endpoint;
@@ -63,7 +63,6 @@ fn follow(
     }
 }
 
-/// Tells a supervisor that this launch did not fail, and that its log now stands for the seat.
-pub fn report_joined() {
-    rustix::net::send(io::stdin(), JOINED, SendFlags::DONTWAIT | SendFlags::NOSIGNAL).ok();
+pub fn tell_host(notice: Notice) {
+    rustix::net::send(io::stdin(), &notice, SendFlags::DONTWAIT | SendFlags::NOSIGNAL).ok();
 }

@@ -5,6 +5,7 @@ mod host;
 mod room;
 
 pub use caretaker::lock;
+pub use host::tell_host;
 
 use crate::input::{DiskEvent, Input};
 use crate::log::{
@@ -18,6 +19,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
+use tallyguard_control::settings::JOINED;
 use tallyguard_enclave::{Dir, DirLock, FileId};
 use tallyguard_mesh::{LogRecord, Node, RecordUpdate, Retention};
 use tallyguard_protocol::cell::CellCertificate;
@@ -86,7 +88,7 @@ pub struct NodeDisk {
 
 impl NodeDisk {
     pub fn start(
-        (dir, lock): (Dir, DirLock),
+        (dir, lock): (Dir, Option<DirLock>),
         credentials: &Arc<Credentials>,
         after_sync: AfterSync,
         core: Arc<Mailbox<Input>>,
@@ -96,7 +98,7 @@ impl NodeDisk {
         let marker = SeatMarker::new(&credentials.sealing_key, me.machine);
         let chores = Caretaker {
             dir: dir.clone(),
-            _lock: lock,
+            lock,
             offered: None,
             marker: marker.clone(),
             core: core.clone(),
@@ -225,7 +227,7 @@ impl NodeDisk {
         self.ask(Chore::Delete(Box::new(move |file| {
             cell.continues(file.cell) && file.member != me
         })));
-        host::report_joined();
+        tell_host(JOINED);
     }
 
     /// `except` has this member.

@@ -214,22 +214,8 @@ impl World {
             log.voter_sets.iter().flatten().any(|voter| voter.member == log.position.member)
         };
         let can_elect = |voter_sets: Vec<Vec<Seated>>| {
-            // A seat runs one node, so its old and its new voter both count only as clones.
-            let alive = BTreeSet::from_iter(voter_sets.iter().flatten().filter(is_alive).copied());
-            let are_rivals = |pair: &[&Seated; 2]| {
-                pair[0].seat == pair[1].seat
-                    && !pair.iter().all(|it| self.is_alive(cell, it.member))
-            };
-            let pairs = alive.iter().zip(alive.iter().skip(1)).map(<[_; 2]>::from);
-            let rivals = Vec::from_iter(pairs.filter(are_rivals));
-            let elects = |choice: usize| {
-                let is_out = |voter: &Seated| {
-                    (0..).zip(&rivals).any(|(at, it)| it[choice >> at & 1] == voter)
-                };
-                let counts = |&voter: &&Seated| alive.contains(voter) && !is_out(voter);
-                voter_sets.iter().all(|half| 2 * half.iter().filter(counts).count() > half.len())
-            };
-            !voter_sets.is_empty() && (0..1 << rivals.len()).any(elects)
+            let elects = |half: &Vec<Seated>| 2 * half.iter().filter(is_alive).count() > half.len();
+            !voter_sets.is_empty() && voter_sets.iter().all(elects)
         };
         !can_elect(furthest_voter_sets(logs.iter()))
             || !can_elect(furthest_voter_sets(logs.iter().filter(votes)))

@@ -40,7 +40,7 @@ pub enum Recipient {
 impl World {
     /// The node that holds the machine's client port: the newest that serves, if any does.
     pub fn listener_on(&self, place: Place) -> Option<NodeId> {
-        let here = self.live(place.cell).filter(|(_, node)| node.place == place);
+        let here = self.live(place.cell).filter(|(_, it)| it.place == place && it.first.is_none());
         let listener = here.max_by_key(|(_, node)| node.hint.serves).map(|(id, _)| id);
         listener.filter(|_| !self.cells[place.cell].machines[place.machine].is_hidden_from_relays)
     }
@@ -61,7 +61,7 @@ impl World {
         let Process { place, hint, .. } = self.nodes[id];
         let others = self.live(place.cell).filter(|&(other, it)| other != id && it.place == place);
         let displaced: Vec<_> = others.flat_map(|(_, node)| node.clients.clone()).collect();
-        if hint.serves {
+        if hint.serves && self.nodes[id].first.is_none() {
             displaced.into_iter().for_each(|connection| self.break_connection(connection));
         }
         for connection in self.nodes[id].clients.clone() {

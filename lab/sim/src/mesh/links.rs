@@ -71,6 +71,7 @@ impl World {
     fn dial(&mut self, a: NodeId, b: NodeId) {
         let ends = [&self.nodes[a], &self.nodes[b]];
         if ends.iter().any(|end| !end.is_alive())
+            || ends.iter().all(|end| end.first.is_some())
             || ends[0].links.contains_key(&ends[1].peer.member)
         {
             return;

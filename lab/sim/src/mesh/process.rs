@@ -29,6 +29,8 @@ pub struct Process {
     pub level: u8,
     /// It was launched beside another on its machine.
     pub is_clone: bool,
+    /// If it is a second launch, the one that asked for it. Nobody else knows its ports.
+    pub first: Option<NodeId>,
     /// The operator has given up its identity, and does not know that it still runs.
     pub is_abandoned: bool,
     /// None once it is dead.
@@ -211,11 +213,16 @@ impl World {
             Output::ToKeeper(message) => self.send_to_keeper(id, message),
             Output::ReadLog(parked) => self.read_parked_log(id, parked),
             Output::Resumed(parked) => self.resumed(id, parked),
+            Output::LaunchSecond => {
+                let delay = self.rng.about(ms(10));
+                self.after(delay, move |world| world.launch_second(id));
+            }
             Output::Exit(reason) => {
                 match reason {
                     ExitReason::Replaced => self.audit_dismissal(id),
                     ExitReason::Halted => self.audit_halt(id),
                     ExitReason::MakesWay => self.reach(Hard::MadeWay),
+                    ExitReason::NotNeeded => {}
                 }
                 self.stop_node(id);
             }

@@ -124,6 +124,7 @@ impl World {
         let position = log.summary().position;
         let reached = [
             (Hard::ResumedInSwap, log.summary().voter_sets.len() > 1),
+            (Hard::SecondLaunchResumed, self.nodes[id].first.is_some()),
             (Hard::ResumedWithTail, position.committed < position.last_index),
         ];
         self.reached.extend(reached.into_iter().filter_map(|(state, is)| is.then_some(state)));

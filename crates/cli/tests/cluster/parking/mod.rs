@@ -4,6 +4,7 @@ mod disks;
 mod hostile;
 mod recoveries;
 mod rollouts;
+mod second_launches;
 mod stalls;
 
 use crate::support::{

@@ -24,7 +24,7 @@ fn node_on(world: &World, place: Place) -> NodeId {
 }
 
 /// Two seats of five are passing to joiners, and the first has lost its old member. A third voter
-/// parks, and cannot read its log. Without it, the second seat must go back to its old member.
+/// parks, and cannot read its log. Without it, the second seat must run its old member.
 /// Returns that third voter's machine.
 fn swap_beside_a_voter_that_cannot_resume() -> Checked<(World, Place)> {
     let mut world = kept_world(5, 0, 0, ms(1000))?;
@@ -42,19 +42,19 @@ fn swap_beside_a_voter_that_cannot_resume() -> Checked<(World, Place)> {
 }
 
 #[test]
-fn a_voter_makes_way_once_a_parked_one_that_had_answered_is_lost() -> Checked {
+fn a_seat_runs_its_old_voter_once_a_parked_one_that_had_answered_is_lost() -> Checked {
     let (mut world, place) = swap_beside_a_voter_that_cannot_resume()?;
     world.end_node(node_on(&world, place), Death::PowerLoss);
     world.finish()?;
-    assert!(world.reached.contains(&Hard::MadeWay));
+    assert!(world.reached.contains(&Hard::SecondLaunchResumed));
     Ok(())
 }
 
 #[test]
-fn a_voter_makes_way_beside_a_parked_one_that_answers_but_never_resumes() -> Checked {
+fn a_seat_runs_its_old_voter_beside_a_parked_one_that_answers_but_never_resumes() -> Checked {
     let (mut world, _) = swap_beside_a_voter_that_cannot_resume()?;
     world.finish()?;
-    assert!(world.reached.contains(&Hard::MadeWay));
+    assert!(world.reached.contains(&Hard::SecondLaunchResumed));
     Ok(())
 }
 

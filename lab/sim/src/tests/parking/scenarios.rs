@@ -88,6 +88,20 @@ fn every_node_stops_at_every_step_of_a_swap() -> Checked {
 }
 
 #[test]
+fn either_other_voter_of_three_is_lost_at_every_step_of_a_swap() -> Checked {
+    for lost in [1, 2] {
+        let is_over = |world: &World| world.nodes.iter().any(|node| node.log.is_deleted());
+        let lose = |world: &mut World| {
+            world.end_node(lost, Death::Kill);
+            Ok(())
+        };
+        let reached = at_every_step(3, |world| world.stop_node(0), is_over, lose)?;
+        assert!(reached.contains(&Hard::SecondLaunchResumed));
+    }
+    Ok(())
+}
+
+#[test]
 fn every_node_stops_at_every_step_of_resuming() -> Checked {
     let serves = |world: &World| world.live(0).any(|(_, node)| node.hint.serves);
     let reached = at_every_step(3, stop_all, serves, everyone_stops)?;

@@ -1,5 +1,6 @@
 //! Stops and losses that are aimed at open changes of voters, which a free draw seldom hits.
 
+use super::planted::fails_only_with;
 use super::scenarios::{kept_world, stop_all};
 use crate::calm::CALM_TIMEOUT;
 use crate::hard::Hard;
@@ -10,6 +11,7 @@ use crate::tests::scenarios::leader;
 use crate::world::{Checked, World};
 use std::collections::BTreeSet;
 use std::time::Duration;
+use tallyguard_protocol::planted::Bug;
 
 const LONGEST_SPELL: Duration = ms(1500);
 
@@ -75,7 +77,8 @@ fn a_cell_that_is_struck_in_a_swap_opens_by_itself_if_its_majority_is_left() {
     let played =
         (0..60).flat_map(|seed| play(seed).unwrap_or_else(|it| panic!("seed {seed}: {it}")));
     let reached = BTreeSet::from_iter(played);
-    assert!(reached.is_superset(&[Hard::ResumedInSwap, Hard::MadeWay, Hard::MajorityLost].into()));
+    let hard = [Hard::ResumedInSwap, Hard::MadeWay, Hard::SecondLaunchResumed, Hard::MajorityLost];
+    assert!(reached.is_superset(&hard.into()));
 }
 
 /// Restarts `count` followers, and loses another for good once their joiners have votes.
@@ -93,20 +96,41 @@ fn lose_a_voter_in_a_swap(voters: u8, count: usize) -> (World, Vec<NodeId>) {
     (world, joiners)
 }
 
-/// Both sets of voters have a majority that lives, but one seat would have to run two members.
+/// The old voters need the seat's parked member, and the new ones need its joiner.
 #[test]
-#[should_panic(expected = "lost its majority")]
-fn known_issue_a_cell_of_three_outlives_a_lost_voter_while_another_seats_vote_passes_on() {
-    lose_a_voter_in_a_swap(3, 1).0.finish().unwrap();
+fn a_cell_of_three_outlives_a_lost_voter_while_another_seats_vote_passes_on() -> Checked {
+    lose_a_voter_in_a_swap(3, 1).0.finish()
 }
 
-/// Either seat could go back to its old member, and one of them has lost that member's log.
 #[test]
-#[should_panic(expected = "of calm")]
-fn known_issue_a_seat_goes_back_to_its_old_member_if_the_chosen_seat_cannot() {
+fn either_of_two_changing_seats_can_do_without_its_old_members_log() -> Checked {
     for unlucky in 0..2 {
         let (mut world, joiners) = lose_a_voter_in_a_swap(5, 2);
         world.forget_launches(joiners[unlucky], &[]);
-        world.finish().unwrap();
+        world.finish()?;
     }
+    Ok(())
+}
+
+/// Two voters of five are lost, so the later roll call needs the answer of the earlier second launch.
+#[test]
+fn two_seats_run_both_of_their_voters_one_after_the_other() {
+    fails_only_with(Bug::RollCallSkipsSecondLaunches, "of calm", || {
+        let (mut world, joiners) = lose_a_voter_in_a_swap(5, 2);
+        let late = world.nodes[joiners[1]].place;
+        world.end_node((late.machine + 2) % 5, Death::PowerLoss);
+        let until = world.now + ms(4000);
+        world.machine(late).bad_disk_until = until;
+        world.run_for(ms(3000))?;
+        world.stop_node(joiners[1]);
+        world.finish()
+    });
+}
+
+/// Prints the seeds that fail.
+#[test]
+#[ignore = "it takes minutes"]
+fn struck_swaps_at_length() {
+    let fails = |&seed: &u64| play(seed).inspect_err(|it| println!("seed {seed}: {it}")).is_err();
+    assert_eq!((60..3000).filter(fails).count(), 0);
 }
