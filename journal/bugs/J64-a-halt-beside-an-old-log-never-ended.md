@@ -25,3 +25,15 @@ and a recovery, which lose nothing. Acking beside the old log is what lost write
 It asks the cell to carry out an order, and passes if the nodes do not wait for their old logs.
 
 **Later.** [The record of disks is deleted](../marks.md), so this now holds wherever the data directory's parent is.
+
+**Why the stop stays.** Take voters A, B and C, where A's and B's old disks take no write. If the two ack on new disks, the power fails, the paths lead back and C's disk is lost, a recovery reads exactly
+the files of a power cut before the change. It must accept those, and so loses acked writes. Each way round that was tried on paper:
+
+| Way | Why not |
+|---|---|
+| Ack once the peers' logs have a later [mark](../marks.md) | The old logs are a majority by themselves, so no witness need be read. |
+| Have the supervisor keep that mark on another disk | It is 0.4's record again, which a recovery on another machine does not see. P106 also promises the deletion. |
+| Let such a node park, and resume on the new disk | The next launch forgets the old one. That was W50. |
+| A flag by which the operator vouches that the old disk is gone | It adds an exception to P106. |
+
+An operator who stops the nodes first, and copies their files, needs no key: a node parks on a disk that is read-only.

@@ -1,6 +1,6 @@
 # A killed hook's command ran on beside the next rollout
 
-Status: partly fixed (a command with a standard input of its own holds no lock)
+Status: fixed
 Found by: the tester of the fix of W42
 
 **How it showed.** A hook's command stalled, and the operator killed the hook's shell. The next rollout began at once, the old command then stopped its node, and a write failed.
@@ -14,3 +14,8 @@ Found by: the tester of the fix of W42
 **Cost.** A daemon that a failed hook has started holds up the next rollout, if it keeps the hook's standard input.
 
 **What its tester tried.** If the killed hook's command reads a here-document, the lock is still freed, and a write failed.
+
+**The rest.** Each hook now runs under a watcher, which holds the lock and is the kernel's *subreaper* for it. If the hook is killed, the watcher stays until every process that it left has gone.
+The test is `nor_if_that_command_has_an_input_of_its_own`. So a daemon that a killed hook had started holds up the next rollout, until the operator ends the watcher.
+
+**Not built.** Another inherited descriptor, which `ssh`, `sudo` and Python close. A process group for the hook, which would lose the terminal and so its prompts.

@@ -7,6 +7,7 @@ mod commands;
 mod dev_time;
 mod enclave;
 mod failure;
+mod hook;
 mod launch_warnings;
 mod launcher;
 mod stopping;
@@ -30,6 +31,9 @@ struct Cli {
 fn main() -> ExitCode {
     if let Some(enclave) = enclave::entry() {
         return enclave();
+    }
+    if let Some(exit) = hook::watch() {
+        return exit;
     }
     let cli = Cli::try_parse().unwrap_or_else(|error| failure::exit_on_bad_arguments(error));
     let run = |output| {

@@ -11,6 +11,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::net::Shutdown;
 use std::os::fd::AsFd;
 use std::os::unix::net::{UnixListener, UnixStream};
+use std::sync::mpsc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use tallyguard_control::data_dir::store_end;
@@ -136,7 +137,11 @@ impl<F: FnMut(Option<KeeperState>)> KeeperHost<F> {
                     Err(why) if why.kind() != ErrorKind::WouldBlock => {
                         return Err(why).context("the keeper has died, or its image has no keeper");
                     }
-                    heard => self.store(heard.ok().flatten().unwrap_or_default()),
+                    heard => {
+                        if let Err(why) = self.store(heard.ok().flatten().unwrap_or_default()) {
+                            tracing::error!(%why, "cannot store a member's end file");
+                        }
+                    }
                 },
                 Some(1) => {
                     if self.stop.read(&mut [0]).is_ok_and(|bytes| bytes > 0)
@@ -179,8 +184,7 @@ impl<F: FnMut(Option<KeeperState>)> KeeperHost<F> {
             if let Some(mut files) = self.hear(keeper)? {
                 // A recovery may have another disk now. Otherwise their logs may be long gone.
                 files.retain(|(name, _)| order != KeeperOrder::Stop || !self.stored.contains(name));
-                self.store(files);
-                return Ok(());
+                return self.store(files);
             }
         }
     }
@@ -196,16 +200,23 @@ impl<F: FnMut(Option<KeeperState>)> KeeperHost<F> {
         }
     }
 
-    fn store(&mut self, files: EndFiles) {
+    /// Fails only if the disk hangs, which must not keep the seat's addresses from the next keeper.
+    fn store(&mut self, files: EndFiles) -> io::Result<()> {
         for (name, sealed) in files {
-            let store = |dir: Dir| {
-                dir.remove_if_present(&name)?;
-                store_end(&dir, &name, &sealed)
+            let (path, file, (finish, finished)) =
+                (self.job.data_dir.clone(), name.clone(), mpsc::channel());
+            let store = move |dir: Dir| {
+                dir.remove_if_present(&file)?;
+                store_end(&dir, &file, &sealed)
             };
-            match Dir::at(&self.job.data_dir).and_then(store) {
+            thread::Builder::new().spawn(move || finish.send(Dir::at(&path).and_then(store)))?;
+            let hangs =
+                |_| io::Error::new(ErrorKind::TimedOut, format!("the disk hangs over {name}"));
+            match finished.recv_timeout(STOP_GRACE).map_err(hangs)? {
                 Ok(()) => _ = self.stored.insert(name),
                 Err(why) => tracing::error!(%why, name, "cannot store a member's end file"),
             }
         }
+        Ok(())
     }
 }

@@ -2,12 +2,11 @@ use crate::args::{MeshArg, SignerArg, seconds};
 use crate::failure;
 use crate::output::OutputMode;
 use crate::table::table;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use serde_json::json;
 use std::ffi::OsString;
 use std::fs::File;
 use std::num::NonZeroUsize;
-use std::process::Command;
 use std::time::Duration;
 use tallyguard_ops::asking::attendance::Attendance;
 use tallyguard_ops::cell::Cell;
@@ -105,14 +104,6 @@ pub fn run(args: Args, output: OutputMode) -> Result<()> {
     )
 }
 
-/// A hook is not ended with the rollout, since what it has begun on another machine would go on
-/// unseen. Its standard input is the `lock`, which is empty.
 fn run_hook(hook: &[OsString], cell: &Cell, seat: &SeatConfig, lock: &File) -> Result<()> {
-    let mut command = Command::new(&hook[0]);
-    command.args(&hook[1..]).args([&*seat.machine, &*cell.name, &seat.id.to_string()]);
-    // Standard output is for this command's own result.
-    let status = command.stdin(lock.try_clone()?).stdout(std::io::stderr()).status();
-    let status = status.with_context(|| format!("cannot run the hook {:?}", hook[0]))?;
-    ensure!(status.success(), "the hook failed ({status})");
-    Ok(())
+    crate::hook::run(hook, [&seat.machine, &cell.name, &seat.id.to_string()], lock)
 }

@@ -168,16 +168,19 @@ impl NodeDisk {
         let keys = LogKeys::new(&credentials.sealing_key, cell, self.member)
             .at_hop(resumed.map_or(0, |parked| parked.hop));
         let end = EndSealer::new(&keys);
-        // A resumed member's log follows the launch from disk to disk, and so is deleted from each.
-        let mut way = std::mem::take(&mut self.left);
-        way.retain(|it| resumed.is_some() && FileId::of(it).ok() != FileId::of(&self.dir).ok());
-        way.push(self.dir.clone());
-        let log = LogHandle::start(way.remove(0), keys, self.marker.clone(), tell)?;
+        let inherited = resumed.zip(self.parked_in.take());
+        let first = inherited.as_ref().map_or(&self.dir, |(_, dir)| dir).clone();
+        let log = LogHandle::start(first, keys, self.marker.clone(), tell)?;
         let (note, check) = (log.note().clone(), Arc::new(log.checker()));
-        if let Some((parked, dir)) = resumed.zip(self.parked_in.take()) {
-            note.inherit(parked.log, dir);
+        let left = std::mem::take(&mut self.left);
+        if let Some((parked, dir)) = inherited {
+            let is_left = |dir: &Dir| FileId::of(dir).ok() != FileId::of(&self.dir).ok();
+            note.inherit(parked.log, dir.clone());
+            left.into_iter().filter(is_left).for_each(|dir| log.void_copy_in(dir));
+            if is_left(&dir) {
+                log.move_to(self.dir.clone());
+            }
         }
-        way.into_iter().for_each(|dir| log.move_to(dir));
         self.log = Some((log, CellLabel::new(cell)));
         Ok(OpenLog { note, check, parcel: end.parcel(), end, core: self.core.clone() })
     }

@@ -76,8 +76,11 @@ impl LogNote {
         self.0.pass(|note| note.synced.clone())
     }
 
+    /// None once the launch has left that log's disk.
     pub(super) fn inherited(&self) -> Option<(SyncedLog, Dir)> {
-        self.0.pass(|note| note.synced.clone().filter(|_| note.is_inherited))
+        self.0.pass(|note| {
+            note.synced.clone().filter(|_| note.is_inherited && !note.is_between_disks)
+        })
     }
 
     pub(super) fn set_between_disks(&self, is_so: bool) {

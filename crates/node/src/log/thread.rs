@@ -50,6 +50,7 @@ enum LogMessage<R> {
     UseBlocks,
     Jobs(Vec<LogJob<R>>),
     MoveTo(Dir),
+    VoidCopy(Dir),
     /// The sender is dropped once the note has the result.
     Check(Sender<()>),
 }
@@ -128,6 +129,12 @@ impl<R: Loggable> LogHandle<R> {
         self.send(LogMessage::MoveTo(dir));
     }
 
+    /// Call before the first job. No vote comes until the log in `dir` is void. The node may park
+    /// meanwhile, since the next launch then finds no more than this one found.
+    pub fn void_copy_in(&self, dir: Dir) {
+        self.send(LogMessage::VoidCopy(dir));
+    }
+
     /// Has the note say whether the log is still on its disk. It waits no longer than `patience`.
     pub fn checker(&self) -> impl Fn(Duration) + Send + Sync + use<R> {
         let queue = self.queue.clone();
@@ -180,6 +187,7 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
                     LogMessage::Jobs(jobs) if group.is_empty() => group = jobs,
                     LogMessage::Jobs(jobs) => group.extend(jobs),
                     LogMessage::MoveTo(dir) => self.move_to(dir),
+                    LogMessage::VoidCopy(dir) => self.left.push(LeftLog::new(dir)),
                     LogMessage::Check(_finish) => self.check_noted_log(),
                 }
             }
@@ -222,7 +230,7 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
         started: Instant,
     ) -> io::Result<()> {
         self.dir.check_in_place()?;
-        if let Some((log, dir)) = self.note.inherited().filter(|_| self.left.is_empty()) {
+        if let Some((log, dir)) = self.note.inherited() {
             remove_abandoned(&dir, &self.keys, log)?;
         }
         self.marker.claim(&self.dir, self.keys.cell(), self.keys.member())?;

@@ -199,3 +199,43 @@ fn a_waiting_launch_that_resumes_on_a_copy_deletes_the_log_on_the_disk_that_it_l
     mesh.kv("a", &mesh.scratch("a")).booted().put("key", "value");
     assert_eq!(file_in(&old, LogFileKind::Checkpoint), None);
 }
+
+#[test]
+fn one_that_cannot_delete_that_log_acks_nothing_but_keeps_its_member_through_a_restart() {
+    let mesh = three_that_stay_down();
+    let (load, nodes, old) = (load(&mesh), mesh.local.nodes(), mesh.scratch("old"));
+    nodes[2].kill();
+    nodes[..2].iter().for_each(|node| node.stop().unwrap());
+    nodes[0].start().unwrap();
+    change_to_an_empty_disk(&nodes[0], &old);
+    fs::rename(copy_files(&old, &mesh.scratch("copy")), &nodes[0].data_dir).unwrap();
+    fs::set_permissions(&old, Permissions::from_mode(0o555)).unwrap();
+    nodes[1].start().unwrap();
+    eventually("its old log stays", || has_fault(&nodes[0], DiskFault::OldLog).then_some(()));
+    mesh.status_when("the way out is named", |it| {
+        it["nodes"][0]["note"].as_str().is_some_and(|note| note.contains("which will resume again"))
+    });
+    nodes[0].stop().unwrap();
+    nodes[0].start().unwrap();
+    load.progress(20);
+    fs::set_permissions(&old, Permissions::from_mode(0o755)).unwrap();
+    assert_kept(&mesh, &load.stop_unharmed());
+}
+
+#[test]
+fn a_keeper_that_is_stopped_beside_a_hung_disk_makes_way_for_the_next() {
+    let mesh = three_that_stay_down();
+    let Some(disk) = SmallDisk::with_a_cache(&mesh.scratch("hung")) else { return };
+    let node = &mesh.local.nodes()[0];
+    node.stop().unwrap();
+    fs::rename(&node.data_dir, mesh.scratch("sound")).unwrap();
+    symlink(&disk.path, &node.data_dir).unwrap();
+    let (hung, keeper) = (disk.hang(), node.take_keeper().unwrap());
+    let stopping = std::thread::spawn(|| keeper.stop());
+    eventually("the keeper stops", || stopping.is_finished().then_some(()));
+    fs::remove_file(&node.data_dir).unwrap();
+    node.start().unwrap();
+    all_can_park(&mesh);
+    drop(hung);
+    eventually("the end file arrives", || file_in(&disk.path, LogFileKind::End));
+}

@@ -198,3 +198,18 @@ fn nor_while_a_command_of_a_killed_hook_does() {
         .fails(3, "a hook of one that was stopped");
     fs::write(cells.0.scratch("answer"), "0").unwrap();
 }
+
+#[test]
+fn nor_if_that_command_has_an_input_of_its_own() {
+    let cells = ThreeCells::start();
+    let mut first = cells.command("rollout next --among main -- sh -c");
+    let hook = format!("(exec < /dev/null; kill $$; {HOOK}); true");
+    let mut first = Process::spawn(first.args([&hook, "hook"]));
+    assert_eq!(first.finish(), Some(1));
+    eventually("the command runs", || fs::remove_file(cells.0.scratch("asked")).ok());
+    cells
+        .run("rollout next --among main --timeout 10 -- false")
+        .fails(3, "a hook of one that was stopped");
+    fs::write(cells.0.scratch("answer"), "0").unwrap();
+    cells.roll("--among main --soak 0.1", restart).0.ok();
+}

@@ -2,8 +2,10 @@
 
 use super::Process;
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{Read, Write, pipe};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use tallyguard_platform::tied_command;
 
 pub struct SmallDisk {
@@ -53,6 +55,17 @@ impl SmallDisk {
         }
         let path = format!("/proc/{}/root{}", holder.pid(), at.display()).into();
         Some(Self { _holder: holder, path })
+    }
+
+    /// Every write waits until the result is dropped, or the test dies.
+    pub fn hang(&self) -> impl Sized + use<> {
+        let script = r#"cd "$0" && fsfreeze --freeze . && echo && { cat; fsfreeze --unfreeze .; }"#;
+        let ((input, thaw), (mut frozen, output)) = (pipe().unwrap(), pipe().unwrap());
+        let mut shell = Command::new("sh");
+        shell.args(["-c", script]).arg(&self.path).stdin(input).stdout(output).process_group(0);
+        std::thread::spawn(move || shell.status());
+        frozen.read_exact(&mut [0]).unwrap();
+        thaw
     }
 
     /// Takes all the room that is free now.

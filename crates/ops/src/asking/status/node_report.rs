@@ -9,7 +9,9 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use tallyguard_protocol::disk::DiskFault;
 use tallyguard_protocol::ids::{CellId, MachineTag, MemberId, SeatId};
-use tallyguard_protocol::status::{Condition, ParkingStatus, RestartObstacle, SeatState, SeatView};
+use tallyguard_protocol::status::{
+    Condition, NodeStatus, ParkingStatus, RestartObstacle, SeatState, SeatView,
+};
 
 #[derive(Debug, Clone, Serialize)]
 pub struct NodeReport {
@@ -93,7 +95,7 @@ pub(super) fn report(
         note.map(String::from),
         parked.map(why_still_parked),
         (!lost.is_empty()).then(|| format!("has cut or slow links to seats {lost:?}")),
-        disk.map(|fault| fault.to_string()),
+        answer.and_then(explain_disk),
         restart_obstacle.map(|obstacle| obstacle.to_string()),
     ];
     NodeReport {
@@ -117,6 +119,18 @@ pub(super) fn report(
         data_dir: None,
         metrics_url: seat.metrics.map(|address| metrics_url(address, &seat.client)),
     }
+}
+
+fn explain_disk(node: &NodeStatus) -> Option<String> {
+    let would_park = node.keeper.and_then(|it| it.linked).is_some_and(|it| it.is_in_use);
+    node.disk.map(|fault| match fault {
+        DiskFault::OldLog if would_park => {
+            "it cannot delete its log from the data directory that it left before it resumed (make \
+             that writable, or take that disk out for good and restart the node, which will resume again)"
+                .into()
+        }
+        _ => fault.to_string(),
+    })
 }
 
 fn why_still_parked(parking: ParkingStatus) -> String {
