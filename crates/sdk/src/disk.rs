@@ -80,6 +80,8 @@ pub enum DiskReply {
     Bytes(Vec<u8>),
     /// A [`DiskOp::Sync`] could not show that the files are durable.
     Doubted,
+    /// A [`DiskOp::Append`] is durable, but has taken some of the room that is kept for deletions.
+    NearlyFull,
     /// The operation has no result.
     Done,
 }

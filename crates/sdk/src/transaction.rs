@@ -23,6 +23,8 @@ pub(crate) struct Changes {
     writes: BTreeMap<Vec<u8>, Option<Wiped>>,
     /// One was over a limit.
     pub has_refusal: bool,
+    /// They delete data, though the values may keep their lengths.
+    pub erases: bool,
 }
 
 /// What a transaction returned, and the counter of the state that it left.
@@ -115,6 +117,12 @@ impl<'a> Transaction<'a> {
         limits::check_entry(key, Some(&value))?;
         self.0.changes.writes.insert(key.to_vec(), Some(value));
         Ok(())
+    }
+
+    /// For the SQLite adapter, which deletes a row by putting zeros in its page.
+    #[doc(hidden)]
+    pub fn mark_as_deletion(&mut self) {
+        self.0.changes.erases = true;
     }
 
     /// Deleting an absent key is a write all the same.

@@ -12,6 +12,7 @@ mod disks;
 mod events;
 mod examples;
 mod flags;
+mod full_disks;
 mod further_files;
 mod growth;
 mod host_moves;

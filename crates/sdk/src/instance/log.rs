@@ -1,7 +1,9 @@
 //! The owner's files: writes queue up, and each batch becomes one sealed record and one sync.
 
+use super::batch::{Batch, SMALL_BATCH_BYTES};
 use super::budget::DiskBudget;
-use super::checkpoint::Checkpoint;
+use super::checkpoint::{Checkpoint, PIECE_BYTES};
+use super::deletion::Deletion;
 use super::ownership::Ownership;
 use super::replay::Loaded;
 use super::survey::FileSurvey;
@@ -15,35 +17,10 @@ use crate::format::entry::KeyChange;
 use crate::format::file::{Block, Writer};
 use crate::store::{Store, StorePage};
 use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
 use std::ops::Range;
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::record::{Record, WINDOW};
-
-/// A batch takes no more writes once it has this many bytes, or this many writes.
-const BATCH_BYTES: usize = 1 << 20;
-const BATCH_WRITES: u64 = WINDOW / 4;
-/// The budget's margin has room for a batch of this size to end a checkpoint.
-const SMALL_BATCH_BYTES: usize = 2 * BATCH_BYTES;
-
-/// Writes that are in memory and not yet sealed.
-struct Batch {
-    first: u64,
-    last: u64,
-    block: Block,
-    /// The state before `first`, if a checkpoint and a new log are to start there.
-    snapshot: Option<Vec<StorePage>>,
-    /// The digest of that state, if it has writes that are in no log.
-    unlogged: Option<Digest>,
-    /// The files may reach this size with it, however far deletions have lowered the limit since.
-    limit: usize,
-}
-
-impl Batch {
-    fn is_open(&self) -> bool {
-        let small = self.block.plaintext().len() < BATCH_BYTES;
-        small && self.last - self.first + 1 < BATCH_WRITES && self.unlogged.is_none()
-    }
-}
 
 /// What a lane's outstanding operation is for.
 enum Task {
@@ -71,17 +48,19 @@ pub(super) struct Log {
     files: Vec<FileName>,
     /// The volume's own that no head can ever need. They go before anything more is written.
     dead: Vec<FileName>,
-    /// These cut off what earlier instances wrote past their last acks.
+    /// These cut off what earlier instances wrote past their last acks. They go first too.
     trims: Vec<DiskOp>,
     budget: DiskBudget,
     bytes_before_last_write: usize,
     /// From the snapshot until the files that it replaces are let go.
     checkpointing: bool,
+    /// Deletions went before one, or the state came from one that may be only in the host's cache.
+    owes_checkpoint: bool,
     checkpoint: Option<Box<Checkpoint>>,
-    /// The state came from a checkpoint that may be only in the host's cache.
-    must_replace_checkpoint: bool,
     /// The tip's record is synced, and has not been given out for an advance.
     tip_is_synced: bool,
+    /// The tip's record only deletes, or ends a checkpoint.
+    tip_may_fill_the_disk: bool,
     /// The volume had no files at its boot, so another may have booted in this directory too.
     may_be_shared: bool,
     /// A log that exists, and that no advance has named.
@@ -123,9 +102,10 @@ impl Log {
             budget,
             bytes_before_last_write: 0,
             checkpointing: false,
+            owes_checkpoint: doubtful.is_some(),
             checkpoint: None,
-            must_replace_checkpoint: doubtful.is_some(),
             tip_is_synced: false,
+            tip_may_fill_the_disk: false,
             may_be_shared: loaded.sources.is_empty(),
             unannounced: None,
             main: None,
@@ -154,6 +134,7 @@ impl Log {
         &mut self,
         counter: u64,
         entries: impl Iterator<Item = KeyChange<'a>> + Clone,
+        erases: bool,
         store: &Store,
     ) {
         let length: usize = entries.clone().map(|entry| entry.encoded_len()).sum();
@@ -161,22 +142,33 @@ impl Log {
         if length > 0 || !self.checkpointing {
             self.bytes_before_last_write = store.encoded_bytes();
         }
-        let is_due = !self.checkpointing
-            && self.budget.checkpoint_is_due(store, self.files.len(), self.backlog_bytes);
+        let is_due = self.owes_checkpoint
+            || !self.checkpointing
+                && self.budget.checkpoint_is_due(store, self.files.len(), self.backlog_bytes);
+        let deletion = Deletion::of(entries.clone(), erases, store);
         let goes_first = is_due
             && length > 0
-            && self.is_past_its_room(store)
-            && frees_its_room(entries.clone(), store);
-        let is_due = std::mem::take(&mut self.must_replace_checkpoint) || is_due && !goes_first;
-        let snapshot = is_due.then(|| self.take_snapshot(store));
+            && deletion.as_ref().is_some_and(|it| it.is_worth(length))
+            && self.checkpoint_may_not_fit(store);
+        self.owes_checkpoint = is_due;
+        let snapshot = (is_due && !goes_first).then(|| self.take_snapshot(store));
         let open = self.backlog.pop_back_if(|batch| batch.is_open() && snapshot.is_none());
         let mut batch = open.unwrap_or_else(|| {
             self.budget.records_since_snapshot += 1;
             let block = Block::with_capacity(length + Trailer::USUAL_LEN);
             let limit = self.budget.limit(store);
-            Batch { first: counter, last: counter, block, snapshot, unlogged: None, limit }
+            Batch {
+                first: counter,
+                last: counter,
+                block,
+                snapshot,
+                unlogged: None,
+                limit,
+                only_deletes: true,
+            }
         });
         batch.last = counter;
+        batch.only_deletes &= deletion.is_some();
         if goes_first {
             batch.limit = usize::MAX;
         }
@@ -187,7 +179,7 @@ impl Log {
     }
 
     fn take_snapshot(&mut self, store: &Store) -> Vec<StorePage> {
-        self.checkpointing = true;
+        (self.checkpointing, self.owes_checkpoint) = (true, false);
         self.budget.bytes_since_snapshot = 0;
         self.budget.records_since_snapshot = 0;
         store.snapshot()
@@ -220,13 +212,18 @@ impl Log {
                 // No record is empty, so no replay of the older files can reach this.
                 unlogged: Some(self.keys.extend(self.tip, ownership.taken, &[])),
                 limit: usize::MAX,
+                only_deletes: true,
             }]);
             self.backlog_bytes = 0;
             counter
         })
     }
 
-    /// A checkpoint may then not fit, and would end the instance. So deletions go before it.
+    /// It would then end this launch, as it may have ended the last.
+    fn checkpoint_may_not_fit(&self, store: &Store) -> bool {
+        self.writer.is_none() && store.encoded_bytes() > PIECE_BYTES || self.is_past_its_room(store)
+    }
+
     fn is_past_its_room(&self, store: &Store) -> bool {
         !self.budget.has_room(store, self.files.len(), 0, 0.0)
     }
@@ -238,19 +235,17 @@ impl Log {
             if !self.dead.is_empty() {
                 let remove = DiskOp::Remove(std::mem::take(&mut self.dead));
                 self.submit(Lane::Main, Task::Tidying, remove, out);
+            } else if let Some(trim) = self.trims.pop() {
+                self.submit(Lane::Main, Task::Tidying, trim, out);
             } else if let Some(batch) = self.next_batch(ownership.window_end(), store) {
                 let (task, append) = self.seal(batch, acked);
                 self.submit(Lane::Main, task, append, out);
             }
         }
-        // An instance that only reads changes nothing on the disk.
-        let writes = self.writer.is_some() || self.checkpointing;
-        if self.background.is_none() && writes {
-            let is_awaited = self.checkpoint_holds_back_tip();
-            let trim = self.trims.pop_if(|_| !is_awaited).map(|trim| (Task::Tidying, trim));
-            if let Some((task, op)) = trim.or_else(|| self.continue_checkpoint(acked, store)) {
-                self.submit(Lane::Background, task, op, out);
-            }
+        if self.background.is_none()
+            && let Some((task, op)) = self.continue_checkpoint(acked, store)
+        {
+            self.submit(Lane::Background, task, op, out);
         }
     }
 
@@ -281,7 +276,7 @@ impl Log {
     }
 
     fn seal(&mut self, batch: Batch, acked: u64) -> (Task, DiskOp) {
-        let Batch { first, last, mut block, unlogged, .. } = batch;
+        let Batch { first, last, mut block, unlogged, only_deletes, .. } = batch;
         self.tip = unlogged.unwrap_or(self.tip);
         self.backlog_bytes -= block.plaintext().len();
         let mut task = Task::Record;
@@ -292,6 +287,7 @@ impl Log {
             Writer::create(&self.keys, log, self.tip)
         });
         let checkpoint_hash = self.checkpoint.as_mut().and_then(|it| it.record_at(last));
+        self.tip_may_fill_the_disk = only_deletes || checkpoint_hash.is_some();
         let acked = (acked > self.epoch).then_some(acked);
         Trailer { checkpoint_hash, acked, counter: last }.append_to(block.buffer());
         self.tip = self.keys.extend(self.tip, last, block.plaintext());
@@ -310,8 +306,12 @@ impl Log {
             && has_shrunk
             && self.budget.is_nearly_full(store, 0)
             && (is_all_acked || !self.is_past_its_room(store));
+        // An instance that only reads changes nothing on the disk.
+        let is_owed = self.owes_checkpoint && self.writer.is_some() && is_all_acked;
         self.backlog.is_empty()
-            && (can_shrink || self.checkpoint.as_ref().is_some_and(|it| it.awaits_record()))
+            && (can_shrink
+                || is_owed
+                || self.checkpoint.as_ref().is_some_and(|it| it.awaits_record()))
     }
 
     fn continue_checkpoint(&mut self, acked: u64, store: &Store) -> Option<(Task, DiskOp)> {
@@ -397,9 +397,18 @@ impl Log {
         reply: DiskReply,
         out: &mut Outputs,
     ) -> Result<bool, Error> {
-        match (self.task(lane).take(), reply) {
-            (Some(Task::NewLog(log)), _) => {
-                self.unannounced = Some(log);
+        let task = self.task(lane).take();
+        if let Some(Task::NewLog(log)) = task {
+            self.unannounced = Some(log);
+        }
+        match (task, reply) {
+            (Some(Task::NewLog(_) | Task::Record), DiskReply::NearlyFull)
+                if !self.tip_may_fill_the_disk =>
+            {
+                let why = "No space left on device, but for the room that is kept for deletions";
+                Err(Error::disk(io::Error::new(ErrorKind::StorageFull, why)))
+            }
+            (Some(Task::NewLog(_)), _) => {
                 // Each of two volumes writes before it looks, so at least one sees the other.
                 let must_look = std::mem::take(&mut self.may_be_shared);
                 if must_look {
@@ -455,15 +464,4 @@ impl Log {
 fn replaced_by(checkpoint: FileName, files: &[FileName]) -> Range<FileName> {
     let earlier = files.iter().filter(|it| it.kind == FileKind::Checkpoint && **it < checkpoint);
     earlier.max().copied().unwrap_or(FileName { counter: 0, kind: FileKind::Log })..checkpoint
-}
-
-/// Whether a write shrinks the state by as much as it adds to the log.
-fn frees_its_room<'a>(entries: impl Iterator<Item = KeyChange<'a>>, store: &Store) -> bool {
-    let (mut freed, mut taken) = (0, 0);
-    for entry in entries {
-        let old = KeyChange { key: entry.key, value: store.get(entry.key) };
-        freed += old.value.map_or(0, |_| old.encoded_len());
-        taken += entry.encoded_len() * if entry.value.is_some() { 2 } else { 1 };
-    }
-    freed >= taken
 }

@@ -15,11 +15,13 @@ mod ticket;
 mod witness;
 
 // The key-value store's files.
+mod batch;
 mod boot;
 mod bootable;
 mod budget;
 mod checkpoint;
 mod cursor;
+mod deletion;
 mod load;
 mod log;
 mod owner;

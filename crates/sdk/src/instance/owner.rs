@@ -45,13 +45,13 @@ impl ServingStore {
 
     pub fn commit_one(&mut self, change: KeyChange, bare: &mut BareInstance) {
         bare.ownership.taken += 1;
-        self.log.push(bare.ownership.taken, std::iter::once(change), &self.store);
+        self.log.push(bare.ownership.taken, std::iter::once(change), false, &self.store);
         self.store.apply(change);
     }
 
     fn write(&mut self, changes: Changes, bare: &mut BareInstance) {
         bare.ownership.taken += 1;
-        self.log.push(bare.ownership.taken, changes.entries(), &self.store);
+        self.log.push(bare.ownership.taken, changes.entries(), changes.erases, &self.store);
         changes.apply_to(&mut self.store);
     }
 

@@ -21,6 +21,8 @@ const MOST_HELD: usize = 32;
 /// A removed file keeps its room until a standby's read of it has ended, and its pages are freed.
 const ROOM_PATIENCE: Duration = Duration::from_secs(5);
 const ROOM_INTERVAL: Duration = Duration::from_millis(5);
+/// On a small disk it is an eighth.
+const KEPT_FOR_DELETIONS: u64 = 1 << 20;
 
 /// Carries out one volume's disk operations, blocking, for a [`crate::Disk`] with threads of its own.
 pub struct Directory {
@@ -74,6 +76,9 @@ impl Directory {
                     .and_then(|()| self.append(file, offset, &bytes).map_err(about(file)));
                 // A directory that is gone explains a failure best.
                 self.needed().check(&self.dir).and(appended)?;
+                if file.kind == FileKind::Log && self.is_nearly_full(offset + bytes.len() as u64)? {
+                    return Ok(DiskReply::NearlyFull);
+                }
             }
             DiskOp::Sync(files) => return self.sync(files),
             DiskOp::Repair => self.settle_inherited()?,
@@ -155,6 +160,15 @@ impl Directory {
         self.needed().note_append(name, &growing.file, growing.content.finish())
     }
 
+    /// The zeros after the log's `end` count as free, since the next launch cuts them off.
+    fn is_nearly_full(&self, end: u64) -> io::Result<bool> {
+        let Some(log) = &*self.slot(FileKind::Log) else { return Ok(false) };
+        let disk = rustix::fs::fstatvfs(&log.file)?;
+        let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize);
+        let kept = KEPT_FOR_DELETIONS.min(bytes(disk.f_blocks) / 8);
+        Ok(bytes(disk.f_bavail) < kept.saturating_sub(log.length.saturating_sub(end)))
+    }
+
     /// Unlike a sync, a write that found no room can be repeated.
     fn write(&self, growing: &mut Growing, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let is_room_due = || self.last_removal().is_some_and(|it| it.elapsed() < ROOM_PATIENCE);
@@ -234,6 +248,7 @@ impl Growing {
             self.length = end + ahead;
             // The zeros only save time, so a disk with no room for them goes without.
             if self.file.write_all_at(&vec![0; ahead as usize], end).is_err() {
+                self.length = end;
                 self.file.set_len(end)?;
             }
         }

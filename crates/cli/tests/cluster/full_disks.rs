@@ -1,0 +1,74 @@
+//! Volumes on disks that they fill, or nearly.
+
+use crate::support::{Dev, Program, SmallDisk};
+use serde_json::{Value, json};
+
+fn sql(statement: impl ToString) -> Value {
+    json!({"op": "execute", "sql": statement.to_string()})
+}
+
+/// Has launch after launch add items until the disk takes none, and then deletes three.
+/// Returns the answer to `read`.
+fn delete_from_a_full_disk(
+    program: &str,
+    add: impl Fn(u32) -> Value,
+    delete: impl Fn(u32) -> Value,
+    read: Value,
+) -> Option<Value> {
+    let mesh = Dev::start(&["--nodes=3"]);
+    let small = SmallDisk::mount(&mesh.scratch("small"), 2)?;
+    let mut command = mesh.run_command(program, "full", &small.path.join("disk"));
+    command.args(["--timeout", "60"]);
+    let mut items = 0..;
+    for _ in 0..20 {
+        let mut launch = Program::start(&mut command).booted();
+        let mut answers = items.by_ref().map(|item| launch.call(add(item)));
+        assert_eq!(answers.find(|it| it["ok"] == false).unwrap()["error"], "io");
+        launch.finish();
+    }
+    for item in 1..=3 {
+        let mut launch = Program::start(&mut command).booted();
+        let answer = launch.call(delete(item));
+        assert_eq!(answer["ok"], true, "{answer}");
+        launch.finish();
+    }
+    Some(Program::start(&mut command).booted().call(read))
+}
+
+#[test]
+fn a_volume_that_has_filled_its_disk_still_deletes_keys() {
+    let add = |key: u32| json!({"op": "put", "key": key.to_string(), "value": "x".repeat(2000)});
+    let delete = |key: u32| json!({"op": "delete", "key": key.to_string()});
+    let read = json!({"op": "get", "key": "3"});
+    let Some(answer) = delete_from_a_full_disk("kv", add, delete, read) else { return };
+    assert_eq!((&answer["ok"], &answer["value"]), (&json!(true), &Value::Null));
+}
+
+#[test]
+fn a_database_that_has_filled_its_disk_still_deletes_rows() {
+    let add = |key| match key {
+        0 => sql("create table t (k integer primary key, v)"),
+        _ => sql(format_args!("insert into t values ({key}, randomblob(32))")),
+    };
+    let delete = |key| sql(format_args!("delete from t where k = {key}"));
+    let read = sql("select min(k) from t");
+    let Some(answer) = delete_from_a_full_disk("sql", add, delete, read) else { return };
+    assert_eq!(answer["rows"], json!([[4]]));
+}
+
+#[test]
+fn every_row_can_be_updated_again_and_again_on_a_disk_of_three_times_the_data() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    let Some(small) = SmallDisk::mount(&mesh.scratch("small"), 91) else { return };
+    let mut command = mesh.run_command("sql", "large", &small.path.join("disk"));
+    let mut launch = Program::start(command.args(["--timeout", "60"])).booted();
+    let inserts = ["insert into t values (0, randomblob(1 << 20))"; 30];
+    let updates = ["update t set n = n + 1, v = randomblob(1 << 20)"; 3];
+    for statement in [&["create table t (n, v)"], &inserts[..], &updates].concat() {
+        let answer = launch.call(sql(statement));
+        assert_eq!(answer["ok"], true, "{statement}: {answer}");
+    }
+    drop(launch);
+    let answer = Program::start(&mut command).booted().call(sql("select sum(n) from t"));
+    assert_eq!(answer["rows"], json!([[90]]));
+}
