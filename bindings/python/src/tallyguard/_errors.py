@@ -1,5 +1,7 @@
 """Errors, grouped by what the caller should do next."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from copy import copy
 from typing import NoReturn
 
@@ -94,6 +96,16 @@ def put_in_doubt(error: BaseException) -> None:
     elif found := getattr(carrier := _drivers_error(error), "_volume_error", None):
         vars(carrier).update(in_doubt=True, rolled_back=False)
         put_in_doubt(found)
+
+
+@contextmanager
+def after_a_write() -> Iterator[None]:
+    """Keeps a failure within it from saying that nothing was saved."""
+    try:
+        yield
+    except Exception as error:
+        put_in_doubt(error)
+        raise
 
 
 class Removed:

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from ctypes import POINTER, c_char_p, c_uint32, c_uint64
 from typing import NamedTuple
 
-from ._errors import Limited, put_in_doubt
+from ._errors import Limited, after_a_write
 from ._library import DATA, HANDLE, Data, as_c_string, as_unsigned, function, releaser, sized
 from ._volume import Volume
 
@@ -48,15 +48,12 @@ class Lockout:
         Any failure of the volume after the charge is in doubt, even one inside `is_right`.
         """
         self.charge(account)
-        try:
+        with after_a_write():
             if not isinstance(verdict := is_right(), bool):
                 # A coroutine, for one, would count as true.
                 raise TypeError("is_right must return True or False")
             if verdict:
                 self.reset(account)
-        except Exception as error:
-            put_in_doubt(error)
-            raise
         return verdict
 
     def charge(self, account: Data) -> int:

@@ -15,6 +15,7 @@ from sqlalchemy.exc import ArgumentError, DBAPIError, InvalidRequestError
 from sqlalchemy.orm import Session, sessionmaker
 
 from . import sql
+from ._errors import after_a_write
 from ._transaction import refuse_coroutine
 
 __all__ = ["Dialect", "transact"]
@@ -137,7 +138,8 @@ def transact(source: Engine | sessionmaker[Any], body: Callable[[Session], Resul
             if isinstance(error, sql.Error):
                 raise DBAPIError.instance(None, None, error, sql.Error) from error
             raise
-        session.commit()
+        with after_a_write():
+            session.commit()
         return result
 
 

@@ -17,6 +17,7 @@ from django.db.backends.utils import debug_transaction
 from django.utils.asyncio import async_unsafe
 
 from .. import sql
+from .._errors import after_a_write
 from .._transaction import refuse_coroutine
 
 Result = TypeVar("Result")
@@ -69,6 +70,8 @@ class DatabaseOperations(operations.DatabaseOperations):
 
 class DatabaseFeatures(features.DatabaseFeatures):
     can_clone_databases = False
+    # As in Django 5. Django 6 would ask the connection, which refuses while a closure has it.
+    max_query_params = 999
 
 
 class DatabaseCreation(creation.DatabaseCreation):
@@ -162,6 +165,10 @@ class DatabaseWrapper(base.DatabaseWrapper):
         self.run_on_commit = hooks
         self.run_and_clear_commit_hooks()
         return result
+
+    def run_and_clear_commit_hooks(self) -> None:
+        with after_a_write():
+            super().run_and_clear_commit_hooks()
 
     def _tx(self) -> sql.Connection | None:
         # A task that the body has made keeps a copy of its context.
