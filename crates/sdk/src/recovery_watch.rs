@@ -83,11 +83,11 @@ impl RecoveryWatch {
         Self { cell, generation, is_hinted: false, ticks_since_news: 0, rest_left: 0 }
     }
 
-    pub fn route(&self) -> Route {
-        self.cell.route
+    pub fn cell(&self) -> CellRef {
+        self.cell
     }
 
-    /// Takes a hint for [`Self::route`].
+    /// Takes a hint for [`Self::cell`].
     pub fn take_hint(&mut self, hint: RoutingHint) {
         let is_later = hint.generation() > self.generation;
         if is_later && !self.is_hinted {

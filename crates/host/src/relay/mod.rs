@@ -404,9 +404,9 @@ impl Relay {
         now: Instant,
         out: &mut impl RelayLinks,
     ) -> bool {
-        let PendingRequest { kind, route, client, .. } = *self.table.get(slot);
+        let entry @ &PendingRequest { kind, client, .. } = self.table.get(slot);
         let last_resorts = self.with_refusers(slot, failed);
-        let chosen = self.routes.choose(kind, route, &last_resorts, self.distrust.of(client), now);
+        let chosen = self.routes.choose(entry, &last_resorts, self.distrust.of(client), now);
         let Some((link, route)) = chosen else { return false };
         let link = if kind == Kind::Request { self.find_room(slot, link, now) } else { Some(link) };
         let Some(link) = link else {

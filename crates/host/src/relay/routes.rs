@@ -6,6 +6,7 @@ use super::distrust::Distrust;
 use super::holding::{Holding, is_sure};
 use super::paces::Paces;
 use super::path::Path;
+use super::table::PendingRequest;
 use super::upstream::{Due, Upstream, UpstreamRole};
 use super::{LinkId, RelayLinks};
 use std::time::{Duration, Instant};
@@ -120,15 +121,15 @@ impl Routes {
     /// are the last resort, in order.
     pub fn choose(
         &mut self,
-        kind: Kind,
-        route: Route,
+        entry: &PendingRequest,
         failed: &[LinkId],
         distrust: &Distrust,
         now: Instant,
     ) -> Option<(LinkId, Route)> {
+        let PendingRequest { kind, route, .. } = *entry;
         let link = match (kind, self.cells.iter_mut().find(|cell| cell.route == route)) {
             (Kind::Hello, None) => return self.witness(route),
-            (Kind::Hello, Some(_)) => self.responder(route, failed, distrust, now),
+            (Kind::Hello, Some(_)) => self.responder(entry, failed, distrust, now),
             (_, cell) => cell?.take_turn(&self.links, failed, distrust, now),
         };
         let again = || failed.iter().copied().find(|&link| self.suits(link, kind, route));
@@ -190,19 +191,26 @@ impl Routes {
     /// the next, and equals take turns.
     fn responder(
         &mut self,
-        route: Route,
+        hello: &PendingRequest,
         failed: &[LinkId],
         distrust: &Distrust,
         now: Instant,
     ) -> Option<LinkId> {
         self.next_responder = self.next_responder.wrapping_add(1);
-        let answers_hellos = |id: LinkId| self.links[id].offer(route).answers_hellos;
-        let is_candidate = |path: &Path| !failed.contains(&path.link) && answers_hellos(path.link);
-        let cell = self.cell(route)?;
+        let cell = self.cell(hello.route)?;
+        let answers_hellos = |id: LinkId| self.links[id].offer(cell.route).answers_hellos;
+        let can_answer = |path: &Path| !failed.contains(&path.link) && answers_hellos(path.link);
+        let is_trusted = |path: &Path| distrust.of(path.link, now).is_none();
+        let is_current = |path: &Path| !cell.is_outdated(&self.links[path.link]);
+        // A session with a replaced identity is of no use. Queries go to all, since a program cannot
+        // tell that a node which claims a later term keeps an activation from it.
+        let needs_current = hello.is_handshake()
+            && cell.paths.iter().any(|it| can_answer(it) && is_trusted(it) && is_current(it));
+        let is_candidate = |path: &Path| can_answer(path) && (is_current(path) || !needs_current);
         let nodes = cell.paths.iter().filter(|path| {
             self.links[path.link].role != UpstreamRole::Gateway
                 && !path.is_ejected()
-                && distrust.of(path.link, now).is_none()
+                && is_trusted(path)
                 && is_candidate(path)
         });
         let count = nodes.clone().count();

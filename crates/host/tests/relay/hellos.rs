@@ -5,7 +5,7 @@ use crate::rig::Rig;
 use crate::{NORTH, leads};
 use tallyguard_host::relay::{CLIENT_HELLOS, ClientId, UpstreamRole};
 use tallyguard_protocol::envelope::Kind::{Busy, Hello, Reply, Request, Welcome};
-use tallyguard_protocol::envelope::{Envelope, Kind};
+use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
 
 fn agent() -> Rig {
     Rig::new(&[(UpstreamRole::Gateway, &[(NORTH, leads(0))][..]); 3])
@@ -196,4 +196,37 @@ fn a_boot_that_every_node_is_slow_with_does_not_keep_a_write_from_being_hedged()
         rig.wait(wait);
     }
     assert_eq!(rig.held(), [2; 3]);
+}
+
+/// How many of 30 hellos each node gets.
+fn shares_of_hellos(rig: &mut Rig) -> Vec<usize> {
+    let mut shares = vec![0; rig.held().len()];
+    for program in 0..30 {
+        hello(rig, program);
+        shares[holder(rig)] += 1;
+        respond_to_one(rig, Welcome);
+    }
+    shares
+}
+
+#[test]
+fn nodes_that_have_outlived_a_recovery_get_no_hello_while_the_successor_serves() {
+    let (new, old) = ([(NORTH, leads(1))], [(NORTH, RoutingHint { serves: false, ..leads(0) })]);
+    let mut rig = Rig::new(&[&new, &old, &new, &old, &new].map(|hints| (NODE, &hints[..])));
+    assert_eq!(shares_of_hellos(&mut rig), [10, 0, 10, 0, 10]);
+}
+
+#[test]
+fn a_host_that_invents_a_recovery_cannot_keep_hellos_from_the_other_nodes() {
+    let (honest, liar) = ([(NORTH, leads(0))], [(NORTH, leads(1))]);
+    let mut rig = Rig::new(&[&honest, &liar, &honest].map(|hints| (NODE, &hints[..])));
+    assert_eq!(shares_of_hellos(&mut rig), [10; 3]);
+
+    // If only one other node is in reach, the liar is believed until a program complains.
+    let mut rig = Rig::new(&[&honest, &liar].map(|hints| (NODE, &hints[..])));
+    hello(&mut rig, 0);
+    rig.respond(1, |_| Welcome);
+    rig.relay.client_sent(0, Envelope::complaint(0), rig.now, &mut rig.world).unwrap();
+    hello(&mut rig, 0);
+    assert_eq!(rig.held(), [1, 0]);
 }

@@ -19,6 +19,7 @@ mod shedding;
 mod space;
 mod standbys;
 mod stored_format;
+mod survivors;
 mod takeovers;
 mod tampering;
 mod unlocked;
