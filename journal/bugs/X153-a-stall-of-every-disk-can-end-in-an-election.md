@@ -1,12 +1,17 @@
-# A stall of every disk can still cause an election as it ends
+# A stall of every disk could still cause an election as it ended
 
-Status: open
+Status: fixed
 Found by: the tester of the fix of W77
 
-**How it shows.** The leader hands over if its disk comes back 20 ms after the others. With one shared disk, that happened in 2 of 68 stalls. No write failed.
+**How it showed.** The leader handed over if its disk came back 20 ms after the others. With one shared disk, that happened in 2 of 68 stalls. No write failed.
 
-**Cause.** One follower's sync counts as proof at once, however long it took.
+**Cause.** One follower's sync counted as proof at once. So did an entry that it had synced before the stall. And a follower counted the leader's delay in handing over while its own disk hung.
 
-**A fix to try.** Take as proof only an entry that a voter has synced promptly, and propose another after a slow one.
+**Fix.** The leader owns a trial: one entry, proposed during the stall. It hands over once a healthy voter has had that entry for 500 ms. A follower whose own write has waited that long holds nothing against the leader.
 
-**Expected to fail.** `known_issue_a_stall_of_every_disk_keeps_a_leader_whose_disk_comes_back_last`, in `crates/mesh/tests/cell/far_links.rs`.
+**Rejected, on paper.** Taking only a prompt sync as proof. A second entry would be synced promptly in the 20 ms before the leader's disk came back.
+
+**Test.** `a_stall_of_every_disk_keeps_a_leader_whose_disk_comes_back_last`, in `crates/mesh/tests/cell/far_links.rs`.
+
+**Cost.** A leader whose disk alone hangs is replaced 500 ms later. Since [W29](W29-three-long-tests-of-the-simulator-failed.md), neither calls nor rejoins wait for that.
+A disk that comes back over 500 ms after the others counts as having stalled alone.

@@ -1,5 +1,6 @@
 //! Which peers are linked, and how well they are doing. Only progress depends on health.
 
+use crate::consensus::STALLED;
 use crate::state::{LEVEL, Membership, Peer};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,6 +14,8 @@ pub(crate) const SILENT: Duration = Duration::from_millis(300);
 const BEHIND: Duration = Duration::from_millis(500);
 /// A change of voters waits this long for a voter that says that it syncs, and yet lacks the change.
 const UNSETTLED: Duration = Duration::from_secs(3);
+/// A new voter waits only this long to count as one. By then a true clock would call that disk stalled.
+const UNESTABLISHED: Duration = STALLED;
 
 /// How often a node's client port hears from relays or operators.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -220,8 +223,8 @@ impl FailureDetector {
         self.now = now;
         self.own = Heartbeat { report: self.own.report, level: self.level, ..own };
         self.own.report.configuration = configuration(membership);
-        self.own.report.is_established |=
-            membership.voters.contains(&self.me) && self.voter_change_is_settled(membership);
+        self.own.report.is_established |= membership.voters.contains(&self.me)
+            && self.is_settled_after(UNESTABLISHED, membership);
         if now >= self.bar.2 {
             self.bar = (self.bar.1, own.applied, now + BEHIND);
         }
@@ -319,9 +322,13 @@ impl FailureDetector {
     /// Whether no change of voters is open, and the last one's end has reached the disk of a majority
     /// and of every working voter. One that has long lacked it does not work, whatever it says.
     pub fn voter_change_is_settled(&self, membership: &Membership) -> bool {
+        self.is_settled_after(UNSETTLED, membership)
+    }
+
+    fn is_settled_after(&self, patience: Duration, membership: &Membership) -> bool {
         let has_settled = |voter| self.has_settled(voter, membership);
         let is_overdue = |voter| {
-            self.unsettled_since.get(&voter).is_some_and(|&since| self.now - since >= UNSETTLED)
+            self.unsettled_since.get(&voter).is_some_and(|&since| self.now - since >= patience)
         };
         let is_awaited = |voter| self.syncs(voter) && !has_settled(voter) && !is_overdue(voter);
         !membership.is_swapping()

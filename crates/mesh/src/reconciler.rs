@@ -4,6 +4,7 @@
 //! one stopped, wherever that was.
 
 use crate::consensus::Consensus;
+use crate::disk_trial::DiskTrial;
 use crate::failure_detector::{ClientTraffic, FailureDetector};
 use crate::links::Links;
 use crate::newcomers::Opinion;
@@ -38,7 +39,7 @@ pub(crate) enum ReconcileStep {
     RaiseLevel(u8),
     /// See [`SyncProbe`].
     Probe,
-    /// An empty entry, which shows whose disk is better than the leader's.
+    /// See [`DiskTrial`].
     TryDisks,
 }
 
@@ -55,6 +56,7 @@ pub(crate) struct Reconciler<'a> {
     /// Since when a change of voters has been possible. The leader keeps it from tick to tick.
     pub change_due_since: &'a mut Option<Duration>,
     pub sync_probe: &'a mut SyncProbe,
+    pub disk_trial: &'a mut Option<DiskTrial>,
     pub unwritten_founders: &'a UnwrittenFounders,
 }
 
@@ -84,25 +86,13 @@ impl<'a> Reconciler<'a> {
         let membership = &self.state.membership;
         let must_leave =
             !membership.voters.contains(&self.me) || membership.permit == Some(self.me);
-        if must_leave || !self.failure_detector.own_heartbeat().syncing {
-            let will_do = |&voter: &MemberId| {
-                must_leave
-                    || self.consensus.longest_wait_for_disk(self.now) > WORSE_THAN_SLOW
-                    || self.links.sync_time_of(voter) < STALLS_AT_TIMES
-                    || Bug::HandoverIgnoresDisks.is_planted()
-            };
-            // A voter with nothing to write looks healthy on any disk, so it must sync an entry first.
-            let (consensus, own) = (self.consensus, self.consensus.matched(self.me));
-            let needs_proof = !must_leave && consensus.can_propose();
-            let has_proof = |&voter: &MemberId| !needs_proof || consensus.matched(voter) > own;
-            let voters = membership.voters.iter().copied().filter(will_do);
-            let handover = self.hand_over(&voters.clone().filter(has_proof).collect());
-            if handover.is_some() {
-                return handover;
-            }
-            if own == consensus.last_index() && self.hand_over(&voters.collect()).is_some() {
-                return Some(ReconcileStep::TryDisks);
-            }
+        let leaving = if must_leave {
+            self.hand_over(&membership.voters)
+        } else {
+            self.leave_a_stalled_disk()
+        };
+        if leaving.is_some() {
+            return leaving;
         }
         if !self.consensus.can_change_members() {
             return None;
@@ -121,6 +111,30 @@ impl<'a> Reconciler<'a> {
             .or_else(|| self.eviction().map(ReconcileStep::Change))
             .or_else(|| self.higher_level())
             .or_else(|| self.hand_over_if_unreached())
+    }
+
+    fn leave_a_stalled_disk(&mut self) -> Option<ReconcileStep> {
+        let (consensus, syncs) = (self.consensus, self.failure_detector.own_heartbeat().syncing);
+        self.disk_trial.take_if(|trial| syncs || trial.term != consensus.term());
+        if syncs {
+            return None;
+        }
+        let will_do = |&voter: &MemberId| {
+            consensus.longest_wait_for_disk(self.now) > WORSE_THAN_SLOW
+                || self.links.sync_time_of(voter) < STALLS_AT_TIMES
+                || Bug::HandoverIgnoresDisks.is_planted()
+        };
+        let voters = self.state.membership.voters.iter().copied().filter(will_do);
+        let tried = self.disk_trial.as_ref().map_or(0, |trial| trial.index);
+        let handover =
+            self.hand_over(&voters.filter(|&it| consensus.matched(it) >= tried).collect());
+        match self.disk_trial {
+            _ if !consensus.can_propose() => handover,
+            None => handover.map(|_| ReconcileStep::TryDisks),
+            Some(trial) => {
+                trial.blames_our_disk(handover.is_some(), self.now).then_some(handover)?
+            }
+        }
     }
 
     /// Any voter serves programs, but operators' orders must reach the leader.

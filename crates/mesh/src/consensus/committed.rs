@@ -1,9 +1,10 @@
 //! Committed entries that come from any member, and not only from the leader.
 //!
 //! This adds no rule to Raft. The sender has applied an entry of some term, so all that it sends is
-//! in the log of that term's leader, and is committed. The receiver takes it only in that same
-//! term. So it changes its log exactly as an append from that leader would have. A snapshot
-//! from a peer is taken by the same rule, or in a later term if it is past the end of the log.
+//! in the log of that term's leader, and is committed. The receiver takes it only if its log
+//! has no entry of a later term. So it changes its log exactly as an append from that leader would
+//! have, had it come before any later election, and it acks nothing. A snapshot from a peer is taken
+//! in its own term, or in a later one if it is past the end of the log.
 
 use super::translate::entry_into_raft;
 use super::{APPEND_SIZE, Consensus};
@@ -38,10 +39,15 @@ impl Consensus {
     pub fn receive_committed(&mut self, committed: CommittedEntries) -> bool {
         let CommittedEntries { term, after, after_term, entries } = committed;
         let (known, last) = (self.committed(), after + entries.len() as u64);
-        if term < self.term() {
-            return self.note_commit(last, entries.last().map_or(after_term, |entry| entry.term));
+        let (log, last_term) =
+            (&self.node.raft.raft_log, entries.last().map_or(after_term, |it| it.term));
+        let extends_the_log =
+            !entries.is_empty() && log.last_term() <= term && !log.match_term(last, last_term);
+        if term < self.term() && !extends_the_log {
+            return self.note_commit(last, last_term);
         }
-        if last <= known || !self.follow_term(term) {
+        // A candidate that lacks a committed entry cannot win, so it loses nothing by following.
+        if last <= known || !self.follow_term(term.max(self.term())) {
             return false;
         }
         // What we know to be committed may have been trimmed, and is the same in every log.

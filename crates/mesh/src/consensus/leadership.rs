@@ -93,7 +93,8 @@ impl Consensus {
     }
 
     /// A member that was out of reach can now be asked for its vote.
-    pub fn met_member(&mut self) {
+    pub fn met_member(&mut self, member: MemberId) {
+        self.may_yield |= self.unmet.remove(&member);
         self.election.try_afresh();
     }
 
@@ -117,7 +118,8 @@ impl Consensus {
     }
 
     /// Members resume at different times, so their ranks do not keep their campaigns apart. If two
-    /// cross, one gives up rather than split the vote. Only once, or a host could keep it from winning.
+    /// cross, one gives up rather than split the vote. Only once for each member that comes back, or a
+    /// host could keep it from winning.
     fn yield_to_a_better_candidate(&mut self, rival: MemberId, request: &Message, now: Duration) {
         let (raft, log) = (&self.node.raft, &self.node.raft.raft_log);
         let is_better = (request.log_term, request.index, raft_id(rival))
@@ -209,7 +211,8 @@ mod tests {
         let state = State::blank_at(5).found(0, founders);
         let (mut me, mut now) = (Consensus::resume(id(1), &state, &[], 3, None), Duration::ZERO);
         me.campaign_if_due(now, |_| 0);
-        let yields_to = |rival| {
+        let yields_to = |(has_met, rival)| {
+            me.met_member(id(has_met));
             now += Duration::from_secs(5);
             me.campaign_if_due(now, |_| 0);
             let (msg_type, index, log_term) =
@@ -218,6 +221,9 @@ mod tests {
             me.consider_pre_vote(id(rival), request, now);
             me.node.raft.state == StateRole::Follower
         };
-        assert_eq!([0, 2, 2].map(yields_to), [false, true, false]);
+        assert_eq!(
+            [(2, 0), (2, 2), (2, 2), (0, 2), (0, 2)].map(yields_to),
+            [false, true, false, true, false]
+        );
     }
 }

@@ -15,6 +15,7 @@ mod unsynced;
 
 pub use ready::Retention;
 pub(crate) use stall::Hearing;
+pub(crate) use unsynced::STALLED;
 
 use crate::marks::MarkKeeper;
 use crate::message::RaftMessage;
@@ -26,7 +27,7 @@ use raft::{RawNode, SnapshotStatus, StateRole};
 use snapshot_source::SnapshotSource;
 use snapshots::{Helped, Incoming, OutgoingSnapshot};
 use stall::NetworkStall;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Weak;
 use std::time::Duration;
 use store::RaftStorage;
@@ -79,6 +80,8 @@ pub(crate) struct Consensus {
     elections: u64,
     /// See [`Self::yield_to_a_better_candidate`].
     may_yield: bool,
+    /// The members that it has not met since it resumed.
+    unmet: BTreeSet<MemberId>,
 }
 
 impl Consensus {
@@ -96,7 +99,8 @@ impl Consensus {
     ) -> Self {
         let storage =
             RaftStorage::resumed(state, tail, term, vote.map_or(raft::INVALID_ID, raft_id));
-        Self { settled: state.index, may_yield: true, ..Self::with_storage(me, storage) }
+        let unmet = state.membership.members.keys().copied().collect();
+        Self { settled: state.index, may_yield: true, unmet, ..Self::with_storage(me, storage) }
     }
 
     fn with_storage(me: MemberId, storage: RaftStorage) -> Self {
@@ -135,6 +139,7 @@ impl Consensus {
             silent_ticks: 0,
             elections: 0,
             may_yield: false,
+            unmet: BTreeSet::new(),
         }
     }
 
@@ -175,10 +180,6 @@ impl Consensus {
 
     pub fn settled(&self) -> u64 {
         self.settled
-    }
-
-    pub fn last_index(&self) -> u64 {
-        self.node.raft.raft_log.last_index()
     }
 
     /// How far the leader knows `member`'s synced log to match its own.
@@ -288,6 +289,10 @@ impl Consensus {
         let index = self.node.store().applied + 1;
         let entry = self.node.store().from(index).next().filter(|entry| due(entry))?.clone();
         self.node.mut_store().applied = index;
+        // Nor does the next change of members wait for that disk.
+        if self.node.raft.pending_conf_index == index {
+            self.node.raft.pending_conf_index = 0;
+        }
         Some(entry)
     }
 

@@ -1,12 +1,16 @@
-//! Riding out a long stall of the whole network, so that it ends with the leader that it began with.
+//! Riding out a stall of the whole network, so that it ends with the leader that it began with.
 //!
 //! A member that hears no voter can neither win an election nor tell that one is needed. So it calls
 //! for none, and when the voters come back it gives the leader time to do the same. A leader that is
 //! cut off by itself gains nothing, since the others still hear each other. Only progress depends on
 //! this.
 
-/// Less than the second after which links close and leaders are given up.
-const BEGINS_AFTER_TICKS: usize = 80;
+/// Less than TCP waits before it first resends.
+const BEGINS_AFTER_TICKS: usize = 10;
+/// TCP doubles its waits. So the last link comes back within the stall's length and this.
+const RESEND_TICKS: usize = 30;
+/// Less than the second after which links close.
+const LONG_TICKS: usize = 80;
 /// A link that was closed is dialled again within 1.25 s of the stall's end.
 const REDIAL_TICKS: usize = 150;
 /// The link to the leader may yet close once more, if the stall ended just as its far end gave up.
@@ -23,8 +27,9 @@ pub(crate) struct Hearing {
 pub(super) struct NetworkStall {
     is_on: bool,
     quiet_ticks: usize,
-    /// The ticks since the quiet ended, and how many of the latest had no leader to wait for.
-    ticks_since: usize,
+    /// How much longer the leader is awaited.
+    ticks_left: usize,
+    /// How many of the latest ticks had no leader to wait for.
     steady_ticks: usize,
 }
 
@@ -38,11 +43,15 @@ impl NetworkStall {
         self.quiet_ticks = if hearing.any_voter { 0 } else { self.quiet_ticks + 1 };
         if self.quiet_ticks >= BEGINS_AFTER_TICKS {
             self.is_on |= has_leader;
-            (self.ticks_since, self.steady_ticks) = (0, 0);
+            let is_long = self.quiet_ticks >= LONG_TICKS;
+            let wait = if is_long { REDIAL_TICKS } else { self.quiet_ticks + RESEND_TICKS };
+            (self.ticks_left, self.steady_ticks) = (wait.max(self.ticks_left), 0);
         } else if self.is_on {
-            self.ticks_since += 1;
+            self.ticks_left -= 1;
             self.steady_ticks = if hearing.awaits_leader { 0 } else { self.steady_ticks + 1 };
-            self.is_on = self.ticks_since < REDIAL_TICKS && self.steady_ticks < STEADY_TICKS;
+            self.is_on = self.ticks_left > 0 && self.steady_ticks < STEADY_TICKS;
+        } else {
+            self.ticks_left = 0;
         }
     }
 

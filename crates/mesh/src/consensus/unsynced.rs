@@ -11,7 +11,7 @@ const MAX_WEIGHT: usize = 32 << 20;
 /// Over twenty minutes of heartbeats.
 const MAX_WAITING: usize = 1 << 16;
 /// A disk that takes longer than this makes its member unhealthy.
-const STALLED: Duration = Duration::from_secs(1);
+pub(crate) const STALLED: Duration = Duration::from_secs(1);
 /// The usual waits of an election have room for syncs that take up to this.
 const QUICK: Duration = Duration::from_millis(5);
 

@@ -4,6 +4,7 @@
 //! reaches the leader, and a majority replaces a leader that is slow for them all.
 
 use super::Member;
+use crate::disk_trial::UNEVEN_END;
 use crate::failure_detector::{FailureDetector, HEARTBEAT};
 use crate::links::LinkReport;
 use crate::message::{CommittedEntries, Message};
@@ -183,18 +184,21 @@ impl<T> Member<T> {
         let membership = &self.state_machine.state().membership;
         let judges = membership.votes(self.me)
             && self.consensus.leader().is_some_and(|leader| leader != self.me)
-            && !self.consensus.has_unapplied();
+            && !self.consensus.has_unapplied()
+            && !self.consensus.waits_out_a_stall();
         // The count stands still while the leader is not heard, or its host would reset a link to
         // start it afresh.
         if let Some(leader) = self.consensus.leader().filter(|_| judges)
             && let Some(heard) = failure_detector.heartbeat(leader)
         {
-            // A leader makes no change of members until its disk has the last. Its own clock may
+            // A change of members is slow to settle without the leader's disk. Its own clock may
             // not show yet that the disk has stalled.
             let holds_up_changes = self.leader_watch.has_settled_no_more(heard.settled)
                 && heard.settled < membership.changed
                 && membership.changed <= self.consensus.settled();
-            let has_stalled = !heard.syncing && failure_detector.own_heartbeat().syncing;
+            let has_stalled = !heard.syncing
+                && failure_detector.own_heartbeat().syncing
+                && self.consensus.longest_wait_for_disk(now) < UNEVEN_END;
             let has_left = !membership.voters.contains(&leader);
             self.leader_watch.note_handover(holds_up_changes || has_stalled || has_left);
         }

@@ -141,14 +141,19 @@ fn a_stall_of_every_link_causes_no_election() {
     }
 }
 
-/// Expected to fail: TCP resends on each link in its own time, so a stall does not end on all at once.
+/// TCP resends on each link in its own time, so a stall does not end on all at once.
 #[test]
-#[should_panic = "an uneven end caused an election"]
-fn known_issue_a_short_stall_that_ends_last_on_the_leaders_links_causes_no_election() {
-    for late in [0, 50, 200] {
-        let (mut cell, mut links) = (Cell::found(3, 0), SlowLinks::default());
-        let (before, leader) = (term(&cell), cell.leader().unwrap());
-        links.run(&mut cell, 700, STALLED);
+fn a_short_stall_that_ends_last_on_the_leaders_links_causes_no_election() {
+    let stalls = [(700, 0), (700, 50), (700, 200), (700, 800), (200, 400), (400, 400)];
+    for (voters, (length, late)) in
+        [3, 5].into_iter().flat_map(|it| stalls.map(|stall| (it, stall)))
+    {
+        let (mut cell, mut links) = (Cell::found(voters, 0), SlowLinks::default());
+        let (before, leader, follower) = (term(&cell), cell.leader().unwrap(), cell.followers()[0]);
+        // A boot that waits for the leader is no reason either.
+        let (caller, command) = (cell.caller("a"), claim(Record::UNBORN));
+        cell.node(follower).node.request(authenticated(Request { caller, serial: 0, command }), ());
+        links.run(&mut cell, length, STALLED);
         let seat = cell.node(leader).seat;
         let mut held = VecDeque::new();
         for _ in 0..late {
@@ -160,9 +165,18 @@ fn known_issue_a_short_stall_that_ends_last_on_the_leaders_links_causes_no_elect
         }
         held.append(&mut links.0);
         SlowLinks(held).run(&mut cell, 2000, 0);
-        let end = if late == 0 { "even" } else { "uneven" };
-        assert_eq!(term(&cell), before, "an {end} end caused an election, at {late} ms");
+        assert_eq!(term(&cell), before, "{voters} voters, {length} ms and {late} more");
     }
+}
+
+#[test]
+fn a_leader_that_is_lost_in_a_short_stall_is_awaited_only_briefly() {
+    let (mut cell, mut links) = (Cell::found(3, 0), SlowLinks::default());
+    let (leader, followers) = (cell.leader().unwrap(), cell.followers());
+    links.run(&mut cell, 200, STALLED);
+    cell.held.clear();
+    cell.node(leader).paused = true;
+    assert!(time_to_elect(&mut cell, &followers) < 600);
 }
 
 #[test]
@@ -353,18 +367,26 @@ fn a_leader_whose_disk_stalls_hands_over_only_to_a_voter_that_has_synced_since()
 }
 
 #[test]
-#[should_panic(expected = "there was an election")]
-fn known_issue_a_stall_of_every_disk_keeps_a_leader_whose_disk_comes_back_last() {
-    let mut cell = Cell::found(3, 0);
-    cell.run(1000);
-    let (before, leader) = (term(&cell), cell.leader().unwrap());
-    cell.nodes.values_mut().for_each(|it| it.disk_stalled = true);
-    cell.node(leader).node.set_disk_fault(Some(tallyguard_protocol::disk::DiskFault::Hung));
-    cell.run(2000);
-    cell.followers().into_iter().for_each(|it| cell.node(it).disk_stalled = false);
-    cell.run(50);
-    cell.node(leader).disk_stalled = false;
-    cell.node(leader).node.set_disk_fault(None);
-    cell.run(1000);
-    assert_eq!(term(&cell), before, "there was an election");
+fn a_stall_of_every_disk_keeps_a_leader_whose_disk_comes_back_last() {
+    let lengths = [20, 300, 600, 950, 1100, 2000, 5000];
+    for (length, late) in lengths.into_iter().flat_map(|it| [(it, 50), (it, 400)]) {
+        for followers_are_ahead in [false, true] {
+            let mut cell = Cell::found(3, 0);
+            cell.run(1000);
+            let (before, leader) = (term(&cell), cell.leader().unwrap());
+            if followers_are_ahead {
+                cell.node(leader).disk_stalled = true;
+                cell.admin(leader, AdminRequest::Review { nonce: Hash([1; 32]) });
+            }
+            cell.nodes.values_mut().for_each(|it| it.disk_stalled = true);
+            cell.node(leader).node.set_disk_fault(Some(tallyguard_protocol::disk::DiskFault::Hung));
+            cell.run(length);
+            cell.followers().into_iter().for_each(|it| cell.node(it).disk_stalled = false);
+            cell.run(late);
+            cell.node(leader).disk_stalled = false;
+            cell.node(leader).node.set_disk_fault(None);
+            cell.run(1000);
+            assert_eq!(term(&cell), before, "{length} ms and {late} more, {followers_are_ahead}");
+        }
+    }
 }
