@@ -45,13 +45,13 @@ impl ServingStore {
 
     pub fn commit_one(&mut self, change: KeyChange, bare: &mut BareInstance) {
         bare.ownership.taken += 1;
-        self.log.push(bare.ownership.taken, std::iter::once(change), &self.store);
+        self.log.push(bare.ownership.taken, std::iter::once(change), false, &self.store);
         self.store.apply(change);
     }
 
     fn write(&mut self, changes: Changes, bare: &mut BareInstance) {
         bare.ownership.taken += 1;
-        self.log.push(bare.ownership.taken, changes.entries(), &self.store);
+        self.log.push(bare.ownership.taken, changes.entries(), changes.erases, &self.store);
         changes.apply_to(&mut self.store);
     }
 
@@ -59,6 +59,9 @@ impl ServingStore {
     pub fn drive(&mut self, bare: &mut BareInstance) -> bool {
         if bare.ownership.has_failed() {
             return self.log.abandon(&mut bare.outputs);
+        }
+        if let Some(counter) = self.log.skip_the_log(&bare.ownership, &self.store) {
+            bare.ownership.taken = counter;
         }
         self.log.drive(&bare.ownership, &self.store, &mut bare.outputs);
         if self.log.wants_a_record(&self.store, bare.ownership.acked() >= bare.ownership.taken) {
