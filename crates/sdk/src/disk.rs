@@ -76,10 +76,15 @@ impl BootFiles {
 pub enum DiskReply {
     /// The volume's files, in any order.
     Files(Vec<FileName>),
+    /// The same, for a boot, if the instance that made the newest log writes to this very directory.
+    /// Without it, a boot watches a busy owner for longer before it takes over.
+    WritersFiles(Vec<FileName>),
     /// What was read.
     Bytes(Vec<u8>),
     /// A [`DiskOp::Sync`] could not show that the files are durable.
     Doubted,
+    /// A [`DiskOp::Sync`] succeeded, but a file no longer matches its fingerprint. The boot loads again.
+    Changed,
     /// The operation has no result.
     Done,
 }

@@ -3,14 +3,16 @@
 use super::Owner;
 use super::files::{StateFiles, is_through};
 use super::key::{self, GapMark, Key};
+use super::neighbours::NoticeTopic;
 use crate::driver::Driver;
 use crate::format::chain::counter_of;
 use crate::instance::Claimant;
 use crate::os::HeldFiles;
-use crate::{Booted, Code, Error, Link, Options, Refusal};
+use crate::{Booted, Code, Error, Link, Options, Refusal, TICK};
 use std::fs::File;
 use std::io::ErrorKind;
 use std::sync::Arc;
+use std::time::Instant;
 use tallyguard_enclave::{Dir, Enclave};
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::token::Credentials;
@@ -32,6 +34,7 @@ pub struct Boot {
     held: HeldFiles,
     /// Checks that failed though the disk had reached their head. Each doubles how many files are held.
     misses: u32,
+    check_began: Instant,
 }
 
 /// The mesh's latest state, and the volume's files as they were listed after it was read.
@@ -88,6 +91,7 @@ impl Boot {
             is_contested: false,
             held: HeldFiles::default(),
             misses: 0,
+            check_began: Instant::now(),
         })
     }
 
@@ -127,6 +131,7 @@ impl Boot {
         let Some(record) = self.with_claimant(|claimant| Ok(claimant.begin_check()))? else {
             return Ok(self.head.clone().expect("a check has begun"));
         };
+        self.check_began = Instant::now();
         let listed = StateFiles::list(
             self.driver.clone(),
             self.dir.clone(),
@@ -137,6 +142,9 @@ impl Boot {
             let (files, has_gone_file) = listed?;
             for (&(counter, _), entry) in files.entries().iter() {
                 claimant.witness.note_write(counter, entry.acked);
+            }
+            if files.neighbours.read(NoticeTopic::Owner { epoch: record.epoch }).is_some() {
+                claimant.note_owners_directory();
             }
             let last = self.head.as_ref();
             claimant.note_listing(last.is_some_and(|it| it.files.has_the_names_of(&files)))?;
@@ -182,6 +190,7 @@ impl Boot {
             if is_whole {
                 claimant.witness.note_write(counter_of(head.digest), 0);
             }
+            claimant.note_check_time(self.check_began.elapsed().div_duration_f64(TICK) as u64);
             Ok((head, claimant.judge(checked, is_whole)?))
         })?;
         if !is_sound {

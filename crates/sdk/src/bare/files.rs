@@ -6,6 +6,7 @@ use super::gaps::GapRecord;
 use super::in_use::InUse;
 use super::key::{GapMark, Key};
 use super::look::Look;
+use super::neighbours::Neighbours;
 use super::retired::RetiredList;
 use crate::Error;
 use crate::driver::Driver;
@@ -72,6 +73,7 @@ pub(super) struct StateFiles {
     lists: Mutex<Vec<RetiredList>>,
     /// Sets the volume's markers and lists apart.
     tag: String,
+    pub neighbours: Neighbours,
     /// Whether the listing had a well-formed name with a wrong tag, as another volume's files have.
     pub saw_foreign_file: bool,
     /// How many names of the listing are not among the entries.
@@ -94,6 +96,7 @@ impl StateFiles {
         let tag = bare_name::tag(&driver.derive(bare_name::PURPOSE, b"")?);
         let lists: Vec<_> = listed.iter().filter_map(|it| RetiredList::parse(it, &tag)).collect();
         let mut files = Self {
+            neighbours: Neighbours::new(&dir, &tag),
             driver,
             dir,
             head,

@@ -52,6 +52,7 @@ mod gaps;
 mod in_use;
 mod key;
 mod look;
+mod neighbours;
 mod owner;
 mod retired;
 

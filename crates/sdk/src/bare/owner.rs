@@ -1,8 +1,10 @@
 //! The handle of a launch that has won its claim.
 
 use super::files::{StateFiles, absent};
+use super::neighbours::NoticeTopic;
 use super::{FileKey, Key};
 use crate::instance::CallKind;
+use crate::os::Notice;
 use crate::{Attestation, Ending, Error, Pending};
 use std::collections::VecDeque;
 use std::fs::File;
@@ -17,6 +19,7 @@ pub struct Owner {
     epoch: u64,
     /// The counter of the state that the boot verified.
     pub(super) inherited: Option<u64>,
+    _presence: Arc<Notice>,
 }
 
 pub(super) struct DraftProgress {
@@ -33,7 +36,8 @@ impl Owner {
         files.repair();
         let progress =
             DraftProgress { drafted: epoch, last_with_a_file: 0, retired: VecDeque::new() };
-        Self { files, progress: Arc::new(Mutex::new(progress)), epoch, inherited }
+        let _presence = files.neighbours.post(NoticeTopic::Owner { epoch }, 0).into();
+        Self { files, progress: Arc::new(Mutex::new(progress)), epoch, inherited, _presence }
     }
 
     /// The counter at which this instance claimed the volume. Its drafts count on from there.

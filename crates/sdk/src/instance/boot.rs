@@ -10,7 +10,7 @@ use super::claimant::Claimant;
 use super::load::{LoadStep, Loader};
 use super::replay::Loaded;
 use super::survey::{FileSurvey, Findings};
-use crate::disk::{BootFiles, DiskOp, DiskReply, FileName};
+use crate::disk::{BootFiles, DiskOp, DiskReply, FileKind, FileName};
 use crate::format::Keys;
 use crate::format::chain::{counter_of, labelled};
 use crate::limits::MAX_FILES;
@@ -72,7 +72,7 @@ impl DiskCheck {
         match self.stage {
             CheckStage::Releasing => return None,
             CheckStage::Released => {}
-            _ if claimant.is_resting() => {
+            _ if claimant.stands_by() => {
                 self.stage = CheckStage::Releasing;
                 return Some(DiskOp::Sync(BootFiles::default()));
             }
@@ -90,6 +90,13 @@ impl DiskCheck {
                 self.take_files(files, claimant)?;
                 self.continue_survey(claimant)
             }
+            (CheckStage::Listing, DiskReply::WritersFiles(files)) => {
+                // An earlier log is that of a fenced instance.
+                if files.iter().any(|it| it.kind == FileKind::Log && it.counter > self.head.epoch) {
+                    claimant.note_owners_directory();
+                }
+                return self.disk_done(DiskReply::Files(files), claimant);
+            }
             (CheckStage::Surveying(survey), DiskReply::Bytes(bytes)) => {
                 survey.take(&self.keys, bytes);
                 self.continue_survey(claimant)
@@ -102,6 +109,10 @@ impl DiskCheck {
             (CheckStage::Bootable, DiskReply::Bytes(bytes)) => {
                 self.bootable.take(&self.keys, &mut self.loaded, bytes);
                 return self.continue_bootable(claimant);
+            }
+            (CheckStage::Syncing, DiskReply::Changed) => {
+                self.forget_state();
+                return claimant.check_again().and(Ok(None));
             }
             (CheckStage::Syncing, reply) => {
                 self.is_doubted = reply == DiskReply::Doubted;
@@ -151,8 +162,12 @@ impl DiskCheck {
         claimant.judge(Err(self.passed_head.take().unwrap_or(refusal)), is_whole).and(Ok(None))
     }
 
-    fn load_afresh(&mut self, head: Record, claimant: &mut Claimant) -> CheckProgress {
+    fn forget_state(&mut self) {
         (self.loaded, self.bootable, self.lacked_a_file) = Default::default();
+    }
+
+    fn load_afresh(&mut self, head: Record, claimant: &mut Claimant) -> CheckProgress {
+        self.forget_state();
         let step = self.start_load(head, claimant);
         self.take_step(step, claimant)
     }

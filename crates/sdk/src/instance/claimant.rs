@@ -14,7 +14,7 @@
 //!
 //! To start again is to ask for the head, or to send `Fence` if a busy owner keeps outrunning the
 //! boot. A refusal is final once another attempt finds the same files or the same head. A standby
-//! that may not take the volume yet goes from each check to `Resting`.
+//! that may not take the volume yet goes from each check to `Resting`, as does a boot that awaits a copy.
 
 use super::channel::{Heard, MeshChannel, too_low};
 use super::standby::StandbyRole;
@@ -83,7 +83,7 @@ impl Claimant {
             stage: ClaimStage::Asking { command: Command::Head, since: None },
             head: Record::UNBORN,
             witness: Witness::default(),
-            takeover: Takeover::default(),
+            takeover: Takeover::new(timeout_ticks),
             standby: (purpose == Purpose::Standby).then(StandbyRole::default),
             new_bytes: usize::MAX,
             is_gaining: false,
@@ -110,8 +110,23 @@ impl Claimant {
         matches!(self.stage, ClaimStage::Checking)
     }
 
-    pub(super) fn is_resting(&self) -> bool {
+    /// Whether it is a standby between two looks.
+    pub(super) fn stands_by(&self) -> bool {
+        self.is_resting() && !self.may_take()
+    }
+
+    fn is_resting(&self) -> bool {
         matches!(self.stage, ClaimStage::Resting { .. })
+    }
+
+    /// Call it during a check, if the head's owner writes to the very directory that is being checked.
+    pub fn note_owners_directory(&mut self) {
+        self.takeover.note_neighbour(self.head.epoch);
+    }
+
+    /// For a check during which no ticks came.
+    pub fn note_check_time(&mut self, ticks: u64) {
+        self.takeover.note_ticks(ticks, false);
     }
 
     /// Gives each new head once. Answer with [`Self::note_listing`], and then [`Self::judge`].
@@ -148,7 +163,7 @@ impl Claimant {
     /// What a standby saw before its promotion does not count towards a fence.
     pub(super) fn promote(&mut self, epoch: u64) {
         if self.standby.as_mut().is_some_and(|it| it.promote(epoch)) {
-            (self.takeover, self.attempts) = (Takeover::default(), 1);
+            (self.takeover, self.attempts) = (Takeover::new(self.timeout_ticks), 1);
             if self.is_resting() {
                 self.ask(Command::Head);
             }
@@ -164,6 +179,10 @@ impl Claimant {
 
     fn may_take(&self) -> bool {
         self.standby.as_ref().is_none_or(|it| it.may_take(&self.head))
+    }
+
+    fn seeks_the_volume(&self) -> bool {
+        self.purpose != Purpose::Verify && self.may_take()
     }
 
     /// Whether this check is likely to end in a claim, with nobody served until then.
@@ -218,6 +237,7 @@ impl Claimant {
 
     /// In place of [`Self::claim`], if the storage changed while it was checked.
     pub fn check_again(&mut self) -> Result<(), Error> {
+        self.takeover.note_copy();
         self.start_again(None)
     }
 
@@ -234,6 +254,8 @@ impl Claimant {
     }
 
     pub(super) fn tick(&mut self, stall: Stall) -> Result<(), Error> {
+        let is_rest = self.is_resting();
+        self.takeover.note_ticks(1, is_rest);
         match &mut self.stage {
             ClaimStage::Resting { ticks: ..=1 } => self.ask(Command::Head),
             ClaimStage::Resting { ticks } => *ticks -= 1,
@@ -243,7 +265,7 @@ impl Claimant {
             standby.tick();
             return Ok(());
         }
-        let idle = u64::from(!std::mem::take(&mut self.storage_worked));
+        let idle = u64::from(!std::mem::take(&mut self.storage_worked) && !is_rest);
         if self.is_checking() {
             self.storage_ticks += idle;
         }
@@ -303,10 +325,11 @@ impl Claimant {
         }
         self.takeover.note_head(&head);
         let moved = (head.digest, head.epoch == 0) != (self.head.digest, self.head.epoch == 0);
-        if moved && !self.files_steady {
+        self.head = head;
+        let merely_lags = self.takeover.awaits_its_copy() || self.takeover.has_lagged_too_long();
+        if moved && !self.files_steady || merely_lags && self.seeks_the_volume() {
             self.refusal = None;
         }
-        self.head = head;
         self.stage = match self.provisional {
             Some(_) => ClaimStage::Verified,
             None => ClaimStage::Heard,
@@ -321,19 +344,25 @@ impl Claimant {
             self.stage = ClaimStage::Resting { ticks };
             return Ok(());
         }
-        let fences =
-            self.purpose != Purpose::Verify && !self.is_gaining && self.takeover.decide_to_fence();
-        if fences {
+        let seeks = self.seeks_the_volume();
+        if seeks && !self.is_gaining && self.takeover.decide_to_fence() {
             // Having stopped the owner, this boot must not give up for what that has cost it.
             self.attempts = self.attempts.min(MAX_ATTEMPTS / 2);
             self.idle_ticks = 0;
             self.standby.iter_mut().for_each(StandbyRole::note_own_fence);
+            self.ask(Command::Fence { epoch: self.head.epoch });
+            return Ok(());
         }
-        self.attempts += u32::from(!self.is_gaining);
-        if self.attempts > MAX_ATTEMPTS {
+        let is_last_attempt = self.attempts >= MAX_ATTEMPTS;
+        if seeks && self.takeover.wants_a_rest() || is_last_attempt && self.takeover.must_go_on() {
+            self.stage = ClaimStage::Resting { ticks: 1 };
+            return Ok(());
+        }
+        self.attempts += u32::from(!(self.is_gaining || seeks && self.takeover.has_kept_up()));
+        if self.attempts > MAX_ATTEMPTS || seeks && self.takeover.has_lagged_too_long() {
             return Err(Error::Unavailable(Stall::Contested));
         }
-        self.ask(if fences { Command::Fence { epoch: self.head.epoch } } else { Command::Head });
+        self.ask(Command::Head);
         Ok(())
     }
 }

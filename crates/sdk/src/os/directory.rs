@@ -1,8 +1,9 @@
 //! A volume's disk operations, as system calls on a real directory.
 
 use super::held::HeldFiles;
-use super::inherited::{InheritedFiles, STORE, about};
+use super::inherited::{CHANGED, InheritedFiles, STORE, about};
 use super::needed::NeededFiles;
+use super::notice::Notice;
 use crate::fingerprint::Fingerprinter;
 use crate::{BootFiles, DiskOp, DiskReply, DiskResult, FileKind, FileName};
 use std::fs::File;
@@ -42,6 +43,8 @@ struct Growing {
     /// With the zeros.
     length: u64,
     content: Box<Fingerprinter>,
+    /// Under a log's name. It shows a boot that this directory is no copy.
+    _presence: Option<Notice>,
 }
 
 impl Directory {
@@ -58,13 +61,7 @@ impl Directory {
     /// next boot needs, has been deleted, moved or replaced.
     pub fn perform(&self, op: DiskOp) -> DiskResult {
         match op {
-            DiskOp::List => {
-                self.dir.check_in_place()?;
-                let names = self.dir.list()?;
-                let files: Vec<_> = names.iter().filter_map(|name| FileName::parse(name)).collect();
-                self.hold(&files);
-                return Ok(DiskReply::Files(files));
-            }
+            DiskOp::List => return self.list(),
             DiskOp::Read { file, offset, length } => {
                 return self.read(file, offset, length).map(DiskReply::Bytes).map_err(about(file));
             }
@@ -111,14 +108,20 @@ impl Directory {
         self.last_removal.lock().expect("no disk operation panics")
     }
 
-    fn hold(&self, listed: &[FileName]) {
+    fn list(&self) -> DiskResult {
+        self.dir.check_in_place()?;
+        let names = self.dir.list()?;
+        let files: Vec<_> = names.iter().filter_map(|name| FileName::parse(name)).collect();
         let is_booting = self.slot(FileKind::Log).is_none();
+        let newest_log = files.iter().filter(|it| is_booting && it.kind == FileKind::Log).max();
+        let writer = newest_log.and_then(|log| Notice::read(&self.dir, &log.to_string()));
         let mut held = self.held();
         let is_contested = held.is_some();
         let held = held.insert(HeldFiles::default());
         if is_booting && is_contested {
-            held.hold(&self.dir, MOST_HELD, listed.iter().map(FileName::to_string));
+            held.hold(&self.dir, MOST_HELD, files.iter().map(FileName::to_string));
         }
+        Ok(if writer.is_some() { DiskReply::WritersFiles(files) } else { DiskReply::Files(files) })
     }
 
     fn read(&self, name: FileName, offset: u64, length: usize) -> io::Result<Vec<u8>> {
@@ -140,6 +143,8 @@ impl Directory {
                 file: self.create(name)?.into(),
                 length: 0,
                 content: Box::default(),
+                _presence: (name.kind == FileKind::Log)
+                    .then(|| Notice::post(&self.dir, &name.to_string(), 0)),
             });
         }
         let growing = slot.as_mut().filter(|open| open.name == name).ok_or(ErrorKind::NotFound)?;
@@ -191,9 +196,13 @@ impl Directory {
         // This comes first, so that a file which the sync has missed cannot come back and count.
         *self.needed() = NeededFiles::inherit(&self.dir, boot)?;
         *self.held() = None;
-        let synced = found.sync()?;
-        let reply = if synced.is_settled() { DiskReply::Done } else { DiskReply::Doubted };
-        *self.inherited() = Some(synced);
+        let (files, reply) = match found.clone().sync() {
+            Ok(synced) if synced.is_settled() => (synced, DiskReply::Done),
+            Ok(synced) => (synced, DiskReply::Doubted),
+            Err(error) if error.kind() == CHANGED => (found.unsynced(), DiskReply::Changed),
+            Err(error) => return Err(error),
+        };
+        *self.inherited() = Some(files);
         Ok(reply)
     }
 

@@ -28,6 +28,8 @@ use tallyguard_protocol::keys::Secret;
 pub(super) const STORE: &str = "store";
 const MARKER: &str = "syncing";
 const COPY: &str = "copying";
+/// The error of a file that does not match its fingerprint. No system call fails with it.
+pub(super) const CHANGED: ErrorKind = ErrorKind::InvalidData;
 
 /// One marker is as good as many, so launches that keep failing stop adding theirs.
 const MAX_MARKERS: usize = 8;
@@ -38,6 +40,7 @@ thread_local! {
 }
 
 /// The files of one boot.
+#[derive(Clone)]
 pub(crate) struct InheritedFiles {
     dir: Dir,
     /// Each has a fingerprint, unless it was made durable before the boot read it.
@@ -46,7 +49,7 @@ pub(crate) struct InheritedFiles {
     tag: String,
     /// Those of other launches, whose syncs failed, were cut short or were still running.
     markers: Vec<String>,
-    /// There was no room for a marker, so the sync is put off until after the claim.
+    /// The sync is put off until after the claim, as when there was no room for a marker.
     needs_sync: bool,
     /// Another launch may yet replace a file.
     is_contested: bool,
@@ -119,6 +122,10 @@ impl InheritedFiles {
         #[cfg(test)]
         AFTER_SYNC.take().into_iter().for_each(|hook| hook());
         self.with_other_launches()
+    }
+
+    pub fn unsynced(self) -> Self {
+        Self { needs_sync: true, ..self }
     }
 
     /// Linux forgets an error that it has not reported when it drops a file from its cache. The
@@ -272,7 +279,7 @@ fn write_in_place(file: &File, read: Fingerprint) -> io::Result<()> {
 
 fn check_same(at_boot: Fingerprint, now: Fingerprint) -> io::Result<()> {
     let why = "the file no longer holds what the boot read; if it is a copy, copy it again";
-    if now == at_boot { Ok(()) } else { Err(io::Error::new(ErrorKind::InvalidData, why)) }
+    if now == at_boot { Ok(()) } else { Err(io::Error::new(CHANGED, why)) }
 }
 
 pub(super) fn about(file: impl std::fmt::Display) -> impl Fn(io::Error) -> io::Error {

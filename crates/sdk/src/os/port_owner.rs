@@ -4,12 +4,12 @@
 //! Each address has a *slot* of bytes in it, and a launch holds a shared lock on its volume's byte there.
 //! So a lock on any other byte of the slot is another volume's.
 
+use super::notice::byte_lock;
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
-use std::ops::Range;
 use tallyguard_protocol::ids::VolumeId;
 
 const SLOT_BYTES: i64 = 1 << 30;
@@ -23,12 +23,12 @@ pub(super) fn reserve(address: SocketAddr, volume: VolumeId, is_fresh: bool) -> 
     let byte = 1 + number(&volume.to_string()) % (SLOT_BYTES - 2);
     let (own, overlapping) = slots(address);
     for start in own.iter().map(slot) {
-        let shared = lock(libc::F_RDLCK, start + byte..start + byte + 1);
+        let shared = byte_lock(libc::F_RDLCK, start + byte..start + byte + 1);
         fcntl(&namespace, FcntlArg::F_OFD_SETLK(&shared))?;
     }
     for start in overlapping.iter().map(slot).filter(|_| !is_fresh) {
         for others in [start..start + byte, start + byte + 1..start + SLOT_BYTES] {
-            let mut found = lock(libc::F_WRLCK, others);
+            let mut found = byte_lock(libc::F_WRLCK, others);
             fcntl(&namespace, FcntlArg::F_OFD_GETLK(&mut found))?;
             if i32::from(found.l_type) != libc::F_UNLCK {
                 let why = "the port is in use by another volume; give each volume its own";
@@ -59,11 +59,6 @@ fn slots(address: SocketAddr) -> (Vec<String>, Vec<String>) {
 fn number(text: &str) -> i64 {
     let hash = blake3::hash(text.as_bytes());
     u32::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at])).into()
-}
-
-fn lock(kind: i32, Range { start, end }: Range<i64>) -> libc::flock {
-    let (l_type, l_whence) = (kind as i16, libc::SEEK_SET as i16);
-    libc::flock { l_type, l_whence, l_start: start, l_len: end - start, l_pid: 0 }
 }
 
 #[cfg(test)]

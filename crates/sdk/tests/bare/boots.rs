@@ -239,10 +239,9 @@ fn a_whole_copy_that_lags_is_refused_and_fences_nobody() {
     }
 }
 
-/// Expected to fail: each look finds a whole head, since the copy took each log before any append.
+/// The first looks find a whole head, since the copy took each log before any append.
 #[test]
-#[should_panic = "no instance is left"]
-fn known_issue_a_copy_that_takes_each_file_once_boots_or_fences_nobody() {
+fn a_copy_that_takes_each_file_once_boots_or_fences_nobody() {
     let site = Site::new();
     let (owner, _) = site.open("disk").unwrap();
     let write = || {

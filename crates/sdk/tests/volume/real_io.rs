@@ -346,9 +346,24 @@ fn each_sync_of_a_boot_rereads_all_of_a_file_whoever_has_it_locked() {
             lost.into_iter().for_each(|at| found[at] = 0);
             fs::write(if is_replaced { &other } else { &path }, found).unwrap();
             assert_eq!(fs::rename(other, path).is_ok(), is_replaced);
-            assert_eq!(boot.perform(sync(&[1; 200])).is_ok(), lost.is_none(), "{lost:?}");
+            let expected = if lost.is_some() { DiskReply::Changed } else { DiskReply::Done };
+            assert_eq!(boot.perform(sync(&[1; 200])).unwrap(), expected, "{lost:?}");
         }
     }
+}
+
+#[test]
+fn only_a_running_writers_own_directory_is_listed_as_such() {
+    let [own, links] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let list = |dir: &Path| Directory::new(Dir::at(dir).unwrap()).perform(DiskOp::List).unwrap();
+    let writer = Directory::new(Dir::at(own.path()).unwrap());
+    writer.perform(append(log(10), 0)).unwrap();
+    let [original, link] = [&own, &links].map(|it| it.path().join(log(10).to_string()));
+    fs::hard_link(original, link).unwrap();
+    assert_eq!(list(own.path()), DiskReply::WritersFiles(vec![log(10)]));
+    assert_eq!(list(links.path()), DiskReply::Files(vec![log(10)]));
+    drop(writer);
+    assert_eq!(list(own.path()), DiskReply::Files(vec![log(10)]));
 }
 
 #[test]

@@ -6,11 +6,15 @@ use std::collections::{BTreeSet, VecDeque};
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
+use std::time::Duration;
 use tallyguard_protocol::record::{Command, VolumeState};
 use tallyguard_sdk::enclave::Dir;
 use tallyguard_sdk::instance::Purpose;
 use tallyguard_sdk::testbed::Files;
-use tallyguard_sdk::{Code, Directory, DiskOp, FileKind, FileName};
+use tallyguard_sdk::{Code, Directory, DiskOp, FileKind, FileName, Options};
+
+/// A boot follows a copy that lags for a whole timeout.
+const SHORT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The owner has a write acked between any two steps of the claimant, so every plain claim loses.
 /// `copy` sees the owner's files after each, and keeps the claimant's directory up to date.
@@ -18,11 +22,22 @@ use tallyguard_sdk::{Code, Directory, DiskOp, FileKind, FileName};
 fn race(seed: u64, copy: impl FnMut(Files, &mut Files)) -> (Result<(), Code>, bool) {
     let mut rig = Rig::new(seed);
     rig.options.checkpoint_after = rig.rng.random_range(2000..20_000);
-    race_in(rig, 0, copy)
+    race_for(usize::MAX, rig, 0, copy)
 }
 
 /// `copy` also sees `head_start` writes before the claimant is launched.
 fn race_in(
+    mut rig: Rig,
+    head_start: usize,
+    copy: impl FnMut(Files, &mut Files),
+) -> (Result<(), Code>, bool) {
+    rig.options.timeout = SHORT_TIMEOUT;
+    race_for(usize::MAX, rig, head_start, copy)
+}
+
+/// The owner falls idle after so many `writes`, and the copy goes on.
+fn race_for(
+    writes: usize,
     mut rig: Rig,
     head_start: usize,
     mut copy: impl FnMut(Files, &mut Files),
@@ -39,12 +54,15 @@ fn race_in(
         copy(rig.files(0), &mut rig.disks[disk].visible);
     }
     let claimant = rig.launch(disk, Purpose::Serve);
-    for value in (0..).map(|number: u32| number.to_string()) {
+    for (step, value) in (0..).map(|number: u32| number.to_string()).enumerate() {
         if rig.instance(claimant).booted().is_some() {
             break;
         }
         rig.programs[claimant].paused = true;
-        if rig.instance(owner).ended().is_none() && rig.put(owner, "key", &value).is_ok() {
+        if step < writes
+            && rig.instance(owner).ended().is_none()
+            && rig.put(owner, "key", &value).is_ok()
+        {
             acked = value;
         }
         rig.settle();
@@ -239,9 +257,18 @@ fn a_claimant_that_is_outrun_before_it_reaches_the_damage_fences_nobody() {
 
 /// The claimant's copy is `lag` writes behind from before its launch.
 fn lagging(seed: u64, lag: usize) -> (Result<(), Code>, bool) {
+    lagging_for(usize::MAX, SHORT_TIMEOUT, seed, lag)
+}
+
+fn lagging_for(
+    writes: usize,
+    timeout: Duration,
+    seed: u64,
+    lag: usize,
+) -> (Result<(), Code>, bool) {
     let (mut in_transit, mut rig) = (VecDeque::new(), Rig::new(seed));
-    rig.options.checkpoint_after = 20_000;
-    race_in(rig, lag, |owners, own| {
+    rig.options = Options { checkpoint_after: 20_000, timeout };
+    race_for(writes, rig, lag, |owners, own| {
         in_transit.push_back(owners);
         if in_transit.len() > lag {
             *own = in_transit.pop_front().unwrap();
@@ -257,17 +284,17 @@ fn a_claimant_wins_on_a_copy_that_has_each_head_by_its_first_look() {
 }
 
 #[test]
-fn a_copy_that_lags_is_stale_and_fences_nobody() {
+fn a_copy_that_always_lags_is_unavailable_and_fences_nobody() {
     for lag in (25..400).step_by(5).chain((425..1200).step_by(50)) {
-        assert_eq!(lagging(lag as u64, lag), (Err(Code::Stale), false), "lag {lag}");
+        assert_eq!(lagging(lag as u64, lag), (Err(Code::Unavailable), false), "lag {lag}");
     }
 }
 
-/// Expected to fail: each look is against a head that is newer than the copy.
 #[test]
-#[should_panic = "left: (Err(Stale), false)"]
-fn known_issue_a_claimant_waits_for_a_sound_copy_that_lags() {
-    assert_eq!(lagging(25, 25), (Ok(()), true));
+fn a_claimant_waits_for_a_sound_copy_that_lags() {
+    for lag in [25, 100, 400] {
+        assert_eq!(lagging_for(1000, OPTIONS.timeout, lag as u64, lag), (Ok(()), true));
+    }
 }
 
 #[test]
@@ -318,7 +345,7 @@ fn a_fence_that_a_rival_has_overtaken_raises_no_alarm() {
     let mut overtaken = 0;
     for (seed, rival_claims_at) in (0..5).flat_map(|seed| (0..60).map(move |step| (seed, step))) {
         let mut rig = Rig::new(seed);
-        rig.options.checkpoint_after = 1 << 20;
+        (rig.options.checkpoint_after, rig.shows_the_writer) = (1 << 20, true);
         let mut owner = rig.boot(0).unwrap();
         let claimant = rig.launch(0, Purpose::Serve);
         let mut logged = rig.head();
@@ -356,7 +383,8 @@ fn a_fence_that_a_rival_has_overtaken_raises_no_alarm() {
     assert!(overtaken > 0);
 }
 
-/// A mirror that is `lag` steps behind. Every `interval` steps, `pass` updates it.
+/// A mirror that is `lag` steps behind. Every `interval` steps, `pass` updates it. One that deletes
+/// nothing takes ever more steps to look at, so the owner stops in the end.
 fn mirror(
     seed: u64,
     lag: usize,
@@ -366,7 +394,7 @@ fn mirror(
 ) -> (Result<(), Code>, bool) {
     let (mut in_transit, mut steps, mut rig) = (VecDeque::new(), 0, Rig::new(seed));
     rig.options.checkpoint_after = checkpoint_after;
-    race_in(rig, 0, |owners, own| {
+    race_for(600, rig, 0, |owners, own| {
         in_transit.push_back(owners);
         steps += 1;
         let due = (in_transit.len() > lag).then(|| in_transit.pop_front().unwrap());
@@ -416,23 +444,21 @@ fn assert_passes_boot_or_fence_nobody(interval: usize) {
 }
 
 #[test]
-fn a_copy_that_is_updated_in_quick_passes_boots_or_fences_nobody() {
-    assert_passes_boot_or_fence_nobody(10);
-}
-
-/// Expected to fail: two heads can each be read just before a pass.
-#[test]
-#[should_panic = "no instance is left"]
-fn known_issue_a_copy_that_is_updated_in_passes_of_any_pace_boots_or_fences_nobody() {
+fn a_copy_that_is_updated_in_passes_of_any_pace_boots_or_fences_nobody() {
     (2..30).for_each(assert_passes_boot_or_fence_nobody);
 }
 
 #[test]
-fn a_copy_that_is_updated_in_late_passes_is_stale_and_fences_nobody() {
+fn a_copy_that_is_updated_in_late_passes_is_refused_and_fences_nobody() {
     for seed in 0..30 {
-        let outcome =
-            mirror(seed, 20 + seed as usize, 40, 200, |owners, own| own.0.extend(owners.0));
-        assert_eq!(outcome, (Err(Code::Stale), false), "seed {seed}");
+        let (mut steps, mut in_transit) = (0, VecDeque::new());
+        let outcome = race_in(Rig::new(seed), 0, |owners, own| {
+            in_transit.push_back(owners);
+            steps += 1;
+            let due = (steps > 20 + seed).then(|| in_transit.pop_front().unwrap());
+            due.into_iter().filter(|_| steps % 40 == 0).for_each(|files| *own = files);
+        });
+        assert_eq!(outcome, (Err(Code::Unavailable), false), "seed {seed}");
     }
 }
 
@@ -454,7 +480,20 @@ fn follow_until_the_fence(rig: &mut Rig) -> (usize, usize) {
     (owner, claimant)
 }
 
-/// Expected to fail: until the fence, it is like any other copy.
+#[test]
+fn a_claimant_that_has_fenced_waits_for_a_copy_that_stalls() {
+    let mut rig = Rig::new(0);
+    let (_, claimant) = follow_until_the_fence(&mut rig);
+    for _ in 0..500 {
+        rig.settle();
+        rig.instance(claimant).tick();
+    }
+    assert_eq!((rig.instance(claimant).booted(), rig.head().owner), (None, None));
+    rig.disks[rig.programs[claimant].disk].visible = rig.files(0);
+    rig.finish_boot(claimant).unwrap();
+}
+
+/// Expected to fail: until the fence, a copy that has every head in time is like a synchronous replica.
 #[test]
 #[should_panic = "no instance is left: Err(Stale)"]
 fn known_issue_a_copy_that_stops_for_good_at_the_fence_boots_or_fences_nobody() {
@@ -483,10 +522,8 @@ fn nothing_is_appended_after_a_load_from_held_files_that_have_gone() {
     assert!(appended.unwrap_err().to_string().contains("has been deleted"));
 }
 
-/// Expected to fail: a boot cannot tell this from a cache that has lost the file's pages.
 #[test]
-#[should_panic = "no longer holds what the boot read"]
-fn known_issue_a_boot_looks_again_if_its_copy_starts_a_log_afresh_before_the_sync() {
+fn a_boot_looks_again_if_its_copy_starts_a_log_afresh_before_the_sync() {
     let mut rig = Rig::new(0);
     let owner = rig.boot(0).unwrap();
     rig.put(owner, "key", "value").unwrap();

@@ -20,7 +20,7 @@ use tallyguard_protocol::record::{Command, Record, Sender, VolumeState};
 use tallyguard_protocol::testbed::Testbed;
 use tallyguard_sdk::instance::{Instance, Launch, Output, Purpose, Ticket};
 use tallyguard_sdk::testbed::{Files, MemoryCell};
-use tallyguard_sdk::{Booted, Code, DiskOp, DiskResult, Error, Lane, Options};
+use tallyguard_sdk::{Booted, Code, DiskOp, DiskReply, DiskResult, Error, Lane, Options};
 
 pub const VOLUME: VolumeId = VolumeId([7; 16]);
 pub const OPTIONS: Options = Options { timeout: Duration::from_secs(60), checkpoint_after: 200 };
@@ -78,6 +78,8 @@ pub struct Rig {
     pub value_bytes: Range<i32>,
     /// Tell an owner as little as a node may: its request's own counter, or for a read a low one.
     pub terse_replies: bool,
+    /// Every listing says that the newest log's maker writes to that very disk.
+    pub shows_the_writer: bool,
     /// Has a sync fail, after this many more operations that sync.
     pub failing_sync: Option<(usize, FailedSync)>,
 }
@@ -100,6 +102,7 @@ impl Rig {
             loss: 0.0,
             value_bytes: 8..40,
             terse_replies: false,
+            shows_the_writer: false,
             failing_sync: None,
         }
     }
@@ -199,7 +202,14 @@ impl Rig {
                 program.replies.push(frame);
             }
             Event::Write(lane, op) => {
-                let result = disk.visible.perform(op.clone());
+                let result = disk.visible.perform(op.clone()).map(|reply| match reply {
+                    DiskReply::Files(files)
+                        if self.shows_the_writer && program.instance.booted().is_none() =>
+                    {
+                        DiskReply::WritersFiles(files)
+                    }
+                    other => other,
+                });
                 program.events.push(Event::Sync(lane, op, result));
             }
             Event::Sync(lane, op, result) => {

@@ -1,0 +1,85 @@
+//! What a running launch tells the others in its directory.
+//!
+//! A notice is a number under a topic. The topic names slots of bytes in the directory itself, and the
+//! launch holds a shared lock on one byte of each. So a notice takes no room on the disk, no copy of the
+//! directory has it, and it ends with its process. Where locks do not reach, others merely see none.
+
+use nix::fcntl::{FcntlArg, fcntl};
+use nix::libc;
+use std::ops::Range;
+use tallyguard_enclave::Dir;
+
+/// Each of a topic's three slots holds this many bits of the number.
+const SLOT_BITS: usize = 22;
+const SLOT_BYTES: i64 = 1 << SLOT_BITS;
+
+/// It is withdrawn when dropped.
+pub(crate) struct Notice {
+    dir: Dir,
+    bytes: [i64; 3],
+}
+
+impl Notice {
+    pub fn post(dir: &Dir, topic: &str, number: u64) -> Self {
+        let piece = |at: usize| ((number >> (at * SLOT_BITS)) % SLOT_BYTES as u64) as i64;
+        let slots = slots_of(topic);
+        let bytes = std::array::from_fn(|at| slots[at] + piece(at));
+        let notice = Self { dir: dir.clone(), bytes };
+        notice.set(libc::F_RDLCK);
+        notice
+    }
+
+    pub fn read(dir: &Dir, topic: &str) -> Option<u64> {
+        slots_of(topic).into_iter().rev().try_fold(0, |number: u64, slot| {
+            let mut found = byte_lock(libc::F_WRLCK, slot..slot + SLOT_BYTES);
+            fcntl(dir, FcntlArg::F_GETLK(&mut found)).ok()?;
+            let is_posted = (i32::from(found.l_type), found.l_len) == (libc::F_RDLCK, 1);
+            is_posted.then(|| number << SLOT_BITS | (found.l_start - slot) as u64)
+        })
+    }
+
+    fn set(&self, kind: i32) {
+        for byte in self.bytes {
+            let _ = fcntl(&self.dir, FcntlArg::F_OFD_SETLK(&byte_lock(kind, byte..byte + 1)));
+        }
+    }
+}
+
+impl Drop for Notice {
+    fn drop(&mut self) {
+        // A forked child shares its parent's locks.
+        if crate::check_process().is_ok() {
+            self.set(libc::F_UNLCK);
+        }
+    }
+}
+
+/// No two slots touch, since the kernel joins locks that do.
+fn slots_of(topic: &str) -> [i64; 3] {
+    let hash = blake3::hash(topic.as_bytes());
+    let (words, _) = hash.as_bytes().as_chunks();
+    std::array::from_fn(|at| i64::from_le_bytes(words[at]) & i64::MAX & -(2 * SLOT_BYTES))
+}
+
+pub(super) fn byte_lock(kind: i32, Range { start, end }: Range<i64>) -> libc::flock {
+    let (l_type, l_whence) = (kind as i16, libc::SEEK_SET as i16);
+    libc::flock { l_type, l_whence, l_start: start, l_len: end - start, l_pid: 0 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_notice_is_read_only_under_its_topic_and_until_it_is_dropped() {
+        let scratch = tempfile::tempdir().unwrap();
+        let [own, other] = [(); 2].map(|()| Dir::at(scratch.path()).unwrap());
+        for number in [0, 1, 1 << 22, 0x1234_5678_9abc_def0, u64::MAX] {
+            let notice = Notice::post(&own, "topic", number);
+            assert_eq!(Notice::read(&other, "topic"), Some(number));
+            assert_eq!(Notice::read(&other, "another"), None);
+            drop(notice);
+            assert_eq!(Notice::read(&other, "topic"), None);
+        }
+    }
+}
