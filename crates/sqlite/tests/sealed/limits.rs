@@ -146,7 +146,7 @@ fn freed_pages_that_are_used_again_do_not_count_and_nobody_sees_them_before_the_
     other.execute_batch("BEGIN; SELECT * FROM t").unwrap();
     [&earlier, &launch.connect()].into_iter().for_each(assert_emptied);
     db.end(false).unwrap();
-    [&earlier, &other, db].into_iter().for_each(assert_emptied);
+    [&earlier, &other, db, &launch.connect()].into_iter().for_each(assert_emptied);
     assert_eq!(launch.stored().len(), stored);
 
     // Its snapshot is from the middle of the transaction that was rolled back.

@@ -138,7 +138,8 @@ impl OwnMesh {
         match kind {
             FaultKind::NodePanic { .. } => {
                 let victims = Vec::from_iter(running());
-                self.usage().panics += victims.len() as u32;
+                let pids = Vec::from_iter(victims.iter().filter_map(|&it| mesh.nodes()[it].pid()));
+                self.usage().panicked.extend(pids);
                 return self.restart(&victims, |node| mesh.panic(node));
             }
             FaultKind::NodePause { .. } => {

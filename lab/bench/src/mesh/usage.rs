@@ -19,8 +19,8 @@ pub struct Usage {
     /// How often each node's present supervisor has seen it die, and the sum over all.
     crashes_seen: HashMap<usize, u32>,
     crashes: u32,
-    /// Those that a fault has asked for.
-    pub panics: u32,
+    /// The processes that a fault has told to panic. Each dies only once.
+    pub panicked: std::collections::HashSet<u32>,
 }
 
 /// Sums over the whole run so far.
@@ -29,6 +29,12 @@ pub struct Reading {
     pub cpu: Duration,
     pub peak_rss_mib: f64,
     pub crashes: u32,
+}
+
+impl Usage {
+    fn unasked_crashes(&self) -> u32 {
+        self.crashes.saturating_sub(self.panicked.len() as u32)
+    }
 }
 
 impl OwnMesh {
@@ -54,8 +60,7 @@ impl OwnMesh {
         }
         let seconds = usage.cpu_ticks.values().sum::<u64>() as f64
             / rustix::param::clock_ticks_per_second() as f64;
-        let Usage { peak_rss_mib, crashes, panics, .. } = *usage;
-        let crashes = crashes.saturating_sub(panics);
+        let (peak_rss_mib, crashes) = (usage.peak_rss_mib, usage.unasked_crashes());
         Reading { cpu: Duration::from_secs_f64(seconds), peak_rss_mib, crashes }
     }
 
@@ -99,5 +104,12 @@ mod tests {
         assert_eq!(cpu_ticks(pid).unwrap().0, born);
         let ballast = std::hint::black_box(vec![1u8; 64 << 20]);
         assert!(memory_mib(pid, "VmHWM:").unwrap() >= ballast.len() as f64 / MIB);
+    }
+
+    #[test]
+    fn a_node_that_is_told_twice_to_panic_excuses_only_one_crash() {
+        let mut usage = Usage { crashes: 2, ..Usage::default() };
+        usage.panicked.extend([7, 7]);
+        assert_eq!(usage.unasked_crashes(), 1);
     }
 }
