@@ -21,8 +21,11 @@ Each step compares the logs on offer with those that the plan has read, by membe
 
 A host has no such sign while a majority of the plan's logs is whole, so naming its seat ends its influence.
 
-A successor that was never activated is weighed by its charter alone, since its proposal may be gone. It is *outdone* if the old logs on offer make a plan with a later log, or with tips that it lacked. That takes a majority of the old
-logs, which honest nodes delete once a successor serves. The holders' records still decide what may be signed, so this choice can cost a round, but cannot fork the cell. Under a waiver the signers vouch for that, as before.
+A successor that was never activated is weighed by its charter alone, since its proposal may be gone. It is *outdone* if the old logs on offer make a plan with a later log, or with tips that it lacked. Tips are only hashes, so an older log's look new too. The successor is
+therefore cleared if the logs that it was planned from are on offer, unchanged and an intact majority, and no other saw more committed. The finding is kept on file.
+
+Old logs do not show that a successor never served: a seat that was left out deletes nothing. So a waiver gives one up only after reading a sound majority of its own logs, none of them activated.
+The holders' records still decide what may be signed, so this choice can cost a round, but cannot fork the cell. Under a waiver the signers vouch for that, as before.
 
 ## Other options
 
@@ -33,3 +36,8 @@ logs, which honest nodes delete once a successor serves. The holders' records st
 | Have `recover apply` refuse any unread log | It was built. It stopped a recovery whose absent seat came up with nothing new, so now the log must add something. |
 | Refuse for good once a confirmed successor is shown to lack writes | Its holders can sign nothing else, so every volume would be lost instead of some writes. It takes `--accept-damage`. |
 | Never go on from a half-confirmed successor until a holder refuses | It costs a round of signatures in the common case, where the plan had every sound log. |
+
+## A way back that fails
+
+The old logs may have gone by the time that a waiver returns to them. The plan is therefore compared with the successor that it gives up (X203), and the
+operator can choose that successor for good (X200). This mechanism has now had three rounds of bugs. If it has another, delete the way back under a waiver, and only stop.

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 /// Changes to SQLite's source: a text, how often it occurs, and what takes its place.
-const CHANGES: [(&str, usize, &str); 10] = [
+const CHANGES: [(&str, usize, &str); 11] = [
     // A copy of a value forgets its connection, and so how many digits that gives a real number.
     // FTS5 would then delete other words than it had inserted, in a database that keeps 15 digits.
     (
@@ -40,6 +40,15 @@ const CHANGES: [(&str, usize, &str); 10] = [
     ),
     // An entry that cannot be NULL is deleted by its key alone. A mended index may have two of those.
     ("pIndex->bHasVCol = 1;", 1, "pIndex->bHasVCol = 1; pIndex->uniqNotNull = 0;"),
+    // A column's `UNIQUE` makes its index before the rest of the column has been read.
+    (
+        "  estimateTableWidth(p);\n  for(pIdx=p->pIndex; pIdx; pIdx=pIdx->pNext){\n",
+        1,
+        "  estimateTableWidth(p);\n  for(pIdx=p->pIndex; pIdx; pIdx=pIdx->pNext){\n    \
+         for(int k=0; k<pIdx->nKeyCol; k++) if( pIdx->aiColumn[k]>=0 \
+         && (p->aCol[pIdx->aiColumn[k]].colFlags & COLFLAG_VIRTUAL) )\
+         { pIdx->bHasVCol = 1; pIdx->uniqNotNull = 0; }\n",
+    ),
     (
         "pIndex->pPartIdxWhere = pPIWhere;",
         1,
