@@ -17,3 +17,5 @@ Found by: the tester of the fixes of SQL.
 **Tests.** `a_release_that_the_program_has_seen_fail_leaves_its_savepoint` in `crates/sqlite/tests/sealed/transactions.rs`.
 
 **What its tester tried.** The first script passes, and so do four kinds of clean-up after a failed staged write or a script's `OR ROLLBACK`. Half a transaction is still saved if the mesh has failed the inner `RELEASE` (X161), or a script has skipped that of a refused savepoint (X166).
+
+The rule for pipes has since been [replaced](../failed-savepoints.md).

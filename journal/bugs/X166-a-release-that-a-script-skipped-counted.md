@@ -12,4 +12,4 @@ Found by: the second tester of the fixes of SQL.
 
 **Cost.** None.
 
-**Tests.** `outside_a_pipe_no_release_ends_a_failed_transaction_that_has_nested_its_name` in `crates/sqlite/tests/sealed/transactions.rs`.
+**Tests.** `no_release_ends_a_failed_transaction_that_has_nested_its_name` in `crates/sqlite/tests/sealed/transactions.rs`.

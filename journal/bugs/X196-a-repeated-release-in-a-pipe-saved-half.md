@@ -16,3 +16,5 @@ takes a `ROLLBACK`.
 **Cost.** A client that sends a write between a refused `RELEASE` and its repeat, and ignores that error too, still ends the transaction.
 
 **What its tester tried.** Its script, and repeats of the write too, which found X210 and X211.
+
+The rule for pipes has since been [replaced](../failed-savepoints.md).

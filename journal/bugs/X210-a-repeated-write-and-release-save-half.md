@@ -1,6 +1,6 @@
 # In the sample `sql`, a repeated write and inner `RELEASE` save half a transaction
 
-Status: open
+Status: fixed
 
 Found by: the last tester of the fixes. The fix of W1 caused it, and that of X196 leaves it.
 
@@ -10,5 +10,10 @@ repeat.
 
 **Cause.** In a pipe, a write between two refused `RELEASE`s is taken to show that the second is the outer one.
 
-**Left to try.** Drop the exception for pipes, which widens X211, and makes W1's script need a `ROLLBACK`. Or let a refused `RELEASE` remove
-only a savepoint that was itself refused. It has no test yet.
+**Fix.** The guess is deleted. Beside an inner savepoint of the outermost one's name, no `RELEASE` ends a failed transaction, in a pipe or not.
+[The design](../failed-savepoints.md) has what else was tried.
+
+**Tests.** `a_repeated_inner_step_lets_no_later_write_commit`, in `crates/sqlite/tests/sealed/transactions.rs`. The clients of the seeded stories
+now repeat refused statements, which found the bug in 2 seeds of 8.
+
+**Cost.** X211.

@@ -1,5 +1,8 @@
 //! The transaction and the savepoints that the program has opened. They outlast SQLite's own, so
 //! that a statement which was meant for a failed transaction cannot commit by itself.
+//!
+//! A program may repeat or skip whatever was refused. So if an inner savepoint shares the outermost
+//! one's name, no refused `RELEASE` is known to be the last, and none ends the transaction.
 
 use crate::text::StatementKind;
 
@@ -7,22 +10,34 @@ use crate::text::StatementKind;
 pub struct Nesting {
     is_begun: bool,
     savepoints: Vec<String>,
-    /// The name in the last savepoint statement, if that was a `RELEASE` which may have failed.
-    released: Option<String>,
-    /// An inner savepoint has had the outermost one's name.
-    pub has_reused_name: bool,
+    /// The program may still have an inner savepoint of the outermost one's name.
+    has_namesake: bool,
+    /// Beside that, a `RELEASE` was refused which by count is the outermost one's.
+    is_held_open: bool,
 }
 
 impl Nesting {
     pub fn is_open(&self) -> bool {
-        self.is_begun || !self.savepoints.is_empty()
+        self.is_begun || self.is_held_open || !self.savepoints.is_empty()
+    }
+
+    /// Whether the program is outside the failed transaction, unless it has repeated a `RELEASE`.
+    pub fn is_over_by_count(&self) -> bool {
+        self.is_held_open && self.savepoints.is_empty()
+    }
+
+    /// Whether such a statement ends a failed transaction, though it is refused.
+    pub fn is_surely_ended_by(&self, kind: &StatementKind) -> bool {
+        self.is_committed_by(kind) && (*kind == StatementKind::Commit || !self.has_namesake)
     }
 
     /// Whether such a statement commits the open transaction.
     pub fn is_committed_by(&self, kind: &StatementKind) -> bool {
         match kind {
             StatementKind::Commit => self.is_open(),
-            StatementKind::Release(name) => !self.is_begun && self.find(name) == Some(0),
+            StatementKind::Release(name) => {
+                !self.is_begun && !self.is_held_open && self.find(name) == Some(0)
+            }
             _ => false,
         }
     }
@@ -34,18 +49,17 @@ impl Nesting {
 
     /// Follows a statement that has succeeded.
     pub fn follow(&mut self, kind: &StatementKind) {
-        self.released = None;
         match kind {
             StatementKind::Begin => self.is_begun |= !self.is_open(),
-            StatementKind::Commit | StatementKind::Rollback => *self = Self::default(),
+            _ if self.is_committed_by(kind) || *kind == StatementKind::Rollback => {
+                *self = Self::default()
+            }
             StatementKind::Savepoint(name) => {
-                self.has_reused_name =
-                    self.is_open() && self.has_reused_name || self.savepoints.first() == Some(name);
+                self.has_namesake |= self.savepoints.first() == Some(name);
                 self.savepoints.push(name.clone())
             }
             StatementKind::Release(name) if let Some(at) = self.find(name) => {
-                self.savepoints.truncate(at);
-                self.released = Some(name.clone());
+                self.savepoints.truncate(at)
             }
             StatementKind::RollbackTo(name) if let Some(at) = self.find(name) => {
                 self.savepoints.truncate(at + 1)
@@ -54,18 +68,18 @@ impl Nesting {
         }
     }
 
-    /// Follows a statement that a failed transaction has refused, short of ending that. Savepoints
-    /// may share a name, and the `RELEASE` of an inner one must not pass for the outermost's.
+    /// Follows a statement that a failed transaction has refused or skipped, short of ending that.
     pub fn follow_refused(&mut self, kind: &StatementKind) {
-        match kind {
-            _ if self.is_committed_by(kind) || *kind == StatementKind::Rollback => {}
-            _ if !kind.is_control() || *kind == StatementKind::Begin => {}
-            // The program has seen its `RELEASE` fail, and still counts on that savepoint.
-            StatementKind::RollbackTo(name) if self.released.as_ref() == Some(name) => {
-                self.savepoints.extend(self.released.take())
-            }
-            _ => self.follow(kind),
+        if !self.is_surely_ended_by(kind) && *kind != StatementKind::Rollback {
+            self.is_held_open |= self.is_committed_by(kind);
+            self.follow(kind);
         }
+    }
+
+    /// A call has succeeded, so the program knows which savepoints are left.
+    pub fn note_success(&mut self) {
+        let is_shared = |name: &String| self.find(name) != Some(0);
+        self.has_namesake = self.savepoints.first().is_some_and(is_shared);
     }
 
     fn find(&self, name: &str) -> Option<usize> {

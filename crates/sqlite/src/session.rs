@@ -41,8 +41,6 @@ struct TransactionState {
     staged_error: Option<Error>,
     /// Why it was rolled back, once the program has been told.
     failure: Option<Error>,
-    /// Since then, it has refused a write after its last `RELEASE`.
-    has_written_since_release: bool,
 }
 
 /// Where this connection is with the [`review`] of the database.
@@ -62,8 +60,6 @@ struct ReviewState {
 pub struct Trace {
     /// Its outcome may depend on data.
     pub tells: bool,
-    /// Its statements were sent before the outcomes of earlier ones were known.
-    pub is_piped: bool,
     /// Some statement of it has succeeded.
     pub has_run: bool,
     /// One of those may have changed something.
@@ -321,12 +317,7 @@ impl SqlSession {
 
     /// Fails a statement of a transaction that has failed.
     fn refuse(&mut self, kind: &StatementKind, error: Error) -> Error {
-        // A program that reads its errors may repeat a `RELEASE` or skip one, so nothing tells which
-        // savepoint of that name it means. In a pipe, a write since the last one does.
-        let is_ambiguous = *kind != StatementKind::Commit
-            && self.nesting().has_reused_name
-            && !(self.trace.is_piped && self.transaction.has_written_since_release);
-        if self.nesting().is_committed_by(kind) && !is_ambiguous {
+        if self.nesting().is_surely_ended_by(kind) {
             return self.fail_commit(error);
         }
         self.follow_refused(kind);
@@ -336,10 +327,15 @@ impl SqlSession {
     fn follow_refused(&mut self, kind: &StatementKind) {
         if self.failure().is_some() {
             self.transaction.nesting.follow_refused(kind);
-            if matches!(kind, StatementKind::Write | StatementKind::Release(_)) {
-                self.transaction.has_written_since_release = *kind == StatementKind::Write;
-            }
         }
+    }
+
+    /// Does `work` as if the failed transaction had ended, which it has not.
+    pub fn beside_failure<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
+        let failed = std::mem::take(&mut self.transaction);
+        let outcome = work(self);
+        self.transaction = failed;
+        outcome
     }
 
     /// Fails a closure whose body tries to end it. If that goes on, it must not have the writes
@@ -397,6 +393,9 @@ impl SqlSession {
     pub fn tell(&mut self, error: Option<&Error>) {
         if self.trace.failed_commit.take().is_some() {
             self.failed_commit = error.cloned();
+        }
+        if error.is_none() && self.failure().is_none() {
+            self.transaction.nesting.note_success();
         }
     }
 

@@ -3,6 +3,7 @@
 use super::call::pass;
 use crate::gate::Gate;
 use crate::nesting::Outlook;
+use crate::session::SqlSession;
 use crate::text::StatementKind;
 use crate::{Connection, Error, Output, Result, SqlErrorKind, Value, ValueRef};
 
@@ -15,6 +16,9 @@ impl Connection {
     /// It stops before a statement that is no part of a transaction, which [`Self::submit`] can
     /// take, and once the results are large. It gives the outcome of each that it has run. If the
     /// mesh does not answer, they are all in doubt if any was a commit, or else rolled back.
+    ///
+    /// A failed transaction that has nested its outermost savepoint's name needs a `ROLLBACK`. But once
+    /// each savepoint has had its `RELEASE`, queries are answered, so that the client can see what is saved.
     pub fn run_together<'a>(
         &self,
         statements: impl IntoIterator<Item = (&'a str, Vec<Value>)>,
@@ -25,7 +29,6 @@ impl Connection {
             );
         }
         let mut session = self.enter()?;
-        session.trace.is_piped = true;
         let mut outlook = Outlook::new(session.nesting().clone());
         let is_alive = self.check_alive().is_ok();
         let (mut outcomes, mut bytes) = (Vec::new(), 0);
@@ -37,8 +40,15 @@ impl Connection {
             }
             let (parameters, mut output) =
                 (parameters.iter().map(ValueRef::from), Output::default());
-            let mut outcome =
-                session.execute(&kind, sql, &parameters.collect::<Vec<_>>(), &mut output);
+            let run = |it: &mut SqlSession| {
+                it.execute(&kind, sql, &parameters.collect::<Vec<_>>(), &mut output)
+            };
+            let mut outcome = match kind {
+                StatementKind::Query if session.nesting().is_over_by_count() => {
+                    session.beside_failure(run)
+                }
+                _ => run(&mut session),
+            };
             bytes += output.values.size();
             if session.trace.tells {
                 outlook.follow(&kind);

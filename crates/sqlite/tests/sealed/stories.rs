@@ -1,6 +1,6 @@
 //! Random transactions meet errors, outages and takeovers, between backups and changes of page size.
-//! The program goes on whatever it is told. Each restart must find what a plain file has after the
-//! transactions that were reported as saved.
+//! The program goes on whatever it is told, and may repeat what was refused. Each restart must find
+//! what a plain file has after the transactions that were reported as saved.
 
 use crate::backups::through_plain;
 use crate::same_as_plain::{SCHEMA, plain_rows, random_change, rows};
@@ -116,6 +116,18 @@ impl SqlStory {
         }
     }
 
+    /// Sends some of the last of these `refused` statements again, any number of times.
+    fn repeat(&mut self, refused: &[String]) {
+        while !refused.is_empty() && self.rng.random_bool(0.3) {
+            let mut at = self.rng.random_range(0..refused.len());
+            while at < refused.len() {
+                let outcomes = self.send(&refused[at..]);
+                assert!(outcomes.iter().all(Result::is_err), "a repeat from {at} of {refused:#?}");
+                at += outcomes.len();
+            }
+        }
+    }
+
     fn play(
         &mut self,
         statements: &[String],
@@ -125,6 +137,9 @@ impl SqlStory {
         let from = self.rng.random_range(1..statements.len() + 3).min(statements.len() - 1);
         let mut outcomes = Vec::new();
         while outcomes.len() < statements.len() {
+            let is_refusal = |it: &Result<(), Error>| it.as_ref().is_err_and(Error::rolled_back);
+            let refused = outcomes.iter().position(is_refusal).unwrap_or(outcomes.len());
+            self.repeat(&statements[refused..outcomes.len()]);
             let now = mishap.take_if(|_| outcomes.len() >= from);
             let _silent = (now == Some(Mishap::Outage)).then(|| mesh.cell());
             match now {

@@ -22,7 +22,7 @@ fn run_begun(db: &Connection, sql: &str, outside: Outside) -> Result<(), Error> 
 fn the_release_of_a_refused_savepoint_does_not_end_a_failed_transaction() {
     let behind_a_write: Path = |db, sql| db.execute_batch(&format!("DELETE FROM t; {sql}"));
     let ways = PATHS.into_iter().zip(PATHS).chain([(behind_a_write, PATHS[0])]);
-    for ((mark, run), is_piped) in ways.zip([false, false, true, false]) {
+    for (mark, run) in ways {
         for is_staged in [false, true] {
             let launch = Launch::new();
             let db = &launch.db;
@@ -36,7 +36,7 @@ fn the_release_of_a_refused_savepoint_does_not_end_a_failed_transaction() {
                 assert!(db.is_transaction_failed(), "it has ended before {sql}");
                 assert!(run(db, sql).unwrap_err().rolled_back(), "{sql}");
             }
-            assert_eq!(db.is_autocommit(), is_piped);
+            assert!(db.is_transaction_failed());
             assert_eq!(one::<i64>(&launch.take_over(), SUM), 1);
         }
     }
@@ -185,7 +185,7 @@ fn a_commit_of_newly_staged_writes_is_no_retry() {
 }
 
 #[test]
-fn outside_a_pipe_no_release_ends_a_failed_transaction_that_has_nested_its_name() {
+fn no_release_ends_a_failed_transaction_that_has_nested_its_name() {
     each([true, false], |is_outage| {
         let launch = Launch::waiting(if is_outage { TIMEOUT } else { PATIENT });
         let db = &launch.db;
@@ -197,4 +197,57 @@ fn outside_a_pipe_no_release_ends_a_failed_transaction_that_has_nested_its_name(
             assert!(failure(db, sql).rolled_back() && db.is_transaction_failed(), "{sql}");
         }
     });
+}
+
+/// The inner savepoint may be from before the failure, or refused itself.
+#[test]
+fn a_repeated_inner_step_lets_no_later_write_commit() {
+    let step = ["INSERT OR ROLLBACK INTO t VALUES (1)", "RELEASE s"];
+    let rest = ["SAVEPOINT s", "DELETE FROM t", "RELEASE s", "DELETE FROM t", "RELEASE s"];
+    for (run, before) in PATHS.into_iter().flat_map(|run| [(run, 0), (run, 1)]) {
+        let launch = Launch::new();
+        for sql in [&["SAVEPOINT s"], &step[..before], &["SAVEPOINT s"]].concat() {
+            run(&launch.db, sql).ok();
+        }
+        for sql in [&step[..], &step, &rest].concat() {
+            assert!(run(&launch.db, sql).unwrap_err().rolled_back(), "{sql}");
+        }
+        run(&launch.db, "ROLLBACK").unwrap();
+        assert_eq!(one::<i64>(&launch.db, SUM), 1);
+    }
+}
+
+#[test]
+fn a_pipe_that_has_released_every_savepoint_of_a_failed_transaction_may_read_but_not_write() {
+    let (launch, run) = (Launch::new(), PATHS[2]);
+    let db = &launch.db;
+    db.execute_batch("SAVEPOINT s; SAVEPOINT s; INSERT OR ROLLBACK INTO t VALUES (1)").unwrap_err();
+    for sql in ["RELEASE s", SUM, "RELEASE s"] {
+        assert!(run(db, sql).unwrap_err().rolled_back(), "{sql}");
+    }
+    run(db, SUM).unwrap();
+    assert!(!run(db, "SELECT * FROM absent").unwrap_err().rolled_back());
+    assert!(run(db, "DELETE FROM t").unwrap_err().rolled_back());
+}
+
+#[test]
+fn an_inner_savepoint_that_was_released_in_time_lets_the_outermost_end_a_failed_transaction() {
+    for run in PATHS {
+        let launch = Launch::new();
+        let db = &launch.db;
+        ["SAVEPOINT s", "SAVEPOINT s", "RELEASE s"].iter().for_each(|sql| run(db, sql).unwrap());
+        db.stage("INSERT INTO t VALUES (1)", []).unwrap();
+        assert!(run(db, "RELEASE s").unwrap_err().rolled_back() && db.is_autocommit());
+    }
+}
+
+#[test]
+#[should_panic(expected = "it needs a ROLLBACK")]
+fn known_issue_balanced_releases_of_one_name_end_a_failed_transaction() {
+    let launch = Launch::new();
+    let clash = "INSERT OR ROLLBACK INTO t VALUES (1)";
+    for sql in ["SAVEPOINT s", "SAVEPOINT s", clash, "RELEASE s", "RELEASE s"] {
+        PATHS[2](&launch.db, sql).ok();
+    }
+    assert!(launch.db.is_autocommit(), "it needs a ROLLBACK");
 }
