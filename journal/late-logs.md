@@ -21,12 +21,6 @@ Each step compares the logs on offer with those that the plan has read, by membe
 
 A host has no such sign while a majority of the plan's logs is whole, so naming its seat ends its influence.
 
-A successor that was never activated is weighed by its charter alone, since its proposal may be gone. It is *outdone* if the old logs on offer make a plan with a later log, or with tips that it lacked. Tips are only hashes, so an older log's look new too. The successor is
-therefore cleared if the logs that it was planned from are on offer, unchanged and an intact majority, and no other saw more committed. The finding is kept on file.
-
-Old logs do not show that a successor never served: a seat that was left out deletes nothing. So a waiver gives one up only after reading a sound majority of its own logs, none of them activated.
-The holders' records still decide what may be signed, so this choice can cost a round, but cannot fork the cell. Under a waiver the signers vouch for that, as before.
-
 ## Other options
 
 | Option | Why not |
@@ -37,7 +31,29 @@ The holders' records still decide what may be signed, so this choice can cost a 
 | Refuse for good once a confirmed successor is shown to lack writes | Its holders can sign nothing else, so every volume would be lost instead of some writes. It takes `--accept-damage`. |
 | Never go on from a half-confirmed successor until a holder refuses | It costs a round of signatures in the common case, where the plan had every sound log. |
 
-## A way back that fails
+## A successor that was not activated
 
-The old logs may have gone by the time that a waiver returns to them. The plan is therefore compared with the successor that it gives up (X203), and the
-operator can choose that successor for good (X200). This mechanism has now had three rounds of bugs. If it has another, delete the way back under a waiver, and only stop.
+The next plan drops either such a successor or the old logs. The first design chose by itself. It weighed the successor by its charter, which has
+only hashes of tips, so an older log looked like a newer one (X141). It then made the successor current just to read its logs, went back if they showed no activation, and kept
+a verdict with five states on file between those runs. Three rounds of testers found X91, X140 to X142, X200, X202 and X203 in it. Each time, a verdict
+from one set of offers was acted on beside another, or silence was taken for agreement.
+
+That is deleted. The directory keeps facts and no verdict: each plan that was sent, with its nodes' signed reports, and each objection. Facts only add up, so a merge takes their union.
+The sign of loss that stops a sent plan then serves in both directions.
+
+- The cell goes on from a successor only once each seat has been heard or named, and none has shown a sign of loss.
+- A plan from the old logs stands only if the logs that a sent plan has read are no sign of loss in it.
+- Otherwise the operator chooses, and names the successor. The current charter never goes back.
+
+`crates/succession/tests/unfinished_model` runs every course of three seats through the real functions. Each seat shows its true log, an old copy, a cut one or none, or is
+silent or named, anew in every run. Without the objections, the wait or the sent plans, it finds a loss.
+
+| Option | Why not |
+|---|---|
+| Let `--accept-damage` choose the successor | The plan from the true logs often needs that flag too, so habit would choose the loss. It does so only where a quorum has left no choice. |
+| Only stop under a waiver, with no `--abandon` | A successor must be safe to abandon until its confirmation. |
+| Infer that it never served from old logs that are left | Seats that were left out keep theirs (X140). Deleted ones are used only to refuse `--abandon`. |
+| Wait for the seats even if the plan read every disk and found no damage | It costs a start of every recovery node in the common case. It would help only if all disks were equally old, which is an exception to the promises. |
+
+It costs one more start of the recovery nodes if the plan had a gap, or was sent from another directory that has not been merged. Such a directory has only the charter,
+so there an older log can still be called a doubt. No objection is kept for that. Under a waiver, a wrong `--abandon` loses what the successor acked, and the signers are told so.

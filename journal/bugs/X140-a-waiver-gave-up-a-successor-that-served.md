@@ -12,3 +12,5 @@ Found by: the tester of the fixes to recovery
 **Test.** `a_waiver_does_not_give_up_a_successor_that_has_served`, in `crates/cli/tests/cluster/recovery/late_logs.rs`.
 
 **Cost.** Giving a successor up under a waiver takes two more starts of the recovery nodes.
+
+That fix has since been [replaced by one rule](../late-logs.md#a-successor-that-was-not-activated), which a model checks.

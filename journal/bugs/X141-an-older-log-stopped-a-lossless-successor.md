@@ -12,3 +12,5 @@ Found by: the tester of the fixes to recovery
 **Test.** `an_older_log_that_returns_does_not_stop_a_successor_that_lacks_nothing`, in `crates/cli/tests/cluster/recovery/late_logs.rs`.
 
 **Cost.** While too few of those logs are on offer, `recover` cannot tell, and still stops.
+
+That fix has since been [replaced by one rule](../late-logs.md#a-successor-that-was-not-activated), which a model checks.

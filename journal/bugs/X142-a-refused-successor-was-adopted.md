@@ -7,8 +7,11 @@ Found by: the tester of the fixes to recovery
 
 **Cause.** Missing offers were taken to mean that nothing outdid the successor.
 
-**Fix.** The refusal is kept in `outdone-ID.json`, and an objection to the successor's plan counts as one.
+**Fix.** The objection is kept on file. If the successor's plan had a gap, `recover` also waits for each seat that is not named. See [the design](../late-logs.md#a-successor-that-was-not-activated).
 
-**Test.** `a_refused_successor_stays_refused_while_the_nodes_are_down`, in `crates/cli/tests/cluster/recovery/late_logs.rs`.
+**What failed.** The first fix only kept its verdict, so a first run with the nodes down still went on.
 
-**Cost.** One more file until the recovery ends. A log that `recover` has never been offered still stops nothing.
+**Tests.** `a_refused_successor_stays_refused_while_the_nodes_are_down`, `a_first_run_with_the_nodes_down_does_not_go_on_from_a_confirmed_successor` and
+`a_merge_takes_an_objection`, in `crates/cli/tests/cluster/recovery/late_logs.rs`.
+
+**Cost.** Such a recovery takes one more start of the recovery nodes.

@@ -15,3 +15,5 @@ Found by: the third tester of the recovery's fixes. The fix of X140 caused it.
 **Cost.** None.
 
 **What its tester tried.** Its script, which passes.
+
+That fix has since been [replaced by one rule](../late-logs.md#a-successor-that-was-not-activated), which a model checks.

@@ -1,6 +1,6 @@
 # `recover apply` carries out a signed plan's withdrawn revocation once its file is deleted
 
-Status: open
+Status: fixed
 
 Found by: the third tester of the recovery's fixes. It is the rest of X145.
 
@@ -9,4 +9,8 @@ Found by: the third tester of the recovery's fixes. It is the rest of X145.
 
 **Cause.** Only `redraft` compares the plan's floors with those that the directory still owes.
 
-**Left to try.** Do that in `saved_plan::check` too. It has no test yet.
+**Fix.** Every step makes that comparison, and the check for withdrawals, until the holders have confirmed the successor. A plan that was already sent had escaped both.
+
+**Tests.** `and_in_one_that_merges_the_withdrawal_after_its_draft` and `and_in_one_that_merges_it_before_the_confirmation`, in `crates/cli/tests/cluster/recovery/spent_orders.rs`.
+
+**Cost.** A plan with a pending floor can be applied only from a directory that has that floor.

@@ -1,6 +1,6 @@
 # A doubt of a successor stays on file though its logs bear it out
 
-Status: open
+Status: fixed
 
 Found by: the third tester of the recovery's fixes. The fix of X142 caused it.
 
@@ -9,4 +9,8 @@ and asked for `--accept-damage`. Nothing is lost, and X142 was worse.
 
 **Cause.** With no older log on offer, `weigh_successor` gives no verdict, so the one on file stands.
 
-**Left to try.** Give `BorneOut` whenever the logs that were read are an intact majority. It has no test yet.
+**Fix.** [No verdict is kept](../late-logs.md#a-successor-that-was-not-activated). The sent plan is, and its marks show that the returned log is older.
+
+**Test.** `no_course_drops_a_write_that_was_on_offer_or_doubts_a_sound_successor`, in `crates/succession/tests/unfinished_model/mod.rs`. The tester's script passes.
+
+**Cost.** One more file until the recovery ends.

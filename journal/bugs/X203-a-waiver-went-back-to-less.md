@@ -17,3 +17,5 @@ That covers the stop. The comparison of two plans is shown only by the tester's 
 **Cost.** None.
 
 **What its tester tried.** Both forms of its script, which pass.
+
+That fix has since been [replaced by one rule](../late-logs.md#a-successor-that-was-not-activated), which a model checks.

@@ -15,3 +15,5 @@ and told the signers that no write was missing. A deleted key signed again.
 **Cost.** If the abandoned plan left a seat out or had damage, the nodes are started once more before it becomes the source.
 
 **What its tester tried.** A plain draft before the waiver, which got past the first fix (X91).
+
+That fix has since been [replaced by one rule](../late-logs.md#a-successor-that-was-not-activated), which a model checks. The script now ends at a refusal, and `--abandon` keeps the write.

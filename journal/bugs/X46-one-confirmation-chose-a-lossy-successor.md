@@ -13,3 +13,5 @@ who can sign instead. The holders' rules are unchanged, so two successors still 
 **Test.** `nor_does_one_holders_confirmation_choose_it`, in `crates/cli/tests/cluster/recovery/late_logs.rs`.
 
 **Cost.** One more round of signatures, if that holder is needed for the quorum.
+
+That fix has since been [replaced by one rule](../late-logs.md#a-successor-that-was-not-activated), which a model checks.

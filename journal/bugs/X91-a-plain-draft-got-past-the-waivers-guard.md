@@ -12,3 +12,5 @@ Found by: the tester of the fixes to recovery
 **Test.** `a_waiver_does_not_go_on_from_an_abandoned_successor_that_lacks_writes`, in `crates/cli/tests/cluster/recovery/late_logs.rs`.
 
 **Cost.** None beyond X40's.
+
+That fix has since been [replaced by one rule](../late-logs.md#a-successor-that-was-not-activated), which a model checks.

@@ -5,6 +5,7 @@
 
 use super::{LocalNode, LocalOptions, STARTUP_TIMEOUT, Throwaway};
 use anyhow::{Context, Result, anyhow};
+use std::time::Duration;
 use tallyguard_ops::asking::progress::{self, NextStep};
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::files::document::{Document, exists};
@@ -72,16 +73,18 @@ fn recover(mesh: &MeshDir, cell: &Cell, keys: &Throwaway, nodes: &[&LocalNode]) 
         let waiver = !keys.records_cover(&*directory::read_for_drafting(cell)?.source()?)?;
         match step {
             NextStep::Plan | NextStep::Halt(_) => {
-                let (_, source) = planning::take_up_source(
-                    cell,
-                    &planning::options(mesh, cell, &[], waiver)?,
-                    false,
-                )?;
                 let (named, others): (Vec<&LocalNode>, Vec<_>) =
                     nodes.iter().partition(|node| without.contains(&node.seat));
                 named.iter().for_each(|node| node.kill());
-                start_all(&others, FirstLaunch::Recover(Box::new(Charter::clone(&source))))?;
+                let read_logs =
+                    |of: Charter| start_all(&others, FirstLaunch::Recover(Box::new(of)));
                 let mut options = planning::options(mesh, cell, &without, waiver)?;
+                let take_up = |timeout| planning::take_up_source(cell, &options, false, timeout);
+                // A successor may have to be weighed against the old logs first.
+                let (_, source) = take_up(Duration::ZERO).or_else(|_| {
+                    read_logs(cell.charter()?).and_then(|()| take_up(STARTUP_TIMEOUT))
+                })?;
+                read_logs(Charter::clone(&source))?;
                 options.accept_damage = std::mem::take(&mut accept_damage);
                 let survey = planning::draft(cell, &options, false, STARTUP_TIMEOUT)?;
                 if survey.opened.is_some() {

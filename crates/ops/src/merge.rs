@@ -184,6 +184,9 @@ impl Merge {
         {
             self.enrolment(copy, ours, theirs, own.id())?;
         }
+        if shared.is_some() || successor.is_some() {
+            self.unfinished_recovery(ours, theirs)?;
+        }
         let current = successor.clone().or(own.clone());
         if let Some(charter) = successor {
             let (cell, what) = (ours.clone(), format!("cell {name} as {:.16}", charter.id()));
@@ -194,6 +197,17 @@ impl Merge {
         }
         self.last_receipt(ours, theirs, current.as_ref())?;
         self.unsigned_files(ours, theirs)
+    }
+
+    fn unfinished_recovery(&mut self, ours: &Cell, theirs: &Cell) -> Result<()> {
+        if !self.is_trusted {
+            return Ok(());
+        }
+        directory::check_evidence(theirs)?;
+        directory::evidence(theirs)?.iter().try_for_each(|from| {
+            let to = ours.dir.join(from.file_name().unwrap_or_default());
+            self.take_file(format!("{to:?}"), from, to)
+        })
     }
 
     /// What to write for `charter`. The tools know a cell of release 0.1 by its file's version, so
@@ -278,7 +292,9 @@ impl Merge {
             return Ok(None);
         }
         // The roots also sign charters that are then abandoned, and hosts keep those.
-        if !was_activated && !self.is_trusted {
+        let is_objected_to =
+            own.is_some() && directory::objections(ours)?.iter().any(|it| it.plan == id);
+        if !was_activated && (!self.is_trusted || is_objected_to) {
             self.left_out
                 .push(format!("cell {name} as {id:.16}, with no receipt of its activation"));
             return Ok(None);

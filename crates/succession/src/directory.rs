@@ -2,6 +2,7 @@
 
 use crate::confirmation::ConfirmationRequest;
 use crate::error::SuccessionError;
+use crate::late_logs::Objection;
 use crate::proposal::Proposal;
 use crate::records::HolderRecord;
 use tallyguard_protocol::activation::Activation;
@@ -19,6 +20,9 @@ pub struct CellDirectory {
     pub current: Option<VerifiedCharter>,
     /// The charters that were sent to nodes, whether they opened or not.
     pub sent: Vec<VerifiedCharter>,
+    /// Their proposals, until a recovery ends. They show what each has read, and carry no logs.
+    pub sent_plans: Vec<Proposal>,
+    pub objections: Vec<Objection>,
     /// The identities that are known to have been chosen for good.
     pub chosen: Vec<Activation>,
     /// The last accepted order that there is a receipt for.
@@ -52,6 +56,8 @@ impl CellDirectory {
             rules,
             current: None,
             sent: Vec::new(),
+            sent_plans: Vec::new(),
+            objections: Vec::new(),
             chosen: Vec::new(),
             last_order: None,
             activated: Vec::new(),

@@ -1,14 +1,13 @@
-//! Whether a saved plan, or a successor that never served, still stands, given the logs that are on offer now.
+//! Whether a saved plan still stands, given the logs that are on offer now.
 
 use crate::directory::CellDirectory;
-use crate::error::SuccessionError;
 use crate::planning::saw_more_committed;
 use crate::proposal::Proposal;
 use crate::seat_offer::SeatOffer;
+use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use tallyguard_protocol::founding::{
-    Charter, LogEnd, LogSummary, ReadLog, Recovery, VerifiedCharter, check_intact_logs_suffice,
-    choose_log, is_shut_out,
+    LogEnd, LogSummary, ReadLog, check_intact_logs_suffice, is_shut_out,
 };
 use tallyguard_protocol::ids::{CellId, Hash, MachineTag, SeatId};
 
@@ -20,14 +19,14 @@ pub enum LateLog {
     MayKeepMore,
 }
 
-/// What becomes of a successor beside old logs that have something which it did not begin with.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum SuccessorVerdict {
-    /// The logs that it was planned from are an intact majority, so it has every acked write.
-    BorneOut,
-    /// Too few of those are on offer to tell.
-    InDoubt,
-    Outdone,
+/// A seat has offered a log that may keep more than a plan. It is kept, since the seat may go away.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Objection {
+    /// The identity that the plan recovers.
+    pub source: CellId,
+    pub plan: CellId,
+    pub seat: SeatId,
 }
 
 impl CellDirectory {
@@ -41,85 +40,35 @@ impl CellDirectory {
         self.sent.iter().any(|sent| sent.id() == plan.charter.id())
     }
 
-    /// The identity to recover, before any log is weighed. A successor that no quorum is known to have
-    /// confirmed is taken unseen only if no log that turns up could improve on it.
-    pub fn presumed_source(&self, waiver: bool) -> Result<VerifiedCharter, SuccessionError> {
-        let is_beyond_doubt = |charter: &Charter| {
-            let plan = self.proposal.as_ref().filter(|it| it.charter.id() == charter.id());
-            plan.is_some_and(|it| it.damaged_logs().is_empty())
-                && charter.body.recovery.iter().all(Recovery::is_complete)
-        };
-        match &self.confirmation {
-            Some(it) if !it.is_complete() && !is_beyond_doubt(&it.charter) => {
-                Self { confirmation: None, ..self.clone() }.source()
-            }
-            _ if waiver => self.source_under_waiver(),
-            _ => self.source(),
-        }
+    pub fn objectors(&self, plan: CellId) -> BTreeSet<SeatId> {
+        self.objections.iter().filter(|it| it.plan == plan).map(|it| it.seat).collect()
     }
 
-    pub fn has_chosen(&self, identity: CellId) -> bool {
-        self.chosen.iter().any(|it| it.cell == identity)
-    }
-
-    /// `None` unless `offers` of the current identity's logs make a plan that keeps more than `successor`
-    /// did. No verdict says whether it has served.
-    pub fn weigh_successor(
-        &self,
-        successor: &Charter,
-        offers: &[SeatOffer],
-    ) -> Option<SuccessorVerdict> {
-        let old = self.current.as_ref()?;
-        let plan = successor.body.recovery.as_ref().filter(|plan| plan.from == old.id())?;
-        let floors = [&successor.floors(), &self.floors];
-        let believed =
-            offers.iter().filter(|it| !floors.iter().any(|of| is_shut_out(&it.quote, of)));
-        let lacks_a_commit = believed.clone().any(|it| saw_more_committed(it, &plan.chosen));
-        let logs = Vec::from_iter(believed.flat_map(|it| it.reported().read_logs()));
-        let vacant = old.vacant_members();
-        let is_new = |tips| plan.detail.iter().flat_map(|it| &it.tips).all(|it| it.1 != tips);
-        // `None` if they are too few for a plan.
-        let keep_more = |logs: &[ReadLog]| {
-            let logs = Vec::from_iter(logs.iter().map(|it| it.0));
-            let best = logs[choose_log(&logs, &vacant).ok()?].log.position;
-            let has_new_tips = logs.iter().filter_map(|it| tips(it.log)).any(is_new);
-            Some((best.rank(), has_new_tips) > (plan.chosen.rank(), false))
-        };
-        let (unread, read): (Vec<ReadLog>, Vec<ReadLog>) = logs
-            .iter()
-            .partition(|it| plan.missing.iter().any(|of| of.member == it.0.log.position.member));
-        let is_intact = check_intact_logs_suffice(&read, &unread, &vacant).is_ok();
-        keep_more(&logs)?.then(|| match keep_more(&read) {
-            None if !lacks_a_commit => SuccessorVerdict::InDoubt,
-            Some(false) if !lacks_a_commit && is_intact => SuccessorVerdict::BorneOut,
-            _ => SuccessorVerdict::Outdone,
-        })
-    }
-
-    /// The seats whose `offers` have a log that the saved plan has not read, and that matters.
+    /// The seats whose `offers` have a log that `plan` has not read, and that matters.
     ///
     /// Any such log may hold an acked write. But a host can make them up without end. So once the
     /// plan has been sent, or has heard a seat that is `named`, it takes a sign of loss.
     pub fn late_logs(
         &self,
+        plan: &Proposal,
         offers: &[SeatOffer],
         named: &BTreeSet<SeatId>,
     ) -> BTreeMap<SeatId, LateLog> {
-        let Some(plan) = self.saved_plan() else { return BTreeMap::new() };
         let (read, floors) = (plan.read_logs(), plan.charter.floors());
         let weigh = |offer: &SeatOffer| {
             let is_shut_out =
                 [&floors, &self.floors].iter().any(|it| is_shut_out(&offer.quote, it));
             let was_heard =
                 read.iter().any(|(it, _)| MachineTag::new(it.machine) == offer.machine());
-            let shows_loss = || plan.lacks_what_committed(offer) || plan.rests_on_damage(offer);
-            if is_shut_out || offer.reported().read_logs().all(|log| is_among(log, &read)) {
+            let logs = Vec::from_iter(offer.reported().read_logs());
+            let shows_loss = || plan.is_outdone_by(&logs);
+            if is_shut_out || logs.iter().all(|&log| is_among(log, &read)) {
                 None
             } else if plan.withheld.contains(&offer.seat) && !offer.has_handed_over() {
-                plan.lacks_what_committed(offer).then_some(LateLog::MayKeepMore)
+                plan.lacks_what_committed(&logs).then_some(LateLog::MayKeepMore)
             } else if self.has_sent(plan) || (was_heard && named.contains(&offer.seat)) {
                 shows_loss().then_some(LateLog::MayKeepMore)
-            } else if shows_loss() || offer.reported().read_logs().any(|log| adds_to(log, &read)) {
+            } else if shows_loss() || logs.iter().any(|&log| adds_to(log, &read)) {
                 Some(LateLog::MayKeepMore)
             } else {
                 Some(LateLog::Agrees)
@@ -136,6 +85,14 @@ impl Proposal {
         logs.flat_map(|log| &log.detail).any(|log| log.activated)
     }
 
+    /// Those that the `late` logs raise.
+    pub fn objections(&self, late: &BTreeMap<SeatId, LateLog>) -> Vec<Objection> {
+        let Some(old) = &self.succeeds else { return Vec::new() };
+        let (source, plan) = (old.id(), self.charter.id());
+        let seats = late.iter().filter(|it| *it.1 == LateLog::MayKeepMore);
+        seats.map(|(&seat, _)| Objection { source, plan, seat }).collect()
+    }
+
     /// The seats on which `earlier` read a log that this plan does not have in full.
     pub fn seats_lost_since(&self, earlier: &Self) -> Vec<SeatId> {
         let (read, mut lost) = (self.read_logs(), earlier.read_logs());
@@ -145,14 +102,19 @@ impl Proposal {
         seats.map(|seat| seat.id).collect()
     }
 
-    fn lacks_what_committed(&self, offer: &SeatOffer) -> bool {
-        self.charter.body.recovery.iter().any(|plan| saw_more_committed(offer, &plan.chosen))
+    /// Whether `logs` are a sign of loss: one is unread, and they saw more committed, or leave the
+    /// plan's intact logs no majority.
+    pub(crate) fn is_outdone_by(&self, logs: &[ReadLog]) -> bool {
+        let read = self.read_logs();
+        let mut vacant = self.succeeds.iter().map(|old| old.vacant_members());
+        let rests_on_damage = vacant.any(|it| check_intact_logs_suffice(&read, logs, &it).is_err());
+        logs.iter().any(|&log| !is_among(log, &read))
+            && (rests_on_damage || self.lacks_what_committed(logs))
     }
 
-    fn rests_on_damage(&self, witness: &SeatOffer) -> bool {
-        let (read, unused) = (self.read_logs(), Vec::from_iter(witness.reported().read_logs()));
-        let mut vacant = self.succeeds.iter().map(|old| old.vacant_members());
-        vacant.any(|vacant| check_intact_logs_suffice(&read, &unused, &vacant).is_err())
+    fn lacks_what_committed(&self, logs: &[ReadLog]) -> bool {
+        let mut plan = self.charter.body.recovery.iter();
+        plan.any(|plan| logs.iter().any(|&log| saw_more_committed(log, &plan.chosen)))
     }
 }
 
@@ -174,6 +136,6 @@ fn adds_to((offered, _): ReadLog, read: &[ReadLog]) -> bool {
         || (tips(log).is_some() && others().all(|it| tips(it) != tips(log)))
 }
 
-fn tips(log: &LogSummary) -> Option<Hash> {
+pub(crate) fn tips(log: &LogSummary) -> Option<Hash> {
     log.detail.as_ref()?.tips
 }

@@ -25,6 +25,7 @@ mod planning;
 mod proposal;
 mod records;
 mod seat_offer;
+mod unfinished;
 
 pub use assumptions::{Assumption, assumptions};
 pub use challenge::{Challenge, Serving};
@@ -32,8 +33,9 @@ pub use confirmation::{CheckedConfirmation, ConfirmationRequest};
 pub use directory::{CellDirectory, DirectoryChange};
 pub use error::SuccessionError;
 pub use install::{Installed, Workstation, install};
-pub use late_logs::{LateLog, SuccessorVerdict};
+pub use late_logs::{LateLog, Objection};
 pub use planning::{Drafted, PlanOptions, SetAside};
 pub use proposal::{CheckedProposal, Proposal};
 pub use records::{HolderRecord, HolderRecords};
 pub use seat_offer::{BadOffer, SeatOffer};
+pub use unfinished::{Setback, SuccessorVerdict};

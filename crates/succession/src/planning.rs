@@ -8,9 +8,9 @@ use tallyguard_protocol::admin::check_fits;
 use tallyguard_protocol::cell::{Seat, Seated};
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::founding::{
-    Charter, DraftError, LaterIdentity, LogDamage, LogEnd, LogPosition, LogSummary, Offer,
-    OperatorRecords, Recovery, VerifiedCharter, check_intact_logs_suffice, check_not_shut_out,
-    damage_to, draft_genesis, draft_recovery, floors_in_logs, is_shut_out,
+    Charter, DraftError, LaterIdentity, LogDamage, LogPosition, Offer, OperatorRecords, ReadLog,
+    Recovery, VerifiedCharter, check_intact_logs_suffice, check_not_shut_out, damage_to,
+    draft_genesis, draft_recovery, floors_in_logs, is_shut_out,
 };
 use tallyguard_protocol::ids::{CellId, MachineTag, SeatId};
 use tallyguard_protocol::planted::Bug;
@@ -28,8 +28,10 @@ pub struct PlanOptions {
     pub accept_damage: bool,
     /// The machines whose revocations the operator withdrew, and still trusts.
     pub cleared: BTreeSet<MachineTag>,
-    /// The successors from this directory that are given up. Their own logs show that they never served.
-    pub outdone: Vec<CellId>,
+    /// Successors that no holder has confirmed, so that a waiver need not go on from them.
+    pub abandon: Vec<CellId>,
+    /// A successor to go on from, though it may lack acked writes.
+    pub go_on_from: Option<CellId>,
 }
 
 /// Why an offer is no part of the plan.
@@ -91,7 +93,7 @@ impl CellDirectory {
             sent.generation() > old.generation()
                 && (self.check_is_latest(sent).is_err()
                     || never_committed(sent)
-                    || options.outdone.contains(&sent.id()))
+                    || options.abandon.contains(&sent.id()))
         };
         let operator = OperatorRecords {
             seats: options.seats.clone(),
@@ -248,15 +250,14 @@ fn seats_with_unread_logs(withheld: &[&SeatOffer], read: &[&SeatOffer]) -> Vec<S
 /// Entries that may never have committed show nothing, or one host could block every plan.
 fn check_nothing_is_left_out(plan: &Proposal, withheld: &[&SeatOffer]) -> Result<(), DraftError> {
     let Some(Recovery { chosen, .. }) = &plan.charter.body.recovery else { return Ok(()) };
-    match withheld.iter().find(|offer| saw_more_committed(offer, chosen)) {
+    let is_later = |log| saw_more_committed(log, chosen);
+    match withheld.iter().find(|offer| offer.reported().read_logs().any(is_later)) {
         Some(offer) => Err(DraftError::LaterLogLeftOut(offer.seat)),
         None => Ok(()),
     }
 }
 
-pub(crate) fn saw_more_committed(offer: &SeatOffer, chosen: &LogPosition) -> bool {
-    offer.reported().logs().any(|(log, end): (&LogSummary, &LogEnd)| {
-        let committed = log.position.committed;
-        (end.committed_term, committed) > chosen.rank() || committed > chosen.last_index
-    })
+pub(crate) fn saw_more_committed((offered, end): ReadLog, chosen: &LogPosition) -> bool {
+    let committed = offered.log.position.committed;
+    (end.committed_term, committed) > chosen.rank() || committed > chosen.last_index
 }

@@ -1,7 +1,9 @@
 //! Which logs a plan rests on, when a seat withholds its own or some are damaged.
 
+mod unfinished_model;
+
 use tallyguard_protocol::founding::{
-    DraftError, LaterIdentity, LogDetail, LogEnd, LogPosition, LogReport, LogSummary, Offer,
+    DraftError, LaterIdentity, LogDetail, LogEnd, LogPosition, LogReport, LogSummary, Marks, Offer,
     VerifiedCharter, draft_genesis,
 };
 use tallyguard_protocol::ids::{Hash, MachineTag, MemberId, SeatId};
@@ -40,6 +42,8 @@ struct Disk {
     vacated: Option<SeatId>,
     /// Every seat has had a new member since the founding.
     is_renewed: bool,
+    /// The last write that it knows of in each founder's log, its own too.
+    writes: Option<[u64; 3]>,
 }
 
 const PLAIN: Disk = Disk {
@@ -54,6 +58,7 @@ const PLAIN: Disk = Disk {
     has_revoked: None,
     vacated: None,
     is_renewed: false,
+    writes: None,
 };
 
 impl Ruin {
@@ -96,15 +101,22 @@ impl Ruin {
             volumes: 0,
             node_floor: 0,
             signer_floor: 0,
-            detail: Some(LogDetail::default()),
+            detail: Some(LogDetail {
+                tips: disk.writes.map(|it| Hash([it[at] as u8; 32])),
+                ..LogDetail::default()
+            }),
         };
         let (committed_term, is_damaged) = (disk.committed.0, disk.is_damaged);
+        let marks = |writes: [u64; 3]| Marks {
+            own: writes[at],
+            heard: body.founders.iter().map(|it| it.member).zip(writes).collect(),
+        };
         let mut end = LogEnd {
             committed_term,
             is_damaged,
             is_unchecked: disk.is_unchecked,
             is_ended: disk.is_ended,
-            marks: disk.is_ended.then(Default::default),
+            marks: disk.writes.map(marks).or(disk.is_ended.then(Default::default)),
             ..LogEnd::default()
         };
         end.tail_floors.revoked.extend(disk.revokes.map(|seat| self.machine(seat)));
@@ -120,6 +132,15 @@ impl Ruin {
         });
         let report = node.sign(report).statement;
         SeatOffer::verify(&self.old, &body.rules.seats[at], NONCE, offer, report).unwrap()
+    }
+
+    fn offer_no_log(&self, seat: usize, later: Option<LaterIdentity>) -> SeatOffer {
+        let (rules, later) = (&self.old.body.rules, Vec::from_iter(later));
+        let node = self.bed.launch(seat as u64, Testbed::node_manifest(rules.origin()));
+        let offer =
+            node.sign(Offer { recovering: Some(self.old.id()), later, ..empty_offer(&self.bed) });
+        let report = node.sign(LogReport::default()).statement;
+        SeatOffer::verify(&self.old, &rules.seats[seat], NONCE, offer, report).unwrap()
     }
 
     /// Seats 0, 1 and so on offer `disks`. None hands its logs over.
@@ -298,12 +319,8 @@ fn a_revocation_is_dropped_only_if_a_later_log_that_is_believed_lacks_it() {
 /// that founder has its vote, its empty disk could be a wiped one.
 fn plan_beside_an_unwritten_founder(vacated: Option<SeatId>) -> Result<Proposal, DraftError> {
     let ruin = Ruin::new();
-    let node = ruin.bed.launch(1, Testbed::node_manifest(ruin.old.body.rules.origin()));
-    let offer = node.sign(Offer { recovering: Some(ruin.old.id()), ..empty_offer(&ruin.bed) });
-    let (seats, report) = (ruin.old.body.rules.seats.clone(), node.sign(LogReport::default()));
-    let empty = SeatOffer::verify(&ruin.old, &seats[1], NONCE, offer, report.statement).unwrap();
-    let options = PlanOptions { seats, ..without_the_last() };
-    let offers = [ruin.offer(0, Disk { vacated, ..PLAIN }), empty];
+    let options = PlanOptions { seats: ruin.old.body.rules.seats.clone(), ..without_the_last() };
+    let offers = [ruin.offer(0, Disk { vacated, ..PLAIN }), ruin.offer_no_log(1, None)];
     ruin.directory.plan(&ruin.old, &options, &offers).plan
 }
 

@@ -151,11 +151,9 @@ fn has_opened(cell: &Cell, plan: &Charter, nodes: &Statuses) -> bool {
 /// None if the proposal has been overtaken, so that a new one is needed.
 fn step_for(directory: &CellDirectory, proposal: &Proposal) -> Option<NextStep> {
     let charter = &proposal.charter;
-    let is_confirmed =
-        |id| directory.confirmation.iter().any(|it| it.charter.id() == id && it.is_complete());
     let is_up_to_date = directory.check_is_up_to_date(charter).is_ok();
     match directory.check_proposal(proposal) {
-        Ok(_) if is_up_to_date || is_confirmed(charter.id()) => Some(NextStep::Apply),
+        Ok(_) if is_up_to_date || directory.is_confirmed(charter.id()) => Some(NextStep::Apply),
         Err(SuccessionError::NotSigned(_)) if is_up_to_date && !directory.is_refused(proposal) => {
             Some(NextStep::SignPlan(Box::new(charter.clone())))
         }

@@ -7,12 +7,14 @@ use crate::records::receipts::Receipts;
 use anyhow::{Context, Result};
 use std::path::{Path, PathBuf};
 use tallyguard_protocol::activation::Activation;
-use tallyguard_protocol::ids::PublicKey;
+use tallyguard_protocol::ids::{CellId, PublicKey};
 use tallyguard_succession::{
-    CellDirectory, ConfirmationRequest, DirectoryChange, HolderRecord, Proposal,
+    CellDirectory, ConfirmationRequest, DirectoryChange, HolderRecord, Objection, Proposal,
 };
 
 const REFUSAL: &str = "refusal-";
+const SENT_PLAN: &str = "sent-plan-";
+const OBJECTION: &str = "objection-";
 
 impl Document for Proposal {
     const FORMAT: &'static str = "proposal";
@@ -33,6 +35,10 @@ impl Document for ConfirmationRequest {
 
 impl Document for HolderRecord {
     const FORMAT: &'static str = "refusing holder's record";
+}
+
+impl Document for Objection {
+    const FORMAT: &'static str = "objection to a plan";
 }
 
 impl Document for Activation {
@@ -81,6 +87,8 @@ fn read_records(cell: &Cell) -> Result<CellDirectory> {
     }
     Ok(CellDirectory {
         sent,
+        sent_plans: load_all(cell.documents(SENT_PLAN)?)?,
+        objections: objections(cell)?,
         activated,
         last_order: receipts.last_order()?,
         floors: floor_records::owed_by(cell)?,
@@ -93,6 +101,7 @@ fn read_records(cell: &Cell) -> Result<CellDirectory> {
 pub fn write(cell: &Cell, change: DirectoryChange) -> Result<()> {
     match change {
         DirectoryChange::Sent(charter) => {
+            keep_plan(cell, charter.id())?;
             charter.replace(&cell.generation_path(charter.generation()))
         }
         DirectoryChange::Confirmation(request) => request.replace(&cell.confirmation_path()),
@@ -108,10 +117,8 @@ pub fn write(cell: &Cell, change: DirectoryChange) -> Result<()> {
             Receipts::of(cell).keep_activation(charter, receipt)
         }
         DirectoryChange::Finished => {
-            let spent = [cell.proposal_path(), cell.confirmation_path(), objection_path(cell)];
-            for path in
-                spent.into_iter().chain(cell.documents(REFUSAL)?).chain(cell.documents(OUTDONE)?)
-            {
+            let spent = [cell.proposal_path(), cell.confirmation_path()];
+            for path in spent.into_iter().chain(cell.documents(REFUSAL)?).chain(evidence(cell)?) {
                 if exists(&path)? {
                     std::fs::remove_file(&path)
                         .with_context(|| format!("cannot remove {path:?}"))?;
@@ -122,10 +129,34 @@ pub fn write(cell: &Cell, change: DirectoryChange) -> Result<()> {
     }
 }
 
-pub(crate) const OUTDONE: &str = "outdone-";
+/// The next draft replaces the proposal, and may have to be weighed against it.
+fn keep_plan(cell: &Cell, id: CellId) -> Result<()> {
+    let saved = Proposal::load_if_sound(&cell.proposal_path())?;
+    let Some(mut plan) = saved.filter(|it| it.charter.id() == id && it.succeeds.is_some()) else {
+        return Ok(());
+    };
+    plan.carried.clear();
+    plan.replace(&cell.dir.join(format!("{SENT_PLAN}{id:.16}.json")))
+}
 
-pub(crate) fn objection_path(cell: &Cell) -> PathBuf {
-    cell.dir.join("objection.json")
+pub(crate) fn objections(cell: &Cell) -> Result<Vec<Objection>> {
+    load_all(cell.documents(OBJECTION)?)
+}
+
+pub(crate) fn keep_objections(cell: &Cell, objections: &[Objection]) -> Result<()> {
+    let path =
+        |it: &Objection| cell.dir.join(format!("{OBJECTION}{:.16}-{}.json", it.plan, it.seat));
+    objections.iter().try_for_each(|it| it.replace(&path(it)))
+}
+
+/// The files of the sent plans and the objections. Each is one fact, so a merge takes their union.
+pub(crate) fn evidence(cell: &Cell) -> Result<Vec<PathBuf>> {
+    Ok([cell.documents(SENT_PLAN)?, cell.documents(OBJECTION)?].concat())
+}
+
+/// Fails if one of those is damaged.
+pub(crate) fn check_evidence(cell: &Cell) -> Result<()> {
+    load_all::<Proposal>(cell.documents(SENT_PLAN)?).and(objections(cell)).map(drop)
 }
 
 fn chosen_dir(cell: &Cell) -> PathBuf {

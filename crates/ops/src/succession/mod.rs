@@ -5,7 +5,7 @@ pub mod holder;
 pub mod install;
 pub(crate) mod local_holders;
 mod offers;
-mod outdone;
 pub mod planning;
 mod saved_plan;
 pub mod signing;
+mod unfinished;

@@ -8,22 +8,19 @@ use crate::records::exported;
 use crate::records::{directory, floor_records};
 use crate::succession::founding::enrolled_seat;
 use crate::succession::offers::{fetch_logs, offers_of, present_offers};
-use crate::succession::outdone::{Outdone, keeps_as_much};
-use crate::succession::saved_plan::{SavedPlan, check_pending_floors, objections, objectors};
+use crate::succession::saved_plan::{
+    SavedPlan, check_pending_floors, has_only_owed_floors, objectors,
+};
+use crate::succession::unfinished::check_successor;
 use crate::waiting::{in_parallel, retry};
 use crate::{MeshDir, unavailable};
 use anyhow::{Result, bail};
 use serde::Serialize;
 use std::time::Duration;
 use tallyguard_protocol::cell::Seat;
-use tallyguard_protocol::founding::{
-    Charter, DraftError, LogEnd, LogPosition, LogSummary, VerifiedCharter,
-};
+use tallyguard_protocol::founding::{DraftError, LogEnd, LogPosition, LogSummary, VerifiedCharter};
 use tallyguard_protocol::ids::SeatId;
-use tallyguard_serve::logging::say;
-use tallyguard_succession::{
-    CellDirectory, DirectoryChange, PlanOptions, Proposal, SeatOffer, SuccessorVerdict,
-};
+use tallyguard_succession::{CellDirectory, DirectoryChange, PlanOptions, Proposal, SeatOffer};
 
 /// What the recovery nodes found, and the plan that follows from it, if any does.
 pub struct Survey {
@@ -54,6 +51,7 @@ pub fn take_up_source(
     cell: &Cell,
     options: &PlanOptions,
     dry_run: bool,
+    timeout: Duration,
 ) -> Result<(CellDirectory, VerifiedCharter)> {
     if !dry_run {
         // A directory that turns out to be old is mended by a merge.
@@ -64,107 +62,25 @@ pub fn take_up_source(
     if source.id() == cell.charter()?.id() {
         return Ok((directory, source));
     }
-    if !options.accept_damage
-        && let Some(finding) = weigh(cell, &directory, &source, options)?
-    {
-        if !dry_run {
-            finding.note(cell, source.id())?;
-        }
-        bail!(
-            "the cell would go on from its successor {:.16}, but the old logs may hold more than \
-             that one began with, so acked writes may be lost. If it never served, delete the \
-             cell's confirmation.json and refusal files, and have the next plan signed by a quorum \
-             of holders who have not confirmed it. If there is none, add --accept-damage",
-            source.id()
-        );
-    }
+    check_successor(cell, &directory, &source, options, dry_run, timeout)?;
     if !dry_run {
         make_current(cell, &source)?;
     }
     Ok((directory, source))
 }
 
-/// What speaks against going on from `successor`, on file or on offer.
-fn weigh(
+/// Weighs a `fresh` plan against all that was on offer before. A seat that has stopped one plan stops
+/// every other that has no log of it, unless it is named.
+fn check_fresh_plan(
     cell: &Cell,
     directory: &CellDirectory,
-    successor: &Charter,
-    options: &PlanOptions,
-) -> Result<Option<Outdone>> {
-    let id = successor.id();
-    let Some(old) = directory.current.as_ref().filter(|_| !directory.has_chosen(id)) else {
-        return Ok(None);
-    };
-    let verdict = match objections(cell, old.id())?.iter().any(|it| it.1 == id) {
-        true => Some(SuccessorVerdict::Outdone),
-        false => {
-            let offers = present_offers(cell, old, &options.seats, &options.without);
-            directory.weigh_successor(successor, &offers)
-        }
-    };
-    Ok(match (Outdone::of(cell, id)?, verdict) {
-        (None | Some(Outdone::InDoubt), Some(verdict)) => match verdict {
-            SuccessorVerdict::BorneOut => None,
-            SuccessorVerdict::InDoubt => Some(Outdone::InDoubt),
-            SuccessorVerdict::Outdone => Some(Outdone::Refused),
-        },
-        (Some(Outdone::Kept), _) => None,
-        (on_file, _) => on_file,
-    })
-}
-
-/// If `plan` has read the logs of an outdone successor, and they show that it never served, goes back
-/// to that one's source. Nothing else shows it: old logs may outlive a successor's activation.
-fn settle_outdone_source(
-    cell: &Cell,
-    directory: &CellDirectory,
-    plan: &Proposal,
-    accepts_loss: bool,
-) -> Result<()> {
-    let id = cell.charter()?.id();
-    let verdict = Outdone::of(cell, id)?.filter(|_| !directory.has_chosen(id));
-    let Some(Outdone::BeingRead { source }) = verdict else { return Ok(()) };
-    if plan.reads_an_activation() {
-        say(format_args!(
-            "WARNING: {id:.16} has served, so the cell cannot go back, though the logs of {:.16} may \
-             hold acked writes that it lacks. Verify every volume of cell {}",
-            source.id(),
-            cell.name
-        ));
-        return Ok(());
-    }
-    if plan.damaged_logs().is_empty() && plan.withheld.is_empty() {
-        let source = source.into_verified(&directory.rules.origin())?;
-        // In this order, a crash only has the logs read again.
-        make_current(cell, &source)?;
-        Outdone::NeverServed.note(cell, id)?;
-        return Err(unavailable!(
-            "the logs of {id:.16} show that it never served, and those of {:.16} hold more, so that is \
-             the identity to recover. Copy {:?} to each node's machine, start every recovery node \
-             again, and run this again",
-            source.id(),
-            cell.charter_path()
-        ));
-    }
-    if !accepts_loss {
-        bail!(
-            "{id:.16} may have served, but the logs of {:.16} may hold acked writes that it lacks. Go \
-             on from it with --accept-damage, and verify every volume. Or, if it never served, have \
-             its seats hand over sound logs that show it, and run this again",
-            source.id()
-        );
-    }
-    Ok(())
-}
-
-/// A seat that has stopped one plan stops every other that has no log of it, unless it is named.
-fn check_objectors_are_heard(
-    cell: &Cell,
-    source: &Charter,
+    fresh: &Proposal,
     logs: &[FoundLog],
     options: &PlanOptions,
 ) -> Result<()> {
-    for (seat, _) in objections(cell, source.id())? {
+    let source = fresh.succeeds.as_ref().map(|it| it.id());
+    for seat in directory.objections.iter().filter(|it| Some(it.source) == source).map(|it| it.seat)
+    {
         let is_awaited =
             options.seats.iter().any(|it| it.id == seat) && !options.without.contains(&seat);
         if is_awaited && logs.iter().all(|log| log.on_seat != seat) {
@@ -175,11 +91,12 @@ fn check_objectors_are_heard(
             );
         }
     }
-    Ok(())
+    directory.check_is_no_setback(fresh, options)?;
+    check_pending_floors(cell, fresh)
 }
 
 /// The logs may have lost any order, such as the one that restricted the cell.
-fn with_restriction(cell: &Cell, mut directory: CellDirectory) -> Result<CellDirectory> {
+pub(super) fn with_restriction(cell: &Cell, mut directory: CellDirectory) -> Result<CellDirectory> {
     exported::check_is_whole(cell.mesh_path())?;
     if gaps::is_one_of_several(&MeshDir::open(cell.mesh_path())?, cell)? {
         directory.floors.await_entries();
@@ -200,42 +117,10 @@ pub fn draft(
     dry_run: bool,
     timeout: Duration,
 ) -> Result<Survey> {
-    let (directory, source) = take_up_source(cell, options, dry_run)?;
-    let mut options = options.clone();
-    for sent in &directory.sent {
-        if matches!(Outdone::of(cell, sent.id())?, Some(Outdone::NeverServed)) {
-            options.outdone.push(sent.id());
-        }
-    }
-    let mut survey = survey(cell, &directory, &source, &options, timeout);
-    let has_no_way_back = |successor: &Charter| match &survey.plan {
-        Ok(plan) => options.waiver && !keeps_as_much(&plan.charter, successor),
-        Err(_) => survey.opened.as_ref().is_some_and(|it| it.id() == successor.id()),
-    };
-    let is_of_source =
-        |it: &Charter| it.body.recovery.as_ref().is_some_and(|it| it.from == source.id());
-    let mut given_up = directory.sent.iter().filter(|it| options.outdone.contains(&it.id()));
-    if let Some(id) = given_up.find(|it| is_of_source(it) && has_no_way_back(it)).map(|it| it.id())
-    {
-        if !options.accept_damage {
-            bail!(
-                "{id:.16} never served, but the old logs now on offer may hold less than it began \
-                 with. Bring back those that it was planned from. Or go on from it with \
-                 --accept-damage, and verify every volume"
-            );
-        }
-        if !dry_run {
-            Outdone::Kept.note(cell, id)?;
-        }
-        options.outdone.retain(|&it| it != id);
-        survey = self::survey(cell, &directory, &source, &options, timeout);
-    }
+    let (directory, source) = take_up_source(cell, options, dry_run, timeout)?;
+    let survey = survey(cell, &directory, &source, options, timeout);
     if let Ok(plan) = &survey.plan {
-        if !dry_run {
-            settle_outdone_source(cell, &directory, plan, options.accept_damage)?;
-        }
-        check_objectors_are_heard(cell, &source, &survey.logs, &options)?;
-        check_pending_floors(cell, plan)?;
+        check_fresh_plan(cell, &directory, plan, &survey.logs, options)?;
     }
     match &survey.plan {
         _ if dry_run && source.id() != cell.charter()?.id() => {}
@@ -245,10 +130,8 @@ pub fn draft(
         Err(_) => _ = latest::check(cell)?,
     }
     if let Some(opened) = survey.opened.as_ref().filter(|_| !dry_run) {
-        if weigh(cell, &directory, opened, &options)?.is_some() {
-            Outdone::BeingRead { source: Box::new(Charter::clone(&source)) }
-                .note(cell, opened.id())?;
-        }
+        let directory = CellDirectory { current: Some(source), ..directory };
+        check_successor(cell, &directory, opened, options, dry_run, timeout)?;
         make_current(cell, opened)?;
     }
     Ok(survey)
@@ -265,13 +148,14 @@ pub fn redraft(cell: &Cell, mut asked: PlanOptions, timeout: Duration) -> Result
         // The plan already warns of a seat that goes on withholding them.
         fetch_logs(cell, offer, timeout).ok();
     }
-    let on_offer = directory.late_logs(&offers, &asked.without);
-    let mut late = objectors(cell, proposal, &on_offer)?;
+    let on_offer = directory.late_logs(proposal, &offers, &asked.without);
+    let mut late = objectors(cell, &directory, proposal, &on_offer)?;
     late.retain(|seat| !on_offer.contains_key(seat));
     late.extend(on_offer.keys());
-    let mut owed = proposal.floors_in_logs()?;
-    owed.raise_to(&directory.floors);
-    if late.is_empty() && asked.seats == records.seats && owed.cover(&proposal.charter.floors()) {
+    if late.is_empty()
+        && asked.seats == records.seats
+        && has_only_owed_floors(&directory, proposal)?
+    {
         return check_pending_floors(cell, proposal).map(|()| None);
     }
     let is_listed = |id: SeatId, seats: &[Seat]| seats.iter().any(|seat| seat.id == id);
@@ -282,7 +166,7 @@ pub fn redraft(cell: &Cell, mut asked: PlanOptions, timeout: Duration) -> Result
     };
     asked.without.extend(records.without.iter().filter(stays_out));
     asked.cleared.extend(&proposal.cleared);
-    asked.outdone.extend(&records.abandoned);
+    asked.abandon.extend(&records.abandoned);
     asked.waiver |= proposal.charter.has_waiver();
     let survey = survey(cell, &directory, old, &asked, timeout);
     if let Ok(fresh) = &survey.plan {
@@ -295,8 +179,7 @@ pub fn redraft(cell: &Cell, mut asked: PlanOptions, timeout: Duration) -> Result
                  `tallyguard recover plan`"
             );
         }
-        check_objectors_are_heard(cell, old, &survey.logs, &asked)?;
-        check_pending_floors(cell, fresh)?;
+        check_fresh_plan(cell, &directory, fresh, &survey.logs, &asked)?;
         fresh.replace(&cell.proposal_path())?;
     }
     Ok(Some(survey))

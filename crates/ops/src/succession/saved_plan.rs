@@ -2,15 +2,14 @@
 
 use super::founding::enrolled_seat;
 use super::offers::present_offers;
+use super::planning::with_restriction;
 use crate::MeshDir;
 use crate::cell::Cell;
-use crate::files::document::Document;
 use crate::records::{directory, withdrawals};
 use anyhow::{Result, bail};
-use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use tallyguard_protocol::founding::{OperatorRecords, VerifiedCharter};
-use tallyguard_protocol::ids::{CellId, SeatId};
+use tallyguard_protocol::ids::SeatId;
 use tallyguard_serve::logging::say;
 use tallyguard_succession::{CellDirectory, LateLog, Proposal};
 
@@ -28,40 +27,24 @@ impl<'a> SavedPlan<'a> {
     }
 }
 
-/// The seats whose logs may keep more than a plan to recover `source` does, each with that plan.
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Objection {
-    source: CellId,
-    seats: BTreeSet<(SeatId, CellId)>,
-}
-
-impl Document for Objection {
-    const FORMAT: &'static str = "objection to a plan";
-}
-
-/// Every seat that has ever offered a log which may keep more than `plan`. They are kept on file, since
-/// such a seat may go away again.
+/// Every seat that has ever offered a log which may keep more than `plan`, now that these are `late`.
 pub(super) fn objectors(
     cell: &Cell,
+    directory: &CellDirectory,
     plan: &Proposal,
     late: &BTreeMap<SeatId, LateLog>,
 ) -> Result<Vec<SeatId>> {
-    let Some(source) = plan.succeeds.as_ref().map(|it| it.id()) else { return Ok(Vec::new()) };
-    let (plan, mut seats) = (plan.charter.id(), objections(cell, source)?);
-    let before = seats.len();
-    seats.extend(late.iter().filter(|it| *it.1 == LateLog::MayKeepMore).map(|it| (*it.0, plan)));
-    let objectors = seats.iter().filter(|it| it.1 == plan).map(|it| it.0).collect();
-    if seats.len() > before {
-        Objection { source, seats }.replace(&directory::objection_path(cell))?;
-    }
-    Ok(objectors)
+    let (raised, mut seats) = (plan.objections(late), directory.objectors(plan.charter.id()));
+    directory::keep_objections(cell, &raised)?;
+    seats.extend(raised.iter().map(|it| it.seat));
+    Ok(Vec::from_iter(seats))
 }
 
-/// Each seat that has stopped a plan to recover `source`, with that plan.
-pub(super) fn objections(cell: &Cell, source: CellId) -> Result<BTreeSet<(SeatId, CellId)>> {
-    let known = Objection::load_if_there(&directory::objection_path(cell))?;
-    Ok(known.filter(|it| it.source == source).map(|it| it.seats).unwrap_or_default())
+/// Whether the logs or the directory still ask for all that `plan` shuts out.
+pub(super) fn has_only_owed_floors(directory: &CellDirectory, plan: &Proposal) -> Result<bool> {
+    let mut owed = plan.floors_in_logs()?;
+    owed.raise_to(&directory.floors);
+    Ok(owed.cover(&plan.charter.floors()))
 }
 
 pub(super) fn check_pending_floors(cell: &Cell, plan: &Proposal) -> Result<()> {
@@ -77,24 +60,7 @@ pub(super) fn check(mesh: &MeshDir, cell: &Cell, accepts_loss: bool) -> Result<(
     let signed =
         SavedPlan::of(&directory).filter(|it| directory.check_proposal(it.proposal).is_ok());
     let Some(saved) = signed else { return Ok(()) };
-    if !directory.has_sent(saved.proposal) {
-        check_pending_floors(cell, saved.proposal)?;
-    }
-    let id = saved.proposal.charter.id();
-    let seats = Vec::from_iter(cell.seats.iter().flat_map(|seat| enrolled_seat(mesh, seat)));
-    let offers = present_offers(cell, saved.old, &seats, &saved.records.without);
-    let late =
-        objectors(cell, saved.proposal, &directory.late_logs(&offers, &saved.records.without))?;
-    let is_confirmed =
-        directory.confirmation.iter().any(|it| it.charter.id() == id && it.is_complete());
-    let finding =
-        format!("seats {late:?} offer logs that the plan lacks, so it may lose acked writes");
-    if late.is_empty() {
-        return Ok(());
-    } else if is_confirmed && accepts_loss {
-        say(format_args!("WARNING: {finding}. Verify every volume of cell {}", cell.name));
-        return Ok(());
-    }
+    let is_confirmed = directory.is_confirmed(saved.proposal.charter.id());
     let remedy = if is_confirmed {
         "The holders have confirmed its successor, so the cell cannot go back. Keep those seats' files \
          as evidence, activate it with `tallyguard recover --accept-damage`, and verify every volume"
@@ -103,5 +69,25 @@ pub(super) fn check(mesh: &MeshDir, cell: &Cell, accepts_loss: bool) -> Result<(
     } else {
         "Plan again"
     };
+    if !is_confirmed {
+        check_pending_floors(cell, saved.proposal)?;
+        if !has_only_owed_floors(&with_restriction(cell, directory.clone())?, saved.proposal)? {
+            bail!(
+                "the plan has a floor or a revocation that this directory does not ask for. {remedy}"
+            );
+        }
+    }
+    let seats = Vec::from_iter(cell.seats.iter().flat_map(|seat| enrolled_seat(mesh, seat)));
+    let offers = present_offers(cell, saved.old, &seats, &saved.records.without);
+    let late = directory.late_logs(saved.proposal, &offers, &saved.records.without);
+    let late = objectors(cell, &directory, saved.proposal, &late)?;
+    let finding =
+        format!("seats {late:?} offer logs that the plan lacks, so it may lose acked writes");
+    if late.is_empty() {
+        return Ok(());
+    } else if is_confirmed && accepts_loss {
+        say(format_args!("WARNING: {finding}. Verify every volume of cell {}", cell.name));
+        return Ok(());
+    }
     bail!("{finding}. {remedy}")
 }

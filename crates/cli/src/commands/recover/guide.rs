@@ -75,7 +75,7 @@ fn take(step: NextStep, args: &Args, mesh: &MeshDir, cell: &Cell) -> Result<Stag
         NextStep::Halt(seats) => Ok(Stage::Halt(seats)),
         NextStep::Plan => {
             // The nodes of a later identity may be running, and then the next step is another.
-            if plan::take_up_source(cell, &args.plan.options(mesh, cell)?, false)? {
+            if plan::take_up_source(cell, &args.plan.options(mesh, cell)?, false, timeout)? {
                 return advance(args, mesh, cell);
             }
             if on_file.is_some() {

@@ -11,7 +11,7 @@ use tallyguard_ops::cell::Cell;
 use tallyguard_ops::succession::planning::{self, FoundLog, Survey};
 use tallyguard_ops::succession::signing;
 use tallyguard_protocol::founding::VerifiedCharter;
-use tallyguard_protocol::ids::{MachineTag, SeatId};
+use tallyguard_protocol::ids::{CellId, MachineTag, SeatId};
 use tallyguard_sdk::Code;
 use tallyguard_serve::logging;
 use tallyguard_succession::PlanOptions;
@@ -39,6 +39,15 @@ pub struct PlanArgs {
     /// The roots are told.
     #[arg(long, value_name = "SEAT")]
     pub revocation_withdrawn: Vec<SeatId>,
+    // These two gain a plan where `recover` would stop; nothing to measure. Off, since the wrong one
+    // loses acked writes. Turn one on when `recover` asks. See journal/late-logs.md.
+    /// Go on from this successor, though old logs may hold acked writes that it lacks.
+    #[arg(long, value_name = "ID", conflicts_with = "abandon")]
+    pub go_on_from: Option<CellId>,
+    /// With --waiver, plan from the old logs though this successor has started. No quorum of the
+    /// holders may have confirmed it.
+    #[arg(long, value_name = "ID")]
+    pub abandon: Vec<CellId>,
 }
 
 impl PlanArgs {
@@ -49,12 +58,15 @@ impl PlanArgs {
             waiver: self.waiver || other.waiver,
             accept_damage: self.accept_damage || other.accept_damage,
             revocation_withdrawn: [self.revocation_withdrawn, other.revocation_withdrawn].concat(),
+            go_on_from: self.go_on_from.or(other.go_on_from),
+            abandon: [self.abandon, other.abandon].concat(),
         }
     }
 
     pub fn options(&self, mesh: &MeshDir, cell: &Cell) -> anyhow::Result<PlanOptions> {
         let mut options = planning::options(mesh, cell, &self.without, self.waiver)?;
         options.accept_damage = self.accept_damage;
+        (options.go_on_from, options.abandon) = (self.go_on_from, self.abandon.clone());
         for &seat in &self.revocation_withdrawn {
             options.cleared.insert(MachineTag::new(mesh.machine(&cell.seat(seat)?.machine)?));
         }
@@ -63,9 +75,14 @@ impl PlanArgs {
 }
 
 /// Returns whether the identity to recover is another than the current one, and says so.
-pub fn take_up_source(cell: &Cell, options: &PlanOptions, dry_run: bool) -> anyhow::Result<bool> {
+pub fn take_up_source(
+    cell: &Cell,
+    options: &PlanOptions,
+    dry_run: bool,
+    timeout: Duration,
+) -> anyhow::Result<bool> {
     let current = cell.charter()?.id();
-    let (_, source) = planning::take_up_source(cell, options, dry_run)?;
+    let (_, source) = planning::take_up_source(cell, options, dry_run, timeout)?;
     let has_gone_on = source.id() != current;
     if has_gone_on {
         announce_source(cell, &source, dry_run);
@@ -93,7 +110,7 @@ pub fn draft(
     timeout: Duration,
 ) -> anyhow::Result<Survey> {
     let options = args.options(mesh, cell)?;
-    take_up_source(cell, &options, dry_run)?;
+    take_up_source(cell, &options, dry_run, timeout)?;
     let survey = planning::draft(cell, &options, dry_run, timeout)?;
     survey.opened.iter().for_each(|opened| announce_source(cell, opened, dry_run));
     Ok(survey)

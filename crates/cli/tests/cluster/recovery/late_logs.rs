@@ -10,6 +10,7 @@ use std::time::Duration;
 use tallyguard_control::admin_client::ask;
 use tallyguard_ops::files::document::Document;
 use tallyguard_protocol::admin::AdminRequest;
+use tallyguard_protocol::ids::CellId;
 use tallyguard_succession::{HolderRecord, Proposal};
 use tallyguard_supervisor::node::{NodeJob, Ports};
 use tallyguard_supervisor::supervisor::{FirstLaunch, Policy, Supervisor};
@@ -161,15 +162,19 @@ fn start_again(mesh: &Local) {
     mesh.operator("recover --accept-damage").fails(6, "");
 }
 
+fn planned(mesh: &Local) -> CellId {
+    Proposal::load(&mesh.cell().proposal_path()).unwrap().charter.id()
+}
+
 #[test]
 fn a_waiver_does_not_go_on_from_an_abandoned_successor_that_lacks_writes() {
     let (mesh, written) = with_a_successor_that_lacks_writes(" --waiver");
+    let abandon = format!("--abandon {}", planned(&mesh));
     // Not even once a plain draft has replaced that successor's plan.
     start_again(&mesh);
-    for (code, said) in [(3, "has gone on to"), (3, "show that it never served"), (6, "")] {
-        mesh.read_logs_on(0..3);
-        mesh.operator("recover --accept-damage --waiver").fails(code, said);
-    }
+    mesh.operator("recover --accept-damage --waiver").fails(1, &abandon);
+    let planned = mesh.operator(&format!("recover --accept-damage --waiver {abandon}"));
+    planned.fails(6, "this plan abandons");
     mesh.sign_and_apply();
     assert_kept(&mesh, &written);
 }
@@ -177,22 +182,46 @@ fn a_waiver_does_not_go_on_from_an_abandoned_successor_that_lacks_writes() {
 #[test]
 fn a_waiver_keeps_that_successor_if_the_old_logs_then_give_no_plan_as_good() {
     let (mesh, _) = with_a_successor_that_lacks_writes(" --waiver");
-    let (old, waive) = (format!("{:.16}", mesh.cell().charter().unwrap().id()), "recover --waiver");
-    let round = |flag, code, said| {
+    let (old, id) = (format!("{:.16}", mesh.cell().charter().unwrap().id()), planned(&mesh));
+    let round = |flag: &str, code, said| {
         mesh.read_logs_on(0..3);
-        mesh.operator(&format!("{waive}{flag}")).fails(code, said);
+        mesh.operator(&format!("recover --waiver{flag}")).fails(code, said);
     };
     start_again(&mesh);
-    round(" --accept-damage", 3, "has gone on to");
-    round("", 3, "show that it never served");
     for file in (0..2).flat_map(|seat| fs::read_dir(mesh.disk(seat)).unwrap().map(Result::unwrap)) {
         if file.file_name().to_string_lossy().contains(&old) {
             fs::remove_file(file.path()).unwrap();
         }
     }
-    round("", 1, "may hold less");
-    round(" --accept-damage", 3, "has gone on to");
+    round(" --accept-damage", 1, "--go-on-from");
+    round(&format!(" --abandon {id}"), 1, "--go-on-from");
+    round(&format!(" --go-on-from {id}"), 3, "has gone on to");
     round("", 6, "");
+}
+
+#[test]
+fn a_first_run_with_the_nodes_down_does_not_go_on_from_a_confirmed_successor() {
+    let (mesh, _) = with_a_successor_that_lacks_writes("");
+    [1, 3].into_iter().for_each(|root| drop(mesh.confirm(root).ok()));
+    mesh.cut_power();
+    for command in ["recover", "recover --accept-damage", "recover plan"] {
+        mesh.operator(&format!("{command} --timeout 0.1")).fails(3, "seats [0, 1, 2] must offer");
+    }
+    mesh.read_logs_on(0..2);
+    mesh.operator("recover --timeout 0.1").fails(3, "seats [2] must offer");
+    mesh.read_logs_on([2]);
+    mesh.operator("recover").fails(1, "--accept-damage");
+}
+
+#[test]
+fn a_merge_takes_an_objection() {
+    let (mesh, _) = with_a_successor_that_lacks_writes("");
+    mesh.copy_directory();
+    mesh.operator("recover").fails(1, "Let no holder confirm it");
+    exchange(&mesh.cell().dir, &mesh.scratch("copy/cells/main"));
+    mesh.nodes()[2].kill();
+    mesh.operator("config merge copy --trust --yes").ok();
+    mesh.operator("recover").fails(1, "Let no holder confirm it");
 }
 
 #[test]
@@ -202,6 +231,7 @@ fn nor_does_one_holders_confirmation_choose_it() {
     start_again(&mesh);
     mesh.sign_plan(1).fails(2, "latest identity");
     mesh.operator("recover").fails(1, "holders who have not confirmed it");
+    mesh.operator("recover --accept-damage").fails(1, "holders who have not confirmed it");
     [2, 3].into_iter().for_each(|root| drop(mesh.sign_plan(root).ok()));
     mesh.finish([2, 3]);
     assert_kept(&mesh, &written);
@@ -226,9 +256,10 @@ fn a_waiver_does_not_give_up_a_successor_that_has_served() {
             }
         }
     }
-    for (code, said) in [(3, "has gone on to"), (6, "has served")] {
+    let go_on = format!(" --go-on-from {}", planned(&mesh));
+    for (flag, code, said) in [("", 1, go_on.trim()), (&go_on, 3, "has gone on to"), ("", 6, "")] {
         mesh.read_logs_on(0..3);
-        mesh.operator("recover --waiver").fails(code, said);
+        mesh.operator(&format!("recover --waiver{flag}")).fails(code, said);
     }
     assert_eq!(mesh.cell().charter().unwrap().predecessors().len(), 1);
 }

@@ -214,6 +214,23 @@ fn and_in_one_that_merges_the_withdrawal_after_its_draft() {
     mesh.operator("recover").fails(1, "withdrawn or void");
     [1, 3].into_iter().for_each(|root| drop(mesh.sign_plan(root).ok()));
     mesh.apply().fails(1, "withdrawn or void");
+    mesh.delete_pending_floors();
+    mesh.apply().fails(1, "does not ask for. Plan again");
+}
+
+#[test]
+fn and_in_one_that_merges_it_before_the_confirmation() {
+    let mesh = with_an_unanswered_revocation();
+    mesh.operator("order withdraw").ok();
+    mesh.copy_directory();
+    std::fs::remove_dir_all(mesh.cell().dir.join("pending-orders")).unwrap();
+    mesh.cut_power();
+    mesh.plan().ok();
+    mesh.open_inactive();
+    mesh.operator("config merge copy --trust --yes").ok();
+    mesh.operator("recover").fails(1, "withdrawn or void");
+    mesh.delete_pending_floors();
+    mesh.operator("recover").fails(1, "does not ask for. Let no holder confirm it");
 }
 
 #[test]

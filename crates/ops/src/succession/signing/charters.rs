@@ -171,9 +171,25 @@ pub(super) fn pending_floors(plan: &Proposal) -> Vec<Action> {
 
 pub(super) fn warnings(proposal: &Proposal) -> Vec<String> {
     let dropped = proposal.cleared.iter().map(warn_of_a_dropped_revocation).collect();
-    let inherited = Vec::from_iter(warn_of_an_unused_source(proposal));
+    let inherited = warn_of_an_unused_source(proposal)
+        .into_iter()
+        .chain(warn_of_the_abandoned(proposal))
+        .collect();
     [warn_of_later_identities(proposal), warn_of_unread_writes(proposal), dropped, inherited]
         .concat()
+}
+
+/// Without a waiver, the holders' records show whether such a one was confirmed.
+fn warn_of_the_abandoned(proposal: &Proposal) -> impl Iterator<Item = String> {
+    let records = proposal.charter.operator_records().filter(|_| proposal.charter.has_waiver());
+    let later = || proposal.offers.iter().flat_map(|offer| &offer.statement.unverified().later);
+    let abandoned = records.into_iter().flat_map(|it| &it.abandoned);
+    abandoned.filter(move |&&id| later().any(|it| it.is(id))).map(|id| {
+        format!(
+            "WARNING: this plan abandons {id:.16}, which has logs on some seats. If a quorum has \
+             confirmed that one, all that it has acked is lost."
+        )
+    })
 }
 
 fn warn_of_an_unused_source(proposal: &Proposal) -> Option<String> {

@@ -1,0 +1,96 @@
+//! Whether the cell goes on from a successor that is not known to have been activated. There is no
+//! way back from that.
+
+use super::offers::present_offers;
+use crate::cell::{ANSWER_TIMEOUT, Cell};
+use crate::records::directory;
+use crate::unavailable;
+use crate::waiting::{in_parallel, retry};
+use anyhow::{Result, bail};
+use std::collections::BTreeSet;
+use std::time::Duration;
+use tallyguard_control::admin_client::ask_for_activation;
+use tallyguard_protocol::activation::verify_answer;
+use tallyguard_protocol::founding::Charter;
+use tallyguard_protocol::ids::{CellId, SeatId};
+use tallyguard_serve::logging::say;
+use tallyguard_succession::{CellDirectory, PlanOptions, SuccessorVerdict};
+
+/// Fails unless the cell may go on from `successor`. It waits up to `timeout` for the seats.
+pub(super) fn check_successor(
+    cell: &Cell,
+    directory: &CellDirectory,
+    successor: &Charter,
+    options: &PlanOptions,
+    dry_run: bool,
+    timeout: Duration,
+) -> Result<()> {
+    let (id, old) = (successor.id(), cell.verified_charter()?);
+    if options.abandon.contains(&id) {
+        bail!("this directory would go on from {id:.16}. {}", choices(directory, id, options));
+    }
+    let objectors = retry(timeout, || {
+        let offers = present_offers(cell, &old, &options.seats, &BTreeSet::new());
+        let (verdict, raised) = directory.weigh_successor(successor, options, &offers);
+        if !dry_run {
+            directory::keep_objections(cell, &raised)?;
+        }
+        match verdict {
+            SuccessorVerdict::Objected(seats) => Ok(seats),
+            SuccessorVerdict::Unheard(seats) if !is_shown_activated(cell, id) => {
+                Err(ask_for_old_logs(cell, id, &seats))
+            }
+            _ => Ok(Vec::new()),
+        }
+    })?;
+    if objectors.is_empty() {
+        return Ok(());
+    }
+    let finding = format!(
+        "the successor {id:.16} has not read the old logs that seats {objectors:?} have offered, and \
+         they may hold more acked writes than it began with"
+    );
+    // A plan from the old logs may need --accept-damage too, so that flag makes no choice.
+    let has_no_choice = directory.is_confirmed(id) && options.accept_damage;
+    if options.go_on_from != Some(id) && !has_no_choice && !is_shown_activated(cell, id) {
+        bail!("{finding}. {}", choices(directory, id, options));
+    }
+    say(format_args!("WARNING: {finding}. Verify every volume of cell {}", cell.name));
+    Ok(())
+}
+
+fn is_shown_activated(cell: &Cell, id: CellId) -> bool {
+    let answers = in_parallel(&cell.seats, |seat| ask_for_activation(&seat.client, ANSWER_TIMEOUT));
+    let mut shown = answers.iter().flatten().filter_map(|it| verify_answer(it, &cell.authority));
+    shown.any(|it| it.unverified().cell == id)
+}
+
+fn choices(directory: &CellDirectory, id: CellId, options: &PlanOptions) -> String {
+    if directory.is_confirmed(id) {
+        return "The holders have confirmed it, so the cell cannot go back. Go on from it with \
+                --accept-damage, and verify every volume"
+            .into();
+    }
+    let way_back = match options.waiver {
+        true => format!("plan with `--abandon {id}`"),
+        false => {
+            "have the next plan signed by a quorum of holders who have not confirmed it".into()
+        }
+    };
+    format!(
+        "Ask the holders, and merge any other directory that was used for it. If no quorum has \
+         confirmed it, it never served: delete the cell's confirmation.json and any refusal files, and \
+         {way_back}. Otherwise add `--go-on-from {id}`, and verify every volume"
+    )
+}
+
+fn ask_for_old_logs(cell: &Cell, id: CellId, seats: &[SeatId]) -> anyhow::Error {
+    unavailable!(
+        "the recovery waits for nodes. Before the cell goes on from its successor {id:.16}, seats \
+         {seats:?} must offer their old logs. Copy {:?} to their machines, make sure that the old node \
+         is dead there, and start `tallyguard node --start recover`. Then run this command again, with \
+         --without for each seat whose machine is gone. If a machine has a later charter, give its copy \
+         of the mesh directory to `tallyguard config merge` instead",
+        cell.charter_path()
+    )
+}

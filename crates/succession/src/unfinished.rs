@@ -1,0 +1,184 @@
+//! A successor that was sent to the nodes, and is not known to have been activated. The next plan
+//! either goes on from it, which drops the old logs, or starts from those, which drops it.
+//!
+//! Neither is done unasked beside a sign of loss in what it would drop. No verdict is kept: only the
+//! plans that were sent, and the objections to them.
+
+use crate::directory::CellDirectory;
+use crate::error::SuccessionError;
+use crate::late_logs::{Objection, tips};
+use crate::planning::{PlanOptions, saw_more_committed};
+use crate::proposal::Proposal;
+use crate::seat_offer::SeatOffer;
+use std::collections::BTreeSet;
+use tallyguard_protocol::cell::Seat;
+use tallyguard_protocol::founding::{
+    Charter, ReadLog, Recovery, VerifiedCharter, check_intact_logs_suffice, choose_log, is_shut_out,
+};
+use tallyguard_protocol::ids::{CellId, MachineTag, SeatId};
+
+/// Whether the cell may go on from a successor.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum SuccessorVerdict {
+    Stands,
+    /// These seats could have a sign of loss, and have neither made an offer nor been named.
+    Unheard(Vec<SeatId>),
+    /// These seats have shown one, now or earlier.
+    Objected(Vec<SeatId>),
+}
+
+/// Why a plan may not take the place of an earlier one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Setback {
+    #[error(
+        "the earlier plan {0:.16} read logs that are not on offer now, and that may hold acked writes \
+         which these lack. Bring them back. Failing that, add --accept-damage, and give no --abandon"
+    )]
+    HoldsLess(CellId),
+    #[error(
+        "{0:.16} cannot be abandoned, since it may have served: seat {1} has its logs, and no longer \
+         the old ones, which an activation deletes"
+    )]
+    MayHaveServed(CellId, SeatId),
+}
+
+impl CellDirectory {
+    /// The identity to recover, before any log is weighed. A successor that no quorum is known to have
+    /// confirmed is taken only if it is beyond doubt.
+    pub fn presumed_source(&self, waiver: bool) -> Result<VerifiedCharter, SuccessionError> {
+        match &self.confirmation {
+            Some(it) if !it.is_complete() && !self.is_beyond_doubt(&it.charter) => {
+                Self { confirmation: None, ..self.clone() }.source()
+            }
+            _ if waiver => self.source_under_waiver(),
+            _ => self.source(),
+        }
+    }
+
+    /// Whether a quorum of the holders has confirmed it, which leaves no way back.
+    pub fn is_confirmed(&self, successor: CellId) -> bool {
+        self.confirmation.iter().any(|it| it.charter.id() == successor && it.is_complete())
+    }
+
+    /// Weighs `successor` against `offers` of the current identity's logs. The caller keeps the
+    /// objections.
+    pub fn weigh_successor(
+        &self,
+        successor: &Charter,
+        options: &PlanOptions,
+        offers: &[SeatOffer],
+    ) -> (SuccessorVerdict, Vec<Objection>) {
+        let (id, recovery) = (successor.id(), successor.body.recovery.as_ref());
+        let is_chosen = self.chosen.iter().any(|it| it.cell == id);
+        let step = self.current.as_ref().zip(recovery);
+        let Some((old, recovery)) = step.filter(|(old, it)| it.from == old.id() && !is_chosen)
+        else {
+            return (SuccessorVerdict::Stands, Vec::new());
+        };
+        let (mut objectors, mut raised) = (self.objectors(id), Vec::new());
+        match self.sent_plan(id) {
+            Some(plan) => raised = plan.objections(&self.late_logs(plan, offers, &BTreeSet::new())),
+            None => objectors.extend(self.doubts_by_charter(old, successor, recovery, offers)),
+        }
+        objectors.extend(raised.iter().map(|it| it.seat));
+        let is_unheard = |seat: &&Seat| {
+            !options.without.contains(&seat.id)
+                && !self.floors.revoked.contains(&MachineTag::new(seat.machine))
+                && offers.iter().all(|offer| offer.seat != seat.id)
+        };
+        let unheard = Vec::from_iter(options.seats.iter().filter(is_unheard).map(|seat| seat.id));
+        let verdict = if !objectors.is_empty() {
+            SuccessorVerdict::Objected(Vec::from_iter(objectors))
+        } else if unheard.is_empty() || self.is_beyond_doubt(successor) {
+            SuccessorVerdict::Stands
+        } else {
+            SuccessorVerdict::Unheard(unheard)
+        };
+        (verdict, raised)
+    }
+
+    /// Weighs a `fresh` plan against the logs that each earlier plan of its source has read.
+    pub fn check_is_no_setback(
+        &self,
+        fresh: &Proposal,
+        options: &PlanOptions,
+    ) -> Result<(), Setback> {
+        let source = |plan: &Proposal| plan.succeeds.as_ref().map(Charter::id);
+        let plans = self.sent.iter().filter_map(|sent| self.sent_plan(sent.id()));
+        for earlier in plans.filter(|it| source(it) == source(fresh)) {
+            let id = earlier.charter.id();
+            // The cell could go on from such a one, so no loss is needed.
+            let is_by_choice = options.waiver && options.abandon.contains(&id);
+            if fresh.is_outdone_by(&earlier.read_logs()) && (is_by_choice || !options.accept_damage)
+            {
+                return Err(Setback::HoldsLess(id));
+            }
+            if let Some(seat) = emptied_seat(fresh, earlier).filter(|_| is_by_choice) {
+                return Err(Setback::MayHaveServed(id, seat));
+            }
+        }
+        Ok(())
+    }
+
+    /// The tools of release 0.5 kept only the latest proposal.
+    fn sent_plan(&self, id: CellId) -> Option<&Proposal> {
+        let mut plans = self.sent_plans.iter().chain(&self.proposal);
+        plans.find(|it| it.charter.id() == id && !it.is_plan_of_earlier_release())
+    }
+
+    /// Whether it read every seat's own disk, and nothing has shown any of them to be damaged or old.
+    fn is_beyond_doubt(&self, successor: &Charter) -> bool {
+        self.sent_plan(successor.id()).is_some_and(|it| it.damaged_logs().is_empty())
+            && successor.body.recovery.iter().all(Recovery::is_complete)
+            && self.objectors(successor.id()).is_empty()
+    }
+
+    /// A charter has no marks, so without its proposal the logs that it read must be on offer, and an
+    /// intact majority. Failing that, any other log is a doubt, if there are enough for a plan.
+    fn doubts_by_charter(
+        &self,
+        old: &Charter,
+        successor: &Charter,
+        plan: &Recovery,
+        offers: &[SeatOffer],
+    ) -> Vec<SeatId> {
+        let (floors, vacant) = ([&successor.floors(), &self.floors], old.vacant_members());
+        let believed =
+            offers.iter().filter(|it| !floors.iter().any(|of| is_shut_out(&it.quote, of)));
+        let has_tips = |tips| plan.detail.iter().flat_map(|it| &it.tips).any(|it| it.1 == tips);
+        let was_read = |(it, _): &ReadLog| {
+            plan.found.iter().any(|found| found.1 == it.log.position)
+                && tips(it.log).is_none_or(has_tips)
+        };
+        let make_a_plan = |logs: &[ReadLog]| {
+            choose_log(&Vec::from_iter(logs.iter().map(|it| it.0)), &vacant).is_ok()
+        };
+        let logs = Vec::from_iter(believed.clone().flat_map(|it| it.reported().read_logs()));
+        let (read, unread): (Vec<_>, Vec<_>) = logs.iter().copied().partition(was_read);
+        let is_borne_out = make_a_plan(&read)
+            && check_intact_logs_suffice(&read, &unread, &vacant).is_ok()
+            && !unread.iter().any(|&log| saw_more_committed(log, &plan.chosen));
+        if is_borne_out || !make_a_plan(&logs) {
+            return Vec::new();
+        }
+        let doubts = believed.filter(|it| !it.reported().read_logs().all(|log| was_read(&log)));
+        doubts.map(|it| it.seat).collect()
+    }
+}
+
+/// A seat on which `earlier` read a log, and which now has only that successor's.
+fn emptied_seat(fresh: &Proposal, earlier: &Proposal) -> Option<SeatId> {
+    let (id, read) = (earlier.charter.id(), earlier.read_logs());
+    let mut emptied = fresh.offers.iter().filter_map(|it| {
+        let (offer, machine) = (it.statement.unverified(), it.token.unverified().machine);
+        (offer.logs.is_empty() && offer.later.iter().any(|it| it.is(id))).then_some(machine)
+    });
+    let machine = emptied.find(|&machine| read.iter().any(|(log, _)| log.machine == machine))?;
+    earlier
+        .charter
+        .operator_records()?
+        .seats
+        .iter()
+        .find(|it| it.machine == machine)
+        .map(|it| it.id)
+}
