@@ -67,7 +67,8 @@ class Dialect(SQLiteDialect_pysqlite):
         return db
 
     def set_isolation_level(self, db: Any, level: Any) -> None:
-        super().set_isolation_level(db, level)
+        # SQLAlchemy's would set `read_uncommitted` too, which does nothing here, and can fail.
+        _unpooled(db).isolation_level = None if level == "AUTOCOMMIT" else ""
         if _unpooled(db) in _autocommits:
             _autocommits[_unpooled(db)] = level == "AUTOCOMMIT"
 

@@ -10,7 +10,7 @@ from itertools import chain, islice
 from typing import Any, Self, TypeVar
 
 from django.core.exceptions import ImproperlyConfigured
-from django.db import NotSupportedError, transaction
+from django.db import DatabaseError, NotSupportedError, transaction
 from django.db.backends.sqlite3 import base, client, creation, features, operations
 from django.db.backends.sqlite3._functions import register as register_functions
 from django.db.backends.utils import debug_transaction
@@ -19,6 +19,7 @@ from django.utils.asyncio import async_unsafe
 from .. import sql
 from .._errors import after_a_write
 from .._transaction import refuse_coroutine
+from .schema import DatabaseSchemaEditor
 
 Result = TypeVar("Result")
 
@@ -72,6 +73,8 @@ class DatabaseFeatures(features.DatabaseFeatures):
     can_clone_databases = False
     # As in Django 5. Django 6 would ask the connection, which refuses while a closure has it.
     max_query_params = 999
+    # Django would try a query, and remember any failure as a "no".
+    supports_json_field = True
 
 
 class DatabaseCreation(creation.DatabaseCreation):
@@ -98,6 +101,7 @@ class DatabaseClient(client.DatabaseClient):
 
 class DatabaseWrapper(base.DatabaseWrapper):
     Database = sql
+    SchemaEditorClass = DatabaseSchemaEditor
     client_class = DatabaseClient
     creation_class = DatabaseCreation
     features_class = DatabaseFeatures
@@ -126,6 +130,15 @@ class DatabaseWrapper(base.DatabaseWrapper):
 
     def is_in_memory_db(self) -> bool:
         return False
+
+    def enable_constraint_checking(self) -> None:
+        try:
+            super().enable_constraint_checking()
+        except DatabaseError:
+            # It would hide how the work before it ended. The next connection has the keys on,
+            # and within a transaction they were never off.
+            if self.connection and not self.in_atomic_block and self.autocommit:
+                self.close()
 
     def create_cursor(self, name: str | None = None) -> Cursor:
         return Cursor(self._tx() or self.connection)
