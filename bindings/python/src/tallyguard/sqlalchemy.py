@@ -15,6 +15,7 @@ from sqlalchemy.exc import ArgumentError, DBAPIError, InvalidRequestError
 from sqlalchemy.orm import Session, sessionmaker
 
 from . import sql
+from ._errors import after_a_write
 from ._transaction import refuse_coroutine
 
 __all__ = ["Dialect", "transact"]
@@ -66,7 +67,8 @@ class Dialect(SQLiteDialect_pysqlite):
         return db
 
     def set_isolation_level(self, db: Any, level: Any) -> None:
-        super().set_isolation_level(db, level)
+        # SQLAlchemy's would set `read_uncommitted` too, which does nothing here, and can fail.
+        _unpooled(db).isolation_level = None if level == "AUTOCOMMIT" else ""
         if _unpooled(db) in _autocommits:
             _autocommits[_unpooled(db)] = level == "AUTOCOMMIT"
 
@@ -137,7 +139,8 @@ def transact(source: Engine | sessionmaker[Any], body: Callable[[Session], Resul
             if isinstance(error, sql.Error):
                 raise DBAPIError.instance(None, None, error, sql.Error) from error
             raise
-        session.commit()
+        with after_a_write():
+            session.commit()
         return result
 
 
