@@ -18,8 +18,18 @@ Two of the nodes also logged that only a recovery opens the cell, between their 
 | Two segments, each with its name | 4 |
 | Removing the marker, and the first frame | 2 |
 
-Sharing the syncs of names would save two or three. The rest of the order is what a full disk and a power cut need. A real cut would go on with the old run's files, which needs a new rule for readers.
-`a_resumed_log_starts_with_a_few_syncs` is expected to fail. It counts eleven, with no old run to delete.
+**Tried.** We shared three syncs of names, which made it nine. The log's own checks refused two of the three.
+
+| Shared | Result |
+|---|---|
+| The first segment's name with the second's | The model found a power cut that leaves only the second. A log below level 5 then reads as damaged. |
+| The deletion of the old run with the segments' names | A power cut and a damaged new checkpoint let the old run pass for the whole log. |
+| The marker with the file of records | Nothing failed. One sync of twelve would have saved no call, so it was undone too. |
+
+The rest of the order is what a full disk and a power cut need. A real cut would go on in the old run's files. But a file's name gives its key, and the host may have kept a frame that the last launch
+wrote and never synced. Writing there again would reuse a nonce.
+
+`known_issue_a_resumed_log_starts_with_a_few_syncs` is expected to fail. It counts eleven, with no old run to delete.
 
 **The line is fixed.** A member took the new launches on other seats for restarts. For 10 s after it resumes it now says only that no majority is in reach, and both messages name parked voters.
 Test: `the_first_member_to_resume_does_not_say_that_the_cell_stays_closed`.

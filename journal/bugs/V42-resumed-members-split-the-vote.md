@@ -19,3 +19,6 @@ could yield. A resumed member now yields once whether or not it has known a lead
 **What is open.** After every node stops at once, calls sometimes wait over 300 ms.
 `known_issue_slow_reads_of_the_logs_hold_up_no_call_after_an_unpaced_stop`, in `lab/sim/src/tests/parking/scenarios.rs`, is expected to fail.
 It fixes each read at 400 ms. With drawn reads, only 1 seed of 300 waited 300 ms, and any shift of timing would change which.
+
+**Counted again.** In 500 seeds of unpaced stops, we timed how long a majority that had resumed went without a leader. The median was 19 ms, the ninetieth percentile 24 ms, and the longest 109 ms.
+So split votes no longer cause such a wait by themselves. What is left is the read. A member cannot vote before it has checked its whole log against the baton's hash, or its host could cut that log.

@@ -7,7 +7,7 @@ Found by: the tester of the fix of W64
 
 **Cause.** The keeper's supervisor stored the end file on the hung disk while it held its addresses.
 
-**Fix.** Another thread stores it, and the supervisor waits 10 s for that. A recovery node that asked for the file gets no answer then, and does not start. Giving up the addresses first would let one start before the file is there.
+**Fix.** Another process stores it, and the supervisor waits 10 s for that. A thread was tried first. It freed the addresses, but kept the process from ending. A recovery node that asked for the file gets no answer then, and does not start. Giving up the addresses first would let one start before the file is there.
 
 **Test.** `a_keeper_that_is_stopped_beside_a_hung_disk_makes_way_for_the_next`, in `crates/cli/tests/cluster/parking/disks.rs`. It needs root, to freeze a file system.
 

@@ -6,8 +6,8 @@ mod args;
 mod commands;
 mod dev_time;
 mod enclave;
+mod errands;
 mod failure;
-mod hook;
 mod launch_warnings;
 mod launcher;
 mod stopping;
@@ -32,7 +32,7 @@ fn main() -> ExitCode {
     if let Some(enclave) = enclave::entry() {
         return enclave();
     }
-    if let Some(exit) = hook::watch() {
+    if let Some(exit) = errands::run() {
         return exit;
     }
     let cli = Cli::try_parse().unwrap_or_else(|error| failure::exit_on_bad_arguments(error));

@@ -11,7 +11,7 @@ use tallyguard_platform::Running;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::SeatId;
 use tallyguard_protocol::status::NodeStatus;
-use tallyguard_supervisor::keeper::KeeperSupervisor;
+use tallyguard_supervisor::keeper::{KeeperSupervisor, store_end_file};
 use tallyguard_supervisor::node::{NodeJob, NodeProcess, Ports};
 use tallyguard_supervisor::supervisor::{FirstLaunch, Policy, Supervisor};
 
@@ -89,7 +89,7 @@ impl LocalNode {
         let (mut keeper, file) = (self.keeper(), self.log.with_file_name(KEEPER));
         if keeper.is_none() {
             let job = NodeJob { log: Some(self.log.with_file_name("keeper.log")), ..self.job() };
-            *keeper = Some(KeeperSupervisor::start(job, move |state| {
+            *keeper = Some(KeeperSupervisor::start(job, store_end_file, move |state| {
                 let (text, draft) =
                     (serde_json::json!(state).to_string(), file.with_extension("new"));
                 if let Err(error) = fs::write(&draft, text).and_then(|()| fs::rename(&draft, &file))

@@ -11,6 +11,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::net::Shutdown;
 use std::os::fd::AsFd;
 use std::os::unix::net::{UnixListener, UnixStream};
+use std::path::Path;
 use std::sync::mpsc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -41,8 +42,18 @@ pub struct KeeperState {
     pub parked: Vec<MemberId>,
 }
 
+/// Does the work of [`store_end_file`], perhaps in another process.
+pub type StoreEnd = fn(&Path, &str, &[u8]) -> io::Result<()>;
+
+pub fn store_end_file(data_dir: &Path, name: &str, sealed: &[u8]) -> io::Result<()> {
+    let dir = Dir::at(data_dir)?;
+    dir.remove_if_present(name)?;
+    store_end(&dir, name, sealed)
+}
+
 struct KeeperHost<F> {
     job: NodeJob,
+    store_end: StoreEnd,
     machine: PublicKey,
     listeners: Vec<UnixListener>,
     stop: UnixStream,
@@ -61,6 +72,7 @@ impl KeeperSupervisor {
     /// as launches fail, and calls `show` at each change.
     pub fn start(
         job: NodeJob,
+        store_end: StoreEnd,
         show: impl FnMut(Option<KeeperState>) + Send + 'static,
     ) -> Result<Self> {
         let mesh = MeshDir::open(&job.mesh)?;
@@ -74,7 +86,15 @@ impl KeeperSupervisor {
         let listeners = [listener].into_iter().chain(sockets.listen_at_aliases()).collect();
         let (stop, its_stop) = UnixStream::pair()?;
         its_stop.set_read_timeout(Some(RETRY_PAUSE))?;
-        let host = KeeperHost { job, machine, listeners, stop: its_stop, show, stored: [].into() };
+        let host = KeeperHost {
+            job,
+            store_end,
+            machine,
+            listeners,
+            stop: its_stop,
+            show,
+            stored: [].into(),
+        };
         Ok(Self { stop, thread: Some(thread::Builder::new().spawn(move || host.run())?) })
     }
 
@@ -203,13 +223,9 @@ impl<F: FnMut(Option<KeeperState>)> KeeperHost<F> {
     /// Fails only if the disk hangs, which must not keep the seat's addresses from the next keeper.
     fn store(&mut self, files: EndFiles) -> io::Result<()> {
         for (name, sealed) in files {
-            let (path, file, (finish, finished)) =
-                (self.job.data_dir.clone(), name.clone(), mpsc::channel());
-            let store = move |dir: Dir| {
-                dir.remove_if_present(&file)?;
-                store_end(&dir, &file, &sealed)
-            };
-            thread::Builder::new().spawn(move || finish.send(Dir::at(&path).and_then(store)))?;
+            let (store, dir, file) = (self.store_end, self.job.data_dir.clone(), name.clone());
+            let (finish, finished) = mpsc::channel();
+            thread::Builder::new().spawn(move || finish.send(store(&dir, &file, &sealed)))?;
             let hangs =
                 |_| io::Error::new(ErrorKind::TimedOut, format!("the disk hangs over {name}"));
             match finished.recv_timeout(STOP_GRACE).map_err(hangs)? {

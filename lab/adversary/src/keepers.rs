@@ -12,7 +12,7 @@ use std::thread::{self, JoinHandle};
 use tallyguard_dev::LocalNode;
 use tallyguard_ops::waiting::retry;
 use tallyguard_ops::{in_parallel, unavailable};
-use tallyguard_supervisor::keeper::KeeperSupervisor;
+use tallyguard_supervisor::keeper::{KeeperSupervisor, store_end_file};
 use tallyguard_supervisor::keeper_socket::KeeperSocket;
 use tallyguard_supervisor::node::NodeJob;
 use tempfile::TempDir;
@@ -98,7 +98,7 @@ impl HostileMesh {
 impl SpareDisk {
     /// Starts another keeper on the machine, for the nodes that run here. It dies when dropped.
     pub fn clone_keeper(&self) -> Result<KeeperSupervisor> {
-        KeeperSupervisor::start(self.job.clone(), |_| {})
+        KeeperSupervisor::start(self.job.clone(), store_end_file, |_| {})
     }
 
     pub fn snapshot(&self) -> io::Result<Snapshot> {

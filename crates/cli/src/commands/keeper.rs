@@ -1,4 +1,5 @@
 use super::node::SeatArgs;
+use crate::errands::end_file;
 use crate::output::OutputMode;
 use serde_json::json;
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -19,7 +20,7 @@ pub struct Args {
 pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let ((_, job), mut signals) = (args.seat.job(None)?, Signals::new([SIGINT, SIGTERM])?);
     let mut unannounced = Some((job.cell.clone(), job.seat));
-    let keeper = KeeperSupervisor::start(job, move |state| {
+    let keeper = KeeperSupervisor::start(job, end_file::store, move |state| {
         let Some(KeeperState { parked, .. }) = state else { return };
         tracing::info!(?parked, "the keeper runs");
         if let Some((cell, seat)) = unannounced.take() {

@@ -105,5 +105,5 @@ pub fn run(args: Args, output: OutputMode) -> Result<()> {
 }
 
 fn run_hook(hook: &[OsString], cell: &Cell, seat: &SeatConfig, lock: &File) -> Result<()> {
-    crate::hook::run(hook, [&seat.machine, &cell.name, &seat.id.to_string()], lock)
+    crate::errands::hook::run(hook, [&seat.machine, &cell.name, &seat.id.to_string()], lock)
 }

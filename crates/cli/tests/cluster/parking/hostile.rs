@@ -8,7 +8,7 @@ use std::time::Duration;
 use tallyguard_adversary::disk::Snapshot;
 use tallyguard_adversary::test_node;
 use tallyguard_dev::LocalNode;
-use tallyguard_supervisor::keeper::KeeperSupervisor;
+use tallyguard_supervisor::keeper::{KeeperSupervisor, store_end_file};
 use tallyguard_supervisor::node::NodeJob;
 use tallyguard_supervisor::supervisor::{FirstLaunch, Policy, Supervisor};
 
@@ -91,7 +91,7 @@ fn clones_of_every_keeper_and_disk_resume_nothing() {
     let clones = Vec::from_iter(mesh.local.nodes().iter().map(|node| {
         let data_dir = copy_files(&node.data_dir, &mesh.scratch(&format!("clone-{}", node.seat)));
         let job = NodeJob { data_dir, ..node.job() };
-        let keeper = KeeperSupervisor::start(job.clone(), |_| {}).unwrap();
+        let keeper = KeeperSupervisor::start(job.clone(), store_end_file, |_| {}).unwrap();
         (Supervisor::start(job, FirstLaunch::Join, Policy::default()).unwrap(), keeper)
     }));
     mesh.status_when("it seems closed", |it| it["cells"][0]["verdict"] == "closed");

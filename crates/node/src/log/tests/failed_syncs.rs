@@ -198,7 +198,7 @@ fn no_vote_follows_a_move_until_the_deletion_of_the_old_log_is_synced() {
 /// A known issue: the marker, the records, the checkpoint and each segment are synced in turn.
 #[test]
 #[should_panic = "syncs before its first vote"]
-fn a_resumed_log_starts_with_a_few_syncs() {
+fn known_issue_a_resumed_log_starts_with_a_few_syncs() {
     let _alone = ONE_TEST_AT_A_TIME.lock();
     let (mut written, elsewhere) = (Written::honest(), tempfile::tempdir().unwrap());
     // A move starts a run just as a resumption does.

@@ -1,4 +1,4 @@
-//! Runs a rollout's hook under a watcher, which is another process of this binary.
+//! Runs a rollout's hook under a watcher.
 //!
 //! A hook that is killed may leave a command running, which can have closed any file that it was
 //! given. The kernel hands such orphans to the watcher, and that holds the lock until they have gone.
@@ -10,19 +10,18 @@ use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Write};
 use std::ops::RangeInclusive;
-use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, ExitCode, ExitStatus, Stdio};
 
-const ARGUMENT: &str = "watch-hook";
+pub(super) const ERRAND: &str = "watch-hook";
 /// How a shell exits if a signal has ended its command.
 const KILLED: RangeInclusive<i32> = 129..=192;
 
 /// A hook is not ended with the rollout, since what it has begun on another machine would go on
 /// unseen. Its standard input is the `lock`, which is empty.
 pub fn run(hook: &[OsString], arguments: [&str; 3], lock: &File) -> Result<()> {
-    // An earlier hook may have replaced the file that this process was started from.
-    let mut watcher = Command::new("/proc/self/exe");
-    watcher.arg0("tallyguard").arg(ARGUMENT).args(hook).args(arguments);
+    let mut watcher = super::command(ERRAND);
+    watcher.args(hook).args(arguments);
     let watcher = watcher.stdin(lock.try_clone()?).stdout(Stdio::piped()).spawn();
     let mut watcher = watcher.context("cannot start the hook's watcher")?;
     if let Some(failure) =
@@ -35,12 +34,10 @@ pub fn run(hook: &[OsString], arguments: [&str; 3], lock: &File) -> Result<()> {
     Ok(())
 }
 
-/// Does the watcher's work, if this process is one. It prints a line if the hook fails.
-pub fn watch() -> Option<ExitCode> {
-    let mut args = std::env::args_os().skip(1);
-    let program = args.next().filter(|first| first == ARGUMENT).and_then(|_| args.next())?;
-    let (failure, was_killed) = match run_and_reap(&program, args) {
-        Ok(status) if status.success() => return Some(ExitCode::SUCCESS),
+/// It prints a line if the hook fails.
+pub(super) fn watch(program: &OsStr, args: &[OsString]) -> ExitCode {
+    let (failure, was_killed) = match run_and_reap(program, args) {
+        Ok(status) if status.success() => return ExitCode::SUCCESS,
         Ok(status) => (
             format!("the hook failed ({status})"),
             status.code().is_none_or(|it| KILLED.contains(&it)),
@@ -51,10 +48,10 @@ pub fn watch() -> Option<ExitCode> {
     writeln!(io::stdout(), "{failure}").ok();
     // What a hook leaves on purpose, such as a node, must not hold up the next rollout.
     while was_killed && next_exit().is_ok() {}
-    Some(ExitCode::FAILURE)
+    ExitCode::FAILURE
 }
 
-fn run_and_reap(program: &OsStr, args: impl Iterator<Item = OsString>) -> io::Result<ExitStatus> {
+fn run_and_reap(program: &OsStr, args: &[OsString]) -> io::Result<ExitStatus> {
     set_child_subreaper(Some(getpid()))?;
     // The rollout's standard output is for its own result.
     let hook = Pid::from_child(&Command::new(program).args(args).stdout(io::stderr()).spawn()?);
