@@ -23,6 +23,8 @@ Found by: the testers of the core and of the record
 
 **Fix.** A stall counts from 140 ms, whether or not the link closes. The leader then gets as long again, and 300 ms more. Late submissions do not count against it meanwhile.
 
-**Tests.** `a_short_stall_that_ends_last_on_the_leaders_links_causes_no_election` and `a_leader_that_is_lost_in_a_short_stall_is_awaited_only_briefly`, in the same file.
+That left 3 elections in 48 stalls. A voter whose link to the leader came back first took the stall for over, and campaigned when the leader missed its majority. It now waits for the rest of that time.
+
+**Tests.** `a_short_stall_that_ends_last_on_the_leaders_links_causes_no_election` and the two after it, in the same file.
 
 **Cost.** If the leader hangs during such a stall, boots wait that much longer. Writes need no leader.

@@ -74,6 +74,14 @@ impl Consensus {
         }
     }
 
+    /// `member` has said that it knows of no leader.
+    pub fn hear_leaderless(&mut self, member: MemberId) {
+        if self.leader() == Some(member) {
+            self.stall.leader_lacks_a_majority();
+        }
+        self.forget_leader(member);
+    }
+
     /// Says whether a majority now doubts the last leader that we knew.
     pub fn overrule_leader(&mut self, is_overruled: bool, now: Duration) {
         let Some((leader, _)) = self.last_leader else { return };

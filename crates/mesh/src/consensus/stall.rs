@@ -46,16 +46,19 @@ impl NetworkStall {
             let is_long = self.quiet_ticks >= LONG_TICKS;
             let wait = if is_long { REDIAL_TICKS } else { self.quiet_ticks + RESEND_TICKS };
             (self.ticks_left, self.steady_ticks) = (wait.max(self.ticks_left), 0);
-        } else if self.is_on {
-            self.ticks_left -= 1;
-            self.steady_ticks = if hearing.awaits_leader { 0 } else { self.steady_ticks + 1 };
-            self.is_on = self.ticks_left > 0 && self.steady_ticks < STEADY_TICKS;
         } else {
-            self.ticks_left = 0;
+            self.ticks_left = self.ticks_left.saturating_sub(1);
+            self.steady_ticks = if hearing.awaits_leader { 0 } else { self.steady_ticks + 1 };
+            self.is_on &= self.ticks_left > 0 && self.steady_ticks < STEADY_TICKS;
         }
     }
 
+    /// The stall may have ended on our link to the leader, and not yet on its others.
+    pub fn leader_lacks_a_majority(&mut self) {
+        (self.is_on, self.steady_ticks) = (self.ticks_left > 0, 0);
+    }
+
     pub fn end(&mut self) {
-        self.is_on = false;
+        (self.is_on, self.ticks_left) = (false, 0);
     }
 }

@@ -169,6 +169,23 @@ fn a_short_stall_that_ends_last_on_the_leaders_links_causes_no_election() {
     }
 }
 
+/// That voter has taken the stall for over by the time that the leader misses its majority.
+#[test]
+fn nor_does_one_after_which_the_leader_at_first_reaches_only_one_voter() {
+    let (mut cell, mut links) = (Cell::found(5, 0), SlowLinks::default());
+    let (before, leader, followers) = (term(&cell), cell.leader().unwrap(), cell.followers());
+    links.run(&mut cell, 700, STALLED);
+    cell.held.clear();
+    for &late in &followers[1..] {
+        let (one, other) = (cell.node(leader).seat, cell.node(late).seat);
+        cell.held.extend([(one, other), (other, one)].map(|way| (way, VecDeque::new())));
+    }
+    cell.run(700);
+    cell.held.clear();
+    cell.run(2000);
+    assert_eq!((term(&cell), cell.leader()), (before, Some(leader)));
+}
+
 #[test]
 fn a_leader_that_is_lost_in_a_short_stall_is_awaited_only_briefly() {
     let (mut cell, mut links) = (Cell::found(3, 0), SlowLinks::default());
