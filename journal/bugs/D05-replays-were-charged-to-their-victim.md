@@ -1,6 +1,6 @@
 # Replays were charged to their victim
 
-Status: partly fixed
+Status: fixed
 
 Found by: the review of release 0.3, by reading
 
@@ -23,14 +23,24 @@ in `handshake_pool.rs`. Both first cases pass: the boot takes 0.05 s, and the wr
 **Cost.** A hostile program host can ask a node for 600 entries of the log a second, and not 200. About 5 MB for the
 launches.
 
-**What is left.** A node cannot tell an old frame that it has never seen from a new one. So a host that has recorded
-many launches of one machine can spend that machine's allowance once: 25 ms for each hello at each node, and 5 ms for
-each of a launch's first requests at each I/O thread. The machine's boots wait until the recording is used up. To close
-that, a hello needs a node's nonce, which is another round trip and a new handshake. Accounts for each link would not do: a
-hostile program host would multiply its allowance by opening links, and a replay can come through the honest gateway.
-`a_recording_of_many_launches_does_not_hold_up_their_machines_boots` shows it, and is expected to fail.
+## A recording of many launches
 
-**What failed.** Two smaller changes were built. Each makes that test pass, and neither ends the attack.
+A node cannot tell an old frame that it has never seen from a new one. So a host that had recorded many launches of one machine could spend that machine's allowance:
+25 ms for each hello at each node, and 5 ms for each of a launch's first requests. The machine's boots waited a minute for each thousand.
+
+**Fix.** A launch [dates](../../crates/protocol/src/wire-format.md#dates) its hello, and each request that follows a "busy". Once an account is spent, a recent date opens a second one. A hello's date is signed, and a request's is under its MAC.
+Older nodes overlook both, so no format changed. A false clock harms only its own host's programs, or has its own node refuse them.
+
+**Rejected, on paper.** A nonce of the node's. It needs another round trip, a new handshake, and room in each frame, since a boot's requests may reach any node.
+
+**Tests.** `a_recording_of_many_launches_does_not_hold_up_their_machines_boots` and the one after it, in `crates/node/src/client_io/tests.rs`.
+`a_program_dates_its_hello_and_what_it_sends_after_a_busy`, in `crates/sdk/tests/volume/shedding.rs`.
+
+**Cost.** A signature for each hello, which a node checks only if the first account is spent. A hostile program host can ask for twice the handshakes, and for 1,000 entries a second in place of 600.
+
+**Limits.** It needs programs of 0.6, and clocks within 30 s of the nodes'. The launches of the last 48 s can still be replayed, which costs each node what it would have cost to serve them all itself.
+
+**What failed.** Two smaller changes were built first. Neither ended the attack.
 
 - Four accounts of boots for each machine, chosen by link. The boot was still refused when the recording came on the boot's
   own link, as it does through an honest gateway, or on four other links.
@@ -39,6 +49,3 @@ hostile program host would multiply its allowance by opening links, and a replay
 
 To a node, the recording is byte for byte a machine that launches that much, which is what the rate is there to limit. Only
 a winning claim proves a launch alive, and it comes after the hello and the read that are refused.
-
-By reading, "once" is too kind for a recorded launch that shares its slot with a running owner. Each of the owner's
-writes evicts it, so its frames are new again.

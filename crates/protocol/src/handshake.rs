@@ -8,6 +8,7 @@
 use crate::activation::{self, NotFollowed, Pin};
 use crate::authority::Authority;
 use crate::cell::{CellCertificate, CellRef};
+use crate::dating::MessageDate;
 use crate::frame::{Caller, Session, SessionRoot};
 use crate::ids::{CellId, Lineage, MachineTag, ProgramId, PublicKey};
 use crate::keys::{CellSecret, LaunchPublic};
@@ -105,9 +106,15 @@ fn read<T: for<'a> Deserialize<'a>>(
         .map_err(|why| HandshakeError::Malformed(why.to_string()))
 }
 
-/// The machine that a hello says that it comes from. Nothing has been checked.
-pub fn stated_machine(hello: &[u8]) -> Option<MachineTag> {
-    Some(MachineTag::new(token_in(hello)?.unverified().machine))
+/// The machine that a hello says that it comes from, and when. Nothing has been checked.
+pub fn stated_source(hello: &[u8]) -> Option<(MachineTag, MessageDate)> {
+    let token = token_in(hello)?;
+    Some((MachineTag::new(token.unverified().machine), token.stated_date().unwrap_or_default()))
+}
+
+/// Whether the launch that a hello names has signed its date.
+pub fn is_truly_dated(hello: &[u8]) -> bool {
+    token_in(hello).is_some_and(|token| token.is_dated_by_its_launch())
 }
 
 fn token_in(hello: &[u8]) -> Option<Token> {
@@ -138,9 +145,27 @@ pub struct Initiator {
 impl Initiator {
     /// Starts a handshake with `cell`: the manifest's, or the one that it said the volume moved to.
     pub fn new(credentials: &Credentials, cell: CellRef) -> Result<Self, HandshakeError> {
+        Self::showing(&credentials.token, credentials, cell)
+    }
+
+    /// The same with a date, unless the manifest leaves no room for one.
+    pub fn dated(
+        credentials: &Credentials,
+        cell: CellRef,
+        date: MessageDate,
+    ) -> Result<Self, HandshakeError> {
+        let token = credentials.token.clone().dated(date, &credentials.launch_key);
+        Self::showing(&token, credentials, cell).or_else(|_| Self::new(credentials, cell))
+    }
+
+    fn showing(
+        token: &Token,
+        credentials: &Credentials,
+        cell: CellRef,
+    ) -> Result<Self, HandshakeError> {
         let key = credentials.launch_key.exchange();
         let mut noise = Box::new(noise(&key).build_initiator().expect("the pattern has its keys"));
-        let hello = write(&mut noise, &credentials.token)?;
+        let hello = write(&mut noise, token)?;
         let authority = credentials.identity().manifest.origin.authority.clone();
         let signer_serial = credentials.identity().signer_serial;
         Ok(Self {

@@ -14,6 +14,7 @@ pub mod authority;
 pub mod cell;
 pub mod census;
 pub mod cipher;
+pub mod dating;
 pub mod disk;
 pub mod duty;
 pub mod envelope;

@@ -2,6 +2,7 @@
 
 use crate::authority::Authority;
 use crate::cell::Origin;
+use crate::dating::MessageDate;
 use crate::ids::{Hash, PublicKey};
 use crate::keys::{LaunchKey, LaunchPublic, Secret, SigningKey};
 use crate::manifest::{Manifest, Role, SignedManifest};
@@ -91,6 +92,21 @@ impl Token {
             machine: self.enrolment.unverified().machine,
             key: launch.key,
         }
+    }
+
+    pub(crate) fn dated(mut self, date: MessageDate, key: &LaunchKey) -> Self {
+        self.launch.signatures.push(date.signed_by(key));
+        self
+    }
+
+    pub(crate) fn stated_date(&self) -> Option<MessageDate> {
+        Some(MessageDate::among(&self.launch.signatures)?.0)
+    }
+
+    pub(crate) fn is_dated_by_its_launch(&self) -> bool {
+        let key = self.unverified().key.signing;
+        MessageDate::among(&self.launch.signatures)
+            .is_some_and(|(date, signature)| key.signed(&date.hash(), &signature))
     }
 
     pub(crate) fn has_limited_signer(&self) -> bool {

@@ -3,7 +3,7 @@
 use super::handshake_pool::HandshakeDone;
 use super::hello_queue::HelloQueue;
 use super::links::{LINK_NUMBERS, link_number};
-use super::machine_rates::{HANDSHAKE_PRICE, MachineRates, RateAccount};
+use super::machine_rates::{HANDSHAKE_PRICE, MachineRates};
 use super::quotas::{Admitted, QuotaLimits, Quotas, Rejection};
 use super::shares::Shares;
 use super::slots::Slots;
@@ -188,7 +188,8 @@ impl Admission {
             from.respond(Kind::Redirect, &[], out);
             return false;
         }
-        let taken = self.quotas.rates.allows_hello(body, now) && self.hellos.push(body, from, now);
+        let taken = self.quotas.rates.account_for_hello(body, now).is_some()
+            && self.hellos.push(body, from, now);
         if !taken {
             from.shed(&self.metrics.shed_hellos, out);
         }
@@ -200,10 +201,10 @@ impl Admission {
         let Some(Authenticator { handshake_pool, .. }) = &self.authenticator else {
             return Vec::new();
         };
-        let is_within_rate = |hello: &[u8]| self.quotas.rates.allows_hello(hello, now);
+        let account_for = |hello: &[u8]| self.quotas.rates.account_for_hello(hello, now);
         let programs_are_running = || self.quotas.rates.has_running_programs(now);
         let shed =
-            self.hellos.start_handshakes(handshake_pool, programs_are_running, is_within_rate, now);
+            self.hellos.start_handshakes(handshake_pool, programs_are_running, account_for, now);
         if !shed.is_empty() {
             self.metrics.shed_hellos.inc_by(shed.len() as u64);
         }
@@ -213,7 +214,7 @@ impl Admission {
     pub fn finish_handshake(&mut self, done: &HandshakeDone, now: Instant) {
         self.hellos.finish(done);
         if let Some(machine) = done.launched_on {
-            self.quotas.rates.charge(machine, RateAccount::Boots, HANDSHAKE_PRICE, now);
+            self.quotas.rates.charge(machine, done.account, HANDSHAKE_PRICE, now);
         }
     }
 

@@ -6,6 +6,7 @@
 
 use super::IoMessage;
 use super::launch_pace::LaunchPace;
+use super::machine_rates::RateAccount;
 use crate::giving_way::Stopwatch;
 use crate::input::ReturnAddress;
 use crate::mailbox::Mailbox;
@@ -16,7 +17,7 @@ use std::io;
 use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 use tallyguard_io::spawn_pool;
-use tallyguard_protocol::handshake::{Creation, Responder};
+use tallyguard_protocol::handshake::{Creation, Responder, is_truly_dated};
 use tallyguard_protocol::ids::{MachineTag, OwnerId};
 use tallyguard_serve::contain;
 
@@ -34,6 +35,7 @@ pub struct Hello {
     pub body: Vec<u8>,
     pub from: ReturnAddress,
     pub arrived: Instant,
+    pub account: RateAccount,
     pub programs_are_running: bool,
     pub io_thread: Arc<Mailbox<IoMessage>>,
 }
@@ -47,6 +49,7 @@ pub struct HandshakeDone {
     pub lane: HandshakeLane,
     /// The machine of the launch, if that is attested and new.
     pub launched_on: Option<MachineTag>,
+    pub account: RateAccount,
 }
 
 /// The queues to the threads that all I/O threads share.
@@ -123,9 +126,12 @@ impl HandshakePool {
 impl PoolState {
     fn serve(&self, lane: HandshakeLane, hellos: impl Iterator<Item = Hello>) {
         yield_to_writes();
-        for Hello { body, from, arrived, programs_are_running, io_thread } in hellos {
+        for Hello { body, from, arrived, account, programs_are_running, io_thread } in hellos {
             let stopwatch = Stopwatch::start();
-            let answered = contain(|| self.responder.wait().answer(&body).ok());
+            let answered = contain(|| {
+                let may_pay = account == RateAccount::Boots || is_truly_dated(&body);
+                may_pay.then(|| self.responder.wait().answer(&body).ok())?
+            });
             let (welcome, caller) = answered.flatten().unzip();
             self.metrics.count_hello(caller.as_ref().map(Result::is_ok));
             self.metrics.slow_hellos.inc_by((lane == HandshakeLane::Slow).into());
@@ -138,6 +144,7 @@ impl PoolState {
                 creation: creation.map(Box::new),
                 lane,
                 launched_on: new_launch.map(|caller| caller.machine),
+                account,
             }));
             let now = Instant::now();
             let rest = match (new_launch, lane) {

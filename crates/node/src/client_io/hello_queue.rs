@@ -7,6 +7,7 @@
 use super::IoMessage;
 use super::handshake_pool::{HandshakeDone, HandshakeLane, HandshakePool, Hello};
 use super::links::{LINK_NUMBERS, link_number};
+use super::machine_rates::RateAccount;
 use super::shares::Shares;
 use crate::input::ReturnAddress;
 use crate::mailbox::Mailbox;
@@ -83,12 +84,12 @@ impl HelloQueue {
     }
 
     /// Fills the pool's free places. Returns the senders of the hellos that were too old, or that
-    /// were not `wanted`, and so must be told "busy".
+    /// have no account with room, and so must be told "busy".
     pub fn start_handshakes(
         &mut self,
         pool: &HandshakePool,
         programs_are_running: impl Fn() -> bool,
-        wanted: impl Fn(&[u8]) -> bool,
+        account_for: impl Fn(&[u8]) -> Option<RateAccount>,
         now: Instant,
     ) -> Vec<ReturnAddress> {
         let mut shed = Vec::new();
@@ -100,7 +101,9 @@ impl HelloQueue {
                 backlog.has_turn[lane as usize] = false;
                 if let Some(Waiting { body, from, arrived }) = backlog.hellos.pop_front() {
                     (0..kib(&body)).for_each(|_| self.room.give_back(link));
-                    if now < arrived + LONGEST_WAIT && wanted(&body) {
+                    if now < arrived + LONGEST_WAIT
+                        && let Some(account) = account_for(&body)
+                    {
                         self.free_places[lane as usize] -= 1;
                         self.credit[link] -= u8::from(lane == HandshakeLane::Fast);
                         pool.submit(
@@ -109,6 +112,7 @@ impl HelloQueue {
                                 body,
                                 from,
                                 arrived,
+                                account,
                                 programs_are_running: programs_are_running(),
                                 io_thread: self.io_thread.clone(),
                             },

@@ -4,13 +4,15 @@
 //! in the log, which every voter syncs and applies. A machine has a rate for that work, far above
 //! what a real host needs. Only what it has proved with a MAC or a new token is charged to it. But
 //! a MAC does not say who sent the copy, so what could be a replay has an account of its own.
+//! A recording can spend those that a node takes for new, so behind each is one for recent dates.
 
 use crate::threads::lock;
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 use tallyguard_io::RateLimit;
-use tallyguard_protocol::handshake::stated_machine;
+use tallyguard_protocol::dating::MessageDate;
+use tallyguard_protocol::handshake::stated_source;
 use tallyguard_protocol::ids::MachineTag;
 
 /// What a request that goes through the log costs, so a node takes 200 a second.
@@ -41,6 +43,21 @@ pub enum RateAccount {
     /// fenced, or they ended long ago and somebody kept their frames.
     Stragglers,
     Repeats,
+    DatedBoots,
+    DatedStragglers,
+}
+
+impl RateAccount {
+    /// This account, and then the one that a message of that date may use once this is spent.
+    pub fn then_for(self, date: MessageDate) -> impl Iterator<Item = Self> {
+        let behind = match self {
+            Self::Boots => Some(Self::DatedBoots),
+            Self::Stragglers => Some(Self::DatedStragglers),
+            _ => None,
+        };
+        let is_recent = move |_: &Self| date.is_near(SystemTime::now().into());
+        std::iter::once(self).chain(behind.into_iter().filter(is_recent))
+    }
 }
 
 /// Clones share their accounts, since a flooder picks its I/O threads by opening more links.
@@ -76,10 +93,12 @@ impl MachineRates {
         self.owed((machine, account), now) <= BURST
     }
 
-    /// A hello that names another machine than its own is refused later, and charges nobody.
-    pub fn allows_hello(&self, hello: &[u8], now: Instant) -> bool {
-        stated_machine(hello)
-            .is_none_or(|it| self.owed((it, RateAccount::Boots), now) + KEPT_FOR_REQUESTS <= BURST)
+    /// A hello that states a false machine or date is found out later, and charges nobody.
+    pub fn account_for_hello(&self, hello: &[u8], now: Instant) -> Option<RateAccount> {
+        let Some((machine, date)) = stated_source(hello) else { return Some(RateAccount::Boots) };
+        let has_room =
+            |&it: &RateAccount| self.owed((machine, it), now) + KEPT_FOR_REQUESTS <= BURST;
+        RateAccount::Boots.then_for(date).find(has_room)
     }
 
     pub fn charge(&self, machine: MachineTag, account: RateAccount, price: Duration, now: Instant) {

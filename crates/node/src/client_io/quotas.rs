@@ -1,4 +1,4 @@
-//! Which requests an I/O thread lets through to the core. It has no socket or clock, so the
+//! Which requests an I/O thread lets through to the core. It has no socket, so the
 //! simulator runs it too.
 
 use super::links::LINK_NUMBERS;
@@ -7,6 +7,7 @@ use super::repeats::{Repeats, Sighting};
 use super::shares::Shares;
 use super::{MACHINE_NUMBERS, machine_number};
 use std::time::{Duration, Instant};
+use tallyguard_protocol::dating::MessageDate;
 use tallyguard_protocol::frame::{Answer, AuthenticatedRequest, BadFrame, ReplyTo, SessionRoot};
 use tallyguard_protocol::ids::OwnerId;
 use tallyguard_protocol::record::{Command, VolumeState};
@@ -107,17 +108,17 @@ impl Quotas {
             return Err(Rejection::TooManyRepeats);
         }
         let is_routine = may_be_routine(request.command) && self.repeats.is_from_an_owner(&request);
-        let account = match sighting {
+        let first_account = match sighting {
             Sighting::First if self.repeats.is_from_a_straggler(&request) => {
                 RateAccount::Stragglers
             }
             Sighting::First => RateAccount::Boots,
             Sighting::Second | Sighting::Later => RateAccount::Repeats,
         };
-        if !is_routine && !self.rates.allows_request(request.caller.machine, account, now) {
-            return Err(Rejection::OverRate);
-        }
-        if account == RateAccount::Boots {
+        let account = (first_account.then_for(MessageDate::of_serial(request.serial)))
+            .find(|&it| is_routine || self.rates.allows_request(request.caller.machine, it, now))
+            .ok_or(Rejection::OverRate)?;
+        if first_account == RateAccount::Boots {
             self.repeats.note_try(&request);
         }
         // Nearly every write is an owner's, so it is charged only once it has been refused.
@@ -160,8 +161,11 @@ impl Quotas {
                 self.rates.refund(machine, account, LOG_PRICE);
             }
         } else if !charged {
-            let account =
-                if account == RateAccount::Boots { RateAccount::Stragglers } else { account };
+            let account = match account {
+                RateAccount::Boots => RateAccount::Stragglers,
+                RateAccount::DatedBoots => RateAccount::DatedStragglers,
+                other => other,
+            };
             self.rates.charge(machine, account, LOG_PRICE, now);
         }
     }

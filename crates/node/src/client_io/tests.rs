@@ -5,10 +5,13 @@ use super::*;
 use prometheus_client::registry::Registry;
 use std::io::{Read, Write};
 use std::net::SocketAddr;
+use std::time::SystemTime;
+use tallyguard_protocol::dating::MessageDate;
 use tallyguard_protocol::duty::DUTY_WANTED;
 use tallyguard_protocol::frame::{Caller, Request, Session};
 use tallyguard_protocol::handshake::Initiator;
 use tallyguard_protocol::ids::{Digest, OwnerId};
+use tallyguard_protocol::keys::LaunchKey;
 use tallyguard_protocol::record::{AlarmReason, Command, Record, Sender, VolumeState};
 use tallyguard_protocol::short_reply::{SHORT_REPLIES_WANTED, ShortReply};
 use tallyguard_protocol::testbed::{PaperCell, Testbed};
@@ -375,13 +378,51 @@ fn a_new_launch_is_not_taken_for_the_straggler_that_had_its_slot() {
     assert!((0..100).all(|slot| node.passes(1, slot | 1 << 120, (1, Command::Head), UNKNOWN)));
 }
 
-/// A known issue: a node cannot tell an old frame that it has never seen from a new one.
+fn date(seconds_ago: u64) -> MessageDate {
+    (SystemTime::now() - Duration::from_secs(seconds_ago)).into()
+}
+
 #[test]
-#[should_panic = "the machine cannot boot"]
 fn a_recording_of_many_launches_does_not_hold_up_their_machines_boots() {
-    let mut node = Metered::new();
-    (0..2000).for_each(|launch| _ = node.passes(0, launch, (1, Command::Head), UNKNOWN));
-    assert!(node.passes(1, 2000, (1, Command::Head), UNKNOWN), "the machine cannot boot");
+    // A launch that has asked often, as a standby has, uses other accounts than a new one.
+    for (launches, requests) in [(2000, 1), (1, 3000)] {
+        let mut node = Metered::new();
+        let mut passes = |launch, serial| node.passes(0, launch, (serial, Command::Head), UNKNOWN);
+        let (live, asked) = (5000, requests.min(20));
+        assert!((1..=asked).all(|serial| passes(live, serial)));
+        for (launch, serial) in (0..launches).flat_map(|it| (0..requests).map(move |n| (it, n))) {
+            passes(launch, date(100).put_in_serial(serial));
+        }
+        assert!(!passes(live, asked + 1), "the recording has spent the first account");
+        assert!(passes(live, date(0).put_in_serial(asked + 2)));
+        let flood = (3..5000).filter(|n| passes(live, date(0).put_in_serial(asked + n)));
+        assert!(flood.count() < 2100, "dates have a ration too");
+    }
+}
+
+#[test]
+fn nor_does_a_recording_of_their_hellos_even_with_forged_dates() {
+    let mut storm = Storm::new();
+    storm.serve_another_machine();
+    let mut looked_at = |count, date, is_forged| {
+        let is_queued = |&tag: &u64| {
+            let Rig { testbed, cell, .. } = &storm.rig;
+            let mut program = testbed.launch_program(&cell.charter, "volume");
+            let dated = |it: &_| Initiator::dated(it, cell.charter.reference(), date).unwrap();
+            let mut hello = dated(&program).hello().to_vec();
+            if is_forged {
+                // The keys before the token are still the launch's own.
+                program.launch_key = LaunchKey::new(testbed.secret());
+                hello[64..].copy_from_slice(&dated(&program).hello()[64..]);
+            }
+            storm.take(0, Kind::Hello, tag, &hello)
+        };
+        let queued = (0..count).filter(is_queued).count();
+        storm.serve(queued).len()
+    };
+    assert!((100..140).contains(&looked_at(300, date(100), false)));
+    assert_eq!(looked_at(150, date(0), true), 150, "forgeries are charged to nobody");
+    assert!((100..140).contains(&looked_at(200, date(0), false)));
 }
 
 #[test]
@@ -423,6 +464,17 @@ impl Storm {
         let (link, route) = (tallyguard_io::ConnectionId { slot: 0, serial: link }, Route([0; 8]));
         let envelope = Envelope { kind, route, tag, body };
         self.admission.take(envelope, ReturnAddress { link, route, tag }, self.now, &mut Vec::new())
+    }
+
+    /// A machine has a rate only beside others.
+    fn serve_another_machine(&mut self) {
+        let (honest, mut frame) = (self.rig.session(2), Vec::new());
+        honest.seal_request(1, Command::Head, &mut frame);
+        assert!(self.take(1, Kind::Request, 1, &frame));
+        let Some(Input::Request(_, ticket)) = self.admission.admitted.pop() else { unreachable!() };
+        let record = Record { owner: Some(honest.caller().sender.owner), ..Record::UNBORN };
+        let outcome = RequestOutcome::Answer(Answer::VolumeState(VolumeState::Live(record)));
+        self.admission.finish_request(ticket, outcome, self.now, false, None);
     }
 
     /// Offers the hellos of new launches on one machine, and returns how many were queued.
@@ -479,14 +531,7 @@ fn a_storm_of_hellos_waits_and_links_take_turns_and_only_the_stale_are_shed() {
 #[test]
 fn a_machine_that_floods_with_launches_is_held_to_its_rate_while_another_writes() {
     let mut storm = Storm::new();
-    let (honest, mut frame) = (storm.rig.session(2), Vec::new());
-    honest.seal_request(1, Command::Head, &mut frame);
-    assert!(storm.take(1, Kind::Request, 1, &frame));
-    let Some(Input::Request(_, ticket)) = storm.admission.admitted.pop() else { unreachable!() };
-    let record = Record { owner: Some(honest.caller().sender.owner), ..Record::UNBORN };
-    let outcome = RequestOutcome::Answer(Answer::VolumeState(VolumeState::Live(record)));
-    storm.admission.finish_request(ticket, outcome, storm.now, false, None);
-
+    storm.serve_another_machine();
     assert_eq!(storm.launch(0, 0..500), 500);
     assert!((100..140).contains(&storm.serve(500).len()));
     assert_eq!(storm.launch(0, 0..10), 0);

@@ -196,7 +196,8 @@ fn exactly_the_manifests_that_fit_in_a_hello_get_a_session() {
         bed.signer.sign(Manifest { args: vec!["x".repeat(bytes)], ..manifest })
     };
     let too_large = Vec::from_iter(0..9000).partition_point(|&it| fits_in_a_hello(padded(it)));
-    let hello = |bytes| Initiator::new(&bed.launch_unchecked(0, padded(bytes)), pin);
+    let date = std::time::SystemTime::now().into();
+    let hello = |bytes| Initiator::dated(&bed.launch_unchecked(0, padded(bytes)), pin, date);
     assert!(too_large > 6000 && hello(too_large).is_err());
     let certificate = cell.charter.certificate.unverified().clone();
     let node = Responder::new(&cell.nodes[0], certificate, &cell.secret);

@@ -5,6 +5,7 @@ use crate::disk::{DiskOp, DiskResult, Lane};
 use crate::recovery_watch::RecoveryWatch;
 use std::sync::Weak;
 use std::task::{Poll, Waker};
+use std::time::SystemTime;
 use tallyguard_protocol::envelope::{Envelope, Kind};
 
 /// Carries a volume's envelopes to the mesh and back. Only [`Self::block_until`] may block.
@@ -60,7 +61,11 @@ impl Inbox {
                 state.welcome(envelope.body);
                 state.instance.close_exchange(envelope.tag);
             }
-            Kind::Busy | Kind::Redirect => state.instance.shed(),
+            Kind::Busy => {
+                state.instance.date_the_next_request(SystemTime::now().into());
+                state.instance.shed();
+            }
+            Kind::Redirect => state.instance.shed(),
             _ => {}
         });
     }

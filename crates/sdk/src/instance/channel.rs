@@ -7,6 +7,7 @@ use super::{Output, Outputs};
 use crate::{Error, Refusal, Stall};
 use tallyguard_protocol::activation::NotFollowed;
 use tallyguard_protocol::cell::CellRef;
+use tallyguard_protocol::dating::MessageDate;
 use tallyguard_protocol::frame::{Answer, MAX_FRAME, Session};
 use tallyguard_protocol::handshake::HandshakeError;
 use tallyguard_protocol::keys::Secret;
@@ -36,6 +37,7 @@ pub(super) struct MeshChannel {
     moves: u32,
     /// Serials start at a random number and never repeat, so each is its request's nonce.
     next_serial: u64,
+    pub next_date: Option<MessageDate>,
     /// Every request before this one has been answered or overtaken.
     first_unanswered: u64,
     backoff: Backoff,
@@ -65,6 +67,7 @@ impl MeshChannel {
             session: None,
             moves: 0,
             next_serial: first,
+            next_date: None,
             first_unanswered: first,
             backoff: Backoff::default(),
             resend_due: true,
@@ -108,6 +111,11 @@ impl MeshChannel {
         let unanswered = self.next_serial - self.first_unanswered;
         if !(resend || news && unanswered < MAX_UNANSWERED) {
             return false;
+        }
+        let dated = self.next_date.take().map(|date| date.put_in_serial(self.next_serial));
+        if let Some(dated) = dated.filter(|&it| it > self.next_serial) {
+            // The serials that are skipped were never sent, so no reply may name one.
+            (self.first_unanswered, self.next_serial) = (dated, dated);
         }
         let (serial, mut frame) = (self.next_serial, Vec::with_capacity(MAX_FRAME));
         let command = if self.asks_for_room { ASK_FOR_ROOM } else { command };

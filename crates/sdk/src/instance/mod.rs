@@ -44,6 +44,7 @@ use boot::DiskCheck;
 use owner::ServingStore;
 use std::collections::VecDeque;
 use tallyguard_protocol::cell::CellRef;
+use tallyguard_protocol::dating::MessageDate;
 use tallyguard_protocol::frame::Session;
 use tallyguard_protocol::handshake::HandshakeError;
 use tallyguard_protocol::ids::{Route, VolumeId};
@@ -227,6 +228,11 @@ impl Instance {
     /// A request's tag is its serial. If the answer was no good, the instance complains and resends.
     pub fn close_exchange(&mut self, tag: u64) {
         self.with_bare(|bare| bare.close_exchange(tag));
+    }
+
+    /// Its machine's ration may have been spent by replays, which cannot bear this date.
+    pub fn date_the_next_request(&mut self, date: MessageDate) {
+        self.bare.channel.next_date = Some(date);
     }
 
     /// The operator has activated a successor of the cell that this instance talks to.
