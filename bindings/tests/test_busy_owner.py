@@ -1,9 +1,7 @@
 """A bare successor in the directory of an owner that keeps replacing the oldest of its files."""
 
 import json
-from collections.abc import Callable
 from pathlib import Path
-from typing import Any
 
 import pytest
 from evaluated import Launch
@@ -87,17 +85,10 @@ def test_held_files_leave_the_descriptors_that_the_program_needs(
     owner.guest.process.terminate()
 
 
-class Lost(Exception):
-    """The boot ended with the known error, though the disk is sound."""
-
-
-def boot_beside_a_rolling_owner(
-    launch: Launch, disk: Path, lasting: int, known: Callable[[dict[str, Any]], bool], *loader: str
-) -> None:
+def boot_beside_a_rolling_owner(launch: Launch, disk: Path, lasting: int, *loader: str) -> None:
     """The owner keeps its first `lasting` pages, and replaces the oldest of the rest.
 
-    Each load begins once the owner has removed that page, and runs the lines `loader`.
-    An error that is not `known` fails the test.
+    Each load gives the owner time to remove that page, and runs the lines `loader`.
     """
     owner = launch().run(
         "import contextlib; from tallyguard.bare import Owner",
@@ -125,22 +116,16 @@ def boot_beside_a_rolling_owner(
     successor.start("Owner.open(load)")
     answer = json.loads(successor.guest.receive())
     owner.guest.process.terminate()
-    if "error" in answer:
-        assert known(answer), answer
-        raise Lost(answer)
+    assert "error" not in answer
 
 
-@pytest.mark.xfail(strict=False, raises=Lost, reason="a boot holds only the files at both ends")
-def test_known_issue_it_boots_though_a_file_goes_from_the_middle_of_too_many(
+def test_it_boots_though_a_file_goes_from_the_middle_of_too_many(
     mesh: Mesh, launch: Launch, volume: str
 ) -> None:
-    boot_beside_a_rolling_owner(
-        launch, mesh.folder / volume, PAGES, lambda error: error["code"] == "unavailable"
-    )
+    boot_beside_a_rolling_owner(launch, mesh.folder / volume, PAGES)
 
 
-@pytest.mark.xfail(strict=False, raises=Lost, reason="the held files take what it needs")
-def test_known_issue_it_boots_though_its_loader_needs_nearly_every_descriptor(
+def test_it_boots_though_its_loader_needs_nearly_every_descriptor(
     mesh: Mesh, launch: Launch, volume: str
 ) -> None:
     """The loader always needs four fewer than were free in its first run."""
@@ -148,8 +133,6 @@ def test_known_issue_it_boots_though_its_loader_needs_nearly_every_descriptor(
         launch,
         mesh.folder / volume,
         0,
-        # It is the loader's own `OSError`, unless the SDK runs out first.
-        lambda error: error["code"] in (None, "io") and "Too many open files" in error["message"],
         "taken = []",
         "if not needs:",
         "    with contextlib.suppress(OSError):",

@@ -1,7 +1,8 @@
 //! What the start of a file held when it was read, so that a second read need not be trusted.
 
 use std::fs::File;
-use std::io::{self, Read, Seek};
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
 
 /// The last bytes of a sealed block are its tag.
 pub(crate) type Tail = [u8; 16];
@@ -23,11 +24,10 @@ impl Fingerprint {
         Self::copy(bytes, io::sink(), u64::MAX)
     }
 
-    /// Of the first `length` bytes of `file`, which it leaves at its start.
-    pub(crate) fn of_start(mut file: &File, length: u64) -> io::Result<Self> {
-        file.rewind()?;
-        let found = Self::of(file.take(length))?;
-        file.rewind().map(|()| found)
+    /// Of the first `length` bytes of `file`.
+    pub(crate) fn of_start(file: &File, length: u64) -> io::Result<Self> {
+        let mut seen = Fingerprinter::default();
+        seen.read_on(file, length).map(|()| seen.finish())
     }
 
     /// How many bytes it covers.
@@ -76,6 +76,21 @@ impl Fingerprinter {
                 Err(error) => return Err(error),
             }
         }
+    }
+
+    /// Adds what `file` has from where this has come to, up to `end`.
+    pub fn read_on(&mut self, file: &File, end: u64) -> io::Result<()> {
+        let mut buffer = vec![0; end.saturating_sub(self.length()).min(64 << 10) as usize];
+        while self.length() < end {
+            let wanted = buffer.len().min((end - self.length()) as usize);
+            match file.read_at(&mut buffer[..wanted], self.length()) {
+                Ok(0) => break,
+                Ok(count) => self.add(&buffer[..count]),
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
     }
 
     pub fn add(&mut self, bytes: &[u8]) {

@@ -3,7 +3,8 @@
 use super::Owner;
 use super::files::{StateFiles, is_through};
 use super::key::{self, GapMark, Key};
-use super::neighbours::NoticeTopic;
+use super::look::LookPlan;
+use super::neighbours::{NoticeTopic, RangeNotice};
 use crate::driver::Driver;
 use crate::format::chain::counter_of;
 use crate::instance::Claimant;
@@ -34,6 +35,12 @@ pub struct Boot {
     held: HeldFiles,
     /// Checks that failed though the disk had reached their head. Each doubles how many files are held.
     misses: u32,
+    /// The owner runs in this directory, and heeds a notice.
+    is_beside_the_owner: bool,
+    /// From the first miss on, it asks that owner to keep the next head's files.
+    loading: Option<RangeNotice>,
+    /// The head that the last look verified.
+    verified: Option<Digest>,
     check_began: Instant,
 }
 
@@ -91,6 +98,9 @@ impl Boot {
             is_contested: false,
             held: HeldFiles::default(),
             misses: 0,
+            is_beside_the_owner: false,
+            loading: None,
+            verified: None,
             check_began: Instant::now(),
         })
     }
@@ -132,18 +142,18 @@ impl Boot {
             return Ok(self.head.clone().expect("a check has begun"));
         };
         self.check_began = Instant::now();
-        let listed = StateFiles::list(
-            self.driver.clone(),
-            self.dir.clone(),
-            counter_of(record.digest),
-            &mut held,
-        );
+        let state = counter_of(record.digest);
+        self.loading.iter_mut().for_each(|it| it.change(&(state..=state)));
+        let listed = StateFiles::list(self.driver.clone(), self.dir.clone(), state, &mut held);
+        let owner = NoticeTopic::Owner { epoch: record.epoch };
+        self.is_beside_the_owner =
+            listed.as_ref().is_ok_and(|it| it.0.neighbours.read(owner).is_some());
         let (head, is_trial) = self.with_claimant(|claimant| {
             let (files, has_gone_file) = listed?;
             for (&(counter, _), entry) in files.entries().iter() {
                 claimant.witness.note_write(counter, entry.acked);
             }
-            if files.neighbours.read(NoticeTopic::Owner { epoch: record.epoch }).is_some() {
+            if self.is_beside_the_owner {
                 claimant.note_owners_directory();
             }
             let last = self.head.as_ref();
@@ -155,7 +165,9 @@ impl Boot {
             let (digest, has_predecessor) = (record.digest, record.epoch > 0);
             Ok((Head { digest, has_predecessor, files: Arc::new(files) }, is_trial))
         })?;
-        let synced = head.files.sync_through_head(held, is_trial);
+        let is_repeated = self.verified.take() == Some(record.digest);
+        let appender = (self.is_beside_the_owner && is_repeated).then_some(record.epoch);
+        let synced = head.files.sync_through_head(held, LookPlan { is_trial, appender });
         self.with_claimant(|_| synced)?;
         Ok(self.head.insert(head).clone())
     }
@@ -171,6 +183,8 @@ impl Boot {
     /// no claim was won, and [`Error::BadRequest`] if `checked` is not about the last head.
     pub fn claim(&mut self, checked: Result<Verified, Error>) -> Result<Option<Owner>, Error> {
         self.misses += u32::from(checked.as_ref().is_err_and(|it| it.code() != Code::Stale));
+        self.verified = checked.as_ref().ok().map(|it| it.0);
+        self.ask_the_owner_to_keep_its_files();
         let out_of_turn =
             || Error::BadRequest("a claim must follow a check of the last head".into());
         let (head, is_sound) = self.with_claimant(|claimant| {
@@ -212,13 +226,27 @@ impl Boot {
         Ok(Some(Owner::new(head.files.clone(), head.counter(), booted.counter)))
     }
 
+    fn ask_the_owner_to_keep_its_files(&mut self) {
+        let is_needed = self.is_beside_the_owner && self.misses > 0;
+        let Some(Head { files, .. }) = self.head.as_ref().filter(|_| is_needed) else { return };
+        match (files.newest_states(), &mut self.loading) {
+            (Some(states), Some(notice)) => notice.change(&states),
+            (Some(states), None) => {
+                self.loading = Some(files.neighbours.post_range(NoticeTopic::Loading, &states))
+            }
+            (None, _) => {}
+        }
+    }
+
     fn wait_for_mesh(&mut self) -> Option<Result<Booted, Error>> {
-        if self.is_contested {
+        // A notice takes no descriptor, so it is tried first.
+        let misses = self.misses.checked_sub(if self.is_beside_the_owner { 2 } else { 0 });
+        if let Some(misses) = misses.filter(|_| self.is_contested) {
             let is_wanted = |name: &str| is_through(u64::MAX, name);
-            let most = LEAST_HELD << self.misses.min(20);
+            let most = LEAST_HELD << misses.min(20);
             self.held.watch(&self.dir, most, is_wanted, || self.driver.has_boot_step());
         }
-        self.driver.wait_for_boot_step().inspect(|_| self.held = HeldFiles::default())
+        self.driver.wait_for_boot_step().inspect(|_| (self.held, self.loading) = Default::default())
     }
 
     /// An error from `input` ends the boot.

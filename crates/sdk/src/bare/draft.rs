@@ -2,7 +2,7 @@
 
 use super::FileKey;
 use super::appendable::WatchedFile;
-use super::in_use::InUse;
+use super::in_use::{FileData, InUse};
 use super::owner::DraftProgress;
 use super::{Owner, key};
 use crate::instance::{CallKind, Ticket};
@@ -13,6 +13,9 @@ use std::sync::MutexGuard;
 use tallyguard_enclave::FileId;
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::record::WINDOW;
+
+/// Past this many notices, a successor holds each log to all of its data.
+const MAX_LOG_ENDS: usize = 256;
 
 /// A state that is being written. Dropping it removes the files that it created.
 ///
@@ -40,7 +43,7 @@ pub struct Draft {
 pub struct Synced {
     draft: Draft,
     digest: Digest,
-    measured: Vec<(FileKey, InUse)>,
+    measured: Vec<(FileKey, FileData)>,
 }
 
 impl Owner {
@@ -133,7 +136,7 @@ impl Draft {
     /// Has [`Self::sync`] sync `file` too: a log that an earlier state of this instance created, and
     /// that this one has appended to. Never change or cut off what an earlier advance covered, other
     /// than the zeros at its end. To take back an append that no advance has covered, cut it off or
-    /// zero all of it. A successor that has read it then ends with [`Error::Io`], and loses nothing.
+    /// zero all of it.
     ///
     /// # Errors
     /// [`Error::BadRequest`] unless the last state that was advanced to has `file`, and the program
@@ -205,7 +208,7 @@ impl Draft {
         })
     }
 
-    fn sync_files(&self) -> io::Result<Vec<(FileKey, InUse)>> {
+    fn sync_files(&self) -> io::Result<Vec<(FileKey, FileData)>> {
         let files = &self.owner.files;
         if self.created.is_empty() && self.included.is_empty() {
             return files.sync_names(false, self.acked_write).map(|()| Vec::new());
@@ -213,11 +216,13 @@ impl Draft {
         self.included.iter().try_for_each(|(_, file)| file.sync_data())?;
         for (key, file) in &self.created {
             file.sync_data()?;
-            files.note_in_use(key, file)?;
+            files.note_in_use(key, || InUse::own(file))?;
         }
         files.sync_names(!self.created.is_empty(), self.acked_write)?;
         let written = self.created.iter().chain(&self.included);
-        let measured = written.map(|file| files.measure(file)).collect::<io::Result<_>>()?;
+        let measured = written
+            .filter_map(|file| files.measure(file).transpose())
+            .collect::<io::Result<_>>()?;
         files.check_in_place().map(|()| measured)
     }
 }
@@ -253,12 +258,17 @@ impl Synced {
     fn take(self) -> Result<Ticket, Error> {
         let Self { mut draft, digest, measured } = self;
         let files = &draft.owner.files;
-        let window_end = files
-            .driver
-            .with_bare(|bare| bare.check_serving().map(|()| bare.ownership.window_end()))?;
+        let (acked, window_end) = files.driver.with_bare(|bare| {
+            bare.check_serving().map(|()| (bare.ownership.acked(), bare.ownership.window_end()))
+        })?;
         let mut progress = draft.while_latest()?;
+        progress.log_ends.retain(|(state, _)| *state >= acked);
         let retired = files.newly_retired(&draft.retired);
         files.list_as_retired(&retired, draft.counter..=window_end);
+        if progress.log_ends.len() < MAX_LOG_ENDS {
+            let notices = files.post_log_ends(draft.counter, &measured);
+            progress.log_ends.extend(notices.into_iter().map(|it| (draft.counter, it)));
+        }
         let ticket = files.driver.with_bare(|bare| {
             bare.check_serving()?;
             bare.ownership.advance(digest);

@@ -3,16 +3,16 @@
 use super::FileKey;
 use super::appendable::{Appendable, WatchedFile};
 use super::gaps::GapRecord;
-use super::in_use::InUse;
+use super::in_use::{FileData, InUse};
 use super::key::{GapMark, Key};
-use super::look::Look;
-use super::neighbours::Neighbours;
+use super::look::{Look, LookPlan};
+use super::neighbours::{Neighbours, NoticeTopic, RangeNotice};
 use super::retired::RetiredList;
 use crate::Error;
 use crate::driver::Driver;
 use crate::format::bare_name::{self, BareName};
 use crate::limits::{MAX_DIRECTORY, MAX_FILES};
-use crate::os::{HeldFiles, InheritedFiles};
+use crate::os::{HeldFiles, InheritedFiles, Notice, end_of_data};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
@@ -23,6 +23,8 @@ use tallyguard_enclave::{Dir, DirSync, FileId};
 use tallyguard_protocol::keys::Secret;
 
 const MAX_LABEL: usize = 64;
+/// The most files of one state that get notices. Each call of the kernel goes through all of them.
+const MAX_NOTICES: usize = 256;
 
 pub(super) struct StateFile {
     name: String,
@@ -34,12 +36,14 @@ pub(super) struct StateFile {
     /// By an acked state of a predecessor, which may yet remove it.
     was_retired: bool,
     retired_in: Vec<RetiredList>,
+    /// In place of this instance's list.
+    retirement: Option<RangeNotice>,
 }
 
 impl StateFile {
     fn new(name: String, acked: u64, is_in_last_state: bool) -> Self {
-        let (in_use, was_retired, retired_in) = Default::default();
-        Self { name, acked, in_use, is_in_last_state, was_retired, retired_in }
+        let (in_use, was_retired, retired_in, retirement) = Default::default();
+        Self { name, acked, in_use, is_in_last_state, was_retired, retired_in, retirement }
     }
 }
 
@@ -128,9 +132,7 @@ impl StateFiles {
             }
         }
         for (list, proofs) in lists {
-            if proofs.contains(&head)
-                || lock(&files.record).gaps.heads().any(|it| proofs.contains(&it))
-            {
+            if files.is_proven(&proofs) {
                 files.note_acked_list(&list).map_err(Error::disk)?;
             }
             lock(&files.lists).push(list);
@@ -138,6 +140,19 @@ impl StateFiles {
         let is_entry = |name: &String| parse(name).is_some_and(|it| files.has(&it.0, name));
         let has_gone_file = gone.iter().any(is_entry);
         Ok((files, has_gone_file))
+    }
+
+    fn is_proven(&self, proofs: &RangeInclusive<u64>) -> bool {
+        proofs.contains(&self.head)
+            || lock(&self.record).gaps.heads().any(|it| proofs.contains(&it))
+    }
+
+    /// From a state that has been acked to the newest with a file, as the directory is now.
+    pub fn newest_states(&self) -> Option<RangeInclusive<u64>> {
+        self.dir.list().ok()?.iter().rev().find_map(|name| {
+            let (key, acked) = parse(name)?;
+            bare_name::is_same(&self.name_of(&key, acked).ok()?, name).then_some(acked..=key.0)
+        })
     }
 
     fn has(&self, key: &FileKey, name: &str) -> bool {
@@ -215,10 +230,14 @@ impl StateFiles {
             return Ok(None);
         };
         let cannot_open = |error| Error::io(format_args!("cannot open {name}"), error);
+        // The notice goes after its file, so it is read before.
+        let retirement = self.neighbours.read_range(NoticeTopic::Retired { name: &name });
+        let may_go = retirement.is_some_and(|proofs| self.is_proven(&proofs));
         let file = self.dir.open_if_regular(&name).map_err(cannot_open)?;
         // A later file may be unfinished, and its own sync notes it.
-        if let Some(file) = file.as_ref().filter(|_| key.0 <= self.head) {
-            self.note_in_use(key, file).map_err(Error::disk)?;
+        if let Some(file) = file.as_ref().filter(|_| key.0 <= self.head && !may_go) {
+            self.note_in_use(key, || InUse::inherited(file, self.most_covered(&name)))
+                .map_err(Error::disk)?;
         }
         match &mut *lock(&self.look) {
             Some(look) => Ok(look.stand_in(&self.dir, &name, file)),
@@ -226,22 +245,47 @@ impl StateFiles {
         }
     }
 
-    fn in_use(&self, key: &FileKey) -> Option<InUse> {
-        self.entries().get(key)?.in_use.clone()
+    /// How much of a file the head can need.
+    fn most_covered(&self, name: &str) -> u64 {
+        self.neighbours.read(NoticeTopic::LogEnd { name, state: self.head }).unwrap_or(u64::MAX)
     }
 
     /// A loader may open a file that its state does not need, and that a predecessor will remove.
-    pub fn note_in_use(&self, key: &FileKey, file: &File) -> io::Result<()> {
+    pub fn note_in_use(
+        &self,
+        key: &FileKey,
+        read: impl FnOnce() -> io::Result<InUse>,
+    ) -> io::Result<()> {
         if self.entries().get(key).is_some_and(|it| it.in_use.is_none() && !it.was_retired) {
-            let found = InUse::of(file, None)?;
+            let found = read()?;
             self.entries().entry(key.clone()).and_modify(|it| _ = it.in_use.get_or_insert(found));
         }
         Ok(())
     }
 
     /// What `file` must go on holding, if the state that is being synced is advanced to.
-    pub fn measure(&self, (key, file): &WatchedFile) -> io::Result<(FileKey, InUse)> {
-        Ok((key.clone(), InUse::of(file, self.in_use(key))?))
+    pub fn measure(&self, (key, file): &WatchedFile) -> io::Result<Option<(FileKey, FileData)>> {
+        self.data_of(key).map(|earlier| Ok((key.clone(), earlier.extended(file)?))).transpose()
+    }
+
+    fn data_of(&self, key: &FileKey) -> Option<FileData> {
+        Some(self.entries().get(key)?.in_use.as_ref()?.data().clone())
+    }
+
+    /// Call it before the advance to `state`, which may also cover a log that it has not `measured`.
+    pub fn post_log_ends(&self, state: u64, measured: &[(FileKey, FileData)]) -> Vec<Notice> {
+        let (entries, appendable) = (self.entries(), self.appendable_files());
+        let open =
+            measured.iter().filter(|it| it.1.may_grow()).map(|(key, data)| (key, data.end()));
+        let others = appendable.iter().filter(|(key, _)| measured.iter().all(|it| it.0 != **key));
+        let others = others.filter_map(|(key, file)| {
+            Some((key, end_of_data(file, entries.get(key)?.in_use.as_ref()?.data().end()).ok()?))
+        });
+        let post = |(key, end)| {
+            let name = &entries.get(key)?.name;
+            Some(self.neighbours.post(NoticeTopic::LogEnd { name, state }, end))
+        };
+        open.chain(others).take(MAX_NOTICES).filter_map(post).collect()
     }
 
     /// Those of `keys` that no earlier state of this instance has retired.
@@ -258,10 +302,18 @@ impl StateFiles {
         if names.is_empty() {
             return;
         }
-        // On a full disk the files must go all the same, even if that stops a successor.
-        let Ok(list) = RetiredList::write(&self.dir, &self.tag, proofs, &names) else { return };
-        for key in keys {
-            entries.entry(key.clone()).and_modify(|it| it.retired_in.push(list.clone()));
+        let written = RetiredList::write(&self.dir, &self.tag, proofs.clone(), &names);
+        for (count, key) in keys.iter().enumerate() {
+            let Some(StateFile { name, retired_in, retirement, .. }) = entries.get_mut(key) else {
+                continue;
+            };
+            if let Ok(list) = &written {
+                retired_in.push(list.clone());
+            } else if count < MAX_NOTICES {
+                // On a full disk the files must go all the same.
+                *retirement =
+                    Some(self.neighbours.post_range(NoticeTopic::Retired { name }, &proofs));
+            }
         }
     }
 
@@ -292,15 +344,18 @@ impl StateFiles {
     pub fn note_advance(
         &self,
         used: Vec<WatchedFile>,
-        measured: Vec<(FileKey, InUse)>,
+        measured: Vec<(FileKey, FileData)>,
         retires: &[FileKey],
     ) {
         let mut entries = self.entries();
         self.appendable_files().note_advance(used.into_iter(), retires);
-        for (key, in_use) in measured {
-            entries
-                .entry(key)
-                .and_modify(|it| (it.is_in_last_state, it.in_use) = (true, Some(in_use)));
+        for (key, data) in measured {
+            if let Some(StateFile { in_use: Some(in_use), is_in_last_state, .. }) =
+                entries.get_mut(&key)
+            {
+                in_use.note_advance(data);
+                *is_in_last_state = true;
+            }
         }
         for key in retires {
             entries.entry(key.clone()).and_modify(|entry| entry.is_in_last_state = false);
@@ -333,13 +388,14 @@ impl StateFiles {
 
     /// Syncs every file up to the head, before the program reads them. They may be a copy that
     /// was never synced.
-    pub fn sync_through_head(&self, held: HeldFiles, is_trial: bool) -> Result<(), Error> {
+    pub fn sync_through_head(&self, held: HeldFiles, plan: LookPlan) -> Result<(), Error> {
         let earlier =
             |(key, entry): (&FileKey, &StateFile)| (key.0 <= self.head).then(|| entry.name.clone());
         let mut names: Vec<_> = self.entries().iter().filter_map(earlier).collect();
         names.extend_from_slice(&lock(&self.record).names);
         let look =
-            Look::begin(&self.dir, &self.tag, &names, held, is_trial).map_err(Error::disk)?;
+            Look::begin(&self.dir, &self.tag, &names, held, plan, |name| self.most_covered(name))
+                .map_err(Error::disk)?;
         *lock(&self.look) = Some(look);
         Ok(())
     }
@@ -348,7 +404,7 @@ impl StateFiles {
     /// that came after the first sync, on which nothing must rest.
     pub fn sync_verified(&self) -> Result<bool, Error> {
         let Some(look) = lock(&self.look).take() else { return Ok(false) };
-        let inherited = look.end(&self.dir).map_err(Error::disk)?;
+        let inherited = look.end(&self.dir, |name| self.most_covered(name)).map_err(Error::disk)?;
         let is_steady = inherited.is_some();
         self.syncs().inherited = inherited;
         Ok(is_steady)

@@ -140,7 +140,7 @@ impl GapRecord {
         names.sync()?;
         self.remove(dir);
         self.names.push(name.clone());
-        self.written = Some((name, InUse::of(&file, None)?));
+        self.written = Some((name, InUse::own(&file)?));
         Ok(())
     }
 

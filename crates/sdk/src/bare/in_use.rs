@@ -2,35 +2,35 @@
 //!
 //! A backup that is copied over a log keeps the log's identity. The log's next append, or the zeros
 //! that it was filled with, may give it its length too. So the end of its data is compared as well.
-//! Once its maker has closed a file, a new change time has it synced and compared with its hash.
+//! A file to which another may have written is synced, and compared with its hash.
 
 use crate::Fingerprint;
 use crate::fingerprint::{Fingerprinter, Tail};
-use crate::os::{end_of_data, is_held_by_its_maker, sync_rewritten, uncache_room};
+use crate::os::{IntrusionWatch, end_of_data, is_held_by_its_maker, sync_rewritten, uncache_room};
 use rustix::fs::{AtFlags, StatxFlags, statx};
 use rustix::io::Errno;
 use std::fs::File;
-use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
+use std::io::{self, ErrorKind};
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use tallyguard_enclave::{Dir, FileId};
 
-/// A program may open a huge file of an earlier launch to read a little of it.
-const MAX_HASHED_AT_OPEN: u64 = 64 << 20;
-
-#[derive(Debug, Clone)]
+#[derive(Debug)]
 pub(super) struct InUse {
     pub id: FileId,
-    least_length: u64,
-    /// Where its data ends. Only zeros follow, which the program may write over.
-    end: u64,
-    tail: Tail,
-    /// From before the tail was last seen.
+    data: FileData,
+    /// From before the data was last seen.
     times: WriteTimes,
-    /// Its maker had closed it by then.
-    is_finished: bool,
-    /// Of its data. None if an earlier launch made it, and it was large or unfinished.
-    content: Option<Fingerprint>,
+    /// While this instance's program may append more, and so move the times.
+    watch: Option<IntrusionWatch>,
+}
+
+/// What a state needs of a file.
+#[derive(Debug, Clone)]
+pub(super) struct FileData {
+    least_length: u64,
+    /// Its maker may write over whatever follows.
+    content: Fingerprint,
     /// The same, while this instance's program may append more.
     hasher: Option<Box<Fingerprinter>>,
     /// How many of the zeros after its data are taken to have been written, and to be no hole.
@@ -45,28 +45,53 @@ struct WriteTimes {
     changed: (i64, u32),
 }
 
-impl InUse {
-    /// `earlier` is what the file held before the program appended to it.
-    pub fn of(file: &File, earlier: Option<Self>) -> io::Result<Self> {
+impl FileData {
+    fn read(file: &File, mut seen: Box<Fingerprinter>, limit: u64) -> io::Result<Self> {
         let is_finished = !is_held_by_its_maker(file);
         // Its maker may yet cut the zeros off.
         let length = if is_finished { file.metadata()?.len() } else { 0 };
-        let times = times(file, "")?;
-        let end = end_of_data(file, earlier.as_ref().map_or(0, |it| it.end))?;
-        let written_zeros =
-            earlier.as_ref().map_or(Ok(0), |it| uncache_room(file, end, it.written_zeros))?;
-        let own =
-            earlier.map(|it| read_on(file, it.hasher.unwrap_or_default(), end)).transpose()?;
-        let content = match &own {
-            None if is_finished && end <= MAX_HASHED_AT_OPEN => {
-                Some(Fingerprint::of_start(file, end)?)
-            }
-            own => own.as_ref().map(|it| it.finish()),
-        };
-        let hasher = own.filter(|_| !is_finished);
-        let least_length = length.max(end);
-        let (id, tail) = (FileId::of(file)?, tail_before(file, end)?);
-        Ok(Self { id, least_length, end, tail, times, is_finished, content, hasher, written_zeros })
+        seen.read_on(file, end_of_data(file, seen.length())?.min(limit))?;
+        let (least_length, content) = (length.max(seen.length()), seen.finish());
+        Ok(Self { least_length, content, hasher: (!is_finished).then_some(seen), written_zeros: 0 })
+    }
+
+    /// With what the program has appended since.
+    pub fn extended(mut self, file: &File) -> io::Result<Self> {
+        let Some(seen) = self.hasher.take() else { return Ok(self) };
+        let data = Self::read(file, seen, u64::MAX)?;
+        Ok(Self { written_zeros: uncache_room(file, data.end(), self.written_zeros)?, ..data })
+    }
+
+    pub fn may_grow(&self) -> bool {
+        self.hasher.is_some()
+    }
+
+    pub fn end(&self) -> u64 {
+        self.content.length()
+    }
+}
+
+impl InUse {
+    /// Of a file that this instance has made.
+    pub fn own(file: &File) -> io::Result<Self> {
+        let watch = is_held_by_its_maker(file).then(|| IntrusionWatch::begin(file));
+        let (id, times) = (FileId::of(file)?, times(file, "")?);
+        Ok(Self { id, data: FileData::read(file, Box::default(), u64::MAX)?, times, watch })
+    }
+
+    /// Of an earlier launch's file, of which the state covers at most `limit` bytes.
+    pub fn inherited(file: &File, limit: u64) -> io::Result<Self> {
+        let (id, times) = (FileId::of(file)?, times(file, "")?);
+        let data = FileData { hasher: None, ..FileData::read(file, Box::default(), limit)? };
+        Ok(Self { id, data, times, watch: None })
+    }
+
+    pub fn data(&self) -> &FileData {
+        &self.data
+    }
+
+    pub fn note_advance(&mut self, data: FileData) {
+        self.data = data;
     }
 
     /// `copy` holds the same, and has taken the file's name.
@@ -83,7 +108,7 @@ impl InUse {
         name: &str,
         watched: Option<&File>,
     ) -> io::Result<()> {
-        dir.check_holds(name, self.id, self.least_length)?;
+        dir.check_holds(name, self.id, self.data.least_length)?;
         let opened = watched.is_none().then(|| dir.open(name)).transpose();
         let file = match &opened {
             // An append needs no descriptor of its own, so a busy server may have none left.
@@ -96,32 +121,27 @@ impl InUse {
             Err(_) => return opened.map(drop),
             Ok(opened) => opened.as_ref().or(watched).expect("it is watched or opened"),
         };
-        let is_finished = self.is_finished || !is_held_by_its_maker(file);
-        let times = times(file, "")?;
-        let is_overwritten = is_finished && times != self.times && {
-            sync_rewritten(dir, tag, file)?;
-            match self.content {
-                Some(content) => Fingerprint::of_start(file, self.end)? != content,
-                None => self.is_finished && times.modified != self.times.modified,
-            }
-        };
-        if is_overwritten || tail_before(file, self.end)? != self.tail {
-            let why = format!("the file {name} has been overwritten");
-            return Err(io::Error::new(ErrorKind::NotFound, why));
+        if self.is_intact(dir, tag, file)? {
+            return Ok(());
         }
-        (self.is_finished, self.times) = (is_finished, times);
-        self.hasher.take_if(|_| is_finished);
-        Ok(())
+        Err(io::Error::new(ErrorKind::NotFound, format!("the file {name} has been overwritten")))
     }
-}
 
-fn read_on(
-    mut file: &File,
-    mut seen: Box<Fingerprinter>,
-    end: u64,
-) -> io::Result<Box<Fingerprinter>> {
-    let start = file.seek(SeekFrom::Start(seen.length()))?;
-    seen.copy(file.take(end - start), io::sink(), u64::MAX).map(|()| seen)
+    fn is_intact(&mut self, dir: &Dir, tag: &str, file: &File) -> io::Result<bool> {
+        let has_just_closed = self.watch.take_if(|_| !is_held_by_its_maker(file)).is_some();
+        let (earlier, content) =
+            (std::mem::replace(&mut self.times, times(file, "")?), self.data.content);
+        let is_touched =
+            self.watch.as_mut().map_or(earlier != self.times, IntrusionWatch::take_report);
+        if is_touched {
+            sync_rewritten(dir, tag, file)?;
+        }
+        if is_touched || has_just_closed {
+            return Ok(Fingerprint::of_start(file, content.length())? == content);
+        }
+        let patrolled = self.watch.as_mut().map_or(Ok(true), |it| it.patrol(file, content))?;
+        Ok(patrolled && tail_before(file, content.length())? == content.tail)
+    }
 }
 
 fn times(start: impl AsFd, name: &str) -> io::Result<WriteTimes> {
@@ -137,6 +157,6 @@ fn lacks_a_descriptor(error: &io::Error) -> bool {
 
 fn tail_before(file: &File, end: u64) -> io::Result<Tail> {
     let (mut tail, length) = (Tail::default(), end.min(size_of::<Tail>() as u64));
-    file.read_at(&mut tail[..length as usize], end - length)?;
+    file.read_at(&mut tail[size_of::<Tail>() - length as usize..], end - length)?;
     Ok(tail)
 }

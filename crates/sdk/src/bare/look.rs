@@ -3,6 +3,7 @@
 //! The loader must read only what has been synced. So each file must stand still from before the first
 //! sync until the loader has returned, or else the boot goes round again.
 
+use crate::format::bare_name::BareName;
 use crate::os::{BootStamps, HeldFiles, InheritedFiles};
 use std::fs::File;
 use std::io;
@@ -15,22 +16,33 @@ pub(super) struct Look {
     /// The loader was shown a file that has gone or was not synced. That may earn a fence, but no
     /// claim rests on it.
     is_trial: bool,
+    appender: Option<u64>,
+}
+
+pub(super) struct LookPlan {
+    pub is_trial: bool,
+    /// The epoch of an owner that runs in this directory, if the last look verified this head too. Its own
+    /// files may then grow: they are logs that it has not locked, and no copies.
+    pub appender: Option<u64>,
 }
 
 impl Look {
-    /// Syncs the files, unless it is a trial. `tag` is the volume's.
+    /// Syncs the files, unless it is a trial. `tag` is the volume's, and `covered` says how much of
+    /// each file the head can need.
     pub fn begin(
         dir: &Dir,
         tag: &str,
         names: &[String],
         held: HeldFiles,
-        is_trial: bool,
+        LookPlan { is_trial, appender }: LookPlan,
+        covered: impl Fn(&str) -> u64,
     ) -> io::Result<Self> {
         // A sync would only give the owner time to remove more files.
         let names = if is_trial { &[] } else { names };
         let stamps = BootStamps::take(dir, names)?;
-        let inherited = InheritedFiles::sync_before_reading(dir, tag, names.iter().cloned())?;
-        Ok(Self { stamps, inherited, held, is_trial })
+        let inherited =
+            InheritedFiles::sync_before_reading(dir, tag, names.iter().cloned(), covered)?;
+        Ok(Self { stamps, inherited, held, is_trial, appender })
     }
 
     /// What the loader must read, given what has that name now.
@@ -41,10 +53,17 @@ impl Look {
     }
 
     /// Syncs the files again. None if the loader may have read bytes that no sync vouches for.
-    pub fn end(self, dir: &Dir) -> io::Result<Option<InheritedFiles>> {
-        if self.is_trial || self.stamps.have_changed(dir)? {
+    pub fn end(
+        self,
+        dir: &Dir,
+        covered: impl Fn(&str) -> u64,
+    ) -> io::Result<Option<InheritedFiles>> {
+        let may_grow = |name: &str| {
+            BareName::parse(name).zip(self.appender).is_some_and(|(it, epoch)| it.counter > epoch)
+        };
+        if self.is_trial || self.stamps.have_changed(dir, may_grow)? {
             return Ok(None);
         }
-        self.inherited.sync_again().map(Some)
+        self.inherited.sync_again(covered).map(Some)
     }
 }

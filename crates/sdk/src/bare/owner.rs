@@ -22,6 +22,7 @@ pub struct Owner {
     _presence: Arc<Notice>,
 }
 
+#[derive(Default)]
 pub(super) struct DraftProgress {
     /// The counter of the last draft that was begun.
     pub drafted: u64,
@@ -29,13 +30,16 @@ pub(super) struct DraftProgress {
     pub last_with_a_file: u64,
     /// The files to remove once each of these states is acked, oldest first.
     pub retired: VecDeque<(u64, Vec<FileKey>)>,
+    /// Those of each state that is the head or may become it.
+    pub log_ends: Vec<(u64, Notice)>,
+    /// Files that these acked states have retired, and that a boot is about to load.
+    kept: Vec<(u64, FileKey)>,
 }
 
 impl Owner {
     pub(super) fn new(files: Arc<StateFiles>, inherited: Option<u64>, epoch: u64) -> Self {
         files.repair();
-        let progress =
-            DraftProgress { drafted: epoch, last_with_a_file: 0, retired: VecDeque::new() };
+        let progress = DraftProgress { drafted: epoch, ..DraftProgress::default() };
         let _presence = files.neighbours.post(NoticeTopic::Owner { epoch }, 0).into();
         Self { files, progress: Arc::new(Mutex::new(progress)), epoch, inherited, _presence }
     }
@@ -144,8 +148,21 @@ impl Owner {
         let Ok(acked) = self.files.driver.with_bare(|bare| Ok(bare.ownership.acked())) else {
             return;
         };
-        let next = || self.progress().retired.pop_front_if(|(counter, _)| *counter <= acked);
-        std::iter::from_fn(next).for_each(|(_, files)| self.files.remove(files));
+        let mut progress = self.progress();
+        let DraftProgress { retired, kept, .. } = &mut *progress;
+        while let Some((state, files)) = retired.pop_front_if(|(state, _)| *state <= acked) {
+            kept.extend(files.into_iter().map(|file| (state, file)));
+        }
+        if kept.is_empty() {
+            return;
+        }
+        let loading = self.files.neighbours.read_range(NoticeTopic::Loading);
+        let is_free = |(retired_by, (made_by, _)): &mut (u64, FileKey)| {
+            loading.as_ref().is_none_or(|it| *retired_by <= *it.start() || *made_by > *it.end())
+        };
+        let free: Vec<_> = kept.extract_if(.., is_free).map(|(_, file)| file).collect();
+        drop(progress);
+        self.files.remove(free);
     }
 
     /// Ends the instance over a failed disk, and returns what it ended with. If the mesh must first

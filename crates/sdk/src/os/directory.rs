@@ -2,6 +2,7 @@
 
 use super::held::HeldFiles;
 use super::inherited::{CHANGED, InheritedFiles, STORE, about};
+use super::intrusion::IntrusionWatch;
 use super::needed::NeededFiles;
 use super::notice::Notice;
 use crate::fingerprint::Fingerprinter;
@@ -43,6 +44,7 @@ struct Growing {
     /// With the zeros.
     length: u64,
     content: Box<Fingerprinter>,
+    watch: IntrusionWatch,
     /// Under a log's name. It shows a boot that this directory is no copy.
     _presence: Option<Notice>,
 }
@@ -138,9 +140,11 @@ impl Directory {
         let mut slot = self.slot(name.kind);
         let directory = (offset == 0).then(|| self.dir.prepare_sync()).transpose()?;
         if offset == 0 {
+            let file = self.create(name)?;
             *slot = Some(Growing {
                 name,
-                file: self.create(name)?.into(),
+                watch: IntrusionWatch::begin(&file),
+                file: file.into(),
                 length: 0,
                 content: Box::default(),
                 _presence: (name.kind == FileKind::Log)
@@ -157,7 +161,8 @@ impl Directory {
             return Err(error);
         }
         growing.content.add(bytes);
-        self.needed().note_append(name, &growing.file, growing.content.finish())
+        self.needed().note_append(name, &growing.file, growing.content.finish())?;
+        self.needed().check_growing(&self.dir, name, &mut growing.watch)
     }
 
     /// Unlike a sync, a write that found no room can be repeated.
@@ -255,6 +260,8 @@ mod tests {
     use super::*;
     use crate::Fingerprint;
     use crate::os::inherited::AFTER_SYNC;
+    use std::path::Path;
+    use std::process::Command;
 
     #[test]
     fn no_append_rests_on_a_file_that_came_back_just_after_the_boots_sync() {
@@ -271,19 +278,47 @@ mod tests {
         assert!(appended.unwrap_err().to_string().contains("has been deleted"));
     }
 
-    /// Expected to fail: one change time cannot show two writes.
-    #[test]
-    #[should_panic = "it goes on"]
-    fn known_issue_damage_that_comes_during_the_owners_own_write_stops_the_next() {
+    /// How many appends succeed after `damage` has come during the owner's own write to a log of `length`.
+    fn appends_after(length: u64, damage: impl FnOnce(&Path) -> io::Result<()>) -> usize {
+        // One report has every log of the process read again.
+        static ALONE: Mutex<()> = Mutex::new(());
+        let _alone = ALONE.lock();
         let scratch = tempfile::tempdir().unwrap();
         let directory = Directory::new(Dir::at(scratch.path()).unwrap());
         let file = FileName { counter: 1, kind: FileKind::Log };
-        let append =
-            |offset| directory.perform(DiskOp::Append { file, offset, bytes: vec![1; 64] });
-        append(0).unwrap();
-        let another = directory.dir.open_to_rewrite(&file.to_string()).unwrap();
-        directory.change(file, || another.write_all_at(&[0], 20)).unwrap();
-        assert!(append(64).is_err(), "it goes on");
+        let append = |offset, length| {
+            directory.perform(DiskOp::Append { file, offset, bytes: vec![1; length as usize] })
+        };
+        append(0, length).unwrap();
+        directory.change(file, || damage(&scratch.path().join(file.to_string()))).unwrap();
+        (0..100).take_while(|count| append(length + 64 * count, 64).is_ok()).count()
+    }
+
+    /// The kernel reports it as this process's own, as good as not at all.
+    fn unreported_damage(log: &Path) -> io::Result<()> {
+        File::options().write(true).open(log)?.write_all_at(&[0], 20)
+    }
+
+    #[test]
+    fn damage_that_comes_during_the_owners_own_write_stops_the_next() {
+        let by_another_process = |log: &Path| {
+            let mut shell = Command::new("sh");
+            shell.args(["-c", r#"printf x 1<>"$0""#]).arg(log).status().map(drop)
+        };
+        assert_eq!(appends_after(1 << 20, by_another_process), 0);
+        assert_eq!(appends_after(64, unreported_damage), 0);
+    }
+
+    #[test]
+    fn damage_that_is_not_reported_is_found_within_two_passes_over_the_log() {
+        assert!(appends_after(64 << 10, unreported_damage) <= 32);
+    }
+
+    /// Expected to fail: each append would have to read the whole log.
+    #[test]
+    #[should_panic = "it goes on"]
+    fn known_issue_damage_that_is_not_reported_stops_the_very_next_write() {
+        assert_eq!(appends_after(64 << 10, unreported_damage), 0, "it goes on");
     }
 
     #[test]

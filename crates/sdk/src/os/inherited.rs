@@ -19,7 +19,7 @@ use super::padding::{end_of_data, extents};
 use crate::Fingerprint;
 use crate::format::bare_name::strip_tagged_suffix;
 use std::fs::File;
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use tallyguard_enclave::Dir;
 use tallyguard_protocol::keys::Secret;
@@ -82,25 +82,26 @@ impl InheritedFiles {
         dir: &Dir,
         tag: &str,
         names: impl Iterator<Item = String>,
+        covered: impl Fn(&str) -> u64,
     ) -> io::Result<Self> {
-        Self::find(dir, tag, names.map(|name| (name, None)))?.sync()?.fingerprinted()
+        Self::find(dir, tag, names.map(|name| (name, None)))?.sync()?.fingerprinted(covered)
     }
 
     /// Call it once the program has read them, since they may be a copy that was still growing.
-    pub fn sync_again(self) -> io::Result<Self> {
+    pub fn sync_again(self, covered: impl Fn(&str) -> u64) -> io::Result<Self> {
         let names = self.files.iter().map(|(name, _)| (name.clone(), None));
         let mut again = Self::find(&self.dir, &self.tag, names)?.sync()?;
         again.is_contested |= self.is_contested;
-        Self { files: self.files, ..again }.fingerprinted()
+        Self { files: self.files, ..again }.fingerprinted(covered)
     }
 
     /// Gives each file that lacks one its fingerprint, if they may have to be read again. It leaves
-    /// out the zeros at the end, over which an older instance may still append.
-    fn fingerprinted(mut self) -> io::Result<Self> {
+    /// out the zeros at the end, and all past the `covered` bytes, which an older instance may still change.
+    fn fingerprinted(mut self, covered: impl Fn(&str) -> u64) -> io::Result<Self> {
         if !self.is_settled() {
             let mut files = Vec::new();
             self.for_each_file(|name, read, file| {
-                let data = || Fingerprint::of(file.take(end_of_data(file, 0)?));
+                let data = || Fingerprint::of_start(file, covered(name).min(end_of_data(file, 0)?));
                 files.push((name.to_owned(), Some(read.map_or_else(data, Ok)?)));
                 Ok(())
             })?;

@@ -2,9 +2,10 @@
 //!
 //! A write to a deleted file syncs like any other, so without this a volume would go on acking
 //! writes that no boot can ever show. Nor does anything keep others from writing to a file. One whose
-//! change time has moved is synced and read through again.
+//! change time has moved, or of which a write is reported, is synced and read through again.
 
 use super::inherited::{STORE, sync_rewritten};
+use super::intrusion::IntrusionWatch;
 use crate::fingerprint::Tail;
 use crate::format::file::{LastBlock, is_empty_block};
 use crate::{BootFiles, FileName, Fingerprint};
@@ -63,6 +64,23 @@ impl NeededFiles {
             Some(needed) => needed.check_tail(file).map(|()| needed.content = content),
             None => Needed::new(name, Some(file.clone()), content).map(|it| self.files.push(it)),
         }
+    }
+
+    /// For a file that is being appended to, whose change time can hide another's write.
+    pub fn check_growing(
+        &mut self,
+        dir: &Dir,
+        name: FileName,
+        watch: &mut IntrusionWatch,
+    ) -> io::Result<()> {
+        let Some(needed @ Needed { held: Some((_, file)), .. }) = self.named(name).map(|it| &*it)
+        else {
+            return Ok(());
+        };
+        if watch.take_report() {
+            needed.check_whole(dir, file)?;
+        }
+        if watch.patrol(file, needed.content)? { Ok(()) } else { Err(needed.gone("overwritten")) }
     }
 
     /// Takes `copy` in place of the inherited file that had its name.
@@ -141,13 +159,16 @@ impl Needed {
         self.check_tail(file)?;
         let now = self.change_time()?;
         if self.changed.is_some() && self.changed != now {
-            sync_rewritten(dir, STORE, file)?;
-            if Fingerprint::of_start(file, self.content.length())? != self.content {
-                return Err(self.gone("overwritten"));
-            }
+            self.check_whole(dir, file)?;
             self.changed = now;
         }
         Ok(())
+    }
+
+    fn check_whole(&self, dir: &Dir, file: &File) -> io::Result<()> {
+        sync_rewritten(dir, STORE, file)?;
+        let is_same = Fingerprint::of_start(file, self.content.length())? == self.content;
+        if is_same { Ok(()) } else { Err(self.gone("overwritten")) }
     }
 
     /// Times can be too coarse to show that a backup has been copied over a file.

@@ -21,27 +21,35 @@ pub(crate) struct Notice {
 
 impl Notice {
     pub fn post(dir: &Dir, topic: &str, number: u64) -> Self {
-        let piece = |at: usize| ((number >> (at * SLOT_BITS)) % SLOT_BYTES as u64) as i64;
-        let slots = slots_of(topic);
-        let bytes = std::array::from_fn(|at| slots[at] + piece(at));
-        let notice = Self { dir: dir.clone(), bytes };
-        notice.set(libc::F_RDLCK);
+        let notice = Self { dir: dir.clone(), bytes: bytes_of(number, slots_of(topic)) };
+        notice.bytes.into_iter().for_each(|byte| notice.set(byte, libc::F_RDLCK));
         notice
+    }
+
+    /// The topic is never without a number meanwhile.
+    pub fn change(&mut self, number: u64) {
+        let new = bytes_of(number, self.bytes.map(|byte| byte & -SLOT_BYTES));
+        for (old, new) in std::mem::replace(&mut self.bytes, new).into_iter().zip(new) {
+            if old != new {
+                self.set(new, libc::F_RDLCK);
+                self.set(old, libc::F_UNLCK);
+            }
+        }
     }
 
     pub fn read(dir: &Dir, topic: &str) -> Option<u64> {
         slots_of(topic).into_iter().rev().try_fold(0, |number: u64, slot| {
             let mut found = byte_lock(libc::F_WRLCK, slot..slot + SLOT_BYTES);
             fcntl(dir, FcntlArg::F_GETLK(&mut found)).ok()?;
-            let is_posted = (i32::from(found.l_type), found.l_len) == (libc::F_RDLCK, 1);
+            // During a change, the old byte and the new may be one lock.
+            let is_posted =
+                matches!((i32::from(found.l_type), found.l_len), (libc::F_RDLCK, 1 | 2));
             is_posted.then(|| number << SLOT_BITS | (found.l_start - slot) as u64)
         })
     }
 
-    fn set(&self, kind: i32) {
-        for byte in self.bytes {
-            let _ = fcntl(&self.dir, FcntlArg::F_OFD_SETLK(&byte_lock(kind, byte..byte + 1)));
-        }
+    fn set(&self, byte: i64, kind: i32) {
+        let _ = fcntl(&self.dir, FcntlArg::F_OFD_SETLK(&byte_lock(kind, byte..byte + 1)));
     }
 }
 
@@ -49,9 +57,13 @@ impl Drop for Notice {
     fn drop(&mut self) {
         // A forked child shares its parent's locks.
         if crate::check_process().is_ok() {
-            self.set(libc::F_UNLCK);
+            self.bytes.into_iter().for_each(|byte| self.set(byte, libc::F_UNLCK));
         }
     }
+}
+
+fn bytes_of(number: u64, slots: [i64; 3]) -> [i64; 3] {
+    std::array::from_fn(|at| slots[at] + ((number >> (at * SLOT_BITS)) % SLOT_BYTES as u64) as i64)
 }
 
 /// No two slots touch, since the kernel joins locks that do.

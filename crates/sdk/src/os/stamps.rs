@@ -71,9 +71,12 @@ impl BootStamps {
     }
 
     /// A file that has gone does not count, since an older instance may remove what it has retired.
-    pub fn have_changed(self, dir: &Dir) -> io::Result<bool> {
+    pub fn have_changed(self, dir: &Dir, may_grow: impl Fn(&str) -> bool) -> io::Result<bool> {
         for (name, before) in self.0 {
-            if FileStamp::at(dir, &name)?.is_some_and(|now| Some(now) != before) {
+            let Some(now) = FileStamp::at(dir, &name)? else { continue };
+            let has_grown =
+                before.is_some_and(|it| it.inode == now.inode && it.length < now.length);
+            if Some(now) != before && !(has_grown && may_grow(&name)) {
                 return Ok(true);
             }
         }

@@ -131,6 +131,23 @@ fn a_takeover_ends_though_the_heads_file_goes_before_the_mesh_has_answered() {
 }
 
 #[test]
+fn an_owner_keeps_just_the_files_that_a_boot_is_to_load_and_only_while_that_lasts() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    save(&owner, "missed").unwrap();
+    let mut boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
+    let missed = boot.head().unwrap();
+    save(&owner, "kept").unwrap();
+    assert!(boot.claim(load(&missed).map(|it| it.0)).unwrap().is_none());
+    let head = boot.head().unwrap();
+    (0..5).for_each(|_| _ = save(&owner, "later").unwrap());
+    assert_eq!((load(&head).unwrap().1.as_str(), owner.files().len()), ("kept", 2));
+    drop(boot);
+    save(&owner, "last").unwrap();
+    assert_eq!(files(&site.dir("disk")).len(), 1);
+}
+
+#[test]
 fn a_boot_that_finds_damage_behind_a_busy_owners_newest_file_fences_nobody() {
     let site = Site::new();
     let (owner, _) = site.open("disk").unwrap();
@@ -152,8 +169,11 @@ fn no_claim_rests_on_a_file_that_the_boot_held_and_that_was_deleted() {
     let refused = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap().open(|head| {
         looks += 1;
         match looks {
-            1 => drop(save(&owner, "second")),
-            2 => fs::remove_file(&files(&site.dir("disk"))[0])?,
+            // Beside its owner, a boot holds files from its second miss on.
+            1 | 2 => {
+                return save(&owner, "later").and_then(|_| head.verify(b"missed")).and(load(head));
+            }
+            3 => files(&site.dir("disk")).iter().try_for_each(fs::remove_file)?,
             _ => {}
         }
         load(head)
@@ -197,7 +217,7 @@ fn a_copy_that_lags_and_lacks_a_file_that_the_loader_needs_fences_nobody() {
         save(&owner, "note").ok();
     };
     (0..2).for_each(|_| follow());
-    let refused = site.mesh.boot_bare("notes", &site.dir("copy")).unwrap().open(|head| {
+    let refused = site.hasty_boot("copy").open(|head| {
         follow();
         load(head).and_then(|loaded| head.open(born, "page").map(|_| loaded))
     });
@@ -223,7 +243,7 @@ fn take_over_on_a_mirror(lag: usize, writes: usize) -> Result<(), Error> {
         (1..writes).for_each(|_| drop(save(&owner, "note")));
     };
     (0..=lag).for_each(|_| follow());
-    let opened = site.mesh.boot_bare("notes", &site.dir("copy")).unwrap().open(|head| {
+    let opened = site.hasty_boot("copy").open(|head| {
         let loaded = load(head);
         follow();
         loaded

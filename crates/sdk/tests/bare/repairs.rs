@@ -36,10 +36,8 @@ fn a_predecessors_append_over_zeros_stops_no_successor_but_lost_data_does() {
 
 type Change = fn(&File) -> std::io::Result<()>;
 
-/// Expected to fail: a successor cannot tell how much of a log its head covers.
 #[test]
-#[should_panic = "left: Err(Io)"]
-fn known_issue_a_predecessor_may_take_back_what_the_head_lacks() {
+fn a_predecessor_may_take_back_what_the_head_lacks() {
     change_a_log_under_a_successor(
         [|log| log.set_len(10), |log| log.write_all_at(b"other", 10)],
         Ok(()),
@@ -185,20 +183,21 @@ fn load_log(head: &Head) -> Result<(Verified, ()), Error> {
 fn a_copy_that_is_appended_to_under_every_load_claims_nothing() {
     for zeros in [6, 1000] {
         let site = Site::new();
-        let (old, mut log) = owner_with_an_unlocked_log(&site);
+        let (old, _) = owner_with_an_unlocked_log(&site);
+        site.copy("disk", "copy");
+        let mut log = File::options().write(true).open(&files(&site.dir("copy"))[0]).unwrap();
+        log.write_all(b"record").unwrap();
         log.set_len(zeros).unwrap();
-        let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
+        let boot = site.mesh.boot_bare("notes", &site.dir("copy")).unwrap();
         let opened = boot.open(|head| log.write_all(b"more").map(|()| load_log(head))?);
         assert_eq!(opened.unwrap_err(), Error::Unavailable(Stall::Contested));
         old.confirm().unwrap();
-        assert_eq!(files(&site.dir("disk")).len(), 1);
+        assert_eq!(files(&site.dir("copy")).len(), 1);
     }
 }
 
-/// Expected to fail: a boot cannot tell such a log from a copy that is still being made.
 #[test]
-#[should_panic = "no successor boots: Unavailable(Contested)"]
-fn known_issue_appends_to_a_log_that_has_no_lock_keep_no_successor_out() {
+fn appends_to_a_log_that_has_no_lock_keep_no_successor_out() {
     let site = Site::new();
     let (old, mut log) = owner_with_an_unlocked_log(&site);
     let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();

@@ -3,7 +3,6 @@ use rustix::fs::{FlockOperation, fcntl_lock};
 use std::fs;
 use std::io::Write;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
 use std::time::Duration;
 use tallyguard_protocol::record::WINDOW;
 use tallyguard_sdk::bare::{Boot, Draft, Owner};
@@ -379,25 +378,19 @@ fn a_draft_may_read_a_file_that_it_has_not_finished() {
 
 #[test]
 fn an_old_instance_that_removes_what_it_had_retired_does_not_stop_its_successor() {
-    write_after_the_old_instance_has_removed_a_file(|_| ());
+    write_after_the_old_instance_has_removed_a_file(|_, old| save(old, "retired").unwrap());
 }
 
 #[test]
-#[should_panic(expected = "the successor is stopped")]
-fn known_issue_the_removal_of_a_file_that_could_not_be_listed_stops_a_successor() {
-    // A full disk leaves no list either.
-    write_after_the_old_instance_has_removed_a_file(|dir| {
-        let lists = files(dir).into_iter().filter(|it| is_a_list(it));
-        lists.for_each(|list| fs::remove_file(list).unwrap());
-    });
+fn the_removal_of_a_file_that_could_not_be_listed_stops_no_successor() {
+    write_after_the_old_instance_has_removed_a_file(save_and_block_the_next_list);
 }
 
-fn write_after_the_old_instance_has_removed_a_file(before_the_boot: impl FnOnce(&Path)) {
+fn write_after_the_old_instance_has_removed_a_file(save_first: fn(&Site, &Owner) -> u64) {
     let site = Site::new();
     let (old, _) = site.open("disk").unwrap();
-    let retired = save(&old, "retired").unwrap();
+    let retired = save_first(&site, &old);
     stage(&old, "acked").unwrap().start_advance().wait().unwrap();
-    before_the_boot(&site.dir("disk"));
     let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
     let (new, _) = boot.open(|head| head.open(retired, "note").and_then(|_| load(head))).unwrap();
     assert_eq!(save(&old, "late").unwrap_err().code(), Code::Fenced);
@@ -548,12 +541,10 @@ fn is_a_list(path: &std::path::Path) -> bool {
     path.extension().is_some_and(|it| it == "list")
 }
 
-#[test]
-fn a_retired_file_goes_even_if_its_list_cannot_be_written() {
-    let site = Site::new();
-    let (owner, _) = site.open("disk").unwrap();
-    save(&owner, "first").unwrap();
-    let second = stage(&owner, "second").unwrap().start_advance().wait().unwrap();
+/// Returns the saved state's counter. The next state can write no list, as on a full disk.
+fn save_and_block_the_next_list(site: &Site, owner: &Owner) -> u64 {
+    save(owner, "first").unwrap();
+    let second = stage(owner, "second").unwrap().start_advance().wait().unwrap();
     let list = files(&site.dir("disk")).into_iter().find(|it| is_a_list(it)).unwrap();
     // Both counters in the next list's name are one higher.
     let name = list.file_name().unwrap().to_str().unwrap();
@@ -561,6 +552,14 @@ fn a_retired_file_goes_even_if_its_list_cannot_be_written() {
         name.replace(&format!("{counter:016x}"), &format!("{:016x}", counter + 1))
     });
     fs::create_dir(list.with_file_name(next)).unwrap();
+    second
+}
+
+#[test]
+fn a_retired_file_goes_even_if_its_list_cannot_be_written() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    save_and_block_the_next_list(&site, &owner);
     let third = stage(&owner, "third").unwrap().start_advance().wait().unwrap();
     let lists = files(&site.dir("disk")).into_iter().filter(|it| is_a_list(it) && it.is_file());
     assert_eq!(lists.count(), 0);
@@ -670,17 +669,39 @@ fn nothing_is_acked_after_damage_to_the_middle_of_a_closed_file() {
     }
 }
 
-/// Expected to fail: the SDK cannot tell another's write to that file from the program's own.
 #[test]
-#[should_panic = "it was acked"]
-fn known_issue_nothing_is_acked_after_damage_to_the_middle_of_a_file_that_is_still_open() {
+fn nothing_is_acked_after_damage_to_the_middle_of_a_file_that_is_still_open() {
     assert_eq!(write_after_another(FileUse::Open, 0), Err(Code::Io), "it was acked");
 }
 
-/// Expected to fail: such a file has no hash, so a new time may mean any damage.
 #[test]
-#[should_panic = "has been overwritten"]
-fn known_issue_an_owner_goes_on_when_an_earlier_launchs_huge_file_is_touched() {
+fn nothing_is_acked_after_another_process_has_damaged_a_long_log_that_is_still_open() {
+    for (byte, has_successor) in ["x", "y"].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let site = Site::new();
+        let (mut owner, _) = site.open("disk").unwrap();
+        let mut draft = owner.draft().unwrap();
+        let mut log = draft.create("log").unwrap();
+        log.write_all(&vec![b'x'; 1 << 20]).unwrap();
+        let born = draft.sync(b"").unwrap().advance().unwrap();
+        if has_successor {
+            let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
+            owner = boot.open(|head| Ok((head.verify(b"")?, head.open(born, "log")?))).unwrap().0;
+        }
+        let mut shell = std::process::Command::new("sh");
+        // Before Linux 6.13, writes within one tick leave the same time.
+        shell
+            .args(["-c", r#"sleep 0.03; printf "$0" 1<>"$1""#, byte])
+            .arg(&files(&site.dir("disk"))[0]);
+        assert!(shell.status().unwrap().success());
+        assert_eq!(
+            save(&owner, "next").err().map(|it| it.code()),
+            (byte == "y").then_some(Code::Io)
+        );
+    }
+}
+
+#[test]
+fn an_owner_goes_on_when_an_earlier_launchs_huge_file_is_touched() {
     let site = Site::new();
     let mut draft = site.open("disk").unwrap().0.draft().unwrap();
     draft.create("huge").unwrap().write_all_at(b"end", 64 << 20).unwrap();
@@ -689,4 +710,8 @@ fn known_issue_an_owner_goes_on_when_an_earlier_launchs_huge_file_is_touched() {
     let (owner, huge) = boot.open(|it| Ok((it.verify(b"")?, it.open(counter, "huge")?))).unwrap();
     huge.set_modified(std::time::UNIX_EPOCH).unwrap();
     save(&owner, "next").unwrap();
+    std::thread::sleep(Duration::from_millis(30));
+    let damaged = fs::File::options().write(true).open(&files(&site.dir("disk"))[0]).unwrap();
+    damaged.write_all_at(b"x", 50).and_then(|()| huge.set_modified(std::time::UNIX_EPOCH)).unwrap();
+    assert_eq!(save(&owner, "lost").unwrap_err().code(), Code::Io);
 }
