@@ -2,6 +2,7 @@
 
 use crate::drain::ServerDrain;
 use crate::outgoing::OutgoingAnswers;
+use crate::packed_headers::PackedHeaders;
 use crate::refusal::{json_response, on_the_wire, refusal, status_of};
 use bytes::Bytes;
 use http::{Method, Request, Response, StatusCode};
@@ -157,6 +158,7 @@ where
         visitor: Visitor,
     ) -> Response<Bytes> {
         let (mut head, body) = request.into_parts();
+        let headers = PackedHeaders::of(std::mem::take(&mut head.headers));
         if head.method == Method::GET && head.uri.path().starts_with(QUOTE_PATH) {
             return match self.channel.quote(head.uri.path()).await {
                 Ok(quote) => json_response(StatusCode::OK, quote),
@@ -176,7 +178,10 @@ where
             }
         };
         let handling = match read_whole(body).await {
-            Ok(body) => (self.handler)(Request::from_parts(head, body)),
+            Ok(body) => {
+                head.headers = headers.unpack();
+                (self.handler)(Request::from_parts(head, body))
+            }
             Err(refusal) => return *refusal,
         };
         // hyper drops this future if the connection fails, so the handler gets a task of its own.

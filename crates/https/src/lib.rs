@@ -23,6 +23,7 @@
 mod connection;
 mod drain;
 mod outgoing;
+mod packed_headers;
 mod port;
 mod refusal;
 mod server;

@@ -64,9 +64,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for OutgoingAnswers<S> {
         pieces: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
         if let [head] = pieces
-            && head.starts_with(b"HTTP/1.1 4")
-            && head.ends_with(b"\r\nconnection: close\r\ncontent-length: 0\r\n\r\n")
-            && head.iter().filter(|it| **it == b'\n').count() == 4
+            && is_a_last_bare_refusal(head)
         {
             self.held_back = head.to_vec();
             return Poll::Ready(Ok(head.len()));
@@ -85,4 +83,14 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for OutgoingAnswers<S> {
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
         self.in_time(context, S::poll_shutdown)
     }
+}
+
+/// In HTTP/1.0, an answer ends the connection unless it says otherwise.
+fn is_a_last_bare_refusal(head: &[u8]) -> bool {
+    let Some(end) = head.iter().position(|it| *it == b'\n') else { return false };
+    let (status, headers) = head.split_at(end + 1);
+    let rest = headers.strip_prefix(b"connection: close\r\n");
+    let is_last =
+        status.starts_with(b"HTTP/1.0 4") || status.starts_with(b"HTTP/1.1 4") && rest.is_some();
+    is_last && rest.unwrap_or(headers) == b"content-length: 0\r\n\r\n"
 }

@@ -44,6 +44,6 @@ impl HttpsPort {
     /// [`Error::Io`] if the system refuses.
     pub fn listen(self, volume: &Volume, callers: Vec<KeyPin>) -> Result<HttpsServer, Error> {
         let channel = ProgramChannel::new(volume, &self.names)?;
-        Ok(HttpsServer::new(self.socket.listen()?, channel, volume.ended(), callers)?)
+        Ok(HttpsServer::new(self.socket.listen_all()?, channel, volume.ended(), callers)?)
     }
 }

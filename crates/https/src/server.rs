@@ -4,13 +4,15 @@ use crate::connection::Frontend;
 use bytes::Bytes;
 use http::{Request, Response};
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 use tallyguard_channel::{KeyPin, ProgramChannel};
 use tallyguard_sdk::{Ending, Error};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::oneshot;
@@ -25,7 +27,7 @@ const PAUSE: Duration = Duration::from_millis(200);
 /// A server that is listening.
 #[derive(Debug)]
 pub struct HttpsServer {
-    listener: TcpListener,
+    listeners: Vec<TcpListener>,
     address: SocketAddr,
     channel: ProgramChannel,
     ending: Ending,
@@ -36,18 +38,20 @@ pub struct HttpsServer {
 
 impl HttpsServer {
     pub(crate) fn new(
-        listener: std::net::TcpListener,
+        listeners: Vec<std::net::TcpListener>,
         channel: ProgramChannel,
         ending: Ending,
         callers: Vec<KeyPin>,
     ) -> io::Result<Self> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
-        listener.set_nonblocking(true)?;
+        let address = listeners[0].local_addr()?;
         let entered = runtime.enter();
-        let (address, listener) = (listener.local_addr()?, TcpListener::from_std(listener)?);
+        let adopt =
+            |it: std::net::TcpListener| it.set_nonblocking(true).and_then(|()| it.try_into());
+        let listeners = listeners.into_iter().map(adopt).collect::<io::Result<_>>()?;
         let stops = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
         drop(entered);
-        Ok(Self { address, listener, channel, ending, stops, callers, runtime })
+        Ok(Self { address, listeners, channel, ending, stops, callers, runtime })
     }
 
     /// With the port that the system chose, if it was asked to.
@@ -67,7 +71,7 @@ impl HttpsServer {
         self,
         handler: impl Fn(Request<Bytes>) -> F + Send + Sync + 'static,
     ) -> Result<(), Error> {
-        let Self { listener, channel, mut ending, stops, callers, runtime, .. } = self;
+        let Self { mut listeners, channel, mut ending, stops, callers, runtime, .. } = self;
         let [mut terminate, mut interrupt] = stops;
         let frontend = Arc::new(Frontend::new(channel, callers, handler));
         runtime.block_on(async {
@@ -77,7 +81,7 @@ impl HttpsServer {
                     ended = &mut ending => break Err(ended),
                     _ = terminate.recv() => break Ok(()),
                     _ = interrupt.recv() => break Ok(()),
-                    accepted = listener.accept() => accepted,
+                    accepted = accept_any(&mut listeners) => accepted,
                 };
                 let Ok((socket, _)) = accepted else {
                     sleep(PAUSE).await;
@@ -93,7 +97,7 @@ impl HttpsServer {
                 // Lets the one that was pushed out close, and handshakes go on during a flood.
                 tokio::task::yield_now().await;
             };
-            drop(listener);
+            drop(listeners);
             match ended {
                 // Each wait for a client has its own limit, and the volume's timeout bounds a handler's.
                 Ok(()) => frontend.drain.finish().await,
@@ -102,4 +106,17 @@ impl HttpsServer {
             ended
         })
     }
+}
+
+async fn accept_any(listeners: &mut [TcpListener]) -> io::Result<(TcpStream, SocketAddr)> {
+    // So that a flood on one starves no other.
+    listeners.rotate_left(1);
+    poll_fn(|context| {
+        listeners
+            .iter()
+            .map(|it| it.poll_accept(context))
+            .find(Poll::is_ready)
+            .unwrap_or(Poll::Pending)
+    })
+    .await
 }

@@ -72,6 +72,41 @@ fn a_bad_slow_or_huge_request_is_told_why_and_costs_no_attempt() {
 }
 
 #[test]
+fn a_bad_head_after_a_request_in_http_1_0_is_told_why() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    let limiter = Service::start(&mesh, "limiter", "pins", &[]);
+    let mut client = limiter.connect();
+    client.send("GET / HTTP/1.0\r\nconnection: keep-alive\r\n\r\n").unwrap();
+    assert_eq!(client.receive().unwrap().0, 405);
+    client.send("nonsense\r\n\r\n").unwrap();
+    let answer = client.receive().unwrap();
+    assert!(answer.0 == 400 && answer.1.contains("bad_request"), "{answer:?}");
+}
+
+#[test]
+fn a_callers_empty_headers_take_little_memory_while_its_body_is_awaited() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    let limiter = Service::start(&mesh, "limiter", "pins", &[]);
+    let peak_kib = || {
+        let status =
+            std::fs::read_to_string(format!("/proc/{}/status", limiter.program.pid())).unwrap();
+        let rest = status.split_once("VmHWM:").unwrap().1;
+        rest.split_whitespace().next().unwrap().parse::<usize>().unwrap()
+    };
+    let empty = "a:\r\n".repeat(4000);
+    let head =
+        format!("POST / HTTP/1.1\r\n{empty}expect: 100-continue\r\ncontent-length: 5\r\n\r\n");
+    let before = peak_kib();
+    let _waiting = [(); 100].map(|()| {
+        let mut client = limiter.connect();
+        client.send(&head).unwrap();
+        assert_eq!(client.receive().unwrap().0, 100);
+        client
+    });
+    assert!(peak_kib() - before < 100 * 160, "{} KiB", peak_kib() - before);
+}
+
+#[test]
 fn a_crowd_of_strangers_keeps_no_caller_out() {
     let mesh = Dev::start(&["--nodes=3"]);
     let limiter = Service::start(&mesh, "limiter", "pins", &[]);
