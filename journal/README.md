@@ -15,6 +15,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Failed syncs](failed-syncs.md) | What may a boot rest on, when Linux reports an error only once? |
 | | [The disk as a witness](disk-as-witness.md) | How does a program notice that the mesh has lost writes, with no false alarm? |
 | | [Taking over from a busy owner](busy-takeover.md) | How does a claim win against an owner that never stops writing? |
+| | [How a failed transaction of savepoints ends](failed-savepoints.md) | Which `RELEASE` is the last, if a program may repeat one? |
 | | [One gate above SQLite](sql-engine.md) | How can no SQL call report an unsaved write, whatever the program does? |
 | | [Databases from another SQLite](other-sqlite-versions.md) | How is an index mended that no transaction could rebuild, and what else differs between versions? |
 | | [SQLite on a volume](sealed-sqlite.md) | How does a database lie in a volume, and what makes a bulk load fast? |
@@ -52,6 +53,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Keepers](keepers.md) | How soon does a cell resume after all its nodes stop, and what does that cost a write? |
 | | [Zones, crashes and careless rollouts](outliving-a-zone.md) | Does a loaded cell meet its targets under each of them? |
 | | [Parking in the core](parking.md) | When does a launch resume a member, and which of its bugs does the simulator catch? |
+| | [A seat that must run two voters](second-launches.md) | What does a cell do if it needs both the old and the new member of one seat? |
 | | [What a member knows](what-a-member-knows.md) | What must a resume keep, and how is a new field kept from being forgotten? |
 | | [Handing over a baton](hand-over.md) | How does no pause, late message or stop lose a baton, with keepers that cannot change? |
 | | [Judging a rollout](judging-a-rollout.md) | How does a tool know that a node runs what it was given, and which tools take silence for a stop? |

@@ -83,6 +83,8 @@ pub enum DiskReply {
     Bytes(Vec<u8>),
     /// A [`DiskOp::Sync`] could not show that the files are durable.
     Doubted,
+    /// A [`DiskOp::Append`] is durable, but has taken some of the room that is kept for deletions.
+    NearlyFull,
     /// A [`DiskOp::Sync`] succeeded, but a file no longer matches its fingerprint. The boot loads again.
     Changed,
     /// The operation has no result.
