@@ -9,7 +9,7 @@ impl PackedHeaders {
     pub fn of(headers: HeaderMap) -> Self {
         let lines = headers
             .iter()
-            .flat_map(|(name, value)| [name.as_ref(), b"\n", value.as_bytes(), b"\n"]);
+            .flat_map(|(name, value)| [name.as_str().as_bytes(), b"\n", value.as_bytes(), b"\n"]);
         Self(Vec::<&[u8]>::from_iter(lines).concat())
     }
 
