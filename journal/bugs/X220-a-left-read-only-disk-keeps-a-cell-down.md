@@ -1,6 +1,6 @@
 # A parked cell stays down if the disk that a waiting node has left is read-only
 
-Status: partly fixed (the node must be restarted, but no root key is needed)
+Status: partly fixed (the node must be restarted without the old disk, but no root key is needed)
 
 Found by: the last tester of the fixes. The fix of X152 caused it.
 
@@ -9,14 +9,15 @@ nothing. Restarting it then closed the cell.
 
 **Cause.** As in J64, a node acks nothing until its old log is deleted. Release 0.5 served only through X152, which lost writes.
 
-**Fix.** A launch that found its member's log on its present disk may park, even while it has yet to delete the copies on the disks that it left. So a restart resumes it again,
-and `status` says that. This risks nothing new, since a restart before the resume forgot those disks too. A launch that carried the log to another disk itself still does not park (W50).
+**Fix.** A launch that found its member's log on its present disk may park, even while it has yet to delete the copies on the disks that it left. So once the old disk is unmounted, a restart resumes it again,
+and `status` says that. While that disk is in reach, each launch is told of it (X233). A launch that carried the log to another disk itself still does not park (W50).
 
-**Test.** `one_that_cannot_delete_that_log_acks_nothing_but_keeps_its_member_through_a_restart`, in `crates/cli/tests/cluster/parking/disks.rs`.
+**Test.** `one_that_cannot_delete_that_log_acks_nothing_until_it_is_restarted_without_that_disk`, in `crates/cli/tests/cluster/parking/disks.rs`.
 
-**Cost.** A crash in that state forgets the old disk, as one while the node waited did.
+**Cost.** None.
 
 **Not built.** Trying each old disk before taking the baton. The disk can fail just after that.
 
 **Why it does not serve by itself.** The old disk and the lost seat's disk are a majority of logs, and neither can ever show that the member went on. A recovery from those two would lose
 acked writes in silence. Only the operator can know that the old disk will not come back. J64's expected failure covers that wait.
+The tester's script never unmounts the old disk, so it still fails. In a copy that unmounts it before the restart, the cell then serves.

@@ -9,6 +9,7 @@ use tallyguard_enclave::Dir;
 pub const SEGMENT_SIZE: u64 = 8 << 20;
 /// The extension of the file that a launch makes before its first checkpoint, and then deletes.
 pub const STARTING: &str = "starting";
+pub const CHECKPOINT: &str = "checkpoint";
 /// A log has a segment and its successor before its first vote.
 const FIRST_SEGMENTS: u64 = 2;
 /// Those, a launch's two markers and its checkpoint.
@@ -34,6 +35,14 @@ pub fn check_writable(dir: &Dir) -> io::Result<()> {
         return Err(explain(io::Error::new(ErrorKind::StorageFull, "its disk is full")));
     }
     Ok(())
+}
+
+/// The same, but a full disk's error is only returned. A node that joins can wait for room.
+pub fn lack_of_room(dir: &Dir) -> io::Result<Option<io::Error>> {
+    match check_writable(dir) {
+        Err(why) if why.kind() == ErrorKind::StorageFull => Ok(Some(why)),
+        checked => checked.map(|()| None),
+    }
 }
 
 /// Whether several launches have left a first checkpoint unfinished. Only the next can make room.

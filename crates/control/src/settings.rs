@@ -73,7 +73,7 @@ pub struct Listening {
     /// The same for [`Instruction::LinkToKeeper`].
     #[serde(default)]
     pub parks: bool,
-    /// The same for [`Instruction::NoKeeper`], and a node of release 0.5.
+    /// The same for [`Instruction::NoKeeper`] or [`Instruction::LeftDirectory`], and a node of release 0.5.
     #[serde(default)]
     pub awaits_keeper: bool,
 }
@@ -101,6 +101,9 @@ pub enum Instruction {
     LinkToKeeper,
     /// No keeper listens on this machine. It is only passed on.
     NoKeeper,
+    /// The next message carries a directory that an earlier launch left. If the node resumes a member,
+    /// it acks nothing until it has deleted that member's log there.
+    LeftDirectory,
 }
 
 /// What a node sends on that socket.

@@ -70,6 +70,8 @@ pub enum DiskEvent {
         /// The last one, unless it is known to hold no log.
         left: Option<Dir>,
     },
+    /// An earlier launch left this directory.
+    WasLeft(Dir),
 }
 
 /// What the threads that deal with the keeper tell the core. All that is said of one link comes

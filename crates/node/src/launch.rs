@@ -18,7 +18,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Instant;
-use tallyguard_control::data_dir::check_writable;
+use tallyguard_control::data_dir::{check_writable, lack_of_room};
 use tallyguard_control::keeper::KEEPER_SETTINGS;
 use tallyguard_control::settings::{
     Addresses, EXIT_HALTED, EXIT_REPLACED, Listening, Settings, StartMode,
@@ -130,13 +130,18 @@ fn run(
     }
     let credentials = Arc::new(credentials);
     let lock = (!matches!(start, StartMode::Second(_))).then(|| disk::lock(&dir)).transpose()?;
-    match (check_writable(&dir), &start) {
+    let lack_of_room = match &start {
+        StartMode::Found => check_writable(&dir).map(|()| None)?,
+        // Meanwhile it answers for any member that is parked here.
+        StartMode::Join(_) | StartMode::Second(_) => lack_of_room(&dir)?,
         // Its logs may be the ones that the recovery needs.
-        (Err(why), StartMode::Recover(_)) => {
-            tracing::warn!(%why, "the node can only offer its logs")
+        StartMode::Recover(_) => {
+            if let Err(why) = check_writable(&dir) {
+                tracing::warn!(%why, "the node can only offer its logs");
+            }
+            None
         }
-        (checked, _) => checked?,
-    }
+    };
     let (mut later, mut checkpoint, mut cache) = (Vec::new(), None, None);
     let start = match start {
         StartMode::Found => Start::Found,
@@ -181,6 +186,7 @@ fn run(
         io_threads: IoThreads::start(client, route, sizes, mailbox, &metrics)?,
         disk: NodeDisk::start(
             (dir, lock),
+            lack_of_room,
             &credentials,
             after_sync,
             mailbox.clone(),

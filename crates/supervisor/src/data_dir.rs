@@ -1,11 +1,12 @@
 //! A node's data directory, as its host looks after it.
 
+use crate::left_dirs::LeftDirs;
 use anyhow::{Context, Result};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
-use tallyguard_control::data_dir::check_writable;
+use tallyguard_control::data_dir::lack_of_room;
 use tallyguard_enclave::{Dir, FileId};
 use tallyguard_ops::files::document::parent;
 
@@ -26,14 +27,11 @@ pub(crate) fn open(path: &Path) -> Result<Dir> {
 
 /// Returns once the disk is not full. Any other trouble is for the launch to report.
 pub fn wait_for_room(path: &Path) {
-    let check = || anyhow::Ok(check_writable(&open(path)?)?);
-    let is_full = |error: &anyhow::Error| {
-        error.downcast_ref().is_some_and(|error: &io::Error| error.kind() == ErrorKind::StorageFull)
-    };
+    let lack = || lack_of_room(&open(path).ok()?).ok()?;
     let mut has_said = false;
-    while let Some(error) = check().err().filter(is_full) {
+    while let Some(problem) = lack() {
         if !std::mem::replace(&mut has_said, true) {
-            tracing::error!(problem = format!("{error:#}"), "the node starts once there is room");
+            tracing::error!(%problem, "the node starts once there is room");
         }
         std::thread::sleep(ROOM_CHECK_PERIOD);
     }
@@ -79,12 +77,18 @@ pub(crate) struct GivenDir {
     path: PathBuf,
     id: FileId,
     /// While it is open, no other directory can get its id.
-    _dir: Dir,
+    dir: Dir,
+    pub left: LeftDirs,
 }
 
 impl GivenDir {
     pub fn new(path: &Path, dir: &Dir) -> io::Result<Self> {
-        Ok(Self { path: path.into(), id: FileId::of(dir)?, _dir: dir.clone() })
+        Ok(Self {
+            path: path.into(),
+            id: FileId::of(dir)?,
+            dir: dir.clone(),
+            left: LeftDirs::read(path)?,
+        })
     }
 
     /// The directory that has taken this one's path, if any has. The path then leads there durably.
@@ -94,7 +98,13 @@ impl GivenDir {
             return Ok(None);
         }
         sync_path(&self.path)?;
-        Self::new(&self.path, &dir).map(|next| Some((dir, next)))
+        let next = Self { left: self.left.and(&self.dir)?, ..Self::new(&self.path, &dir)? };
+        Ok(Some((dir, next)))
+    }
+
+    /// A node that has joined deletes each old log by itself, or else does not park.
+    pub fn record_left(&mut self, has_joined: bool) -> io::Result<()> {
+        if has_joined { self.left.forget(&self.dir) } else { self.left.write(&self.dir) }
     }
 }
 

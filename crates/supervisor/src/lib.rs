@@ -6,6 +6,7 @@
 pub mod data_dir;
 pub mod keeper;
 pub mod keeper_socket;
+mod left_dirs;
 mod left_under_0_4;
 mod names;
 pub mod node;

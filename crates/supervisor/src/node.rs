@@ -129,7 +129,7 @@ impl NodeJob {
         } else {
             data_dir::sync_path(&self.data_dir)
                 .with_context(|| format!("cannot sync the path {:?}", self.data_dir))?;
-            tallyguard_control::data_dir::check_writable(&opened)?;
+            tallyguard_control::data_dir::lack_of_room(&opened)?;
         }
         let given = Mutex::new(GivenDir::new(&self.data_dir, &opened)?);
         let (joins, recovers) = match &settings.start {
@@ -163,6 +163,9 @@ impl NodeJob {
         let keeper_link = parks.then(Mutex::default);
         let process =
             NodeProcess { enclave, listening, stdin, launched, given, names, keeper, keeper_link };
+        if awaits_keeper && joins.is_some() {
+            process.tell_left_dirs()?;
+        }
         let linked = process.link_to_keeper();
         if awaits_keeper
             && linked.is_err_and(|why| why.kind() == io::ErrorKind::ConnectionRefused)
@@ -262,6 +265,7 @@ impl NodeProcess {
                 Ok(1..) => joined |= notice == JOINED,
                 Err(_) if self.is_running() => {
                     self.tend();
+                    self.given().record_left(joined).ok();
                     let obstacle = find_obstacle(joined);
                     if obstacle != reported && self.send(Instruction::Report(obstacle)).is_ok() {
                         reported = obstacle;
@@ -300,6 +304,13 @@ impl NodeProcess {
             channel::send(&self.stdin, &(), &[socket.as_fd()])?;
         }
         Ok(())
+    }
+
+    fn tell_left_dirs(&self) -> io::Result<()> {
+        self.given().left.open().try_for_each(|dir| {
+            channel::send(&self.stdin, &Instruction::LeftDirectory, &[])?;
+            channel::send(&self.stdin, &(), &[dir.as_fd()])
+        })
     }
 
     fn follow_data_dir(&self) -> io::Result<()> {

@@ -42,6 +42,16 @@ pub fn sweep(seeds: Range<u64>, limits: Limits, progress: impl Fn(&Summary) + Sy
     sweep_as(seeds, limits, has_keepers, progress)
 }
 
+pub(crate) fn on_all_cores<C>(cases: impl Iterator<Item = C> + Send, play: impl Fn(C) + Sync) {
+    let cases = Mutex::new(cases);
+    let next_case = || cases.lock().unwrap().next();
+    std::thread::scope(|scope| {
+        for _ in 0..std::thread::available_parallelism().map_or(1, usize::from) {
+            scope.spawn(|| std::iter::from_fn(next_case).for_each(&play));
+        }
+    });
+}
+
 /// The same, with keepers in just those seeds for which `has_keepers` holds.
 pub(crate) fn sweep_as(
     seeds: Range<u64>,
@@ -54,20 +64,12 @@ pub(crate) fn sweep_as(
         Limits::Shrunk => crate::shrunk::run_as,
     };
     let hard_states = Hard::ALL.iter().map(|&state| (state, 0)).collect();
-    let (seeds, summary) =
-        (Mutex::new(seeds), Mutex::new(Summary { limits, hard_states, ..Summary::default() }));
-    let next_seed = || seeds.lock().unwrap().next();
-    std::thread::scope(|scope| {
-        for _ in 0..std::thread::available_parallelism().map_or(1, usize::from) {
-            scope.spawn(|| {
-                while let Some(seed) = next_seed() {
-                    let run = run(seed, has_keepers(seed));
-                    let mut summary = summary.lock().unwrap();
-                    summary.add(seed, run);
-                    progress(&summary);
-                }
-            });
-        }
+    let summary = Mutex::new(Summary { limits, hard_states, ..Summary::default() });
+    on_all_cores(seeds, |seed| {
+        let run = run(seed, has_keepers(seed));
+        let mut summary = summary.lock().unwrap();
+        summary.add(seed, run);
+        progress(&summary);
     });
     let mut summary = summary.into_inner().unwrap();
     summary.failures.sort();

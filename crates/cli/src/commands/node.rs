@@ -57,7 +57,7 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             FirstLaunch::Recover(Box::new(recovery::recoverable(&mesh.cell(Some(&job.cell))?)?))
         }
     };
-    if !matches!(purpose, FirstLaunch::Recover(_)) {
+    if matches!(purpose, FirstLaunch::Found) {
         data_dir::wait_for_room(&job.data_dir);
     }
     let (cell, seat, mut signals) = (job.cell.clone(), job.seat, Signals::new([SIGINT, SIGTERM])?);

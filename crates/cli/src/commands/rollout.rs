@@ -80,8 +80,11 @@ pub fn run(args: Args, output: OutputMode) -> Result<()> {
         hook,
         keeper_hook,
     };
-    let Attendance { present, missing } =
-        Attendance::of(all, timeout)?.ask(|cell, _| rollout.seats_left(cell))?;
+    let attendance = match args.among.is_empty() {
+        true => Attendance::of_all(&mesh, all, timeout)?,
+        false => Attendance::of(all, timeout)?,
+    };
+    let Attendance { present, missing } = attendance.ask(|cell, _| rollout.seats_left(cell))?;
     if !args.dry_run {
         if present[0].0.name != canary.name {
             missing.check().context("the canary does not answer; choose another with --canary")?;

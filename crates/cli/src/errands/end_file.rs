@@ -2,7 +2,7 @@
 
 use std::io::{self, Read, Write};
 use std::path::Path;
-use std::process::{ExitCode, Stdio};
+use std::process::ExitCode;
 use tallyguard_supervisor::keeper::store_end_file;
 
 pub(super) const ERRAND: &str = "store-end-file";

@@ -535,7 +535,7 @@ impl<T> Node<T> {
             _ => (Heartbeat::default(), None, None),
         };
         let mut heartbeat = self.failure_detector.heartbeat_for(peer, heartbeat);
-        if self.stays_out() || self.is_second && matches!(self.stage, NodeStage::Stranger(_)) {
+        if self.stays_out() || self.declines_to_join() {
             // No cell admits a node that reads nothing.
             heartbeat.level = 0;
         }
@@ -544,6 +544,11 @@ impl<T> Node<T> {
             (Some(links), None) => Message::HeartbeatAndLinks(heartbeat, links).to(peer),
             (None, None) => Message::Heartbeat(heartbeat).to(peer),
         }
+    }
+
+    fn declines_to_join(&self) -> bool {
+        matches!(self.stage, NodeStage::Stranger(_))
+            && (self.is_second || self.disk_fault.is_some())
     }
 
     /// Turns a stranger into a member, if `secret` is its cell's.

@@ -263,6 +263,7 @@ impl<T> Node<T> {
         let is_settled = rules.votes(me) && rules.voter_sets.len() == 1;
         match &self.stage {
             _ if self.exited || is_settled || self.has_a_new_baton() => None,
+            NodeStage::Stranger(_) if self.disk_fault.is_some() => Some(Standing::LacksRoom),
             NodeStage::Stranger(_) if self.is_second => Some(Standing::Second),
             NodeStage::Stranger(_) if !self.took_part_in_founding => Some(Standing::Stranger),
             NodeStage::Member(it) if !it.halted && !self.is_second => Some(Standing::Member(me)),
@@ -314,7 +315,13 @@ impl<T> Node<T> {
                 self.tell_keeper(ToKeeper::CallRoll { cell, number, level });
             }
             ResumerStep::AskPeers(nonce) => {
-                let peers = self.failure_detector.linked().filter(|&it| self.knows_parking(it));
+                // A launch that declines to join says that it reads nothing.
+                let declines =
+                    |it| self.failure_detector.heartbeat(it).is_some_and(|it| it.level == 0);
+                let peers = self
+                    .failure_detector
+                    .linked()
+                    .filter(|&it| self.knows_parking(it) || declines(it));
                 let calls = Vec::from_iter(peers.map(|peer| Message::CallRoll(nonce).to(peer)));
                 self.out.extend(calls);
                 if let Some(own) = self.roll_answer(nonce) {

@@ -35,6 +35,8 @@ pub(crate) enum Standing {
     Stranger,
     /// A second launch that has yet to resume. It never joins.
     Second,
+    /// It can begin no log, so it only finds out whether the cell could resume.
+    LacksRoom,
     /// A learner, or a voter during a change of voters.
     Member(MemberId),
 }
@@ -209,6 +211,7 @@ impl Resumer {
             || self.short_since.is_some_and(|since| now >= since + TIME_TO_ANSWER);
         match standing {
             _ if !is_needed && !has_waited => None,
+            Standing::LacksRoom => None,
             Standing::Stranger | Standing::Second => {
                 self.phase = ResumerPhase::Reading(parked);
                 Some(ResumerStep::ReadLog(parked))

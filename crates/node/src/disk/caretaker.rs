@@ -47,6 +47,8 @@ pub struct Caretaker {
     pub lock: Option<DirLock>,
     /// The directory to move to, once no other process has it.
     pub offered: Option<Dir>,
+    /// The node was launched on a full disk, and begins no log until there is room.
+    pub lacks_room: bool,
     pub marker: SeatMarker,
     pub core: Arc<Mailbox<Input>>,
     pub metrics: Arc<Metrics>,
@@ -62,6 +64,10 @@ impl Caretaker {
     fn run(mut self, chores: &Receiver<Chore>) {
         loop {
             self.measure();
+            if self.lacks_room && data_dir::check_writable(&self.dir).is_ok() {
+                self.lacks_room = false;
+                self.core.post(Input::Disk(DiskEvent::Working));
+            }
             match chores.recv_timeout(PERIOD) {
                 Ok(Chore::Delete(needless)) => self.delete(needless),
                 Ok(Chore::MoveTo(dir)) => {

@@ -1,7 +1,7 @@
 //! The socket on standard input, over which the host has its say in the disk, addresses and the keeper.
 
 use super::caretaker::Chore;
-use crate::input::Input;
+use crate::input::{DiskEvent, Input};
 use crate::mailbox::Mailbox;
 use crate::parking::KeeperListener;
 use crate::threads::spawn;
@@ -51,6 +51,14 @@ fn follow(
             }
             (Instruction::NoKeeper, []) => {
                 keeper.turn_to(None);
+                continue;
+            }
+            (Instruction::LeftDirectory, []) => {
+                let ((), [dir]) = channel::receive(io::stdin())?;
+                match Dir::from_fd(dir) {
+                    Ok(dir) => core.post(Input::Disk(DiskEvent::WasLeft(dir))),
+                    Err(why) => tracing::error!(%why, "cannot open an old data directory"),
+                }
                 continue;
             }
             (Instruction::ChangeDirectory | Instruction::ChangeDirectoryOf0_4, []) => {}

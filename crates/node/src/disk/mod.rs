@@ -89,6 +89,7 @@ pub struct NodeDisk {
 impl NodeDisk {
     pub fn start(
         (dir, lock): (Dir, Option<DirLock>),
+        lack_of_room: Option<io::Error>,
         credentials: &Arc<Credentials>,
         after_sync: AfterSync,
         core: Arc<Mailbox<Input>>,
@@ -96,7 +97,10 @@ impl NodeDisk {
     ) -> io::Result<Self> {
         let me = credentials.identity();
         let marker = SeatMarker::new(&credentials.sealing_key, me.machine);
+        let lacks_room = lack_of_room.is_some();
+        lack_of_room.into_iter().for_each(|why| core.post(Input::Disk(DiskEvent::Failed(why))));
         let chores = Caretaker {
+            lacks_room,
             dir: dir.clone(),
             lock,
             offered: None,
@@ -272,6 +276,7 @@ impl NodeDisk {
             DiskEvent::Failed(error) => self.failure = Some(error),
             DiskEvent::WantsCheckpoint => node.rewrite_log(),
             DiskEvent::Working => self.failure = None,
+            DiskEvent::WasLeft(dir) => self.left.extend(self.log.is_none().then_some(dir)),
             DiskEvent::Moved { to: dir, left } => {
                 self.left.extend(left.filter(|_| self.log.is_none()));
                 self.log.iter().for_each(|(log, _)| log.move_to(dir.clone()));

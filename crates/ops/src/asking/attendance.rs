@@ -28,10 +28,14 @@ impl Attendance<Review> {
     /// The cell of that name, or else all of them. It fails if one knows of a cell that the
     /// directory lacks.
     pub fn of_mesh(mesh: &MeshDir, only: Option<&str>, timeout: Duration) -> Result<Self> {
-        let attendance = Self::of(mesh.founded_cells(only)?, timeout)?;
-        if only.is_none() {
-            gaps::check_lacks_none_that_these_know(mesh, &attendance.present)?;
-        }
+        let cells = mesh.founded_cells(only)?;
+        if only.is_none() { Self::of_all(mesh, cells, timeout) } else { Self::of(cells, timeout) }
+    }
+
+    /// The same for all of the mesh's `cells`, in that order.
+    pub fn of_all(mesh: &MeshDir, cells: Vec<Cell>, timeout: Duration) -> Result<Self> {
+        let attendance = Self::of(cells, timeout)?;
+        gaps::check_lacks_none_that_these_know(mesh, &attendance.present)?;
         Ok(attendance)
     }
 

@@ -4,10 +4,12 @@ use super::{
     all_can_park, assert_kept, await_logged, load, pids, three_that_stay_down, wait_for_a_disk,
 };
 use crate::node::metric;
-use crate::support::{Local, Signal, SmallDisk, TIMEOUT, copy_files, eventually, freeze, signal};
+use crate::support::{
+    Local, Signal, SmallDisk, TIMEOUT, copy_files, eventually, freeze, run, signal,
+};
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, symlink};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use tallyguard_adversary::test_node;
 use tallyguard_dev::LocalNode;
 use tallyguard_enclave::Dir;
@@ -186,40 +188,82 @@ fn a_node_whose_process_cannot_end_leaves_its_ports_to_one_on_another_disk() {
     assert!(node.pid().is_some());
 }
 
-#[test]
-fn a_waiting_launch_that_resumes_on_a_copy_deletes_the_log_on_the_disk_that_it_left() {
-    let mesh = three_that_stay_down();
+/// Seat 2 is lost, the others park, and seat 0 gets a copy of its disk as it waits. Returns the old one.
+fn give_a_waiting_launch_a_copy(mesh: &Local) -> PathBuf {
     let (nodes, old) = (mesh.local.nodes(), mesh.scratch("old"));
     nodes[2].kill();
     nodes[..2].iter().for_each(|node| node.stop().unwrap());
     nodes[0].start().unwrap();
     change_to_an_empty_disk(&nodes[0], &old);
     fs::rename(copy_files(&old, &mesh.scratch("copy")), &nodes[0].data_dir).unwrap();
-    nodes[1].start().unwrap();
+    old
+}
+
+fn lists_left_disks(node: &LocalNode) -> bool {
+    node.data_dir.join("left-directories").exists()
+}
+
+#[test]
+fn a_waiting_launch_that_resumes_on_a_copy_deletes_the_log_on_the_disk_that_it_left() {
+    let mesh = three_that_stay_down();
+    let old = give_a_waiting_launch_a_copy(&mesh);
+    mesh.local.nodes()[1].start().unwrap();
     mesh.kv("a", &mesh.scratch("a")).booted().put("key", "value");
     assert_eq!(file_in(&old, LogFileKind::Checkpoint), None);
 }
 
 #[test]
-fn one_that_cannot_delete_that_log_acks_nothing_but_keeps_its_member_through_a_restart() {
+fn so_does_a_later_launch_on_that_copy() {
     let mesh = three_that_stay_down();
-    let (load, nodes, old) = (load(&mesh), mesh.local.nodes(), mesh.scratch("old"));
-    nodes[2].kill();
-    nodes[..2].iter().for_each(|node| node.stop().unwrap());
-    nodes[0].start().unwrap();
-    change_to_an_empty_disk(&nodes[0], &old);
-    fs::rename(copy_files(&old, &mesh.scratch("copy")), &nodes[0].data_dir).unwrap();
-    fs::set_permissions(&old, Permissions::from_mode(0o555)).unwrap();
-    nodes[1].start().unwrap();
-    eventually("its old log stays", || has_fault(&nodes[0], DiskFault::OldLog).then_some(()));
-    mesh.status_when("the way out is named", |it| {
-        it["nodes"][0]["note"].as_str().is_some_and(|note| note.contains("which will resume again"))
-    });
+    let (old, nodes) = (give_a_waiting_launch_a_copy(&mesh), mesh.local.nodes());
+    eventually("it has the copy", || lists_left_disks(&nodes[0]).then_some(()));
     nodes[0].stop().unwrap();
+    nodes[..2].iter().for_each(|node| node.start().unwrap());
+    mesh.kv("a", &mesh.scratch("a")).booted().put("key", "value");
+    assert_eq!(file_in(&old, LogFileKind::Checkpoint), None);
+    eventually("the list goes", || (!lists_left_disks(&nodes[0])).then_some(()));
+}
+
+#[test]
+fn one_that_cannot_delete_that_log_acks_nothing_until_it_is_restarted_without_that_disk() {
+    let mesh = three_that_stay_down();
+    let (load, nodes, gone) = (load(&mesh), mesh.local.nodes(), mesh.scratch("gone"));
+    let old = give_a_waiting_launch_a_copy(&mesh);
+    fs::set_permissions(&old, Permissions::from_mode(0o555)).unwrap();
+    for node in [&nodes[1], &nodes[0]] {
+        node.start().unwrap();
+        eventually("its old log stays", || has_fault(&nodes[0], DiskFault::OldLog).then_some(()));
+        mesh.status_when("the way out is named", |it| {
+            it["nodes"][0]["note"].as_str().is_some_and(|it| it.contains("will resume again"))
+        });
+        nodes[0].stop().unwrap();
+    }
+    fs::rename(&old, &gone).unwrap();
     nodes[0].start().unwrap();
     load.progress(20);
-    fs::set_permissions(&old, Permissions::from_mode(0o755)).unwrap();
+    fs::set_permissions(&gone, Permissions::from_mode(0o755)).unwrap();
     assert_kept(&mesh, &load.stop_unharmed());
+}
+
+#[test]
+fn members_that_wait_for_room_are_shown_as_parked_and_are_not_recovered() {
+    let mesh = three_that_stay_down();
+    let Some(disk) = SmallDisk::mount(&mesh.scratch("small"), 160) else { return };
+    let nodes = &mesh.local.nodes()[..2];
+    nodes.iter().for_each(|node| move_to(&disk, node));
+    all_can_park(&mesh);
+    nodes.iter().for_each(|node| node.stop().unwrap());
+    disk.fill();
+    nodes.iter().for_each(|node| node.start().unwrap());
+    mesh.local.nodes()[2].kill();
+    mesh.status_when("both say why they wait", |it| {
+        (0..2).map(|seat| &it["nodes"][seat]).all(|node| {
+            node["state"] == "parked" && node["note"] == "cannot resume yet; its disk is full"
+        })
+    });
+    run(&mut mesh.command(&["recover", "--yes"])).fails(1, "--cannot-resume");
+    disk.make_room();
+    mesh.kv("a", &mesh.scratch("a")).booted().put("key", "value");
 }
 
 #[test]

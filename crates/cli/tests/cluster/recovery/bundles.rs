@@ -226,4 +226,6 @@ fn all_cells_are_not_called_recovered_from_a_directory_that_lacks_one() {
     mesh.operator("order submit record").ok();
     mesh.operator("recover --all").fails(2, "knows of a cell");
     mesh.operator("recover --cells main").ok();
+    mesh.operator("rollout next --dry-run").fails(2, "knows of a cell");
+    mesh.operator("rollout next --dry-run --among main").ok();
 }

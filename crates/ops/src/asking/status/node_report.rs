@@ -72,6 +72,7 @@ pub(super) fn report(
         (Some(node), None) if view.is_none() && node.parked().is_some() => {
             (SeatState::Parked, None)
         }
+        (Some(node), _) if node.view.is_none() && node.disk.is_some() => (SeatState::Down, None),
         (Some(_), None) if view.is_some() => (SeatState::Down, Some("is not a seat of the cell")),
         (Some(node), None) => (node.state, Some(SeatReport::of(probe).words())),
         (Some(node), Some(seen)) if seen.member != Some(node.member) => (SeatState::Joining, None),
@@ -93,7 +94,7 @@ pub(super) fn report(
     let restart_obstacle = answer.and_then(|node| node.restart_obstacle);
     let notes = [
         note.map(String::from),
-        parked.map(why_still_parked),
+        parked.map(|it| why_still_parked(it, disk)),
         (!lost.is_empty()).then(|| format!("has cut or slow links to seats {lost:?}")),
         answer.and_then(explain_disk),
         restart_obstacle.map(|obstacle| obstacle.to_string()),
@@ -133,9 +134,10 @@ fn explain_disk(node: &NodeStatus) -> Option<String> {
     })
 }
 
-fn why_still_parked(parking: ParkingStatus) -> String {
+fn why_still_parked(parking: ParkingStatus, disk: Option<DiskFault>) -> String {
     match parking.refusal {
         Some(refusal) => format!("cannot resume yet: {refusal}"),
+        None if disk.is_some() => "cannot resume yet".into(),
         None if parking.lacks_log => {
             "cannot resume: its disk lacks the log that it parked with; put that disk back".into()
         }

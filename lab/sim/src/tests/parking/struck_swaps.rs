@@ -7,6 +7,7 @@ use crate::hard::Hard;
 use crate::mesh::{Death, NodeId};
 use crate::parking::ParkingFault;
 use crate::rng::{SeededRng, ms};
+use crate::sweep::on_all_cores;
 use crate::tests::scenarios::leader;
 use crate::world::{Checked, World};
 use std::collections::BTreeSet;
@@ -127,10 +128,8 @@ fn two_seats_run_both_of_their_voters_one_after_the_other() {
     });
 }
 
-/// Prints the seeds that fail.
 #[test]
-#[ignore = "it takes minutes"]
-fn struck_swaps_at_length() {
-    let fails = |&seed: &u64| play(seed).inspect_err(|it| println!("seed {seed}: {it}")).is_err();
-    assert_eq!((60..3000).filter(fails).count(), 0);
+#[ignore = "takes minutes"]
+fn at_length_a_cell_that_is_struck_in_a_swap_opens_by_itself() {
+    on_all_cores(60..3000, |seed| _ = play(seed).unwrap_or_else(|it| panic!("seed {seed}: {it}")));
 }

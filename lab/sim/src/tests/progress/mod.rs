@@ -22,20 +22,12 @@ fn assert_harmless<C: Send, D: Debug>(
     cases: impl Iterator<Item = C> + Send,
     play: impl Fn(C) -> Checked<(D, Harm)> + Sync,
 ) {
-    let (cases, results) = (Mutex::new(cases), Mutex::new((0, Harm::default(), Vec::new())));
-    let next_case = || cases.lock().unwrap().next();
-    std::thread::scope(|scope| {
-        for _ in 0..std::thread::available_parallelism().map_or(1, usize::from) {
-            scope.spawn(|| {
-                while let Some(case) = next_case() {
-                    let (description, harm) = play(case).unwrap();
-                    let (played, worst, broken) = &mut *results.lock().unwrap();
-                    (*played, *worst) = (*played + 1, worst.worst(harm));
-                    broken
-                        .extend((!harm.is_allowed()).then(|| format!("{harm:?}: {description:?}")));
-                }
-            });
-        }
+    let results = Mutex::new((0, Harm::default(), Vec::new()));
+    crate::sweep::on_all_cores(cases, |case| {
+        let (description, harm) = play(case).unwrap();
+        let (played, worst, broken) = &mut *results.lock().unwrap();
+        (*played, *worst) = (*played + 1, worst.worst(harm));
+        broken.extend((!harm.is_allowed()).then(|| format!("{harm:?}: {description:?}")));
     });
     let (played, worst, broken) = results.into_inner().unwrap();
     println!("the worst of {played} cases: {worst:?}");
