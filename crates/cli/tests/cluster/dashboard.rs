@@ -194,6 +194,25 @@ fn every_query_has_data_and_the_panels_and_alerts_show_an_attack_and_an_outage()
     prometheus.await_alert("TallyguardRelayDown");
 }
 
+/// Few answers from before the outage are in the alert's window.
+#[test]
+fn a_relay_that_answers_busy_for_a_stopped_cell_raises_an_alert() {
+    if !is_installed("prometheus") {
+        return;
+    }
+    let (mut operator, _) = Rehearsal::set_up();
+    operator.shell("stop host-1 agent; start host-1 agent --metrics 127.0.0.1:7408");
+    let prometheus = Prometheus::start(&mut operator);
+    prometheus.await_panel("Relays out of reach of a cell", "relays", |relays| relays == 0.0);
+    assert!(!prometheus.alerts().contains(&json!("TallyguardCallsFailing")));
+    operator.shell(
+        r#"while sleep 1; do echo '{"op": "get", "key": "a"}'; done | kv host-1 account-1 > answers &
+        until [ -s answers ]; do sleep 0.1; done
+        for n in 1 2 3; do stop node-$n node; done"#,
+    );
+    prometheus.await_alert("TallyguardCallsFailing");
+}
+
 /// Seat 0 is cut off from all, the link between 1 and 2 flaps, and seat 5 of the six is dead.
 #[test]
 fn the_alerts_name_the_node_that_a_majority_blames_and_otherwise_the_link() {

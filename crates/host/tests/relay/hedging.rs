@@ -55,6 +55,7 @@ fn between_far_zones_a_frozen_voters_requests_do_not_each_wait_until_they_are_la
     network.run(ms(300));
     // Late after 36 ms, and then 42 ms to a far voter and back.
     let slow = network.ends.waits.iter().filter(|&&wait| wait >= ms(75)).count() as u64;
+    // The relief leaves 19 thousandths of a second's writes slow, and without it there are 52.
     assert!(slow < GATEWAY_RATE * 25 / 1000, "{slow} writes, of up to {:?}", network.wait_at(1.0));
 }
 

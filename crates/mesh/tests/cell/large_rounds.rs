@@ -18,9 +18,12 @@ struct BusyCell {
 impl BusyCell {
     /// Its coordinator has timed every voter, and will not survey them again in the next round.
     fn new() -> Self {
+        Self::with_volumes(LARGE_ROUND.usual)
+    }
+
+    fn with_volumes(count: usize) -> Self {
         let mut cell = Cell::found(5, 0);
-        let volumes =
-            (0..LARGE_ROUND.usual).map(|it| cell.written_volume(&it.to_string())).collect();
+        let volumes = (0..count).map(|it| cell.written_volume(&it.to_string())).collect();
         let mut busy = Self { coordinator: cell.followers()[0], cell, volumes };
         busy.write_all();
         busy
@@ -72,6 +75,22 @@ fn a_large_round_is_acked_by_a_majority_and_then_reaches_every_voter() {
         busy.write_all();
         assert_eq!(busy.holders().len(), 5, "a small one goes to all at once");
     }
+}
+
+#[test]
+fn a_heavy_cell_sends_no_late_copies() {
+    let BusyCell { mut cell, coordinator, mut volumes } = BusyCell::with_volumes(1500);
+    for _ in 0..60 {
+        for (caller, record) in &mut volumes {
+            let command;
+            (command, *record) = next_write(*record);
+            let request = authenticated(Request { caller: *caller, serial: 0, command });
+            cell.node(coordinator).node.request(request, ());
+        }
+        cell.run(1);
+    }
+    cell.run(20);
+    assert_eq!(BusyCell { cell, coordinator, volumes }.holders().len(), 3);
 }
 
 #[test]

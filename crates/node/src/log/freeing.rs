@@ -116,6 +116,17 @@ mod tests {
     }
 
     #[test]
+    fn a_thread_cuts_the_file_that_has_lost_its_name() {
+        let (_scratch, dir, file) = with_a_large_file();
+        remove_gently(&dir, ["large"]).unwrap();
+        let is_cut = |_| {
+            std::thread::sleep(LONGEST_PAUSE);
+            file.metadata().unwrap().len() == 0
+        };
+        assert!((0..12_000).any(is_cut));
+    }
+
+    #[test]
     fn slow_steps_grow_by_degrees_and_never_free_the_rest_at_once() {
         assert_eq!(steps_that_take(Duration::from_secs(60)), [1, 2, 4, 1]);
     }

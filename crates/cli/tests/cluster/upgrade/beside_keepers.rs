@@ -39,6 +39,23 @@ fn a_loaded_cell_of_0_5_is_upgraded_one_node_at_a_time_with_no_failed_call() {
 }
 
 #[test]
+fn a_rebuilt_program_takes_over_its_volumes_in_a_cell_of_0_5() {
+    let Some(release) = binary_of("0.5") else { return };
+    let mut operator = rehearse(&release, SET_UP);
+    let load = old_load(&operator, &release);
+    load.progress(20);
+    let written = load.stop_unharmed();
+    operator.shell(
+        "new/tallyguard manifest program --name kv --image new/tallyguard --security-version 2 \
+           --volumes volumes.txt --out manifests -- enclave kv",
+    );
+    operator.assert_kept(&written);
+    let load = operator.load();
+    load.progress(20);
+    operator.assert_kept(&load.stop_unharmed());
+}
+
+#[test]
 fn a_cell_resumes_from_keepers_of_0_5_at_each_stage_of_its_upgrade() {
     let Some(release) = binary_of("0.5") else { return };
     let mut operator = rehearse(&release, SET_UP);

@@ -71,6 +71,17 @@ fn an_abandoned_founding_is_not_finished_if_the_key_or_one_seat_knows_better() {
 }
 
 #[test]
+fn a_key_that_knows_the_cell_signs_no_program_for_its_twin() {
+    let mut operator = abandon_a_founding(SIGN_ELSEWHERE, false);
+    operator.shell(&install(LAPTOP));
+    operator.shell("rm offline/root-[12].key.record; roots_sign old/cells/second/founding.json");
+    operator.shell(&[enrol(1, OLD), enrol(2, OLD), install(LAPTOP)].join("; "));
+    operator.shell(&format!("logins=$(tallyguard volume name logins --cell second {OLD})"));
+    let sign = format!("sign --new {OLD}");
+    fails(&mut operator, &sign, 2, "this signing key knows the cell as");
+}
+
+#[test]
 fn an_abandoned_founding_is_not_finished_by_another_key_though_every_host_hides_the_other() {
     let mut operator = abandon_a_founding("", false);
     fails(&mut operator, &install(LAPTOP), 2, "the cell has been founded");
