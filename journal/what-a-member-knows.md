@@ -52,7 +52,7 @@ recovery may rely on it.
 | `migration_scheduler`, `last_batch` | Open moves are in the state, and a batch may be sent again. |
 | `order_turns` | Starts afresh. It orders keys' turns, and feeds the halt challenge, which is new anyway. |
 | `unwritten_founders` | Starts with every founder unwritten, so the activation waits to hear them again. |
-| `sync_probe`, `change_due_since` | A leader's. It resumes as a follower, and probes anew in a new term. |
+| `sync_probe`, `disk_trial`, `change_due_since` | A leader's. It resumes as a follower, and probes anew in a new term. |
 | `links`, `round_trip`, `touch`, `catch_up`, `told_applied`, `roll_call_after_pause`, `is_returning`, `voters_up`, `leader_watch`, `watched_term`, `doubted_term`, `failing_voters`, `opinions`, `disk_has_failed`, `next_tick` | Health and timers. Only progress depends on them. |
 
 ## [`Consensus`](../crates/mesh/src/consensus/mod.rs)
@@ -65,7 +65,7 @@ recovery may rely on it.
 | `unsynced`, `unsynced_log`, `restored`, `incoming_snapshot` | No ack rests on a write that is not synced. |
 | `outgoing_snapshots`, `helped`, `snapshot_source`, `cache` | The joiner asks again. |
 | `logged`, `records_being_stored` | The log starts anew from a checkpoint. |
-| `election`, `stall`, `last_leader`, `is_overruled`, `silent_ticks`, `elections`, `may_yield` | When to campaign, and a count. Only progress depends on them. |
+| `election`, `stall`, `last_leader`, `is_overruled`, `silent_ticks`, `elections`, `may_yield`, `unmet` | When to campaign, and a count. Only progress depends on them. |
 
 ## [`WritePath`](../crates/mesh/src/write_path/mod.rs)
 

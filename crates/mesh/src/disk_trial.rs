@@ -4,7 +4,6 @@
 //! proposed during the stall. Only progress depends on this.
 
 use std::time::Duration;
-use tallyguard_protocol::planted::Bug;
 
 /// A stall of every disk ends on all of them within this time.
 pub(crate) const UNEVEN_END: Duration = Duration::from_millis(500);
@@ -25,8 +24,6 @@ impl DiskTrial {
     /// Call once a tick, with whether a healthy voter has the entry.
     pub fn blames_our_disk(&mut self, is_passed: bool, now: Duration) -> bool {
         self.passed_since = is_passed.then(|| self.passed_since.unwrap_or(now));
-        self.passed_since.is_some_and(|since| {
-            now - since >= UNEVEN_END || Bug::HandoverIgnoresDisks.is_planted()
-        })
+        self.passed_since.is_some_and(|since| now - since >= UNEVEN_END)
     }
 }

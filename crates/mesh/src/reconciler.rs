@@ -129,7 +129,7 @@ impl<'a> Reconciler<'a> {
         let handover =
             self.hand_over(&voters.filter(|&it| consensus.matched(it) >= tried).collect());
         match self.disk_trial {
-            _ if !consensus.can_propose() => handover,
+            _ if !consensus.can_propose() || Bug::HandoverIgnoresDisks.is_planted() => handover,
             None => handover.map(|_| ReconcileStep::TryDisks),
             Some(trial) => {
                 trial.blames_our_disk(handover.is_some(), self.now).then_some(handover)?
