@@ -25,6 +25,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Time that no host can hurry](trusted-time.md) | How does a lockout end, when the host owns the clock? |
 | | [Programs as HTTPS services](https-services.md) | How does a client know the program, and what does a sealed guess cost? |
 | | [Standbys and takeovers](standbys.md) | How does a successor keep up, and learn that it may claim? |
+| | [Notices between launches](notices.md) | How does a boot learn what only a running neighbour knows? |
 | | [C, Python and measured scripts](other-languages.md) | How do other languages get the same promises from one SDK? |
 | | [Real programs](real-programs.md) | How do native packages, data files and the limits of `run` reach an enclave? |
 | | [Sealed SQL from C](sql-from-c.md) | What shape of interface is safe under coroutines and `longjmp`? |

@@ -31,5 +31,29 @@ Nothing is lost: the owner's directory still boots.
 
 ## Tests
 
-In `crates/sdk/tests/volume/takeovers.rs` the owner has a write acked between any two steps of the claimant, so every plain claim loses. Claimants in the same directory, or on a copy that lags by up to 25 steps, must win with
+In `crates/sdk/tests/volume/takeovers.rs` the owner has a write acked between any two steps of the claimant, so every plain claim loses. Claimants in the same directory, or on a copy that has each head in time, must win with
 every acked write. Copies that stop, or that lack a file, must be refused with the owner unharmed. `crates/cli/tests/cluster/takeovers.rs` does the same with real processes.
+
+## Which disk may fence
+
+The rule above let a mirror fence by luck (H96). A fence stops the head past what a copy has, so the copy must be sure to get the rest.
+
+| Option | Verdict |
+|---|---|
+| A fence that lapses, or that the owner undoes with a second claim | It would end the whole kind, and let any mirror take over. But an instance would span two epochs with unacked writes between them, which the witness and the checkers take for a loss. It also needs a timer that races a slow loader. Not built |
+| Fence only in the owner's directory | It is exact, but ends the promised takeover on a synchronous replica, on a custom `Disk`, and from an owner of 0.5. Not built |
+| Ask many heads of every disk | Each takeover would take ten more rounds, and ten more runs of a bare loader. |
+| **Two heads where [a notice](notices.md) shows the owner, and 12 to 48 in a row elsewhere** | Chosen |
+
+A disk that has lacked a head may still fence, since the owner's own directory can seem to lack one when a file goes under a load.
+
+Six boots each beside a `kv` that wrote without pause, with a timeout of 4 s, in a dev build on a crowded machine:
+
+| The boot's disk | Before | After |
+|---|---|---|
+| `cp -n` every 50 ms | 6 `stale` | 6 `unavailable` |
+| `cp -u` every 50 ms | 6 `stale`, of which 1 had fenced the owner | 6 `unavailable`, and no fence |
+| `cp -u` every 0.5 s, and the owner falls idle after 2 s | 6 `stale` | 6 boots |
+| The owner's directory | 6 boots, in 0.1 to 0.2 s | 6 boots, in 0.1 to 0.3 s |
+
+With `cp -u` in a tight loop, 2 of 6 boots had won by a lucky fence. None does now.

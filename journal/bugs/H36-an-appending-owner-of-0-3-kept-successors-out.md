@@ -1,6 +1,6 @@
 # No successor booted beside an appending bare owner of 0.3
 
-Status: open. Its fix went with [the waits for mirrors](../standbys.md#what-went), as did the tests of that fix, so stop an owner of 0.3 before its successor boots.
+Status: fixed, for owners of 0.6. The first fix and its tests went with [the waits for mirrors](../standbys.md#what-went).
 
 Found by: a tester of the fixes to the SDK. It came from the second fix of A01, and was never released.
 
@@ -18,5 +18,7 @@ starts with those bytes after the second sync, and a repair must find them too. 
 
 **Rejected.** Fencing the owner, which goes on appending until its next call. Trusting two loads in a row, between which a copy can start again.
 
-**What is open.** No successor boots beside a bare owner that appends to a log which it has not locked, as those of 0.3 do.
-`known_issue_appends_to_a_log_that_has_no_lock_keep_no_successor_out`, in `crates/sdk/tests/bare/repairs.rs`, is expected to fail.
+**The second fix.** [A notice](../notices.md) shows that the owner runs in this directory. Once a boot has verified a head there, files of that owner may grow under its next look at the same
+head. They must keep their inodes and get longer, which is more than is asked of a locked log. A copy elsewhere must still stand still. It costs one more load.
+
+**Its test.** `appends_to_a_log_that_has_no_lock_keep_no_successor_out`, in `crates/sdk/tests/bare/repairs.rs`.

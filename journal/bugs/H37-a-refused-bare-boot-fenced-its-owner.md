@@ -1,6 +1,6 @@
 # A refused bare boot fenced its owner, and a sound one still lost to it
 
-Status: partly fixed (open for a state with more files than half the free descriptors)
+Status: fixed
 
 Found by: two testers of the fixes to the SDK. The fence came from H31, and was never released. Release 0.3 also lost over a slow link.
 
@@ -34,4 +34,6 @@ half the free descriptors.
 
 **Rejected.** Having the owner put off its removals while a boot holds a lock. An owner of 0.3 would not, and a stuck boot would fill the disk.
 
-**Expected to fail.** `test_known_issue_it_boots_though_a_file_goes_from_the_middle_of_too_many`, in `test_busy_owner.py`. It accepts only `unavailable`.
+**The last fix.** A boot that has missed a file posts [a notice](../notices.md) of the states that it is about to load, and an owner of 0.6 keeps their files until that is withdrawn. It keeps no later
+files, so a stuck boot takes the room of the states that were in flight, and no more. Files that the owner kept until its fence are listed for the successor, as after a crash.
+The tests are `test_it_boots_though_a_file_goes_from_the_middle_of_too_many`, and `an_owner_keeps_just_the_files_that_a_boot_is_to_load_and_only_while_that_lasts`.

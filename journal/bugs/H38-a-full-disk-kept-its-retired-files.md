@@ -1,6 +1,6 @@
 # A full disk kept its retired files
 
-Status: partly fixed (on a full disk, a retired file can still end a successor)
+Status: fixed
 
 Found by: a tester of the fixes to the SDK. It came from the lists of F07, and was never released.
 
@@ -12,5 +12,7 @@ Found by: a tester of the fixes to the SDK. It came from the lists of F07, and w
 
 **Test.** `a_retired_file_goes_even_if_its_list_cannot_be_written` in `crates/sdk/tests/bare/writes.rs`, in place of the test of that rule.
 
-**Cost.** If the disk was full at that advance, a successor that opens the retired file just before its removal ends with `io`, and boots again with nothing lost.
-`known_issue_the_removal_of_a_file_that_could_not_be_listed_stops_a_successor` shows it. No record of the retirement can be made with no room.
+**What that left.** If the disk was full at that advance, a successor that opened the retired file just before its removal ended with `io`. Each file of such a list now gets
+[a notice](../notices.md), which takes no room. `the_removal_of_a_file_that_could_not_be_listed_stops_no_successor` shows it.
+
+**Cost.** One more `fcntl` call for each file that is opened. Only the first 256 files of a list get notices.

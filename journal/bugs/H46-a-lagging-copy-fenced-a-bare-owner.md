@@ -1,6 +1,6 @@
 # A bare boot on a lagging, incomplete copy fenced its owner
 
-Status: the fence is fixed, but the refusal of a sound copy that lags is open. The second fix below and its tests went with [the waits for mirrors](../standbys.md#what-went).
+Status: fixed. The second fix below and its tests went with [the waits for mirrors](../standbys.md#what-went), and the last took their place.
 
 Found by: a tester of the fixes to the SDK.
 
@@ -35,6 +35,12 @@ be old: `cp -u` rewrote the log meanwhile, and 2 key-value boots of 10 ended `io
 
 **Rejected.** Bringing the pause back, which leaves the fence at any longer lag. Reading heads without a pause, each of which is an entry in the cell's log.
 
-**What is open.** A boot on a sound mirror that lags behind a busy owner is refused as `stale`, which looks like a rollback.
-`known_issue_a_claimant_waits_for_a_sound_copy_that_lags`, in `crates/sdk/tests/volume/takeovers.rs`, is expected to fail.
-It uses the key-value store.
+## The refusal as `stale`
+
+Release 0.5 refused a sound mirror at once, with an alarm that looks like a rollback.
+
+**Fix.** A boot follows a copy that grows, for its timeout. It claims as soon as the copy has the head, and otherwise ends `unavailable`. It never fences from a copy that lags.
+
+**Tests.** `a_claimant_waits_for_a_sound_copy_that_lags` and the one before it, in `crates/sdk/tests/volume/takeovers.rs`.
+
+**Cost.** An old copy is refused a tick later, or 1.5 s later beside a busy owner. A mirror whose owner never pauses for as long as the lag does not boot.

@@ -1,6 +1,6 @@
 # A bare boot's held files used up the descriptors
 
-Status: partly fixed (open for a loader that needs nearly every descriptor)
+Status: fixed
 
 Found by: a tester of the fixes to the SDK. It came from the fix of H37, and was never released.
 
@@ -22,4 +22,5 @@ that needs nearly every descriptor can still run out, after it has lost to the o
 **Rejected.** Holding no files, which keeps every successor out beside an owner that writes ten times a second (H31). Opening files until that fails, which
 leaves the program's other threads with none for a moment.
 
-**Expected to fail.** `test_known_issue_it_boots_though_its_loader_needs_nearly_every_descriptor`, in the same file. It accepts only "Too many open files".
+**The last fix.** Beside an owner of 0.6, a boot first asks by [a notice](../notices.md) that the files be kept, which takes no descriptor. It holds files only if it misses one all the same.
+The test is `test_it_boots_though_its_loader_needs_nearly_every_descriptor`.

@@ -1,6 +1,6 @@
 # A key-value boot on a mirror that takes each file once fences the owner, and is refused
 
-Status: partly fixed. Without [the waits for mirrors](../standbys.md#what-went), the two key-value tests pass. The bare one, and a copy that stops at the fence, remain.
+Status: fixed. [J20](J20-a-copy-that-stalled-after-the-fence.md) has what is left.
 
 Found by: a tester of the last fixes. It is in release 0.3.
 
@@ -9,9 +9,15 @@ ended `stale`, and 3 of 10 with 0.3. With `cp -u` all booted. Nothing is lost.
 
 **Cause.** Each new checkpoint replays further, which counts as a gain, though the rest of a log never comes.
 
-**Tests.** `known_issue_a_copy_that_takes_each_file_once_boots_or_fences_nobody` and the one after it, in `crates/sdk/tests/volume/takeovers.rs`, are expected to fail.
-A bare boot cannot tell either, if its owner appends and the copy has the head by luck twice. A test with the first one's name, in
-`crates/sdk/tests/bare/boots.rs`, shows that.
+After that was mended, a copy could still have two heads by luck.
+
+**Fix.** Two heads earn a fence only in the owner's own directory, which [a notice](../notices.md) shows. Any other disk needs 12 in a row, and up to 48 once it has
+lacked one. [The design](../busy-takeover.md#which-disk-may-fence) has the options.
+
+**Tests.** `a_copy_that_is_updated_in_passes_of_any_pace_boots_or_fences_nobody` in `crates/sdk/tests/volume/takeovers.rs`, and
+`a_copy_that_takes_each_file_once_boots_or_fences_nobody` in `crates/sdk/tests/bare/boots.rs`.
+
+**Cost.** A takeover from a busy owner of 0.5, or on a replica, takes ten more rounds, in which the owner still serves.
 
 **What failed.** From its second look on, a boot also read through the two newest logs of the look before. If one had stayed short of the next log, and none had ever been
 extended, it did not fence. That mended `cp -n`, unless the mirror also deleted old files. But a mirror that updates its files less often than logs start gets, until the fence,

@@ -1,6 +1,6 @@
 # A copy that stalled after the fence left the volume with no owner
 
-Status: open, as a case of H96. Its fix went with [the waits for mirrors](../standbys.md#what-went).
+Status: partly fixed (open for a copy that is as quick as a synchronous replica, and stops for good at the fence)
 
 Found by: the fix of H48, by reading. Release 0.3 has it.
 
@@ -9,9 +9,11 @@ Found by: the fix of H48, by reading. Release 0.3 has it.
 **Cause.** After its fence, a boot gave a disk five pauses. The time that it had spent before the fence also counted against its timeout.
 
 **Fix.** While the volume has no owner, the boot waits for a whole timeout from the disk's last growth. The wait for the mesh starts afresh too.
+Release 0.5 [removed that wait](../standbys.md#what-went), and 0.6 has it again.
 
-**Test.** `a_claimant_that_has_fenced_waits_out_its_timeout_for_a_copy_that_stalls`, in `crates/sdk/tests/volume/takeovers.rs`.
+**Test.** `a_claimant_that_has_fenced_waits_for_a_copy_that_stalls`, in `crates/sdk/tests/volume/takeovers.rs`.
 
 `known_issue_a_copy_that_stops_for_good_at_the_fence_boots_or_fences_nobody`, in the same file, shows what is left.
 
-**Cost.** A boot whose copy stops for good after the fence takes its timeout to say so. No rule can spare that owner, since until the fence such a copy is like any other.
+**Cost.** A boot whose copy stops for good after the fence takes its timeout to say so. Until the fence such a copy is like a synchronous replica, which is
+promised a takeover. [Both ways out](../busy-takeover.md#which-disk-may-fence) were worse.

@@ -1,6 +1,6 @@
 # An old bare instance that takes back an append ends its successor
 
-Status: open
+Status: fixed, beside a predecessor of 0.6
 
 Found by: a tester of recoveries.
 
@@ -11,7 +11,12 @@ beside a marker.
 **Cause.** The successor takes all of the log's data for part of its state, both in the check before each ack and in the fingerprint. Only the program
 knows how much of it the head covers.
 
-**Test.** `known_issue_a_predecessor_may_take_back_what_the_head_lacks`, in `crates/sdk/tests/bare/repairs.rs`, is expected to fail.
+**Fix.** Before each advance, an instance posts [a notice](../notices.md) of where the data of each open log ends, whether or not the draft included it. The notice names that very state. A successor
+holds a log to the end that was posted for its head, or to all of its data if there is none. The locks are on the directory, so none is in the program's way.
+
+**Test.** `a_predecessor_may_take_back_what_the_head_lacks`, in `crates/sdk/tests/bare/repairs.rs`. The tests of J29 and J30 still pass.
+
+**Cost.** Six `fcntl` calls for each open log and advance. With over 256 notices in flight, a state gets none.
 
 **What failed.** Before each advance, an instance told any successor how much of each log was covered, by the lengths of three `fcntl` read locks far
 past the log's end. The successor held the log only to that much. That passed the test, and caused two worse bugs, so it was taken out whole:

@@ -15,3 +15,6 @@ Found by: a tester of the fix of J26. Release 0.3 does not have it, since it nev
 **Rejected.** No fix was built, since the SDK cannot tell where the program's data ends. The file's position says nothing of a program that uses `pwrite`, or reads
 its log, so the check could cover too little, as in [J29](J29-a-successor-acked-on-a-cut-log.md). Without the comparison, a state is acked after a backup has been
 copied over its log. A length as an argument of `include` would do, but is a new API that programs of 0.3 do not call.
+
+**Weighed again.** fanotify [now says](X102-damage-during-an-owners-own-write.md) whether another process wrote, so a change by the program itself could be believed. But the SDK would then also ack
+after a program has overwritten its acked records by mistake, or wherever fanotify is silent. That trades a stop for a lost volume, so the stop stays.

@@ -1,6 +1,6 @@
 # A boot on a sound mirror that lags can end `stale` at once
 
-Status: open, with [H46](H46-a-lagging-copy-fenced-a-bare-owner.md), which has the test. A copy that lags is refused, and the tests below went with [the waits for mirrors](../standbys.md#what-went).
+Status: fixed with [H46](H46-a-lagging-copy-fenced-a-bare-owner.md), which has the tests. A copy that stands still for the first 1.5 s is still `stale`, for the reason at the end. The tests below went in 0.5.
 
 Found by: testers of takeovers, who saw it in about half of their boots on such a mirror.
 

@@ -12,3 +12,6 @@ from files in its own format. Two programs can differ on the same files and the 
 answer for both.
 
 **Test.** `known_issue_verify_does_not_judge_the_disk_of_a_program_that_keeps_its_own_files`, in `crates/cli/tests/cluster/examples.rs`.
+
+**Weighed.** A launch of the program itself that runs its loader and stops before the claim. `Boot::open` has no result for that, so the SDK would have to end the process, and a program of 0.5 would ignore
+the request and take the volume. It is a new command, and leaves `volume verify` as it is.

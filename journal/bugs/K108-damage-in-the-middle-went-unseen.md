@@ -1,6 +1,6 @@
 # An owner or a standby went on acking after the middle of a needed file was damaged
 
-Status: partly fixed
+Status: fixed. [X102](X102-damage-during-an-owners-own-write.md) has what is left.
 
 Found by: a review of the known limits, by reading. It is in release 0.5.
 
@@ -16,9 +16,9 @@ The bare API [does the same](X101-a-bare-owner-missed-cp-a.md) once a file's mak
 **Cost.** Every byte written is hashed once more, and an append makes two more `stat` calls, and one for each file. On a crowded machine a lone write's median was 2.6 to 5.0 ms, against 3.2 to 4.9 ms
 for 0.5, in six runs each. A hard link or `chmod` costs an owner one read of that file.
 
-**What is left.** A write to a log that a bare program still has open looks like the program's own, and only hashing the whole log at each sync would tell.
-`known_issue_nothing_is_acked_after_damage_to_the_middle_of_a_file_that_is_still_open` shows it. The store misses [one that comes during its own write](X102-damage-during-an-owners-own-write.md).
-Before Linux 6.13, a write in the same tick as the owner's leaves the same time.
+**Open logs.** A write to a log that is still being written looks like the program's own. [X102](X102-damage-during-an-owners-own-write.md) has that fix, for both APIs.
+
+**Limits.** Before Linux 6.13, a write in the same tick as the owner's leaves the same time.
 Damage beneath the file system moves no time, and no check can rule it out: it can come just after any read.
 
 **What its tester tried.** Key-value owners served on through `cp -al`, `chmod` and `rsync`, and a bare owner also through `chown` and `tar`. `touch` ends a bare owner, as the upgrade steps warn. A busy key-value owner still misses a few percent of single writes to its log (X102), a bare owner misses one that keeps the time of modification (X101), and a backup by hard links now ends an owner with no spare descriptor (X103).

@@ -14,8 +14,9 @@ Found by: the tester of the services. It is in release 0.5.
 
 **Cost.** None.
 
-**What is left.** If an owner hangs through two takeovers and the middle one then exits, it gets half again. The kernel renumbers the listeners, and tells nobody.
-`known_issue_a_listener_that_hangs_through_two_takeovers_gets_no_connection` shows it.
+**Two takeovers.** If an owner hung through two takeovers and the middle one then exited, it got half again: the kernel gives a closed listener's number to the last. So a launch with two or more older
+listeners opens as many fillers behind its own, which are renumbered in its place. A thread closes them once the older ones have gone, or its own has. A connection in that instant can be reset.
+`a_listener_that_hangs_through_two_takeovers_gets_no_connection` shows it.
 
 **Rejected.** Having `promote` kill the owner. A plain launch promotes nobody, and the command may be another user's, or in another PID namespace.
 

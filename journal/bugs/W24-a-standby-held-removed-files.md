@@ -15,7 +15,8 @@ frees the room just after the owner's next checkpoint needs it. So a write that 
 
 **Cost.** A standby that falls a whole checkpoint behind loads the volume again. A disk that is really full may say so 5 s later.
 
-**What is left.** A standby that is paused within a read keeps that one file's room, as any reader would. `known_issue_a_standby_that_is_paused_within_a_read_keeps_that_files_room`
-shows it. Cutting removed files short would end that, but a successor or a backup may be reading them.
+**A standby that is paused within a read** kept that one file's room. It now posts [a notice](../notices.md) for the length of each read, and the owner empties a removed file that has one. A file with another link is left
+alone. A successor's claim rests only on files that have their names, so at worst it loses a round. A backup that reads the same file in that instant gets less of a file that the volume no longer needs.
+The test is `a_standby_that_is_paused_within_a_read_keeps_no_room_but_a_hard_link_keeps_its_data`, in `crates/sdk/src/os/directory.rs`.
 
 **What its tester tried.** Its script passes in both forms, once each. No variation was tried.

@@ -14,4 +14,5 @@ Found by: the tester of the clients. It is in release 0.5.
 
 **Cost.** It depends on the form of hyper's answer, which that test checks.
 
-**What its tester tried.** A bad head was refused in JSON after a good request, behind a pipelined one and after `HEAD`, as were bad lengths, bad encodings and a huge path. After a kept-alive HTTP/1.0 request the refusal still has no body, and HTTP/2's preface gets no answer.
+**What its tester tried.** A bad head was refused in JSON after a good request, behind a pipelined one and after `HEAD`, as were bad lengths, bad encodings and a huge path. After a kept-alive HTTP/1.0 request the refusal had no body, since hyper then answers in that version.
+That is fixed, with `a_bad_head_after_a_request_in_http_1_0_is_told_why`. HTTP/2's preface gets no answer.

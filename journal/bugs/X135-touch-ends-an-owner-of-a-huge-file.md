@@ -1,6 +1,6 @@
 # `touch` ends a bare owner with `io`, if an earlier launch's file is over 64 MiB or was still open at the takeover
 
-Status: open
+Status: fixed
 
 Found by: the second tester of the fixes to boots and services. The fix of K108 caused it.
 
@@ -8,8 +8,8 @@ Found by: the second tester of the fixes to boots and services. The fix of K108 
 
 **Cause.** Such a file has no hash, so a new time of modification may mean any damage.
 
-**Fix.** None. Hashing it when it is opened would read a file of any size for a program that wants a little of it. Going on would bring back K108, which is worse.
+**Fix.** Every file gets a hash when a launch first opens it. That also finds damage which keeps the file's date.
 
-**Test.** `known_issue_an_owner_goes_on_when_an_earlier_launchs_huge_file_is_touched` in `crates/sdk/tests/bare/writes.rs`.
+**Test.** `an_owner_goes_on_when_an_earlier_launchs_huge_file_is_touched` in `crates/sdk/tests/bare/writes.rs`.
 
-**Cost.** None.
+**Cost.** A file of any size is read through, even for a program that wants a little of it. A loader has to check every file anyway, so that at most doubles its reading.

@@ -166,35 +166,28 @@ fn the_disk_of_a_fenced_instance_never_boots_once_its_successor_has_written() {
     assert_eq!(clone.get("a").unwrap(), "true");
 }
 
-/// Another reads a removed file while the owner needs its room, and closes it unless it is paused.
-fn append_beside_a_reader(is_paused: bool) -> Option<DiskResult> {
+/// Another reads a removed file while the owner needs its room, and then closes it.
+fn append_beside_a_reader() -> Option<DiskResult> {
     let scratch = tempfile::tempdir().unwrap();
     let small = SmallDisk::mount(&scratch.path().join("small"), 3)?;
     let owner = Directory::new(Dir::at(&small.path).unwrap());
     let [old, new] = [1, 2].map(|counter| FileName { counter, kind: FileKind::Checkpoint });
     let append = |file| owner.perform(DiskOp::Append { file, offset: 0, bytes: vec![1; 2 << 20] });
     append(old).unwrap();
-    let mut reader = fs::File::open(small.path.join(old.to_string())).ok();
+    let reader = fs::File::open(small.path.join(old.to_string())).unwrap();
     owner.perform(DiskOp::Remove(vec![old])).unwrap();
     std::thread::scope(|scope| {
         let appending = scope.spawn(|| append(new));
         let is_full = || rustix::fs::statvfs(&small.path).unwrap().f_bavail == 0;
         eventually("the disk fills", || (appending.is_finished() || is_full()).then_some(()));
-        reader.take_if(|_| !is_paused);
+        drop(reader);
         appending.join().ok()
     })
 }
 
 #[test]
 fn a_write_waits_for_the_room_of_a_removed_file_that_a_standby_is_reading() {
-    append_beside_a_reader(false).transpose().unwrap();
-}
-
-/// Expected to fail: only cutting the file short would free its room, and a successor may be loading it.
-#[test]
-fn known_issue_a_standby_that_is_paused_within_a_read_keeps_that_files_room() {
-    let Some(appended) = append_beside_a_reader(true) else { return };
-    assert_eq!(appended.unwrap_err().kind(), std::io::ErrorKind::StorageFull);
+    append_beside_a_reader().transpose().unwrap();
 }
 
 #[test]

@@ -12,7 +12,7 @@ use crate::Error;
 use crate::driver::Driver;
 use crate::format::bare_name::{self, BareName};
 use crate::limits::{MAX_DIRECTORY, MAX_FILES};
-use crate::os::{HeldFiles, InheritedFiles, Notice, end_of_data};
+use crate::os::{HeldFiles, InheritedFiles, LockNotice, end_of_data};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
@@ -273,7 +273,7 @@ impl StateFiles {
     }
 
     /// Call it before the advance to `state`, which may also cover a log that it has not `measured`.
-    pub fn post_log_ends(&self, state: u64, measured: &[(FileKey, FileData)]) -> Vec<Notice> {
+    pub fn post_log_ends(&self, state: u64, measured: &[(FileKey, FileData)]) -> Vec<LockNotice> {
         let (entries, appendable) = (self.entries(), self.appendable_files());
         let open =
             measured.iter().filter(|it| it.1.may_grow()).map(|(key, data)| (key, data.end()));

@@ -1,6 +1,6 @@
 //! What the running launches of one volume tell each other, if they share a directory.
 
-use crate::os::Notice;
+use crate::os::LockNotice;
 use std::ops::RangeInclusive;
 use tallyguard_enclave::Dir;
 
@@ -23,28 +23,28 @@ pub(super) enum NoticeTopic<'a> {
     Loading,
 }
 
-pub(super) struct RangeNotice([Notice; 2]);
+pub(super) struct RangeNotice([LockNotice; 2]);
 
 impl Neighbours {
     pub fn new(dir: &Dir, tag: &str) -> Self {
         Self { dir: dir.clone(), tag: tag.into() }
     }
 
-    pub fn post(&self, topic: NoticeTopic, number: u64) -> Notice {
-        Notice::post(&self.dir, &self.text_of(topic, "is"), number)
+    pub fn post(&self, topic: NoticeTopic, number: u64) -> LockNotice {
+        LockNotice::post(&self.dir, &self.text_of(topic, "is"), number)
     }
 
     pub fn read(&self, topic: NoticeTopic) -> Option<u64> {
-        Notice::read(&self.dir, &self.text_of(topic, "is"))
+        LockNotice::read(&self.dir, &self.text_of(topic, "is"))
     }
 
     pub fn post_range(&self, topic: NoticeTopic, range: &RangeInclusive<u64>) -> RangeNotice {
-        let post = |end, number| Notice::post(&self.dir, &self.text_of(topic, end), number);
+        let post = |end, number| LockNotice::post(&self.dir, &self.text_of(topic, end), number);
         RangeNotice([post("from", *range.start()), post("to", *range.end())])
     }
 
     pub fn read_range(&self, topic: NoticeTopic) -> Option<RangeInclusive<u64>> {
-        let read = |end| Notice::read(&self.dir, &self.text_of(topic, end));
+        let read = |end| LockNotice::read(&self.dir, &self.text_of(topic, end));
         Some(read("from")?..=read("to")?)
     }
 

@@ -4,7 +4,7 @@ use super::files::{StateFiles, absent};
 use super::neighbours::NoticeTopic;
 use super::{FileKey, Key};
 use crate::instance::CallKind;
-use crate::os::Notice;
+use crate::os::LockNotice;
 use crate::{Attestation, Ending, Error, Pending};
 use std::collections::VecDeque;
 use std::fs::File;
@@ -19,7 +19,7 @@ pub struct Owner {
     epoch: u64,
     /// The counter of the state that the boot verified.
     pub(super) inherited: Option<u64>,
-    _presence: Arc<Notice>,
+    _presence: Arc<LockNotice>,
 }
 
 #[derive(Default)]
@@ -31,7 +31,7 @@ pub(super) struct DraftProgress {
     /// The files to remove once each of these states is acked, oldest first.
     pub retired: VecDeque<(u64, Vec<FileKey>)>,
     /// Those of each state that is the head or may become it.
-    pub log_ends: Vec<(u64, Notice)>,
+    pub log_ends: Vec<(u64, LockNotice)>,
     /// Files that these acked states have retired, and that a boot is about to load.
     kept: Vec<(u64, FileKey)>,
 }

@@ -159,8 +159,7 @@ impl Takeover {
     /// Whether the copy has followed the owner for a whole timeout, and is still behind. That is no rollback.
     pub fn has_lagged_too_long(&self) -> bool {
         let is_over = |lag: &CopyLag| lag.has_grown && lag.ticks >= self.timeout_ticks;
-        self.last_look == LookResult::LackedTheHead
-            && self.lag_of_a_live_copy().is_some_and(is_over)
+        !self.is_verified() && self.lag_of_a_live_copy().is_some_and(is_over)
     }
 
     fn lag_of_a_live_copy(&self) -> Option<&CopyLag> {

@@ -4,7 +4,7 @@ use super::held::HeldFiles;
 use super::inherited::{CHANGED, InheritedFiles, STORE, about};
 use super::intrusion::IntrusionWatch;
 use super::needed::NeededFiles;
-use super::notice::Notice;
+use super::notice::LockNotice;
 use crate::fingerprint::Fingerprinter;
 use crate::{BootFiles, DiskOp, DiskReply, DiskResult, FileKind, FileName};
 use std::fs::File;
@@ -48,7 +48,7 @@ struct Growing {
     content: Box<Fingerprinter>,
     watch: IntrusionWatch,
     /// Under a log's name. It shows a boot that this directory is no copy.
-    _presence: Option<Notice>,
+    _presence: Option<LockNotice>,
 }
 
 impl Directory {
@@ -121,7 +121,7 @@ impl Directory {
         let files: Vec<_> = names.iter().filter_map(|name| FileName::parse(name)).collect();
         let is_booting = self.slot(FileKind::Log).is_none();
         let newest_log = files.iter().filter(|it| is_booting && it.kind == FileKind::Log).max();
-        let writer = newest_log.and_then(|log| Notice::read(&self.dir, &log.to_string()));
+        let writer = newest_log.and_then(|log| LockNotice::read(&self.dir, &log.to_string()));
         let mut held = self.held();
         let is_contested = held.is_some();
         let held = held.insert(HeldFiles::default());
@@ -133,12 +133,24 @@ impl Directory {
 
     fn read(&self, name: FileName, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let (name, mut bytes) = (name.to_string(), Vec::with_capacity(length));
-        let (found, held) = (self.dir.open_if_regular(&name)?, self.held());
-        if let Some(mut file) = found.as_ref().or_else(|| held.as_ref()?.get(&name)) {
+        self.with_open_file(&name, |mut file| {
             file.seek(SeekFrom::Start(offset))?;
-            file.take(length as u64).read_to_end(&mut bytes)?;
-        }
+            file.take(length as u64).read_to_end(&mut bytes).map(drop)
+        })?;
         Ok(bytes)
+    }
+
+    /// A standby may be paused in here for good. Its notice lets the owner take back the file's room.
+    fn with_open_file(
+        &self,
+        name: &str,
+        read: impl FnOnce(&File) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let held = self.held();
+        let held = held.as_ref().and_then(|it| it.get(name));
+        let _notice =
+            held.is_none().then(|| LockNotice::post(&self.dir, &passing_read_of(name), 0));
+        self.dir.open_if_regular(name)?.as_ref().or(held).map_or(Ok(()), read)
     }
 
     fn append(&self, name: FileName, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -153,7 +165,7 @@ impl Directory {
                 length: 0,
                 content: Box::default(),
                 _presence: (name.kind == FileKind::Log)
-                    .then(|| Notice::post(&self.dir, &name.to_string(), 0)),
+                    .then(|| LockNotice::post(&self.dir, &name.to_string(), 0)),
             });
         }
         let growing = slot.as_mut().filter(|open| open.name == name).ok_or(ErrorKind::NotFound)?;
@@ -247,8 +259,21 @@ impl Directory {
     }
 
     fn remove(&self, name: FileName) -> io::Result<()> {
-        self.dir.remove_if_present(&name.to_string())
+        let name = name.to_string();
+        match self.dir.remove_and_hold(&name) {
+            Ok(Some(mut removed))
+                if LockNotice::read(&self.dir, &passing_read_of(&name)).is_some() =>
+            {
+                removed.free(u64::MAX)
+            }
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+            _ => Ok(()),
+        }
     }
+}
+
+fn passing_read_of(name: &str) -> String {
+    format!("reading {name}")
 }
 
 impl Growing {
@@ -291,6 +316,25 @@ mod tests {
         assert!(path.exists());
         let appended = directory.perform(DiskOp::Append { file, offset: 0, bytes: vec![2; 64] });
         assert!(appended.unwrap_err().to_string().contains("has been deleted"));
+    }
+
+    #[test]
+    fn a_standby_that_is_paused_within_a_read_keeps_no_room_but_a_hard_link_keeps_its_data() {
+        for has_link in [false, true] {
+            let scratch = tempfile::tempdir().unwrap();
+            let [owner, standby] =
+                [(); 2].map(|()| Directory::new(Dir::at(scratch.path()).unwrap()));
+            let file = FileName { counter: 1, kind: FileKind::Checkpoint };
+            owner.perform(DiskOp::Append { file, offset: 0, bytes: vec![1; 64] }).unwrap();
+            let [path, link] = [&file.to_string(), "backup"].map(|it| scratch.path().join(it));
+            has_link.then(|| std::fs::hard_link(path, link).unwrap());
+            let pause = |open: &File| {
+                owner.perform(DiskOp::Remove(vec![file]))?;
+                open.metadata().map(|it| assert_eq!(it.len(), if has_link { 64 } else { 0 }))
+            };
+            standby.with_open_file(&file.to_string(), pause).unwrap();
+            assert_eq!(owner.dir.list().unwrap().len(), usize::from(has_link));
+        }
     }
 
     /// How many appends succeed after `damage` has come during the owner's own write to a log of `length`.

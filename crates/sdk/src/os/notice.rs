@@ -14,12 +14,12 @@ const SLOT_BITS: usize = 22;
 const SLOT_BYTES: i64 = 1 << SLOT_BITS;
 
 /// It is withdrawn when dropped.
-pub(crate) struct Notice {
+pub(crate) struct LockNotice {
     dir: Dir,
     bytes: [i64; 3],
 }
 
-impl Notice {
+impl LockNotice {
     pub fn post(dir: &Dir, topic: &str, number: u64) -> Self {
         let notice = Self { dir: dir.clone(), bytes: bytes_of(number, slots_of(topic)) };
         notice.bytes.into_iter().for_each(|byte| notice.set(byte, libc::F_RDLCK));
@@ -53,7 +53,7 @@ impl Notice {
     }
 }
 
-impl Drop for Notice {
+impl Drop for LockNotice {
     fn drop(&mut self) {
         // A forked child shares its parent's locks.
         if crate::check_process().is_ok() {
@@ -87,11 +87,11 @@ mod tests {
         let scratch = tempfile::tempdir().unwrap();
         let [own, other] = [(); 2].map(|()| Dir::at(scratch.path()).unwrap());
         for number in [0, 1, 1 << 22, 0x1234_5678_9abc_def0, u64::MAX] {
-            let notice = Notice::post(&own, "topic", number);
-            assert_eq!(Notice::read(&other, "topic"), Some(number));
-            assert_eq!(Notice::read(&other, "another"), None);
+            let notice = LockNotice::post(&own, "topic", number);
+            assert_eq!(LockNotice::read(&other, "topic"), Some(number));
+            assert_eq!(LockNotice::read(&other, "another"), None);
             drop(notice);
-            assert_eq!(Notice::read(&other, "topic"), None);
+            assert_eq!(LockNotice::read(&other, "topic"), None);
         }
     }
 }

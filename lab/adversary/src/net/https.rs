@@ -52,6 +52,7 @@ impl HttpsClient {
         let length =
             answer.headers.iter().find(|it| it.name.eq_ignore_ascii_case("content-length"));
         let length = length.and_then(|it| str::from_utf8(it.value).ok()?.parse().ok());
+        let length = length.or((answer.code == Some(100)).then_some(0));
         let length = length.ok_or_else(|| io::Error::other("the answer has no Content-Length"))?;
         Ok((answer.code.unwrap_or_default(), io::read_to_string((&mut self.0).take(length))?))
     }

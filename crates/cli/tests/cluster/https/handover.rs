@@ -8,12 +8,17 @@ use tallyguard_adversary::net::HttpsClient;
 
 /// A primary, and a standby that has bound the same port.
 fn pair(mesh: &Mesh, program: &str) -> (Service, Process) {
+    pair_on(mesh, program, "127.0.0.1")
+}
+
+fn pair_on(mesh: &Mesh, program: &str, standbys_ip: &str) -> (Service, Process) {
     let command = |address: &str| {
         let flags = ["--standby", "--stop-timeout=60", &format!("--set=listen={address}")];
         launch(mesh, program, "volume", &flags, &[&caller_flag()])
     };
     let primary = Service::attested(mesh, &mut command("127.0.0.1:0"), program, "volume");
-    let mut standby = Process::spawn(&mut command(&primary.address().to_string()));
+    let mut standby =
+        Process::spawn(&mut command(&format!("{standbys_ip}:{}", primary.address().port())));
     standby.await_error_line("standby: ready");
     (primary, standby)
 }
@@ -120,6 +125,17 @@ fn a_hung_owner_gets_no_connection_once_its_standby_serves() {
     run(&mut mesh.command(&["volume", "promote", "volume", "--disk=volume", "--timeout=60"])).ok();
     let successor = Service::of(&mesh, Program::of(standby), "limiter", "volume");
     (0..20).for_each(|_| assert_eq!(successor.remaining("ann"), 3));
+}
+
+#[test]
+fn a_hung_owner_gets_no_connection_from_a_standby_on_a_wider_address() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    let (primary, standby) = pair_on(&mesh, "limiter", "0.0.0.0");
+    freeze(primary.program.pid());
+    run(&mut mesh.command(&["volume", "promote", "volume", "--disk=volume", "--timeout=60"])).ok();
+    let _successor = Program::of(standby).booted();
+    let attest = ["attest", &primary.url, "--program=limiter", "--volume=volume", "--timeout=60"];
+    (0..8).for_each(|_| _ = run(&mut mesh.command(&attest)).ok());
 }
 
 #[test]
