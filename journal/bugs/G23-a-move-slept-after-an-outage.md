@@ -1,6 +1,6 @@
 # After an outage, a move slept for up to as long again
 
-Status: fixed, but a move still resumes up to 16 s late, or more after a long outage
+Status: fixed
 
 Found by: a tester of the fixes to relays
 
@@ -23,4 +23,6 @@ took 0.25 s, but never finished a move whose answers took over a second. One mor
 takes requests one by one, and the probes kept its queue growing. With one every 8 s it passed, in 40 to 48 s in place of 33.
 TCP keepalive would not help, since a proxy answers it.
 
-`known_issue_a_batch_is_sent_again_within_seconds_of_an_outages_end` shows the delay that remains. Any fixed rate of probes outruns some slow address, so none was tried again.
+**The rest.** Any fixed rate of probes outruns some slow address, since a probe is a whole batch. So an address that owes an answer is now asked for its status every 2 s, which needs no entry.
+A probe goes as soon as such a ping is answered after a silence. A move so resumes within about 2 s, and the rare probes remain for an outage that no ping met.
+The test is `a_batch_is_sent_again_within_seconds_of_an_outages_end`, and C16's test passes unchanged. It costs one short connection every 2 s for each address that hangs.

@@ -24,6 +24,8 @@ const MAX_AT_ONE_ADDRESS: usize = 4;
 const FIRST_PATIENCE: Duration = Duration::from_secs(2);
 /// The least time between an address's last attempt and a probe. See [`LaneQueue::probe_gap`].
 const LEAST_PROBE_GAP: Duration = Duration::from_secs(16);
+/// How often an address that owes an answer is asked for its status, and how long it has for that.
+const PING_GAP: Duration = Duration::from_secs(2);
 /// A batch or an address that the core has not named for this long is no longer wanted.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(30);
 
@@ -52,6 +54,9 @@ struct LaneQueue {
     patience: Duration,
     offered: Instant,
     last_attempt: Instant,
+    last_ping: Instant,
+    /// The last attempt or ping that ended got no answer.
+    is_silent: bool,
     /// A probe was answered, so what is under way is probably on dead connections.
     is_superseded: bool,
 }
@@ -99,6 +104,8 @@ impl MigrationSender {
                     .inspect_err(|_| _ = lane.lock().under_way.remove(&parcel.subject))
             } else if lane.needs_a_probe(parcel.offered) {
                 spawn("migration", move || carrier.probe(&first, &core))
+            } else if lane.needs_a_ping(parcel.offered) {
+                spawn("migration", move || carrier.ping(&first, &core))
             } else {
                 continue;
             };
@@ -111,10 +118,18 @@ impl MigrationSender {
 
 impl AddressLane {
     fn new(address: &str) -> Self {
-        let (under_way, waiting, is_superseded) = Default::default();
-        let (patience, offered, last_attempt) = (FIRST_PATIENCE, Instant::now(), Instant::now());
-        let queue =
-            LaneQueue { under_way, waiting, patience, offered, last_attempt, is_superseded };
+        let ((under_way, waiting, is_silent, is_superseded), now) =
+            (Default::default(), Instant::now());
+        let queue = LaneQueue {
+            under_way,
+            waiting,
+            patience: FIRST_PATIENCE,
+            offered: now,
+            last_attempt: now,
+            last_ping: now,
+            is_silent,
+            is_superseded,
+        };
         Self { address: address.into(), queue: Mutex::new(queue) }
     }
 
@@ -149,6 +164,27 @@ impl AddressLane {
         is_due
     }
 
+    fn needs_a_ping(&self, now: Instant) -> bool {
+        let mut queue = self.lock();
+        let is_due = !queue.under_way.is_empty()
+            && queue.last_attempt.max(queue.last_ping) + PING_GAP <= now;
+        if is_due {
+            queue.last_ping = now;
+        }
+        is_due
+    }
+
+    /// Finds the end of an outage. Unlike a batch, a ping costs the other cell next to nothing, and
+    /// its answer shows that a probe would join no queue.
+    fn ping(&self, parcel: &Parcel, core: &Mailbox<Input>) {
+        let answer = contain(|| ask(&self.address, &AdminRequest::Status, PING_GAP));
+        let is_silent = !matches!(answer, Some(Ok(_)));
+        let was_silent = std::mem::replace(&mut self.lock().is_silent, is_silent);
+        if was_silent && !is_silent {
+            self.probe(parcel, core);
+        }
+    }
+
     fn probe(&self, parcel: &Parcel, core: &Mailbox<Input>) {
         let patience = self.lock().probe_gap();
         if self.deliver(parcel, patience, core).is_ok() {
@@ -163,6 +199,7 @@ impl AddressLane {
             let patience = self.lock().patience;
             let outcome = self.deliver(&parcel, patience, core);
             let mut queue = self.lock();
+            queue.is_silent = outcome.is_err();
             if matches!(outcome, Err(AdminError::TimedOut)) {
                 queue.patience = queue.patience.max(2 * patience);
             }
@@ -210,7 +247,7 @@ mod tests {
     use super::*;
     use crate::mailbox::MailboxReceiver;
     use std::io::Write;
-    use std::net::TcpListener;
+    use std::net::{TcpListener, TcpStream};
     use tallyguard_protocol::envelope::{Envelope, Kind};
     use tallyguard_protocol::ids::Route;
     use tallyguard_protocol::wire;
@@ -219,15 +256,37 @@ mod tests {
         Parcel { subject: Hash([number; 32]), request: Arc::new(AdminRequest::Status), offered }
     }
 
-    #[test]
-    fn batches_do_not_wait_for_connections_that_died_in_an_outage() {
+    /// An address, and a way to wait for its next connection.
+    fn listen() -> (String, impl Fn() -> TcpStream) {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let (arrival, arrivals) = std::sync::mpsc::channel();
         std::thread::spawn(move || {
             listener.incoming().flatten().try_for_each(|it| arrival.send(it))
         });
-        let next_connection = || arrivals.recv_timeout(Duration::from_secs(30)).expect("not sent");
+        (address, move || arrivals.recv_timeout(Duration::from_secs(30)).expect("not sent"))
+    }
+
+    fn answer(mut caller: TcpStream) {
+        let body = &wire::ADMIN.encode(&AdminReply::Refused("any answer will do".into()));
+        let mut bytes = Vec::new();
+        Envelope { kind: Kind::AdminReply, route: Route([0; 8]), tag: 0, body }.write(&mut bytes);
+        caller.write_all(&bytes).unwrap();
+        std::io::copy(&mut caller, &mut std::io::sink()).unwrap();
+    }
+
+    #[track_caller]
+    fn await_that(holds: impl Fn() -> bool) {
+        let start = Instant::now();
+        while !holds() {
+            assert!(start.elapsed() < Duration::from_secs(60), "it never came about");
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    }
+
+    #[test]
+    fn batches_do_not_wait_for_connections_that_died_in_an_outage() {
+        let (address, next_connection) = listen();
         let (core, signer) = (MailboxReceiver::new().unwrap(), PublicKey([0; 32]));
         let mut sender = MigrationSender::new(core.mailbox.clone());
         let lane = Arc::new(AddressLane::new(&address));
@@ -242,26 +301,37 @@ mod tests {
         let _dead: Vec<_> = (0..4).map(|_| next_connection()).collect();
 
         offer(0, 60);
-        let (mut probe, mut bytes) = (next_connection(), Vec::new());
-        let body = &wire::ADMIN.encode(&AdminReply::Refused("any answer will do".into()));
-        Envelope { kind: Kind::AdminReply, route: Route([0; 8]), tag: 0, body }.write(&mut bytes);
-        probe.write_all(&bytes).unwrap();
-        while !lane.lock().is_superseded {
-            assert!(start.elapsed() < Duration::from_secs(60), "the answer was not taken");
-            std::thread::sleep(Duration::from_millis(5));
-        }
+        answer(next_connection());
+        await_that(|| lane.lock().is_superseded);
 
         (1..5).for_each(|number| offer(number, 61));
         let _live: Vec<_> = (1..5).map(|_| next_connection()).collect();
     }
 
     #[test]
-    #[should_panic = "the move sleeps on"]
-    fn known_issue_a_batch_is_sent_again_within_seconds_of_an_outages_end() {
-        let (lane, parcel) = (AddressLane::new("127.0.0.1:0"), parcel(0, Instant::now()));
-        lane.lock().patience = Duration::from_secs(32);
-        assert!(lane.needs_a_thread_for(&parcel, true));
-        assert!(lane.needs_a_probe(parcel.offered + Duration::from_secs(5)), "the move sleeps on");
+    fn a_batch_is_sent_again_within_seconds_of_an_outages_end() {
+        let (address, next_connection) = listen();
+        let (core, signer) = (MailboxReceiver::new().unwrap(), PublicKey([0; 32]));
+        let mut sender = MigrationSender::new(core.mailbox.clone());
+        let lane = Arc::new(AddressLane::new(&address));
+        lane.lock().patience = Duration::from_secs(3600);
+        sender.lanes.insert((signer, address.clone()), lane.clone());
+        let start = Instant::now();
+        let mut offer = |after: u64| {
+            let offered = start + Duration::from_secs(after);
+            sender.offer(vec![address.clone()], parcel(0, offered), signer);
+        };
+        offer(0);
+        let _dead = next_connection();
+        offer(2);
+        let _lost_ping = next_connection();
+        await_that(|| lane.lock().is_silent);
+
+        std::thread::spawn(move || {
+            std::iter::repeat_with(next_connection).take(2).for_each(answer)
+        });
+        offer(4);
+        await_that(|| lane.lock().is_superseded);
     }
 
     #[test]
