@@ -1,6 +1,6 @@
 # A stalled cell muted a host's way to the others
 
-Status: fixed, but open for a host with over a thousand programs of the stalled cell
+Status: fixed
 
 Found by: a tester of the core
 
@@ -18,6 +18,9 @@ holds when the cell says "busy", and when it answers reads but no writes.
 **Cost.** An agent that has been idle sends a gateway 512 requests of a burst at once, and the rest as replies come.
 Three cells that each answer only some requests, of thousands of programs on one host, could still reach the limit.
 
-**What is open.** A stalled cell can hold up a host's calls to healthy cells, if the host has over a thousand of its programs.
-`known_issue_an_agent_of_very_many_programs_sends_a_stalled_cell_too_little_to_be_muted`, in `crates/host/tests/relay/overload.rs`, is expected to fail.
-Each program has a pass ([G22](G22-stuck-move-stopped-a-hosts-writes.md)), so the agent sends 2,000 requests where a gateway allows 1,024 in vain.
+**With over a thousand programs.** Each had a pass ([G22](G22-stuck-move-stopped-a-hosts-writes.md)), so the agent sent 2,000 requests where a gateway allows 1,024 in vain.
+Now first passes have a count of their own, and once the 512 are used, only 384 of them may go unanswered. That alone still sent 1,145: replies raised the agent's limit at any rate,
+and the gateway's only beyond 500 a second. The agent now goes by the gateway's rule. The test is `an_agent_of_very_many_programs_sends_a_stalled_cell_too_little_to_be_muted`.
+
+If thousands of one host's programs are told "busy" at once, the others of that same cell share 200 requests a second with them, until each has used its pass.
+An allowance for each cell at the gateway was rejected on paper: it must read a link to learn the cell, so it would refuse requests that it now only delays.

@@ -21,11 +21,15 @@ sends them to the node as `Instruction::Learn`. A node takes any address from it
 - *Rely on the peers to dial the restarted node.* They do not know a seat that was added after their launch, and two restarted nodes would never link.
 - *Numeric addresses in the node's settings.* The node would not follow a name that moves.
 - *A new field in the settings.* A node of 0.4 refuses unknown fields, and a supervisor launches one during a rollback.
-- *A file of addresses.* It would also cover a supervisor or relay that starts during the outage. But relays keep no state, and a node's
-  disk may be the thing that hangs. The manual states this limit.
 
 **One wait stays.** A node keeps its listening address for a whole launch. So the supervisor gives a fresh lookup of each of its two ports 50 ms before it takes the old address.
 
 **Tests.** `a_cell_follows_a_name_that_moves_and_outlives_its_name_server` in `crates/cli/tests/cluster/relays/names.rs`.
 
 **Cost.** Each supervisor asks for each seat's name every 10 s. A name that is deleted from DNS is still dialled at its last address.
+
+## A start during the outage
+
+A new relay or supervisor knew no address. Each now keeps a cache with a file for each name, written by a thread of its own and not in the node's data directory, which may hang.
+It is used only once a first lookup has failed or taken 2 s. Using it at once was rejected: a restarted relay would link to a name's old address and stay there, and a node would try to listen on it.
+The test is `nodes_and_relays_start_during_an_outage_of_the_name_server`. A name that the machine has never looked up still needs `/etc/hosts`.

@@ -7,6 +7,7 @@ mod commands;
 mod dev_time;
 mod enclave;
 mod failure;
+mod known_addresses;
 mod launch_warnings;
 mod launcher;
 mod stopping;

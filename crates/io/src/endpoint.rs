@@ -6,18 +6,35 @@
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
 const BETWEEN_LOOKUPS: Duration = Duration::from_secs(1);
 /// A sound name server answers within this, and a node's restart is not delayed by much.
 const FRESH_WITHIN: Duration = Duration::from_millis(50);
+/// How long a first lookup has, before an earlier process's address is used. That may be out of date.
+const RECALL_AFTER: Duration = Duration::from_secs(2);
 /// Orders name the addresses of moves, so the names that a node meets have no bound of their own.
 const MOST_NAMES: usize = 256;
 const NO_PANIC: &str = "nothing panics with this lock";
 
 static NAMES: Mutex<BTreeMap<String, Arc<NamedHost>>> = Mutex::new(BTreeMap::new());
+static RECALLED: OnceLock<AddressesByName> = OnceLock::new();
+
+type AddressesByName = BTreeMap<String, Vec<SocketAddr>>;
+
+/// What this process has found, with ports of no meaning.
+pub fn known_names() -> AddressesByName {
+    let names = NAMES.lock().expect(NO_PANIC);
+    let found = names.iter().map(|(name, host)| (name.clone(), host.lock().found.clone()));
+    found.filter(|(_, found)| !found.is_empty()).collect()
+}
+
+/// Takes what an earlier process found, to stand in for first lookups that fail or hang. Call it once.
+pub fn recall_names(known: AddressesByName) {
+    RECALLED.get_or_init(|| known);
+}
 
 #[derive(Debug, Clone)]
 pub struct Endpoint(Target);
@@ -184,8 +201,33 @@ impl NamedHost {
         }
     }
 
-    fn look_up(&self) {
+    fn recalled(&self) -> Option<&'static Vec<SocketAddr>> {
+        RECALLED.get()?.get(&self.name)
+    }
+
+    /// Unless the name gets an address within `patience`.
+    fn fall_back(&self, patience: Duration) {
+        let waited =
+            self.changed.wait_timeout_while(self.lock(), patience, |it| it.found.is_empty());
+        let mut record = waited.expect(NO_PANIC).0;
+        if let Some(recalled) = self.recalled().filter(|_| record.found.is_empty()) {
+            record.found.clone_from(recalled);
+            self.changed.notify_all();
+        }
+    }
+
+    fn look_up(self: Arc<Self>) {
+        if self.recalled().is_some() && self.lock().found.is_empty() {
+            let host = self.clone();
+            thread::Builder::new()
+                .name("look-up".into())
+                .spawn(move || host.fall_back(RECALL_AFTER))
+                .ok();
+        }
         let found = (self.name.as_str(), 0).to_socket_addrs();
+        if found.is_err() {
+            self.fall_back(Duration::ZERO);
+        }
         let mut record = self.lock();
         match found {
             Ok(found) => (record.found, record.failure) = (found.collect(), None),

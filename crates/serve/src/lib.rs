@@ -17,4 +17,4 @@ pub use guests::serve_each;
 pub use hearing::{HeardLinks, LastHeard};
 pub use listen::{accept, bind, keep_alive, raise_file_limit, send_at_once};
 pub use monitor::{Monitored, serve_monitoring};
-pub use tallyguard_io::{Endpoint, port_of, resolve};
+pub use tallyguard_io::{Endpoint, known_names, port_of, recall_names, resolve};

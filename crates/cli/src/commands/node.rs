@@ -50,6 +50,7 @@ enum StartArg {
 
 pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let ((mesh, job), start) = (args.seat.job(args.bind)?, args.start);
+    crate::known_addresses::keep(Some(&mesh.path))?;
     let purpose = match start {
         StartArg::Join => FirstLaunch::Join,
         StartArg::Found => FirstLaunch::Found,

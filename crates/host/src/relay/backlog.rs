@@ -3,6 +3,7 @@
 //! Clients with few requests go first, so that a flood starves nobody. Then the newest do: their
 //! callers still wait, and they cover their programs' older writes.
 
+use super::pass::PassKind;
 use super::table::PendingRequest;
 use super::{LinkId, Relay, RelayKind, RelayLinks};
 use std::cmp::Reverse;
@@ -28,7 +29,7 @@ impl Relay {
         chosen: LinkId,
         now: Instant,
     ) -> Option<LinkId> {
-        if self.has_pass(slot, chosen, now) {
+        if self.pass_of(slot, chosen, now).is_some() {
             return Some(chosen);
         }
         let PendingRequest { route, client, was_sent, .. } = *self.table.get(slot);
@@ -50,12 +51,14 @@ impl Relay {
         cell.take_turn(links, &unfit, distrust, now)
     }
 
-    /// Whether a program's request may take `link` outside its window.
-    pub(super) fn has_pass(&self, slot: usize, link: LinkId, now: Instant) -> bool {
+    /// What lets a program's request take `link` outside its window.
+    pub(super) fn pass_of(&self, slot: usize, link: LinkId, now: Instant) -> Option<PassKind> {
         let PendingRequest { kind, route, client, .. } = *self.table.get(slot);
-        let mut paths = self.routes.cell(route).into_iter().flat_map(|cell| &cell.paths);
-        (self.kind, kind) == (RelayKind::Agent, Kind::Request)
-            && paths.any(|it| it.link == link && it.window.honours(self.table.pass(client), now))
+        if (self.kind, kind) != (RelayKind::Agent, Kind::Request) {
+            return None;
+        }
+        let path = self.routes.cell(route)?.paths.iter().find(|it| it.link == link)?;
+        path.window.honours(self.table.pass(client), now)
     }
 
     pub(super) fn hold_back(&mut self, slot: usize) {

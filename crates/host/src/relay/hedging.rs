@@ -258,7 +258,7 @@ impl Relay {
         };
         let path = &mut cell.paths[at];
         path.standing.start_trial(SentRequest { tag, at: now });
-        path.window.sent(tag, false, now);
+        path.window.sent(tag, None, now);
         self.counts.hedged += 1;
         links[path.link].is_hurried = true;
         out.send_up(path.link, Envelope { kind: Kind::Request, route, tag, body: &entry.body });

@@ -162,6 +162,11 @@ impl Relay {
         self.routes.paces.next_packet_at(&self.routes.links)
     }
 
+    /// Whether the link was lost, and could not be opened again.
+    pub fn is_down(&self, link: LinkId) -> bool {
+        self.routes.links[link].is_down()
+    }
+
     pub fn unanswered(&self) -> usize {
         self.table.len()
     }
@@ -450,14 +455,14 @@ impl Relay {
         self.routes.links[link].sent(self.table.get(slot).kind == Kind::Hello, now);
         self.routes.paces.count_request(self.routes.links[link].role, now);
         self.assign(slot, Attempt { link, sent: now });
-        let has_pass = self.has_pass(slot, link, now);
-        if has_pass {
+        let pass = self.pass_of(slot, link, now);
+        if pass.is_some() {
             self.table.spend_pass(slot, now);
         }
         let (tag, entry) = (self.table.tag(slot), self.table.get(slot));
         self.wake_at = self.wake_at.min(now + QUIET_WHILE_OWING);
         if let Some(path) = self.routes.path(route, link).filter(|_| entry.kind == Kind::Request) {
-            path.window.sent(tag, has_pass, now);
+            path.window.sent(tag, pass, now);
         }
         out.send_up(link, Envelope { kind: entry.kind, route, tag, body: &entry.body });
     }

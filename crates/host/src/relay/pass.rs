@@ -9,6 +9,12 @@ use std::time::{Duration, Instant};
 /// The request may have been lost, so the pass comes back: after this long, and then ever more seldom.
 const FIRST_RENEWAL: Duration = Duration::from_secs(2);
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum PassKind {
+    First,
+    Renewed,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct WindowPass {
     /// When it was first and last used since the program's last answer.
@@ -16,9 +22,9 @@ pub(super) struct WindowPass {
 }
 
 impl WindowPass {
-    pub fn is_valid(&self, may_renew: bool, now: Instant) -> bool {
-        self.used
-            .is_none_or(|(first, last)| may_renew && last + FIRST_RENEWAL.max(last - first) <= now)
+    pub fn due(&self, now: Instant) -> Option<PassKind> {
+        let Some((first, last)) = self.used else { return Some(PassKind::First) };
+        (last + FIRST_RENEWAL.max(last - first) <= now).then_some(PassKind::Renewed)
     }
 
     pub fn spend(&mut self, now: Instant) {

@@ -6,7 +6,7 @@
 //! in the table.
 
 use super::UpstreamRole;
-use super::pass::WindowPass;
+use super::pass::{PassKind, WindowPass};
 use super::table::CLIENT_ROOM;
 use foldhash::HashMap;
 use std::collections::VecDeque;
@@ -27,6 +27,8 @@ const IN_VAIN_AT_ONCE: f64 = 512.0;
 const IN_VAIN_A_SECOND: f64 = 200.0;
 /// This much of that is only for renewed passes. An answer has paid for any other pass.
 const KEPT_FOR_PASSES: f64 = 128.0;
+/// Yet only so many of those may go unanswered, since a host can have any number of programs.
+const FIRST_PASSES_IN_VAIN: f64 = 384.0;
 /// Prompt replies add this much at most, since a gateway refuses what overflows a client's room.
 const MOST_IN_VAIN_EARNED: f64 = (CLIENT_ROOM * 3 / 4) as f64;
 /// At a gateway, each reply beyond so many a second also pays for a request that was sent in vain.
@@ -68,6 +70,8 @@ pub(super) struct RequestWindow {
     replied_at: Option<Instant>,
     /// Requests less replies, as it stood at the last request.
     in_vain: f64,
+    /// The same, of the requests that had their programs' first passes.
+    first_passes_in_vain: f64,
     pub sent_at: Option<Instant>,
 }
 
@@ -85,6 +89,7 @@ impl RequestWindow {
             earned,
             replied_at,
             in_vain,
+            first_passes_in_vain: 0.0,
             sent_at,
         }
     }
@@ -98,27 +103,37 @@ impl RequestWindow {
             UpstreamRole::Gateway => GATEWAYS_TRICKLE,
         };
         self.queued.len() - self.passes < least + earned as usize
-            && !self.would_be_muted(KEPT_FOR_PASSES, now)
+            && !self.exceeds(self.in_vain, IN_VAIN_AT_ONCE - KEPT_FOR_PASSES, now)
             || self.sent_at.is_none_or(|at| at + trickle <= now)
     }
 
     /// None is renewed on a link that is working off a queue, where a request is late and not lost.
-    pub fn honours(&self, pass: &WindowPass, now: Instant) -> bool {
+    pub fn honours(&self, pass: &WindowPass, now: Instant) -> Option<PassKind> {
         let is_slow = !self.is_prompt && self.replied_at.is_some_and(|at| now < at + BEHIND_AFTER);
-        pass.is_valid(!is_slow && !self.would_be_muted(0.0, now), now)
+        let has_credit = !self.exceeds(self.in_vain, IN_VAIN_AT_ONCE, now);
+        pass.due(now).filter(|kind| match kind {
+            PassKind::First => {
+                has_credit || !self.exceeds(self.first_passes_in_vain, FIRST_PASSES_IN_VAIN, now)
+            }
+            PassKind::Renewed => has_credit && !is_slow,
+        })
     }
 
-    fn would_be_muted(&self, margin: f64, now: Instant) -> bool {
+    /// Whether a gateway has been sent too much `in_vain`.
+    fn exceeds(&self, in_vain: f64, limit: f64, now: Instant) -> bool {
+        let saved = self.earned(now) - UNPAID_REPLIES_A_SECOND * EARNED_FOR.as_secs_f64();
         self.role == UpstreamRole::Gateway
-            && self.in_vain(now) + margin
-                >= IN_VAIN_AT_ONCE + self.earned(now).min(MOST_IN_VAIN_EARNED)
+            && self.unpaid(in_vain, now) >= limit + saved.clamp(0.0, MOST_IN_VAIN_EARNED)
     }
 
-    pub fn sent(&mut self, tag: u64, had_pass: bool, at: Instant) {
+    pub fn sent(&mut self, tag: u64, pass: Option<PassKind>, at: Instant) {
         while let Some(lost) = self.queued.pop_front_if(|it| it.at + LOST_AFTER <= at) {
             self.forget(&lost);
         }
-        (self.in_vain, self.sent_at) = (self.in_vain(at) + 1.0, Some(at));
+        let (had_pass, is_first) = (pass.is_some(), pass == Some(PassKind::First));
+        self.first_passes_in_vain =
+            self.unpaid(self.first_passes_in_vain, at) + f64::from(is_first);
+        (self.in_vain, self.sent_at) = (self.unpaid(self.in_vain, at) + 1.0, Some(at));
         let had_few_ahead = self.queued.len() < NARROW;
         let number = self.queued.back().map_or(0, |last| last.number + 1);
         let earlier_copy = self.tags.insert(tag, number);
@@ -154,6 +169,7 @@ impl RequestWindow {
         let rate = self.earned(now) / EARNED_FOR.as_secs_f64();
         let pays_for = 1.0 - UNPAID_REPLIES_A_SECOND / rate.max(UNPAID_REPLIES_A_SECOND);
         self.in_vain = (self.in_vain - 1.0 - pays_for).max(0.0);
+        self.first_passes_in_vain = (self.first_passes_in_vain - 1.0 - pays_for).max(0.0);
         let (was_queued, mut took) = (self.tags.contains_key(&tag), None);
         while was_queued && let Some(oldest) = self.queued.pop_front() {
             self.forget(&oldest);
@@ -193,8 +209,9 @@ impl RequestWindow {
         self.earned * EARNED_FOR.saturating_sub(age).div_duration_f64(EARNED_FOR)
     }
 
-    fn in_vain(&self, now: Instant) -> f64 {
+    /// What time has not paid off of a count that stood at `in_vain` at the last request.
+    fn unpaid(&self, in_vain: f64, now: Instant) -> f64 {
         let age = self.sent_at.map_or(0.0, |at| (now - at).as_secs_f64());
-        (self.in_vain - IN_VAIN_A_SECOND * age).max(0.0)
+        (in_vain - IN_VAIN_A_SECOND * age).max(0.0)
     }
 }

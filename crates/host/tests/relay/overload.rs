@@ -135,10 +135,8 @@ fn an_agent_sends_a_stalled_or_busy_cell_too_little_to_be_muted() {
     }
 }
 
-/// Expected to fail: each program's last answer has earned it a pass, which no limit stops.
 #[test]
-#[should_panic = "the host of 2000 programs would be muted"]
-fn known_issue_an_agent_of_very_many_programs_sends_a_stalled_cell_too_little_to_be_muted() {
+fn an_agent_of_very_many_programs_sends_a_stalled_cell_too_little_to_be_muted() {
     for programs in [500, 2000] {
         let mut rig = relay(GATEWAY, 1);
         // Too few replies a second for the gateway to allow more than its 1,024 in vain.
@@ -151,6 +149,14 @@ fn known_issue_an_agent_of_very_many_programs_sends_a_stalled_cell_too_little_to
         (0..programs).for_each(|program| rig.send(program, Request, NORTH, 1));
         let in_vain = rig.held()[0];
         assert!(in_vain <= 1024, "the host of {programs} programs would be muted: {in_vain}");
+        for tenths in 1..=30 {
+            rig.wait(100);
+            assert!(rig.held()[0] <= 1024 + 50 * tenths);
+        }
+        while rig.held()[0] > 0 {
+            rig.respond(0, |_| Reply);
+        }
+        assert_eq!(rig.delivered().iter().filter(|it| it.1 == Reply).count(), programs);
     }
 }
 

@@ -111,6 +111,33 @@ fn a_cell_follows_a_name_that_moves_and_outlives_its_name_server() {
 }
 
 #[test]
+fn nodes_and_relays_start_during_an_outage_of_the_name_server() {
+    let test = "relays::names::nodes_and_relays_start_during_an_outage_of_the_name_server";
+    if !has_own_network(test, WITH_OWN_NAMES) {
+        return;
+    }
+    let (mut operator, _) = Rehearsal::set_up();
+    name_the_seats(&mut operator);
+    let written = operator.load().stop_unharmed();
+    let count = "ls {node-1,node-2,host-1}/mesh/known-addresses/node-?.test | wc -l || true";
+    eventually("the addresses are on file", || (operator.shell(count).trim() == "8").then_some(()));
+    let mut restart = |node| {
+        operator.shell(&format!(
+            "ssh {node} systemctl restart tallyguard-node
+            for n in 1 2; do ssh node-$n systemctl restart tallyguard-gateway@7403; done
+            ssh host-1 systemctl restart tallyguard-agent"
+        ));
+        await_health(&mut operator);
+        operator.assert_kept(&written);
+    };
+    // Lookups fail at once, and then they hang.
+    fs::write("/etc/hosts", "").unwrap();
+    restart("node-1");
+    let _silent = UdpSocket::bind((Ipv4Addr::new(127, 0, 0, 53), 53)).unwrap();
+    restart("node-2");
+}
+
+#[test]
 fn an_agent_links_to_each_gateway_of_a_name() {
     if !has_own_network("relays::names::an_agent_links_to_each_gateway_of_a_name", WITH_OWN_NAMES) {
         return;

@@ -31,11 +31,16 @@ fn a_cell_is_added_and_taken_away_with_no_restart_and_a_broken_config_changes_no
 
     let copy = mesh.scratch("gateway");
     let dir = mesh.local.dir();
-    for file in dir.cells().iter().map(Cell::rules_path).chain([dir.path.join("authority.json")]) {
-        let to = copy.join(file.strip_prefix(&dir.path).unwrap());
-        fs::create_dir_all(to.parent().unwrap()).unwrap();
-        fs::copy(file, to).unwrap();
-    }
+    let copy_all_but_the_config = || {
+        for file in
+            dir.cells().iter().map(Cell::rules_path).chain([dir.path.join("authority.json")])
+        {
+            let to = copy.join(file.strip_prefix(&dir.path).unwrap());
+            fs::create_dir_all(to.parent().unwrap()).unwrap();
+            fs::copy(file, to).unwrap();
+        }
+    };
+    copy_all_but_the_config();
     let write = |text: &str| fs::write(copy.join("tallyguard.toml"), text).unwrap();
     let list = |count: usize| {
         let config = Config { cells: both.cells[..count].to_vec(), ..Config::default() };
@@ -72,19 +77,30 @@ fn a_cell_is_added_and_taken_away_with_no_restart_and_a_broken_config_changes_no
         kv.put("key", complaint);
     }
 
-    // A copy stalls at the end of the first cell, for several of the gateway's readings.
+    // A copy into a new directory is killed at the end of the first cell.
     list(2);
     let whole = fs::read_to_string(copy.join("tallyguard.toml")).unwrap();
-    let (part, rest) = whole.split_at(whole.rfind("[[cell]]").unwrap());
-    let mut file = fs::File::create(copy.join("tallyguard.toml")).unwrap();
-    file.write_all(part.as_bytes()).unwrap();
-    std::thread::sleep(std::time::Duration::from_secs(3));
-    kv.put("key", "during the copy");
-    file.write_all(rest.as_bytes()).unwrap();
-    drop(file);
+    fs::remove_dir_all(&copy).unwrap();
+    copy_all_but_the_config();
+    write(&whole[..whole.rfind("[[cell]]").unwrap()]);
+    let await_kept = |times| {
+        let said = || fs::read_to_string(&log).unwrap().matches("may be cut short").count();
+        eventually("it has read the first part", || (said() >= times).then_some(()));
+    };
+    await_kept(1);
+    kv.put("key", "after the copy");
 
-    list(1);
+    // A file that is renamed into place is whole.
+    fs::copy(copy.join("tallyguard.toml"), copy.join("new")).unwrap();
+    fs::rename(copy.join("new"), copy.join("tallyguard.toml")).unwrap();
     eventually("the cell is forgotten", || (!shows(&answered)).then_some(()));
+
+    list(2);
+    kv.put("key", "once more");
+    list(1);
+    await_kept(2);
+    mesh.local.nodes().iter().filter(|node| node.cell == 1).for_each(|node| node.kill());
+    eventually("the stopped cell is forgotten", || (!shows(&answered)).then_some(()));
     load.progress(20);
     load.stop_unharmed();
 }
