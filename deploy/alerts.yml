@@ -193,7 +193,7 @@ groups:
           summary: Volumes have left cell {{ $labels.cell }}, and their new cell has not confirmed them.
           description: >-
             Volumes have left one cell, and the other has not confirmed them. They are out of service, and the old
-            cell's voters log why.
+            cell's voters log why. Mend that, or give the other cell up, and then run `tallyguard order resend-all`.
           runbook: docs/operate/cells.md#move-volumes-between-cells
       - alert: TallyguardMoveConflict
         expr: max by (cell) (tallyguard_move_conflicts) > 0

@@ -16,3 +16,7 @@ two cells can each show a move to the other.
 **Test.** `a_move_that_only_repeats_an_old_one_fails_and_leaves_the_register_right`.
 
 **Cost.** None. If the command is killed before that check, the register is wrong until the move is run again.
+
+**A killed command.** The register was written only when the command ended, so killing one that waited for a stuck move lost all its moves. A thread now writes each accepted order at once,
+and the command does not wait for that. The test is `the_register_has_a_move_whose_command_still_waits`. A kill between a receipt and that write still leaves the register behind, until
+the next order for the volume corrects it. Keeping the order's note until then was rejected: notes are in order only within one cell, so a late one could undo a later move.

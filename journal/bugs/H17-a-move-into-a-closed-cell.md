@@ -21,3 +21,6 @@ cell with the tool, and now hand the old cell that order directly.
 **What is open.** If the new cell closes just as a move begins, neither cell serves the volume until that cell is recovered.
 `known_issue_a_volume_is_served_though_its_new_cell_closes_as_the_move_begins`, in `crates/mesh/tests/cell/moves.rs`, is expected to fail.
 It also checks that the volume arrives whole after the recovery.
+
+**Why the stop stays.** The old cell sees the same silence whether the batch never arrived, or arrived and the new cell then acked writes. In the second case, serving the volume again rolls it back, and forks it
+once that cell is recovered. A round of asking first, as in a two-phase commit, only moves the moment: there is always a last message after which the old cell has let go. The tool's check is that round already.

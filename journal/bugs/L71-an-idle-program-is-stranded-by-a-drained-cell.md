@@ -1,6 +1,6 @@
 # A program that was idle during a move is stranded once the old cell stops
 
-Status: open, if the old cell stops before `cell give-up` has succeeded
+Status: fixed for a cell that is drained or retired; open if the old cell stops before the program has heard from it
 
 Found by: a tester of the operator's tools
 
@@ -12,9 +12,14 @@ Found by: a tester of the operator's tools
 **Fix.** `cell give-up` refuses while a volume that had an owner when it left has been neither booted nor written since, and lists each with its machine.
 The old cell's redirect has the counter at which the volume left, so any higher one shows that its program has followed.
 
-**Not built.** The old cell would have to tell each owner unasked, which is a new message through gateways and agents. That would still miss an instance that is cut off just then.
+**The cell now tells its programs.** Once it is cordoned and has no live volume, its nodes set one bit in the term of their routing hints, which the relays of every release pass to all clients.
+An instance that sees it asks for its head, gets the attested redirect and follows it. The hint is trusted for nothing, and shares the limit on looks with hints of recoveries.
+The test is `an_idle_program_follows_its_volume_out_of_a_drained_cell`.
 
-**What remains.** An operator who stops the cell's nodes first, or wrongly says `--idle-are-stopped`, still stalls such a program until it is restarted. So does a cell that is lost.
+**Cost.** At the end of a drain, all idle programs of the cell make their handshakes at once. Agents pace those as in a boot storm. It was not measured.
+
+**What remains.** A program of 0.5 or earlier, one that is paused or cut off until the cell has stopped, and one whose old cell dies after a move by name. A hint for every move would have all of a cell's
+idle programs ask each time, and relays would take the changing term for a recovery and resend what is under way. A heartbeat only shortens the window, and idle programs send nothing by design.
 
 **Rejected, on paper.** Ending a program after a long silence, so that its unit starts it with the new manifest. It cannot tell this from an outage, after which it is promised to go on.
 Asking the other cells lets a compromised one capture it, as the model's `ProgramAsksAnyCell` shows.

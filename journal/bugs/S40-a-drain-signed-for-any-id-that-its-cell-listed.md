@@ -1,6 +1,6 @@
 # A drain signed an order for any id that its cell listed
 
-Status: fixed, unless the cell that has the volume is down or is not asked
+Status: fixed, unless the cell that has the volume is down or is not asked, and the new cell has never had it
 Found by: a model that read rule 9 of [the model of many cells](../many-cells-model.md), which no search covers
 
 **How it showed.** A cell's key writes to another cell only with the operator's order, which confines a compromised cell to the volumes that it was given.
@@ -46,3 +46,17 @@ The test is `the_register_does_not_vouch_for_a_cell_against_another`, in `crates
 that a drain works while another cell is down. The test is `known_issue_a_drain_doubts_the_register_though_the_cell_that_knows_better_is_down`.
 
 **What its tester tried.** Only read. Nothing was seen beyond the limits that are listed.
+
+## While the true cell is down
+
+To the tools, that case looks just like a drain beside an unrelated dead cell, which P141 promises. So they refuse only the two steps by which the forged record could capture
+programs whose manifests name honest cells.
+
+| Step | Now | Test |
+|---|---|---|
+| The drain replaces the new cell's redirect, which leads to the silent cell | Exits 3 | `a_drain_replaces_no_redirect_that_leads_to_a_silent_cell` |
+| The true volume is later moved by name to the cell with the forged record | Asks. It cannot refuse, since that move also mends one that a recovery has lost. A drain refused already. | `no_volume_is_moved_by_name_onto_another_record_of_it` |
+
+What remains misleads only the manifests that the outdated register signs, and those would otherwise name the compromised cell itself. A true move that is in transit to the new cell just then is also caught by neither check.
+
+**Cost.** A volume that went from B through C to A cannot be drained back to B while C is down. A move by name first asks the new cell about its volumes.

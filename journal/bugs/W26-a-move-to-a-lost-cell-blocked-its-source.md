@@ -13,6 +13,8 @@ Found by: the tester of volumes and several cells
 
 **Cost.** None.
 
-**Left.** The cell still counts those volumes as moving, so `TallyguardMoveStuck` goes on firing. Serving them again was rejected: they may have arrived and been written.
+**The alert.** The cell still counted those volumes as moving, so `TallyguardMoveStuck` fired for ever. `order resend-all` now gives the order `EndMovesTo`, of level 6, for a given-up cell.
+It drops the open batches and keeps the redirects. Serving the volumes again was rejected: they may have arrived and been written.
+The tests are `a_move_to_a_lost_cell_can_be_ended_and_its_volume_stays_out_of_service` and `a_move_that_is_ended_keeps_its_redirect_and_can_still_be_sent`.
 
 **What its tester tried.** The first scripts pass.

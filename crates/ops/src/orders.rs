@@ -12,6 +12,8 @@ use crate::records::{exported, floor_records, withdrawals};
 use crate::volumes::{move_harm, moves};
 use crate::{MeshDir, invalid, unavailable, volumes};
 use anyhow::{Context, Result, anyhow};
+use std::sync::mpsc;
+use std::thread;
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::floors::FloorLevels;
@@ -47,7 +49,7 @@ fn give_while(
     drafts.iter().try_for_each(|(_, action)| keys::check_may_order(signer, action))?;
     drafts.iter().try_for_each(|(_, action)| exported::check_can_note(&mesh.path, action))?;
     let (mut accepted, count) = (Vec::new(), drafts.len());
-    let give_all = || {
+    let give_all = |to_note: mpsc::Sender<Action>| {
         let mut resends = Vec::new();
         for (cell, action) in drafts {
             let mut leader = Leader::of(cell.clone(), timeout)?;
@@ -64,6 +66,7 @@ fn give_while(
             accepted.extend(outcome.as_ref().ok().cloned());
             let order = settle_after(mesh, &cell, &mut leader, outcome)
                 .map_err(|error| volumes::after_refusal(mesh, (&cell, &action), error, timeout))?;
+            to_note.send(order.action.clone()).ok();
             keep_behind_unsettled(&cell, &order)?;
             // One resend that is stuck must not keep the others from correcting their addresses.
             match action {
@@ -73,8 +76,12 @@ fn give_while(
         }
         resends.into_iter().try_for_each(|(mut leader, action)| await_effect(&mut leader, &action))
     };
-    let outcome = give_all();
-    let outcome = volumes::record(mesh, accepted.iter().map(|order| &order.action)).and(outcome);
+    let (to_note, unnoted) = mpsc::channel();
+    let outcome = thread::scope(|scope| {
+        let noting = scope.spawn(|| note_as_they_come(mesh, unnoted));
+        let outcome = give_all(to_note);
+        noting.join().expect("noting does not panic").and(outcome)
+    });
     // After the register has been written, since this may correct it.
     let check = |order: &Order| moves::check_arrived(mesh, &order.action, timeout);
     match outcome.and_then(|()| accepted.iter().try_for_each(check)) {
@@ -82,6 +89,15 @@ fn give_while(
         Err(error) if accepted.is_empty() => Err(error),
         Err(error) => Err(error.context(describe_accepted(&accepted, count))),
     }
+}
+
+/// A command that waits for a move is often killed. Each write of the register takes all the orders
+/// that have been accepted meanwhile, so no order waits for one.
+fn note_as_they_come(mesh: &MeshDir, accepted: mpsc::Receiver<Action>) -> Result<()> {
+    accepted.iter().try_for_each(|first| {
+        let batch = Vec::from_iter(std::iter::once(first).chain(accepted.try_iter()));
+        volumes::record(mesh, batch.iter())
+    })
 }
 
 /// The error of a later step speaks only of that step, and may say that nothing was done.

@@ -94,6 +94,14 @@ pub struct RoutingHint {
 }
 
 impl RoutingHint {
+    /// Set in the term of a cell that has been drained. Every release's relays pass a term on.
+    pub const DRAINED: u64 = 1;
+
+    /// A sign that each instance that still talks to this cell should look for its volume.
+    pub fn is_drained(&self) -> bool {
+        self.term & Self::DRAINED != 0
+    }
+
     /// The term of a node whose identity is of this generation.
     pub fn term_of(generation: u16) -> u64 {
         u64::from(generation) << GENERATION_SHIFT

@@ -156,6 +156,8 @@ pub enum Action {
     },
     /// The cell of this lineage is leaving the mesh. It creates no volume, and is sent none, ever again.
     CellLeaves(Lineage),
+    /// Stops sending volumes to this lost cell. Their redirects stay, since they may have arrived.
+    EndMovesTo(Lineage),
 }
 
 impl Action {
@@ -194,6 +196,7 @@ impl OrderKind {
             Action::SignerFloor(_) => Self::SignerFloor,
             Action::Destroy(_) | Action::DestroyNamed(_) => Self::Retire,
             Action::Move { .. } | Action::MoveById { .. } | Action::Resend { .. } => Self::Move,
+            Action::EndMovesTo(_) => Self::Move,
             Action::SetProgram { .. } => Self::SetProgram,
             // Kinds are in delegations, which older releases must read. These two add the same records.
             Action::Enter { to_leave: true, .. } => Self::Move,
@@ -213,7 +216,7 @@ impl Limits {
         let names_are_allowed = match action {
             // An id does not show the name that it was made from.
             Action::Destroy(_) => self.allow_volume(""),
-            Action::MoveById { .. } | Action::CellLeaves(_) => false,
+            Action::MoveById { .. } | Action::CellLeaves(_) | Action::EndMovesTo(_) => false,
             Action::ProgramFloor { program, .. } if leaver_in(program).is_some() => false,
             Action::DestroyNamed(volumes)
             | Action::Enter { volumes, .. }

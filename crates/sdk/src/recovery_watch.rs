@@ -3,8 +3,8 @@
 //! The old identity can say nothing, so the instance asks any node for its activation. It asks when
 //! a relay names a later generation, and when the mesh has been silent for a while. An idle
 //! instance of a healthy cell sends nothing, and so may not know that its volume has moved. It looks
-//! when a relay tells of another cell's recovery. Anyone may have written a hint, so hints bring
-//! only a few requests, however often they change.
+//! when a relay tells of another cell's recovery, or that its own has been drained and may soon stop.
+//! Anyone may have written a hint, so hints bring only a few requests, however often they change.
 
 use std::collections::BTreeMap;
 use tallyguard_protocol::activation;

@@ -247,8 +247,12 @@ fn give_up(
         check_give_up(mesh, cell, &args, timeout, output)?;
     }
     giving_up::give_up(mesh, cell, args.lost)?;
-    let text =
-        format!("Cell {name} is given up. Copy the config to the relays, and stop its nodes.");
+    let mut text = format!(
+        "Cell {name} is given up. Copy the config to the relays, and stop its nodes and keepers."
+    );
+    if args.lost {
+        text += " If a cell was moving volumes to it, give that one `tallyguard order resend-all`.";
+    }
     Ok(output.print(&report, text)?)
 }
 
@@ -266,7 +270,8 @@ fn check_give_up(
     } else if args.lost {
         giving_up::check_may_be_lost(mesh, cell, timeout)?;
         format!(
-            "Every volume in cell {name} is LOST for good, and the cell must never be recovered."
+            "Every volume in cell {name} is LOST for good, and the cell must never be recovered. \
+             Nodes that were only stopped are parked, and would resume if they were started."
         )
     } else {
         let departed = Departed::from(mesh, cell, timeout)?;

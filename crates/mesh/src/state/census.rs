@@ -41,6 +41,11 @@ fn release_of(row: &Row) -> Option<ProgramAndVersion> {
 }
 
 impl StateMachine {
+    /// Whether it is cordoned, and has no live volume left.
+    pub fn is_drained(&self) -> bool {
+        self.state.volume_limit == 0 && self.census.0.is_empty()
+    }
+
     /// How many volumes are live, and as many of their releases as fit a page.
     pub fn census(&self) -> (u64, Vec<ReleaseCount>) {
         let count = |(&(program, security_version), &volumes)| ReleaseCount {

@@ -64,6 +64,7 @@ fn level_of(action: &Action) -> u8 {
         Action::Enter { .. } => 4,
         Action::Restrict | Action::Tag { .. } => 5,
         Action::MoveById { .. } | Action::CellLeaves(_) => 5,
+        Action::EndMovesTo(_) => 6,
     }
 }
 

@@ -169,6 +169,10 @@ impl StateMachine {
                 *floor = 1.max(*floor);
                 Ok(())
             }
+            Action::EndMovesTo(cell) => {
+                self.state.end_moves_to(cell);
+                Ok(())
+            }
             Action::VolumeLimit(1..) if is_leaving => Err(OrderRefused::CellIsLeaving),
             Action::VolumeLimit(limit) if limit > MAX_VOLUMES => Err(OrderRefused::LimitTooHigh),
             Action::VolumeLimit(limit) => {

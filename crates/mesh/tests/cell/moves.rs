@@ -99,6 +99,23 @@ fn known_issue_a_volume_is_served_though_its_new_cell_closes_as_the_move_begins(
 }
 
 #[test]
+fn a_move_that_is_ended_keeps_its_redirect_and_can_still_be_sent() {
+    let (mut a, mut b) = two_cells();
+    let ((owner, record), volumes) = (a.written_volume("v"), named(&a, &["v"]));
+    a.order(move_to(b.charter(), volumes.clone())).unwrap();
+    for (lost, moving) in [(a.charter().clone(), 1), (b.charter().clone(), 0)] {
+        a.order(Action::EndMovesTo(lost.body.rules.lineage())).unwrap();
+        assert_eq!(a.view().moving, moving);
+    }
+    let answer = ask(&mut a, owner, Command::Head);
+    assert!(matches!(answer, Answer::VolumeState(VolumeState::Moved { .. })), "{answer:?}");
+
+    a.order(Action::Resend { volumes, to: at(b.charter(), "right"), delivered_too: true }).unwrap();
+    deliver(&mut a, &mut b).unwrap();
+    assert_eq!(b.record(abroad(owner), Command::Head), Record { moves: 1, ..record });
+}
+
+#[test]
 fn a_volume_waits_until_its_new_cell_has_every_floor_of_the_old_one() {
     let program_floor = Action::ProgramFloor { program: "test".into(), version: 1 };
     for floor in [Action::NodeFloor(1), Action::SignerFloor(1), program_floor] {

@@ -5,18 +5,19 @@
 //! not for a name that has yet to be created. An id does not show whether it is such a name's.
 
 use super::plan::Homes;
-use super::{MovePlan, Mover};
+use super::{MovePlan, Mover, PlannedMove};
 use crate::asking::attendance::{Attendance, SIGN_OF_LIFE};
 use crate::asking::gaps::{self, HOW_TO_MERGE};
 use crate::asking::standing::CellStanding;
 use crate::cell::Cell;
-use crate::invalid;
 use crate::records::register::{REGISTER, Register};
 use crate::volumes::heirs;
 use crate::volumes::trails::{self, Trail};
 use crate::waiting::in_parallel;
+use crate::{invalid, unavailable};
 use anyhow::{Context, Result};
 use std::collections::HashMap;
+use std::sync::Mutex;
 use tallyguard_protocol::admin::Review;
 use tallyguard_protocol::census::Whereabouts;
 use tallyguard_protocol::ids::VolumeId;
@@ -27,19 +28,23 @@ impl Mover<'_> {
     }
 
     /// The register may have missed a move, so it vouches for no cell against another's record. This asks
-    /// the cells that are `named`, or all, and those that their redirects lead to. It needs none to answer.
+    /// the cells that are `named`, or all, and those that their redirects lead to. Only a redirect that a
+    /// move would replace must be followed to its end, since programs may be relying on it.
     pub(super) fn check_none_is_elsewhere(&self, plan: &MovePlan, named: &[String]) -> Result<()> {
         let mut sources = HashMap::new();
         for planned in &plan.0 {
-            let source = (&planned.from, planned.from.rules()?.lineage().route());
+            let route = |cell: &Cell| cell.rules().map(|it| it.lineage().route());
+            let source = (planned, route(&planned.from)?, route(&planned.to)?);
             sources.extend(planned.groups.iter().flatten().map(|&volume| (volume, source)));
         }
         let mut trails = Vec::new();
         for cell in self.mesh.founded_cells_among(named)? {
             let at = cell.rules()?.lineage().route();
-            let of_others = sources.iter().filter(|(_, (_, source))| *source != at);
+            let of_others = sources.iter().filter(|(_, (_, source, _))| *source != at);
             trails.extend(of_others.map(|(&volume, _)| Trail::from(volume, at)));
         }
+        let starts = Vec::from_iter(trails.iter().map(|trail| trail.at));
+        let silent = Mutex::new(HashMap::new());
         let patience = self.timeout.min(SIGN_OF_LIFE);
         trails::follow_by(&mut trails, |at, volumes| {
             let Some(cell) = self.mesh.cell_on(at).ok().filter(Cell::is_founded) else {
@@ -49,15 +54,33 @@ impl Mover<'_> {
                 CellStanding::Answering(review) => {
                     trails::rows_of(&cell, &review, volumes, self.timeout)
                 }
-                CellStanding::GivenUp | CellStanding::Unknown(..) => Ok(HashMap::new()),
+                CellStanding::GivenUp => Ok(HashMap::new()),
+                CellStanding::Unknown(..) => {
+                    silent.lock().expect("no holder panics").insert(at, cell.name);
+                    Ok(HashMap::new())
+                }
             }
         })?;
         let is_live_in = |cell: &Cell, volume| {
             let rows = trails::inspect(cell, &[volume], self.timeout)?;
             anyhow::Ok(matches!(rows.get(&volume), Some(Whereabouts::Here { .. })))
         };
-        for Trail { volume, at, row, .. } in trails {
-            let (source, route) = sources[&volume];
+        let silent = silent.into_inner().expect("no holder panics");
+        for (Trail { volume, at, row, .. }, start) in trails.into_iter().zip(starts) {
+            let (PlannedMove { from: source, to, .. }, route, destination) = sources[&volume];
+            let is_redirected = start == destination && at != start && at != route;
+            if is_redirected
+                && row.is_none()
+                && let Some(third) = silent.get(&at)
+            {
+                return Err(unavailable!(
+                    "cell {}'s redirect for volume {volume} leads to cell {third}, which does not \
+                     answer, so only cell {} says that it has the volume. Wait, send the volumes \
+                     to another cell, or move that one by name",
+                    to.name,
+                    source.name
+                ));
+            }
             // An earlier order may have moved it since it was listed.
             if at != route
                 && matches!(row, Some(Whereabouts::Here { .. } | Whereabouts::Destroyed))

@@ -3,9 +3,9 @@
 //! A program believes only its manifest's cell, and that cell's redirects. So a retired cell must run
 //! until no manifest and no instance still leads through it.
 
-use crate::asking::gaps;
 use crate::asking::standing::{CellStanding, LifeSigns};
 use crate::asking::whereabouts::SignedRows;
+use crate::asking::{gaps, recovery};
 use crate::cell::{Cell, RULES};
 use crate::files::document::{
     Document, create_dir, exists, list, read_text, replace_file, sync_dir,
@@ -180,7 +180,17 @@ pub fn check_may_be_lost(mesh: &MeshDir, cell: &Cell, timeout: Duration) -> Resu
         ));
     }
     match CellStanding::of(cell, timeout)? {
-        CellStanding::GivenUp | CellStanding::Unknown(LifeSigns::None, _) => Ok(()),
+        CellStanding::GivenUp => Ok(()),
+        // One is enough, since a seat whose node is down may be parked too.
+        CellStanding::Unknown(LifeSigns::None, _) => match recovery::seats_that_may_be_parked(cell)
+        {
+            seats if seats.is_empty() => Ok(()),
+            seats => Err(unavailable!(
+                "cell {name} may not be lost, since seats {seats:?} may be parked. To resume it, \
+                 start every node, mend what `tallyguard status` names, and restart no keeper. If \
+                 that cannot be done, stop those seats' nodes and keepers"
+            )),
+        },
         CellStanding::Answering(_) => {
             Err(invalid!("cell {name} serves, so it is not lost; see `tallyguard cell retire`"))
         }

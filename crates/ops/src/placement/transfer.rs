@@ -81,7 +81,8 @@ impl Mover<'_> {
         let resend = || {
             let mut leader = Leader::of(cell.clone(), self.timeout.min(BRIEF_TIMEOUT))?;
             moves::await_all_that_can_arrive(self.mesh, &mut leader).or_else(|_| {
-                let resends = moves::resends_of_all(self.mesh, cell, self.timeout)?;
+                let signer = self.signer.delegation.unverified();
+                let resends = moves::resends_of_all(self.mesh, signer, cell, self.timeout)?;
                 orders::give(self.mesh, &self.signer, resends, self.timeout).map(drop)
             })
         };

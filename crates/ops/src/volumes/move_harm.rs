@@ -1,4 +1,4 @@
-//! The programs that a move would stop, because the new cell shuts out more than the old one.
+//! The programs that a move would harm, because the new cell shuts them out or has other records.
 //!
 //! Such a move cannot be taken back, since no cell takes volumes from one with higher floors.
 
@@ -9,21 +9,72 @@ use crate::records::floor_advice;
 use crate::records::floor_records;
 use crate::records::names::Names;
 use crate::records::register::Register;
-use crate::volumes::inspect_each;
 use crate::volumes::moves::BRIEF_TIMEOUT;
+use crate::volumes::{inspect_each, trails};
 use crate::{MeshDir, unavailable};
 use anyhow::Result;
 use std::collections::{BTreeMap, HashMap, btree_map};
 use std::sync::Mutex;
 use std::time::Duration;
-use tallyguard_protocol::admin::Inspection;
+use tallyguard_protocol::admin::{Inspection, Review};
+use tallyguard_protocol::census::Whereabouts;
 use tallyguard_protocol::floors::FloorLevels;
-use tallyguard_protocol::ids::ProgramId;
+use tallyguard_protocol::ids::{ProgramId, VolumeId};
 use tallyguard_protocol::order::{Action, MovingVolume};
 use tallyguard_protocol::record::VolumeState;
 
-/// What the moves among these orders, all to one cell, would stop, for a question. None if nothing.
+/// What harm the moves among these orders, all to one cell, could do, for a question. None if nothing.
 pub fn describe(
+    mesh: &MeshDir,
+    orders: &[(Cell, Action)],
+    timeout: Duration,
+) -> Result<Option<String>> {
+    let harms = [stopped_programs(mesh, orders, timeout)?, second_records(mesh, orders, timeout)?];
+    Ok(harms.into_iter().flatten().reduce(|one, other| one + "\n" + &other))
+}
+
+/// A cell keeps a record that it has, and the old cell's redirect would then lead programs to that.
+fn second_records(
+    mesh: &MeshDir,
+    orders: &[(Cell, Action)],
+    timeout: Duration,
+) -> Result<Option<String>> {
+    let moves = Vec::from_iter(orders.iter().filter_map(|(from, action)| match action {
+        Action::Move { volumes, to } => Some((from, volumes, to)),
+        _ => None,
+    }));
+    let Some((.., to)) = moves.first() else { return Ok(None) };
+    let to = mesh.cell_on(to.certificate.unverified().lineage.route())?;
+    let rows_in = |cell: &Cell, volumes: &[VolumeId]| match review_of(cell, timeout)? {
+        Some(review) => trails::rows_of(cell, &review, volumes, timeout),
+        None => Ok(HashMap::new()),
+    };
+    let ids = Vec::from_iter(moves.iter().flat_map(|it| it.1).map(MovingVolume::id));
+    let (mut there, mut twice) = (rows_in(&to, &ids)?, Vec::new());
+    there.retain(|_, row| !matches!(row, Whereabouts::Left { .. }));
+    for (from, volumes, _) in moves {
+        let known = volumes.iter().filter(|it| there.contains_key(&it.id()));
+        let ids = Vec::from_iter(known.clone().map(MovingVolume::id));
+        if !ids.is_empty() {
+            let here = rows_in(from, &ids)?;
+            twice.extend(
+                known.filter(|it| matches!(here.get(&it.id()), Some(Whereabouts::Here { .. }))),
+            );
+        }
+    }
+    Ok(twice.first().map(|first| {
+        format!(
+            "Cell {} has a record of its own for {} of these volumes, such as {:?}, and will keep \
+             that. This is right if a recovery of the old cell has lost a move. If not, a \
+             compromised cell may have planted it.",
+            to.name,
+            twice.len(),
+            first.name
+        )
+    }))
+}
+
+fn stopped_programs(
     mesh: &MeshDir,
     orders: &[(Cell, Action)],
     timeout: Duration,
@@ -73,10 +124,15 @@ pub(crate) fn check_has_not_grown(from: &mut Leader, to: &Cell, known: &FloorLev
 
 /// The directory's record stands in for a cell that does not answer.
 pub fn floors_of(cell: &Cell, timeout: Duration) -> Result<FloorLevels> {
-    match CellStanding::within(cell, timeout, timeout.min(BRIEF_TIMEOUT))?.review(cell) {
-        Ok(review) => Ok(FloorLevels::from(&review.view)),
-        Err(_) => Ok(floor_records::recorded(cell)?.unwrap_or_default()),
+    match review_of(cell, timeout)? {
+        Some(review) => Ok(FloorLevels::from(&review.view)),
+        None => Ok(floor_records::recorded(cell)?.unwrap_or_default()),
     }
+}
+
+/// A move may be signed offline.
+fn review_of(cell: &Cell, timeout: Duration) -> Result<Option<Review>> {
+    Ok(CellStanding::within(cell, timeout, timeout.min(BRIEF_TIMEOUT))?.review(cell).ok())
 }
 
 /// Each of `floors` with each volume whose last instance, or newest manifest, may be below it.

@@ -51,9 +51,11 @@ pub fn resends(
     resends_of(from, &volumes, to, delivered_too)
 }
 
-/// The orders that make `from` send again all that it has in transit, whoever ordered it.
+/// The orders that make `from` send again all that it has in transit, whoever ordered it, and end
+/// its moves to given-up cells.
 pub fn resends_of_all(
     mesh: &MeshDir,
+    signer: &Delegation,
     from: &Cell,
     timeout: Duration,
 ) -> Result<Vec<(Cell, Action)>> {
@@ -72,6 +74,9 @@ pub fn resends_of_all(
                  not sent again",
                 volumes.len() + ids.len()
             ));
+            if review.view.level >= 6 && signer.limits.is_none() {
+                orders.insert(0, (from.clone(), Action::EndMovesTo(to)));
+            }
             continue;
         }
         let to = mesh.cell_on(to.route())?;

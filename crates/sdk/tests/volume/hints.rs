@@ -37,13 +37,17 @@ impl Link for CountingLink {
 fn an_idle_program_sends_little_however_often_hints_change() {
     let mesh = MemoryMesh::new(0);
     let own = mesh.cell().charter.reference().route;
-    for (route, expected) in [(Route([9; 8]), 2..=6), (own, 2..=121)] {
+    let recovered: fn(u16) -> u64 = RoutingHint::term_of;
+    let drained = |step| u64::from(step % 2) * RoutingHint::DRAINED;
+    for (route, term_at, expected) in
+        [(Route([9; 8]), recovered, 2..=6), (own, recovered, 2..=121), (own, drained, 2..=6)]
+    {
         let link = CountingLink { mesh: mesh.clone(), inbox: Arc::default(), sent: Arc::default() };
-        let launch = mesh.launch(&route.to_string());
+        let launch = mesh.launch(&format!("{route}-{}", term_at(1)));
         let _volume =
             Volume::open(launch, MemoryDisk::default(), link.clone(), Options::default()).unwrap();
-        let hint = |generation| {
-            let term = RoutingHint::term_of(generation);
+        let hint = |step| {
+            let term = term_at(step);
             let body =
                 &wire::ENVELOPE.encode(&RoutingHint { answers_hellos: true, serves: true, term });
             link.inbox.wait().receive(Envelope { kind: Kind::RoutingHint, route, tag: 0, body });

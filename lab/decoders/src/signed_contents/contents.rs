@@ -78,6 +78,7 @@ impl Scene<'_> {
             19 => self.choices.one_of(&[Action::Restrict, TAG]),
             21 => Action::MoveById { volumes: volumes.iter().map(MovingVolume::id).collect(), to },
             22 if self.choices.flip() => Action::CellLeaves(self.charter.body.rules.lineage()),
+            22 if self.choices.flip() => Action::EndMovesTo(to.certificate.unverified().lineage),
             22 => Action::CellLeaves(to.certificate.unverified().lineage),
             _ => Action::Move { volumes, to },
         }

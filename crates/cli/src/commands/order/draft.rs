@@ -211,7 +211,8 @@ pub fn draft(verb: OrderVerb, setting: &Setting, signer: &Signer) -> Result<Draf
             Ok(DraftedOrders::of(orders).asking(delivered.then_some(meaning), "restore"))
         }
         OrderVerb::ResendAll => {
-            Ok(DraftedOrders::of(moves::resends_of_all(mesh, &setting.cell()?, timeout)?))
+            let signer = signer.delegation.unverified();
+            Ok(DraftedOrders::of(moves::resends_of_all(mesh, signer, &setting.cell()?, timeout)?))
         }
     }
 }

@@ -1,10 +1,11 @@
 use super::ThreeCells;
 use crate::middleman::Middleman;
-use crate::support::{Program, TIMEOUT, freeze};
+use crate::support::{Process, Program, TIMEOUT, eventually, freeze};
 use serde_json::{Value, json};
 use std::net::TcpListener;
 use tallyguard_control::admin_client::ask;
 use tallyguard_dev::LocalNode;
+use tallyguard_ops::records::register::Register;
 use tallyguard_protocol::admin::AdminRequest;
 
 fn with_a_volume_in_each() -> ThreeCells {
@@ -118,4 +119,21 @@ fn a_stuck_move_is_finished_while_an_unrelated_cell_is_down() {
     cells.nodes(0).for_each(LocalNode::kill);
     cells.run("order move --volume v0 --to cell2").ok();
     assert_eq!(cells.cell_of("v0"), "cell2");
+}
+
+#[test]
+fn the_register_has_a_move_whose_command_still_waits() {
+    let cells = ThreeCells::start();
+    cells.create("v", 1, "cell1");
+    let _middleman = Middleman::intercepting(&cells.0, |_, node, request| match request {
+        AdminRequest::Import(_) => None,
+        _ => ask(node, request, TIMEOUT).ok(),
+    });
+    let _stuck =
+        Process::spawn(&mut cells.command("order move --volume v0 --to cell2 --timeout 3600"));
+    let new = cells.0.local.charters()[2].body.rules.lineage();
+    eventually("the register has the move", || {
+        let entry = Register::read(&cells.0.dir).unwrap().get("v0").unwrap()?;
+        (entry.home.kept_by == new).then_some(())
+    });
 }

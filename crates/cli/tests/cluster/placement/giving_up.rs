@@ -2,9 +2,10 @@
 
 use super::ThreeCells;
 use crate::middleman::Middleman;
-use crate::support::{Process, TIMEOUT};
+use crate::support::{Process, TIMEOUT, eventually};
 use tallyguard_control::admin_client::ask;
 use tallyguard_dev::LocalNode;
+use tallyguard_ops::asking::leader::Leader;
 use tallyguard_protocol::admin::AdminRequest;
 
 #[test]
@@ -15,6 +16,36 @@ fn a_cell_whose_nodes_report_a_majority_is_not_lost() {
         _ => ask(node, request, TIMEOUT).ok(),
     });
     cells.run("cell give-up --cell main --lost --yes --timeout 2").fails(3, "may not be lost");
+}
+
+#[test]
+fn nor_is_one_whose_voters_are_parked() {
+    let cells = ThreeCells::start();
+    let volumes = cells.create("v", 1, "main");
+    let written = cells.load(&volumes).stop_unharmed();
+    let await_seats = |field: &str, value: serde_json::Value| {
+        eventually(&format!("each seat's {field} is {value}"), || {
+            let status = cells.run("status --cell main --json --timeout 2").json();
+            status["nodes"].as_array()?.iter().all(|node| node[field] == value).then_some(())
+        })
+    };
+    await_seats("has_keeper", true.into());
+    let away = |node: &LocalNode| node.data_dir.with_extension("away");
+    cells.nodes(0).for_each(|node| node.stop().unwrap());
+    for node in cells.nodes(0) {
+        std::fs::rename(&node.data_dir, away(node)).unwrap();
+        node.start().unwrap();
+    }
+    await_seats("state", "parked".into());
+    cells.run("cell give-up --cell main --lost --yes").fails(3, "may be parked");
+
+    for node in cells.nodes(0) {
+        node.stop().unwrap();
+        std::fs::remove_dir_all(&node.data_dir).unwrap();
+        std::fs::rename(away(node), &node.data_dir).unwrap();
+    }
+    cells.nodes(0).for_each(|node| node.start().unwrap());
+    cells.assert_kept(&volumes, &written);
 }
 
 #[test]
@@ -49,8 +80,7 @@ fn silent_retired_cells_are_given_up_only_after_a_directory_that_heard_them() {
     }
 }
 
-#[test]
-fn a_move_to_a_lost_cell_does_not_keep_its_source_from_retiring() {
+fn with_a_move_to_a_lost_cell() -> ThreeCells {
     let cells = ThreeCells::start();
     cells.create("v", 2, "main");
     let middleman = Middleman::intercepting(&cells.0, |_, node, request| match request {
@@ -62,6 +92,22 @@ fn a_move_to_a_lost_cell_does_not_keep_its_source_from_retiring() {
     drop((stuck, middleman));
     cells.nodes(1).for_each(LocalNode::kill);
     cells.run("cell give-up --cell cell1 --lost --yes").ok();
+    cells
+}
+
+#[test]
+fn a_move_to_a_lost_cell_can_be_ended_and_its_volume_stays_out_of_service() {
+    let cells = with_a_move_to_a_lost_cell();
+    cells.run("order resend-all --cell main").ok();
+    let main = cells.0.local.dir().cells().remove(0);
+    assert_eq!(Leader::of(main, TIMEOUT).unwrap().review().unwrap().view.moving, 0);
+    cells.await_live([1, 0]);
+    cells.sign(&["v0"], "").fails(2, "was lost with a cell");
+}
+
+#[test]
+fn a_move_to_a_lost_cell_does_not_keep_its_source_from_retiring() {
+    let cells = with_a_move_to_a_lost_cell();
     cells.run("cell retire --cell main --yes").ok();
     cells.run("cell give-up --cell main --yes").ok();
     assert_eq!(cells.cell_of("v1"), "cell2");

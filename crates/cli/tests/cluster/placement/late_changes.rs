@@ -89,6 +89,31 @@ fn the_register_does_not_vouch_for_a_cell_against_another() {
     cells.await_live([1, 0, 0]);
 }
 
+#[test]
+fn a_drain_replaces_no_redirect_that_leads_to_a_silent_cell() {
+    let cells = ThreeCells::start();
+    cells.create("v", 1, "cell1");
+    cells.create("w", 1, "main");
+    for to in ["cell2", "main"] {
+        cells.run(&format!("order move --volume v0 --to {to}")).ok();
+    }
+    // For all that the others can show, v0 has gone back there.
+    cells.nodes(2).for_each(LocalNode::kill);
+    for drain in ["cell drain --cell main", "cell drain --cell main --to cell1"] {
+        cells.run(drain).fails(3, "leads to cell cell2, which does not answer");
+    }
+    cells.run("order move --volume v0 --to cell1").ok();
+    cells.run("cell drain --cell main").ok();
+    assert_eq!(cells.cell_of("w0"), "cell1");
+}
+
+#[test]
+fn no_volume_is_moved_by_name_onto_another_record_of_it() {
+    let cells = with_a_disputed_volume();
+    cells.run("order move --volume v0 --to cell2").fails(2, "has a record of its own");
+    assert_eq!(cells.cell_of("v0"), "main");
+}
+
 /// The hosts let through all but the cells' word on which floors they have closed.
 #[test]
 fn a_view_alone_does_not_show_that_a_revocation_holds() {

@@ -1,5 +1,6 @@
 use super::ThreeCells;
 use crate::middleman::Middleman;
+use crate::node::metric;
 use crate::support::{Process, Program, TIMEOUT, eventually};
 use serde_json::json;
 use std::fs;
@@ -127,6 +128,21 @@ fn a_cell_that_is_lost_in_its_retirement_is_given_up_and_what_had_left_is_found(
 }
 
 #[test]
+fn an_idle_program_follows_its_volume_out_of_a_drained_cell() {
+    let cells = ThreeCells::start();
+    cells.create("v", 1, "main");
+    let mut idle = Program::start(&mut cells.kv("v0")).booted();
+    idle.put("key", "value");
+    cells.run("cell drain --cell main --to cell1").ok();
+    let handshakes = r#"served_total{kind="handshake"}"#;
+    eventually("the program has greeted its new cell", || {
+        cells.nodes(1).any(|node| metric(node.addresses.metrics, handshakes) > 0).then_some(())
+    });
+    cells.nodes(0).for_each(LocalNode::kill);
+    assert_eq!(idle.get("key").unwrap(), "value");
+}
+
+#[test]
 #[should_panic = "the idle program is stranded"]
 fn known_issue_an_idle_program_follows_its_volume_though_the_old_cell_has_stopped() {
     let cells = ThreeCells::start();
@@ -134,7 +150,7 @@ fn known_issue_an_idle_program_follows_its_volume_though_the_old_cell_has_stoppe
     let words = "run kv --manifest manifests/v0.manifest --disk v0 --timeout 30";
     let mut idle = Program::start(&mut cells.command(words)).booted();
     idle.put("key", "value");
-    cells.run("cell drain --cell main").ok();
+    cells.run("order move --volume v0 --to cell1").ok();
     cells.nodes(0).for_each(LocalNode::kill);
     let answer = idle.call(json!({"op": "get", "key": "key"}));
 

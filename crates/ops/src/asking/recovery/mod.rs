@@ -23,6 +23,7 @@ use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::cell::RecoveryRule;
 use tallyguard_protocol::founding::{Charter, DraftError};
 use tallyguard_protocol::ids::Hash;
+use tallyguard_protocol::ids::SeatId;
 use tallyguard_protocol::order::{Halt, RootHalt, SurvivorHalt};
 use tallyguard_protocol::signed::Signed;
 
@@ -125,6 +126,12 @@ pub fn check_cannot_resume(cell: &Cell) -> Result<()> {
     Statuses::ask_before_a_halt(cell, statuses::STRAGGLERS)
         .with_parking(cell, SLOW_KEEPER)
         .check_cannot_resume(cell)
+}
+
+/// The seats whose nodes say that their keepers hold a voter, or have not answered.
+pub(crate) fn seats_that_may_be_parked(cell: &Cell) -> Vec<SeatId> {
+    let nodes = Statuses::ask_even_if_slow(cell).with_parking(cell, SLOW_KEEPER);
+    [nodes.parked(), nodes.awaiting_their_keepers()].concat()
 }
 
 /// Halts the survivors of a cell that has lost its majority. This needs no root key.

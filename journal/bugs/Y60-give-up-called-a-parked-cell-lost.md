@@ -1,0 +1,18 @@
+# `cell give-up --lost` accepted a cell whose voters were all parked
+
+Status: fixed, where a node of the cell runs
+Found by: a tester's lead, which the fixer of cells then showed on real processes
+
+**How it showed.** All three nodes waited for their disks, and `status` showed each as `parked`. The command exited 0. Once the disks were back, the cell resumed, outside the mesh directory.
+No volume forks by that, since a lost cell's volumes are never served elsewhere. But later revocations miss the cell.
+
+**Cause.** The only signs of life were a signed answer and a node's claim of a majority.
+
+**Fix.** It exits 3 if any node reports a parked voter, or a keeper that has not answered. One is enough, since the seats that are down may be parked too.
+
+**Test.** `nor_is_one_whose_voters_are_parked`, in `crates/cli/tests/cluster/placement/giving_up.rs`.
+
+**Cost.** To give up a cell with a parked minority, the operator first stops those nodes.
+
+**Limit.** A keeper has no port. So a cell whose nodes are all stopped looks like a dead one, as does a cell behind a firewall, and `--lost` rests on the operator's word.
+The command's question now says that stopped nodes are parked. Refusing wherever a connection is refused was rejected, since no dead cell on live machines could then be given up.
