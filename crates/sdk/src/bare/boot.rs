@@ -3,14 +3,17 @@
 use super::Owner;
 use super::files::{StateFiles, is_through};
 use super::key::{self, GapMark, Key};
+use super::look::LookPlan;
+use super::neighbours::{NoticeTopic, RangeNotice};
 use crate::driver::Driver;
 use crate::format::chain::counter_of;
 use crate::instance::Claimant;
 use crate::os::HeldFiles;
-use crate::{Booted, Code, Error, Link, Options, Refusal};
+use crate::{Booted, Code, Error, Link, Options, Refusal, TICK};
 use std::fs::File;
 use std::io::ErrorKind;
 use std::sync::Arc;
+use std::time::Instant;
 use tallyguard_enclave::{Dir, Enclave};
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::token::Credentials;
@@ -32,6 +35,13 @@ pub struct Boot {
     held: HeldFiles,
     /// Checks that failed though the disk had reached their head. Each doubles how many files are held.
     misses: u32,
+    /// The owner runs in this directory, and heeds a notice.
+    is_beside_the_owner: bool,
+    /// From the first miss on, it asks that owner to keep the next head's files.
+    loading: Option<RangeNotice>,
+    /// The head that the last look verified.
+    verified: Option<Digest>,
+    check_began: Instant,
 }
 
 /// The mesh's latest state, and the volume's files as they were listed after it was read.
@@ -88,6 +98,10 @@ impl Boot {
             is_contested: false,
             held: HeldFiles::default(),
             misses: 0,
+            is_beside_the_owner: false,
+            loading: None,
+            verified: None,
+            check_began: Instant::now(),
         })
     }
 
@@ -127,16 +141,20 @@ impl Boot {
         let Some(record) = self.with_claimant(|claimant| Ok(claimant.begin_check()))? else {
             return Ok(self.head.clone().expect("a check has begun"));
         };
-        let listed = StateFiles::list(
-            self.driver.clone(),
-            self.dir.clone(),
-            counter_of(record.digest),
-            &mut held,
-        );
+        self.check_began = Instant::now();
+        let state = counter_of(record.digest);
+        self.loading.iter_mut().for_each(|it| it.change(&(state..=state)));
+        let listed = StateFiles::list(self.driver.clone(), self.dir.clone(), state, &mut held);
+        let owner = NoticeTopic::Owner { epoch: record.epoch };
+        self.is_beside_the_owner =
+            listed.as_ref().is_ok_and(|it| it.0.neighbours.read(owner).is_some());
         let (head, is_trial) = self.with_claimant(|claimant| {
             let (files, has_gone_file) = listed?;
             for (&(counter, _), entry) in files.entries().iter() {
                 claimant.witness.note_write(counter, entry.acked);
+            }
+            if self.is_beside_the_owner {
+                claimant.note_owners_directory();
             }
             let last = self.head.as_ref();
             claimant.note_listing(last.is_some_and(|it| it.files.has_the_names_of(&files)))?;
@@ -147,7 +165,9 @@ impl Boot {
             let (digest, has_predecessor) = (record.digest, record.epoch > 0);
             Ok((Head { digest, has_predecessor, files: Arc::new(files) }, is_trial))
         })?;
-        let synced = head.files.sync_through_head(held, is_trial);
+        let is_repeated = self.verified.take() == Some(record.digest);
+        let appender = (self.is_beside_the_owner && is_repeated).then_some(record.epoch);
+        let synced = head.files.sync_through_head(held, LookPlan { is_trial, appender });
         self.with_claimant(|_| synced)?;
         Ok(self.head.insert(head).clone())
     }
@@ -163,6 +183,8 @@ impl Boot {
     /// no claim was won, and [`Error::BadRequest`] if `checked` is not about the last head.
     pub fn claim(&mut self, checked: Result<Verified, Error>) -> Result<Option<Owner>, Error> {
         self.misses += u32::from(checked.as_ref().is_err_and(|it| it.code() != Code::Stale));
+        self.verified = checked.as_ref().ok().map(|it| it.0);
+        self.ask_the_owner_to_keep_its_files();
         let out_of_turn =
             || Error::BadRequest("a claim must follow a check of the last head".into());
         let (head, is_sound) = self.with_claimant(|claimant| {
@@ -182,6 +204,7 @@ impl Boot {
             if is_whole {
                 claimant.witness.note_write(counter_of(head.digest), 0);
             }
+            claimant.note_check_time(self.check_began.elapsed().div_duration_f64(TICK) as u64);
             Ok((head, claimant.judge(checked, is_whole)?))
         })?;
         if !is_sound {
@@ -203,13 +226,27 @@ impl Boot {
         Ok(Some(Owner::new(head.files.clone(), head.counter(), booted.counter)))
     }
 
+    fn ask_the_owner_to_keep_its_files(&mut self) {
+        let is_needed = self.is_beside_the_owner && self.misses > 0;
+        let Some(Head { files, .. }) = self.head.as_ref().filter(|_| is_needed) else { return };
+        match (files.newest_states(), &mut self.loading) {
+            (Some(states), Some(notice)) => notice.change(&states),
+            (Some(states), None) => {
+                self.loading = Some(files.neighbours.post_range(NoticeTopic::Loading, &states))
+            }
+            (None, _) => {}
+        }
+    }
+
     fn wait_for_mesh(&mut self) -> Option<Result<Booted, Error>> {
-        if self.is_contested {
+        // A notice takes no descriptor, so it is tried first.
+        let misses = self.misses.checked_sub(if self.is_beside_the_owner { 2 } else { 0 });
+        if let Some(misses) = misses.filter(|_| self.is_contested) {
             let is_wanted = |name: &str| is_through(u64::MAX, name);
-            let most = LEAST_HELD << self.misses.min(20);
+            let most = LEAST_HELD << misses.min(20);
             self.held.watch(&self.dir, most, is_wanted, || self.driver.has_boot_step());
         }
-        self.driver.wait_for_boot_step().inspect(|_| self.held = HeldFiles::default())
+        self.driver.wait_for_boot_step().inspect(|_| (self.held, self.loading) = Default::default())
     }
 
     /// An error from `input` ends the boot.

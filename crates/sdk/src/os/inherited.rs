@@ -19,7 +19,7 @@ use super::padding::{end_of_data, extents};
 use crate::Fingerprint;
 use crate::format::bare_name::strip_tagged_suffix;
 use std::fs::File;
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use tallyguard_enclave::Dir;
 use tallyguard_protocol::keys::Secret;
@@ -28,6 +28,8 @@ use tallyguard_protocol::keys::Secret;
 pub(super) const STORE: &str = "store";
 const MARKER: &str = "syncing";
 const COPY: &str = "copying";
+/// The error of a file that does not match its fingerprint. No system call fails with it.
+pub(super) const CHANGED: ErrorKind = ErrorKind::InvalidData;
 
 /// One marker is as good as many, so launches that keep failing stop adding theirs.
 const MAX_MARKERS: usize = 8;
@@ -38,6 +40,7 @@ thread_local! {
 }
 
 /// The files of one boot.
+#[derive(Clone)]
 pub(crate) struct InheritedFiles {
     dir: Dir,
     /// Each has a fingerprint, unless it was made durable before the boot read it.
@@ -46,7 +49,7 @@ pub(crate) struct InheritedFiles {
     tag: String,
     /// Those of other launches, whose syncs failed, were cut short or were still running.
     markers: Vec<String>,
-    /// There was no room for a marker, so the sync is put off until after the claim.
+    /// The sync is put off until after the claim, as when there was no room for a marker.
     needs_sync: bool,
     /// Another launch may yet replace a file.
     is_contested: bool,
@@ -79,25 +82,26 @@ impl InheritedFiles {
         dir: &Dir,
         tag: &str,
         names: impl Iterator<Item = String>,
+        covered: impl Fn(&str) -> u64,
     ) -> io::Result<Self> {
-        Self::find(dir, tag, names.map(|name| (name, None)))?.sync()?.fingerprinted()
+        Self::find(dir, tag, names.map(|name| (name, None)))?.sync()?.fingerprinted(covered)
     }
 
     /// Call it once the program has read them, since they may be a copy that was still growing.
-    pub fn sync_again(self) -> io::Result<Self> {
+    pub fn sync_again(self, covered: impl Fn(&str) -> u64) -> io::Result<Self> {
         let names = self.files.iter().map(|(name, _)| (name.clone(), None));
         let mut again = Self::find(&self.dir, &self.tag, names)?.sync()?;
         again.is_contested |= self.is_contested;
-        Self { files: self.files, ..again }.fingerprinted()
+        Self { files: self.files, ..again }.fingerprinted(covered)
     }
 
     /// Gives each file that lacks one its fingerprint, if they may have to be read again. It leaves
-    /// out the zeros at the end, over which an older instance may still append.
-    fn fingerprinted(mut self) -> io::Result<Self> {
+    /// out the zeros at the end, and all past the `covered` bytes, which an older instance may still change.
+    fn fingerprinted(mut self, covered: impl Fn(&str) -> u64) -> io::Result<Self> {
         if !self.is_settled() {
             let mut files = Vec::new();
             self.for_each_file(|name, read, file| {
-                let data = || Fingerprint::of(file.take(end_of_data(file, 0)?));
+                let data = || Fingerprint::of_start(file, covered(name).min(end_of_data(file, 0)?));
                 files.push((name.to_owned(), Some(read.map_or_else(data, Ok)?)));
                 Ok(())
             })?;
@@ -119,6 +123,10 @@ impl InheritedFiles {
         #[cfg(test)]
         AFTER_SYNC.take().into_iter().for_each(|hook| hook());
         self.with_other_launches()
+    }
+
+    pub fn unsynced(self) -> Self {
+        Self { needs_sync: true, ..self }
     }
 
     /// Linux forgets an error that it has not reported when it drops a file from its cache. The
@@ -272,7 +280,7 @@ fn write_in_place(file: &File, read: Fingerprint) -> io::Result<()> {
 
 fn check_same(at_boot: Fingerprint, now: Fingerprint) -> io::Result<()> {
     let why = "the file no longer holds what the boot read; if it is a copy, copy it again";
-    if now == at_boot { Ok(()) } else { Err(io::Error::new(ErrorKind::InvalidData, why)) }
+    if now == at_boot { Ok(()) } else { Err(io::Error::new(CHANGED, why)) }
 }
 
 pub(super) fn about(file: impl std::fmt::Display) -> impl Fn(io::Error) -> io::Error {
