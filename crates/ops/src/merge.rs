@@ -66,6 +66,7 @@ pub fn plan(mesh: &MeshDir, copy: &Path, is_trusted: bool) -> Result<Merge> {
     }
     let mut merge = Merge { is_trusted, ..Merge::default() };
     merge.machines(mesh, copy)?;
+    let mut copied = Vec::new();
     for dir in list(&copy.join(CELLS))? {
         let name = dir.file_name().unwrap_or_default().to_string_lossy().parse::<Name>();
         if is_directory(&dir)? {
@@ -73,9 +74,11 @@ pub fn plan(mesh: &MeshDir, copy: &Path, is_trusted: bool) -> Result<Merge> {
             let [ours, theirs] =
                 [&mesh.path, copy].map(|dir| Cell::new(dir, &mesh.authority, &config));
             merge.cell(mesh, copy, &ours, &theirs)?;
+            copied.push(theirs);
         }
     }
-    merge.floors_of_former_cells(mesh, copy)?;
+    merge.floors_of_former_cells(mesh, copy, &copied)?;
+    merge.revocations_of_a_lone_cell(mesh, copied)?;
     merge.redirects(mesh, copy)?;
     merge.gone_files(mesh, copy)?;
     merge.config(mesh, copy)?;
@@ -363,7 +366,12 @@ impl Merge {
     }
 
     /// Takes the copy's remaining floors, such as those of a cell that has been given up.
-    fn floors_of_former_cells(&mut self, mesh: &MeshDir, copy: &Path) -> Result<()> {
+    fn floors_of_former_cells(
+        &mut self,
+        mesh: &MeshDir,
+        copy: &Path,
+        copied: &[Cell],
+    ) -> Result<()> {
         let mut known = floor_records::each_on_file(&mesh.path)?;
         known.append(&mut self.floors_of_cells);
         if !self.is_trusted {
@@ -373,7 +381,10 @@ impl Merge {
             return Ok(());
         }
         let names = Names::read(mesh)?;
+        let enforced = floor_records::for_later_cells(copy)?;
         for order in lacking(&known, floor_records::each_on_file(copy)?) {
+            let is_it = |floor: &FloorLevels| *floor == floor_of(&order) && !enforced.cover(floor);
+            copied.iter().try_for_each(|cell| withdrawals::check_owed_by(cell, is_it))?;
             let command = floor_advice::command_for_any_cell(&order, &names);
             let what = format!("`{command}` for later cells; give it to the present ones yourself");
             let (path, floor) = (mesh.path.clone(), floor_of(&order));
@@ -401,6 +412,27 @@ impl Merge {
         for floor in orders.iter().filter(|order| known.contains(order)).map(floor_of) {
             let (what, path) = ("a floor or revocation for later cells".into(), mesh.path.clone());
             self.take(what, move || floor_records::record_for_later_cells(&path, &floor));
+        }
+        Ok(())
+    }
+
+    /// What a directory revokes in the only cell that it knows is meant for every cell.
+    fn revocations_of_a_lone_cell(&mut self, mesh: &MeshDir, copied: Vec<Cell>) -> Result<()> {
+        let [ours, theirs] = [mesh.cells(), copied]
+            .map(|cells| Vec::from_iter(cells.into_iter().filter(Cell::is_founded)));
+        let mut meant = FloorLevels::default();
+        for (known, others) in [(&ours, &theirs), (&theirs, &ours)] {
+            if let [lone] = &known[..]
+                && self.is_trusted
+                && others.iter().any(|it| it.name != lone.name)
+            {
+                meant.revoked.extend(floor_records::recorded(lone)?.unwrap_or_default().revoked);
+            }
+        }
+        if !floor_records::for_every_cell(&mesh.path)?.cover(&meant) {
+            let (what, path) =
+                ("a lone cell's revocations, for every cell".into(), mesh.path.clone());
+            self.take(what, move || floor_records::record_for_every_cell(&path, &meant));
         }
         Ok(())
     }

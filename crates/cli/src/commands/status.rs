@@ -36,6 +36,7 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         true => status::when_healthy(&cells, args.timeout.unwrap_or(status::DEFAULT_TIMEOUT))?,
         false => status::of_cells(&cells, args.timeout)?,
     };
+    tallyguard_ops::policy::unfiled::catch_up(&mesh, &status.cells);
     if Throwaway::is_in(&mesh.path) {
         status = with_local_details(&mesh, status);
     }

@@ -12,7 +12,7 @@ use crate::files::document::{
 };
 use crate::records::mesh_dir::CONFIG;
 use crate::records::names::Names;
-use crate::records::{floor_records, gone};
+use crate::records::{floor_records, gone, withdrawals};
 use crate::volumes::redirects::{GIVEN_UP_ELSEWHERE, LOST, REDIRECTS, Redirects};
 use crate::volumes::trails::{self, Trail};
 use crate::waiting::on_all_cores;
@@ -200,6 +200,13 @@ pub fn check_may_be_lost(mesh: &MeshDir, cell: &Cell, timeout: Duration) -> Resu
              shows that it is wrong, stop that node, or take its seat out of {CONFIG}"
         ))),
     }
+}
+
+/// Later cells inherit its floors, but not the notes of which were withdrawn.
+pub fn check_no_floor_is_in_question(mesh: &MeshDir, cell: &Cell) -> Result<()> {
+    let enforced = floor_records::for_later_cells(&mesh.path)?;
+    withdrawals::check_owed_by(cell, |floor| !enforced.cover(floor))
+        .with_context(|| format!("later cells would inherit cell {}'s floors", cell.name))
 }
 
 /// The config changes last, so that the same command can finish a run that was cut off.

@@ -17,6 +17,7 @@ use anyhow::Result;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 use tallyguard_protocol::admin::Review;
+use tallyguard_protocol::cell::RecoveryRule;
 use tallyguard_protocol::census::Whereabouts;
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::ids::{Lineage, VolumeId};
@@ -71,9 +72,14 @@ impl PlannedMove {
 struct ReviewedCell {
     cell: Cell,
     review: Review,
+    recovery: RecoveryRule,
 }
 
 impl ReviewedCell {
+    fn new(cell: Cell, review: Review) -> Result<Self> {
+        Ok(Self { recovery: cell.rules()?.recovery, cell, review })
+    }
+
     fn floors(&self) -> FloorLevels {
         FloorLevels::from(&self.review.view).for_a_move()
     }
@@ -98,7 +104,7 @@ impl Mover<'_> {
         if to.iter().any(|name| **name == *from.name) {
             return Err(invalid!("cell {} cannot be drained into itself", from.name));
         }
-        let (source, mut plan) = (ReviewedCell { cell: from.clone(), review }, MovePlan::default());
+        let (source, mut plan) = (ReviewedCell::new(from.clone(), review)?, MovePlan::default());
         let groups = self.groups_in(&source)?;
         if groups.is_empty() {
             return self.checked(plan, &Homes::new(), to);
@@ -120,17 +126,18 @@ impl Mover<'_> {
     }
 
     /// Evens out the live volumes of the cells `among`, or of all. Volumes move only between cells
-    /// with equal floors.
+    /// with equal floors, and unless those are named, with one rule of recovery.
     pub fn plan_rebalance(&self, among: &[String]) -> Result<MovePlan> {
         let (mut others, mut plan) = (self.takers(among, None)?, MovePlan::default());
         let (count, homes) = (others.len(), self.homes()?);
-        while let Some(floors) = others.first().map(ReviewedCell::floors) {
-            let equals = Vec::from_iter(others.extract_if(.., |it| it.floors() == floors));
+        let kind = |it: &ReviewedCell| (it.floors(), among.is_empty().then_some(it.recovery));
+        while let Some(first) = others.first().map(kind) {
+            let equals = Vec::from_iter(others.extract_if(.., |it| kind(it) == first));
             if equals.len() < count {
                 let names = Vec::from_iter(equals.iter().map(|it| &*it.cell.name));
                 say(format_args!(
                     "warning: no volume enters or leaves the cells {names:?}, whose floors differ \
-                     from the others'"
+                     from the others', or whose rule of recovery does"
                 ));
             }
             self.even_out(&equals, &homes, &mut plan)?;
@@ -169,8 +176,14 @@ impl Mover<'_> {
         cells.retain(|cell| source.is_none_or(|source| source.cell.name != cell.name));
         let Attendance { present, missing } = Attendance::of(cells, self.timeout)?;
         let (mut takers, mut objections) = (Vec::new(), Vec::from_iter(missing.check().err()));
-        for reviewed in present.into_iter().map(|(cell, review)| ReviewedCell { cell, review }) {
+        for (cell, review) in present {
+            let reviewed = ReviewedCell::new(cell, review)?;
+            let is_unlike = source.is_some_and(|source| source.recovery != reviewed.recovery);
             match self.check_takes(&reviewed, source) {
+                Ok(()) if is_unlike && named.is_empty() => objections.push(invalid!(
+                    "cell {} has another rule of recovery, so it takes volumes only if --to names it",
+                    reviewed.cell.name
+                )),
                 Ok(()) => takers.push(reviewed),
                 Err(why) => objections.push(why),
             }
@@ -204,7 +217,7 @@ impl Mover<'_> {
     ) -> Result<()> {
         let ask = |leader: &mut Leader| {
             leader.turn_to_leading_seat();
-            leader.review().map(|review| ReviewedCell { cell: leader.cell().clone(), review })
+            ReviewedCell::new(leader.cell().clone(), leader.review()?)
         };
         // An order for every cell reaches one of them first.
         retry(moves::BRIEF_TIMEOUT, || {
@@ -219,7 +232,7 @@ impl Mover<'_> {
     }
 
     fn loads_of(&self, cells: &[ReviewedCell]) -> Result<Vec<CellLoad>> {
-        let load = |it @ ReviewedCell { cell, review }: &ReviewedCell| {
+        let load = |it @ ReviewedCell { cell, review, .. }: &ReviewedCell| {
             let live = Leader::of(cell.clone(), self.timeout)?.census(review.index)?.total;
             Ok(CellLoad { live, room: it.room() })
         };

@@ -5,6 +5,7 @@
 
 use crate::asking::leader::Leader;
 use crate::policy::order_checks::{self, NotSent, reason_to_wait};
+use crate::policy::unfiled;
 use crate::records::floor_records;
 use crate::records::receipts::Receipts;
 use crate::records::unanswered::{self, Fate, OrderHistory};
@@ -183,6 +184,7 @@ fn decide(
     if let (Fate::CarriedOut, Some(raised)) = (&fate, FloorLevels::of(&order.action)) {
         floor_records::record_enforced(&cell, &raised)
             .context("the cell has carried out the order, but that could not be noted")?;
+        unfiled::warn(&cell, view);
     }
     let kept = Receipts::of(&cell).keep_order(order, &receipt);
     kept.context("the cell has decided the order, but its receipt could not be kept")?;

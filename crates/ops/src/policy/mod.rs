@@ -6,3 +6,4 @@ pub mod floors;
 pub mod order_checks;
 pub(crate) mod pending;
 mod stranded;
+pub mod unfiled;

@@ -25,6 +25,8 @@ use tallyguard_serve::logging::say;
 pub(crate) const DIR: &str = "floors";
 /// Stands for each cell, even one that the directory has yet to learn of.
 pub(crate) const EVERY_CELL: &str = "every-cell";
+/// What every cell was seen to enforce. No cell has such a name.
+const FOR_CLIENTS_ALONE: &str = "floors/cells/_all.json";
 /// Release 0.2 kept them all in this one file.
 pub(crate) const SINGLE_FILE: &str = "floors.json";
 
@@ -75,9 +77,28 @@ pub(crate) fn copy_for_clients(mesh: &Path) {
 /// Catches up with earlier releases' orders, and with files deleted by hand. Only the directory's owner
 /// does, who must be able to change the copies.
 pub fn refresh_for_clients(mesh: &Path) {
-    if mesh.metadata().is_ok_and(|dir| dir.uid() == rustix::process::geteuid().as_raw()) {
+    if is_owner_of(mesh) {
         copy_for_clients(mesh);
     }
+}
+
+pub(crate) fn is_owner_of(mesh: &Path) -> bool {
+    mesh.metadata().is_ok_and(|dir| dir.uid() == rustix::process::geteuid().as_raw())
+}
+
+/// All that this directory gives clients.
+pub(crate) fn for_clients(mesh: &Path) -> Result<FloorLevels> {
+    let mut floors = all_on_file(mesh)?;
+    floors
+        .raise_to(&FloorLevels::load_if_sound(&mesh.join(FOR_CLIENTS_ALONE))?.unwrap_or_default());
+    Ok(floors)
+}
+
+pub(crate) fn record_for_clients_alone(mesh: &Path, mut floors: FloorLevels) -> Result<()> {
+    let path = mesh.join(FOR_CLIENTS_ALONE);
+    let _lock = lock_dir_of(&path)?;
+    floors.raise_to(&FloorLevels::load_if_sound(&path)?.unwrap_or_default());
+    floors.replace(&path)
 }
 
 /// Like [`record`], for floors that `cell` enforces, which must outlive its directory.

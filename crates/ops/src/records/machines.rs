@@ -2,11 +2,12 @@
 
 use crate::cell::Cell;
 use crate::files::document::{Document, ensure_absent, sync_parent};
-use crate::records::floor_records;
+use crate::records::{floor_records, withdrawals};
 use crate::{MeshDir, invalid};
 use anyhow::Result;
 use std::path::Path;
 use tallyguard_platform::PlatformRoot;
+use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::ids::PublicKey;
 use tallyguard_serve::logging::say;
 
@@ -34,7 +35,11 @@ pub fn enrol(mesh: &MeshDir, root: &PlatformRoot, name: &str, secrets: &Path) ->
 
 /// A key that one cell still takes is still in use.
 fn signer_floor(mesh: &MeshDir) -> Result<u32> {
-    let floor = |cell| Ok(floor_records::recorded(&cell)?.unwrap_or_default().signer);
-    let floors = mesh.cells().into_iter().filter(Cell::is_founded).map(floor);
-    Ok(floors.collect::<Result<Vec<_>>>()?.into_iter().min().unwrap_or(0))
+    let cells = Vec::from_iter(mesh.cells().into_iter().filter(Cell::is_founded));
+    let floor = |cell| Ok(floor_records::recorded(cell)?.unwrap_or_default().signer);
+    let lowest =
+        cells.iter().map(floor).collect::<Result<Vec<_>>>()?.into_iter().min().unwrap_or(0);
+    let floor = FloorLevels { signer: lowest, ..FloorLevels::default() };
+    cells.iter().try_for_each(|cell| withdrawals::check_owed_by(cell, |it| *it == floor))?;
+    Ok(lowest)
 }

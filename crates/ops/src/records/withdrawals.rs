@@ -24,8 +24,7 @@ pub(crate) fn put_in_question(
     withdrawal: &Order,
     enforced: &FloorLevels,
 ) -> Result<()> {
-    let every_cell = cell.mesh_path().join(floor_records::EVERY_CELL);
-    for action in floor_records::each_in(&[cell.dir.clone(), every_cell])? {
+    for action in each_owed_by(cell)? {
         if FloorLevels::of(&action).is_some_and(|floor| !enforced.cover(&floor)) {
             note_withdrawal(cell, &action, withdrawal)?;
             say(format_args!(
@@ -107,6 +106,20 @@ pub(crate) fn check_in_every_cell(mesh: &MeshDir, floor: &Action) -> Result<()> 
         }
     }
     Ok(())
+}
+
+/// Fails if any floor that `cell` owes is in question there, and is `wanted`.
+pub(crate) fn check_owed_by(cell: &Cell, wanted: impl Fn(&FloorLevels) -> bool) -> Result<()> {
+    for action in each_owed_by(cell)? {
+        if FloorLevels::of(&action).is_some_and(|it| wanted(&it)) && of(cell, &action)?.is_some() {
+            return refuse(cell, cell, &action);
+        }
+    }
+    Ok(())
+}
+
+fn each_owed_by(cell: &Cell) -> Result<Vec<Action>> {
+    floor_records::each_in(&[cell.dir.clone(), cell.mesh_path().join(floor_records::EVERY_CELL)])
 }
 
 /// For a withdrawal from another directory. An order that was sent from here, and that another has

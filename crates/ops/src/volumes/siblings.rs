@@ -14,7 +14,7 @@ use crate::policy::{admission, deciding};
 use crate::records::mesh_dir::has_throwaway_keys;
 use crate::records::names::Names;
 use crate::records::register::Register;
-use crate::records::{floor_advice, floor_records, tags};
+use crate::records::{floor_advice, floor_records, tags, withdrawals};
 use crate::volumes::tagging::{self, SeenCell};
 use crate::waiting::in_parallel;
 use crate::{MeshDir, unavailable};
@@ -103,6 +103,7 @@ impl<'a> CellIntroduction<'a> {
         let for_every_cell = floor_records::for_every_cell(&mesh.path)?;
         let mut on_file = floor_records::all_on_file(&mesh.path)?;
         on_file.raise_to(&for_every_cell);
+        let enforced = floor_records::for_later_cells(&mesh.path)?;
         let reported = Vec::from_iter(seen.iter().map(|it| FloorLevels::from(&it.view)));
         // A compromised cell could invent what it alone reports.
         let is_proven = |floor: FloorLevels| {
@@ -119,7 +120,11 @@ impl<'a> CellIntroduction<'a> {
             }
             let is_new = it.cell.name == new.name && it.view.volumes == 0;
             for order in lacking(&it.view, owed.clone()) {
-                if !(is_new && FloorLevels::of(&order).is_some_and(is_proven)) {
+                let floor = FloorLevels::of(&order).expect("each of those orders sets a floor");
+                if !reported.iter().chain([&enforced]).any(|it| it.cover(&floor)) {
+                    withdrawals::check_in_every_cell(mesh, &order)?;
+                }
+                if !(is_new && is_proven(floor)) {
                     doubtful.push((&it.cell, order));
                 }
             }

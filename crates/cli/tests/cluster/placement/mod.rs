@@ -5,6 +5,7 @@ mod dead_cells;
 mod draining;
 mod giving_up;
 mod late_changes;
+mod pending_floors;
 mod retiring;
 mod rolling;
 

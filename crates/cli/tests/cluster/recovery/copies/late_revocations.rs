@@ -281,3 +281,28 @@ fn a_host_cannot_make_a_pending_revocation_outlast_its_file() {
     );
     assert_eq!(operator.shell("find mesh -name 'revoke*'").trim(), "");
 }
+
+#[test]
+fn a_lone_cells_revocation_reaches_a_cell_that_is_merged_in_later() {
+    let mut operator = set_up();
+    operator.enrol("host-2");
+    operator.shell("cp -r mesh old");
+    add_a_cell(&mut operator);
+    operator.shell(
+        r#"cp old/tallyguard.toml true.toml
+        sed -i -E 's/^(client = "127.0.0.[123]):[0-9]+"/\1:1"/' old/tallyguard.toml"#,
+    );
+    let revoke = format!("tallyguard order revoke-machine host-2 --yes --timeout 0.1 {LAPTOP}");
+    fails(&mut operator, &revoke, 3, "only pending");
+    let status = operator.shell(
+        "cp true.toml old/tallyguard.toml; cp -r mesh colleague
+        tallyguard config merge old --trust --yes --mesh colleague
+        tallyguard status --mesh colleague",
+    );
+    assert_says(&status, &["revoke-machine host-2 --cell second"]);
+    operator.shell(&format!(
+        "tallyguard config merge mesh --trust --yes {OLD}
+        tallyguard order reconcile --yes {LAPTOP}"
+    ));
+    assert_eq!(floors_of_second(&mut operator).0, 1);
+}

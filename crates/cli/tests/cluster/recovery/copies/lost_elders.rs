@@ -23,7 +23,7 @@ reconnect() { cp true.toml mesh/tallyguard.toml; }
 list_third() {
   printf '\n[[cell]]\nname = "third"\n' >> mesh/tallyguard.toml
   list_seat 21 east; list_seat 22 west; list_seat 23 north
-  tallyguard cell define --cell third --voters 3
+  tallyguard cell define --cell third --voters 3 "$@"
   tallyguard manifest node --cell third --image "$(command -v tallyguard-node)" \
     --security-version 1 --out third.manifest
   for machine in node-2{1,2,3}; do
@@ -207,4 +207,35 @@ fn a_cell_itself_sends_nothing_to_one_whose_install_has_not_finished() {
         (!said.contains("while all serve")).then_some(())
     });
     send(&mut operator, "laptop.key", "main", order).unwrap();
+}
+
+#[test]
+fn no_later_install_or_enrolment_carries_out_a_withdrawn_order() {
+    let mut operator = set_up_for_a_third_cell();
+    add_a_cell(&mut operator);
+    operator.shell(
+        "list_third; propose_third; mkdir -p mesh/cells/main/floors
+        cut_off ''; tallyguard cell install --cell third; reconnect; cut_off '[12]?'",
+    );
+    for order in [REVOKE, "tallyguard order signer-floor 1 --all-cells --yes"] {
+        fails(&mut operator, &format!("{order} --timeout 0.1"), 3, "only pending");
+    }
+    operator.shell("reconnect; tallyguard order withdraw --cell third");
+    let enrol = "tallyguard machine enrol late --platform-root offline/platform-root.key --out late.secrets";
+    for command in ["tallyguard cell install --cell third", enrol] {
+        fails(&mut operator, command, 1, "withdrawn or void");
+    }
+}
+
+#[test]
+fn no_plan_changes_a_volumes_rule_of_recovery_unless_the_cell_is_named() {
+    let mut operator = set_up_for_a_third_cell();
+    operator
+        .shell("list_third --forbid-recovery; propose_third; tallyguard cell install --cell third; publish");
+    let drain = "tallyguard cell drain --cell main --dry-run";
+    fails(&mut operator, drain, 2, "another rule of recovery");
+    let mut moves = |command: &str| operator.shell(command).contains("FROM");
+    assert!(!moves("tallyguard cell rebalance --dry-run"));
+    assert!(moves("tallyguard cell rebalance --among main,third --dry-run"));
+    assert!(moves(&format!("{drain} --to third")));
 }
