@@ -8,6 +8,7 @@ mod dev_time;
 mod enclave;
 mod errands;
 mod failure;
+mod known_addresses;
 mod launch_warnings;
 mod launcher;
 mod stopping;
