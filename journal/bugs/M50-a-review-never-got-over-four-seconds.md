@@ -16,4 +16,6 @@ If two of the successor's nodes say that they have links to a majority, `recover
 `crates/cli/tests/cluster/recovery/slow_disks.rs`. Each fails without its half of the fix.
 
 **Cost.** A silent seat holds up an attempt for longer. If all are silent, the last attempt can overrun `--timeout` by up to a third of it for each seat.
-Two hosts that lie about their links can delay `recover` by a few minutes, whatever `--timeout` says. So can a successor that has opened and lost its disks: a tester waited 132 s in place of 12.
+
+**What failed.** At first two hosts that lied about their links could delay `recover` by minutes, whatever `--timeout` said. So could a successor that had lost its disks: a tester waited 132 s in place of 12.
+Now only one such wait is long, and `--timeout` bounds it. The test is `seats_that_claim_a_majority_and_give_no_proof_get_only_the_timeout`, in `crates/cli/tests/cluster/recovery/one_host.rs`.

@@ -109,7 +109,7 @@ fn recover(mesh: &MeshDir, cell: &Cell, keys: &Throwaway, nodes: &[&LocalNode]) 
                 return keys.install(mesh, cell, STARTUP_TIMEOUT);
             }
         }
-        step = progress::next_step(cell, &without, waiver)?;
+        step = progress::next_step(cell, &without, waiver, STARTUP_TIMEOUT)?;
     }
     Err(setback.context(format!("cell {} cannot be recovered", cell.name)))
 }

@@ -4,6 +4,7 @@ use crate::cell::Seat;
 use crate::disk::DiskFault;
 use crate::ids::{CellId, Lineage, MachineTag, MemberId, SeatId};
 use crate::parking::BatonRefused;
+use crate::parking::CellRules;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -56,11 +57,13 @@ pub struct ParkingStatus {
 }
 
 /// Which keeper a launch has.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeeperStatus {
     /// The launch may have a keeper that has yet to say what it holds. So it may yet resume a member.
     pub is_silent: bool,
     pub linked: Option<LinkedKeeper>,
+    /// The newest rules that this launch knows of, while it waits to resume.
+    pub rules: Option<CellRules>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,7 +86,9 @@ impl NodeStatus {
     /// Whether a voter may be parked here, unknown to this launch.
     pub fn awaits_its_keeper(&self) -> bool {
         let could_resume = self.cell.is_some() && self.state != SeatState::Voter;
-        could_resume && self.parked().is_none() && self.keeper.is_some_and(|it| it.is_silent)
+        could_resume
+            && self.parked().is_none()
+            && self.keeper.as_ref().is_some_and(|it| it.is_silent)
     }
 
     /// Whether a rollout may go on: this node has its place, and the cell can spare a voter.

@@ -156,9 +156,14 @@ impl<T> Node<T> {
 
     pub fn keeper_status(&self) -> KeeperStatus {
         let Some(keeper) = self.parking.adoption.linked else {
-            return KeeperStatus { is_silent: !self.parking.lacks_keeper, linked: None };
+            return KeeperStatus {
+                is_silent: !self.parking.lacks_keeper,
+                ..KeeperStatus::default()
+            };
         };
+        let tally = self.standing().and(self.parking.resumer.tally());
         KeeperStatus {
+            rules: tally.map(|it| it.rules.clone()),
             is_silent: self.standing().is_some() && !self.parking.resumer.has_heard_keeper(),
             linked: Some(LinkedKeeper {
                 id: keeper.member,

@@ -12,4 +12,5 @@ pub(crate) mod seat_line;
 pub mod standing;
 pub mod status;
 pub(crate) mod unlisted;
+mod voter_count;
 pub(crate) mod whereabouts;

@@ -9,11 +9,12 @@ use anyhow::{Result, bail};
 use std::time::Duration;
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::{CellId, MemberId, SeatId};
+use tallyguard_serve::logging::say;
 use tallyguard_succession::{CellDirectory, Proposal, SuccessionError};
 
 /// How long a cell is given to show that it serves.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
-/// The same for one that shows a majority, whose disks may be slow.
+/// The same for one that shows a majority, whose disks may be slow, unless the caller has less time.
 const SLOW_ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
 /// No seat's word shows how many voters there are, and there are at least three.
 const SMALLEST_MAJORITY: usize = 2;
@@ -29,7 +30,15 @@ pub enum NextStep {
 }
 
 /// A plan on file is kept only if it leaves out the seats in `without`, and has any `waiver` asked for.
-pub fn next_step(cell: &Cell, without: &[SeatId], waiver: bool) -> Result<NextStep> {
+pub fn next_step(
+    cell: &Cell,
+    without: &[SeatId],
+    waiver: bool,
+    timeout: Duration,
+) -> Result<NextStep> {
+    // Hosts can claim a majority, so all the waits for its proof share this.
+    let patience = std::cell::Cell::new(timeout.clamp(ANSWER_TIMEOUT, SLOW_ANSWER_TIMEOUT));
+    let patience = || patience.replace(ANSWER_TIMEOUT);
     let (directory, current) = (directory::read(cell)?, cell.verified_charter()?);
     let mut nodes = Statuses::ask(cell, without);
     let proposal = directory.proposal.as_ref();
@@ -38,7 +47,7 @@ pub fn next_step(cell: &Cell, without: &[SeatId], waiver: bool) -> Result<NextSt
     {
         let can_go_on = |nodes: &Statuses| {
             has_its_launches(proposal, |member| nodes.runs(member))
-                || has_opened(cell, &proposal.charter, nodes)
+                || has_opened(cell, &proposal.charter, nodes, patience)
         };
         if can_go_on(&nodes) {
             return Ok(step);
@@ -57,7 +66,7 @@ pub fn next_step(cell: &Cell, without: &[SeatId], waiver: bool) -> Result<NextSt
         return nothing_to_do(cell, &directory, current.id());
     } else if leader.has_a_majority() {
         let serves = nodes.awaiting_activation(current.id()).is_empty()
-            && Leader::of(cell.clone(), SLOW_ANSWER_TIMEOUT)?.challenge(&current).is_ok();
+            && Leader::of(cell.clone(), patience())?.challenge(&current).is_ok();
         return if serves {
             nothing_to_do(cell, &directory, current.id())
         } else {
@@ -141,11 +150,26 @@ fn has_its_launches(proposal: &Proposal, runs: impl Fn(MemberId) -> bool) -> boo
     2 * founders > body.founders.len() && needed.all(runs)
 }
 
-fn has_opened(cell: &Cell, plan: &Charter, nodes: &Statuses) -> bool {
-    let members = nodes.members_of(plan.id());
-    let linked = nodes.linked_to_a_majority().into_iter().filter(|it| members.contains(it)).count();
-    let timeout = if linked >= SMALLEST_MAJORITY { SLOW_ANSWER_TIMEOUT } else { ANSWER_TIMEOUT };
-    !members.is_empty() && Leader::of_identity(cell.clone(), plan.id(), timeout).has_a_majority()
+fn has_opened(
+    cell: &Cell,
+    plan: &Charter,
+    nodes: &Statuses,
+    patience: impl Fn() -> Duration,
+) -> bool {
+    let (members, mut linked) = (nodes.members_of(plan.id()), nodes.linked_to_a_majority());
+    linked.retain(|seat| members.contains(seat));
+    let is_claimed = linked.len() >= SMALLEST_MAJORITY;
+    let timeout = if is_claimed { patience() } else { ANSWER_TIMEOUT };
+    let is_proved = !members.is_empty()
+        && Leader::of_identity(cell.clone(), plan.id(), timeout).has_a_majority();
+    if is_claimed && !is_proved {
+        say(format_args!(
+            "note: seats {linked:?} say that the successor has a majority, but have not proved that in \
+             {} s. If the disks are slow, restart no node, and run this again with a longer --timeout",
+            timeout.as_secs()
+        ));
+    }
+    is_proved
 }
 
 /// None if the proposal has been overtaken, so that a new one is needed.

@@ -27,7 +27,7 @@ impl SeatLine {
         // In this order, a keeper that has answered did so before the node said what is parked.
         let keeper = self.ask(&AdminRequest::Keeper, timeout);
         if let Ok(AdminReply::Keeper(it)) = keeper.believe_because("it is part of a status") {
-            status.keeper = Some(*it);
+            status.keeper = Some(it.clone());
         }
         let parking = match keeper.timed_out() {
             true => keeper,

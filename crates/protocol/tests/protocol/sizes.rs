@@ -317,3 +317,11 @@ fn no_host_can_lengthen_its_nodes_offer() {
     assert_fits(trimmed.unwrap(), wire::ADMIN.encode(&offer).len());
     assert_eq!(by(full.bed.launch_unchecked(0, manifest)), Err(DraftError::PaddedManifest));
 }
+
+#[test]
+#[should_panic(expected = "TooLong")]
+fn known_issue_the_fullest_plan_fits_with_three_logs_on_each_disk() {
+    let full = Fullest::new();
+    let offers = Vec::from_iter((0..MAX_SEATS).map(|seat| full.offer(seat, 3, 0)));
+    check_fits(&full.charter, &full.operator(), &offers).unwrap();
+}

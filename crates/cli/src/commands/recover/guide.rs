@@ -51,7 +51,8 @@ pub fn run(args: &Args, mesh: &MeshDir, cell: &Cell, output: OutputMode) -> Resu
 /// Takes every step that needs nobody's word.
 pub fn advance(args: &Args, mesh: &MeshDir, cell: &Cell) -> Result<Stage> {
     bundle::take_back(mesh, cell)?;
-    let step = progress::next_step(cell, &args.plan.without, args.plan.waiver)?;
+    let step =
+        progress::next_step(cell, &args.plan.without, args.plan.waiver, args.timeout.timeout)?;
     if matches!(step, NextStep::Halt(_) | NextStep::Plan) && !args.cannot_resume {
         recovery::check_cannot_resume(cell)?;
     }

@@ -97,3 +97,71 @@ fn a_node_that_spells_its_directory_otherwise_still_resumes() {
     }));
     assert_kept(&mesh, &written);
 }
+
+/// An order has changed the number of voters. Two are parked, and the other nodes are dead. Also
+/// returns the seats of those two, with their keepers' pids.
+fn two_parked_after_an_order(voters: u8) -> (Local, Vec<(usize, u32)>) {
+    let cells = vec![CellPlan::new(8 - voters, voters - 3)];
+    let mesh = Local::start(|it| (it.cells, it.restart) = (cells, false));
+    let keepers = pids(&all_can_park(&mesh), "keeper_pid");
+    run(&mut mesh.command(&["order", "voters", &voters.to_string()])).ok();
+    let before = mesh.status_when("that many voters can park", |it| {
+        let seats = column(it, "state").into_iter().zip(column(it, "has_keeper"));
+        let voting = Vec::from_iter(seats.filter(|it| it.0 == "voter"));
+        it["healthy"] == true
+            && voting.len() == usize::from(voters)
+            && voting.iter().all(|it| it.1 == true)
+    });
+    let voting = (0..5).filter(|&seat| column(&before, "state")[seat] == "voter");
+    let parked = Vec::from_iter(voting.take(2));
+    let others = || (0..5).filter(|seat| !parked.contains(seat));
+    others()
+        .filter(|&seat| column(&before, "state")[seat] == "voter")
+        .filter_map(|seat| mesh.local.nodes()[seat].pid())
+        .for_each(freeze);
+    others().for_each(|seat| mesh.local.nodes()[seat].kill());
+    parked.iter().for_each(|&seat| mesh.local.nodes()[seat].stop().unwrap());
+    (mesh, parked.iter().map(|&seat| (seat, keepers[seat])).collect())
+}
+
+#[test]
+fn two_parked_voters_are_no_majority_of_a_cell_that_has_grown() {
+    let (mesh, _) = two_parked_after_an_order(5);
+    mesh.local.nodes().iter().for_each(|node| node.start().unwrap());
+    mesh.status_when("it is closed", |it| it["cells"][0]["verdict"] == "closed");
+    run(&mut mesh.command(&["recover", "--yes", "--timeout=0.1"])).fails(3, "waits for nodes");
+}
+
+#[test]
+fn two_silent_keepers_may_hold_a_majority_of_one_that_has_shrunk() {
+    let (mesh, parked) = two_parked_after_an_order(3);
+    parked.iter().for_each(|it| freeze(it.1));
+    mesh.local.nodes().iter().for_each(|node| node.start().unwrap());
+    let seats = format!("{:?}", [parked[0].0, parked[1].0]);
+    let status = mesh.status_when("it names the keepers", |it| {
+        it["cells"][0]["reason"].to_string().contains(&format!("{seats} started anew, beside a"))
+    });
+    assert_ne!(status["cells"][0]["verdict"], "closed");
+    run(&mut mesh.command(&["recover", "--yes", "--timeout=0.1"])).fails(3, "may yet resume");
+    parked.iter().for_each(|it| signal(it.1, Signal::CONT));
+}
+
+#[test]
+fn a_voter_that_was_replaced_unawares_makes_no_majority_with_a_parked_one() {
+    let mesh = Local::start(|it| (it.cells, it.restart) = (vec![CellPlan::new(3, 1)], false));
+    mesh.status_when("the spare has joined", |it| column(it, "state")[3] == "spare");
+    let (nodes, pids) = (mesh.local.nodes(), pids(&mesh.healthy(), "pid"));
+    freeze(pids[0]);
+    mesh.status_when("the spare votes", |it| {
+        it["healthy"] == true
+            && column(it, "state")[3] == "voter"
+            && column(it, "has_keeper")[2] == true
+    });
+    [1, 3].into_iter().for_each(|seat| freeze(pids[seat]));
+    [1, 3].into_iter().for_each(|seat| nodes[seat].kill());
+    nodes[2].stop().unwrap();
+    [1, 2, 3].into_iter().for_each(|seat| nodes[seat].start().unwrap());
+    signal(pids[0], Signal::CONT);
+    mesh.status_when("it is closed", |it| it["cells"][0]["verdict"] == "closed");
+    run(&mut mesh.command(&["recover", "--yes"])).fails(3, "");
+}

@@ -333,3 +333,37 @@ fn a_halt_says_that_it_covers_only_the_seats_that_the_nodes_have_heard_of() {
     let proviso = "covers seats [0, 1, 2]. The cell has stopped only if it has no others";
     assert!(said.stdout.contains(proviso), "{}", said.stdout);
 }
+
+/// The survivor could have missed an order that left three voters.
+#[test]
+fn one_survivors_count_of_five_voters_does_not_make_two_silent_seats_a_minority() {
+    let mesh = Local::start(|it| it.cells = vec![CellPlan::new(5, 0)]);
+    mesh.sign_a_halt();
+    (0..4).for_each(|seat| crate::support::freeze(mesh.nodes()[seat].pid().unwrap()));
+    for node in &mesh.nodes()[2..4] {
+        node.kill();
+        node.start().unwrap();
+    }
+    mesh.operator("recover halt halt.json --timeout 10").fails(3, "could be a majority");
+}
+
+#[test]
+fn a_node_that_joins_between_its_status_and_the_order_is_not_called_empty() {
+    let mesh = three_nodes();
+    mesh.sign_a_halt();
+    let has_joined = std::sync::OnceLock::new();
+    let _middleman = Middleman::intercepting(&mesh, move |seat, node, request| match request {
+        AdminRequest::RootHalt(_) if seat == 2 => {
+            has_joined.get_or_init(|| ());
+            Some(AdminReply::Refused("it has restarted".into()))
+        }
+        _ => match ask(node, request, TIMEOUT).ok()? {
+            AdminReply::Status(mut status) if seat == 2 && has_joined.get().is_none() => {
+                status.view = None;
+                Some(AdminReply::Status(status))
+            }
+            reply => Some(reply),
+        },
+    });
+    mesh.operator("recover halt halt.json").fails(3, "seats [2] still run");
+}

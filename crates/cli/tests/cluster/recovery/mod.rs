@@ -29,7 +29,8 @@ mod spent_orders;
 mod unwritten_founders;
 mod witness;
 
-use crate::support::{Load, Local, Mesh, Outcome, Signal, Written, run, signal};
+use crate::support::{Load, Local, Mesh, Outcome, Signal, Written, run};
+use rustix::process::{Pid, kill_process};
 use serde_json::Value;
 use std::path::{Path, PathBuf};
 use tallyguard_adversary::disk::Snapshot;
@@ -66,7 +67,10 @@ impl Local {
     /// Freezes every node before it kills any, so that none reacts to another's death.
     fn cut_power(&self) {
         let nodes = self.nodes();
-        nodes.iter().filter_map(|node| node.pid()).for_each(|pid| signal(pid, Signal::STOP));
+        for pid in nodes.iter().filter_map(|node| Pid::from_raw(node.pid()? as i32)) {
+            // Its supervisor ends a recovery node once the charter has changed.
+            kill_process(pid, Signal::STOP).ok();
+        }
         nodes.iter().for_each(|node| node.kill());
     }
 

@@ -148,3 +148,20 @@ fn an_old_receipt_does_not_pass_for_the_activation_by_a_newer_key() {
     };
     assert!(cell.client_addresses().iter().filter(shows_the_newer).count() >= 2);
 }
+
+#[test]
+fn seats_that_claim_a_majority_and_give_no_proof_get_only_the_timeout() {
+    let mesh = three_nodes();
+    mesh.cut_power();
+    mesh.plan().ok();
+    mesh.open_inactive();
+    let _middleman = Middleman::intercepting(&mesh, |seat, node, request| match request {
+        AdminRequest::Review { .. } => None,
+        _ if seat == 2 => None,
+        _ => ask(node, request, TIMEOUT).ok(),
+    });
+    eventually("the nodes claim a majority", || {
+        let said = mesh.operator("recover --timeout 3").fails(3, "").stderr;
+        said.contains("have not proved that in 3 s").then_some(())
+    });
+}

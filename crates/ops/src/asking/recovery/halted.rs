@@ -2,16 +2,17 @@
 
 use super::Statuses;
 use crate::asking::unlisted::UnlistedSeats;
-use crate::cell::Cell;
+use crate::cell::{ANSWER_TIMEOUT, Cell};
 use crate::files::config::SeatConfig;
 use crate::hearsay::Hearsay;
 use crate::unavailable;
+use crate::waiting::in_parallel;
 use anyhow::{Result, bail};
 use std::collections::BTreeSet;
 use std::fmt;
 use std::io::ErrorKind;
 use tallyguard_control::admin_client::AdminError;
-use tallyguard_protocol::admin::AdminReply;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::disk::DiskFault;
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::SeatId;
@@ -55,6 +56,13 @@ impl fmt::Display for Halting {
     }
 }
 
+/// A node that refused the order may have joined since it gave its status.
+fn still_lacks_state(seat: &SeatConfig) -> bool {
+    let reply = Hearsay::ask(&seat.client, &AdminRequest::Status, ANSWER_TIMEOUT);
+    let status = reply.believe_because("each seat speaks of itself");
+    matches!(status, Ok(AdminReply::Status(node)) if node.view.is_none())
+}
+
 /// Only a node that has the state can show that the config lists every seat.
 struct Witnesses {
     answered: Vec<SeatId>,
@@ -84,6 +92,9 @@ impl Halted {
             let halting = match reply.believe_because("each seat speaks of itself") {
                 Ok(AdminReply::Done) => Halting::Done,
                 Ok(AdminReply::HaltedInMemory(fault)) => Halting::InMemory(*fault),
+                Ok(_) if before.without_state().contains(&seat.id) && !still_lacks_state(seat) => {
+                    Halting::Refused(reply.note())
+                }
                 Ok(_) if before.parked().contains(&seat.id) => Halting::Parked,
                 Ok(_) if before.without_state().contains(&seat.id) => {
                     match !before.may_park() || before.sure_of_their_keepers().contains(&seat.id) {
@@ -101,10 +112,10 @@ impl Halted {
             };
             (seat.id, halting)
         };
-        let voters = before.fewest_voters().map_or(charter.body.founders.len(), usize::from);
+        let voters = before.voters(cell).least;
         let unlisted = before.unlisted(cell, charter.id());
         let unasked = unlisted.seats.iter().map(|&seat| (seat, Halting::Silent(UNLISTED.into())));
-        let seats = replies.into_iter().map(outcome).chain(unasked).collect();
+        let seats = in_parallel(replies, outcome).into_iter().chain(unasked).collect();
         let witnesses =
             Witnesses { answered: before.answered(), with_state: before.members_of(charter.id()) };
         let (may_park, silent_keepers) = (before.may_park(), before.awaiting_their_keepers());

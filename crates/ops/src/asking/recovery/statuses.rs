@@ -4,6 +4,7 @@ use crate::asking::inquiry::{Replies, ask_all_until, ask_for_statuses, with_grac
 use crate::asking::latest;
 use crate::asking::seat_line::SeatLine;
 use crate::asking::unlisted::UnlistedSeats;
+use crate::asking::voter_count::{VoterCount, is_replaced};
 use crate::cell::Cell;
 use crate::files::config::SeatConfig;
 use crate::hearsay::Hearsay;
@@ -131,9 +132,13 @@ impl Statuses {
 
     /// A recovery would end a cell that needs only sound nodes and disks.
     pub fn check_cannot_resume(&self, cell: &Cell) -> Result<()> {
-        let (parked, running) = (self.parked(), self.seats_that(|it| it.state == SeatState::Voter));
-        let voters = self.fewest_voters().map_or_else(|| cell.rules().map(|it| it.voters), Ok)?;
-        if !parked.is_empty() && 2 * (parked.len() + running.len()) > voters.into() {
+        let votes = |it: &NodeStatus| {
+            it.state == SeatState::Voter
+                && !is_replaced(it, self.nodes.iter().map(|(_, node)| node))
+        };
+        let (parked, running) = (self.parked(), self.seats_that(votes));
+        let voters = self.voters(cell);
+        if !parked.is_empty() && 2 * (parked.len() + running.len()) > voters.shown {
             bail!(
                 "cell {} can resume with no recovery: seats {parked:?} say that they are parked, and \
                  with the voters that run they are a majority. Mend what `tallyguard status` names, \
@@ -142,7 +147,7 @@ impl Statuses {
             );
         }
         let unsure = self.awaiting_their_keepers();
-        if !unsure.is_empty() && 2 * (unsure.len() + parked.len() + running.len()) > voters.into() {
+        if !unsure.is_empty() && 2 * (unsure.len() + parked.len() + running.len()) > voters.least {
             return Err(unavailable!(
                 "cell {} may yet resume with no recovery: the keepers of seats {unsure:?} have not \
                  answered, and may hold parked voters. Find out what holds them up, or whether they \
@@ -194,8 +199,8 @@ impl Statuses {
         UnlistedSeats::shown_by(cell, Some(identity), self.nodes.iter().map(|(_, node)| node))
     }
 
-    pub(super) fn fewest_voters(&self) -> Option<u8> {
-        self.nodes.iter().filter_map(|(_, node)| Some(node.view.as_ref()?.voters)).min()
+    pub(super) fn voters(&self, cell: &Cell) -> VoterCount {
+        VoterCount::of(cell, self.nodes.iter().map(|(_, node)| node))
     }
 
     /// A cell that is linked and commits nothing resumes by itself, and its disks may hold nothing.

@@ -5,6 +5,7 @@
 
 use super::CellVerdict;
 use crate::asking::unlisted::UnlistedSeats;
+use crate::asking::voter_count::{VoterCount, is_replaced};
 use crate::cell::Cell;
 use std::collections::BTreeMap;
 use tallyguard_protocol::cell::VOTER_COUNTS;
@@ -94,8 +95,9 @@ pub(super) struct SeatReports {
     unlisted: UnlistedSeats,
     /// How many nodes of this identity have restarted, or say that most have.
     restarted: usize,
-    /// The fewest that the cell may have. Only a node with state knows how many there are today.
-    voters: usize,
+    voters: VoterCount,
+    /// How many survivors the parked voters would not count.
+    replaced: usize,
     /// Some node says that the running and parked voters are a majority.
     is_said_to_resume: bool,
     is_founded: bool,
@@ -113,16 +115,16 @@ impl SeatReports {
             probe.as_ref().is_ok_and(|node| node.cell == id)
                 && matches!(SeatReport::of(probe), Restarted | Survivor)
         };
-        let defined = cell.rules().map_or(VOTER_COUNTS[0], |rules| rules.voters);
+        let is_replaced = |probe: &&Probe| {
+            matches!(SeatReport::of(probe), Survivor | LacksAMajority)
+                && probe.as_ref().is_ok_and(|node| is_replaced(node, nodes()))
+        };
         Self {
             seats,
+            replaced: probes.iter().filter(is_replaced).count(),
             restarted: probes.iter().filter(has_restarted).count(),
             unlisted: UnlistedSeats::shown_by(cell, id, nodes()),
-            voters: nodes()
-                .flat_map(|it| &it.view)
-                .map(|it| it.voters)
-                .fold(defined, u8::min)
-                .into(),
+            voters: VoterCount::of(cell, nodes()),
             is_said_to_resume: nodes().any(|node| node.parking.is_some_and(|it| it.can_resume)),
             is_founded: id.is_some(),
             has_another_identity: nodes().any(|node| node.cell.is_some() && node.cell != id),
@@ -144,8 +146,11 @@ impl SeatReports {
     /// A survivor takes the launches that wait to resume for restarted ones.
     fn may_resume(&self) -> bool {
         let waiting = self.count(&[Parked, AwaitsKeeper]);
-        let voters = waiting + self.count(&[Survivor, LacksAMajority, Silent, Refuses]);
-        waiting > 0 && (self.is_said_to_resume || 2 * voters > self.voters)
+        let voters =
+            waiting + self.count(&[Survivor, LacksAMajority, Silent, Refuses]) - self.replaced;
+        let all_have_spoken = self.count(&[AwaitsKeeper, Silent, Refuses]) == 0;
+        let needed = if all_have_spoken { self.voters.shown } else { self.voters.least };
+        waiting > 0 && (self.is_said_to_resume || 2 * voters > needed)
     }
 
     fn none_can_serve(&self) -> bool {
