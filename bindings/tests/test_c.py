@@ -64,20 +64,12 @@ def test_the_librarys_threads_take_no_signal(mesh: Mesh, checks: Path, volume: s
     assert mesh.launch([checks, "--", "signals"], volume).receive() == "signals passed"
 
 
-class Aborted(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=Aborted, reason="nothing may unwind through the library")
-def test_known_issue_a_program_outlives_an_exception_in_a_body(mesh: Mesh, volume: str) -> None:
-    flags = ("-Wl,--no-as-needed", "-lstdc++")
+def test_a_program_outlives_an_exception_in_a_callback(mesh: Mesh, volume: str) -> None:
+    flags = ("-std=c++11", "-Wall", "-Wextra", "-Werror", "-Wl,--no-as-needed", "-lstdc++")
     program = build_c(HERE / "throws.cpp", mesh.folder / "throws", *flags)
-    command = mesh.command([program], volume)
-    ended = subprocess.run(command, input="", capture_output=True, text=True, check=False)
-    assert ended.stdout == "throwing\n"
-    if "SIGABRT" in ended.stderr:
-        raise Aborted
-    assert ended.returncode == 0
+    for arguments in (["--", "bare"], []):
+        guest = mesh.launch([program, *arguments], volume)
+        assert (guest.receive(), guest.finish()) == ("it lives", 0)
 
 
 def test_the_bare_api_refuses_old_and_damaged_files(mesh: Mesh, checks: Path, volume: str) -> None:

@@ -1,6 +1,6 @@
 # Python aborted at exit if a thread was in a body
 
-Status: fixed for Python's exit, but open for C++ exceptions
+Status: fixed
 
 Found by: the review of release 0.3, by reading.
 
@@ -22,9 +22,14 @@ in `bindings/tests/test_interruptions.py`.
 **Cost.** An exit waits up to 10 s for bodies, and C has one more function. It rests on `pthread_exit` running a Rust destructor,
 which it does with glibc, though Rust does not promise it. The second test fails if that changes.
 
-**Rejected.** Stopping every thread that unwinds, since a C++ exception in a body would then hang a running program. It still
-aborts. Waiting without a limit, which lets a stuck body keep a fenced program from exiting. `os._exit`, which needs the exit code
+**Rejected.** Stopping every thread that unwinds, since a C++ exception in a body would then hang a running program.
+Waiting without a limit, which lets a stuck body keep a fenced program from exiting. `os._exit`, which needs the exit code
 that an exit handler is not told.
 
-**What is open.** A C++ exception that leaves a transaction's body aborts the program.
-`test_known_issue_a_program_outlives_an_exception_in_a_body`, in `bindings/tests/test_c.py`, is expected to fail.
+**C++ exceptions.** One that left a body aborted the program, since Rust cannot catch it. In C++ the header now catches it on the program's side, for
+bodies, loaders, SQL functions and aggregates, and the call fails with its text. A body does that through `tg_tx_fail`. The test is
+`test_a_program_outlives_an_exception_in_a_callback`, in `bindings/tests/test_c.py`.
+
+Throwing it again after the call was rejected: from a queue it would come before the mesh has confirmed what the body read. Catching it
+in the library would make every build need a C++ compiler. A collation has no way to fail, so it still must not throw. Each different SQL
+function and context keeps about 80 bytes for good.

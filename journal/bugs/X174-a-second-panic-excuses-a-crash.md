@@ -1,12 +1,15 @@
-# In `bench`, a panic that killed nothing excuses a real crash
+# In `bench`, a panic that killed nothing excused a real crash
 
-Status: open
+Status: fixed
 
-Found by: the third tester of the cells' fixes. It is the rest of K132.
+Found by: the tester of the checkers.
 
-**How it showed.** A workload asked a paused node to panic twice. A later crash went uncounted, and the run exited 0. Crashes of clones and
-agents are not counted either.
+**How it showed.** A paused node was told twice to panic, another aborted, and the run passed.
 
-**Cause.** It subtracts the panics that were asked for.
+**Cause.** The fix of K132 subtracted the panics that were asked for.
 
-**Left to try.** Count the distinct processes that were told to panic. It has no test yet.
+**Fix.** It subtracts the distinct processes that were asked.
+
+**Cost.** The crash of a node's clone, or of an agent, is still not counted.
+
+**Tests.** `a_node_that_is_told_twice_to_panic_excuses_only_one_crash` in `lab/bench/src/mesh/usage.rs`.

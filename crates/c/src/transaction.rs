@@ -2,11 +2,11 @@
 
 use crate::error::{report, tg_code, tg_error};
 use crate::handles;
-use crate::memory::{bad_argument, bytes, give, null, place};
+use crate::memory::{bad_argument, bytes, give, null, place, text};
 use crate::unwinding::call_body;
 use crate::volume::tg_volume;
 use std::cell::Cell;
-use std::ffi::c_void;
+use std::ffi::{c_char, c_void};
 use std::ptr::{null_mut, without_provenance_mut};
 use tallyguard_sdk::{Committed, Error, Pending, UnlockedTransaction, Volume};
 
@@ -31,6 +31,8 @@ pub type tg_body =
 thread_local! {
     /// The handle of the transaction whose body this thread runs, and that transaction.
     static RUNNING: Cell<(usize, *mut c_void)> = const { Cell::new((0, null_mut())) };
+    /// Where that body's failure goes. It is valid while RUNNING has the handle.
+    static FAILURE: Cell<*mut Option<Error>> = const { Cell::new(null_mut()) };
 }
 
 pub(crate) unsafe fn start(
@@ -40,14 +42,15 @@ pub(crate) unsafe fn start(
 ) -> Result<Pending<Committed<()>>, Error> {
     let body = body.ok_or_else(|| null("body"))?;
     Ok(volume.transact_unlocked(|tx| {
-        let handle = handles::new_number();
+        let (handle, mut failure) = (handles::new_number(), None);
+        FAILURE.set(&raw mut failure);
         RUNNING.set((handle, std::ptr::from_mut(tx).cast()));
         let keeps_writes = call_body(|| unsafe { body(without_provenance_mut(handle), context) });
         RUNNING.set((0, null_mut()));
         if !keeps_writes {
             tx.drop_writes();
         }
-        Ok(())
+        failure.map_or(Ok(()), Err)
     }))
 }
 
@@ -77,6 +80,24 @@ pub unsafe extern "C" fn tg_transact(
             let pending = start(handles::get(volume)?.volume.pipelined(), body, context)?;
             give(counter, pending.wait()?.counter);
             Ok(())
+        })
+    }
+}
+
+/// Drops the body's writes, whatever it returns, and has its call fail with TG_BAD_REQUEST and this
+/// message. Like a result, that is held back until the mesh has confirmed this instance.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tg_tx_fail(
+    tx: *mut tg_tx,
+    message: *const c_char,
+    error: *mut tg_error,
+) -> tg_code {
+    unsafe {
+        report(error, || {
+            running(tx)?;
+            let message = text("message", message);
+            *FAILURE.get() = Some(message.clone().map_or_else(|why| why, bad_argument));
+            Ok(message.map(drop)?)
         })
     }
 }
