@@ -1,6 +1,6 @@
 # Beside an old index whose function keeps failing, a new reader waits for the write lock
 
-Status: open
+Status: fixed
 
 Found by: the second tester of the fixes of SQL.
 
@@ -8,8 +8,8 @@ Found by: the second tester of the fixes of SQL.
 
 **Cause.** Each new connection that has the function tries to mend that index again, which takes the lock.
 
-**Fix.** None was tried. Dropping the index or correcting the row ends it. A reader could avoid the index at once if the lock is taken.
+**Fix.** Once an index's function has failed, each connection first computes the entries with no lock, and avoids the index if that fails too.
 
-**Cost.** None.
+**Cost.** If the function now works, the table is read twice more.
 
-**Tests.** `known_issue_a_reader_waits_for_no_writer_beside_an_index_whose_function_keeps_failing` in `crates/sqlite/tests/sealed/other_versions.rs`.
+**Test.** `a_reader_waits_for_no_writer_beside_an_index_whose_function_keeps_failing`, in `crates/sqlite/tests/sealed/other_versions.rs`.

@@ -27,10 +27,12 @@
 #define HAVE_LOCALTIME_R 1
 
 /* For the changes that build.rs makes to the planner. See tgs_avoid_index. A constraint's index is
-   renamed with its table, so each computed one of those is avoided while any index is. */
+   renamed with its table, so the computed ones of those share a name, which no other index may have. */
+#define OF_A_CONSTRAINT "sqlite_autoindex_"
 #define IS_AVOIDED(parse, index) \
-  (parse->db->pDbData && index->zName && (sqlite3_get_clientdata(parse->db, index->zName) || \
-                                          (index->idxType == SQLITE_IDXTYPE_UNIQUE && index->bHasVCol)))
+  (parse->db->pDbData && index->zName && \
+   sqlite3_get_clientdata(parse->db, index->idxType == SQLITE_IDXTYPE_UNIQUE && index->bHasVCol \
+                                         ? OF_A_CONSTRAINT : index->zName))
 
 #include "sqlite3.c"
 #include <pthread.h>
@@ -124,6 +126,7 @@ HIDDEN int tgs_writes_main(Vdbe *statement) {
 /* The planner passes over each index that has client data by its name. */
 HIDDEN int tgs_avoid_index(sqlite3 *db, const char *name) {
   sqlite3ExpirePreparedStatements(db, 0);
+  if (!strncmp(name, OF_A_CONSTRAINT, strlen(OF_A_CONSTRAINT))) name = OF_A_CONSTRAINT;
   return sqlite3_set_clientdata(db, name, db, NULL);
 }
 

@@ -126,15 +126,24 @@ fn due(db: &Database, provenance: &Provenance) -> Result<(Vec<ComputedIndex>, bo
             Some(had_stand_in) => is_mended && index.has_stand_in && !had_stand_in,
             None => !is_checked || is_mended && index.has_stand_in,
         };
+        let has_failed = known.failed_in_function.contains(&index.name);
         drop(known);
         if is_due {
             match unless_impossible(db, index.check_computable(db))? {
-                Some(()) => due.push(index),
-                None => has_others = db.avoid_index(&index.name).map(|()| true)?,
+                Some(()) if !(has_failed && fails_again(db, &index)?) => due.push(index),
+                _ => has_others = db.avoid_index(&index.name).map(|()| true)?,
             }
         }
     }
     Ok((due, has_others))
+}
+
+/// Whether its function fails on some row. This takes no lock, as mending would.
+fn fails_again(db: &Database, index: &ComputedIndex) -> Result<bool> {
+    match unless_impossible(db, db.query(&format!("{0} EXCEPT {0}", index.entries), &[])) {
+        Err(error) if error.sql_kind() == Some(SqlErrorKind::Callback) => Ok(true),
+        outcome => Ok(outcome?.is_none()),
+    }
 }
 
 /// None for an error of the schema's or the data's, which a later try would meet again. The program

@@ -266,6 +266,18 @@ fn a_connection_that_lacks_an_old_indexs_function_does_not_search_by_its_other_t
 }
 
 #[test]
+fn a_sound_unique_column_is_searched_beside_an_index_that_is_avoided() {
+    let launch = Launch::new();
+    let schema = "CREATE TABLE u (v, c AS (v + 1) UNIQUE); CREATE INDEX j ON u (lower(v))";
+    let mut file = with_wrong_index(schema, 3, 20, 3_040_001);
+    let name = file.windows(5).position(|it| it == b"lower").unwrap();
+    file[name] = b'm';
+    launch.db.restore(&file).unwrap();
+    let plan = launch.db.run("EXPLAIN QUERY PLAN SELECT v FROM u WHERE c = 1", &[]).unwrap().values;
+    assert!(matches!(plan.get(0, 3), Some(ValueRef::Text(step)) if step.starts_with(b"SEARCH")));
+}
+
+#[test]
 fn an_index_with_duplicates_outlasts_a_rename_and_the_deletion_of_either_row() {
     let columns = [
         "AS (upper(v)) NOT NULL UNIQUE",
@@ -315,10 +327,8 @@ fn a_look_at_a_mended_database_leaves_foreign_keys_deferred() {
     assert!(one::<bool>(&launch.db, "PRAGMA defer_foreign_keys"));
 }
 
-/// Expected to fail: each new connection tries to mend that index again, which takes the write lock.
 #[test]
-#[should_panic = "database is locked"]
-fn known_issue_a_reader_waits_for_no_writer_beside_an_index_whose_function_keeps_failing() {
+fn a_reader_waits_for_no_writer_beside_an_index_whose_function_keeps_failing() {
     let launch = Launch::new();
     launch.db.restore(&with_wrong_index("", 3, 20, 3_040_001)).unwrap();
     let [writer, reader] = [(); 2].map(|()| launch.connect());
