@@ -5,6 +5,7 @@ mod host;
 mod room;
 
 pub use caretaker::lock;
+pub use host::tell_host;
 
 use crate::input::{DiskEvent, Input};
 use crate::log::{
@@ -18,6 +19,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
+use tallyguard_control::settings::JOINED;
 use tallyguard_enclave::{Dir, DirLock, FileId};
 use tallyguard_mesh::{LogRecord, Node, RecordUpdate, Retention};
 use tallyguard_protocol::cell::CellCertificate;
@@ -86,7 +88,7 @@ pub struct NodeDisk {
 
 impl NodeDisk {
     pub fn start(
-        (dir, lock): (Dir, DirLock),
+        (dir, lock): (Dir, Option<DirLock>),
         credentials: &Arc<Credentials>,
         after_sync: AfterSync,
         core: Arc<Mailbox<Input>>,
@@ -96,7 +98,7 @@ impl NodeDisk {
         let marker = SeatMarker::new(&credentials.sealing_key, me.machine);
         let chores = Caretaker {
             dir: dir.clone(),
-            _lock: lock,
+            lock,
             offered: None,
             marker: marker.clone(),
             core: core.clone(),
@@ -166,16 +168,19 @@ impl NodeDisk {
         let keys = LogKeys::new(&credentials.sealing_key, cell, self.member)
             .at_hop(resumed.map_or(0, |parked| parked.hop));
         let end = EndSealer::new(&keys);
-        // A resumed member's log follows the launch from disk to disk, and so is deleted from each.
-        let mut way = std::mem::take(&mut self.left);
-        way.retain(|it| resumed.is_some() && FileId::of(it).ok() != FileId::of(&self.dir).ok());
-        way.push(self.dir.clone());
-        let log = LogHandle::start(way.remove(0), keys, self.marker.clone(), tell)?;
+        let inherited = resumed.zip(self.parked_in.take());
+        let first = inherited.as_ref().map_or(&self.dir, |(_, dir)| dir).clone();
+        let log = LogHandle::start(first, keys, self.marker.clone(), tell)?;
         let (note, check) = (log.note().clone(), Arc::new(log.checker()));
-        if let Some((parked, dir)) = resumed.zip(self.parked_in.take()) {
-            note.inherit(parked.log, dir);
+        let left = std::mem::take(&mut self.left);
+        if let Some((parked, dir)) = inherited {
+            let is_left = |dir: &Dir| FileId::of(dir).ok() != FileId::of(&self.dir).ok();
+            note.inherit(parked.log, dir.clone());
+            left.into_iter().filter(is_left).for_each(|dir| log.void_copy_in(dir));
+            if is_left(&dir) {
+                log.move_to(self.dir.clone());
+            }
         }
-        way.into_iter().for_each(|dir| log.move_to(dir));
         self.log = Some((log, CellLabel::new(cell)));
         Ok(OpenLog { note, check, parcel: end.parcel(), end, core: self.core.clone() })
     }
@@ -225,7 +230,7 @@ impl NodeDisk {
         self.ask(Chore::Delete(Box::new(move |file| {
             cell.continues(file.cell) && file.member != me
         })));
-        host::report_joined();
+        tell_host(JOINED);
     }
 
     /// `except` has this member.

@@ -15,11 +15,13 @@ mod ticket;
 mod witness;
 
 // The key-value store's files.
+mod batch;
 mod boot;
 mod bootable;
 mod budget;
 mod checkpoint;
 mod cursor;
+mod deletion;
 mod load;
 mod log;
 mod owner;
@@ -42,6 +44,7 @@ use boot::DiskCheck;
 use owner::ServingStore;
 use std::collections::VecDeque;
 use tallyguard_protocol::cell::CellRef;
+use tallyguard_protocol::dating::MessageDate;
 use tallyguard_protocol::frame::Session;
 use tallyguard_protocol::handshake::HandshakeError;
 use tallyguard_protocol::ids::{Route, VolumeId};
@@ -225,6 +228,11 @@ impl Instance {
     /// A request's tag is its serial. If the answer was no good, the instance complains and resends.
     pub fn close_exchange(&mut self, tag: u64) {
         self.with_bare(|bare| bare.close_exchange(tag));
+    }
+
+    /// Its machine's ration may have been spent by replays, which cannot bear this date.
+    pub fn date_the_next_request(&mut self, date: MessageDate) {
+        self.bare.channel.next_date = Some(date);
     }
 
     /// The operator has activated a successor of the cell that this instance talks to.

@@ -1,8 +1,10 @@
 //! A volume's disk operations, as system calls on a real directory.
 
 use super::held::HeldFiles;
-use super::inherited::{InheritedFiles, STORE, about};
+use super::inherited::{CHANGED, InheritedFiles, STORE, about};
+use super::intrusion::IntrusionWatch;
 use super::needed::NeededFiles;
+use super::notice::Notice;
 use crate::fingerprint::Fingerprinter;
 use crate::{BootFiles, DiskOp, DiskReply, DiskResult, FileKind, FileName};
 use std::fs::File;
@@ -21,6 +23,8 @@ const MOST_HELD: usize = 32;
 /// A removed file keeps its room until a standby's read of it has ended, and its pages are freed.
 const ROOM_PATIENCE: Duration = Duration::from_secs(5);
 const ROOM_INTERVAL: Duration = Duration::from_millis(5);
+/// On a small disk it is an eighth.
+const KEPT_FOR_DELETIONS: u64 = 1 << 20;
 
 /// Carries out one volume's disk operations, blocking, for a [`crate::Disk`] with threads of its own.
 pub struct Directory {
@@ -42,6 +46,9 @@ struct Growing {
     /// With the zeros.
     length: u64,
     content: Box<Fingerprinter>,
+    watch: IntrusionWatch,
+    /// Under a log's name. It shows a boot that this directory is no copy.
+    _presence: Option<Notice>,
 }
 
 impl Directory {
@@ -58,13 +65,7 @@ impl Directory {
     /// next boot needs, has been deleted, moved or replaced.
     pub fn perform(&self, op: DiskOp) -> DiskResult {
         match op {
-            DiskOp::List => {
-                self.dir.check_in_place()?;
-                let names = self.dir.list()?;
-                let files: Vec<_> = names.iter().filter_map(|name| FileName::parse(name)).collect();
-                self.hold(&files);
-                return Ok(DiskReply::Files(files));
-            }
+            DiskOp::List => return self.list(),
             DiskOp::Read { file, offset, length } => {
                 return self.read(file, offset, length).map(DiskReply::Bytes).map_err(about(file));
             }
@@ -74,6 +75,9 @@ impl Directory {
                     .and_then(|()| self.append(file, offset, &bytes).map_err(about(file)));
                 // A directory that is gone explains a failure best.
                 self.needed().check(&self.dir).and(appended)?;
+                if file.kind == FileKind::Log && self.is_nearly_full(offset + bytes.len() as u64)? {
+                    return Ok(DiskReply::NearlyFull);
+                }
             }
             DiskOp::Sync(files) => return self.sync(files),
             DiskOp::Repair => self.settle_inherited()?,
@@ -111,14 +115,20 @@ impl Directory {
         self.last_removal.lock().expect("no disk operation panics")
     }
 
-    fn hold(&self, listed: &[FileName]) {
+    fn list(&self) -> DiskResult {
+        self.dir.check_in_place()?;
+        let names = self.dir.list()?;
+        let files: Vec<_> = names.iter().filter_map(|name| FileName::parse(name)).collect();
         let is_booting = self.slot(FileKind::Log).is_none();
+        let newest_log = files.iter().filter(|it| is_booting && it.kind == FileKind::Log).max();
+        let writer = newest_log.and_then(|log| Notice::read(&self.dir, &log.to_string()));
         let mut held = self.held();
         let is_contested = held.is_some();
         let held = held.insert(HeldFiles::default());
         if is_booting && is_contested {
-            held.hold(&self.dir, MOST_HELD, listed.iter().map(FileName::to_string));
+            held.hold(&self.dir, MOST_HELD, files.iter().map(FileName::to_string));
         }
+        Ok(if writer.is_some() { DiskReply::WritersFiles(files) } else { DiskReply::Files(files) })
     }
 
     fn read(&self, name: FileName, offset: u64, length: usize) -> io::Result<Vec<u8>> {
@@ -135,11 +145,15 @@ impl Directory {
         let mut slot = self.slot(name.kind);
         let directory = (offset == 0).then(|| self.dir.prepare_sync()).transpose()?;
         if offset == 0 {
+            let file = self.create(name)?;
             *slot = Some(Growing {
                 name,
-                file: self.create(name)?.into(),
+                watch: IntrusionWatch::begin(&file),
+                file: file.into(),
                 length: 0,
                 content: Box::default(),
+                _presence: (name.kind == FileKind::Log)
+                    .then(|| Notice::post(&self.dir, &name.to_string(), 0)),
             });
         }
         let growing = slot.as_mut().filter(|open| open.name == name).ok_or(ErrorKind::NotFound)?;
@@ -152,7 +166,17 @@ impl Directory {
             return Err(error);
         }
         growing.content.add(bytes);
-        self.needed().note_append(name, &growing.file, growing.content.finish())
+        self.needed().note_append(name, &growing.file, growing.content.finish())?;
+        self.needed().check_growing(&self.dir, name, &mut growing.watch)
+    }
+
+    /// The zeros after the log's `end` count as free, since the next launch cuts them off.
+    fn is_nearly_full(&self, end: u64) -> io::Result<bool> {
+        let Some(log) = &*self.slot(FileKind::Log) else { return Ok(false) };
+        let disk = rustix::fs::fstatvfs(&log.file)?;
+        let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize);
+        let kept = KEPT_FOR_DELETIONS.min(bytes(disk.f_blocks) / 8);
+        Ok(bytes(disk.f_bavail) < kept.saturating_sub(log.length.saturating_sub(end)))
     }
 
     /// Unlike a sync, a write that found no room can be repeated.
@@ -191,9 +215,13 @@ impl Directory {
         // This comes first, so that a file which the sync has missed cannot come back and count.
         *self.needed() = NeededFiles::inherit(&self.dir, boot)?;
         *self.held() = None;
-        let synced = found.sync()?;
-        let reply = if synced.is_settled() { DiskReply::Done } else { DiskReply::Doubted };
-        *self.inherited() = Some(synced);
+        let (files, reply) = match found.clone().sync() {
+            Ok(synced) if synced.is_settled() => (synced, DiskReply::Done),
+            Ok(synced) => (synced, DiskReply::Doubted),
+            Err(error) if error.kind() == CHANGED => (found.unsynced(), DiskReply::Changed),
+            Err(error) => return Err(error),
+        };
+        *self.inherited() = Some(files);
         Ok(reply)
     }
 
@@ -234,6 +262,7 @@ impl Growing {
             self.length = end + ahead;
             // The zeros only save time, so a disk with no room for them goes without.
             if self.file.write_all_at(&vec![0; ahead as usize], end).is_err() {
+                self.length = end;
                 self.file.set_len(end)?;
             }
         }
@@ -246,6 +275,8 @@ mod tests {
     use super::*;
     use crate::Fingerprint;
     use crate::os::inherited::AFTER_SYNC;
+    use std::path::Path;
+    use std::process::Command;
 
     #[test]
     fn no_append_rests_on_a_file_that_came_back_just_after_the_boots_sync() {
@@ -262,19 +293,47 @@ mod tests {
         assert!(appended.unwrap_err().to_string().contains("has been deleted"));
     }
 
-    /// Expected to fail: one change time cannot show two writes.
-    #[test]
-    #[should_panic = "it goes on"]
-    fn known_issue_damage_that_comes_during_the_owners_own_write_stops_the_next() {
+    /// How many appends succeed after `damage` has come during the owner's own write to a log of `length`.
+    fn appends_after(length: u64, damage: impl FnOnce(&Path) -> io::Result<()>) -> usize {
+        // One report has every log of the process read again.
+        static ALONE: Mutex<()> = Mutex::new(());
+        let _alone = ALONE.lock();
         let scratch = tempfile::tempdir().unwrap();
         let directory = Directory::new(Dir::at(scratch.path()).unwrap());
         let file = FileName { counter: 1, kind: FileKind::Log };
-        let append =
-            |offset| directory.perform(DiskOp::Append { file, offset, bytes: vec![1; 64] });
-        append(0).unwrap();
-        let another = directory.dir.open_to_rewrite(&file.to_string()).unwrap();
-        directory.change(file, || another.write_all_at(&[0], 20)).unwrap();
-        assert!(append(64).is_err(), "it goes on");
+        let append = |offset, length| {
+            directory.perform(DiskOp::Append { file, offset, bytes: vec![1; length as usize] })
+        };
+        append(0, length).unwrap();
+        directory.change(file, || damage(&scratch.path().join(file.to_string()))).unwrap();
+        (0..100).take_while(|count| append(length + 64 * count, 64).is_ok()).count()
+    }
+
+    /// The kernel reports it as this process's own, as good as not at all.
+    fn unreported_damage(log: &Path) -> io::Result<()> {
+        File::options().write(true).open(log)?.write_all_at(&[0], 20)
+    }
+
+    #[test]
+    fn damage_that_comes_during_the_owners_own_write_stops_the_next() {
+        let by_another_process = |log: &Path| {
+            let mut shell = Command::new("sh");
+            shell.args(["-c", r#"printf x 1<>"$0""#]).arg(log).status().map(drop)
+        };
+        assert_eq!(appends_after(1 << 20, by_another_process), 0);
+        assert_eq!(appends_after(64, unreported_damage), 0);
+    }
+
+    #[test]
+    fn damage_that_is_not_reported_is_found_within_two_passes_over_the_log() {
+        assert!(appends_after(64 << 10, unreported_damage) <= 32);
+    }
+
+    /// Expected to fail: each append would have to read the whole log.
+    #[test]
+    #[should_panic = "it goes on"]
+    fn known_issue_damage_that_is_not_reported_stops_the_very_next_write() {
+        assert_eq!(appends_after(64 << 10, unreported_damage), 0, "it goes on");
     }
 
     #[test]
