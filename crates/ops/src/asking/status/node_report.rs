@@ -122,7 +122,7 @@ pub(super) fn report(
 }
 
 fn explain_disk(node: &NodeStatus) -> Option<String> {
-    let would_park = node.keeper.and_then(|it| it.linked).is_some_and(|it| it.is_in_use);
+    let would_park = node.keeper.as_ref().and_then(|it| it.linked).is_some_and(|it| it.is_in_use);
     node.disk.map(|fault| match fault {
         DiskFault::OldLog if would_park => {
             "it cannot delete its log from the data directory that it left before it resumed (make \
