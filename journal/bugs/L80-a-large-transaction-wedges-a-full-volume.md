@@ -1,6 +1,6 @@
 # A large transaction leaves a volume unable to write, on a disk of three times its data
 
-Status: partly fixed
+Status: fixed. The last two parts say how; the first are the earlier attempts.
 
 Found by: a tester, with the stock `sql` program on a small tmpfs. It is in release 0.3. It breaks P74, and loses nothing.
 
@@ -43,9 +43,6 @@ This assumes that old files are removed at once. In 197 random stories with prom
 `B` and the largest transaction, but for one, which is [L81](L81-kept-files-are-not-counted.md). In 94 where a removal could lag behind later appends, one reached 1.12, and three showed L81.
 Both cases above pass on a disk of five times the live data.
 
-**Tests.** In `crates/sdk/tests/volume/space.rs`, `known_issue_a_large_transaction_leaves_room_for_the_next_checkpoint` and `known_issue_a_long_backlog_stays_within_the_room` are expected to fail.
-`the_files_pass_their_room_by_at_most_twice_what_waits_for_acks` checks the true bound.
-
 ## Deletions
 
 While the files are past their room, a write that only deletes keys starts no checkpoint, and so waits for none. The checkpoint starts once it is acked, on the smaller state. If that
@@ -56,3 +53,29 @@ does not fit either, the instance ends, and the next launch can delete more. The
 **Tests.** `keys_can_be_deleted_while_no_checkpoint_fits` in `crates/sdk/tests/volume/space.rs`, beside the two expected failures.
 
 **What its tester tried.** A wedged volume acked one deletion in each of 30 launches, and then took writes again. A deletion still fails if it also names an absent key, or leaves a tombstone (X133).
+
+## A checkpoint in place of the log
+
+Writes that would take the logs past their limit go into none. The store already shows the whole backlog, so one snapshot holds it all, and an empty
+write carries the hash. An unfinished checkpoint is removed first. The peak is then the limit and one checkpoint, for any size of transaction.
+
+It was thought that this needs a new format. It does not: the checkpoint and its log start from the digest of a record of no bytes, which no replay can reach.
+The files look just as if a log had been written and removed, so release 0.5 boots on them, and a standby does what it does after any gap.
+
+**Cost.** Such writes wait for a whole checkpoint, and a standby loads afresh. With 16,384 writes or more in the queue, one advance cannot cover them, so the old bound holds.
+
+**Tests.** `large_transactions_and_long_backlogs_stay_within_the_room` and `a_crash_at_any_step_leaves_all_or_none_of_a_transaction_that_skips_the_log` in `space.rs`, and
+`every_row_can_be_updated_again_and_again_on_a_disk_of_three_times_the_data` in `crates/cli/tests/cluster/full_disks.rs`.
+
+## Room for deletions
+
+With that fixed, `kv` was made to grow until a disk of 4 or 40 MiB was full. No deletion could then be written. So the disk now says when an append has left under 1 MiB, and only
+a deletion is acked there. The next launch cuts the refused record off before it writes. SQL deletes by writing pages, so it marks each commit that leaves more zeros than it found.
+
+**Rejected.** A file that holds the room. It would also help when something else fills the disk, but every copy, mirror and check of a directory would meet a new kind of file.
+
+**Cost.** A `fstatvfs` for each append, a lookup for each key that is written, and a count of the zeros in each page that SQL writes. A disk that something else has filled still takes no deletion.
+
+**What failed.** The first version let a deletion go first only when the files were past their room. A launch that had to replace a small checkpoint then failed its deletion in doubt.
+
+**Tests.** The first two in `full_disks.rs`.
