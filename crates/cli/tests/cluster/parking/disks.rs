@@ -233,8 +233,8 @@ fn one_that_cannot_delete_that_log_acks_nothing_until_it_is_restarted_without_th
     for node in [&nodes[1], &nodes[0]] {
         node.start().unwrap();
         eventually("its old log stays", || has_fault(&nodes[0], DiskFault::OldLog).then_some(()));
-        mesh.status_when("the way out is named", |it| {
-            it["nodes"][0]["note"].as_str().is_some_and(|it| it.contains("will resume again"))
+        eventually("the way out is named", || {
+            run(&mut mesh.command(&["status", "--timeout=2"])).stdout.find("will resume again")
         });
         nodes[0].stop().unwrap();
     }
