@@ -29,8 +29,9 @@ def assert_saves_and_checks(python: Python) -> None:
         ("pause(); migrate()", (True, False)),
         ("migrate(before=pause)", (False, True)),
         ("migrate(after=pause)", (False, True)),
+        ("pause(); connection.constraint_checks_disabled().__enter__()", (True, False)),
     ],
-    ids=["start", "statement", "end"],
+    ids=["start", "statement", "end", "by_hand"],
 )
 def test_django_is_as_before_once_an_outage_has_failed_a_migration(
     mesh: Mesh, start: Start, call: str, flags: tuple[bool, bool]
@@ -39,6 +40,14 @@ def test_django_is_as_before_once_an_outage_has_failed_a_migration(
     python = start(*DJANGO, PAUSE, *MIGRATION, timeout=3)
     assert fail_after_pause(mesh, python, call) == flags
     assert_saves_and_checks(python)
+
+
+def test_a_migration_and_its_record_are_one_commit(start: Start) -> None:
+    python = start(*DJANGO, "management.call_command('migrate', 'sessions', 'zero', verbosity=0)")
+    python.run("commit = connection.commit", "connection.commit = lambda: (commit(), 1 / 0)")
+    failure = python.failure("management.call_command('migrate', verbosity=0)")
+    assert failure["error"] == "ZeroDivisionError"
+    assert "django_session" in start(*DJANGO)("connection.introspection.table_names()")
 
 
 def test_so_it_is_once_a_lock_has_failed_one(start: Start) -> None:

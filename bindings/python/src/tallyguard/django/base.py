@@ -131,6 +131,13 @@ class DatabaseWrapper(base.DatabaseWrapper):
     def is_in_memory_db(self) -> bool:
         return False
 
+    def disable_constraint_checking(self) -> bool:
+        try:
+            return bool(super().disable_constraint_checking())
+        except BaseException:
+            self.enable_constraint_checking()
+            raise
+
     def enable_constraint_checking(self) -> None:
         try:
             super().enable_constraint_checking()

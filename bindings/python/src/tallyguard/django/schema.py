@@ -9,8 +9,23 @@ from typing import Any, Self
 from django.db.backends.sqlite3 import schema
 
 
+class _Unnoticed(list[object]):
+    """Django records a migration within its transaction only if it sees no deferred statement."""
+
+    def __bool__(self) -> bool:
+        return False
+
+
 class DatabaseSchemaEditor(schema.DatabaseSchemaEditor):
     """After a failure, Django's can stay in its transaction, or leave foreign keys off."""
+
+    @property
+    def deferred_sql(self) -> list[object]:
+        return self._deferred
+
+    @deferred_sql.setter
+    def deferred_sql(self, statements: list[object]) -> None:
+        self._deferred = _Unnoticed(statements) if self.atomic_migration else statements
 
     def __enter__(self) -> Self:
         with ExitStack() as ending:
