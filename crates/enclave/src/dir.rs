@@ -41,7 +41,7 @@ impl FileId {
 /// Holds a directory for one process, until it is dropped or the process ends.
 #[derive(Debug)]
 pub struct DirLock {
-    _held: OwnedFd,
+    held: OwnedFd,
 }
 
 /// Makes a directory's creations, removals and renamings durable. See [`Dir::prepare_sync`].
@@ -150,8 +150,26 @@ impl Dir {
                 let why = format!("another process is using the directory {:?}", self.0.path);
                 Err(io::Error::new(ErrorKind::ResourceBusy, why))
             }
-            locked => Ok(locked.map(|()| DirLock { _held: held })?),
+            locked => Ok(locked.map(|()| DirLock { held })?),
         }
+    }
+
+    /// Like [`Self::lock`], but another process can [join](Self::join_lock) this one.
+    pub fn lock_to_share(&self) -> io::Result<DirLock> {
+        let lock = self.lock()?;
+        rustix::fs::flock(&lock.held, FlockOperation::NonBlockingLockShared)?;
+        Ok(lock)
+    }
+
+    /// Keeps up the lock of a process that shares it, even after that one has ended.
+    pub fn join_lock(&self) -> io::Result<DirLock> {
+        // Coming first would keep that process out.
+        if self.lock().is_ok() {
+            return Err(io::Error::other(format!("no process is using {:?}", self.0.path)));
+        }
+        let held = rustix::fs::openat(self, ".", DIRECTORY, Mode::empty())?;
+        rustix::fs::flock(&held, FlockOperation::NonBlockingLockShared)?;
+        Ok(DirLock { held })
     }
 
     /// Fails with `NotFound` if the directory has been deleted, moved or replaced since it was

@@ -129,7 +129,7 @@ fn run(
         return Err(LaunchFailure::TooManyPeers(peers.len()));
     }
     let credentials = Arc::new(credentials);
-    let lock = (!matches!(start, StartMode::Second(_))).then(|| disk::lock(&dir)).transpose()?;
+    let lock = disk::lock(&dir, matches!(start, StartMode::Second(_)))?;
     let lack_of_room = match &start {
         StartMode::Found => check_writable(&dir).map(|()| None)?,
         // Meanwhile it answers for any member that is parked here.

@@ -18,18 +18,25 @@ const PERIOD: Duration = Duration::from_secs(1);
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(5);
 
-/// Keeps every other node out of `dir`.
-pub fn lock(dir: &Dir) -> io::Result<DirLock> {
+/// A recovery node takes a free lock as proof that every launch of the seat has stopped.
+pub struct SeatLock {
+    _held: DirLock,
+    take: fn(&Dir) -> io::Result<DirLock>,
+}
+
+/// Keeps every other node out of `dir`, but for the seat's second launch.
+pub fn lock(dir: &Dir, is_second: bool) -> io::Result<SeatLock> {
     let started = Instant::now();
+    let take = if is_second { Dir::join_lock } else { Dir::lock_to_share };
     loop {
-        match dir.lock() {
+        match take(dir) {
             Err(why) if why.kind() == ErrorKind::ResourceBusy => {
                 if started.elapsed() > LOCK_TIMEOUT {
                     return Err(io::Error::other(format!("{why}; give each node its own")));
                 }
                 std::thread::sleep(RETRY_PAUSE)
             }
-            locked => return locked,
+            locked => return Ok(SeatLock { _held: locked?, take }),
         }
     }
 }
@@ -43,8 +50,7 @@ pub enum Chore {
 
 pub struct Caretaker {
     pub dir: Dir,
-    /// A second launch has none, since the first holds it.
-    pub lock: Option<DirLock>,
+    pub lock: SeatLock,
     /// The directory to move to, once no other process has it.
     pub offered: Option<Dir>,
     /// The node was launched on a full disk, and begins no log until there is room.
@@ -104,9 +110,7 @@ impl Caretaker {
 
     fn try_move(&mut self) -> io::Result<()> {
         let Some(dir) = &self.offered else { return Ok(()) };
-        if let Some(lock) = &mut self.lock {
-            *lock = dir.lock()?;
-        }
+        self.lock._held = (self.lock.take)(dir)?;
         let old = std::mem::replace(&mut self.dir, dir.clone());
         self.offered = None;
         let has_no_log = LogFileName::list(&old)

@@ -14,13 +14,13 @@ use crate::log::{
 use crate::mailbox::Mailbox;
 use crate::monitor::Metrics;
 use crate::stopping::OpenLog;
-use caretaker::{Caretaker, Chore};
+use caretaker::{Caretaker, Chore, SeatLock};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 use tallyguard_control::settings::JOINED;
-use tallyguard_enclave::{Dir, DirLock, FileId};
+use tallyguard_enclave::{Dir, FileId};
 use tallyguard_mesh::{LogRecord, Node, RecordUpdate, Retention};
 use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::disk::DiskFault;
@@ -88,7 +88,7 @@ pub struct NodeDisk {
 
 impl NodeDisk {
     pub fn start(
-        (dir, lock): (Dir, Option<DirLock>),
+        (dir, lock): (Dir, SeatLock),
         lack_of_room: Option<io::Error>,
         credentials: &Arc<Credentials>,
         after_sync: AfterSync,

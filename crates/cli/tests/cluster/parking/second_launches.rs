@@ -1,10 +1,14 @@
 //! Cells that need both voters of a seat whose vote is passing on.
 
-use super::{all_can_park, assert_kept, await_logged, load};
-use crate::support::{Local, Signal, TIMEOUT, eventually, freeze, signal};
+use super::{all_can_park, assert_kept, await_logged, load, pids, three_that_stay_down};
+use crate::support::{Local, Signal, TIMEOUT, eventually, freeze, run, signal};
+use std::fs;
 use std::time::Duration;
 use tallyguard_adversary::test_node;
+use tallyguard_control::settings::StartMode;
 use tallyguard_dev::LocalNode;
+use tallyguard_supervisor::node::{NodeJob, Ports};
+use tallyguard_supervisor::supervisor::FirstLaunch;
 
 /// Long enough for a change of voters to be seen while it is open.
 const SLOW_SYNC: Duration = Duration::from_millis(100);
@@ -14,18 +18,19 @@ fn has_a_swap_open(node: &LocalNode) -> bool {
 }
 
 fn has_logged(node: &LocalNode, words: &str) -> bool {
-    std::fs::read_to_string(&node.log).unwrap().contains(words)
+    fs::read_to_string(&node.log).unwrap().contains(words)
 }
 
 /// Restarts seat 0, and pauses seat 2 in the change of voters. Says whether seat 0 then needed a
 /// second launch, which it does not if the pause came late.
-fn pause_a_voter_in_a_swap(mesh: &Local) -> bool {
+fn pause_a_voter_in_a_swap(mesh: &Local, while_stopped: impl Fn(&LocalNode)) -> bool {
     let nodes = mesh.local.nodes();
     let old = all_can_park(mesh)["nodes"][0]["member"].clone();
     for node in &nodes[1..] {
         test_node::delay_syncs(&node.process().unwrap(), SLOW_SYNC).unwrap();
     }
     nodes[0].stop().unwrap();
+    while_stopped(&nodes[0]);
     nodes[0].start().unwrap();
     let is_over = || {
         let view = nodes[1].status(TIMEOUT).ok().and_then(|it| it.view);
@@ -40,14 +45,14 @@ fn pause_a_voter_in_a_swap(mesh: &Local) -> bool {
     })
 }
 
-fn lose_a_voter_in_a_swap(then: impl Fn(&[LocalNode])) {
+fn lose_a_voter_in_a_swap(while_stopped: impl Fn(&LocalNode), then: impl Fn(&Local, &[LocalNode])) {
     let mesh = Local::with_slowable_disks(3);
     let (load, nodes) = (load(&mesh), mesh.local.nodes());
-    while !pause_a_voter_in_a_swap(&mesh) {
+    while !pause_a_voter_in_a_swap(&mesh, &while_stopped) {
         signal(nodes[2].pid().unwrap(), Signal::CONT);
     }
     nodes[2].kill();
-    then(nodes);
+    then(&mesh, nodes);
     load.progress(20);
     nodes[2].start().unwrap();
     all_can_park(&mesh);
@@ -56,14 +61,54 @@ fn lose_a_voter_in_a_swap(then: impl Fn(&[LocalNode])) {
 
 #[test]
 fn a_cell_of_three_outlives_a_killed_voter_while_another_seats_vote_passes_on() {
-    lose_a_voter_in_a_swap(|_| {});
+    lose_a_voter_in_a_swap(|_| {}, |_, _| {});
 }
 
 #[test]
 fn both_voters_of_a_seat_park_when_its_node_is_stopped() {
-    lose_a_voter_in_a_swap(|nodes| {
-        await_logged(&nodes[0], "resuming the parked member");
-        nodes[..2].iter().for_each(|node| node.stop().unwrap());
-        nodes[..2].iter().for_each(|node| node.start().unwrap());
+    lose_a_voter_in_a_swap(
+        |_| {},
+        |_, nodes| {
+            let has_resumed = || has_logged(&nodes[0], "resuming the parked member");
+            eventually("both run", || (has_resumed() || !has_a_swap_open(&nodes[0])).then_some(()));
+            nodes[..2].iter().for_each(|node| node.stop().unwrap());
+            nodes[..2].iter().for_each(|node| node.start().unwrap());
+        },
+    );
+}
+
+#[test]
+fn status_says_what_a_seat_lacks_that_was_restarted_on_an_empty_disk() {
+    let old = |node: &LocalNode| node.data_dir.with_extension("old");
+    let take_the_disk = |node: &LocalNode| {
+        fs::remove_dir_all(old(node)).ok();
+        fs::rename(&node.data_dir, old(node)).unwrap();
+    };
+    lose_a_voter_in_a_swap(take_the_disk, |mesh, nodes| {
+        eventually("it says so, unless the change was over after all", || {
+            let status = run(&mut mesh.command(&["status", "--timeout=2"])).stdout;
+            (status.contains("copy the old files in") || !has_a_swap_open(&nodes[0])).then_some(())
+        });
+        for file in fs::read_dir(old(&nodes[0])).unwrap().map(Result::unwrap) {
+            fs::rename(file.path(), nodes[0].data_dir.join(file.file_name())).unwrap();
+        }
     });
+}
+
+/// It could park after the keeper has given up its members.
+#[test]
+fn no_recovery_node_starts_beside_a_second_launch_that_has_outlived_the_first() {
+    let mesh = three_that_stay_down();
+    let (node, keeper) = (&mesh.local.nodes()[0], pids(&mesh.status(), "keeper_pid")[0]);
+    let charter = Box::new(mesh.local.charters()[0].clone());
+    // Or it would learn that it is not needed.
+    freeze(keeper);
+    let job = NodeJob { ports: Ports::Free, ..node.job() };
+    let second = job.launch(|_| Ok(StartMode::Second(charter.clone()))).unwrap();
+    freeze(second.enclave.pid());
+    signal(keeper, Signal::CONT);
+    node.start_to(FirstLaunch::Recover(charter.clone())).unwrap_err();
+    await_logged(node, "another process is using the directory");
+    drop(second);
+    eventually("it starts", || node.start_to(FirstLaunch::Recover(charter.clone())).ok());
 }

@@ -94,7 +94,7 @@ pub(super) fn report(
     let restart_obstacle = answer.and_then(|node| node.restart_obstacle);
     let notes = [
         note.map(String::from),
-        parked.map(|it| why_still_parked(it, disk)),
+        parked.zip(answer).map(|(parking, node)| why_still_parked(parking, node)),
         (!lost.is_empty()).then(|| format!("has cut or slow links to seats {lost:?}")),
         answer.and_then(explain_disk),
         restart_obstacle.map(|obstacle| obstacle.to_string()),
@@ -134,12 +134,19 @@ fn explain_disk(node: &NodeStatus) -> Option<String> {
     })
 }
 
-fn why_still_parked(parking: ParkingStatus, disk: Option<DiskFault>) -> String {
+fn why_still_parked(parking: ParkingStatus, node: &NodeStatus) -> String {
     match parking.refusal {
         Some(refusal) => format!("cannot resume yet: {refusal}"),
-        None if disk.is_some() => "cannot resume yet".into(),
+        None if node.disk.is_some() => "cannot resume yet".into(),
         None if parking.lacks_log => {
             "cannot resume: its disk lacks the log that it parked with; put that disk back".into()
+        }
+        // Only the second launch knows more, and no tool can reach that.
+        None if node.view.is_some() => {
+            "runs one member, and needs a second launch for the other. If this lasts, see the node's \
+             log: either its disk lacks the log of that member (copy the old files in), or \
+             `tallyguard node` cannot start that launch, as before release 0.6"
+                .into()
         }
         None => "is resuming".into(),
     }
