@@ -87,3 +87,8 @@ No rule can tell the two stories apart, and the second must be recovered. The sa
 | A counter in hardware | The platform has none, which is why the mesh exists. |
 
 `log_choice_model` finds this loss with `OneOldLogIsUnwitnessed`, and `a_log_that_lost_just_its_last_frames_has_the_very_files_that_it_had_before_them` shows step 3 on real files.
+
+## The mark of a learner that is admitted twice
+
+Seed 1929 failed the simulator's check that a resume changes nothing which a recovery is offered. A spare had been evicted, and an uncommitted entry admitted it again. Any checkpoint drops such a
+member's mark, but a replay kept it. Nothing rested on it, since the spare had never voted. Both now keep the marks of committed members only, and the check is unchanged.

@@ -21,7 +21,7 @@ recovery may rely on it.
 | `me` | The member is the baton's. The keeper lets no launch take it that is older than the one that parked. |
 | `stage`, `parking` | See below. |
 | `failure_detector`, `via_follower` | Their numbers start with the hop, so no late answer fits a new question. The rest is heard again. |
-| `credentials`, `retention`, `configured_seats`, `restart_obstacle`, `wall_clock`, `host_time`, `now` | The launch's own, from its platform and host |
+| `credentials`, `is_second`, `retention`, `configured_seats`, `restart_obstacle`, `wall_clock`, `host_time`, `now` | The launch's own, from its platform and host |
 | `took_part_in_founding`, `cache` | Used only before a launch has the state |
 | `halt_challenge` | New, so halt orders expire, as at any restart. |
 | `halt_tickets`, `halts_by_signers`, `status_tickets` | Dropped with their callers' links. No answer had left. |
@@ -37,7 +37,7 @@ recovery may rely on it.
 | `rules` | In the baton |
 | `adoption` | The keeper that gave the baton had the secret. Any other is adopted by an entry. |
 | `speakers` | Heard again with each heartbeat. An earlier launch of a peer has stopped, so its messages are only late. |
-| `resumer`, `outbox`, `asked_for`, `resumed`, `resumed_at`, `arrival`, `noted`, `lacks_keeper`, `lacks_log`, `has_unfit_log` | The launch's own dealings with its keeper |
+| `resumer`, `outbox`, `askers`, `asked_for`, `resumed`, `resumed_at`, `arrival`, `noted`, `lacks_keeper`, `lacks_log`, `has_unfit_log` | The launch's own dealings with its keeper |
 
 ## [`Member`](../crates/mesh/src/member/mod.rs)
 
@@ -92,7 +92,7 @@ recovery may rely on it.
 |---|---|
 | `note` | See below. |
 | `dir` | The launch must find the noted log in its own. If that is changed after the log was read, it counts as left. |
-| `left` | Cannot be kept, since these are open directories. So a node that has any does not park. |
+| `left` | Cannot be kept, since these are open directories. So a node that has left one does not park. The supervisor names those that were left before the resume to each launch. |
 | `keys`, `unused` | Numbers of files and frames start with the hop, so no nonce repeats. |
 | `layout` | Always blocks |
 | `marker`, `sizes`, `tell` | The same in every launch |

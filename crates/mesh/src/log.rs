@@ -175,7 +175,8 @@ impl ReplayedLog {
         let replayed = replay.finish()?;
         // Or a host could have its node join again and again, until no report fitted a message.
         if let Some(Marks { heard, .. }) = &mut marks {
-            heard.retain(|it, _| replayed.memberships.iter().any(|of| of.members.contains_key(it)));
+            // A checkpoint keeps the same ones, since a mark is heard only from a committed member.
+            heard.retain(|it, _| replayed.memberships[0].members.contains_key(it));
         }
         Ok(Some(Self { marks, ..Self::new(member, replayed) }))
     }
