@@ -8,7 +8,8 @@ pub const TICK: Duration = Duration::from_millis(100);
 /// Settings that trade time and space. None of them can weaken a promise.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Options {
-    /// How long the boot, and each call, waits before it fails as unavailable.
+    /// How long the boot, and each call, waits before it fails as unavailable. A boot's time starts
+    /// again at the mesh's first answer.
     /// The time in which a boot reads its disk does not count, as long as each operation ends within it.
     pub timeout: Duration,
     /// A checkpoint is made once the log outgrows both the live data and this many bytes.

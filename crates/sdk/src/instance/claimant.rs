@@ -58,6 +58,7 @@ pub(crate) struct Claimant {
     attempts: u32,
     /// Ticks in which the storage did nothing. A large volume on a slow disk must still boot.
     idle_ticks: u64,
+    has_heard: bool,
     /// How many of those have passed since the mesh last answered.
     silent_ticks: u64,
     /// How many have passed since the storage last answered a check. Its next answer excuses them.
@@ -89,6 +90,7 @@ impl Claimant {
             is_gaining: false,
             attempts: 1,
             idle_ticks: 0,
+            has_heard: false,
             silent_ticks: 0,
             storage_ticks: 0,
             timeout_ticks,
@@ -292,6 +294,10 @@ impl Claimant {
             _ => return Ok(None),
         };
         let record = heard.record?;
+        // The claim takes commits of its own, so it gets a whole timeout too.
+        if !std::mem::replace(&mut self.has_heard, true) {
+            self.idle_ticks = 0;
+        }
         self.silent_ticks = 0;
         if matches!(command, Command::Fence { .. }) && record.owner.is_some() {
             // A rival has claimed first. Its acked writes need not be in the answer to a fence.

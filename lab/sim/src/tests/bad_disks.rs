@@ -291,15 +291,15 @@ fn slow_cell(sync: Duration, seed: u64) -> Checked<World> {
     Ok(world)
 }
 
-/// Expected to fail: an election and a boot take several commits in a row.
-#[test]
-#[should_panic = "with syncs of 2s, the boot ended Some(Unavailable"]
-fn known_issue_a_boot_after_the_leaders_death_succeeds_on_very_slow_disks() {
-    for (sync, seed) in [100, 2000].into_iter().flat_map(|it| (0..4).map(move |n| (ms(it), n))) {
+fn boot_after_the_leaders_death(sync: Duration, owner_runs: bool) {
+    for seed in 0..4 {
         let mut world = slow_cell(sync, seed).unwrap();
         world.plan.hosts_meddle = false;
         world.plan.options.timeout = ms(10_000);
         assert!(world.run_until(CALM_TIMEOUT, |world| world.leader(0).is_some()).unwrap());
+        if !owner_runs {
+            world.running(0).into_iter().for_each(|owner| world.kill_program(owner));
+        }
         world.end_node(leader(&world), Death::Kill);
         let id = world.launch_on_true_disk(0);
         let is_over = |world: &World| world.programs[id].booting.is_none();
@@ -307,6 +307,18 @@ fn known_issue_a_boot_after_the_leaders_death_succeeds_on_very_slow_disks() {
         let program = &world.programs[id];
         assert!(program.has_booted, "with syncs of {sync:?}, the boot ended {:?}", program.ended);
     }
+}
+
+#[test]
+fn a_boot_whose_read_and_claim_are_each_answered_in_time_succeeds() {
+    boot_after_the_leaders_death(ms(1000), false);
+}
+
+/// Expected to fail: an election and a boot take several commits in a row.
+#[test]
+#[should_panic = "with syncs of 2s, the boot ended Some(Unavailable"]
+fn known_issue_a_boot_after_the_leaders_death_succeeds_on_very_slow_disks() {
+    [100, 2000].into_iter().for_each(|sync| boot_after_the_leaders_death(ms(sync), true));
 }
 
 #[test]
