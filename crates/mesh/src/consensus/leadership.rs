@@ -218,9 +218,9 @@ mod tests {
         let founders = (0..3).map(|seat| (seat.into(), Peer::vacant(id(seat))));
         let state = State::blank_at(5).found(0, founders);
         let (mut me, mut now) = (Consensus::resume(id(1), &state, &[], 3, None), Duration::ZERO);
-        me.campaign_if_due(now, |_| 0);
         let yields_to = |(has_met, rival)| {
             me.met_member(id(has_met));
+            me.campaign_if_due(now, |_| 0);
             now += Duration::from_secs(5);
             me.campaign_if_due(now, |_| 0);
             let (msg_type, index, log_term) =
