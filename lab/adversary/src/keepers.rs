@@ -1,5 +1,6 @@
 //! A host's powers over its keeper: it can clone it, hide it, and sit between it and a node.
 
+use crate::baton_race::BatonRace;
 use crate::disk::Snapshot;
 use crate::guest::LONG_WAIT;
 use crate::mesh::HostileMesh;
@@ -77,7 +78,12 @@ impl HostileMesh {
         Ok(SpareDisk { job, _dir: dir })
     }
 
-    pub fn tap_keeper(&self, node: usize, disk: &SpareDisk) -> Result<KeeperTap> {
+    pub fn tap_keeper(
+        &self,
+        node: usize,
+        disk: &SpareDisk,
+        race: Option<Arc<BatonRace>>,
+    ) -> Result<KeeperTap> {
         let job = self.nodes()[node].job();
         let machine =
             self.dir().machine(&self.dir().cell(Some(&job.cell))?.seat(job.seat)?.machine)?;
@@ -87,7 +93,8 @@ impl HostileMesh {
         let links = tap.links.clone();
         thread::spawn(move || {
             for node in listener.incoming().map_while(Result::ok) {
-                let link = UnixStream::connect_addr(&keeper).map(|it| TappedLink::open(node, it));
+                let link = UnixStream::connect_addr(&keeper)
+                    .map(|it| TappedLink::open(node, it, race.clone()));
                 links.lock().unwrap().extend(link);
             }
         });
@@ -119,7 +126,7 @@ impl Drop for KeeperTap {
 }
 
 impl TappedLink {
-    fn open(node: UnixStream, keeper: UnixStream) -> Self {
+    fn open(node: UnixStream, keeper: UnixStream, race: Option<Arc<BatonRace>>) -> Self {
         let (node, keeper) = (Arc::new(node), Arc::new(keeper));
         let (to_node, from_keeper) = (node.clone(), keeper.clone());
         thread::spawn(move || io::copy(&mut &*from_keeper, &mut &*to_node));
@@ -128,6 +135,7 @@ impl TappedLink {
         link.reader = Some(thread::spawn(move || {
             let mut buffer = vec![0; 1 << 16];
             while let Ok(length @ 1..) = (&*node).read(&mut buffer) {
+                race.iter().for_each(|race| race.hold_if_a_request(&buffer[..length]));
                 let mut sent = sent.lock().unwrap();
                 sent.pieces.push(buffer[..length].into());
                 if sent.withheld_from.is_none() {
@@ -144,10 +152,15 @@ impl TappedLink {
         sent.withheld_from = Some(sent.pieces.len());
     }
 
+    /// Waits until the node has exited, and all that it sent has been passed on or withheld.
+    pub fn await_its_end(&mut self) {
+        self.reader.take().into_iter().for_each(|it| it.join().expect("it does not panic"));
+    }
+
     /// Call once the node has exited. It gives the keeper what was withheld, or else the node's last
     /// bytes again.
     pub fn deliver(&mut self) -> io::Result<()> {
-        self.reader.take().into_iter().for_each(|it| it.join().expect("it does not panic"));
+        self.await_its_end();
         let SentBytes { pieces, withheld_from } = &*self.sent.lock().unwrap();
         let first = withheld_from.unwrap_or(pieces.len().saturating_sub(1));
         (&*self.keeper).write_all(&pieces[first..].concat())

@@ -8,6 +8,7 @@
 #![forbid(unsafe_code)]
 
 pub mod attack;
+pub mod baton_race;
 pub mod caller;
 pub mod controls;
 pub mod demo;

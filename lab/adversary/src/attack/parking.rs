@@ -2,12 +2,14 @@
 //! and ends with the cell serving the latest state again.
 
 use super::trial::{Trial, broken};
+use crate::baton_race::BatonRace;
 use crate::disk::Snapshot;
 use crate::guest::{Guest, Instance, LONG_WAIT};
 use crate::keepers::{KeeperTap, SpareDisk, TappedLink};
 use crate::mesh::HostileMesh;
 use anyhow::{Context, Result, ensure};
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use tallyguard_control::settings::StartMode;
 use tallyguard_dev::LocalNode;
 use tallyguard_ops::cell::Cell;
@@ -29,12 +31,17 @@ pub fn old_disks(trial: &mut Trial) -> Result<String> {
     tried.and_then(|outcome| resumed.map(|()| outcome))
 }
 
-/// First each seat has a cloned keeper. Then two launches on each ask the true one for its baton.
+/// Two launches race for one baton. Then each seat has a cloned keeper, and then two launches.
 pub fn clones(trial: &mut Trial) -> Result<String> {
     let (mesh, owner) = (trial.mesh, trial.begin()?);
-    let old_volume = owner.snapshot()?;
+    let (old_volume, old_disks) = (owner.snapshot()?, mesh.copy_disks()?);
     trial.write(&owner)?;
-    let latest = park_all(mesh)?;
+    let mut latest = park_all(mesh)?;
+    // These nodes answer roll calls for their keepers, but cannot resume.
+    mesh.start_all(&old_disks)?;
+    let winners = race_for_a_baton(trial, &latest[0])?;
+    mesh.stop_all()?;
+    latest[0] = winners.first().context("the winner has stopped")?.clone();
     let copies = spare_disks(mesh, &latest)?;
     let keepers = all(copies.iter().map(SpareDisk::clone_keeper))?;
     let nodes = start_on(&copies, &FirstLaunch::Join)?;
@@ -42,11 +49,7 @@ pub fn clones(trial: &mut Trial) -> Result<String> {
     drop((nodes, keepers));
 
     let _taps = tap_keepers(mesh, &copies)?;
-    let rival = |copy: &SpareDisk| {
-        let job = NodeJob { ports: Ports::Free, ..copy.job.clone() };
-        Supervisor::start(job, FirstLaunch::Join, Policy::default())
-    };
-    let rivals = all(in_parallel(&copies, rival))?;
+    let rivals = all(in_parallel(&copies, start_rival))?;
     // Three seats start late, so that their rivals win.
     mesh.start_all(&latest[..2])?;
     let resumed = |late: &[NodeProcess]| {
@@ -74,10 +77,39 @@ pub fn clones(trial: &mut Trial) -> Result<String> {
     }
     mesh.await_keepers()?;
     trial.write(&owner)?;
-    if BTreeSet::from_iter(&members).len() < members.len() {
+    if winners.len() > 1 || BTreeSet::from_iter(&members).len() < members.len() {
         return broken("two launches resumed one member");
     }
     tried
+}
+
+/// Both launches on the first seat have asked before its keeper hears either. Returns the disks of
+/// those that resumed, which have then parked again.
+fn race_for_a_baton(trial: &Trial, parked: &Snapshot) -> Result<Vec<Snapshot>> {
+    let (mesh, race) = (trial.mesh, Arc::new(BatonRace::default()));
+    let disks = [mesh.spare_disk(0, parked)?, mesh.spare_disk(0, parked)?];
+    let taps = all(disks.iter().map(|disk| mesh.tap_keeper(0, disk, Some(race.clone()))))?;
+    let rivals = all(in_parallel(&disks, start_rival))?;
+    let has_resumed = |rival: &Supervisor| {
+        rival.process().is_some_and(|it| it.status().is_some_and(|status| status.applied > 0))
+    };
+    retry(LONG_WAIT, || match rivals.iter().any(has_resumed) {
+        true => Ok(()),
+        false if race.has_begun() => Err(unavailable!("neither rival has resumed")),
+        false => Err(unavailable!("a rival has not asked for the baton")),
+    })?;
+    ensure!(race.has_begun(), "a launch resumed before its rival had asked for the baton");
+    // The loser gets time to resume too.
+    std::thread::sleep(trial.timeout);
+    let winners = Vec::from_iter((0..disks.len()).filter(|&at| has_resumed(&rivals[at])));
+    stop(rivals)?;
+    taps.iter().filter_map(KeeperTap::take_latest_link).for_each(|mut link| link.await_its_end());
+    all(winners.into_iter().map(|at| Ok(disks[at].snapshot()?)))
+}
+
+fn start_rival(disk: &SpareDisk) -> Result<Supervisor> {
+    let job = NodeJob { ports: Ports::Free, ..disk.job.clone() };
+    Supervisor::start(job, FirstLaunch::Join, Policy::default())
 }
 
 /// Stops a seat's rival, and waits until its own node votes. A rival's baton fits only its own disk.
@@ -201,7 +233,7 @@ fn spare_disks(mesh: &HostileMesh, files: &[Snapshot]) -> Result<Vec<SpareDisk>>
 }
 
 fn tap_keepers(mesh: &HostileMesh, disks: &[SpareDisk]) -> Result<Vec<KeeperTap>> {
-    all(disks.iter().enumerate().map(|(node, disk)| mesh.tap_keeper(node, disk)))
+    all(disks.iter().enumerate().map(|(node, disk)| mesh.tap_keeper(node, disk, None)))
 }
 
 /// They listen at their seats' own addresses.
