@@ -15,3 +15,5 @@ its own. Once it has caught up, it judges each request again before the ack. The
 But acks of earlier calls often reached their client after the receipt, which is the first cause.
 
 **Fix.** The test waits for the answer to a write that was sent after the receipt. Its first version would still have passed if that write was acked and a later one refused. It now counts the acks.
+
+That count could still miss one late ack, since the writers had mostly been refused by then. So the test also keeps an idle program, whose only write is sent after the receipt and must be refused.

@@ -1,6 +1,7 @@
 //! Platforms, gateways and agents as child processes that cannot outlive us.
 
 use anyhow::{Context, Result, bail};
+use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::os::unix::process::CommandExt;
@@ -38,6 +39,13 @@ impl Daemons {
 
     pub fn pids(&self) -> &[u32] {
         &self.pids
+    }
+
+    /// How many have ended. None is reaped before this is dropped.
+    pub fn ended(&self) -> u32 {
+        let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        let pids = self.pids.iter().filter_map(|&pid| Pid::from_raw(pid as i32));
+        pids.filter(|&pid| !matches!(waitid(WaitId::Pid(pid), options), Ok(None))).count() as u32
     }
 }
 

@@ -113,6 +113,11 @@ impl LocalMesh {
         self.relays.pids()[self.ports.gateways.len()]
     }
 
+    /// How many of its relays and platforms have ended. Nothing restarts those.
+    pub fn ended_daemons(&self) -> u32 {
+        self.relays.ended() + self.platforms.ended()
+    }
+
     pub fn keys(&self) -> &Throwaway {
         &self.keys
     }

@@ -185,7 +185,7 @@ impl Report {
         let crashes = Some(self.mesh.crashes).filter(|count| *count > 0);
         (violations.map(|found| format!("broken promise: {found}")))
             .chain(unbootable.map(|found| format!("unbootable: {found}")))
-            .chain(crashes.map(|count| format!("nodes crashed by themselves: {count}")))
+            .chain(crashes.map(|count| format!("nodes or relays crashed by themselves: {count}")))
             .chain(missed)
             .collect()
     }
@@ -269,6 +269,6 @@ mod tests {
         let mut results = Results::default();
         assert!(Report::new(&results).failures.is_empty());
         results.mesh.crashes = 1;
-        assert_eq!(Report::new(&results).failures, ["nodes crashed by themselves: 1"]);
+        assert_eq!(Report::new(&results).failures, ["nodes or relays crashed by themselves: 1"]);
     }
 }

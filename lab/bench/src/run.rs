@@ -167,9 +167,10 @@ fn play(
             }
         }
         let mut watched = watched?;
-        if let Some(usage) = conductor.mesh.map(OwnMesh::read_usage) {
+        if let Some(mesh) = conductor.mesh {
+            let usage = mesh.read_usage();
             watched.max_rss_mib = usage.peak_rss_mib;
-            watched.crashes = usage.crashes;
+            watched.crashes = usage.crashes + mesh.other_crashes();
         }
         ensure!(!setup.signals.abort.load(Relaxed), Aborted);
         Ok((fleet, watched))

@@ -2,7 +2,7 @@
 //! when the recorder says that the run ended with none left.
 
 use crate::report::{Findings, Kind};
-use crate::volume::{Reign, Volume};
+use crate::volume::{Reign, Span, Volume};
 
 pub fn check(volume: &Volume, reigns: &[Reign], findings: &mut Findings) {
     if let Some(last) = volume.left_down() {
@@ -10,13 +10,25 @@ pub fn check(volume: &Volume, reigns: &[Reign], findings: &mut Findings) {
     }
     let mut next_boot = u64::MAX;
     for reign in reigns.iter().rev() {
-        // A boot that failed may have claimed all the same, but not from an owner that came later.
-        let failed = volume.instances.values().flat_map(|instance| &instance.failed_boots);
-        let rivals = failed.filter(|span| span.end >= reign.boot.span.start);
-        let first_rival = rivals.map(|span| span.start).fold(next_boot, u64::min);
-        if let Some(fenced) = reign.instance.fenced.filter(|fenced| fenced.end < first_rival) {
-            let message = format!("instance {:?} was fenced before any rival began", reign.name);
-            findings.add(Kind::FencedByNobody, fenced.line, message);
+        if let Some(fenced) = reign.instance.fenced.filter(|fenced| fenced.end < next_boot) {
+            // A boot that failed may have claimed all the same, but not from an owner that came later.
+            let overlaps = |boot: &Span| !boot.precedes(&reign.boot.span) && !fenced.precedes(boot);
+            let mut rivals =
+                volume.instances.iter().filter(|(_, it)| it.failed_boots.iter().any(overlaps));
+            let told = format!("instance {:?} was fenced", reign.name);
+            match rivals.clone().next() {
+                None => findings.add(
+                    Kind::FencedByNobody,
+                    fenced.line,
+                    told + " before any rival began",
+                ),
+                Some((name, _)) if rivals.all(|(_, it)| it.had_a_bad_disk) => {
+                    let message =
+                        format!("{told}, though each rival's disk was refused, as {name:?}'s was");
+                    findings.add(Kind::FencedByARefusedBoot, fenced.line, message);
+                }
+                Some(_) => {}
+            }
         }
         next_boot = next_boot.min(reign.boot.span.start);
     }

@@ -29,6 +29,8 @@ pub enum Kind {
     SeqReused,
     /// An instance was told that it was fenced, though it had no rival.
     FencedByNobody,
+    /// Its only rivals were refused for their disks, and so had no right to the volume.
+    FencedByARefusedBoot,
     Unbootable,
     NoProgress,
 }
@@ -48,6 +50,7 @@ impl From<Kind> for &'static str {
             Kind::CounterFell => "counter_fell",
             Kind::SeqReused => "seq_reused",
             Kind::FencedByNobody => "fenced_by_nobody",
+            Kind::FencedByARefusedBoot => "fenced_by_a_refused_boot",
             Kind::Unbootable => "unbootable",
             Kind::NoProgress => "no_progress",
         }

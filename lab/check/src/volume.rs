@@ -79,6 +79,8 @@ pub struct Instance {
     /// Those that succeeded, as with reads.
     pub boots: Vec<Boot>,
     pub failed_boots: Vec<Span>,
+    /// A boot was refused for what its disk held.
+    pub had_a_bad_disk: bool,
     pub writes: Vec<Write>,
     pub reads: Vec<Read>,
     /// The first write or read to be answered with `fenced`.
@@ -128,7 +130,12 @@ impl Volume {
                 let content = pairs.map(|(key, value)| (keys.number(key), tag(value))).collect();
                 instance.boots.push(Boot { span, counter: counter.unwrap_or(0), content });
             }
-            Op::Boot { .. } => return instance.failed_boots.push(span),
+            Op::Boot { .. } => {
+                let error = call.error.as_deref();
+                instance.had_a_bad_disk |=
+                    matches!(error, Some("missing" | "stale" | "forked" | "corrupt"));
+                return instance.failed_boots.push(span);
+            }
             Op::Write { seq, key, value, counter } => {
                 let (key, value) = (keys.number(key), value.as_deref().map(tag));
                 let counter = counter.unwrap_or(0);

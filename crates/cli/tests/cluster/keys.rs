@@ -97,7 +97,11 @@ fn a_host_is_revoked_under_load_and_stays_so_in_a_new_cell_and_after_a_move() {
         tallyguard order revoke-machine host-9 --yes 2>&1 || true";
     assert_says(&operator.shell(unasked), &["add --yes", "exit 2", "host-9 is not known here"]);
 
+    // Its one write is surely sent after the receipt, and no earlier refusal has stopped it.
+    let mut idle = crate::support::Program::start(&mut operator.kv("account-3")).booted();
     operator.turn_to(PAGE, "If a host's secrets leak").next_block();
+    let answer = idle.call(serde_json::json!({"op": "put", "key": "key", "value": "late"}));
+    assert_eq!(answer["error"], "revoked", "{answer}");
     // Four acks may be from before the receipt. A fifth write is sent after it, and must fail.
     let acked = load.acked();
     load.progress(5);
@@ -110,7 +114,7 @@ fn a_host_is_revoked_under_load_and_stays_so_in_a_new_cell_and_after_a_move() {
         written.iter().map(|it| it.failure.as_ref().unwrap()["error"].clone()).collect();
     assert_eq!(errors, ["revoked"; 3]);
     let printed = operator.next_block();
-    assert_eq!(printed.matches("revoked").count(), 4, "{printed}");
+    assert_eq!(printed.matches("revoked").count(), 5, "{printed}");
     operator.enrol("host-2");
     operator.turn_to("volumes.md", "Move a program to another host").rest();
     assert_says(&operator.shell(&BALANCE.replace("host-1", "host-2")), &[r#""value":"100""#]);

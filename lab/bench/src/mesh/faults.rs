@@ -7,7 +7,9 @@ use crate::workload::{Fault, FaultKind, Workload};
 use anyhow::Result;
 use rand::seq::SliceRandom;
 use rustix::process::Signal;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
+use tallyguard_control::settings::EXIT_REPLACED;
 use tallyguard_ops::in_parallel;
 use tallyguard_protocol::status::SeatState;
 
@@ -163,6 +165,12 @@ impl OwnMesh {
                 span.wait_out();
                 self.read_usage();
                 self.usage().clones.retain(|pid| !pids.contains(pid));
+                for clone in &clones {
+                    let exit = clone.process.enclave.try_wait()?;
+                    if exit.is_some_and(|exit| exit.code() != Some(EXIT_REPLACED.into())) {
+                        self.crashed_clones.fetch_add(1, Relaxed);
+                    }
+                }
             }
             _ => {}
         }

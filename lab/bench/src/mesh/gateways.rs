@@ -33,6 +33,7 @@ struct State {
     /// Those of earlier launches, and this launch's when it was last asked.
     past_hedges: u64,
     hedges: u64,
+    past_crashes: u32,
 }
 
 impl Gateway {
@@ -65,8 +66,14 @@ impl Gateway {
 
     /// SIGKILL.
     pub fn kill(&self) {
-        let past_hedges = self.hedges();
-        *self.state() = State { past_hedges, ..State::default() };
+        let (past_hedges, past_crashes) = (self.hedges(), self.crashes());
+        *self.state() = State { past_hedges, past_crashes, ..State::default() };
+    }
+
+    /// How many of its launches ended before they were killed.
+    pub fn crashes(&self) -> u32 {
+        let state = self.state();
+        state.past_crashes + state.process.as_ref().map_or(0, Daemons::ended)
     }
 
     /// Does nothing if it is down.

@@ -20,6 +20,7 @@ use gateways::Gateway;
 use link_faults::RELAYS;
 use std::path::Path;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 use tallyguard_adversary::mesh::{HostileMesh, Wiring};
 use tallyguard_adversary::net::Switchboard;
@@ -44,6 +45,7 @@ pub struct OwnMesh {
     /// Between the relays and the nodes, if a fault takes those links.
     client_ports: Switchboard,
     usage: Mutex<Usage>,
+    crashed_clones: AtomicU32,
     cores: Cores,
     _ports: Reserved,
 }
@@ -126,6 +128,7 @@ impl OwnMesh {
             to_gateways,
             client_ports,
             usage: Mutex::default(),
+            crashed_clones: AtomicU32::new(0),
             cores,
             _ports: ports,
         })
@@ -145,6 +148,12 @@ impl OwnMesh {
         site.upstreams = (0..workload.mesh.zones).map(upstreams).collect::<Result<_, _>>()?;
         site.gateways = self.gateways.iter().map(|gateway| gateway.address.to_string()).collect();
         Ok(site)
+    }
+
+    /// The crashes of every process but the seats' own nodes.
+    pub fn other_crashes(&self) -> u32 {
+        let gateways: u32 = self.gateways.iter().map(Gateway::crashes).sum();
+        gateways + self.hostile.ended_daemons() + self.crashed_clones.load(Relaxed)
     }
 
     /// How many requests the gateways have hedged so far.

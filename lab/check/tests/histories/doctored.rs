@@ -196,15 +196,18 @@ fn refusing_everything_does_not_pass() {
 }
 
 #[test]
-fn a_boot_that_failed_before_an_owner_began_is_no_rival_of_it() {
-    let kinds = |failed_at| {
+fn a_boot_that_failed_before_an_owner_began_or_for_its_disk_is_no_rival_of_it() {
+    let kinds = |error, failed_at| {
         let calls = after_two_writes(&[
-            refused("stale", boot("old", failed_at, 0, "")),
+            refused(error, boot("old", failed_at, 0, "")),
             boot("b", 40..50, 200, "k=2"),
             refused("fenced", read("b", 60..61, "k")),
             boot("c", 70..80, 300, "k=2"),
         ]);
         crate::kinds(&calls, Ending::Healed)
     };
-    assert_eq!([kinds(31..32), kinds(31..55)], [vec![FencedByNobody], vec![]]);
+    assert_eq!(kinds("unavailable", 31..32), [FencedByNobody]);
+    assert_eq!(kinds("unavailable", 31..55), []);
+    assert_eq!(kinds("stale", 31..32), [FencedByNobody]);
+    assert_eq!(kinds("stale", 31..55), [FencedByARefusedBoot]);
 }

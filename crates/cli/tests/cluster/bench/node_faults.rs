@@ -1,7 +1,7 @@
 //! Faults of nodes, gateways and zones.
 
 use super::{ARRIVALS, Bench, Report, play, with_faults};
-use crate::support::run;
+use crate::support::{Process, Signal, descendants, eventually, run, signal};
 
 #[test]
 fn a_killed_leader_and_a_killed_follower_rejoin_on_old_and_empty_disks() {
@@ -146,4 +146,28 @@ fn a_restarted_majority_fails_the_run_with_every_volume_unbootable() {
     assert_eq!(report.get("writes.max_ms"), 1000.0);
     run(&mut bench.tallyguard(&["check", "history"])).ok();
     assert_eq!(run(&mut bench.tallyguard(&["check", "history", "--healed"])).code, Some(1));
+}
+
+#[test]
+fn a_clone_a_gateway_or_an_agent_that_crashes_by_itself_fails_the_run() {
+    let fault = r#"at_s = 0, kind = "node-clone", target = "follower", for_s = 8"#;
+    let bench = Bench::new(&with_faults(&[fault]).replace("duration_s = 2", "duration_s = 9"));
+    let mut running = Process::spawn(&mut bench.command(&["--gateways", "2"]));
+    let read = |pid: u32, file| std::fs::read_to_string(format!("/proc/{pid}/{file}"));
+    let find = |what, is_it: &dyn Fn(u32) -> bool| {
+        eventually(what, || descendants(running.pid()).into_iter().find(|&pid| is_it(pid)))
+    };
+    let clone = find("a clone has linked to a peer", &|pid| {
+        let list = |dir| std::fs::read_dir(format!("/proc/{pid}/{dir}")).into_iter().flatten();
+        let mut files = list("fd").filter_map(|it| it.ok()?.path().read_link().ok());
+        let mut threads = list("task").flatten().map(|it| it.path().join("comm"));
+        files.any(|path| path.to_string_lossy().contains("/clone-"))
+            && threads.any(|it| std::fs::read_to_string(it).is_ok_and(|name| name.contains("peer")))
+    });
+    let relays = ["\0gateway\0", "\0agent\0"]
+        .map(|role| find(role, &|pid| read(pid, "cmdline").is_ok_and(|it| it.contains(role))));
+    [clone, relays[0], relays[1]].into_iter().for_each(|pid| signal(pid, Signal::KILL));
+    let report = String::from_iter(std::iter::from_fn(|| running.read_line()));
+    assert_eq!(Report(serde_json::from_str(&report).unwrap()).get("mesh.crashes"), 3.0);
+    assert_eq!(running.finish(), Some(1));
 }

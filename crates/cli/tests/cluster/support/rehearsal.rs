@@ -236,7 +236,7 @@ impl Rehearsal {
         serde_json::from_str(&self.shell("tallyguard status --json")).unwrap()
     }
 
-    fn kv(&self, volume: &str) -> Command {
+    pub fn kv(&self, volume: &str) -> Command {
         let mut kv = tallyguard();
         kv.current_dir(&self.dir).args(["run", "kv", "--machine", self.host]);
         kv.args([
