@@ -14,6 +14,7 @@ pub fn entry() -> Option<fn() -> ExitCode> {
         [first, name] if first == "enclave" => match name.to_str()? {
             "node" => Some(|| {
                 crate::aborts::stop_the_node_in_order();
+                crate::allocator::keep_large_blocks_off_the_heap();
                 tallyguard_node::main(DefaultPlatform::default())
             }),
             "verify" => Some(tallyguard_programs::verifier::main),

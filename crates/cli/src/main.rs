@@ -1,6 +1,7 @@
 //! The `tallyguard` command. Each subcommand is a thin file in [`commands`].
 
 mod aborts;
+mod allocator;
 mod arena;
 mod args;
 mod commands;

@@ -3,6 +3,7 @@
 //! Every crate that this file names is measured and trusted, and a test holds it to a list.
 
 mod aborts;
+mod allocator;
 
 use std::process::ExitCode;
 use tallyguard_enclave::DefaultPlatform;
@@ -13,6 +14,7 @@ fn main() -> ExitCode {
         #[cfg(target_env = "gnu")]
         keep_to_built_in_resolvers();
         aborts::stop_the_node_in_order();
+        allocator::keep_large_blocks_off_the_heap();
         return tallyguard_node::main(DefaultPlatform::default());
     }
     if args == ["--version"] {

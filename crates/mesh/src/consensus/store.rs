@@ -2,12 +2,15 @@
 
 use super::translate::{conf_state, entry_into_raft};
 use crate::state::{Entry, State};
+use bytes::{Bytes, BytesMut};
 use raft::eraftpb::{self, HardState, Snapshot};
 use raft::{Error, GetEntriesContext, RaftState, StorageError};
 use std::collections::VecDeque;
 
 /// The most that one call frees, so that it takes little time.
 const TRIM_STEP: usize = 4 << 20;
+/// Large enough that the allocator maps it by itself.
+const LARGEST_BLOCK: usize = 1 << 20;
 
 pub(super) struct RaftStorage {
     initial: RaftState,
@@ -15,6 +18,8 @@ pub(super) struct RaftStorage {
     base: (u64, u64),
     entries: VecDeque<Entry>,
     weight: usize,
+    /// What is left of the block that the latest entries are in.
+    room: BytesMut,
     /// The last entry applied, which is where a snapshot would be taken.
     pub applied: u64,
 }
@@ -28,6 +33,7 @@ impl RaftStorage {
             base: (state.index, state.term),
             entries: VecDeque::new(),
             weight: 0,
+            room: BytesMut::new(),
             applied: state.index,
         }
     }
@@ -52,7 +58,23 @@ impl RaftStorage {
         let replaced = self.entries.drain((first.index - self.base.0 - 1) as usize..);
         self.weight -= replaced.map(|entry| entry.weight()).sum::<usize>();
         self.weight += entries.iter().map(Entry::weight).sum::<usize>();
-        self.entries.extend(entries.iter().cloned());
+        for entry in entries {
+            let payload = self.pack(&entry.payload);
+            self.entries.push_back(Entry { payload, ..*entry });
+        }
+    }
+
+    /// Entries live for minutes and have every size. Kept apart, they would fill the heap with holes.
+    fn pack(&mut self, payload: &Bytes) -> Bytes {
+        if payload.len() > LARGEST_BLOCK / 8 {
+            return payload.clone();
+        }
+        if self.room.capacity() < payload.len() {
+            let size = (self.weight / 16).clamp(payload.len(), LARGEST_BLOCK);
+            self.room = BytesMut::with_capacity(size);
+        }
+        self.room.extend_from_slice(payload);
+        self.room.split().freeze()
     }
 
     /// Drops old entries down to `kept_weight`, but none after `up_to`.
@@ -114,5 +136,29 @@ impl raft::Storage for RaftStorage {
         snapshot.mut_metadata().index = self.applied;
         snapshot.mut_metadata().term = self.term(self.applied)?;
         Ok(snapshot)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn entries_of_every_size_are_kept_whole_in_a_few_blocks_that_go_with_them() {
+        let payload = |index: u64| Bytes::from(vec![index as u8; (index * 37 % 3000) as usize]);
+        let (mut store, kept) = (RaftStorage::new(&State::blank_at(5)), 24 << 20);
+        let held = allocation_counter::measure(|| {
+            for index in 1..100_000 {
+                store.append(&[Entry {
+                    term: 1,
+                    index,
+                    changes_members: false,
+                    payload: payload(index),
+                }]);
+                store.trim(index, kept);
+            }
+        });
+        assert!(store.entries.iter().all(|entry| entry.payload == payload(entry.index)));
+        assert!(held.count_current < 100 && held.bytes_current < 9 * kept as i64 / 8, "{held:?}");
     }
 }
