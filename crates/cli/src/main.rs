@@ -7,7 +7,9 @@ mod args;
 mod commands;
 mod dev_time;
 mod enclave;
+mod errands;
 mod failure;
+mod known_addresses;
 mod launch_warnings;
 mod launcher;
 mod stopping;
@@ -31,6 +33,9 @@ struct Cli {
 fn main() -> ExitCode {
     if let Some(enclave) = enclave::entry() {
         return enclave();
+    }
+    if let Some(exit) = errands::run() {
+        return exit;
     }
     let cli = Cli::try_parse().unwrap_or_else(|error| failure::exit_on_bad_arguments(error));
     let run = |output| {

@@ -2,8 +2,9 @@
 
 use super::held::HeldFiles;
 use super::inherited::{CHANGED, InheritedFiles, STORE, about};
+use super::intrusion::IntrusionWatch;
 use super::needed::NeededFiles;
-use super::notice::Notice;
+use super::notice::LockNotice;
 use crate::fingerprint::Fingerprinter;
 use crate::{BootFiles, DiskOp, DiskReply, DiskResult, FileKind, FileName};
 use std::fs::File;
@@ -45,8 +46,9 @@ struct Growing {
     /// With the zeros.
     length: u64,
     content: Box<Fingerprinter>,
+    watch: IntrusionWatch,
     /// Under a log's name. It shows a boot that this directory is no copy.
-    _presence: Option<Notice>,
+    _presence: Option<LockNotice>,
 }
 
 impl Directory {
@@ -119,7 +121,7 @@ impl Directory {
         let files: Vec<_> = names.iter().filter_map(|name| FileName::parse(name)).collect();
         let is_booting = self.slot(FileKind::Log).is_none();
         let newest_log = files.iter().filter(|it| is_booting && it.kind == FileKind::Log).max();
-        let writer = newest_log.and_then(|log| Notice::read(&self.dir, &log.to_string()));
+        let writer = newest_log.and_then(|log| LockNotice::read(&self.dir, &log.to_string()));
         let mut held = self.held();
         let is_contested = held.is_some();
         let held = held.insert(HeldFiles::default());
@@ -131,25 +133,39 @@ impl Directory {
 
     fn read(&self, name: FileName, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let (name, mut bytes) = (name.to_string(), Vec::with_capacity(length));
-        let (found, held) = (self.dir.open_if_regular(&name)?, self.held());
-        if let Some(mut file) = found.as_ref().or_else(|| held.as_ref()?.get(&name)) {
+        self.with_open_file(&name, |mut file| {
             file.seek(SeekFrom::Start(offset))?;
-            file.take(length as u64).read_to_end(&mut bytes)?;
-        }
+            file.take(length as u64).read_to_end(&mut bytes).map(drop)
+        })?;
         Ok(bytes)
+    }
+
+    /// A standby may be paused in here for good. Its notice lets the owner take back the file's room.
+    fn with_open_file(
+        &self,
+        name: &str,
+        read: impl FnOnce(&File) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let held = self.held();
+        let held = held.as_ref().and_then(|it| it.get(name));
+        let _notice =
+            held.is_none().then(|| LockNotice::post(&self.dir, &passing_read_of(name), 0));
+        self.dir.open_if_regular(name)?.as_ref().or(held).map_or(Ok(()), read)
     }
 
     fn append(&self, name: FileName, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let mut slot = self.slot(name.kind);
         let directory = (offset == 0).then(|| self.dir.prepare_sync()).transpose()?;
         if offset == 0 {
+            let file = self.create(name)?;
             *slot = Some(Growing {
                 name,
-                file: self.create(name)?.into(),
+                watch: IntrusionWatch::begin(&file),
+                file: file.into(),
                 length: 0,
                 content: Box::default(),
                 _presence: (name.kind == FileKind::Log)
-                    .then(|| Notice::post(&self.dir, &name.to_string(), 0)),
+                    .then(|| LockNotice::post(&self.dir, &name.to_string(), 0)),
             });
         }
         let growing = slot.as_mut().filter(|open| open.name == name).ok_or(ErrorKind::NotFound)?;
@@ -162,7 +178,8 @@ impl Directory {
             return Err(error);
         }
         growing.content.add(bytes);
-        self.needed().note_append(name, &growing.file, growing.content.finish())
+        self.needed().note_append(name, &growing.file, growing.content.finish())?;
+        self.needed().check_growing(&self.dir, name, &mut growing.watch)
     }
 
     /// The zeros after the log's `end` count as free, since the next launch cuts them off.
@@ -242,8 +259,21 @@ impl Directory {
     }
 
     fn remove(&self, name: FileName) -> io::Result<()> {
-        self.dir.remove_if_present(&name.to_string())
+        let name = name.to_string();
+        match self.dir.remove_and_hold(&name) {
+            Ok(Some(mut removed))
+                if LockNotice::read(&self.dir, &passing_read_of(&name)).is_some() =>
+            {
+                removed.free(u64::MAX)
+            }
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+            _ => Ok(()),
+        }
     }
+}
+
+fn passing_read_of(name: &str) -> String {
+    format!("reading {name}")
 }
 
 impl Growing {
@@ -270,6 +300,8 @@ mod tests {
     use super::*;
     use crate::Fingerprint;
     use crate::os::inherited::AFTER_SYNC;
+    use std::path::Path;
+    use std::process::Command;
 
     #[test]
     fn no_append_rests_on_a_file_that_came_back_just_after_the_boots_sync() {
@@ -286,19 +318,66 @@ mod tests {
         assert!(appended.unwrap_err().to_string().contains("has been deleted"));
     }
 
-    /// Expected to fail: one change time cannot show two writes.
     #[test]
-    #[should_panic = "it goes on"]
-    fn known_issue_damage_that_comes_during_the_owners_own_write_stops_the_next() {
+    fn a_standby_that_is_paused_within_a_read_keeps_no_room_but_a_hard_link_keeps_its_data() {
+        for has_link in [false, true] {
+            let scratch = tempfile::tempdir().unwrap();
+            let [owner, standby] =
+                [(); 2].map(|()| Directory::new(Dir::at(scratch.path()).unwrap()));
+            let file = FileName { counter: 1, kind: FileKind::Checkpoint };
+            owner.perform(DiskOp::Append { file, offset: 0, bytes: vec![1; 64] }).unwrap();
+            let [path, link] = [&file.to_string(), "backup"].map(|it| scratch.path().join(it));
+            has_link.then(|| std::fs::hard_link(path, link).unwrap());
+            let pause = |open: &File| {
+                owner.perform(DiskOp::Remove(vec![file]))?;
+                open.metadata().map(|it| assert_eq!(it.len(), if has_link { 64 } else { 0 }))
+            };
+            standby.with_open_file(&file.to_string(), pause).unwrap();
+            assert_eq!(owner.dir.list().unwrap().len(), usize::from(has_link));
+        }
+    }
+
+    /// How many appends succeed after `damage` has come during the owner's own write to a log of `length`.
+    fn appends_after(length: u64, damage: impl FnOnce(&Path) -> io::Result<()>) -> usize {
+        // One report has every log of the process read again.
+        static ALONE: Mutex<()> = Mutex::new(());
+        let _alone = ALONE.lock();
         let scratch = tempfile::tempdir().unwrap();
         let directory = Directory::new(Dir::at(scratch.path()).unwrap());
         let file = FileName { counter: 1, kind: FileKind::Log };
-        let append =
-            |offset| directory.perform(DiskOp::Append { file, offset, bytes: vec![1; 64] });
-        append(0).unwrap();
-        let another = directory.dir.open_to_rewrite(&file.to_string()).unwrap();
-        directory.change(file, || another.write_all_at(&[0], 20)).unwrap();
-        assert!(append(64).is_err(), "it goes on");
+        let append = |offset, length| {
+            directory.perform(DiskOp::Append { file, offset, bytes: vec![1; length as usize] })
+        };
+        append(0, length).unwrap();
+        directory.change(file, || damage(&scratch.path().join(file.to_string()))).unwrap();
+        (0..100).take_while(|count| append(length + 64 * count, 64).is_ok()).count()
+    }
+
+    /// The kernel reports it as this process's own, as good as not at all.
+    fn unreported_damage(log: &Path) -> io::Result<()> {
+        File::options().write(true).open(log)?.write_all_at(&[0], 20)
+    }
+
+    #[test]
+    fn damage_that_comes_during_the_owners_own_write_stops_the_next() {
+        let by_another_process = |log: &Path| {
+            let mut shell = Command::new("sh");
+            shell.args(["-c", r#"printf x 1<>"$0""#]).arg(log).status().map(drop)
+        };
+        assert_eq!(appends_after(1 << 20, by_another_process), 0);
+        assert_eq!(appends_after(64, unreported_damage), 0);
+    }
+
+    #[test]
+    fn damage_that_is_not_reported_is_found_within_two_passes_over_the_log() {
+        assert!(appends_after(64 << 10, unreported_damage) <= 32);
+    }
+
+    /// Expected to fail: each append would have to read the whole log.
+    #[test]
+    #[should_panic = "it goes on"]
+    fn known_issue_damage_that_is_not_reported_stops_the_very_next_write() {
+        assert_eq!(appends_after(64 << 10, unreported_damage), 0, "it goes on");
     }
 
     #[test]
