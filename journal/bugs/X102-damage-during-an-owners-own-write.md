@@ -12,7 +12,7 @@ Found by: the tester of the fixes to boots and verifiers. It is what K108 leaves
 4 KiB more than it wrote, so that damage which nobody reports is found within two passes. A bare log is read through once more when it is closed.
 
 **Tests.** `damage_that_comes_during_the_owners_own_write_stops_the_next` and the one after it in `crates/sdk/src/os/directory.rs`, and
-`nothing_is_acked_after_another_process_has_damaged_a_long_log_that_is_still_open` in `crates/sdk/tests/bare/writes.rs`.
+`nothing_is_acked_after_another_process_has_damaged_a_long_log_that_is_still_open` in `crates/sdk/tests/bare/writes.rs`. With the tester's script, none of 400 owners acked on.
 
 **Cost.** One descriptor for each process, and one of its user's 128 fanotify groups. An append makes about three more system calls, and hashes what it rereads.
 

@@ -300,6 +300,7 @@ mod tests {
     use super::*;
     use crate::Fingerprint;
     use crate::os::inherited::AFTER_SYNC;
+    use std::io::Write;
     use std::path::Path;
     use std::process::Command;
 
@@ -364,8 +365,11 @@ mod tests {
             let mut shell = Command::new("sh");
             shell.args(["-c", r#"printf x 1<>"$0""#]).arg(log).status().map(drop)
         };
-        assert_eq!(appends_after(1 << 20, by_another_process), 0);
         assert_eq!(appends_after(64, unreported_damage), 0);
+        if !crate::hears_of_foreign_writes() {
+            return std::io::stderr().write_all(b"SKIPPED a test that needs fanotify\n").unwrap();
+        }
+        assert_eq!(appends_after(1 << 20, by_another_process), 0);
     }
 
     #[test]

@@ -27,17 +27,13 @@ fn reports() -> MutexGuard<'static, WriteReports> {
 }
 
 impl WriteReports {
-    fn subscribe(&mut self, file: &File) -> nix::Result<()> {
+    fn open(&mut self) -> Option<&Fanotify> {
         // With this flag it needs no privilege, and opens no file for an event.
         let by_id = InitFlags::from_bits_retain(FAN_REPORT_FID);
         let flags = by_id | InitFlags::FAN_CLOEXEC | InitFlags::FAN_NONBLOCK;
-        let group = match &self.group {
-            Some(group) => group,
-            None => self.group.insert(Fanotify::init(flags, EventFFlags::O_RDONLY)?),
-        };
-        // A write through a mapping shows only when that is closed.
-        let writes = MaskFlags::FAN_MODIFY | MaskFlags::FAN_CLOSE_WRITE;
-        group.mark(MarkFlags::FAN_MARK_ADD, writes, file, None::<&str>)
+        self.group =
+            self.group.take().or_else(|| Fanotify::init(flags, EventFFlags::O_RDONLY).ok());
+        self.group.as_ref()
     }
 
     fn count_foreign(&mut self) -> u64 {
@@ -47,6 +43,12 @@ impl WriteReports {
         }
         self.foreign
     }
+}
+
+/// Whether the kernel tells this process of others' writes to its logs.
+#[doc(hidden)]
+pub fn hears_of_foreign_writes() -> bool {
+    reports().open().is_some()
 }
 
 #[derive(Debug, Clone)]
@@ -62,7 +64,10 @@ impl IntrusionWatch {
     /// Call it before the file is hashed.
     pub fn begin(file: &File) -> Self {
         let mut reports = reports();
-        let _ = reports.subscribe(file);
+        // A write through a mapping shows only when that is closed.
+        let writes = MaskFlags::FAN_MODIFY | MaskFlags::FAN_CLOSE_WRITE;
+        let _ =
+            reports.open().map(|it| it.mark(MarkFlags::FAN_MARK_ADD, writes, file, None::<&str>));
         Self { foreign_writes: reports.count_foreign(), length: u64::MAX, pass: None }
     }
 

@@ -24,6 +24,7 @@ pub(crate) use held::HeldFiles;
 pub use host_log::tell_host;
 pub(crate) use inherited::{InheritedFiles, sync_rewritten};
 pub(crate) use intrusion::IntrusionWatch;
+pub use intrusion::hears_of_foreign_writes;
 pub(crate) use notice::LockNotice;
 pub(crate) use padding::{end_of_data, uncache_room};
 pub use port::SharedPort;

@@ -676,6 +676,9 @@ fn nothing_is_acked_after_damage_to_the_middle_of_a_file_that_is_still_open() {
 
 #[test]
 fn nothing_is_acked_after_another_process_has_damaged_a_long_log_that_is_still_open() {
+    if !tallyguard_sdk::hears_of_foreign_writes() {
+        return std::io::stderr().write_all(b"SKIPPED a test that needs fanotify\n").unwrap();
+    }
     for (byte, has_successor) in ["x", "y"].into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let site = Site::new();
         let (mut owner, _) = site.open("disk").unwrap();
