@@ -1,6 +1,6 @@
 # `volume verify` gives no verdict on a bare volume
 
-Status: open
+Status: partly fixed (`run --verify` gives the verdict, and `volume verify` cannot)
 
 Found by: a second reader of the manual
 
@@ -13,5 +13,6 @@ answer for both.
 
 **Test.** `known_issue_verify_does_not_judge_the_disk_of_a_program_that_keeps_its_own_files`, in `crates/cli/tests/cluster/examples.rs`.
 
-**Weighed.** A launch of the program itself that runs its loader and stops before the claim. `Boot::open` has no result for that, so the SDK would have to end the process, and a program of 0.5 would ignore
-the request and take the volume. It is a new command, and leaves `volume verify` as it is.
+**What was built.** The runbook for `mesh_behind` needs a verdict, and the only other check took the volume over. `run --verify` launches the program itself, whose boot runs the loader and ends the process
+before any claim. The agent's address is inside that setting, so a program that ignores it cannot reach the mesh. Success has an exit code of its own, so a program that merely exits 0 proves nothing.
+`a_program_that_keeps_its_own_files_judges_its_disk_and_claims_nothing` tests it.

@@ -46,6 +46,15 @@ impl Launcher {
         Ok(self)
     }
 
+    /// The launch cannot claim the volume, whatever SDK its program has.
+    pub fn only_to_verify(mut self) -> Self {
+        let settings = self.settings.as_object_mut().expect("the settings are an object");
+        let own = ["agent", "timeout_s"].into_iter().filter_map(|name| settings.remove_entry(name));
+        let own = Value::Object(own.collect());
+        settings.insert(HostSettings::VERIFY.into(), own);
+        self
+    }
+
     pub fn launch(
         &self,
         manifest: &SignedManifest,

@@ -58,6 +58,9 @@ pub struct Args {
     /// Give it to every launch of a service. See also `volume promote`.
     #[arg(long)]
     standby: bool,
+    /// Have a program that keeps its own files only check --disk, and exit as `volume verify` would.
+    #[arg(long, conflicts_with = "standby")]
+    verify: bool,
     /// SIGTERM and SIGINT are passed on to the program, which is killed if it still runs after this long.
     #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = seconds)]
     stop_timeout: Duration,
@@ -89,6 +92,8 @@ pub fn run(args: Args, _: OutputMode) -> Result<()> {
         return Err(report(why).into());
     }
     match status.code() {
+        Some(HostSettings::VERIFIED_EXIT) if args.verify => Ok(()),
+        Some(0) if args.verify => Err(anyhow!("the program ended before it had judged the disk")),
         Some(0) => Ok(()),
         Some(code) => Err(Exit(code as u8).into()),
         None => Err(anyhow!("the enclave was killed ({status}); unanswered writes are in doubt")),
@@ -101,11 +106,13 @@ fn launch(args: &Args) -> Result<(Signals, Running)> {
     settings.extend(args.standby.then(|| (HostSettings::STANDBY.into(), true.to_string())));
     dev_time::add_setting(&mesh.path, &mut settings)?;
     let launcher = Launcher::new(&mesh, &args.machine, args.timeout)?.with(&settings)?;
+    let launcher = if args.verify { launcher.only_to_verify() } else { launcher };
     let manifest = match (&args.manifest, &args.volume) {
         (Some(path), volume) => load(path, &args.program, volume.as_deref())?,
         (None, volume) => sign(&mesh, args, volume.clone().unwrap_or_default())?,
     };
-    Dir::create_at(&args.disk).with_context(|| format!("cannot use {:?} as a disk", args.disk))?;
+    let disk = if args.verify { Dir::at(&args.disk) } else { Dir::create_at(&args.disk) };
+    disk.with_context(|| format!("cannot use {:?} as a disk", args.disk))?;
     let (stdin, stdout, stderr) = (io::stdin(), io::stdout(), io::stderr());
     let stdio = [stdin.as_fd(), stdout.as_fd(), stderr.as_fd()];
     let signed_paths = manifest.unverified().files().iter().map(|file| PathBuf::from(&file.name));

@@ -196,6 +196,33 @@ fn verify_raises_no_alarm_over_the_true_disk_of_a_program_that_keeps_its_own_fil
 }
 
 #[test]
+fn a_program_that_keeps_its_own_files_judges_its_disk_and_claims_nothing() {
+    let file = SealedFile::new();
+    file.write(0, b"old", "never");
+    let old = copy_files(&file.disk, &file.mesh.scratch("old"));
+    file.write(0, b"kept", "never");
+    let damaged = copy_files(&file.disk, &file.mesh.scratch("damaged"));
+    fs::write(files(&damaged).first().unwrap(), "other").unwrap();
+    let counter = || {
+        run(&mut file.mesh.command(&["volume", "inspect", "file", "--json"])).ok().json()["counter"]
+            .as_u64()
+            .unwrap()
+    };
+    let before = (counter(), files(&file.disk));
+    let verify = |disk| run(file.command(disk).args(["--verify", "--", "read"]));
+    verify(&file.disk).ok();
+    verify(&old).fails(5, "stale");
+    verify(&damaged).fails(5, "corrupt");
+    assert_eq!((counter(), files(&file.disk)), before);
+
+    let mut owner = file.mesh.kv("notes", &file.mesh.scratch("notes")).booted();
+    let mut unaware = file.mesh.run_command("kv", "notes", &file.mesh.scratch("notes"));
+    assert_ne!(run(unaware.arg("--verify")).code, Some(0));
+    owner.put("key", "value");
+}
+
+/// Expected to fail: only the program has the loader.
+#[test]
 #[should_panic(expected = "no verdict")]
 fn known_issue_verify_does_not_judge_the_disk_of_a_program_that_keeps_its_own_files() {
     let file = SealedFile::new();

@@ -7,9 +7,9 @@ use super::look::LookPlan;
 use super::neighbours::{NoticeTopic, RangeNotice};
 use crate::driver::Driver;
 use crate::format::chain::counter_of;
-use crate::instance::Claimant;
+use crate::instance::{Claimant, Purpose};
 use crate::os::HeldFiles;
-use crate::{Booted, Code, Error, Link, Options, Refusal, TICK};
+use crate::{Booted, Code, Error, HostSettings, Link, Options, Refusal, TICK};
 use std::fs::File;
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -24,9 +24,11 @@ const LEAST_HELD: usize = 8;
 /// A launch that has not claimed its volume yet.
 ///
 /// [`Self::open`] is the whole boot. [`Self::head`] and [`Self::claim`] are its two steps.
+/// Under `tallyguard run --verify` they claim nothing, and end the process once the disk has been judged.
 pub struct Boot {
     driver: Arc<Driver>,
     dir: Dir,
+    purpose: Purpose,
     /// The last head that was given out.
     head: Option<Head>,
     /// It is past its first round, so an owner may be busy in this directory.
@@ -76,8 +78,13 @@ impl Boot {
             let why = "a program that keeps its own files cannot be a standby; leave out --standby";
             return Err(Error::BadLaunch(why.into()));
         }
-        let (link, options) = crate::os::connect(&enclave)?;
-        Self::new(enclave.credentials, enclave.dir, link, options)
+        let to_verify: Option<String> = crate::setting(&enclave, HostSettings::VERIFY)?;
+        let (purpose, settings) = match &to_verify {
+            Some(settings) => (Purpose::Verify, settings.as_bytes()),
+            None => (Purpose::Serve, &enclave.settings[..]),
+        };
+        let (link, options) = crate::os::connect_with(&enclave, settings)?;
+        Self::with_purpose(enclave.credentials, enclave.dir, link, options, purpose)
     }
 
     /// Starts to boot with any directory and link.
@@ -90,10 +97,21 @@ impl Boot {
         link: impl Link,
         options: Options,
     ) -> Result<Self, Error> {
-        let driver = Driver::start_bare(credentials, link, options)?;
+        Self::with_purpose(credentials, dir, link, options, Purpose::Serve)
+    }
+
+    fn with_purpose(
+        credentials: Credentials,
+        dir: Dir,
+        link: impl Link,
+        options: Options,
+        purpose: Purpose,
+    ) -> Result<Self, Error> {
+        let driver = Driver::start_bare(credentials, link, options, purpose)?;
         Ok(Self {
             driver,
             dir,
+            purpose,
             head: None,
             is_contested: false,
             held: HeldFiles::default(),
@@ -135,6 +153,12 @@ impl Boot {
     /// Every error ends the boot. It is [`Error::Unavailable`] if the mesh did not answer in time, or
     /// an alarm: the mesh's own, or the one last given to [`Self::claim`] if nothing has changed since.
     pub fn head(&mut self) -> Result<Head, Error> {
+        let head = self.next_head();
+        self.exit_with_any_verdict();
+        head
+    }
+
+    fn next_head(&mut self) -> Result<Head, Error> {
         self.is_contested = self.head.is_some();
         self.wait_for_mesh();
         let mut held = std::mem::take(&mut self.held);
@@ -150,6 +174,11 @@ impl Boot {
             listed.as_ref().is_ok_and(|it| it.0.neighbours.read(owner).is_some());
         let (head, is_trial) = self.with_claimant(|claimant| {
             let (files, has_gone_file) = listed?;
+            if self.purpose == Purpose::Verify && record.epoch == 0 && files.entries().is_empty() {
+                return Err(
+                    Refusal::Missing.because("neither the mesh nor the disk has this volume")
+                );
+            }
             for (&(counter, _), entry) in files.entries().iter() {
                 claimant.witness.note_write(counter, entry.acked);
             }
@@ -161,7 +190,7 @@ impl Boot {
             if last.is_some_and(|it| it.digest == record.digest && it.files.head_has_none()) {
                 files.note_that_head_has_none();
             }
-            let is_trial = has_gone_file || claimant.is_outrun();
+            let is_trial = has_gone_file || claimant.is_outrun() || self.purpose == Purpose::Verify;
             let (digest, has_predecessor) = (record.digest, record.epoch > 0);
             Ok((Head { digest, has_predecessor, files: Arc::new(files) }, is_trial))
         })?;
@@ -182,6 +211,27 @@ impl Boot {
     /// Every error ends the boot. It is `checked`'s own if that is no alarm, [`Error::Unavailable`] if
     /// no claim was won, and [`Error::BadRequest`] if `checked` is not about the last head.
     pub fn claim(&mut self, checked: Result<Verified, Error>) -> Result<Option<Owner>, Error> {
+        let owner = self.try_to_claim(checked);
+        self.exit_with_any_verdict();
+        owner
+    }
+
+    /// A program expects an owner or a failure, so it cannot be left to report a verification.
+    fn exit_with_any_verdict(&self) {
+        let verdict = || self.driver.lock().ok()?.instance.booted();
+        let (words, exit) = match (self.purpose == Purpose::Verify).then(verdict).flatten() {
+            None => return,
+            Some(Ok(Booted { counter, .. })) => (
+                format!("the disk holds the latest acked state: counter {counter}"),
+                HostSettings::VERIFIED_EXIT,
+            ),
+            Some(Err(why)) => (format!("{}: {why}", why.code()), why.code().exit_code().into()),
+        };
+        eprintln!("{words}");
+        std::process::exit(exit)
+    }
+
+    fn try_to_claim(&mut self, checked: Result<Verified, Error>) -> Result<Option<Owner>, Error> {
         self.misses += u32::from(checked.as_ref().is_err_and(|it| it.code() != Code::Stale));
         self.verified = checked.as_ref().ok().map(|it| it.0);
         self.ask_the_owner_to_keep_its_files();

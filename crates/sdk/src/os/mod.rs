@@ -92,7 +92,7 @@ pub async fn verify_in(enclave: Enclave) -> Result<Booted, Error> {
     });
     let is_bare = |name: &String| bare_name::is_own(name, &key);
     if blames_files && dir.list().map_err(Error::disk)?.iter().any(is_bare) {
-        let why = "this volume keeps its own files, which only its program can check";
+        let why = "this volume keeps its own files, which only its program can check; launch that with `run --verify`";
         return Err(Error::BadRequest(why.into()));
     }
     verdict
@@ -113,10 +113,21 @@ pub(crate) fn is_standby(enclave: &Enclave) -> Result<bool, Error> {
 }
 
 /// Connects to the agent that the host's settings name.
-pub(crate) fn connect(enclave: &Enclave) -> Result<(TcpLink, Options), Error> {
+fn connect(enclave: &Enclave) -> Result<(TcpLink, Options), Error> {
+    if setting::<String>(enclave, HostSettings::VERIFY)?.is_some() {
+        let why = "--verify is for a program that keeps its own files; use `volume verify`";
+        return Err(Error::BadLaunch(why.into()));
+    }
+    connect_with(enclave, &enclave.settings)
+}
+
+pub(crate) fn connect_with(
+    enclave: &Enclave,
+    settings: &[u8],
+) -> Result<(TcpLink, Options), Error> {
     crate::check_process()?;
     port::note_launch(enclave);
-    let (agent, options) = HostSettings::read(&enclave.settings)?;
+    let (agent, options) = HostSettings::read(settings)?;
     Ok((TcpLink::connect(agent).map_err(no_threads)?, options))
 }
 

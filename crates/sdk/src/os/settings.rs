@@ -25,6 +25,11 @@ pub struct HostSettings {
 impl HostSettings {
     /// The [`setting`] that makes a launch a [standby](crate::Standby), if it is `true`.
     pub const STANDBY: &str = "tallyguard.standby";
+    /// The setting that has a [bare boot](crate::bare) only check its disk, and then end the process. It holds
+    /// these settings, which are left out otherwise, so a program that does not know it cannot reach the mesh.
+    pub const VERIFY: &str = "tallyguard.verify";
+    /// Such a process exits with this if its disk holds the latest state. It may exit 0 for reasons of its own.
+    pub const VERIFIED_EXIT: i32 = 86;
 
     pub(super) fn read(json: &[u8]) -> Result<(SocketAddr, Options), Error> {
         let Self { agent, timeout_s } = serde_json::from_slice(json).map_err(invalid)?;

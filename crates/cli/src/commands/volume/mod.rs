@@ -48,7 +48,7 @@ enum Verb {
     },
     /// Check that a disk holds exactly the volume's latest acked state. It exits as a boot would.
     ///
-    /// For a program that keeps its own files it has no verdict, and exits 1.
+    /// For a program that keeps its own files it exits 1. Use `run --verify` for that.
     Verify(Verify),
 }
 
