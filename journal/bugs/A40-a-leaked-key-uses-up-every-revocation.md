@@ -29,3 +29,6 @@ Both need a way for the roots to drop a revocation, which is not built.
 
 **Not built.** Letting a recovery drop the revocations of machines that the mesh directory does not know. An old directory
 would then drop true ones.
+
+**Also rejected, on paper.** Letting a second key fill the room, as the open test asks. A cell cannot tell that key from a second leaked one, and the honest key after it would have only its reserve.
+The test of many keys shows a way round: each new key has a share of its own, and six of them add the other cell's 4,096.

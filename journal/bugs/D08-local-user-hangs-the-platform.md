@@ -19,3 +19,6 @@ sender can set it again, or nest the socket in another.
 
 **Cost.** In a storm of over 32 launches by one user, those that find no place within 50 ms ask again. A user can still
 shut out that same user.
+
+**Why that stays.** The user is the only name that a caller cannot multiply. Places for each process or cgroup would let one user hold any number of the platform's threads again.
+A user who can shut out its own launches can also kill them.

@@ -38,3 +38,5 @@ or a word that borrows a like letter from another script. A word that is wholly 
 while a lone cell is down. The test is `known_issue_an_ascii_name_is_refused_if_only_the_cell_has_its_twin_in_another_script`. A cell that has twin zones keeps them until a seat is replaced, and `config check` says so.
 
 **What its tester tried.** The first script of W37 passes, and 22 more spellings were tried. Most invisible characters are refused; U+2800, U+2028, U+FFF9 and U+FFFC are still taken beside the plain name. Keys can still be made for prefixes that 0.5 took. Those four are now refused.
+
+**Rejected for that limit, on paper.** Refusing every new name that reads wholly as ASCII. That would close it with no list of names, but it also refuses ordinary words, such as the Russian for "resource".

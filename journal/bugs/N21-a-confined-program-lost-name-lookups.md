@@ -19,3 +19,5 @@ that folder. The folders of systemd-resolved and resolvconf are readable too, wh
 **Test.** `a_confined_program_follows_the_files_of_name_lookups_when_they_are_replaced`.
 
 **Cost.** For each confined enclave, a mount namespace, and a thread that reads twenty small files a second.
+
+**Why that stays.** Without that right, only a user namespace allows a mount. Its owner may trace every process in it, so name lookups would be bought with the enclave's memory.

@@ -7,9 +7,9 @@ Found by: the tester of the operator's tools
 
 **Cause.** Later cells inherit a given-up cell's floors, but its notes of withdrawals were set aside.
 
-**Fix.** `cell give-up` waits until the operator has deleted the floor or given it again. So does a merge that would take such a floor of a cell that has been given up here.
-Keeping the notes was rejected: no new order could clear one, and `status` shows no such cell.
+**Fix.** The notes stay with the floors, and the check reads those of every cell that has a folder. A merge makes it too, before it takes a floor of a given-up cell.
+The first fix refused the give-up until the operator had chosen, which needlessly held up the end of a lost cell.
 
-**Test.** `no_withdrawn_revocation_outlives_its_cell`, in `crates/cli/tests/cluster/placement/pending_floors.rs`. The tester's script expects `give-up` to succeed, and now stops at its refusal.
+**Tests.** `a_new_cell_waits_at_a_revocation_that_was_withdrawn_in_a_given_up_one` and `no_merge_takes_a_revocation_that_was_withdrawn_in_a_given_up_cell`.
 
 **Cost.** None.

@@ -8,19 +8,19 @@ use crate::asking::gaps;
 use crate::cell::Cell;
 use crate::error::unreadable;
 use crate::files::config::{CellConfig, Config, Name};
-use crate::files::document::{Document, create_dir, exists, is_directory, list, parent, read_text};
+use crate::files::document::{Document, create_dir, exists, list, parent, read_text};
 use crate::files::document::{create_file, replace_file, version_of};
 use crate::files::file_lock::FileLock;
 use crate::records::enrolment::{self, EnrolledHolder, HoldersWord};
 use crate::records::exported::EXPORTED;
 use crate::records::floor_advice;
-use crate::records::mesh_dir::{AUTHORITY, CELLS, CONFIG, MACHINES};
+use crate::records::mesh_dir::{AUTHORITY, CELLS, CONFIG, MACHINES, cells_on_file};
 use crate::records::names::Names;
 use crate::records::receipts::Receipts;
 use crate::records::register::Register;
 use crate::records::{directory, floor_records, main_key, withdrawals};
 use crate::volumes::redirects;
-use crate::{Invalid, MeshDir, checkup, invalid};
+use crate::{MeshDir, checkup, invalid};
 use anyhow::{Context, Result};
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -66,16 +66,10 @@ pub fn plan(mesh: &MeshDir, copy: &Path, is_trusted: bool) -> Result<Merge> {
     }
     let mut merge = Merge { is_trusted, ..Merge::default() };
     merge.machines(mesh, copy)?;
-    let mut copied = Vec::new();
-    for dir in list(&copy.join(CELLS))? {
-        let name = dir.file_name().unwrap_or_default().to_string_lossy().parse::<Name>();
-        if is_directory(&dir)? {
-            let config = CellConfig { name: name.map_err(Invalid)?, seats: Vec::new() };
-            let [ours, theirs] =
-                [&mesh.path, copy].map(|dir| Cell::new(dir, &mesh.authority, &config));
-            merge.cell(mesh, copy, &ours, &theirs)?;
-            copied.push(theirs);
-        }
+    let copied = cells_on_file(copy, &mesh.authority)?;
+    for theirs in &copied {
+        let config = CellConfig { name: theirs.name.clone(), seats: Vec::new() };
+        merge.cell(mesh, copy, &Cell::new(&mesh.path, &mesh.authority, &config), theirs)?;
     }
     merge.floors_of_former_cells(mesh, copy, &copied)?;
     merge.revocations_of_a_lone_cell(mesh, copied)?;

@@ -265,11 +265,9 @@ fn check_give_up(
     output: OutputMode,
 ) -> Result<String> {
     let name = &cell.name;
-    if giving_up::has_begun(cell)? {
-        return Ok(format!("This finishes giving up cell {name}."));
-    }
-    giving_up::check_no_floor_is_in_question(mesh, cell)?;
-    Ok(if args.lost {
+    Ok(if giving_up::has_begun(cell)? {
+        format!("This finishes giving up cell {name}.")
+    } else if args.lost {
         giving_up::check_may_be_lost(mesh, cell, timeout)?;
         format!(
             "Every volume in cell {name} is LOST for good, and the cell must never be recovered. \

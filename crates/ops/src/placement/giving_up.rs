@@ -202,20 +202,21 @@ pub fn check_may_be_lost(mesh: &MeshDir, cell: &Cell, timeout: Duration) -> Resu
     }
 }
 
-/// Later cells inherit its floors, but not the notes of which were withdrawn.
-pub fn check_no_floor_is_in_question(mesh: &MeshDir, cell: &Cell) -> Result<()> {
-    let enforced = floor_records::for_later_cells(&mesh.path)?;
-    withdrawals::check_owed_by(cell, |floor| !enforced.cover(floor))
-        .with_context(|| format!("later cells would inherit cell {}'s floors", cell.name))
-}
-
 /// The config changes last, so that the same command can finish a run that was cut off.
 pub fn give_up(mesh: &MeshDir, cell: &Cell, is_lost: bool) -> Result<()> {
     if is_lost {
         replace_file(&cell.dir.join(LOST), &[], false)?;
     }
     replace_file(&gaps::gone_path(mesh, cell.rules()?.lineage()), &[], false)?;
-    let kept = [RULES, floor_records::DIR, floor_records::SINGLE_FILE, REDIRECTS, LOST, SET_ASIDE];
+    let kept = [
+        RULES,
+        floor_records::DIR,
+        floor_records::SINGLE_FILE,
+        withdrawals::DIR,
+        REDIRECTS,
+        LOST,
+        SET_ASIDE,
+    ];
     let aside = cell.dir.join(SET_ASIDE);
     create_dir(&aside)?;
     for path in list(&cell.dir)? {

@@ -9,7 +9,7 @@
 //! ```
 
 use crate::cell::{Cell, RULES};
-use crate::files::config::{Config, Name};
+use crate::files::config::{CellConfig, Config, Name};
 use crate::files::document::{
     Document, create_dir, create_file, ensure_absent, exists, is_directory, list,
 };
@@ -44,6 +44,19 @@ pub struct MeshDir {
     pub path: PathBuf,
     pub config: Config,
     pub authority: Authority,
+}
+
+/// Each cell that has a folder in the directory at `mesh`, whether or not the config lists it. They have no seats.
+pub(crate) fn cells_on_file(mesh: &Path, authority: &Authority) -> Result<Vec<Cell>> {
+    let mut cells = Vec::new();
+    for dir in list(&mesh.join(CELLS))? {
+        let name = dir.file_name().unwrap_or_default().to_string_lossy().parse::<Name>();
+        if is_directory(&dir)? {
+            let config = CellConfig { name: name.map_err(Invalid)?, seats: Vec::new() };
+            cells.push(Cell::new(mesh, authority, &config));
+        }
+    }
+    Ok(cells)
 }
 
 impl MeshDir {

@@ -9,6 +9,7 @@
 use crate::MeshDir;
 use crate::cell::Cell;
 use crate::files::document::{Document, create_dir, exists, parent, sync_parent};
+use crate::records::mesh_dir::cells_on_file;
 use crate::records::{floor_advice, floor_records, unanswered};
 use anyhow::{Context, Result, bail};
 use std::path::PathBuf;
@@ -17,6 +18,8 @@ use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::order::{Action, Order};
 use tallyguard_protocol::signed::Statement;
 use tallyguard_serve::logging::say;
+
+pub(crate) const DIR: &str = "pending-orders";
 
 /// Before a `withdrawal` is sent, puts in question each floor that `cell` owes and has not `enforced`.
 pub(crate) fn put_in_question(
@@ -96,9 +99,9 @@ pub(crate) fn check(cell: &Cell, plan: &Charter, floors: &[Action]) -> Result<()
     Ok(())
 }
 
-/// The same for a floor that a cell would take over from the others.
+/// The same for a floor that a cell would take over from the others, given-up ones too.
 pub(crate) fn check_in_every_cell(mesh: &MeshDir, floor: &Action) -> Result<()> {
-    for cell in mesh.cells() {
+    for cell in cells_on_file(&mesh.path, &mesh.authority)? {
         if of(&cell, floor)?.is_some()
             && !floor_records::files_that_ask_for(&cell, floor)?.is_empty()
         {
@@ -174,5 +177,5 @@ fn noted(cell: &Cell, floor: &Action) -> Result<Option<Order>> {
 
 fn path(cell: &Cell, floor: &Action) -> Option<PathBuf> {
     let (_, file) = floor_records::file_for(cell, floor)?;
-    Some(cell.dir.join("pending-orders").join(file.file_name()?))
+    Some(cell.dir.join(DIR).join(file.file_name()?))
 }

@@ -7,7 +7,7 @@ use tallyguard_channel::Trust;
 use tallyguard_dev::LocalNode;
 
 #[test]
-fn no_withdrawn_revocation_outlives_its_cell() {
+fn no_merge_takes_a_revocation_that_was_withdrawn_in_a_given_up_cell() {
     let cells = ThreeCells::start();
     cells.0.copy_to("copy");
     let deaf = Middleman::intercepting(&cells.0, |_, _, _| None);
@@ -18,14 +18,13 @@ fn no_withdrawn_revocation_outlives_its_cell() {
     cells.run("order withdraw --cell cell2").ok();
     cells.nodes(2).for_each(LocalNode::kill);
     let give_up = "cell give-up --cell cell2 --lost --yes";
-    cells.run(give_up).fails(1, "withdrawn or void");
+    cells.run(give_up).ok();
     cells.run(&format!("{give_up} --mesh copy")).ok();
     let merge = "config merge mesh --trust --yes --mesh copy";
     cells.run(merge).fails(1, "withdrawn or void");
 
     fs::remove_dir_all(cells.0.dir.join("cells/cell2/floors")).unwrap();
     cells.run(merge).ok();
-    cells.run(give_up).ok();
 }
 
 #[test]

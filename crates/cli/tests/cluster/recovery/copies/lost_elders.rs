@@ -239,3 +239,18 @@ fn no_plan_changes_a_volumes_rule_of_recovery_unless_the_cell_is_named() {
     assert!(moves("tallyguard cell rebalance --among main,third --dry-run"));
     assert!(moves(&format!("{drain} --to third")));
 }
+
+#[test]
+fn a_new_cell_waits_at_a_revocation_that_was_withdrawn_in_a_given_up_one() {
+    let mut operator = set_up_for_a_third_cell();
+    add_a_cell(&mut operator);
+    operator.shell("cut_off 1");
+    fails(&mut operator, &format!("{REVOKE} --cell second --timeout 0.1"), 3, "only pending");
+    operator.shell(
+        "reconnect; tallyguard order withdraw --cell second
+        for verb in retire give-up; do tallyguard cell $verb --cell second --yes; done
+        list_third",
+    );
+    fails(&mut operator, "tallyguard cell propose --cell third", 1, "withdrawn or void");
+    operator.shell(&format!("{REVOKE} --cell main; propose_third"));
+}
