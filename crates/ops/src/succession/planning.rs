@@ -1,15 +1,13 @@
 //! Drafting a plan: finding the identity to recover, and weighing the logs on offer.
 
-use crate::asking::gaps;
 use crate::asking::latest;
 use crate::cell::Cell;
 use crate::files::document::Document;
-use crate::records::exported;
 use crate::records::{directory, floor_records};
 use crate::succession::founding::enrolled_seat;
 use crate::succession::offers::{fetch_logs, offers_of, present_offers};
 use crate::succession::saved_plan::{
-    SavedPlan, check_pending_floors, has_only_owed_floors, objectors,
+    SavedPlan, check_pending_floors, has_only_owed_floors, objectors, with_restriction,
 };
 use crate::succession::unfinished::check_successor;
 use crate::waiting::{in_parallel, retry};
@@ -93,15 +91,6 @@ fn check_fresh_plan(
     }
     directory.check_is_no_setback(fresh, options)?;
     check_pending_floors(cell, fresh)
-}
-
-/// The logs may have lost any order, such as the one that restricted the cell.
-pub(super) fn with_restriction(cell: &Cell, mut directory: CellDirectory) -> Result<CellDirectory> {
-    exported::check_is_whole(cell.mesh_path())?;
-    if gaps::is_one_of_several(&MeshDir::open(cell.mesh_path())?, cell)? {
-        directory.floors.await_entries();
-    }
-    Ok(directory)
 }
 
 fn make_current(cell: &Cell, source: &VerifiedCharter) -> Result<()> {

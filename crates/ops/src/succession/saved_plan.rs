@@ -2,10 +2,10 @@
 
 use super::founding::enrolled_seat;
 use super::offers::present_offers;
-use super::planning::with_restriction;
 use crate::MeshDir;
+use crate::asking::gaps;
 use crate::cell::Cell;
-use crate::records::{directory, withdrawals};
+use crate::records::{directory, exported, withdrawals};
 use anyhow::{Result, bail};
 use std::collections::BTreeMap;
 use tallyguard_protocol::founding::{OperatorRecords, VerifiedCharter};
@@ -90,4 +90,13 @@ pub(super) fn check(mesh: &MeshDir, cell: &Cell, accepts_loss: bool) -> Result<(
         return Ok(());
     }
     bail!("{finding}. {remedy}")
+}
+
+/// The logs may have lost any order, such as the one that restricted the cell.
+pub(super) fn with_restriction(cell: &Cell, mut directory: CellDirectory) -> Result<CellDirectory> {
+    exported::check_is_whole(cell.mesh_path())?;
+    if gaps::is_one_of_several(&MeshDir::open(cell.mesh_path())?, cell)? {
+        directory.floors.await_entries();
+    }
+    Ok(directory)
 }
