@@ -212,3 +212,12 @@ def test_a_deletion_of_a_database_has_its_place_among_the_calls(launch: Launch) 
         "run(run(opening).execute('CREATE TABLE t AS SELECT 2 AS v'))",
     )
     assert python(f"run(ends(*calls))[1:], {STORED}") == ([None, None], [2])
+
+
+def test_a_script_sets_the_layout_of_a_new_database(launch: Launch) -> None:
+    script = "PRAGMA page_size = 1024; PRAGMA auto_vacuum = FULL; CREATE TABLE t (v)"
+    python = connect(launch()).run(
+        "new = run(aio.Volume(v).connect('new'))", f"run(new.executescript({script!r}))"
+    )
+    layout = "SELECT * FROM pragma_page_size, pragma_auto_vacuum"
+    assert python(f"run(new.execute({layout!r})).fetchone()") == (1024, 1)

@@ -4,6 +4,7 @@ pub const OK: i32 = 0;
 pub const ERROR: i32 = 1;
 pub const BUSY: i32 = 5;
 pub const NOMEM: i32 = 7;
+pub const READONLY: i32 = 8;
 pub const INTERRUPT: i32 = 9;
 pub const IOERR: i32 = 10;
 pub const CORRUPT: i32 = 11;

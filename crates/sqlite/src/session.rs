@@ -142,6 +142,16 @@ impl SqlSession {
 
     /// Runs the statements of a script until one fails.
     pub fn run_script(&mut self, script: &str) -> Result<()> {
+        if self.closure.is_some() && text::needs_foreign_keys_off(script) {
+            let mut keys = Output::default();
+            self.execute(&StatementKind::Other, "PRAGMA foreign_keys", &[], &mut keys)?;
+            if keys.values.get(0, 0) == Some(ValueRef::Integer(1)) {
+                return Err(SqlErrorKind::Transaction.because(
+                    "SQLite ignores PRAGMA foreign_keys in a transaction, so this script could delete \
+                     rows that it means to keep; turn them off before the closure",
+                ));
+            }
+        }
         let mut statements = text::statements(script);
         let outcome = statements.try_for_each(|sql| self.control(sql));
         statements.for_each(|skipped| self.follow_refused(&StatementKind::of(skipped)));

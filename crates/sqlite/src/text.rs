@@ -86,6 +86,23 @@ impl StatementKind {
     }
 }
 
+/// Whether some statement of `script` is meant to run with `PRAGMA foreign_keys` turned off.
+pub(crate) fn needs_foreign_keys_off(script: &str) -> bool {
+    let mut is_off = false;
+    statements(script).any(|sql| {
+        let mut tokens = Tokens(sql).filter(|token| *token != ";");
+        if !tokens.next().is_none_or(|first| is(first, "PRAGMA")) {
+            return is_off;
+        }
+        let setting = tokens.map(unquoted).skip_while(|token| !is(token, "foreign_keys"));
+        if let Some(value) = setting.skip(2).find(|token| token != "+") {
+            let is_on = ["on", "yes", "true"].iter().any(|word| is(&value, word));
+            is_off = !value.parse().map_or(is_on, |number: u8| number != 0);
+        }
+        false
+    })
+}
+
 /// The engine rolls back without asking SQLite, so it must leave every mistyped text to SQLite.
 fn is_whole_rollback(sql: &str) -> bool {
     let is_name = |it: &str| it.starts_with(|c: char| c.is_alphabetic() || "_'\"`[".contains(c));

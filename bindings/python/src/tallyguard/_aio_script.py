@@ -1,4 +1,4 @@
-"""A script's settings of `foreign_keys`, which SQLite ignores inside the script's transaction."""
+"""A script's settings that SQLite ignores inside the script's transaction."""
 
 import re
 import sqlite3
@@ -8,6 +8,9 @@ _TOKEN = re.compile(
     r"""--[^\n]*|/\*.*?(?:\*/|\Z)|[\s\ufeff]+|('[^']*'|"[^"]*"|`[^`]*`|\[[^]]*]|\w+|.)""", re.DOTALL
 )
 _SETTING = re.compile(r"""pragma (.* \. )?['"`[]?foreign_keys['"`\]]? [=(]""", re.IGNORECASE)
+_LAYOUT = re.compile(
+    r"""pragma (.* \. )?['"`[]?(page_size|auto_vacuum)['"`\]]? [=(]""", re.IGNORECASE
+)
 
 
 def _statements(script: str) -> Iterator[tuple[str, str]]:
@@ -22,7 +25,7 @@ def _statements(script: str) -> Iterator[tuple[str, str]]:
     yield script[start:], " ".join(tokens[:5])
 
 
-def foreign_key_settings(script: str) -> tuple[list[str], list[str]]:
+def outer_settings(script: str) -> tuple[list[str], list[str]]:
     """Those to run before the transaction, and those to run after it."""
     before, after, has_work = list[str](), list[str](), False
     if "foreign_keys" not in script.lower():
@@ -30,6 +33,8 @@ def foreign_key_settings(script: str) -> tuple[list[str], list[str]]:
     for text, start in _statements(script):
         if _SETTING.match(start):
             (after if has_work else before).append(text)
+        elif _LAYOUT.match(start) and not has_work:
+            before.append(text)
         elif start and not start.lower().startswith("pragma "):
             if after:
                 raise sqlite3.ProgrammingError(

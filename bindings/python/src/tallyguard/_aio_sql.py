@@ -120,10 +120,10 @@ class Connection:
 
         It may set `PRAGMA foreign_keys` at its start and its end. Both hold even if the rest fails.
         """
-        from ._aio_script import foreign_key_settings
+        from ._aio_script import outer_settings
 
         def start() -> Callable[[], "sql.Cursor"]:
-            before, after = foreign_key_settings(script)
+            before, after = outer_settings(script)
             try:
                 for setting in before:
                     self.blocking._start_execute(setting, ()).wait()

@@ -5,7 +5,7 @@ use super::database::OPEN_FLAGS;
 use super::{Database, c_string};
 use crate::code;
 use crate::storage::image::{mark, unmark};
-use crate::{BlobPlace, Error, Result, SqlErrorKind};
+use crate::{BlobPlace, Error, Result, SqlErrorKind, ValueRef};
 use std::ffi::c_int;
 use std::ptr::{null, null_mut};
 use zeroize::Zeroizing;
@@ -13,6 +13,8 @@ use zeroize::Zeroizing;
 const DESERIALIZE_READONLY: u32 = 4;
 /// The bytes of a file's header that say whether it is in WAL mode.
 const FORMAT_VERSIONS: std::ops::Range<usize> = 18..20;
+/// Big-endian, with 1 for 65,536.
+const PAGE_SIZE: std::ops::Range<usize> = 16..18;
 
 impl Database {
     pub fn blob_length(&self, place: BlobPlace<'_>) -> Result<usize> {
@@ -95,6 +97,15 @@ impl Database {
         let mut image = Zeroizing::new(image.to_vec());
         if !image.is_empty() && !image.starts_with(b"SQLite format 3\0") {
             return Err(Error::sqlite(code::NOTADB));
+        }
+        // SQLite would fill the last page up with zeros.
+        let page_size =
+            image.get(PAGE_SIZE).map(|it| usize::from(it[0]) << 8 | usize::from(it[1]) << 16);
+        if !image.len().is_multiple_of(page_size.unwrap_or(0)) {
+            return Err(SqlErrorKind::Sqlite(code::CORRUPT).because("the image ends within a page"));
+        }
+        if self.query("PRAGMA query_only", &[])?.get(0, 0) == Some(ValueRef::Integer(1)) {
+            return Err(Error::sqlite(code::READONLY));
         }
         // This SQLite could not open it in WAL mode.
         if let Some(versions @ [2, 2]) = image.get_mut(FORMAT_VERSIONS) {

@@ -137,3 +137,25 @@ fn known_issue_a_text_key_that_an_older_sqlite_made_of_a_real_in_an_image_is_fou
     let is_found: bool = one(&launch.db, "SELECT count(*) FROM used WHERE key = 0.1 + 0.2");
     assert!(is_found, "the key is not found");
 }
+
+#[test]
+fn an_image_that_lacks_a_few_bytes_is_refused() {
+    let launch = Launch::new();
+    for size in [512, 65536] {
+        launch.db.execute_batch(&format!("PRAGMA page_size = {size}; VACUUM")).unwrap();
+        let image = launch.db.serialize("main").unwrap();
+        for lost in [1, 256] {
+            launch.db.restore(&image[..image.len() - lost]).unwrap_err();
+        }
+        launch.db.restore(&image).unwrap();
+    }
+}
+
+#[test]
+fn query_only_refuses_a_restore() {
+    let launch = Launch::new();
+    launch.db.execute_batch("PRAGMA query_only = ON").unwrap();
+    launch.db.restore(&[]).unwrap_err();
+    failure(&launch.db, "DELETE FROM t");
+    assert_eq!(one::<i64>(&launch.db, "SELECT count(*) FROM t"), 1);
+}

@@ -269,3 +269,25 @@ fn a_body_that_repeats_another_connections_statement_outlives_an_outage() {
     assert_eq!(call.wait(), Ok(1));
     assert_eq!(one::<i64>(&launch.take_over(), SUM), 11);
 }
+
+#[test]
+fn a_script_that_counts_on_turning_foreign_keys_off_is_refused_in_a_closure() {
+    let launch = Launch::new();
+    let db = &launch.db;
+    db.execute_batch(
+        "CREATE TABLE p (k PRIMARY KEY); CREATE TABLE c (k REFERENCES p ON DELETE CASCADE);
+         INSERT INTO p VALUES (1); INSERT INTO c VALUES (1)",
+    )
+    .unwrap();
+    let run = |setting| {
+        transact(db, |tx| tx.execute_batch(&format!("PRAGMA {setting}; DROP TABLE p"))).wait()
+    };
+    for off in ["foreign_keys = OFF", "main.FOREIGN_KEYS(0)", "[foreign_keys] = 'no'"] {
+        assert!(run(off).unwrap_err().to_string().contains("before the closure"), "{off}");
+    }
+    let harmless = "PRAGMA foreign_keys = 1; SELECT 1; PRAGMA foreign_keys = 0";
+    transact(db, |tx| tx.execute_batch(harmless)).wait().unwrap();
+    db.execute_batch("PRAGMA foreign_keys = OFF").unwrap();
+    run("foreign_keys = OFF").unwrap();
+    assert_eq!(one::<i64>(db, "SELECT count(*) FROM c"), 1);
+}
