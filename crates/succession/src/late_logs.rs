@@ -112,7 +112,7 @@ impl Proposal {
             && (rests_on_damage || self.lacks_what_committed(logs))
     }
 
-    fn lacks_what_committed(&self, logs: &[ReadLog]) -> bool {
+    pub(crate) fn lacks_what_committed(&self, logs: &[ReadLog]) -> bool {
         let mut plan = self.charter.body.recovery.iter();
         plan.any(|plan| logs.iter().any(|&log| saw_more_committed(log, &plan.chosen)))
     }

@@ -118,12 +118,6 @@ impl CellDirectory {
             Err(DraftError::NoLogs | DraftError::TooFewLogs(_)) => options.waiver,
             _ => false,
         };
-        let has_opened = |sent: &&VerifiedCharter| {
-            may_be_superseded
-                && sent.predecessors().contains(&old.id())
-                && self.check_is_latest(sent).is_ok()
-                && most_founders(sent, &used, true)
-        };
         let is_doubted = |it: &&SeatOffer| {
             matches!(plan, Err(DraftError::Revoked(seat)) if seat == it.seat)
                 && offers
@@ -132,11 +126,28 @@ impl CellDirectory {
         };
         Drafted {
             doubted: used.iter().copied().find(is_doubted).map(|it| it.seat),
-            opened: self.sent.iter().filter(has_opened).max_by_key(|it| it.generation()).cloned(),
+            opened: self
+                .started(old, &used)
+                .filter(|_| may_be_superseded)
+                .max_by_key(|it| it.generation())
+                .cloned(),
             set_aside,
             later: used.iter().chain(&named).filter_map(later).collect(),
             plan,
         }
+    }
+
+    /// The successors of `old` that the cell could go on from, since most of their founders have their logs.
+    pub fn started<'a>(
+        &'a self,
+        old: &Charter,
+        offers: &[&SeatOffer],
+    ) -> impl Iterator<Item = &'a VerifiedCharter> {
+        self.sent.iter().filter(|sent| {
+            sent.predecessors().contains(&old.id())
+                && self.check_is_latest(sent).is_ok()
+                && most_founders(sent, offers, true)
+        })
     }
 
     /// Sorts the named seats into those that have handed over their logs and those that have not.

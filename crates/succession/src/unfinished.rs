@@ -32,9 +32,14 @@ pub enum SuccessorVerdict {
 pub enum Setback {
     #[error(
         "the earlier plan {0:.16} read logs that are not on offer now, and that may hold acked writes \
-         which these lack. Bring them back. Failing that, add --accept-damage, and give no --abandon"
+         which these lack. Bring them back. Failing that, add --accept-damage"
     )]
     HoldsLess(CellId),
+    #[error(
+        "the successor {0:.16} began with logs that are not on offer now, and that may hold acked writes \
+         which these lack. Bring them back, or go on from its own logs with `--go-on-from {0}`"
+    )]
+    HoldsLessThanSuccessor(CellId),
     #[error(
         "{0:.16} cannot be abandoned, since it may have served: seat {1} has its logs, and no longer \
          the old ones, which an activation deletes"
@@ -75,12 +80,11 @@ impl CellDirectory {
         else {
             return (SuccessorVerdict::Stands, Vec::new());
         };
-        let (mut objectors, mut raised) = (self.objectors(id), Vec::new());
-        match self.sent_plan(id) {
-            Some(plan) => raised = plan.objections(&self.late_logs(plan, offers, &BTreeSet::new())),
-            None => objectors.extend(self.doubts_by_charter(old, successor, recovery, offers)),
+        let (mut objectors, raised) = (self.objectors(id), self.objections_from(old, offers));
+        objectors.extend(raised.iter().filter(|it| it.plan == id).map(|it| it.seat));
+        if self.plans_to_recover(old).all(|it| it.charter.id() != id) {
+            objectors.extend(self.doubts_by_charter(old, successor, recovery, offers));
         }
-        objectors.extend(raised.iter().map(|it| it.seat));
         let is_unheard = |seat: &&Seat| {
             !options.without.contains(&seat.id)
                 && !self.floors.revoked.contains(&MachineTag::new(seat.machine))
@@ -97,21 +101,35 @@ impl CellDirectory {
         (verdict, raised)
     }
 
-    /// Weighs a `fresh` plan against the logs that each earlier plan of its source has read.
+    /// What `offers` of `old`'s logs show against each plan that was sent.
+    pub fn objections_from(&self, old: &Charter, offers: &[SeatOffer]) -> Vec<Objection> {
+        let raise =
+            |plan: &Proposal| plan.objections(&self.late_logs(plan, offers, &BTreeSet::new()));
+        self.plans_to_recover(old).flat_map(raise).collect()
+    }
+
+    fn plans_to_recover(&self, old: &Charter) -> impl Iterator<Item = &Proposal> {
+        let plans = self.sent.iter().filter_map(|sent| self.sent_plan(sent.id()));
+        plans.filter(|it| it.succeeds.as_ref().is_some_and(|it| it.id() == old.id()))
+    }
+
+    /// Weighs a `fresh` plan against the logs that each earlier plan of its source has read. The cell
+    /// could go on from those that have [`Self::started`], so no loss is accepted in their place.
     pub fn check_is_no_setback(
         &self,
         fresh: &Proposal,
+        started: &[CellId],
         options: &PlanOptions,
     ) -> Result<(), Setback> {
-        let source = |plan: &Proposal| plan.succeeds.as_ref().map(Charter::id);
-        let plans = self.sent.iter().filter_map(|sent| self.sent_plan(sent.id()));
-        for earlier in plans.filter(|it| source(it) == source(fresh)) {
-            let id = earlier.charter.id();
-            // The cell could go on from such a one, so no loss is needed.
-            let is_by_choice = options.waiver && options.abandon.contains(&id);
-            if fresh.is_outdone_by(&earlier.read_logs()) && (is_by_choice || !options.accept_damage)
-            {
-                return Err(Setback::HoldsLess(id));
+        for earlier in fresh.succeeds.iter().flat_map(|old| self.plans_to_recover(old)) {
+            let (id, read) = (earlier.charter.id(), earlier.read_logs());
+            let is_by_choice = started.contains(&id) && options.abandon.contains(&id);
+            if fresh.is_outdone_by(&read) && !(is_by_choice && has_later_witnesses(fresh, &read)) {
+                if started.contains(&id) {
+                    return Err(Setback::HoldsLessThanSuccessor(id));
+                } else if !options.accept_damage {
+                    return Err(Setback::HoldsLess(id));
+                }
             }
             if let Some(seat) = emptied_seat(fresh, earlier).filter(|_| is_by_choice) {
                 return Err(Setback::MayHaveServed(id, seat));
@@ -121,7 +139,7 @@ impl CellDirectory {
     }
 
     /// The tools of release 0.5 kept only the latest proposal.
-    fn sent_plan(&self, id: CellId) -> Option<&Proposal> {
+    pub fn sent_plan(&self, id: CellId) -> Option<&Proposal> {
         let mut plans = self.sent_plans.iter().chain(&self.proposal);
         plans.find(|it| it.charter.id() == id && !it.is_plan_of_earlier_release())
     }
@@ -164,6 +182,27 @@ impl CellDirectory {
         let doubts = believed.filter(|it| !it.reported().read_logs().all(|log| was_read(&log)));
         doubts.map(|it| it.seat).collect()
     }
+}
+
+/// Two plans that rest on one damaged log each put the other in doubt. The fresh one is the better if
+/// its marks show an earlier log to be short, and no earlier mark is news to it.
+fn has_later_witnesses(fresh: &Proposal, earlier: &[ReadLog]) -> bool {
+    let last_write = |logs: &[ReadLog], member| {
+        let mark = |(it, end): &ReadLog| {
+            let marks = end.marks.as_ref()?;
+            if it.log.position.member == member {
+                Some(marks.own)
+            } else {
+                marks.heard.get(&member).copied()
+            }
+        };
+        logs.iter().filter_map(mark).max()
+    };
+    let read = fresh.read_logs();
+    let compare = |member| last_write(&read, member).cmp(&last_write(earlier, member));
+    earlier.iter().any(|(it, _)| compare(it.log.position.member).is_gt())
+        && read.iter().all(|(it, _)| compare(it.log.position.member).is_ge())
+        && !fresh.lacks_what_committed(earlier)
 }
 
 /// A seat on which `earlier` read a log, and which now has only that successor's.

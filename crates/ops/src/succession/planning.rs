@@ -9,7 +9,7 @@ use crate::succession::offers::{fetch_logs, offers_of, present_offers};
 use crate::succession::saved_plan::{
     SavedPlan, check_pending_floors, has_only_owed_floors, objectors, with_restriction,
 };
-use crate::succession::unfinished::check_successor;
+use crate::succession::unfinished::{check_successor, started_successor};
 use crate::waiting::{in_parallel, retry};
 use crate::{MeshDir, unavailable};
 use anyhow::{Result, bail};
@@ -17,8 +17,10 @@ use serde::Serialize;
 use std::time::Duration;
 use tallyguard_protocol::cell::Seat;
 use tallyguard_protocol::founding::{DraftError, LogEnd, LogPosition, LogSummary, VerifiedCharter};
-use tallyguard_protocol::ids::SeatId;
-use tallyguard_succession::{CellDirectory, DirectoryChange, PlanOptions, Proposal, SeatOffer};
+use tallyguard_protocol::ids::{CellId, SeatId};
+use tallyguard_succession::{
+    CellDirectory, DirectoryChange, Objection, PlanOptions, Proposal, SeatOffer,
+};
 
 /// What the recovery nodes found, and the plan that follows from it, if any does.
 pub struct Survey {
@@ -31,6 +33,16 @@ pub struct Survey {
     pub advice: Option<String>,
     /// The identity to recover instead, if the logs show one.
     pub opened: Option<VerifiedCharter>,
+    /// The earlier successors whose own logs are there.
+    started: Vec<CellId>,
+    objections: Vec<Objection>,
+}
+
+impl Survey {
+    /// Notes what the logs have shown against earlier plans, since they may go off offer.
+    pub fn keep_objections(&self, cell: &Cell) -> Result<()> {
+        directory::keep_objections(cell, &self.objections)
+    }
 }
 
 #[derive(Debug, Serialize)]
@@ -56,8 +68,11 @@ pub fn take_up_source(
         floor_records::split_single_file(cell)?;
     }
     let directory = with_restriction(cell, directory::read_for_drafting(cell)?)?;
-    let source = directory.presumed_source(options.waiver)?;
-    if source.id() == cell.charter()?.id() {
+    let (mut source, current) = (directory.presumed_source(options.waiver)?, cell.charter()?.id());
+    if let Some(named) = options.go_on_from.filter(|&it| source.id() == current && it != current) {
+        source = started_successor(cell, &directory, named, options)?;
+    }
+    if source.id() == current {
         return Ok((directory, source));
     }
     check_successor(cell, &directory, &source, options, dry_run, timeout)?;
@@ -73,7 +88,7 @@ fn check_fresh_plan(
     cell: &Cell,
     directory: &CellDirectory,
     fresh: &Proposal,
-    logs: &[FoundLog],
+    Survey { logs, started, .. }: &Survey,
     options: &PlanOptions,
 ) -> Result<()> {
     let source = fresh.succeeds.as_ref().map(|it| it.id());
@@ -89,7 +104,7 @@ fn check_fresh_plan(
             );
         }
     }
-    directory.check_is_no_setback(fresh, options)?;
+    directory.check_is_no_setback(fresh, started, options)?;
     check_pending_floors(cell, fresh)
 }
 
@@ -108,8 +123,11 @@ pub fn draft(
 ) -> Result<Survey> {
     let (directory, source) = take_up_source(cell, options, dry_run, timeout)?;
     let survey = survey(cell, &directory, &source, options, timeout);
+    if !dry_run {
+        survey.keep_objections(cell)?;
+    }
     if let Ok(plan) = &survey.plan {
-        check_fresh_plan(cell, &directory, plan, &survey.logs, options)?;
+        check_fresh_plan(cell, &directory, plan, &survey, options)?;
     }
     match &survey.plan {
         _ if dry_run && source.id() != cell.charter()?.id() => {}
@@ -158,6 +176,7 @@ pub fn redraft(cell: &Cell, mut asked: PlanOptions, timeout: Duration) -> Result
     asked.abandon.extend(&records.abandoned);
     asked.waiver |= proposal.charter.has_waiver();
     let survey = survey(cell, &directory, old, &asked, timeout);
+    survey.keep_objections(cell)?;
     if let Ok(fresh) = &survey.plan {
         let mut lost = fresh.seats_lost_since(proposal);
         lost.retain(|seat| !late.contains(seat));
@@ -168,7 +187,7 @@ pub fn redraft(cell: &Cell, mut asked: PlanOptions, timeout: Duration) -> Result
                  `tallyguard recover plan`"
             );
         }
-        check_fresh_plan(cell, &directory, fresh, &survey.logs, &asked)?;
+        check_fresh_plan(cell, &directory, fresh, &survey, &asked)?;
         fresh.replace(&cell.proposal_path())?;
     }
     Ok(Some(survey))
@@ -237,7 +256,9 @@ pub fn survey(
     let warnings = drafted.later.iter().map(warning).collect();
     let (plan, opened) = (drafted.plan, drafted.opened);
     let advice = drafted.doubted.map(advise_on_a_doubted_revocation);
-    Survey { logs: logs.collect(), absent, warnings, plan, advice, opened }
+    let started = directory.started(old, &Vec::from_iter(&offers)).map(|it| it.id()).collect();
+    let objections = directory.objections_from(old, &offers);
+    Survey { logs: logs.collect(), absent, warnings, plan, advice, opened, started, objections }
 }
 
 /// Only the operator knows if the order was meant: whatever says that it is void, a thief can forge.

@@ -2,6 +2,7 @@
 //! way back from that.
 
 use super::offers::present_offers;
+use super::saved_plan::{check_pending_floors, has_only_owed_floors};
 use crate::cell::{ANSWER_TIMEOUT, Cell};
 use crate::records::directory;
 use crate::unavailable;
@@ -11,7 +12,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 use tallyguard_control::admin_client::ask_for_activation;
 use tallyguard_protocol::activation::verify_answer;
-use tallyguard_protocol::founding::Charter;
+use tallyguard_protocol::founding::{Charter, VerifiedCharter};
 use tallyguard_protocol::ids::{CellId, SeatId};
 use tallyguard_serve::logging::say;
 use tallyguard_succession::{CellDirectory, PlanOptions, SuccessorVerdict};
@@ -28,6 +29,18 @@ pub(super) fn check_successor(
     let (id, old) = (successor.id(), cell.verified_charter()?);
     if options.abandon.contains(&id) {
         bail!("this directory would go on from {id:.16}. {}", choices(directory, id, options));
+    }
+    let is_settled = directory.is_confirmed(id) || directory.chosen.iter().any(|it| it.cell == id);
+    if let Some(plan) =
+        directory.sent_plan(id).filter(|_| !is_settled && options.go_on_from != Some(id))
+    {
+        check_pending_floors(cell, plan)?;
+        if !has_only_owed_floors(directory, plan)? {
+            bail!(
+                "the successor {id:.16} has a floor or a revocation that this directory does not ask for. {}",
+                choices(directory, id, options)
+            );
+        }
     }
     let objectors = retry(timeout, || {
         let offers = present_offers(cell, &old, &options.seats, &BTreeSet::new());
@@ -57,6 +70,25 @@ pub(super) fn check_successor(
     }
     say(format_args!("WARNING: {finding}. Verify every volume of cell {}", cell.name));
     Ok(())
+}
+
+/// The one that the operator has named. One that never started could not be recovered.
+pub(super) fn started_successor(
+    cell: &Cell,
+    directory: &CellDirectory,
+    id: CellId,
+    options: &PlanOptions,
+) -> Result<VerifiedCharter> {
+    let old = cell.verified_charter()?;
+    let offers = present_offers(cell, &old, &options.seats, &BTreeSet::new());
+    let found = directory.started(&old, &Vec::from_iter(&offers)).find(|it| it.id() == id).cloned();
+    found.ok_or_else(|| {
+        unavailable!(
+            "the recovery nodes that run show too few logs of a successor {id:.16} from this directory. \
+             Check that identity, and start the others with {:?}",
+            cell.charter_path()
+        )
+    })
 }
 
 fn is_shown_activated(cell: &Cell, id: CellId) -> bool {

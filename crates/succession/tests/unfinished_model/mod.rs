@@ -81,6 +81,7 @@ fn after_sending(ruin: &Ruin, plan: &Proposal) -> CellDirectory {
 const DROPS_THE_LOGS: &str = "it goes on without a write that has been on offer";
 const HURRIES: &str = "it goes on beside a silent seat, though the plan had a gap";
 const DROPS_THE_SUCCESSOR: &str = "it abandons the only copy of the write";
+const FORCES_THE_LOSS: &str = "it refuses to abandon a successor for logs that have the write";
 const CRIES_WOLF: &str = "it objects to a successor of a majority of true logs";
 
 /// The promises that some course breaks.
@@ -126,8 +127,12 @@ fn broken(omitted: Option<Omission>) -> BTreeSet<&'static str> {
             for (run, fresh) in sittings.iter().filter_map(|it| Some((it, it.plan.as_ref()?))) {
                 let options =
                     PlanOptions { abandon: vec![plan.charter.id()], ..run.options.clone() };
-                if directory.check_is_no_setback(fresh, &options).is_ok() {
-                    went_back += usize::from(run.has_the_write && !first.has_the_write);
+                let stands =
+                    |it| directory.check_is_no_setback(fresh, &options.abandon, it).is_ok();
+                let is_better = run.has_the_write && !first.has_the_write;
+                broken.extend((is_better && !stands(&options)).then_some(FORCES_THE_LOSS));
+                if stands(&options) || stands(&run.options) {
+                    went_back += usize::from(is_better);
                     let loses = first.has_the_write && !run.has_the_write;
                     broken.extend(loses.then_some(DROPS_THE_SUCCESSOR));
                 }
@@ -174,5 +179,8 @@ fn a_successor_that_has_deleted_old_logs_is_not_abandoned() {
     offers[0] = ruin.offer_no_log(0, Some(LaterIdentity { generation: 1, id_prefix }));
     options.abandon.push(id);
     let fresh = directory.plan(&ruin.old, &options, &offers).plan.unwrap();
-    assert_eq!(directory.check_is_no_setback(&fresh, &options), Err(Setback::MayHaveServed(id, 0)));
+    assert_eq!(
+        directory.check_is_no_setback(&fresh, &[id], &options),
+        Err(Setback::MayHaveServed(id, 0))
+    );
 }

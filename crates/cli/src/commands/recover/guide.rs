@@ -51,6 +51,10 @@ pub fn run(args: &Args, mesh: &MeshDir, cell: &Cell, output: OutputMode) -> Resu
 /// Takes every step that needs nobody's word.
 pub fn advance(args: &Args, mesh: &MeshDir, cell: &Cell) -> Result<Stage> {
     bundle::take_back(mesh, cell)?;
+    // It comes before any saved plan from the old logs.
+    if args.plan.go_on_from.is_some() {
+        plan::take_up_source(cell, &args.plan.options(mesh, cell)?, false, args.timeout.timeout)?;
+    }
     let step =
         progress::next_step(cell, &args.plan.without, args.plan.waiver, args.timeout.timeout)?;
     if matches!(step, NextStep::Halt(_) | NextStep::Plan) && !args.cannot_resume {
@@ -81,6 +85,7 @@ fn take(step: NextStep, args: &Args, mesh: &MeshDir, cell: &Cell) -> Result<Stag
             }
             if on_file.is_some() {
                 let trial = plan::draft(mesh, cell, &args.plan, true, timeout)?;
+                trial.keep_objections(cell)?;
                 match &trial.plan {
                     Ok(fresh) if let Some(step) = progress::step_instead_of(cell, fresh)? => {
                         return take(step, args, mesh, cell);

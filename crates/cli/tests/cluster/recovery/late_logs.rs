@@ -3,7 +3,7 @@
 use super::marks::{await_marks, exchange};
 use super::{assert_kept, load, three_nodes};
 use crate::middleman::Middleman;
-use crate::support::{Local, Signal, TIMEOUT, Written, copy_files, freeze, signal};
+use crate::support::{Local, Signal, TIMEOUT, Written, copy_files, eventually, freeze, signal};
 use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -358,4 +358,40 @@ fn a_cell_that_serves_beside_a_confirmed_successor_is_not_called_well() {
     record.confirmed = Some(Proposal::load(&mesh.cell().proposal_path()).unwrap().charter);
     record.create(&mesh.cell().dir.join("refusal-1.json")).unwrap();
     mesh.operator("recover").fails(1, "a holder has confirmed its successor");
+}
+
+#[test]
+fn a_log_that_only_a_later_draft_has_seen_still_stops_a_successor() {
+    let (mesh, _) = with_a_successor_that_lacks_writes("");
+    mesh.confirm(1).ok();
+    start_again(&mesh);
+    mesh.sign_plan(1).fails(2, "latest identity");
+    let aside = mesh.scratch("not-mounted");
+    fs::create_dir(&aside).unwrap();
+    restart_on(&mesh, 2, &aside);
+    mesh.operator("recover").fails(1, "holders who have not confirmed it");
+}
+
+#[test]
+fn an_unconfirmed_successor_that_alone_has_a_write_is_not_passed_over() {
+    let (mesh, written, _) = with_two_old_disks();
+    mesh.read_logs_on(0..3);
+    mesh.operator("recover --accept-damage").fails(6, "");
+    let go_on = format!("--go-on-from {}", mesh.open_inactive().id());
+    for node in mesh.nodes() {
+        let votes = || {
+            node.status(TIMEOUT).is_ok_and(|it| it.view.is_some_and(|it| it.failures_tolerated > 0))
+        };
+        eventually("it has the successor's log", || votes().then_some(()));
+    }
+    mesh.cut_power();
+    let round = |flag: &str, code, said: &str| {
+        mesh.read_logs_on(0..2);
+        mesh.operator(&format!("recover --without 2 {flag}")).fails(code, said);
+    };
+    round("--accept-damage", 1, &go_on);
+    round(&format!("{go_on} --timeout 1"), 3, "has gone on to");
+    round(&go_on, 6, "");
+    mesh.sign_and_apply();
+    assert_kept(&mesh, &written);
 }

@@ -231,6 +231,9 @@ fn and_in_one_that_merges_it_before_the_confirmation() {
     mesh.operator("recover").fails(1, "withdrawn or void");
     mesh.delete_pending_floors();
     mesh.operator("recover").fails(1, "does not ask for. Let no holder confirm it");
+    mesh.cut_power();
+    mesh.read_logs_on(0..3);
+    mesh.operator("recover --waiver").fails(1, "does not ask for. Ask the holders");
 }
 
 #[test]
