@@ -82,6 +82,12 @@ impl Nesting {
         self.has_namesake = self.savepoints.first().is_some_and(is_shared);
     }
 
+    /// Becomes `later`, but takes no success for told.
+    pub fn catch_up_with(&mut self, later: &Self) {
+        let has_namesake = later.has_namesake || self.has_namesake && later.is_open();
+        *self = Self { has_namesake, ..later.clone() };
+    }
+
     fn find(&self, name: &str) -> Option<usize> {
         self.savepoints.iter().rposition(|open| open == name)
     }

@@ -404,7 +404,13 @@ impl SqlSession {
         if self.trace.failed_commit.take().is_some() {
             self.failed_commit = error.cloned();
         }
-        if error.is_none() && self.failure().is_none() {
+        if error.is_none() {
+            self.note_success();
+        }
+    }
+
+    pub fn note_success(&mut self) {
+        if self.failure().is_none() {
             self.transaction.nesting.note_success();
         }
     }

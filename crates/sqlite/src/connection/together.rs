@@ -54,7 +54,7 @@ impl Connection {
                 outlook.follow(&kind);
             } else {
                 // No data has had a say yet, so the session's own state can be shown.
-                outlook.nesting = session.nesting().clone();
+                outlook.nesting.catch_up_with(session.nesting());
             }
             let is_open = outlook.nesting.is_open();
             outlook.was_open |= is_open;
@@ -64,6 +64,10 @@ impl Connection {
                     session.fail_as(outlook.nesting.clone(), cause.clone());
                     cause.undone()
                 });
+            }
+            // If the gate fails after all, the outlook takes the place of what this notes.
+            if outcome.is_ok() {
+                session.note_success();
             }
             outcomes.push(outcome.map(|()| output));
         }

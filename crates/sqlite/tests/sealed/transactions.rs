@@ -251,3 +251,18 @@ fn known_issue_balanced_releases_of_one_name_end_a_failed_transaction() {
     }
     assert!(launch.db.is_autocommit(), "it needs a ROLLBACK");
 }
+
+#[test]
+fn an_inner_release_in_a_pipe_counts_unless_the_gate_fails_it() {
+    let pipe = |db: &Connection, script: &str| {
+        db.run_together(script.split("; ").map(|sql| (sql, Vec::new()))).unwrap()
+    };
+    let (launch, start) = (Launch::new(), "SAVEPOINT s; SAVEPOINT s; RELEASE s");
+    pipe(&launch.db, &format!("{start}; INSERT OR ROLLBACK INTO t VALUES (1); RELEASE s"));
+    assert!(launch.db.is_autocommit());
+
+    let launch = Launch::waiting(TIMEOUT);
+    let _silent = launch.mesh.cell();
+    assert!(pipe(&launch.db, start).iter().all(Result::is_err));
+    assert!(failure(&launch.db, "RELEASE s").rolled_back() && launch.db.is_transaction_failed());
+}
