@@ -57,3 +57,6 @@ silent or named, anew in every run. Without the objections, the wait or the sent
 
 It costs one more start of the recovery nodes if the plan had a gap, or was sent from another directory that has not been merged. Such a directory has only the charter,
 so there an older log can still be called a doubt. No objection is kept for that. Under a waiver, a wrong `--abandon` loses what the successor acked, and the signers are told so.
+
+Its first tester found three paths that did not apply the rule (X280 to X282). The model had missed them, since it calls the rules and not the command.
+Every survey now files its objections, and `--accept-damage` drops no successor whose logs are there.

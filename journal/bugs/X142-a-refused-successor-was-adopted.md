@@ -15,3 +15,5 @@ Found by: the tester of the fixes to recovery
 `a_merge_takes_an_objection`, in `crates/cli/tests/cluster/recovery/late_logs.rs`.
 
 **Cost.** Such a recovery takes one more start of the recovery nodes.
+
+**What its tester tried.** Its scripts pass. An empty disk, and the loss of the one good seat, found X281 and X280.

@@ -13,3 +13,5 @@ Found by: the third tester of SQL's fixes. The fix of X161 caused it.
 **Test.** `an_inner_savepoint_that_was_released_in_time_lets_the_outermost_end_a_failed_transaction`, in `crates/sqlite/tests/sealed/transactions.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** Its script passes. The same statements in one pipe found X285.

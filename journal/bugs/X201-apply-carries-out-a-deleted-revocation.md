@@ -14,3 +14,5 @@ Found by: the third tester of the recovery's fixes. It is the rest of X145.
 **Tests.** `and_in_one_that_merges_the_withdrawal_after_its_draft` and `and_in_one_that_merges_it_before_the_confirmation`, in `crates/cli/tests/cluster/recovery/spent_orders.rs`.
 
 **Cost.** A plan with a pending floor can be applied only from a directory that has that floor.
+
+**What its tester tried.** Its script passes. Following the new advice under a waiver found X282.

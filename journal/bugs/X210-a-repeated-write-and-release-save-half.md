@@ -17,3 +17,6 @@ repeat.
 now repeat refused statements, which found the bug in 2 seeds of 8.
 
 **Cost.** X211.
+
+**What its tester tried.** About 1,800 random transactions of nested savepoints through the sample `sql`, with repeats and 74 stalls.
+Each was saved whole or not at all.
