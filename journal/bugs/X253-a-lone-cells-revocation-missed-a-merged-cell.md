@@ -7,9 +7,8 @@ Found by: the tester of the operator's tools
 
 **Cause.** With one cell, a pending revocation is filed only under that cell, so that a mistake leaves one file to delete.
 
-**Fix.** A trusted merge of a directory of one cell with one that has more, in either direction, makes the lone cell's revocations pending for every cell.
-Always writing the second file was rejected: an operator who deletes the one file, as before, would still have the mistake carried out.
+**Fix.** Its file is now marked as being for every cell before it is sent. The first fix had the merge make up for that, and missed [X290](X290-a-lone-cells-floor-missed-a-merged-cell.md).
 
 **Test.** `a_lone_cells_revocation_reaches_a_cell_that_is_merged_in_later`, in `crates/cli/tests/cluster/recovery/copies/late_revocations.rs`.
 
-**Cost.** That includes a revocation that named the only cell with `--cell`.
+**Cost.** One empty file for each such order.

@@ -7,7 +7,7 @@ Found by: a lead of the tester of the operator's tools
 
 **Cause.** The tools compared a directory with its cells in one direction only.
 
-**Fix.** `status` adds for clients what every cell signs for. It warns of the rest, as does each order for a floor. What it adds is in a file that no order rests on.
+**Fix.** `status` adds for clients what every cell signs for. It warns of the rest, as does each order for a floor.
 Taking one cell's word was rejected, since a compromised cell could then turn clients against other cells' programs.
 
 **Test.** `clients_get_a_revocation_that_every_cell_has_and_the_directory_lacks`, in `crates/cli/tests/cluster/placement/pending_floors.rs`.

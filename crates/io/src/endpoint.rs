@@ -55,6 +55,8 @@ struct NamedHost {
 #[derive(Debug, Default)]
 struct HostRecord {
     found: Vec<SocketAddr>,
+    /// Only an earlier process has found them.
+    is_recalled: bool,
     is_looking: bool,
     looked_at: Option<Instant>,
     /// Why the last lookup failed, if it did.
@@ -113,6 +115,13 @@ impl Endpoint {
             }
         }
         Ok(self.known())
+    }
+
+    /// Whether it has an address that is not merely an earlier process's, which may be of any age.
+    pub fn is_resolved(&self) -> bool {
+        let Target::Named(host, _) = &self.0 else { return true };
+        let record = host.lock();
+        !record.found.is_empty() && !record.is_recalled
     }
 
     /// Whether [`Self::addresses`] would wait.
@@ -211,7 +220,7 @@ impl NamedHost {
             self.changed.wait_timeout_while(self.lock(), patience, |it| it.found.is_empty());
         let mut record = waited.expect(NO_PANIC).0;
         if let Some(recalled) = self.recalled().filter(|_| record.found.is_empty()) {
-            record.found.clone_from(recalled);
+            (record.found, record.is_recalled) = (recalled.clone(), true);
             self.changed.notify_all();
         }
     }
@@ -230,7 +239,9 @@ impl NamedHost {
         }
         let mut record = self.lock();
         match found {
-            Ok(found) => (record.found, record.failure) = (found.collect(), None),
+            Ok(found) => {
+                (record.found, record.failure, record.is_recalled) = (found.collect(), None, false)
+            }
             Err(why) => {
                 if record.failure.is_none() && !record.found.is_empty() {
                     let name = &self.name;

@@ -72,7 +72,6 @@ pub fn plan(mesh: &MeshDir, copy: &Path, is_trusted: bool) -> Result<Merge> {
         merge.cell(mesh, copy, &Cell::new(&mesh.path, &mesh.authority, &config), theirs)?;
     }
     merge.floors_of_former_cells(mesh, copy, &copied)?;
-    merge.revocations_of_a_lone_cell(mesh, copied)?;
     merge.redirects(mesh, copy)?;
     merge.gone_files(mesh, copy)?;
     merge.config(mesh, copy)?;
@@ -324,6 +323,13 @@ impl Merge {
         let mut offered = FloorLevels::default().orders_to_reach(&signed);
         if self.is_trusted {
             offered.extend(lacking(&offered, each_in(&theirs.dir)?));
+            let marked = floor_records::marked_in(&ours.dir)?;
+            for floor in
+                floor_records::marked_in(&theirs.dir)?.into_iter().filter(|it| !marked.contains(it))
+            {
+                let (what, cell) = ("a note that a floor is for every cell".into(), ours.clone());
+                self.take(what, move || floor_records::mark_for_all_cells(&cell, &floor));
+            }
         }
         let own = each_in(&ours.dir)?;
         let (new, names) = (lacking(&own, offered), Names::read(mesh)?);
@@ -406,27 +412,6 @@ impl Merge {
         for floor in orders.iter().filter(|order| known.contains(order)).map(floor_of) {
             let (what, path) = ("a floor or revocation for later cells".into(), mesh.path.clone());
             self.take(what, move || floor_records::record_for_later_cells(&path, &floor));
-        }
-        Ok(())
-    }
-
-    /// What a directory revokes in the only cell that it knows is meant for every cell.
-    fn revocations_of_a_lone_cell(&mut self, mesh: &MeshDir, copied: Vec<Cell>) -> Result<()> {
-        let [ours, theirs] = [mesh.cells(), copied]
-            .map(|cells| Vec::from_iter(cells.into_iter().filter(Cell::is_founded)));
-        let mut meant = FloorLevels::default();
-        for (known, others) in [(&ours, &theirs), (&theirs, &ours)] {
-            if let [lone] = &known[..]
-                && self.is_trusted
-                && others.iter().any(|it| it.name != lone.name)
-            {
-                meant.revoked.extend(floor_records::recorded(lone)?.unwrap_or_default().revoked);
-            }
-        }
-        if !floor_records::for_every_cell(&mesh.path)?.cover(&meant) {
-            let (what, path) =
-                ("a lone cell's revocations, for every cell".into(), mesh.path.clone());
-            self.take(what, move || floor_records::record_for_every_cell(&path, &meant));
         }
         Ok(())
     }

@@ -58,7 +58,9 @@ pub fn carry_out(
             })
         })
     };
-    // With one cell, its own file says as much, and is all that a mistake leaves to delete.
+    if let ([lone], true) = (cells, is_for_every_cell) {
+        floor_records::mark_for_all_cells(lone, &floor)?;
+    }
     let outcomes = match is_for_every_cell && cells.len() > 1 {
         true => pending::around_every_cell(&mesh.path, action, give)?,
         false => give(),
@@ -96,9 +98,16 @@ pub fn carry_out(
 }
 
 /// Makes a revocation pending for every cell, if it is on file for this one. Returns all its files.
-pub fn note_for_every_cell(cell: &Cell, machine: MachineTag) -> Result<Vec<PathBuf>> {
+/// Unless it `needs_a_file` for that, the cell's own is only marked.
+pub fn note_for_every_cell(
+    cell: &Cell,
+    machine: MachineTag,
+    needs_a_file: bool,
+) -> Result<Vec<PathBuf>> {
     let revoked = FloorLevels { revoked: [machine].into(), ..FloorLevels::default() };
-    if floor_records::owed_by(cell)?.cover(&revoked) {
+    if !needs_a_file {
+        floor_records::mark_for_all_cells(cell, &revoked)?;
+    } else if floor_records::owed_by(cell)?.cover(&revoked) {
         floor_records::record_for_every_cell(cell.mesh_path(), &revoked)?;
     }
     floor_records::files_that_ask_for(cell, &Action::RevokeMachine(machine))

@@ -29,6 +29,8 @@ pub(crate) struct HintedGenerations {
     /// The last for each recovered cell.
     named: BTreeMap<Route, u16>,
     has_news: bool,
+    /// Up to two of the cells that the relay has offered.
+    offered: [Option<Route>; 2],
     rest: u32,
     rest_left: u32,
 }
@@ -41,6 +43,17 @@ impl HintedGenerations {
         }
         let generation = hint.generation();
         generation > 0 && self.named.insert(route, generation) != Some(generation)
+    }
+
+    pub fn note_offer(&mut self, route: Route) {
+        if self.offered[0] != Some(route) {
+            self.offered = [Some(route), self.offered[0]];
+        }
+    }
+
+    /// An instance follows a redirect for good, even to a cell that its relay lacks.
+    pub fn has_a_way_out_of(&self, own: Route) -> bool {
+        self.offered.iter().flatten().any(|&route| route != own)
     }
 
     pub fn look_soon(&mut self) {
@@ -72,6 +85,8 @@ pub(crate) struct RecoveryWatch {
     generation: u16,
     /// The last hint named a later generation. Anyone may have written it.
     is_hinted: bool,
+    /// The last hint said so.
+    pub is_drained: bool,
     ticks_since_news: u32,
     /// Ticks until another query may be sent.
     rest_left: u32,
@@ -80,7 +95,14 @@ pub(crate) struct RecoveryWatch {
 impl RecoveryWatch {
     pub fn new(certificate: &CellCertificate) -> Self {
         let (cell, generation) = (certificate.reference(), certificate.generation);
-        Self { cell, generation, is_hinted: false, ticks_since_news: 0, rest_left: 0 }
+        Self {
+            cell,
+            generation,
+            is_hinted: false,
+            is_drained: false,
+            ticks_since_news: 0,
+            rest_left: 0,
+        }
     }
 
     pub fn cell(&self) -> CellRef {
@@ -93,7 +115,7 @@ impl RecoveryWatch {
         if is_later && !self.is_hinted {
             self.ticks_since_news = HINTED_TICKS;
         }
-        self.is_hinted = is_later;
+        (self.is_hinted, self.is_drained) = (is_later, hint.is_drained());
     }
 
     pub fn heard_reply(&mut self) {

@@ -1,7 +1,7 @@
 //! Floors and revocations that cells enforce, and that the folder `floors` for clients lacks.
 //!
 //! Another mesh directory gave them, or this one has lost them. A compromised cell could invent one,
-//! so clients get it only once every cell has signed for it, and no order ever rests on that.
+//! so clients get it only once every cell has signed for it.
 
 use crate::asking::latest::SLOW_LINK;
 use crate::asking::leader::Leader;
@@ -42,7 +42,7 @@ fn add_common(mesh: &MeshDir, cells: &[Cell]) -> Result<()> {
     let floors = lists.iter().flatten().filter_map(FloorLevels::of);
     match sum(floors.filter(|floor| each.iter().all(|it| it.cover(floor)))) {
         common if common == FloorLevels::default() => Ok(()),
-        common => floor_records::record_for_clients_alone(&mesh.path, common),
+        common => floor_records::record_for_later_cells(&mesh.path, &common),
     }
 }
 
@@ -73,6 +73,6 @@ fn unfiled(cell: &Cell, view: &CellView) -> Result<Vec<Action>> {
     if exported::check_is_whole(cell.mesh_path()).is_err() {
         return Ok(Vec::new());
     }
-    let filed = floor_records::for_clients(cell.mesh_path())?;
+    let filed = floor_records::all_on_file(cell.mesh_path())?;
     Ok(filed.orders_to_reach(&FloorLevels::from(view).for_a_move()))
 }

@@ -7,7 +7,7 @@
 
 use crate::cell::Cell;
 use crate::files::document::{
-    Document, create_dir, exists, is_directory, list, list_documents, sync_dir,
+    Document, create_dir, exists, is_directory, list, list_documents, replace_file, sync_dir,
 };
 use crate::files::file_lock::FileLock;
 use crate::invalid;
@@ -25,8 +25,8 @@ use tallyguard_serve::logging::say;
 pub(crate) const DIR: &str = "floors";
 /// Stands for each cell, even one that the directory has yet to learn of.
 pub(crate) const EVERY_CELL: &str = "every-cell";
-/// What every cell was seen to enforce. No cell has such a name.
-const FOR_CLIENTS_ALONE: &str = "floors/cells/_all.json";
+/// In a cell's directory, it marks the floors that were meant for every cell when that was the only one.
+const FOR_ALL_CELLS: &str = "for-all-cells";
 /// Release 0.2 kept them all in this one file.
 pub(crate) const SINGLE_FILE: &str = "floors.json";
 
@@ -86,21 +86,6 @@ pub(crate) fn is_owner_of(mesh: &Path) -> bool {
     mesh.metadata().is_ok_and(|dir| dir.uid() == rustix::process::geteuid().as_raw())
 }
 
-/// All that this directory gives clients.
-pub(crate) fn for_clients(mesh: &Path) -> Result<FloorLevels> {
-    let mut floors = all_on_file(mesh)?;
-    floors
-        .raise_to(&FloorLevels::load_if_sound(&mesh.join(FOR_CLIENTS_ALONE))?.unwrap_or_default());
-    Ok(floors)
-}
-
-pub(crate) fn record_for_clients_alone(mesh: &Path, mut floors: FloorLevels) -> Result<()> {
-    let path = mesh.join(FOR_CLIENTS_ALONE);
-    let _lock = lock_dir_of(&path)?;
-    floors.raise_to(&FloorLevels::load_if_sound(&path)?.unwrap_or_default());
-    floors.replace(&path)
-}
-
 /// Like [`record`], for floors that `cell` enforces, which must outlive its directory.
 pub(crate) fn record_enforced(cell: &Cell, floors: &FloorLevels) -> Result<()> {
     record(cell, floors)?;
@@ -123,7 +108,27 @@ pub(crate) fn record_for_every_cell(mesh: &Path, floors: &FloorLevels) -> Result
 }
 
 pub(crate) fn for_every_cell(mesh: &Path) -> Result<FloorLevels> {
-    Ok(in_dir(&mesh.join(EVERY_CELL))?.unwrap_or_default())
+    let mut floors = in_dir(&mesh.join(EVERY_CELL))?.unwrap_or_default();
+    for dir in own_and_cells(mesh)? {
+        marked_in(&dir)?.iter().for_each(|floor| floors.raise_to(floor));
+    }
+    Ok(floors)
+}
+
+/// The mark counts only while `cell` has the floor's file, so a mistake still leaves one file to delete.
+pub(crate) fn mark_for_all_cells(cell: &Cell, floor: &FloorLevels) -> Result<()> {
+    let dir = cell.dir.join(FOR_ALL_CELLS);
+    create_dir(&dir).and_then(|()| replace_file(&dir.join(floor.digest()), &[], false))
+}
+
+pub(crate) fn marked_in(dir: &Path) -> Result<Vec<FloorLevels>> {
+    let marks = list(&dir.join(FOR_ALL_CELLS))?;
+    if marks.is_empty() {
+        return Ok(Vec::new());
+    }
+    let is_marked =
+        |floor: &FloorLevels| marks.contains(&dir.join(FOR_ALL_CELLS).join(floor.digest()));
+    Ok(each_in(&[dir.to_owned()])?.iter().filter_map(FloorLevels::of).filter(is_marked).collect())
 }
 
 /// All that `cell` must enforce.
@@ -136,7 +141,14 @@ pub(crate) fn owed_by(cell: &Cell) -> Result<FloorLevels> {
 /// The files that make `cell` owe this `order`.
 pub(crate) fn files_that_ask_for(cell: &Cell, order: &Action) -> Result<Vec<PathBuf>> {
     let mut files = Vec::new();
-    for parent in [&cell.dir, &cell.mesh_path().join(EVERY_CELL)] {
+    let mut parents = vec![cell.dir.clone(), cell.mesh_path().join(EVERY_CELL)];
+    let mark = Path::new(FOR_ALL_CELLS).join(FloorLevels::of(order).unwrap_or_default().digest());
+    for other in own_and_cells(cell.mesh_path())? {
+        if other != cell.dir && exists(&other.join(&mark))? {
+            parents.push(other);
+        }
+    }
+    for parent in &parents {
         if let Some((_, path)) = file_in(parent, order)
             && exists(&path)?
         {

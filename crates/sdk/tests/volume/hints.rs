@@ -46,13 +46,19 @@ fn an_idle_program_sends_little_however_often_hints_change() {
         let launch = mesh.launch(&format!("{route}-{}", term_at(1)));
         let _volume =
             Volume::open(launch, MemoryDisk::default(), link.clone(), Options::default()).unwrap();
-        let hint = |step| {
+        let hint_for = |route, step| {
             let term = term_at(step);
             let body =
                 &wire::ENVELOPE.encode(&RoutingHint { answers_hellos: true, serves: true, term });
             link.inbox.wait().receive(Envelope { kind: Kind::RoutingHint, route, tag: 0, body });
         };
+        let hint = |step| hint_for(route, step);
         link.sent.store(0, Ordering::SeqCst);
+        if term_at(1) == RoutingHint::DRAINED {
+            hint(1);
+            assert_eq!(link.sent.load(Ordering::SeqCst), 0, "its relay has no other cell");
+            hint_for(Route([9; 8]), 0);
+        }
         for _ in 0..600 {
             [1, 2, 0, 1, 2, 0].into_iter().for_each(hint);
             link.inbox.wait().tick();

@@ -228,9 +228,10 @@ fn submit(
     let done = match *action {
         Action::RevokeMachine(machine) if setting.named.flag().is_none() => {
             let may_hold = outcome.as_ref().err().is_none_or(|why| why.is::<Unavailable>());
-            let is_noted = outcome.is_ok() || (may_hold && mesh.cells().len() > 1);
-            let noted =
-                is_noted.then(|| revocation::note_for_every_cell(&cell, machine)).transpose();
+            let needs_a_file = outcome.is_ok() || mesh.cells().len() > 1;
+            let noted = may_hold
+                .then(|| revocation::note_for_every_cell(&cell, machine, needs_a_file))
+                .transpose();
             let done = outcome.map_err(|why| match &noted {
                 Ok(Some(files)) if !files.is_empty() => {
                     why.context(format!("it is pending for every cell, in {files:?}"))

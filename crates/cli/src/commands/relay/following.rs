@@ -1,6 +1,6 @@
 //! Following the config, without giving up a way that works for one that does not yet.
 
-use super::renames::Renames;
+use super::writers::Writers;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallyguard_host::{RelayKind, RelaySettings, Reloader};
@@ -108,11 +108,10 @@ pub(super) fn complete(
 pub(super) fn follow_config(
     mut mesh: MeshDir,
     given: &RelaySettings,
-    mut renames: Option<Renames>,
+    mut writers: Option<Writers>,
     relay: &Reloader,
 ) {
-    let has_address =
-        |name: &str| Endpoint::new(name).is_ok_and(|it| !it.refresh().known().is_empty());
+    let has_address = |name: &str| Endpoint::new(name).is_ok_and(|it| it.refresh().is_resolved());
     let mut in_use = Dialled::of(given, &mesh.config);
     let first = complete(given, &mesh, &in_use);
     let mut cell_names = first.cell_names.clone();
@@ -125,10 +124,10 @@ pub(super) fn follow_config(
     let mut last_read = Ok(mesh.config.clone());
     loop {
         std::thread::sleep(BETWEEN_READINGS);
-        let mut was_renamed = || renames.as_mut().is_some_and(Renames::was_the_last_change);
-        let was_whole = was_renamed();
+        let mut is_finished = || writers.as_mut().is_some_and(Writers::have_finished);
+        let was_whole = is_finished();
         let config = Config::load(&mesh.path.join(CONFIG)).map_err(|why| format!("{why:#}"));
-        let is_whole = was_whole && was_renamed();
+        let is_whole = was_whole && is_finished();
         let is_steady = std::mem::replace(&mut last_read, config.clone()) == config;
         // This starts the lookups at the first reading, so that they have mostly ended by the second.
         let read = config.map(|config| {
@@ -173,7 +172,7 @@ impl ConfigReading {
             );
         } else if self.listed != self.settings.cells {
             tracing::warn!(
-                "reloaded the config, but it was not renamed into place and may be cut short, so \
+                "reloaded the config, but its writer was not seen to finish and it may be cut short, so \
                  the nodes that its end lacks stay until they stop"
             );
         } else {

@@ -1,18 +1,18 @@
 mod following;
-mod renames;
+mod writers;
 
 use crate::args::MeshArg;
 use crate::failure::Failure;
 use crate::known_addresses;
 use crate::output::OutputMode;
 use following::{Dialled, complete, follow_config, needs_upstreams};
-use renames::Renames;
 use serde_json::json;
 pub use tallyguard_host::RelayKind;
 use tallyguard_host::{RelayError, RelayServer, RelaySettings};
 use tallyguard_ops::MeshDir;
 use tallyguard_ops::files::config::Address;
 use tallyguard_ops::records::mesh_dir::CONFIG;
+use writers::Writers;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -59,11 +59,11 @@ pub fn run(kind: RelayKind, args: Args, output: OutputMode) -> anyhow::Result<()
     };
     if let Some(mesh) = mesh {
         let relay = server.reloader();
-        let renames = Renames::of(&mesh.path.join(CONFIG))
+        let writers = Writers::of(&mesh.path.join(CONFIG))
             .inspect_err(|why| tracing::warn!(%why, "cannot see whether a new config is whole"))
             .ok();
         let follower = std::thread::Builder::new().name("config".into());
-        follower.spawn(move || follow_config(mesh, &given, renames, &relay))?;
+        follower.spawn(move || follow_config(mesh, &given, writers, &relay))?;
     }
     let address = server.local_addr();
     output

@@ -50,4 +50,7 @@ fn clients_get_a_revocation_that_every_cell_has_and_the_directory_lacks() {
         let said = cells.run("status").ok().stderr;
         (revoked() == 1 && !said.contains(warning)).then_some(())
     });
+    // Clients of release 0.5 do not look there.
+    fs::remove_dir_all(cells.0.dir.join("floors/cells")).unwrap();
+    assert_eq!(revoked(), 1);
 }

@@ -138,6 +138,26 @@ fn nodes_and_relays_start_during_an_outage_of_the_name_server() {
 }
 
 #[test]
+fn an_address_on_file_displaces_no_link() {
+    if !has_own_network("relays::names::an_address_on_file_displaces_no_link", WITH_OWN_NAMES) {
+        return;
+    }
+    let (mut operator, _) = Rehearsal::set_up();
+    operator.shell(
+        r#"mkdir host-1/mesh/known-addresses; echo 127.0.0.99 > host-1/mesh/known-addresses/gone.test
+        ssh host-1 systemctl restart tallyguard-agent
+        sed -i 's/^gateways.*/gateways = ["gone.test:7403"]/' host-1/mesh/tallyguard.toml"#,
+    );
+    let said = eventually("the agent has read it", || {
+        fs::read_to_string(operator.path("host-1/agent.log"))
+            .ok()
+            .filter(|it| it.contains("reloaded"))
+    });
+    assert!(said.contains("old links stay"), "{said}");
+    operator.load().stop_unharmed();
+}
+
+#[test]
 fn an_agent_links_to_each_gateway_of_a_name() {
     if !has_own_network("relays::names::an_agent_links_to_each_gateway_of_a_name", WITH_OWN_NAMES) {
         return;

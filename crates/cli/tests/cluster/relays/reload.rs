@@ -1,7 +1,7 @@
 //! A real gateway whose config changes while programs write through it.
 
 use super::{point_programs_at, start_relay};
-use crate::support::{BINARY, Load, Local, Signal, eventually, run, signal, tallyguard};
+use crate::support::{BINARY, Load, Local, Program, Signal, eventually, run, signal, tallyguard};
 use std::fs;
 use std::io::Write;
 use std::net::{SocketAddr, TcpStream};
@@ -77,30 +77,59 @@ fn a_cell_is_added_and_taken_away_with_no_restart_and_a_broken_config_changes_no
         kv.put("key", complaint);
     }
 
-    // A copy into a new directory is killed at the end of the first cell.
+    // A copy stalls at the end of the first cell: over the config, and then into a new directory.
     list(2);
     let whole = fs::read_to_string(copy.join("tallyguard.toml")).unwrap();
-    fs::remove_dir_all(&copy).unwrap();
-    copy_all_but_the_config();
-    write(&whole[..whole.rfind("[[cell]]").unwrap()]);
-    let await_kept = |times| {
+    let (part, rest) = whole.split_at(whole.rfind("[[cell]]").unwrap());
+    let stall_a_copy = |replaces_the_directory| {
         let said = || fs::read_to_string(&log).unwrap().matches("may be cut short").count();
-        eventually("it has read the first part", || (said() >= times).then_some(()));
+        let before = said();
+        if replaces_the_directory {
+            fs::remove_dir_all(&copy).unwrap();
+            copy_all_but_the_config();
+        }
+        let mut file = fs::File::create(copy.join("tallyguard.toml")).unwrap();
+        file.write_all(part.as_bytes()).unwrap();
+        eventually("it has read the first part", || (said() > before).then_some(()));
+        file
     };
-    await_kept(1);
-    kv.put("key", "after the copy");
+    for replaces_the_directory in [false, true] {
+        let mut file = stall_a_copy(replaces_the_directory);
+        kv.put("key", "during the copy");
+        let reloads = || fs::read_to_string(&log).unwrap().matches("reloaded the config").count();
+        let before = reloads();
+        file.write_all(rest.as_bytes()).unwrap();
+        drop(file);
+        eventually("it has read the rest", || (reloads() > before).then_some(()));
+    }
 
-    // A file that is renamed into place is whole.
-    fs::copy(copy.join("tallyguard.toml"), copy.join("new")).unwrap();
-    fs::rename(copy.join("new"), copy.join("tallyguard.toml")).unwrap();
+    list(1);
     eventually("the cell is forgotten", || (!shows(&answered)).then_some(()));
 
     list(2);
     kv.put("key", "once more");
-    list(1);
-    await_kept(2);
+    let _file = stall_a_copy(true);
     mesh.local.nodes().iter().filter(|node| node.cell == 1).for_each(|node| node.kill());
     eventually("the stopped cell is forgotten", || (!shows(&answered)).then_some(()));
     load.progress(20);
     load.stop_unharmed();
+}
+
+#[test]
+#[should_panic = "the program is stranded"]
+fn known_issue_a_program_returns_from_a_cell_that_its_agent_lacks() {
+    let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 0); 2]);
+    let cells = mesh.local.dir().cells();
+    let nodes = cells[0].client_addresses().join(",");
+    let (_agent, agent) =
+        start_relay(tallyguard().args(["agent", "--listen", "127.0.0.1:0", "--cell", &nodes]));
+    point_programs_at(&mesh, &agent);
+    let mut kv = mesh.run_command("kv", "v", &mesh.scratch("v"));
+    let mut kv = Program::start(kv.arg("--timeout=20")).booted();
+    let [away, back] = [1, 0].map(|cell| {
+        run(&mut mesh.command(&["order", "move", "--volume", "v", "--to", &cells[cell].name])).ok();
+        kv.call(serde_json::json!({"op": "get", "key": "key"}))
+    });
+    assert_eq!(away["error"], "unavailable");
+    assert_eq!(back["ok"], true, "the program is stranded");
 }

@@ -12,15 +12,12 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, LazyLock, OnceLock};
+use std::sync::{Arc, OnceLock};
 use std::time::UNIX_EPOCH;
 use tallyguard_protocol::ids::{Hash, Lineage};
 use tallyguard_protocol::naming::Tag;
 
 pub const SHARDS: &str = "volumes";
-/// Until a cell has a tag, release 0.4's tools may create volumes, and they cannot read the times of
-/// moves. So only a copy of the shard, with this extension, has those.
-const TIMED: &str = "timed.json";
 /// How many shards are read or written at once.
 const THREADS: usize = 8;
 
@@ -69,25 +66,6 @@ impl Document for RegisterShard {
     }
 }
 
-impl RegisterShard {
-    fn without_times(&self) -> Self {
-        let mut shard = self.clone();
-        shard.0.values_mut().for_each(|entry| Arc::make_mut(entry).moved_at = None);
-        shard
-    }
-
-    /// An earlier release may have noted another move since.
-    fn take_times(&mut self, timed: &Self) {
-        for (name, entry) in &mut self.0 {
-            let is_that_move =
-                |it: &&Arc<RegisterEntry>| (it.home, it.came_from) == (entry.home, entry.came_from);
-            if let Some(at) = timed.0.get(name).filter(is_that_move).and_then(|it| it.moved_at) {
-                Arc::make_mut(entry).moved_at = Some(at);
-            }
-        }
-    }
-}
-
 /// The whole register in one file, as release 0.1 kept it.
 #[derive(Serialize, Deserialize)]
 struct SingleFile(Vec<SingleFileGroup>);
@@ -111,7 +89,7 @@ pub struct RegisterFiles {
     loaded: BTreeMap<u8, RegisterShard>,
     changed: BTreeSet<u8>,
     /// One for all of a command's moves, so that their volumes still share an entry.
-    time_of_moves: OnceLock<u64>,
+    time_of_moves: OnceLock<Option<u64>>,
 }
 
 impl RegisterFiles {
@@ -170,9 +148,7 @@ impl RegisterFiles {
         {
             entry.moved_at = match entry.home == before.home {
                 true => before.moved_at,
-                false => {
-                    Some(self.time_of_moves()).max(before.moved_at.map(|it| it.saturating_add(1)))
-                }
+                false => self.time_of_moves().max(before.moved_at.map(|it| it.saturating_add(1))),
             };
         }
         let (number, entry) = (shard_of(volume), Arc::new(entry));
@@ -255,17 +231,12 @@ impl RegisterFiles {
         if !changed.is_empty() {
             create_dir(&self.mesh.join(SHARDS))?;
         }
-        let is_tagged = LazyLock::new(|| tags::are_in(&self.mesh).unwrap_or(false));
         let write = |&number: &u8| {
-            let put = |path: PathBuf, shard: &RegisterShard| {
-                put_in_place(&path, shard.to_text().as_bytes(), false)
-            };
-            let (path, shard) = (path_of(&self.mesh, number), &self.loaded[&number]);
-            if shard.version() == 1 || *is_tagged {
-                return put(path, shard);
-            }
-            put(path.with_extension(TIMED), shard)?;
-            put(path, &shard.without_times())
+            put_in_place(
+                &path_of(&self.mesh, number),
+                self.loaded[&number].to_text().as_bytes(),
+                false,
+            )
         };
         let shares = changed.chunks(changed.len().div_ceil(THREADS).max(1));
         let written = in_parallel(shares, |share| share.iter().try_for_each(write));
@@ -281,10 +252,13 @@ impl RegisterFiles {
         sync_dir(&self.mesh)
     }
 
-    fn time_of_moves(&self) -> u64 {
-        *self
-            .time_of_moves
-            .get_or_init(|| UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64))
+    /// None until a cell has a tag, since release 0.4's tools create the volumes until then, and
+    /// could not read it.
+    fn time_of_moves(&self) -> Option<u64> {
+        *self.time_of_moves.get_or_init(|| {
+            let now = UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
+            tags::are_in(&self.mesh).unwrap_or(false).then_some(now)
+        })
     }
 
     fn shard(&mut self, number: u8) -> Result<&mut RegisterShard> {
@@ -297,14 +271,11 @@ impl RegisterFiles {
 
 fn load(mesh: &Path, index: &Index, number: u8) -> Result<RegisterShard> {
     let path = path_of(mesh, number);
-    if !exists(&path)? && !index.shards.contains(&number) {
-        return Ok(RegisterShard::default());
+    if exists(&path)? || index.shards.contains(&number) {
+        RegisterShard::load(&path)
+    } else {
+        Ok(RegisterShard::default())
     }
-    let (mut shard, timed) = (RegisterShard::load(&path)?, path.with_extension(TIMED));
-    if shard.version() == 1 && exists(&timed)? {
-        shard.take_times(&RegisterShard::load(&timed)?);
-    }
-    Ok(shard)
 }
 
 fn shard_of(volume: &str) -> u8 {

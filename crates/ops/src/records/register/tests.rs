@@ -82,21 +82,3 @@ fn a_tagged_name_meets_its_twins_and_reads_no_shard_of_plain_names() {
         assert!(check(&twin).unwrap_err().to_string().contains("looks like"), "{twin}");
     }
 }
-
-#[test]
-fn the_time_of_a_move_is_kept_out_of_the_shard_that_release_0_4_reads() {
-    let dir = tempfile::tempdir().unwrap();
-    Register::create(dir.path()).unwrap();
-    place(dir.path(), "v");
-    let shard = fs::read_dir(dir.path().join("volumes")).unwrap().next().unwrap().unwrap().path();
-    let (unmoved, mut register) = (fs::read(&shard).unwrap(), open(dir.path()));
-    register.set("v", RegisterEntry::new(Home { born_in: OLD, kept_by: NEW })).unwrap();
-    register.0.save().unwrap();
-    let moved_at = || open(dir.path()).get("v").unwrap().unwrap().moved_at;
-    assert!(moved_at().is_some());
-    assert_eq!(crate::files::document::version_of(&shard).unwrap(), 1);
-
-    // That release moves it back.
-    fs::write(&shard, unmoved).unwrap();
-    assert_eq!(moved_at(), None);
-}

@@ -292,8 +292,10 @@ fn a_lone_cells_revocation_reaches_a_cell_that_is_merged_in_later() {
         r#"cp old/tallyguard.toml true.toml
         sed -i -E 's/^(client = "127.0.0.[123]):[0-9]+"/\1:1"/' old/tallyguard.toml"#,
     );
-    let revoke = format!("tallyguard order revoke-machine host-2 --yes --timeout 0.1 {LAPTOP}");
-    fails(&mut operator, &revoke, 3, "only pending");
+    for order in ["revoke-machine host-2", "node-floor 1 --all-cells"] {
+        let give = format!("tallyguard order {order} --yes --timeout 0.1 {LAPTOP}");
+        fails(&mut operator, &give, 3, "only pending");
+    }
     let status = operator.shell(
         "cp true.toml old/tallyguard.toml; cp -r mesh colleague
         tallyguard config merge old --trust --yes --mesh colleague
@@ -304,5 +306,5 @@ fn a_lone_cells_revocation_reaches_a_cell_that_is_merged_in_later() {
         "tallyguard config merge mesh --trust --yes {OLD}
         tallyguard order reconcile --yes {LAPTOP}"
     ));
-    assert_eq!(floors_of_second(&mut operator).0, 1);
+    assert_eq!(floors_of_second(&mut operator), (1, 1));
 }
