@@ -453,6 +453,7 @@ impl SqlSession {
         output: &mut Output,
     ) -> Result<()> {
         let statement = self.prepare(kind, sql)?;
+        self.note_purpose(kind, sql);
         let (rows, max_size) = (&mut output.values, self.options.max_result_bytes);
         match *kind == StatementKind::Write && self.options.for_untrusted_sql {
             true => {
@@ -467,6 +468,16 @@ impl SqlSession {
         output.changes += if *kind == StatementKind::Write { counts.changes } else { 0 };
         output.last_insert_rowid = counts.last_insert_rowid;
         Ok(())
+    }
+
+    /// A transaction that only deletes may take the last of the disk.
+    fn note_purpose(&self, kind: &StatementKind, sql: &str) {
+        let is_first = !self.db.is_in_transaction();
+        let only_deletes = &mut self.db.context().hold.borrow_mut().only_deletes;
+        only_deletes.take_if(|_| is_first);
+        if kind.may_change() {
+            *only_deletes = Some(*only_deletes != Some(false) && text::deletes(sql));
+        }
     }
 
     fn prepare(&mut self, kind: &StatementKind, sql: &str) -> Result<Rc<RawStatement>> {

@@ -116,6 +116,15 @@ fn is_whole_rollback(sql: &str) -> bool {
     }
 }
 
+/// Whether the statement is a `DROP` or a `DELETE`, even after `WITH`.
+pub(crate) fn deletes(sql: &str) -> bool {
+    let mut tokens = Tokens(sql).filter(|token| *token != ";");
+    tokens.next().is_some_and(|first| match is(first, "WITH") {
+        true => tokens.any(|token| is(token, "DELETE")),
+        false => is(first, "DELETE") || is(first, "DROP"),
+    })
+}
+
 /// Whether the statement uses no index's entries: a pragma other than a check, or `DROP INDEX`.
 pub(crate) fn needs_no_index(sql: &str) -> bool {
     let mut tokens = Tokens(sql).filter(|token| *token != ";");

@@ -4,18 +4,20 @@ engine = sqlalchemy.create_engine("sqlite+tallyguard:///site", connect_args={"vo
 """
 
 from collections.abc import Callable
+from contextvars import ContextVar
 from typing import Any, TypeVar, cast
 from weakref import WeakKeyDictionary
 
-from sqlalchemy import URL, Connection, Engine, Pool, QueuePool
+from sqlalchemy import URL, Connection, Engine, Pool, QueuePool, event
 from sqlalchemy.dialects import registry
 from sqlalchemy.dialects.sqlite.base import SQLiteExecutionContext
 from sqlalchemy.dialects.sqlite.pysqlite import SQLiteDialect_pysqlite
+from sqlalchemy.engine import ExceptionContext
 from sqlalchemy.exc import ArgumentError, DBAPIError, InvalidRequestError
-from sqlalchemy.orm import Session, sessionmaker
+from sqlalchemy.orm import Session, SessionTransaction, sessionmaker
 
 from . import sql
-from ._errors import after_a_write
+from ._errors import after_a_write, put_in_doubt
 from ._transaction import refuse_coroutine
 
 __all__ = ["Dialect", "transact"]
@@ -26,6 +28,9 @@ _closures: WeakKeyDictionary[Connection, sql.Connection] = WeakKeyDictionary()
 """The `tx` of each connection that `transact` has made. Nobody else gets such a connection."""
 _autocommits: WeakKeyDictionary[sql.Connection, bool] = WeakKeyDictionary()
 """For each one with `autocommit=False`, whether SQLAlchemy has since put it under AUTOCOMMIT."""
+
+_committed: ContextVar[tuple[SessionTransaction, ...]] = ContextVar("committed", default=())
+"""The transactions whose `after_commit` hooks are running."""
 
 
 def _unpooled(db: Any) -> Any:
@@ -104,6 +109,23 @@ class Dialect(SQLiteDialect_pysqlite):
     def do_commit_twophase(self, connection: Connection, *_: Any, **__: Any) -> None:
         if _closures[connection]._is_running:
             raise InvalidRequestError("a closure is one transaction, which its body cannot commit")
+
+
+@event.listens_for(Session, "after_commit", insert=True)
+def _begin_hooks(session: Session) -> None:
+    if (whole := session.get_transaction()) and not session.in_nested_transaction():
+        _committed.set((*_committed.get(), whole))
+
+
+@event.listens_for(Session, "after_transaction_end")
+def _end_hooks(_: Session, ended: SessionTransaction) -> None:
+    _committed.set(tuple(it for it in _committed.get() if it is not ended))
+
+
+@event.listens_for(Dialect, "handle_error")
+def _doubt_a_hooks_failure(failure: ExceptionContext) -> None:
+    if _committed.get():
+        put_in_doubt(failure.original_exception)
 
 
 def transact(source: Engine | sessionmaker[Any], body: Callable[[Session], Result]) -> Result:

@@ -57,6 +57,21 @@ fn a_database_that_has_filled_its_disk_still_deletes_rows() {
 }
 
 #[test]
+fn so_does_one_that_updates_have_filled_and_whose_rows_are_narrow() {
+    let change = |step| match step {
+        0 => sql("create table t (k integer primary key)"),
+        1 => sql("insert into t values (1), (2), (3), (4), (5)"),
+        2 => sql("create table token as select randomblob(3000) as v"),
+        3 => sql("create table ballast as select randomblob(1200000)"),
+        _ => sql("update token set v = randomblob(3000)"),
+    };
+    let delete = |key| sql(format_args!("delete from t where k = {key}"));
+    let read = sql("select min(k) from t");
+    let Some(answer) = delete_from_a_full_disk("sql", change, delete, read) else { return };
+    assert_eq!(answer["rows"], json!([[4]]));
+}
+
+#[test]
 fn every_row_can_be_updated_again_and_again_on_a_disk_of_three_times_the_data() {
     let mesh = Dev::start(&["--nodes=3"]);
     let Some(small) = SmallDisk::mount(&mesh.scratch("small"), 91) else { return };

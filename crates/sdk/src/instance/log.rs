@@ -22,6 +22,9 @@ use std::ops::Range;
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::record::{Record, WINDOW};
 
+/// Each launch that deletes before a checkpoint adds a log, and a boot needs a descriptor for each.
+const MOST_FILES_OF_DELETIONS: usize = 256;
+
 /// What a lane's outstanding operation is for.
 enum Task {
     /// The first record of this log.
@@ -59,8 +62,7 @@ pub(super) struct Log {
     checkpoint: Option<Box<Checkpoint>>,
     /// The tip's record is synced, and has not been given out for an advance.
     tip_is_synced: bool,
-    /// The tip's record only deletes, or ends a checkpoint.
-    tip_may_fill_the_disk: bool,
+    tip_only_deletes: bool,
     /// The volume had no files at its boot, so another may have booted in this directory too.
     may_be_shared: bool,
     /// A log that exists, and that no advance has named.
@@ -105,7 +107,7 @@ impl Log {
             owes_checkpoint: doubtful.is_some(),
             checkpoint: None,
             tip_is_synced: false,
-            tip_may_fill_the_disk: false,
+            tip_only_deletes: false,
             may_be_shared: loaded.sources.is_empty(),
             unannounced: None,
             main: None,
@@ -149,7 +151,8 @@ impl Log {
         let goes_first = is_due
             && length > 0
             && deletion.as_ref().is_some_and(|it| it.is_worth(length))
-            && self.checkpoint_may_not_fit(store);
+            && self.checkpoint_may_not_fit(store)
+            && self.files.len() < MOST_FILES_OF_DELETIONS;
         self.owes_checkpoint = is_due;
         let snapshot = (is_due && !goes_first).then(|| self.take_snapshot(store));
         let open = self.backlog.pop_back_if(|batch| batch.is_open() && snapshot.is_none());
@@ -287,7 +290,7 @@ impl Log {
             Writer::create(&self.keys, log, self.tip)
         });
         let checkpoint_hash = self.checkpoint.as_mut().and_then(|it| it.record_at(last));
-        self.tip_may_fill_the_disk = only_deletes || checkpoint_hash.is_some();
+        self.tip_only_deletes = only_deletes;
         let acked = (acked > self.epoch).then_some(acked);
         Trailer { checkpoint_hash, acked, counter: last }.append_to(block.buffer());
         self.tip = self.keys.extend(self.tip, last, block.plaintext());
@@ -403,7 +406,7 @@ impl Log {
         }
         match (task, reply) {
             (Some(Task::NewLog(_) | Task::Record), DiskReply::NearlyFull)
-                if !self.tip_may_fill_the_disk =>
+                if !self.tip_only_deletes =>
             {
                 let why = "No space left on device, but for the room that is kept for deletions";
                 Err(Error::disk(io::Error::new(ErrorKind::StorageFull, why)))

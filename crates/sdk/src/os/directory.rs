@@ -88,7 +88,9 @@ impl Directory {
                 // What is to replace the files must still be there.
                 self.needed().check(&self.dir)?;
                 self.needed().forget(&files);
-                files.into_iter().try_for_each(|file| self.remove(file).map_err(about(file)))?;
+                let is_pinned = files.iter().any(|&file| self.is_anothers_open_log(file));
+                let remove = |file| self.remove(file, is_pinned).map_err(about(file));
+                files.into_iter().try_for_each(remove)?;
             }
         }
         Ok(DiskReply::Done)
@@ -173,7 +175,7 @@ impl Directory {
         if let Err(error) = synced.and_then(|()| directory.map_or(Ok(()), |it| it.sync())) {
             // With no header, no later launch could prove the file its own and remove it.
             if offset == 0 {
-                self.remove(name)?;
+                self.remove(name, false)?;
             }
             return Err(error);
         }
@@ -184,11 +186,17 @@ impl Directory {
 
     /// The zeros after the log's `end` count as free, since the next launch cuts them off.
     fn is_nearly_full(&self, end: u64) -> io::Result<bool> {
-        let Some(log) = &*self.slot(FileKind::Log) else { return Ok(false) };
+        let Some(log) = &mut *self.slot(FileKind::Log) else { return Ok(false) };
         let disk = rustix::fs::fstatvfs(&log.file)?;
         let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize);
         let kept = KEPT_FOR_DELETIONS.min(bytes(disk.f_blocks) / 8);
-        Ok(bytes(disk.f_bavail) < kept.saturating_sub(log.length.saturating_sub(end)))
+        let missing = (end + kept).saturating_sub(log.length.max(end));
+        // That figure leaves out root's blocks and what XFS has set aside, so only a write can tell.
+        let mut has_room = bytes(disk.f_bavail) >= missing;
+        if !has_room {
+            self.change(log.name, || log.pad(end, kept).map(|fits| has_room = fits))?;
+        }
+        Ok(!has_room)
     }
 
     /// Unlike a sync, a write that found no room can be repeated.
@@ -258,11 +266,17 @@ impl Directory {
         }
     }
 
-    fn remove(&self, name: FileName) -> io::Result<()> {
+    /// An owner that hangs keeps all its files open, and so their room.
+    fn is_anothers_open_log(&self, name: FileName) -> bool {
+        LockNotice::read(&self.dir, &name.to_string()).is_some()
+            && self.slot(FileKind::Log).as_ref().is_none_or(|own| own.name != name)
+    }
+
+    fn remove(&self, name: FileName, is_pinned: bool) -> io::Result<()> {
         let name = name.to_string();
         match self.dir.remove_and_hold(&name) {
             Ok(Some(mut removed))
-                if LockNotice::read(&self.dir, &passing_read_of(&name)).is_some() =>
+                if is_pinned || LockNotice::read(&self.dir, &passing_read_of(&name)).is_some() =>
             {
                 removed.free(u64::MAX)
             }
@@ -283,15 +297,18 @@ impl Growing {
         // Zeros ahead of large appends would double what is written, and spare few of their syncs.
         let is_small = (bytes.len() as u64) < MOST_AHEAD / 4;
         if self.name.kind == FileKind::Log && end > self.length && is_small {
-            let ahead = end.clamp(LEAST_AHEAD, MOST_AHEAD);
-            self.length = end + ahead;
             // The zeros only save time, so a disk with no room for them goes without.
-            if self.file.write_all_at(&vec![0; ahead as usize], end).is_err() {
-                self.length = end;
-                self.file.set_len(end)?;
-            }
+            self.pad(end, end.clamp(LEAST_AHEAD, MOST_AHEAD))?;
         }
         Ok(())
+    }
+
+    /// Has this many zeros follow the data's `end`, or else none. Returns whether they fitted.
+    fn pad(&mut self, end: u64, zeros: u64) -> io::Result<bool> {
+        let start = self.length.max(end);
+        let fits = self.file.write_all_at(&vec![0; (end + zeros - start) as usize], start).is_ok();
+        self.length = if fits { end + zeros } else { self.file.set_len(end).map(|()| end)? };
+        Ok(fits)
     }
 }
 
@@ -303,6 +320,19 @@ mod tests {
     use std::io::Write;
     use std::path::Path;
     use std::process::Command;
+
+    #[test]
+    fn a_hung_owner_keeps_no_room_of_the_files_that_its_successor_removes() {
+        let scratch = tempfile::tempdir().unwrap();
+        let [hung, successor] = [(); 2].map(|()| Directory::new(Dir::at(scratch.path()).unwrap()));
+        let log = FileName { counter: 2, kind: FileKind::Log };
+        let opened = [log.its_checkpoint(), log].map(|file| {
+            hung.perform(DiskOp::Append { file, offset: 0, bytes: vec![1; 64] }).unwrap();
+            hung.dir.open(&file.to_string()).unwrap()
+        });
+        successor.perform(DiskOp::Remove(vec![log.its_checkpoint(), log])).unwrap();
+        assert_eq!(opened.map(|file| file.metadata().unwrap().len()), [0, 0]);
+    }
 
     #[test]
     fn no_append_rests_on_a_file_that_came_back_just_after_the_boots_sync() {

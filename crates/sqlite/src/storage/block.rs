@@ -81,10 +81,3 @@ pub fn blocks_in(length: u64) -> u64 {
 pub fn is_zero(bytes: &[u8]) -> bool {
     bytes == &[0; BLOCK][..bytes.len()]
 }
-
-/// How many are not zero. SQLite puts zeros over what it deletes.
-pub fn used_bytes(block: &[u8]) -> usize {
-    // A count that fits a byte lets the compiler use vectors.
-    let in_run = |run: &[u8]| run.iter().fold(0_u8, |sum, &it| sum.wrapping_add((it != 0).into()));
-    block.chunks(128).map(|run| usize::from(in_run(run))).sum()
-}

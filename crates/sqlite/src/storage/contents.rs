@@ -200,7 +200,7 @@ impl FileContents {
         self.wait_for_room(MAX_SENT_AHEAD - 1, bytes)?;
         let end = blocks_in(self.length).max(self.header.blocks);
         let header = Header { blocks: end, filled, ..self.header.settled(self.header.length) };
-        let ack = self.send(header, blocks, false)?;
+        let ack = self.send(header, blocks, false, false)?;
         self.sent_ahead.push_back((ack, bytes));
         Ok(())
     }
@@ -240,7 +240,11 @@ impl FileContents {
     }
 
     /// Hands the transaction to the volume, if it has changed anything.
-    pub fn commit(&mut self, stamp: WriterStamp) -> Result<Option<SentCommit>, Error> {
+    pub fn commit(
+        &mut self,
+        stamp: WriterStamp,
+        only_deletes: bool,
+    ) -> Result<Option<SentCommit>, Error> {
         self.failure.clone().map_or(Ok(()), Err)?;
         if !self.has_changes() {
             return Ok(None);
@@ -253,7 +257,7 @@ impl FileContents {
         let bytes = self.draft.bytes() + self.bytes_in_flight();
         let blocks = self.draft.split_off(0);
         self.overwritten = 0;
-        let ack = self.send(self.header.settled(self.length), blocks, true)?;
+        let ack = self.send(self.header.settled(self.length), blocks, true, only_deletes)?;
         Ok(Some(SentCommit { ack, bytes }))
     }
 
@@ -274,11 +278,17 @@ impl FileContents {
         if zeros.is_empty() {
             return Ok(());
         }
-        self.send(self.header.settled(self.header.length), zeros, false).map(drop)
+        self.send(self.header.settled(self.header.length), zeros, false, true).map(drop)
     }
 
-    fn send(&mut self, header: Header, blocks: BlockMap, commits: bool) -> Result<Ack, Error> {
-        let ack = self.snapshot.write(&header, blocks, commits)?;
+    fn send(
+        &mut self,
+        header: Header,
+        blocks: BlockMap,
+        commits: bool,
+        only_deletes: bool,
+    ) -> Result<Ack, Error> {
+        let ack = self.snapshot.write(&header, blocks, commits, only_deletes)?;
         self.header = header;
         Ok(ack)
     }

@@ -33,6 +33,8 @@ pub struct Hold {
     pub reviewed_stamp: WriterStamp,
     /// The stamp of the database that the next commit puts in place of this one.
     pub replacement: Option<WriterStamp>,
+    /// Whether the transaction's statements only delete. None until one may change something.
+    pub only_deletes: Option<bool>,
     /// Whether the mesh has confirmed the snapshot during this call.
     is_confirmed: bool,
     /// The ack of this call's last commit, if nothing has run since.
@@ -63,6 +65,7 @@ impl Hold {
             generation: None,
             reviewed_stamp: WriterStamp::of(&[]),
             replacement: None,
+            only_deletes: None,
             is_confirmed: false,
             last_ack: None,
             sent_bytes: None,
@@ -177,6 +180,7 @@ impl Hold {
 
     /// Hands the transaction to the volume, and does not wait for its ack.
     pub fn commit(&mut self) -> Result<(), Error> {
+        let only_deletes = self.only_deletes.take() == Some(true);
         let shared = self.shared.clone();
         let mut known = shared.provenance.known();
         let old = shared.stamp(&mut known)?;
@@ -184,13 +188,13 @@ impl Hold {
             match self.replacement.filter(|new| *new != old || !new.is_checked || new.is_mended) {
                 Some(new) => {
                     shared.provenance.start_generation(&mut known);
-                    let sent = self.contents_to_change()?.commit(new)?;
+                    let sent = self.contents_to_change()?.commit(new, only_deletes)?;
                     known.stamp = Some(new);
                     sent
                 }
                 None => {
                     drop(known);
-                    self.contents_to_change()?.commit(old)?
+                    self.contents_to_change()?.commit(old, only_deletes)?
                 }
             };
         if let Some(sent) = sent {
@@ -238,7 +242,7 @@ impl Hold {
         let stamp = self.shared.stamp(&mut self.shared.provenance.known())?;
         let mut contents = FileContents::newest(&self.shared)?;
         // Any later gate covers its ack.
-        contents.write_stamp(stamp).and_then(|()| contents.commit(stamp)).map(drop)
+        contents.write_stamp(stamp).and_then(|()| contents.commit(stamp, false)).map(drop)
     }
 
     /// Drops whatever was not committed, and keeps the snapshot.

@@ -3,7 +3,7 @@
 //! The volume holds only the newest state. A commit first gives each open snapshot the blocks that
 //! it is about to replace, so readers never hold up a writer.
 
-use super::block::{BLOCK, PlainBlock, blocks_in, used_bytes};
+use super::block::{BLOCK, PlainBlock, blocks_in};
 use super::draft::BlockMap;
 use super::provenance::{Known, Provenance};
 use super::stamp::WriterStamp;
@@ -128,6 +128,7 @@ impl Snapshot {
         header: &Header,
         blocks: BlockMap,
         commits: bool,
+        only_deletes: bool,
     ) -> Result<Ack, Error> {
         let ack = self.shared.volume.transact_reserved(|tx| {
             let mut versions = lock(&self.shared.versions);
@@ -139,14 +140,11 @@ impl Snapshot {
                 own.end = blocks_in(header.length);
             }
             versions.keys.set_header(tx, header)?;
-            let (mut before, mut after) = (0, 0);
             for (index, block) in blocks {
-                before += used_bytes(versions.keys.block(tx, index)?);
-                after += block.as_deref().map_or(0, used_bytes);
                 versions.preserve(tx, index, self.id)?;
                 versions.keys.set_block(tx, index, block)?;
             }
-            if after < before {
+            if only_deletes {
                 tx.mark_as_deletion();
             }
             Ok(())
