@@ -34,4 +34,4 @@ outlive the first and park after that. The two now share the lock, and `no_recov
 
 ## Checks
 
-The simulator used to excuse a cell that needed two members of one seat, and now does not. Its second launches have no links to each other or to relays. All 3,000 seeds of `struck_swaps.rs` pass.
+The simulator used to excuse a cell that needed two members of one seat, and now does not. Its second launches have no links to each other or to relays. All 3,000 seeds of `struck_swaps.rs` pass, and so did 5,000 fresh seeds and 1,000 shrunk ones.

@@ -13,3 +13,6 @@ Found by: the simulator, and then the tester of the nodes' life cycle, in one of
 excuses such a cell. `crates/cli/tests/cluster/parking/second_launches.rs` has it on real processes.
 
 **Cost.** Twice a node's memory on that seat, until the change is over. A supervisor of 0.5 starts no second launch.
+
+**What its tester tried.** 52 rounds of a restart and a kill under writes, half of them with keepers of 0.5. The cell always opened, and no call failed. Single runs had peers of 0.5, a change of disks, a paused
+first launch and two halts. It found X271, and that the second launch held no lock.

@@ -23,3 +23,5 @@ A new nonce each second was the other option. Each would empty the tally for a r
 **The rest.** An answer does not say whether a parked member's log can be read. So if two changing seats had to split between old and new members, and the one that was
 picked to go back had a bad old log, the other did not try. That was the fourth bug in the choice, so the choice is deleted. Each seat now runs both of its voters, in
 [two launches](../second-launches.md). The test is `either_of_two_changing_seats_can_do_without_its_old_members_log`, in `lab/sim/src/tests/parking/struck_swaps.rs`.
+
+**What its tester tried.** 56 rounds in which two seats of five were restarted, and one or two voters killed. The cell always opened within 8 s. It found X270.
