@@ -28,3 +28,6 @@ That left 3 elections in 48 stalls. A voter whose link to the leader came back f
 **Tests.** `a_short_stall_that_ends_last_on_the_leaders_links_causes_no_election` and the two after it, in the same file.
 
 **Cost.** If the leader hangs during such a stall, boots wait that much longer. Writes need no leader.
+
+**What its tester tried.** None of 24 stalls of 150 to 1,200 ms caused an election. With 15% of packets lost and the leader paused, a boot took a median of 1.1 s, against 0.5 s in release 0.5.
+Each new stall renewed the leader's excuse, so that had no bound. A short one now renews it only if the leader has been back since the last: `short_stalls_in_a_row_excuse_a_silent_leader_only_once`.

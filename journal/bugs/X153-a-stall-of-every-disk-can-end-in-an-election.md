@@ -15,3 +15,5 @@ Found by: the tester of the fix of W77
 
 **Cost.** A leader whose disk alone hangs is replaced 500 ms later. Since [W29](W29-three-long-tests-of-the-simulator-failed.md), neither calls nor rejoins wait for that.
 A disk that comes back over 500 ms after the others counts as having stalled alone.
+
+**What its tester tried.** The first script caused no election in 5 stalls. A leader whose syncs alone took 1.3 or 2.5 s was replaced in 1.6 s.

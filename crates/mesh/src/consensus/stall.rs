@@ -31,6 +31,8 @@ pub(super) struct NetworkStall {
     ticks_left: usize,
     /// How many of the latest ticks had no leader to wait for.
     steady_ticks: usize,
+    /// The leader has been absent ever since an earlier stall, so a short one adds no time.
+    is_overdue: bool,
 }
 
 impl NetworkStall {
@@ -40,11 +42,16 @@ impl NetworkStall {
 
     /// A leader that was given up before the stall gets no second chance by it.
     pub fn tick(&mut self, hearing: Hearing, has_leader: bool) {
+        self.is_overdue |= hearing.any_voter && self.quiet_ticks >= BEGINS_AFTER_TICKS;
+        self.is_overdue &= hearing.awaits_leader;
         self.quiet_ticks = if hearing.any_voter { 0 } else { self.quiet_ticks + 1 };
         if self.quiet_ticks >= BEGINS_AFTER_TICKS {
             self.is_on |= has_leader;
-            let is_long = self.quiet_ticks >= LONG_TICKS;
-            let wait = if is_long { REDIAL_TICKS } else { self.quiet_ticks + RESEND_TICKS };
+            let wait = match self.quiet_ticks {
+                LONG_TICKS.. => REDIAL_TICKS,
+                _ if self.is_overdue => 0,
+                ticks => ticks + RESEND_TICKS,
+            };
             (self.ticks_left, self.steady_ticks) = (wait.max(self.ticks_left), 0);
         } else {
             self.ticks_left = self.ticks_left.saturating_sub(1);

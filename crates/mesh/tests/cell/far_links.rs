@@ -196,6 +196,19 @@ fn a_leader_that_is_lost_in_a_short_stall_is_awaited_only_briefly() {
     assert!(time_to_elect(&mut cell, &followers) < 600);
 }
 
+/// Lost packets make such stalls all the time.
+#[test]
+fn short_stalls_in_a_row_excuse_a_silent_leader_only_once() {
+    let (mut cell, mut links) = (Cell::found(3, 0), SlowLinks::default());
+    let leader = cell.leader().unwrap();
+    cell.node(leader).paused = true;
+    for _ in 0..4 {
+        links.run(&mut cell, 200, STALLED);
+        links.run(&mut cell, 200, 0);
+    }
+    assert!(cell.leader().is_some());
+}
+
 #[test]
 fn a_leader_whose_links_are_the_last_to_come_back_keeps_its_place_and_serves() {
     for (voters, early) in [(3, 0), (5, 0), (5, 1)] {
