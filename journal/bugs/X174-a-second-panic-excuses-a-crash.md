@@ -10,6 +10,6 @@ Found by: the tester of the checkers.
 
 **Fix.** It subtracts the distinct processes that were asked.
 
-**Cost.** The crash of a node's clone, or of an agent, is still not counted.
+**Cost.** None.
 
 **Tests.** `a_node_that_is_told_twice_to_panic_excuses_only_one_crash` in `lab/bench/src/mesh/usage.rs`.

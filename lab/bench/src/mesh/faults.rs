@@ -43,7 +43,8 @@ impl OwnMesh {
         before_apply: impl Fn(),
     ) -> Result<()> {
         self.cores.enter()?;
-        self.read_usage();
+        let nodes = self.hostile.nodes();
+        self.note_kills((0..nodes.len()).filter(|&node| nodes[node].cell == cell));
         tracing::info!("cell-recovery takes every node of cell {cell}");
         self.hostile.cut_power_of(cell)?;
         span.wait_out();
@@ -125,7 +126,7 @@ impl OwnMesh {
         // A fault by number may find its node dead already.
         let running = || victims.iter().copied().filter(|&node| mesh.nodes()[node].pid().is_some());
         if let Some(disk) = kind.restart_disk() {
-            self.read_usage();
+            self.note_kills(victims.iter().copied());
             let ends = in_parallel(victims, |&node| match kind {
                 FaultKind::NodeStop { .. } => mesh.nodes()[node].stop(),
                 _ => {

@@ -64,6 +64,16 @@ impl OwnMesh {
         Reading { cpu: Duration::from_secs_f64(seconds), peak_rss_mib, crashes }
     }
 
+    /// Call just before these nodes are ended. One that has yet to panic then never will.
+    pub(super) fn note_kills(&self, nodes: impl Iterator<Item = usize>) {
+        self.read_usage();
+        for process in nodes.filter_map(|node| self.hostile.nodes()[node].process()) {
+            if matches!(process.enclave.try_wait(), Ok(None)) {
+                self.usage().panicked.remove(&process.enclave.pid());
+            }
+        }
+    }
+
     pub fn footprint(&self) -> Footprint {
         let nodes = self.hostile.nodes();
         let memory = nodes.iter().filter_map(|node| memory_mib(node.pid()?, "VmRSS:"));

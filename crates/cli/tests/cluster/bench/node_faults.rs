@@ -171,3 +171,21 @@ fn a_clone_a_gateway_or_an_agent_that_crashes_by_itself_fails_the_run() {
     assert_eq!(Report(serde_json::from_str(&report).unwrap()).get("mesh.crashes"), 3.0);
     assert_eq!(running.finish(), Some(1));
 }
+
+#[test]
+fn a_panic_that_a_kill_overtakes_excuses_no_crash() {
+    let workload = with_faults(&[
+        r#"at_s = 0, kind = "node-pause", target = 1, for_s = 2"#,
+        r#"at_s = 0.5, kind = "node-panic", target = 1"#,
+        r#"at_s = 1, kind = "node-kill", target = 1, for_s = 0.5"#,
+    ]);
+    let bench = Bench::new(&workload.replace("duration_s = 2", "duration_s = 8"));
+    let mut running = Process::spawn(bench.command(&[]).stderr(std::process::Stdio::piped()));
+    running.await_error_line("node-kill takes");
+    let mut runs = bench.path(".").read_dir().unwrap().flatten();
+    let pid =
+        runs.find_map(|it| std::fs::read_to_string(it.path().join("mesh/nodes/main-0/pid")).ok());
+    signal(pid.unwrap().trim().parse().unwrap(), Signal::KILL);
+    let report = String::from_iter(std::iter::from_fn(|| running.read_line()));
+    assert_eq!(Report(serde_json::from_str(&report).unwrap()).get("mesh.crashes"), 1.0);
+}
