@@ -94,3 +94,24 @@ and so would a small leak in the I/O threads. A heap profile of a process would 
 
 The last two million boots added about 9 MiB, or under 5 bytes each, so elections are not the cause. It rises and falls in steps, and ends no higher than the run with 1.2 million fewer boots.
 That points to the allocator's free space, and does not prove it.
+
+## The profile
+
+A counting allocator in the node's image gave the live bytes by size, beside `mallinfo2`. Three nodes of a debug build served 1,000 boots a second. The figures are one follower's, in MiB, and each row is one run.
+
+| | Holes, at about 0.2 million boots | At 1.3 to 1.5 million | Resident, at the same two points |
+|---|---|---|---|
+| As it was | 14 | 29 to 34 | 59, 77 to 83 |
+| `malloc_trim` every 10 s, which took up to 4 ms | 10 | 28 | 51, 64 |
+| A fixed threshold for mappings | 8 | 17 | 53, 69 |
+| **That, and entries packed into blocks** | 9 | 9 | 56, 61 |
+
+Live bytes stayed between 47 and 57 MiB in every row, so the growth was the allocator's. The third row looked flat for its first 600,000 boots, and we nearly stopped there.
+The leader had held 8 to 10 MiB more than its followers, and now holds about the same.
+
+At 400,000 writes a second with a storm of 15,000 boots, on 32 cores, in alternate runs:
+
+| | CPU-µs a write | p99, ms | Fleet's lateness at p99, ms | CPU that the host withheld, s |
+|---|---|---|---|---|
+| Before | 23.2, 22.3, 22.4 | 88, 75, 47 | 2.4, 1.4, 0.8 | 15.9, 0.7, 1.6 |
+| After | 22.9, 22.7, 21.9 | 93, 72, 50 | 1.9, 1.4, 0.8 | 1.2, 1.3, 1.8 |

@@ -148,21 +148,32 @@ fn a_restarted_majority_fails_the_run_with_every_volume_unbootable() {
     assert_eq!(run(&mut bench.tallyguard(&["check", "history", "--healed"])).code, Some(1));
 }
 
+impl Bench {
+    fn node_pid(&self, seat: usize) -> u32 {
+        let file = format!("mesh/nodes/main-{seat}/pid");
+        let mut runs = self.path(".").read_dir().unwrap().flatten();
+        let pid = runs.find_map(|run| std::fs::read_to_string(run.path().join(&file)).ok());
+        pid.unwrap().trim().parse().unwrap()
+    }
+}
+
 #[test]
 fn a_clone_a_gateway_or_an_agent_that_crashes_by_itself_fails_the_run() {
     let fault = r#"at_s = 0, kind = "node-clone", target = "follower", for_s = 8"#;
     let bench = Bench::new(&with_faults(&[fault]).replace("duration_s = 2", "duration_s = 9"));
     let mut running = Process::spawn(&mut bench.command(&["--gateways", "2"]));
+    running.await_error_line("node-clone takes");
     let read = |pid: u32, file| std::fs::read_to_string(format!("/proc/{pid}/{file}"));
     let find = |what, is_it: &dyn Fn(u32) -> bool| {
         eventually(what, || descendants(running.pid()).into_iter().find(|&pid| is_it(pid)))
     };
-    let clone = find("a clone has linked to a peer", &|pid| {
-        let list = |dir| std::fs::read_dir(format!("/proc/{pid}/{dir}")).into_iter().flatten();
-        let mut files = list("fd").filter_map(|it| it.ok()?.path().read_link().ok());
-        let mut threads = list("task").flatten().map(|it| it.path().join("comm"));
-        files.any(|path| path.to_string_lossy().contains("/clone-"))
-            && threads.any(|it| std::fs::read_to_string(it).is_ok_and(|name| name.contains("peer")))
+    let seated = Vec::from_iter((0..5).map(|seat| bench.node_pid(seat)));
+    let clone = find("a clone dials its peers", &|pid| {
+        let mut threads =
+            std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+        let dials = |name: String| name.contains("peer dialler");
+        !seated.contains(&pid)
+            && threads.any(|it| std::fs::read_to_string(it.path().join("comm")).is_ok_and(dials))
     });
     let relays = ["\0gateway\0", "\0agent\0"]
         .map(|role| find(role, &|pid| read(pid, "cmdline").is_ok_and(|it| it.contains(role))));
@@ -180,12 +191,9 @@ fn a_panic_that_a_kill_overtakes_excuses_no_crash() {
         r#"at_s = 1, kind = "node-kill", target = 1, for_s = 0.5"#,
     ]);
     let bench = Bench::new(&workload.replace("duration_s = 2", "duration_s = 8"));
-    let mut running = Process::spawn(bench.command(&[]).stderr(std::process::Stdio::piped()));
+    let mut running = Process::spawn(&mut bench.command(&[]));
     running.await_error_line("node-kill takes");
-    let mut runs = bench.path(".").read_dir().unwrap().flatten();
-    let pid =
-        runs.find_map(|it| std::fs::read_to_string(it.path().join("mesh/nodes/main-0/pid")).ok());
-    signal(pid.unwrap().trim().parse().unwrap(), Signal::KILL);
+    signal(bench.node_pid(0), Signal::KILL);
     let report = String::from_iter(std::iter::from_fn(|| running.read_line()));
     assert_eq!(Report(serde_json::from_str(&report).unwrap()).get("mesh.crashes"), 1.0);
 }
