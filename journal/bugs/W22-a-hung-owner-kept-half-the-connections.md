@@ -14,9 +14,11 @@ Found by: the tester of the services. It is in release 0.5.
 
 **Cost.** None.
 
-**Two takeovers.** If an owner hung through two takeovers and the middle one then exited, it got half again: the kernel gives a closed listener's number to the last. So a launch with two or more older
-listeners opens as many fillers behind its own, which are renumbered in its place. A thread closes them once the older ones have gone, or its own has. A connection in that instant can be reset.
-`a_listener_that_hangs_through_two_takeovers_gets_no_connection` shows it.
+**What is left.** If an owner hangs through two takeovers and the middle one then exits, it gets half again. The kernel gives a closed listener's number to the last, and tells nobody.
+`known_issue_a_listener_that_hangs_through_two_takeovers_gets_no_connection` shows it.
+
+**What failed.** A launch opened a filler socket behind its own for each older listener, to be renumbered in its place. That passed the test, and caused two worse bugs,
+[X300](X300-a-filler-got-every-connection.md) and [X304](X304-fillers-doubled.md), so it was taken out.
 
 **Rejected.** Having `promote` kill the owner. A plain launch promotes nobody, and the command may be another user's, or in another PID namespace.
 

@@ -69,9 +69,8 @@ pub use fingerprint::Fingerprint;
 pub use instance::{Booted, StandbyState};
 pub use options::{Options, TICK};
 pub use os::{
-    DirDisk, Directory, DiskThreads, HostSettings, Promotion, SharedPort, TcpLink, enter,
-    hears_of_foreign_writes, open_in, open_in_enclave, setting, tell_host, verify_in,
-    with_signals_blocked,
+    DirDisk, Directory, DiskThreads, HostSettings, Promotion, SharedPort, TcpLink, enter, open_in,
+    open_in_enclave, setting, tell_host, verify_in, with_signals_blocked,
 };
 pub use pending::{CallWatch, Pending, writes_of_this_thread};
 pub use process::check_process;

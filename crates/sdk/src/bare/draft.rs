@@ -2,7 +2,7 @@
 
 use super::FileKey;
 use super::appendable::WatchedFile;
-use super::in_use::{FileData, InUse};
+use super::in_use::FileData;
 use super::owner::DraftProgress;
 use super::{Owner, key};
 use crate::instance::{CallKind, Ticket};
@@ -216,7 +216,7 @@ impl Draft {
         self.included.iter().try_for_each(|(_, file)| file.sync_data())?;
         for (key, file) in &self.created {
             file.sync_data()?;
-            files.note_in_use(key, || InUse::own(file))?;
+            files.note_created(key, file)?;
         }
         files.sync_names(!self.created.is_empty(), self.acked_write)?;
         let written = self.created.iter().chain(&self.included);

@@ -12,7 +12,7 @@ use crate::Error;
 use crate::driver::Driver;
 use crate::format::bare_name::{self, BareName};
 use crate::limits::{MAX_DIRECTORY, MAX_FILES};
-use crate::os::{HeldFiles, InheritedFiles, LockNotice, end_of_data};
+use crate::os::{HeldFiles, InheritedFiles, IntrusionWatch, LockNotice, WriteReports, end_of_data};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
@@ -38,12 +38,14 @@ pub(super) struct StateFile {
     retired_in: Vec<RetiredList>,
     /// In place of this instance's list.
     retirement: Option<RangeNotice>,
+    /// From its creation until it is in use.
+    watch: Option<Box<IntrusionWatch>>,
 }
 
 impl StateFile {
     fn new(name: String, acked: u64, is_in_last_state: bool) -> Self {
-        let (in_use, was_retired, retired_in, retirement) = Default::default();
-        Self { name, acked, in_use, is_in_last_state, was_retired, retired_in, retirement }
+        let (in_use, was_retired, retired_in, retirement, watch) = Default::default();
+        Self { name, acked, in_use, is_in_last_state, was_retired, retired_in, retirement, watch }
     }
 }
 
@@ -78,6 +80,7 @@ pub(super) struct StateFiles {
     /// Sets the volume's markers and lists apart.
     tag: String,
     pub neighbours: Neighbours,
+    pub reports: WriteReports,
     /// Whether the listing had a well-formed name with a wrong tag, as another volume's files have.
     pub saw_foreign_file: bool,
     /// How many names of the listing are not among the entries.
@@ -101,6 +104,7 @@ impl StateFiles {
         let lists: Vec<_> = listed.iter().filter_map(|it| RetiredList::parse(it, &tag)).collect();
         let mut files = Self {
             neighbours: Neighbours::new(&dir, &tag),
+            reports: WriteReports::default(),
             driver,
             dir,
             head,
@@ -251,7 +255,7 @@ impl StateFiles {
     }
 
     /// A loader may open a file that its state does not need, and that a predecessor will remove.
-    pub fn note_in_use(
+    fn note_in_use(
         &self,
         key: &FileKey,
         read: impl FnOnce() -> io::Result<InUse>,
@@ -263,9 +267,18 @@ impl StateFiles {
         Ok(())
     }
 
+    pub fn note_created(&self, key: &FileKey, file: &File) -> io::Result<()> {
+        let watch = self.entries().get_mut(key).and_then(|it| it.watch.take());
+        self.note_in_use(key, || InUse::own(file, watch.map(|it| *it)))
+    }
+
     /// What `file` must go on holding, if the state that is being synced is advanced to.
     pub fn measure(&self, (key, file): &WatchedFile) -> io::Result<Option<(FileKey, FileData)>> {
-        self.data_of(key).map(|earlier| Ok((key.clone(), earlier.extended(file)?))).transpose()
+        let data = self.data_of(key).map(|earlier| earlier.extended(file)).transpose()?;
+        if let Some(StateFile { name, in_use: Some(in_use), .. }) = self.entries().get_mut(key) {
+            in_use.vouch_for_new_bytes(name)?;
+        }
+        Ok(data.map(|data| (key.clone(), data)))
     }
 
     fn data_of(&self, key: &FileKey) -> Option<FileData> {
@@ -382,7 +395,8 @@ impl StateFiles {
         let file = self.dir.create(&name).map_err(Error::disk)?;
         Appendable::mark(&file);
         let second = self.dir.open(&name);
-        self.entries().insert(key, StateFile::new(name, acked, false));
+        let watch = Some(self.reports.watch(&file).into());
+        self.entries().insert(key, StateFile { watch, ..StateFile::new(name, acked, false) });
         Ok([file, second.map_err(Error::disk)?])
     }
 
@@ -506,13 +520,16 @@ impl StateFiles {
         lock(&self.record).remove(&self.dir);
     }
 
-    /// A file that cannot be removed only takes room, and a later launch lists it again.
     pub fn remove(&self, keys: impl IntoIterator<Item = FileKey>) {
-        for key in keys {
-            let Some(entry) = self.entries().remove(&key) else { continue };
-            let _ = self.dir.remove(&entry.name);
-            entry.retired_in.into_iter().for_each(|list| list.release(&self.dir));
-        }
+        keys.into_iter()
+            .filter_map(|key| self.entries().remove(&key))
+            .for_each(|it| self.unlink(it));
+    }
+
+    /// A file that cannot be removed only takes room, and a later launch lists it again.
+    pub fn unlink(&self, file: StateFile) {
+        let _ = self.dir.remove(&file.name);
+        file.retired_in.into_iter().for_each(|list| list.release(&self.dir));
     }
 }
 

@@ -140,7 +140,7 @@ impl GapRecord {
         names.sync()?;
         self.remove(dir);
         self.names.push(name.clone());
-        self.written = Some((name, InUse::own(&file)?));
+        self.written = Some((name, InUse::own(&file, None)?));
         Ok(())
     }
 

@@ -73,8 +73,7 @@ impl FileData {
 
 impl InUse {
     /// Of a file that this instance has made.
-    pub fn own(file: &File) -> io::Result<Self> {
-        let watch = is_held_by_its_maker(file).then(|| IntrusionWatch::begin(file));
+    pub fn own(file: &File, watch: Option<IntrusionWatch>) -> io::Result<Self> {
         let (id, times) = (FileId::of(file)?, times(file, "")?);
         Ok(Self { id, data: FileData::read(file, Box::default(), u64::MAX)?, times, watch })
     }
@@ -84,6 +83,12 @@ impl InUse {
         let (id, times) = (FileId::of(file)?, times(file, "")?);
         let data = FileData { hasher: None, ..FileData::read(file, Box::default(), limit)? };
         Ok(Self { id, data, times, watch: None })
+    }
+
+    /// Call it once the new bytes are hashed. Nothing says what they should be, so any intruder may have spoiled them.
+    pub fn vouch_for_new_bytes(&mut self, name: &str) -> io::Result<()> {
+        let is_alone = self.watch.as_mut().is_none_or(IntrusionWatch::vouch_for_new_bytes);
+        if is_alone { Ok(()) } else { Err(overwritten(name)) }
     }
 
     pub fn data(&self) -> &FileData {
@@ -124,11 +129,12 @@ impl InUse {
         if self.is_intact(dir, tag, file)? {
             return Ok(());
         }
-        Err(io::Error::new(ErrorKind::NotFound, format!("the file {name} has been overwritten")))
+        Err(overwritten(name))
     }
 
     fn is_intact(&mut self, dir: &Dir, tag: &str, file: &File) -> io::Result<bool> {
-        let has_just_closed = self.watch.take_if(|_| !is_held_by_its_maker(file)).is_some();
+        let ended = self.watch.take_if(|_| !is_held_by_its_maker(file)).map(|it| it.end(file));
+        let has_just_closed = ended.is_some() && self.data.may_grow();
         let (earlier, content) =
             (std::mem::replace(&mut self.times, times(file, "")?), self.data.content);
         let is_touched =
@@ -142,6 +148,10 @@ impl InUse {
         let patrolled = self.watch.as_mut().map_or(Ok(true), |it| it.patrol(file, content))?;
         Ok(patrolled && tail_before(file, content.length())? == content.tail)
     }
+}
+
+fn overwritten(name: &str) -> io::Error {
+    io::Error::new(ErrorKind::NotFound, format!("the file {name} has been overwritten"))
 }
 
 fn times(start: impl AsFd, name: &str) -> io::Result<WriteTimes> {

@@ -1,6 +1,6 @@
 //! The handle of a launch that has won its claim.
 
-use super::files::{StateFiles, absent};
+use super::files::{StateFile, StateFiles, absent};
 use super::neighbours::NoticeTopic;
 use super::{FileKey, Key};
 use crate::instance::CallKind;
@@ -8,6 +8,7 @@ use crate::os::LockNotice;
 use crate::{Attestation, Ending, Error, Pending};
 use std::collections::VecDeque;
 use std::fs::File;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use tallyguard_protocol::token::EnclaveSigned;
 
@@ -32,8 +33,8 @@ pub(super) struct DraftProgress {
     pub retired: VecDeque<(u64, Vec<FileKey>)>,
     /// Those of each state that is the head or may become it.
     pub log_ends: Vec<(u64, LockNotice)>,
-    /// Files that these acked states have retired, and that a boot is about to load.
-    kept: Vec<(u64, FileKey)>,
+    /// Retired files that a boot is about to load, each with the states that had it.
+    kept: Vec<(Range<u64>, StateFile)>,
 }
 
 impl Owner {
@@ -135,8 +136,15 @@ impl Owner {
     /// Those of [`Self::confirm`], inside [`Error::InDoubt`] if the request may have been sent.
     pub fn destroy(self) -> Result<(), Error> {
         self.files.driver.call(CallKind::Destroy).wait()?;
+        self.progress().kept.drain(..).for_each(|(_, file)| self.files.unlink(file));
         self.files.remove_all();
         Ok(())
+    }
+
+    /// Whether the kernel tells this instance of others' writes to its open files.
+    #[doc(hidden)]
+    pub fn hears_of_foreign_writes(&self) -> bool {
+        self.files.reports.are_available()
     }
 
     pub(super) fn progress(&self) -> MutexGuard<'_, DraftProgress> {
@@ -151,18 +159,19 @@ impl Owner {
         let mut progress = self.progress();
         let DraftProgress { retired, kept, .. } = &mut *progress;
         while let Some((state, files)) = retired.pop_front_if(|(state, _)| *state <= acked) {
-            kept.extend(files.into_iter().map(|file| (state, file)));
+            let mut entries = self.files.entries();
+            kept.extend(files.iter().filter_map(|key| Some((key.0..state, entries.remove(key)?))));
         }
         if kept.is_empty() {
             return;
         }
         let loading = self.files.neighbours.read_range(NoticeTopic::Loading);
-        let is_free = |(retired_by, (made_by, _)): &mut (u64, FileKey)| {
-            loading.as_ref().is_none_or(|it| *retired_by <= *it.start() || *made_by > *it.end())
+        let is_free = |(states, _): &mut (Range<u64>, StateFile)| {
+            loading.as_ref().is_none_or(|it| states.end <= *it.start() || states.start > *it.end())
         };
         let free: Vec<_> = kept.extract_if(.., is_free).map(|(_, file)| file).collect();
         drop(progress);
-        self.files.remove(free);
+        free.into_iter().for_each(|file| self.files.unlink(file));
     }
 
     /// Ends the instance over a failed disk, and returns what it ended with. If the mesh must first

@@ -2,7 +2,7 @@
 
 use super::held::HeldFiles;
 use super::inherited::{CHANGED, InheritedFiles, STORE, about};
-use super::intrusion::IntrusionWatch;
+use super::intrusion::{IntrusionWatch, WriteReports};
 use super::needed::NeededFiles;
 use super::notice::LockNotice;
 use crate::fingerprint::Fingerprinter;
@@ -160,7 +160,7 @@ impl Directory {
             let file = self.create(name)?;
             *slot = Some(Growing {
                 name,
-                watch: IntrusionWatch::begin(&file),
+                watch: WriteReports::of_the_process().watch(&file),
                 file: file.into(),
                 length: 0,
                 content: Box::default(),
@@ -366,7 +366,7 @@ mod tests {
             shell.args(["-c", r#"printf x 1<>"$0""#]).arg(log).status().map(drop)
         };
         assert_eq!(appends_after(64, unreported_damage), 0);
-        if !crate::hears_of_foreign_writes() {
+        if !WriteReports::of_the_process().are_available() {
             return std::io::stderr().write_all(b"SKIPPED a test that needs fanotify\n").unwrap();
         }
         assert_eq!(appends_after(1 << 20, by_another_process), 0);

@@ -3,53 +3,25 @@
 //! The kernel numbers the listeners of an address as they come, and a filter may choose one by its number.
 //! When a listener closes, the last takes that number. A number that is out of range chooses at random.
 
-use super::signals::with_signals_blocked;
 use nix::libc;
 use nix::sys::socket::{setsockopt, sockopt::AttachReusePortCbpf};
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, ErrorKind};
 use std::net::{IpAddr, SocketAddr, TcpListener};
-use std::time::Duration;
 
-const INTERVAL: Duration = Duration::from_millis(200);
-
-#[derive(Clone, Copy, PartialEq)]
-struct ListedSocket {
-    address: SocketAddr,
-    inode: u64,
+/// Call it before `socket` listens. If one then closes, the count is out of range, and names no older listener.
+pub(super) fn count_older(socket: &TcpListener) -> io::Result<u32> {
+    let own = socket.local_addr()?;
+    Ok(listeners_on(own.port())?.iter().filter(|it| it.ip() == own.ip()).count() as u32)
 }
 
-/// `listen` makes one more listener on an address.
-pub(super) fn take_every_connection(
-    newest: &TcpListener,
-    listen: impl Fn(SocketAddr) -> io::Result<TcpListener>,
-) -> io::Result<()> {
-    let (bound, inode) = (newest.local_addr()?, rustix::fs::fstat(newest)?.st_ino);
-    // The tables show no scope.
-    let own = ListedSocket { address: (bound.ip(), bound.port()).into(), inode };
-    let mut older = listeners_on(own.address.port())?;
-    older.retain(|it| it.address == own.address && *it != own);
-    if older.is_empty() {
+pub(super) fn take_every_connection(newest: &TcpListener, older: u32) -> io::Result<()> {
+    if older == 0 {
         return Ok(());
     }
     let code = (libc::BPF_RET | libc::BPF_K) as u16;
-    let mut choice = libc::sock_filter { code, jt: 0, jf: 0, k: older.len() as u32 };
-    setsockopt(newest, AttachReusePortCbpf, &libc::sock_fprog { len: 1, filter: &mut choice })?;
-    if older.len() == 1 {
-        return Ok(());
-    }
-    // These come last, so they are renumbered in its place.
-    let fillers: Vec<_> = older.iter().map(|_| listen(bound)).collect::<io::Result<_>>()?;
-    let keep_fillers = move || {
-        let are_needed =
-            |now: Vec<ListedSocket>| now.contains(&own) && older.iter().any(|it| now.contains(it));
-        while listeners_on(own.address.port()).map_or(true, are_needed) {
-            std::thread::sleep(INTERVAL);
-        }
-        drop(fillers);
-    };
-    let thread = std::thread::Builder::new().name("shared-port".into());
-    with_signals_blocked(|| thread.spawn(keep_fillers)).map(drop)
+    let mut choice = libc::sock_filter { code, jt: 0, jf: 0, k: older };
+    Ok(setsockopt(newest, AttachReusePortCbpf, &libc::sock_fprog { len: 1, filter: &mut choice })?)
 }
 
 /// The addresses within that of `socket` on which others listen. The kernel prefers those.
@@ -60,14 +32,14 @@ pub(super) fn narrower_addresses(socket: &TcpListener) -> io::Result<Vec<SocketA
         true => has_both_families || ip.is_ipv4() == own.is_ipv4(),
         false => ip == own.ip().to_canonical(),
     };
-    let mut found = Vec::from_iter(listeners_on(own.port())?.into_iter().map(|it| it.address));
+    let mut found = listeners_on(own.port())?;
     found.retain(|it| it.ip() != own.ip() && covers(it.ip().to_canonical()));
     found.sort_unstable();
     found.dedup();
     Ok(found)
 }
 
-fn listeners_on(port: u16) -> io::Result<Vec<ListedSocket>> {
+fn listeners_on(port: u16) -> io::Result<Vec<SocketAddr>> {
     let mut found = Vec::new();
     for table in ["tcp", "tcp6"] {
         let rows = match File::open(format!("/proc/thread-self/net/{table}")) {
@@ -77,17 +49,15 @@ fn listeners_on(port: u16) -> io::Result<Vec<ListedSocket>> {
         // A table has all of its listeners before any connection.
         for row in rows {
             let Some(listener) = parse_listener(&row?) else { break };
-            found.extend(Some(listener).filter(|it| it.address.port() == port));
+            found.extend(Some(listener).filter(|it| it.port() == port));
         }
     }
     Ok(found)
 }
 
-fn parse_listener(row: &str) -> Option<ListedSocket> {
+fn parse_listener(row: &str) -> Option<SocketAddr> {
     const LISTENING: &str = "0A";
-    let [_, address, _, LISTENING, _, _, _, _, _, inode, ..] =
-        Vec::from_iter(row.split_whitespace())[..]
-    else {
+    let [_, address, _, LISTENING, ..] = Vec::from_iter(row.split_whitespace())[..] else {
         return None;
     };
     let (ip, port) = address.split_once(':')?;
@@ -97,6 +67,5 @@ fn parse_listener(row: &str) -> Option<ListedSocket> {
         8 => IpAddr::from(word(0)?),
         _ => <[u8; 16]>::try_from([word(0)?, word(1)?, word(2)?, word(3)?].concat()).ok()?.into(),
     };
-    let address = SocketAddr::new(ip, u16::from_str_radix(port, 16).ok()?);
-    Some(ListedSocket { address, inode: inode.parse().ok()? })
+    Some(SocketAddr::new(ip, u16::from_str_radix(port, 16).ok()?))
 }

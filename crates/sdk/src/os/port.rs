@@ -1,7 +1,7 @@
 //! A TCP port that one launch hands to the next.
 
-use super::listeners::{narrower_addresses, take_every_connection};
-use super::port_owner::reserve;
+use super::listeners::{count_older, narrower_addresses, take_every_connection};
+use super::port_owner::{is_bound_by, reserve};
 use super::tell_host;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, bind, listen, socket_with, sockopt};
 use std::fs::File;
@@ -58,26 +58,28 @@ impl SharedPort {
     /// The operating system's, and those of [`Self::bind`] if that came before [`enter`](crate::enter).
     pub fn listen(self) -> io::Result<TcpListener> {
         let Self { socket, reservation, .. } = self.reserved()?;
+        let older = count_older(&socket);
         listen(&socket, BACKLOG)?;
-        or_warn(take_every_connection(&socket, listen_shared));
+        or_warn(older.and_then(|older| take_every_connection(&socket, older)));
         // The listener may last as long as the process.
         std::mem::forget(reservation);
         Ok(socket)
     }
 
     /// Like [`Self::listen`], whose listener comes first. The others are on the narrower addresses of older
-    /// launches, as `127.0.0.1` is within `0.0.0.0`. Accept on all of them.
+    /// launches on this volume, as `127.0.0.1` is within `0.0.0.0`. Accept on all of them.
     ///
     /// # Errors
     /// Those of [`Self::listen`].
     pub fn listen_all(self) -> io::Result<Vec<TcpListener>> {
-        let take = |address| {
-            let socket = listen_shared(address)?;
-            take_every_connection(&socket, listen_shared).map(|()| socket)
-        };
         let own = self.listen()?;
-        let narrower = or_warn(narrower_addresses(&own)).unwrap_or_default();
-        Ok([own].into_iter().chain(narrower.into_iter().map(take).filter_map(or_warn)).collect())
+        let mut narrower = or_warn(narrower_addresses(&own)).unwrap_or_default();
+        narrower.retain(|it| {
+            VOLUME.get().and_then(|volume| or_warn(is_bound_by(*it, *volume))) == Some(true)
+        });
+        let taken =
+            narrower.into_iter().filter_map(|it| or_warn(Self::bind(it).and_then(Self::listen)));
+        Ok([own].into_iter().chain(taken).collect())
     }
 }
 
@@ -103,9 +105,4 @@ fn bind_shared(address: SocketAddr) -> io::Result<TcpListener> {
         share().and_then(|()| bind(&socket, &address))?;
     }
     Ok(socket.into())
-}
-
-fn listen_shared(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = bind_shared(address)?;
-    Ok(listen(&socket, BACKLOG).map(|()| socket)?)
 }

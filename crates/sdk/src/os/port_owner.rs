@@ -12,17 +12,15 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use tallyguard_protocol::ids::VolumeId;
 
+const NAMESPACE: &str = "/proc/thread-self/ns/net";
 const SLOT_BYTES: i64 = 1 << 30;
 
 /// Lasts until the file is closed. If the kernel has just chosen the port, no other has it.
 pub(super) fn reserve(address: SocketAddr, volume: VolumeId, is_fresh: bool) -> io::Result<File> {
-    let namespace = File::open("/proc/thread-self/ns/net")?;
-    let (user, port) = (rustix::process::geteuid().as_raw(), address.port());
-    let slot = |name: &String| number(&format!("{user} {port} {name}")) * SLOT_BYTES;
-    // An empty range would mean all the rest of the file.
-    let byte = 1 + number(&volume.to_string()) % (SLOT_BYTES - 2);
+    let namespace = File::open(NAMESPACE)?;
+    let (slot, byte) = (|name: &String| slot_start(address, name), byte_of(volume));
     let (own, overlapping) = slots(address);
-    for start in own.iter().map(slot) {
+    for start in own.iter().chain([&exact_slot(address)]).map(slot) {
         let shared = byte_lock(libc::F_RDLCK, start + byte..start + byte + 1);
         fcntl(&namespace, FcntlArg::F_OFD_SETLK(&shared))?;
     }
@@ -37,6 +35,28 @@ pub(super) fn reserve(address: SocketAddr, volume: VolumeId, is_fresh: bool) -> 
         }
     }
     Ok(namespace)
+}
+
+/// Whether a launch on `volume` has reserved just this address.
+pub(super) fn is_bound_by(address: SocketAddr, volume: VolumeId) -> io::Result<bool> {
+    let byte = slot_start(address, &exact_slot(address)) + byte_of(volume);
+    let mut found = byte_lock(libc::F_WRLCK, byte..byte + 1);
+    fcntl(File::open(NAMESPACE)?, FcntlArg::F_OFD_GETLK(&mut found))?;
+    Ok(i32::from(found.l_type) != libc::F_UNLCK)
+}
+
+fn slot_start(address: SocketAddr, name: &str) -> i64 {
+    let (user, port) = (rustix::process::geteuid().as_raw(), address.port());
+    number(&format!("{user} {port} {name}")) * SLOT_BYTES
+}
+
+/// It is at neither end of a slot, since an empty range would mean all the rest of the file.
+fn byte_of(volume: VolumeId) -> i64 {
+    1 + number(&volume.to_string()) % (SLOT_BYTES - 2)
+}
+
+fn exact_slot(address: SocketAddr) -> String {
+    format!("just {}", address.ip())
 }
 
 /// The slots that `address` takes, and those that an address which overlaps it would.

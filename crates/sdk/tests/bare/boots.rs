@@ -141,7 +141,8 @@ fn an_owner_keeps_just_the_files_that_a_boot_is_to_load_and_only_while_that_last
     assert!(boot.claim(load(&missed).map(|it| it.0)).unwrap().is_none());
     let head = boot.head().unwrap();
     (0..5).for_each(|_| _ = save(&owner, "later").unwrap());
-    assert_eq!((load(&head).unwrap().1.as_str(), owner.files().len()), ("kept", 2));
+    assert_eq!((load(&head).unwrap().1.as_str(), owner.files().len()), ("kept", 1));
+    assert_eq!(files(&site.dir("disk")).len(), 3, "two notes, and a list");
     drop(boot);
     save(&owner, "last").unwrap();
     assert_eq!(files(&site.dir("disk")).len(), 1);

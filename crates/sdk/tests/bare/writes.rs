@@ -676,12 +676,12 @@ fn nothing_is_acked_after_damage_to_the_middle_of_a_file_that_is_still_open() {
 
 #[test]
 fn nothing_is_acked_after_another_process_has_damaged_a_long_log_that_is_still_open() {
-    if !tallyguard_sdk::hears_of_foreign_writes() {
-        return std::io::stderr().write_all(b"SKIPPED a test that needs fanotify\n").unwrap();
-    }
     for (byte, has_successor) in ["x", "y"].into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let site = Site::new();
         let (mut owner, _) = site.open("disk").unwrap();
+        if lacks_fanotify(&owner) {
+            return;
+        }
         let mut draft = owner.draft().unwrap();
         let mut log = draft.create("log").unwrap();
         log.write_all(&vec![b'x'; 1 << 20]).unwrap();
@@ -704,6 +704,30 @@ fn nothing_is_acked_after_another_process_has_damaged_a_long_log_that_is_still_o
 }
 
 #[test]
+fn no_bytes_are_acked_that_an_intruder_wrote_before_their_sync_but_a_childs_are() {
+    for (script, outcome) in [(r#"printf x >>"$0""#, Some(Code::Io)), ("printf x", None)] {
+        for is_an_append in [false, true] {
+            let site = Site::new();
+            let (owner, _) = site.open("disk").unwrap();
+            if lacks_fanotify(&owner) {
+                return;
+            }
+            let mut draft = owner.draft().unwrap();
+            let file = draft.create("data").unwrap();
+            if is_an_append {
+                draft.sync(b"").unwrap().advance().unwrap();
+                draft = owner.draft().unwrap();
+                draft.include(&file).unwrap();
+            }
+            let mut shell = std::process::Command::new("sh");
+            shell.args(["-c", script]).arg(&files(&site.dir("disk"))[0]);
+            assert!(shell.stdout(file.try_clone().unwrap()).status().unwrap().success());
+            assert_eq!(draft.sync(b"").err().map(|it| it.code()), outcome);
+        }
+    }
+}
+
+#[test]
 fn an_owner_goes_on_when_an_earlier_launchs_huge_file_is_touched() {
     let site = Site::new();
     let mut draft = site.open("disk").unwrap().0.draft().unwrap();
@@ -717,4 +741,9 @@ fn an_owner_goes_on_when_an_earlier_launchs_huge_file_is_touched() {
     let damaged = fs::File::options().write(true).open(&files(&site.dir("disk"))[0]).unwrap();
     damaged.write_all_at(b"x", 50).and_then(|()| huge.set_modified(std::time::UNIX_EPOCH)).unwrap();
     assert_eq!(save(&owner, "lost").unwrap_err().code(), Code::Io);
+}
+
+fn lacks_fanotify(owner: &Owner) -> bool {
+    let say = || std::io::stderr().write_all(b"SKIPPED a test that needs fanotify\n").is_ok();
+    !owner.hears_of_foreign_writes() && say()
 }

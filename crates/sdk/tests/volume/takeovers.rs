@@ -297,6 +297,23 @@ fn a_claimant_waits_for_a_sound_copy_that_lags() {
     }
 }
 
+/// Expected to fail: while neither it nor the head moves, it is like a disk that was rolled back.
+#[test]
+#[should_panic = "left: Some(Err(Stale))"]
+fn known_issue_a_claimant_waits_for_the_copy_of_an_owner_that_seldom_writes() {
+    let mut rig = Rig::new(0);
+    let owner = rig.boot(0).unwrap();
+    rig.put(owner, "key", "copied").unwrap();
+    let disk = rig.copy_disk(0);
+    rig.put(owner, "key", "on its way").unwrap();
+    let claimant = rig.launch(disk, Purpose::Serve);
+    for _ in 0..7 {
+        rig.settle();
+        rig.instance(claimant).tick();
+    }
+    assert_eq!(rig.instance(claimant).booted().map(|it| it.map_err(|why| why.code())), None);
+}
+
 #[test]
 fn a_copy_that_gets_new_checkpoints_and_no_new_logs_fences_nobody() {
     for seed in 0..30 {

@@ -139,6 +139,21 @@ fn a_hung_owner_gets_no_connection_from_a_standby_on_a_wider_address() {
 }
 
 #[test]
+fn a_service_on_a_wider_address_leaves_an_unrelated_server_its_connections() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    let shared = tallyguard_sdk::SharedPort::bind(([127, 0, 0, 1], 0).into());
+    let unrelated = shared.unwrap().listen().unwrap();
+    unrelated.set_nonblocking(true).unwrap();
+    let address = unrelated.local_addr().unwrap();
+    let listen = format!("--set=listen=0.0.0.0:{}", address.port());
+    let wider =
+        Process::spawn(&mut launch(&mesh, "limiter", "pins", &[&listen], &[&caller_flag()]));
+    let _wider = Program::of(wider).booted();
+    let _caller = std::net::TcpStream::connect(address).unwrap();
+    eventually("it gets its connection", || unrelated.accept().ok());
+}
+
+#[test]
 fn a_successor_serves_though_nobody_reads_its_output() {
     let mesh = Dev::start(&["--nodes=3"]);
     let old = Service::start(&mesh, "limiter", "pins", &[]);

@@ -1,0 +1,15 @@
+# A bare owner acked bytes that another process had damaged before their sync
+
+Status: fixed where fanotify is available, as with [X102](X102-damage-during-an-owners-own-write.md)
+
+Found by: the tester of the fixes to takeovers. It is in release 0.5.
+
+**How it showed.** The state was acked, the last good file was removed, and the next boot was `corrupt`.
+
+**Cause.** The SDK first sees a program's bytes at the sync, and took them for the truth.
+
+**Fix.** A file is watched from its creation. A sync fails if another process has opened and written one of the instance's open files since the file's last sync. A child that was given the open file opens nothing, so it may write.
+
+**Test.** `no_bytes_are_acked_that_an_intruder_wrote_before_their_sync_but_a_childs_are` in `crates/sdk/tests/bare/writes.rs`.
+
+**Cost.** A copy of the same bytes over an open log ends its owner too, with nothing lost. So does a child that opens a draft's file by its path.
