@@ -22,3 +22,5 @@ starts with those bytes after the second sync, and a repair must find them too. 
 head. They must keep their inodes and get longer, which is more than is asked of a locked log. A copy elsewhere must still stand still. It costs one more load.
 
 **Its test.** `appends_to_a_log_that_has_no_lock_keep_no_successor_out`, in `crates/sdk/tests/bare/repairs.rs`.
+
+**What is left.** Its tester found [X305](X305-an-unlocked-log-with-reserved-room.md).

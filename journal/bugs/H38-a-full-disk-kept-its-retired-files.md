@@ -16,3 +16,5 @@ Found by: a tester of the fixes to the SDK. It came from the lists of F07, and w
 [a notice](../notices.md), which takes no room. `the_removal_of_a_file_that_could_not_be_listed_stops_no_successor` shows it.
 
 **Cost.** One more `fcntl` call for each file that is opened. Only the first 256 files of a list get notices.
+
+**What its tester tried.** On a really full disk the successor went on, where that of 0.5 did not.

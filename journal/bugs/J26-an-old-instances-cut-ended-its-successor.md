@@ -27,3 +27,5 @@ past the log's end. The successor held the log only to that much. That passed th
 **Rejected.** Releasing the locks of a log that has grown without `include`, which is a further guard and leaves the hang. Not checking a log whose
 maker still runs, which acks a write after a backup has been copied over it. An extended attribute, which a confined program cannot set. A file of
 lengths, which needs room just when the disk is full. Replacing the log by a copy, which may be of a terabyte.
+
+**What is left.** Its tester found [X306](X306-a-taken-back-append-with-no-notice.md).

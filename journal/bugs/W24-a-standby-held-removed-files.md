@@ -19,4 +19,4 @@ frees the room just after the owner's next checkpoint needs it. So a write that 
 alone. A successor's claim rests only on files that have their names, so at worst it loses a round. A backup that reads the same file in that instant gets less of a file that the volume no longer needs.
 The test is `a_standby_that_is_paused_within_a_read_keeps_no_room_but_a_hard_link_keeps_its_data`, in `crates/sdk/src/os/directory.rs`.
 
-**What its tester tried.** Its script passes in both forms, once each. No variation was tried.
+**What its tester tried.** Its script passes in both forms, once each. Later, standbys were paused within about 135 reads, and none of 16 takeovers lost a write.

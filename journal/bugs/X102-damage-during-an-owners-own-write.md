@@ -28,3 +28,5 @@ by the damage itself, so the delay decides only how many more writes go with it.
 | A lease during the owner's write | A paused owner would block its successor's `open`. |
 | Make the log read-only | It does not stop root, and a mirror's `cp` could not update its copy. |
 | Allow fanotify in the sandbox | Landlock does not govern which paths it watches. |
+
+**What its tester tried.** Owners made about 7,000 writes under `cp -al`, `rsync`, `tar`, `touch` and `chmod`, and none ended. It found X303 and X307.

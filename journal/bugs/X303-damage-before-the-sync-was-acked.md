@@ -13,3 +13,5 @@ Found by: the tester of the fixes to takeovers. It is in release 0.5.
 **Test.** `no_bytes_are_acked_that_an_intruder_wrote_before_their_sync_but_a_childs_are` in `crates/sdk/tests/bare/writes.rs`.
 
 **Cost.** A copy of the same bytes over an open log ends its owner too, with nothing lost. So does a child that opens a draft's file by its path.
+
+With `log`, the tester's script acks nothing, and still reports `corrupt`: its loader also hashes the append that was never acked.

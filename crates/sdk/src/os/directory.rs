@@ -6,7 +6,7 @@ use super::intrusion::{IntrusionWatch, WriteReports};
 use super::needed::NeededFiles;
 use super::notice::LockNotice;
 use crate::fingerprint::Fingerprinter;
-use crate::{BootFiles, DiskOp, DiskReply, DiskResult, FileKind, FileName};
+use crate::{BootFiles, DiskOp, DiskReply, DiskResult, FileKind, FileName, Fingerprint};
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
@@ -84,7 +84,7 @@ impl Directory {
             DiskOp::Trim { file, length } => self.trim(file, length).map_err(about(file))?,
             DiskOp::Remove(files) => {
                 *self.last_removal() = Some(Instant::now());
-                *self.slot(FileKind::Checkpoint) = None;
+                self.close_checkpoint(&files)?;
                 // What is to replace the files must still be there.
                 self.needed().check(&self.dir)?;
                 self.needed().forget(&files);
@@ -204,6 +204,22 @@ impl Directory {
         }
     }
 
+    /// Reads it through if it is to replace the `removed` files, which may be the last sound ones.
+    fn close_checkpoint(&self, removed: &[FileName]) -> io::Result<()> {
+        let mut slot = self.slot(FileKind::Checkpoint);
+        if let Some(Growing { name, file, content, .. }) = &*slot
+            && !removed.contains(name)
+            && Fingerprint::of_start(file, content.length())? != content.finish()
+        {
+            return Err(io::Error::new(
+                ErrorKind::NotFound,
+                format!("the file {name} has been overwritten"),
+            ));
+        }
+        *slot = None;
+        Ok(())
+    }
+
     /// Sets this instance's own changes to a file apart from those of others.
     fn change(&self, name: FileName, change: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         self.needed().begin_change(&self.dir, name)?;
@@ -298,7 +314,6 @@ impl Growing {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Fingerprint;
     use crate::os::inherited::AFTER_SYNC;
     use std::io::Write;
     use std::path::Path;
@@ -375,6 +390,19 @@ mod tests {
     #[test]
     fn damage_that_is_not_reported_is_found_within_two_passes_over_the_log() {
         assert!(appends_after(64 << 10, unreported_damage) <= 32);
+    }
+
+    #[test]
+    fn no_file_is_removed_for_a_checkpoint_with_damage_that_was_not_reported() {
+        let scratch = tempfile::tempdir().unwrap();
+        let directory = Directory::new(Dir::at(scratch.path()).unwrap());
+        let [old, new] = [1, 2].map(|counter| FileName { counter, kind: FileKind::Checkpoint });
+        for file in [old, new] {
+            directory.perform(DiskOp::Append { file, offset: 0, bytes: vec![1; 64] }).unwrap();
+        }
+        directory.change(new, || unreported_damage(&scratch.path().join(new.to_string()))).unwrap();
+        directory.perform(DiskOp::Remove(vec![old])).unwrap_err();
+        assert!(scratch.path().join(old.to_string()).exists());
     }
 
     /// Expected to fail: each append would have to read the whole log.

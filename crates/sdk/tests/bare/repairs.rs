@@ -226,3 +226,28 @@ fn no_claim_rests_on_bytes_that_came_or_went_after_a_changing_file_was_synced() 
         assert_eq!(files(&site.dir("disk")).len(), 1);
     }
 }
+
+/// Expected to fail: a copy that is filled in place looks the same.
+#[test]
+#[should_panic = "no successor boots: Unavailable(Contested)"]
+fn known_issue_an_unlocked_log_with_reserved_room_keeps_no_successor_out() {
+    let site = Site::new();
+    let (_old, mut log) = owner_with_an_unlocked_log(&site);
+    log.set_len(1000).unwrap();
+    let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
+    boot.open(|head| log.write_all(b"more").map(|()| load_log(head))?).expect("no successor boots");
+}
+
+/// Expected to fail: with no notice, a successor must take all of a log for part of its state.
+#[test]
+#[should_panic = "has been cut short"]
+fn known_issue_a_predecessor_that_has_closed_may_take_back_an_append() {
+    let site = Site::new();
+    let (old, mut log) = owner_with_an_unlocked_log(&site);
+    log.write_all(b"never acked").unwrap();
+    old.close().unwrap();
+    let (new, ()) =
+        site.mesh.boot_bare("notes", &site.dir("disk")).unwrap().open(load_log).unwrap();
+    log.set_len(6).unwrap();
+    save(&new, "new").unwrap();
+}
