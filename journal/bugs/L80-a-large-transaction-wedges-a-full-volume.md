@@ -70,12 +70,18 @@ The files look just as if a log had been written and removed, so release 0.5 boo
 ## Room for deletions
 
 With that fixed, `kv` was made to grow until a disk of 4 or 40 MiB was full. No deletion could then be written. So the disk now says when an append has left under 1 MiB, and only
-a deletion is acked there. The next launch cuts the refused record off before it writes. SQL deletes by writing pages, so it marks each commit that leaves more zeros than it found.
+a deletion is acked there. The next launch cuts the refused record off before it writes. SQL deletes by writing pages, so it marks each transaction whose statements only delete.
 
 **Rejected.** A file that holds the room. It would also help when something else fills the disk, but every copy, mirror and check of a directory would meet a new kind of file.
 
-**Cost.** A `fstatvfs` for each append, a lookup for each key that is written, and a count of the zeros in each page that SQL writes. A disk that something else has filled still takes no deletion.
+**Cost.** A `fstatvfs` for each append, and a lookup for each key that is written. A disk that something else has filled still takes no deletion.
 
 **What failed.** The first version let a deletion go first only when the files were past their room. A launch that had to replace a small checkpoint then failed its deletion in doubt.
+It also guessed twice, at deletions by counting zeros and at the room by `statvfs`, which gave X260 to X264.
 
 **Tests.** The first two in `full_disks.rs`.
+
+**What their tester tried.** Large SQL transactions, `VACUUM` and long backlogs met kills, forced shutdowns of ext4, stalls, takeovers,
+promotions and `volume verify`. Nothing acked was lost, and release 0.5 booted, stood by and took over on the files. Small ext4 and XFS
+disks showed X260 to X264 and X267. After 1,005 launches that each deleted a key, a boot ran out of descriptors, so deletions now go first
+only up to 256 files. That limit has no test.

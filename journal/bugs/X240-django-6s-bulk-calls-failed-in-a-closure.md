@@ -13,3 +13,5 @@ Found by: the tester of the clients
 **Test.** `test_djangos_bulk_calls_work_in_a_closure_though_it_would_ask_for_a_limit`, in `bindings/tests/sqlite/test_frameworks.py`.
 
 **Cost.** Under Django 6, batches are as small as under Django 5.
+
+**What its tester tried.** Its script, under Django 6.

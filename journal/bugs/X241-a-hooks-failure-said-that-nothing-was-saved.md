@@ -13,3 +13,5 @@ Found by: the tester of the clients. Release 0.5 has it.
 **Test.** `test_a_hook_that_fails_after_the_commit_does_not_say_that_nothing_was_saved`, in `bindings/tests/sqlite/test_frameworks.py`.
 
 **Cost.** None.
+
+**What its tester tried.** Its script, and SQLAlchemy's plain `commit`, which showed X266.

@@ -13,3 +13,5 @@ Found by: the tester of the clients
 **Test.** `test_sqlalchemy_changes_a_connections_isolation_without_the_mesh`, in `bindings/tests/sqlite/test_frameworks_after_failures.py`.
 
 **Cost.** None.
+
+**What its tester tried.** 42 cases of stalls on each of SQLAlchemy 2.0 and 2.1. All passed.

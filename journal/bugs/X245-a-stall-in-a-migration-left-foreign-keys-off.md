@@ -14,3 +14,5 @@ connection is closed, and the next has them on.
 **Test.** `test_django_is_as_before_once_an_outage_has_failed_a_migration`, in `bindings/tests/sqlite/test_frameworks_after_failures.py`.
 
 **Cost.** Such a close drops the connection's temporary tables.
+
+**What its tester tried.** The first script, and stalls elsewhere in a migration, which showed X283 and X284.

@@ -14,3 +14,5 @@ connection is closed, and the next has them on.
 **Test.** `test_so_it_is_once_a_lock_has_failed_one`, in `bindings/tests/sqlite/test_frameworks_after_failures.py`.
 
 **Cost.** None.
+
+**What its tester tried.** The first script, and stalls elsewhere in a migration, which showed X283 and X284.

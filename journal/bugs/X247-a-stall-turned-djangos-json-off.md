@@ -13,3 +13,5 @@ Found by: the tester of the clients
 **Test.** `test_django_takes_no_lock_for_a_lack_of_json`, in `bindings/tests/sqlite/test_frameworks_after_failures.py`.
 
 **Cost.** None.
+
+**What its tester tried.** The first script, and stalls elsewhere in a migration, which showed X283 and X284.

@@ -87,3 +87,14 @@ fn every_row_can_be_updated_again_and_again_on_a_disk_of_three_times_the_data() 
     let answer = Program::start(&mut command).booted().call(sql("select sum(n) from t"));
     assert_eq!(answer["rows"], json!([[90]]));
 }
+
+#[test]
+fn root_may_use_the_blocks_that_ext4_keeps_for_it() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    let Some(small) = SmallDisk::with_a_cache(&mesh.scratch("small")) else { return };
+    let room = || rustix::fs::statvfs(&small.path).unwrap();
+    let for_others = (room().f_bavail * room().f_frsize) as usize;
+    std::fs::write(small.path.join("filler"), vec![1; for_others]).unwrap();
+    assert_eq!(room().f_bavail, 0);
+    mesh.kv("notes", &small.path.join("disk")).booted().put("key", "acked");
+}

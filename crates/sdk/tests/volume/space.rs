@@ -4,7 +4,7 @@ use crate::rig::{Event, Rig};
 use rand::Rng;
 use std::collections::VecDeque;
 use std::io::ErrorKind;
-use tallyguard_sdk::{Code, DiskOp, FileKind, Lane, Options, Transaction};
+use tallyguard_sdk::{Code, DiskOp, DiskReply, FileKind, Lane, Options, Transaction};
 
 const VALUE_BYTES: usize = 256 << 10;
 /// Enough that the allowance for small volumes plays no part.
@@ -314,5 +314,29 @@ fn keys_can_be_deleted_while_no_checkpoint_fits() {
             rig.step_where(|_| false);
         }
         rig.instance(program).outcome(&ticket).expect("it waits for a checkpoint").unwrap();
+    }
+}
+
+#[test]
+fn only_a_deletion_is_acked_on_a_disk_that_is_nearly_full() {
+    for deletes in [true, false] {
+        let mut rig = Rig::new(0);
+        let program = rig.boot(0).unwrap();
+        while !rig.files(0).0.keys().any(|file| file.kind == FileKind::Checkpoint) {
+            rig.put(program, "key", "value").unwrap();
+        }
+        rig.programs.clear();
+        // Its first write replaces that checkpoint.
+        let program = rig.boot(0).unwrap();
+        let change =
+            |tx: &mut Transaction| if deletes { tx.delete("key") } else { tx.put("new", "") };
+        let ticket = rig.instance(program).transact(change).unwrap().1;
+        let is_record =
+            |it: &Event| matches!(it, Event::Sync(Lane::Main, DiskOp::Append { .. }, _));
+        while rig.step_where(|event| !is_record(event)) {}
+        rig.programs[program].events.clear();
+        rig.instance(program).disk_done(Lane::Main, Ok(DiskReply::NearlyFull));
+        let failure = rig.wait(program, ticket).err().map(|error| error.code());
+        assert_eq!(failure, (!deletes).then_some(Code::Io));
     }
 }
