@@ -9,7 +9,6 @@ use tallyguard_enclave::Dir;
 pub const SEGMENT_SIZE: u64 = 8 << 20;
 /// The extension of the file that a launch makes before its first checkpoint, and then deletes.
 pub const STARTING: &str = "starting";
-pub const CHECKPOINT: &str = "checkpoint";
 /// A log has a segment and its successor before its first vote.
 const FIRST_SEGMENTS: u64 = 2;
 /// Those, a launch's two markers and its checkpoint.

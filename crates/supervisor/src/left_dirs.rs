@@ -7,7 +7,6 @@ use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use tallyguard_control::data_dir::CHECKPOINT;
 use tallyguard_enclave::Dir;
 
 /// In the data directory. Each path in it ends with a zero byte. It needs no sync, since no baton
@@ -36,10 +35,8 @@ impl LeftDirs {
         Ok(Self([&self.0, path.as_os_str().as_bytes(), &[0]].concat()))
     }
 
-    /// Nothing can resume in a directory with no checkpoint, so that is left as it is.
     pub fn write(&self, dir: &Dir) -> io::Result<()> {
-        let has_a_log = || dir.list().map(|names| names.iter().any(|it| it.ends_with(CHECKPOINT)));
-        if !self.0.is_empty() && Self::read(dir.path())?.0 != self.0 && has_a_log()? {
+        if !self.0.is_empty() && Self::read(dir.path())?.0 != self.0 {
             fs::write(dir.path().join(FILE), &self.0)?;
         }
         Ok(())

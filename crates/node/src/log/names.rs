@@ -3,7 +3,7 @@
 
 use serde::Serialize;
 use std::io;
-use tallyguard_control::data_dir::{CHECKPOINT, STARTING};
+use tallyguard_control::data_dir::STARTING;
 use tallyguard_enclave::Dir;
 use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::founding::LaterIdentity;
@@ -63,7 +63,7 @@ impl LogFileKind {
     fn extension(self) -> &'static str {
         match self {
             Self::Segment => "log",
-            Self::Checkpoint => CHECKPOINT,
+            Self::Checkpoint => "checkpoint",
             Self::Owner => "owner",
             Self::Records => "records",
             Self::Starting => STARTING,

@@ -4,9 +4,7 @@ use super::{
     all_can_park, assert_kept, await_logged, load, pids, three_that_stay_down, wait_for_a_disk,
 };
 use crate::node::metric;
-use crate::support::{
-    Local, Signal, SmallDisk, TIMEOUT, copy_files, eventually, freeze, run, signal,
-};
+use crate::support::{Local, Signal, SmallDisk, TIMEOUT, eventually, freeze, run, signal};
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
@@ -167,6 +165,7 @@ fn a_waiting_launch_does_not_take_a_new_and_empty_disk_for_the_parked_members() 
     change_to_an_empty_disk(node, &old);
     nodes[1].start().unwrap();
     await_logged(node, "this disk lacks its log");
+    fs::rename(&node.data_dir, mesh.scratch("empty")).unwrap();
     fs::rename(&old, &node.data_dir).unwrap();
     mesh.kv("a", &mesh.scratch("a")).booted().put("key", "value");
 }
@@ -189,14 +188,27 @@ fn a_node_whose_process_cannot_end_leaves_its_ports_to_one_on_another_disk() {
 }
 
 /// Seat 2 is lost, the others park, and seat 0 gets a copy of its disk as it waits. Returns the old one.
-fn give_a_waiting_launch_a_copy(mesh: &Local) -> PathBuf {
+fn give_a_waiting_launch_a_copy(mesh: &Local, before_the_copy: fn(&LocalNode)) -> PathBuf {
     let (nodes, old) = (mesh.local.nodes(), mesh.scratch("old"));
     nodes[2].kill();
     nodes[..2].iter().for_each(|node| node.stop().unwrap());
     nodes[0].start().unwrap();
     change_to_an_empty_disk(&nodes[0], &old);
-    fs::rename(copy_files(&old, &mesh.scratch("copy")), &nodes[0].data_dir).unwrap();
+    before_the_copy(&nodes[0]);
+    copy_in(&old, &nodes[0]);
     old
+}
+
+fn copy_in(old: &Path, node: &LocalNode) {
+    for file in fs::read_dir(old).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), node.data_dir.join(file.file_name())).unwrap();
+    }
+}
+
+fn restart_on_its_new_disk(node: &LocalNode) {
+    eventually("it has the new disk", || lists_left_disks(node).then_some(()));
+    node.stop().unwrap();
+    node.start().unwrap();
 }
 
 fn lists_left_disks(node: &LocalNode) -> bool {
@@ -206,7 +218,7 @@ fn lists_left_disks(node: &LocalNode) -> bool {
 #[test]
 fn a_waiting_launch_that_resumes_on_a_copy_deletes_the_log_on_the_disk_that_it_left() {
     let mesh = three_that_stay_down();
-    let old = give_a_waiting_launch_a_copy(&mesh);
+    let old = give_a_waiting_launch_a_copy(&mesh, |_| {});
     mesh.local.nodes()[1].start().unwrap();
     mesh.kv("a", &mesh.scratch("a")).booted().put("key", "value");
     assert_eq!(file_in(&old, LogFileKind::Checkpoint), None);
@@ -215,10 +227,10 @@ fn a_waiting_launch_that_resumes_on_a_copy_deletes_the_log_on_the_disk_that_it_l
 #[test]
 fn so_does_a_later_launch_on_that_copy() {
     let mesh = three_that_stay_down();
-    let (old, nodes) = (give_a_waiting_launch_a_copy(&mesh), mesh.local.nodes());
-    eventually("it has the copy", || lists_left_disks(&nodes[0]).then_some(()));
-    nodes[0].stop().unwrap();
-    nodes[..2].iter().for_each(|node| node.start().unwrap());
+    let old = give_a_waiting_launch_a_copy(&mesh, restart_on_its_new_disk);
+    let nodes = mesh.local.nodes();
+    restart_on_its_new_disk(&nodes[0]);
+    nodes[1].start().unwrap();
     mesh.kv("a", &mesh.scratch("a")).booted().put("key", "value");
     assert_eq!(file_in(&old, LogFileKind::Checkpoint), None);
     eventually("the list goes", || (!lists_left_disks(&nodes[0])).then_some(()));
@@ -228,7 +240,7 @@ fn so_does_a_later_launch_on_that_copy() {
 fn one_that_cannot_delete_that_log_acks_nothing_until_it_is_restarted_without_that_disk() {
     let mesh = three_that_stay_down();
     let (load, nodes, gone) = (load(&mesh), mesh.local.nodes(), mesh.scratch("gone"));
-    let old = give_a_waiting_launch_a_copy(&mesh);
+    let old = give_a_waiting_launch_a_copy(&mesh, |_| {});
     fs::set_permissions(&old, Permissions::from_mode(0o555)).unwrap();
     for node in [&nodes[1], &nodes[0]] {
         node.start().unwrap();
