@@ -2,11 +2,11 @@
 
 use super::held::HeldFiles;
 use super::inherited::{CHANGED, InheritedFiles, STORE, about};
-use super::intrusion::IntrusionWatch;
+use super::intrusion::{IntrusionWatch, WriteReports};
 use super::needed::NeededFiles;
 use super::notice::LockNotice;
 use crate::fingerprint::Fingerprinter;
-use crate::{BootFiles, DiskOp, DiskReply, DiskResult, FileKind, FileName};
+use crate::{BootFiles, DiskOp, DiskReply, DiskResult, FileKind, FileName, Fingerprint};
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
@@ -84,11 +84,13 @@ impl Directory {
             DiskOp::Trim { file, length } => self.trim(file, length).map_err(about(file))?,
             DiskOp::Remove(files) => {
                 *self.last_removal() = Some(Instant::now());
-                *self.slot(FileKind::Checkpoint) = None;
+                self.close_checkpoint(&files)?;
                 // What is to replace the files must still be there.
                 self.needed().check(&self.dir)?;
                 self.needed().forget(&files);
-                files.into_iter().try_for_each(|file| self.remove(file).map_err(about(file)))?;
+                let is_pinned = files.iter().any(|&file| self.is_anothers_open_log(file));
+                let remove = |file| self.remove(file, is_pinned).map_err(about(file));
+                files.into_iter().try_for_each(remove)?;
             }
         }
         Ok(DiskReply::Done)
@@ -160,7 +162,7 @@ impl Directory {
             let file = self.create(name)?;
             *slot = Some(Growing {
                 name,
-                watch: IntrusionWatch::begin(&file),
+                watch: WriteReports::of_the_process().watch(&file),
                 file: file.into(),
                 length: 0,
                 content: Box::default(),
@@ -173,7 +175,7 @@ impl Directory {
         if let Err(error) = synced.and_then(|()| directory.map_or(Ok(()), |it| it.sync())) {
             // With no header, no later launch could prove the file its own and remove it.
             if offset == 0 {
-                self.remove(name)?;
+                self.remove(name, false)?;
             }
             return Err(error);
         }
@@ -184,11 +186,17 @@ impl Directory {
 
     /// The zeros after the log's `end` count as free, since the next launch cuts them off.
     fn is_nearly_full(&self, end: u64) -> io::Result<bool> {
-        let Some(log) = &*self.slot(FileKind::Log) else { return Ok(false) };
+        let Some(log) = &mut *self.slot(FileKind::Log) else { return Ok(false) };
         let disk = rustix::fs::fstatvfs(&log.file)?;
         let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize);
         let kept = KEPT_FOR_DELETIONS.min(bytes(disk.f_blocks) / 8);
-        Ok(bytes(disk.f_bavail) < kept.saturating_sub(log.length.saturating_sub(end)))
+        let missing = (end + kept).saturating_sub(log.length.max(end));
+        // That figure leaves out root's blocks and what XFS has set aside, so only a write can tell.
+        let mut has_room = bytes(disk.f_bavail) >= missing;
+        if !has_room {
+            self.change(log.name, || log.pad(end, kept).map(|fits| has_room = fits))?;
+        }
+        Ok(!has_room)
     }
 
     /// Unlike a sync, a write that found no room can be repeated.
@@ -202,6 +210,22 @@ impl Directory {
                 written => return written,
             }
         }
+    }
+
+    /// Reads it through if it is to replace the `removed` files, which may be the last sound ones.
+    fn close_checkpoint(&self, removed: &[FileName]) -> io::Result<()> {
+        let mut slot = self.slot(FileKind::Checkpoint);
+        if let Some(Growing { name, file, content, .. }) = &*slot
+            && !removed.contains(name)
+            && Fingerprint::of_start(file, content.length())? != content.finish()
+        {
+            return Err(io::Error::new(
+                ErrorKind::NotFound,
+                format!("the file {name} has been overwritten"),
+            ));
+        }
+        *slot = None;
+        Ok(())
     }
 
     /// Sets this instance's own changes to a file apart from those of others.
@@ -258,11 +282,17 @@ impl Directory {
         }
     }
 
-    fn remove(&self, name: FileName) -> io::Result<()> {
+    /// An owner that hangs keeps all its files open, and so their room.
+    fn is_anothers_open_log(&self, name: FileName) -> bool {
+        LockNotice::read(&self.dir, &name.to_string()).is_some()
+            && self.slot(FileKind::Log).as_ref().is_none_or(|own| own.name != name)
+    }
+
+    fn remove(&self, name: FileName, is_pinned: bool) -> io::Result<()> {
         let name = name.to_string();
         match self.dir.remove_and_hold(&name) {
             Ok(Some(mut removed))
-                if LockNotice::read(&self.dir, &passing_read_of(&name)).is_some() =>
+                if is_pinned || LockNotice::read(&self.dir, &passing_read_of(&name)).is_some() =>
             {
                 removed.free(u64::MAX)
             }
@@ -283,26 +313,41 @@ impl Growing {
         // Zeros ahead of large appends would double what is written, and spare few of their syncs.
         let is_small = (bytes.len() as u64) < MOST_AHEAD / 4;
         if self.name.kind == FileKind::Log && end > self.length && is_small {
-            let ahead = end.clamp(LEAST_AHEAD, MOST_AHEAD);
-            self.length = end + ahead;
             // The zeros only save time, so a disk with no room for them goes without.
-            if self.file.write_all_at(&vec![0; ahead as usize], end).is_err() {
-                self.length = end;
-                self.file.set_len(end)?;
-            }
+            self.pad(end, end.clamp(LEAST_AHEAD, MOST_AHEAD))?;
         }
         Ok(())
+    }
+
+    /// Has this many zeros follow the data's `end`, or else none. Returns whether they fitted.
+    fn pad(&mut self, end: u64, zeros: u64) -> io::Result<bool> {
+        let start = self.length.max(end);
+        let fits = self.file.write_all_at(&vec![0; (end + zeros - start) as usize], start).is_ok();
+        self.length = if fits { end + zeros } else { self.file.set_len(end).map(|()| end)? };
+        Ok(fits)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Fingerprint;
     use crate::os::inherited::AFTER_SYNC;
     use std::io::Write;
     use std::path::Path;
     use std::process::Command;
+
+    #[test]
+    fn a_hung_owner_keeps_no_room_of_the_files_that_its_successor_removes() {
+        let scratch = tempfile::tempdir().unwrap();
+        let [hung, successor] = [(); 2].map(|()| Directory::new(Dir::at(scratch.path()).unwrap()));
+        let log = FileName { counter: 2, kind: FileKind::Log };
+        let opened = [log.its_checkpoint(), log].map(|file| {
+            hung.perform(DiskOp::Append { file, offset: 0, bytes: vec![1; 64] }).unwrap();
+            hung.dir.open(&file.to_string()).unwrap()
+        });
+        successor.perform(DiskOp::Remove(vec![log.its_checkpoint(), log])).unwrap();
+        assert_eq!(opened.map(|file| file.metadata().unwrap().len()), [0, 0]);
+    }
 
     #[test]
     fn no_append_rests_on_a_file_that_came_back_just_after_the_boots_sync() {
@@ -366,7 +411,7 @@ mod tests {
             shell.args(["-c", r#"printf x 1<>"$0""#]).arg(log).status().map(drop)
         };
         assert_eq!(appends_after(64, unreported_damage), 0);
-        if !crate::hears_of_foreign_writes() {
+        if !WriteReports::of_the_process().are_available() {
             return std::io::stderr().write_all(b"SKIPPED a test that needs fanotify\n").unwrap();
         }
         assert_eq!(appends_after(1 << 20, by_another_process), 0);
@@ -375,6 +420,19 @@ mod tests {
     #[test]
     fn damage_that_is_not_reported_is_found_within_two_passes_over_the_log() {
         assert!(appends_after(64 << 10, unreported_damage) <= 32);
+    }
+
+    #[test]
+    fn no_file_is_removed_for_a_checkpoint_with_damage_that_was_not_reported() {
+        let scratch = tempfile::tempdir().unwrap();
+        let directory = Directory::new(Dir::at(scratch.path()).unwrap());
+        let [old, new] = [1, 2].map(|counter| FileName { counter, kind: FileKind::Checkpoint });
+        for file in [old, new] {
+            directory.perform(DiskOp::Append { file, offset: 0, bytes: vec![1; 64] }).unwrap();
+        }
+        directory.change(new, || unreported_damage(&scratch.path().join(new.to_string()))).unwrap();
+        directory.perform(DiskOp::Remove(vec![old])).unwrap_err();
+        assert!(scratch.path().join(old.to_string()).exists());
     }
 
     /// Expected to fail: each append would have to read the whole log.
