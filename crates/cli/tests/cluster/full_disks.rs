@@ -57,6 +57,21 @@ fn a_database_that_has_filled_its_disk_still_deletes_rows() {
 }
 
 #[test]
+fn so_does_one_that_updates_have_filled_and_whose_rows_are_narrow() {
+    let change = |step| match step {
+        0 => sql("create table t (k integer primary key)"),
+        1 => sql("insert into t values (1), (2), (3), (4), (5)"),
+        2 => sql("create table token as select randomblob(3000) as v"),
+        3 => sql("create table ballast as select randomblob(1200000)"),
+        _ => sql("update token set v = randomblob(3000)"),
+    };
+    let delete = |key| sql(format_args!("delete from t where k = {key}"));
+    let read = sql("select min(k) from t");
+    let Some(answer) = delete_from_a_full_disk("sql", change, delete, read) else { return };
+    assert_eq!(answer["rows"], json!([[4]]));
+}
+
+#[test]
 fn every_row_can_be_updated_again_and_again_on_a_disk_of_three_times_the_data() {
     let mesh = Dev::start(&["--nodes=3"]);
     let Some(small) = SmallDisk::mount(&mesh.scratch("small"), 91) else { return };
@@ -71,4 +86,15 @@ fn every_row_can_be_updated_again_and_again_on_a_disk_of_three_times_the_data() 
     drop(launch);
     let answer = Program::start(&mut command).booted().call(sql("select sum(n) from t"));
     assert_eq!(answer["rows"], json!([[90]]));
+}
+
+#[test]
+fn root_may_use_the_blocks_that_ext4_keeps_for_it() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    let Some(small) = SmallDisk::with_a_cache(&mesh.scratch("small")) else { return };
+    let room = || rustix::fs::statvfs(&small.path).unwrap();
+    let for_others = (room().f_bavail * room().f_frsize) as usize;
+    std::fs::write(small.path.join("filler"), vec![1; for_others]).unwrap();
+    assert_eq!(room().f_bavail, 0);
+    mesh.kv("notes", &small.path.join("disk")).booted().put("key", "acked");
 }
