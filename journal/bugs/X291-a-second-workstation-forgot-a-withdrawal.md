@@ -10,3 +10,4 @@ Found by: the tester of the fixes to cells
 **Fix.** X251's second fix, which keeps them.
 
 **Test.** `a_new_cell_waits_at_a_revocation_that_was_withdrawn_in_a_given_up_one`.
+The tester's script expects the founding to go ahead, and now stops at its refusal.
