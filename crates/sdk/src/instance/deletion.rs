@@ -6,11 +6,11 @@ use crate::store::Store;
 /// Enough for the pages that deleting a few rows rewrites.
 const SHORT_BYTES: usize = 128 << 10;
 
-pub(super) struct Deletion {
+pub(super) struct DeletingWrite {
     freed_bytes: usize,
 }
 
-impl Deletion {
+impl DeletingWrite {
     /// A write is one if it shrinks the state or adds nothing, or if its maker says that it `erases`.
     pub fn of<'a>(
         entries: impl Iterator<Item = KeyChange<'a>>,

@@ -3,7 +3,7 @@
 use super::batch::{Batch, SMALL_BATCH_BYTES};
 use super::budget::DiskBudget;
 use super::checkpoint::{Checkpoint, PIECE_BYTES};
-use super::deletion::Deletion;
+use super::deletion::DeletingWrite;
 use super::ownership::Ownership;
 use super::replay::Loaded;
 use super::survey::FileSurvey;
@@ -147,7 +147,7 @@ impl Log {
         let is_due = self.owes_checkpoint
             || !self.checkpointing
                 && self.budget.checkpoint_is_due(store, self.files.len(), self.backlog_bytes);
-        let deletion = Deletion::of(entries.clone(), erases, store);
+        let deletion = DeletingWrite::of(entries.clone(), erases, store);
         let goes_first = is_due
             && length > 0
             && deletion.as_ref().is_some_and(|it| it.is_worth(length))
