@@ -117,11 +117,11 @@ impl Endpoint {
         Ok(self.known())
     }
 
-    /// Whether it has an address that is not merely an earlier process's, which may be of any age.
+    /// Whether this process's last lookup gave an address. Any other may be of any age.
     pub fn is_resolved(&self) -> bool {
         let Target::Named(host, _) = &self.0 else { return true };
         let record = host.lock();
-        !record.found.is_empty() && !record.is_recalled
+        !record.found.is_empty() && !record.is_recalled && record.failure.is_none()
     }
 
     /// Whether [`Self::addresses`] would wait.

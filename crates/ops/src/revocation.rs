@@ -54,13 +54,13 @@ pub fn carry_out(
     let give = || {
         in_parallel(cells, |cell| {
             pending::around(cell, action, || {
+                if is_for_every_cell && cells.len() == 1 {
+                    floor_records::mark_for_all_cells(cell, &floor)?;
+                }
                 deciding::order(&mut Leader::of(cell.clone(), timeout)?, signer, action)
             })
         })
     };
-    if let ([lone], true) = (cells, is_for_every_cell) {
-        floor_records::mark_for_all_cells(lone, &floor)?;
-    }
     let outcomes = match is_for_every_cell && cells.len() > 1 {
         true => pending::around_every_cell(&mesh.path, action, give)?,
         false => give(),

@@ -33,7 +33,11 @@ fn around_numbered<T>(
 ) -> Result<T> {
     let Some((floor, path)) = floor_records::file_for(cell, action) else { return give() };
     let pending = PendingFloor::put(&floor, path.clone(), || {
-        withdrawals::note_request(cell, action, signed, !exists(&path)?)?;
+        let is_new = !exists(&path)?;
+        if is_new {
+            floor_records::unmark(cell, &floor)?;
+        }
+        withdrawals::note_request(cell, action, signed, is_new)?;
         floor_records::record(cell, &floor)
     })?;
     let earlier = unanswered::of_cell(cell).unwrap_or_default();

@@ -121,6 +121,17 @@ pub(crate) fn mark_for_all_cells(cell: &Cell, floor: &FloorLevels) -> Result<()>
     create_dir(&dir).and_then(|()| replace_file(&dir.join(floor.digest()), &[], false))
 }
 
+/// A mark must not outlast its file, and widen a later order.
+pub(crate) fn unmark(cell: &Cell, floor: &FloorLevels) -> Result<()> {
+    let dir = cell.dir.join(FOR_ALL_CELLS);
+    let mark = dir.join(floor.digest());
+    if exists(&mark)? {
+        std::fs::remove_file(&mark).with_context(|| format!("cannot remove {mark:?}"))?;
+        sync_dir(&dir)?;
+    }
+    Ok(())
+}
+
 pub(crate) fn marked_in(dir: &Path) -> Result<Vec<FloorLevels>> {
     let marks = list(&dir.join(FOR_ALL_CELLS))?;
     if marks.is_empty() {

@@ -40,7 +40,8 @@ fn signer_floor(mesh: &MeshDir) -> Result<u32> {
     let lowest =
         cells.iter().map(floor).collect::<Result<Vec<_>>>()?.into_iter().min().unwrap_or(0);
     let floor = FloorLevels { signer: lowest, ..FloorLevels::default() };
-    if !floor_records::for_later_cells(&mesh.path)?.cover(&floor) {
+    // With several cells, nothing on file shows which of them enforce it.
+    if cells.len() > 1 || !floor_records::for_later_cells(&mesh.path)?.cover(&floor) {
         cells.iter().try_for_each(|cell| withdrawals::check_owed_by(cell, |it| *it == floor))?;
     }
     Ok(lowest)
