@@ -24,3 +24,5 @@ and the gateway's only beyond 500 a second. The agent now goes by the gateway's 
 
 If thousands of one host's programs are told "busy" at once, the others of that same cell share 200 requests a second with them, until each has used its pass.
 An allowance for each cell at the gateway was rejected on paper: it must read a link to learn the cell, so it would refuse requests that it now only delays.
+
+**What the tester of that work tried, before any later mending.** One host had 2,000 programs in each of two cells, behind a gateway, and one cell stalled for 9 s. The other had no failed write, and none slower than 26 ms. G22's case was not tried.

@@ -20,3 +20,5 @@ two cells can each show a move to the other.
 **A killed command.** The register was written only when the command ended, so killing one that waited for a stuck move lost all its moves. A thread now writes each accepted order at once,
 and the command does not wait for that. The test is `the_register_has_a_move_whose_command_still_waits`. A kill between a receipt and that write still leaves the register behind, until
 the next order for the volume corrects it. Keeping the order's note until then was rejected: notes are in order only within one cell, so a late one could undo a later move.
+
+**What the tester of that work tried, before any later mending.** After the killed commands, the register was behind twice, and the next order corrected it.

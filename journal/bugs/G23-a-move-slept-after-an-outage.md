@@ -26,3 +26,5 @@ TCP keepalive would not help, since a proxy answers it.
 **The rest.** Any fixed rate of probes outruns some slow address, since a probe is a whole batch. So an address that owes an answer is now asked for its status every 2 s, which needs no entry.
 A probe goes as soon as such a ping is answered after a silence. A move so resumes within about 2 s, and the rare probes remain for an outage that no ping met.
 The test is `a_batch_is_sent_again_within_seconds_of_an_outages_end`, and C16's test passes unchanged. It costs one short connection every 2 s for each address that hangs.
+
+**What the tester of that work tried, before any later mending.** After about 35 s of silence, a move resumed in 2 s.

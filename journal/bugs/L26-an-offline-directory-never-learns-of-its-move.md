@@ -14,3 +14,5 @@ has the options. A directory notes the time only once its cells are tagged, so a
 **Test.** `an_offline_directory_learns_of_its_move_from_a_merge` and `a_trusted_merge_takes_the_later_move_and_names_each_volume`.
 
 **What failed.** Keeping the times in a copy of each shard until then. That brought [X296](X296-a-merge-undid-a-move.md), and was undone.
+
+**What the tester of that work tried, before any later mending.** If 0.5's tool makes the later move in an untagged mesh, a merge of an older copy now undoes that in the register (X296).

@@ -25,3 +25,6 @@ idle programs ask each time, and relays would take the changing term for a recov
 Asking the other cells lets a compromised one capture it, as the model's `ProgramAsksAnyCell` shows.
 
 **Tests.** `known_issue_an_idle_program_follows_its_volume_though_the_old_cell_has_stopped` shows what remains. The check has `cells_are_rebalanced_drained_and_retired_and_an_idle_program_is_not_stranded` in `crates/cli/tests/cluster/runbooks.rs`, and the first in `placement/retiring.rs`.
+
+**What the tester of that work tried, before any later mending.** Idle programs followed a retirement through relays of 0.5, two drains in a row, a drain during their agent's outage, and one into a paused cell. An idle clone stayed fenced.
+But a drain into a cell that the host cannot reach now strands them even if it is undone (X295).

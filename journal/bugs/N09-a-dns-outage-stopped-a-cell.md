@@ -33,3 +33,5 @@ sends them to the node as `Instruction::Learn`. A node takes any address from it
 A new relay or supervisor knew no address. Each now keeps a cache with a file for each name, written by a thread of its own and not in the node's data directory, which may hang.
 It is used only once a first lookup has failed or taken 2 s. Using it at once was rejected: a restarted relay would link to a name's old address and stay there, and a node would try to listen on it.
 The test is `nodes_and_relays_start_during_an_outage_of_the_name_server`. A name that the machine has never looked up still needs `/etc/hosts`.
+
+**What the tester of that work tried, before any later mending.** Three nodes and an agent restarted while their name did not resolve, and a damaged cache did no harm. But an old entry makes a running relay drop a working link (X293).

@@ -60,3 +60,5 @@ programs whose manifests name honest cells.
 What remains misleads only the manifests that the outdated register signs, and those would otherwise name the compromised cell itself. A true move that is in transit to the new cell just then is also caught by neither check.
 
 **Cost.** A volume that went from B through C to A cannot be drained back to B while C is down. A move by name first asks the new cell about its volumes.
+
+**What the tester of that work tried, before any later mending.** Only read. The new checks refused no honest drain or move in those runs. No compromised cell was played.

@@ -18,3 +18,5 @@ It drops the open batches and keeps the redirects. Serving the volumes again was
 The tests are `a_move_to_a_lost_cell_can_be_ended_and_its_volume_stays_out_of_service` and `a_move_that_is_ended_keeps_its_redirect_and_can_still_be_sent`.
 
 **What its tester tried.** The first scripts pass.
+
+**What the tester of that work tried, before any later mending.** An ended move stayed ended through a recovery of its source, and its volume could not be moved elsewhere or booted on an empty disk. When the "lost" cell came back, `resend --delivered` restored it there. 0.5's `order list` still worked.

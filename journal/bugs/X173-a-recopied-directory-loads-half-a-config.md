@@ -20,3 +20,5 @@ An event that it misses now errs towards keeping a link.
 So the killed copy stays open: `known_issue_a_copy_that_is_killed_has_not_finished`.
 
 **Rejected, on paper.** Dialling a dropped cell again when a program asks for it: an agent sends a gateway nothing for a cell that it does not offer. Marks round an exported config: edits and plain copies have none.
+
+**What the tester of that work tried, before any later mending.** The config was cut in place after each of its lines, and no write failed. A cell that stops for 8 s while the config is cut is dropped, as the fix's cost says, and no log line says so.

@@ -12,3 +12,5 @@ Found by: the tester of the operator's tools
 **Test.** `no_later_install_or_enrolment_carries_out_a_withdrawn_order`, in `crates/cli/tests/cluster/recovery/copies/lost_elders.rs`.
 
 **Cost.** Both commands wait for the operator's choice.
+
+**What the tester of that work tried, before any later mending.** The second install was only read. `machine enrol` now refuses a floor that the cell enforces, if a merge brings an old withdrawal back (X292).

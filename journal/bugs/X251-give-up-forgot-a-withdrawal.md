@@ -13,3 +13,5 @@ The first fix refused the give-up until the operator had chosen, which needlessl
 **Tests.** `a_new_cell_waits_at_a_revocation_that_was_withdrawn_in_a_given_up_one` and `no_merge_takes_a_revocation_that_was_withdrawn_in_a_given_up_cell`.
 
 **Cost.** None.
+
+**What the tester of that work tried, before any later mending.** A give-up stops at a withdrawal that was merged in. A second workstation that merges only after the first one's give-up still founds the next cell with the revocation (X291).

@@ -12,3 +12,5 @@ Found by: the tester of the operator's tools
 **Test.** `a_lone_cells_revocation_reaches_a_cell_that_is_merged_in_later`, in `crates/cli/tests/cluster/recovery/copies/late_revocations.rs`.
 
 **Cost.** One empty file for each such order.
+
+**What the tester of that work tried, before any later mending.** `signer-floor --all-cells` still misses the merged cell, and so does a revocation after a merge without `--trust` (X290).

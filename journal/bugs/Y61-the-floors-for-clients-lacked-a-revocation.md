@@ -13,3 +13,5 @@ Taking one cell's word was rejected, since a compromised cell could then turn cl
 **Test.** `clients_get_a_revocation_that_every_cell_has_and_the_directory_lacks`, in `crates/cli/tests/cluster/placement/pending_floors.rs`.
 
 **Cost.** One more review of each cell, while they all show something that the directory lacks.
+
+**What the tester of that work tried, before any later mending.** The new `proof check` refuses the revoked machine. That of 0.5 believes it, and `status` does not warn (X294).

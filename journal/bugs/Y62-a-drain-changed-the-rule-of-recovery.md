@@ -12,3 +12,5 @@ Found by: a lead of the tester of the operator's tools
 **Test.** `no_plan_changes_a_volumes_rule_of_recovery_unless_the_cell_is_named`, in `crates/cli/tests/cluster/recovery/copies/lost_elders.rs`.
 
 **Cost.** A mesh with mixed rules needs those flags.
+
+**What the tester of that work tried, before any later mending.** A drain, a rebalance and a retirement kept out of a cell that forbids recovery, and `--to` overrode that. `volume name` still chooses such a cell for new volumes, and says nothing.

@@ -241,3 +241,17 @@ fn a_query_of_the_time_waits_for_no_other_lookup() {
     query.join().unwrap().unwrap();
     assert!(endpoint("spare.test:1").is_awaited());
 }
+
+#[test]
+fn a_name_whose_last_lookup_failed_is_not_ready_to_replace_a_link() {
+    let test = "relays::names::a_name_whose_last_lookup_failed_is_not_ready_to_replace_a_link";
+    if !has_own_network(test, WITH_OWN_NAMES) {
+        return;
+    }
+    fs::write("/etc/hosts", "127.0.0.1 blue.test\n").unwrap();
+    let name = tallyguard_serve::Endpoint::new("blue.test:1").unwrap();
+    assert!(name.addresses().is_ok() && name.is_resolved());
+    fs::write("/etc/hosts", "").unwrap();
+    eventually("a lookup has failed", || (!name.refresh().is_resolved()).then_some(()));
+    assert!(!name.known().is_empty());
+}

@@ -308,3 +308,31 @@ fn a_lone_cells_revocation_reaches_a_cell_that_is_merged_in_later() {
     ));
     assert_eq!(floors_of_second(&mut operator), (1, 1));
 }
+
+#[test]
+fn no_old_note_or_mark_of_a_lone_cell_changes_a_later_order() {
+    let mut operator = set_up();
+    operator.enrol("host-2");
+    operator.shell(
+        r#"cp mesh/tallyguard.toml true.toml
+        sed -i -E 's/^(client = "127.0.0.[123]):[0-9]+"/\1:1"/' mesh/tallyguard.toml"#,
+    );
+    for order in ["revoke-machine host-2", "signer-floor 1"] {
+        fails(
+            &mut operator,
+            &format!("tallyguard order {order} --yes --timeout 0.1"),
+            3,
+            "only pending",
+        );
+    }
+    // The merge brings the note of the withdrawal back.
+    operator.shell(
+        "cp true.toml mesh/tallyguard.toml; tallyguard order withdraw
+        rm mesh/cells/main/floors/revoke*; cp -r mesh old
+        tallyguard order signer-floor 1 --yes; tallyguard config merge old --trust --yes",
+    );
+    operator.enrol("host-3");
+    add_a_cell(&mut operator);
+    operator.shell("tallyguard order revoke-machine host-2 --cell main --yes; tallyguard order reconcile --yes");
+    assert_eq!(floors_of_second(&mut operator).0, 0);
+}

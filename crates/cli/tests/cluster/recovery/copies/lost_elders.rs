@@ -225,11 +225,8 @@ fn no_later_install_or_enrolment_carries_out_a_withdrawn_order() {
     for command in ["tallyguard cell install --cell third", enrol] {
         fails(&mut operator, command, 1, "withdrawn or void");
     }
-    // The merge brings the note of the withdrawal back.
-    operator.shell(&format!(
-        "cp -r mesh old; tallyguard order signer-floor 1 --all-cells --yes
-        tallyguard config merge old --trust --yes; {enrol}"
-    ));
+    operator.shell("tallyguard order signer-floor 1 --cell main --yes");
+    fails(&mut operator, enrol, 1, "withdrawn or void");
 }
 
 #[test]

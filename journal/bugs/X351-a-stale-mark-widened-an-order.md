@@ -1,0 +1,12 @@
+# A stale mark widened a later order for one cell to all
+
+Status: fixed
+Found by: the second tester of the fixes to cells
+
+**How it showed.** A lone cell's revocation was withdrawn and deleted. Given later with `--cell`, it was owed by every cell. It came with X290's fix, and is in no release.
+
+**Cause.** The mark counted again once the floor's file was back.
+
+**Fix.** An order that makes the file anew removes the mark first. A merge that brings the file back does not. No tester has tried it.
+
+**Test.** `no_old_note_or_mark_of_a_lone_cell_changes_a_later_order`.
