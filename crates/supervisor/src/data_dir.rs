@@ -5,12 +5,9 @@ use anyhow::{Context, Result};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 use tallyguard_control::data_dir::lack_of_room;
 use tallyguard_enclave::{Dir, FileId};
 use tallyguard_ops::files::document::parent;
-
-const ROOM_CHECK_PERIOD: Duration = Duration::from_millis(250);
 
 /// Makes the directory if it is missing. Its parent must exist, so that a disk that is not mounted
 /// is noticed.
@@ -25,16 +22,9 @@ pub(crate) fn open(path: &Path) -> Result<Dir> {
     Dir::at(path).with_context(|| format!("cannot open the data directory {path:?}"))
 }
 
-/// Returns once the disk is not full. Any other trouble is for the launch to report.
-pub fn wait_for_room(path: &Path) {
-    let lack = || lack_of_room(&open(path).ok()?).ok()?;
-    let mut has_said = false;
-    while let Some(problem) = lack() {
-        if !std::mem::replace(&mut has_said, true) {
-            tracing::error!(%problem, "the node starts once there is room");
-        }
-        std::thread::sleep(ROOM_CHECK_PERIOD);
-    }
+/// Any other trouble is for a launch to report.
+pub fn is_full(path: &Path) -> bool {
+    open(path).is_ok_and(|dir| matches!(lack_of_room(&dir), Ok(Some(_))))
 }
 
 /// Makes the directory's name durable, and each symbolic link on the way to it, or a power cut could

@@ -1,6 +1,7 @@
 //! The directories that a seat has left since it last had a node that joined. They may hold a parked
 //! member's log, which the launch that resumes it must delete. So their list outlasts each launch.
 
+use anyhow::Context;
 use std::ffi::OsStr;
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -24,9 +25,17 @@ impl LeftDirs {
         }
     }
 
-    /// A path that leads nowhere is of a disk that has been taken out.
-    pub fn open(&self) -> impl Iterator<Item = Dir> {
-        self.0.split(|&byte| byte == 0).flat_map(|path| Dir::at(OsStr::from_bytes(path)))
+    /// A path that leads nowhere is of a disk that has been taken out. One that only fails may come back.
+    pub fn open(&self) -> anyhow::Result<Vec<Dir>> {
+        let open = |path| match Dir::at(path) {
+            Err(why) if why.kind() == ErrorKind::NotFound => None,
+            opened => Some(opened.with_context(|| {
+                format!(
+                    "the node has left a log in {path:?}; mend that disk, or unmount it for good"
+                )
+            })),
+        };
+        self.0.split(|&byte| byte == 0).map(OsStr::from_bytes).filter_map(open).collect()
     }
 
     pub fn and(&self, dir: &Dir) -> io::Result<Self> {

@@ -19,7 +19,7 @@ use tallyguard_control::admin_client::ask;
 use tallyguard_control::settings::{
     Addresses, Instruction, JOINED, Listening, Notice, Settings, StartMode, WANTS_SECOND,
 };
-use tallyguard_enclave::channel;
+use tallyguard_enclave::{Dir, channel};
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::files::config::{Address, Name};
 use tallyguard_ops::files::document::Document;
@@ -131,12 +131,14 @@ impl NodeJob {
                 .with_context(|| format!("cannot sync the path {:?}", self.data_dir))?;
             tallyguard_control::data_dir::lack_of_room(&opened)?;
         }
-        let given = Mutex::new(GivenDir::new(&self.data_dir, &opened)?);
+        let given = GivenDir::new(&self.data_dir, &opened)?;
         let (joins, recovers) = match &settings.start {
             StartMode::Join(charter) | StartMode::Second(charter) => (Some(charter.id()), None),
             StartMode::Recover(old) => (None, Some(old.id())),
             StartMode::Found => (None, None),
         };
+        let left = if joins.is_some() { given.left.open()? } else { Vec::new() };
+        let given = Mutex::new(given);
         let current = joins.or_else(|| cell.charter().ok().map(|charter| charter.id()));
         let settings = settings.to_json();
 
@@ -163,8 +165,8 @@ impl NodeJob {
         let keeper_link = parks.then(Mutex::default);
         let process =
             NodeProcess { enclave, listening, stdin, launched, given, names, keeper, keeper_link };
-        if awaits_keeper && joins.is_some() {
-            process.tell_left_dirs()?;
+        if awaits_keeper {
+            process.tell_left_dirs(&left)?;
         }
         let linked = process.link_to_keeper();
         if awaits_keeper
@@ -306,8 +308,8 @@ impl NodeProcess {
         Ok(())
     }
 
-    fn tell_left_dirs(&self) -> io::Result<()> {
-        self.given().left.open().try_for_each(|dir| {
+    fn tell_left_dirs(&self, left: &[Dir]) -> io::Result<()> {
+        left.iter().try_for_each(|dir| {
             channel::send(&self.stdin, &Instruction::LeftDirectory, &[])?;
             channel::send(&self.stdin, &(), &[dir.as_fd()])
         })

@@ -21,6 +21,7 @@ use tallyguard_supervisor::supervisor::{FirstLaunch, Policy, Supervisor};
 
 /// A node that is not ready by then says why.
 const EXPLAIN_AFTER: Duration = Duration::from_secs(3);
+const ROOM_CHECK_PERIOD: Duration = Duration::from_millis(250);
 
 /// Run this machine's node, and restart it at once whenever it dies.
 ///
@@ -58,11 +59,8 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             FirstLaunch::Recover(Box::new(recovery::recoverable(&mesh.cell(Some(&job.cell))?)?))
         }
     };
-    if matches!(purpose, FirstLaunch::Found) {
-        data_dir::wait_for_room(&job.data_dir);
-    }
     let (cell, seat, mut signals) = (job.cell.clone(), job.seat, Signals::new([SIGINT, SIGTERM])?);
-    let supervisor = Supervisor::start(job, purpose, Policy { restart: true, pid_file: None })?;
+    let Some(supervisor) = start_with_room(&job, &purpose, &mut signals)? else { return Ok(()) };
     let mut start_up = StartUp::new(start, cell, seat, output);
     let stop = loop {
         if let Some(signal) = signals.pending().next() {
@@ -76,6 +74,31 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     };
     tracing::info!(signal = signal_name(stop), "stopping the node");
     Ok(supervisor.stop(if stop == SIGINT { Running::interrupt } else { Running::terminate })?)
+}
+
+/// A founder exits on a full disk, and so does any node of release 0.5. None if a signal comes first.
+fn start_with_room(
+    job: &NodeJob,
+    purpose: &FirstLaunch,
+    signals: &mut Signals,
+) -> anyhow::Result<Option<Supervisor>> {
+    let lacks_room =
+        || !matches!(purpose, FirstLaunch::Recover(_)) && data_dir::is_full(&job.data_dir);
+    loop {
+        let (was_full, policy) = (lacks_room(), Policy { restart: true, pid_file: None });
+        match Supervisor::start(job.clone(), purpose.clone(), policy) {
+            Err(why) if was_full => {
+                tracing::error!(problem = format!("{why:#}"), "the node starts once there is room")
+            }
+            started => return started.map(Some),
+        }
+        while lacks_room() {
+            if signals.pending().next().is_some() {
+                return Ok(None);
+            }
+            std::thread::sleep(ROOM_CHECK_PERIOD);
+        }
+    }
 }
 
 /// Prints the `ready` line. Whoever waits for it may stop the next node, so a node that joins

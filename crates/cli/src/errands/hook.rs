@@ -1,11 +1,11 @@
 //! Runs a rollout's hook under a watcher.
 //!
-//! A hook that is killed may leave a command running, which can have closed any file that it was
+//! A hook that fails may leave a command running, which can have closed any file that it was
 //! given. The kernel hands such orphans to the watcher, and that holds the lock until they have gone.
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::io::retry_on_intr;
-use rustix::process::{Pid, WaitOptions, getpid, set_child_subreaper, wait};
+use rustix::process::{Pid, WaitOptions, getpid, set_child_subreaper, wait, waitpid};
 use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Write};
@@ -46,7 +46,8 @@ pub(super) fn watch(program: &OsStr, args: &[OsString]) -> ExitCode {
     };
     // The rollout may have gone.
     writeln!(io::stdout(), "{failure}").ok();
-    // What a hook leaves on purpose, such as a node, must not hold up the next rollout.
+    while retry_on_intr(|| waitpid(None, WaitOptions::empty())).is_ok() {}
+    // What has left our process group may be a daemon, unless the hook was cut short.
     while was_killed && next_exit().is_ok() {}
     ExitCode::FAILURE
 }

@@ -150,6 +150,24 @@ fn a_node_started_on_a_full_disk_launches_nothing_until_there_is_room() {
 }
 
 #[test]
+fn a_node_that_exits_on_a_full_disk_is_launched_again_once_there_is_room() {
+    let mesh = three_nodes();
+    let Some(disk) = SmallDisk::mount(&mesh.scratch("small"), 32) else { return };
+    let (node, log) = (&mesh.local.nodes()[0], mesh.scratch("log"));
+    node.kill();
+    disk.fill();
+    fs::remove_file(mesh.local.dir().cells()[0].charter_path()).unwrap();
+    let mut command = node_command(&mesh, node, &disk.path);
+    command.arg("--start=found").stderr(fs::File::create(&log).unwrap());
+    let mut supervisor = command.spawn().unwrap();
+    let await_words = |words| eventually(words, || fs::read_to_string(&log).unwrap().find(words));
+    await_words("stopped before it opened its ports");
+    disk.make_room();
+    await_words("listening");
+    supervisor.kill().and_then(|()| supervisor.wait()).unwrap();
+}
+
+#[test]
 fn nodes_whose_directories_are_deleted_or_moved_ack_nothing_until_they_have_one_again() {
     let mesh = three_nodes();
     let nodes @ [deleted, moved, _] = mesh.local.nodes() else { unreachable!() };

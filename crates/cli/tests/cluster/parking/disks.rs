@@ -237,6 +237,19 @@ fn so_does_a_later_launch_on_that_copy() {
 }
 
 #[test]
+fn no_launch_starts_while_that_disk_gives_errors() {
+    let mesh = three_that_stay_down();
+    let old = give_a_waiting_launch_a_copy(&mesh, restart_on_its_new_disk);
+    let node = &mesh.local.nodes()[0];
+    node.stop().unwrap();
+    fs::remove_dir_all(&old).unwrap();
+    symlink(&old, &old).unwrap();
+    assert!(node.start().unwrap_err().to_string().contains("unmount it for good"));
+    fs::remove_file(&old).unwrap();
+    node.start().unwrap();
+}
+
+#[test]
 fn one_that_cannot_delete_that_log_acks_nothing_until_it_is_restarted_without_that_disk() {
     let mesh = three_that_stay_down();
     let (load, nodes, gone) = (load(&mesh), mesh.local.nodes(), mesh.scratch("gone"));

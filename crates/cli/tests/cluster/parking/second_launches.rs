@@ -45,36 +45,57 @@ fn pause_a_voter_in_a_swap(mesh: &Local, while_stopped: impl Fn(&LocalNode)) -> 
     })
 }
 
-fn lose_a_voter_in_a_swap(while_stopped: impl Fn(&LocalNode), then: impl Fn(&Local, &[LocalNode])) {
-    let mesh = Local::with_slowable_disks(3);
-    let (load, nodes) = (load(&mesh), mesh.local.nodes());
-    while !pause_a_voter_in_a_swap(&mesh, &while_stopped) {
-        signal(nodes[2].pid().unwrap(), Signal::CONT);
-    }
-    nodes[2].kill();
-    then(&mesh, nodes);
-    load.progress(20);
-    nodes[2].start().unwrap();
-    all_can_park(&mesh);
-    assert_kept(&mesh, &load.stop_unharmed());
+/// `then` says whether it found the state that it is for. On a crowded machine it may take another cell.
+fn lose_a_voter_in_a_swap(
+    while_stopped: impl Fn(&LocalNode),
+    then: impl Fn(&Local, &[LocalNode]) -> bool,
+) {
+    let play = |_| {
+        let mesh = Local::with_slowable_disks(3);
+        let (load, nodes) = (load(&mesh), mesh.local.nodes());
+        while !pause_a_voter_in_a_swap(&mesh, &while_stopped) {
+            signal(nodes[2].pid().unwrap(), Signal::CONT);
+        }
+        nodes[2].kill();
+        let was_reached = then(&mesh, nodes);
+        load.progress(20);
+        nodes[2].start().unwrap();
+        all_can_park(&mesh);
+        assert_kept(&mesh, &load.stop_unharmed());
+        was_reached
+    };
+    assert!((0..5).any(play), "no change of voters needed a second launch");
+}
+
+/// False if the change of voters ends first.
+fn in_the_swap(node: &LocalNode, happens: impl Fn() -> bool) -> bool {
+    eventually("it happens, or the change ends", || {
+        let (is_over, has_happened) = (!has_a_swap_open(node), happens());
+        (is_over || has_happened).then_some(has_happened)
+    })
+}
+
+fn runs_both(node: &LocalNode) -> bool {
+    in_the_swap(node, || has_logged(node, "resuming the parked member"))
 }
 
 #[test]
 fn a_cell_of_three_outlives_a_killed_voter_while_another_seats_vote_passes_on() {
-    lose_a_voter_in_a_swap(|_| {}, |_, _| {});
+    lose_a_voter_in_a_swap(|_| {}, |_, nodes| runs_both(&nodes[0]));
 }
 
 #[test]
 fn both_voters_of_a_seat_park_when_its_node_is_stopped() {
-    lose_a_voter_in_a_swap(
-        |_| {},
-        |_, nodes| {
-            let has_resumed = || has_logged(&nodes[0], "resuming the parked member");
-            eventually("both run", || (has_resumed() || !has_a_swap_open(&nodes[0])).then_some(()));
-            nodes[..2].iter().for_each(|node| node.stop().unwrap());
-            nodes[..2].iter().for_each(|node| node.start().unwrap());
-        },
-    );
+    let restart_the_rest = |_: &Local, nodes: &[LocalNode]| {
+        let both_ran = runs_both(&nodes[0]);
+        let parkings = || fs::read_to_string(&nodes[0].log).unwrap().matches("has parked").count();
+        let before = parkings();
+        nodes[..2].iter().for_each(|node| node.stop().unwrap());
+        let both_parked = parkings() == before + 2;
+        nodes[..2].iter().for_each(|node| node.start().unwrap());
+        both_ran && both_parked
+    };
+    lose_a_voter_in_a_swap(|_| {}, restart_the_rest);
 }
 
 #[test]
@@ -85,13 +106,12 @@ fn status_says_what_a_seat_lacks_that_was_restarted_on_an_empty_disk() {
         fs::rename(&node.data_dir, old(node)).unwrap();
     };
     lose_a_voter_in_a_swap(take_the_disk, |mesh, nodes| {
-        eventually("it says so, unless the change was over after all", || {
-            let status = run(&mut mesh.command(&["status", "--timeout=2"])).stdout;
-            (status.contains("copy the old files in") || !has_a_swap_open(&nodes[0])).then_some(())
-        });
+        let status = || run(&mut mesh.command(&["status", "--timeout=2"])).stdout;
+        let has_said = in_the_swap(&nodes[0], || status().contains("copy the old files in"));
         for file in fs::read_dir(old(&nodes[0])).unwrap().map(Result::unwrap) {
             fs::rename(file.path(), nodes[0].data_dir.join(file.file_name())).unwrap();
         }
+        has_said
     });
 }
 

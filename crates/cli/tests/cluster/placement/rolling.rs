@@ -201,9 +201,18 @@ fn nor_while_a_command_of_a_killed_hook_does() {
 
 #[test]
 fn nor_if_that_command_has_an_input_of_its_own() {
+    kill_a_hook_beside_its_command("");
+}
+
+#[test]
+fn nor_if_the_hook_traps_the_signal() {
+    kill_a_hook_beside_its_command("trap 'exit 1' TERM;");
+}
+
+fn kill_a_hook_beside_its_command(first_line: &str) {
     let cells = ThreeCells::start();
     let mut first = cells.command("rollout next --among main -- sh -c");
-    let hook = format!("(exec < /dev/null; kill $$; {HOOK}); true");
+    let hook = format!("{first_line} (exec < /dev/null; kill $$; {HOOK}) & wait");
     let mut first = Process::spawn(first.args([&hook, "hook"]));
     assert_eq!(first.finish(), Some(1));
     eventually("the command runs", || fs::remove_file(cells.0.scratch("asked")).ok());

@@ -1,0 +1,14 @@
+# A left disk that gave errors counted as taken out
+
+Status: fixed
+Found by: the tester of the fix of X233
+
+**How it showed.** The old disk's file system shut down, and the waiting node was restarted. It acked beside its old log, and a recovery from that lost the write.
+
+**Cause.** The supervisor passed over every path that did not open.
+
+**Fix.** It passes over only those that lead nowhere. Any other error refuses the launch, and names the path.
+
+**Test.** `no_launch_starts_while_that_disk_gives_errors`, in `crates/cli/tests/cluster/parking/disks.rs`.
+
+**Cost.** Such a seat cannot join anew either, until that disk is mended or unmounted.
