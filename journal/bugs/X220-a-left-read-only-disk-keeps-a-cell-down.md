@@ -21,3 +21,5 @@ and `status` says that. While that disk is in reach, each launch is told of it (
 **Why it does not serve by itself.** The old disk and the lost seat's disk are a majority of logs, and neither can ever show that the member went on. A recovery from those two would lose
 acked writes in silence. Only the operator can know that the old disk will not come back. J64's expected failure covers that wait.
 The tester's script never unmounts the old disk, so it still fails. In a copy that unmounts it before the restart, the cell then serves.
+
+**What its tester tried.** Beside a dead old disk the node acked nothing. After an unmount and a restart, the cell served.

@@ -12,3 +12,5 @@ Found by: a tester of the operator's tools
 **Test.** `members_that_wait_for_room_are_shown_as_parked_and_are_not_recovered`, in `crates/cli/tests/cluster/parking/disks.rs`.
 
 **Cost.** It looks for room once a second, and not four times.
+
+**What its tester tried.** The cell outlived another voter's restart, and resumed on a copy. It found X315.

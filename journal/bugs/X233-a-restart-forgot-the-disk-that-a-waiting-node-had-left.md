@@ -16,3 +16,5 @@ Found by: a tester of parking
 **Still so.** No later launch can reach a disk that has been unmounted, or covered by another mount. It is then a clone, which only [marks](../marks.md) expose.
 
 **Not built.** Deleting the old log as soon as the copy is checked. A waiting node has no memory to write out again, so an operator who then dropped the copy would lose the member.
+
+**What its tester tried.** 13 rounds of copies, stops, kills and crashes under writes left no old checkpoint. It found X310 and X313.

@@ -19,3 +19,5 @@ Found by: the tester of the fix of W42
 The test is `nor_if_that_command_has_an_input_of_its_own`. So a daemon that a killed hook had started holds up the next rollout, until the operator ends the watcher.
 
 **Not built.** Another inherited descriptor, which `ssh`, `sudo` and Python close. A process group for the hook, which would lose the terminal and so its prompts.
+
+**What the watcher's tester tried.** A command that read a here-document kept the lock. It found X314.

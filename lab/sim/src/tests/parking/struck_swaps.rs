@@ -113,6 +113,15 @@ fn either_of_two_changing_seats_can_do_without_its_old_members_log() -> Checked 
     Ok(())
 }
 
+/// Nodes of release 0.5 would have run the old member on one seat, and the new one on the other.
+#[test]
+#[should_panic(expected = "of calm")]
+fn known_issue_two_changing_seats_outlive_a_lost_voter_under_supervisors_of_0_5() {
+    let (mut world, _) = lose_a_voter_in_a_swap(5, 2);
+    world.cells[0].machines.iter_mut().for_each(|it| it.starts_no_second = true);
+    world.finish().unwrap();
+}
+
 /// Two voters of five are lost, so the later roll call needs the answer of the earlier second launch.
 #[test]
 fn two_seats_run_both_of_their_voters_one_after_the_other() {
