@@ -1,6 +1,5 @@
 //! Which peers are linked, and how well they are doing. Only progress depends on health.
 
-use crate::consensus::STALLED;
 use crate::state::{LEVEL, Membership, Peer};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,6 +9,8 @@ use tallyguard_protocol::ids::{Hash, MemberId};
 /// Every node sends each linked peer a [`Heartbeat`] this often.
 pub(crate) const HEARTBEAT: Duration = Duration::from_millis(20);
 pub(crate) const SILENT: Duration = Duration::from_millis(300);
+/// A disk that takes longer than this makes its member unhealthy.
+pub(crate) const STALLED: Duration = Duration::from_secs(1);
 /// A healthy member has applied what we had applied at least this long ago.
 const BEHIND: Duration = Duration::from_millis(500);
 /// A change of voters waits this long for a voter that says that it syncs, and yet lacks the change.

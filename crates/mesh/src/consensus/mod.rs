@@ -15,7 +15,6 @@ mod unsynced;
 
 pub use ready::Retention;
 pub(crate) use stall::Hearing;
-pub(crate) use unsynced::STALLED;
 
 use crate::marks::MarkKeeper;
 use crate::message::RaftMessage;

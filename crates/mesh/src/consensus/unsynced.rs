@@ -1,5 +1,6 @@
 //! Writes that the disk has not confirmed, and everything that must wait for them.
 
+use crate::failure_detector::STALLED;
 use crate::log::{Content, LogRecord};
 use crate::output::Output;
 use raft::eraftpb::Message;
@@ -10,8 +11,6 @@ use std::time::Duration;
 const MAX_WEIGHT: usize = 32 << 20;
 /// Over twenty minutes of heartbeats.
 const MAX_WAITING: usize = 1 << 16;
-/// A disk that takes longer than this makes its member unhealthy.
-pub(crate) const STALLED: Duration = Duration::from_secs(1);
 /// The usual waits of an election have room for syncs that take up to this.
 const QUICK: Duration = Duration::from_millis(5);
 

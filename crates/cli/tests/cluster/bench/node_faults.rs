@@ -159,8 +159,8 @@ impl Bench {
 
 #[test]
 fn a_clone_a_gateway_or_an_agent_that_crashes_by_itself_fails_the_run() {
-    let fault = r#"at_s = 0, kind = "node-clone", target = "follower", for_s = 8"#;
-    let bench = Bench::new(&with_faults(&[fault]).replace("duration_s = 2", "duration_s = 9"));
+    let fault = r#"at_s = 0, kind = "node-clone", target = "follower", for_s = 15"#;
+    let bench = Bench::new(&with_faults(&[fault]).replace("duration_s = 2", "duration_s = 16"));
     let mut running = Process::spawn(&mut bench.command(&["--gateways", "2"]));
     running.await_error_line("node-clone takes");
     let read = |pid: u32, file| std::fs::read_to_string(format!("/proc/{pid}/{file}"));

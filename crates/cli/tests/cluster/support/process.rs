@@ -148,6 +148,9 @@ pub fn freeze(pid: u32) {
 pub fn descendants(of: u32) -> Vec<u32> {
     let pids = fs::read_dir("/proc").unwrap().flatten();
     let pids = pids.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
-    let children = pids.filter(|&pid| stat(pid).is_some_and(|(_, parent)| parent == of));
-    children.flat_map(|child| descendants(child).into_iter().chain([child])).collect()
+    fn below(of: u32, parents: &[(u32, u32)]) -> Vec<u32> {
+        let children = parents.iter().filter(|it| it.1 == of).map(|it| it.0);
+        children.flat_map(|child| below(child, parents).into_iter().chain([child])).collect()
+    }
+    below(of, &Vec::from_iter(pids.filter_map(|pid| Some((pid, stat(pid)?.1)))))
 }
