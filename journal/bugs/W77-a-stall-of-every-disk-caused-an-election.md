@@ -25,7 +25,10 @@ Found by: the testers of the core and of the record
 
 That left 3 elections in 48 stalls. A voter whose link to the leader came back first took the stall for over, and campaigned when the leader missed its majority. It now waits for the rest of that time.
 
-**Tests.** `a_short_stall_that_ends_last_on_the_leaders_links_causes_no_election` and the two after it, in the same file.
+That still left 3 in 36, all at 0.66 s, just after TCP's second resend. A link then came back one way only, and closed later. So the leader counts as back only once it echoes a recent heartbeat,
+and a stall of 540 ms gets the whole 1.5 s. None of 72 stalls of that length then caused an election.
+
+**Tests.** `a_short_stall_that_ends_last_on_the_leaders_links_causes_no_election` and the three after it, in the same file.
 
 **Cost.** If the leader hangs during such a stall, boots wait that much longer. Writes need no leader.
 

@@ -123,6 +123,11 @@ impl Links {
         came.is_some_and(|came| self.now < came + REPORT_LIFE)
     }
 
+    /// After a stall, the first echoes are of what was sent before it.
+    pub fn has_lately_heard_us(&self, member: MemberId) -> bool {
+        self.links.get(&member).is_some_and(|link| self.now < link.echoed + REPORT_LIFE)
+    }
+
     /// The members that answer far more slowly than a majority does, or not at all.
     pub fn poor(&self) -> impl Iterator<Item = MemberId> {
         self.links.keys().copied().filter(|&member| self.is_poor(member))

@@ -44,6 +44,9 @@ impl Consensus {
         if !self.holds_term() {
             return;
         }
+        if !is_heard {
+            self.stall.leader_lacks_a_majority();
+        }
         if is_heard || self.stall.is_on() {
             let raft = &mut self.node.raft;
             raft.leader_id = if is_heard { raft.id } else { INVALID_ID };

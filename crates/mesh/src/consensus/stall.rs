@@ -9,8 +9,8 @@
 const BEGINS_AFTER_TICKS: usize = 10;
 /// TCP doubles its waits. So the last link comes back within the stall's length and this.
 const RESEND_TICKS: usize = 30;
-/// Less than the second after which links close.
-const LONG_TICKS: usize = 80;
+/// After that, TCP may resend only once the link has closed.
+const LONG_TICKS: usize = 50;
 /// A link that was closed is dialled again within 1.25 s of the stall's end.
 const REDIAL_TICKS: usize = 150;
 /// The link to the leader may yet close once more, if the stall ended just as its far end gave up.
@@ -60,7 +60,7 @@ impl NetworkStall {
         }
     }
 
-    /// The stall may have ended on our link to the leader, and not yet on its others.
+    /// The stall may have ended on only some of the leader's links, or in one direction.
     pub fn leader_lacks_a_majority(&mut self) {
         (self.is_on, self.steady_ticks) = (self.ticks_left > 0, 0);
     }

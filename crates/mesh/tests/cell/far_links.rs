@@ -186,6 +186,28 @@ fn nor_does_one_after_which_the_leader_at_first_reaches_only_one_voter() {
     assert_eq!((term(&cell), cell.leader()), (before, Some(leader)));
 }
 
+/// The end that hears nothing then closes the link.
+#[test]
+fn nor_does_one_after_which_the_links_at_first_work_only_one_way() {
+    for from_the_leader in [true, false] {
+        let (mut cell, mut links) = (Cell::found(5, 0), SlowLinks::default());
+        let (before, leader, members) = (term(&cell), cell.leader().unwrap(), cell.members());
+        let (seat, followers) = (cell.node(leader).seat, cell.followers());
+        links.run(&mut cell, 660, STALLED);
+        cell.held.retain(|&(from, to), _| seat != if from_the_leader { from } else { to });
+        cell.run(300);
+        for (one, other) in pairs(&members) {
+            cell.node(one).node.link_down(other);
+        }
+        cell.held.clear();
+        link(&mut cell, &followers);
+        cell.run(100);
+        followers.iter().for_each(|&it| link(&mut cell, &[leader, it]));
+        cell.run(2000);
+        assert_eq!((term(&cell), cell.leader()), (before, Some(leader)), "{from_the_leader}");
+    }
+}
+
 #[test]
 fn a_leader_that_is_lost_in_a_short_stall_is_awaited_only_briefly() {
     let (mut cell, mut links) = (Cell::found(3, 0), SlowLinks::default());
