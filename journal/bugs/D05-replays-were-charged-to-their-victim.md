@@ -49,3 +49,6 @@ Older nodes overlook both, so no format changed. A false clock harms only its ow
 
 To a node, the recording is byte for byte a machine that launches that much, which is what the rate is there to limit. Only
 a winning claim proves a launch alive, and it comes after the hello and the read that are refused.
+
+**What its tester tried.** While 1,300 recorded hellos were replayed at every node, a new launch booted in 0.1 to 1.7 s. Dates worked on nodes and an agent of 0.5. It found [X321](X321-a-busy-threw-away-acks.md),
+and noted that a hello keeps its first date, so one that has waited over 48 s has no second ration.

@@ -5,6 +5,7 @@
 use super::backoff::Backoff;
 use super::{Output, Outputs};
 use crate::{Error, Refusal, Stall};
+use std::ops::Range;
 use tallyguard_protocol::activation::NotFollowed;
 use tallyguard_protocol::cell::CellRef;
 use tallyguard_protocol::dating::MessageDate;
@@ -40,6 +41,8 @@ pub(super) struct MeshChannel {
     pub next_date: Option<MessageDate>,
     /// Every request before this one has been answered or overtaken.
     first_unanswered: u64,
+    /// The serials that dates have jumped over. None was sent, so no reply may name one.
+    skipped: Vec<Range<u64>>,
     backoff: Backoff,
     resend_due: bool,
     /// A request has come to nothing, and none has been sent since.
@@ -69,6 +72,7 @@ impl MeshChannel {
             next_serial: first,
             next_date: None,
             first_unanswered: first,
+            skipped: Vec::new(),
             backoff: Backoff::default(),
             resend_due: true,
             turned_away: false,
@@ -108,14 +112,16 @@ impl MeshChannel {
             self.turned_away &= !resend;
             return false;
         };
-        let unanswered = self.next_serial - self.first_unanswered;
+        self.skipped.retain(|gap| self.first_unanswered <= gap.start);
+        let skipped: u64 = self.skipped.iter().map(|gap| gap.end - gap.start).sum();
+        let unanswered = self.next_serial - self.first_unanswered - skipped;
         if !(resend || news && unanswered < MAX_UNANSWERED) {
             return false;
         }
         let dated = self.next_date.take().map(|date| date.put_in_serial(self.next_serial));
         if let Some(dated) = dated.filter(|&it| it > self.next_serial) {
-            // The serials that are skipped were never sent, so no reply may name one.
-            (self.first_unanswered, self.next_serial) = (dated, dated);
+            self.skipped.push(self.next_serial..dated);
+            self.next_serial = dated;
         }
         let (serial, mut frame) = (self.next_serial, Vec::with_capacity(MAX_FRAME));
         let command = if self.asks_for_room { ASK_FOR_ROOM } else { command };
@@ -208,7 +214,9 @@ impl MeshChannel {
         let reply = session.open_reply(frame).ok()?;
         let latest = self.next_serial.checked_sub(1)?;
         let serial = if Bug::ReplayedReplyAccepted.is_planted() { latest } else { reply.serial };
-        if !(self.first_unanswered..=latest).contains(&serial) {
+        if !(self.first_unanswered..=latest).contains(&serial)
+            || self.skipped.iter().any(|gap| gap.contains(&serial))
+        {
             return None;
         }
         let asked_for_room = std::mem::take(&mut self.asks_for_room);

@@ -95,3 +95,18 @@ fn a_program_dates_its_hello_and_what_it_sends_after_a_busy() {
     let volume = Volume::open(launch, MemoryDisk::default(), link, Options::default()).unwrap();
     volume.put(b"key", b"value").unwrap();
 }
+
+#[test]
+fn an_ack_that_is_under_way_still_counts_after_a_resend_has_been_dated() {
+    let mut rig = Rig::new(0);
+    let program = rig.boot(0).unwrap();
+    let ticket = rig.start_put(program, "key", "value");
+    while rig.step_where(Event::is_disk) {}
+    rig.instance(program).date_the_next_request(SystemTime::now().into());
+    rig.instance(program).shed();
+    rig.instance(program).tick();
+    while rig.step_where(Event::is_disk) {}
+    assert!(matches!(rig.programs[program].events.pop(), Some(Event::Request(..))));
+    rig.settle();
+    rig.instance(program).outcome(&ticket).expect("the first request was answered").unwrap();
+}
