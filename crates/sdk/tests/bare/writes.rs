@@ -705,7 +705,9 @@ fn nothing_is_acked_after_another_process_has_damaged_a_long_log_that_is_still_o
 
 #[test]
 fn no_bytes_are_acked_that_an_intruder_wrote_before_their_sync_but_a_childs_are() {
-    for (script, outcome) in [(r#"printf x >>"$0""#, Some(Code::Io)), ("printf x", None)] {
+    for (script, outcome) in
+        [(r#"printf x >>"$0""#, Some(Code::Io)), (r#"cat "$0" >/dev/null; printf x"#, None)]
+    {
         for is_an_append in [false, true] {
             let site = Site::new();
             let (owner, _) = site.open("disk").unwrap();
@@ -725,6 +727,21 @@ fn no_bytes_are_acked_that_an_intruder_wrote_before_their_sync_but_a_childs_are(
             assert_eq!(draft.sync(b"").err().map(|it| it.code()), outcome);
         }
     }
+}
+
+/// Expected to fail: the kernel reports that as a write.
+#[test]
+fn known_issue_an_owner_goes_on_when_just_the_date_of_its_open_log_is_set() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    if lacks_fanotify(&owner) {
+        return;
+    }
+    let mut draft = owner.draft().unwrap();
+    let _log = draft.create("log").unwrap();
+    let mut touch = std::process::Command::new("touch");
+    assert!(touch.arg("-m").args(files(&site.dir("disk"))).status().unwrap().success());
+    assert_eq!(draft.sync(b"").expect_err("the issue is fixed").code(), Code::Io);
 }
 
 #[test]
