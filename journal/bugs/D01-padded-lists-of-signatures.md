@@ -40,4 +40,4 @@ offer's list of later identities short: it could hide the one that served.
 
 **Since 0.5.** [No node or tool runs with a cell below level 4](../oldest-release.md), so the open part and its test are gone. It is a hazard of the upgrade to 0.4.
 
-`known_issue_the_fullest_plan_fits_with_three_logs_on_each_disk`, in `crates/protocol/tests/protocol/sizes.rs`, shows what remains.
+`known_issue_the_fullest_plan_fits_with_the_most_logs_on_each_disk`, in `crates/protocol/tests/protocol/sizes.rs`, shows what remains.

@@ -13,13 +13,18 @@ use tallyguard_dev::CellPlan;
 const IF_NEEDED: [&str; 6] = ["--help", "--json", "--log", "--yes", "--timeout", "--signing-key"];
 
 /// Each other flag that a group may have, with a value that no verb can pass over.
-const PROBES: [(&str, &str); 11] = [
+const PROBES: [(&str, &str); 13] = [
     ("--mesh", "--mesh nonesuch"),
     ("--cell", "--cell nonesuch"),
     ("--out", "--sequence 1 --out nonesuch/order"),
     ("--sequence", "--sequence 1 --out nonesuch/order"),
     ("--without", "--without 99"),
     ("--revocation-withdrawn", "--revocation-withdrawn 99"),
+    ("--abandon", "--abandon 0000000000000000000000000000000000000000000000000000000000000000"),
+    (
+        "--go-on-from",
+        "--go-on-from 0000000000000000000000000000000000000000000000000000000000000000",
+    ),
     ("--all", "--all"),
     ("--cells", "--cells main"),
     ("--waiver", "--waiver"),

@@ -21,7 +21,12 @@ impl VoterCount {
         };
         // A parked node of release 0.5 gives no count.
         let defined = || cell.rules().map_or(VOTER_COUNTS[0], |rules| rules.voters);
-        let shown = usize::from(nodes.clone().filter_map(count).min().unwrap_or_else(defined));
+        let rules = rules_of_the_waiting(nodes.clone());
+        let oldest = rules.map(|it| it.map_or(0, |rules| rules.index)).min().unwrap_or(0);
+        let is_current = |node: &&NodeStatus| node.view.is_none() || node.applied >= oldest;
+        let shown = usize::from(
+            nodes.clone().filter(is_current).filter_map(count).min().unwrap_or_else(defined),
+        );
         let witnesses = nodes.filter(|node| {
             node.state == SeatState::Voter && node.view.as_ref().is_some_and(|it| !it.swap_is_open)
         });
@@ -38,8 +43,13 @@ pub(crate) fn is_replaced<'a>(
 ) -> bool {
     let drops_it =
         |rules: &CellRules| rules.index > survivor.applied && !rules.votes(survivor.member);
-    let mut waiting = nodes.filter(|it| it.parked().is_some() || it.awaits_its_keeper());
-    waiting.all(|node| rules_of(node).is_some_and(drops_it))
+    rules_of_the_waiting(nodes).all(|rules| rules.is_some_and(drops_it))
+}
+
+fn rules_of_the_waiting<'a>(
+    nodes: impl Iterator<Item = &'a NodeStatus>,
+) -> impl Iterator<Item = Option<&'a CellRules>> {
+    nodes.filter(|it| it.parked().is_some() || it.awaits_its_keeper()).map(rules_of)
 }
 
 fn rules_of(node: &NodeStatus) -> Option<&CellRules> {

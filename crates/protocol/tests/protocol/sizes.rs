@@ -320,8 +320,8 @@ fn no_host_can_lengthen_its_nodes_offer() {
 
 #[test]
 #[should_panic(expected = "TooLong")]
-fn known_issue_the_fullest_plan_fits_with_three_logs_on_each_disk() {
+fn known_issue_the_fullest_plan_fits_with_the_most_logs_on_each_disk() {
     let full = Fullest::new();
-    let offers = Vec::from_iter((0..MAX_SEATS).map(|seat| full.offer(seat, 3, 0)));
+    let offers = Vec::from_iter((0..MAX_SEATS).map(|seat| full.offer(seat, MOST_LOGS, 0)));
     check_fits(&full.charter, &full.operator(), &offers).unwrap();
 }

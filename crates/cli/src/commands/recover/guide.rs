@@ -51,12 +51,13 @@ pub fn run(args: &Args, mesh: &MeshDir, cell: &Cell, output: OutputMode) -> Resu
 /// Takes every step that needs nobody's word.
 pub fn advance(args: &Args, mesh: &MeshDir, cell: &Cell) -> Result<Stage> {
     bundle::take_back(mesh, cell)?;
-    // It comes before any saved plan from the old logs.
-    if args.plan.go_on_from.is_some() {
-        plan::take_up_source(cell, &args.plan.options(mesh, cell)?, false, args.timeout.timeout)?;
-    }
-    let step =
+    let mut step =
         progress::next_step(cell, &args.plan.without, args.plan.waiver, args.timeout.timeout)?;
+    if matches!(step, NextStep::SignPlan(_) | NextStep::Apply)
+        && args.plan.sets_the_saved_plan_aside(cell)?
+    {
+        step = NextStep::Plan;
+    }
     if matches!(step, NextStep::Halt(_) | NextStep::Plan) && !args.cannot_resume {
         recovery::check_cannot_resume(cell)?;
     }

@@ -8,13 +8,14 @@ use std::time::Duration;
 use tallyguard_ops::MeshDir;
 use tallyguard_ops::asking::latest;
 use tallyguard_ops::cell::Cell;
+use tallyguard_ops::files::document::Document;
 use tallyguard_ops::succession::planning::{self, FoundLog, Survey};
 use tallyguard_ops::succession::signing;
 use tallyguard_protocol::founding::VerifiedCharter;
 use tallyguard_protocol::ids::{CellId, MachineTag, SeatId};
 use tallyguard_sdk::Code;
 use tallyguard_serve::logging;
-use tallyguard_succession::PlanOptions;
+use tallyguard_succession::{PlanOptions, Proposal};
 
 #[derive(clap::Args, Default, PartialEq)]
 pub struct PlanArgs {
@@ -63,10 +64,24 @@ impl PlanArgs {
         }
     }
 
+    /// The flag is spent once the cell has gone on from that one, so it can stay on every later run.
+    fn successor_to_take(&self, cell: &Cell) -> anyhow::Result<Option<CellId>> {
+        let Some(named) = self.go_on_from else { return Ok(None) };
+        let current = cell.charter()?;
+        Ok((named != current.id() && !current.predecessors().contains(&named)).then_some(named))
+    }
+
+    pub fn sets_the_saved_plan_aside(&self, cell: &Cell) -> anyhow::Result<bool> {
+        let Some(named) = self.successor_to_take(cell)? else { return Ok(false) };
+        Ok(Proposal::load_if_there(&cell.proposal_path())?
+            .is_some_and(|it| it.charter.id() != named))
+    }
+
     pub fn options(&self, mesh: &MeshDir, cell: &Cell) -> anyhow::Result<PlanOptions> {
         let mut options = planning::options(mesh, cell, &self.without, self.waiver)?;
         options.accept_damage = self.accept_damage;
-        (options.go_on_from, options.abandon) = (self.go_on_from, self.abandon.clone());
+        (options.go_on_from, options.abandon) =
+            (self.successor_to_take(cell)?, self.abandon.clone());
         for &seat in &self.revocation_withdrawn {
             options.cleared.insert(MachineTag::new(mesh.machine(&cell.seat(seat)?.machine)?));
         }

@@ -165,3 +165,24 @@ fn a_voter_that_was_replaced_unawares_makes_no_majority_with_a_parked_one() {
     mesh.status_when("it is closed", |it| it["cells"][0]["verdict"] == "closed");
     run(&mut mesh.command(&["recover", "--yes"])).fails(3, "");
 }
+
+#[test]
+fn nor_does_one_that_has_missed_the_growth_of_its_cell() {
+    let mesh = Local::start(|it| (it.cells, it.restart) = (vec![CellPlan::new(3, 2)], false));
+    let (nodes, pids) = (mesh.local.nodes(), pids(&all_can_park(&mesh), "pid"));
+    freeze(pids[2]);
+    run(&mut mesh.command(&["order", "voters", "5"]));
+    mesh.status_when("five vote", |it| {
+        let view = &it["cells"][0]["view"];
+        view["voters"] == 5 && view["swap_is_open"] == false
+    });
+    eventually("seat 0 knows", || {
+        nodes[0].status(TIMEOUT).ok()?.view.filter(|it| it.voters == 5 && !it.swap_is_open)
+    });
+    [1, 3, 4].into_iter().for_each(|seat| freeze(pids[seat]));
+    [1, 3, 4].into_iter().for_each(|seat| nodes[seat].kill());
+    nodes[0].stop().unwrap();
+    [0, 1, 3, 4].into_iter().for_each(|seat| nodes[seat].start().unwrap());
+    signal(pids[2], Signal::CONT);
+    mesh.status_when("it is closed", |it| it["cells"][0]["verdict"] == "closed");
+}

@@ -392,6 +392,11 @@ fn an_unconfirmed_successor_that_alone_has_a_write_is_not_passed_over() {
     round("--accept-damage", 1, &go_on);
     round(&format!("{go_on} --timeout 1"), 3, "has gone on to");
     round(&go_on, 6, "");
-    mesh.sign_and_apply();
+    let again = || mesh.operator(&format!("recover --without 2 {go_on}"));
+    [1, 3].into_iter().for_each(|root| drop(mesh.sign_plan(root).ok()));
+    again().fails(6, "");
+    [1, 3].into_iter().for_each(|root| drop(mesh.confirm(root).ok()));
+    again().ok();
+    assert!(again().ok().stdout.contains("needs no recovery"));
     assert_kept(&mesh, &written);
 }
