@@ -215,7 +215,9 @@ def test_a_deletion_of_a_database_has_its_place_among_the_calls(launch: Launch) 
 
 
 def test_a_script_sets_the_layout_of_a_new_database(launch: Launch) -> None:
-    script = "PRAGMA page_size = 1024; PRAGMA auto_vacuum = FULL; CREATE TABLE t (v)"
+    script = (
+        "PRAGMA user_version; PRAGMA page_size = 1024; PRAGMA auto_vacuum = 1; CREATE TABLE t (v)"
+    )
     python = connect(launch()).run(
         "new = run(aio.Volume(v).connect('new'))", f"run(new.executescript({script!r}))"
     )

@@ -28,7 +28,7 @@ def _statements(script: str) -> Iterator[tuple[str, str]]:
 def outer_settings(script: str) -> tuple[list[str], list[str]]:
     """Those to run before the transaction, and those to run after it."""
     before, after, has_work = list[str](), list[str](), False
-    if "foreign_keys" not in script.lower():
+    if "pragma" not in script.lower():
         return before, after
     for text, start in _statements(script):
         if _SETTING.match(start):
