@@ -15,3 +15,5 @@ a majority of more shows that nothing has changed.
 **Tests.** `two_parked_voters_are_no_majority_of_a_cell_that_has_grown` and the test after it, in `crates/cli/tests/cluster/parking/recoveries.rs`.
 
 **Cost.** One more field in a reply that is new in 0.6. Parked nodes of 0.5 report no rules, so they are still counted against the founding.
+
+**What its tester tried.** A seat that missed the order while parked was judged rightly. A paused one found X312.

@@ -13,3 +13,5 @@ Found by: the tester of the core.
 **Tests.** `one_survivors_count_of_five_voters_does_not_make_two_silent_seats_a_minority`, in `crates/cli/tests/cluster/recovery/halts.rs`.
 
 **Cost.** In a larger cell with few survivors and two silent seats, a halt now exits 3.
+
+**What its tester tried.** Its script passes, and reading gave no other way to a false exit 0.

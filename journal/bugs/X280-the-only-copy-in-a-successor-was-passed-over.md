@@ -16,3 +16,5 @@ So `--abandon` is allowed if the marks show the new plan's logs to be the later 
 **Test.** `an_unconfirmed_successor_that_alone_has_a_write_is_not_passed_over`, in `crates/cli/tests/cluster/recovery/late_logs.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** Keeping the flag on every run found X311.

@@ -278,6 +278,17 @@ fn a_sound_unique_column_is_searched_beside_an_index_that_is_avoided() {
 }
 
 #[test]
+#[should_panic(expected = "it is scanned")]
+fn known_issue_so_is_one_beside_another_such_column_that_has_duplicates() {
+    let launch = Launch::new();
+    let schema = "CREATE TABLE u (v, c AS (v + 1) UNIQUE);
+        CREATE TABLE w (v, c AS (upper(v)) UNIQUE); INSERT INTO w VALUES ('a'), ('A')";
+    launch.db.restore(&with_wrong_index(schema, 3, 20, 3_040_001)).unwrap();
+    let plan = launch.db.run("EXPLAIN QUERY PLAN SELECT v FROM u WHERE c = 1", &[]).unwrap().values;
+    assert_ne!(plan.get(0, 3), Some(ValueRef::Text(b"SCAN u")), "it is scanned");
+}
+
+#[test]
 fn an_index_with_duplicates_outlasts_a_rename_and_the_deletion_of_either_row() {
     let columns = [
         "AS (upper(v)) NOT NULL UNIQUE",
