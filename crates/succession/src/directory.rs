@@ -2,14 +2,14 @@
 
 use crate::confirmation::ConfirmationRequest;
 use crate::error::SuccessionError;
-use crate::late_logs::Objection;
 use crate::proposal::Proposal;
 use crate::records::HolderRecord;
+use serde::{Deserialize, Serialize};
 use tallyguard_protocol::activation::Activation;
 use tallyguard_protocol::cell::{GenesisRules, RecoveryRule};
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::founding::{Charter, DraftError, LastOrder, VerifiedCharter};
-use tallyguard_protocol::ids::CellId;
+use tallyguard_protocol::ids::{CellId, SeatId};
 use tallyguard_protocol::order::Receipt;
 use tallyguard_protocol::transfer::FromCell;
 
@@ -35,6 +35,16 @@ pub struct CellDirectory {
     pub refusals: Vec<HolderRecord>,
     pub proposal: Option<Proposal>,
     pub confirmation: Option<ConfirmationRequest>,
+}
+
+/// A seat has offered a log that may keep more than a plan. It is kept, since the seat may go away.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Objection {
+    /// The identity that the plan recovers.
+    pub source: CellId,
+    pub plan: CellId,
+    pub seat: SeatId,
 }
 
 /// One durable write to a directory.

@@ -1,10 +1,9 @@
 //! Whether a saved plan still stands, given the logs that are on offer now.
 
-use crate::directory::CellDirectory;
+use crate::directory::{CellDirectory, Objection};
 use crate::planning::saw_more_committed;
 use crate::proposal::Proposal;
 use crate::seat_offer::SeatOffer;
-use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use tallyguard_protocol::founding::{
     LogEnd, LogSummary, ReadLog, check_intact_logs_suffice, is_shut_out,
@@ -17,16 +16,6 @@ pub enum LateLog {
     /// Its signers would have less to vouch for.
     Agrees,
     MayKeepMore,
-}
-
-/// A seat has offered a log that may keep more than a plan. It is kept, since the seat may go away.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Objection {
-    /// The identity that the plan recovers.
-    pub source: CellId,
-    pub plan: CellId,
-    pub seat: SeatId,
 }
 
 impl CellDirectory {

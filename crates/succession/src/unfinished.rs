@@ -4,9 +4,9 @@
 //! Neither is done unasked beside a sign of loss in what it would drop. No verdict is kept: only the
 //! plans that were sent, and the objections to them.
 
-use crate::directory::CellDirectory;
+use crate::directory::{CellDirectory, Objection};
 use crate::error::SuccessionError;
-use crate::late_logs::{Objection, tips};
+use crate::late_logs::tips;
 use crate::planning::{PlanOptions, saw_more_committed};
 use crate::proposal::Proposal;
 use crate::seat_offer::SeatOffer;
