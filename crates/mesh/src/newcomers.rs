@@ -110,11 +110,15 @@ impl Newcomers<'_> {
         // One link gets a node admitted, so its others may be still to come.
         let is_gone = !self.failure_detector.is_linked(member)
             && (is_in_the_way || self.failure_detector.member_for(member) >= LEARNER_TIMEOUT);
+        // A voter that stopped just before the admission still looks healthy for a while.
+        let is_voter_back = |voter: &Holder| {
+            self.failure_detector.member_for(member) >= NEWCOMER_AFTER
+                && self.failure_detector.is_healthy(voter.peer.member)
+                && !self.may_be_displaced(voter)
+        };
         is_gone
             || self.failure_detector.unhealthy_for(member) >= timeout
-            || self.state.membership.voter_of(learner.seat).is_some_and(|voter| {
-                self.failure_detector.is_healthy(voter.peer.member) && !self.may_be_displaced(voter)
-            })
+            || self.state.membership.voter_of(learner.seat).is_some_and(is_voter_back)
     }
 }
 

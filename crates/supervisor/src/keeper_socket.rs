@@ -93,7 +93,15 @@ impl KeeperSocket {
         self.give(KeeperOrder::Link)
     }
 
+    /// A keeper that is just exiting hangs up, and only a second call shows that it has gone.
     fn end(&self, cell: CellId) -> io::Result<()> {
+        match self.ask_to_end(cell) {
+            Err(why) if channel::is_hang_up(&why) => self.ask_to_end(cell),
+            ended => ended,
+        }
+    }
+
+    fn ask_to_end(&self, cell: CellId) -> io::Result<()> {
         let keeper = self.give(KeeperOrder::End(cell))?;
         keeper.set_read_timeout(Some(2 * STOP_TIMEOUT))?;
         channel::receive::<(), 0>(&keeper).map(drop)
@@ -128,6 +136,7 @@ pub(crate) fn check_user(other: UnixStream) -> io::Result<UnixStream> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use rustix::event::{PollFd, PollFlags, poll};
     use rustix::process::{Uid, geteuid};
     use std::io::Write;
     use std::net::{TcpListener, TcpStream};
@@ -135,6 +144,15 @@ mod tests {
     use std::sync::mpsc;
     use std::thread;
     use std::time::Duration;
+
+    #[test]
+    fn a_keeper_that_exits_with_a_call_in_its_queue_counts_as_gone() {
+        let data = tempfile::tempdir().unwrap();
+        let sockets = KeeperSockets::of(data.path(), PublicKey([0; 32]), "main").unwrap();
+        let listener = sockets.own.listen().unwrap();
+        std::thread::spawn(move || poll(&mut [PollFd::new(&listener, PollFlags::IN)], None));
+        sockets.end(CellId([0; 32])).unwrap();
+    }
 
     #[test]
     fn another_users_call_is_refused_though_it_carries_a_socket_that_never_closes() {

@@ -45,6 +45,23 @@ fn a_clone_displaces_a_paused_voter_but_not_a_healthy_one() {
 }
 
 #[test]
+fn a_joiner_stays_though_most_voters_have_not_yet_missed_its_predecessor() {
+    let mut cell = Cell::found(5, 0);
+    let [old, first_to_know] = [0, 1].map(|at| cell.followers()[at]);
+    cell.node(old).paused = true;
+    cell.run(2);
+    cell.node(first_to_know).node.link_down(old);
+    let seat = cell.node(old).seat;
+    let joiner = cell.join(seat, 1);
+    cell.node(joiner).disk_stalled = true;
+    cell.run(400);
+    assert!(cell.nodes.contains_key(&joiner), "it was dismissed");
+    cell.node(joiner).disk_stalled = false;
+    cell.run(2000);
+    assert_eq!(cell.node(joiner).node.status().state, SeatState::Voter);
+}
+
+#[test]
 fn a_spare_takes_over_unless_its_zone_would_hold_half() {
     // Seats 0 to 2 vote, one in each zone. The spare, seat 3, is in seat 0's.
     let mut cell = Cell::found(3, 1);
