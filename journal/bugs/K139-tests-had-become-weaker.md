@@ -19,3 +19,6 @@ With `CI=true`, a tool that cannot be installed now fails the run, and so does a
 It still skips the advisories, whose database it cannot fetch, and the upgrade tests if its clone lacks the earlier releases' commits.
 
 **Cost.** The long tests take about two hours of processor time.
+
+**What its tester tried.** A second reader got the same two figures for the far zones, saw the first test fail with that call taken out, and
+read the others.

@@ -13,3 +13,6 @@ Found by: the tester of full disks. The fix of L80 caused it.
 **Test.** `root_may_use_the_blocks_that_ext4_keeps_for_it`, in `crates/cli/tests/cluster/full_disks.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** The first script, and 300 racing launches beside paused or idle owners, some with only ext4's reserved blocks
+free. None of 9,405 acked writes was lost.

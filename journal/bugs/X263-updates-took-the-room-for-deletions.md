@@ -13,3 +13,5 @@ Found by: the tester of full disks
 **Test.** `so_does_one_that_updates_have_filled_and_whose_rows_are_narrow`, in `crates/cli/tests/cluster/full_disks.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** The first script, and deletions beside other statements, which showed X331.

@@ -13,3 +13,5 @@ Found by: the tester of full disks. The fix of L80 caused it.
 **Test.** `root_may_use_the_blocks_that_ext4_keeps_for_it`, in `crates/cli/tests/cluster/full_disks.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** The first script, once.

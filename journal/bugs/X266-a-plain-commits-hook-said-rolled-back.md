@@ -13,3 +13,5 @@ Found by: the tester of full disks. Release 0.5 has it.
 **Test.** `test_a_hook_that_fails_after_the_commit_does_not_say_that_nothing_was_saved`, in `bindings/tests/sqlite/test_frameworks.py`.
 
 **Cost.** Two listeners on every `Session`.
+
+**What its tester tried.** The first script, and other kinds of hook, which showed X332 and X333.

@@ -14,3 +14,6 @@ name.
 **Test.** `a_hung_owner_keeps_no_room_of_the_files_that_its_successor_removes`, in `crates/sdk/src/os/directory.rs`.
 
 **Cost.** A third launch that is loading those files starts again.
+
+**What its tester tried.** The first script, and 300 racing launches beside paused or idle owners, some with only ext4's reserved blocks
+free. None of 9,405 acked writes was lost.

@@ -13,3 +13,5 @@ Found by: the tester of savepoints and successors. Release 0.5 has it.
 **Test.** `test_a_migration_and_its_record_are_one_commit`, in `bindings/tests/sqlite/test_frameworks_after_failures.py`.
 
 **Cost.** None. Django still records a migration that is run backwards, or is not atomic, in a transaction of its own.
+
+**What its tester tried.** The first script, and migrations that read the list, which showed X334.

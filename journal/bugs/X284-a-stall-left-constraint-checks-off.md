@@ -13,3 +13,5 @@ Found by: the tester of savepoints and successors. Release 0.5 has it.
 **Test.** `test_django_is_as_before_once_an_outage_has_failed_a_migration`, in `bindings/tests/sqlite/test_frameworks_after_failures.py`.
 
 **Cost.** None.
+
+**What its tester tried.** The first script, once.

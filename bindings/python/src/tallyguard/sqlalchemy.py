@@ -6,7 +6,7 @@ engine = sqlalchemy.create_engine("sqlite+tallyguard:///site", connect_args={"vo
 from collections.abc import Callable
 from contextvars import ContextVar
 from typing import Any, TypeVar, cast
-from weakref import WeakKeyDictionary
+from weakref import WeakKeyDictionary, ref
 
 from sqlalchemy import URL, Connection, Engine, Pool, QueuePool, event
 from sqlalchemy.dialects import registry
@@ -29,8 +29,7 @@ _closures: WeakKeyDictionary[Connection, sql.Connection] = WeakKeyDictionary()
 _autocommits: WeakKeyDictionary[sql.Connection, bool] = WeakKeyDictionary()
 """For each one with `autocommit=False`, whether SQLAlchemy has since put it under AUTOCOMMIT."""
 
-_committed: ContextVar[tuple[SessionTransaction, ...]] = ContextVar("committed", default=())
-"""The transactions whose `after_commit` hooks are running."""
+_committed: ContextVar[tuple[ref[SessionTransaction], ...]] = ContextVar("committed", default=())
 
 
 def _unpooled(db: Any) -> Any:
@@ -111,20 +110,21 @@ class Dialect(SQLiteDialect_pysqlite):
             raise InvalidRequestError("a closure is one transaction, which its body cannot commit")
 
 
+def _in_their_hooks() -> list[SessionTransaction]:
+    """The transactions that this context has committed, and that their sessions still have."""
+    committed = (it() for it in _committed.get())
+    return [it for it in committed if it and it.session.get_transaction() is it]
+
+
 @event.listens_for(Session, "after_commit", insert=True)
 def _begin_hooks(session: Session) -> None:
     if (whole := session.get_transaction()) and not session.in_nested_transaction():
-        _committed.set((*_committed.get(), whole))
-
-
-@event.listens_for(Session, "after_transaction_end")
-def _end_hooks(_: Session, ended: SessionTransaction) -> None:
-    _committed.set(tuple(it for it in _committed.get() if it is not ended))
+        _committed.set(tuple(ref(it) for it in (*_in_their_hooks(), whole)))
 
 
 @event.listens_for(Dialect, "handle_error")
 def _doubt_a_hooks_failure(failure: ExceptionContext) -> None:
-    if _committed.get():
+    if _in_their_hooks():
         put_in_doubt(failure.original_exception)
 
 

@@ -12,7 +12,7 @@ fn sql(statement: impl ToString) -> Value {
 fn delete_from_a_full_disk(
     program: &str,
     add: impl Fn(u32) -> Value,
-    delete: impl Fn(u32) -> Value,
+    delete: impl Fn(u32) -> Vec<Value>,
     read: Value,
 ) -> Option<Value> {
     let mesh = Dev::start(&["--nodes=3"]);
@@ -28,8 +28,9 @@ fn delete_from_a_full_disk(
     }
     for item in 1..=3 {
         let mut launch = Program::start(&mut command).booted();
-        let answer = launch.call(delete(item));
-        assert_eq!(answer["ok"], true, "{answer}");
+        for answer in delete(item).into_iter().map(|request| launch.call(request)) {
+            assert_eq!(answer["ok"], true, "{answer}");
+        }
         launch.finish();
     }
     Some(Program::start(&mut command).booted().call(read))
@@ -38,7 +39,7 @@ fn delete_from_a_full_disk(
 #[test]
 fn a_volume_that_has_filled_its_disk_still_deletes_keys() {
     let add = |key: u32| json!({"op": "put", "key": key.to_string(), "value": "x".repeat(2000)});
-    let delete = |key: u32| json!({"op": "delete", "key": key.to_string()});
+    let delete = |key: u32| vec![json!({"op": "delete", "key": key.to_string()})];
     let read = json!({"op": "get", "key": "3"});
     let Some(answer) = delete_from_a_full_disk("kv", add, delete, read) else { return };
     assert_eq!((&answer["ok"], &answer["value"]), (&json!(true), &Value::Null));
@@ -50,7 +51,7 @@ fn a_database_that_has_filled_its_disk_still_deletes_rows() {
         0 => sql("create table t (k integer primary key, v)"),
         _ => sql(format_args!("insert into t values ({key}, randomblob(32))")),
     };
-    let delete = |key| sql(format_args!("delete from t where k = {key}"));
+    let delete = |key| vec![sql(format_args!("delete from t where k = {key}"))];
     let read = sql("select min(k) from t");
     let Some(answer) = delete_from_a_full_disk("sql", add, delete, read) else { return };
     assert_eq!(answer["rows"], json!([[4]]));
@@ -65,7 +66,10 @@ fn so_does_one_that_updates_have_filled_and_whose_rows_are_narrow() {
         3 => sql("create table ballast as select randomblob(1200000)"),
         _ => sql("update token set v = randomblob(3000)"),
     };
-    let delete = |key| sql(format_args!("delete from t where k = {key}"));
+    let delete = |key| {
+        let delete = format!("delete from t where k = {key}");
+        ["begin", "update token set v = randomblob(3000)", &delete, "commit"].map(sql).into()
+    };
     let read = sql("select min(k) from t");
     let Some(answer) = delete_from_a_full_disk("sql", change, delete, read) else { return };
     assert_eq!(answer["rows"], json!([[4]]));
