@@ -40,3 +40,5 @@ That was seed 22 of `at_length_restarts_are_not_felt`. With the shifted timing, 
 
 The worst, 593 ms, was a split vote. [V42](V42-resumed-members-split-the-vote.md) lets a resumed member yield once, and it had spent that on a campaign with too few voters back. It may now yield again for each member that it meets for the first time.
 The other two had drawn a read of the log of up to 300 ms. A third of the seeds also draw a timeout of 300 ms, so a shift of timing can still fail that test, with no fault but V42's.
+
+**What its tester tried.** It changed members on disks with syncs of 60 to 150 ms. The new rule for committed entries was only read, and gave no lead.

@@ -21,3 +21,5 @@ and took the next survivor's welcome too. Hellos and queries share one order of 
 In six runs of the tester's script, all 108 boots took under half a second.
 
 **Cost.** None was found.
+
+**What its tester tried.** The first script passed, and reading the change gave no lead.
