@@ -44,3 +44,5 @@ Release 0.5 refused a sound mirror at once, with an alarm that looks like a roll
 **Tests.** `a_claimant_waits_for_a_sound_copy_that_lags` and the one before it, in `crates/sdk/tests/volume/takeovers.rs`.
 
 **Cost.** An old copy is refused a tick later, or 1.5 s later beside a busy owner. A mirror whose owner never pauses for as long as the lag does not boot.
+
+**What its tester tried.** The last fix holds beside a quick writer, but not beside one that writes twice a second (X265).

@@ -26,3 +26,5 @@ matter more, so the rule was taken out.
 
 **Rejected.** Fencing only after looks that reached a head, which such a copy does by luck. Always asking for a log that has grown, which keeps a successor out of the
 owner's own directory if logs are shorter than its looks.
+
+**What its tester tried.** None of 56 key-value boots on mirrors by `rsync`, `cp -u` and hard links fenced an owner and was then refused. Bare volumes were not tried.

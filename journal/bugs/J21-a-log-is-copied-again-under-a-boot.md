@@ -13,3 +13,5 @@ Found by: the control of H96's script. By reading, it came with the fix of A01.
 **Test.** `a_boot_looks_again_if_its_copy_starts_a_log_afresh_before_the_sync`, in `crates/sdk/tests/volume/takeovers.rs`.
 
 **Cost.** A mirror that goes on emptying the log after the claim can end the new owner, as it can any other. For that reason this fix was first rejected. But nine boots in ten ran that risk already.
+
+**What its tester tried.** None of 102 boots under a `cp` loop ended `io`, but 17 ended `stale` or `corrupt` (X265).
