@@ -43,10 +43,15 @@ pub const VOLUME_FILES: Target = Target {
         let mut cell = WRITTEN.0.clone();
         let mut instance = launch(&cell, 2);
         run(&mut instance, &mut cell, &mut files);
+        // A boot looks again a little later before it refuses a disk.
+        while instance.booted().is_none() {
+            instance.tick();
+            run(&mut instance, &mut cell, &mut files);
+        }
         let exact = instance.read(|view| view.scan("").eq(WRITES.map(|(k, v)| (k.as_bytes(), v))));
         match exact {
             Ok((exact, _)) => assert!(exact, "a volume booted on another state"),
-            Err(ref refusal) => assert_eq!(refusal.code().exit_code(), 5),
+            Err(ref refusal) => assert_eq!(refusal.code().exit_code(), 5, "{refusal}"),
         }
         exact.is_ok()
     },
