@@ -1,6 +1,6 @@
 # A test of cloned nodes found that one had exited
 
-Status: open. One cause is allowed for, but the failed run's own is not known.
+Status: partly fixed. The test still allows one clone's dismissal without seeing the voter's hiccup.
 Found by: CI, on a machine whose load was about 170
 
 **How it showed.** In `five_clones_of_a_node_race_for_its_seat_and_share_one_vote`, a clone refused a connection, once. Its log was not kept.
@@ -11,3 +11,4 @@ Found by: CI, on a machine whose load was about 170
 This is the form that the reader proposed. It still does not check that the voter was unhealthy, so it would miss one wrongful admission. The mesh's own tests cover that.
 
 **Seen again** during the work on 0.6, once, on 32 cores with a load of over 100. This time a clone had exited during the race itself. Its log was again not kept.
+That fits [Y70](Y70-a-joiner-was-evicted-for-a-dead-voter.md), which is fixed.
