@@ -1,6 +1,6 @@
 # On a nearly full disk, a `DELETE` beside an `UPDATE` or a pragma was refused
 
-Status: fixed
+Status: open. Its fix was undone.
 
 Found by: the second tester of volumes. The fix of X260 caused it.
 
@@ -8,8 +8,7 @@ Found by: the second tester of volumes. The fix of X260 caused it.
 
 **Cause.** Any other statement made the transaction no deletion.
 
-**Fix.** Only an `INSERT` or a `CREATE` does.
+**The attempt.** Only an `INSERT` or a `CREATE` made a transaction no deletion. That gave
+[X360](X360-a-purge-and-an-update-filled-the-disk.md), which has no remedy but a larger disk. Here the `DELETE` can be sent alone.
 
-**Test.** `so_does_one_that_updates_have_filled_and_whose_rows_are_narrow`, in `crates/cli/tests/cluster/full_disks.rs`.
-
-**Cost.** A lone `UPDATE` that frees no page is still refused in the last MiB.
+**Test.** `known_issue_a_deletion_beside_an_update_is_refused`, in `crates/cli/tests/cluster/full_disks.rs`.

@@ -1,6 +1,6 @@
 # SQLAlchemy's mark of a running hook outlived it
 
-Status: fixed
+Status: partly fixed (X361 is left)
 
 Found by: the second tester of volumes. The fix of X266 caused it.
 

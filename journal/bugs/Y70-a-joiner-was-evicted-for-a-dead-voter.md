@@ -18,3 +18,6 @@ healthy for 300 ms more, and so evicted the joiner.
 
 **What failed.** 200 repeats of two of those tests, at a load of 100, all passed. Reused process ids were a wrong guess. That this also
 caused the failures of `replaced_nodes_that_wake_together_serve_nothing` and V84's second one is by reasoning, since their logs are gone.
+
+**What its tester tried.** 33 rounds of a clone beside a voter that was paused for up to 1.3 s, under writes. Only pauses of 0.88 s or more
+cost the voter its seat, as before, and no write failed.

@@ -14,3 +14,6 @@ known.
 **Test.** `a_keeper_that_exits_with_a_call_in_its_queue_counts_as_gone`, in `crates/supervisor/src/keeper_socket.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** Seven ways of pausing, stopping or killing the keeper during the call. No recovery node started beside a live
+parked member. Once, with the keeper's supervisor killed, a node still had to be started again.

@@ -470,13 +470,13 @@ impl SqlSession {
         Ok(())
     }
 
-    /// A transaction that deletes and adds nothing may take the last of the disk.
+    /// A transaction that only deletes may take the last of the disk.
     fn note_purpose(&self, kind: &StatementKind, sql: &str) {
         let is_first = !self.db.is_in_transaction();
         let only_deletes = &mut self.db.context().hold.borrow_mut().only_deletes;
         only_deletes.take_if(|_| is_first);
-        if kind.may_change() && *only_deletes != Some(false) {
-            *only_deletes = text::deletes(sql).or(*only_deletes);
+        if kind.may_change() {
+            *only_deletes = Some(*only_deletes != Some(false) && text::deletes(sql));
         }
     }
 

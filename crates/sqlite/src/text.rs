@@ -116,10 +116,13 @@ fn is_whole_rollback(sql: &str) -> bool {
     }
 }
 
-/// Whether the statement deletes or adds. None if it does neither, as with an update or a pragma.
-pub(crate) fn deletes(sql: &str) -> Option<bool> {
-    let verbs = [("DELETE", true), ("DROP", true), ("INTO", false), ("CREATE", false)];
-    Tokens(sql).find_map(|token| verbs.iter().find(|it| is(token, it.0))).map(|it| it.1)
+/// Whether the statement is a `DROP` or a `DELETE`, even after `WITH`.
+pub(crate) fn deletes(sql: &str) -> bool {
+    let mut tokens = Tokens(sql).filter(|token| *token != ";");
+    tokens.next().is_some_and(|first| match is(first, "WITH") {
+        true => tokens.any(|token| is(token, "DELETE")),
+        false => is(first, "DELETE") || is(first, "DROP"),
+    })
 }
 
 /// Whether the statement uses no index's entries: a pragma other than a check, or `DROP INDEX`.

@@ -33,7 +33,7 @@ pub struct Hold {
     pub reviewed_stamp: WriterStamp,
     /// The stamp of the database that the next commit puts in place of this one.
     pub replacement: Option<WriterStamp>,
-    /// Whether the transaction deletes and adds nothing. None until it does either.
+    /// Whether the transaction's statements only delete. None until one may change something.
     pub only_deletes: Option<bool>,
     /// Whether the mesh has confirmed the snapshot during this call.
     is_confirmed: bool,
