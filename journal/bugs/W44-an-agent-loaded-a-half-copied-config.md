@@ -15,6 +15,6 @@ Found by: the tester of the public interface
 
 **Rejected, on paper.** Keeping a cell for as long as it answers: one that was removed on purpose must go. A mark at the file's end: no existing config has one.
 
-**Since replaced.** That missed a copy into a new directory. A copy that is killed at the end of a cell or seat is still loaded. [X173](X173-a-recopied-directory-loads-half-a-config.md) has the present rule.
+**Limit.** A copy that is killed just at the end of a cell or seat leaves a valid, shorter config, and that is loaded. So is one that stalls there on a network file system.
 
 **What the tester of the last fix tried.** A stalled copy drops no cell, unless the agent's directory has been replaced since it started (X125). That has since been fixed.

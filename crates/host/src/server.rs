@@ -2,7 +2,7 @@
 
 use crate::monitor::Monitor;
 use crate::net::{self, Broken, Clients, DatagramBuffers, UPLINK_TOKENS, Uplinked};
-use crate::relay::{ClientId, LinkId};
+use crate::relay::ClientId;
 use crate::{RelayError, RelayKind, RelaySettings, Upstreams};
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Registry, Token, Waker};
@@ -36,7 +36,7 @@ const FILES_OF_AN_UPSTREAM: usize = 4;
 /// What another thread asks of the relay.
 enum ServerCommand {
     Stop,
-    Reload { upstreams: Upstreams, later: Option<Upstreams>, most_clients: usize },
+    Reload { upstreams: Upstreams, most_clients: usize },
 }
 
 pub struct RelayServer {
@@ -50,8 +50,6 @@ pub struct RelayServer {
     accept_at: Option<Instant>,
     clients: Clients,
     uplinked: Uplinked,
-    /// What to go by once these links are all down.
-    later: Option<(Upstreams, Vec<LinkId>)>,
     upstream_buffer: ReadBuffer,
     client_buffer: ReadBuffer,
     datagram_buffers: DatagramBuffers,
@@ -89,7 +87,6 @@ impl RelayServer {
             accept_at: None,
             clients,
             uplinked: Uplinked::new(settings.kind, &upstreams, rand::random(), 0),
-            later: None,
             upstream_buffer: net::read_buffer(UPSTREAM_READ),
             client_buffer: net::read_buffer(CLIENT_READ),
             datagram_buffers: DatagramBuffers::default(),
@@ -139,16 +136,10 @@ impl RelayServer {
                 }
             }
             while has_commands && let Ok(command) = self.commands.try_recv() {
-                let ServerCommand::Reload { upstreams, later, most_clients } = command else {
+                let ServerCommand::Reload { upstreams, most_clients } = command else {
                     return Ok(());
                 };
                 self.clients.capacity = most_clients;
-                self.uplinked.reload(&upstreams, now, self.poll.registry(), &mut self.clients);
-                self.later = later.map(|it| (it.clone(), self.uplinked.links_beyond(&it)));
-            }
-            let is_down = |&link: &LinkId| self.uplinked.relay.is_down(link);
-            if let Some((upstreams, _)) = self.later.take_if(|(_, links)| links.iter().all(is_down))
-            {
                 self.uplinked.reload(&upstreams, now, self.poll.registry(), &mut self.clients);
             }
             self.turn(now);
@@ -299,19 +290,8 @@ pub struct Reloader {
 impl Reloader {
     /// The relay goes on listening where it did. After an error, nothing has changed.
     pub fn reload(&self, settings: &RelaySettings) -> Result<(), RelayError> {
-        self.reload_and_narrow(settings, &settings.cells)
-    }
-
-    /// The same, but the relay keeps only the nodes in `cells` once all the others are down.
-    pub fn reload_and_narrow(
-        &self,
-        settings: &RelaySettings,
-        cells: &[Vec<String>],
-    ) -> Result<(), RelayError> {
         let upstreams = Upstreams::new(&settings.cells, &settings.gateways)?;
-        let later = (cells != settings.cells).then(|| Upstreams::new(cells, &settings.gateways));
-        let (later, most_clients) = (later.transpose()?, most_clients(&upstreams)?);
-        self.give(ServerCommand::Reload { upstreams, later, most_clients })?;
+        self.give(ServerCommand::Reload { most_clients: most_clients(&upstreams)?, upstreams })?;
         self.monitor.iter().for_each(|monitor| monitor.name_cells(&settings.cell_names));
         Ok(())
     }

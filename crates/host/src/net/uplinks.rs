@@ -201,13 +201,6 @@ impl Uplinked {
         self.add_links(added, now);
     }
 
-    /// The links to anything but the nodes of `upstreams`.
-    pub fn links_beyond(&self, upstreams: &Upstreams) -> Vec<LinkId> {
-        let listed = Vec::from_iter(upstreams.cells.iter().flatten().map(ToString::to_string));
-        let links = self.sockets.roster.links.iter();
-        links.filter(|it| !listed.contains(&it.1.endpoint.to_string())).map(|it| it.0).collect()
-    }
-
     fn add_links(&mut self, added: Vec<LinkId>, now: Instant) {
         let Sockets { links, roster, .. } = &mut self.sockets;
         for id in added {

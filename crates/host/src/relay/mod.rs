@@ -162,11 +162,6 @@ impl Relay {
         self.routes.paces.next_packet_at(&self.routes.links)
     }
 
-    /// Whether the link was lost, and could not be opened again.
-    pub fn is_down(&self, link: LinkId) -> bool {
-        self.routes.links[link].is_down()
-    }
-
     pub fn unanswered(&self) -> usize {
         self.table.len()
     }

@@ -31,8 +31,6 @@ const SHUN_FOR: Duration = Duration::from_secs(10);
 const ASTRAY_AFTER: Duration = Duration::from_millis(250);
 const FIRST_REDIAL: Duration = Duration::from_millis(10);
 const SLOWEST_REDIAL: Duration = Duration::from_millis(500);
-/// So many dials take longer than a node's restart.
-const FAILURES_OF_A_STOPPED_NODE: u32 = 16;
 
 /// What is at the far end of an upstream link.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -123,10 +121,6 @@ impl Upstream {
     pub fn is_responsive(&self) -> bool {
         self.failures == 0
             && matches!(self.state, UpstreamState::Open { .. } | UpstreamState::Probed { .. })
-    }
-
-    pub fn is_down(&self) -> bool {
-        self.failures >= FAILURES_OF_A_STOPPED_NODE
     }
 
     pub fn is_shunned(&self) -> bool {

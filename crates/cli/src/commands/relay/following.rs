@@ -10,7 +10,7 @@ use tallyguard_ops::records::mesh_dir::CONFIG;
 use tallyguard_protocol::ids::SeatId;
 use tallyguard_serve::Endpoint;
 
-/// A change counts once it has been read twice, since its writer may be at work.
+/// A change counts once it has been read twice, since a writer on another machine cannot be seen.
 const BETWEEN_READINGS: Duration = Duration::from_millis(500);
 
 /// Those in the config that a relay dials.
@@ -36,26 +36,6 @@ impl Dialled {
 
     fn all(&self) -> impl Iterator<Item = &String> {
         self.gateways.iter().chain(self.cells.iter().flat_map(|(_, seats)| seats.values()))
-    }
-
-    /// Adds the `old` seats that would come after the last one, since a part of a config looks like a whole one.
-    fn with_the_end_of(mut self, old: &Self) -> Self {
-        let Some((last, _)) = self.cells.last().cloned() else { return self };
-        let listed = Vec::from_iter(self.all().cloned());
-        let place = |name: &String| self.cells.iter().position(|(it, _)| it == name);
-        let end =
-            old.cells.iter().rposition(|(name, _)| place(name).is_some()).map_or(0, |at| at + 1);
-        let last_place = self.cells.len() - 1;
-        for (at, (name, mut seats)) in old.cells.iter().cloned().enumerate() {
-            seats.retain(|_, address| !listed.contains(address));
-            if name == last {
-                seats.append(&mut self.cells[last_place].1);
-                self.cells[last_place].1 = seats;
-            } else if at >= end && !seats.is_empty() {
-                self.cells.push((name, seats));
-            }
-        }
-        self
     }
 
     /// Keeps those of the `old` ones that a new name may replace, for as long as it lacks an address.
@@ -113,72 +93,36 @@ pub(super) fn follow_config(
 ) {
     let has_address = |name: &str| Endpoint::new(name).is_ok_and(|it| it.refresh().is_resolved());
     let mut in_use = Dialled::of(given, &mesh.config);
-    let first = complete(given, &mesh, &in_use);
-    let mut cell_names = first.cell_names.clone();
-    let mut dealt_with = Ok(ConfigReading {
-        listed: first.cells.clone(),
-        settings: first,
-        addresses: in_use.clone(),
-        has_all: true,
-    });
+    let mut dealt_with = Ok((complete(given, &mesh, &in_use), in_use.clone(), true));
     let mut last_read = Ok(mesh.config.clone());
     loop {
         std::thread::sleep(BETWEEN_READINGS);
-        let mut is_finished = || writers.as_mut().is_some_and(Writers::have_finished);
-        let was_whole = is_finished();
         let config = Config::load(&mesh.path.join(CONFIG)).map_err(|why| format!("{why:#}"));
-        let is_whole = was_whole && is_finished();
+        let is_whole = !writers.as_mut().is_some_and(Writers::are_at_work);
         let is_steady = std::mem::replace(&mut last_read, config.clone()) == config;
         // This starts the lookups at the first reading, so that they have mostly ended by the second.
         let read = config.map(|config| {
             let wanted = Dialled::of(given, &config);
-            let bridged = wanted.clone().bridged_by(&in_use, has_address);
+            let addresses = wanted.clone().bridged_by(&in_use, has_address);
             mesh.config = config;
-            let (has_all, listed) = (bridged == wanted, complete(given, &mesh, &bridged).cells);
-            let addresses = if is_whole { bridged } else { bridged.with_the_end_of(&in_use) };
-            let mut settings = complete(given, &mesh, &addresses);
-            cell_names.append(&mut settings.cell_names);
-            settings.cell_names.clone_from(&cell_names);
-            ConfigReading { settings, listed, addresses, has_all }
+            (complete(given, &mesh, &addresses), addresses.clone(), addresses == wanted)
         });
-        if !is_steady || read == dealt_with {
+        if !is_whole || !is_steady || read == dealt_with {
             continue;
         }
         dealt_with = read.clone();
-        match read.and_then(|read| read.give_to(relay)) {
-            Ok(addresses) => in_use = addresses,
+        let reloaded = read.and_then(|(settings, addresses, has_all)| {
+            relay.reload(&settings).map_err(|why| why.to_string())?;
+            in_use = addresses;
+            Ok(has_all)
+        });
+        match reloaded {
+            Ok(true) => tracing::info!("reloaded the config"),
+            Ok(false) => tracing::warn!(
+                "reloaded the config, but a new name has no address yet, so old links stay"
+            ),
             Err(why) => tracing::error!(why, "cannot reload the config, so the last one stays"),
         }
-    }
-}
-
-/// What a relay is to make of one config.
-#[derive(Clone, PartialEq)]
-struct ConfigReading {
-    settings: RelaySettings,
-    /// Those of the settings' nodes that stay even if they are down.
-    listed: Vec<Vec<String>>,
-    addresses: Dialled,
-    /// No new name lacks an address.
-    has_all: bool,
-}
-
-impl ConfigReading {
-    fn give_to(self, relay: &Reloader) -> Result<Dialled, String> {
-        relay.reload_and_narrow(&self.settings, &self.listed).map_err(|why| why.to_string())?;
-        if !self.has_all {
-            tracing::warn!(
-                "reloaded the config, but a new name has no address yet, so old links stay"
-            );
-        } else if self.listed != self.settings.cells {
-            tracing::warn!(
-                "reloaded the config, but its writer was not seen to finish and it may be cut short, so \
-                 the nodes that its end lacks stay until they stop"
-            );
-        } else {
-            tracing::info!("reloaded the config");
-        }
-        Ok(self.addresses)
     }
 }
 
@@ -201,20 +145,6 @@ mod tests {
             }
         }
         Dialled { gateways, cells: cells.into_iter().collect() }
-    }
-
-    #[test]
-    fn only_what_a_cut_could_have_taken_is_kept() {
-        for [old, new, kept] in [
-            ["a1=x a2=y b1=z", "a1=w", "a1=w a2=y b1=z"],
-            ["a1=x a2=y b1=z", "a1=x b1=z", "a1=x b1=z"],
-            ["a1=x b1=y c1=z", "b1=y", "b1=y c1=z"],
-            ["a1=x b1=y", "a1=x c1=y", "a1=x c1=y"],
-            ["a1=x", "g", "g"],
-        ] {
-            let keep = |old| parse(new).with_the_end_of(&parse(old));
-            assert_eq!([keep(old), keep(kept)], [kept; 2].map(parse));
-        }
     }
 
     #[test]

@@ -60,7 +60,7 @@ pub fn run(kind: RelayKind, args: Args, output: OutputMode) -> anyhow::Result<()
     if let Some(mesh) = mesh {
         let relay = server.reloader();
         let writers = Writers::of(&mesh.path.join(CONFIG))
-            .inspect_err(|why| tracing::warn!(%why, "cannot see whether a new config is whole"))
+            .inspect_err(|why| tracing::warn!(%why, "cannot see who writes the config; replace it only by a rename"))
             .ok();
         let follower = std::thread::Builder::new().name("config".into());
         follower.spawn(move || follow_config(mesh, &given, writers, &relay))?;

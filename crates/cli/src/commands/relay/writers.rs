@@ -1,4 +1,4 @@
-//! Whether a file was seen to be closed by its writer, or renamed into place.
+//! Whether a file is being written in place. The first part of a config may look like a whole one.
 
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use std::io;
@@ -12,16 +12,18 @@ pub(super) struct Writers {
     path: PathBuf,
     /// The watch on the file's directory, and its name there.
     watched: (i32, Vec<u8>),
-    is_finished: bool,
+    /// A change of the file's time is reported as a write, though nobody has it open.
+    opens: u32,
+    is_written: bool,
 }
 
-/// A directory that is watched already keeps its number.
+/// It watches the directory, since the file may be replaced. One that is watched already keeps its number.
 fn watch(events: &OwnedFd, file: &Path) -> io::Result<(i32, Vec<u8>)> {
     let file = file.canonicalize()?;
     let (dir, name) = file.parent().zip(file.file_name()).ok_or(io::ErrorKind::IsADirectory)?;
-    let wanted = WatchFlags::CREATE
+    let wanted = WatchFlags::OPEN
         | WatchFlags::MODIFY
-        | WatchFlags::CLOSE_WRITE
+        | WatchFlags::CLOSE
         | WatchFlags::MOVED_TO
         | WatchFlags::EXCL_UNLINK;
     Ok((inotify::add_watch(events, dir, wanted)?, name.as_bytes().into()))
@@ -30,63 +32,89 @@ fn watch(events: &OwnedFd, file: &Path) -> io::Result<(i32, Vec<u8>)> {
 impl Writers {
     pub fn of(file: &Path) -> io::Result<Self> {
         let events = inotify::init(CreateFlags::NONBLOCK | CreateFlags::CLOEXEC)?;
-        Ok(Self { watched: watch(&events, file)?, events, path: file.into(), is_finished: false })
+        Ok(Self {
+            watched: watch(&events, file)?,
+            events,
+            path: file.into(),
+            opens: 0,
+            is_written: false,
+        })
     }
 
-    /// False also if the last change was not seen.
-    pub fn have_finished(&mut self) -> bool {
-        let Ok(watched) = watch(&self.events, &self.path) else { return false };
-        self.is_finished &= watched == self.watched;
-        self.watched = watched;
+    /// Whether somebody has written to the file, and has yet to close it.
+    pub fn are_at_work(&mut self) -> bool {
+        if let Ok(watched) = watch(&self.events, &self.path)
+            && watched != self.watched
+        {
+            (self.watched, self.opens, self.is_written) = (watched, 0, false);
+        }
         let mut buffer = [MaybeUninit::uninit(); 4096];
         let mut reader = inotify::Reader::new(&self.events, &mut buffer);
         while let Ok(event) = reader.next() {
-            let is_its = event.wd() == self.watched.0
-                && event.file_name().is_some_and(|name| name.to_bytes() == self.watched.1);
-            if is_its || event.events() == ReadFlags::QUEUE_OVERFLOW {
-                self.is_finished =
-                    event.events().intersects(ReadFlags::CLOSE_WRITE | ReadFlags::MOVED_TO);
+            match event.events() {
+                ReadFlags::QUEUE_OVERFLOW => (self.opens, self.is_written) = (0, false),
+                _ if event.wd() != self.watched.0 => {}
+                _ if event.file_name().is_some_and(|name| name.to_bytes() != self.watched.1) => {}
+                ReadFlags::OPEN => self.opens += 1,
+                ReadFlags::CLOSE_NOWRITE => self.opens = self.opens.saturating_sub(1),
+                ReadFlags::MODIFY => self.is_written = true,
+                // It has been closed or replaced.
+                _ => (self.opens, self.is_written) = (0, false),
             }
         }
-        self.is_finished
+        self.is_written && self.opens > 0
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::fs;
+    use std::fs::{self, File};
+    use std::io::Write;
 
     #[test]
-    fn a_rename_counts_until_the_file_is_written_or_its_directory_is_replaced() {
+    fn it_follows_a_directory_that_is_replaced() {
         let parent = tempfile::tempdir().unwrap();
-        let [dir, path, new] = ["mesh", "mesh/config", "new"].map(|name| parent.path().join(name));
-        let write = || fs::create_dir_all(&dir).and_then(|()| fs::write(&path, "part")).unwrap();
-        write();
+        let [dir, path, old] = ["mesh", "mesh/config", "old"].map(|name| parent.path().join(name));
+        let publish = || fs::create_dir(&dir).and_then(|()| fs::write(&path, "whole")).unwrap();
+        publish();
         let mut writers = Writers::of(&path).unwrap();
-        for replaces_the_directory in [true, false] {
-            fs::write(&new, "whole").and_then(|()| fs::rename(&new, &path)).unwrap();
-            fs::write(dir.join("other"), "").unwrap();
-            assert!(writers.have_finished());
-            if replaces_the_directory {
-                fs::remove_dir_all(&dir).unwrap();
-            }
-            fs::create_dir_all(&dir).unwrap();
-            let file = fs::File::create(&path).unwrap();
-            assert!(!writers.have_finished());
-            drop(file);
-        }
+        fs::rename(&dir, old).unwrap();
+        publish();
+        assert!(!writers.are_at_work());
+        let _file = File::create(&path).unwrap();
+        assert!(writers.are_at_work());
     }
 
     #[test]
     #[should_panic = "a part passes for the whole"]
-    fn known_issue_a_copy_that_is_killed_has_not_finished() {
+    fn known_issue_a_copy_that_stalls_in_a_new_directory_is_at_work() {
+        let parent = tempfile::tempdir().unwrap();
+        let [dir, path, old] = ["mesh", "mesh/config", "old"].map(|name| parent.path().join(name));
+        fs::create_dir(&dir).and_then(|()| fs::write(&path, "whole")).unwrap();
+        let mut writers = Writers::of(&path).unwrap();
+        fs::rename(&dir, old).and_then(|()| fs::create_dir(&dir)).unwrap();
+        let mut file = File::create(&path).unwrap();
+        file.write_all(b"part").unwrap();
+        assert!(writers.are_at_work(), "a part passes for the whole");
+    }
+
+    #[test]
+    fn a_writer_is_at_work_until_it_closes_the_file_or_that_is_replaced() {
         let dir = tempfile::tempdir().unwrap();
-        let file = dir.path().join("config");
-        fs::write(&file, "whole").unwrap();
-        let mut writers = Writers::of(&file).unwrap();
-        let copy = r#"exec > "$0"; echo part; kill -9 $$"#;
-        std::process::Command::new("sh").args(["-c", copy]).arg(&file).status().unwrap();
-        assert!(!writers.have_finished(), "a part passes for the whole");
+        let [path, other] = ["config", "other"].map(|name| dir.path().join(name));
+        fs::write(&path, "whole").unwrap();
+        let mut writers = Writers::of(&path).unwrap();
+        for is_replaced in [false, true] {
+            let mut file = File::create(&path).unwrap();
+            file.write_all(b"part").unwrap();
+            fs::write(&other, fs::read(&path).unwrap()).unwrap();
+            assert!(writers.are_at_work());
+            match is_replaced {
+                true => fs::rename(&other, &path).unwrap(),
+                false => drop(file),
+            }
+            assert!(!writers.are_at_work());
+        }
     }
 }

@@ -31,16 +31,11 @@ fn a_cell_is_added_and_taken_away_with_no_restart_and_a_broken_config_changes_no
 
     let copy = mesh.scratch("gateway");
     let dir = mesh.local.dir();
-    let copy_all_but_the_config = || {
-        for file in
-            dir.cells().iter().map(Cell::rules_path).chain([dir.path.join("authority.json")])
-        {
-            let to = copy.join(file.strip_prefix(&dir.path).unwrap());
-            fs::create_dir_all(to.parent().unwrap()).unwrap();
-            fs::copy(file, to).unwrap();
-        }
-    };
-    copy_all_but_the_config();
+    for file in dir.cells().iter().map(Cell::rules_path).chain([dir.path.join("authority.json")]) {
+        let to = copy.join(file.strip_prefix(&dir.path).unwrap());
+        fs::create_dir_all(to.parent().unwrap()).unwrap();
+        fs::copy(file, to).unwrap();
+    }
     let write = |text: &str| fs::write(copy.join("tallyguard.toml"), text).unwrap();
     let list = |count: usize| {
         let config = Config { cells: both.cells[..count].to_vec(), ..Config::default() };
@@ -77,40 +72,19 @@ fn a_cell_is_added_and_taken_away_with_no_restart_and_a_broken_config_changes_no
         kv.put("key", complaint);
     }
 
-    // A copy stalls at the end of the first cell: over the config, and then into a new directory.
+    // A copy stalls at the end of the first cell, for several of the gateway's readings.
     list(2);
     let whole = fs::read_to_string(copy.join("tallyguard.toml")).unwrap();
     let (part, rest) = whole.split_at(whole.rfind("[[cell]]").unwrap());
-    let stall_a_copy = |replaces_the_directory| {
-        let said = || fs::read_to_string(&log).unwrap().matches("may be cut short").count();
-        let before = said();
-        if replaces_the_directory {
-            fs::remove_dir_all(&copy).unwrap();
-            copy_all_but_the_config();
-        }
-        let mut file = fs::File::create(copy.join("tallyguard.toml")).unwrap();
-        file.write_all(part.as_bytes()).unwrap();
-        eventually("it has read the first part", || (said() > before).then_some(()));
-        file
-    };
-    for replaces_the_directory in [false, true] {
-        let mut file = stall_a_copy(replaces_the_directory);
-        kv.put("key", "during the copy");
-        let reloads = || fs::read_to_string(&log).unwrap().matches("reloaded the config").count();
-        let before = reloads();
-        file.write_all(rest.as_bytes()).unwrap();
-        drop(file);
-        eventually("it has read the rest", || (reloads() > before).then_some(()));
-    }
+    let mut file = fs::File::create(copy.join("tallyguard.toml")).unwrap();
+    file.write_all(part.as_bytes()).unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    kv.put("key", "during the copy");
+    file.write_all(rest.as_bytes()).unwrap();
+    drop(file);
 
     list(1);
     eventually("the cell is forgotten", || (!shows(&answered)).then_some(()));
-
-    list(2);
-    kv.put("key", "once more");
-    let _file = stall_a_copy(true);
-    mesh.local.nodes().iter().filter(|node| node.cell == 1).for_each(|node| node.kill());
-    eventually("the stopped cell is forgotten", || (!shows(&answered)).then_some(()));
     load.progress(20);
     load.stop_unharmed();
 }
