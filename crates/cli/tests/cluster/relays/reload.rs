@@ -93,7 +93,10 @@ fn a_cell_is_added_and_taken_away_with_no_restart_and_a_broken_config_changes_no
 #[should_panic = "the program is stranded"]
 fn known_issue_a_program_returns_from_a_cell_that_its_agent_lacks() {
     let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 0); 2]);
-    let cells = mesh.local.dir().cells();
+    mesh.kv("v", &mesh.scratch("v")).booted().put("key", "value");
+    let found = run(&mut mesh.command(&["volume", "inspect", "v", "--json"])).ok().json();
+    let mut cells = mesh.local.dir().cells();
+    cells.sort_by_key(|cell| found["cell"] != *cell.name);
     let nodes = cells[0].client_addresses().join(",");
     let (_agent, agent) =
         start_relay(tallyguard().args(["agent", "--listen", "127.0.0.1:0", "--cell", &nodes]));
