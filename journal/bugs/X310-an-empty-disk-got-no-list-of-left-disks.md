@@ -11,7 +11,7 @@ Found by: the tester of the fix of X233
 
 **Test.** `so_does_a_later_launch_on_that_copy`, in `crates/cli/tests/cluster/parking/disks.rs`, now also restarts the node before the copy.
 
-**Cost.** None.
+**Cost.** The new directory is no longer empty, so the old one cannot be renamed over it. Its tester found that (X342).
 
 **Still so.** A disk that is changed while no node runs is on no list, as in X152. The manual now asks to empty the old disk after any copy. The keeper's supervisor lives as long as the baton, and could keep the list
 for that case too. That was not tried.

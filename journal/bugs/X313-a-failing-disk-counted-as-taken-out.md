@@ -12,3 +12,5 @@ Found by: the tester of the fix of X233
 **Test.** `no_launch_starts_while_that_disk_gives_errors`, in `crates/cli/tests/cluster/parking/disks.rs`.
 
 **Cost.** Such a seat cannot join anew either, until that disk is mended or unmounted.
+
+**What its tester tried.** Beside an XFS or ext4 that had shut down, nothing was acked after a restart. With the XFS unmounted the cell resumed. It found X343 and X344.

@@ -12,3 +12,5 @@ Found by: the tester of the fix of X71
 **Test.** `nor_if_the_hook_traps_the_signal`, in `crates/cli/tests/cluster/placement/rolling.rs`.
 
 **Cost.** A daemon that a failed hook started without `setsid` holds up the next rollout, until the operator ends the watcher. A command with a group and an input of its own still escapes a hook that traps its signal.
+
+**What its tester tried.** A signal to `rollout` alone kept the lock. It found X340 and X341.

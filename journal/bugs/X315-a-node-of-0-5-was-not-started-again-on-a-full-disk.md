@@ -12,3 +12,5 @@ Found by: the tester of the fix of X232, which caused it
 **Test.** `a_node_that_exits_on_a_full_disk_is_launched_again_once_there_is_room`, in `crates/cli/tests/cluster/node/disks.rs`, plays that with a founder.
 
 **Cost.** None.
+
+**What its tester tried.** The seat came back once there was room.
