@@ -31,7 +31,8 @@ impl LeftDirs {
             Err(why) if why.kind() == ErrorKind::NotFound => None,
             opened => Some(opened.with_context(|| {
                 format!(
-                    "the node has left a log in {path:?}; mend that disk, or unmount it for good"
+                    "the node has left a log in {path:?}; mend that disk, or unmount it for good \
+                     and remove its mount point"
                 )
             })),
         };

@@ -6,9 +6,12 @@
 use anyhow::{Context, Result, bail, ensure};
 use rustix::io::retry_on_intr;
 use rustix::process::{Pid, WaitOptions, getpid, set_child_subreaper, wait, waitpid};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT};
+use signal_hook::iterator::Signals;
 use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Write};
+use std::mem::ManuallyDrop;
 use std::ops::RangeInclusive;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, ExitCode, ExitStatus, Stdio};
@@ -56,6 +59,10 @@ fn run_and_reap(program: &OsStr, args: &[OsString]) -> io::Result<ExitStatus> {
     set_child_subreaper(Some(getpid()))?;
     // The rollout's standard output is for its own result.
     let hook = Pid::from_child(&Command::new(program).args(args).stdout(io::stderr()).spawn()?);
+    // Only now, so that the hook inherits neither change. Its commands may outlive a Ctrl-C, and
+    // whoever reads the rollout's errors must not wait for this process.
+    let _ignored = ManuallyDrop::new(Signals::new([SIGINT, SIGQUIT, SIGHUP])?);
+    rustix::stdio::dup2_stderr(File::options().write(true).open("/dev/null")?)?;
     loop {
         let (pid, status) = next_exit()?;
         if pid == hook {

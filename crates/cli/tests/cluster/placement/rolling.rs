@@ -222,3 +222,16 @@ fn kill_a_hook_beside_its_command(first_line: &str) {
     fs::write(cells.0.scratch("answer"), "0").unwrap();
     cells.roll("--among main --soak 0.1", restart).0.ok();
 }
+
+#[test]
+fn a_watcher_outlasts_ctrl_c_and_holds_no_pipe_of_the_rollout() {
+    let cells = ThreeCells::start();
+    let watcher_is_ready = "until [ /proc/$PPID/fd/2 -ef /dev/null ]; do sleep 0.02; done";
+    let hook = format!("{watcher_is_ready}; ({HOOK}) > /dev/null 2>&1 & kill -INT $PPID; exit 1");
+    run(cells.command("rollout next --among main -- sh -c").args([&hook, "hook"]))
+        .fails(1, "the hook failed");
+    cells
+        .run("rollout next --among main --timeout 10 -- false")
+        .fails(3, "a hook of one that was stopped");
+    fs::write(cells.0.scratch("answer"), "0").unwrap();
+}
