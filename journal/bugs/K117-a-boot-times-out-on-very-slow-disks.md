@@ -26,3 +26,5 @@ With a dead owner, the fix is the last column. Beside a busy one it gains less, 
 
 **What is open.** With syncs of 2 s, the claim alone takes over 10 s. Several submissions under way at once would save about a third, by estimate, and would change how the log orders them.
 `known_issue_a_boot_after_the_leaders_death_succeeds_on_very_slow_disks` is expected to fail. The slow rejoin has no such test.
+
+**What its tester tried.** With a timeout of 3 s, a boot whose replies were each 2.2 s late succeeded. It failed after 5.4 s if only the first came, and after 3.1 s if none did.

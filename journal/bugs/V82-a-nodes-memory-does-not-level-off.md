@@ -14,3 +14,5 @@ of boots to reach their 4.4 MiB each. No run was that long.
 **Tests.** `entries_of_every_size_are_kept_whole_in_a_few_blocks_that_go_with_them`, in `crates/mesh/src/consensus/store.rs`, and `crates/cli/tests/allocator.rs`.
 
 **Cost.** One copy of each entry, which three runs could not tell from noise. [The page on a node's memory](../node-memory.md#the-profile) has the figures, and what failed.
+
+**What its tester tried.** Two checked runs under many faults had no crash and no violation. Growth was not measured again.
