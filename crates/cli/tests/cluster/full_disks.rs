@@ -8,11 +8,11 @@ fn sql(statement: impl ToString) -> Value {
 }
 
 /// Has launch after launch add items until the disk takes none, and then deletes three.
-/// Returns the answer to `read`.
+/// Returns the first refusal of those, or else the answer to `read`.
 fn delete_from_a_full_disk(
     program: &str,
     add: impl Fn(u32) -> Value,
-    delete: impl Fn(u32) -> Value,
+    delete: impl Fn(u32) -> Vec<Value>,
     read: Value,
 ) -> Option<Value> {
     let mesh = Dev::start(&["--nodes=3"]);
@@ -28,8 +28,10 @@ fn delete_from_a_full_disk(
     }
     for item in 1..=3 {
         let mut launch = Program::start(&mut command).booted();
-        let answer = launch.call(delete(item));
-        assert_eq!(answer["ok"], true, "{answer}");
+        let mut answers = delete(item).into_iter().map(|request| launch.call(request));
+        if let Some(refusal) = answers.find(|it| it["ok"] != true) {
+            return Some(refusal);
+        }
         launch.finish();
     }
     Some(Program::start(&mut command).booted().call(read))
@@ -38,7 +40,7 @@ fn delete_from_a_full_disk(
 #[test]
 fn a_volume_that_has_filled_its_disk_still_deletes_keys() {
     let add = |key: u32| json!({"op": "put", "key": key.to_string(), "value": "x".repeat(2000)});
-    let delete = |key: u32| json!({"op": "delete", "key": key.to_string()});
+    let delete = |key: u32| vec![json!({"op": "delete", "key": key.to_string()})];
     let read = json!({"op": "get", "key": "3"});
     let Some(answer) = delete_from_a_full_disk("kv", add, delete, read) else { return };
     assert_eq!((&answer["ok"], &answer["value"]), (&json!(true), &Value::Null));
@@ -50,14 +52,14 @@ fn a_database_that_has_filled_its_disk_still_deletes_rows() {
         0 => sql("create table t (k integer primary key, v)"),
         _ => sql(format_args!("insert into t values ({key}, randomblob(32))")),
     };
-    let delete = |key| sql(format_args!("delete from t where k = {key}"));
+    let delete = |key| vec![sql(format_args!("delete from t where k = {key}"))];
     let read = sql("select min(k) from t");
     let Some(answer) = delete_from_a_full_disk("sql", add, delete, read) else { return };
     assert_eq!(answer["rows"], json!([[4]]));
 }
 
-#[test]
-fn so_does_one_that_updates_have_filled_and_whose_rows_are_narrow() {
+/// Each deletion has the statement `beside` in its transaction.
+fn delete_narrow_rows_after_updates(beside: &str) -> Option<Value> {
     let change = |step| match step {
         0 => sql("create table t (k integer primary key)"),
         1 => sql("insert into t values (1), (2), (3), (4), (5)"),
@@ -65,10 +67,26 @@ fn so_does_one_that_updates_have_filled_and_whose_rows_are_narrow() {
         3 => sql("create table ballast as select randomblob(1200000)"),
         _ => sql("update token set v = randomblob(3000)"),
     };
-    let delete = |key| sql(format_args!("delete from t where k = {key}"));
+    let delete = |key| {
+        let delete = format!("delete from t where k = {key}");
+        ["begin", beside, &delete, "commit"].map(sql).into()
+    };
     let read = sql("select min(k) from t");
-    let Some(answer) = delete_from_a_full_disk("sql", change, delete, read) else { return };
+    delete_from_a_full_disk("sql", change, delete, read)
+}
+
+#[test]
+fn so_does_one_that_updates_have_filled_and_whose_rows_are_narrow() {
+    let Some(answer) = delete_narrow_rows_after_updates("select 1") else { return };
     assert_eq!(answer["rows"], json!([[4]]));
+}
+
+/// Only a transaction that does nothing else counts as a deletion.
+#[test]
+fn known_issue_a_deletion_beside_an_update_is_refused() {
+    let update = "update token set v = randomblob(3000)";
+    let Some(answer) = delete_narrow_rows_after_updates(update) else { return };
+    assert_eq!(answer["error"], "io");
 }
 
 #[test]
