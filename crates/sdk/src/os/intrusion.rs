@@ -31,8 +31,7 @@ struct ReportQueue {
 /// Those of other processes.
 #[derive(Debug, Clone, Copy, Default)]
 struct ForeignCalls {
-    /// Writes of a process that also opened or closed the file. Unread reports of one process are merged.
-    intrusions: u64,
+    opens: u64,
     writes: u64,
     closes: u64,
 }
@@ -58,7 +57,7 @@ impl WriteReports {
         let at_first = queue.count();
         queue.mark(MarkFlags::FAN_MARK_ADD, file);
         let (reports, reported, vouched) = (self.clone(), at_first, at_first);
-        IntrusionWatch { reports, reported, vouched, length: u64::MAX, pass: None }
+        IntrusionWatch { reports, at_first, reported, vouched, length: u64::MAX, pass: None }
     }
 }
 
@@ -81,11 +80,8 @@ impl ReportQueue {
             let own = std::process::id() as i32;
             for calls in events.iter().filter(|it| it.pid() != own).map(|it| it.mask()) {
                 let may_have_written = MaskFlags::FAN_CLOSE_WRITE | MaskFlags::FAN_Q_OVERFLOW;
-                let has_written = calls.contains(MaskFlags::FAN_MODIFY);
-                let has_its_own =
-                    calls.intersects(MaskFlags::FAN_OPEN | MaskFlags::FAN_CLOSE_WRITE);
-                self.so_far.intrusions += u64::from(has_written && has_its_own);
-                self.so_far.writes += u64::from(has_written);
+                self.so_far.opens += u64::from(calls.contains(MaskFlags::FAN_OPEN));
+                self.so_far.writes += u64::from(calls.contains(MaskFlags::FAN_MODIFY));
                 self.so_far.closes += u64::from(calls.intersects(may_have_written));
             }
         }
@@ -96,6 +92,7 @@ impl ReportQueue {
 #[derive(Debug)]
 pub(crate) struct IntrusionWatch {
     reports: WriteReports,
+    at_first: ForeignCalls,
     reported: ForeignCalls,
     vouched: ForeignCalls,
     /// The file's length at the last patrol, if there was one.
@@ -120,7 +117,8 @@ impl IntrusionWatch {
     /// the file opens nothing.
     pub fn vouch_for_new_bytes(&mut self) -> bool {
         let now = self.reports.queue().count();
-        std::mem::replace(&mut self.vouched, now).intrusions == now.intrusions
+        std::mem::replace(&mut self.vouched, now).writes == now.writes
+            || self.at_first.opens == now.opens
     }
 
     /// Reads on in `file`, which should start with `content`. Returns false if it does not.

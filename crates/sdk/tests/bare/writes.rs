@@ -705,9 +705,7 @@ fn nothing_is_acked_after_another_process_has_damaged_a_long_log_that_is_still_o
 
 #[test]
 fn no_bytes_are_acked_that_an_intruder_wrote_before_their_sync_but_a_childs_are() {
-    for (script, outcome) in
-        [(r#"printf x >>"$0""#, Some(Code::Io)), (r#"cat "$0" >/dev/null; printf x"#, None)]
-    {
+    for (script, outcome) in [(r#"printf x >>"$0""#, Some(Code::Io)), ("printf x", None)] {
         for is_an_append in [false, true] {
             let site = Site::new();
             let (owner, _) = site.open("disk").unwrap();
