@@ -15,3 +15,5 @@ Found by: the tester of the clients.
 `test_a_script_sets_the_layout_of_a_new_database`, in `bindings/tests/sqlite/test_asyncio_sql.py`.
 
 **Cost.** Such a script must turn the keys off first. The pragma as a lone statement is still ignored, as on a plain file, since Django relies on that.
+
+**What its tester tried.** Four spellings were refused. The part for `asyncio` found X320.

@@ -14,3 +14,5 @@ Found by: the tester of the clients.
 
 **Cost.** An image with stray bytes after its last page is refused too. The tester also saw that an empty database needs the write lock to be serialized.
 That is left, since SQLite's own routine writes the first page.
+
+**What its tester tried.** Images cut at a page's end or in the header, and one with a page size of zero, were refused.

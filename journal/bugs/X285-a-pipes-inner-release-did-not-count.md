@@ -13,3 +13,5 @@ Found by: the tester of the new rule for savepoints. The fix of X210 caused it.
 **Test.** `an_inner_release_in_a_pipe_counts_unless_the_gate_fails_it`, in `crates/sqlite/tests/sealed/transactions.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** 1,135 random sequences gave the same answers in a pipe as one by one. No gate failed in them.
