@@ -24,87 +24,127 @@ Those that are not wholly fixed come first.
 
 | Bug | What happened | State | Test |
 |---|---|---|---|
-| [A06](A06-a-vacant-seat-counts-as-a-missing-log.md) | Under a leader of 0.4 or a hostile one, a founder that never wrote keeps its vote, and one more lost disk leaves too few logs. | tried without success (proof in the journal) | `known_issue_a_founder_that_never_wrote_and_kept_its_vote_counts_as_a_lost_disk` |
+| [A06](A06-a-vacant-seat-counts-as-a-missing-log.md) | A founder that never wrote keeps its vote under a hostile or 0.4 leader. | unchanged: roots.md suggests nothing, and the journal has the proof | known_issue_a_founder_that_never_wrote_and_kept_its_vote_counts_as_a_lost_disk, crates/succession/tests/planning.rs |
 | [A08](A08-log-cut-short.md), M44 | A log's lost end that no peer witnessed passes for whole (exception 2). | no fix is possible: journal/marks.md, "Why an unwitnessed end stays a limit" | `a_log_that_lost_just_its_last_frames_has_the_very_files_that_it_had_before_them` |
 | [A12](A12-fenced-write-stopped-a-loader.md) | A host that deleted the `.gaps` file got a fenced instance's unacked file listed as part of a bare state. | fixed, but for gaps that an earlier release never recorded | `a_host_that_withholds_the_latest_record_of_the_gaps_gets_no_stray_listed`, `a_state_with_no_files_needs_no_record_and_its_loader_ends_on_no_stray`, `no_file_in_a_gap_is_listed_however_many_launches_follow` |
 | [A17](A17-an-abandoned-founding-is-finished.md), A18 | A quorum of holders who have lost their records can put an abandoned founding to use beside the true cell. | tried without success (proof in the journal) | `known_issue_holders_who_have_lost_their_records_can_put_a_second_founding_to_use` |
-| [A40](A40-a-leaked-key-uses-up-every-revocation.md), the rest | No volume moves between two cells that a leaked key has filled. | not reached | `known_issue_a_filled_cell_can_take_on_the_revocations_of_another` |
-| [C08](C08-python-aborted-at-exit.md) | A C++ exception that leaves a transaction's body aborts the program. | not reached | `test_known_issue_a_program_outlives_an_exception_in_a_body` |
-| [F15](F15-stalled-cell-muted-a-host.md) | A stalled cell can hold up a host's calls to healthy cells, if the host has over a thousand of its programs. | not reached | `known_issue_an_agent_of_very_many_programs_sends_a_stalled_cell_too_little_to_be_muted` |
+| [A40](A40-a-leaked-key-uses-up-every-revocation.md), the rest | No volume moves between two cells that a leaked key has filled. | open; reasoned on paper, nothing built (six new keys get round it) | `known_issue_a_filled_cell_can_take_on_the_revocations_of_another` |
+| [C08](C08-python-aborted-at-exit.md) | A C++ exception in a body aborts the program. | fixed (a collation still must not throw) | test_a_program_outlives_an_exception_in_a_callback, bindings/tests/test_c.py |
+| [D01](D01-padded-lists-of-signatures.md), the rest | With 16 seats and full floors, a plan may not fit a message. | not reached (needs an Install in parts) | known_issue_the_fullest_plan_fits_with_the_most_logs_on_each_disk, crates/protocol/tests/protocol/sizes.rs |
+| [D05](D05-replays-were-charged-to-their-victim.md) | Replays of a machine's old launches held up its boots. | fixed (for programs of 0.6, with clocks within 30 s) | `a_recording_of_many_launches_does_not_hold_up_their_machines_boots` |
+| [F23](F23-the-register-points-at-the-wrong-cell.md), the rest | A killed `order move` left the register out of date. | fixed, but for a kill between a receipt and the write that follows it | `the_register_has_a_move_whose_command_still_waits` |
 | [F62](F62-a-withdrawn-revocation-blocks-a-recovery.md) | Holders who wrongly agree to `--revocation-withdrawn` let a thief's log in. | tried without success (proof in the journal) | `known_issue_signers_who_wrongly_call_a_revocation_withdrawn_let_a_forged_log_in` |
-| [G23](G23-a-move-slept-after-an-outage.md) | After an outage between cells, a move resumes 16 s to a minute late. | open; the earlier attempt failed, none new | `known_issue_a_batch_is_sent_again_within_seconds_of_an_outages_end` |
-| [H17](H17-a-move-into-a-closed-cell.md) | If the new cell closes just as a move begins, neither cell serves the volume until that cell is recovered. | not reached | `known_issue_a_volume_is_served_though_its_new_cell_closes_as_the_move_begins` |
-| [H36](H36-an-appending-owner-of-0-3-kept-successors-out.md) | No successor boots beside a bare owner that appends to a log which it has not locked, as those of 0.3 do. | not reached | `known_issue_appends_to_a_log_that_has_no_lock_keep_no_successor_out` |
-| [H46](H46-a-lagging-copy-fenced-a-bare-owner.md) | A boot on a sound mirror that lags behind a busy owner is refused as `stale`, which looks like a rollback. | not reached | `known_issue_a_claimant_waits_for_a_sound_copy_that_lags` |
-| [H96](H96-a-copy-that-takes-each-file-once-fences.md), J20, J21, J26, J31, H37, H38, H47 | Boots on mirrors, and bare programs that end with `io`. | not reached | See the known issues. |
-| [J43](J43-verify-does-not-judge-a-bare-volume.md), L26, H16, N21, U02, V81 | Lesser faults from before 0.5. | not reached | See the known issues. |
-| [J64](J64-a-halt-beside-an-old-log-never-ended.md), T71, D05, V82 | Stops and delays of nodes, from before 0.5. | not reached | See the known issues. V82 has none. |
-| [J84](J84-spares-closed-a-cell-with-slow-disks.md) | A cell of three closes if a voter and the incoming spare both stop during a change of voters. J80's fix narrows it, and a recovery then loses nothing. | tried without success (proof in the journal) | `known_issue_a_voter_and_a_spare_that_stop_during_a_change_of_voters_close_the_cell` |
+| [H16](H16-a-confined-thread-cannot-pin-itself.md), J65, F22, F83, A29, V81 | Older, lesser faults. | not reached | See the known issues. |
+| [H17](H17-a-move-into-a-closed-cell.md) | If the new cell closes as a move begins, neither cell serves the volume until its recovery. | no fix without a fork (proof in the journal) | `known_issue_a_volume_is_served_though_its_new_cell_closes_as_the_move_begins` |
+| [J20](J20-a-copy-that-stalled-after-the-fence.md) | A copy that stalled after the fence left no owner. | fixed for a stall; tried without success for a copy as quick as a synchronous replica that stops for good at the fence | `a_claimant_that_has_fenced_waits_for_a_copy_that_stalls`, `known_issue_a_copy_that_stops_for_good_at_the_fence` |
+| [J31](J31-short-records-over-a-long-one.md) | Short records over a long one that was never advanced to end a bare program. | tried without success | `known_issue_short_records_may_be_written` |
+| [J43](J43-verify-does-not-judge-a-bare-volume.md) | `volume verify` gives no verdict on a bare volume. | partly fixed: the new `run --verify` gives one | `a_program_that_keeps_its_own_files_judges_its_disk_and_claims_nothing`, `known_issue_verify_does_not_judge` |
+| [J64](J64-a-halt-beside-an-old-log-never-ended.md) | A majority with new disks stays closed while its old disks are read-only. | tried without success (P106 demands the stop; proof in the journal) | known_issue_a_majority_goes_on_with_new_disks_though_the_old_ones_stay_read_only, crates/cli/tests/cluster/recovery/disks.rs |
+| [J84](J84-spares-closed-a-cell-with-slow-disks.md) | A cell of three closes if a voter and the incoming spare are both killed during a change. | tried without success (survivors cannot tell it from a cut) | known_issue_a_voter_and_a_spare_that_stop_during_a_change_of_voters_close_the_cell, lab/sim/src/tests/bad_disks.rs |
 | [K03](K03-verdicts-counted-only-the-configs-seats.md), K31 | `status` says CLOSED, and a halt exits 0, while seats that neither the config nor any node in reach knows of still serve. | tried without success (proof in the journal) | `known_issue_seats_that_no_node_in_reach_has_heard_of_are_overlooked` |
 | [K101](K101-a-recovery-from-old-logs.md) | A recovery from disks that are all equally old, or forged, loses acked writes, and forks the cell if old nodes still run. | tried without success (proof in the journal) | `known_issue_a_recovery_from_equally_old_disks_loses_acked_writes` |
 | [K102](K102-a-log-below-level-5-can-lose-an-acked-frame.md) | Below level 5, a power cut and one spoilt block can lose an acked frame in silence. | fixed for new cells; no fix is possible for a cell of 0.4 until its upgrade ends | `a_new_cell_has_them_from_its_first_checkpoint` |
 | [K104](K104-a-revocation-missed-a-cell-that-old-tools-moved-to.md), the rest | A revocation can still be missed if earlier tools also gave the unfinished install, if a cell is recovered from old logs in an unmerged directory, or if the only known tagged cell is compromised. | open; reasoned on paper, nothing built | `limits_that_remain` |
 | [K105](K105-a-given-up-cell-gave-a-name-a-second-volume.md), the rest | With 0.4's tools, a compromised cell can give a name a second volume, or capture one after a retirement. | open; no code of this release takes part | `limits_that_remain` |
-| [K108](K108-damage-in-the-middle-went-unseen.md) | An owner or a standby went on acking after the middle of a needed file was damaged. | partly fixed | `no_write_is_acked_once_the_next_boot_would_not_find_the_files`, `nothing_is_acked_after_damage_to_the_middle_of_a_closed_file` |
-| [K113](K113-a-lost-voter-during-a-change-of-voters-closes-the-cell.md) | A cell stays closed if it loses a voter while another seat's vote is passing on. | not reached | `known_issue_a_cell_of_three_outlives_a_lost_voter_while_another_seats_vote_passes_on` |
-| [K117](K117-a-boot-times-out-on-very-slow-disks.md) | With syncs of 2 s, a boot just after the leader's death ends `unavailable` at the default timeout. | not reached | `known_issue_a_boot_after_the_leaders_death_succeeds_on_very_slow_disks` |
-| [L71](L71-an-idle-program-is-stranded-by-a-drained-cell.md) | A program that was idle during its move stalls if the old cell stops before `cell give-up` has succeeded. | open; exiting after silence would break P178, nothing built | `known_issue_an_idle_program_follows_its_volume_though_the_old_cell_has_stopped` |
-| [L80](L80-a-large-transaction-wedges-a-full-volume.md) | After one large write, a disk of three times the data has no room for a checkpoint, and writes fail until it grows. Deletions of keys now work. | partly fixed | `keys_can_be_deleted_while_no_checkpoint_fits` |
-| [M50](M50-a-review-never-got-over-four-seconds.md), D01, D08, J65, F83, A29, N09 | Older, lesser faults. | not reached | None |
+| [K108](K108-damage-in-the-middle-went-unseen.md), X102 | An owner acked on after damage to a log that it was writing or had open. | fixed; without fanotify (limited keys, containers, over 128 programs of a user) it is noticed some writes late | `damage_that_comes_during_the_owners_own_write_stops_the_next`, `known_issue_damage_that_is_not_reported_stops_the_very_next_write`, `nothing_is_acked_after_another_process_has_damaged_a_long_log_that_is_still_open` |
+| [K117](K117-a-boot-times-out-on-very-slow-disks.md) | A boot times out on very slow disks. | partly fixed (syncs of 1 s with a dead owner); 2 s, and a busy owner, tried without success | `a_boot_whose_read_and_claim_are_each_answered_in_time_succeeds`, `known_issue_a_boot_after_the_leaders_death_succeeds_on_very_slow_disks` |
+| K119 to K121, K125, K126, K134 | Unexplained runs of 0.5's checks, and a model that was stopped unfinished. | not reached (the four seeds pass, but now play other stories) | None |
+| [K132](K132-bench-passed-when-a-node-crashed.md) | The history checker took any failed boot for a rival, and `bench` overlooked crashes of clones and relays. | fixed (the checker still knows only keys and values) | `a_boot_that_failed_before_an_owner_began_or_for_its_disk_is_no_rival_of_it`, `a_clone_a_gateway_or_an_agent_that_crashes_by_itself_fails_the_run` |
+| [L26](L26-an-offline-directory-never-learns-of-its-move.md), the rest | An untagged offline directory never learns of its move. | tried without success (it caused X296, and was undone) | `known_issue_an_untagged_offline_directory_learns_of_its_move` |
+| [L71](L71-an-idle-program-is-stranded-by-a-drained-cell.md) | An idle program was stranded by a drained cell. | fixed for drains and retirements; open if the old cell dies after a move by name, or the program is cut off | `an_idle_program_follows_its_volume_out_of_a_drained_cell`, `known_issue_an_idle_program_follows_its_volume_though_the_old_cell_has_stopped` |
 | [N03](N03-new-signed-a-name-in-use.md), one cell | In a mesh of one cell, two directories can both sign an unbooted name as new. | open; no fix while a lone cell's manifests are signed offline | `known_issue_a_lone_cell_knows_of_a_name_that_another_directory_has_signed` |
-| [N06](N06-one-name-in-two-unicode-forms.md) | A look-alike name got a second volume if the register lacked the first. | fixed, but for an ASCII name whose twin, wholly in another script, only another directory knows | `a_directory_that_lacks_a_name_gives_it_no_twin`, `known_issue_an_ascii_name_is_refused_if_only_the_cell_has_its_twin_in_another_script` |
-| [S40](S40-a-drain-signed-for-any-id-that-its-cell-listed.md) | A stale register vouched for a compromised cell in a drain. | fixed, unless the true keeper is down or left out by `--to`/`--among` | `the_register_does_not_vouch_for_a_cell_against_another`, `known_issue_a_drain_doubts_the_register_though_the_cell_that_knows_better_is_down` |
+| [N06](N06-one-name-in-two-unicode-forms.md), the rest | An ASCII name passes if only another directory knows its twin in another script. | open; the one fix refuses honest words, nothing built | `known_issue_an_ascii_name_is_refused_if_only_the_cell_has_its_twin_in_another_script` |
+| [N21](N21-a-confined-program-lost-name-lookups.md), D08 | Name lookups without the right to mount; a user shuts out its own launches. | open; each known fix would open a hole, nothing built | `known_issue_name_lookups_outlast` |
+| [R83](R83-a-revoked-writer-stopped-with-no-refusal.md) | The test of a revocation could miss one ack after the receipt. | fixed, in the test | `a_host_is_revoked_under_load_and_stays_so_in_a_new_cell_and_after_a_move` |
+| [S40](S40-a-drain-signed-for-any-id-that-its-cell-listed.md), the rest | A drain can move a forged record while the true cell is down. | partly fixed: open only if the new cell never had the volume (P141 forbids more) | `a_drain_replaces_no_redirect_that_leads_to_a_silent_cell`, `no_volume_is_moved_by_name_onto_another_record_of_it`, `known_issue_a_drain_doubts_the_register_though_the_cell_that_knows_better_is_down` |
 | [T70](T70-reconcile-took-a-view-for-a-receipt.md) | `status` and `order submit` called a revocation enforced before it held. | fixed (`status`: from level 6) | `a_view_alone_does_not_show_that_a_revocation_holds` |
-| [V40](V40-a-seat-counted-on-a-member-that-was-gone.md) | A cell that was changing two seats stays closed if the chosen old log is unreadable. | not reached | `known_issue_a_seat_goes_back_to_its_old_member_if_the_chosen_seat_cannot` |
-| [V42](V42-resumed-members-split-the-vote.md) | After every node stops at once, calls sometimes wait over 300 ms. | not reached | `known_issue_slow_reads_of_the_logs_hold_up_no_call_after_an_unpaced_stop` |
-| [V84](V84-a-test-lost-a-clone.md), R83, K118 to K121, K125, K126, K134, K139, K140 | Weakened tests, unexplained runs, older `Status` lines, and checks that CI skips. | not reached | None |
-| [W26](W26-a-move-to-a-lost-cell-blocked-its-source.md) | A move to a lost cell kept its source from being drained or retired. | fixed (TallyguardMoveStuck still fires) | `a_move_to_a_lost_cell_does_not_keep_its_source_from_retiring` |
-| [W29](W29-three-long-tests-of-the-simulator-failed.md) | Three of the simulator's long tests failed. | tags: the test's bug, mended. The other two pass with their limits, but probably only as timing has shifted: cause not reached | `cargo test -p tallyguard-sim --lib -- --ignored` |
-| [W44](W44-an-agent-loaded-a-half-copied-config.md) | An agent loaded a half-copied config. | fixed (a copy that is killed just at a cell's end still looks whole) | `a_cell_is_added_and_taken_away` |
-| [W77](W77-a-stall-of-every-disk-caused-an-election.md) | A stall of every disk caused an election. So can a stall of the network. | partly fixed (X153 is left); the network's half not reached, and has no test | `a_leader_whose_disk_stalls_hands_over_only_to_a_voter_that_has_synced_since` |
-| [W77](W77-a-stall-of-every-disk-caused-an-election.md), the network | A short stall of the whole network can cause an election. | not reached | `known_issue_a_short_stall_that_ends_last_on_the_leaders_links_causes_no_election` |
+| [T71](T71-a-resume-waits-for-a-dozen-syncs.md) | A resume needs twelve syncs in a row. | tried without success (the log's model refused 2 of 3 shared syncs; undone) | known_issue_a_resumed_log_starts_with_a_few_syncs, crates/node/src/log/tests/failed_syncs.rs |
+| [U02](U02-the-attack-with-cloned-nodes-races-for-no-baton.md) | `park-clones` seldom raced two launches for one baton. | fixed (it caught a patched keeper 3 of 3 times) | `a_careful_program_holds_against_every_attack` |
+| [V42](V42-resumed-members-split-the-vote.md) | After an unpaced stop, calls wait while the logs are read. | tried without success (split votes now cost at most 109 ms in 500 seeds; the read is inherent) | known_issue_slow_reads_of_the_logs_hold_up_no_call_after_an_unpaced_stop, lab/sim/src/tests/parking/scenarios.rs |
+| [V82](V82-a-nodes-memory-does-not-level-off.md) | A node's memory did not level off under steady boots. | fixed (heap holes, no leak; capped stores still fill slowly, and no run reached all caps) | `entries_of_every_size_are_kept_whole_in_a_few_blocks_that_go_with_them` |
+| [V84](V84-a-test-lost-a-clone.md) | A test of clones allows one dismissal without seeing its cause. | partly fixed (Y70) | `five_clones_of_a_node_race_for_its_seat_and_share_one_vote` |
+| [W22](W22-a-hung-owner-kept-half-the-connections.md), the rest | An owner that hangs through two takeovers gets connections again. | tried without success (fillers, undone) | `known_issue_a_listener_that_hangs_through_two_takeovers` |
+| [W29](W29-three-long-tests-of-the-simulator-failed.md) | A hostile leader could stop a well voter from serving, and one stalled disk could keep a seat empty for seconds. | fixed (three causes; limits unchanged) | `a_voter_whose_term_has_run_ahead_still_gets_committed_entries_from_its_peers`, `a_stalled_disk_that_its_node_does_not_report_keeps_no_seat_empty` |
+| [W44](W44-an-agent-loaded-a-half-copied-config.md), the rest | A copy that is killed at a cell's end drops the next cell. | tried without success (the fix broke P117, and was undone) | None |
 | [X50](X50-a-permit-outlives-a-resume.md) | A permit stays open after its node has resumed. | not a bug, by my reading (ending it could take two voters down; see its journal file) | `a_resumed_member_keeps_its_permit_and_its_recorded_version` |
 | [X65](X65-a-rollback-discards-an-objects-change.md) | A repeated SQLAlchemy closure drops a change that was made outside it. | no bug: SQLAlchemy's own backend does the same | `test_sqlalchemy` |
-| [X71](X71-a-killed-hooks-command-ran-beside-the-next-rollout.md) | A killed hook's command ran on beside the next rollout. | partly fixed (not if that command has its own standard input; no test of that) | `nor_while_a_command_of_a_killed_hook_does` |
 | [X73](X73-a-keeper-of-0.5-still-loses-its-baton.md) | A stalled keeper of 0.5 still loses its baton if its node is stopped. | fixed once the keepers are restarted (no node can mend it) | as W20 |
-| [X102](X102-damage-during-an-owners-own-write.md) | A busy key-value owner takes damage that comes during its own write to a log for that write, and acks on. | tried without success | `known_issue_damage_that_comes_during_the_owners_own_write_stops_the_next` |
-| [X113](X113-an-older-sqlite-added-other-digits-to-an-image.md) | Real numbers that an older SQLite puts into an image as text are not found by the same numbers after `restore`. | tried without success | `known_issue_a_text_key_that_an_older_sqlite_made_of_a_real_in_an_image_is_found_by_that_real` |
-| [X135](X135-touch-ends-an-owner-of-a-huge-file.md) | `touch` ends a bare owner with `io`, if an earlier launch's file is over 64 MiB or was still open at the takeover. | tried without success | `known_issue_an_owner_goes_on_when_an_earlier_launchs_huge_file_is_touched` |
-| [X136](X136-a-hung-owner-on-a-narrower-address.md) | A hung owner keeps every connection from a successor that listens on a wider address. | not reached | `known_issue_a_newer_listener_on_a_wider_address_gets_every_connection` |
-| [X146](X146-boots-hang-beside-two-survivors.md) | Beside two nodes that have outlived a recovery, some boots hang until their timeout. | not reached | None |
-| [X151](X151-a-keeper-that-stops-beside-a-hung-disk-blocks-the-next.md) | A keeper that is stopped beside a hung disk never ends, and no other can start. | not reached | none in the project (needs a frozen file system) |
-| [X153](X153-a-stall-of-every-disk-can-end-in-an-election.md) | A stall of every disk can still cause an election as it ends. | not reached | `known_issue_a_stall_of_every_disk_keeps_a_leader_whose_disk_comes_back_last` |
-| [X164](X164-readers-wait-beside-an-index-whose-function-fails.md) | Beside an old index whose function keeps failing, a new reader waits for the write lock. | not reached | `known_issue_a_reader_waits_for_no_writer_beside_an_index_whose_function_keeps_failing` |
-| [X173](X173-a-recopied-directory-loads-half-a-config.md) | After its mesh directory is removed and copied anew, an agent can load half a config. | not reached | None |
-| [X174](X174-a-second-panic-excuses-a-crash.md) | In `bench`, a panic that killed nothing excuses a real crash. | not reached | None |
-| [X191](X191-a-reused-savepoint-needs-a-rollback.md) | A failed transaction that has reused a savepoint's name needs a `ROLLBACK`. | not reached | None |
-| [X195](X195-sound-indexes-are-avoided-too.md) | While any old index is avoided, sound `UNIQUE` generated columns are scanned. | not reached | None |
-| [X201](X201-apply-carries-out-a-deleted-revocation.md) | `recover apply` carries out a signed plan's withdrawn revocation once its file is deleted. | not reached | None |
-| [X202](X202-a-doubt-stays-on-file.md) | A doubt of a successor stays on file though its logs bear it out. | not reached | None |
-| [X210](X210-a-repeated-write-and-release-save-half.md) | In the sample `sql`, a repeated write and inner `RELEASE` save half a transaction. | not reached | None |
-| [X211](X211-two-releases-leave-a-pipe-failed.md) | In the sample `sql`, a failed transaction that ends in two `RELEASE`s of one name stays failed. | not reached | None |
-| [X220](X220-a-left-read-only-disk-keeps-a-cell-down.md) | A parked cell stays down if the disk that a waiting node has left is read-only. | not reached | None |
+| [X113](X113-an-older-sqlite-added-other-digits-to-an-image.md) | Reals that an older SQLite stores as text in a backup are not found after restore. | tried without success (earlier; no new attempt, the journal shows why none can work) | known_issue_a_text_key_that_an_older_sqlite_made..., crates/sqlite/tests/sealed/backups.rs |
+| [X136](X136-a-hung-owner-on-a-narrower-address.md) | A hung owner kept every connection from a successor on a wider address. | fixed for HTTPS and `listen_all`; tried without success for a program with one socket | `a_hung_owner_gets_no_connection_from_a_standby_on_a_wider_address`, `known_issue_a_newer_listener_on_a_wider_address` |
+| [X173](X173-a-recopied-directory-loads-half-a-config.md) | A relay loads half a config from a new directory. | tried without success (the fix broke P117, and was wholly undone) | `known_issue_a_copy_that_stalls_in_a_new_directory_is_at_work` |
+| [X174](X174-a-second-panic-excuses-a-crash.md) | In bench, a panic that killed nothing excuses a real crash. | fixed (209b19ae) | a_node_that_is_told_twice_to_panic_excuses_only_one_crash, lab/bench/src/mesh/usage.rs |
+| [X195](X195-sound-indexes-are-avoided-too.md) | One avoided index turns sound UNIQUE generated columns into scans. | fixed (unless the avoided one is such a column's; README narrowed) | a_sound_unique_column_is_searched_beside_an_index_that_is_avoided, same file |
+| [X195](X195-sound-indexes-are-avoided-too.md), the rest | Beside one UNIQUE generated column with duplicates, sound ones are scanned. | tried without success | known_issue_so_is_one_beside_another_such_column_that_has_duplicates, same file |
+| [X211](X211-two-releases-leave-a-pipe-failed.md) | A failed transaction with balanced savepoints of one name needs a ROLLBACK. | tried without success (proof that none exists: journal/failed-savepoints.md) | known_issue_balanced_releases_of_one_name_end_a_failed_transaction, same file |
+| [X220](X220-a-left-read-only-disk-keeps-a-cell-down.md) | A parked cell stays down if the disk that a waiting node has left is read-only. | partly fixed: no root keys; unmount the old disk and restart the node (its script still exits 1, as it never unmounts) | one_that_cannot_delete_that_log_acks_nothing_until_it_is_restarted_without_that_disk, crates/cli/tests/cluster/parking/disks.rs |
+| [X248](X248-a-closures-script-kept-foreign-keys-on.md) | A closure's script cannot turn foreign keys off, and deletes rows. | fixed (asyncio's page_size too) | a_script_that_counts_on_turning_foreign_keys_off_is_refused_in_a_closure, crates/sqlite/tests/sealed/closures.rs |
+| [X249](X249-restore-took-a-cut-image.md) | `restore` takes a cut image, and ignores query_only. | fixed (serializing an empty database still takes the lock, as SQLite's own routine does) | an_image_that_lacks_a_few_bytes_is_refused, crates/sqlite/tests/sealed/backups.rs |
+| [X265](X265-a-slow-writers-mirror-is-stale-at-once.md) | A boot on a sound mirror is `stale` at once if the owner seldom writes. | tried without success | `known_issue_a_claimant_waits_for_the_copy_of_an_owner_that_seldom_writes` |
+| [X270](X270-a-supervisor-of-0-5-starts-no-second-launch.md) | New images under supervisors of 0.5 get no second launch, so a cell of five can wait where 0.5 opened. | not fixed: a cost of V40's fix, with an upgrade step; status names it, and a new supervisor opens the cell with no key | known_issue_two_changing_seats_outlive_a_lost_voter_under_supervisors_of_0_5, lab/sim/src/tests/parking/struck_swaps.rs |
+| [X291](X291-a-second-workstation-forgot-a-withdrawal.md) | A second workstation forgot a withdrawal at a give-up. | fixed (its script now stops, exit 2, at `cell propose`'s refusal) | `a_new_cell_waits_at_a_revocation_that_was_withdrawn_in_a_given_up_one` |
+| [X292](X292-machine-enrol-refused-an-enforced-floor.md) | `machine enrol` refused a floor that the cell enforces. | fixed for a lone cell; with several, give the order again | `no_old_note_or_mark_of_a_lone_cell_changes_a_later_order` |
+| [X295](X295-a-program-never-returns-from-a-cell-out-of-reach.md) | A program never returns from a cell that its agent lacks. | partly fixed (not for one that makes a call, or whose relay has a third cell) | `known_issue_a_program_returns_from_a_cell_that_its_agent_lacks` |
+| [X296](X296-a-merge-undid-a-move.md) | A merge of an older copy undid a move in the register. | fixed (by undoing L26's fix) | `known_issue_an_untagged_offline_directory_learns_of_its_move` |
+| [X300](X300-a-filler-got-every-connection.md), X304 | Filler sockets got every connection, and doubled with each launch. | fixed by undoing | none: the code is gone |
+| [X301](X301-a-wide-service-took-an-unrelated-servers-connections.md) | An HTTPS service on a wide address took an unrelated server's connections. | fixed (only an address that this volume has reserved) | `a_service_on_a_wider_address_leaves_an_unrelated_server_its_connections` |
+| [X303](X303-damage-before-the-sync-was-acked.md) | A bare owner acked bytes that another had damaged before their sync. | fixed, given fanotify | `no_bytes_are_acked_that_an_intruder_wrote_before_their_sync_but_a_childs_are` |
+| [X305](X305-an-unlocked-log-with-reserved-room.md) | No successor boots beside an unlocked log with reserved room. | tried without success | `known_issue_an_unlocked_log_with_reserved_room` |
+| [X306](X306-a-taken-back-append-with-no-notice.md) | A taken-back append still ends a successor that has no notice. | tried without success | `known_issue_a_predecessor_that_has_closed` |
+| [X308](X308-holes-are-hashed.md) | A bare launch hashes holes, and rereads its files after a backup by hard links. | a recorded cost, not fixed | none |
+| [X322](X322-one-network-stall-in-thirty-caused-an-election.md) | One short stall of the network in thirty still caused an election. | fixed (0 of 168 with its script) | `nor_does_one_after_which_the_links_at_first_work_only_one_way` |
+| [X330](X330-a-backup-ended-an-owner-whose-child-writes.md) | `touch -m`, or a backup while a child writes the file, ends a bare owner. | tried without success (undone) | `known_issue_an_owner_goes_on_when_just_the_date` |
+| [X331](X331-a-deletion-beside-an-update-was-refused.md) | On a nearly full disk, a `DELETE` beside an `UPDATE` or a pragma was refused. | tried without success (the fix caused X360, and was undone) | `known_issue_a_deletion_beside_an_update_is_refused` |
+| [X332](X332-a-hooks-own-call-to-the-volume.md) | A hook of SQLAlchemy's plain `commit` that calls the volume itself fails with no doubt. | not reached | `test_known_issue_so_does_a_plain_commits_hook_that_calls_the_volume` |
+| [X333](X333-a-hooks-mark-outlived-it.md) | SQLAlchemy's mark of a running hook outlived it. | partly fixed (X361 is left) | `test_a_session_whose_hook_has_raised_is_not_kept_alive` |
+| [X334](X334-deferred-sql-counts-as-empty.md) | A Django migration finds `deferred_sql` false though it has statements. | a cost of X283's fix, with an upgrade step | None |
+| [X342](X342-the-list-keeps-a-directory-from-being-renamed-back.md) | The list of left disks keeps the old directory from being renamed back. | not reached (found after the freeze; the manual is mended) | none |
+| [X343](X343-a-disk-that-the-node-holds-cannot-be-unmounted.md) | The advice was to unmount a disk that the node still holds. | fixed in words only (the advice now works; the behaviour stays) | none |
+| [X344](X344-a-closed-mount-point-keeps-a-seat-down.md) | A mount point that the service may not read keeps a seat down after the unmount. | fixed in words only (the advice now works; the behaviour stays) | none |
+| [X345](X345-a-wrong-id-asks-to-end-a-confirmed-successor.md) | With a wrong id, --go-on-from asks to end a confirmed successor's nodes. | not reached (came at 12:45) | none |
+| [X350](X350-a-draft-of-two-files-acked-damage.md) | A draft of two files again acked damaged bytes. | fixed by undoing X330's fix | its script only |
+| [X351](X351-a-stale-mark-widened-an-order.md) | A stale mark widened a later order for one cell to all. | fixed (no tester) | `no_old_note_or_mark_of_a_lone_cell_changes_a_later_order` |
+| [X352](X352-machine-enrol-took-a-floor-that-one-cell-withdrew.md) | `machine enrol` took a signer floor that one of two cells had withdrawn. | fixed (no tester) | `no_later_install_or_enrolment_carries_out_a_withdrawn_order` |
+| [X353](X353-a-relay-left-its-link-for-a-dead-name.md) | A relay left its link for a name that no longer resolved. | fixed, unless the lookup hangs (no tester) | `a_name_whose_last_lookup_failed_is_not_ready_to_replace_a_link` |
+| [X354](X354-a-relay-kept-dropped-seats.md) | A relay kept dropped seats if its config was mounted or linked. | fixed (by undoing X173's fix) | None |
+| [X360](X360-a-purge-and-an-update-filled-the-disk.md) | Updates beside a `DELETE` of no row used up the room for deletions. | fixed by undoing | `known_issue_a_deletion_beside_an_update_is_refused` |
+| [X361](X361-a-hook-that-raised-puts-others-in-doubt.md) | After a SQLAlchemy hook has raised, other sessions' failures are in doubt. | not reached | `test_known_issue_nor_does_it_put_other_sessions_in_doubt` |
+| [Y60](Y60-give-up-called-a-parked-cell-lost.md) | `cell give-up --lost` accepted a cell whose voters were all parked. | fixed where a node runs (stopped nodes look dead; see its file) | `nor_is_one_whose_voters_are_parked` |
 | [A38](A38-a-weak-key-takes-every-order-number.md) | A leaked key took every order number, under a fast clock or from an offline key. | fixed | `a_leader_with_a_fast_clock_lets_no_weaker_key_take_every_number` |
 | [A40](A40-a-leaked-key-uses-up-every-revocation.md) | A new cell could be born with no room for a revocation. | fixed | `a_new_key_can_revoke_machines_in_a_cell_that_inherited_from_two_filled_ones` |
+| [F15](F15-stalled-cell-muted-a-host.md) | A stalled cell muted a host of over a thousand programs. | fixed | `an_agent_of_very_many_programs_sends_a_stalled_cell_too_little_to_be_muted` |
+| [G23](G23-a-move-slept-after-an-outage.md) | A move resumed up to a minute after an outage. | fixed | `a_batch_is_sent_again_within_seconds_of_an_outages_end` |
+| [H36](H36-an-appending-owner-of-0-3-kept-successors-out.md) | No successor booted beside a bare owner that appends to an unlocked log. | fixed | `appends_to_a_log_that_has_no_lock_keep_no_successor_out` |
+| [H37](H37-a-refused-bare-boot-fenced-its-owner.md), H47 | A bare boot beside a busy owner lost its files, or ran out of descriptors. | fixed | `an_owner_keeps_just_the_files_that_a_boot_is_to_load` |
+| [H38](H38-a-full-disk-kept-its-retired-files.md) | On a full disk, the removal of a retired file ended a successor. | fixed | `the_removal_of_a_file_that_could_not_be_listed_stops_no_successor` |
+| [H46](H46-a-lagging-copy-fenced-a-bare-owner.md), J32 | A boot on a sound mirror that lags was refused as `stale` at once. | fixed | `a_claimant_waits_for_a_sound_copy_that_lags`, `a_copy_that_always_lags_is_unavailable_and_fences_nobody` |
+| [H96](H96-a-copy-that-takes-each-file-once-fences.md) | A boot on a mirror that had two heads by luck fenced a busy owner, and was refused. | fixed | `a_copy_that_is_updated_in_passes_of_any_pace_boots_or_fences_nobody`, `a_copy_that_takes_each_file_once_boots_or_fences_nobody` |
+| [J21](J21-a-log-is-copied-again-under-a-boot.md) | A key-value boot ended `io` if a mirror rewrote a log under its sync. | fixed | `a_boot_looks_again_if_its_copy_starts_a_log_afresh_before_the_sync` |
+| [J26](J26-an-old-instances-cut-ended-its-successor.md) | An old bare instance that took back an append ended its successor. | fixed | `a_predecessor_may_take_back_what_the_head_lacks` |
 | [J80](J80-a-change-of-voters-waited-out-an-outage.md) | A change of voters gave votes to dead spares, and then no recovery could be planned. | fixed | `spares_that_have_just_died_get_no_votes`, `most_of_the_new_voters_lose_their_disks_as_the_change_begins` |
 | [K104](K104-a-revocation-missed-a-cell-that-old-tools-moved-to.md) | A revocation missed a half-installed cell to which 0.4's tools had moved a volume. | fixed | `a_cell_itself_sends_nothing_to_one_whose_install_has_not_finished` |
 | [K105](K105-a-given-up-cell-gave-a-name-a-second-volume.md) | A given-up cell that ran on gave a tagged name a second volume. | fixed | `a_lone_cell_creates_no_name_that_ends_like_a_tag` |
 | [K106](K106-queries-used-an-index-that-was-not-mended.md) | Queries used an old index that could not be made right. | fixed | `no_query_uses_an_index_that_could_not_be_checked`, `nor_a_unique_one_in_which_two_rows_now_have_the_same_key` |
 | [K107](K107-an-image-lacked-fts-words.md) | An image from inside a transaction had a malformed FTS index. | fixed | `an_image_from_inside_a_transaction_has_the_words_that_fts_has_yet_to_write`, `a_check_of_an_fts5_table_sees_another_connections_write` |
+| [K113](K113-a-lost-voter-during-a-change-of-voters-closes-the-cell.md) | A cell stayed closed if it lost a voter while another seat's vote was passing on. | fixed | a_cell_of_three_outlives_a_lost_voter_while_another_seats_vote_passes_on, lab/sim/src/tests/parking/struck_swaps.rs; crates/cli/tests/cluster/parking/second_launches.rs |
+| K118 | The journal's `Status` lines disagreed with the known issues. | fixed | None |
 | [K129](K129-a-liar-excused-any-failed-recovery.md) | In the simulator, a lying disk excused any failure of a recovery. | fixed | `a_lost_cell_leaves_the_other_cells_volumes_to_be_checked` |
 | [K130](K130-one-recovery-excused-every-fence.md) | In the simulator, one recovery excused every wrongful fence and unbootable volume. | fixed | `a_recovery_excuses_only_the_fencing_of_its_own_cells_earlier_owners`, `only_its_own_destruction_excuses_a_volume_that_does_not_boot` |
 | [K131](K131-a-dropped-baton-passed-in-most-seeds.md) | In over half of the simulator's seeds, a keeper could drop a voter's baton unseen. | fixed | `a_voters_dropped_baton_is_caught_in_a_run_that_may_lose_its_majority` |
-| [K132](K132-bench-passed-when-a-node-crashed.md) | `bench` exited 0 when a node crashed by itself. | fixed | `a_node_that_has_crashed_by_itself_fails_the_run`, `a_panic_that_a_fault_has_asked_for_is_no_crash` |
+| [K139](K139-tests-had-become-weaker.md), K140 | Tests had become weaker, and CI skipped checks. | fixed | `a_heavy_cell_sends_no_late_copies`, `a_rebuilt_program_takes_over_its_volumes_in_a_cell_of_0_5` |
 | [L20](L20-a-restore-forked-a-volume-that-had-moved-on.md) | `resend --delivered` passed over given-up cells, and could wind a volume back. | fixed | `no_restore_passes_over_a_cell_that_was_given_up` |
+| [L80](L80-a-large-transaction-wedges-a-full-volume.md) | After one large write or a backlog, a disk of three times the data had no room for a checkpoint. A volume that had filled its disk took no deletion. | fixed | `large_transactions_and_long_backlogs_stay_within_the_room`, `a_volume_that_has_filled_its_disk_still_deletes_keys`, `a_database_that_has_filled_its_disk_still_deletes_rows` |
 | [L81](L81-kept-files-are-not-counted.md) | A small volume needed up to 18 MiB more than its room after a crash. | fixed | `a_small_volume_stays_within_its_room_after_a_crash_before_a_removal` |
+| [M50](M50-a-review-never-got-over-four-seconds.md) | Two lying hosts delay `recover` by minutes, whatever --timeout says. | fixed | seats_that_claim_a_majority_and_give_no_proof_get_only_the_timeout, crates/cli/tests/cluster/recovery/one_host.rs |
 | [N03](N03-new-signed-a-name-in-use.md) | `--new` took for new an unbooted name that another directory had entered. | fixed | `a_name_that_another_directory_entered_is_not_new_before_its_first_boot` |
 | [N03](N03-new-signed-a-name-in-use.md), a race | Two directories that had both sent an entry both got the name. | fixed | `of_two_directories_that_both_sent_an_entry_only_one_succeeds` |
 | [N07](N07-a-claim-outranked-a-tombstone.md) | One cell's claim to a lost cell's volume was believed. | fixed | `one_cells_claim_to_a_lost_cells_volume_needs_the_operators_word` |
+| [N09](N09-a-dns-outage-stopped-a-cell.md), the rest | A relay or node that started during an outage of DNS found no peer. | fixed | `nodes_and_relays_start_during_an_outage_of_the_name_server` |
 | [N19](N19-a-second-launch-left-nobody-serving.md) | Two volumes of one user that were given one port both got it. | fixed | `another_volume_is_refused_the_port_before_it_claims`, `confined_services_share_a_port_only_on_one_volume`, `test_only_launches_on_one_volume_share_a_port` |
 | [O60](O60-a-restarted-minority-was-called-a-majority.md) | `status` named a recovery for restarted spares, while a firewall hid the voters. | fixed | `restarted_nodes_call_for_a_recovery_only_if_the_refusing_seats_could_not_serve` |
 | [Q02](Q02-a-late-pending-floor-was-raised-in-silence.md), N04, K08, K33 | A recovery carried out a withdrawn revocation, even one that its holders never saw. | fixed | `but_it_is_not_carried_out_if_it_had_been_withdrawn`, `after_any_withdrawal_a_recovery_waits_for_the_operators_choice` |
 | [S20](S20-a-resumed-node-on-a-full-disk-lost-its-baton.md) | SIGTERM to nodes with full disks halted them, and closed the cell. | fixed | `nodes_whose_disks_are_full_park_and_resume_once_there_is_room` |
 | [S41](S41-a-client-missed-the-floors-of-a-mesh-directory.md) | A client with only the `floors` folder believed a machine whose revocation was pending. | fixed | `the_folder_that_clients_get_has_a_revocation_that_is_only_pending` |
+| [V40](V40-a-seat-counted-on-a-member-that-was-gone.md) | A cell that parked while two seats were changing stayed closed if one old log was unreadable. | fixed | either_of_two_changing_seats_can_do_without_its_old_members_log, lab/sim/src/tests/parking/struck_swaps.rs |
 | [V83](V83-a-parked-majority-is-lost.md) | A late `Forget` erased a voter's baton. | fixed | `a_late_order_to_forget_spares_the_baton_of_a_later_launch` |
 | [W1](W1-an-inner-release-ended-a-failed-transaction.md) | An inner `RELEASE` ended a failed transaction, and its rest was saved. | fixed | `the_release_of_a_refused_savepoint_does_not_end_a_failed_transaction`, `nor_does_that_of_the_savepoint_which_has_failed_it` |
 | [W2](W2-a-backup-had-the-wrong-page-size.md) | A backup succeeded and was corrupt, unless pages had 4,096 bytes. | fixed | `an_image_is_whole_whatever_page_size_its_connection_has_last_seen` |
@@ -130,7 +170,9 @@ Those that are not wholly fixed come first.
 | [W22](W22-a-hung-owner-kept-half-the-connections.md) | After a takeover, the paused owner still got half of all new connections. | fixed | `a_hung_owner_gets_no_connection_once_its_standby_serves`, `the_newest_listener_gets_every_connection` |
 | [W23](W23-datagrams-hid-a-dead-connection.md) | Datagrams hid a dead connection to a gateway, and nothing booted. | fixed | `replies_by_datagram_do_not_keep_an_agent_on_a_dead_connection` |
 | [W24](W24-a-standby-held-removed-files.md) | A standby held its owner's removed files open, which filled the disk. | fixed | `a_standby_keeps_no_file_open_whose_room_its_owner_may_need`, `a_write_waits_for_the_room_of_a_removed_file_that_a_standby_is_reading` |
+| [W24](W24-a-standby-held-removed-files.md), the rest | A standby that was paused within a read kept that file's room. | fixed | `a_standby_that_is_paused_within_a_read_keeps_no_room_but_a_hard_link_keeps_its_data` |
 | [W25](W25-a-strict-umask-stranded-the-standby.md) | `volume promote` under a strict umask failed, and the standby then never took over. | fixed | `a_promotion_can_be_read_by_the_standbys_user_whatever_the_umask` |
+| [W26](W26-a-move-to-a-lost-cell-blocked-its-source.md), the rest | A move to a lost cell kept its alert firing. | fixed | `a_move_to_a_lost_cell_can_be_ended_and_its_volume_stays_out_of_service` |
 | [W27](W27-a-stuck-move-waited-for-an-unrelated-cell.md) | A stuck move waited for an unrelated cell. | fixed | `a_stuck_move_is_finished_while_an_unrelated_cell_is_down` |
 | [W28](W28-a-half-installed-cell-took-volumes.md) | A half-installed cell took volumes. | fixed | `holders_may_enrol_in_copies_of_their_own` |
 | [W30](W30-a-lockout-never-ended-in-a-full-volume.md) | In a full volume, `limiter`'s lockout never ended. | fixed | `a_volume_with_no_room_for_a_timer_still_judges_the_last_attempt_and_ends_each_lockout_in_time` |
@@ -179,6 +221,7 @@ Those that are not wholly fixed come first.
 | [W74](W74-a-busy-timeout-became-zero.md) | A busy timeout with a decimal point waited for nothing. | fixed | `a_busy_timeout_is_the_number_that_its_pragma_shows` |
 | [W75](W75-tiny-chunks-took-much-memory.md) | A body in tiny chunks took 33 times its size in memory. | fixed | `a_body_in_tiny_chunks_takes_little_more_memory_than_its_size` |
 | [W76](W76-a-refused-head-had-no-json.md) | A request whose head was refused got no error in JSON. | fixed | `a_bad_slow_or_huge_request_is_told_why_and_costs_no_attempt` |
+| [W77](W77-a-stall-of-every-disk-caused-an-election.md) | A short stall of the whole network could cause an election. | fixed | `a_short_stall_that_ends_last_on_the_leaders_links_causes_no_election` |
 | [X01](X01-a-recovery-nodes-end-overtook-the-baton.md) | A recovery node's order to end overtook the baton, so the old cell resumed beside its successor. | fixed | `a_recovery_node_ends_a_member_that_parks_while_it_starts` |
 | [X20](X20-an-interrupted-call-kept-some-rows.md) | An interrupted `execute_many` kept some rows, with neither flag. | fixed | `an_interrupt_between_the_writes_of_one_call_rolls_back_the_earlier_ones` |
 | [X21](X21-pythons-attempt-was-not-in-doubt.md) | Python's `Lockout.attempt` spent an attempt, and failed not in doubt. | fixed | `test_a_failure_of_the_volume_while_a_guess_is_judged_is_in_doubt` |
@@ -202,6 +245,7 @@ Those that are not wholly fixed come first.
 | [X63](X63-an-older-launch-gave-a-later-date.md) | Beside the old release, a new pack still answered "not modified". | fixed | `test_a_packed_file_is_no_older_than_its_launch` |
 | [X64](X64-a-packed-file-seemed-outdated.md) | A packed file seemed older than its source. | fixed | `test_a_packed_file_is_no_older_than_its_launch` |
 | [X70](X70-a-node-resumed-on-an-empty-disk.md) | A waiting node resumed on a new, empty disk, and acked beside its old log. | fixed | `a_waiting_launch_does_not_take_a_new_and_empty_disk_for_the_parked_members` |
+| [X71](X71-a-killed-hooks-command-ran-beside-the-next-rollout.md) | A killed hook's command ran on beside the next rollout. | fixed | nor_if_that_command_has_an_input_of_its_own, crates/cli/tests/cluster/placement/rolling.rs |
 | [X72](X72-a-node-parked-with-a-deleted-log.md) | A node parked with a log that had just been deleted (caused by the fix of S20). | fixed | `a_check_finds_deleted_segments_whether_or_not_the_disk_has_failed` |
 | [X80](X80-one-lost-floor-locked-other-keys-out.md) | One offline floor that lost its number locked every weaker key out. | fixed | `an_offline_key_that_loses_twice_holds_back_only_the_taker_until_it_gives_an_order` |
 | [X81](X81-a-refused-twin-took-every-number.md) | A leaked key took every number by giving the same order first. | fixed | `a_key_cannot_put_off_its_retirement_by_giving_that_order_first` |
@@ -236,38 +280,100 @@ Those that are not wholly fixed come first.
 | [X122](X122-a-limited-keys-lost-volume-was-called-new.md) | A limited key's lost volume was called new. | fixed | `a_limited_keys_program_compares_its_disk_once_the_cell_awaits_entries` |
 | [X123](X123-a-slow-lookup-failed-the-first-query.md) | With a slow name server, each launch's first query of the time failed. | fixed | `a_query_of_the_time_waits_for_a_first_lookup_that_it_needs` |
 | [X124](X124-new-refused-a-name-that-it-had-created.md) | `--new` refused a name that it had itself created. | fixed | `two_jobs_in_one_directory_may_share_a_name` |
-| [X125](X125-a-relay-lost-sight-of-a-replaced-directory.md) | A relay whose directory was replaced loaded a half-copied config. | fixed | `it_follows_a_directory_that_is_replaced` |
+| [X125](X125-a-relay-lost-sight-of-a-replaced-directory.md) | A relay whose directory was replaced loaded a half-copied config. | fixed | `a_cell_is_added_and_taken_away` |
 | [X130](X130-status-wiped-a-pending-revocation.md) | `status` wiped a pending revocation from a new copy of `floors` in an older mesh directory. | fixed | `the_folder_that_clients_get_has_a_revocation_that_is_only_pending` |
 | [X131](X131-a-stuck-output-kept-a-service-from-serving.md) | An HTTPS standby whose standard output was stuck claimed the volume, and never served. | fixed | `a_successor_serves_though_nobody_reads_its_output` |
 | [X132](X132-a-strangers-headers-took-much-memory.md) | A stranger's head of empty headers took 25 times its size in memory. | fixed | `a_bad_slow_or_huge_request_is_told_why_and_costs_no_attempt` |
+| [X132](X132-a-strangers-headers-took-much-memory.md), W76, the rest | A caller's empty headers took much memory; a bad head after HTTP/1.0 got no JSON. | fixed | `a_callers_empty_headers_take_little_memory`, `a_bad_head_after_a_request_in_http_1_0_is_told_why` |
 | [X133](X133-a-mixed-deletion-waited-for-a-checkpoint.md) | While no checkpoint fitted, a deletion still failed if it named an absent key or left a tombstone. | fixed | `keys_can_be_deleted_while_no_checkpoint_fits` |
 | [X134](X134-a-repair-in-place-filled-holes.md) | A file in doubt that had a hole could not be repaired on a disk with little room. | fixed | `a_file_in_doubt_needs_no_room_for_its_holes` |
+| [X135](X135-touch-ends-an-owner-of-a-huge-file.md) | `touch` on an earlier launch's huge or open file ended a bare owner, and damage that kept its date went unseen. | fixed | `an_owner_goes_on_when_an_earlier_launchs_huge_file_is_touched` |
 | [X140](X140-a-waiver-gave-up-a-successor-that-served.md) | `recover --waiver` gave up a successor that had served. | fixed | `a_waiver_does_not_give_up_a_successor_that_has_served` |
 | [X141](X141-an-older-log-stopped-a-lossless-successor.md) | A returned seat's older log was said to hold more than a lossless successor. | fixed | `an_older_log_that_returns_does_not_stop_a_successor_that_lacks_nothing` |
-| [X142](X142-a-refused-successor-was-adopted.md) | With a node down, `recover` went on from the lossy successor that it had just refused. | fixed | `a_refused_successor_stays_refused_while_the_nodes_are_down` |
+| [X142](X142-a-refused-successor-was-adopted.md) | A first `recover` with nodes down goes on from a successor that lacks writes. | fixed | a_first_run_with_the_nodes_down_does_not_go_on_from_a_confirmed_successor, crates/cli/tests/cluster/recovery/late_logs.rs |
 | [X143](X143-a-new-draft-voided-an-objection.md) | A new draft of a disproved plan voided the objection to it. | fixed | `a_seat_that_has_stopped_a_plan_stops_the_next_if_its_disk_is_gone_again` |
 | [X144](X144-another-cells-recovery-passed-a-withdrawal.md) | Another cell's recovery carried out a withdrawn revocation. | fixed | `a_recovery_stops_at_a_revocation_that_was_withdrawn_in_another_cell` |
 | [X145](X145-a-draft-outlived-a-merged-withdrawal.md) | A saved draft carried out a revocation whose withdrawal had been merged. | fixed | `and_in_one_that_merges_the_withdrawal_after_its_draft` |
+| [X146](X146-boots-hang-beside-two-survivors.md) | Beside two nodes that had outlived a recovery, some boots hung until their timeout. | fixed | `a_boot_that_has_seen_the_successors_activation_takes_no_further_welcome_from_a_survivor`, `nodes_that_have_outlived_a_recovery_get_no_hello_while_the_successor_serves` |
 | [X150](X150-a-replaced-node-on-a-hung-disk-kept-its-ports.md) | A node that a spare had replaced kept its ports while its disk hung. | fixed | none in the project (needs a frozen file system) |
+| [X151](X151-a-keeper-that-stops-beside-a-hung-disk-blocks-the-next.md) | A keeper that was stopped beside a hung disk never ended. | fixed | a_keeper_that_is_stopped_beside_a_hung_disk_makes_way_for_the_next, crates/cli/tests/cluster/parking/disks.rs (root, fsfreeze) |
 | [X152](X152-a-node-resumed-on-a-copy-beside-its-old-log.md) | A waiting node resumed on a copy of its log, and acked beside the old one. | fixed | `a_waiting_launch_that_resumes_on_a_copy_deletes_the_log_on_the_disk_that_it_left` |
+| [X153](X153-a-stall-of-every-disk-can-end-in-an-election.md) | A stall of every disk could cause an election as it ended. | fixed | `a_stall_of_every_disk_keeps_a_leader_whose_disk_comes_back_last` |
 | [X160](X160-deleting-a-duplicate-corrupted-its-index.md) | Deleting one of two rows that share a key in a mended index corrupted it. | fixed | `an_index_with_duplicates_outlasts_a_rename_and_the_deletion_of_either_row` |
-| [X161](X161-a-release-that-the-mesh-failed-counted.md) | An inner `RELEASE` that the mesh had failed counted, so its retry ended the outer transaction. | fixed | `outside_a_pipe_no_release_ends_a_failed_transaction_that_has_nested_its_name` |
+| [X161](X161-a-release-that-the-mesh-failed-counted.md) | An inner `RELEASE` that the mesh had failed counted, so its retry ended the outer transaction. | fixed | `no_release_ends_a_failed_transaction_that_has_nested_its_name` |
 | [X162](X162-a-reader-hid-duplicates-during-the-mending.md) | A reader that connected during the mending marked an index as free of duplicates. | fixed | `a_reader_that_connects_during_the_mending_does_not_hide_its_duplicates` |
 | [X163](X163-a-rename-brought-back-an-avoided-index.md) | Renaming a table brought back its avoided index. | fixed | `an_index_with_duplicates_outlasts_a_rename_and_the_deletion_of_either_row` |
+| [X164](X164-readers-wait-beside-an-index-whose-function-fails.md) | Beside an index whose function keeps failing, a reader waits for the lock. | fixed | a_reader_waits_for_no_writer_beside_an_index_whose_function_keeps_failing, crates/sqlite/tests/sealed/other_versions.rs |
 | [X165](X165-a-mended-database-stopped-deferring-keys.md) | A database that was once mended switched `defer_foreign_keys` off. | fixed | `a_look_at_a_mended_database_leaves_foreign_keys_deferred` |
-| [X166](X166-a-release-that-a-script-skipped-counted.md) | A `RELEASE` that a failed script had skipped counted, so a clean-up ended the outer transaction. | fixed | `outside_a_pipe_no_release_ends_a_failed_transaction_that_has_nested_its_name` |
+| [X166](X166-a-release-that-a-script-skipped-counted.md) | A `RELEASE` that a failed script had skipped counted, so a clean-up ended the outer transaction. | fixed | `no_release_ends_a_failed_transaction_that_has_nested_its_name` |
 | [X167](X167-a-long-name-failed-a-loads-commit.md) | In a database with a very long name, a load that also freed pages failed at its commit. | fixed | `the_keys_of_a_long_name_do_not_fail_a_load_that_rewrites_its_rows` |
 | [X170](X170-queries-of-the-time-kept-each-other-open.md) | While two names failed to resolve, queries of the time kept each other open. | fixed | `a_query_of_the_time_waits_for_no_other_lookup` |
 | [X171](X171-a-lockout-waited-for-a-needless-lookup.md) | After a lost datagram, a lockout waited for a lookup that the quorum did not need. | fixed | `a_query_of_the_time_waits_for_no_other_lookup` |
 | [X172](X172-orders-round-a-lost-number-locked-a-key-out.md) | A key with an order on each side of a lost number was locked out. | fixed | `a_key_with_orders_on_both_sides_of_a_lost_number_is_not_held_back` |
 | [X190](X190-the-order-of-constraints-hid-a-generated-column.md) | With `UNIQUE` before `NOT NULL` or `AS`, deleting a duplicate still corrupted a mended index. | fixed | `an_index_with_duplicates_outlasts_a_rename_and_the_deletion_of_either_row` |
+| [X191](X191-a-reused-savepoint-needs-a-rollback.md) | A failed outermost RELEASE needs a ROLLBACK after an inner savepoint of that name has finished. | fixed | an_inner_savepoint_that_was_released_in_time_lets_the_outermost_end_a_failed_transaction, same file |
 | [X192](X192-advice-that-could-not-be-followed.md) | The manual said to correct rows that cannot be changed. | fixed | None, since only the manual changed |
 | [X193](X193-a-refusal-named-the-wrong-cell.md) | A recovery's refusal named the wrong cell. | fixed | `a_recovery_stops_at_a_revocation_that_was_withdrawn_in_another_cell` |
 | [X194](X194-a-slow-lookup-beside-a-dead-server.md) | With one time server down, a slow lookup of another failed each launch's first query. | fixed | `a_query_of_the_time_waits_for_a_first_lookup_that_it_needs` |
 | [X196](X196-a-repeated-release-in-a-pipe-saved-half.md) | In the sample `sql`, a repeated inner `RELEASE` saved half a transaction. | fixed | `a_release_that_the_program_has_seen_fail_leaves_its_savepoint` |
 | [X200](X200-a-waiver-went-back-and-forth.md) | `recover --waiver` went back and forth between two identities for ever. | fixed | `a_waiver_keeps_that_successor_if_the_old_logs_then_give_no_plan_as_good` |
+| [X201](X201-apply-carries-out-a-deleted-revocation.md) | `recover apply` carries out a withdrawn revocation whose file is deleted. | fixed | and_in_one_that_merges_the_withdrawal_after_its_draft, crates/cli/tests/cluster/recovery/spent_orders.rs |
+| [X202](X202-a-doubt-stays-on-file.md) | A doubt of a successor stays on file though nothing is lost. | fixed | no_course_drops_a_write_that_was_on_offer_or_doubts_a_sound_successor, crates/succession/tests/unfinished_model/mod.rs |
 | [X203](X203-a-waiver-went-back-to-less.md) | `recover --waiver` gave up a lossless successor for old logs that held less. | fixed | `a_waiver_keeps_that_successor_if_the_old_logs_then_give_no_plan_as_good` |
+| [X210](X210-a-repeated-write-and-release-save-half.md) | In the sample `sql`, a repeated write and inner RELEASE save half a transaction. | fixed | a_repeated_inner_step_lets_no_later_write_commit, crates/sqlite/tests/sealed/transactions.rs; and the seeded stories.rs |
+| [X230](X230-the-tools-counted-the-foundings-voters.md) | After `order voters`, status and recover misjudge a parked cell. | fixed | two_parked_voters_are_no_majority_of_a_cell_that_has_grown, crates/cli/tests/cluster/parking/recoveries.rs |
+| [X231](X231-a-halt-believed-a-stale-count-of-voters.md) | A halt exits 0 on a stale survivor's count of voters. | fixed | one_survivors_count_of_five_voters_does_not_make_two_silent_seats_a_minority, crates/cli/tests/cluster/recovery/halts.rs |
+| [X232](X232-a-member-parked-on-a-full-disk-showed-as-down.md) | A seat that was parked on a full disk showed as down, and recover did not refuse. | fixed | members_that_wait_for_room_are_shown_as_parked_and_are_not_recovered, crates/cli/tests/cluster/parking/disks.rs |
+| [X233](X233-a-restart-forgot-the-disk-that-a-waiting-node-had-left.md) | A restart made a waiting node forget the disk that it had left, so it acked beside its old log. | fixed | so_does_a_later_launch_on_that_copy, crates/cli/tests/cluster/parking/disks.rs |
+| [X234](X234-a-replaced-voter-was-counted.md) | `recover` counts a replaced voter. | fixed | a_voter_that_was_replaced_unawares_makes_no_majority_with_a_parked_one, crates/cli/tests/cluster/parking/recoveries.rs |
+| [X235](X235-a-halt-excused-a-node-that-had-just-joined.md) | A halt exits 0 though a node that had just joined refused it. | fixed | a_node_that_joins_between_its_status_and_the_order_is_not_called_empty, crates/cli/tests/cluster/recovery/halts.rs |
+| [X240](X240-django-6s-bulk-calls-failed-in-a-closure.md) | Django 6's bulk calls failed inside `transact`. | fixed | `test_djangos_bulk_calls_work_in_a_closure_though_it_would_ask_for_a_limit` |
+| [X241](X241-a-hooks-failure-said-that-nothing-was-saved.md) | A commit hook's failure said that nothing was saved. | fixed | `test_a_hook_that_fails_after_the_commit_does_not_say_that_nothing_was_saved` |
+| [X242](X242-a-stall-ended-sqlalchemys-autocommit.md) | After a stall, writes on a SQLAlchemy `AUTOCOMMIT` engine succeeded and were not saved. | fixed | `test_sqlalchemy_changes_a_connections_isolation_without_the_mesh` |
+| [X243](X243-a-stall-emptied-sqlalchemys-pool.md) | With SQLAlchemy 2.0, a stall emptied the pool for good. | fixed | `test_sqlalchemy_changes_a_connections_isolation_without_the_mesh` |
+| [X244](X244-sqlalchemy-hid-a-doubt.md) | After a takeover, SQLAlchemy reported a saved write as not in doubt. | fixed | `test_sqlalchemy_changes_a_connections_isolation_without_the_mesh` |
+| [X245](X245-a-stall-in-a-migration-left-foreign-keys-off.md) | A stall during Django's `migrate` left foreign keys off, or the connection stuck. | fixed | `test_django_is_as_before_once_an_outage_has_failed_a_migration` |
+| [X246](X246-after-a-busy-migration-nothing-was-saved.md) | After `migrate` had met a busy lock, that thread's writes succeeded and none was saved. | fixed | `test_so_it_is_once_a_lock_has_failed_one` |
+| [X247](X247-a-stall-turned-djangos-json-off.md) | A stall or a busy lock turned Django's JSON support off. | fixed | `test_django_takes_no_lock_for_a_lack_of_json` |
+| [X250](X250-an-install-carried-out-a-withdrawn-revocation.md) | The second `cell install`, and `machine enrol`, carried out a withdrawn order. | fixed | `no_later_install_or_enrolment_carries_out_a_withdrawn_order` |
+| [X251](X251-give-up-forgot-a-withdrawal.md) | `cell give-up` forgot a withdrawal, and the next cell inherited the revocation. | fixed | `a_new_cell_waits_at_a_revocation_that_was_withdrawn_in_a_given_up_one` |
+| [X252](X252-a-rollout-passed-over-a-cell.md) | rollout exited 0 from a directory that lacked a cell. | fixed | all_cells_are_not_called_recovered_from_a_directory_that_lacks_one, crates/cli/tests/cluster/recovery/bundles.rs |
+| [X253](X253-a-lone-cells-revocation-missed-a-merged-cell.md) | A lone cell's pending revocation never reached a cell that was merged in. | fixed | `a_lone_cells_revocation_reaches_a_cell_that_is_merged_in_later` |
+| [X260](X260-a-narrow-rows-deletion-was-refused.md) | On a nearly full disk, the deletion of a narrow row was refused. | fixed | `so_does_one_that_updates_have_filled_and_whose_rows_are_narrow` |
+| [X261](X261-a-small-volume-spent-the-room-for-deletions.md) | A small volume spent the room for deletions on puts. | fixed | `only_a_deletion_is_acked_on_a_disk_that_is_nearly_full` |
+| [X262](X262-roots-blocks-counted-as-full.md) | A program of root's failed its writes, though it could use ext4's reserved blocks. | fixed | `root_may_use_the_blocks_that_ext4_keeps_for_it` |
+| [X263](X263-updates-took-the-room-for-deletions.md) | SQL updates used up the room for deletions. | fixed | `so_does_one_that_updates_have_filled_and_whose_rows_are_narrow` |
+| [X264](X264-xfs-preallocation-counted-as-full.md) | On XFS, the room for deletions ended a program that had three times its data. | fixed | `root_may_use_the_blocks_that_ext4_keeps_for_it` |
+| [X266](X266-a-plain-commits-hook-said-rolled-back.md) | A hook of SQLAlchemy's plain `commit` still failed as `rolled_back`. | fixed | `test_a_hook_that_fails_after_the_commit_does_not_say_that_nothing_was_saved` |
+| [X267](X267-a-hung-owner-kept-its-files-room.md) | A hung owner kept the room of removed files, and its successors failed with `io`. | fixed | `a_hung_owner_keeps_no_room_of_the_files_that_its_successor_removes` |
+| [X271](X271-status-said-resuming-while-the-second-launch-lacked-its-log.md) | status said "is resuming" while the second launch lacked its log. | fixed | status_says_what_a_seat_lacks_that_was_restarted_on_an_empty_disk, crates/cli/tests/cluster/parking/second_launches.rs |
+| [X280](X280-the-only-copy-in-a-successor-was-passed-over.md) | `recover` passes over a half confirmed successor that alone has a write. | fixed | an_unconfirmed_successor_that_alone_has_a_write_is_not_passed_over, crates/cli/tests/cluster/recovery/late_logs.rs |
+| [X281](X281-a-later-draft-filed-no-objection.md) | A log that only a later draft has read does not stop a lossy successor. | fixed | a_log_that_only_a_later_draft_has_seen_still_stops_a_successor, same file |
+| [X282](X282-going-on-carried-out-a-withdrawn-revocation.md) | Going on from a successor carries out its withdrawn revocation. | fixed | and_in_one_that_merges_it_before_the_confirmation, crates/cli/tests/cluster/recovery/spent_orders.rs |
+| [X283](X283-a-stall-at-a-migrations-commit-broke-migrate.md) | A stall at a migration's commit made Django's `migrate` fail at every later launch. | fixed | `test_a_migration_and_its_record_are_one_commit` |
+| [X284](X284-a-stall-left-constraint-checks-off.md) | A stall as Django entered `constraint_checks_disabled` left foreign keys off. | fixed | `test_django_is_as_before_once_an_outage_has_failed_a_migration` |
+| [X285](X285-a-pipes-inner-release-did-not-count.md) | In a pipe, a released inner savepoint still needs a ROLLBACK. | fixed | an_inner_release_in_a_pipe_counts_unless_the_gate_fails_it, crates/sqlite/tests/sealed/transactions.rs |
+| [X286](X286-a-panic-that-a-kill-overtook.md) | In `bench`, a panic that a kill overtook excused a real crash. | fixed | `a_panic_that_a_kill_overtakes_excuses_no_crash` |
+| [X290](X290-a-lone-cells-floor-missed-a-merged-cell.md) | A lone cell's pending floor for all cells missed a merged cell. | fixed | `a_lone_cells_revocation_reaches_a_cell_that_is_merged_in_later` |
+| [X293](X293-a-cached-address-displaced-a-link.md) | A cached address displaced a relay's working link. | fixed | `an_address_on_file_displaces_no_link` |
+| [X294](X294-clients-of-0-5-missed-what-status-added.md) | Clients of 0.5 missed the revocation that `status` added. | fixed | `clients_get_a_revocation_that_every_cell_has_and_the_directory_lacks` |
+| [X302](X302-an-owner-listed-files-that-it-had-retired.md) | Another's boot made a bare owner list files that it had retired. | fixed | `an_owner_keeps_just_the_files` |
+| [X307](X307-a-damaged-checkpoint-replaced-sound-files.md) | Without fanotify, an owner removed its sound files for a damaged checkpoint. | fixed | `no_file_is_removed_for_a_checkpoint_with_damage_that_was_not_reported` |
+| [X310](X310-an-empty-disk-got-no-list-of-left-disks.md) | A waiting node that got an empty disk, and was restarted before the copy, forgot the old disk. | fixed | so_does_a_later_launch_on_that_copy, crates/cli/tests/cluster/parking/disks.rs |
+| [X311](X311-go-on-from-never-finished.md) | `recover` never finishes while it has --go-on-from. | fixed | an_unconfirmed_successor_that_alone_has_a_write_is_not_passed_over, crates/cli/tests/cluster/recovery/late_logs.rs |
+| [X312](X312-a-stale-count-made-a-lost-cell-look-resumable.md) | A survivor that missed `order voters 5` makes a lost cell look resumable. | fixed | nor_does_one_that_has_missed_the_growth_of_its_cell, crates/cli/tests/cluster/parking/recoveries.rs |
+| [X313](X313-a-failing-disk-counted-as-taken-out.md) | A left disk that gave I/O errors counted as taken out. | fixed | no_launch_starts_while_that_disk_gives_errors, crates/cli/tests/cluster/parking/disks.rs |
+| [X314](X314-a-hook-that-trapped-its-signal-freed-the-lock.md) | A killed hook that trapped the signal freed the rollout's lock. | fixed | nor_if_the_hook_traps_the_signal, crates/cli/tests/cluster/placement/rolling.rs |
+| [X315](X315-a-node-of-0-5-was-not-started-again-on-a-full-disk.md) | With an image of 0.5, the new supervisor exited on a full disk (caused by X232's fix). | fixed | a_node_that_exits_on_a_full_disk_is_launched_again_once_there_is_room, crates/cli/tests/cluster/node/disks.rs |
+| [X320](X320-an-asyncio-scripts-page-size-was-still-ignored.md) | An asyncio script's page_size is ignored. | fixed | test_a_script_sets_the_layout_of_a_new_database, bindings/tests/sqlite/test_asyncio_sql.py |
+| [X321](X321-a-busy-threw-away-acks.md) | After one "busy", a program threw away the acks under way. D05's fix caused it. | fixed | `an_ack_that_is_under_way_still_counts_after_a_resend_has_been_dated` |
+| [X340](X340-ctrl-c-ends-the-watcher.md) | Ctrl-C at `rollout` frees its lock beside a hook's background command. | fixed | a_watcher_outlasts_ctrl_c_and_holds_no_pipe_of_the_rollout, crates/cli/tests/cluster/placement/rolling.rs |
+| [X341](X341-the-watcher-holds-the-rollouts-pipe.md) | After a failed hook, a pipe from `rollout` stays open. | fixed | a_watcher_outlasts_ctrl_c_and_holds_no_pipe_of_the_rollout, crates/cli/tests/cluster/placement/rolling.rs |
 | [Y01](Y01-an-asyncio-script-ignored-foreign-keys.md) | An `asyncio` script's `PRAGMA foreign_keys` was ignored, so a migration deleted rows. | fixed | `test_a_script_sets_foreign_keys_at_its_ends_or_is_refused` |
 | [Y02](Y02-a-packed-file-passed-for-missing.md) | Under a limit on file sizes, a packed file passed for a missing one. | fixed | `test_a_packed_file_never_passes_for_a_missing_one` |
 | [Y10](Y10-a-killed-recovery-left-its-cell-untagged.md) | A `recover` that was killed just before it tagged the successor then said that nothing was left. | fixed | `a_successor_is_asked_about_its_tag_before_its_plan_is_removed` |
 | [Y20](Y20-a-failed-fetch-dropped-the-other-rows.md) | After a row that could not be decoded, a cursor dropped the rest. | fixed | `test_each_program_ends_as_it_does_with_sqlite3` |
+| [Y61](Y61-the-floors-for-clients-lacked-a-revocation.md) | The floors for clients lacked a revocation that every cell enforces. | fixed | `clients_get_a_revocation_that_every_cell_has_and_the_directory_lacks` |
+| [Y62](Y62-a-drain-changed-the-rule-of-recovery.md) | A drain moved volumes into a cell that forbids recovery. | fixed | `no_plan_changes_a_volumes_rule_of_recovery_unless_the_cell_is_named` |
+| [Y70](Y70-a-joiner-was-evicted-for-a-dead-voter.md) | A joiner was dismissed for a voter that had just stopped. | fixed | `a_joiner_stays_though_most_voters_have_not_yet_missed_its_predecessor` |
+| [Y71](Y71-a-keepers-hang-up-stopped-a-recovery-node.md) | A recovery node gave up when its keeper hung up. | fixed | `a_keeper_that_exits_with_a_call_in_its_queue_counts_as_gone` |
