@@ -102,12 +102,12 @@ Those that are not wholly fixed come first.
 | [X344](X344-a-closed-mount-point-keeps-a-seat-down.md) | A mount point that the service may not read keeps a seat down after the unmount. | fixed in words only (the advice now works; the behaviour stays) | none |
 | [X345](X345-a-wrong-id-asks-to-end-a-confirmed-successor.md) | With a wrong id, --go-on-from asks to end a confirmed successor's nodes. | not reached (came at 12:45) | none |
 | [X350](X350-a-draft-of-two-files-acked-damage.md) | A draft of two files again acked damaged bytes. | fixed by undoing X330's fix | its script only |
-| [X351](X351-a-stale-mark-widened-an-order.md) | A stale mark widened a later order for one cell to all. | fixed (no tester) | `no_old_note_or_mark_of_a_lone_cell_changes_a_later_order` |
-| [X352](X352-machine-enrol-took-a-floor-that-one-cell-withdrew.md) | `machine enrol` took a signer floor that one of two cells had withdrawn. | fixed (no tester) | `no_later_install_or_enrolment_carries_out_a_withdrawn_order` |
-| [X353](X353-a-relay-left-its-link-for-a-dead-name.md) | A relay left its link for a name that no longer resolved. | fixed, unless the lookup hangs (no tester) | `a_name_whose_last_lookup_failed_is_not_ready_to_replace_a_link` |
+| [X353](X353-a-relay-left-its-link-for-a-dead-name.md) | A relay left its link for a name that no longer resolved. | fixed, unless the lookup hangs | `a_name_whose_last_lookup_failed_is_not_ready_to_replace_a_link` |
 | [X354](X354-a-relay-kept-dropped-seats.md) | A relay kept dropped seats if its config was mounted or linked. | fixed (by undoing X173's fix) | None |
 | [X360](X360-a-purge-and-an-update-filled-the-disk.md) | Updates beside a `DELETE` of no row used up the room for deletions. | fixed by undoing | `known_issue_a_deletion_beside_an_update_is_refused` |
 | [X361](X361-a-hook-that-raised-puts-others-in-doubt.md) | After a SQLAlchemy hook has raised, other sessions' failures are in doubt. | not reached | `test_known_issue_nor_does_it_put_other_sessions_in_doubt` |
+| [X370](X370-a-hooks-daemon-holds-up-a-rollout.md) | After Ctrl-C, a daemon that the hook started holds up the next rollout. | a cost of X340's fix | None |
+| [X371](X371-sigterm-to-a-rollouts-group-frees-its-lock.md) | SIGTERM to a rollout's process group frees its lock beside a hook's command. | not reached | None |
 | [Y60](Y60-give-up-called-a-parked-cell-lost.md) | `cell give-up --lost` accepted a cell whose voters were all parked. | fixed where a node runs (stopped nodes look dead; see its file) | `nor_is_one_whose_voters_are_parked` |
 | [A38](A38-a-weak-key-takes-every-order-number.md) | A leaked key took every order number, under a fast clock or from an offline key. | fixed | `a_leader_with_a_fast_clock_lets_no_weaker_key_take_every_number` |
 | [A40](A40-a-leaked-key-uses-up-every-revocation.md) | A new cell could be born with no room for a revocation. | fixed | `a_new_key_can_revoke_machines_in_a_cell_that_inherited_from_two_filled_ones` |
@@ -126,7 +126,7 @@ Those that are not wholly fixed come first.
 | [K106](K106-queries-used-an-index-that-was-not-mended.md) | Queries used an old index that could not be made right. | fixed | `no_query_uses_an_index_that_could_not_be_checked`, `nor_a_unique_one_in_which_two_rows_now_have_the_same_key` |
 | [K107](K107-an-image-lacked-fts-words.md) | An image from inside a transaction had a malformed FTS index. | fixed | `an_image_from_inside_a_transaction_has_the_words_that_fts_has_yet_to_write`, `a_check_of_an_fts5_table_sees_another_connections_write` |
 | [K113](K113-a-lost-voter-during-a-change-of-voters-closes-the-cell.md) | A cell stayed closed if it lost a voter while another seat's vote was passing on. | fixed | a_cell_of_three_outlives_a_lost_voter_while_another_seats_vote_passes_on, lab/sim/src/tests/parking/struck_swaps.rs; crates/cli/tests/cluster/parking/second_launches.rs |
-| K118 | The journal's `Status` lines disagreed with the known issues. | fixed | None |
+| [K118](K118-status-lines-were-untrue.md) | The journal's `Status` lines disagreed with the known issues. | fixed | None |
 | [K129](K129-a-liar-excused-any-failed-recovery.md) | In the simulator, a lying disk excused any failure of a recovery. | fixed | `a_lost_cell_leaves_the_other_cells_volumes_to_be_checked` |
 | [K130](K130-one-recovery-excused-every-fence.md) | In the simulator, one recovery excused every wrongful fence and unbootable volume. | fixed | `a_recovery_excuses_only_the_fencing_of_its_own_cells_earlier_owners`, `only_its_own_destruction_excuses_a_volume_that_does_not_boot` |
 | [K131](K131-a-dropped-baton-passed-in-most-seeds.md) | In over half of the simulator's seeds, a keeper could drop a voter's baton unseen. | fixed | `a_voters_dropped_baton_is_caught_in_a_run_that_may_lose_its_majority` |
@@ -369,6 +369,8 @@ Those that are not wholly fixed come first.
 | [X321](X321-a-busy-threw-away-acks.md) | After one "busy", a program threw away the acks under way. D05's fix caused it. | fixed | `an_ack_that_is_under_way_still_counts_after_a_resend_has_been_dated` |
 | [X340](X340-ctrl-c-ends-the-watcher.md) | Ctrl-C at `rollout` frees its lock beside a hook's background command. | fixed | a_watcher_outlasts_ctrl_c_and_holds_no_pipe_of_the_rollout, crates/cli/tests/cluster/placement/rolling.rs |
 | [X341](X341-the-watcher-holds-the-rollouts-pipe.md) | After a failed hook, a pipe from `rollout` stays open. | fixed | a_watcher_outlasts_ctrl_c_and_holds_no_pipe_of_the_rollout, crates/cli/tests/cluster/placement/rolling.rs |
+| [X351](X351-a-stale-mark-widened-an-order.md) | A stale mark widened a later order for one cell to all. | fixed | `no_old_note_or_mark_of_a_lone_cell_changes_a_later_order` |
+| [X352](X352-machine-enrol-took-a-floor-that-one-cell-withdrew.md) | `machine enrol` took a signer floor that one of two cells had withdrawn. | fixed | `no_later_install_or_enrolment_carries_out_a_withdrawn_order` |
 | [Y01](Y01-an-asyncio-script-ignored-foreign-keys.md) | An `asyncio` script's `PRAGMA foreign_keys` was ignored, so a migration deleted rows. | fixed | `test_a_script_sets_foreign_keys_at_its_ends_or_is_refused` |
 | [Y02](Y02-a-packed-file-passed-for-missing.md) | Under a limit on file sizes, a packed file passed for a missing one. | fixed | `test_a_packed_file_never_passes_for_a_missing_one` |
 | [Y10](Y10-a-killed-recovery-left-its-cell-untagged.md) | A `recover` that was killed just before it tagged the successor then said that nothing was left. | fixed | `a_successor_is_asked_about_its_tag_before_its_plan_is_removed` |

@@ -13,3 +13,5 @@ Found by: a tester of the last fixes. The fix of X330 caused it.
 **Test.** The tester's script. The project's test of X303 covers only a draft of one file.
 
 **Cost.** X330 is open again.
+
+**What its tester tried.** The first script, which passes while fanotify has a group free.

@@ -10,3 +10,5 @@ Found by: the second tester of the fixes to cells
 **Fix.** An order that makes the file anew removes the mark first. A merge that brings the file back does not. No tester has tried it.
 
 **Test.** `no_old_note_or_mark_of_a_lone_cell_changes_a_later_order`.
+
+**What its tester tried.** The first script, which passes.

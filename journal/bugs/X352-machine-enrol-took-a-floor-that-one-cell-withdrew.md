@@ -10,3 +10,5 @@ Found by: the second tester of the fixes to cells
 **Fix.** That exception holds only for a lone cell. With several, an old note asks for the order to be given again. No tester has tried it.
 
 **Test.** `no_later_install_or_enrolment_carries_out_a_withdrawn_order`.
+
+**What its tester tried.** The first script, which passes.

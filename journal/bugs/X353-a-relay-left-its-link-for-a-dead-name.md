@@ -10,3 +10,5 @@ Found by: the second tester of the fixes to cells
 **Fix.** It is ready only if its last lookup succeeded. A lookup that hangs still leaves it ready. No tester has tried it.
 
 **Test.** `a_name_whose_last_lookup_failed_is_not_ready_to_replace_a_link`.
+
+**What its tester tried.** The first script, which passes.

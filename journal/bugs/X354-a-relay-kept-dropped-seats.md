@@ -8,3 +8,5 @@ Found by: the second tester of the fixes to cells
 **Cause.** The relay saw no event for such a file, and so took it for unfinished.
 
 **Fix.** That attempt was undone. It has no test of its own.
+
+**What its tester tried.** The first script, which passes.

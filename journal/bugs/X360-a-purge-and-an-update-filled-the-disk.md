@@ -13,3 +13,5 @@ Found by: the tester of joiners. The fix of X331 caused it.
 **Test.** `known_issue_a_deletion_beside_an_update_is_refused` shows that such a transaction is refused.
 
 **Cost.** X331 is open.
+
+**What its tester tried.** The first script, which passes.
