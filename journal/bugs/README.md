@@ -379,3 +379,4 @@ Those that are not wholly fixed come first.
 | [Y62](Y62-a-drain-changed-the-rule-of-recovery.md) | A drain moved volumes into a cell that forbids recovery. | fixed | `no_plan_changes_a_volumes_rule_of_recovery_unless_the_cell_is_named` |
 | [Y70](Y70-a-joiner-was-evicted-for-a-dead-voter.md) | A joiner was dismissed for a voter that had just stopped. | fixed | `a_joiner_stays_though_most_voters_have_not_yet_missed_its_predecessor` |
 | [Y71](Y71-a-keepers-hang-up-stopped-a-recovery-node.md) | A recovery node gave up when its keeper hung up. | fixed | `a_keeper_that_exits_with_a_call_in_its_queue_counts_as_gone` |
+| [Y72](Y72-sigabrt-reached-the-thread-that-parks.md) | A node did not park if SIGABRT reached its stopping thread. | fixed | `so_does_one_whose_sigabrt_reaches_the_thread_that_parks` |

@@ -1,5 +1,6 @@
 //! How a signal, or a thread that cannot go on, asks the node to stop.
 
+use rustix::thread::gettid;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::low_level;
 use std::io::{self, Read, Write};
@@ -18,6 +19,8 @@ pub struct StopRequest {
     rung: UnixStream,
     signal: Arc<AtomicUsize>,
     exit_code: AtomicI32,
+    /// The id of the thread that stops the node.
+    waiter: AtomicI32,
 }
 
 impl StopRequest {
@@ -28,11 +31,23 @@ impl StopRequest {
             signal_hook::flag::register_usize(number, signal.clone(), number as usize)?;
             low_level::pipe::register(number, bell.try_clone()?)?;
         }
-        Ok(REQUEST.get_or_init(|| Self { bell, rung, signal, exit_code: 0.into() }))
+        Ok(REQUEST.get_or_init(|| Self {
+            bell,
+            rung,
+            signal,
+            exit_code: 0.into(),
+            waiter: 0.into(),
+        }))
     }
 
     pub fn wait(&self) {
+        self.waiter.store(gettid().as_raw_pid(), SeqCst);
         (&self.rung).read_exact(&mut [0]).expect("the bell is never dropped");
+    }
+
+    fn ring(&self, exit_code: i32) {
+        self.exit_code.compare_exchange(0, exit_code, SeqCst, SeqCst).ok();
+        (&self.bell).write_all(&[0]).ok();
     }
 
     pub fn signal(&self) -> Option<i32> {
@@ -48,8 +63,7 @@ impl StopRequest {
 /// Stops the node, with an exit code other than zero.
 pub fn stop_with(exit_code: i32) -> ! {
     if let Some(request) = REQUEST.get() {
-        request.exit_code.compare_exchange(0, exit_code, SeqCst, SeqCst).ok();
-        (&request.bell).write_all(&[0]).ok();
+        request.ring(exit_code);
         std::thread::sleep(STOP_TIMEOUT);
     }
     low_level::exit(exit_code)
@@ -58,5 +72,9 @@ pub fn stop_with(exit_code: i32) -> ! {
 /// The image's handler for SIGABRT, which follows a failed allocation or a stack overflow. It takes
 /// no lock and allocates nothing.
 pub fn stop_after_abort() {
-    stop_with(EXIT_ABORTED)
+    match REQUEST.get() {
+        // A signal from outside can reach that thread, which must not wait for itself.
+        Some(it) if it.waiter.load(SeqCst) == gettid().as_raw_pid() => it.ring(EXIT_ABORTED),
+        _ => stop_with(EXIT_ABORTED),
+    }
 }

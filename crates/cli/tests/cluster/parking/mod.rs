@@ -122,6 +122,26 @@ fn so_does_one_whose_nodes_all_panic_or_run_out_of_memory() {
     assert_kept(&mesh, &load.stop_unharmed());
 }
 
+/// Any thread may take a signal, and `kill` prefers the one whose id it is given.
+#[test]
+fn so_does_one_whose_sigabrt_reaches_the_thread_that_parks() {
+    let mesh = Local::start(|options| options.restart = false);
+    let (before, load) = (all_can_park(&mesh), load(&mesh));
+    let nodes = mesh.local.nodes();
+    let stopping_thread = |node: &LocalNode| -> u32 {
+        let threads = std::fs::read_dir(format!("/proc/{}/task", node.pid().unwrap())).unwrap();
+        let is_it = |it: &std::fs::DirEntry| {
+            std::fs::read_to_string(it.path().join("comm")).is_ok_and(|name| name == "stopping\n")
+        };
+        threads.flatten().find(is_it).unwrap().file_name().to_str().unwrap().parse().unwrap()
+    };
+    nodes.iter().for_each(|node| signal(stopping_thread(node), Signal::ABORT));
+    eventually("all have crashed", || nodes.iter().all(|it| it.crashes() == 1).then_some(()));
+    nodes.iter().for_each(|node| node.start().unwrap());
+    await_resumed_majority(&mesh, &before);
+    assert_kept(&mesh, &load.stop_unharmed());
+}
+
 /// The stops catch nodes at every step of joining and of resuming.
 #[test]
 fn restarts_with_no_pacing_at_all_fail_no_call() {
