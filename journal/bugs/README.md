@@ -108,6 +108,7 @@ Those that are not wholly fixed come first.
 | [X361](X361-a-hook-that-raised-puts-others-in-doubt.md) | After a SQLAlchemy hook has raised, other sessions' failures are in doubt. | not reached | `test_known_issue_nor_does_it_put_other_sessions_in_doubt` |
 | [X370](X370-a-hooks-daemon-holds-up-a-rollout.md) | After Ctrl-C, a daemon that the hook started holds up the next rollout. | a cost of X340's fix | None |
 | [X371](X371-sigterm-to-a-rollouts-group-frees-its-lock.md) | SIGTERM to a rollout's process group frees its lock beside a hook's command. | not reached | None |
+| [X380](X380-sigabrt-inside-a-stop-gate.md) | SIGABRT to a thread that is writing the log keeps its node from parking. | not reached | None |
 | [Y60](Y60-give-up-called-a-parked-cell-lost.md) | `cell give-up --lost` accepted a cell whose voters were all parked. | fixed where a node runs (stopped nodes look dead; see its file) | `nor_is_one_whose_voters_are_parked` |
 | [A38](A38-a-weak-key-takes-every-order-number.md) | A leaked key took every order number, under a fast clock or from an offline key. | fixed | `a_leader_with_a_fast_clock_lets_no_weaker_key_take_every_number` |
 | [A40](A40-a-leaked-key-uses-up-every-revocation.md) | A new cell could be born with no room for a revocation. | fixed | `a_new_key_can_revoke_machines_in_a_cell_that_inherited_from_two_filled_ones` |

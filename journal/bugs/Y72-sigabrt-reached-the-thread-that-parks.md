@@ -14,3 +14,6 @@ that, but do not name the thread.
 **Test.** `so_does_one_whose_sigabrt_reaches_the_thread_that_parks`, in `crates/cli/tests/cluster/parking/mod.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** SIGABRT to each of 17 threads, to paused nodes and just after SIGTERM. The cell resumed each time. Aiming at a
+held lock showed X380.
