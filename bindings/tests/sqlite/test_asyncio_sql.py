@@ -223,3 +223,19 @@ def test_a_script_sets_the_layout_of_a_new_database(launch: Launch) -> None:
     )
     layout = "SELECT * FROM pragma_page_size, pragma_auto_vacuum"
     assert python(f"run(new.execute({layout!r})).fetchone()") == (1024, 1)
+
+
+@pytest.mark.parametrize("earlier", [("go = threading.Event()",), HOLD_UP], ids=["lone", "second"])
+def test_a_call_that_is_refused_for_lack_of_a_thread_never_runs(
+    launch: Launch, earlier: tuple[str, ...]
+) -> None:
+    python = connect(launch()).run(
+        "import threading; db = run(aio.Volume(v).connect('db')); accepted = []",
+        *earlier,
+        "threading.stack_size(1 << 60)",
+        f"try: {INSERT.format(1)}.close(); accepted.append(1)",
+        "except RuntimeError: pass",
+        "threading.stack_size(0)",
+        f"last = {INSERT.format(2)}; go.set(); run(last)",
+    )
+    assert python(STORED) == python("[*accepted, 2]")

@@ -50,6 +50,20 @@ def test_a_migration_and_its_record_are_one_commit(start: Start) -> None:
     assert "django_session" in start(*DJANGO)("connection.introspection.table_names()")
 
 
+def test_a_migration_sees_its_deferred_statements(start: Start) -> None:
+    python = start(*DJANGO, "from django.db import migrations, models", "seen = []").run(
+        "migration = migrations.Migration('first', 'app')",
+        "migration.operations = [",
+        "    migrations.CreateModel('Tag', [('name', models.SlugField())]),",
+        "    migrations.RunPython(lambda _, editor: seen.append(bool(editor.deferred_sql))),",
+        "]",
+        "with connection.schema_editor() as editor:",
+        "    migration.apply(migrations.state.ProjectState(), editor)",
+        "indexes = connection.cursor().execute('PRAGMA index_list(app_tag)').fetchall()",
+    )
+    assert python("seen, len(indexes)") == ([True], 1)
+
+
 def test_so_it_is_once_a_lock_has_failed_one(start: Start) -> None:
     python = start(*DJANGO, *MIGRATION, *LOCKED, "other.execute('BEGIN IMMEDIATE')")
     assert python.failure("migrate()")["error"] == "OperationalError"

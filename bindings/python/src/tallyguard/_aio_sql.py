@@ -41,6 +41,13 @@ def _bind(sql: str, rows: Iterable["Parameters"]) -> "Future[BoundRows]":
     return bound
 
 
+def _running_thread(name: str) -> ThreadPoolExecutor:
+    """If `submit` cannot start its thread, it raises and yet keeps the call. So that is a dummy."""
+    thread = ThreadPoolExecutor(1, name)
+    thread.submit(int)
+    return thread
+
+
 class _CallThreads:
     """One thread starts the next call while the other waits for the mesh.
 
@@ -48,8 +55,8 @@ class _CallThreads:
     """
 
     def __init__(self) -> None:
-        self._starter = ThreadPoolExecutor(1, "tallyguard-sql")
-        self._waiter = ThreadPoolExecutor(1, "tallyguard-sql-wait")
+        self._starter: ThreadPoolExecutor | None = None
+        self._waiter = _running_thread("tallyguard-sql-wait")
         self._unfinished: set[Future[Any]] = set()
         self._lone_has_started = Event()
 
@@ -67,6 +74,7 @@ class _CallThreads:
 
         if self._unfinished:
             has_started = self._lone_has_started
+            self._starter = self._starter or _running_thread("tallyguard-sql")
             started = self._starter.submit(after_the_lone_call)
             ended = self._waiter.submit(lambda: started.result()())
         else:
@@ -78,7 +86,8 @@ class _CallThreads:
 
     def end_with(self, close: Callable[[], None]) -> Future[None]:
         closed = self._waiter.submit(close)
-        self._starter.shutdown(wait=False)
+        if self._starter:
+            self._starter.shutdown(wait=False)
         self._waiter.shutdown(wait=False)
         return closed
 

@@ -4,15 +4,14 @@ engine = sqlalchemy.create_engine("sqlite+tallyguard:///site", connect_args={"vo
 """
 
 from collections.abc import Callable
-from contextvars import ContextVar
+from functools import wraps
 from typing import Any, TypeVar, cast
-from weakref import WeakKeyDictionary, ref
+from weakref import WeakKeyDictionary, WeakSet, ref
 
 from sqlalchemy import URL, Connection, Engine, Pool, QueuePool, event
 from sqlalchemy.dialects import registry
 from sqlalchemy.dialects.sqlite.base import SQLiteExecutionContext
 from sqlalchemy.dialects.sqlite.pysqlite import SQLiteDialect_pysqlite
-from sqlalchemy.engine import ExceptionContext
 from sqlalchemy.exc import ArgumentError, DBAPIError, InvalidRequestError
 from sqlalchemy.orm import Session, SessionTransaction, sessionmaker
 
@@ -28,8 +27,10 @@ _closures: WeakKeyDictionary[Connection, sql.Connection] = WeakKeyDictionary()
 """The `tx` of each connection that `transact` has made. Nobody else gets such a connection."""
 _autocommits: WeakKeyDictionary[sql.Connection, bool] = WeakKeyDictionary()
 """For each one with `autocommit=False`, whether SQLAlchemy has since put it under AUTOCOMMIT."""
-
-_committed: ContextVar[tuple[ref[SessionTransaction], ...]] = ContextVar("committed", default=())
+_owners: WeakKeyDictionary[sql.Connection, ref[SessionTransaction]] = WeakKeyDictionary()
+"""For each one whose latest transaction is a session's, that session's transaction."""
+_saved: WeakSet[SessionTransaction] = WeakSet()
+"""Those of which a connection has committed."""
 
 
 def _unpooled(db: Any) -> Any:
@@ -80,12 +81,15 @@ class Dialect(SQLiteDialect_pysqlite):
         return _autocommits.get(_unpooled(db), db.isolation_level is None)
 
     def do_begin(self, db: Any) -> None:
+        _owners.pop(_unpooled(db), None)
         if not (self.detect_autocommit_setting(db) or db.in_transaction):
             db.begin()
 
     def do_commit(self, db: Any) -> None:
         # SQLAlchemy takes a commit for the end even if it fails, as at a deferred constraint.
         db.dbapi_connection.__exit__(None, None, None)
+        if (owner := _owners.get(db.dbapi_connection)) and (whole := owner()):
+            _saved.add(whole)
 
     # A closure's session has two phases, which puts `before_commit` and the last flush inside the
     # closure, and `after_commit` after its ack. The closure itself begins and ends the transaction.
@@ -110,22 +114,29 @@ class Dialect(SQLiteDialect_pysqlite):
             raise InvalidRequestError("a closure is one transaction, which its body cannot commit")
 
 
-def _in_their_hooks() -> list[SessionTransaction]:
-    """The transactions that this context has committed, and that their sessions still have."""
-    committed = (it() for it in _committed.get())
-    return [it for it in committed if it and it.session.get_transaction() is it]
+@event.listens_for(Session, "after_begin")
+def _note_the_owner(_: Session, transaction: SessionTransaction, connection: Connection) -> None:
+    if isinstance(connection.dialect, Dialect):
+        # Savepoints come later, and so does a session that only joins this one.
+        _owners.setdefault(_unpooled(connection.connection), ref(transaction))
 
 
-@event.listens_for(Session, "after_commit", insert=True)
-def _begin_hooks(session: Session) -> None:
-    if (whole := session.get_transaction()) and not session.in_nested_transaction():
-        _committed.set(tuple(ref(it) for it in (*_in_their_hooks(), whole)))
+def _in_doubt_once_saved(commit: Callable[..., None]) -> Callable[..., None]:
+    """A commit can fail in a hook, or at a second database. No event sees what it then raises."""
+
+    @wraps(commit)
+    def whole(transaction: SessionTransaction, *arguments: Any, **options: Any) -> None:
+        try:
+            commit(transaction, *arguments, **options)
+        except Exception as error:
+            if transaction in _saved:
+                put_in_doubt(error)
+            raise
+
+    return whole
 
 
-@event.listens_for(Dialect, "handle_error")
-def _doubt_a_hooks_failure(failure: ExceptionContext) -> None:
-    if _in_their_hooks():
-        put_in_doubt(failure.original_exception)
+SessionTransaction.commit = _in_doubt_once_saved(SessionTransaction.commit)  # type: ignore[method-assign]
 
 
 def transact(source: Engine | sessionmaker[Any], body: Callable[[Session], Result]) -> Result:

@@ -3,29 +3,17 @@
 # Django has no types.
 # mypy: disable-error-code="import-untyped, misc"
 
+from collections.abc import Callable
 from contextlib import ExitStack
+from functools import wraps
 from typing import Any, Self
 
 from django.db.backends.sqlite3 import schema
-
-
-class _Unnoticed(list[object]):
-    """Django records a migration within its transaction only if it sees no deferred statement."""
-
-    def __bool__(self) -> bool:
-        return False
+from django.db.migrations import Migration
 
 
 class DatabaseSchemaEditor(schema.DatabaseSchemaEditor):
     """After a failure, Django's can stay in its transaction, or leave foreign keys off."""
-
-    @property
-    def deferred_sql(self) -> list[object]:
-        return self._deferred
-
-    @deferred_sql.setter
-    def deferred_sql(self, statements: list[object]) -> None:
-        self._deferred = _Unnoticed(statements) if self.atomic_migration else statements
 
     def __enter__(self) -> Self:
         with ExitStack() as ending:
@@ -42,5 +30,24 @@ class DatabaseSchemaEditor(schema.DatabaseSchemaEditor):
             return
         with self._ending:
             self.connection.check_constraints()
-            for statement in self.deferred_sql:
-                self.execute(statement, None)
+            self.run_deferred()
+
+    def run_deferred(self) -> None:
+        while self.deferred_sql:
+            self.execute(self.deferred_sql.pop(0), None)
+
+
+def _leaving_nothing_deferred(apply: Callable[..., Any]) -> Callable[..., Any]:
+    """Django records a migration within its transaction only if no deferred statement is left."""
+
+    @wraps(apply)
+    def whole(self: Any, project_state: Any, schema_editor: Any, *rest: Any, **options: Any) -> Any:
+        state = apply(self, project_state, schema_editor, *rest, **options)
+        if isinstance(schema_editor, DatabaseSchemaEditor) and schema_editor.atomic_migration:
+            schema_editor.run_deferred()
+        return state
+
+    return whole
+
+
+Migration.apply = _leaving_nothing_deferred(Migration.apply)
