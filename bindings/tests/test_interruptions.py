@@ -90,6 +90,27 @@ def test_a_signal_in_the_main_thread_releases_no_other_threads_transaction(
     assert python("own, said") == ((exception, None), [("Unavailable", True)])
 
 
+def test_nor_does_it_fail_one_that_is_acked_afterwards(mesh: Mesh, launch: Launch) -> None:
+    python = launch().run(*SHARED, "db.execute('CREATE TABLE t (v)')", "said = []")
+    python.run(
+        "raised = threading.Event()",
+        "def on_signal(*_): raised.set(); raise TimeoutError",
+        "signal.signal(signal.SIGUSR1, on_signal)",
+        "def insert(tx):",
+        "    os.kill(os.getpid(), signal.SIGUSR1); print(flush=True)",
+        "    return tx.execute('INSERT INTO t VALUES (1)').rowcount",
+        "worker = threading.Thread(target=lambda: said.append(transact(db, insert)))",
+    )
+    with mesh.frozen():
+        python.start("transact(db, lambda _: worker.start()); until(raised.is_set)")
+        assert python.guest.receive() == ""
+    assert python.failure()["error"] == "TimeoutError"
+    assert python("worker.join()", "said, db.execute('SELECT v FROM t').fetchall()") == (
+        [1],
+        [(1,)],
+    )
+
+
 def test_a_closure_that_waited_for_its_turn_counts_for_the_body_that_called_it(
     mesh: Mesh, launch: Launch
 ) -> None:

@@ -52,6 +52,17 @@ static void in_sql(tg_volume *volume) {
     assert(tg_sql_add_aggregate(db, "many", 1, 0, step, finish, &error, &error) == TG_OK);
     for (const char *sql : {"SELECT one()", "SELECT many(0)", "SELECT many(1)"})
         assert(tg_sql_execute(db, sql, nullptr, 0, nullptr, &error) == TG_SQL_ERROR && tells(error));
+
+    auto compare = [](const char *left, size_t, const char *right, size_t, void *) -> int {
+        if (*left == '!' || *right == '!') raise_it();
+        return *left - *right;
+    };
+    auto run = [&](const char *sql) { return tg_sql_execute(db, sql, nullptr, 0, nullptr, &error); };
+    assert(tg_sql_add_collation(db, "picky", compare, nullptr, &error) == TG_OK);
+    assert(run("CREATE TABLE t (k INTEGER PRIMARY KEY, v UNIQUE COLLATE picky)") == TG_OK);
+    assert(run("INSERT INTO t VALUES (1, 'a'), (2, '!')") == TG_SQL_ERROR && tells(error));
+    assert(run("INSERT INTO t VALUES (1, 'a'), (2, 'b')") == TG_OK);
+    assert(tg_sql_fail(nullptr, "outside a collation", &error) == TG_BAD_REQUEST);
 }
 
 int main(int count, char **) {

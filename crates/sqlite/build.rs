@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 /// Changes to SQLite's source: a text, how often it occurs, and what takes its place.
-const CHANGES: [(&str, usize, &str); 11] = [
+const CHANGES: [(&str, usize, &str); 17] = [
     // A copy of a value forgets its connection, and so how many digits that gives a real number.
     // FTS5 would then delete other words than it had inserted, in a database that keeps 15 digits.
     (
@@ -59,6 +59,23 @@ const CHANGES: [(&str, usize, &str); 11] = [
         "noContent = !btreeGetHasContent(pBt, *pPgno)",
         1,
         "noContent = !(pBt->btsFlags & BTS_SECURE_DELETE) && !btreeGetHasContent(pBt, *pPgno)",
+    ),
+    // Counts the bytes of the rows and index entries that a transaction adds and erases.
+    ("  int nPreformatSize;", 1, "  i64 nAdded, nErased; int nPreformatSize;"),
+    ("  /* Fill in the payload */", 1, "  pPage->pBt->nAdded += nPayload;"),
+    ("  nRem = pSrc->info.nPayload;", 1, "  nRem = pSrc->info.nPayload; pBt->nAdded += nRem;"),
+    (
+        "  pPage->xParseCell(pPage, pCell, &sInfo);",
+        1,
+        "  pPage->xParseCell(pPage, pCell, &sInfo); pPage->pBt->nErased += sInfo.nPayload;",
+    ),
+    ("  pBt->bDoTruncate = 0;", 1, "  pBt->bDoTruncate = 0; pBt->nAdded = pBt->nErased = 0;"),
+    // A rollback to a savepoint may bring back any of those that were erased.
+    (
+        "      rc = sqlite3PagerSavepoint(pBt->pPager, op, iSavepoint);",
+        1,
+        "      if( op==SAVEPOINT_ROLLBACK ) pBt->nErased = 0;\n      \
+         rc = sqlite3PagerSavepoint(pBt->pPager, op, iSavepoint);",
     ),
 ];
 

@@ -31,7 +31,7 @@ bodies, loaders, SQL functions and aggregates, and the call fails with its text.
 `test_a_program_outlives_an_exception_in_a_callback`, in `bindings/tests/test_c.py`.
 
 Throwing it again after the call was rejected: from a queue it would come before the mesh has confirmed what the body read. Catching it
-in the library would make every build need a C++ compiler. A collation has no way to fail, so it still must not throw. Each different SQL
+in the library would make every build need a C++ compiler. A collation fails through `tg_sql_fail`, with no call. Each different SQL
 function and context keeps about 80 bytes for good.
 
 **What its tester tried.** Exceptions with an empty, a very long and a non-UTF-8 text each failed their call, and saved nothing.

@@ -1,6 +1,6 @@
 # Real numbers that an older SQLite puts into an image as text are not found by the same numbers after `restore`
 
-Status: open
+Status: open for keys, and fixed for FTS
 
 Found by: the tester of the fixes of SQL.
 
@@ -8,9 +8,13 @@ Found by: the tester of the fixes of SQL.
 
 **Cause.** The image has 17 digits, and its editor wrote 15. Before the fix of W11 such rows were right, and those from before the backup were wrong. A plain SQLite 3.55 does the same with that file.
 
-**Fix.** None. The manual says not to do it.
+**Fix.** The review of another SQLite's database rebuilds an FTS table that holds such a number and fails its check. One with external content may index
+only some rows on purpose, so it is rebuilt only if it passes with the other digits. Tests: `reals_that_a_sqlite_with_other_digits_put_into_an_fts_table_can_be_deleted` and the next.
 
-**Cost.** None.
+**No fix exists for the key.** SQLite 3.40 makes the same bytes of 0.3, of 0.1 + 0.2 and of the text `0.3`. So `restore` cannot mend the key. To refuse it, it would have to
+refuse every edited backup with a text like `1.5`, which restores rightly today.
+
+**Cost.** That review reads each FTS table's rows once.
 
 **Rejected.** Going by the last writer, which is W11, and harms a backup that nobody has edited. No one number is right for a file with rows from both, and a stored text does not say that it was made from a real.
 

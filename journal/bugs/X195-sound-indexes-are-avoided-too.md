@@ -8,10 +8,11 @@ Found by: the third tester of SQL's fixes. The fix of X163 caused it.
 
 **Cause.** Such an index's name changes with its table's, so all of that kind are avoided.
 
-**Fix.** Those indexes share one name in the list of avoided ones, so no other index's fault reaches them.
+**Fix.** Such an index is avoided by its own name, for as long as the schema has the version that the review saw. After any change of the schema all of
+that kind are avoided, until the connection's next statement outside a transaction reviews them again. What the launch knows of them by name is dropped then too.
 
-**Cost.** If one of them cannot be repaired, the others are still scanned round.
+**Cost.** While one of them cannot be repaired, each change of the schema has them scanned again.
 
 **Rejected.** Naming an index by its root page, which a vacuum moves. Listing the sound ones, whose names a renamed table can take over.
 
-**Test.** `a_sound_unique_column_is_searched_beside_an_index_that_is_avoided`, in `crates/sqlite/tests/sealed/other_versions.rs`.
+**Test.** `a_sound_unique_column_is_searched_beside_an_index_that_is_avoided` and `so_is_one_beside_another_such_column_that_has_duplicates`, in `crates/sqlite/tests/sealed/other_versions.rs`.

@@ -8,7 +8,7 @@ Found by: the tester of savepoints and successors. Release 0.5 has it.
 
 **Cause.** If a migration has deferred statements, such as an index, Django records it in a second transaction.
 
-**Fix.** An atomic editor's list of those counts as empty, so the record commits with the migration.
+**Fix.** An atomic migration [runs those before Django looks](X334-deferred-sql-counts-as-empty.md), so the record commits with the migration.
 
 **Test.** `test_a_migration_and_its_record_are_one_commit`, in `bindings/tests/sqlite/test_frameworks_after_failures.py`.
 

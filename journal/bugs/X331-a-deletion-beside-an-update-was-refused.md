@@ -1,6 +1,6 @@
 # On a nearly full disk, a `DELETE` beside an `UPDATE` or a pragma was refused
 
-Status: open. Its fix was undone.
+Status: fixed
 
 Found by: the second tester of volumes. The fix of X260 caused it.
 
@@ -8,7 +8,13 @@ Found by: the second tester of volumes. The fix of X260 caused it.
 
 **Cause.** Any other statement made the transaction no deletion.
 
-**The attempt.** Only an `INSERT` or a `CREATE` made a transaction no deletion. That gave
-[X360](X360-a-purge-and-an-update-filled-the-disk.md), which has no remedy but a larger disk. Here the `DELETE` can be sent alone.
+**What failed.** Only an `INSERT` or a `CREATE` made a transaction no deletion. That gave
+[X360](X360-a-purge-and-an-update-filled-the-disk.md), which has no remedy but a larger disk.
 
-**Test.** `known_issue_a_deletion_beside_an_update_is_refused`, in `crates/cli/tests/cluster/full_disks.rs`.
+**Fix.** SQLite's b-trees count the bytes of the rows and index entries that a transaction adds and erases. One that erases more is a deletion, whatever its
+statements, as a write of keys is. A rollback to a savepoint forgets what was erased. A transaction of only `DELETE` and `DROP` still is one too, since FTS
+grows as it deletes, and a statement that does not write to the sealed database no longer spoils that.
+
+**Tests.** `so_it_does_beside_an_update_that_adds_nothing` and `a_transaction_that_adds_more_than_it_deletes_does_not_get_that_room`, in `crates/cli/tests/cluster/full_disks.rs`.
+
+**Cost.** Six more lines of SQLite's source are changed, for an addition with each row.

@@ -1,13 +1,22 @@
 # A hook of SQLAlchemy's plain `commit` that calls the volume itself fails with no doubt
 
-Status: open
+Status: fixed
 
 Found by: the second tester of volumes. Release 0.5 has it.
 
 **How it shows.** An `after_commit` hook calls `volume.get` or the driver during a stall. The error leaves `commit` with that call's flags,
 and a retry pays twice.
 
-**Cause.** The dialect sees only SQLAlchemy's own statements, and no event wraps a session's hooks. Only replacing `Session.commit` would
-reach it, which was not tried. `transact` is not affected.
+**Cause.** The dialect marked the thread while hooks ran, and changed only the failures of SQLAlchemy's own statements. That was the fifth
+bug of these flags, with X241, X266, X333 and X361, so the mark is gone.
 
-**Test.** `test_known_issue_so_does_a_plain_commits_hook_that_calls_the_volume`, in `bindings/tests/sqlite/test_frameworks.py`.
+**Fix.** A connection that commits tells the session's transaction which began it. `SessionTransaction.commit` is wrapped, and puts whatever it raises
+in doubt once its transaction has been told. That also covers `after_transaction_end`, and a session whose second database fails after the first has
+committed. A failure that a hook catches keeps its own flags.
+
+**Rejected.** A context variable that is read where errors are made, since tasks copy it and no event clears it. Counting any commit during the
+call, which would put a failed flush in doubt because a `before_commit` hook had read something.
+
+**Tests.** `test_nor_does_a_sessions_hook_that_calls_the_volume` and the two after it, in `bindings/tests/sqlite/test_frameworks.py`.
+
+**Cost.** Importing the dialect replaces one public method of SQLAlchemy, since no event sees what a commit raises.

@@ -1,6 +1,6 @@
 # SQLAlchemy's mark of a running hook outlived it
 
-Status: partly fixed (X361 is left)
+Status: fixed
 
 Found by: the second tester of volumes. The fix of X266 caused it.
 
@@ -8,7 +8,7 @@ Found by: the second tester of volumes. The fix of X266 caused it.
 
 **Cause.** The mark was a strong reference, which only an event cleared.
 
-**Fix.** It is a weak one, and counts only while the session still has that transaction.
+**Fix.** A weak one left X361. The fix of [X332](X332-a-hooks-own-call-to-the-volume.md) has removed the mark.
 
 **Test.** `test_a_session_whose_hook_has_raised_is_not_kept_alive`, in `bindings/tests/sqlite/test_frameworks.py`.
 

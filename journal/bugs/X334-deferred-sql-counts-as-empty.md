@@ -1,8 +1,18 @@
 # A Django migration finds `deferred_sql` false though it has statements
 
-Status: a cost of [X283](X283-a-stall-at-a-migrations-commit-broke-migrate.md)'s fix, which stays
+Status: fixed
 
-Found by: the second tester of volumes
+Found by: the second tester of volumes. The fix of [X283](X283-a-stall-at-a-migrations-commit-broke-migrate.md) caused it.
 
-A migration with `while editor.deferred_sql:` never enters that loop. The attribute is not in Django's public API, and X283 could stop a
-program for good. Test its length instead.
+**How it showed.** A migration with `while editor.deferred_sql:` never entered that loop.
+
+**Cause.** The list called itself empty, so that Django would record the migration inside its transaction.
+
+**Fix.** It is a plain list again. `Migration.apply` is wrapped, and ends by running a sealed, atomic editor's deferred statements. So the list is truly
+empty when Django looks.
+
+**Rejected.** A transaction round the executor's step, which would print "OK" before the commit.
+
+**Test.** `test_a_migration_sees_its_deferred_statements`, in `bindings/tests/sqlite/test_frameworks_after_failures.py`.
+
+**Cost.** Loading the backend replaces one method of Django.

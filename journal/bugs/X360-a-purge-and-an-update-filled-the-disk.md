@@ -10,8 +10,8 @@ Found by: the tester of joiners. The fix of X331 caused it.
 
 **Fix.** That fix was undone.
 
-**Test.** `known_issue_a_deletion_beside_an_update_is_refused` shows that such a transaction is refused.
+**Test.** `a_transaction_that_adds_more_than_it_deletes_does_not_get_that_room`, in `crates/cli/tests/cluster/full_disks.rs`.
 
-**Cost.** X331 is open.
+**Cost.** None. X331 has another fix.
 
 **What its tester tried.** The first script, which passes.

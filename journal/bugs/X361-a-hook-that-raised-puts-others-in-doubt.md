@@ -1,12 +1,13 @@
 # After a SQLAlchemy hook has raised, other sessions' failures are in doubt
 
-Status: open
+Status: fixed
 
 Found by: the tester of joiners. The fix of X266 caused it, and it is the rest of X333.
 
 **How it shows.** Until that session is closed or collected, a failure on the same thread says `in_doubt` where it could say `rolled_back`.
-That errs on the safe side, and X266 paid twice, so its fix stays.
 
 **Cause.** No event follows a hook that raises.
 
-**Test.** `test_known_issue_nor_does_it_put_other_sessions_in_doubt`, in `bindings/tests/sqlite/test_frameworks.py`.
+**Fix.** As for [X332](X332-a-hooks-own-call-to-the-volume.md).
+
+**Test.** `test_nor_does_it_put_other_sessions_in_doubt`, in `bindings/tests/sqlite/test_frameworks.py`.

@@ -17,3 +17,7 @@ and told the signers that no write was missing. A deleted key signed again.
 **What its tester tried.** A plain draft before the waiver, which got past the first fix (X91).
 
 That fix has since been [replaced by one rule](../late-logs.md#a-successor-that-was-not-activated), which a model checks. The script now ends at a refusal, and `--abandon` keeps the write.
+
+**Release 0.5's runbook still works.** "If apply is cut off" was played 28 ways, with no new flag. The nodes died after the plan was signed, after it opened,
+after one confirmation, or after two. The plan was plain, had a lagging seat, a waiver, a seat left out, both of those, a seat that came back, or one that was lost later.
+Each ended with every write. Two took one more `recover plan` than in 0.5, as the holder's refusal says to: those with one confirmation, a seat left out and no waiver.

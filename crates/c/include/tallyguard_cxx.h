@@ -1,8 +1,8 @@
 /* In C++, tallyguard.h includes this. No exception can pass through the library, so each call that
  * takes a callback is replaced by one that catches it first, and fails with the text of what().
  *
- * A body fails as by tg_tx_fail, a SQL function or an aggregate as by tg_sql_fail, and a loader with
- * TG_BAD_REQUEST. A collation has no way to fail, and must not throw. */
+ * A body fails as by tg_tx_fail, a SQL function, an aggregate or a collation as by tg_sql_fail, and a
+ * loader with TG_BAD_REQUEST. */
 
 #ifndef TALLYGUARD_CXX_H
 #define TALLYGUARD_CXX_H
@@ -64,6 +64,7 @@ struct sql_callbacks {
     tg_sql_function function;
     tg_sql_step step;
     tg_sql_finish finish;
+    tg_sql_compare compare;
     void *context;
 };
 
@@ -74,7 +75,9 @@ inline void *kept(sql_callbacks wanted) {
     std::lock_guard<std::mutex> lock(mutex);
     for (auto same = all->equal_range(wanted.context); same.first != same.second; ++same.first) {
         sql_callbacks &it = same.first->second;
-        if (it.function == wanted.function && it.step == wanted.step && it.finish == wanted.finish) return &it;
+        if (it.function == wanted.function && it.step == wanted.step && it.finish == wanted.finish &&
+            it.compare == wanted.compare)
+            return &it;
     }
     return &all->emplace(wanted.context, wanted)->second;
 }
@@ -98,6 +101,13 @@ inline void finish(tg_sql_call *call, void *state, void *context) {
     failing(call, [&] { it->finish(call, state, it->context); });
 }
 
+inline int compare(const char *left, size_t left_length, const char *right, size_t right_length, void *context) {
+    auto it = static_cast<sql_callbacks *>(context);
+    int order = 0;
+    failing(nullptr, [&] { order = it->compare(left, left_length, right, right_length, it->context); });
+    return order;
+}
+
 }  // namespace tg_cxx
 
 TG_MUST_USE inline tg_code tg_cxx_transact(tg_volume *volume, tg_body body, void *context, uint64_t *counter,
@@ -117,15 +127,21 @@ TG_MUST_USE inline tg_code tg_cxx_bare_open(tg_loader load, void *context, tg_ow
 TG_MUST_USE inline tg_code tg_cxx_sql_add_function(tg_sql *db, const char *name, int arity, bool is_deterministic,
                                                    tg_sql_function function, void *context, tg_error *error) {
     return tg_sql_add_function(db, name, arity, is_deterministic, function ? tg_cxx::function : nullptr,
-                               tg_cxx::kept({function, nullptr, nullptr, context}), error);
+                               tg_cxx::kept({function, nullptr, nullptr, nullptr, context}), error);
 }
 
 TG_MUST_USE inline tg_code tg_cxx_sql_add_aggregate(tg_sql *db, const char *name, int arity, size_t state_size,
                                                     tg_sql_step step, tg_sql_finish finish, void *context,
                                                     tg_error *error) {
     return tg_sql_add_aggregate(db, name, arity, state_size, step ? tg_cxx::step : nullptr,
-                                finish ? tg_cxx::finish : nullptr, tg_cxx::kept({nullptr, step, finish, context}),
-                                error);
+                                finish ? tg_cxx::finish : nullptr,
+                                tg_cxx::kept({nullptr, step, finish, nullptr, context}), error);
+}
+
+TG_MUST_USE inline tg_code tg_cxx_sql_add_collation(tg_sql *db, const char *name, tg_sql_compare compare,
+                                                    void *context, tg_error *error) {
+    return tg_sql_add_collation(db, name, compare ? tg_cxx::compare : nullptr,
+                                tg_cxx::kept({nullptr, nullptr, nullptr, compare, context}), error);
 }
 
 }  // extern "C++"
@@ -135,5 +151,6 @@ TG_MUST_USE inline tg_code tg_cxx_sql_add_aggregate(tg_sql *db, const char *name
 #define tg_bare_open tg_cxx_bare_open
 #define tg_sql_add_function tg_cxx_sql_add_function
 #define tg_sql_add_aggregate tg_cxx_sql_add_aggregate
+#define tg_sql_add_collation tg_cxx_sql_add_collation
 
 #endif

@@ -220,6 +220,7 @@ impl SqlSession {
 
     fn review_if_due(&mut self, is_put_off: bool) -> Result<()> {
         let hold = &self.db.context().hold;
+        self.review.is_outdated |= self.db.may_have_renamed();
         if self.is_open() || hold.borrow().is_reviewed() && !self.review.is_outdated && !is_put_off
         {
             return Ok(());
@@ -453,7 +454,7 @@ impl SqlSession {
         output: &mut Output,
     ) -> Result<()> {
         let statement = self.prepare(kind, sql)?;
-        self.note_purpose(kind, sql);
+        self.note_purpose(&statement, sql);
         let (rows, max_size) = (&mut output.values, self.options.max_result_bytes);
         match *kind == StatementKind::Write && self.options.for_untrusted_sql {
             true => {
@@ -471,11 +472,11 @@ impl SqlSession {
     }
 
     /// A transaction that only deletes may take the last of the disk.
-    fn note_purpose(&self, kind: &StatementKind, sql: &str) {
+    fn note_purpose(&self, statement: &RawStatement, sql: &str) {
         let is_first = !self.db.is_in_transaction();
         let only_deletes = &mut self.db.context().hold.borrow_mut().only_deletes;
         only_deletes.take_if(|_| is_first);
-        if kind.may_change() {
+        if statement.writes_main() {
             *only_deletes = Some(*only_deletes != Some(false) && text::deletes(sql));
         }
     }

@@ -6,7 +6,9 @@ use crate::error::{report, tg_code, tg_error};
 use crate::handles::{self, Object, lock};
 use crate::memory::{bad_argument, null, text};
 use crate::unwinding::call_program;
+use std::cell::RefCell;
 use std::ffi::{c_char, c_int, c_void};
+use std::mem::ManuallyDrop;
 use std::ptr::with_exposed_provenance_mut as pointer;
 use std::sync::Mutex;
 use tallyguard_sdk::Error;
@@ -63,6 +65,13 @@ pub type tg_sql_compare = Option<
     ) -> c_int,
 >;
 
+thread_local! {
+    /// The outcome of the collation that this thread is in. With a destructor, it would be gone
+    /// before the program's exit handlers.
+    static COMPARISON: ManuallyDrop<RefCell<Option<CallbackResult<Value>>>> =
+        const { ManuallyDrop::new(RefCell::new(None)) };
+}
+
 fn invoke(
     arguments: &[ValueRef<'_>],
     callback: impl FnOnce(*mut tg_sql_call, *const tg_sql_value, usize),
@@ -80,12 +89,18 @@ fn invoke(
 
 /// No result replaces a failure.
 fn settle(call: *mut tg_sql_call, outcome: CallbackResult<Value>) -> Result<(), Error> {
-    let call = handles::get(call)?;
-    let mut result = lock(&call.0);
-    if result.is_ok() {
-        *result = outcome;
-    }
-    Ok(())
+    let keep = |result: &mut CallbackResult<Value>| {
+        if result.is_ok() {
+            *result = outcome;
+        }
+    };
+    COMPARISON.with(|comparison| match &mut *comparison.borrow_mut() {
+        Some(result) if call.is_null() => {
+            keep(result);
+            Ok(())
+        }
+        _ => handles::get(call).map(|call| keep(&mut lock(&call.0))),
+    })
 }
 
 unsafe fn copy_of(value: tg_sql_value) -> Result<Value, Error> {
@@ -115,7 +130,8 @@ pub unsafe extern "C" fn tg_sql_return(
     }
 }
 
-/// Has the function's statement fail with TG_SQL_ERROR and this message.
+/// Has the function's statement fail with TG_SQL_ERROR and this message. A collation gives NULL
+/// for `call`.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn tg_sql_fail(
     call: *mut tg_sql_call,
@@ -245,7 +261,9 @@ pub unsafe extern "C" fn tg_sql_add_collation(
             let collation = Box::new(move |left: &[u8], right: &[u8]| {
                 let (first, second) = (left.as_ptr().cast(), right.as_ptr().cast());
                 let order = || compare(first, left.len(), second, right.len(), pointer(context));
-                Ok(call_program(order).cmp(&0))
+                let outer = COMPARISON.with(|it| it.replace(Some(Ok(Value::Null))));
+                let order = call_program(order).cmp(&0);
+                COMPARISON.with(|it| it.replace(outer)).transpose().map(|_| order)
             });
             Ok(handles::get(db)?.db.define_collation(text("name", name)?, Some(collation))?)
         })

@@ -58,8 +58,8 @@ fn a_database_that_has_filled_its_disk_still_deletes_rows() {
     assert_eq!(answer["rows"], json!([[4]]));
 }
 
-/// Each deletion has the statement `beside` in its transaction.
-fn delete_narrow_rows_after_updates(beside: &str) -> Option<Value> {
+/// Each deletion has the statements `beside` in its transaction.
+fn delete_narrow_rows_after_updates(beside: &[&str]) -> Option<Value> {
     let change = |step| match step {
         0 => sql("create table t (k integer primary key)"),
         1 => sql("insert into t values (1), (2), (3), (4), (5)"),
@@ -69,7 +69,7 @@ fn delete_narrow_rows_after_updates(beside: &str) -> Option<Value> {
     };
     let delete = |key| {
         let delete = format!("delete from t where k = {key}");
-        ["begin", beside, &delete, "commit"].map(sql).into()
+        [&["begin"], beside, &[&delete, "commit"]].concat().iter().map(sql).collect()
     };
     let read = sql("select min(k) from t");
     delete_from_a_full_disk("sql", change, delete, read)
@@ -77,15 +77,22 @@ fn delete_narrow_rows_after_updates(beside: &str) -> Option<Value> {
 
 #[test]
 fn so_does_one_that_updates_have_filled_and_whose_rows_are_narrow() {
-    let Some(answer) = delete_narrow_rows_after_updates("select 1") else { return };
+    let Some(answer) = delete_narrow_rows_after_updates(&["select 1"]) else { return };
     assert_eq!(answer["rows"], json!([[4]]));
 }
 
-/// Only a transaction that does nothing else counts as a deletion.
 #[test]
-fn known_issue_a_deletion_beside_an_update_is_refused() {
+fn so_it_does_beside_an_update_that_adds_nothing() {
     let update = "update token set v = randomblob(3000)";
-    let Some(answer) = delete_narrow_rows_after_updates(update) else { return };
+    let Some(answer) = delete_narrow_rows_after_updates(&[update]) else { return };
+    assert_eq!(answer["rows"], json!([[4]]));
+}
+
+#[test]
+fn a_transaction_that_adds_more_than_it_deletes_does_not_get_that_room() {
+    let undone = ["savepoint s", "delete from token", "rollback to s"];
+    let beside = [&undone[..], &["update token set v = randomblob(3010)"]].concat();
+    let Some(answer) = delete_narrow_rows_after_updates(&beside) else { return };
     assert_eq!(answer["error"], "io");
 }
 

@@ -273,11 +273,13 @@ fn with_no_gateways_a_program_follows_its_volume_to_a_new_cell() {
     let (mut operator, _) = Rehearsal::set_up();
     operator.shell("sed -i /^gateways/d mesh/tallyguard.toml; publish");
     operator.shell("ssh host-1 systemctl restart tallyguard-agent");
+    let mut running = crate::support::Program::start(&mut operator.kv("account-1")).booted();
     operator.list_second_cell().turn_to(CELLS, "Add a cell").rest();
     operator.turn_to(CELLS, "Create volumes in a mesh of several cells").rest();
     operator.shell(r#"kv host-1 "$(cat logins.name)"; kv host-1 "$(tail -1 tenants.txt)""#);
     operator.turn_to(CELLS, "Move volumes between cells").next_block();
     operator.skip_rest();
+    running.put("after", "the move");
     assert_says(&operator.shell(BALANCE), &[r#""value":"100""#]);
 }
 

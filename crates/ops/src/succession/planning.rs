@@ -69,7 +69,17 @@ pub fn take_up_source(
     }
     let directory = with_restriction(cell, directory::read_for_drafting(cell)?)?;
     let (mut source, current) = (directory.presumed_source(options.waiver)?, cell.charter()?.id());
-    if let Some(named) = options.go_on_from.filter(|&it| source.id() == current && it != current) {
+    let leads_to_it =
+        |id| id == current || id == source.id() || source.predecessors().contains(&id);
+    if let Some(named) = options.go_on_from.filter(|&it| !leads_to_it(it)) {
+        if source.id() != current {
+            bail!(
+                "the successor of cell {} is {:.16}, and not {named:.16}. Run this command without \
+                 --go-on-from",
+                cell.name,
+                source.id()
+            );
+        }
         source = started_successor(cell, &directory, named, options)?;
     }
     if source.id() == current {

@@ -28,7 +28,10 @@ unsafe extern "C" {
     pub fn tgs_show_busy_timeout(db: *mut Db, ms: c_int);
     pub fn tgs_shown_busy_timeout(db: *mut Db) -> c_int;
     pub fn tgs_writes_main(statement: *mut Stmt) -> c_int;
-    pub fn tgs_avoid_index(db: *mut Db, name: Text) -> c_int;
+    pub fn tgs_has_shrunk(db: *mut Db) -> c_int;
+    pub fn tgs_schema_version(db: *mut Db) -> c_int;
+    pub fn tgs_may_have_renamed(db: *mut Db) -> c_int;
+    pub fn tgs_avoid_index(db: *mut Db, name: Text, version: *mut c_int) -> c_int;
     pub fn tgs_avoid_no_index(db: *mut Db);
     pub fn tgs_real_to_text(real: f64, digits: c_int, into: *mut u8, room: c_int) -> Text;
     pub fn tgs_float_digits(db: *mut Db) -> c_int;

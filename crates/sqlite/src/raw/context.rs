@@ -1,6 +1,6 @@
 //! What SQLite's callbacks share with the call in progress. It belongs to one connection.
 
-use super::api::{Db, Stmt, tgs_interrupt, tgs_writes_main};
+use super::api::{Db, Stmt, tgs_has_shrunk, tgs_interrupt, tgs_writes_main};
 use crate::Error;
 use crate::code;
 use crate::patience::Patience;
@@ -19,6 +19,8 @@ pub struct Context {
     pub(super) db: Cell<*mut Db>,
     /// Null between statements.
     pub(super) running: Cell<*mut Stmt>,
+    /// The version of the schema when the last review began.
+    pub(super) reviewed_schema: Cell<c_int>,
     /// A failure that SQLite may drop, or leave half undone. Nothing commits while it is here.
     failure: RefCell<Option<Error>>,
     /// A reason for the error that SQLite has been told to give.
@@ -34,6 +36,7 @@ impl Context {
             expects_write: false.into(),
             db: Cell::default(),
             running: Cell::default(),
+            reviewed_schema: Cell::default(),
             failure: RefCell::default(),
             reason: RefCell::default(),
         }
@@ -53,6 +56,12 @@ impl Context {
     pub(super) fn is_about_to_write(&self) -> bool {
         // SAFETY: a statement lives while it runs, and null is allowed.
         self.expects_write.get() || unsafe { tgs_writes_main(self.running.get()) } != 0
+    }
+
+    /// Whether the transaction has taken more bytes of rows and index entries out than it has put in.
+    pub(super) fn has_shrunk(&self) -> bool {
+        // SAFETY: the connection is open while it commits.
+        unsafe { tgs_has_shrunk(self.db.get()) != 0 }
     }
 
     pub(super) fn has_reason(&self) -> bool {

@@ -20,8 +20,7 @@ impl Database {
             api::tgs_test_control(TESTCTRL_IMPOSTER, self.raw(), c"main".as_ptr(), is_on, page)
         };
         let create = c_string(create)?;
-        // The schema must have been read.
-        self.query("SELECT 1 FROM main.sqlite_schema LIMIT 1", &[])?;
+        self.read_schema()?;
         control(1, root_page);
         // In this mode preparing it does all the work, and gives no statement.
         let created = self.check(unsafe {
@@ -52,9 +51,26 @@ impl Database {
         self.check(unsafe { api::tgs_db_cacheflush(self.raw()) })
     }
 
+    /// Notes which schema the names of the indexes that are avoided from now on belong to.
+    pub fn note_schema_version(&self) -> Result<i32> {
+        self.read_schema()?;
+        self.context().reviewed_schema.set(unsafe { api::tgs_schema_version(self.raw()) });
+        Ok(self.context().reviewed_schema.get())
+    }
+
+    fn read_schema(&self) -> Result<()> {
+        self.query("SELECT 1 FROM main.sqlite_schema LIMIT 1", &[]).map(drop)
+    }
+
+    /// Whether an avoided index may have another name by now, so that all of its kind are avoided.
+    pub fn may_have_renamed(&self) -> bool {
+        unsafe { api::tgs_may_have_renamed(self.raw()) != 0 }
+    }
+
     /// Keeps this connection's queries off an index. Writes still keep it up.
     pub fn avoid_index(&self, name: &str) -> Result<()> {
-        self.check(unsafe { api::tgs_avoid_index(self.raw(), c_string(name)?.as_ptr()) })
+        let version = self.context().reviewed_schema.as_ptr();
+        self.check(unsafe { api::tgs_avoid_index(self.raw(), c_string(name)?.as_ptr(), version) })
     }
 
     pub fn avoid_no_index(&self) {

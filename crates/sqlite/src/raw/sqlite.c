@@ -26,13 +26,11 @@
 #define HAVE_ISNAN 1
 #define HAVE_LOCALTIME_R 1
 
-/* For the changes that build.rs makes to the planner. See tgs_avoid_index. A constraint's index is
-   renamed with its table, so the computed ones of those share a name, which no other index may have. */
-#define OF_A_CONSTRAINT "sqlite_autoindex_"
-#define IS_AVOIDED(parse, index) \
-  (parse->db->pDbData && index->zName && \
-   sqlite3_get_clientdata(parse->db, index->idxType == SQLITE_IDXTYPE_UNIQUE && index->bHasVCol \
-                                         ? OF_A_CONSTRAINT : index->zName))
+/* For the changes that build.rs makes to the planner. */
+struct sqlite3;
+struct Index;
+static int is_avoided(struct sqlite3 *db, const struct Index *index);
+#define IS_AVOIDED(parse, index) (parse->db->pDbData && is_avoided(parse->db, index))
 
 #include "sqlite3.c"
 #include <pthread.h>
@@ -123,11 +121,34 @@ HIDDEN int tgs_writes_main(Vdbe *statement) {
   return 0;
 }
 
-/* The planner passes over each index that has client data by its name. */
-HIDDEN int tgs_avoid_index(sqlite3 *db, const char *name) {
+HIDDEN int tgs_has_shrunk(sqlite3 *db) {
+  const BtShared *main = db->aDb[0].pBt->pBt;
+  return main->nErased > main->nAdded;
+}
+
+HIDDEN int tgs_schema_version(sqlite3 *db) { return db->aDb[0].pSchema->schema_cookie; }
+
+/* A constraint's index is renamed with its table. If one is avoided, this name, which no index has,
+   holds the version of the schema in which it had its own. */
+#define OF_A_CONSTRAINT "sqlite_autoindex_"
+
+HIDDEN int tgs_may_have_renamed(sqlite3 *db) {
+  const int *version = sqlite3_get_clientdata(db, OF_A_CONSTRAINT);
+  return version && *version != tgs_schema_version(db);
+}
+
+static int is_avoided(sqlite3 *db, const Index *index) {
+  int is_of_a_constraint = index->idxType == SQLITE_IDXTYPE_UNIQUE && index->bHasVCol;
+  return (index->zName && sqlite3_get_clientdata(db, index->zName)) ||
+         (is_of_a_constraint && tgs_may_have_renamed(db));
+}
+
+/* `version` must last until tgs_avoid_no_index. */
+HIDDEN int tgs_avoid_index(sqlite3 *db, const char *name, int *version) {
   sqlite3ExpirePreparedStatements(db, 0);
-  if (!strncmp(name, OF_A_CONSTRAINT, strlen(OF_A_CONSTRAINT))) name = OF_A_CONSTRAINT;
-  return sqlite3_set_clientdata(db, name, db, NULL);
+  int result = sqlite3_set_clientdata(db, name, db, NULL);
+  if (result || strncmp(name, OF_A_CONSTRAINT, strlen(OF_A_CONSTRAINT))) return result;
+  return sqlite3_set_clientdata(db, OF_A_CONSTRAINT, version, NULL);
 }
 
 HIDDEN void tgs_avoid_no_index(sqlite3 *db) {

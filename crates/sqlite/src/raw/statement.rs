@@ -51,6 +51,11 @@ impl RawStatement {
         unsafe { api::tgs_stmt_readonly(self.raw) == 0 }
     }
 
+    pub fn writes_main(&self) -> bool {
+        // SAFETY: the statement lives.
+        unsafe { api::tgs_writes_main(self.raw) != 0 }
+    }
+
     /// Adds its rows to `rows`, and fails if that takes them past `max_size`.
     /// `is_enclosed` says that the caller undoes a write that has failed.
     pub fn run(

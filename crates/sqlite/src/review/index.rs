@@ -112,14 +112,14 @@ pub fn quoted(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }
 
-fn integer(rows: &Values, row: usize, column: usize) -> i64 {
+pub fn integer(rows: &Values, row: usize, column: usize) -> i64 {
     match rows.get(row, column) {
         Some(ValueRef::Integer(integer)) => integer,
         _ => 0,
     }
 }
 
-fn text(rows: &Values, row: usize, column: usize) -> String {
+pub fn text(rows: &Values, row: usize, column: usize) -> String {
     match rows.get(row, column) {
         Some(ValueRef::Text(bytes)) => String::from_utf8_lossy(bytes).into_owned(),
         _ => String::new(),

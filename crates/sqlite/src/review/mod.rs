@@ -10,6 +10,7 @@
 
 mod index;
 mod mend;
+mod words;
 
 use crate::code;
 use crate::raw::Database;
@@ -17,6 +18,8 @@ use crate::storage::{Provenance, WriterStamp};
 use crate::{Error, Result, SqlErrorKind};
 use index::ComputedIndex;
 use std::sync::atomic::Ordering::SeqCst;
+use tallyguard_sdk::Code;
+use words::WordIndex;
 
 /// Returns whether some index had to be left unchecked.
 pub fn review(db: &Database) -> Result<bool> {
@@ -38,6 +41,9 @@ pub fn review(db: &Database) -> Result<bool> {
 
 fn check_all(db: &Database, provenance: &Provenance) -> Result<bool> {
     let hold = &db.context().hold;
+    let schema_version = db.note_schema_version()?;
+    provenance.known().follow_schema(schema_version);
+    mend_words(db, provenance)?;
     let (indexes, has_others) = due(db, provenance)?;
     if indexes.is_empty() {
         avoid_duplicates(db, provenance)?;
@@ -45,9 +51,38 @@ fn check_all(db: &Database, provenance: &Provenance) -> Result<bool> {
         hold.borrow().amend_stamp(|stamp| stamp.is_checked |= !has_others);
         return Ok(has_others);
     }
+    under_lock(db, provenance, || check_under_lock(db, provenance))
+}
+
+fn mend_words(db: &Database, provenance: &Provenance) -> Result<()> {
+    if provenance.known().stamp.is_some_and(|stamp| stamp.is_checked) {
+        return Ok(());
+    }
+    for words in WordIndex::all(db)? {
+        let is_checked = provenance.known().checked.contains_key(&words.name);
+        if !is_checked && unless_impossible(db, words.depends_on_digits(db))? == Some(true) {
+            under_lock(db, provenance, || {
+                match unless_impossible(db, db.with_writes_allowed(|| words.mend(db))) {
+                    // With no room for it, the table is left as a plain SQLite would leave it.
+                    Err(error) if error.code() != Code::TooLarge => return Err(error),
+                    _ => provenance.known().checked.insert(words.name.clone(), false),
+                };
+                Ok(())
+            })?;
+        }
+    }
+    Ok(())
+}
+
+fn under_lock<T>(
+    db: &Database,
+    provenance: &Provenance,
+    mend: impl FnOnce() -> Result<T>,
+) -> Result<T> {
+    let hold = &db.context().hold;
     hold.borrow_mut().take_write_lock()?;
     provenance.is_mending.store(true, SeqCst);
-    let outcome = check_under_lock(db, provenance);
+    let outcome = mend();
     provenance.is_mending.store(false, SeqCst);
     hold.borrow_mut().release();
     outcome

@@ -243,7 +243,7 @@ impl FileContents {
     pub fn commit(
         &mut self,
         stamp: WriterStamp,
-        only_deletes: bool,
+        is_deletion: bool,
     ) -> Result<Option<SentCommit>, Error> {
         self.failure.clone().map_or(Ok(()), Err)?;
         if !self.has_changes() {
@@ -257,7 +257,7 @@ impl FileContents {
         let bytes = self.draft.bytes() + self.bytes_in_flight();
         let blocks = self.draft.split_off(0);
         self.overwritten = 0;
-        let ack = self.send(self.header.settled(self.length), blocks, true, only_deletes)?;
+        let ack = self.send(self.header.settled(self.length), blocks, true, is_deletion)?;
         Ok(Some(SentCommit { ack, bytes }))
     }
 
@@ -286,9 +286,9 @@ impl FileContents {
         header: Header,
         blocks: BlockMap,
         commits: bool,
-        only_deletes: bool,
+        is_deletion: bool,
     ) -> Result<Ack, Error> {
-        let ack = self.snapshot.write(&header, blocks, commits, only_deletes)?;
+        let ack = self.snapshot.write(&header, blocks, commits, is_deletion)?;
         self.header = header;
         Ok(ack)
     }

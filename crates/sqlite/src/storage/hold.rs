@@ -179,8 +179,8 @@ impl Hold {
     }
 
     /// Hands the transaction to the volume, and does not wait for its ack.
-    pub fn commit(&mut self) -> Result<(), Error> {
-        let only_deletes = self.only_deletes.take() == Some(true);
+    pub fn commit(&mut self, has_shrunk: bool) -> Result<(), Error> {
+        let is_deletion = self.only_deletes.take() == Some(true) || has_shrunk;
         let shared = self.shared.clone();
         let mut known = shared.provenance.known();
         let old = shared.stamp(&mut known)?;
@@ -188,13 +188,13 @@ impl Hold {
             match self.replacement.filter(|new| *new != old || !new.is_checked || new.is_mended) {
                 Some(new) => {
                     shared.provenance.start_generation(&mut known);
-                    let sent = self.contents_to_change()?.commit(new, only_deletes)?;
+                    let sent = self.contents_to_change()?.commit(new, is_deletion)?;
                     known.stamp = Some(new);
                     sent
                 }
                 None => {
                     drop(known);
-                    self.contents_to_change()?.commit(old, only_deletes)?
+                    self.contents_to_change()?.commit(old, is_deletion)?
                 }
             };
         if let Some(sent) = sent {

@@ -28,6 +28,19 @@ pub struct Known {
     pub without_duplicates: HashSet<String>,
     /// How often an index has been mended or the database replaced, which outdates a look in progress.
     pub changes: u64,
+    schema_version: i32,
+}
+
+impl Known {
+    /// A constraint's index is renamed with its table, so its name holds for one schema.
+    pub fn follow_schema(&mut self, version: i32) {
+        if std::mem::replace(&mut self.schema_version, version) != version {
+            let lasts = |name: &String| !name.starts_with("sqlite_autoindex_");
+            self.checked.retain(|name, _| lasts(name));
+            self.without_duplicates.retain(lasts);
+            self.changes += 1;
+        }
+    }
 }
 
 impl Provenance {

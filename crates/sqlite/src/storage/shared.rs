@@ -128,7 +128,7 @@ impl Snapshot {
         header: &Header,
         blocks: BlockMap,
         commits: bool,
-        only_deletes: bool,
+        is_deletion: bool,
     ) -> Result<Ack, Error> {
         let ack = self.shared.volume.transact_reserved(|tx| {
             let mut versions = lock(&self.shared.versions);
@@ -144,7 +144,7 @@ impl Snapshot {
                 versions.preserve(tx, index, self.id)?;
                 versions.keys.set_block(tx, index, block)?;
             }
-            if only_deletes {
+            if is_deletion {
                 tx.mark_as_deletion();
             }
             Ok(())

@@ -124,6 +124,39 @@ fn rows_that_were_rolled_back_to_a_savepoint_are_not_left_on_free_pages() {
     assert!(!contains(&launch.db.serialize("main").unwrap(), "undone"));
 }
 
+#[test]
+fn reals_that_a_sqlite_with_other_digits_put_into_an_fts_table_can_be_deleted() {
+    let tables = ["fts4 (a)", "fts5 (a)", "fts4 (a, content='u')", "fts5 (a, content='u')"];
+    for table in tables {
+        let launch = Launch::new();
+        let file = plain_file(|plain| plain.execute_batch("CREATE TABLE u (a)").unwrap());
+        launch.db.restore(&as_written_by(3_040_001, file)).unwrap();
+        launch.db.execute_batch(&format!("CREATE VIRTUAL TABLE f USING {table}")).unwrap();
+        if !table.contains("content") {
+            launch.db.execute_batch("INSERT INTO f (rowid, a) VALUES (9, 0.1 + 0.7)").unwrap();
+        }
+        let edited = through_plain(&launch.db.serialize("main").unwrap(), |plain| {
+            let add =
+                "INSERT INTO u VALUES (0.1 + 0.2); INSERT INTO f (rowid, a) SELECT 1, a FROM u";
+            plain.execute_batch(add).unwrap()
+        });
+        launch.db.restore(&edited).unwrap();
+        let db = launch.take_over();
+        assert_eq!(one::<i64>(&db, "SELECT count(*) FROM f WHERE f MATCH '3'"), 1, "{table}");
+        db.execute_batch("DELETE FROM f WHERE rowid = 1").unwrap();
+        assert_eq!(one::<i64>(&db, "SELECT count(*) FROM f WHERE f MATCH '3*'"), 0, "{table}");
+    }
+}
+
+#[test]
+fn an_fts_table_of_some_rows_of_another_table_gains_none() {
+    let launch = Launch::new();
+    let schema = "CREATE TABLE u (a); INSERT INTO u VALUES ('hidden'), (0.1 + 0.2);
+        CREATE VIRTUAL TABLE f USING fts5 (a, content='u')";
+    launch.db.restore(&plain_file(|plain| plain.execute_batch(schema).unwrap())).unwrap();
+    assert_eq!(one::<i64>(&launch.db, "SELECT count(*) FROM f ('hidden')"), 0);
+}
+
 /// Expected to fail: no one number of digits is right for a file with rows from both kinds of SQLite.
 #[test]
 #[should_panic = "the key is not found"]

@@ -278,14 +278,23 @@ fn a_sound_unique_column_is_searched_beside_an_index_that_is_avoided() {
 }
 
 #[test]
-#[should_panic(expected = "it is scanned")]
-fn known_issue_so_is_one_beside_another_such_column_that_has_duplicates() {
+fn so_is_one_beside_another_such_column_that_has_duplicates() {
     let launch = Launch::new();
     let schema = "CREATE TABLE u (v, c AS (v + 1) UNIQUE);
         CREATE TABLE w (v, c AS (upper(v)) UNIQUE); INSERT INTO w VALUES ('a'), ('A')";
     launch.db.restore(&with_wrong_index(schema, 3, 20, 3_040_001)).unwrap();
-    let plan = launch.db.run("EXPLAIN QUERY PLAN SELECT v FROM u WHERE c = 1", &[]).unwrap().values;
-    assert_ne!(plan.get(0, 3), Some(ValueRef::Text(b"SCAN u")), "it is scanned");
+    let is_scanned = |table: &str| {
+        let plan = format!("EXPLAIN QUERY PLAN SELECT v FROM {table} WHERE c = 1");
+        let plan = launch.db.run(&plan, &[]).unwrap().values;
+        matches!(plan.get(0, 3), Some(ValueRef::Text(step)) if step.starts_with(b"SCAN"))
+    };
+    assert_eq!(["u", "w"].map(is_scanned), [false, true]);
+    launch.db.execute_batch("BEGIN; ALTER TABLE u RENAME TO x; ALTER TABLE w RENAME TO u").unwrap();
+    assert!(is_scanned("u"));
+    launch.db.execute_batch("COMMIT").unwrap();
+    assert_eq!(["x", "u"].map(is_scanned), [false, true]);
+    launch.connect().execute_batch("DROP TABLE x; ALTER TABLE u RENAME TO x").unwrap();
+    assert_eq!(one::<i64>(&launch.db, "SELECT count(*) FROM x WHERE c = 'A'"), 2);
 }
 
 #[test]

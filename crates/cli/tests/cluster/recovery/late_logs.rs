@@ -396,6 +396,8 @@ fn an_unconfirmed_successor_that_alone_has_a_write_is_not_passed_over() {
     [1, 3].into_iter().for_each(|root| drop(mesh.sign_plan(root).ok()));
     again().fails(6, "");
     [1, 3].into_iter().for_each(|root| drop(mesh.confirm(root).ok()));
+    let wrong = format!("recover --without 2 --timeout 1 --go-on-from {}", "0".repeat(64));
+    mesh.operator(&wrong).fails(1, "without --go-on-from");
     again().ok();
     assert!(again().ok().stdout.contains("needs no recovery"));
     assert_kept(&mesh, &written);

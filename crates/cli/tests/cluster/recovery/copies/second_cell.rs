@@ -92,6 +92,27 @@ fn a_directory_from_before_a_cell_signs_no_used_name_and_spares_no_machine() {
 }
 
 #[test]
+fn nor_does_one_that_has_merged_a_recovery_as_the_manual_says() {
+    let mut operator = set_up();
+    operator.shell("cp -r mesh older");
+    add_a_cell(&mut operator);
+    operator.shell(&format!("cp -r mesh old; create second; {PUT}"));
+    operator.shell("for n in 1 2 3; do stop node-$n node; done; export TALLYGUARD_CELL=main");
+    operator.turn_to("recovery.md", "Read the logs").rest();
+    operator.shell("tallyguard recover plan");
+    operator.sign_and_apply("mesh");
+    operator.shell("unset TALLYGUARD_CELL");
+    for (copy, why) in [("old", "is not new"), ("older", "shows the tag")] {
+        let there = format!("--mesh {copy} --signing-key laptop.key");
+        operator.shell(&format!("tallyguard config merge mesh --mesh {copy}"));
+        fails(&mut operator, &format!("sign {there}"), 2, "");
+        fails(&mut operator, &format!("sign --new {there}"), 2, why);
+    }
+    let revoke = "tallyguard order revoke-machine host-1 --yes --signing-key laptop.key";
+    fails(&mut operator, &format!("{revoke} --mesh older"), 2, "MAY STILL SERVE");
+}
+
+#[test]
 fn a_name_that_a_cell_holds_is_not_new_whatever_the_register_says() {
     let mut operator = set_up();
     add_a_cell(&mut operator);
