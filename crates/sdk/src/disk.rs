@@ -85,6 +85,8 @@ pub enum DiskReply {
     Doubted,
     /// A [`DiskOp::Append`] is durable, but has taken some of the room that is kept for deletions.
     NearlyFull,
+    /// The same, and less than a quarter of that room is left.
+    AllButFull,
     /// A [`DiskOp::Sync`] succeeded, but a file no longer matches its fingerprint. The boot loads again.
     Changed,
     /// The operation has no result.

@@ -97,6 +97,23 @@ fn a_transaction_that_adds_more_than_it_deletes_does_not_get_that_room() {
 }
 
 #[test]
+fn a_launch_that_deletes_row_after_row_leaves_room_to_drop_the_table() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    let Some(small) = SmallDisk::mount(&mesh.scratch("small"), 4) else { return };
+    let mut command = mesh.run_command("sql", "purged", &small.path.join("disk"));
+    let mut launch = Program::start(command.args(["--timeout", "60"])).booted();
+    let keys = "with n (k) as (select 1 union all select k + 1 from n limit 3000)";
+    let table = sql(format_args!("create table t as {keys} select k, randomblob(1000) from n"));
+    assert_eq!(launch.call(table)["ok"], true);
+    let mut answers =
+        (1..3000).map(|k| launch.call(sql(format_args!("delete from t where k = {k}"))));
+    assert_eq!(answers.find(|it| it["ok"] == false).unwrap()["error"], "io");
+    launch.finish();
+    let mut launch = Program::start(&mut command).booted();
+    assert_eq!(launch.call(sql("drop table t"))["ok"], true);
+}
+
+#[test]
 fn every_row_can_be_updated_again_and_again_on_a_disk_of_three_times_the_data() {
     let mesh = Dev::start(&["--nodes=3"]);
     let Some(small) = SmallDisk::mount(&mesh.scratch("small"), 91) else { return };

@@ -23,6 +23,8 @@ pub(super) struct Batch {
     /// The files may reach this size with it, however far deletions have lowered the limit since.
     pub limit: usize,
     pub only_deletes: bool,
+    /// Each of its writes frees as much as it logs.
+    pub only_frees: bool,
 }
 
 impl Batch {

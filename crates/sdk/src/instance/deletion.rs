@@ -27,6 +27,10 @@ impl DeletingWrite {
             .then(|| Self { freed_bytes: removed.saturating_sub(added) })
     }
 
+    pub fn frees(&self, bytes: usize) -> bool {
+        bytes <= self.freed_bytes
+    }
+
     /// Whether logging it in `bytes` leaves the next checkpoint about as much room as before.
     pub fn is_worth(&self, bytes: usize) -> bool {
         bytes <= self.freed_bytes.max(SHORT_BYTES)

@@ -63,6 +63,8 @@ pub(super) struct Log {
     /// The tip's record is synced, and has not been given out for an advance.
     tip_is_synced: bool,
     tip_only_deletes: bool,
+    /// It frees as much as it logs, or is the launch's first. So no run of small deletions blocks one.
+    tip_may_fill_the_disk: bool,
     /// The volume had no files at its boot, so another may have booted in this directory too.
     may_be_shared: bool,
     /// A log that exists, and that no advance has named.
@@ -108,6 +110,7 @@ impl Log {
             checkpoint: None,
             tip_is_synced: false,
             tip_only_deletes: false,
+            tip_may_fill_the_disk: false,
             may_be_shared: loaded.sources.is_empty(),
             unannounced: None,
             main: None,
@@ -168,10 +171,12 @@ impl Log {
                 unlogged: None,
                 limit,
                 only_deletes: true,
+                only_frees: true,
             }
         });
         batch.last = counter;
         batch.only_deletes &= deletion.is_some();
+        batch.only_frees &= deletion.is_some_and(|it| it.frees(length));
         if goes_first {
             batch.limit = usize::MAX;
         }
@@ -216,6 +221,7 @@ impl Log {
                 unlogged: Some(self.keys.extend(self.tip, ownership.taken, &[])),
                 limit: usize::MAX,
                 only_deletes: true,
+                only_frees: true,
             }]);
             self.backlog_bytes = 0;
             counter
@@ -279,7 +285,7 @@ impl Log {
     }
 
     fn seal(&mut self, batch: Batch, acked: u64) -> (Task, DiskOp) {
-        let Batch { first, last, mut block, unlogged, only_deletes, .. } = batch;
+        let Batch { first, last, mut block, unlogged, only_deletes, only_frees, .. } = batch;
         self.tip = unlogged.unwrap_or(self.tip);
         self.backlog_bytes -= block.plaintext().len();
         let mut task = Task::Record;
@@ -291,6 +297,7 @@ impl Log {
         });
         let checkpoint_hash = self.checkpoint.as_mut().and_then(|it| it.record_at(last));
         self.tip_only_deletes = only_deletes;
+        self.tip_may_fill_the_disk = only_frees || only_deletes && first == self.epoch + 1;
         let acked = (acked > self.epoch).then_some(acked);
         Trailer { checkpoint_hash, acked, counter: last }.append_to(block.buffer());
         self.tip = self.keys.extend(self.tip, last, block.plaintext());
@@ -408,8 +415,12 @@ impl Log {
             (Some(Task::NewLog(_) | Task::Record), DiskReply::NearlyFull)
                 if !self.tip_only_deletes =>
             {
-                let why = "No space left on device, but for the room that is kept for deletions";
-                Err(Error::disk(io::Error::new(ErrorKind::StorageFull, why)))
+                Err(no_room())
+            }
+            (Some(Task::NewLog(_) | Task::Record), DiskReply::AllButFull)
+                if !self.tip_may_fill_the_disk =>
+            {
+                Err(no_room())
             }
             (Some(Task::NewLog(_)), _) => {
                 // Each of two volumes writes before it looks, so at least one sees the other.
@@ -461,6 +472,11 @@ impl Log {
             Lane::Background => &mut self.background,
         }
     }
+}
+
+fn no_room() -> Error {
+    let why = "No space left on device, but for the room that is kept for deletions";
+    Error::disk(io::Error::new(ErrorKind::StorageFull, why))
 }
 
 /// The files that `checkpoint` was to replace: those from the checkpoint before it, if there is one.

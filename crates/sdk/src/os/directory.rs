@@ -75,8 +75,13 @@ impl Directory {
                     .and_then(|()| self.append(file, offset, &bytes).map_err(about(file)));
                 // A directory that is gone explains a failure best.
                 self.needed().check(&self.dir).and(appended)?;
-                if file.kind == FileKind::Log && self.is_nearly_full(offset + bytes.len() as u64)? {
-                    return Ok(DiskReply::NearlyFull);
+                let lacks = |part| self.lacks_room(offset + bytes.len() as u64, part);
+                if file.kind == FileKind::Log && lacks(1)? {
+                    return Ok(if lacks(4)? {
+                        DiskReply::AllButFull
+                    } else {
+                        DiskReply::NearlyFull
+                    });
                 }
             }
             DiskOp::Sync(files) => return self.sync(files),
@@ -184,12 +189,13 @@ impl Directory {
         self.needed().check_growing(&self.dir, name, &mut growing.watch)
     }
 
+    /// Whether less is free than one `part` of the room that is kept for deletions.
     /// The zeros after the log's `end` count as free, since the next launch cuts them off.
-    fn is_nearly_full(&self, end: u64) -> io::Result<bool> {
+    fn lacks_room(&self, end: u64, part: u64) -> io::Result<bool> {
         let Some(log) = &mut *self.slot(FileKind::Log) else { return Ok(false) };
         let disk = rustix::fs::fstatvfs(&log.file)?;
         let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize);
-        let kept = KEPT_FOR_DELETIONS.min(bytes(disk.f_blocks) / 8);
+        let kept = KEPT_FOR_DELETIONS.min(bytes(disk.f_blocks) / 8) / part;
         let missing = (end + kept).saturating_sub(log.length.max(end));
         // That figure leaves out root's blocks and what XFS has set aside, so only a write can tell.
         let mut has_room = bytes(disk.f_bavail) >= missing;
