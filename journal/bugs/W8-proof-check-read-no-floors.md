@@ -16,3 +16,6 @@ With `--authority` the current directory plays no part, and another mesh's direc
 **Cost.** A client that had only `authority.json` needs the folder too, and code that builds an `Expected` needs one more field.
 
 **What its tester tried.** Their scripts pass, and reading the code gave no further way in. No variation was run.
+
+**P87.** With only the proof and `authority.json`, the check works at any later time, given `--no-floors`. The flag does not make it ignore floors that are there.
+A proof has no time that a thief could not forge, so a revoked machine's earlier proofs are refused too, as 0.5's manual says of every client that has the floors.

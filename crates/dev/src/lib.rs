@@ -132,11 +132,11 @@ impl LocalMesh {
     }
 
     pub fn status(&self) -> Result<MeshStatus> {
-        Ok(with_local_details(&self.dir, status::of_mesh(&self.dir, None)?))
+        Ok(with_local_details(&self.dir, status::of_mesh(&self.dir, None, None)?))
     }
 
     pub fn wait_healthy(&self, timeout: Duration) -> Result<MeshStatus> {
-        Ok(with_local_details(&self.dir, status::when_healthy(&self.dir.cells(), timeout)?))
+        Ok(with_local_details(&self.dir, status::when_healthy(&self.dir, None, timeout)?))
     }
 }
 

@@ -28,15 +28,14 @@ pub struct Args {
 pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let mesh = args.cell.mesh.open()?;
     tallyguard_ops::records::floor_records::refresh_for_clients(&mesh.path);
-    let cells = match args.cell.flag() {
-        None => mesh.cells(),
-        name => vec![mesh.cell(name)?],
-    };
+    let (only, timeout) = (args.cell.flag(), args.timeout);
     let mut status = match args.wait {
-        true => status::when_healthy(&cells, args.timeout.unwrap_or(status::DEFAULT_TIMEOUT))?,
-        false => status::of_cells(&cells, args.timeout)?,
+        true => status::when_healthy(&mesh, only, timeout.unwrap_or(status::DEFAULT_TIMEOUT))?,
+        false => status::of_mesh(&mesh, only, timeout)?,
     };
-    tallyguard_ops::policy::unfiled::catch_up(&mesh, &status.cells);
+    if status.incomplete.is_none() {
+        tallyguard_ops::policy::unfiled::catch_up(&mesh, &status.cells);
+    }
     if Throwaway::is_in(&mesh.path) {
         status = with_local_details(&mesh, status);
     }
@@ -45,6 +44,7 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         let heading = ["CELL", "VERDICT", "CAN LOSE", "LIVE VOLUMES", "MOVING OUT", "PLACEMENT"];
         cells.push(table(heading, status.cells.iter().map(summary)));
     }
+    cells.extend(status.incomplete.iter().map(|why| format!("WARNING: {why}")));
     let text = if cells.is_empty() { "the config has no cell".into() } else { cells.join("\n\n") };
     Ok(output.print(&status, text)?)
 }

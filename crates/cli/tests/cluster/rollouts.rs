@@ -73,7 +73,7 @@ fn by_any_nodes_healthy() {
 #[test]
 fn by_any_field_of_status() {
     roll_out(|mesh, batch| {
-        let status = status::of_mesh(mesh.local.dir(), None).unwrap();
+        let status = status::of_mesh(mesh.local.dir(), None, None).unwrap();
         status.healthy
             || usize::from(status.failures_tolerated) >= batch.len()
             || status.nodes.iter().all(|node| node.state == SeatState::Voter)

@@ -38,6 +38,33 @@ fn register_of_release_0_1(mesh: &Local, names: &[&str]) {
 }
 
 #[test]
+fn a_volume_stays_its_programs_if_the_order_that_gives_it_away_is_withdrawn() {
+    let (mesh, pins) = (one_cell(), "--volume pins --security-version 1");
+    run(&mut sign(&mesh, "kv", pins)).ok();
+    launch(&mesh, "kv", "pins").booted();
+    let give = "order set-program vault --volume pins --yes --sequence 1 --out order";
+    run(&mut operator(&mesh, give)).ok();
+    run(&mut sign(&mesh, "vault", pins)).ok();
+    run(&mut operator(&mesh, "order withdraw")).ok();
+    run(&mut sign(&mesh, "limiter", pins)).fails(5, "belongs to the program");
+    run(&mut sign(&mesh, "kv", pins)).ok();
+    run(&mut sign(&mesh, "vault", pins)).fails(5, "belongs to the program \"kv\"");
+}
+
+#[test]
+fn a_verifier_that_is_signed_for_another_binary_condemns_no_disk() {
+    let mesh = one_cell();
+    mesh.kv("pins", &mesh.scratch("pins")).booted();
+    let sign = "manifest program --name verify --volume pins --security-version 1 --out verify";
+    let verify_as = |image| {
+        run(operator(&mesh, sign).args(["--image", image, "--", "enclave", "verify"])).ok();
+        run(&mut operator(&mesh, "volume verify pins --disk pins --manifest verify/pins.manifest"))
+    };
+    verify_as("/bin/true").fails(2, "sign it again");
+    verify_as(BINARY).ok();
+}
+
+#[test]
 fn a_volume_is_refused_to_another_program_until_an_order_gives_it_away() {
     let (mesh, pins) = (one_cell(), "--volume pins --security-version 1");
     run(&mut sign(&mesh, "limiter", pins)).ok();

@@ -3,10 +3,12 @@
 //! Release 0.1 kept none, so hosts may hold manifests of several programs for one such volume. Its
 //! cell would give it to the first that claims. So the cell is told before a manifest is signed.
 
+use crate::asking::gaps;
 use crate::records::names::Names;
-use crate::volumes::{inspect_each, reassignments};
+use crate::records::register::Register;
+use crate::volumes::{inspect_each, reassignments, record};
 use crate::{MeshDir, orders};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use std::time::Duration;
 use tallyguard_protocol::admin::Inspection;
 use tallyguard_protocol::authority::Signer;
@@ -55,6 +57,35 @@ pub(crate) fn assign(
         "{count} of these volumes had no program on record, and now belong to {program:?}. If that \
          is wrong, keep these manifests from the hosts and run `tallyguard order set-program`"
     ));
+    Ok(())
+}
+
+/// Lets the cells overrule a register that has some of `names` as another program's. It may have
+/// missed an order, or hold one that was signed here and then withdrawn.
+pub(super) fn correct_register(
+    mesh: &MeshDir,
+    (names, program): (&[String], &str),
+    timeout: Duration,
+) -> Result<()> {
+    let (mut register, mut disputed) = (Register::read(&mesh.path)?, Vec::new());
+    for name in names {
+        if register.get(name)?.and_then(|entry| entry.program).is_some_and(|it| it != program) {
+            disputed.push(name.clone());
+        }
+    }
+    let is_its = |_: &MovingVolume, seen: &Inspection| {
+        ensure!(seen.program == Some(ProgramId::new(program)));
+        Ok(())
+    };
+    // Without a cell's word the register stands, and its check gives the refusal.
+    for (cell, action) in reassignments(mesh, &disputed, program).unwrap_or_default() {
+        if let Action::SetProgram { volumes, .. } = &action
+            && matches!(gaps::review_unless_down(&cell, timeout), Ok(Some(_)))
+            && inspect_each(&cell, volumes, timeout, is_its).is_ok()
+        {
+            record(mesh, [&action].into_iter())?;
+        }
+    }
     Ok(())
 }
 

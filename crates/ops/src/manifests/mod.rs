@@ -182,6 +182,9 @@ pub fn sign_programs(
         named_cell::check_has_them(mesh, &cell, volumes)?;
         named_cell::adopt(mesh, &cell, (volumes, program), hints.timeout)?;
     }
+    if let Some(program) = claimant(release, hints) {
+        first_program::correct_register(mesh, (volumes, program), hints.timeout)?;
+    }
     let mut register = Register::read(&mesh.path)?;
     let unlisted = register.unlisted(volumes)?;
     register.check_spelling_of_volumes(&unlisted)?;

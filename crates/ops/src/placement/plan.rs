@@ -3,9 +3,9 @@
 use super::spread::{self, CellLoad};
 use super::{Mover, gateways};
 use crate::asking::attendance::Attendance;
-use crate::asking::latest;
 use crate::asking::leader::Leader;
 use crate::asking::whereabouts::SignedRows;
+use crate::asking::{gaps, latest};
 use crate::cell::Cell;
 use crate::files::keys;
 use crate::records::enrolment;
@@ -175,6 +175,9 @@ impl Mover<'_> {
         let mut cells = self.mesh.founded_cells_among(named)?;
         cells.retain(|cell| source.is_none_or(|source| source.cell.name != cell.name));
         let Attendance { present, missing } = Attendance::of(cells, self.timeout)?;
+        if named.is_empty() && source.is_none() {
+            gaps::check_lacks_none_that_these_know(self.mesh, &present)?;
+        }
         let (mut takers, mut objections) = (Vec::new(), Vec::from_iter(missing.check().err()));
         for (cell, review) in present {
             let reviewed = ReviewedCell::new(cell, review)?;

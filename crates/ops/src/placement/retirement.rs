@@ -29,13 +29,12 @@ impl Mover<'_> {
         let (lineage, cells) = (leaver.rules()?.lineage(), self.every_cell_beside(leaver)?);
         self.tell(&cells, Action::CellLeaves(lineage))?;
         say(format_args!("every cell knows that cell {} is leaving", leaver.name));
-        let await_moves_to_it = |(cell, _): &(Cell, Review)| {
-            let mut leader = Leader::of(cell.clone(), self.timeout)?;
-            self.resend_what_is_stuck(cell, &leader.review()?);
-            moves::await_arrival_of(&mut leader, |to, _| to == lineage)
-                .with_context(|| format!("cell {} is still sending it volumes", cell.name))
+        let resend = |(cell, _): &(Cell, Review)| {
+            let review = Leader::of(cell.clone(), self.timeout)?.review();
+            review.map(|review| self.resend_what_is_stuck(cell, &review))
         };
-        in_parallel(&cells, await_moves_to_it).into_iter().collect::<Result<()>>()?;
+        in_parallel(&cells, resend).into_iter().collect::<Result<()>>()?;
+        self.await_moves_from(&cells, lineage)?;
         let moved = self.drain(leaver, to)?;
         self.save_redirects(leaver).map(|()| moved)
     }

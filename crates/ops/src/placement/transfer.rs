@@ -19,6 +19,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
 use tallyguard_protocol::admin::Review;
+use tallyguard_protocol::ids::Lineage;
 use tallyguard_protocol::order::{Action, PER_ORDER};
 use tallyguard_serve::logging::say;
 
@@ -35,7 +36,7 @@ struct MoveProgress {
 }
 
 impl Mover<'_> {
-    /// Cordons `cell`, and returns once no volume is live there or on its way out.
+    /// Cordons `cell`, and returns once no volume is live there or on its way in or out.
     pub fn drain(&self, cell: &Cell, to: &[String]) -> Result<MovePlan> {
         let (mut leader, mut done) = (Leader::of(cell.clone(), self.timeout)?, MovePlan::default());
         let review = leader.review()?;
@@ -48,6 +49,7 @@ impl Mover<'_> {
         loop {
             self.carry_out(&plan)?;
             done.0.append(&mut plan.0);
+            self.await_moves_into(cell)?;
             // Some may have been created or have arrived since they were listed.
             let index = leader.review()?.index;
             if leader.census(index)?.total == 0 {
@@ -63,6 +65,32 @@ impl Mover<'_> {
             }
             false => Ok(done),
         }
+    }
+
+    /// A cordon stops no move that has begun. The register speaks for the cells that are down.
+    fn await_moves_into(&self, cell: &Cell) -> Result<()> {
+        let (lineage, cells) = (cell.rules()?.lineage(), self.mesh.founded_cells(None)?);
+        let Attendance { present, missing } = Attendance::of(cells, self.timeout)?;
+        self.await_moves_from(&present, lineage)?;
+        for name in missing.names() {
+            trails::check_have_arrived(
+                self.mesh,
+                &self.mesh.cell(Some(&name))?,
+                cell,
+                self.timeout,
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Returns once these cells are sending nothing to `target`.
+    pub(super) fn await_moves_from(&self, cells: &[(Cell, Review)], target: Lineage) -> Result<()> {
+        let await_those_of = |(cell, _): &(Cell, Review)| {
+            let mut leader = Leader::of(cell.clone(), self.timeout)?;
+            moves::await_arrival_of(&mut leader, |to, _| to == target)
+                .with_context(|| format!("cell {} is still sending it volumes", cell.name))
+        };
+        in_parallel(cells, await_those_of).into_iter().collect()
     }
 
     /// Returns once the volumes of [`Self::plan_rebalance`] have arrived.

@@ -1,6 +1,5 @@
 //! Following many volumes' redirects at once. It asks only the cells on their trails.
 
-use crate::MeshDir;
 use crate::asking::gaps;
 use crate::asking::leader::Leader;
 use crate::asking::whereabouts::SignedRows;
@@ -9,6 +8,7 @@ use crate::records::register::{Home, Register};
 use crate::volumes::redirects;
 use crate::volumes::shares;
 use crate::waiting::in_parallel;
+use crate::{MeshDir, unavailable};
 use anyhow::Result;
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
@@ -129,6 +129,32 @@ pub(crate) fn inspect(cell: &Cell, volumes: &[VolumeId], timeout: Duration) -> R
     };
     let rows = in_parallel(shares(volumes), inspect_share).into_iter().collect::<Result<Vec<_>>>();
     Ok(rows?.into_iter().flatten().collect())
+}
+
+/// Fails if the register has a volume as sent by the silent cell `from`, and `to` has no record of it.
+pub(crate) fn check_have_arrived(
+    mesh: &MeshDir,
+    from: &Cell,
+    to: &Cell,
+    timeout: Duration,
+) -> Result<()> {
+    let (sender, keeper) = (from.rules()?.lineage(), to.rules()?.lineage());
+    let (mut register, mut sent) = (Register::read(&mesh.path)?, HashMap::new());
+    for (name, home) in register.kept_by(&[keeper])? {
+        if register.get(&name)?.is_some_and(|entry| entry.came_from == Some(sender)) {
+            sent.insert(VolumeId::new(home.born_in, &name), name);
+        }
+    }
+    let review = Leader::of(to.clone(), timeout)?.review()?;
+    let rows = rows_of(to, &review, &Vec::from_iter(sent.keys().copied()), timeout)?;
+    match sent.iter().find(|(volume, _)| !rows.contains_key(volume)) {
+        None => Ok(()),
+        Some((_, name)) => Err(unavailable!(
+            "the volume {name:?} is on its way into cell {} from cell {}, which does not answer",
+            to.name,
+            from.name
+        )),
+    }
 }
 
 /// Notes in the register where these volumes have gone from the homes that it has for them.

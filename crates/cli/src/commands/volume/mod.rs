@@ -159,6 +159,12 @@ fn verifier(mesh: &MeshDir, args: &Verify, timeout: Duration) -> anyhow::Result<
             let why = format!("{path:?} is not for `enclave verify` of the volume {:?}", args.name);
             return Err(Failure::usage(why).into());
         }
+        // The platform's refusal would exit as that of a bad disk does.
+        if manifest.image != release.image {
+            let why =
+                format!("{path:?} is for another `tallyguard` binary; sign it again for this one");
+            return Err(Failure::usage(why).into());
+        }
         return Ok(signed);
     }
     let signer = args.signer.load(mesh)?;

@@ -137,3 +137,18 @@ fn the_register_has_a_move_whose_command_still_waits() {
         (entry.home.kept_by == new).then_some(())
     });
 }
+
+#[test]
+fn no_cell_is_called_empty_while_a_volume_is_on_its_way_in() {
+    let cells = ThreeCells::start();
+    cells.create("v", 1, "cell1");
+    let _middleman = Middleman::intercepting(&cells.0, |_, node, request| match request {
+        AdminRequest::Import(_) => None,
+        _ => ask(node, request, TIMEOUT).ok(),
+    });
+    cells.run("order move --volume v0 --to cell2 --timeout 10").fails(3, "not yet confirmed");
+    cells.run("cell drain --cell cell2 --timeout 10").fails(3, "cell1 is still sending it volumes");
+    cells.nodes(1).for_each(LocalNode::kill);
+    cells.run("cell drain --cell cell2").fails(3, "\"v0\" is on its way into cell cell2");
+    cells.run("cell drain --cell main").ok();
+}

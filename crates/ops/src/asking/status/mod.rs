@@ -13,6 +13,7 @@ pub use node_report::NodeReport;
 pub use survey::DEFAULT_TIMEOUT;
 pub(crate) use survey::why_silent;
 
+use crate::asking::gaps;
 use crate::cell::Cell;
 use crate::files::config::Name;
 use crate::records::floor_advice;
@@ -36,6 +37,8 @@ pub struct MeshStatus {
     pub failures_tolerated_after_zone: u8,
     pub nodes: Vec<NodeReport>,
     pub cells: Vec<CellStatus>,
+    /// Why `cells` are not the whole mesh, though that was asked for.
+    pub incomplete: Option<String>,
 }
 
 #[derive(Debug, Clone, Serialize)]
@@ -115,30 +118,50 @@ impl Placement {
     }
 }
 
-pub fn of_mesh(mesh: &MeshDir, timeout: Option<Duration>) -> Result<MeshStatus> {
-    of_cells(&mesh.cells(), timeout)
-}
-
-/// Each cell has until `timeout` to sign an answer.
-pub fn of_cells(cells: &[Cell], timeout: Option<Duration>) -> Result<MeshStatus> {
-    let cells = in_parallel(cells, |cell| of_cell(cell, timeout));
+/// Of the cell of that name, or else of all. Each has until `timeout` to sign an answer.
+pub fn of_mesh(
+    mesh: &MeshDir,
+    only: Option<&str>,
+    timeout: Option<Duration>,
+) -> Result<MeshStatus> {
+    let cells = if only.is_some() { vec![mesh.cell(only)?] } else { mesh.cells() };
+    let cells = in_parallel(&cells, |cell| of_cell(cell, timeout));
     let cells = cells.into_iter().collect::<Result<Vec<_>>>()?;
-    let least = |margin: fn(&CellStatus) -> u8| cells.iter().map(margin).min().unwrap_or(0);
+    let incomplete = only.map_or_else(|| check_are_all(mesh, &cells).err(), |_| None);
+    let of_unseen_cell = incomplete.is_some().then_some(0);
+    let least = |margin: fn(&CellStatus) -> u8| {
+        cells.iter().map(margin).chain(of_unseen_cell).min().unwrap_or(0)
+    };
     Ok(MeshStatus {
         mesh_id: cells.first().and_then(|cell| cell.id),
-        healthy: !cells.is_empty() && cells.iter().all(|cell| cell.healthy),
+        healthy: incomplete.is_none() && !cells.is_empty() && cells.iter().all(|cell| cell.healthy),
         failures_tolerated: least(|cell| cell.failures_tolerated),
         failures_tolerated_after_zone: least(|cell| cell.failures_tolerated_after_zone),
         nodes: cells.iter().flat_map(|cell| cell.nodes.clone()).collect(),
         cells,
+        incomplete: incomplete.map(|why| format!("{why:#}")),
     })
 }
 
+/// A host can fake its node's view, so a view only prompts the question to the cell.
+fn check_are_all(mesh: &MeshDir, cells: &[CellStatus]) -> Result<()> {
+    let (known, mut reviews) = (gaps::founded_lineages(mesh)?, Vec::new());
+    for (cell, status) in mesh.cells().into_iter().zip(cells).filter(|(_, it)| it.open) {
+        if let Some((id, view)) = status.id.zip(status.view.as_ref())
+            && let Err(why) = gaps::check_siblings(mesh, &cell, view, &known)
+        {
+            let review = survey::signed_review(&cell, id).ok_or(why)?;
+            reviews.push((cell, review));
+        }
+    }
+    gaps::check_lacks_none_that_these_know(mesh, &reviews)
+}
+
 /// Waits until every cell is healthy, and every node that runs has its place.
-pub fn when_healthy(cells: &[Cell], timeout: Duration) -> Result<MeshStatus> {
+pub fn when_healthy(mesh: &MeshDir, only: Option<&str>, timeout: Duration) -> Result<MeshStatus> {
     let started = Instant::now();
-    retry(timeout, || {
-        let status = of_cells(cells, Some(timeout.saturating_sub(started.elapsed())))?;
+    let status = retry(timeout, || {
+        let status = of_mesh(mesh, only, Some(timeout.saturating_sub(started.elapsed())))?;
         let unsettled = |cell: &&CellStatus| {
             !cell.healthy
                 || cell
@@ -152,7 +175,11 @@ pub fn when_healthy(cells: &[Cell], timeout: Duration) -> Result<MeshStatus> {
                 Err(unavailable!("cell {} is not healthy: {}", cell.name, cell.trouble()))
             }
         }
-    })
+    })?;
+    match &status.incomplete {
+        Some(why) => Err(unavailable!("not every cell was asked: {why}")),
+        None => Ok(status),
+    }
 }
 
 fn of_cell(cell: &Cell, timeout: Option<Duration>) -> Result<CellStatus> {

@@ -36,6 +36,21 @@ pub(super) fn add_a_cell(operator: &mut Rehearsal) {
 }
 
 #[test]
+fn a_directory_from_before_a_cell_calls_the_mesh_neither_healthy_nor_balanced() {
+    let mut operator = set_up();
+    operator.shell("cp -r mesh old");
+    add_a_cell(&mut operator);
+    operator.shell(&format!("tallyguard status --wait --cell main {OLD}"));
+    assert_says(&operator.shell(&format!("tallyguard status {OLD}")), &["out of date"]);
+    let status = operator.shell(&format!("tallyguard status --json {OLD} 2> /dev/null"));
+    assert_eq!(serde_json::from_str::<serde_json::Value>(&status).unwrap()["healthy"], false);
+    fails(&mut operator, &format!("tallyguard status --wait --timeout 10 {OLD}"), 3, "out of date");
+    for flags in ["", "--dry-run"] {
+        fails(&mut operator, &format!("tallyguard cell rebalance {flags} {OLD}"), 2, "out of date");
+    }
+}
+
+#[test]
 fn a_directory_from_before_a_cell_signs_no_used_name_and_spares_no_machine() {
     let mut operator = set_up();
     operator.shell(&format!("cp -r mesh old; sign_kv 1 {LAPTOP}"));
