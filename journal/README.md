@@ -114,6 +114,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Simulating quorum writes](simulating-quorum-writes.md) | How is an answer audited when no log orders the writes? |
 | | [The adversarial host](adversarial-host.md) | How do we know that an attack bites? |
 | | [Whose stall was it?](benchmark-stalls.md) | How does a run tell the machine's stalls from the product's? |
+| | [What the fixes of 0.6 cost](cost-of-the-fixes-of-0-6.md) | Did Keyhold get slower? |
 | | [What the fleet costs](fleet-cost.md) | Which savings were the SDK's, and which only the benchmark's? |
 | | [A fleet for ten cells](ten-cell-fleet.md) | How are 400,000 programs run and checked through a cell's recovery? |
 | | [Separate machines](separate-machines.md) | Why was one cell no quicker there than release 0.4? |
