@@ -30,9 +30,12 @@ four scripts that first showed it now pass.
 import can move volumes out only once it is at level 4, which breaks P39 until then.
 `known_issue_below_level_4_a_stored_padded_import_stops_no_move_out_of_the_cell` shows it.
 
-**What remains.** With 16 seats, the longest zone names and the fullest floors, a plan has room for about two logs on
-each disk, and not for the 16 that a node may offer. The operator must then move old logs away. That breaks no promise:
-the plan is refused before anybody signs, and the error gives the seat and the remedy. An order whose number is
+**The fullest plan.** With 16 seats, the longest zone names and the fullest floors, a plan had room for about two logs on
+each disk, and not for the 16 that a node may offer. Those offers take 553 KB, against a limit of 256 KiB. A node that is no member now takes a request of 1 MiB.
+A member answers one over the old limit as busy, and the bound on all links' buffers is as it was. An install in parts was rejected, since a node would have to
+keep parts that nobody has signed. A recovery node of 0.5 still has the old limit.
+
+**What remains.** An order whose number is
 still ahead is logged again at each replay; only a signing key can make one.
 
 **Not built.** A limit in the decoder, or in `count_signers`: what 0.3 has stored would no longer verify. Cutting an
@@ -40,4 +43,4 @@ offer's list of later identities short: it could hide the one that served.
 
 **Since 0.5.** [No node or tool runs with a cell below level 4](../oldest-release.md), so the open part and its test are gone. It is a hazard of the upgrade to 0.4.
 
-`known_issue_the_fullest_plan_fits_with_the_most_logs_on_each_disk`, in `crates/protocol/tests/protocol/sizes.rs`, shows what remains.
+`the_fullest_plan_fits_with_the_most_logs_on_each_disk`, in `crates/protocol/tests/protocol/sizes.rs`, is the test of the fullest plan.

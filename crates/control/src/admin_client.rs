@@ -7,7 +7,7 @@ use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 use tallyguard_protocol::activation;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
-use tallyguard_protocol::envelope::{Envelope, Kind, MAX_ADMIN, RoutingHint};
+use tallyguard_protocol::envelope::{Envelope, Kind, MAX_INSTALL, RoutingHint};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::wire::{self, Malformed};
 use tallyguard_serve::{Endpoint, connect};
@@ -58,8 +58,8 @@ pub fn ask_at(
     timeout: Duration,
 ) -> Result<AdminReply, AdminError> {
     let body = wire::ADMIN.encode(request);
-    if body.len() > MAX_ADMIN {
-        return Err(Malformed::TooLarge { found: body.len(), limit: MAX_ADMIN }.into());
+    if body.len() > MAX_INSTALL {
+        return Err(Malformed::TooLarge { found: body.len(), limit: MAX_INSTALL }.into());
     }
     Ok(wire::ADMIN.decode(&exchange(addresses, Kind::Admin, &body, Kind::AdminReply, timeout)?)?)
 }

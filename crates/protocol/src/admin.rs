@@ -4,7 +4,7 @@ use crate::activation::{RootConfirmation, SignedActivation};
 use crate::authority::{Authority, Delegated};
 use crate::census::{OpenMoveById, ReleaseCount, Whereabouts};
 use crate::disk::DiskFault;
-use crate::envelope::MAX_ADMIN;
+use crate::envelope::MAX_INSTALL;
 use crate::event::{DetailedEvent, RecordedEvent};
 use crate::floors::FloorLevels;
 use crate::founding::{
@@ -290,7 +290,7 @@ pub fn check_fits(
     let longest = offers.iter().max_by_key(|offer| wire::ADMIN.encode(offer).len());
     let machine = longest.map(|offer| offer.token.unverified().machine);
     match operator.seats.iter().find(|seat| Some(seat.machine) == machine) {
-        Some(seat) if wire::ADMIN.encode(&request).len() > MAX_ADMIN => {
+        Some(seat) if wire::ADMIN.encode(&request).len() > MAX_INSTALL => {
             Err(DraftError::TooLong(seat.id))
         }
         _ => Ok(()),

@@ -11,8 +11,10 @@ use crate::wire::{ENVELOPE, Malformed};
 use serde::{Deserialize, Serialize};
 
 pub const HEADER_LEN: usize = 22;
-/// No admin request or reply is longer.
+/// No admin reply is longer, nor any request that a member takes.
 pub const MAX_ADMIN: usize = 256 << 10;
+/// A plan comes with every seat's offer, to nodes that are no members yet.
+pub const MAX_INSTALL: usize = 1 << 20;
 /// A probe with this route asks a gateway for a [`Kind::DatagramKey`].
 pub const DATAGRAMS_WANTED: Route = Route(*b"udp-key?");
 /// A probe with this route says that the answer with its tag was no good.
@@ -77,7 +79,8 @@ impl Kind {
             Self::RoutingHint | Self::Timing | Self::Duty => MAX_FRAME,
             Self::DatagramKey => DATAGRAM_KEY_LEN,
             Self::Hello | Self::Welcome => MAX_HANDSHAKE,
-            Self::Admin | Self::AdminReply => MAX_ADMIN,
+            Self::Admin => MAX_INSTALL,
+            Self::AdminReply => MAX_ADMIN,
         }
     }
 }

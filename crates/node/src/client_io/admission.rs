@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tallyguard_protocol::activation;
 use tallyguard_protocol::duty::{DUTY_WANTED, Duty};
-use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
+use tallyguard_protocol::envelope::{Envelope, Kind, MAX_ADMIN, RoutingHint};
 use tallyguard_protocol::frame::{self, BadFrame};
 use tallyguard_protocol::handshake::Creation;
 use tallyguard_protocol::ids::Route;
@@ -243,7 +243,8 @@ impl Admission {
     }
 
     fn take_admin(&mut self, body: &[u8], from: ReturnAddress, out: &mut Vec<u8>) {
-        if !self.admin_by_link.has_room_for(link_number(from.link)) {
+        let is_too_long = self.authenticator.is_some() && body.len() > MAX_ADMIN;
+        if is_too_long || !self.admin_by_link.has_room_for(link_number(from.link)) {
             return from.shed(&self.metrics.shed_admin, out);
         }
         self.admin_by_link.take(link_number(from.link));

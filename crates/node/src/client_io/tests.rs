@@ -577,6 +577,16 @@ fn a_flood_of_admin_requests_is_shed_and_leaves_room_for_the_operator() {
 }
 
 #[test]
+fn only_a_node_that_is_no_member_takes_a_request_as_long_as_the_fullest_plan() {
+    let plan = vec![0; tallyguard_protocol::envelope::MAX_INSTALL];
+    let mut door = Storm::new();
+    assert_eq!(door.rig.connect().exchange(&envelope(Kind::Admin, 0, &plan)), [Kind::Busy]);
+    door.admission.authenticator = None;
+    door.take(1, Kind::Admin, 0, &plan);
+    assert_eq!(door.admission.admitted.len(), 1);
+}
+
+#[test]
 fn links_that_hoard_memory_are_cut() {
     let rig = Rig::leading();
     let (mut honest, huge) = (rig.connect(), envelope(Kind::Admin, 0, &[0; 256 << 10]));

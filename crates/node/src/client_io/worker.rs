@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 use tallyguard_io::{ConnectionId, ReadBuffer, ReadError};
 use tallyguard_protocol::duty::DUTY_WANTED;
-use tallyguard_protocol::envelope::{Envelope, Kind, MAX_ADMIN};
+use tallyguard_protocol::envelope::{Envelope, Kind, MAX_INSTALL};
 use tallyguard_protocol::short_reply::SHORT_REPLIES_WANTED;
 use tallyguard_protocol::timing::{RoundTiming, TIMINGS_WANTED, Timing};
 use tallyguard_protocol::wire;
@@ -46,7 +46,7 @@ pub struct DoorBuffers {
 
 impl DoorBuffers {
     pub fn new() -> Self {
-        Self { read: ReadBuffer::new(TURN_BYTES, MAX_ADMIN), messages: Vec::new() }
+        Self { read: ReadBuffer::new(TURN_BYTES, MAX_INSTALL), messages: Vec::new() }
     }
 }
 

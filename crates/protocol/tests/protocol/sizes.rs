@@ -285,7 +285,7 @@ fn every_message_fits_with_every_collection_at_its_limit() {
 #[test]
 fn a_plan_that_could_not_be_sent_names_the_seat_that_offered_most() {
     let full = Fullest::new();
-    let logs = |seat| if seat == 5 { MOST_LOGS } else { 3 };
+    let logs = |seat| MOST_LOGS * if seat == 5 { 4 } else { 3 };
     let offers = Vec::from_iter((0..MAX_SEATS).map(|seat| full.offer(seat, logs(seat), 0)));
     assert_eq!(check_fits(&full.charter, &full.operator(), &offers), Err(DraftError::TooLong(5)));
 }
@@ -319,9 +319,10 @@ fn no_host_can_lengthen_its_nodes_offer() {
 }
 
 #[test]
-#[should_panic(expected = "TooLong")]
-fn known_issue_the_fullest_plan_fits_with_the_most_logs_on_each_disk() {
-    let full = Fullest::new();
-    let offers = Vec::from_iter((0..MAX_SEATS).map(|seat| full.offer(seat, MOST_LOGS, 0)));
+fn the_fullest_plan_fits_with_the_most_logs_on_each_disk() {
+    let mut full = Fullest::new();
+    let recovery = full.charter.body.recovery.as_mut().unwrap();
+    recovery.found = recovery.found.repeat(MOST_LOGS);
+    let offers = Vec::from_iter((0..MAX_SEATS).map(|seat| full.offer(seat, MOST_LOGS, MAX_LATER)));
     check_fits(&full.charter, &full.operator(), &offers).unwrap();
 }
