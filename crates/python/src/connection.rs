@@ -107,12 +107,11 @@ impl PyConnection {
 
     /// Begins a transaction that takes the write lock at its first statement.
     fn begin(&self, py: Python<'_>) -> PyResult<()> {
-        if self.settings().autocommit == Some(true) {
-            let why =
-                "under autocommit=True, commit() would not end this; execute BEGIN and COMMIT";
-            return Err(misuse(py, why));
-        }
-        self.run(py, Connection::begin)
+        self.begin_by(py, Connection::begin)
+    }
+
+    fn _begin_for_framework(&self, py: Python<'_>) -> PyResult<()> {
+        self.begin_by(py, Connection::begin_for_framework)
     }
 
     /// Commits the open transaction, if there is one, and returns once that is acked.
@@ -386,6 +385,19 @@ impl PyConnection {
 }
 
 impl PyConnection {
+    fn begin_by(
+        &self,
+        py: Python<'_>,
+        begin: fn(&Connection) -> tallyguard_sqlite::Result<()>,
+    ) -> PyResult<()> {
+        if self.settings().autocommit == Some(true) {
+            let why =
+                "under autocommit=True, commit() would not end this; execute BEGIN and COMMIT";
+            return Err(misuse(py, why));
+        }
+        self.run(py, begin)
+    }
+
     /// Under `autocommit=True` only SQL ends a transaction. A `tx` refuses either way.
     fn end(
         &self,

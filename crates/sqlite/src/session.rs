@@ -35,6 +35,8 @@ struct TransactionState {
     nesting: Nesting,
     /// It takes the write lock at its first statement, and keeps it until it ends or reports a failure.
     is_for_writing: bool,
+    /// The program has not asked for it, and expects `PRAGMA foreign_keys` to work.
+    can_set_keys: bool,
     /// Some staged write's outcome has not been through the gate.
     has_staged: bool,
     /// The first error of those.
@@ -169,6 +171,10 @@ impl SqlSession {
     /// Begins a transaction that takes the write lock at its first statement.
     pub fn begin_for_writing(&mut self) -> Result<()> {
         self.control("BEGIN").map(|()| self.transaction.is_for_writing = true)
+    }
+
+    pub fn begin_for_framework(&mut self) -> Result<()> {
+        self.begin_for_writing().map(|()| self.transaction.can_set_keys = true)
     }
 
     /// Does the work of one statement of this kind, by the rules of the transaction.
@@ -461,6 +467,11 @@ impl SqlSession {
                 whole_or_not_at_all(&self.db, || statement.run(parameters, rows, max_size, true))?
             }
             false => statement.run(parameters, rows, max_size, false)?,
+        }
+        if self.transaction.can_set_keys
+            && let Some(is_on) = text::foreign_keys_setting(sql)
+        {
+            self.db.configure(is_on, self.options.for_untrusted_sql);
         }
         let counts = self.db.counts();
         if let Some(columns) = statement.columns() {

@@ -86,20 +86,22 @@ impl StatementKind {
     }
 }
 
+/// What the statement sets `PRAGMA foreign_keys` to, if anything.
+pub(crate) fn foreign_keys_setting(sql: &str) -> Option<bool> {
+    let mut tokens = Tokens(sql).filter(|token| *token != ";");
+    tokens.next().filter(|first| is(first, "PRAGMA"))?;
+    let setting = tokens.map(unquoted).skip_while(|token| !is(token, "foreign_keys"));
+    let value = setting.skip(2).find(|token| token != "+")?;
+    let is_on = ["on", "yes", "true"].iter().any(|word| is(&value, word));
+    Some(value.parse().map_or(is_on, |number: u8| number != 0))
+}
+
 /// Whether some statement of `script` is meant to run with `PRAGMA foreign_keys` turned off.
 pub(crate) fn needs_foreign_keys_off(script: &str) -> bool {
-    let mut is_off = false;
+    let mut is_on = true;
     statements(script).any(|sql| {
-        let mut tokens = Tokens(sql).filter(|token| *token != ";");
-        if !tokens.next().is_none_or(|first| is(first, "PRAGMA")) {
-            return is_off;
-        }
-        let setting = tokens.map(unquoted).skip_while(|token| !is(token, "foreign_keys"));
-        if let Some(value) = setting.skip(2).find(|token| token != "+") {
-            let is_on = ["on", "yes", "true"].iter().any(|word| is(&value, word));
-            is_off = !value.parse().map_or(is_on, |number: u8| number != 0);
-        }
-        false
+        is_on = foreign_keys_setting(sql).unwrap_or(is_on);
+        !is_on && Tokens(sql).find(|token| *token != ";").is_some_and(|first| !is(first, "PRAGMA"))
     })
 }
 

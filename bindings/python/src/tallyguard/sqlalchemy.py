@@ -83,7 +83,7 @@ class Dialect(SQLiteDialect_pysqlite):
     def do_begin(self, db: Any) -> None:
         _owners.pop(_unpooled(db), None)
         if not (self.detect_autocommit_setting(db) or db.in_transaction):
-            db.begin()
+            db._begin_for_framework()
 
     def do_commit(self, db: Any) -> None:
         # SQLAlchemy takes a commit for the end even if it fails, as at a deferred constraint.

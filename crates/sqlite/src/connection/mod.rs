@@ -148,6 +148,13 @@ impl Connection {
         self.call(Plan::One(&StatementKind::Begin), SqlSession::begin_for_writing)
     }
 
+    /// As [`Self::begin`], for a framework that would have begun none yet on a plain file. So
+    /// `PRAGMA foreign_keys` works within it.
+    #[doc(hidden)]
+    pub fn begin_for_framework(&self) -> Result<()> {
+        self.call(Plan::One(&StatementKind::Begin), SqlSession::begin_for_framework)
+    }
+
     /// Runs `BEGIN` unless a transaction is open, for a driver that always has one. A commit that
     /// follows a failed one with only this between still gives the same error.
     pub fn keep_transaction_open(&self) -> Result<()> {

@@ -118,6 +118,8 @@ class DatabaseWrapper(base.DatabaseWrapper):
             raise ImproperlyConfigured(
                 f"DATABASES[{self.alias!r}]['OPTIONS'] takes no 'autocommit'"
             )
+        if str(params["database"]).startswith("file:"):
+            raise ImproperlyConfigured(f"DATABASES[{self.alias!r}]['NAME'] can be no URI")
         del params["uri"]
         return params
 
