@@ -10,7 +10,7 @@ use rustix::io::Errno;
 use std::collections::VecDeque;
 use std::io::{self, Write};
 use std::os::fd::{AsFd, BorrowedFd};
-use std::sync::{Condvar, LazyLock, Mutex, MutexGuard, PoisonError};
+use std::sync::{Condvar, LazyLock, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 use tracing::level_filters::LevelFilter;
 
@@ -18,6 +18,7 @@ const MAX_QUEUED_BYTES: usize = 1 << 20;
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 
 static QUEUE: LazyLock<Queue> = LazyLock::new(Queue::default);
+static STYLE: OnceLock<Style> = OnceLock::new();
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Style {
@@ -28,7 +29,7 @@ pub enum Style {
 /// Sends this process's `tracing` events to standard error. Call [`flush`] before it exits.
 pub fn start(style: Style, level: LevelFilter) -> io::Result<()> {
     let lines = tracing_subscriber::fmt().with_max_level(level).with_writer(|| &*QUEUE);
-    match style {
+    match STYLE.get_or_init(|| style) {
         Style::Json => lines.json().flatten_event(true).init(),
         Style::Text => lines.with_target(false).init(),
     }
@@ -36,9 +37,17 @@ pub fn start(style: Style, level: LevelFilter) -> io::Result<()> {
     writer.spawn(|| QUEUE.drain_to(io::stderr().as_fd())).map(drop)
 }
 
-/// Adds a line of plain text to the log, whatever its level and style.
+/// Adds a message for the user to the log, whatever its level.
 pub fn say(line: impl std::fmt::Display) {
-    QUEUE.push(format!("{line}\n").into());
+    QUEUE.push((styled(line) + "\n").into());
+}
+
+/// A message as [`say`] writes it.
+pub fn styled(message: impl std::fmt::Display) -> String {
+    match STYLE.get() {
+        Some(Style::Json) => serde_json::json!({"message": message.to_string()}).to_string(),
+        _ => message.to_string(),
+    }
 }
 
 /// Waits until the queue is written, unless its reader takes nothing for two seconds.

@@ -236,7 +236,9 @@ fn report(results: &Results, outputs: OutputArgs, output: OutputMode) -> Result<
         outputs.results.map(|path| results.save(&path)).transpose()?;
         outputs.picture.map(|path| write(&path, picture::over_time(results)?)).transpose()
     };
-    let saved = save().inspect_err(|error| eprintln!("error: {error:#}")).is_ok();
+    let saved = save()
+        .inspect_err(|error| tallyguard_serve::logging::say(format_args!("error: {error:#}")))
+        .is_ok();
     if saved && report.failures.is_empty() { Ok(()) } else { Err(Exit(1).into()) }
 }
 

@@ -264,3 +264,14 @@ fn a_machine_that_is_enrolled_after_a_keys_retirement_launches_none_of_its_manif
     );
     assert!(said.contains("this platform's floor is 2"), "{said}");
 }
+
+#[test]
+fn under_json_the_questions_and_errors_on_standard_error_are_json_too() {
+    let mesh = one_cell();
+    run(&mut sign(&mesh, "kv", "--volume pins --security-version 1")).ok();
+    let refused = run(&mut operator(&mesh, "order retire --volume pins --json")).fails(2, "--yes");
+    let lines = refused.stderr.lines().map(|line| serde_json::from_str(line).expect(line));
+    let [question, error]: [serde_json::Value; 2] = Vec::from_iter(lines).try_into().unwrap();
+    assert!(question["message"].is_string());
+    assert!(error["message"].as_str().unwrap().starts_with("error: nothing was done"));
+}

@@ -5,8 +5,8 @@
 use crate::asking::latest;
 use crate::asking::leader::Leader;
 use crate::asking::standing::CellStanding;
-use crate::cell::Cell;
-use crate::files::document::{exists, is_directory, list};
+use crate::cell::{Cell, RULES};
+use crate::files::document::{Document, exists, is_directory, list};
 pub(crate) use crate::records::gone::{given_up, gone_path, in_gone_files, short};
 use crate::records::mesh_dir::{CELLS, CONFIG, has_throwaway_keys};
 use crate::records::register::Register;
@@ -18,6 +18,7 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 use tallyguard_protocol::admin::Review;
+use tallyguard_protocol::cell::GenesisRules;
 use tallyguard_protocol::ids::Lineage;
 use tallyguard_protocol::order::OTHER_CELL;
 use tallyguard_protocol::status::CellView;
@@ -157,8 +158,16 @@ pub(crate) fn is_one_of_several(mesh: &MeshDir, cell: &Cell) -> Result<bool> {
 
 fn check_config_lacks_no_cell(mesh: &MeshDir) -> Result<()> {
     let listed: Vec<PathBuf> = mesh.cells().into_iter().map(|cell| cell.dir).collect();
+    // Publishing deletes no file, so machines keep the charter of a given-up cell.
+    let is_given_up = |dir: &PathBuf| {
+        GenesisRules::load(&dir.join(RULES)).is_ok_and(|it| gone_path(mesh, it.lineage()).exists())
+    };
     for dir in list(&mesh.path.join(CELLS))? {
-        if !listed.contains(&dir) && is_directory(&dir)? && Cell::is_founded_in(&dir) {
+        if !listed.contains(&dir)
+            && is_directory(&dir)?
+            && Cell::is_founded_in(&dir)
+            && !is_given_up(&dir)
+        {
             return Err(invalid!(
                 "{dir:?} holds the charter of a cell that {CONFIG} lacks; add its [[cell]], or \
                  if the cell is gone for good, delete all there but its rules.json and floors"

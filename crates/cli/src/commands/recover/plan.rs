@@ -164,10 +164,13 @@ pub fn print(
     }
     output.print(&report, text.join("\n"))?;
     let Err(error) = &survey.plan else { return Ok(()) };
-    eprintln!("error: there is no safe plan: {error}");
-    survey.advice.iter().for_each(|advice| eprintln!("{advice}"));
+    logging::say(format_args!("error: there is no safe plan: {error}"));
+    survey.advice.iter().for_each(logging::say);
     if !survey.warnings.is_empty() && survey.opened.is_none() {
-        eprintln!("This mesh directory may be out of date. {}.", latest::HOW_TO_CATCH_UP);
+        logging::say(format_args!(
+            "This mesh directory may be out of date. {}.",
+            latest::HOW_TO_CATCH_UP
+        ));
     }
     Err(Exit(1).into())
 }

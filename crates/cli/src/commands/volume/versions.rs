@@ -1,6 +1,7 @@
-use crate::failure;
+use crate::failure::{self, Failure};
 use crate::output::OutputMode;
 use crate::table::{or_dash, table};
+use anyhow::ensure;
 use serde::Serialize;
 use serde_json::json;
 use std::collections::BTreeMap;
@@ -9,6 +10,7 @@ use tallyguard_ops::MeshDir;
 use tallyguard_ops::asking::attendance::Attendance;
 use tallyguard_ops::asking::listing;
 use tallyguard_ops::records::names::Names;
+use tallyguard_sdk::Code;
 
 /// Count the live volumes by their program, and the security version that last booted on them.
 #[derive(clap::Args)]
@@ -32,8 +34,10 @@ pub fn run(
     timeout: Duration,
     output: OutputMode,
 ) -> anyhow::Result<()> {
-    let Attendance { present, missing } = Attendance::of_mesh(mesh, args.cell.as_deref(), timeout)?
-        .ask(|cell, review| listing::releases(cell, &review, timeout))?;
+    let attendance = Attendance::of_mesh(mesh, args.cell.as_deref(), timeout)?;
+    let moving: u64 = attendance.present.iter().map(|(_, review)| review.view.moving).sum();
+    let Attendance { present, missing } =
+        attendance.ask(|cell, review| listing::releases(cell, &review, timeout))?;
     let (names, mut releases) = (Names::read(mesh)?, BTreeMap::<_, BTreeMap<_, _>>::new());
     for (cell, counts) in present {
         for count in counts {
@@ -53,5 +57,17 @@ pub fn run(
         ]
     };
     let text = table(["PROGRAM", "VERSION", "VOLUMES", "CELLS"], lines.iter().map(row));
-    failure::print_partial(json!({"versions": lines}), text, &missing, output)
+    // A floor is raised once this shows no old version, so a part must not pass for the whole.
+    let outcome = missing.check().and_then(|()| {
+        let why =
+            format!("{moving} volumes are in transit, and may not be counted; run this again");
+        ensure!(moving == 0 || args.cell.is_some(), Failure::new(Code::Unavailable, why));
+        Ok(())
+    });
+    failure::print_beside(
+        json!({"versions": lines, "missing": missing.names()}),
+        text,
+        outcome,
+        output,
+    )
 }

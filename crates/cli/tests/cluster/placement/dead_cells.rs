@@ -147,6 +147,7 @@ fn no_cell_is_called_empty_while_a_volume_is_on_its_way_in() {
         _ => ask(node, request, TIMEOUT).ok(),
     });
     cells.run("order move --volume v0 --to cell2 --timeout 10").fails(3, "not yet confirmed");
+    cells.run("volume versions").fails(3, "in transit");
     cells.run("cell drain --cell cell2 --timeout 10").fails(3, "cell1 is still sending it volumes");
     cells.nodes(1).for_each(LocalNode::kill);
     cells.run("cell drain --cell cell2").fails(3, "\"v0\" is on its way into cell cell2");

@@ -139,3 +139,23 @@ fn no_restore_passes_over_a_cell_that_was_given_up() {
         }
     }
 }
+
+#[test]
+fn a_machine_may_keep_the_charter_of_a_given_up_cell() {
+    let cells = ThreeCells::start();
+    let publish = || {
+        cells.run("config export published").ok();
+        let mut copy = std::process::Command::new("cp");
+        crate::support::run(
+            copy.args(["-rT", "published", "etc"]).current_dir(cells.0.scratch(".")),
+        )
+        .ok();
+    };
+    publish();
+    cells.run("cell retire --cell main --yes").ok();
+    cells.run("cell give-up --cell main --yes").ok();
+    publish();
+    for command in ["events", "status --wait"] {
+        cells.run(&format!("{command} --mesh etc")).ok();
+    }
+}
