@@ -138,8 +138,10 @@ pub fn claim_own(
 /// The identities after `cell` that have log files in `dir`, the newest first.
 pub fn later_identities(dir: &Dir, cell: &CellCertificate) -> io::Result<Vec<LaterIdentity>> {
     let old = CellLabel::new(cell);
-    let later: BTreeSet<_> =
-        LogFileName::list(dir)?.iter().filter_map(|file| file.cell.after(old)).collect();
+    let mut files = LogFileName::list(dir)?;
+    // These are empty. They come before any log, and fit on a full disk.
+    files.retain(|file| !matches!(file.kind, LogFileKind::Owner | LogFileKind::Starting));
+    let later: BTreeSet<_> = files.iter().filter_map(|file| file.cell.after(old)).collect();
     Ok(later.into_iter().rev().take(MAX_LATER_IDENTITIES).collect())
 }
 

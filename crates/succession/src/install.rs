@@ -147,15 +147,20 @@ impl CellDirectory {
     /// Refuses a charter that was drafted without a receipt or a floor that this directory holds.
     pub fn check_is_up_to_date(&self, charter: &Charter) -> Result<(), SuccessionError> {
         self.check_seats_are_not_revoked(charter)?;
-        let plan = charter.body.recovery.as_ref().and_then(|plan| plan.detail.as_ref());
-        if let Some((plan, known)) = plan.zip(self.last_order) {
-            known.check_reached_by(plan.last_order)?;
-        }
+        self.check_has_last_order(charter)?;
         if charter.floors().cover(&self.floors) {
             Ok(())
         } else {
             Err(SuccessionError::LacksFloors)
         }
+    }
+
+    pub fn check_has_last_order(&self, charter: &Charter) -> Result<(), SuccessionError> {
+        let plan = charter.body.recovery.as_ref().and_then(|plan| plan.detail.as_ref());
+        if let Some((plan, known)) = plan.zip(self.last_order) {
+            known.check_reached_by(plan.last_order)?;
+        }
+        Ok(())
     }
 
     /// An order would come too late for a seat that a plan left open.

@@ -38,4 +38,4 @@ pub use planning::{Drafted, PlanOptions, SetAside};
 pub use proposal::{CheckedProposal, Proposal};
 pub use records::{HolderRecord, HolderRecords};
 pub use seat_offer::{BadOffer, SeatOffer};
-pub use unfinished::{Setback, SuccessorVerdict};
+pub use unfinished::{Setback, SuccessorVerdict, lack_of_logs};

@@ -5,7 +5,7 @@ use crate::proposal::{Proposal, parts_of};
 use crate::seat_offer::SeatOffer;
 use std::collections::BTreeSet;
 use tallyguard_protocol::admin::check_fits;
-use tallyguard_protocol::cell::{Seat, Seated};
+use tallyguard_protocol::cell::Seat;
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::founding::{
     Charter, DraftError, LaterIdentity, LogDamage, LogPosition, Offer, OperatorRecords, ReadLog,
@@ -88,7 +88,7 @@ impl CellDirectory {
         let unused = named.iter().filter(|it| carried.iter().all(|other| other.seat != it.seat));
         set_aside.extend(unused.map(|offer| (offer.seat, SetAside::Named)));
         let never_committed =
-            |sent| most_founders(sent, &used, false) && !has_had_a_joiner(sent, &used);
+            |sent| most_founders_lack_its_logs(sent, &used) && !has_had_a_joiner(sent, &used);
         let is_abandoned = |sent: &&'a VerifiedCharter| {
             sent.generation() > old.generation()
                 && (self.check_is_latest(sent).is_err()
@@ -137,7 +137,7 @@ impl CellDirectory {
         }
     }
 
-    /// The successors of `old` that the cell could go on from, since most of their founders have their logs.
+    /// The successors of `old` that the cell could go on from, since enough of their logs are there.
     pub fn started<'a>(
         &'a self,
         old: &Charter,
@@ -146,7 +146,7 @@ impl CellDirectory {
         self.sent.iter().filter(|sent| {
             sent.predecessors().contains(&old.id())
                 && self.check_is_latest(sent).is_ok()
-                && most_founders(sent, offers, true)
+                && has_enough_logs(sent, offers)
         })
     }
 
@@ -211,17 +211,21 @@ impl CellDirectory {
     }
 }
 
-/// Whether a majority of `successor`'s founders have made offers that do, or do not, `show_its_logs`.
-/// A vacant founder has none.
-fn most_founders(successor: &Charter, offers: &[&SeatOffer], show_its_logs: bool) -> bool {
-    let (founders, vacant) = (&successor.body.founders, successor.vacant_members());
-    let counts = |founder: &&Seated| {
-        let offer = offers.iter().find(|offer| offer.seat == founder.seat);
-        let shows = offer.map(|it| it.shows_logs_of(successor));
-        let shows = if vacant.contains(&founder.member) { Some(false) } else { shows };
-        shows == Some(show_its_logs)
-    };
-    2 * founders.iter().filter(counts).count() > founders.len()
+/// Whether a majority of `successor`'s founders are vacant, or on a seat that `counts`.
+pub(crate) fn most_founders(successor: &Charter, counts: impl Fn(SeatId) -> bool) -> bool {
+    let others = successor.real_founders().filter(|founder| !counts(founder.seat));
+    2 * others.count() < successor.body.founders.len()
+}
+
+fn most_founders_lack_its_logs(successor: &Charter, offers: &[&SeatOffer]) -> bool {
+    let lacks = |seat| offers.iter().any(|it| it.seat == seat && !it.shows_logs_of(successor));
+    most_founders(successor, lacks)
+}
+
+/// A plan counts a vacant founder's log as read.
+fn has_enough_logs(successor: &Charter, offers: &[&SeatOffer]) -> bool {
+    let shows = |seat| offers.iter().any(|it| it.seat == seat && it.shows_logs_of(successor));
+    most_founders(successor, shows)
 }
 
 /// Whether a seat with no founder of `successor` has logs of it. Only a majority admits a joiner.

@@ -7,7 +7,7 @@
 use crate::directory::{CellDirectory, Objection};
 use crate::error::SuccessionError;
 use crate::late_logs::tips;
-use crate::planning::{PlanOptions, saw_more_committed};
+use crate::planning::{PlanOptions, most_founders, saw_more_committed};
 use crate::proposal::Proposal;
 use crate::seat_offer::SeatOffer;
 use std::collections::BTreeSet;
@@ -47,6 +47,21 @@ pub enum Setback {
     MayHaveServed(CellId, SeatId),
 }
 
+/// None if `offers` show enough logs of `successor` to recover it. Otherwise the silent seats that
+/// could make them enough, if any could.
+pub fn lack_of_logs(
+    successor: &Charter,
+    options: &PlanOptions,
+    offers: &[SeatOffer],
+) -> Option<Vec<SeatId>> {
+    let is_silent =
+        |seat: &SeatId| !options.without.contains(seat) && offers.iter().all(|it| it.seat != *seat);
+    let silent = Vec::from_iter(successor.real_founders().map(|it| it.seat).filter(is_silent));
+    let shows = |seat| offers.iter().any(|it| it.seat == seat && it.shows_logs_of(successor));
+    let could_help = most_founders(successor, |seat| shows(seat) || silent.contains(&seat));
+    (!most_founders(successor, shows)).then_some(if could_help { silent } else { Vec::new() })
+}
+
 impl CellDirectory {
     /// The identity to recover, before any log is weighed. A successor that no quorum is known to have
     /// confirmed is taken only if it is beyond doubt.
@@ -63,6 +78,12 @@ impl CellDirectory {
     /// Whether a quorum of the holders has confirmed it, which leaves no way back.
     pub fn is_confirmed(&self, successor: CellId) -> bool {
         self.confirmation.iter().any(|it| it.charter.id() == successor && it.is_complete())
+    }
+
+    /// The plan of a successor that was sent from here, unless a quorum is known to have confirmed it.
+    pub fn unconfirmed_plan(&self, id: CellId) -> Option<&Proposal> {
+        let is_settled = self.is_confirmed(id) || self.chosen.iter().any(|it| it.cell == id);
+        self.sent_plan(id).filter(|_| !is_settled)
     }
 
     /// Weighs `successor` against `offers` of the current identity's logs. The caller keeps the

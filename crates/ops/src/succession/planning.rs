@@ -9,7 +9,9 @@ use crate::succession::offers::{fetch_logs, offers_of, present_offers};
 use crate::succession::saved_plan::{
     SavedPlan, check_pending_floors, has_only_owed_floors, objectors, with_restriction,
 };
-use crate::succession::unfinished::{check_successor, started_successor};
+use crate::succession::unfinished::{
+    check_successor, go_back, is_dead_end, source_before, started_successor,
+};
 use crate::waiting::{in_parallel, retry};
 use crate::{MeshDir, unavailable};
 use anyhow::{Result, bail};
@@ -67,6 +69,7 @@ pub fn take_up_source(
         // A directory that turns out to be old is mended by a merge.
         floor_records::split_single_file(cell)?;
     }
+    go_back(cell, options, dry_run)?;
     let directory = with_restriction(cell, directory::read_for_drafting(cell)?)?;
     let (mut source, current) = (directory.presumed_source(options.waiver)?, cell.charter()?.id());
     let leads_to_it =
@@ -82,8 +85,8 @@ pub fn take_up_source(
         }
         source = started_successor(cell, &directory, named, options)?;
     }
-    if source.id() == current {
-        return Ok((directory, source));
+    if source.id() == current || is_dead_end(cell, &directory, &source, options)? {
+        return Ok((directory, cell.verified_charter()?));
     }
     check_successor(cell, &directory, &source, options, dry_run, timeout)?;
     if !dry_run {
@@ -265,7 +268,18 @@ pub fn survey(
     });
     let warnings = drafted.later.iter().map(warning).collect();
     let (plan, opened) = (drafted.plan, drafted.opened);
-    let advice = drafted.doubted.map(advise_on_a_doubted_revocation);
+    let advice = match plan {
+        Err(DraftError::NoLogs | DraftError::TooFewLogs(_))
+            if source_before(directory, old.id()).is_some() =>
+        {
+            Some(format!(
+                "If no quorum of the holders has confirmed this identity, `--abandon {}` goes back to the \
+             logs that it was planned from.",
+                old.id()
+            ))
+        }
+        _ => drafted.doubted.map(advise_on_a_doubted_revocation),
+    };
     let started = directory.started(old, &Vec::from_iter(&offers)).map(|it| it.id()).collect();
     let objections = directory.objections_from(old, &offers);
     Survey { logs: logs.collect(), absent, warnings, plan, advice, opened, started, objections }

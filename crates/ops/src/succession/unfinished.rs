@@ -1,5 +1,5 @@
-//! Whether the cell goes on from a successor that is not known to have been activated. There is no
-//! way back from that.
+//! Whether the cell goes on from a successor that is not known to have been activated. Only
+//! `--abandon` leads back from that.
 
 use super::offers::present_offers;
 use super::saved_plan::{check_pending_floors, has_only_owed_floors};
@@ -7,7 +7,7 @@ use crate::cell::{ANSWER_TIMEOUT, Cell};
 use crate::records::directory;
 use crate::unavailable;
 use crate::waiting::{in_parallel, retry};
-use anyhow::{Result, bail};
+use anyhow::{Result, anyhow, bail};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tallyguard_control::admin_client::ask_for_activation;
@@ -15,7 +15,9 @@ use tallyguard_protocol::activation::verify_answer;
 use tallyguard_protocol::founding::{Charter, VerifiedCharter};
 use tallyguard_protocol::ids::{CellId, SeatId};
 use tallyguard_serve::logging::say;
-use tallyguard_succession::{CellDirectory, PlanOptions, SuccessorVerdict};
+use tallyguard_succession::{
+    CellDirectory, DirectoryChange, PlanOptions, SuccessorVerdict, lack_of_logs,
+};
 
 /// Fails unless the cell may go on from `successor`. It waits up to `timeout` for the seats.
 pub(super) fn check_successor(
@@ -30,10 +32,19 @@ pub(super) fn check_successor(
     if options.abandon.contains(&id) {
         bail!("this directory would go on from {id:.16}. {}", choices(directory, id, options));
     }
-    let is_settled = directory.is_confirmed(id) || directory.chosen.iter().any(|it| it.cell == id);
-    if let Some(plan) =
-        directory.sent_plan(id).filter(|_| !is_settled && options.go_on_from != Some(id))
+    let unconfirmed = directory.unconfirmed_plan(id);
+    if unconfirmed.is_some()
+        && let Err(why) = directory.check_has_last_order(successor)
+        && !is_shown_activated(cell, id)
     {
+        bail!(
+            "the cell cannot go on from its successor {id:.16}: {why}. If a quorum has confirmed it, \
+             merge the directory that shows so. Otherwise {}",
+            way_back(id, options)
+        );
+    }
+    let unasked = unconfirmed.filter(|_| options.go_on_from != Some(id));
+    if let Some(plan) = unasked {
         check_pending_floors(cell, plan)?;
         if !has_only_owed_floors(directory, plan)? {
             bail!(
@@ -53,7 +64,18 @@ pub(super) fn check_successor(
             SuccessorVerdict::Unheard(seats) if !is_shown_activated(cell, id) => {
                 Err(ask_for_old_logs(cell, id, &seats))
             }
-            _ => Ok(Vec::new()),
+            _ => match unasked.and_then(|_| lack_of_logs(successor, options, &offers)) {
+                Some(silent) if !offers.is_empty() && !is_shown_activated(cell, id) => {
+                    Err(match silent.is_empty() {
+                        true => anyhow!(
+                            "too few seats have logs of the successor {id:.16} to recover it. {}",
+                            choices(directory, id, options)
+                        ),
+                        false => ask_for_old_logs(cell, id, &silent),
+                    })
+                }
+                _ => Ok(Vec::new()),
+            },
         }
     })?;
     if objectors.is_empty() {
@@ -69,6 +91,56 @@ pub(super) fn check_successor(
         bail!("{finding}. {}", choices(directory, id, options));
     }
     say(format_args!("WARNING: {finding}. Verify every volume of cell {}", cell.name));
+    Ok(())
+}
+
+/// Whether the cell had better stay with the old logs. With no waiver, the holders' records refuse a
+/// plan from those if a quorum did confirm `successor`.
+pub(super) fn is_dead_end(
+    cell: &Cell,
+    directory: &CellDirectory,
+    successor: &Charter,
+    options: &PlanOptions,
+) -> Result<bool> {
+    let is_forced =
+        options.waiver || options.go_on_from.is_some() || !directory.refusals.is_empty();
+    if is_forced || directory.unconfirmed_plan(successor.id()).is_none() {
+        return Ok(false);
+    }
+    let offers = present_offers(cell, &cell.verified_charter()?, &options.seats, &BTreeSet::new());
+    Ok(lack_of_logs(successor, options, &offers).is_some_and(|silent| silent.is_empty()))
+}
+
+/// The identity that `--abandon` of the `current` one would lead back to.
+pub(super) fn source_before(directory: &CellDirectory, current: CellId) -> Option<&Charter> {
+    let is_built_on = directory.sent.iter().any(|it| it.predecessors().contains(&current));
+    let source = directory.unconfirmed_plan(current)?.succeeds.as_ref()?;
+    (!is_built_on && directory.check_is_latest(source).is_ok()).then_some(source)
+}
+
+/// Goes back from the current identity, if it is to be abandoned. Only a node that was started with
+/// its charter could tell that its logs are of no use.
+pub(super) fn go_back(cell: &Cell, options: &PlanOptions, dry_run: bool) -> Result<()> {
+    let id = cell.charter()?.id();
+    if !options.abandon.contains(&id) {
+        return Ok(());
+    }
+    let directory = directory::read_for_drafting(cell)?;
+    let Some(source) = source_before(&directory, id).filter(|_| !is_shown_activated(cell, id))
+    else {
+        bail!("{id:.16} cannot be abandoned, since the cell has gone on to it for good");
+    };
+    let source = source.clone().into_verified(&directory.rules.origin())?;
+    if dry_run {
+        bail!("without --dry-run, the cell would go back to {:.16}", source.id());
+    }
+    directory::write(cell, DirectoryChange::Current(&source))?;
+    say(format_args!(
+        "The cell has gone back to {:.16}. Copy {:?} to each node's machine, and start the recovery \
+         nodes again.",
+        source.id(),
+        cell.charter_path()
+    ));
     Ok(())
 }
 
@@ -103,17 +175,21 @@ fn choices(directory: &CellDirectory, id: CellId, options: &PlanOptions) -> Stri
                 --accept-damage, and verify every volume"
             .into();
     }
-    let way_back = match options.waiver {
+    format!(
+        "Ask the holders, and merge any other directory that was used for it. If no quorum has \
+         confirmed it, it never served: {}. Otherwise add `--go-on-from {id}`, and verify every volume",
+        way_back(id, options)
+    )
+}
+
+fn way_back(id: CellId, options: &PlanOptions) -> String {
+    let last = match options.waiver {
         true => format!("plan with `--abandon {id}`"),
         false => {
             "have the next plan signed by a quorum of holders who have not confirmed it".into()
         }
     };
-    format!(
-        "Ask the holders, and merge any other directory that was used for it. If no quorum has \
-         confirmed it, it never served: delete the cell's confirmation.json and any refusal files, and \
-         {way_back}. Otherwise add `--go-on-from {id}`, and verify every volume"
-    )
+    format!("delete the cell's confirmation.json and any refusal files, and {last}")
 }
 
 fn ask_for_old_logs(cell: &Cell, id: CellId, seats: &[SeatId]) -> anyhow::Error {

@@ -84,7 +84,7 @@ fn take(step: NextStep, args: &Args, mesh: &MeshDir, cell: &Cell) -> Result<Stag
             if plan::take_up_source(cell, &args.plan.options(mesh, cell)?, false, timeout)? {
                 return advance(args, mesh, cell);
             }
-            if on_file.is_some() {
+            if on_file.is_some() && !args.plan.sets_the_saved_plan_aside(cell)? {
                 let trial = plan::draft(mesh, cell, &args.plan, true, timeout)?;
                 trial.keep_objections(cell)?;
                 match &trial.plan {

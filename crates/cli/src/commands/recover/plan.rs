@@ -72,9 +72,10 @@ impl PlanArgs {
     }
 
     pub fn sets_the_saved_plan_aside(&self, cell: &Cell) -> anyhow::Result<bool> {
-        let Some(named) = self.successor_to_take(cell)? else { return Ok(false) };
-        Ok(Proposal::load_if_there(&cell.proposal_path())?
-            .is_some_and(|it| it.charter.id() != named))
+        let named = self.successor_to_take(cell)?;
+        let saved = Proposal::load_if_there(&cell.proposal_path())?.map(|it| it.charter.id());
+        let is_unwanted = |id| self.abandon.contains(&id) || named.is_some_and(|it| it != id);
+        Ok(saved.is_some_and(is_unwanted) || self.abandon.contains(&cell.charter()?.id()))
     }
 
     pub fn options(&self, mesh: &MeshDir, cell: &Cell) -> anyhow::Result<PlanOptions> {
@@ -96,9 +97,9 @@ pub fn take_up_source(
     dry_run: bool,
     timeout: Duration,
 ) -> anyhow::Result<bool> {
-    let current = cell.charter()?.id();
+    let before = cell.charter()?.generation();
     let (_, source) = planning::take_up_source(cell, options, dry_run, timeout)?;
-    let has_gone_on = source.id() != current;
+    let has_gone_on = source.generation() > before;
     if has_gone_on {
         announce_source(cell, &source, dry_run);
     }

@@ -16,7 +16,7 @@ use tallyguard_supervisor::node::{NodeJob, Ports};
 use tallyguard_supervisor::supervisor::{FirstLaunch, Policy, Supervisor};
 
 /// They are of one moment, so none shows another to be old.
-fn copy_all_disks(mesh: &Local) -> [PathBuf; 3] {
+pub(super) fn copy_all_disks(mesh: &Local) -> [PathBuf; 3] {
     let pids = [0, 1, 2].map(|seat| mesh.node_pid(seat));
     pids.into_iter().for_each(freeze);
     let copy = |seat| copy_files(&mesh.disk(seat), &mesh.scratch(&format!("old-{seat}")));

@@ -26,6 +26,7 @@ mod signatures;
 mod slow_disks;
 mod spares;
 mod spent_orders;
+mod unconfirmed;
 mod unwritten_founders;
 mod witness;
 
