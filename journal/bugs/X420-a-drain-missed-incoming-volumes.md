@@ -13,3 +13,5 @@ Found by: the third tester of the operator's tools. It is in release 0.5.
 **Test.** `no_cell_is_called_empty_while_a_volume_is_on_its_way_in`.
 
 **Cost.** Up to 3 s more for each round of a drain while another cell is down. Nobody can see a dead cell's move that the register lacks.
+
+**What failed.** The first version asked every cell, even those that `--to` leaves out, which P141 forbids. The register now speaks for those too.

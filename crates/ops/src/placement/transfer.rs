@@ -49,7 +49,7 @@ impl Mover<'_> {
         loop {
             self.carry_out(&plan)?;
             done.0.append(&mut plan.0);
-            self.await_moves_into(cell)?;
+            self.await_moves_into(cell, to)?;
             // Some may have been created or have arrived since they were listed.
             let index = leader.review()?.index;
             if leader.census(index)?.total == 0 {
@@ -67,20 +67,19 @@ impl Mover<'_> {
         }
     }
 
-    /// A cordon stops no move that has begun. The register speaks for the cells that are down.
-    fn await_moves_into(&self, cell: &Cell) -> Result<()> {
-        let (lineage, cells) = (cell.rules()?.lineage(), self.mesh.founded_cells(None)?);
-        let Attendance { present, missing } = Attendance::of(cells, self.timeout)?;
-        self.await_moves_from(&present, lineage)?;
-        for name in missing.names() {
-            trails::check_have_arrived(
-                self.mesh,
-                &self.mesh.cell(Some(&name))?,
-                cell,
-                self.timeout,
-            )?;
-        }
-        Ok(())
+    /// A cordon stops no move that has begun. The register speaks for the cells that are down, and
+    /// for those that `to` leaves out.
+    fn await_moves_into(&self, cell: &Cell, to: &[String]) -> Result<()> {
+        let cells = self.mesh.founded_cells(None)?;
+        let is_asked = |it: &&Cell| {
+            to.is_empty() || it.name == cell.name || to.iter().any(|name| **name == *it.name)
+        };
+        let asked = cells.iter().filter(is_asked).cloned().collect();
+        let present = Attendance::of(asked, self.timeout)?.present;
+        self.await_moves_from(&present, cell.rules()?.lineage())?;
+        let mut unheard =
+            cells.iter().filter(|it| present.iter().all(|heard| heard.0.name != it.name));
+        unheard.try_for_each(|from| trails::check_have_arrived(self.mesh, from, cell, self.timeout))
     }
 
     /// Returns once these cells are sending nothing to `target`.

@@ -131,7 +131,7 @@ pub(crate) fn inspect(cell: &Cell, volumes: &[VolumeId], timeout: Duration) -> R
     Ok(rows?.into_iter().flatten().collect())
 }
 
-/// Fails if the register has a volume as sent by the silent cell `from`, and `to` has no record of it.
+/// Fails if the register has a volume as sent by the cell `from`, and `to` has no record of it.
 pub(crate) fn check_have_arrived(
     mesh: &MeshDir,
     from: &Cell,
@@ -150,7 +150,7 @@ pub(crate) fn check_have_arrived(
     match sent.iter().find(|(volume, _)| !rows.contains_key(volume)) {
         None => Ok(()),
         Some((_, name)) => Err(unavailable!(
-            "the volume {name:?} is on its way into cell {} from cell {}, which does not answer",
+            "the volume {name:?} is on its way into cell {} from cell {}; finish that move, and run this again",
             to.name,
             from.name
         )),

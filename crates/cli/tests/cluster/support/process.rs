@@ -38,7 +38,12 @@ impl Outcome {
     /// Asserts the exit code, and that the error says `words`.
     #[track_caller]
     pub fn fails(self, code: i32, words: &str) -> Self {
-        assert!(self.code == Some(code) && self.stderr.contains(words), "{self:#?}");
+        let logged =
+            self.stderr.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
+        let messages =
+            String::from_iter(logged.filter_map(|it| it["message"].as_str().map(String::from)));
+        let says_them = self.stderr.contains(words) || messages.contains(words);
+        assert!(self.code == Some(code) && says_them, "{self:#?}");
         self
     }
 
