@@ -35,8 +35,7 @@ impl Hearsay {
         self.0.as_ref().ok().filter(|reply| match reply {
             Offer(_) | LoggedFloors(_) | Inspection(_) | Receipt(_) | Review(_) | Events(_)
             | Naming(_) | Volumes(_) | Orders(_) | Moves(_) | DetailedEvents(_) | LogReport(_)
-            | LogPart(_) | Census(_) | ClosedFloors(_) | CreatedBy(_) | Whereabouts(_)
-            | MovesById(_) => true,
+            | LogPart(_) | Census(_) | ClosedFloors(_) | Whereabouts(_) | MovesById(_) => true,
             Status(_) | Parking(_) | Done | NotLeader | Refused(_) | HaltedInMemory(_)
             | HaltChallenge(_) | AwaitingLogs(_) | Keeper(_) => false,
         })

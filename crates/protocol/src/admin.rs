@@ -87,8 +87,6 @@ pub enum AdminRequest {
     Keeper,
     /// Any member answers with [`AdminReply::ClosedFloors`]. From level 6.
     ClosedFloors { nonce: Hash },
-    /// Any member answers with [`AdminReply::CreatedBy`]. From level 6.
-    CreatedBy { entry: Hash },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,8 +122,6 @@ pub enum AdminReply {
     Keeper(KeeperStatus),
     /// One item: the floors below which no write can be acked or take effect. A view shows them sooner.
     ClosedFloors(Box<FromCell<Page<FloorLevels>>>),
-    /// For each name in that entry of volumes, whether the entry is remembered to have created it.
-    CreatedBy(Box<FromCell<Page<bool>>>),
 }
 
 /// A volume's state at some moment after the nonce arrived.
@@ -235,12 +231,7 @@ impl Statement for Page<FloorLevels> {
     const KIND: &'static str = "closed floors";
 }
 
-impl Statement for Page<bool> {
-    const KIND: &'static str = "word on an entry of volumes";
-}
-
 pub const CLOSED_FLOORS_FROM_LEVEL: u8 = 6;
-pub const CREATED_BY_FROM_LEVEL: u8 = 6;
 
 impl AdminRequest {
     /// A follower passes these to the leader and returns its reply.

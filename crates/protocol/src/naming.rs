@@ -10,8 +10,10 @@ use crate::limits::{Limits, OrderKind};
 use crate::order::{Action, ENTERED_ONLY, Order, SignedOrder};
 use crate::signed::Statement;
 use crate::status::CellView;
+use crate::transfer::Binding;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 
 pub const TAGS_FROM_LEVEL: u8 = 5;
 
@@ -58,11 +60,68 @@ pub struct VolumeEntry {
     pub names: Vec<String>,
     /// Whom the records belong to from the start. A verifier's entry names none.
     pub program: Option<String>,
-    /// Keeps a host from passing off an earlier receipt, from before a name was used.
+    /// Keeps a host from passing off an earlier receipt, from before a name was used. It may also
+    /// hold a [`Ticket`], which a cell below level 6 so passes over.
     pub nonce: Hash,
 }
 
 pub type SignedEntry = Delegated<VolumeEntry>;
+
+/// Stands for the command that calls a name new. Once one has taken the name, it is new to no other.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket(NonZeroU32);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum EntryStep {
+    /// Leaves the names free for any retry.
+    Begin,
+    /// The last thing that a command does.
+    Take,
+}
+
+impl EntryStep {
+    fn label(self) -> &'static [u8; 12] {
+        match self {
+            Self::Begin => b"begin entry ",
+            Self::Take => b"take entry  ",
+        }
+    }
+}
+
+impl Ticket {
+    pub fn new(seed: Hash) -> Self {
+        Self(NonZeroU32::new(u32::from_be_bytes(prefix(&seed.0))).unwrap_or(NonZeroU32::MIN))
+    }
+
+    /// The ticket, the step's label and 16 random bytes.
+    pub fn nonce(self, step: EntryStep) -> Hash {
+        let mut nonce = Hash::random();
+        nonce.0[..4].copy_from_slice(&self.0.get().to_be_bytes());
+        nonce.0[4..16].copy_from_slice(step.label());
+        nonce
+    }
+
+    /// For a volume that has never been claimed.
+    pub fn on(binding: Binding) -> Option<Self> {
+        NonZeroU32::new(binding.signer_serial).map(Self)
+    }
+
+    pub fn put_on(self, binding: Binding) -> Binding {
+        Binding { signer_serial: self.0.get(), ..binding }
+    }
+}
+
+impl VolumeEntry {
+    pub fn step(&self) -> Option<EntryStep> {
+        [EntryStep::Begin, EntryStep::Take]
+            .into_iter()
+            .find(|it| self.nonce.0[4..16] == *it.label())
+    }
+
+    pub fn ticket(&self) -> Option<Ticket> {
+        self.step().map(|_| Ticket::new(self.nonce))
+    }
+}
 
 impl Statement for VolumeEntry {
     const KIND: &'static str = "entry of volumes";

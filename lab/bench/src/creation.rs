@@ -12,6 +12,7 @@ use tallyguard_ops::volumes::births::{self, NotNew};
 use tallyguard_ops::volumes::full_names::TaggedCell;
 use tallyguard_ops::volumes::tagging;
 use tallyguard_ops::{in_parallel, invalid};
+use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::naming::Tag;
 use tallyguard_protocol::order::BENCHMARK_PROGRAM;
 
@@ -74,7 +75,7 @@ impl Setup<'_> {
                 &site.signer,
                 &cell,
                 (&names, Some(BENCHMARK_PROGRAM)),
-                |_| Ok(()),
+                Hash::random,
                 TIMEOUT,
             )
         };

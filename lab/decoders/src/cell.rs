@@ -153,7 +153,6 @@ fn signed_part(reply: &AdminReply) -> Option<&dyn Claim> {
         AdminReply::Whereabouts(signed) => Some(&**signed),
         AdminReply::Census(signed) => Some(&**signed),
         AdminReply::ClosedFloors(signed) => Some(&**signed),
-        AdminReply::CreatedBy(signed) => Some(&**signed),
         AdminReply::Orders(signed) => Some(&**signed),
         AdminReply::Status(_)
         | AdminReply::Parking(_)

@@ -217,7 +217,6 @@ fn is_believed(request: &AdminRequest) -> bool {
         | AdminRequest::MovesById { .. }
         | AdminRequest::Whereabouts { .. }
         | AdminRequest::Census { .. }
-        | AdminRequest::CreatedBy { .. }
         | AdminRequest::ClosedFloors { .. }
         | AdminRequest::Parking
         | AdminRequest::Keeper

@@ -38,7 +38,6 @@ pub static RECORDING: LazyLock<Recording> = LazyLock::new(|| {
     cell.ask_all(AdminRequest::Whereabouts { nonce: NONCE, after: None, most: 9 });
     cell.ask_all(AdminRequest::Census { nonce: NONCE });
     cell.ask_all(AdminRequest::ClosedFloors { nonce: NONCE });
-    cell.ask_all(AdminRequest::CreatedBy { entry: NONCE });
     cell.ask_all(AdminRequest::Orders { nonce: NONCE });
     cell.recording
 });

@@ -135,13 +135,15 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
                 volumes.read()?,
                 timeout.timeout,
             )?;
-            let signed = manifests::sign_programs(&mesh, &signer, &release, &volumes, hints)?;
-            if let count @ 1.. = below_floors::check_programs(&mesh, &signed, &out)? {
-                logging::say(format_args!(
-                    "warning: {count} of these manifests are below their cell's floors, and will not boot"
-                ));
-            }
-            manifests::write_all(&out, &signed)?;
+            let keep = |signed: &[_]| {
+                if let count @ 1.. = below_floors::check_programs(&mesh, signed, &out)? {
+                    logging::say(format_args!(
+                        "warning: {count} of these manifests are below their cell's floors, and will not boot"
+                    ));
+                }
+                manifests::write_all(&out, signed)
+            };
+            let signed = manifests::sign_programs(&mesh, &signer, &release, &volumes, hints, keep)?;
             let digest = manifests::digest(hash, &release.files, &release.args);
             (signed.len(), hash, Some(digest), out)
         }

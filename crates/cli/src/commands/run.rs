@@ -158,7 +158,8 @@ fn sign(mesh: &MeshDir, args: &Args, volume: String) -> Result<SignedManifest> {
     }
     let release = args.program.release(&args.args, &args.files)?;
     let hints = manifests::Hints::all_new(args.timeout);
-    Ok(manifests::sign_programs(mesh, &mesh.signer(None)?, &release, &[volume], hints)?.remove(0))
+    Ok(manifests::sign_programs(mesh, &mesh.signer(None)?, &release, &[volume], hints, |_| Ok(()))?
+        .remove(0))
 }
 
 impl ProgramArg {

@@ -168,7 +168,7 @@ impl<T> Member<T> {
         Ok((Body::Order(Arc::new(vetted)), order.hash()))
     }
 
-    /// Anyone can replay an entry, so the log gets it only if it would create something.
+    /// Anyone can replay an entry, so the log gets it only if it would change something.
     fn vet_entry(&self, signed: Arc<SignedEntry>) -> Result<(Body, PendingReply), Untrusted> {
         let entry = signed.verify(self.cell.authority())?;
         if entry.cell != self.cell.certificate().id() {

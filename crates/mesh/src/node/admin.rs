@@ -113,11 +113,6 @@ impl<T> Node<T> {
                     (1, vec![state.closed_floors()])
                 }))
             }
-            AdminRequest::CreatedBy { entry } => Some(self.page(
-                &request,
-                AdminReply::CreatedBy,
-                |state| (1, state.created_by(entry)),
-            )),
             AdminRequest::Census { .. } => Some(match &self.stage {
                 NodeStage::Member(me) => self.page(&request, AdminReply::Census, |_| me.census()),
                 _ => AdminReply::NotLeader,

@@ -12,7 +12,7 @@ use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::{BTreeMap, VecDeque};
-use tallyguard_protocol::ids::{Hash, OwnerId, PublicKey};
+use tallyguard_protocol::ids::{OwnerId, PublicKey};
 use tallyguard_protocol::naming::Naming;
 use tallyguard_protocol::wire::Format;
 
@@ -50,8 +50,6 @@ pub(crate) struct Level5 {
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Level6 {
     pub(super) owed_numbers: OwedNumbers,
-    /// The latest entries of volumes by their hashes, with a bit for each name: whether the entry created it.
-    pub(super) entries: VecDeque<(Hash, Vec<u8>)>,
 }
 
 impl State {

@@ -7,26 +7,16 @@ use super::orders::check_count;
 use super::{Outcome, Row, State, StateMachine};
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
-use tallyguard_protocol::ids::{CellId, Hash, ProgramId, VolumeId};
-use tallyguard_protocol::naming::{Naming, SignedEntry, Tag};
+use tallyguard_protocol::ids::{CellId, ProgramId, VolumeId};
+use tallyguard_protocol::naming::{EntryStep, Naming, SignedEntry, Tag, Ticket, VolumeEntry};
 use tallyguard_protocol::order::{
     BENCHMARK_PROGRAM, ENTERED_ONLY, MovingVolume, OrderRefused, SignedOrder,
 };
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::{Command, Record, VolumeState};
-use tallyguard_protocol::signed::Statement;
 use tallyguard_protocol::transfer::Binding;
 
-const REMEMBERED_ENTRIES: usize = 4096;
-
 impl State {
-    /// Whether that entry created each of its names, in their order. Nothing, if it was long ago.
-    pub fn created_by(&self, entry: Hash) -> Vec<bool> {
-        let entries = self.level_6.iter().flat_map(|added| &added.entries);
-        let bytes = entries.filter(|(hash, _)| *hash == entry).flat_map(|(_, created)| created);
-        bytes.flat_map(|byte| (0..8).map(move |bit| byte >> bit & 1 == 1)).collect()
-    }
-
     pub fn naming(&self) -> Option<&Naming> {
         self.level_5.as_ref().map(|added| &added.naming)
     }
@@ -63,7 +53,7 @@ impl State {
         Ok(())
     }
 
-    /// The volumes that this vetted entry would create now, or why it would be refused.
+    /// The volumes that this vetted entry would create or take now, or why it would be refused.
     pub fn plan_entry(&self, signed: &SignedEntry) -> Result<BTreeSet<VolumeId>, OrderRefused> {
         let (entry, signer) = (signed.unverified(), signed.delegation());
         check_count(&entry.names)?;
@@ -71,23 +61,35 @@ impl State {
             return Err(OrderRefused::SignerRetired);
         }
         let tag = self.tag_of(entry.cell).ok_or(OrderRefused::NotItsTag)?;
-        let (program, mut new) = (entry.program.as_deref().map(ProgramId::new), BTreeSet::new());
+        let program = entry.program.as_deref().map(ProgramId::new);
+        let ticket = entry.ticket();
+        let (takes, mut changed) = (self.ticket_to_keep(entry).is_some(), BTreeSet::new());
         for name in &entry.names {
             if Tag::ending(name) != Some(tag) && !Bug::EntryIgnoresTheTag.is_planted() {
                 return Err(OrderRefused::NotItsTag);
             }
             let volume = VolumeId::new(self.lineage, name);
-            match self.rows.get(volume) {
-                None => _ = new.insert(volume),
-                Some(row) if is_unused_and_free_for(row, program) => {}
+            let holder = |row: &Row| Ticket::on(row.binding).filter(|_| self.level >= 6);
+            match self.rows.get(volume).map(|row| (row, holder(row))) {
+                None => _ = changed.insert(volume),
+                Some((row, holder))
+                    if is_unused_and_free_for(row, program) && holder.or(ticket) == ticket =>
+                {
+                    changed.extend((takes && holder.is_none()).then_some(volume))
+                }
                 Some(_) => return Err(OrderRefused::NotNew(volume)),
             }
         }
-        self.share_after(signer, new.len() as u64)?;
-        if new.len() as u64 > self.room() {
+        let new = changed.iter().filter(|&&it| self.rows.get(it).is_none()).count() as u64;
+        self.share_after(signer, new)?;
+        if new > self.room() {
             return Err(OrderRefused::CellFull);
         }
-        Ok(new)
+        Ok(changed)
+    }
+
+    fn ticket_to_keep(&self, entry: &VolumeEntry) -> Option<Ticket> {
+        entry.ticket().filter(|_| self.level >= 6 && entry.step() == Some(EntryStep::Take))
     }
 }
 
@@ -126,22 +128,19 @@ impl StateMachine {
     }
 
     pub(super) fn enter(&mut self, signed: &SignedEntry) -> Outcome {
-        let (new, signer) = (self.state.plan_entry(signed)?, signed.delegation());
+        let (changed, signer) = (self.state.plan_entry(signed)?, signed.delegation());
         let program = signed.unverified().program.as_deref().map(ProgramId::new);
+        let new =
+            Vec::from_iter(changed.iter().copied().filter(|&it| self.state.rows.get(it).is_none()));
         self.within_share(signer, new.iter().copied().collect(), |this| {
             new.iter().for_each(|&volume| this.create(volume, program));
             Ok(())
         })?;
-        if let Some(added) = self.state.level_6.as_mut().filter(|_| !new.is_empty()) {
-            if added.entries.len() >= REMEMBERED_ENTRIES {
-                added.entries.pop_front();
+        if let Some(ticket) = self.state.ticket_to_keep(signed.unverified()) {
+            for volume in changed {
+                let row = self.row(volume);
+                self.set(volume, Row::new(row.volume_state, ticket.put_on(row.binding)));
             }
-            let bit =
-                |name: &String| u8::from(new.contains(&VolumeId::new(self.state.lineage, name)));
-            let byte =
-                |names: &[String]| names.iter().rev().fold(0, |byte, name| byte << 1 | bit(name));
-            let entry = signed.unverified();
-            added.entries.push_back((entry.hash(), entry.names.chunks(8).map(byte).collect()));
         }
         if let Some(naming) = self.state.naming_mut().filter(|_| !new.is_empty()) {
             let entered = naming.entered.entry(signer.key).or_default();

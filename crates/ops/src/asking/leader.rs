@@ -173,22 +173,6 @@ impl Leader {
         Ok(page.items.pop().unwrap_or_default())
     }
 
-    /// Whether the cell remembers that this entry of `count` names created each. From level 6.
-    pub(crate) fn created_by(&mut self, entry: Hash, count: usize) -> Result<Vec<bool>> {
-        let ask = |this: &mut Self, index| {
-            let page = this.page(&AdminRequest::CreatedBy { entry }, index, |reply| match reply {
-                AdminReply::CreatedBy(page) => Some(page),
-                _ => None,
-            });
-            page.map(|page| page.items)
-        };
-        match ask(self, 0)? {
-            created if created.len() >= count => Ok(created),
-            // A member may lag, but a review costs a commit.
-            _ => self.review().and_then(|review| ask(self, review.index)),
-        }
-    }
-
     /// Which names the cell creates, at `review` or later.
     pub fn naming(&mut self, review: &Review) -> Result<Naming> {
         // Its nodes may be of a release that does not know the request.

@@ -1,11 +1,21 @@
 //! A lock that ends when its holder drops it.
 
+use anyhow::{Context, Result};
 use std::fs::File;
+use std::path::Path;
 
 /// A file to lock. Closing it would not be enough to free it, because another thread's child,
 /// between fork and exec, shares the file and its lock.
 #[derive(Debug)]
 pub struct FileLock(pub File);
+
+impl FileLock {
+    /// Locks the file or directory at `path`, which must exist.
+    pub(crate) fn wait_for(path: &Path) -> Result<Self> {
+        let locked = File::open(path).and_then(|file| file.lock().map(|()| Self(file)));
+        locked.with_context(|| format!("cannot lock {path:?}"))
+    }
+}
 
 impl Drop for FileLock {
     fn drop(&mut self) {

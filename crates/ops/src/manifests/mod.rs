@@ -13,15 +13,16 @@ use crate::files::document::{Document, create_dir, exists, sync_dir};
 use crate::files::image::check_executable;
 use crate::files::keys::{check_may_sign, check_name, version_to_hold};
 use crate::files::{many_files, measuring};
-use crate::records::main_key;
 use crate::records::register::{Home, Register, RegisterEntry};
+use crate::records::{entering, main_key};
 use crate::volumes::{find_missed_moves, old_cells};
 use crate::waiting::on_all_cores;
 use crate::{MeshDir, invalid};
 use anyhow::{Context, Result};
-use new_names::Birthplaces;
+use new_names::{Birthplaces, Entries};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use pins::Pins;
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -158,12 +159,14 @@ pub fn sign_node(
 }
 
 /// Signs `release` for each volume, pinning the current identity of the cell that keeps it.
+/// New names are taken only once `keep` has the manifests, so a command that is cut off leaves them new.
 pub fn sign_programs(
     mesh: &MeshDir,
     signer: &Signer,
     release: &Release,
     volumes: &[String],
     hints: Hints,
+    keep: impl FnOnce(&[SignedManifest]) -> Result<()>,
 ) -> Result<Vec<SignedManifest>> {
     volumes.iter().chain([&release.program]).try_for_each(|name| check_name(name))?;
     for volume in volumes {
@@ -197,15 +200,21 @@ pub fn sign_programs(
         let unassigned = without_program(&mut register, release, volumes, hints)?;
         first_program::assign(mesh, signer, (&unassigned, &release.program), hints.timeout)?;
     }
-    birthplaces.enter(mesh, signer, claimant(release, hints), hints.timeout)?;
+    let list = BTreeSet::from_iter(volumes);
+    let enter =
+        || birthplaces.enter(mesh, signer, (&list, claimant(release, hints)), hints.timeout);
+    let entries = hints.new.then(enter).transpose()?;
     let homes = enter_in_register(mesh, signer, release, volumes, &birthplaces, hints)?;
-    birthplaces.forget_entries()?;
     let pins = pins.of(&homes)?;
     let placed: Vec<_> = volumes.iter().zip(&homes).collect();
-    Ok(on_all_cores(&placed, |&(volume, home)| {
+    let signed = on_all_cores(&placed, |&(volume, home)| {
         let (born_in, cell) = pins[home].clone();
         signer.sign(release.manifest(volume, born_in, cell))
-    }))
+    });
+    keep(&signed)?;
+    entries.map(Entries::take).transpose()?;
+    mesh.cells().iter().try_for_each(|cell| entering::end(cell, &list))?;
+    Ok(signed)
 }
 
 /// Refuses a release whose manifest, for any of these volumes, could never boot.

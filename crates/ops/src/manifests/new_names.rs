@@ -1,26 +1,25 @@
 //! Where the names that the register lacks are created, and whether they are really new. In an old
 //! register a used name looks just the same, and a second birthplace would make it a second volume.
 
-use crate::asking::leader::Leader;
 use crate::asking::{gaps, latest};
 use crate::cell::Cell;
 use crate::files::key_memory;
 use crate::files::spelling::{self, NewNames};
 use crate::manifests::Hints;
+use crate::records::enrolment;
+use crate::records::entering::{self, EntryNote};
 use crate::records::register::{REGISTER, Register};
-use crate::records::{enrolment, entering};
 use crate::volumes::births::{self, NotNew};
 use crate::volumes::full_names;
 use crate::waiting::in_parallel;
-use crate::{MeshDir, invalid};
+use crate::{MeshDir, Unavailable, invalid};
 use anyhow::{Context, Result};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::Duration;
-use tallyguard_protocol::admin::CREATED_BY_FROM_LEVEL;
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::ids::Lineage;
-use tallyguard_protocol::naming::Tag;
+use tallyguard_protocol::naming::{EntryStep, Tag};
 use tallyguard_protocol::order::MovingVolume;
 use tallyguard_serve::logging::say;
 
@@ -89,35 +88,27 @@ impl Birthplaces {
         }
     }
 
-    /// Gives the tagged names their records, unless one is in use.
-    pub fn enter(
+    /// Gives the tagged names their records, unless one is in use. That goes for those of the whole
+    /// `list` too that an earlier command here has registered, and not taken.
+    pub fn enter<'a>(
         &self,
-        mesh: &MeshDir,
-        signer: &Signer,
-        program: Option<&str>,
+        mesh: &'a MeshDir,
+        signer: &'a Signer,
+        (list, program): (&BTreeSet<&String>, Option<&'a str>),
         timeout: Duration,
-    ) -> Result<()> {
-        let enter = |(cell, _, names): &(Cell, Lineage, Vec<String>)| {
-            let report = Leader::of(cell.clone(), timeout)?.naming_report(0);
-            let remembers = report.context(births::RUN_AGAIN)?.view.level >= CREATED_BY_FROM_LEVEL;
-            check_have_no_twin(cell, &Vec::from_iter(names), timeout)?;
-            let recorded = with_a_record(cell, names.iter(), timeout).context(births::RUN_AGAIN)?;
-            let mut free = BTreeSet::from_iter(names);
-            recorded.iter().for_each(|name| _ = free.remove(name));
-            let free = Vec::from_iter(free.into_iter().cloned());
-            check_were_entered_here(cell, recorded.clone(), remembers, timeout)?;
-            // The cell refuses this repeat if a name has been used since, or is another program's.
-            births::enter(mesh, signer, cell, (&recorded, program), |_| Ok(()), timeout)?;
-            let note = |entry: &_| entering::note(cell, entry);
-            births::enter(mesh, signer, cell, (&free, program), note, timeout)?;
-            check_were_entered_here(cell, free, remembers, timeout)
+    ) -> Result<Entries<'a>> {
+        let last = self.tagged.values().flat_map(|(_, _, names)| names).max();
+        let begin = |cell: Cell| {
+            let here = self.tagged.values().find(|(it, ..)| it.name == cell.name);
+            let new = here.map_or(&[][..], |(_, _, names)| names);
+            if !new.is_empty() {
+                check_have_no_twin(&cell, &Vec::from_iter(new), timeout)?;
+            }
+            Ok((entering::begin(&cell, list, new, last)?, cell))
         };
-        in_parallel(self.tagged.values(), enter).into_iter().collect()
-    }
-
-    /// Call once the register has the names.
-    pub fn forget_entries(&self) -> Result<()> {
-        self.tagged.values().try_for_each(|(cell, _, names)| entering::forget(cell, names))
+        let notes = in_parallel(mesh.cells(), begin).into_iter().collect::<Result<_>>()?;
+        let entries = Entries { mesh, signer, program, timeout, notes };
+        entries.send(EntryStep::Begin, |_| true).map(|()| entries)
     }
 
     /// Refuses plain names if the signing key or the cell knows of a further cell, or if the cell
@@ -143,44 +134,52 @@ impl Birthplaces {
     }
 }
 
+/// Names that have their records, and that another mesh directory may still call new.
+pub(super) struct Entries<'a> {
+    mesh: &'a MeshDir,
+    signer: &'a Signer,
+    program: Option<&'a str>,
+    timeout: Duration,
+    notes: Vec<(Vec<EntryNote>, Cell)>,
+}
+
+impl Entries<'_> {
+    /// Fails if another directory was first. A silent cell may have carried it out, and a retry elsewhere
+    /// would then be refused, so silence is no failure.
+    pub fn take(self) -> Result<()> {
+        let send = |is_own| self.send(EntryStep::Take, |note| note.is_own == is_own);
+        match send(false).and_then(|()| send(true)) {
+            Err(why) if why.is::<Unavailable>() => {
+                say(format_args!(
+                    "warning: the volumes exist, but until they boot, their names may pass for new \
+                     in another mesh directory: {}",
+                    why.root_cause()
+                ));
+                Ok(())
+            }
+            taken => taken.context("launch none of the manifests that this command has written"),
+        }
+    }
+
+    fn send(&self, step: EntryStep, is_due: impl Fn(&EntryNote) -> bool + Sync) -> Result<()> {
+        let send = |(notes, cell): &(Vec<EntryNote>, Cell)| {
+            notes.iter().filter(|note| is_due(note)).try_for_each(|note| {
+                let (names, nonce) = ((&note.names[..], self.program), || note.ticket.nonce(step));
+                births::enter(self.mesh, self.signer, cell, names, nonce, self.timeout)
+            })
+        };
+        let failures = in_parallel(&self.notes, send).into_iter().filter_map(Result::err);
+        // One cell's silence must not hide another's refusal.
+        failures.min_by_key(|why| why.is::<Unavailable>()).map_or(Ok(()), Err)
+    }
+}
+
 fn cells_in_use(mesh: &MeshDir, only: Option<&str>) -> Result<Vec<Cell>> {
     enrolment::cells_in_use(mesh, only).or_else(|unenrolled| {
         // Nobody must be told to enrol with a founding that another has replaced.
         mesh.founded_cells(only)?.iter().try_for_each(|cell| latest::check(cell).map(drop))?;
         Err(unenrolled)
     })
-}
-
-/// Fails unless this directory's own entries gave these names their records. A cell takes any entry of
-/// a name that has yet to boot for a repeat, so its receipt does not show that.
-fn check_were_entered_here(
-    cell: &Cell,
-    names: Vec<String>,
-    cell_remembers: bool,
-    timeout: Duration,
-) -> Result<()> {
-    let mut leader = Leader::of(cell.clone(), timeout)?;
-    let mut names = BTreeSet::from_iter(names);
-    for note in entering::notes(cell)? {
-        let created = match cell_remembers {
-            _ if !note.names.iter().any(|name| names.contains(name)) => continue,
-            true => leader.created_by(note.entry, note.names.len()).context(births::RUN_AGAIN)?,
-            false => vec![true; note.names.len()],
-        };
-        note.names
-            .iter()
-            .zip(created)
-            .filter(|it| it.1)
-            .for_each(|(name, _)| _ = names.remove(name));
-    }
-    let names = Vec::from_iter(names);
-    // Another command here removes its notes only once the register has the names.
-    match Register::read(cell.mesh_path())?.unlisted(&names)?.first() {
-        Some(&name) => {
-            Err(NotNew { name: name.clone(), cell: cell.name.to_string() }.with_advice())
-        }
-        None => Ok(()),
-    }
 }
 
 /// A directory that this one has never seen may have created a twin.

@@ -1,24 +1,26 @@
-//! The names whose entries this mesh directory has sent, and that its register may still lack. They tell
-//! a command that is run again from another directory's claim to the same name.
+//! The names that this mesh directory has begun to create, and has yet to take. A command that is run
+//! again, or beside another here, must use the same tickets for them.
 
 use crate::cell::Cell;
-use crate::files::document::{Document, create_dir, exists, list_documents, parent};
+use crate::files::document::{Document, create_dir, list_documents};
+use crate::files::file_lock::FileLock;
 use crate::records::exported;
+use crate::records::register::Register;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
-use std::io::ErrorKind;
-use std::path::PathBuf;
-use tallyguard_protocol::ids::Hash;
-use tallyguard_protocol::naming::VolumeEntry;
-use tallyguard_protocol::signed::Statement;
+use tallyguard_protocol::ids::{CellId, Hash};
+use tallyguard_protocol::naming::Ticket;
 
 const DIR: &str = "entering";
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct EntryNote {
-    pub entry: Hash,
+    cell: CellId,
+    pub ticket: Ticket,
+    /// Whether the ticket is random. Any directory that is given the same list works out the others.
+    pub is_own: bool,
     pub names: Vec<String>,
 }
 
@@ -26,40 +28,56 @@ impl Document for EntryNote {
     const FORMAT: &'static str = "names being entered";
 }
 
-fn path(cell: &Cell, entry: Hash) -> PathBuf {
-    cell.dir.join(DIR).join(format!("{entry:.32}.json"))
-}
-
-pub(crate) fn note(cell: &Cell, entry: &VolumeEntry) -> Result<()> {
+/// Notes those of the `new` names that need it, and returns what is noted of the whole `list`.
+///
+/// Only the name `last` gets a ticket of this directory's own. So one entry ends the command, and up to
+/// then it can be run again anywhere.
+pub(crate) fn begin(
+    cell: &Cell,
+    list: &BTreeSet<&String>,
+    new: &[String],
+    last: Option<&String>,
+) -> Result<Vec<EntryNote>> {
+    let dir = cell.dir.join(DIR);
+    if new.is_empty() && list_documents(&dir)?.is_empty() {
+        return Ok(Vec::new());
+    }
     exported::check_is_whole(cell.mesh_path())?;
-    let note = EntryNote { entry: entry.hash(), names: entry.names.clone() };
-    let path = path(cell, note.entry);
-    create_dir(parent(&path))?;
-    note.replace(&path)
-}
-
-pub(crate) fn notes(cell: &Cell) -> Result<Vec<EntryNote>> {
-    let mut notes = Vec::new();
-    for path in list_documents(&cell.dir.join(DIR))? {
-        match EntryNote::load(&path) {
-            // Its command has just ended.
-            Err(_) if !exists(&path)? => {}
-            note => notes.push(note?),
-        }
+    create_dir(&dir)?;
+    let (_lock, id, mut notes) = (FileLock::wait_for(&dir)?, cell.charter()?.id(), Vec::new());
+    // Another command here may have finished with some meanwhile.
+    let mut new = BTreeSet::from_iter(Register::read(cell.mesh_path())?.unlisted(new)?);
+    for path in list_documents(&dir)? {
+        let mut note = EntryNote::load(&path)?;
+        note.names.retain(|name| note.cell == id && list.contains(name));
+        note.names.iter().for_each(|name| _ = new.remove(name));
+        notes.push(note);
+    }
+    notes.retain(|note| !note.names.is_empty());
+    let (own, rest): (Vec<_>, _) = new.into_iter().cloned().partition(|name| Some(name) == last);
+    for (is_own, names) in [(false, rest), (true, own)].into_iter().filter(|it| !it.1.is_empty()) {
+        let seed = if is_own { Hash::random() } else { Hash::of("tallyguard new names", list) };
+        let note = EntryNote { cell: id, ticket: Ticket::new(seed), is_own, names };
+        note.replace(&dir.join(format!("{:.32}.json", Hash::random())))?;
+        notes.push(note);
     }
     Ok(notes)
 }
 
-/// Removes each note that has only `registered` names.
-pub(crate) fn forget(cell: &Cell, registered: &[String]) -> Result<()> {
-    let registered = BTreeSet::from_iter(registered.iter().cloned());
-    for note in
-        notes(cell)?.iter().filter(|note| note.names.iter().all(|it| registered.contains(it)))
-    {
-        let path = path(cell, note.entry);
-        match std::fs::remove_file(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {}
-            removed => removed.with_context(|| format!("cannot remove {path:?}"))?,
+/// Call once a command has done all its work for the names in `list`.
+pub(crate) fn end(cell: &Cell, list: &BTreeSet<&String>) -> Result<()> {
+    let dir = cell.dir.join(DIR);
+    if list_documents(&dir)?.is_empty() {
+        return Ok(());
+    }
+    let _lock = FileLock::wait_for(&dir)?;
+    for path in list_documents(&dir)? {
+        let mut note = EntryNote::load(&path)?;
+        let ended = note.names.extract_if(.., |name| list.contains(&*name)).count();
+        if note.names.is_empty() {
+            std::fs::remove_file(&path).with_context(|| format!("cannot remove {path:?}"))?;
+        } else if ended > 0 {
+            note.replace(&path)?;
         }
     }
     Ok(())

@@ -45,13 +45,12 @@ impl NotNew {
 }
 
 /// Has `cell` give each of `names` an empty record, which belongs to `program`. It can be repeated.
-/// Each entry is shown to `note` before it is sent.
 pub fn enter(
     mesh: &MeshDir,
     signer: &Signer,
     cell: &Cell,
     (names, program): (&[String], Option<&str>),
-    note: impl Fn(&VolumeEntry) -> Result<()>,
+    nonce: impl Fn() -> Hash,
     timeout: Duration,
 ) -> Result<()> {
     let (mut leader, lineage) = (Leader::of(cell.clone(), timeout)?, cell.rules()?.lineage());
@@ -61,11 +60,10 @@ pub fn enter(
             .or_else(|_| check_has_common_revocations(mesh, cell, &leader.review()?.view))?;
     }
     for names in names.chunks(PER_ORDER) {
-        let (program, nonce) = (program.map(String::from), Hash::random());
+        let (program, nonce) = (program.map(String::from), nonce());
         let entry = VolumeEntry { cell: leader.id(), names: names.to_vec(), program, nonce };
         let what = "an entry of new volumes, which counts as a set-program order";
         keys::check_may_sign(signer, what, |limits| entry.is_within(limits))?;
-        note(&entry)?;
         let (subject, request) = (entry.hash(), AdminRequest::Enter(Box::new(signer.sign(entry))));
         let receipt = leader.receipt(&request, subject, |_| true, timeout);
         let receipt = receipt.context(RUN_AGAIN)?;

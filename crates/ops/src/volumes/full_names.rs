@@ -12,6 +12,7 @@ use crate::{MeshDir, Unavailable, invalid, unavailable};
 use anyhow::Result;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
+use tallyguard_protocol::cell::RecoveryRule;
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::limits::room_for_limited_keys;
 use tallyguard_protocol::naming::{NamingReport, TAGS_FROM_LEVEL, Tag};
@@ -136,7 +137,7 @@ pub fn choose(
             return Ok(stems.iter().map(|stem| (stem.clone(), cell.name.to_string())).collect());
         }
     }
-    let mut cells = with_room(mesh, mesh.founded_cells(only)?, stems.len(), timeout)?;
+    let mut cells = with_room(mesh, safest(mesh.founded_cells(only)?)?, stems.len(), timeout)?;
     let place = |stem: &String| {
         let open = cells.iter_mut().filter(|it| it.room() > 0);
         let chosen = open.min_by_key(|it| it.rank()).expect("they have room for all");
@@ -146,6 +147,26 @@ pub fn choose(
         check_name(&name).map(|()| (name, chosen.cell.name.to_string()))
     };
     stems.iter().map(place).collect()
+}
+
+/// Nobody must come by chance to a volume that no recovery can save.
+fn safest(cells: Vec<Cell>) -> Result<Vec<Cell>> {
+    let (mut allowing, mut forbidding) = (Vec::new(), Vec::new());
+    for cell in cells {
+        match cell.rules()?.recovery {
+            RecoveryRule::Forbidden => forbidding.push(cell),
+            _ => allowing.push(cell),
+        }
+    }
+    if allowing.is_empty() {
+        return Ok(forbidding);
+    }
+    for Cell { name, .. } in forbidding {
+        say(format_args!(
+            "note: cell {name} forbids recovery, and gets none unless --cell names it"
+        ));
+    }
+    Ok(allowing)
 }
 
 fn check_stem(stem: &str) -> Result<()> {

@@ -37,19 +37,13 @@ fn records(operator: &mut Rehearsal) -> [u64; 2] {
     ["main", "second"].map(|name| leader(name).review().unwrap().view.volumes)
 }
 
-/// Kills a `--new` of `$logins` and this list before it can write the register, once the cells have `total` records.
-fn cut_off_after_the_entries(operator: &mut Rehearsal, list: &str, total: u64) {
-    let register = std::fs::File::open(operator.path("mesh")).unwrap();
-    register.lock().unwrap();
-    operator.shell(&format!(
-        r#"tallyguard manifest program --name kv --image "$(command -v tallyguard)" --security-version 1 \
-          --new --volume $logins --volumes {list} --out manifests -- enclave kv &"#
-    ));
-    eventually("all are entered", || {
-        (records(operator).iter().sum::<u64>() == total).then_some(())
-    });
-    operator.shell("kill -KILL $!; wait $! || true");
-    register.unlock().unwrap();
+/// Has a `--new` of `$logins` fail at its last local step, when the cells and its register have the names.
+fn cut_off(operator: &mut Rehearsal, flags: &str) {
+    let command = format!(
+        r#"tallyguard manifest program --name kv --image "$(command -v tallyguard)" \
+          --security-version 1 --new --volume $logins {flags} --out /proc/manifests -- enclave kv"#
+    );
+    fails(operator, &command, 1, "cannot create");
 }
 
 #[track_caller]
@@ -60,9 +54,12 @@ fn assert_does_not_boot(operator: &mut Rehearsal) {
 #[test]
 fn a_name_that_has_not_booted_is_not_taken_for_new_from_an_old_register() {
     let mut operator = with_two_cells();
-    operator.shell("create second; cp manifests/$logins.manifest true");
+    operator.shell("name_in second");
+    cut_off(&mut operator, "");
+    operator.shell("sign; cp manifests/$logins.manifest true");
     fails(&mut operator, &format!("sign {LAPTOP} --new --cell main"), 2, "tag of cell second");
-    operator.shell(&format!("sign {LAPTOP} --cell second; cmp manifests/$logins.manifest true"));
+    operator
+        .shell(&format!("sign {LAPTOP} --new --cell second; cmp manifests/$logins.manifest true"));
 }
 
 #[test]
@@ -98,10 +95,11 @@ fn a_true_disk_raises_no_alarm_in_a_directory_that_lacks_its_birthplace() {
 fn a_command_that_is_run_again_takes_each_birthplace_that_it_had_entered() {
     let mut operator = with_two_cells();
     let before = records(&mut operator);
-    operator.shell("name_in main; name_users 1200");
-    cut_off_after_the_entries(&mut operator, "names", before[0] + 1201);
+    operator.shell("name_in main; name_users 1200; rm -r manifests");
+    cut_off(&mut operator, "--volumes names");
     let after = records(&mut operator);
-    operator.shell("rm -r old; cp -r mesh old; sign --new --volumes names; mv manifests first");
+    assert_eq!([after[0] - before[0], after[1]].iter().sum::<u64>(), 1201);
+    operator.shell("sign --volumes names; mv manifests first");
     operator.shell(&format!("tac names > again; sign {LAPTOP} --new --volumes again"));
     operator.shell("for file in manifests/*; do cmp $file first/${file#*/}; done");
     assert_eq!(records(&mut operator), after);
@@ -377,8 +375,8 @@ fn a_cell_learns_of_a_given_up_birthplace_that_the_config_still_lists() {
 fn a_batch_that_was_partly_entered_is_finished_once_there_is_room_for_the_rest() {
     let mut operator = with_two_cells();
     operator.shell("name_in second; name_users 9 --cell second; head -4 names > some");
-    let before = records(&mut operator);
-    cut_off_after_the_entries(&mut operator, "some", before[0] + 5);
+    cut_off(&mut operator, &format!("{LAPTOP} --volumes some"));
+    assert_eq!(records(&mut operator)[1], 5);
     operator.shell("tallyguard order volume-limit 9 --cell second");
     fails(&mut operator, "sign --new --volumes names", 1, "at its limit on records");
     operator.shell("tallyguard order volume-limit 10 --cell second; sign --new --volumes names");
@@ -420,8 +418,10 @@ fn a_name_that_was_lost_with_its_cell_is_not_new_to_an_old_register() {
     let mut operator = set_up();
     operator.shell(&format!("{SIGN_ONLY}; cp -r mesh old; cp -r mesh apart; sign --mesh apart"));
     add_a_cell(&mut operator);
-    operator.shell(&format!("create second; {PUT}; create_as kept main"));
-    operator.shell("for n in 11 12 13; do stop node-$n node; done");
+    operator.shell(&format!("create second; {PUT}"));
+    operator.shell("lost=$logins; name_in main; kept=$logins");
+    cut_off(&mut operator, "");
+    operator.shell("logins=$lost; for n in 11 12 13; do stop node-$n node; done");
     give_up(&mut operator, "tallyguard volume list --mesh old");
     fails(&mut operator, &format!("sign {LAPTOP} --new"), 2, NO_SUCH_TAG);
 
@@ -433,9 +433,9 @@ fn a_name_that_was_lost_with_its_cell_is_not_new_to_an_old_register() {
     assert_does_not_boot(&mut operator);
 
     operator.shell(&format!(
-        "sign_only $kept {LAPTOP} --cell main; kv host-1 $kept
-        name=$(tallyguard volume name fresh --mesh old)
-        sign_only $name {LAPTOP} --new; kv host-1 $name"
+        "for name in $kept $(tallyguard volume name fresh --mesh old); do
+          sign_only $name {LAPTOP} --new; kv host-1 $name
+        done"
     ));
 }
 
@@ -485,9 +485,8 @@ fn the_only_cell_is_remembered_by_the_one_that_is_defined_in_its_place() {
 #[test]
 fn a_name_that_was_used_after_a_command_was_cut_off_is_not_new_to_its_retry() {
     let mut operator = with_two_cells();
-    let before = records(&mut operator);
-    operator.shell("name_in second; echo $logins > one");
-    cut_off_after_the_entries(&mut operator, "one", before[0] + 1);
+    operator.shell("name_in second");
+    cut_off(&mut operator, "");
     operator.shell(&format!("sign {LAPTOP} --cell second; {PUT}"));
     fails(&mut operator, "sign --new", 2, "is not new");
 }
@@ -502,4 +501,28 @@ fn two_jobs_in_one_directory_may_share_a_name() {
           sign --new --volumes first & sign --new --volumes last; wait $!
         done",
     );
+}
+
+#[test]
+fn a_directory_that_was_cut_off_has_lost_a_name_that_another_has_finished() {
+    let mut operator = with_two_cells();
+    operator.shell("name_in second");
+    cut_off(&mut operator, "");
+    operator.shell(&format!("sign --new {LAPTOP}"));
+    for _once_and_again in 0..2 {
+        fails(&mut operator, "sign --new", 2, "is not new");
+    }
+    operator.shell(&format!("sign; {PUT}; sign --new"));
+}
+
+#[test]
+fn a_retry_takes_its_names_as_a_first_try_does() {
+    let mut operator = with_two_cells();
+    operator.shell("name_in second; name_users 2");
+    cut_off(&mut operator, "--volumes names");
+    operator.shell("sign --new --volumes names");
+    for list in ["", "--volumes names"] {
+        fails(&mut operator, &format!("sign --new {list} {LAPTOP}"), 2, "is not new");
+        operator.shell("rm -r old/cells/*/entering");
+    }
 }

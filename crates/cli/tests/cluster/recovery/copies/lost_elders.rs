@@ -240,6 +240,11 @@ fn no_plan_changes_a_volumes_rule_of_recovery_unless_the_cell_is_named() {
     assert!(!moves("tallyguard cell rebalance --dry-run"));
     assert!(moves("tallyguard cell rebalance --among main,third --dry-run"));
     assert!(moves(&format!("{drain} --to third")));
+    let mut goes_there = |flags: &str| {
+        let command = format!("tallyguard volume name --stems <(seq 20) --json {flags}");
+        operator.shell(&command).contains(r#""third""#)
+    };
+    assert!(!goes_there("") && goes_there("--cell third"));
 }
 
 #[test]
