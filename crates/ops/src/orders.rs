@@ -7,8 +7,10 @@ use crate::files::document::Document;
 use crate::files::keys;
 use crate::policy::order_checks::{pending_effect, stranded_by};
 use crate::policy::{deciding, pending};
+use crate::records::floor_notes::Event;
+use crate::records::floor_records::{self, Scope};
 use crate::records::unanswered::{self, Fate};
-use crate::records::{exported, floor_records, withdrawals};
+use crate::records::{exported, withdrawals};
 use crate::volumes::{move_harm, moves};
 use crate::{MeshDir, invalid, unavailable, volumes};
 use anyhow::{Context, Result, anyhow};
@@ -61,8 +63,9 @@ fn give_while(
                     Order { cell: leader.id(), sequence: view.next_order, action: Action::Skip };
                 withdrawals::put_in_question(&cell, &next, &FloorLevels::from(&view))?;
             }
-            let outcome =
-                pending::around(&cell, &action, || deciding::order(&mut leader, signer, &action));
+            let outcome = pending::around(&cell, (&action, Scope::OneCell), Event::Given, || {
+                deciding::order(&mut leader, signer, &action)
+            });
             accepted.extend(outcome.as_ref().ok().cloned());
             let order = settle_after(mesh, &cell, &mut leader, outcome)
                 .map_err(|error| volumes::after_refusal(mesh, (&cell, &action), error, timeout))?;
@@ -120,7 +123,12 @@ fn describe_accepted(accepted: &[Order], count: usize) -> String {
 
 /// Gives a cell an order that was signed elsewhere, and waits for its effect. Returns it, unless
 /// the effect came about in another way.
-pub fn submit(mesh: &MeshDir, signed: &SignedOrder, timeout: Duration) -> Result<Option<Order>> {
+pub fn submit(
+    mesh: &MeshDir,
+    signed: &SignedOrder,
+    scope: Scope,
+    timeout: Duration,
+) -> Result<Option<Order>> {
     let order = signed.verify(&mesh.authority).map_err(|error| invalid!("{error}"))?;
     exported::check_can_note(&mesh.path, &order.action)?;
     let cell = addressee(mesh, order)?;
@@ -156,7 +164,7 @@ pub fn submit(mesh: &MeshDir, signed: &SignedOrder, timeout: Duration) -> Result
         };
     }
     let mut is_news = unanswered::of_cell(&cell)?.contains(order);
-    let outcome = pending::around_signed(&cell, order, || {
+    let outcome = pending::around_signed(&cell, (order, scope), || {
         let view = leader.review()?.view;
         // Later orders may have gone unanswered too, and the register must get them all in order.
         if is_news && order.sequence < view.next_order {
@@ -231,6 +239,10 @@ fn try_to_settle(mesh: &MeshDir, cell: &Cell, leader: &mut Leader) -> Result<()>
         say(format_args!("cell {}: {}", cell.name, fate.describe(&order)));
         if fate == Fate::CarriedOut {
             volumes::record(mesh, [&order.action].into_iter())?;
+        }
+        let withdrawal = Order { action: Action::Skip, ..order };
+        if history.fate_of(&withdrawal) == Fate::CarriedOut {
+            withdrawals::note_if_last_request(cell, &order, withdrawal)?;
         }
         if fate != Fate::Open {
             floor_records::warn_if_still_pending(cell, &order.action, || leader.review())?;

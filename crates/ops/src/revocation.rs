@@ -5,14 +5,15 @@ use crate::asking::leader::Leader;
 use crate::cell::Cell;
 use crate::files::keys;
 use crate::policy::{admission, deciding, pending};
+use crate::records::floor_notes::Event;
+use crate::records::floor_records::{self, Scope};
 use crate::records::mesh_dir::CONFIG;
-use crate::records::{enrolment, exported, floor_records};
+use crate::records::{enrolment, exported};
 use crate::succession::founding;
 use crate::waiting::{in_parallel, retry};
 use crate::{MeshDir, Unavailable};
 use crate::{invalid, unavailable};
 use anyhow::{Context, Result, anyhow};
-use std::path::PathBuf;
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::floors::FloorLevels;
@@ -36,35 +37,25 @@ pub fn describe(mesh: &MeshDir, name: &str, cells: &[Cell]) -> Result<String> {
 
 /// Gives all of `cells` a floor or a revocation at once, so that one which is down holds up no other.
 ///
-/// If it `is_for_every_cell`, it succeeds only once they have shown that there is no other.
+/// If it is for all cells, it succeeds only once they have shown that there is no other.
 pub fn carry_out(
     mesh: &MeshDir,
     signer: &Signer,
     action: &Action,
-    (cells, is_for_every_cell): (&[Cell], bool),
+    (cells, scope): (&[Cell], Scope),
     timeout: Duration,
 ) -> Result<Vec<Order>> {
     keys::check_may_order(signer, action)?;
     exported::check_can_note(&mesh.path, action)?;
-    let floor = FloorLevels::of(action).expect("the caller passes a floor");
     let (has, lacks) = match action {
         Action::RevokeMachine(_) => ("revoked the machine", "MAY STILL SERVE the machine"),
         _ => ("raised the floor", "MAY STILL LACK the floor"),
     };
-    let give = || {
-        in_parallel(cells, |cell| {
-            pending::around(cell, action, || {
-                if is_for_every_cell && cells.len() == 1 {
-                    floor_records::mark_for_all_cells(cell, &floor)?;
-                }
-                deciding::order(&mut Leader::of(cell.clone(), timeout)?, signer, action)
-            })
+    let outcomes = in_parallel(cells, |cell| {
+        pending::around(cell, (action, scope), Event::Given, || {
+            deciding::order(&mut Leader::of(cell.clone(), timeout)?, signer, action)
         })
-    };
-    let outcomes = match is_for_every_cell && cells.len() > 1 {
-        true => pending::around_every_cell(&mesh.path, action, give)?,
-        false => give(),
-    };
+    });
     let mut outcomes = Vec::from_iter(cells.iter().zip(outcomes));
     outcomes.sort_by_key(|(_, outcome)| outcome.is_ok());
     let (mut done, mut report, mut may_pass) = (Vec::new(), Vec::new(), true);
@@ -80,37 +71,17 @@ pub fn carry_out(
             }
         }
     }
-    if is_for_every_cell && !done.is_empty() {
-        floor_records::record_for_every_cell(&mesh.path, &floor)
-            .with_context(|| report.join("\n"))?;
-    }
     match report.join("\n") {
         _ if done.len() == cells.len() => {}
         report if may_pass => return Err(Unavailable(report).into()),
         report => return Err(anyhow!(report)),
     }
-    if is_for_every_cell {
+    if scope == Scope::AllCells {
         let names = Vec::from_iter(cells.iter().map(|cell| &*cell.name));
         check_no_cell_was_missed(mesh, cells, timeout)
             .with_context(|| format!("the cells {names:?} have {has}, but another {lacks}"))?;
     }
     Ok(done)
-}
-
-/// Makes a revocation pending for every cell, if it is on file for this one. Returns all its files.
-/// Unless it `needs_a_file` for that, the cell's own is only marked.
-pub fn note_for_every_cell(
-    cell: &Cell,
-    machine: MachineTag,
-    needs_a_file: bool,
-) -> Result<Vec<PathBuf>> {
-    let revoked = FloorLevels { revoked: [machine].into(), ..FloorLevels::default() };
-    if !needs_a_file {
-        floor_records::mark_for_all_cells(cell, &revoked)?;
-    } else if floor_records::owed_by(cell)?.cover(&revoked) {
-        floor_records::record_for_every_cell(cell.mesh_path(), &revoked)?;
-    }
-    floor_records::files_that_ask_for(cell, &Action::RevokeMachine(machine))
 }
 
 /// An order that was signed offline reaches only the cell `done`. Fails unless all the others have one too.
@@ -120,6 +91,8 @@ pub fn check_others_have_it(
     done: &Cell,
     timeout: Duration,
 ) -> Result<()> {
+    let revoked = FloorLevels { revoked: [machine].into(), ..FloorLevels::default() };
+    floor_records::record_for_every_cell(&mesh.path, &revoked)?;
     let mut others = mesh.founded_cells(None)?;
     others.retain(|cell| cell.name != done.name);
     let serves_it = |cell: &Cell| {

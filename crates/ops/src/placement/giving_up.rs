@@ -12,7 +12,7 @@ use crate::files::document::{
 };
 use crate::records::mesh_dir::CONFIG;
 use crate::records::names::Names;
-use crate::records::{floor_records, gone, withdrawals};
+use crate::records::{floor_records, gone};
 use crate::volumes::redirects::{GIVEN_UP_ELSEWHERE, LOST, REDIRECTS, Redirects};
 use crate::volumes::trails::{self, Trail};
 use crate::waiting::on_all_cores;
@@ -208,15 +208,7 @@ pub fn give_up(mesh: &MeshDir, cell: &Cell, is_lost: bool) -> Result<()> {
         replace_file(&cell.dir.join(LOST), &[], false)?;
     }
     replace_file(&gaps::gone_path(mesh, cell.rules()?.lineage()), &[], false)?;
-    let kept = [
-        RULES,
-        floor_records::DIR,
-        floor_records::SINGLE_FILE,
-        withdrawals::DIR,
-        REDIRECTS,
-        LOST,
-        SET_ASIDE,
-    ];
+    let kept = [RULES, floor_records::DIR, floor_records::SINGLE_FILE, REDIRECTS, LOST, SET_ASIDE];
     let aside = cell.dir.join(SET_ASIDE);
     create_dir(&aside)?;
     for path in list(&cell.dir)? {

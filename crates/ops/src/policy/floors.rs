@@ -107,7 +107,7 @@ pub(crate) fn of_other_cells(
     let mut owed = for_every_cell(&mesh.path)?;
     owed.raise_to(&on_file);
     for pending in fleet.orders_to_reach(&owed) {
-        withdrawals::check_in_every_cell(mesh, &pending)?;
+        withdrawals::check(mesh, None, &pending)?;
     }
     fleet.raise_to(&on_file);
     Ok(fleet)

@@ -4,13 +4,13 @@
 use crate::cell::Cell;
 use crate::files::document::{Document, exists, sync_parent};
 use crate::policy::order_checks::NotSent;
-use crate::records::floor_records::{self, lock_dir_of};
+use crate::records::floor_notes::{self, Event};
+use crate::records::floor_records::{self, Scope, lock_dir_of};
 use crate::records::receipts::Receipts;
-use crate::records::{unanswered, withdrawals};
 use anyhow::{Context, Result};
 use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::order::{Action, Order, OrderRefused};
 
@@ -18,47 +18,32 @@ use tallyguard_protocol::order::{Action, Order, OrderRefused};
 /// of the mesh directory again.
 pub(crate) fn around<T>(
     cell: &Cell,
-    action: &Action,
+    (action, scope): (&Action, Scope),
+    request: Event,
     give: impl FnOnce() -> Result<T>,
 ) -> Result<T> {
-    around_numbered(cell, action, None, give)
-}
-
-/// An order that was not `signed` beforehand gets its number only as it is sent.
-fn around_numbered<T>(
-    cell: &Cell,
-    action: &Action,
-    signed: Option<&Order>,
-    give: impl FnOnce() -> Result<T>,
-) -> Result<T> {
-    let Some((floor, path)) = floor_records::file_for(cell, action) else { return give() };
-    let pending = PendingFloor::put(&floor, path.clone(), || {
-        let is_new = !exists(&path)?;
-        if is_new {
-            floor_records::unmark(cell, &floor)?;
-        }
-        withdrawals::note_request(cell, action, signed, is_new)?;
-        floor_records::record(cell, &floor)
-    })?;
-    let earlier = unanswered::of_cell(cell).unwrap_or_default();
-    give()
+    let Some(pending) = PendingFloor::put(cell, action, scope, request)? else { return give() };
+    let done = give()
         .map_err(|error| {
-            // With no note, the floor only stays pending.
-            pending.note_what_was_sent(cell, action, &earlier).ok();
             let files = floor_records::files_that_ask_for(cell, action);
-            pending.settle(error, &files.unwrap_or(vec![path]))
+            pending.settle(error, &files.unwrap_or(vec![pending.path.clone()]))
         })
-        .inspect_err(|_| floor_records::copy_for_clients(cell.mesh_path()))
+        .inspect_err(|_| floor_records::copy_for_clients(cell.mesh_path()))?;
+    if scope == Scope::AllCells {
+        let floor = FloorLevels::of(action).expect("it has a file");
+        floor_records::record_for_every_cell(cell.mesh_path(), &floor)?;
+    }
+    Ok(done)
 }
 
 /// The same for an order that was signed elsewhere. One whose number is known here to be used only
 /// asks what became of it, and makes nothing pending.
 pub(crate) fn around_signed<T>(
     cell: &Cell,
-    order: &Order,
+    (order, scope): (&Order, Scope),
     give: impl FnOnce() -> Result<T>,
 ) -> Result<T> {
-    match floor_records::file_for(cell, &order.action) {
+    match floor_records::file_in(&cell.dir, &order.action, scope) {
         Some(_)
             if Receipts::of(cell).show_as_used(order)?
                 && floor_records::files_that_ask_for(cell, &order.action)?.is_empty() =>
@@ -68,24 +53,8 @@ pub(crate) fn around_signed<T>(
                  want its effect, give a new order",
             )
         }
-        _ => around_numbered(cell, &order.action, Some(order), give),
+        _ => around(cell, (&order.action, scope), Event::Submitted(order.clone()), give),
     }
-}
-
-/// Runs `give`, which gives every cell the order, with the note of that on file from the start. It
-/// takes the note out again only if `give` says that they all refused.
-pub(crate) fn around_every_cell<T>(
-    mesh: &Path,
-    action: &Action,
-    give: impl FnOnce() -> Vec<Result<T>>,
-) -> Result<Vec<Result<T>>> {
-    let file = floor_records::file_in(&mesh.join(floor_records::EVERY_CELL), action);
-    let note = file.map(|(floor, path)| PendingFloor::put(&floor, path, || Ok(()))).transpose()?;
-    let outcomes = give();
-    if outcomes.iter().all(|outcome| outcome.as_ref().is_err_and(is_a_refusal)) {
-        note.map(|note| note.take_back()).transpose()?;
-    }
-    Ok(outcomes)
 }
 
 fn is_a_refusal(error: &anyhow::Error) -> bool {
@@ -94,28 +63,31 @@ fn is_a_refusal(error: &anyhow::Error) -> bool {
 
 struct PendingFloor {
     path: PathBuf,
+    note: PathBuf,
     /// The file, unless it was there before. Each command replaces it, so while it is still this
     /// one no other relies on it.
     created: Option<File>,
 }
 
 impl PendingFloor {
-    fn put(
-        floor: &FloorLevels,
-        path: PathBuf,
-        record: impl FnOnce() -> Result<()>,
-    ) -> Result<Self> {
+    fn put(cell: &Cell, action: &Action, scope: Scope, request: Event) -> Result<Option<Self>> {
+        let Some((floor, path)) = floor_records::file_in(&cell.dir, action, scope) else {
+            return Ok(None);
+        };
         let _lock = lock_dir_of(&path)?;
         let is_new = !exists(&path)?;
-        record()?;
+        let is_on_file = !floor_records::files_that_ask_for(cell, action)?.is_empty();
+        let note = floor_notes::add(cell, action, request, is_on_file)?;
         floor.replace(&path)?;
+        floor_records::split_single_file(cell)?;
+        floor_records::copy_for_clients(cell.mesh_path());
         let created = is_new.then(|| File::open(&path)).transpose();
         let created = created.with_context(|| format!("cannot read {path:?}"))?;
-        Ok(Self { path, created })
+        Ok(Some(Self { path, note, created }))
     }
 
     /// Adds to the order's `error` what is left of it, in `files`.
-    fn settle(self, error: anyhow::Error, files: &[PathBuf]) -> anyhow::Error {
+    fn settle(&self, error: anyhow::Error, files: &[PathBuf]) -> anyhow::Error {
         let files = Vec::from_iter(files.iter().map(|file| format!("{file:?}"))).join(" and ");
         if !is_a_refusal(&error) {
             return error.context(format!(
@@ -135,14 +107,6 @@ impl PendingFloor {
         }
     }
 
-    fn note_what_was_sent(&self, cell: &Cell, action: &Action, earlier: &[Order]) -> Result<()> {
-        let (_lock, unanswered) = (lock_dir_of(&self.path)?, unanswered::of_cell(cell)?);
-        match unanswered.iter().rfind(|it| it.action == *action && !earlier.contains(it)) {
-            Some(sent) if self.is_ours()? => withdrawals::note_sent(cell, sent),
-            _ => Ok(()),
-        }
-    }
-
     fn is_ours(&self) -> Result<bool> {
         let Some(created) = &self.created else { return Ok(false) };
         Ok(fs::metadata(&self.path)?.ino() == created.metadata()?.ino())
@@ -155,6 +119,8 @@ impl PendingFloor {
             fs::remove_file(&self.path)?;
             sync_parent(&self.path)?;
         }
-        Ok(is_ours)
+        // A request that was refused answers no withdrawal.
+        fs::remove_file(&self.note)?;
+        sync_parent(&self.note).map(|()| is_ours)
     }
 }

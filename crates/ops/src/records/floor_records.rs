@@ -7,13 +7,13 @@
 
 use crate::cell::Cell;
 use crate::files::document::{
-    Document, create_dir, exists, is_directory, list, list_documents, replace_file, sync_dir,
+    Document, create_dir, exists, is_directory, list, list_documents, sync_dir,
 };
 use crate::files::file_lock::FileLock;
 use crate::invalid;
 use crate::records::exported::check_is_whole;
-use anyhow::{Context, Result};
-use std::fs::File;
+use crate::records::floor_notes;
+use anyhow::Result;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use tallyguard_protocol::admin::Review;
@@ -25,13 +25,29 @@ use tallyguard_serve::logging::say;
 pub(crate) const DIR: &str = "floors";
 /// Stands for each cell, even one that the directory has yet to learn of.
 pub(crate) const EVERY_CELL: &str = "every-cell";
-/// In a cell's directory, it marks the floors that were meant for every cell when that was the only one.
-const FOR_ALL_CELLS: &str = "for-all-cells";
+/// In the name of a cell's file, it says that the floor was meant for every cell.
+const FOR_ALL_CELLS: &str = "-for-all-cells";
 /// Release 0.2 kept them all in this one file.
 pub(crate) const SINGLE_FILE: &str = "floors.json";
 
 impl Document for FloorLevels {
     const FORMAT: &'static str = "floors";
+}
+
+/// Whom an order was meant for. The name of its file says so, and so that lasts just as long as the file.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Scope {
+    OneCell,
+    AllCells,
+}
+
+impl Scope {
+    fn of(file: &Path) -> Self {
+        match file.file_name().unwrap_or_default().to_string_lossy().contains(FOR_ALL_CELLS) {
+            true => Self::AllCells,
+            false => Self::OneCell,
+        }
+    }
 }
 
 /// Adds `floors` to those that the mesh directory holds for `cell`.
@@ -89,6 +105,7 @@ pub(crate) fn is_owner_of(mesh: &Path) -> bool {
 /// Like [`record`], for floors that `cell` enforces, which must outlive its directory.
 pub(crate) fn record_enforced(cell: &Cell, floors: &FloorLevels) -> Result<()> {
     record(cell, floors)?;
+    floor_notes::add_enforced(cell, floors)?;
     record_for_later_cells(cell.mesh_path(), floors)
 }
 
@@ -108,38 +125,27 @@ pub(crate) fn record_for_every_cell(mesh: &Path, floors: &FloorLevels) -> Result
 }
 
 pub(crate) fn for_every_cell(mesh: &Path) -> Result<FloorLevels> {
-    let mut floors = in_dir(&mesh.join(EVERY_CELL))?.unwrap_or_default();
-    for dir in own_and_cells(mesh)? {
-        marked_in(&dir)?.iter().for_each(|floor| floors.raise_to(floor));
-    }
+    let mut floors = FloorLevels::default();
+    each_for_every_cell(mesh)?.iter().for_each(|floor| floors.raise_to(floor));
     Ok(floors)
 }
 
-/// The mark counts only while `cell` has the floor's file, so a mistake still leaves one file to delete.
-pub(crate) fn mark_for_all_cells(cell: &Cell, floor: &FloorLevels) -> Result<()> {
-    let dir = cell.dir.join(FOR_ALL_CELLS);
-    create_dir(&dir).and_then(|()| replace_file(&dir.join(floor.digest()), &[], false))
+pub(crate) fn each_for_every_cell(mesh: &Path) -> Result<Vec<FloorLevels>> {
+    let mut files = list_documents(&mesh.join(EVERY_CELL).join(DIR))?;
+    for dir in own_and_cells(mesh)? {
+        let all = list_documents(&dir.join(DIR))?;
+        files.extend(all.into_iter().filter(|file| Scope::of(file) == Scope::AllCells));
+    }
+    // Each cell has a file of the same name.
+    files.sort_by(|a, b| a.file_name().cmp(&b.file_name()));
+    files.dedup_by(|a, b| a.file_name() == b.file_name());
+    files.iter().map(|file| load(file)).collect()
 }
 
-/// A mark must not outlast its file, and widen a later order.
-pub(crate) fn unmark(cell: &Cell, floor: &FloorLevels) -> Result<()> {
-    let dir = cell.dir.join(FOR_ALL_CELLS);
-    let mark = dir.join(floor.digest());
-    if exists(&mark)? {
-        std::fs::remove_file(&mark).with_context(|| format!("cannot remove {mark:?}"))?;
-        sync_dir(&dir)?;
-    }
-    Ok(())
-}
-
-pub(crate) fn marked_in(dir: &Path) -> Result<Vec<FloorLevels>> {
-    let marks = list(&dir.join(FOR_ALL_CELLS))?;
-    if marks.is_empty() {
-        return Ok(Vec::new());
-    }
-    let is_marked =
-        |floor: &FloorLevels| marks.contains(&dir.join(FOR_ALL_CELLS).join(floor.digest()));
-    Ok(each_in(&[dir.to_owned()])?.iter().filter_map(FloorLevels::of).filter(is_marked).collect())
+/// The order for each floor that `cell` must enforce.
+pub(crate) fn each_owed_by(cell: &Cell) -> Result<Vec<Action>> {
+    let own = files_in(&cell.dir)?.into_iter().map(|(floors, _)| floors);
+    Ok(orders_for(own.chain(each_for_every_cell(cell.mesh_path())?)))
 }
 
 /// All that `cell` must enforce.
@@ -152,15 +158,10 @@ pub(crate) fn owed_by(cell: &Cell) -> Result<FloorLevels> {
 /// The files that make `cell` owe this `order`.
 pub(crate) fn files_that_ask_for(cell: &Cell, order: &Action) -> Result<Vec<PathBuf>> {
     let mut files = Vec::new();
-    let mut parents = vec![cell.dir.clone(), cell.mesh_path().join(EVERY_CELL)];
-    let mark = Path::new(FOR_ALL_CELLS).join(FloorLevels::of(order).unwrap_or_default().digest());
-    for other in own_and_cells(cell.mesh_path())? {
-        if other != cell.dir && exists(&other.join(&mark))? {
-            parents.push(other);
-        }
-    }
-    for parent in &parents {
-        if let Some((_, path)) = file_in(parent, order)
+    let own = [cell.dir.clone(), cell.mesh_path().join(EVERY_CELL)].map(|it| (it, Scope::OneCell));
+    let all = own_and_cells(cell.mesh_path())?.into_iter().map(|it| (it, Scope::AllCells));
+    for (parent, scope) in own.into_iter().chain(all) {
+        if let Some((_, path)) = file_in(&parent, order, scope)
             && exists(&path)?
         {
             files.push(path);
@@ -173,7 +174,8 @@ fn write_in(parent: &Path, floors: &FloorLevels) -> Result<()> {
     let dir = parent.join(DIR);
     create_dir(&dir)?;
     for order in FloorLevels::default().orders_to_reach(floors) {
-        let (floor, path) = file_in(parent, &order).expect("each of those orders sets a floor");
+        let (floor, path) =
+            file_in(parent, &order, Scope::OneCell).expect("each of those orders sets a floor");
         if !exists(&path)? {
             floor.replace(&path)?;
         }
@@ -185,7 +187,9 @@ fn write_in(parent: &Path, floors: &FloorLevels) -> Result<()> {
 pub(crate) fn split_single_file(cell: &Cell) -> Result<()> {
     let Some(floors) = in_single_file(&cell.dir)? else { return Ok(()) };
     for order in FloorLevels::default().orders_to_reach(&floors) {
-        if !file_for(cell, &order).map_or(Ok(true), |(_, path)| exists(&path))? {
+        if !file_in(&cell.dir, &order, Scope::OneCell)
+            .map_or(Ok(true), |(_, path)| exists(&path))?
+        {
             return record(cell, &floors);
         }
     }
@@ -193,13 +197,14 @@ pub(crate) fn split_single_file(cell: &Cell) -> Result<()> {
 }
 
 /// None if `order` sets no floor.
-pub(crate) fn file_for(cell: &Cell, order: &Action) -> Option<(FloorLevels, PathBuf)> {
-    file_in(&cell.dir, order)
-}
-
-pub(crate) fn file_in(parent: &Path, order: &Action) -> Option<(FloorLevels, PathBuf)> {
+pub(crate) fn file_in(
+    parent: &Path,
+    order: &Action,
+    scope: Scope,
+) -> Option<(FloorLevels, PathBuf)> {
     let (floor, kind) = (FloorLevels::of(order)?, OrderKind::of(order)?.as_str());
-    let path = parent.join(DIR).join(format!("{kind}-{}.json", floor.digest()));
+    let scope = if scope == Scope::AllCells { FOR_ALL_CELLS } else { "" };
+    let path = parent.join(DIR).join(format!("{kind}{scope}-{}.json", floor.digest()));
     Some((floor, path))
 }
 
@@ -273,20 +278,30 @@ fn in_dir(dir: &Path) -> Result<Option<FloorLevels>> {
 
 /// The order for each floor that `dirs` hold, even for one below another, which may be a mistake.
 pub(crate) fn each_in(dirs: &[PathBuf]) -> Result<Vec<Action>> {
-    let mut files = Vec::new();
-    for dir in dirs {
-        files.extend(in_single_file(dir)?);
-        for path in list_documents(&dir.join(DIR))? {
-            files.push(load(&path)?);
-        }
-    }
+    let files = dirs.iter().map(|dir| files_in(dir)).collect::<Result<Vec<_>>>()?;
+    Ok(orders_for(files.into_iter().flatten().map(|(floors, _)| floors)))
+}
+
+/// The same for one cell's, each with whom it was meant for.
+pub(crate) fn each_with_scope(cell: &Cell) -> Result<Vec<(Action, Scope)>> {
+    let orders = |(floors, scope)| orders_for([floors]).into_iter().map(move |it| (it, scope));
+    Ok(files_in(&cell.dir)?.into_iter().flat_map(orders).collect())
+}
+
+fn files_in(dir: &Path) -> Result<Vec<(FloorLevels, Scope)>> {
+    let single = in_single_file(dir)?.map(|floors| Ok((floors, Scope::OneCell)));
+    let files = list_documents(&dir.join(DIR))?.into_iter();
+    single.into_iter().chain(files.map(|path| Ok((load(&path)?, Scope::of(&path))))).collect()
+}
+
+fn orders_for(files: impl IntoIterator<Item = FloorLevels>) -> Vec<Action> {
     let mut orders = Vec::new();
-    for order in files.iter().flat_map(|floors| FloorLevels::default().orders_to_reach(floors)) {
+    for order in files.into_iter().flat_map(|it| FloorLevels::default().orders_to_reach(&it)) {
         if !orders.contains(&order) {
             orders.push(order);
         }
     }
-    Ok(orders)
+    orders
 }
 
 /// The same for all that a later cell would start with.
@@ -312,6 +327,5 @@ fn in_single_file(dir: &Path) -> Result<Option<FloorLevels>> {
 pub(crate) fn lock_dir_of(floor: &Path) -> Result<FileLock> {
     let dir = floor.parent().expect("a floor's file is in a directory");
     create_dir(dir)?;
-    let locked = File::open(dir).and_then(|dir| dir.lock().map(|()| FileLock(dir)));
-    locked.with_context(|| format!("cannot lock {dir:?}"))
+    FileLock::wait_for(dir)
 }

@@ -2,13 +2,14 @@
 
 use crate::cell::Cell;
 use crate::files::document::{Document, ensure_absent, sync_parent};
-use crate::records::{floor_records, withdrawals};
+use crate::records::floor_records;
+use crate::records::withdrawals;
 use crate::{MeshDir, invalid};
 use anyhow::Result;
 use std::path::Path;
 use tallyguard_platform::PlatformRoot;
-use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::ids::PublicKey;
+use tallyguard_protocol::order::Action;
 use tallyguard_serve::logging::say;
 
 /// Makes the secrets of a new machine, and records its public key under `name`.
@@ -39,10 +40,7 @@ fn signer_floor(mesh: &MeshDir) -> Result<u32> {
     let floor = |cell| Ok(floor_records::recorded(cell)?.unwrap_or_default().signer);
     let lowest =
         cells.iter().map(floor).collect::<Result<Vec<_>>>()?.into_iter().min().unwrap_or(0);
-    let floor = FloorLevels { signer: lowest, ..FloorLevels::default() };
-    // With several cells, nothing on file shows which of them enforce it.
-    if cells.len() > 1 || !floor_records::for_later_cells(&mesh.path)?.cover(&floor) {
-        cells.iter().try_for_each(|cell| withdrawals::check_owed_by(cell, |it| *it == floor))?;
-    }
+    let floor = Action::SignerFloor(lowest);
+    cells.iter().try_for_each(|cell| withdrawals::check(mesh, Some(cell), &floor))?;
     Ok(lowest)
 }

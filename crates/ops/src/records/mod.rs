@@ -5,6 +5,7 @@ pub mod enrolment;
 pub(crate) mod entering;
 pub(crate) mod exported;
 pub(crate) mod floor_advice;
+pub(crate) mod floor_notes;
 pub mod floor_records;
 pub(crate) mod gone;
 pub mod machines;

@@ -2,24 +2,20 @@
 //!
 //! A withdrawal names no order, so it does not show whether a floor was a mistake. It removes none.
 //! A recovery or a founding stops at such a floor, until the operator gives it again or deletes it.
-//!
-//! A floor's note is the withdrawal that came after it, or else the one order that has asked for it.
-//! Notes only ever stop a command, so a wrong or lost one drops no revocation.
 
 use crate::MeshDir;
 use crate::cell::Cell;
-use crate::files::document::{Document, create_dir, exists, parent, sync_parent};
+use crate::files::config::Name;
+use crate::records::floor_notes::{self, Event, History};
 use crate::records::mesh_dir::cells_on_file;
-use crate::records::{floor_advice, floor_records, unanswered};
-use anyhow::{Context, Result, bail};
-use std::path::PathBuf;
+use crate::records::{floor_advice, floor_records};
+use anyhow::{Result, bail};
+use std::collections::BTreeSet;
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::order::{Action, Order};
 use tallyguard_protocol::signed::Statement;
 use tallyguard_serve::logging::say;
-
-pub(crate) const DIR: &str = "pending-orders";
 
 /// Before a `withdrawal` is sent, puts in question each floor that `cell` owes and has not `enforced`.
 pub(crate) fn put_in_question(
@@ -27,155 +23,119 @@ pub(crate) fn put_in_question(
     withdrawal: &Order,
     enforced: &FloorLevels,
 ) -> Result<()> {
-    for action in each_owed_by(cell)? {
+    for action in floor_records::each_owed_by(cell)? {
         if FloorLevels::of(&action).is_some_and(|floor| !enforced.cover(&floor)) {
-            note_withdrawal(cell, &action, withdrawal)?;
+            floor_notes::add(cell, &action, Event::Withdrawn(withdrawal.clone()), true)?;
             say(format_args!(
                 "cell {} does not shut out {}. That is still pending in this directory, and `order \
                  reconcile` would give it again. No recovery goes ahead until you choose. {}",
                 cell.name,
                 floor_advice::shut_out_by(&action),
-                choice(cell, &action)?
+                choice([cell], &action)?
             ));
         }
     }
     Ok(())
 }
 
-pub(crate) fn note_withdrawal(cell: &Cell, floor: &Action, withdrawal: &Order) -> Result<()> {
-    let (_, file) = floor_records::file_for(cell, floor).expect("the caller passes a floor");
-    let _lock = floor_records::lock_dir_of(&file)?;
-    note(cell, floor, Some(withdrawal))
-}
-
-/// The withdrawal that has put `floor` in question, if any has.
-pub(crate) fn of(cell: &Cell, floor: &Action) -> Result<Option<Order>> {
-    Ok(noted(cell, floor)?.filter(|order| order.action == Action::Skip))
-}
-
-/// A command asks for `floor`, perhaps with an order that was `signed` beforehand. The caller holds
-/// the lock of the cell's floors.
-pub(crate) fn note_request(
-    cell: &Cell,
-    floor: &Action,
-    signed: Option<&Order>,
-    is_new: bool,
-) -> Result<()> {
-    if let (Some(order), Some(withdrawal)) = (signed, of(cell, floor)?)
-        && order.cell == withdrawal.cell
-        && order.sequence <= withdrawal.sequence
+/// For a `withdrawal` from another directory, which has used the number of an order that was `sent` here.
+pub(crate) fn note_if_last_request(cell: &Cell, sent: &Order, withdrawal: Order) -> Result<()> {
+    if FloorLevels::of(&sent.action).is_some()
+        && let history = History::read(&[cell.mesh_path()], &sent.action)?
+        && history.requests(&cell.name).iter().all(|(_, it)| **it == Event::Sent(sent.clone()))
     {
-        return Ok(());
+        floor_notes::add(cell, &sent.action, Event::Withdrawn(withdrawal), true)?;
     }
-    let is_only_order = is_new || noted(cell, floor)?.as_ref() == signed;
-    note(cell, floor, signed.filter(|_| is_only_order))
-}
-
-/// The only command that has asked for a floor has `sent` this. The caller holds the same lock.
-pub(crate) fn note_sent(cell: &Cell, sent: &Order) -> Result<()> {
-    match of(cell, &sent.action)? {
-        Some(_) => Ok(()),
-        None => note(cell, &sent.action, Some(sent)),
-    }
+    Ok(())
 }
 
 /// Fails if one of `floors`, which `plan` would raise with no log's word for them, is in question.
-pub(crate) fn check(cell: &Cell, plan: &Charter, floors: &[Action]) -> Result<()> {
+pub(crate) fn check_plan(cell: &Cell, plan: &Charter, floors: &[Action]) -> Result<()> {
+    let cells = cells_on_file(cell.mesh_path(), &cell.authority)?;
     for floor in floors {
-        let (_, own) = floor_records::file_for(cell, floor).expect("the caller passes floors");
-        if !exists(&own)? {
-            check_in_every_cell(&MeshDir::open(cell.mesh_path())?, floor)?;
-        } else if of(cell, floor)?.is_some() || is_void_in_logs(cell, plan, floor)? {
-            return refuse(cell, cell, floor);
-        } else if matches!(floor, Action::RevokeMachine(_)) {
-            // A revocation goes to every cell, so a withdrawal in one puts it in question in all.
-            for other in MeshDir::open(cell.mesh_path())?.cells() {
-                if of(&other, floor)?.is_some() {
-                    return refuse(cell, &other, floor);
-                }
-            }
-        }
-    }
-    Ok(())
-}
-
-/// The same for a floor that a cell would take over from the others, given-up ones too.
-pub(crate) fn check_in_every_cell(mesh: &MeshDir, floor: &Action) -> Result<()> {
-    for cell in cells_on_file(&mesh.path, &mesh.authority)? {
-        if of(&cell, floor)?.is_some()
-            && !floor_records::files_that_ask_for(&cell, floor)?.is_empty()
+        let history = History::read(&[cell.mesh_path()], floor)?;
+        check_history(&history, &cells, Some(cell), floor)?;
+        let requests = history.requests(&cell.name);
+        if !requests.is_empty()
+            && requests.iter().all(|(_, it)| is_void_in_logs(plan, it))
+            && !files_of([cell], floor)?.is_empty()
         {
-            return refuse(&cell, &cell, floor);
+            return refuse([cell], &cell.name, floor);
         }
     }
     Ok(())
 }
 
-/// Fails if any floor that `cell` owes is in question there, and is `wanted`.
-pub(crate) fn check_owed_by(cell: &Cell, wanted: impl Fn(&FloorLevels) -> bool) -> Result<()> {
-    for action in each_owed_by(cell)? {
-        if FloorLevels::of(&action).is_some_and(|it| wanted(&it)) && of(cell, &action)?.is_some() {
-            return refuse(cell, cell, &action);
+/// Fails if `floor` is in question for the cell that it is `wanted_by`, or else for a new one.
+pub(crate) fn check(mesh: &MeshDir, wanted_by: Option<&Cell>, floor: &Action) -> Result<()> {
+    let cells = cells_on_file(&mesh.path, &mesh.authority)?;
+    check_history(&History::read(&[&mesh.path], floor)?, &cells, wanted_by, floor)
+}
+
+/// The same, among all the `cells` of some directory, given-up ones too.
+pub(crate) fn check_history(
+    history: &History,
+    cells: &[Cell],
+    wanted_by: Option<&Cell>,
+    floor: &Action,
+) -> Result<()> {
+    let withdrawn_in = history.withdrawn_in(wanted_by.map(|it| &it.name));
+    let sources = wanted_by.map_or(cells, std::slice::from_ref);
+    for cell in cells.iter().filter(|cell| withdrawn_in.contains(&&cell.name)) {
+        let files = files_of(sources, floor)?;
+        // A floor may be each cell's own matter, but a machine is stolen for all or for none.
+        let is_same_matter = match floor {
+            Action::RevokeMachine(_) => !files.is_empty(),
+            _ => !files.is_disjoint(&files_of([cell], floor)?),
+        };
+        if is_same_matter {
+            return refuse(sources, &cell.name, floor);
         }
     }
     Ok(())
 }
 
-fn each_owed_by(cell: &Cell) -> Result<Vec<Action>> {
-    floor_records::each_in(&[cell.dir.clone(), cell.mesh_path().join(floor_records::EVERY_CELL)])
+/// For a withdrawal from another directory. An order that another has merely overtaken is still wanted.
+fn is_void_in_logs(plan: &Charter, request: &Event) -> bool {
+    let (Some(recovery), Event::Sent(order) | Event::Submitted(order)) =
+        (&plan.body.recovery, request)
+    else {
+        return false;
+    };
+    recovery.detail.as_ref().and_then(|it| it.last_order).is_some_and(|last| {
+        order.cell == recovery.from
+            && order.sequence <= last.sequence
+            && order.hash() != last.hash
+            && (Order { action: Action::Skip, ..*order }.hash() == last.hash
+                || matches!(request, Event::Submitted(_)))
+    })
 }
 
-/// For a withdrawal from another directory. An order that was sent from here, and that another has
-/// merely overtaken, is still wanted.
-fn is_void_in_logs(cell: &Cell, plan: &Charter, floor: &Action) -> Result<bool> {
-    let (Some(recovery), Some(order)) = (&plan.body.recovery, noted(cell, floor)?) else {
-        return Ok(false);
-    };
-    let Some(last) = recovery.detail.as_ref().and_then(|it| it.last_order) else {
-        return Ok(false);
-    };
-    Ok(order.cell == recovery.from
-        && order.sequence <= last.sequence
-        && order.hash() != last.hash
-        && (Order { action: Action::Skip, ..order }.hash() == last.hash
-            || !unanswered::of_cell(cell)?.contains(&order)))
-}
-
-fn refuse(cell: &Cell, withdrawn_in: &Cell, floor: &Action) -> Result<()> {
+fn refuse<'a>(
+    cells: impl IntoIterator<Item = &'a Cell>,
+    withdrawn_in: &Name,
+    floor: &Action,
+) -> Result<()> {
     bail!(
-        "this would shut out {} for ever, though that order to cell {} is withdrawn or void. {}. \
-         Then run this again",
+        "this would shut out {} for ever, though that order to cell {withdrawn_in} is withdrawn or \
+         void. {}. Then run this again",
         floor_advice::shut_out_by(floor),
-        withdrawn_in.name,
-        choice(cell, floor)?
+        choice(cells, floor)?
     )
 }
 
-fn choice(cell: &Cell, floor: &Action) -> Result<String> {
-    let files = floor_records::files_that_ask_for(cell, floor)?;
+fn choice<'a>(cells: impl IntoIterator<Item = &'a Cell>, floor: &Action) -> Result<String> {
+    let files = Vec::from_iter(files_of(cells, floor)?);
     Ok(format!(
         "If you still want it, give a new order, even while the cell is down. If not, delete {files:?}, \
          and run `tallyguard status`, which updates the floors for clients"
     ))
 }
 
-fn note(cell: &Cell, floor: &Action, order: Option<&Order>) -> Result<()> {
-    let Some(path) = path(cell, floor) else { return Ok(()) };
-    match order {
-        Some(order) => create_dir(parent(&path)).and_then(|()| order.replace(&path)),
-        None if exists(&path)? => {
-            std::fs::remove_file(&path).with_context(|| format!("cannot remove {path:?}"))?;
-            sync_parent(&path)
-        }
-        None => Ok(()),
-    }
-}
-
-fn noted(cell: &Cell, floor: &Action) -> Result<Option<Order>> {
-    path(cell, floor).map_or(Ok(None), |path| Order::load_if_sound(&path))
-}
-
-fn path(cell: &Cell, floor: &Action) -> Option<PathBuf> {
-    let (_, file) = floor_records::file_for(cell, floor)?;
-    Some(cell.dir.join(DIR).join(file.file_name()?))
+fn files_of<'a>(
+    cells: impl IntoIterator<Item = &'a Cell>,
+    floor: &Action,
+) -> Result<BTreeSet<std::path::PathBuf>> {
+    let files = cells.into_iter().map(|cell| floor_records::files_that_ask_for(cell, floor));
+    Ok(files.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect())
 }

@@ -14,7 +14,8 @@ use crate::hearsay::Hearsay;
 use crate::policy::{deciding, floors};
 use crate::records::enrolment::{self, HoldersWord};
 use crate::records::receipts::Receipts;
-use crate::records::{directory, floor_advice, floor_records, withdrawals};
+use crate::records::withdrawals;
+use crate::records::{directory, floor_advice, floor_records};
 use crate::succession::{local_holders, saved_plan};
 use crate::volumes::tagging;
 use crate::waiting::{in_parallel, retry};
@@ -292,7 +293,7 @@ impl Workstation for CellWorkstation<'_> {
         let is_left_pending =
             !missing.is_empty() && self.has_been_activated(charter, &review.view)?;
         if !is_left_pending {
-            withdrawals::check(self.cell, charter, &missing)?;
+            withdrawals::check_plan(self.cell, charter, &missing)?;
         }
         for floor in &missing {
             match is_left_pending {

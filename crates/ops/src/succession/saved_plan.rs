@@ -5,7 +5,8 @@ use super::offers::present_offers;
 use crate::MeshDir;
 use crate::asking::gaps;
 use crate::cell::Cell;
-use crate::records::{directory, exported, withdrawals};
+use crate::records::withdrawals;
+use crate::records::{directory, exported};
 use anyhow::{Result, bail};
 use std::collections::BTreeMap;
 use tallyguard_protocol::founding::{OperatorRecords, VerifiedCharter};
@@ -49,7 +50,7 @@ pub(super) fn has_only_owed_floors(directory: &CellDirectory, plan: &Proposal) -
 
 pub(super) fn check_pending_floors(cell: &Cell, plan: &Proposal) -> Result<()> {
     let pending = plan.floors_in_logs()?.orders_to_reach(&plan.charter.floors());
-    withdrawals::check(cell, &plan.charter, &pending)
+    withdrawals::check_plan(cell, &plan.charter, &pending)
 }
 
 /// Fails unless the saved plan stands. Once the holders have confirmed its successor there is no way

@@ -14,7 +14,8 @@ use crate::policy::{admission, deciding};
 use crate::records::mesh_dir::has_throwaway_keys;
 use crate::records::names::Names;
 use crate::records::register::Register;
-use crate::records::{floor_advice, floor_records, tags, withdrawals};
+use crate::records::withdrawals;
+use crate::records::{floor_advice, floor_records, tags};
 use crate::volumes::tagging::{self, SeenCell};
 use crate::waiting::in_parallel;
 use crate::{MeshDir, unavailable};
@@ -122,7 +123,7 @@ impl<'a> CellIntroduction<'a> {
             for order in lacking(&it.view, owed.clone()) {
                 let floor = FloorLevels::of(&order).expect("each of those orders sets a floor");
                 if !reported.iter().chain([&enforced]).any(|it| it.cover(&floor)) {
-                    withdrawals::check_in_every_cell(mesh, &order)?;
+                    withdrawals::check(mesh, None, &order)?;
                 }
                 if !(is_new && is_proven(floor)) {
                     doubtful.push((&it.cell, order));

@@ -15,8 +15,9 @@ use tallyguard_ops::asking::leader::Leader;
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::files::document::Document;
 use tallyguard_ops::files::keys;
+use tallyguard_ops::records::floor_records::Scope;
 use tallyguard_ops::volumes::{move_harm, restores};
-use tallyguard_ops::{MeshDir, Unavailable, orders, revocation, unavailable, volumes};
+use tallyguard_ops::{MeshDir, orders, revocation, unavailable, volumes};
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::order::{Action, Order, SignedOrder};
 
@@ -175,11 +176,14 @@ fn give(
         }
         Sending::AtOnce(action) => {
             let cells = Vec::from_iter(orders.into_iter().map(|(cell, _)| cell));
-            let is_for_every_cell = setting.named.flag().is_none();
-            revocation::carry_out(mesh, signer, &action, (&cells, is_for_every_cell), timeout)?
+            revocation::carry_out(mesh, signer, &action, (&cells, scope(setting)), timeout)?
         }
     };
     print_done(mesh, &done, output)
+}
+
+fn scope(setting: &Setting) -> Scope {
+    if setting.named.flag().is_some() { Scope::OneCell } else { Scope::AllCells }
 }
 
 fn sign_offline(
@@ -224,28 +228,15 @@ fn submit(
             ));
         }
     }
-    let outcome = orders::submit(mesh, &order, timeout);
-    let done = match *action {
-        Action::RevokeMachine(machine) if setting.named.flag().is_none() => {
-            let may_hold = outcome.as_ref().err().is_none_or(|why| why.is::<Unavailable>());
-            let needs_a_file = outcome.is_ok() || mesh.cells().len() > 1;
-            let noted = may_hold
-                .then(|| revocation::note_for_every_cell(&cell, machine, needs_a_file))
-                .transpose();
-            let done = outcome.map_err(|why| match &noted {
-                Ok(Some(files)) if !files.is_empty() => {
-                    why.context(format!("it is pending for every cell, in {files:?}"))
-                }
-                _ => why,
+    let done = match (action, scope(setting)) {
+        (&Action::RevokeMachine(machine), Scope::AllCells) => {
+            let done = orders::submit(mesh, &order, Scope::AllCells, timeout)?;
+            revocation::check_others_have_it(mesh, machine, &cell, timeout).with_context(|| {
+                format!("cell {} has revoked it, but another MAY STILL SERVE it", cell.name)
             })?;
-            noted
-                .and_then(|_| revocation::check_others_have_it(mesh, machine, &cell, timeout))
-                .with_context(|| {
-                    format!("cell {} has revoked it, but another MAY STILL SERVE it", cell.name)
-                })?;
             done
         }
-        _ => outcome?,
+        _ => orders::submit(mesh, &order, Scope::OneCell, timeout)?,
     };
     print_done(mesh, done.as_slice(), output)
 }

@@ -229,6 +229,6 @@ fn no_host_hides_that_a_revocation_is_only_pending() {
         }
         Some(reply)
     });
-    cells.run("order submit revocation --timeout 2").fails(3, "every-cell/floors");
+    cells.run("order submit revocation --timeout 2").fails(3, "for-all-cells");
     assert!(cells.of_cells("lacks")[0].to_string().contains("lacks a revocation"));
 }

@@ -196,7 +196,7 @@ fn so_it_does_in_a_directory_that_has_merged_the_revocation() {
     mesh.operator("order withdraw").ok();
     mesh.copy_directory();
     mesh.delete_pending_floors();
-    std::fs::remove_dir_all(mesh.cell().dir.join("pending-orders")).unwrap();
+    std::fs::remove_dir_all(mesh.dir.join("floor-notes")).unwrap();
     mesh.operator("config merge copy --trust --yes").ok();
     mesh.cut_power();
     mesh.plan().fails(1, "withdrawn or void");
@@ -207,7 +207,7 @@ fn and_in_one_that_merges_the_withdrawal_after_its_draft() {
     let mesh = with_an_unanswered_revocation();
     mesh.operator("order withdraw").ok();
     mesh.copy_directory();
-    std::fs::remove_dir_all(mesh.cell().dir.join("pending-orders")).unwrap();
+    std::fs::remove_dir_all(mesh.dir.join("floor-notes")).unwrap();
     mesh.cut_power();
     mesh.plan().ok();
     mesh.operator("config merge copy --trust --yes").ok();
@@ -223,7 +223,7 @@ fn and_in_one_that_merges_it_before_the_confirmation() {
     let mesh = with_an_unanswered_revocation();
     mesh.operator("order withdraw").ok();
     mesh.copy_directory();
-    std::fs::remove_dir_all(mesh.cell().dir.join("pending-orders")).unwrap();
+    std::fs::remove_dir_all(mesh.dir.join("floor-notes")).unwrap();
     mesh.cut_power();
     mesh.plan().ok();
     mesh.open_inactive();

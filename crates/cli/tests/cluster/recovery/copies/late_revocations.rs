@@ -336,3 +336,49 @@ fn no_old_note_or_mark_of_a_lone_cell_changes_a_later_order() {
     operator.shell("tallyguard order revoke-machine host-2 --cell main --yes; tallyguard order reconcile --yes");
     assert_eq!(floors_of_second(&mut operator).0, 0);
 }
+
+const CUT_OFF: &str = r#"cp mesh/tallyguard.toml true.toml
+sed -i -E 's/^(client = "[0-9.]+):[0-9]+"/\1:1"/' mesh/tallyguard.toml"#;
+
+fn leave_pending(operator: &mut Rehearsal, order: &str) {
+    operator.shell(CUT_OFF);
+    fails(operator, &format!("tallyguard order {order} --yes --timeout 0.1"), 3, "only pending");
+    operator.shell("cp true.toml mesh/tallyguard.toml");
+}
+
+#[test]
+fn no_merge_widens_an_order_or_calls_an_enforced_one_withdrawn() {
+    let mut operator = set_up();
+    operator.enrol("host-2");
+    leave_pending(&mut operator, "revoke-machine host-2");
+    operator.shell("tallyguard order withdraw; rm mesh/cells/main/floors/revoke*");
+    add_a_cell(&mut operator);
+    operator.shell("cp -r mesh old");
+    leave_pending(&mut operator, "signer-floor 1 --all-cells");
+    operator.shell(&format!(
+        "tallyguard order withdraw --cell second
+        tallyguard order signer-floor 1 --all-cells --yes {OLD}
+        tallyguard order revoke-machine host-2 --cell main --yes {OLD}
+        tallyguard config merge old --trust --yes; tallyguard order reconcile --yes"
+    ));
+    assert_eq!(floors_of_second(&mut operator).0, 0);
+    operator.enrol("host-3");
+}
+
+#[test]
+fn a_revocation_that_release_0_5_left_pending_reaches_a_cell_that_is_merged_in() {
+    let mut operator = set_up();
+    operator.enrol("host-2");
+    operator.shell("cp -r mesh before");
+    leave_pending(&mut operator, "revoke-machine host-2 --cell main");
+    // That release wrote just this file, with or without --cell.
+    operator.shell("rm -r mesh/floor-notes; mv mesh old; mv before mesh");
+    add_a_cell(&mut operator);
+    operator.shell("cp -r mesh colleague");
+    for (copy, into) in [("old", "colleague"), ("mesh", "old")] {
+        let status = operator.shell(&format!(
+            "tallyguard config merge {copy} --trust --yes --mesh {into}; tallyguard status --mesh {into}"
+        ));
+        assert_says(&status, &["revoke-machine host-2 --cell second"]);
+    }
+}

@@ -4,6 +4,8 @@
 //! word of a cell that it was activated. The rest is taken only from a copy that the operator trusts.
 //! Holders' refusals, notes of unanswered orders and half-signed documents are never taken.
 
+mod floors;
+
 use crate::asking::gaps;
 use crate::cell::Cell;
 use crate::error::unreadable;
@@ -13,20 +15,16 @@ use crate::files::document::{create_file, replace_file, version_of};
 use crate::files::file_lock::FileLock;
 use crate::records::enrolment::{self, EnrolledHolder, HoldersWord};
 use crate::records::exported::EXPORTED;
-use crate::records::floor_advice;
 use crate::records::mesh_dir::{AUTHORITY, CELLS, CONFIG, MACHINES, cells_on_file};
-use crate::records::names::Names;
 use crate::records::receipts::Receipts;
 use crate::records::register::Register;
-use crate::records::{directory, floor_records, main_key, withdrawals};
+use crate::records::{directory, floor_notes, floor_records, main_key};
 use crate::volumes::redirects;
 use crate::{MeshDir, checkup, invalid};
-use anyhow::{Context, Result};
-use std::fs::File;
+use anyhow::Result;
 use std::path::{Path, PathBuf};
 use tallyguard_protocol::authority::Authority;
 use tallyguard_protocol::cell::GenesisRules;
-use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::founding::{Charter, VerifiedCharter};
 use tallyguard_protocol::ids::{CellId, PublicKey};
 use tallyguard_protocol::order::{Action, Receipt};
@@ -52,7 +50,7 @@ pub struct Merge {
 
 /// Works out what `copy` adds. It `is_trusted` if no host can have written to it.
 pub fn plan(mesh: &MeshDir, copy: &Path, is_trusted: bool) -> Result<Merge> {
-    let floors = [floor_records::DIR, floor_records::EVERY_CELL];
+    let floors = [floor_records::DIR, floor_records::EVERY_CELL, floor_notes::DIR];
     for part in
         [CONFIG, AUTHORITY, MACHINES, CELLS].into_iter().chain(floors).chain(Register::PARTS)
     {
@@ -67,6 +65,8 @@ pub fn plan(mesh: &MeshDir, copy: &Path, is_trusted: bool) -> Result<Merge> {
     let mut merge = Merge { is_trusted, ..Merge::default() };
     merge.machines(mesh, copy)?;
     let copied = cells_on_file(copy, &mesh.authority)?;
+    merge.floor_notes(mesh, copy)?;
+    merge.widen_older_revocations(mesh, &copied)?;
     for theirs in &copied {
         let config = CellConfig { name: theirs.name.clone(), seats: Vec::new() };
         merge.cell(mesh, copy, &Cell::new(&mesh.path, &mesh.authority, &config), theirs)?;
@@ -156,9 +156,6 @@ impl Merge {
             Some(charter) => self.successor(ours, own.as_ref(), charter, receipt.is_some())?,
             None => None,
         };
-        if self.is_trusted {
-            self.withdrawals(ours, theirs)?;
-        }
         // Floors come first, so that a merge which is cut off leaves no newer charter without them.
         self.floors(mesh, ours, theirs, successor.as_ref())?;
         for generation in theirs.generations()? {
@@ -312,110 +309,6 @@ impl Merge {
         Ok(Some(charter))
     }
 
-    fn floors(
-        &mut self,
-        mesh: &MeshDir,
-        ours: &Cell,
-        theirs: &Cell,
-        successor: Option<&VerifiedCharter>,
-    ) -> Result<()> {
-        let signed = successor.map(|charter| charter.floors()).unwrap_or_default();
-        let mut offered = FloorLevels::default().orders_to_reach(&signed);
-        if self.is_trusted {
-            offered.extend(lacking(&offered, each_in(&theirs.dir)?));
-            let marked = floor_records::marked_in(&ours.dir)?;
-            for floor in
-                floor_records::marked_in(&theirs.dir)?.into_iter().filter(|it| !marked.contains(it))
-            {
-                let (what, cell) = ("a note that a floor is for every cell".into(), ours.clone());
-                self.take(what, move || floor_records::mark_for_all_cells(&cell, &floor));
-            }
-        }
-        let own = each_in(&ours.dir)?;
-        let (new, names) = (lacking(&own, offered), Names::read(mesh)?);
-        let unsigned = new.iter().filter(|order| !signed.cover(&floor_of(order)));
-        self.unsigned_floors.extend(unsigned.map(|it| floor_advice::command(it, ours, &names)));
-        self.floors_of_cells.extend(new.clone());
-        if !new.is_empty() {
-            let what = format!("{} floors and revocations of cell {}", new.len(), ours.name);
-            let cell = ours.clone();
-            self.take(what, move || {
-                new.iter().try_for_each(|order| floor_records::record(&cell, &floor_of(order)))
-            });
-        }
-        Ok(())
-    }
-
-    /// A floor that is in question there must not pass for a wanted one here.
-    fn withdrawals(&mut self, ours: &Cell, theirs: &Cell) -> Result<()> {
-        let dirs = [ours, theirs]
-            .map(|it| [it.dir.clone(), it.mesh_path().join(floor_records::EVERY_CELL)]);
-        for floor in floor_records::each_in(dirs.as_flattened())? {
-            if let Some(withdrawal) = withdrawals::of(theirs, &floor)?
-                && withdrawals::of(ours, &floor)?.is_none()
-            {
-                let (cell, shut_out) = (ours.clone(), floor_advice::shut_out_by(&floor));
-                let what = format!(
-                    "the withdrawal of cell {}'s order to shut out {shut_out}, which stays on file",
-                    cell.name
-                );
-                self.take(what, move || withdrawals::note_withdrawal(&cell, &floor, &withdrawal));
-            }
-        }
-        Ok(())
-    }
-
-    /// Takes the copy's remaining floors, such as those of a cell that has been given up.
-    fn floors_of_former_cells(
-        &mut self,
-        mesh: &MeshDir,
-        copy: &Path,
-        copied: &[Cell],
-    ) -> Result<()> {
-        let mut known = floor_records::each_on_file(&mesh.path)?;
-        known.append(&mut self.floors_of_cells);
-        if !self.is_trusted {
-            if !floor_records::each_on_file(copy).is_ok_and(|it| lacking(&known, it).is_empty()) {
-                self.left_out.push("floors and revocations, which only --trust takes".into());
-            }
-            return Ok(());
-        }
-        let names = Names::read(mesh)?;
-        let enforced = floor_records::for_later_cells(copy)?;
-        for order in lacking(&known, floor_records::each_on_file(copy)?) {
-            let is_it = |floor: &FloorLevels| *floor == floor_of(&order) && !enforced.cover(floor);
-            copied.iter().try_for_each(|cell| withdrawals::check_owed_by(cell, is_it))?;
-            let command = floor_advice::command_for_any_cell(&order, &names);
-            let what = format!("`{command}` for later cells; give it to the present ones yourself");
-            let (path, floor) = (mesh.path.clone(), floor_of(&order));
-            self.take(what, move || {
-                // A floor may have been one cell's alone, but no cell should serve that machine.
-                if matches!(order, Action::RevokeMachine(_)) {
-                    floor_records::record_for_every_cell(&path, &floor)?;
-                }
-                floor_records::record_for_later_cells(&path, &floor)
-            });
-            self.unsigned_floors.push(command);
-        }
-        let [own, theirs] =
-            [&mesh.path, copy].map(|it| each_in(&it.join(floor_records::EVERY_CELL)));
-        let (path, new) = (mesh.path.clone(), lacking(&own?, theirs?));
-        if !new.is_empty() {
-            let what = "the floors and revocations that were meant for every cell".into();
-            self.take(what, move || {
-                new.iter()
-                    .try_for_each(|it| floor_records::record_for_every_cell(&path, &floor_of(it)))
-            });
-        }
-        // The rest are on file or asked about already, but perhaps only in a cell's directory.
-        let orders = lacking(&each_in(&mesh.path)?, each_in(copy)?);
-        for floor in orders.iter().filter(|order| known.contains(order)).map(floor_of) {
-            let (what, path) = ("a floor or revocation for later cells".into(), mesh.path.clone());
-            self.take(what, move || floor_records::record_for_later_cells(&path, &floor));
-        }
-        Ok(())
-    }
-
     /// A receipt's signature does not cover its order's number, so none comes from a host.
     fn last_receipt(
         &mut self,
@@ -534,20 +427,6 @@ impl Merge {
     }
 }
 
-fn each_in(dir: &Path) -> Result<Vec<Action>> {
-    floor_records::each_in(&[dir.to_owned()])
-}
-
-/// A higher floor does not stand in for a lower one, since it may be a mistake that is deleted later.
-fn lacking(own: &[Action], mut offered: Vec<Action>) -> Vec<Action> {
-    offered.retain(|order| !own.contains(order));
-    offered
-}
-
-fn floor_of(order: &Action) -> FloorLevels {
-    FloorLevels::of(order).expect("the caller passes a floor")
-}
-
 fn listed(kind: &str, mut names: Vec<String>) -> String {
     const SHOWN: usize = 20;
     names.sort();
@@ -577,8 +456,7 @@ fn make_current(
     (charter, text): (&VerifiedCharter, &str),
     receipt: Option<&FromCell<Receipt>>,
 ) -> Result<()> {
-    let lock = File::open(&cell.dir).and_then(|dir| dir.lock().map(|()| FileLock(dir)));
-    let _lock = lock.with_context(|| format!("cannot lock {:?}", cell.dir))?;
+    let _lock = FileLock::wait_for(&cell.dir)?;
     if Charter::load_if_there(&cell.charter_path())?.map(|it| it.id()) != own.map(|it| it.id()) {
         return Err(invalid!("cell {} has changed here meanwhile; merge again", cell.name));
     }
