@@ -104,6 +104,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [A cell's life](a-cells-life.md) | How are cells rebalanced, drained and retired, and what does a command do beside a dead one? |
 | | [Tagged names](tagged-names.md) | How does creating a volume touch one cell, and where does its time go? |
 | | [Floors in many cells](floors-in-many-cells.md) | How do cells and directories stay in step, when neither a cell nor a host is believed? |
+| | [Pending and withdrawn floors](pending-floors.md) | How do copies of a mesh directory agree on what was withdrawn? |
 | | [A cell's standing](a-cells-standing.md) | What may a command conclude from a cell's silence? |
 | | [Modelling many cells](many-cells-model.md) | Do the planned names, retirements and revocations survive old directories, recoveries and a lying cell? |
 | | [A harsh owner for the simulator](harsh-owner.md) | Why did a million clean seeds miss four rollbacks? |

@@ -22,3 +22,5 @@ shut out that same user.
 
 **Why that stays.** The user is the only name that a caller cannot multiply. Places for each process or cgroup would let one user hold any number of the platform's threads again.
 A user who can shut out its own launches can also kill them.
+
+**Test of that rest.** `known_issue_a_user_shuts_out_none_of_its_own_launches`.

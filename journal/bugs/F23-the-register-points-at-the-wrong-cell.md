@@ -22,3 +22,5 @@ and the command does not wait for that. The test is `the_register_has_a_move_who
 the next order for the volume corrects it. Keeping the order's note until then was rejected: notes are in order only within one cell, so a late one could undo a later move.
 
 **What the tester of that work tried, before any later mending.** After the killed commands, the register was behind twice, and the next order corrected it.
+
+**Keeping the note would also gain nothing.** A note is settled by asking the old cell, and every signing and order already corrects the register by asking that cell.

@@ -22,3 +22,6 @@ tell a host that an enclave had done nothing when it had.
 
 **Rejected.** Telling the host of its enclave only after the handover, so that it could try again unseen. An enclave whose host had given up
 would get credentials, and one that is slow to enter would hold up its launch.
+
+**Why those two sends stay.** The shim could go by the byte that an enclave sends once it has its credentials. But a program built with 0.4 or earlier sends none, and would be said to have done nothing.
+The test is `known_issue_so_does_one_that_is_killed_at_its_handover`.

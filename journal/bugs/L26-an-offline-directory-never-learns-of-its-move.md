@@ -1,6 +1,6 @@
 # An offline directory never learns of a move that it signed
 
-Status: fixed, but open until the cells are tagged
+Status: fixed, but open for a volume's later moves until the cells are tagged
 Found by: a tester of the operator's tools
 
 **How it showed.** A move was signed in an offline copy of the mesh directory, and submitted from another, which was merged back with `--trust`.
@@ -16,3 +16,6 @@ has the options. A directory notes the time only once its cells are tagged, so a
 **What failed.** Keeping the times in a copy of each shard until then. That brought [X296](X296-a-merge-undid-a-move.md), and was undone.
 
 **What the tester of that work tried, before any later mending.** If 0.5's tool makes the later move in an untagged mesh, a merge of an older copy now undoes that in the register (X296).
+
+**A first move needs no time.** An entry that has never moved is older than one that has, so a merge takes that: `an_untagged_offline_directory_learns_of_a_first_move`.
+Between two that have both moved, either may be the later, since a volume can go round: `known_issue_an_untagged_offline_directory_learns_of_a_second_move`.

@@ -38,3 +38,23 @@ The test is `known_issue_a_lone_cell_knows_of_a_name_that_another_directory_has_
 **What its tester tried.** Only read. Nothing was seen beyond the limits that are listed.
 
 **What the tester of the last fix tried.** The fix caused two bugs. After a failed `--new`, its note lets `--new` sign a name that has since been used or retired, even for another program (X120). Two jobs in one directory whose batches share a name make one refuse its own name (X124). That has since been fixed.
+
+## A retry in another directory
+
+That fix narrowed a promise: a command that was cut off could be retried only in its own directory. It had asked who *began* a name, and the right question is who *finished* it.
+
+Now an entry leaves its names free, as in 0.5. A command takes them with a second entry, after it has written its manifests, and the cell keeps that entry's ticket beside the record until the first boot.
+All names but the last have a ticket that is a hash of the list, so a command that is cut off while it takes many can still be finished elsewhere. The cell's list of 4,096 entries, and the request for it, are gone.
+
+**Tests.** The four in `births.rs` again finish in another directory, now after a real failure. See also `a_directory_that_was_cut_off_has_lost_a_name_that_another_has_finished` and `a_retry_takes_its_names_as_a_first_try_does`.
+
+**Cost.** A second commit for each entry, in place of three questions. It was not timed. The loser of a race has written its manifests when it exits 2, and says so.
+
+**Limit.** Some message is the last. If the cell falls silent between the two entries, the command cannot know whether the second took effect. It exits 0 with a warning, since a failure could make its retry fail too.
+That name can then pass for new elsewhere until it boots.
+
+| Rejected, on paper | Why |
+|---|---|
+| A random part in each name from `volume name` | A job that names its cell and asks again would get a second, empty volume, where it is now refused. |
+| The signing key as the name's owner | Two tenants mostly come from one job, with one key. |
+| Entries in a lone cell too | Names that are signed ahead would use up its room, and a limited key would need a right that 0.5 does not ask for. It would still do nothing with no network. |

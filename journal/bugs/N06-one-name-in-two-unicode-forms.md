@@ -35,8 +35,12 @@ or a word that borrows a like letter from another script. A word that is wholly 
 **Cost.** New names cannot have joiners, variation selectors or full-width ASCII, though some languages use them.
 
 **Limit.** A cell has only hashes, so it cannot be searched by looks. An ASCII name still passes if only another directory knows its twin wholly in another script, and so does that twin
-while a lone cell is down. The test is `known_issue_an_ascii_name_is_refused_if_only_the_cell_has_its_twin_in_another_script`. A cell that has twin zones keeps them until a seat is replaced, and `config check` says so.
+while a lone cell is down. A cell that has twin zones keeps them until a seat is replaced, and `config check` says so.
 
 **What its tester tried.** The first script of W37 passes, and 22 more spellings were tried. Most invisible characters are refused; U+2800, U+2028, U+FFF9 and U+FFFC are still taken beside the plain name. Keys can still be made for prefixes that 0.5 took. Those four are now refused.
 
 **Rejected for that limit, on paper.** Refusing every new name that reads wholly as ASCII. That would close it with no list of names, but it also refuses ordinary words, such as the Russian for "resource".
+
+**The ASCII name now asks too.** The cell is asked for the name with each word, and with all, in Greek and in Cyrillic, where those have every letter. Most names have no such word, and cost nothing.
+The test is `an_ascii_name_is_refused_if_only_the_cell_has_its_twin_in_another_script`. The other mixtures grow with the power of the number of words, so they stay open:
+`known_issue_so_is_one_whose_twin_has_words_of_several_scripts`.

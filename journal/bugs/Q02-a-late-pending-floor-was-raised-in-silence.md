@@ -36,3 +36,5 @@ K08's notes were read in four places and merged, and asked about every order wit
 
 `order withdraw` names no order, so it also removed wanted revocations. It now removes none, and a recovery or a new cell stops at whatever was pending at a withdrawal.
 See [X94](X94-a-withdrawal-dropped-a-wanted-revocation.md).
+
+**Since then.** See [the redesign of these notes](../pending-floors.md).

@@ -18,3 +18,6 @@ Found by: the tester of the public interface
 **Limit.** A copy that is killed just at the end of a cell or seat leaves a valid, shorter config, and that is loaded. So is one that stalls there on a network file system.
 
 **What the tester of the last fix tried.** A stalled copy drops no cell, unless the agent's directory has been replaced since it started (X125). That has since been fixed.
+
+**No fix can reach that limit.** A copy that is killed there, and an edit in place that deletes the last cell, make the same system calls and leave the same bytes. P117 promises to follow the second.
+The test is `known_issue_a_copy_that_is_killed_at_a_cells_end_drops_no_cell`.

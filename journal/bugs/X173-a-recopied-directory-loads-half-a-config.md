@@ -1,6 +1,6 @@
 # After its mesh directory is removed and copied anew, an agent can load half a config
 
-Status: open
+Status: fixed where the relay owns its config or has `CAP_LEASE`; open under the shipped units if root owns it
 
 Found by: the third tester of the cells' fixes. It is the rest of W44 and X125.
 
@@ -14,4 +14,8 @@ a mounted file and a switched link ([X354](X354-a-relay-kept-dropped-seats.md)).
 
 **Rejected, on paper.** Dialling a dropped cell again when a program asks for it: an agent sends a gateway nothing for a cell that it does not offer. Marks round an exported config: edits and plain copies have none.
 
-**Test.** `known_issue_a_copy_that_stalls_in_a_new_directory_is_at_work`.
+**Fix.** After a change of directory, the relay asks the kernel for a lease on the file, which is refused while anybody has it open for writing. That is exact, so P117 holds.
+
+**What remains.** The kernel tells only the file's owner. Giving the units `CAP_LEASE` was rejected, since a relay could then hold up any writer on its machine for 45 s. That rest has no test, which would need two users.
+
+**Test.** `a_copy_that_stalls_in_a_new_directory_is_at_work`.

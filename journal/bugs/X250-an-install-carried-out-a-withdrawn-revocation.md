@@ -14,3 +14,5 @@ Found by: the tester of the operator's tools
 **Cost.** Both commands wait for the operator's choice.
 
 **What the tester of that work tried, before any later mending.** The second install was only read. `machine enrol` now refuses a floor that the cell enforces, if a merge brings an old withdrawal back (X292).
+
+**Since then.** See [the redesign of these notes](../pending-floors.md).

@@ -15,3 +15,5 @@ The first fix refused the give-up until the operator had chosen, which needlessl
 **Cost.** None.
 
 **What the tester of that work tried, before any later mending.** A give-up stops at a withdrawal that was merged in. A second workstation that merges only after the first one's give-up still founds the next cell with the revocation (X291).
+
+**Since then.** See [the redesign of these notes](../pending-floors.md).

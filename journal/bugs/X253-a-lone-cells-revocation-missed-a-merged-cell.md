@@ -14,3 +14,5 @@ Found by: the tester of the operator's tools
 **Cost.** One empty file for each such order.
 
 **What the tester of that work tried, before any later mending.** `signer-floor --all-cells` still misses the merged cell, and so does a revocation after a merge without `--trust` (X290).
+
+**Since then.** See [the redesign of these notes](../pending-floors.md). It also covers an order of 0.5's tools: `a_revocation_that_release_0_5_left_pending_reaches_a_cell_that_is_merged_in`.

@@ -11,3 +11,5 @@ Found by: the tester of the fixes to cells
 A second file was tried first. An operator who deleted only the first, as before, then still had the mistake carried out.
 
 **Test.** `a_lone_cells_revocation_reaches_a_cell_that_is_merged_in_later`.
+
+**Since then.** See [the redesign of these notes](../pending-floors.md).

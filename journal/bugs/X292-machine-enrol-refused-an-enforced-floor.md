@@ -1,6 +1,6 @@
 # `machine enrol` refused a signer floor that the cell enforces
 
-Status: fixed for a lone cell; with several, give the order again (X352)
+Status: fixed
 Found by: the tester of the fixes to cells
 
 **How it showed.** The floor was withdrawn and given again, and a merge brought the old note back. It came with X250's fix, and is in no release.
@@ -10,3 +10,6 @@ Found by: the tester of the fixes to cells
 **Fix.** It has that too.
 
 **Test.** `no_old_note_or_mark_of_a_lone_cell_changes_a_later_order`.
+
+**With several cells.** Since [the redesign of these notes](../pending-floors.md), a note says which cell enforces a floor, and the exception is gone.
+The test is `no_merge_widens_an_order_or_calls_an_enforced_one_withdrawn`.

@@ -9,4 +9,4 @@ Found by: the tester of the fixes to cells
 
 **Fix.** That attempt was undone.
 
-**Test.** `known_issue_an_untagged_offline_directory_learns_of_its_move` again shows that such a merge takes no move.
+**Test.** `known_issue_an_untagged_offline_directory_learns_of_a_second_move` again shows that such a merge takes no move.

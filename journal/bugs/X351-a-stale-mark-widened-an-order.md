@@ -12,3 +12,6 @@ Found by: the second tester of the fixes to cells
 **Test.** `no_old_note_or_mark_of_a_lone_cell_changes_a_later_order`.
 
 **What its tester tried.** The first script, which passes.
+
+**Through merges.** Since [the redesign of these notes](../pending-floors.md) there is no mark: the scope is in the file's name.
+The test is `no_merge_widens_an_order_or_calls_an_enforced_one_withdrawn`.

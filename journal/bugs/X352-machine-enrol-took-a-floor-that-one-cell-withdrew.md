@@ -12,3 +12,5 @@ Found by: the second tester of the fixes to cells
 **Test.** `no_later_install_or_enrolment_carries_out_a_withdrawn_order`.
 
 **What its tester tried.** The first script, which passes.
+
+**Since then.** See [the redesign of these notes](../pending-floors.md).

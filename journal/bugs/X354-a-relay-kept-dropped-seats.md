@@ -7,6 +7,8 @@ Found by: the second tester of the fixes to cells
 
 **Cause.** The relay saw no event for such a file, and so took it for unfinished.
 
-**Fix.** That attempt was undone. It has no test of its own.
+**Fix.** That attempt was undone.
+
+**Test.** `a_relay_drops_a_cell_though_it_never_saw_its_config_being_written`, in `crates/cli/tests/cluster/relays/reload.rs`.
 
 **What its tester tried.** The first script, which passes.

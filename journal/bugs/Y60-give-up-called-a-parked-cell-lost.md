@@ -18,3 +18,5 @@ No volume forks by that, since a lost cell's volumes are never served elsewhere.
 The command's question now says that stopped nodes are parked. Refusing wherever a connection is refused was rejected, since no dead cell on live machines could then be given up.
 
 **What the tester of that work tried, before any later mending.** `--lost` refused a cell with three parked voters, and one with a single parked voter and two stopped nodes. That held with nodes of 0.5 too.
+
+**Test of that limit.** `known_issue_a_parked_cell_whose_nodes_are_all_stopped_is_not_lost`.

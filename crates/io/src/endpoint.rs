@@ -117,11 +117,14 @@ impl Endpoint {
         Ok(self.known())
     }
 
-    /// Whether this process's last lookup gave an address. Any other may be of any age.
+    /// Whether a lookup has just given an address. Any other may be of any age.
     pub fn is_resolved(&self) -> bool {
         let Target::Named(host, _) = &self.0 else { return true };
         let record = host.lock();
-        !record.found.is_empty() && !record.is_recalled && record.failure.is_none()
+        !record.found.is_empty()
+            && !record.is_recalled
+            && record.failure.is_none()
+            && record.looked_at.is_some_and(|at| at.elapsed() < 2 * BETWEEN_LOOKUPS)
     }
 
     /// Whether [`Self::addresses`] would wait.

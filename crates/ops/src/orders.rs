@@ -7,7 +7,7 @@ use crate::files::document::Document;
 use crate::files::keys;
 use crate::policy::order_checks::{pending_effect, stranded_by};
 use crate::policy::{deciding, pending};
-use crate::records::floor_notes::Event;
+use crate::records::floor_notes::FloorEvent;
 use crate::records::floor_records::{self, Scope};
 use crate::records::unanswered::{self, Fate};
 use crate::records::{exported, withdrawals};
@@ -63,9 +63,10 @@ fn give_while(
                     Order { cell: leader.id(), sequence: view.next_order, action: Action::Skip };
                 withdrawals::put_in_question(&cell, &next, &FloorLevels::from(&view))?;
             }
-            let outcome = pending::around(&cell, (&action, Scope::OneCell), Event::Given, || {
-                deciding::order(&mut leader, signer, &action)
-            });
+            let outcome =
+                pending::around(&cell, (&action, Scope::OneCell), FloorEvent::Given, || {
+                    deciding::order(&mut leader, signer, &action)
+                });
             accepted.extend(outcome.as_ref().ok().cloned());
             let order = settle_after(mesh, &cell, &mut leader, outcome)
                 .map_err(|error| volumes::after_refusal(mesh, (&cell, &action), error, timeout))?;

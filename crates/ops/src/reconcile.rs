@@ -126,8 +126,15 @@ fn effect(
 ) -> Result<String> {
     keys::check_may_order(signer, order)?;
     check_running_nodes(order, &review.view)?;
-    if matches!(order, Action::RevokeMachine(_) | Action::CellLeaves(_)) {
-        return Ok(String::new());
+    match order {
+        Action::RevokeMachine(_) => return Ok(String::new()),
+        Action::CellLeaves(_) => {
+            return Ok(format!(
+                "\n    It shuts out {} for ever.",
+                floor_advice::shut_out_by(order)
+            ));
+        }
+        _ => {}
     }
     let volumes = VolumePages::after(cell, review, timeout)?;
     Ok(format!("\n    {}", floors::describe(mesh, signer, (cell, Some(volumes)), order)?))

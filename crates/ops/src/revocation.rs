@@ -5,7 +5,7 @@ use crate::asking::leader::Leader;
 use crate::cell::Cell;
 use crate::files::keys;
 use crate::policy::{admission, deciding, pending};
-use crate::records::floor_notes::Event;
+use crate::records::floor_notes::FloorEvent;
 use crate::records::floor_records::{self, Scope};
 use crate::records::mesh_dir::CONFIG;
 use crate::records::{enrolment, exported};
@@ -52,7 +52,7 @@ pub fn carry_out(
         _ => ("raised the floor", "MAY STILL LACK the floor"),
     };
     let outcomes = in_parallel(cells, |cell| {
-        pending::around(cell, (action, scope), Event::Given, || {
+        pending::around(cell, (action, scope), FloorEvent::Given, || {
             deciding::order(&mut Leader::of(cell.clone(), timeout)?, signer, action)
         })
     });

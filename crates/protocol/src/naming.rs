@@ -61,7 +61,7 @@ pub struct VolumeEntry {
     /// Whom the records belong to from the start. A verifier's entry names none.
     pub program: Option<String>,
     /// Keeps a host from passing off an earlier receipt, from before a name was used. It may also
-    /// hold a [`Ticket`], which a cell below level 6 so passes over.
+    /// hold a [`EntryTicket`], which a cell below level 6 so passes over.
     pub nonce: Hash,
 }
 
@@ -69,7 +69,7 @@ pub type SignedEntry = Delegated<VolumeEntry>;
 
 /// Stands for the command that calls a name new. Once one has taken the name, it is new to no other.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ticket(NonZeroU32);
+pub struct EntryTicket(NonZeroU32);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum EntryStep {
@@ -88,7 +88,7 @@ impl EntryStep {
     }
 }
 
-impl Ticket {
+impl EntryTicket {
     pub fn new(seed: Hash) -> Self {
         Self(NonZeroU32::new(u32::from_be_bytes(prefix(&seed.0))).unwrap_or(NonZeroU32::MIN))
     }
@@ -118,8 +118,8 @@ impl VolumeEntry {
             .find(|it| self.nonce.0[4..16] == *it.label())
     }
 
-    pub fn ticket(&self) -> Option<Ticket> {
-        self.step().map(|_| Ticket::new(self.nonce))
+    pub fn ticket(&self) -> Option<EntryTicket> {
+        self.step().map(|_| EntryTicket::new(self.nonce))
     }
 }
 

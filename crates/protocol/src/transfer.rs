@@ -60,7 +60,7 @@ pub struct Binding {
     /// The only program that may claim. None until a claim or an order sets it.
     pub program: Option<ProgramId>,
     /// The serial of the key that signed the last claimant's manifest. Before the first claim, this is
-    /// the place of a [`crate::naming::Ticket`].
+    /// the place of a [`crate::naming::EntryTicket`].
     pub signer_serial: u32,
     /// Where the last claimant ran.
     pub machine: Option<MachineTag>,

@@ -315,7 +315,15 @@ fn an_offline_directory_learns_of_its_move_from_a_merge() {
 
 #[test]
 #[should_panic = "the offline directory signs for the old cell"]
-fn known_issue_an_untagged_offline_directory_learns_of_its_move() {
+fn known_issue_an_untagged_offline_directory_learns_of_a_second_move() {
+    let (mesh, [_, from, to]) = with_another_directory();
+    in_directory(&mesh, "mesh", &format!("order move --volume v --to {from}")).ok();
+    in_directory(&mesh, "other", "config merge mesh --trust --yes").ok();
+    assert_a_merge_brings_an_offline_move(mesh, &from, &to);
+}
+
+#[test]
+fn an_untagged_offline_directory_learns_of_a_first_move() {
     let (mesh, [from, to, _]) = with_another_directory();
     assert_a_merge_brings_an_offline_move(mesh, &from, &to);
 }

@@ -198,9 +198,16 @@ fn a_lone_cell_creates_no_name_that_ends_like_a_tag() {
 }
 
 #[test]
-#[should_panic = "the twin was signed"]
-fn known_issue_an_ascii_name_is_refused_if_only_the_cell_has_its_twin_in_another_script() {
+fn an_ascii_name_is_refused_if_only_the_cell_has_its_twin_in_another_script() {
     let (mesh, cyrillic) = (one_cell(), "\u{441}\u{430}\u{440}\u{435}");
     create_unregistered(&mesh, cyrillic);
     assert_ne!(sign(&mesh, "kv", "--volume cape").code, Some(0), "the twin was signed");
+}
+
+#[test]
+#[should_panic = "the twin was signed"]
+fn known_issue_so_is_one_whose_twin_has_words_of_several_scripts() {
+    let mesh = one_cell();
+    create_unregistered(&mesh, "\u{441}\u{430}\u{440}\u{435}-\u{391}");
+    assert_ne!(sign(&mesh, "kv", "--volume cape-A").code, Some(0), "the twin was signed");
 }

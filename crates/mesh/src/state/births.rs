@@ -8,7 +8,7 @@ use super::{Outcome, Row, State, StateMachine};
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
 use tallyguard_protocol::ids::{CellId, ProgramId, VolumeId};
-use tallyguard_protocol::naming::{EntryStep, Naming, SignedEntry, Tag, Ticket, VolumeEntry};
+use tallyguard_protocol::naming::{EntryStep, EntryTicket, Naming, SignedEntry, Tag, VolumeEntry};
 use tallyguard_protocol::order::{
     BENCHMARK_PROGRAM, ENTERED_ONLY, MovingVolume, OrderRefused, SignedOrder,
 };
@@ -69,7 +69,7 @@ impl State {
                 return Err(OrderRefused::NotItsTag);
             }
             let volume = VolumeId::new(self.lineage, name);
-            let holder = |row: &Row| Ticket::on(row.binding).filter(|_| self.level >= 6);
+            let holder = |row: &Row| EntryTicket::on(row.binding).filter(|_| self.level >= 6);
             match self.rows.get(volume).map(|row| (row, holder(row))) {
                 None => _ = changed.insert(volume),
                 Some((row, holder))
@@ -88,7 +88,7 @@ impl State {
         Ok(changed)
     }
 
-    fn ticket_to_keep(&self, entry: &VolumeEntry) -> Option<Ticket> {
+    fn ticket_to_keep(&self, entry: &VolumeEntry) -> Option<EntryTicket> {
         entry.ticket().filter(|_| self.level >= 6 && entry.step() == Some(EntryStep::Take))
     }
 }

@@ -5,7 +5,8 @@
 
 use crate::invalid;
 use anyhow::Result;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
+use std::sync::LazyLock;
 use tallyguard_protocol::naming::Tag;
 use unicode_normalization::{UnicodeNormalization, is_nfc};
 use unicode_security::{MixedScript, skeleton};
@@ -13,6 +14,17 @@ use unicode_security::{MixedScript, skeleton};
 /// These show as nothing, though Unicode does not call them ignorable.
 const BLANKS: [char; 7] =
     ['\u{2028}', '\u{2029}', '\u{2800}', '\u{fff9}', '\u{fffa}', '\u{fffb}', '\u{fffc}'];
+
+/// For Greek and for Cyrillic, the letter that looks like each ASCII one, and has its case.
+static LIKE_LETTERS: LazyLock<[HashMap<char, char>; 2]> = LazyLock::new(|| {
+    ['\u{391}'..='\u{3c9}', '\u{400}'..='\u{45f}'].map(|script| {
+        let pair = |letter: char| Some((looks(&letter.to_string()).parse().ok()?, letter));
+        let is_alike = |&(ascii, letter): &(char, char)| {
+            ascii.is_ascii_alphabetic() && ascii.is_uppercase() == letter.is_uppercase()
+        };
+        script.rev().filter_map(pair).filter(is_alike).collect()
+    })
+});
 
 /// What is left of a name once its width, its invisible characters and its letters' scripts are gone.
 fn looks(name: &str) -> String {
@@ -35,11 +47,28 @@ fn stem_and_tag(name: &str) -> (&str, &str) {
     name.split_at(name.rfind('@').filter(|_| Tag::ending(name).is_some()).unwrap_or(name.len()))
 }
 
-/// The spellings under which `name` is likeliest to be in use: its other standard form, and in ASCII.
+/// The spellings under which `name` is likeliest to be in use: its other standard form, in ASCII, and
+/// with one word or all in Greek or Cyrillic.
 pub(crate) fn likely_twins(name: &str) -> Vec<String> {
     let in_ascii = |it: char| if it.is_ascii() { it.into() } else { looks(&it.to_string()) };
     let plain = Some(String::from_iter(name.chars().map(in_ascii))).filter(|it| it.is_ascii());
-    plain.into_iter().chain([name.nfd().collect()]).filter(|twin| twin != name).collect()
+    let mut twins = BTreeSet::from_iter(plain.into_iter().chain([name.nfd().collect()]));
+    let (stem, tag) = stem_and_tag(name);
+    let words = Vec::from_iter(stem.split_inclusive(|it: char| !it.is_alphanumeric()));
+    for script in &*LIKE_LETTERS {
+        let like =
+            |it: char| if it.is_alphanumeric() { script.get(&it).copied() } else { Some(it) };
+        let mut all = String::new();
+        for (at, word) in words.iter().enumerate() {
+            let other: Option<String> = word.chars().map(like).collect();
+            all += other.as_deref().unwrap_or(word);
+            twins.extend(
+                other.map(|it| words[..at].concat() + &it + &words[at + 1..].concat() + tag),
+            );
+        }
+        twins.insert(all + tag);
+    }
+    twins.into_iter().filter(|twin| twin != name).collect()
 }
 
 /// What a careless script makes of `name`. Earlier releases took these.

@@ -19,7 +19,7 @@ use crate::volumes::{find_missed_moves, old_cells};
 use crate::waiting::on_all_cores;
 use crate::{MeshDir, invalid};
 use anyhow::{Context, Result};
-use new_names::{Birthplaces, Entries};
+use new_names::{BegunNames, Birthplaces};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use pins::Pins;
 use std::collections::BTreeSet;
@@ -212,7 +212,7 @@ pub fn sign_programs(
         signer.sign(release.manifest(volume, born_in, cell))
     });
     keep(&signed)?;
-    entries.map(Entries::take).transpose()?;
+    entries.map(BegunNames::take).transpose()?;
     mesh.cells().iter().try_for_each(|cell| entering::end(cell, &list))?;
     Ok(signed)
 }

@@ -96,7 +96,7 @@ impl Birthplaces {
         signer: &'a Signer,
         (list, program): (&BTreeSet<&String>, Option<&'a str>),
         timeout: Duration,
-    ) -> Result<Entries<'a>> {
+    ) -> Result<BegunNames<'a>> {
         let last = self.tagged.values().flat_map(|(_, _, names)| names).max();
         let begin = |cell: Cell| {
             let here = self.tagged.values().find(|(it, ..)| it.name == cell.name);
@@ -107,7 +107,7 @@ impl Birthplaces {
             Ok((entering::begin(&cell, list, new, last)?, cell))
         };
         let notes = in_parallel(mesh.cells(), begin).into_iter().collect::<Result<_>>()?;
-        let entries = Entries { mesh, signer, program, timeout, notes };
+        let entries = BegunNames { mesh, signer, program, timeout, notes };
         entries.send(EntryStep::Begin, |_| true).map(|()| entries)
     }
 
@@ -135,7 +135,7 @@ impl Birthplaces {
 }
 
 /// Names that have their records, and that another mesh directory may still call new.
-pub(super) struct Entries<'a> {
+pub(super) struct BegunNames<'a> {
     mesh: &'a MeshDir,
     signer: &'a Signer,
     program: Option<&'a str>,
@@ -143,7 +143,7 @@ pub(super) struct Entries<'a> {
     notes: Vec<(Vec<EntryNote>, Cell)>,
 }
 
-impl Entries<'_> {
+impl BegunNames<'_> {
     /// Fails if another directory was first. A silent cell may have carried it out, and a retry elsewhere
     /// would then be refused, so silence is no failure.
     pub fn take(self) -> Result<()> {

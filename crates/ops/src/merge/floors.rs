@@ -5,7 +5,7 @@ use crate::MeshDir;
 use crate::cell::Cell;
 use crate::files::document::{Document, create_dir, parent, sync_parent};
 use crate::records::floor_advice;
-use crate::records::floor_notes::{self, History};
+use crate::records::floor_notes::{self, FloorHistory};
 use crate::records::floor_records::{self, Scope};
 use crate::records::mesh_dir::cells_on_file;
 use crate::records::names::Names;
@@ -113,7 +113,7 @@ impl Merge {
         let for_all = floor_records::each_for_every_cell(copy)?;
         for order in lacking(&known, floor_records::each_on_file(copy)?) {
             if !enforced.cover(&floor_of(&order)) {
-                let history = History::read(&[copy, &mesh.path], &order)?;
+                let history = FloorHistory::read(&[copy, &mesh.path], &order)?;
                 withdrawals::check_history(&history, copied, None, &order)?;
             }
             let is_for_all = for_all.contains(&floor_of(&order));
@@ -163,7 +163,7 @@ fn older_revocations(cell: &Cell) -> Result<Vec<Action>> {
         if matches!(order, Action::RevokeMachine(_))
             && !settled.cover(&floor_of(&order))
             && file(cell, &order, Scope::OneCell).exists()
-            && History::read(&[mesh], &order)?.requests(&cell.name).is_empty()
+            && FloorHistory::read(&[mesh], &order)?.requests(&cell.name).is_empty()
         {
             found.push(order);
         }

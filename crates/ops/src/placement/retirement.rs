@@ -6,11 +6,15 @@ use crate::asking::attendance::Attendance;
 use crate::asking::leader::Leader;
 use crate::asking::whereabouts::SignedRows;
 use crate::cell::Cell;
-use crate::records::floor_records;
+use crate::files::keys;
+use crate::policy::{deciding, pending};
+use crate::records::exported;
+use crate::records::floor_notes::FloorEvent;
+use crate::records::floor_records::{self, Scope};
 use crate::volumes::moves;
 use crate::volumes::redirects::Redirects;
 use crate::waiting::in_parallel;
-use crate::{invalid, orders, revocation, unavailable};
+use crate::{invalid, revocation, unavailable};
 use anyhow::{Context, Result};
 use tallyguard_protocol::admin::Review;
 use tallyguard_protocol::floors::FloorLevels;
@@ -59,13 +63,17 @@ impl Mover<'_> {
     /// The order is on file first, so that any later cell and any recovery has it.
     fn tell(&self, cells: &[(Cell, Review)], order: Action) -> Result<()> {
         let floor = FloorLevels::of(&order).expect("it is filed as a floor");
-        floor_records::record_for_every_cell(&self.mesh.path, &floor)?;
+        keys::check_may_order(&self.signer, &order)?;
+        exported::check_can_note(&self.mesh.path, &order)?;
         let untold = cells.iter().filter(|(_, it)| !FloorLevels::from(&it.view).cover(&floor));
         let tell = |(cell, _): &(Cell, Review)| {
-            let orders = vec![(cell.clone(), order.clone())];
-            orders::give(self.mesh, &self.signer, orders, self.timeout).map(drop)
+            pending::around(cell, (&order, Scope::AllCells), FloorEvent::Given, || {
+                let mut leader = Leader::of(cell.clone(), self.timeout)?;
+                deciding::order(&mut leader, &self.signer, &order).map(drop)
+            })
         };
         in_parallel(untold, tell).into_iter().collect::<Result<()>>()?;
+        floor_records::record_for_every_cell(&self.mesh.path, &floor)?;
         let told = Vec::from_iter(cells.iter().map(|(cell, _)| cell.clone()));
         told.iter().try_for_each(|cell| floor_records::record_enforced(cell, &floor))?;
         revocation::check_no_cell_was_missed(self.mesh, &told, self.timeout)

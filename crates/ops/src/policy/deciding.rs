@@ -6,7 +6,7 @@
 use crate::asking::leader::Leader;
 use crate::policy::order_checks::{self, NotSent, reason_to_wait};
 use crate::policy::unfiled;
-use crate::records::floor_notes::{self, Event};
+use crate::records::floor_notes::{self, FloorEvent};
 use crate::records::floor_records;
 use crate::records::receipts::Receipts;
 use crate::records::unanswered::{self, Fate, OrderHistory};
@@ -166,7 +166,7 @@ fn decide(
     if unanswered == Fate::Open {
         unanswered::note(&cell, order)?;
         if FloorLevels::of(&order.action).is_some() {
-            floor_notes::add(&cell, &order.action, Event::Sent(order.clone()), true)?;
+            floor_notes::add(&cell, &order.action, FloorEvent::Sent(order.clone()), true)?;
         }
     }
     let request = AdminRequest::Order(Box::new(signed.clone()));

@@ -9,7 +9,7 @@ use crate::cell::Cell;
 use crate::policy::stranded::{Bar, Stranded};
 use crate::records::floor_advice::command;
 use crate::records::floor_records::{
-    for_every_cell, for_later_cells, highest_in_any_cell, recorded,
+    DIR, for_every_cell, for_later_cells, highest_in_any_cell, recorded,
 };
 use crate::records::names::Names;
 use crate::records::register::Register;
@@ -100,7 +100,14 @@ pub(crate) fn of_other_cells(
         let ask = || Leader::of(other.clone(), timeout)?.review();
         let review = match recorded(other)? {
             Some(_) => gaps::review_unless_down(other, timeout)?,
-            None => Some(retry(timeout, ask).context("a new cell needs every cell's floors")?),
+            None => Some(retry(timeout, ask).with_context(|| {
+                format!(
+                    "a new cell needs every cell's floors. If cell {} is lost for good, merge in every \
+                     other mesh directory, and then make the folder {:?}",
+                    other.name,
+                    other.dir.join(DIR)
+                )
+            })?),
         };
         fleet.raise_to(&review.map(|review| FloorLevels::from(&review.view)).unwrap_or_default());
     }

@@ -4,7 +4,7 @@
 use crate::cell::Cell;
 use crate::files::document::{Document, exists, sync_parent};
 use crate::policy::order_checks::NotSent;
-use crate::records::floor_notes::{self, Event};
+use crate::records::floor_notes::{self, FloorEvent};
 use crate::records::floor_records::{self, Scope, lock_dir_of};
 use crate::records::receipts::Receipts;
 use anyhow::{Context, Result};
@@ -19,7 +19,7 @@ use tallyguard_protocol::order::{Action, Order, OrderRefused};
 pub(crate) fn around<T>(
     cell: &Cell,
     (action, scope): (&Action, Scope),
-    request: Event,
+    request: FloorEvent,
     give: impl FnOnce() -> Result<T>,
 ) -> Result<T> {
     let Some(pending) = PendingFloor::put(cell, action, scope, request)? else { return give() };
@@ -53,7 +53,7 @@ pub(crate) fn around_signed<T>(
                  want its effect, give a new order",
             )
         }
-        _ => around(cell, (&order.action, scope), Event::Submitted(order.clone()), give),
+        _ => around(cell, (&order.action, scope), FloorEvent::Submitted(order.clone()), give),
     }
 }
 
@@ -70,7 +70,12 @@ struct PendingFloor {
 }
 
 impl PendingFloor {
-    fn put(cell: &Cell, action: &Action, scope: Scope, request: Event) -> Result<Option<Self>> {
+    fn put(
+        cell: &Cell,
+        action: &Action,
+        scope: Scope,
+        request: FloorEvent,
+    ) -> Result<Option<Self>> {
         let Some((floor, path)) = floor_records::file_in(&cell.dir, action, scope) else {
             return Ok(None);
         };

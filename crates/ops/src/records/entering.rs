@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use tallyguard_protocol::ids::{CellId, Hash};
-use tallyguard_protocol::naming::Ticket;
+use tallyguard_protocol::naming::EntryTicket;
 
 const DIR: &str = "entering";
 
@@ -18,7 +18,7 @@ const DIR: &str = "entering";
 #[serde(deny_unknown_fields)]
 pub(crate) struct EntryNote {
     cell: CellId,
-    pub ticket: Ticket,
+    pub ticket: EntryTicket,
     /// Whether the ticket is random. Any directory that is given the same list works out the others.
     pub is_own: bool,
     pub names: Vec<String>,
@@ -57,7 +57,7 @@ pub(crate) fn begin(
     let (own, rest): (Vec<_>, _) = new.into_iter().cloned().partition(|name| Some(name) == last);
     for (is_own, names) in [(false, rest), (true, own)].into_iter().filter(|it| !it.1.is_empty()) {
         let seed = if is_own { Hash::random() } else { Hash::of("tallyguard new names", list) };
-        let note = EntryNote { cell: id, ticket: Ticket::new(seed), is_own, names };
+        let note = EntryNote { cell: id, ticket: EntryTicket::new(seed), is_own, names };
         note.replace(&dir.join(format!("{:.32}.json", Hash::random())))?;
         notes.push(note);
     }

@@ -22,7 +22,11 @@ pub(crate) fn lacking(cell: &Cell, view: &CellView) -> Vec<String> {
             let undo = String::from_iter(files.iter().map(|file| format!(" {file:?}")));
             Ok(format!(
                 "the cell lacks a {} that is pending in this directory; run `{}`{}{undo}",
-                if matches!(floor, Action::RevokeMachine(_)) { "revocation" } else { "floor" },
+                match floor {
+                    Action::RevokeMachine(_) => "revocation",
+                    Action::CellLeaves(_) => "cell's retirement",
+                    _ => "floor",
+                },
                 command(floor, cell, &names),
                 if undo.is_empty() { "" } else { ", or if it was a mistake, delete" }
             ))

@@ -32,18 +32,18 @@ pub(crate) enum Event {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct Note {
+pub(crate) struct FloorNote {
     id: Hash,
     cell: Name,
     event: Event,
     answers: BTreeSet<Hash>,
 }
 
-impl Document for Note {
+impl Document for FloorNote {
     const FORMAT: &'static str = "note on a floor";
 }
 
-impl Note {
+impl FloorNote {
     pub fn keep(&self, path: &Path) -> Result<()> {
         create_dir(parent(path)).and_then(|()| self.replace(path))
     }
@@ -51,20 +51,20 @@ impl Note {
 
 /// All the notes on one floor.
 #[derive(Debug, Clone, Default)]
-pub(crate) struct History(BTreeMap<Hash, Note>);
+pub(crate) struct History(BTreeMap<Hash, FloorNote>);
 
 impl History {
     pub fn read(meshes: &[&Path], floor: &Action) -> Result<Self> {
         let mut history = Self::default();
         for mesh in meshes {
             for path in list_documents(&dir(mesh, floor))? {
-                history.insert(Note::load_if_there(&path)?);
+                history.insert(FloorNote::load_if_there(&path)?);
             }
         }
         Ok(history)
     }
 
-    fn insert(&mut self, note: Option<Note>) {
+    fn insert(&mut self, note: Option<FloorNote>) {
         self.0.extend(note.map(|note| (note.id, note)));
     }
 
@@ -75,7 +75,7 @@ impl History {
     /// The cells in which it was withdrawn, with no later request for that cell or for `wanted_by`.
     /// A new cell, which is None, takes what was asked of any other.
     pub fn withdrawn_in(&self, wanted_by: Option<&Name>) -> Vec<&Name> {
-        let is_answered = |withdrawal: &Note| {
+        let is_answered = |withdrawal: &FloorNote| {
             let mut answers = self.0.values().filter(|note| note.answers.contains(&withdrawal.id));
             answers
                 .any(|it| it.cell == withdrawal.cell || wanted_by.is_none_or(|to| it.cell == *to))
@@ -96,8 +96,8 @@ impl History {
     }
 
     /// Earlier requests count for nothing unless the floor still `is_on_file`.
-    fn next(&self, cell: &Name, event: Event, is_on_file: bool) -> Note {
-        let comes_after = |note: &&Note| match (&note.event, &event) {
+    fn next(&self, cell: &Name, event: Event, is_on_file: bool) -> FloorNote {
+        let comes_after = |note: &&FloorNote| match (&note.event, &event) {
             (Event::Withdrawn(_), Event::Given) => true,
             (Event::Withdrawn(withdrawal), Event::Submitted(order)) => {
                 order.cell != withdrawal.cell || order.sequence > withdrawal.sequence
@@ -108,7 +108,7 @@ impl History {
         if matches!(event, Event::Given | Event::Sent(_)) || !is_on_file {
             answers.extend(self.requests(cell).into_iter().map(|(id, _)| id));
         }
-        Note { id: Hash::random(), cell: cell.clone(), event, answers }
+        FloorNote { id: Hash::random(), cell: cell.clone(), event, answers }
     }
 }
 
@@ -116,7 +116,7 @@ impl History {
 pub(crate) fn add(cell: &Cell, floor: &Action, event: Event, is_on_file: bool) -> Result<PathBuf> {
     let (dir, mut history) = (dir(cell.mesh_path(), floor), History::default());
     for path in list_documents(&dir)? {
-        history.insert(Note::load_if_sound(&path)?);
+        history.insert(FloorNote::load_if_sound(&path)?);
     }
     let note = history.next(&cell.name, event, is_on_file);
     let path = dir.join(format!("{:.32}.json", note.id));
@@ -136,13 +136,13 @@ pub(crate) fn add_enforced(cell: &Cell, floors: &FloorLevels) -> Result<()> {
 }
 
 /// The notes that only `copy` has, each with its place in `mesh`.
-pub(crate) fn only_in(copy: &Path, mesh: &Path) -> Result<Vec<(Note, PathBuf)>> {
+pub(crate) fn only_in(copy: &Path, mesh: &Path) -> Result<Vec<(FloorNote, PathBuf)>> {
     let mut lacking = Vec::new();
     for dir in list(&copy.join(DIR))?.iter().filter(|it| it.is_dir()) {
         for path in list_documents(dir)? {
             let own = mesh.join(path.strip_prefix(copy)?);
             if !exists(&own)? {
-                lacking.push((Note::load(&path)?, own));
+                lacking.push((FloorNote::load(&path)?, own));
             }
         }
     }

@@ -27,6 +27,7 @@ pub(crate) const DIR: &str = "floors";
 pub(crate) const EVERY_CELL: &str = "every-cell";
 /// In the name of a cell's file, it says that the floor was meant for every cell.
 const FOR_ALL_CELLS: &str = "-for-all-cells";
+const COPIED: &str = "copied-floors.json";
 /// Release 0.2 kept them all in this one file.
 pub(crate) const SINGLE_FILE: &str = "floors.json";
 
@@ -66,11 +67,11 @@ pub(crate) fn copy_for_clients(mesh: &Path) {
     let copy = |cell: &Path| -> Result<()> {
         let path = copies.join(cell.file_name().unwrap_or_default()).with_added_extension("json");
         // A machine's copy has no floors, and must not come to look as if there were none.
-        if !exists(&cell.join(DIR))? {
+        if !are_known(cell)? {
             return Ok(());
         }
         let _lock = lock_dir_of(&path)?;
-        let (own, note) = (in_dir(cell)?.unwrap_or_default(), cell.join("copied-floors.json"));
+        let (own, note) = (in_dir(cell)?.unwrap_or_default(), cell.join(COPIED));
         let (copied, noted) =
             (FloorLevels::load_if_sound(&path)?, FloorLevels::load_if_sound(&note)?);
         // The copy may be from a newer directory, so only what this one put there may go.
@@ -81,7 +82,7 @@ pub(crate) fn copy_for_clients(mesh: &Path) {
         if copied.as_ref() != Some(&floors) {
             floors.replace(&path)?;
         }
-        if noted.unwrap_or_default() == own { Ok(()) } else { own.replace(&note) }
+        if noted.as_ref() == Some(&own) { Ok(()) } else { own.replace(&note) }
     };
     for cell in list(&mesh.join("cells")).unwrap_or_default().iter().filter(|it| it.is_dir()) {
         if let Err(why) = copy(cell) {
@@ -242,9 +243,14 @@ pub(crate) fn warn_if_still_pending(
 
 /// None if the directory knows nothing of the cell's floors, not even that it has none.
 pub(crate) fn recorded(cell: &Cell) -> Result<Option<FloorLevels>> {
-    let is_known = exists(&cell.dir.join(DIR))?;
+    let is_known = are_known(&cell.dir)?;
     let floors = in_dir(&cell.dir)?;
     Ok(floors.or(is_known.then(FloorLevels::default)))
+}
+
+/// Version control keeps no empty folder, so the note of the copy counts too.
+fn are_known(cell: &Path) -> Result<bool> {
+    Ok(exists(&cell.join(DIR))? || exists(&cell.join(COPIED))?)
 }
 
 /// The highest floors, and all the revocations, that the mesh directory at `mesh` holds, also for

@@ -6,7 +6,7 @@
 use crate::MeshDir;
 use crate::cell::Cell;
 use crate::files::config::Name;
-use crate::records::floor_notes::{self, Event, History};
+use crate::records::floor_notes::{self, FloorEvent, FloorHistory};
 use crate::records::mesh_dir::cells_on_file;
 use crate::records::{floor_advice, floor_records};
 use anyhow::{Result, bail};
@@ -25,7 +25,7 @@ pub(crate) fn put_in_question(
 ) -> Result<()> {
     for action in floor_records::each_owed_by(cell)? {
         if FloorLevels::of(&action).is_some_and(|floor| !enforced.cover(&floor)) {
-            floor_notes::add(cell, &action, Event::Withdrawn(withdrawal.clone()), true)?;
+            floor_notes::add(cell, &action, FloorEvent::Withdrawn(withdrawal.clone()), true)?;
             say(format_args!(
                 "cell {} does not shut out {}. That is still pending in this directory, and `order \
                  reconcile` would give it again. No recovery goes ahead until you choose. {}",
@@ -41,10 +41,10 @@ pub(crate) fn put_in_question(
 /// For a `withdrawal` from another directory, which has used the number of an order that was `sent` here.
 pub(crate) fn note_if_last_request(cell: &Cell, sent: &Order, withdrawal: Order) -> Result<()> {
     if FloorLevels::of(&sent.action).is_some()
-        && let history = History::read(&[cell.mesh_path()], &sent.action)?
-        && history.requests(&cell.name).iter().all(|(_, it)| **it == Event::Sent(sent.clone()))
+        && let history = FloorHistory::read(&[cell.mesh_path()], &sent.action)?
+        && history.requests(&cell.name).iter().all(|(_, it)| **it == FloorEvent::Sent(sent.clone()))
     {
-        floor_notes::add(cell, &sent.action, Event::Withdrawn(withdrawal), true)?;
+        floor_notes::add(cell, &sent.action, FloorEvent::Withdrawn(withdrawal), true)?;
     }
     Ok(())
 }
@@ -53,7 +53,7 @@ pub(crate) fn note_if_last_request(cell: &Cell, sent: &Order, withdrawal: Order)
 pub(crate) fn check_plan(cell: &Cell, plan: &Charter, floors: &[Action]) -> Result<()> {
     let cells = cells_on_file(cell.mesh_path(), &cell.authority)?;
     for floor in floors {
-        let history = History::read(&[cell.mesh_path()], floor)?;
+        let history = FloorHistory::read(&[cell.mesh_path()], floor)?;
         check_history(&history, &cells, Some(cell), floor)?;
         let requests = history.requests(&cell.name);
         if !requests.is_empty()
@@ -69,12 +69,12 @@ pub(crate) fn check_plan(cell: &Cell, plan: &Charter, floors: &[Action]) -> Resu
 /// Fails if `floor` is in question for the cell that it is `wanted_by`, or else for a new one.
 pub(crate) fn check(mesh: &MeshDir, wanted_by: Option<&Cell>, floor: &Action) -> Result<()> {
     let cells = cells_on_file(&mesh.path, &mesh.authority)?;
-    check_history(&History::read(&[&mesh.path], floor)?, &cells, wanted_by, floor)
+    check_history(&FloorHistory::read(&[&mesh.path], floor)?, &cells, wanted_by, floor)
 }
 
 /// The same, among all the `cells` of some directory, given-up ones too.
 pub(crate) fn check_history(
-    history: &History,
+    history: &FloorHistory,
     cells: &[Cell],
     wanted_by: Option<&Cell>,
     floor: &Action,
@@ -96,8 +96,8 @@ pub(crate) fn check_history(
 }
 
 /// For a withdrawal from another directory. An order that another has merely overtaken is still wanted.
-fn is_void_in_logs(plan: &Charter, request: &Event) -> bool {
-    let (Some(recovery), Event::Sent(order) | Event::Submitted(order)) =
+fn is_void_in_logs(plan: &Charter, request: &FloorEvent) -> bool {
+    let (Some(recovery), FloorEvent::Sent(order) | FloorEvent::Submitted(order)) =
         (&plan.body.recovery, request)
     else {
         return false;
@@ -107,7 +107,7 @@ fn is_void_in_logs(plan: &Charter, request: &Event) -> bool {
             && order.sequence <= last.sequence
             && order.hash() != last.hash
             && (Order { action: Action::Skip, ..*order }.hash() == last.hash
-                || matches!(request, Event::Submitted(_)))
+                || matches!(request, FloorEvent::Submitted(_)))
     })
 }
 

@@ -1,7 +1,6 @@
 //! One user's requests keep no other user from a launch.
 
-use crate::rig::{Rig, said};
-use crate::roles::machine;
+use crate::rig::{Guest, Rig, said};
 use crate::trickery::connect;
 use rustix::net::sockopt;
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
@@ -10,6 +9,8 @@ use std::mem::MaybeUninit;
 use std::net::{TcpListener, TcpStream};
 use std::os::fd::AsFd;
 use std::time::Duration;
+use tallyguard_platform::OWN_IMAGE;
+use tallyguard_protocol::ids::PublicKey;
 
 /// Only under root is the sender another user. Otherwise it shuts out its own, and no more.
 pub fn files_that_never_close_keep_nobody_out() {
@@ -23,8 +24,21 @@ pub fn files_that_never_close_keep_nobody_out() {
     }
 }
 
+/// This harness has no `should_panic`, so it asserts the fault.
+pub fn known_issue_a_user_shuts_out_none_of_its_own_launches() {
+    let rig = Rig::new();
+    let (machine, manifest, dir) = (rig.secrets.machine(), rig.signed(), rig.path("host"));
+    assert_eq!(rig.launch(&manifest, &dir).ask("write"), "Ok(())");
+    send_lingering_files(machine, 200);
+    let (launched, outcome) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        launched.send(Guest::launch(machine, &manifest, OWN_IMAGE.as_ref(), &dir).is_ok())
+    });
+    assert_ne!(outcome.recv_timeout(Duration::from_secs(2)), Ok(true), "the known issue has gone");
+}
+
 /// Each malformed request has a socket whose last close waits an hour for its data to be read.
-pub fn send_lingering_files(count: usize) {
+pub fn send_lingering_files(machine: PublicKey, count: usize) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     sockopt::set_socket_recv_buffer_size(&listener, 1024).unwrap();
     for _ in 0..count {
@@ -35,7 +49,7 @@ pub fn send_lingering_files(count: usize) {
         while near.write(&[0; 4096]).is_ok() {}
         sockopt::set_socket_linger(&near, Some(Duration::from_secs(3600))).unwrap();
 
-        let (mut platform, files) = (connect(machine()).unwrap(), [near.as_fd(), far.as_fd()]);
+        let (mut platform, files) = (connect(machine).unwrap(), [near.as_fd(), far.as_fd()]);
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
         let mut control = SendAncillaryBuffer::new(&mut space);
         assert!(control.push(SendAncillaryMessage::ScmRights(&files)));

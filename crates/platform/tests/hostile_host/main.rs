@@ -45,6 +45,14 @@ const SCENARIOS: &[(&str, fn())] = &[
     ("asking_the_platform_yields_no_secret", trickery::asking_the_platform_yields_no_secret),
     ("a_disk_must_be_open_to_its_host", trickery::a_disk_must_be_open_to_its_host),
     ("files_that_never_close_keep_nobody_out", crowding::files_that_never_close_keep_nobody_out),
+    (
+        "known_issue_a_user_shuts_out_none_of_its_own_launches",
+        crowding::known_issue_a_user_shuts_out_none_of_its_own_launches,
+    ),
+    (
+        "known_issue_so_does_one_that_is_killed_at_its_handover",
+        lifecycle::known_issue_so_does_one_that_is_killed_at_its_handover,
+    ),
     ("no_library_is_preloaded", trickery::no_library_is_preloaded),
     ("nothing_starts_unprotected", lifecycle::nothing_starts_unprotected),
     ("the_disk_stays_the_callers", lifecycle::the_disk_stays_the_callers),

@@ -7,7 +7,7 @@ use rustix::process::{Signal, getpid};
 use std::io::{self, Write};
 use std::path::Path;
 use std::process::Command;
-use tallyguard_enclave::{Enclave, Platform, StandIn};
+use tallyguard_enclave::{Enclave, Platform, StandIn, channel, stand_in};
 use tallyguard_platform::{LaunchError, Server};
 use tallyguard_protocol::ids::PublicKey;
 use tallyguard_protocol::manifest::SignedManifest;
@@ -30,6 +30,13 @@ pub fn play(role: &[&str]) {
             let stdin = io::stdin();
             poll(&mut [PollFd::new(&stdin, PollFlags::IN)], None).unwrap();
             enclave(StandIn.enter().unwrap())
+        }
+        // An enclave that is killed before it has read its credentials.
+        ["unlucky"] => {
+            let stdin = io::stdin();
+            channel::send(&stdin, &stand_in::Shielded, &[]).unwrap();
+            poll(&mut [PollFd::new(&stdin, PollFlags::IN)], None).unwrap();
+            rustix::process::kill_process(getpid(), Signal::KILL).unwrap();
         }
         // An enclave in the moment after exec, before it has shielded itself.
         ["newborn"] => loop {
@@ -59,7 +66,7 @@ pub fn play(role: &[&str]) {
         }
         ["escape", way, targets, pid] => println!("{}", escapes::attempt(way, targets, pid)),
         ["terminal", file] => println!("{}", escapes::use_terminal(file)),
-        ["linger", count] => crowding::send_lingering_files(count.parse().unwrap()),
+        ["linger", count] => crowding::send_lingering_files(machine(), count.parse().unwrap()),
         ["eavesdrop"] => theft::report(trickery::eavesdrop()),
         _ => panic!("no such role: {role:?}"),
     }

@@ -31,9 +31,19 @@ pub(super) struct Heard {
     pub record: Result<Record, Error>,
 }
 
+/// The cell that has sent the instance on to one which has yet to welcome it. The volume may come back.
+/// To return gives it no power, since a host could as well have dropped its redirect.
+struct FormerCell {
+    cell: CellRef,
+    session: Session,
+    /// It is asked only beside a hello that has to be repeated.
+    is_asked: bool,
+}
+
 pub(super) struct MeshChannel {
     cell: CellRef,
     session: Option<Session>,
+    former: Option<Box<FormerCell>>,
     /// The number of the last move that was followed.
     moves: u32,
     /// Serials start at a random number and never repeat, so each is its request's nonce.
@@ -68,6 +78,7 @@ impl MeshChannel {
         Self {
             cell,
             session: None,
+            former: None,
             moves: 0,
             next_serial: first,
             next_date: None,
@@ -107,10 +118,18 @@ impl MeshChannel {
     /// Returns whether it went.
     pub fn ask(&mut self, command: Command, news: bool, out: &mut Outputs) -> bool {
         let resend = std::mem::take(&mut self.resend_due);
-        let Some(session) = &self.session else {
-            out.extend(resend.then_some(Output::Handshake(self.cell)));
-            self.turned_away &= !resend;
-            return false;
+        let (route, session, command, news) = match (&self.session, &mut self.former) {
+            (Some(session), _) => (self.cell.route, session, command, news),
+            (None, _) if !resend => return false,
+            (None, former) => {
+                out.push_back(Output::Handshake(self.cell));
+                self.turned_away = false;
+                let Some(former) = former else { return false };
+                if !std::mem::replace(&mut former.is_asked, true) {
+                    return false;
+                }
+                (former.cell.route, &former.session, Command::Head, false)
+            }
         };
         self.skipped.retain(|gap| self.first_unanswered <= gap.start);
         let skipped: u64 = self.skipped.iter().map(|gap| gap.end - gap.start).sum();
@@ -126,10 +145,14 @@ impl MeshChannel {
         let (serial, mut frame) = (self.next_serial, Vec::with_capacity(MAX_FRAME));
         let command = if self.asks_for_room { ASK_FOR_ROOM } else { command };
         session.seal_request(serial, command, &mut frame);
-        out.push_back(Output::Request { route: self.cell.route, serial, frame });
+        out.push_back(Output::Request { route, serial, frame });
         self.next_serial += 1;
         self.turned_away = false;
-        true
+        if self.session.is_none() {
+            // No call rests on the former cell's answer.
+            self.first_unanswered = self.next_serial;
+        }
+        self.session.is_some()
     }
 
     /// Tells the cell, once, if `error` is a sign of an attack that it may not have seen.
@@ -165,7 +188,7 @@ impl MeshChannel {
                 if !(session.lacks_room && self.doubt == Some(Stall::NoRoom)) {
                     (self.backoff, self.doubt) = (Backoff::default(), None);
                 }
-                self.session = Some(session);
+                (self.session, self.former) = (Some(session), None);
                 self.start_over();
                 return Ok(());
             }
@@ -207,6 +230,10 @@ impl MeshChannel {
 
     /// What a reply frame says of the volume, if it is genuine and the volume is in that cell.
     pub fn hear(&mut self, frame: &[u8]) -> Option<Heard> {
+        if self.former.is_some() {
+            self.hear_former_cell(frame);
+            return None;
+        }
         let session = self.session.as_ref()?;
         let born_here = session.caller().sender.native && self.moves == 0;
         let needs_an_entry = session.needs_an_entry && self.moves == 0;
@@ -251,9 +278,10 @@ impl MeshChannel {
                  limits; have the operator sign it with one, or run `tallyguard order volume-limit`",
             )),
             Answer::VolumeState(VolumeState::Moved { to, moves }) if moves > self.moves => {
-                self.cell = to;
+                let cell = std::mem::replace(&mut self.cell, to);
+                let former = |session| Box::new(FormerCell { cell, session, is_asked: false });
+                self.former = self.session.take().map(former);
                 self.moves = moves;
-                self.session = None;
                 self.backoff = Backoff::default();
                 self.start_over();
                 return None;
@@ -288,6 +316,23 @@ impl MeshChannel {
         Some(Heard { serial, record })
     }
 
+    /// Goes back to it, and asks afresh, if it knows of a later move than the one that was followed.
+    fn hear_former_cell(&mut self, frame: &[u8]) {
+        let knows_more = |former: &mut Box<FormerCell>| {
+            former.session.open_reply(frame).is_ok_and(|reply| match reply.answer {
+                Answer::VolumeState(
+                    VolumeState::Live(Record { moves, .. }) | VolumeState::Moved { moves, .. },
+                ) => moves > self.moves,
+                answer => answer == Answer::VolumeState(VolumeState::Destroyed),
+            })
+        };
+        if let Some(former) = self.former.take_if(knows_more) {
+            (self.cell, self.session) = (former.cell, Some(former.session));
+            (self.backoff, self.doubt) = (Backoff::default(), None);
+            self.start_over();
+        }
+    }
+
     /// The relay has given its one answer to the envelope with this tag, and will not send it again.
     /// If that answer was no good, the relay is told, so that it takes the resend another way.
     pub fn close_exchange(&mut self, tag: u64, out: &mut Outputs) {
@@ -318,6 +363,7 @@ impl MeshChannel {
         if self.has_heard {
             return Err(Error::Recovered);
         }
+        self.former = None;
         if self.session.take().is_some() {
             out.push_back(Output::Complaint { tag: HELLO_TAG });
             self.start_over();
@@ -351,7 +397,7 @@ impl MeshChannel {
     }
 
     pub fn wipe(&mut self) {
-        self.session = None;
+        (self.session, self.former) = (None, None);
     }
 }
 

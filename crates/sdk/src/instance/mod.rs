@@ -219,6 +219,10 @@ impl Instance {
         self.bare.ownership.is_in_a_successor = generation > 0;
     }
 
+    pub(crate) fn has_session(&self) -> bool {
+        self.bare.channel.sender().is_some()
+    }
+
     /// Takes any bytes that claim to be a reply frame.
     pub fn receive(&mut self, frame: &[u8]) {
         self.with_bare(|bare| bare.receive(frame));

@@ -102,3 +102,41 @@ fn an_owner_that_follows_a_move_straight_into_a_successor_is_not_told_that_it_is
         assert!(rig.instance(owner).ended().is_some());
     }
 }
+
+#[test]
+fn an_owner_that_cannot_reach_the_new_cell_goes_on_once_its_volume_is_back() {
+    for seed in 0..100 {
+        let mut rig = Rig::new(seed);
+        let owner = rig.boot(0).unwrap();
+        rig.loss = 0.1;
+        let record = export(&mut rig, 0);
+        rig.cells[1].volumes.insert(VOLUME, record);
+        let write = rig.start_put(owner, "a", "1");
+        let run_cut_off = |rig: &mut Rig| {
+            for _tick in 0..400 {
+                while rig.step_where(|event| !matches!(event, Event::Handshake(_))) {}
+                rig.instance(owner).tick();
+            }
+            rig.instance(owner).outcome(&write)
+        };
+        assert!(run_cut_off(&mut rig).is_none());
+        let record = export(&mut rig, 1);
+        rig.cells[0].volumes.insert(VOLUME, record);
+        run_cut_off(&mut rig).unwrap().unwrap();
+        // The other cell's welcomes come late.
+        rig.settle();
+        assert_eq!(rig.content(owner).unwrap(), content(&[("a", "1")]));
+    }
+}
+
+/// `order set-program` clears the owner, just as a recovery does.
+#[test]
+#[should_panic = "it blames a recovery"]
+fn known_issue_an_owner_that_sleeps_through_a_move_and_a_new_program_is_fenced() {
+    let mut rig = Rig::new(0);
+    let owner = rig.boot(0).unwrap();
+    rig.instance(owner).note_generation(1);
+    let VolumeState::Live(record) = export(&mut rig, 0) else { unreachable!() };
+    rig.cells[1].volumes.insert(VOLUME, VolumeState::Live(Record { owner: None, ..record }));
+    assert_eq!(rig.content(owner).unwrap_err().code(), Code::Fenced, "it blames a recovery");
+}

@@ -3,7 +3,7 @@
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use std::io;
 use std::mem::MaybeUninit;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
@@ -15,6 +15,8 @@ pub(super) struct Writers {
     /// A change of the file's time is reported as a write, though nobody has it open.
     opens: u32,
     is_written: bool,
+    /// Whoever opened it before the watch began may still have it open.
+    may_have_earlier_writer: bool,
 }
 
 /// It watches the directory, since the file may be replaced. One that is watched already keeps its number.
@@ -29,6 +31,21 @@ fn watch(events: &OwnedFd, file: &Path) -> io::Result<(i32, Vec<u8>)> {
     Ok((inotify::add_watch(events, dir, wanted)?, name.as_bytes().into()))
 }
 
+/// The kernel refuses a lease on such a file. It tells only the file's owner, or one with `CAP_LEASE`.
+#[allow(unsafe_code)]
+fn is_open_for_writing(path: &Path) -> bool {
+    const F_SETSIG: libc::c_int = 10;
+    std::fs::File::open(path).is_ok_and(|file| {
+        // SAFETY: the file is open, and both commands take a number.
+        let set =
+            |command, value: libc::c_int| unsafe { libc::fcntl(file.as_raw_fd(), command, value) };
+        // A writer that comes before the file is closed has us signalled, and SIGIO would end the relay.
+        set(F_SETSIG, libc::SIGURG) == 0
+            && set(libc::F_SETLEASE, libc::F_RDLCK) != 0
+            && io::Error::last_os_error().kind() == io::ErrorKind::WouldBlock
+    })
+}
+
 impl Writers {
     pub fn of(file: &Path) -> io::Result<Self> {
         let events = inotify::init(CreateFlags::NONBLOCK | CreateFlags::CLOEXEC)?;
@@ -38,6 +55,7 @@ impl Writers {
             path: file.into(),
             opens: 0,
             is_written: false,
+            may_have_earlier_writer: false,
         })
     }
 
@@ -47,6 +65,7 @@ impl Writers {
             && watched != self.watched
         {
             (self.watched, self.opens, self.is_written) = (watched, 0, false);
+            self.may_have_earlier_writer = true;
         }
         let mut buffer = [MaybeUninit::uninit(); 4096];
         let mut reader = inotify::Reader::new(&self.events, &mut buffer);
@@ -62,7 +81,9 @@ impl Writers {
                 _ => (self.opens, self.is_written) = (0, false),
             }
         }
-        self.is_written && self.opens > 0
+        self.may_have_earlier_writer =
+            self.may_have_earlier_writer && is_open_for_writing(&self.path);
+        self.may_have_earlier_writer || self.is_written && self.opens > 0
     }
 }
 
@@ -87,8 +108,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic = "a part passes for the whole"]
-    fn known_issue_a_copy_that_stalls_in_a_new_directory_is_at_work() {
+    fn a_copy_that_stalls_in_a_new_directory_is_at_work() {
         let parent = tempfile::tempdir().unwrap();
         let [dir, path, old] = ["mesh", "mesh/config", "old"].map(|name| parent.path().join(name));
         fs::create_dir(&dir).and_then(|()| fs::write(&path, "whole")).unwrap();
@@ -97,6 +117,8 @@ mod tests {
         let mut file = File::create(&path).unwrap();
         file.write_all(b"part").unwrap();
         assert!(writers.are_at_work(), "a part passes for the whole");
+        drop(file);
+        assert!(!writers.are_at_work());
     }
 
     #[test]

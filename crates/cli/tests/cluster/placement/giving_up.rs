@@ -139,3 +139,16 @@ fn no_restore_passes_over_a_cell_that_was_given_up() {
         }
     }
 }
+
+#[test]
+#[should_panic = "a parked cell was given up"]
+fn known_issue_a_parked_cell_whose_nodes_are_all_stopped_is_not_lost() {
+    let cells = ThreeCells::start();
+    eventually("each seat has its keeper", || {
+        let status = cells.run("status --cell main --json --timeout 2").json();
+        status["nodes"].as_array()?.iter().all(|node| node["has_keeper"] == true).then_some(())
+    });
+    cells.nodes(0).for_each(|node| node.stop().unwrap());
+    let code = cells.run("cell give-up --cell main --lost --yes").code;
+    assert_ne!(code, Some(0), "a parked cell was given up");
+}

@@ -54,3 +54,15 @@ fn clients_get_a_revocation_that_every_cell_has_and_the_directory_lacks() {
     fs::remove_dir_all(cells.0.dir.join("floors/cells")).unwrap();
     assert_eq!(revoked(), 1);
 }
+
+#[test]
+fn a_refused_retirement_leaves_nothing_pending() {
+    let cells = ThreeCells::start();
+    cells.run("signer new old.key --serial 0").ok();
+    for root in ["root-1.key", "root-2.key"].map(|it| cells.0.local.keys().dir.join(it)) {
+        cells.run(&format!("root sign --yes --key {} old.key.delegation", root.display())).ok();
+    }
+    cells.run("order signer-floor 1 --all-cells --yes").ok();
+    cells.run("cell retire --cell cell2 --yes --signing-key old.key").fails(1, "has been retired");
+    assert!(!cells.run("status").ok().stdout.contains("pending"));
+}

@@ -250,8 +250,22 @@ fn a_name_whose_last_lookup_failed_is_not_ready_to_replace_a_link() {
     }
     fs::write("/etc/hosts", "127.0.0.1 blue.test\n").unwrap();
     let name = tallyguard_serve::Endpoint::new("blue.test:1").unwrap();
-    assert!(name.addresses().is_ok() && name.is_resolved());
+    eventually("it has an address", || name.refresh().is_resolved().then_some(()));
     fs::write("/etc/hosts", "").unwrap();
     eventually("a lookup has failed", || (!name.refresh().is_resolved()).then_some(()));
     assert!(!name.known().is_empty());
+}
+
+#[test]
+fn nor_is_one_whose_lookup_hangs() {
+    if !has_own_network("relays::names::nor_is_one_whose_lookup_hangs", WITH_OWN_NAMES) {
+        return;
+    }
+    fs::write("/etc/hosts", "127.0.0.1 blue.test\n").unwrap();
+    let name = tallyguard_serve::Endpoint::new("blue.test:1").unwrap();
+    name.addresses().unwrap();
+    fs::write("/etc/hosts", "").unwrap();
+    let _silent = UdpSocket::bind((Ipv4Addr::new(127, 0, 0, 53), 53)).unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+    assert!(!name.refresh().is_resolved());
 }

@@ -90,8 +90,7 @@ fn a_cell_is_added_and_taken_away_with_no_restart_and_a_broken_config_changes_no
 }
 
 #[test]
-#[should_panic = "the program is stranded"]
-fn known_issue_a_program_returns_from_a_cell_that_its_agent_lacks() {
+fn a_program_returns_from_a_cell_that_its_agent_lacks() {
     let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 0); 2]);
     mesh.kv("v", &mesh.scratch("v")).booted().put("key", "value");
     let found = run(&mut mesh.command(&["volume", "inspect", "v", "--json"])).ok().json();
@@ -109,4 +108,52 @@ fn known_issue_a_program_returns_from_a_cell_that_its_agent_lacks() {
     });
     assert_eq!(away["error"], "unavailable");
     assert_eq!(back["ok"], true, "the program is stranded");
+}
+
+/// A gateway of two cells, whose config is a link to the file `whole`. It returns the part before the
+/// second cell, and a way to ask whether the gateway has that cell.
+fn with_a_linked_config(mesh: &Local) -> (String, impl Fn() -> bool + use<>) {
+    let copy = mesh.scratch("gateway");
+    run(mesh.command(&["config", "export"]).arg(&copy)).ok();
+    let config = Config { cells: mesh.local.dir().config.cells.clone(), ..Config::default() };
+    let whole = toml::to_string(&config).unwrap();
+    link_config(mesh, "whole", &whole);
+    let ports = Reserved::new(0).unwrap();
+    let mut command = tallyguard();
+    command.args(["gateway", "--listen", "127.0.0.1:0", "--metrics", &ports.agent.to_string()]);
+    let gateway = start_relay(command.arg("--mesh").arg(&copy));
+    let series = format!("has_leader{{cell=\"{}\"}}", config.cells[1].name);
+    let has_the_cell = move || {
+        let (_running, ports) = (&gateway, &ports);
+        metrics(ports.agent).contains(&series)
+    };
+    eventually("it has both cells", || has_the_cell().then_some(()));
+    (whole[..whole.rfind("[[cell]]").unwrap()].into(), has_the_cell)
+}
+
+fn link_config(mesh: &Local, dir: &str, text: &str) {
+    let (file, link) = (mesh.scratch(dir).join("config"), mesh.scratch("link"));
+    fs::create_dir(mesh.scratch(dir)).and_then(|()| fs::write(&file, text)).unwrap();
+    std::os::unix::fs::symlink(file, &link).unwrap();
+    fs::rename(link, mesh.scratch("gateway/tallyguard.toml")).unwrap();
+}
+
+#[test]
+fn a_relay_drops_a_cell_though_it_never_saw_its_config_being_written() {
+    let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 0); 2]);
+    let (part, has_the_cell) = with_a_linked_config(&mesh);
+    link_config(&mesh, "part", &part);
+    eventually("the cell is forgotten", || (!has_the_cell()).then_some(()));
+}
+
+#[test]
+#[should_panic = "a part passes for the whole"]
+fn known_issue_a_copy_that_is_killed_at_a_cells_end_drops_no_cell() {
+    let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 0); 2]);
+    let (part, has_the_cell) = with_a_linked_config(&mesh);
+    let copy = r#"exec > "$0"; printf %s "$1"; kill -KILL $$"#;
+    let mut shell = Command::new("sh");
+    shell.args(["-c", copy]).arg(mesh.scratch("whole/config")).arg(part).status().unwrap();
+    eventually("the cell is forgotten", || (!has_the_cell()).then_some(()));
+    assert!(has_the_cell(), "a part passes for the whole");
 }

@@ -212,7 +212,11 @@ impl Register {
                 continue;
             }
             united.added.extend(own.is_none().then(|| name.clone()));
-            if theirs.moved_at > entry.moved_at {
+            // With no times, only a first move is known to be the later one.
+            let lateness = |it: &RegisterEntry| {
+                (it.moved_at, it.came_from.is_some() || it.home.kept_by != it.home.born_in)
+            };
+            if lateness(&theirs) > lateness(&entry) {
                 united.moved.extend((entry.home != theirs.home).then(|| name.clone()));
                 let RegisterEntry { home, came_from, moved_at, .. } = theirs;
                 entry = RegisterEntry { home, came_from, moved_at, ..entry };

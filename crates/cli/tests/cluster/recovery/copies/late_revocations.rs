@@ -382,3 +382,19 @@ fn a_revocation_that_release_0_5_left_pending_reaches_a_cell_that_is_merged_in()
         assert_says(&status, &["revoke-machine host-2 --cell second"]);
     }
 }
+
+#[test]
+fn nothing_rests_on_an_empty_folder_which_version_control_would_drop() {
+    let mut operator = set_up();
+    leave_pending(&mut operator, "revoke-machine host-1");
+    let copy = operator.shell(
+        "rm mesh/cells/main/floors/revoke*; find mesh -type d -empty -delete
+        tallyguard status; cat mesh/floors/cells/main.json",
+    );
+    assert_says(&copy, &[r#""revoked": []"#]);
+    operator.shell("for n in 1 2 3; do stop node-$n node; done");
+    operator.list_second_cell();
+    let page = crate::support::rehearsal::blocks(crate::runbooks::CELLS, "Add a cell");
+    let start = &page[0][..page[0].find("tallyguard cell propose").unwrap()];
+    operator.shell(&format!("{start}tallyguard cell propose --cell second"));
+}
