@@ -18,7 +18,7 @@ pub(crate) const DIR: &str = "floor-notes";
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub(crate) enum Event {
+pub(crate) enum FloorEvent {
     /// A command asks for it, and will sign a new order.
     Given,
     /// A command asks for it with this order, whose number may be used already.
@@ -35,7 +35,7 @@ pub(crate) enum Event {
 pub(crate) struct FloorNote {
     id: Hash,
     cell: Name,
-    event: Event,
+    event: FloorEvent,
     answers: BTreeSet<Hash>,
 }
 
@@ -51,9 +51,9 @@ impl FloorNote {
 
 /// All the notes on one floor.
 #[derive(Debug, Clone, Default)]
-pub(crate) struct History(BTreeMap<Hash, FloorNote>);
+pub(crate) struct FloorHistory(BTreeMap<Hash, FloorNote>);
 
-impl History {
+impl FloorHistory {
     pub fn read(meshes: &[&Path], floor: &Action) -> Result<Self> {
         let mut history = Self::default();
         for mesh in meshes {
@@ -69,7 +69,7 @@ impl History {
     }
 
     fn is_enforced_by(&self, cell: &Name) -> bool {
-        self.0.values().any(|note| note.cell == *cell && note.event == Event::Enforced)
+        self.0.values().any(|note| note.cell == *cell && note.event == FloorEvent::Enforced)
     }
 
     /// The cells in which it was withdrawn, with no later request for that cell or for `wanted_by`.
@@ -81,31 +81,32 @@ impl History {
                 .any(|it| it.cell == withdrawal.cell || wanted_by.is_none_or(|to| it.cell == *to))
                 || [&withdrawal.cell].into_iter().chain(wanted_by).any(|it| self.is_enforced_by(it))
         };
-        let withdrawals = self.0.values().filter(|note| matches!(note.event, Event::Withdrawn(_)));
+        let withdrawals =
+            self.0.values().filter(|note| matches!(note.event, FloorEvent::Withdrawn(_)));
         withdrawals.filter(|note| !is_answered(note)).map(|note| &note.cell).collect()
     }
 
     /// The requests to `cell` for which no later one stands.
-    pub fn requests(&self, cell: &Name) -> Vec<(Hash, &Event)> {
+    pub fn requests(&self, cell: &Name) -> Vec<(Hash, &FloorEvent)> {
         let answered = BTreeSet::from_iter(self.0.values().flat_map(|note| &note.answers));
         let open =
             self.0.values().filter(|note| note.cell == *cell && !answered.contains(&note.id));
-        open.filter(|note| !matches!(note.event, Event::Withdrawn(_) | Event::Enforced))
+        open.filter(|note| !matches!(note.event, FloorEvent::Withdrawn(_) | FloorEvent::Enforced))
             .map(|note| (note.id, &note.event))
             .collect()
     }
 
     /// Earlier requests count for nothing unless the floor still `is_on_file`.
-    fn next(&self, cell: &Name, event: Event, is_on_file: bool) -> FloorNote {
+    fn next(&self, cell: &Name, event: FloorEvent, is_on_file: bool) -> FloorNote {
         let comes_after = |note: &&FloorNote| match (&note.event, &event) {
-            (Event::Withdrawn(_), Event::Given) => true,
-            (Event::Withdrawn(withdrawal), Event::Submitted(order)) => {
+            (FloorEvent::Withdrawn(_), FloorEvent::Given) => true,
+            (FloorEvent::Withdrawn(withdrawal), FloorEvent::Submitted(order)) => {
                 order.cell != withdrawal.cell || order.sequence > withdrawal.sequence
             }
             _ => false,
         };
         let mut answers = BTreeSet::from_iter(self.0.values().filter(comes_after).map(|it| it.id));
-        if matches!(event, Event::Given | Event::Sent(_)) || !is_on_file {
+        if matches!(event, FloorEvent::Given | FloorEvent::Sent(_)) || !is_on_file {
             answers.extend(self.requests(cell).into_iter().map(|(id, _)| id));
         }
         FloorNote { id: Hash::random(), cell: cell.clone(), event, answers }
@@ -113,8 +114,13 @@ impl History {
 }
 
 /// Returns the note's file. A damaged note is passed over here, since it must stop no revocation.
-pub(crate) fn add(cell: &Cell, floor: &Action, event: Event, is_on_file: bool) -> Result<PathBuf> {
-    let (dir, mut history) = (dir(cell.mesh_path(), floor), History::default());
+pub(crate) fn add(
+    cell: &Cell,
+    floor: &Action,
+    event: FloorEvent,
+    is_on_file: bool,
+) -> Result<PathBuf> {
+    let (dir, mut history) = (dir(cell.mesh_path(), floor), FloorHistory::default());
     for path in list_documents(&dir)? {
         history.insert(FloorNote::load_if_sound(&path)?);
     }
@@ -127,9 +133,9 @@ pub(crate) fn add(cell: &Cell, floor: &Action, event: Event, is_on_file: bool) -
 pub(crate) fn add_enforced(cell: &Cell, floors: &FloorLevels) -> Result<()> {
     for floor in FloorLevels::default().orders_to_reach(floors) {
         let is_due =
-            |history: History| !history.0.is_empty() && !history.is_enforced_by(&cell.name);
-        if History::read(&[cell.mesh_path()], &floor).map_or(true, is_due) {
-            add(cell, &floor, Event::Enforced, true)?;
+            |history: FloorHistory| !history.0.is_empty() && !history.is_enforced_by(&cell.name);
+        if FloorHistory::read(&[cell.mesh_path()], &floor).map_or(true, is_due) {
+            add(cell, &floor, FloorEvent::Enforced, true)?;
         }
     }
     Ok(())
@@ -165,15 +171,15 @@ mod tests {
         let cell: Name = "main".parse().unwrap();
         let skip = Order { cell: CellId([1; 32]), sequence: 1, action: Action::Skip };
         for run in 0..6u32.pow(6) {
-            let mut dirs: [(History, u8, u8); 2] = Default::default();
+            let mut dirs: [(FloorHistory, u8, u8); 2] = Default::default();
             for step in 0..6 {
                 let choice = (run / 6u32.pow(step) % 6) as usize;
                 let other = dirs[1 - choice % 2].clone();
                 let (history, withdrawn, followed) = &mut dirs[choice % 2];
                 let mut note = |event| history.insert(Some(history.next(&cell, event, true)));
                 match choice / 2 {
-                    0 => (note(Event::Given), *followed = *withdrawn),
-                    1 => (note(Event::Withdrawn(skip.clone())), *withdrawn |= 1 << step),
+                    0 => (note(FloorEvent::Given), *followed = *withdrawn),
+                    1 => (note(FloorEvent::Withdrawn(skip.clone())), *withdrawn |= 1 << step),
                     _ => {
                         history.0.extend(other.0.0);
                         (*withdrawn |= other.1, *followed |= other.2)
