@@ -1,6 +1,6 @@
 # A bare owner acked bytes that another process had damaged before their sync
 
-Status: fixed where fanotify is available, as with [X102](X102-damage-during-an-owners-own-write.md)
+Status: partly fixed (open without fanotify, and for a process that had the log open before the draft began)
 
 Found by: the tester of the fixes to takeovers. It is in release 0.5.
 
@@ -8,10 +8,13 @@ Found by: the tester of the fixes to takeovers. It is in release 0.5.
 
 **Cause.** The SDK first sees a program's bytes at the sync, and took them for the truth.
 
-**Fix.** A file is watched from its creation. A sync fails if another process has opened and written one of the instance's open files since the file's last sync. A child that was given the open file opens nothing, so it may write.
+**Fix.** A file is watched from its creation. A sync fails if one other process has both opened and written one of the instance's open files, while any had bytes that no sync had hashed.
+A child that was given the open file opens nothing, so it may write.
 
-**Test.** `no_bytes_are_acked_that_an_intruder_wrote_before_their_sync_but_a_childs_are` in `crates/sdk/tests/bare/writes.rs`.
+**Test.** `no_bytes_are_acked_that_an_intruder_wrote_before_their_sync_but_a_childs_are` in `crates/sdk/tests/bare/damage.rs`.
 
 **Cost.** A copy of the same bytes over an open log ends its owner too, with nothing lost. So does a child that opens a draft's file by its path.
 
 With `log`, the tester's script acks nothing, and still reports `corrupt`: its loader also hashes the append that was never acked.
+
+**What is left.** `known_issue_an_intruders_bytes_are_refused_without_fanotify_too` shows it. [Damage under an owner](../damage-under-an-owner.md#bytes-that-the-sdk-has-not-seen) says why no rule reaches it.

@@ -1,6 +1,6 @@
 # A backup that only reads ended a bare owner whose child writes its log
 
-Status: open
+Status: fixed, but for `touch -m` between a write and its sync
 
 Found by: a tester of the last fixes. The fix of X303 caused it, and no release has it.
 
@@ -10,8 +10,12 @@ Found by: a tester of the last fixes. The fix of X303 caused it, and no release 
 
 The kernel also reports `touch -m` as an open and a write.
 
-**Test.** `known_issue_an_owner_goes_on_when_just_the_date_of_its_open_log_is_set` in `crates/sdk/tests/bare/writes.rs` shows that second form.
+**Fix.** One process must have both opened and written the file, which one event shows. The events are read only when a draft begins and at its sync. An intruder counts only while there are bytes that no sync has hashed.
 
-**What failed.** Asking that one report have both the open and the write. That [lost data](X350-a-draft-of-two-files-acked-damage.md), so it was undone.
+**Tests.** `an_owner_whose_child_writes_goes_on_during_a_backup_and_after_it` and `an_owner_goes_on_when_just_the_date_of_its_open_log_is_set`, in `crates/sdk/tests/bare/damage.rs`.
 
-**Not tried.** Counting an open only until its close. Merged reports hide how many of each there were.
+**What failed.** The same rule, while each new file still read the events. That [lost data](X350-a-draft-of-two-files-acked-damage.md).
+
+**Cost.** A process that opened a log before the draft began passes for a child.
+
+**What is left.** The kernel reports `touch -m` exactly as it does a write. Over unhashed bytes, to go on would be to ack damage too. `known_issue_an_owner_goes_on_when_the_date_of_unsynced_bytes_is_set` shows the stop.

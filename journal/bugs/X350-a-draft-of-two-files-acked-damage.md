@@ -1,6 +1,6 @@
 # A draft of two files again acked bytes that another process had damaged
 
-Status: fixed, by undoing its cause
+Status: fixed
 
 Found by: a tester of the last fixes. The fix of X330 caused it.
 
@@ -8,10 +8,10 @@ Found by: a tester of the last fixes. The fix of X330 caused it.
 
 **Cause.** The second file's creation read the report of the open, so the write came in a report of its own.
 
-**Fix.** Any open since the file was made counts again.
+**Fix.** Making a file reads no reports.
 
-**Test.** The tester's script. The project's test of X303 covers only a draft of one file.
+**Test.** `nor_are_they_if_the_draft_began_a_second_file_between_the_intruders_open_and_its_write` in `crates/sdk/tests/bare/damage.rs`.
 
-**Cost.** X330 is open again.
+**Cost.** None.
 
 **What its tester tried.** The first script, which passes while fanotify has a group free.

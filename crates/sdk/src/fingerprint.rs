@@ -1,11 +1,15 @@
 //! What the start of a file held when it was read, so that a second read need not be trusted.
 
+use crate::os::end_of_hole;
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 
 /// The last bytes of a sealed block are its tag.
 pub(crate) type Tail = [u8; 16];
+
+/// The zeros at the start of each such span are counted and not hashed, so no hole need be read.
+const SPAN: u64 = 64 << 10;
 
 /// The length and the hash of the start of a file.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -48,12 +52,15 @@ impl Fingerprint {
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Fingerprinter {
     hasher: blake3::Hasher,
+    length: u64,
+    /// The end of the last span that has more than zeros.
+    hashed_until: u64,
     tail: Tail,
 }
 
 impl Fingerprinter {
     pub fn length(&self) -> u64 {
-        self.hasher.count()
+        self.length
     }
 
     /// Copies `from` to its end, and adds its bytes until there are `length` in all.
@@ -89,18 +96,56 @@ impl Fingerprinter {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 Err(error) => return Err(error),
             }
+            if self.length >= self.hashed_until + SPAN {
+                self.length = end_of_hole(file, self.length)?.min(end);
+            }
         }
         Ok(())
     }
 
     pub fn add(&mut self, bytes: &[u8]) {
-        self.hasher.update(bytes);
+        let mut rest = bytes;
+        while !rest.is_empty() {
+            let span_end = (self.length + 1).next_multiple_of(SPAN);
+            let piece;
+            (piece, rest) = rest.split_at(rest.len().min((span_end - self.length) as usize));
+            if self.hashed_until == span_end {
+                self.hasher.update(piece);
+            } else if let Some(at) = piece.iter().position(|&byte| byte != 0) {
+                self.hasher.update(&(self.length + at as u64).to_le_bytes()).update(&piece[at..]);
+                self.hashed_until = span_end;
+            }
+            self.length += piece.len() as u64;
+        }
         let new = bytes.len().min(size_of::<Tail>());
         self.tail.rotate_left(new);
         self.tail[size_of::<Tail>() - new..].copy_from_slice(&bytes[bytes.len() - new..]);
     }
 
     pub fn finish(&self) -> Fingerprint {
-        Fingerprint { length: self.hasher.count(), hash: self.hasher.finalize(), tail: self.tail }
+        Fingerprint { length: self.length, hash: self.hasher.finalize(), tail: self.tail }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::HashSet;
+
+    #[test]
+    fn it_depends_on_each_bytes_place_and_not_on_holes_or_pieces() {
+        const LENGTH: u64 = 9 * SPAN + 5;
+        let mut seen = HashSet::new();
+        for at in [0, 1, SPAN - 1, SPAN, SPAN + 1, 4 * SPAN, 5 * SPAN, 9 * SPAN, LENGTH - 1] {
+            let (sparse, mut dense) = (tempfile::tempfile().unwrap(), vec![0; LENGTH as usize]);
+            sparse.write_all_at(&[7], at).and_then(|()| sparse.set_len(LENGTH)).unwrap();
+            dense[at as usize] = 7;
+            let mut in_pieces = Fingerprinter::default();
+            dense.chunks(1000).for_each(|piece| in_pieces.add(piece));
+            assert_eq!(Fingerprint::of_start(&sparse, u64::MAX).unwrap(), in_pieces.finish());
+            let start = Fingerprint::of(&dense[..3 * SPAN as usize + 1]).unwrap();
+            assert_eq!(Fingerprint::of_start(&sparse, start.length).unwrap(), start);
+            assert!(seen.insert(in_pieces.finish().hash));
+        }
     }
 }

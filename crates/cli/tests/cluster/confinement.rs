@@ -137,6 +137,23 @@ fn confined_python(mesh: &Mesh, script: &str) -> Process {
 }
 
 #[test]
+fn a_confined_program_hears_of_writes_to_its_open_files_and_can_watch_nothing_else() {
+    const WATCH: &str = "import ctypes, errno, os, time
+libc, file = ctypes.CDLL(None, use_errno=True), os.open(os.__file__, os.O_RDONLY)
+def outcome(result): return 'ok' if result >= 0 else errno.errorcode[ctypes.get_errno()]
+while outcome(group := libc.fanotify_init(0x203, 0)) == 'EMFILE': time.sleep(0.1)
+def mark(flags, events, path):
+    return outcome(libc.fanotify_mark(group, flags, ctypes.c_uint64(events), file, path))
+ADD, MOUNT, MODIFY, CHILDREN = 1, 0x10, 2, 0x8000000
+print(mark(ADD, MODIFY, None), mark(ADD, MODIFY, b'/'), mark(ADD | MOUNT, MODIFY, None),
+      mark(ADD, MODIFY | CHILDREN, None), outcome(libc.fanotify_init(0, 0)))";
+    let mesh = Dev::start(&["--nodes=3"]);
+    limit_a_key(&mesh);
+    let outcomes = confined_python(&mesh, WATCH).read_line();
+    assert_eq!(outcomes.unwrap(), "ok ENOSYS ENOSYS ENOSYS ENOSYS");
+}
+
+#[test]
 fn a_confined_program_follows_the_files_of_name_lookups_when_they_are_replaced() {
     const LOOK_UP: &str = "import os, socket, time
 while True:

@@ -59,6 +59,7 @@ impl Owner {
         check_process()?;
         self.remove_retired();
         self.files.appendable_files().forget_closed();
+        self.files.note_writers(&[]);
         let mut progress = self.progress();
         let (acked, advanced) = self.files.driver.with_bare(|bare| {
             bare.check_serving()?;
@@ -223,6 +224,7 @@ impl Draft {
         let measured = written
             .filter_map(|file| files.measure(file).transpose())
             .collect::<io::Result<_>>()?;
+        files.vouch_for_new_bytes(&self.created)?;
         files.check_in_place().map(|()| measured)
     }
 }

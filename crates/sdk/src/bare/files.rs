@@ -12,7 +12,9 @@ use crate::Error;
 use crate::driver::Driver;
 use crate::format::bare_name::{self, BareName};
 use crate::limits::{MAX_DIRECTORY, MAX_FILES};
-use crate::os::{HeldFiles, InheritedFiles, IntrusionWatch, LockNotice, WriteReports, end_of_data};
+use crate::os::{
+    HeldFiles, InheritedFiles, IntrusionWatch, LockNotice, WriteReports, Writers, end_of_data,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
@@ -81,6 +83,8 @@ pub(super) struct StateFiles {
     tag: String,
     pub neighbours: Neighbours,
     pub reports: WriteReports,
+    /// Of the bytes that no sync has hashed.
+    writers: Mutex<Writers>,
     /// Whether the listing had a well-formed name with a wrong tag, as another volume's files have.
     pub saw_foreign_file: bool,
     /// How many names of the listing are not among the entries.
@@ -105,6 +109,7 @@ impl StateFiles {
         let mut files = Self {
             neighbours: Neighbours::new(&dir, &tag),
             reports: WriteReports::default(),
+            writers: Mutex::default(),
             driver,
             dir,
             head,
@@ -275,10 +280,32 @@ impl StateFiles {
     /// What `file` must go on holding, if the state that is being synced is advanced to.
     pub fn measure(&self, (key, file): &WatchedFile) -> io::Result<Option<(FileKey, FileData)>> {
         let data = self.data_of(key).map(|earlier| earlier.extended(file)).transpose()?;
-        if let Some(StateFile { name, in_use: Some(in_use), .. }) = self.entries().get_mut(key) {
-            in_use.vouch_for_new_bytes(name)?;
-        }
         Ok(data.map(|data| (key.clone(), data)))
+    }
+
+    /// Nothing says what a program's new bytes should be until a sync has hashed them, so an intruder is
+    /// forgotten only while there are none. `created` are the draft's files.
+    pub fn note_writers(&self, created: &[WatchedFile]) {
+        let (mut writers, new) = (lock(&self.writers), self.reports.take_writers());
+        let goes_past = |file: &File, end| end_of_data(file, end).ok() != Some(end);
+        let has_new_bytes = || {
+            let (entries, logs) = (self.entries(), self.appendable_files());
+            let end_of = |key| Some(entries.get(key)?.in_use.as_ref()?.data().end());
+            created.iter().any(|(_, file)| goes_past(file, 0))
+                || logs.iter().any(|(key, log)| goes_past(log, end_of(key).unwrap_or(0)))
+        };
+        writers.program |= new.program;
+        writers.intruder |= new.intruder && (writers.program || has_new_bytes());
+    }
+
+    /// Call it once they are hashed.
+    pub fn vouch_for_new_bytes(&self, created: &[WatchedFile]) -> io::Result<()> {
+        self.note_writers(created);
+        if std::mem::take(&mut *lock(&self.writers)).intruder {
+            let why = "another process has written to a file that the program was still writing";
+            return Err(io::Error::new(io::ErrorKind::NotFound, why));
+        }
+        Ok(())
     }
 
     fn data_of(&self, key: &FileKey) -> Option<FileData> {

@@ -85,12 +85,6 @@ impl InUse {
         Ok(Self { id, data, times, watch: None })
     }
 
-    /// Call it once the new bytes are hashed. Nothing says what they should be, so any intruder may have spoiled them.
-    pub fn vouch_for_new_bytes(&mut self, name: &str) -> io::Result<()> {
-        let is_alone = self.watch.as_mut().is_none_or(IntrusionWatch::vouch_for_new_bytes);
-        if is_alone { Ok(()) } else { Err(overwritten(name)) }
-    }
-
     pub fn data(&self) -> &FileData {
         &self.data
     }
@@ -137,9 +131,12 @@ impl InUse {
         let has_just_closed = ended.is_some() && self.data.may_grow();
         let (earlier, content) =
             (std::mem::replace(&mut self.times, times(file, "")?), self.data.content);
-        let is_touched =
-            self.watch.as_mut().map_or(earlier != self.times, IntrusionWatch::take_report);
-        if is_touched {
+        let report = self.watch.as_mut().and_then(|it| it.take_report(file));
+        let is_touched = report.unwrap_or(earlier != self.times);
+        if is_touched && report.is_none() && self.watch.is_some() {
+            // Each append comes here, and a marker that a kill left would cost the next boot a copy.
+            file.sync_data()?;
+        } else if is_touched {
             sync_rewritten(dir, tag, file)?;
         }
         if is_touched || has_just_closed {

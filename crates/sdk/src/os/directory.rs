@@ -46,7 +46,8 @@ struct Growing {
     /// With the zeros.
     length: u64,
     content: Box<Fingerprinter>,
-    watch: IntrusionWatch,
+    /// Of a log. Nothing rests on a checkpoint until it has been read through.
+    watch: Option<IntrusionWatch>,
     /// Under a log's name. It shows a boot that this directory is no copy.
     _presence: Option<LockNotice>,
 }
@@ -159,15 +160,14 @@ impl Directory {
         let mut slot = self.slot(name.kind);
         let directory = (offset == 0).then(|| self.dir.prepare_sync()).transpose()?;
         if offset == 0 {
-            let file = self.create(name)?;
+            let (file, is_log) = (self.create(name)?, name.kind == FileKind::Log);
             *slot = Some(Growing {
                 name,
-                watch: WriteReports::of_the_process().watch(&file),
+                watch: is_log.then(|| WriteReports::of_the_process().watch(&file)),
                 file: file.into(),
                 length: 0,
                 content: Box::default(),
-                _presence: (name.kind == FileKind::Log)
-                    .then(|| LockNotice::post(&self.dir, &name.to_string(), 0)),
+                _presence: is_log.then(|| LockNotice::post(&self.dir, &name.to_string(), 0)),
             });
         }
         let growing = slot.as_mut().filter(|open| open.name == name).ok_or(ErrorKind::NotFound)?;
@@ -181,7 +181,7 @@ impl Directory {
         }
         growing.content.add(bytes);
         self.needed().note_append(name, &growing.file, growing.content.finish())?;
-        self.needed().check_growing(&self.dir, name, &mut growing.watch)
+        growing.watch.as_mut().map_or(Ok(()), |it| self.needed().check_growing(&self.dir, name, it))
     }
 
     /// The zeros after the log's `end` count as free, since the next launch cuts them off.
@@ -331,8 +331,8 @@ impl Growing {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::os::container::with_and_without_fanotify;
     use crate::os::inherited::AFTER_SYNC;
-    use std::io::Write;
     use std::path::Path;
     use std::process::Command;
 
@@ -407,14 +407,13 @@ mod tests {
     #[test]
     fn damage_that_comes_during_the_owners_own_write_stops_the_next() {
         let by_another_process = |log: &Path| {
-            let mut shell = Command::new("sh");
-            shell.args(["-c", r#"printf x 1<>"$0""#]).arg(log).status().map(drop)
+            let script = r#"printf x | dd of="$0" bs=1 seek=900000 conv=notrunc status=none"#;
+            Command::new("sh").args(["-c", script]).arg(log).status().map(drop)
         };
-        assert_eq!(appends_after(64, unreported_damage), 0);
-        if !WriteReports::of_the_process().are_available() {
-            return std::io::stderr().write_all(b"SKIPPED a test that needs fanotify\n").unwrap();
-        }
-        assert_eq!(appends_after(1 << 20, by_another_process), 0);
+        with_and_without_fanotify(|| {
+            assert_eq!(appends_after(64, unreported_damage), 0);
+            assert_eq!(appends_after(1 << 20, by_another_process), 0);
+        });
     }
 
     #[test]
@@ -433,13 +432,6 @@ mod tests {
         directory.change(new, || unreported_damage(&scratch.path().join(new.to_string()))).unwrap();
         directory.perform(DiskOp::Remove(vec![old])).unwrap_err();
         assert!(scratch.path().join(old.to_string()).exists());
-    }
-
-    /// Expected to fail: each append would have to read the whole log.
-    #[test]
-    #[should_panic = "it goes on"]
-    fn known_issue_damage_that_is_not_reported_stops_the_very_next_write() {
-        assert_eq!(appends_after(64 << 10, unreported_damage), 0, "it goes on");
     }
 
     #[test]

@@ -1,22 +1,26 @@
-//! Notices another's write to a file that this process is writing too, whose times therefore say nothing.
+//! Checks a log that this process is writing, whose change time therefore hides others' writes.
 //!
-//! Only fanotify says who wrote. A sandbox may refuse it, and a user gets only so many. Nor does it see
-//! all damage. So each append also reads a piece of the file again, which finds any damage, but later.
+//! Like any file that has changed, it is read through before the next ack. Only the kernel's word that no
+//! other process has written spares that read, so the lack of fanotify costs time and never a write.
 
+use super::tell_host;
 use crate::Fingerprint;
 use crate::fingerprint::Fingerprinter;
+use nix::errno::Errno;
 use nix::libc::FAN_REPORT_FID;
 use nix::sys::fanotify::{EventFFlags, Fanotify, InitFlags, MarkFlags, MaskFlags};
 use std::fs::File;
 use std::io;
-use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard, Once, PoisonError};
 
-/// An append rereads this much more than it wrote, so a pass ends before the file has doubled.
+/// A check rereads this much more than was appended, so a pass ends before the file has doubled.
 const PATROL_BYTES: u64 = 4 << 10;
+/// Reading this much takes about as long as a sync.
+const SLOW_BYTES: u64 = 4 << 20;
 
+const OPENED_AND_WROTE: MaskFlags = MaskFlags::FAN_OPEN.union(MaskFlags::FAN_MODIFY);
 /// A write through a mapping shows only when that is closed.
-const EVENTS: MaskFlags =
-    MaskFlags::FAN_OPEN.union(MaskFlags::FAN_MODIFY).union(MaskFlags::FAN_CLOSE_WRITE);
+const WROTE: MaskFlags = MaskFlags::FAN_MODIFY.union(MaskFlags::FAN_CLOSE_WRITE);
 
 /// The kernel's reports on a set of files, which it does not tell apart. Clones share one descriptor.
 #[derive(Debug, Clone, Default)]
@@ -25,15 +29,17 @@ pub(crate) struct WriteReports(Arc<Mutex<ReportQueue>>);
 #[derive(Debug, Default)]
 struct ReportQueue {
     group: Option<Fanotify>,
-    so_far: ForeignCalls,
+    foreign_writes: u64,
+    writers: Writers,
 }
 
-/// Those of other processes.
+/// Who has written to the files.
 #[derive(Debug, Clone, Copy, Default)]
-struct ForeignCalls {
-    opens: u64,
-    writes: u64,
-    closes: u64,
+pub(crate) struct Writers {
+    /// This process, or a child that it has given an open file.
+    pub program: bool,
+    /// A process that opened a file itself.
+    pub intruder: bool,
 }
 
 impl WriteReports {
@@ -48,53 +54,60 @@ impl WriteReports {
     }
 
     pub fn are_available(&self) -> bool {
-        self.queue().open().is_some()
+        self.queue().open().is_ok()
     }
 
     /// Call it once `file` is made.
     pub fn watch(&self, file: &File) -> IntrusionWatch {
         let mut queue = self.queue();
-        let at_first = queue.count();
-        queue.mark(MarkFlags::FAN_MARK_ADD, file);
-        let (reports, reported, vouched) = (self.clone(), at_first, at_first);
-        IntrusionWatch { reports, at_first, reported, vouched, length: u64::MAX, pass: None }
+        let quiet_since = queue.mark(MarkFlags::FAN_MARK_ADD, file).map(|()| queue.foreign_writes);
+        IntrusionWatch { reports: self.clone(), quiet_since, length: u64::MAX, pass: None }
+    }
+
+    /// Those since the last call.
+    pub fn take_writers(&self) -> Writers {
+        let mut queue = self.queue();
+        queue.read();
+        std::mem::take(&mut queue.writers)
     }
 }
 
 impl ReportQueue {
-    fn open(&mut self) -> Option<&Fanotify> {
+    fn open(&mut self) -> nix::Result<&Fanotify> {
         // With this flag it needs no privilege, and opens no file for an event.
         let by_id = InitFlags::from_bits_retain(FAN_REPORT_FID);
         let flags = by_id | InitFlags::FAN_CLOEXEC | InitFlags::FAN_NONBLOCK;
-        self.group =
-            self.group.take().or_else(|| Fanotify::init(flags, EventFFlags::O_RDONLY).ok());
-        self.group.as_ref()
+        let new = || Fanotify::init(flags, EventFFlags::O_RDONLY);
+        let group = self.group.take().map_or_else(new, Ok)?;
+        Ok(self.group.insert(group))
     }
 
-    fn mark(&mut self, change: MarkFlags, file: &File) {
-        let _ = self.open().map(|it| it.mark(change, EVENTS, file, None::<&str>));
+    fn mark(&mut self, change: MarkFlags, file: &File) -> nix::Result<()> {
+        self.open()?.mark(change, OPENED_AND_WROTE | WROTE, file, None::<&str>)
     }
 
-    fn count(&mut self) -> ForeignCalls {
+    /// One event has all that one process has done to one file since the last read.
+    fn read(&mut self) {
         while let Some(Ok(events)) = self.group.as_ref().map(Fanotify::read_events) {
-            let own = std::process::id() as i32;
-            for calls in events.iter().filter(|it| it.pid() != own).map(|it| it.mask()) {
-                let may_have_written = MaskFlags::FAN_CLOSE_WRITE | MaskFlags::FAN_Q_OVERFLOW;
-                self.so_far.opens += u64::from(calls.contains(MaskFlags::FAN_OPEN));
-                self.so_far.writes += u64::from(calls.contains(MaskFlags::FAN_MODIFY));
-                self.so_far.closes += u64::from(calls.intersects(may_have_written));
+            for event in events {
+                let (calls, is_foreign) = (event.mask(), event.pid() != std::process::id() as i32);
+                let may_have_written = calls.intersects(WROTE | MaskFlags::FAN_Q_OVERFLOW);
+                self.foreign_writes += u64::from(is_foreign && may_have_written);
+                if is_foreign && calls.contains(OPENED_AND_WROTE) {
+                    self.writers.intruder = true;
+                } else if calls.contains(MaskFlags::FAN_MODIFY) {
+                    self.writers.program = true;
+                }
             }
         }
-        self.so_far
     }
 }
 
 #[derive(Debug)]
 pub(crate) struct IntrusionWatch {
     reports: WriteReports,
-    at_first: ForeignCalls,
-    reported: ForeignCalls,
-    vouched: ForeignCalls,
+    /// The count of foreign writes at the last check, or why the kernel does not watch the file.
+    quiet_since: Result<u64, Errno>,
     /// The file's length at the last patrol, if there was one.
     length: u64,
     /// What the present pass must find, and what it has read so far.
@@ -103,25 +116,27 @@ pub(crate) struct IntrusionWatch {
 
 impl IntrusionWatch {
     pub fn end(self, file: &File) {
-        self.reports.queue().mark(MarkFlags::FAN_MARK_REMOVE, file);
+        let _ = self.reports.queue().mark(MarkFlags::FAN_MARK_REMOVE, file);
     }
 
-    /// Whether another process may have written to the file since the last call.
-    pub fn take_report(&mut self) -> bool {
-        let now = self.reports.queue().count();
-        let before = std::mem::replace(&mut self.reported, now);
-        (before.writes, before.closes) != (now.writes, now.closes)
+    /// Whether another process has written to `file` since the last call, if the kernel can tell.
+    pub fn take_report(&mut self, file: &File) -> Option<bool> {
+        static SAID: Once = Once::new();
+        let (mut queue, before) = (self.reports.queue(), self.quiet_since);
+        queue.read();
+        let marked = before.map(drop).or_else(|_| queue.mark(MarkFlags::FAN_MARK_ADD, file));
+        self.quiet_since = marked.map(|()| queue.foreign_writes);
+        if let Err(why) = marked
+            && file.metadata().is_ok_and(|it| it.len() > SLOW_BYTES)
+        {
+            let words = "each write reads its whole log again, since fanotify is not available";
+            SAID.call_once(|| tell_host(format_args!("{words}: {why}")));
+        }
+        before.ok().map(|count| count != queue.foreign_writes)
     }
 
-    /// Whether all that was written since the last call can be the program's. A child that it has given
-    /// the file opens nothing.
-    pub fn vouch_for_new_bytes(&mut self) -> bool {
-        let now = self.reports.queue().count();
-        std::mem::replace(&mut self.vouched, now).writes == now.writes
-            || self.at_first.opens == now.opens
-    }
-
-    /// Reads on in `file`, which should start with `content`. Returns false if it does not.
+    /// Reads on in `file`, which should start with `content`. Returns false if it does not. In time this
+    /// finds what no report shows, such as a program's own stray write or a disk's decay.
     pub fn patrol(&mut self, file: &File, content: Fingerprint) -> io::Result<bool> {
         let before = std::mem::replace(&mut self.length, content.length());
         let (goal, seen) = self.pass.get_or_insert_with(|| (content, Box::default()));

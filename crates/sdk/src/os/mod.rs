@@ -1,5 +1,8 @@
 //! The real disk and link, and how a program in an enclave comes by them.
 
+#[cfg(test)]
+#[path = "../../tests/bare/container.rs"]
+mod container;
 mod dir_disk;
 mod directory;
 mod held;
@@ -23,9 +26,9 @@ pub use directory::Directory;
 pub(crate) use held::HeldFiles;
 pub use host_log::tell_host;
 pub(crate) use inherited::{InheritedFiles, sync_rewritten};
-pub(crate) use intrusion::{IntrusionWatch, WriteReports};
+pub(crate) use intrusion::{IntrusionWatch, WriteReports, Writers};
 pub(crate) use notice::LockNotice;
-pub(crate) use padding::{end_of_data, uncache_room};
+pub(crate) use padding::{end_of_data, end_of_hole, uncache_room};
 pub use port::SharedPort;
 pub use promotion::Promotion;
 pub use settings::{HostSettings, setting};

@@ -1,8 +1,8 @@
 //! The files that the next boot will need, and the check that it would find them.
 //!
 //! A write to a deleted file syncs like any other, so without this a volume would go on acking
-//! writes that no boot can ever show. Nor does anything keep others from writing to a file. One whose
-//! change time has moved, or of which a write is reported, is synced and read through again.
+//! writes that no boot can ever show. Nor does anything keep others from writing to a file. One that
+//! another may have changed is synced and read through again.
 
 use super::inherited::{STORE, sync_rewritten};
 use super::intrusion::IntrusionWatch;
@@ -66,7 +66,7 @@ impl NeededFiles {
         }
     }
 
-    /// For a file that is being appended to, whose change time can hide another's write.
+    /// Call it once an append is synced, since that can hide another's write from the change time.
     pub fn check_growing(
         &mut self,
         dir: &Dir,
@@ -77,10 +77,12 @@ impl NeededFiles {
         else {
             return Ok(());
         };
-        if watch.take_report() {
-            needed.check_whole(dir, file)?;
+        match watch.take_report(file) {
+            Some(true) => needed.sync_and_compare(dir, file),
+            Some(false) if watch.patrol(file, needed.content)? => Ok(()),
+            Some(false) => Err(needed.gone("overwritten")),
+            None => needed.compare(file),
         }
-        if watch.patrol(file, needed.content)? { Ok(()) } else { Err(needed.gone("overwritten")) }
     }
 
     /// Takes `copy` in place of the inherited file that had its name.
@@ -159,14 +161,17 @@ impl Needed {
         self.check_tail(file)?;
         let now = self.change_time()?;
         if self.changed.is_some() && self.changed != now {
-            self.check_whole(dir, file)?;
+            self.sync_and_compare(dir, file)?;
             self.changed = now;
         }
         Ok(())
     }
 
-    fn check_whole(&self, dir: &Dir, file: &File) -> io::Result<()> {
-        sync_rewritten(dir, STORE, file)?;
+    fn sync_and_compare(&self, dir: &Dir, file: &File) -> io::Result<()> {
+        sync_rewritten(dir, STORE, file).and_then(|()| self.compare(file))
+    }
+
+    fn compare(&self, file: &File) -> io::Result<()> {
         let is_same = Fingerprint::of_start(file, self.content.length())? == self.content;
         if is_same { Ok(()) } else { Err(self.gone("overwritten")) }
     }

@@ -2,6 +2,8 @@
 
 mod boots;
 mod bounds;
+mod container;
+mod damage;
 mod repairs;
 mod strays;
 mod writes;
@@ -73,4 +75,10 @@ fn files(dir: &Path) -> Vec<PathBuf> {
     let mut files: Vec<_> = dir.read_dir().unwrap().map(|file| file.unwrap().path()).collect();
     files.sort();
     files
+}
+
+/// By this thread, so far.
+fn bytes_read() -> u64 {
+    let counts = fs::read_to_string("/proc/thread-self/io").unwrap();
+    counts.split_whitespace().nth(1).unwrap().parse().unwrap()
 }

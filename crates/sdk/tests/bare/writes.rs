@@ -1,4 +1,4 @@
-use crate::{Site, files, load, save, stage};
+use crate::{Site, bytes_read, files, load, save, stage};
 use rustix::fs::{FlockOperation, fcntl_lock};
 use std::fs;
 use std::io::Write;
@@ -598,10 +598,6 @@ fn the_list_of_a_state_that_never_landed_does_not_count_where_no_gap_was_recorde
 #[test]
 fn a_log_from_fallocate_is_not_read_again_and_again_once_a_backup_has_read_it() {
     const ROOM: u64 = 64 << 20;
-    let bytes_read = || {
-        let counts = fs::read_to_string("/proc/thread-self/io").unwrap();
-        counts.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap()
-    };
     // On a disk, since a file system in memory cannot drop a page.
     let scratch = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let site = Site { scratch, ..Site::new() };
@@ -627,138 +623,4 @@ fn a_log_from_fallocate_is_not_read_again_and_again_once_a_backup_has_read_it() 
     append(ROOM / 2).unwrap();
     log.write_all_at(&[0], ROOM / 2).unwrap();
     assert_eq!(append(ROOM / 2 + 1).unwrap_err().code(), Code::Io);
-}
-
-#[derive(PartialEq)]
-enum FileUse {
-    Open,
-    Closed,
-    Inherited,
-}
-
-/// Another puts `byte` in the middle of a file of ones.
-fn write_after_another(file_use: FileUse, byte: u8) -> Result<u64, Code> {
-    let site = Site::new();
-    let (mut owner, _) = site.open("disk").unwrap();
-    let add = |owner: &Owner| {
-        let mut draft = owner.draft()?;
-        let file = draft.create("data")?;
-        file.write_all_at(&[1; 100], 0)?;
-        Ok::<_, Error>((draft.sync(b"")?.advance()?, (file_use == FileUse::Open).then_some(file)))
-    };
-    let made = [add(&owner).unwrap(), add(&owner).unwrap()];
-    if file_use == FileUse::Inherited {
-        let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
-        owner = boot.open(|head| Ok((head.verify(b"")?, head.open(made[1].0, "data")?))).unwrap().0;
-    }
-    // Before Linux 6.13, writes within one tick leave the same time.
-    std::thread::sleep(std::time::Duration::from_millis(30));
-    let damaged = fs::File::options().write(true).open(&files(&site.dir("disk"))[1]).unwrap();
-    // `cp -a` puts the time back.
-    let modified = damaged.metadata().unwrap().modified().unwrap();
-    damaged.write_all_at(&[byte], 50).and_then(|()| damaged.set_modified(modified)).unwrap();
-    add(&owner).map(|it| it.0).map_err(|error| error.code())
-}
-
-#[test]
-fn nothing_is_acked_after_damage_to_the_middle_of_a_closed_file() {
-    for byte in [0, 1] {
-        for file_use in [FileUse::Closed, FileUse::Inherited] {
-            assert_eq!(write_after_another(file_use, byte).err(), (byte == 0).then_some(Code::Io));
-        }
-    }
-}
-
-#[test]
-fn nothing_is_acked_after_damage_to_the_middle_of_a_file_that_is_still_open() {
-    assert_eq!(write_after_another(FileUse::Open, 0), Err(Code::Io), "it was acked");
-}
-
-#[test]
-fn nothing_is_acked_after_another_process_has_damaged_a_long_log_that_is_still_open() {
-    for (byte, has_successor) in ["x", "y"].into_iter().flat_map(|it| [(it, false), (it, true)]) {
-        let site = Site::new();
-        let (mut owner, _) = site.open("disk").unwrap();
-        if lacks_fanotify(&owner) {
-            return;
-        }
-        let mut draft = owner.draft().unwrap();
-        let mut log = draft.create("log").unwrap();
-        log.write_all(&vec![b'x'; 1 << 20]).unwrap();
-        let born = draft.sync(b"").unwrap().advance().unwrap();
-        if has_successor {
-            let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
-            owner = boot.open(|head| Ok((head.verify(b"")?, head.open(born, "log")?))).unwrap().0;
-        }
-        let mut shell = std::process::Command::new("sh");
-        // Before Linux 6.13, writes within one tick leave the same time.
-        shell
-            .args(["-c", r#"sleep 0.03; printf "$0" 1<>"$1""#, byte])
-            .arg(&files(&site.dir("disk"))[0]);
-        assert!(shell.status().unwrap().success());
-        assert_eq!(
-            save(&owner, "next").err().map(|it| it.code()),
-            (byte == "y").then_some(Code::Io)
-        );
-    }
-}
-
-#[test]
-fn no_bytes_are_acked_that_an_intruder_wrote_before_their_sync_but_a_childs_are() {
-    for (script, outcome) in [(r#"printf x >>"$0""#, Some(Code::Io)), ("printf x", None)] {
-        for is_an_append in [false, true] {
-            let site = Site::new();
-            let (owner, _) = site.open("disk").unwrap();
-            if lacks_fanotify(&owner) {
-                return;
-            }
-            let mut draft = owner.draft().unwrap();
-            let file = draft.create("data").unwrap();
-            if is_an_append {
-                draft.sync(b"").unwrap().advance().unwrap();
-                draft = owner.draft().unwrap();
-                draft.include(&file).unwrap();
-            }
-            let mut shell = std::process::Command::new("sh");
-            shell.args(["-c", script]).arg(&files(&site.dir("disk"))[0]);
-            assert!(shell.stdout(file.try_clone().unwrap()).status().unwrap().success());
-            assert_eq!(draft.sync(b"").err().map(|it| it.code()), outcome);
-        }
-    }
-}
-
-/// Expected to fail: the kernel reports that as a write.
-#[test]
-fn known_issue_an_owner_goes_on_when_just_the_date_of_its_open_log_is_set() {
-    let site = Site::new();
-    let (owner, _) = site.open("disk").unwrap();
-    if lacks_fanotify(&owner) {
-        return;
-    }
-    let mut draft = owner.draft().unwrap();
-    let _log = draft.create("log").unwrap();
-    let mut touch = std::process::Command::new("touch");
-    assert!(touch.arg("-m").args(files(&site.dir("disk"))).status().unwrap().success());
-    assert_eq!(draft.sync(b"").expect_err("the issue is fixed").code(), Code::Io);
-}
-
-#[test]
-fn an_owner_goes_on_when_an_earlier_launchs_huge_file_is_touched() {
-    let site = Site::new();
-    let mut draft = site.open("disk").unwrap().0.draft().unwrap();
-    draft.create("huge").unwrap().write_all_at(b"end", 64 << 20).unwrap();
-    let counter = draft.sync(b"").unwrap().advance().unwrap();
-    let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
-    let (owner, huge) = boot.open(|it| Ok((it.verify(b"")?, it.open(counter, "huge")?))).unwrap();
-    huge.set_modified(std::time::UNIX_EPOCH).unwrap();
-    save(&owner, "next").unwrap();
-    std::thread::sleep(Duration::from_millis(30));
-    let damaged = fs::File::options().write(true).open(&files(&site.dir("disk"))[0]).unwrap();
-    damaged.write_all_at(b"x", 50).and_then(|()| huge.set_modified(std::time::UNIX_EPOCH)).unwrap();
-    assert_eq!(save(&owner, "lost").unwrap_err().code(), Code::Io);
-}
-
-fn lacks_fanotify(owner: &Owner) -> bool {
-    let say = || std::io::stderr().write_all(b"SKIPPED a test that needs fanotify\n").is_ok();
-    !owner.hears_of_foreign_writes() && say()
 }
