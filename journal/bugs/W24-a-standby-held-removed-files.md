@@ -17,6 +17,6 @@ frees the room just after the owner's next checkpoint needs it. So a write that 
 
 **A standby that is paused within a read** kept that one file's room. It now posts [a notice](../notices.md) for the length of each read, and the owner empties a removed file that has one. A file with another link is left
 alone. A successor's claim rests only on files that have their names, so at worst it loses a round. A backup that reads the same file in that instant gets less of a file that the volume no longer needs.
-The test is `a_standby_that_is_paused_within_a_read_keeps_no_room_but_a_hard_link_keeps_its_data`, in `crates/sdk/src/os/directory.rs`.
+The test is `a_standby_that_is_paused_within_a_read_keeps_no_room_but_a_hard_link_keeps_its_data`, in `crates/sdk/src/os/directory.rs`. `a_write_gets_the_room_of_a_file_in_whose_read_a_standby_is_paused` shows it on a small disk.
 
 **What its tester tried.** Its script passes in both forms, once each. Later, standbys were paused within about 135 reads, and none of 16 takeovers lost a write.

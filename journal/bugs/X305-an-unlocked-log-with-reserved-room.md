@@ -1,6 +1,6 @@
 # No successor boots beside an unlocked log with reserved room
 
-Status: open
+Status: fixed
 
 Found by: the tester of the fixes to takeovers. It is what H36 leaves, and release 0.5 has it.
 
@@ -8,6 +8,10 @@ Found by: the tester of the fixes to takeovers. It is what H36 leaves, and relea
 
 **Cause.** Only a file of the present owner that has become longer is excused from standing still.
 
-**Test.** `known_issue_an_unlocked_log_with_reserved_room_keeps_no_successor_out` in `crates/sdk/tests/bare/repairs.rs`.
+**Fix.** A file has also grown if the end of its data has moved on. It may do so if its maker runs in this directory, as the owner or with a notice of that log's end.
+
+**Test.** `nor_do_they_if_the_log_has_reserved_room_or_its_maker_is_fenced_already` in `crates/sdk/tests/bare/repairs.rs`.
+
+**Cost.** A repeated look reads the end of each of those files.
 
 **Rejected.** Excusing any change. A `cp` over the file during the boot looks the same, and a claim would rest on unsynced bytes, as in A01. The manual tells a program to leave the lock alone.

@@ -1,6 +1,7 @@
 //! What the start of a file held when it was read, so that a second read need not be trusted.
 
-use crate::os::end_of_hole;
+use rustix::fs::{SeekFrom, seek, tell};
+use rustix::io::Errno;
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
@@ -124,6 +125,15 @@ impl Fingerprinter {
 
     pub fn finish(&self) -> Fingerprint {
         Fingerprint { length: self.length, hash: self.hasher.finalize(), tail: self.tail }
+    }
+}
+
+/// It is `start` if no hole is there.
+fn end_of_hole(file: &File, start: u64) -> io::Result<u64> {
+    let (position, length) = (tell(file)?, file.metadata()?.len());
+    match seek(file, SeekFrom::Data(start)) {
+        Err(Errno::NXIO) => Ok(length.max(start)),
+        found => Ok(seek(file, SeekFrom::Start(position)).and(found)?),
     }
 }
 

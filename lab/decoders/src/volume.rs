@@ -9,7 +9,7 @@ use tallyguard_protocol::testbed::Testbed;
 use tallyguard_protocol::wire::Format;
 use tallyguard_sdk::instance::{Instance, Launch, Output, Purpose};
 use tallyguard_sdk::testbed::{Files, MemoryCell};
-use tallyguard_sdk::{FileKind, FileName, Options};
+use tallyguard_sdk::{FileKind, FileName, Options, TICK};
 
 /// Each file's counter, whether it is a log, and its bytes.
 type Directory = Vec<(u64, bool, Vec<u8>)>;
@@ -44,7 +44,9 @@ pub const VOLUME_FILES: Target = Target {
         let mut instance = launch(&cell, 2);
         run(&mut instance, &mut cell, &mut files);
         // A boot looks again a little later before it refuses a disk.
+        let mut ticks = 0..Options::default().timeout.div_duration_f64(TICK) as u32;
         while instance.booted().is_none() {
+            ticks.next().expect("a boot ends within its timeout");
             instance.tick();
             run(&mut instance, &mut cell, &mut files);
         }

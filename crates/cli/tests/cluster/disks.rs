@@ -166,28 +166,48 @@ fn the_disk_of_a_fenced_instance_never_boots_once_its_successor_has_written() {
     assert_eq!(clone.get("a").unwrap(), "true");
 }
 
-/// Another reads a removed file while the owner needs its room, and then closes it.
-fn append_beside_a_reader() -> Option<DiskResult> {
+/// The disk has room for one file. `test` gets that file's path, and a call that replaces it.
+fn with_a_file_to_replace(test: impl FnOnce(&Path, &(dyn Fn() -> DiskResult + Sync))) {
     let scratch = tempfile::tempdir().unwrap();
-    let small = SmallDisk::mount(&scratch.path().join("small"), 3)?;
+    let Some(small) = SmallDisk::mount(&scratch.path().join("small"), 3) else { return };
     let owner = Directory::new(Dir::at(&small.path).unwrap());
     let [old, new] = [1, 2].map(|counter| FileName { counter, kind: FileKind::Checkpoint });
     let append = |file| owner.perform(DiskOp::Append { file, offset: 0, bytes: vec![1; 2 << 20] });
     append(old).unwrap();
-    let reader = fs::File::open(small.path.join(old.to_string())).unwrap();
-    owner.perform(DiskOp::Remove(vec![old])).unwrap();
-    std::thread::scope(|scope| {
-        let appending = scope.spawn(|| append(new));
-        let is_full = || rustix::fs::statvfs(&small.path).unwrap().f_bavail == 0;
-        eventually("the disk fills", || (appending.is_finished() || is_full()).then_some(()));
-        drop(reader);
-        appending.join().ok()
-    })
+    let replace = || owner.perform(DiskOp::Remove(vec![old])).and_then(|_| append(new));
+    test(&small.path.join(old.to_string()), &replace);
 }
 
 #[test]
 fn a_write_waits_for_the_room_of_a_removed_file_that_a_standby_is_reading() {
-    append_beside_a_reader().transpose().unwrap();
+    with_a_file_to_replace(|old, replace| {
+        let reader = fs::File::open(old).unwrap();
+        std::thread::scope(|scope| {
+            let appending = scope.spawn(replace);
+            let is_full = || rustix::fs::fstatvfs(&reader).unwrap().f_bavail == 0;
+            eventually("the disk fills", || (appending.is_finished() || is_full()).then_some(()));
+            drop(reader);
+            appending.join().unwrap().unwrap();
+        });
+    });
+}
+
+#[test]
+fn a_write_gets_the_room_of_a_file_in_whose_read_a_standby_is_paused() {
+    with_a_file_to_replace(|old, replace| {
+        let standby = Directory::new(Dir::at(old.parent().unwrap()).unwrap());
+        let name = old.file_name().unwrap().to_str().unwrap();
+        standby.with_open_file(name, |_| replace().map(drop)).unwrap();
+    });
+}
+
+#[test]
+fn a_paused_backup_keeps_all_of_its_file_and_so_its_room() {
+    with_a_file_to_replace(|old, replace| {
+        let backup = fs::File::open(old).unwrap();
+        assert_eq!(replace().unwrap_err().kind(), std::io::ErrorKind::StorageFull);
+        assert_eq!(backup.metadata().unwrap().len(), 2 << 20);
+    });
 }
 
 #[test]

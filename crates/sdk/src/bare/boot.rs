@@ -195,8 +195,9 @@ impl Boot {
             Ok((Head { digest, has_predecessor, files: Arc::new(files) }, is_trial))
         })?;
         let is_repeated = self.verified.take() == Some(record.digest);
-        let appender = (self.is_beside_the_owner && is_repeated).then_some(record.epoch);
-        let synced = head.files.sync_through_head(held, LookPlan { is_trial, appender });
+        let neighbour = self.is_beside_the_owner.then_some(record.epoch);
+        let synced =
+            head.files.sync_through_head(held, LookPlan { is_trial, is_repeated, neighbour });
         self.with_claimant(|_| synced)?;
         Ok(self.head.insert(head).clone())
     }

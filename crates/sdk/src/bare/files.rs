@@ -13,7 +13,7 @@ use crate::driver::Driver;
 use crate::format::bare_name::{self, BareName};
 use crate::limits::{MAX_DIRECTORY, MAX_FILES};
 use crate::os::{
-    HeldFiles, InheritedFiles, IntrusionWatch, LockNotice, WriteReports, Writers, end_of_data,
+    HeldFiles, InheritedFiles, IntrusionWatch, LockNotice, WriteReports, WrittenBy, end_of_data,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -84,7 +84,7 @@ pub(super) struct StateFiles {
     pub neighbours: Neighbours,
     pub reports: WriteReports,
     /// Of the bytes that no sync has hashed.
-    writers: Mutex<Writers>,
+    writers: Mutex<WrittenBy>,
     /// Whether the listing had a well-formed name with a wrong tag, as another volume's files have.
     pub saw_foreign_file: bool,
     /// How many names of the listing are not among the entries.
@@ -153,7 +153,7 @@ impl StateFiles {
 
     fn is_proven(&self, proofs: &RangeInclusive<u64>) -> bool {
         proofs.contains(&self.head)
-            || lock(&self.record).gaps.heads().any(|it| proofs.contains(&it))
+            || lock(&self.record).gaps.heads_from(*proofs.start()).any(|it| proofs.contains(&it))
     }
 
     /// From a state that has been acked to the newest with a file, as the directory is now.
@@ -254,9 +254,11 @@ impl StateFiles {
         }
     }
 
-    /// How much of a file the head can need.
+    /// How much of a file the head can need: no more than the last acked state of its maker did.
     fn most_covered(&self, name: &str) -> u64 {
-        self.neighbours.read(NoticeTopic::LogEnd { name, state: self.head }).unwrap_or(u64::MAX)
+        let made = BareName::parse(name).map_or(self.head, |it| it.counter);
+        let state = lock(&self.record).gaps.heads_from(made).next().unwrap_or(self.head);
+        self.neighbours.read(NoticeTopic::LogEnd { name, state }).unwrap_or(u64::MAX)
     }
 
     /// A loader may open a file that its state does not need, and that a predecessor will remove.

@@ -54,8 +54,11 @@ impl Gaps {
     }
 
     /// The counters of the heads on which claims were made. Drafts cannot jump so far.
-    pub fn heads(&self) -> impl Iterator<Item = u64> {
-        let of_claims = self.ends.iter().filter(|(start, end)| *end - *start >= WINDOW);
+    pub fn heads_from(&self, least: u64) -> impl Iterator<Item = u64> {
+        let of_claims = self
+            .ends
+            .range(least.saturating_add(1)..)
+            .filter(|(start, end)| *end - *start >= WINDOW);
         of_claims.map(|(start, _)| start - 1)
     }
 

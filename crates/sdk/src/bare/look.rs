@@ -16,14 +16,15 @@ pub(super) struct Look {
     /// The loader was shown a file that has gone or was not synced. That may earn a fence, but no
     /// claim rests on it.
     is_trial: bool,
-    appender: Option<u64>,
 }
 
 pub(super) struct LookPlan {
     pub is_trial: bool,
-    /// The epoch of an owner that runs in this directory, if the last look verified this head too. Its own
-    /// files may then grow: they are logs that it has not locked, and no copies.
-    pub appender: Option<u64>,
+    /// The last look verified this head too. A file whose maker runs in this directory may then grow: it is a
+    /// log that has no lock, and no copy.
+    pub is_repeated: bool,
+    /// The epoch of the head's owner, if that runs here.
+    pub neighbour: Option<u64>,
 }
 
 impl Look {
@@ -34,15 +35,19 @@ impl Look {
         tag: &str,
         names: &[String],
         held: HeldFiles,
-        LookPlan { is_trial, appender }: LookPlan,
+        LookPlan { is_trial, is_repeated, neighbour }: LookPlan,
         covered: impl Fn(&str) -> u64,
     ) -> io::Result<Self> {
         // A sync would only give the owner time to remove more files.
         let names = if is_trial { &[] } else { names };
-        let stamps = BootStamps::take(dir, names)?;
+        let has_its_maker_here = |name: &str| {
+            BareName::parse(name).zip(neighbour).is_some_and(|(it, epoch)| it.counter > epoch)
+                || covered(name) != u64::MAX
+        };
+        let stamps = BootStamps::take(dir, names, |name| is_repeated && has_its_maker_here(name))?;
         let inherited =
             InheritedFiles::sync_before_reading(dir, tag, names.iter().cloned(), covered)?;
-        Ok(Self { stamps, inherited, held, is_trial, appender })
+        Ok(Self { stamps, inherited, held, is_trial })
     }
 
     /// What the loader must read, given what has that name now.
@@ -58,10 +63,7 @@ impl Look {
         dir: &Dir,
         covered: impl Fn(&str) -> u64,
     ) -> io::Result<Option<InheritedFiles>> {
-        let may_grow = |name: &str| {
-            BareName::parse(name).zip(self.appender).is_some_and(|(it, epoch)| it.counter > epoch)
-        };
-        if self.is_trial || self.stamps.have_changed(dir, may_grow)? {
+        if self.is_trial || self.stamps.have_changed(dir)? {
             return Ok(None);
         }
         self.inherited.sync_again(covered).map(Some)

@@ -144,7 +144,8 @@ impl Directory {
     }
 
     /// A standby may be paused in here for good. Its notice lets the owner take back the file's room.
-    fn with_open_file(
+    #[doc(hidden)]
+    pub fn with_open_file(
         &self,
         name: &str,
         read: impl FnOnce(&File) -> io::Result<()>,

@@ -30,12 +30,12 @@ pub(crate) struct WriteReports(Arc<Mutex<ReportQueue>>);
 struct ReportQueue {
     group: Option<Fanotify>,
     foreign_writes: u64,
-    writers: Writers,
+    writers: WrittenBy,
 }
 
 /// Who has written to the files.
 #[derive(Debug, Clone, Copy, Default)]
-pub(crate) struct Writers {
+pub(crate) struct WrittenBy {
     /// This process, or a child that it has given an open file.
     pub program: bool,
     /// A process that opened a file itself.
@@ -65,7 +65,7 @@ impl WriteReports {
     }
 
     /// Those since the last call.
-    pub fn take_writers(&self) -> Writers {
+    pub fn take_writers(&self) -> WrittenBy {
         let mut queue = self.queue();
         queue.read();
         std::mem::take(&mut queue.writers)

@@ -45,15 +45,6 @@ pub(crate) fn uncache_room(file: &File, end: u64, written: u64) -> io::Result<u6
     Ok(0)
 }
 
-/// It is `start` if no hole is there.
-pub(crate) fn end_of_hole(file: &File, start: u64) -> io::Result<u64> {
-    let (position, length) = (tell(file)?, file.metadata()?.len());
-    match seek(file, SeekFrom::Data(start)) {
-        Err(Errno::NXIO) => Ok(length.max(start)),
-        found => Ok(seek(file, SeekFrom::Start(position)).and(found)?),
-    }
-}
-
 /// The parts from `start` on that are not holes.
 pub(super) fn extents(file: &File, mut start: u64) -> io::Result<Vec<Range<u64>>> {
     let (position, mut extents) = (tell(file)?, Vec::new());

@@ -218,7 +218,7 @@ fn a_copy_that_lags_and_lacks_a_file_that_the_loader_needs_fences_nobody() {
         save(&owner, "note").ok();
     };
     (0..2).for_each(|_| follow());
-    let refused = site.hasty_boot("copy").open(|head| {
+    let refused = site.mesh.boot_bare("notes", &site.dir("copy")).unwrap().open(|head| {
         follow();
         load(head).and_then(|loaded| head.open(born, "page").map(|_| loaded))
     });
@@ -244,7 +244,7 @@ fn take_over_on_a_mirror(lag: usize, writes: usize) -> Result<(), Error> {
         (1..writes).for_each(|_| drop(save(&owner, "note")));
     };
     (0..=lag).for_each(|_| follow());
-    let opened = site.hasty_boot("copy").open(|head| {
+    let opened = site.mesh.boot_bare("notes", &site.dir("copy")).unwrap().open(|head| {
         let loaded = load(head);
         follow();
         loaded

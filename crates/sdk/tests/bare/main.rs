@@ -11,11 +11,9 @@ mod writes;
 use std::fs;
 use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
-use tallyguard_sdk::bare::{Boot, Head, Owner, Synced, Verified};
-use tallyguard_sdk::enclave::Dir;
+use tallyguard_sdk::Error;
+use tallyguard_sdk::bare::{Head, Owner, Synced, Verified};
 use tallyguard_sdk::testbed::MemoryMesh;
-use tallyguard_sdk::{Error, Options};
 use tempfile::TempDir;
 
 /// A program whose state is one sealed note.
@@ -39,13 +37,6 @@ impl Site {
         for file in files(&self.dir(from)) {
             fs::copy(&file, self.dir(to).join(file.file_name().unwrap())).unwrap();
         }
-    }
-
-    /// For a copy that lags, which is followed for a whole timeout.
-    fn hasty_boot(&self, dir: &str) -> Boot {
-        let options = Options { timeout: Duration::from_secs(2), ..Options::default() };
-        let dir = Dir::at(self.dir(dir)).unwrap();
-        Boot::new(self.mesh.launch("notes"), dir, self.mesh.link(), options).unwrap()
     }
 
     fn open(&self, dir: &str) -> Result<(Owner, String), Error> {

@@ -227,15 +227,37 @@ fn no_claim_rests_on_bytes_that_came_or_went_after_a_changing_file_was_synced() 
     }
 }
 
-/// Expected to fail: a copy that is filled in place looks the same.
 #[test]
-#[should_panic = "no successor boots: Unavailable(Contested)"]
-fn known_issue_an_unlocked_log_with_reserved_room_keeps_no_successor_out() {
+fn nor_do_they_if_the_log_has_reserved_room_or_its_maker_is_fenced_already() {
     let site = Site::new();
-    let (_old, mut log) = owner_with_an_unlocked_log(&site);
+    let (old, mut log) = owner_with_an_unlocked_log(&site);
     log.set_len(1000).unwrap();
-    let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
-    boot.open(|head| log.write_all(b"more").map(|()| load_log(head))?).expect("no successor boots");
+    for state in ["record", "new"] {
+        let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
+        let opened =
+            boot.open(|head| Ok((head.verify(state.as_bytes())?, log.write_all(b"more")?)));
+        save(&opened.expect("no successor boots").0, "new").unwrap();
+    }
+    assert_eq!(old.confirm(), Err(Error::Fenced));
+}
+
+#[test]
+fn a_predecessor_may_take_back_an_append_though_other_launches_have_written_since() {
+    for (length, outcome) in [(6, Ok(())), (5, Err(Code::Io))] {
+        let site = Site::new();
+        let (old, mut log) = owner_with_an_unlocked_log(&site);
+        log.lock().and_then(|()| log.write_all(b"never acked")).unwrap();
+        let launch = |state: &str| {
+            let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
+            let load =
+                |it: &Head| Ok((it.verify(state.as_bytes())?, it.open(old.epoch() + 1, "log")?));
+            boot.open(load).unwrap().0
+        };
+        ["record", "new"].iter().for_each(|state| _ = save(&launch(state), "new").unwrap());
+        let last = launch("new");
+        log.set_len(length).unwrap();
+        assert_eq!(save(&last, "last").map(drop).map_err(|it| it.code()), outcome);
+    }
 }
 
 /// Expected to fail: with no notice, a successor must take all of a log for part of its state.

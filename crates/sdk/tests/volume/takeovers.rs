@@ -6,15 +6,15 @@ use std::collections::{BTreeSet, VecDeque};
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
-use std::time::Duration;
 use tallyguard_protocol::record::{Command, VolumeState};
 use tallyguard_sdk::enclave::Dir;
 use tallyguard_sdk::instance::Purpose;
 use tallyguard_sdk::testbed::Files;
-use tallyguard_sdk::{Code, Directory, DiskOp, FileKind, FileName, Options};
+use tallyguard_sdk::{Code, Directory, DiskOp, FileKind, FileName};
 
-/// A boot follows a copy that lags for a whole timeout.
-const SHORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A boot follows a mirror until its timeout, but the rig's clock stands still during a look, and each look at
+/// a mirror that deletes nothing takes more steps than the last. So after this many, every step takes a tick.
+const TIMELESS_STEPS: usize = 2000;
 
 /// The owner has a write acked between any two steps of the claimant, so every plain claim loses.
 /// `copy` sees the owner's files after each, and keeps the claimant's directory up to date.
@@ -22,22 +22,22 @@ const SHORT_TIMEOUT: Duration = Duration::from_secs(1);
 fn race(seed: u64, copy: impl FnMut(Files, &mut Files)) -> (Result<(), Code>, bool) {
     let mut rig = Rig::new(seed);
     rig.options.checkpoint_after = rig.rng.random_range(2000..20_000);
-    race_for(usize::MAX, rig, 0, copy)
+    race_in(rig, 0, copy)
 }
 
 /// `copy` also sees `head_start` writes before the claimant is launched.
 fn race_in(
-    mut rig: Rig,
+    rig: Rig,
     head_start: usize,
     copy: impl FnMut(Files, &mut Files),
 ) -> (Result<(), Code>, bool) {
-    rig.options.timeout = SHORT_TIMEOUT;
-    race_for(usize::MAX, rig, head_start, copy)
+    race_for(usize::MAX, usize::MAX, rig, head_start, copy)
 }
 
 /// The owner falls idle after so many `writes`, and the copy goes on.
 fn race_for(
     writes: usize,
+    timeless_steps: usize,
     mut rig: Rig,
     head_start: usize,
     mut copy: impl FnMut(Files, &mut Files),
@@ -68,6 +68,9 @@ fn race_for(
         rig.settle();
         copy(rig.files(0), &mut rig.disks[disk].visible);
         rig.programs[claimant].paused = false;
+        if step > timeless_steps {
+            rig.instance(claimant).tick();
+        }
         rig.step_or_tick();
     }
     let booted = rig.finish_boot(claimant).map(drop).map_err(|error| error.code());
@@ -257,18 +260,13 @@ fn a_claimant_that_is_outrun_before_it_reaches_the_damage_fences_nobody() {
 
 /// The claimant's copy is `lag` writes behind from before its launch.
 fn lagging(seed: u64, lag: usize) -> (Result<(), Code>, bool) {
-    lagging_for(usize::MAX, SHORT_TIMEOUT, seed, lag)
+    lagging_for(usize::MAX, seed, lag)
 }
 
-fn lagging_for(
-    writes: usize,
-    timeout: Duration,
-    seed: u64,
-    lag: usize,
-) -> (Result<(), Code>, bool) {
+fn lagging_for(writes: usize, seed: u64, lag: usize) -> (Result<(), Code>, bool) {
     let (mut in_transit, mut rig) = (VecDeque::new(), Rig::new(seed));
-    rig.options = Options { checkpoint_after: 20_000, timeout };
-    race_for(writes, rig, lag, |owners, own| {
+    rig.options.checkpoint_after = 20_000;
+    race_for(writes, TIMELESS_STEPS, rig, lag, |owners, own| {
         in_transit.push_back(owners);
         if in_transit.len() > lag {
             *own = in_transit.pop_front().unwrap();
@@ -293,7 +291,7 @@ fn a_copy_that_always_lags_is_unavailable_and_fences_nobody() {
 #[test]
 fn a_claimant_waits_for_a_sound_copy_that_lags() {
     for lag in [25, 100, 400] {
-        assert_eq!(lagging_for(1000, OPTIONS.timeout, lag as u64, lag), (Ok(()), true));
+        assert_eq!(lagging_for(1000, lag as u64, lag), (Ok(()), true));
     }
 }
 
@@ -359,10 +357,17 @@ fn a_copy_that_keeps_up_but_lacks_a_file_fences_nobody() {
 /// A node answers a fence that fails from its log, which need not have the owner's acked writes.
 #[test]
 fn a_fence_that_a_rival_has_overtaken_raises_no_alarm() {
+    overtake_fences(true, 60);
+    // A replica earns its fence later.
+    overtake_fences(false, 300);
+}
+
+fn overtake_fences(shows_the_writer: bool, steps: usize) {
     let mut overtaken = 0;
-    for (seed, rival_claims_at) in (0..5).flat_map(|seed| (0..60).map(move |step| (seed, step))) {
+    for (seed, rival_claims_at) in (0..5).flat_map(|seed| (0..steps).map(move |step| (seed, step)))
+    {
         let mut rig = Rig::new(seed);
-        (rig.options.checkpoint_after, rig.shows_the_writer) = (1 << 20, true);
+        (rig.options.checkpoint_after, rig.shows_the_writer) = (1 << 20, shows_the_writer);
         let mut owner = rig.boot(0).unwrap();
         let claimant = rig.launch(0, Purpose::Serve);
         let mut logged = rig.head();
@@ -400,8 +405,7 @@ fn a_fence_that_a_rival_has_overtaken_raises_no_alarm() {
     assert!(overtaken > 0);
 }
 
-/// A mirror that is `lag` steps behind. Every `interval` steps, `pass` updates it. One that deletes
-/// nothing takes ever more steps to look at, so the owner stops in the end.
+/// A mirror that is `lag` steps behind. Every `interval` steps, `pass` updates it.
 fn mirror(
     seed: u64,
     lag: usize,
@@ -411,7 +415,7 @@ fn mirror(
 ) -> (Result<(), Code>, bool) {
     let (mut in_transit, mut steps, mut rig) = (VecDeque::new(), 0, Rig::new(seed));
     rig.options.checkpoint_after = checkpoint_after;
-    race_for(600, rig, 0, |owners, own| {
+    race_for(usize::MAX, TIMELESS_STEPS, rig, 0, |owners, own| {
         in_transit.push_back(owners);
         steps += 1;
         let due = (in_transit.len() > lag).then(|| in_transit.pop_front().unwrap());
@@ -468,13 +472,8 @@ fn a_copy_that_is_updated_in_passes_of_any_pace_boots_or_fences_nobody() {
 #[test]
 fn a_copy_that_is_updated_in_late_passes_is_refused_and_fences_nobody() {
     for seed in 0..30 {
-        let (mut steps, mut in_transit) = (0, VecDeque::new());
-        let outcome = race_in(Rig::new(seed), 0, |owners, own| {
-            in_transit.push_back(owners);
-            steps += 1;
-            let due = (steps > 20 + seed).then(|| in_transit.pop_front().unwrap());
-            due.into_iter().filter(|_| steps % 40 == 0).for_each(|files| *own = files);
-        });
+        let outcome =
+            mirror(seed, 20 + seed as usize, 40, 200, |owners, own| own.0.extend(owners.0));
         assert_eq!(outcome, (Err(Code::Unavailable), false), "seed {seed}");
     }
 }
