@@ -18,7 +18,11 @@ further cell, and of every cell before the exit.
 | How is a launch known? | Put the hop in the leader's signed view | Not built. Tools of 0.4 read that view, and a host can crash its own node anyway. |
 | | The signed view's member, and that node's word that it has never resumed | Chosen. Nodes of 0.5 answer it. |
 | What becomes of a stopped rollout's hook? | Kill it | Not built. Its `ssh` dies, and the command at the far end goes on unseen. A group of its own would also lose the terminal that asks for passwords. |
-| | It holds a lock until it ends, and so do its commands if it fails | Chosen. The lock is its standard input, which a shell's background jobs do not inherit. A hook that replaces its own standard input lets go of it. |
+| | It holds a lock until it ends, and so do its commands if it fails | Chosen. The lock is its standard input. Commands often replace that, so a watcher holds it too, and adopts the hook's orphans. |
+| Which of a failed hook's processes count? | Those in its process group, or all if its exit looks like a signal's | Deleted. `timeout` has a group of its own, and a trap hides the signal. It caused X314 and X370. |
+| | Those in its session | Chosen. Leaving the session is what makes a daemon. |
+| How does the watcher outlive the rollout? | It ignores a list of signals | Deleted, after X340 and X371. |
+| | It has a process group of its own | Chosen. A plain `kill` still ends it. |
 
 ## Other tools that meet a silent or new-looking node
 

@@ -7,10 +7,10 @@ Found by: the tester of the fix of X71
 
 **Cause.** The watcher stayed only if the exit status showed a signal.
 
-**Fix.** After any failure it stays for the processes in its own group.
+**Fix.** After any failure it stays for the processes in its session.
 
 **Test.** `nor_if_the_hook_traps_the_signal`, in `crates/cli/tests/cluster/placement/rolling.rs`.
 
-**Cost.** A daemon that a failed hook started without `setsid` holds up the next rollout, until the operator ends the watcher. A command with a group and an input of its own still escapes a hook that traps its signal.
+**Cost.** A daemon that a failed hook started without `setsid` holds up the next rollout, until the operator ends the watcher.
 
 **What its tester tried.** A signal to `rollout` alone kept the lock. It found X340 and X341.

@@ -7,6 +7,6 @@ Found by: the tester of the fix of X314
 
 **Cause.** The signal goes to the whole group, and ends the watcher.
 
-**Fix.** The watcher outlasts SIGINT, SIGQUIT and SIGHUP. The test is `a_watcher_outlasts_ctrl_c_and_holds_no_pipe_of_the_rollout`, in `crates/cli/tests/cluster/placement/rolling.rs`.
+**Fix.** The watcher first ignored three signals, and now has a process group of its own ([X371](X371-sigterm-to-a-rollouts-group-frees-its-lock.md)). The test is `no_signal_to_a_rollouts_group_frees_its_lock_beside_a_hooks_command`, in `crates/cli/tests/cluster/placement/rolling.rs`.
 
 **What its tester tried.** The first script, which passes, and other signals and hooks, which showed X370 and X371.

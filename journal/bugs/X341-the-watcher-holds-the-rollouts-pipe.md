@@ -7,6 +7,6 @@ Found by: the tester of the fix of X314, which caused it
 
 **Cause.** The watcher that stays keeps its standard error.
 
-**Fix.** It points that at `/dev/null` once the hook has started. The test is `a_watcher_outlasts_ctrl_c_and_holds_no_pipe_of_the_rollout`, in `crates/cli/tests/cluster/placement/rolling.rs`.
+**Fix.** It points that at `/dev/null` once the hook has started. The test is `a_watcher_that_stays_holds_no_pipe_of_the_rollout`, in `crates/cli/tests/cluster/placement/rolling.rs`.
 
 **What its tester tried.** The first script, which passes.

@@ -2,8 +2,12 @@
 
 #[allow(unsafe_code)]
 pub fn stop_the_node_in_order() {
-    use signal_hook::{consts::SIGABRT, low_level::register};
-    // SAFETY: the handler uses only atomics, `gettid`, `send`, `nanosleep` and `_exit`.
-    unsafe { register(SIGABRT, tallyguard_node::stop_after_abort) }
-        .expect("SIGABRT can have a handler");
+    // SAFETY: the handler uses only atomics, `getpid`, `send`, `nanosleep` and `_exit`. No fault
+    // raises SIGABRT, so its `siginfo_t` names a sender.
+    unsafe {
+        signal_hook_registry::register_sigaction(libc::SIGABRT, |signal| {
+            tallyguard_node::stop_after_abort(signal.si_pid())
+        })
+    }
+    .expect("SIGABRT can have a handler");
 }

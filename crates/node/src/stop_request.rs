@@ -1,6 +1,8 @@
 //! How a signal, or a thread that cannot go on, asks the node to stop.
+//!
+//! Only a thread that cannot go on waits for the stop. One that a signal interrupts may hold any
+//! lock, so it returns to its work.
 
-use rustix::thread::gettid;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::low_level;
 use std::io::{self, Read, Write};
@@ -19,8 +21,6 @@ pub struct StopRequest {
     rung: UnixStream,
     signal: Arc<AtomicUsize>,
     exit_code: AtomicI32,
-    /// The id of the thread that stops the node.
-    waiter: AtomicI32,
 }
 
 impl StopRequest {
@@ -31,17 +31,10 @@ impl StopRequest {
             signal_hook::flag::register_usize(number, signal.clone(), number as usize)?;
             low_level::pipe::register(number, bell.try_clone()?)?;
         }
-        Ok(REQUEST.get_or_init(|| Self {
-            bell,
-            rung,
-            signal,
-            exit_code: 0.into(),
-            waiter: 0.into(),
-        }))
+        Ok(REQUEST.get_or_init(|| Self { bell, rung, signal, exit_code: 0.into() }))
     }
 
     pub fn wait(&self) {
-        self.waiter.store(gettid().as_raw_pid(), SeqCst);
         (&self.rung).read_exact(&mut [0]).expect("the bell is never dropped");
     }
 
@@ -69,12 +62,11 @@ pub fn stop_with(exit_code: i32) -> ! {
     low_level::exit(exit_code)
 }
 
-/// The image's handler for SIGABRT, which follows a failed allocation or a stack overflow. It takes
-/// no lock and allocates nothing.
-pub fn stop_after_abort() {
+/// The image's handler for SIGABRT from the process `sender`. The node raises it by itself after a
+/// failed allocation or a stack overflow. It takes no lock and allocates nothing.
+pub fn stop_after_abort(sender: i32) {
     match REQUEST.get() {
-        // A signal from outside can reach that thread, which must not wait for itself.
-        Some(it) if it.waiter.load(SeqCst) == gettid().as_raw_pid() => it.ring(EXIT_ABORTED),
+        Some(request) if sender != std::process::id() as i32 => request.ring(EXIT_ABORTED),
         _ => stop_with(EXIT_ABORTED),
     }
 }

@@ -1,24 +1,25 @@
 //! Runs a rollout's hook under a watcher.
 //!
-//! A hook that fails may leave a command running, which can have closed any file that it was
-//! given. The kernel hands such orphans to the watcher, and that holds the lock until they have gone.
+//! A hook is at work until it succeeds, or else until all that it started has ended or has left its
+//! session, as a daemon does. The watcher holds the lock for just that long. The kernel hands it the
+//! hook's orphans, and it has a process group of its own, so no signal to the rollout's ends it.
 
 use anyhow::{Context, Result, bail, ensure};
+use nix::unistd::{self, getpgrp, getsid};
 use rustix::io::retry_on_intr;
-use rustix::process::{Pid, WaitOptions, getpid, set_child_subreaper, wait, waitpid};
-use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT};
-use signal_hook::iterator::Signals;
+use rustix::process::{
+    Pid, WaitId, WaitIdOptions, WaitOptions, getpid, set_child_subreaper, setpgid, wait, waitid,
+};
 use std::ffi::{OsStr, OsString};
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
-use std::mem::ManuallyDrop;
-use std::ops::RangeInclusive;
-use std::os::unix::process::ExitStatusExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Command, ExitCode, ExitStatus, Stdio};
+use std::time::Duration;
 
 pub(super) const ERRAND: &str = "watch-hook";
-/// How a shell exits if a signal has ended its command.
-const KILLED: RangeInclusive<i32> = 129..=192;
+/// Nothing tells a parent that its child has left the session.
+const CHECK_PERIOD: Duration = Duration::from_millis(200);
 
 /// A hook is not ended with the rollout, since what it has begun on another machine would go on
 /// unseen. Its standard input is the `lock`, which is empty.
@@ -39,40 +40,53 @@ pub fn run(hook: &[OsString], arguments: [&str; 3], lock: &File) -> Result<()> {
 
 /// It prints a line if the hook fails.
 pub(super) fn watch(program: &OsStr, args: &[OsString]) -> ExitCode {
-    let (failure, was_killed) = match run_and_reap(program, args) {
+    let failure = match run_and_reap(program, args) {
         Ok(status) if status.success() => return ExitCode::SUCCESS,
-        Ok(status) => (
-            format!("the hook failed ({status})"),
-            status.code().is_none_or(|it| KILLED.contains(&it)),
-        ),
-        Err(why) => (format!("cannot run the hook {program:?}: {why}"), false),
+        Ok(status) => format!("the hook failed ({status})"),
+        Err(why) => format!("cannot run the hook {program:?}: {why}"),
     };
     // The rollout may have gone.
     writeln!(io::stdout(), "{failure}").ok();
-    while retry_on_intr(|| waitpid(None, WaitOptions::empty())).is_ok() {}
-    // What has left our process group may be a daemon, unless the hook was cut short.
-    while was_killed && next_exit().is_ok() {}
+    while let Ok(reaped) = wait(WaitOptions::NOHANG) {
+        match reaped {
+            Some(_) => {}
+            None if children_are_daemons().unwrap_or(false) => break,
+            None => std::thread::sleep(CHECK_PERIOD),
+        }
+    }
     ExitCode::FAILURE
 }
 
 fn run_and_reap(program: &OsStr, args: &[OsString]) -> io::Result<ExitStatus> {
     set_child_subreaper(Some(getpid()))?;
+    // The hook stays in that group, which has the terminal for its prompts.
+    let rollouts_group = getpgrp().as_raw();
+    setpgid(None, None)?;
+    let mut hook = Command::new(program);
     // The rollout's standard output is for its own result.
-    let hook = Pid::from_child(&Command::new(program).args(args).stdout(io::stderr()).spawn()?);
-    // Only now, so that the hook inherits neither change. Its commands may outlive a Ctrl-C, and
-    // whoever reads the rollout's errors must not wait for this process.
-    let _ignored = ManuallyDrop::new(Signals::new([SIGINT, SIGQUIT, SIGHUP])?);
+    hook.args(args).process_group(rollouts_group).stdout(io::stderr());
+    let hook = Pid::from_child(&hook.spawn()?);
+    // Whoever reads the rollout's errors must not wait for this process.
     rustix::stdio::dup2_stderr(File::options().write(true).open("/dev/null")?)?;
     loop {
-        let (pid, status) = next_exit()?;
-        if pid == hook {
-            return Ok(status);
+        if let Some((pid, status)) = retry_on_intr(|| wait(WaitOptions::empty()))?
+            && pid == hook
+        {
+            return Ok(ExitStatus::from_raw(status.as_raw()));
         }
     }
 }
 
-/// Fails once no child is left.
-fn next_exit() -> io::Result<(Pid, ExitStatus)> {
-    let (pid, status) = retry_on_intr(|| wait(WaitOptions::empty()))?.expect("it waits for one");
-    Ok((pid, ExitStatus::from_raw(status.as_raw())))
+/// Not if none is seen, since `/proc` may hide other users' processes.
+fn children_are_daemons() -> io::Result<bool> {
+    let session = getsid(None)?;
+    let is_in_session =
+        |pid: Pid| getsid(Some(unistd::Pid::from_raw(pid.as_raw_pid()))) == Ok(session);
+    let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+    let children = Vec::from_iter(
+        fs::read_dir("/proc")?
+            .filter_map(|entry| Pid::from_raw(entry.ok()?.file_name().to_str()?.parse().ok()?))
+            .filter(|&pid| waitid(WaitId::Pid(pid), peek).is_ok()),
+    );
+    Ok(!children.is_empty() && !children.into_iter().any(is_in_session))
 }

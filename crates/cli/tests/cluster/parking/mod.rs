@@ -123,23 +123,47 @@ fn so_does_one_whose_nodes_all_panic_or_run_out_of_memory() {
 }
 
 /// Any thread may take a signal, and `kill` prefers the one whose id it is given.
+fn thread_of(node: &LocalNode, name: &str) -> u32 {
+    let threads = std::fs::read_dir(format!("/proc/{}/task", node.pid().unwrap())).unwrap();
+    let is_it = |it: &std::fs::DirEntry| {
+        std::fs::read_to_string(it.path().join("comm")).is_ok_and(|it| it.trim_end() == name)
+    };
+    threads.flatten().find(is_it).unwrap().file_name().to_str().unwrap().parse().unwrap()
+}
+
 #[test]
 fn so_does_one_whose_sigabrt_reaches_the_thread_that_parks() {
     let mesh = Local::start(|options| options.restart = false);
     let (before, load) = (all_can_park(&mesh), load(&mesh));
     let nodes = mesh.local.nodes();
-    let stopping_thread = |node: &LocalNode| -> u32 {
-        let threads = std::fs::read_dir(format!("/proc/{}/task", node.pid().unwrap())).unwrap();
-        let is_it = |it: &std::fs::DirEntry| {
-            std::fs::read_to_string(it.path().join("comm")).is_ok_and(|name| name == "stopping\n")
-        };
-        threads.flatten().find(is_it).unwrap().file_name().to_str().unwrap().parse().unwrap()
-    };
-    nodes.iter().for_each(|node| signal(stopping_thread(node), Signal::ABORT));
+    nodes.iter().for_each(|node| signal(thread_of(node, "stopping"), Signal::ABORT));
     eventually("all have crashed", || nodes.iter().all(|it| it.crashes() == 1).then_some(()));
     nodes.iter().for_each(|node| node.start().unwrap());
     await_resumed_majority(&mesh, &before);
     assert_kept(&mesh, &load.stop_unharmed());
+}
+
+/// It may hold a lock that the stop needs.
+#[test]
+fn a_thread_that_is_sent_sigabrt_goes_on() {
+    let mesh = Local::with_slowable_disks(3);
+    let node = &mesh.local.nodes()[0];
+    all_can_park(&mesh);
+    test_node::hold_exit(&node.process().unwrap()).unwrap();
+    await_logged(node, "will hold up the exit");
+    let thread = thread_of(node, "log writer");
+    signal(thread, Signal::ABORT);
+    // A signal is blocked for as long as its handler runs.
+    for set in ["ShdPnd", "SigBlk"] {
+        eventually("the handler returns", || {
+            let status = std::fs::read_to_string(format!("/proc/{thread}/status"));
+            status.expect("the handler ended the node").find(&format!("{set}:\t{:016x}", 0))
+        });
+    }
+    eventually("it has parked", || {
+        let state = std::fs::read_to_string(node.log.with_file_name("keeper.json")).unwrap();
+        serde_json::from_str::<Value>(&state).ok()?["parked"].get(0).cloned()
+    });
 }
 
 /// The stops catch nodes at every step of joining and of resuming.

@@ -2,6 +2,7 @@ use super::ThreeCells;
 use crate::support::{Outcome, Process, Signal, eventually, freeze, run, signal};
 use serde_json::json;
 use std::fs;
+use std::os::unix::process::CommandExt;
 use std::process::Command;
 use tallyguard_dev::LocalNode;
 
@@ -224,14 +225,42 @@ fn kill_a_hook_beside_its_command(first_line: &str) {
 }
 
 #[test]
-fn a_watcher_outlasts_ctrl_c_and_holds_no_pipe_of_the_rollout() {
+fn a_watcher_that_stays_holds_no_pipe_of_the_rollout() {
     let cells = ThreeCells::start();
-    let watcher_is_ready = "until [ /proc/$PPID/fd/2 -ef /dev/null ]; do sleep 0.02; done";
-    let hook = format!("{watcher_is_ready}; ({HOOK}) > /dev/null 2>&1 & kill -INT $PPID; exit 1");
+    let hook = format!("({HOOK}) > /dev/null 2>&1 & exit 1");
     run(cells.command("rollout next --among main -- sh -c").args([&hook, "hook"]))
         .fails(1, "the hook failed");
     cells
         .run("rollout next --among main --timeout 10 -- false")
         .fails(3, "a hook of one that was stopped");
     fs::write(cells.0.scratch("answer"), "0").unwrap();
+}
+
+/// The hook starts a command by way of `launcher`, and then signals the rollout's process group.
+fn signal_a_rollouts_group(cells: &ThreeCells, launcher: &str, signal: &str) {
+    let hook = format!(
+        "{launcher} sh -c '{HOOK}' > /dev/null 2>&1 &
+         until rm asked 2> /dev/null; do sleep 0.02; done; kill -{signal} 0; exit 1"
+    );
+    let mut rollout = cells.command("rollout next --among main -- sh -c");
+    assert_ne!(run(rollout.args([&hook, "hook"]).process_group(0)).code, Some(0));
+}
+
+#[test]
+fn no_signal_to_a_rollouts_group_frees_its_lock_beside_a_hooks_command() {
+    let cells = ThreeCells::start();
+    for signal in ["INT", "TERM", "KILL"] {
+        signal_a_rollouts_group(&cells, "timeout 600", signal);
+        let mut next = Process::spawn(&mut cells.command("rollout next --among main -- false"));
+        next.await_error_line("a hook of one that was stopped");
+        fs::write(cells.0.scratch("answer"), "0").unwrap();
+        next.await_error_line("the hook failed");
+    }
+}
+
+#[test]
+fn a_daemon_that_an_interrupted_hook_has_started_holds_up_no_rollout() {
+    let cells = ThreeCells::start();
+    signal_a_rollouts_group(&cells, "setsid", "INT");
+    cells.run("rollout next --among main --timeout 30 -- false").fails(1, "the hook failed");
 }
