@@ -55,6 +55,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Zones, crashes and careless rollouts](outliving-a-zone.md) | Does a loaded cell meet its targets under each of them? |
 | | [Parking in the core](parking.md) | When does a launch resume a member, and which of its bugs does the simulator catch? |
 | | [A seat that must run two voters](second-launches.md) | What does a cell do if it needs both the old and the new member of one seat? |
+| | [The directories that a waiting node has left](left-directories.md) | Who remembers an old disk until its log is deleted? |
 | | [What a member knows](what-a-member-knows.md) | What must a resume keep, and how is a new field kept from being forgotten? |
 | | [Handing over a baton](hand-over.md) | How does no pause, late message or stop lose a baton, with keepers that cannot change? |
 | | [Judging a rollout](judging-a-rollout.md) | How does a tool know that a node runs what it was given, and which tools take silence for a stop? |

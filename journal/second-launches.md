@@ -18,7 +18,7 @@ Larger cells could often get by with one member for each seat, if all seats chos
 | Run two members in one launch | Not built. Links, the log's thread and the stop's gate each assume one, and peers would need a new message. |
 | Start a second launch for the other member | Chosen. A hostile host can do it anyway, so the models and the simulator already cover its safety. Peers and keepers of 0.5 see nothing new. |
 
-The choice of one member for each seat is deleted. A seat asks for its other voter whenever a stranger would resume it.
+The choice of one member for each seat stays only for supervisors of 0.5 (X270). A seat asks for its other voter whenever a stranger would resume it.
 
 ## What the second launch lacks
 

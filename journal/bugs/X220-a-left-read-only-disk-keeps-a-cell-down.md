@@ -19,7 +19,7 @@ and `status` says that. While that disk is in reach, each launch is told of it (
 **Not built.** Trying each old disk before taking the baton. The disk can fail just after that.
 
 **Why it does not serve by itself.** The old disk and the lost seat's disk are a majority of logs, and neither can ever show that the member went on. A recovery from those two would lose
-acked writes in silence. Only the operator can know that the old disk will not come back. J64's expected failure covers that wait.
+acked writes in silence. Only the operator can know that the old disk will not come back. `known_issue_a_waiting_launch_serves_on_a_copy_though_the_old_disk_stays_read_only`, in the same file, is expected to fail.
 The tester's script never unmounts the old disk, so it still fails. In a copy that unmounts it before the restart, the cell then serves.
 
 **What its tester tried.** Beside a dead old disk the node acked nothing. After an unmount and a restart, the cell served.

@@ -1,14 +1,17 @@
 # Under supervisors of 0.5, a cell of five stayed closed after one loss
 
-Status: open, as a cost of the fix of V40, with an upgrade step
+Status: fixed
 Found by: the tester of that fix
 
 **How it shows.** Only the nodes' images are upgraded, against the runbook. Two seats are changing, and a third voter is killed. Nodes of 0.5 would have split those seats between old and new members.
 
 **Cause.** That choice is deleted, and a supervisor of 0.5 starts no [second launch](../second-launches.md).
 
-**What was done.** `status` and the manual name the cause (X271), and the changelog has the step. A new supervisor on either seat opens the cell, with no key.
+**Fix.** A supervisor now tells its node that it starts second launches. A node that is not told so chooses as 0.5 did. It must be that very choice, since in an upgrade
+a node of 0.5 on the other seat counts on it. Only progress depends on it.
 
-**Not built.** Keeping the choice for old supervisors. It had four bugs, and would have to agree with seats that run both members.
+**Test.** `two_changing_seats_outlive_a_lost_voter_whichever_supervisors_are_of_0_5`, in `lab/sim/src/tests/parking/struck_swaps.rs`, plays all 31 mixes.
 
-**Expected to fail.** `known_issue_two_changing_seats_outlive_a_lost_voter_under_supervisors_of_0_5`, in `lab/sim/src/tests/parking/struck_swaps.rs`.
+**Cost.** `seating.rs` is back until supervisors of 0.5 are no longer supported. Under those, K113 and V40 remain as in 0.5.
+
+**What failed.** At first we only added an upgrade step.

@@ -1,10 +1,14 @@
 # The list of left disks keeps the old directory from being renamed back
 
-Status: open, but the manual has the way out
+Status: fixed
 Found by: the tester of the fix of X310, which caused it
 
 **How it shows.** `mv -T old data` fails with "Directory not empty".
 
 **Cause.** The supervisor has written `left-directories` in the empty one.
 
-**Left as it is.** Moving that directory away first works, and X310 lost writes. It has no test yet.
+**Fix.** While the directory is empty, [the list](../left-directories.md) is an extended attribute of it.
+
+**Test.** `a_waiting_launch_does_not_take_a_new_and_empty_disk_for_the_parked_members`, in `crates/cli/tests/cluster/parking/disks.rs`, again renames the old directory straight back.
+
+**Cost.** None. A file system with no such attributes gets the file at once, since forgetting the list could lose writes.

@@ -7,4 +7,11 @@ Found by: the tester of the fix of X313
 
 **Cause.** The node keeps the left directory open, to try the deletion again.
 
-**Fix.** The manual and `status` say to stop the node first. Only words changed, so it has no test.
+**Fix.** The supervisor [lends the directory](../left-directories.md) for each attempt, and nobody holds it in between. The unmount alone opens nothing, since it may be for a repair.
+The node goes on once it has deleted the log, or is restarted without that disk.
+
+**Test.** `one_that_cannot_delete_that_log_acks_nothing_until_it_is_restarted_without_that_disk`, in `crates/cli/tests/cluster/parking/disks.rs`.
+
+**Cost.** An unmount in the moment of an attempt still finds the disk busy.
+
+**What failed.** The first fix only changed the advice.

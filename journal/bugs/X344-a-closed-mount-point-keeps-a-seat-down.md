@@ -7,4 +7,10 @@ Found by: the tester of the fix of X313, which caused it
 
 **Cause.** The supervisor cannot tell a closed mount point from a closed disk.
 
-**Fix.** The refusal stays. It and the manual say to remove the mount point. Only words changed, so it has no test.
+**Fix.** [The list](../left-directories.md) names each directory's mount, so the kernel's table of mounts says which it is.
+
+**Test.** `an_unmounted_disk_is_forgotten_though_its_mount_point_is_closed`, in `crates/supervisor/src/left_dirs.rs`.
+
+**Cost.** None.
+
+**What failed.** The first fix only changed the advice.

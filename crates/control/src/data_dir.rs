@@ -9,6 +9,8 @@ use tallyguard_enclave::Dir;
 pub const SEGMENT_SIZE: u64 = 8 << 20;
 /// The extension of the file that a launch makes before its first checkpoint, and then deletes.
 pub const STARTING: &str = "starting";
+/// The extension of the file without which a log is nothing.
+pub const CHECKPOINT: &str = "checkpoint";
 /// A log has a segment and its successor before its first vote.
 const FIRST_SEGMENTS: u64 = 2;
 /// Those, a launch's two markers and its checkpoint.
@@ -47,6 +49,10 @@ pub fn lack_of_room(dir: &Dir) -> io::Result<Option<io::Error>> {
 /// Whether several launches have left a first checkpoint unfinished. Only the next can make room.
 fn has_abandoned_files(dir: &Dir) -> io::Result<bool> {
     Ok(dir.list()?.iter().filter(|name| name.ends_with(STARTING)).count() > 1)
+}
+
+pub fn may_have_log(dir: &Dir) -> bool {
+    dir.list().map_or(true, |names| names.iter().any(|name| name.ends_with(CHECKPOINT)))
 }
 
 /// The bytes that are left on the disk that holds `dir`.

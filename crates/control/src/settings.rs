@@ -73,7 +73,7 @@ pub struct Listening {
     /// The same for [`Instruction::LinkToKeeper`].
     #[serde(default)]
     pub parks: bool,
-    /// The same for [`Instruction::NoKeeper`] or [`Instruction::LeftDirectory`], and a node of release 0.5.
+    /// The same for [`Instruction::NoKeeper`] or any later instruction, and a node of release 0.5.
     #[serde(default)]
     pub awaits_keeper: bool,
 }
@@ -101,10 +101,16 @@ pub enum Instruction {
     LinkToKeeper,
     /// No keeper listens on this machine. It is only passed on.
     NoKeeper,
-    /// The next message carries a directory that an earlier launch left. If the node resumes a member,
-    /// it acks nothing until it has deleted that member's log there.
-    LeftDirectory,
+    /// The seat has left logs in this directory. If the node resumes a member, it acks nothing until it
+    /// has deleted that member's log there. The next message carries a socket, on which each empty
+    /// message gets a [`LeftAnswer`].
+    LeftDirectory(String),
+    /// The host acts on [`WANTS_SECOND`], as one of release 0.5 does not.
+    LaunchesSecond,
 }
+
+/// Why a left directory cannot be opened. If it can, the next message carries it.
+pub type LeftAnswer = Result<(), String>;
 
 /// What a node sends on that socket.
 pub type Notice = [u8; 7];

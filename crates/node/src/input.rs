@@ -1,6 +1,7 @@
 //! What other threads tell the core.
 
 use crate::keeper_link::KeeperLink;
+use crate::log::OldDir;
 use crate::peers::NewLink;
 use std::io;
 use std::sync::Arc;
@@ -70,13 +71,15 @@ pub enum DiskEvent {
         /// The last one, unless it is known to hold no log.
         left: Option<Dir>,
     },
-    /// An earlier launch left this directory.
-    WasLeft(Dir),
+    /// The seat has left this directory, or is about to.
+    WasLeft(OldDir),
 }
 
 /// What the threads that deal with the keeper tell the core. All that is said of one link comes
 /// before the next is offered.
 pub enum KeeperEvent {
+    /// The host would start a second launch for another member that the keeper holds.
+    HostLaunchesSecond,
     Offered,
     Linked(Arc<KeeperLink>),
     Heard(FromKeeper),

@@ -1,6 +1,6 @@
 //! A node's data directory, as its host looks after it.
 
-use crate::left_dirs::LeftDirs;
+use crate::left_dirs::{LeftDir, LeftDirs, Loan};
 use anyhow::{Context, Result};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -68,33 +68,46 @@ pub(crate) struct GivenDir {
     id: FileId,
     /// While it is open, no other directory can get its id.
     dir: Dir,
-    pub left: LeftDirs,
+    /// None once the node has joined. It then deletes each old log by itself, or else does not park.
+    pub left: Option<LeftDirs>,
 }
 
 impl GivenDir {
     pub fn new(path: &Path, dir: &Dir) -> io::Result<Self> {
-        Ok(Self {
-            path: path.into(),
-            id: FileId::of(dir)?,
-            dir: dir.clone(),
-            left: LeftDirs::read(path)?,
-        })
+        let left = Some(LeftDirs::read(dir)?);
+        Ok(Self { path: path.into(), id: FileId::of(dir)?, dir: dir.clone(), left })
     }
 
-    /// The directory that has taken this one's path, if any has. The path then leads there durably.
-    pub fn successor(&self) -> io::Result<Option<(Dir, Self)>> {
+    /// If another directory has taken this one's path, `give` gets that, and any loan of
+    /// this one. The path then leads there durably.
+    pub fn follow(
+        &mut self,
+        give: impl FnOnce(&Dir, Option<Loan>) -> io::Result<()>,
+    ) -> io::Result<()> {
         let dir = Dir::at(&self.path)?;
-        if FileId::of(&dir)? == self.id {
-            return Ok(None);
+        let id = FileId::of(&dir)?;
+        if id == self.id {
+            return Ok(());
         }
         sync_path(&self.path)?;
-        let next = Self { left: self.left.and(&self.dir)?, ..Self::new(&self.path, &dir)? };
-        Ok(Some((dir, next)))
+        let mut loan = None;
+        if let Some(list) = &mut self.left
+            && let Some(left) = LeftDir::of(&self.dir)?
+        {
+            loan = Some(left.clone().lend(Some(self.dir.clone()))?);
+            list.0.push(left);
+            list.write(&dir).ok();
+        }
+        give(&dir, loan)?;
+        (self.id, self.dir) = (id, dir);
+        Ok(())
     }
 
-    /// A node that has joined deletes each old log by itself, or else does not park.
     pub fn record_left(&mut self, has_joined: bool) -> io::Result<()> {
-        if has_joined { self.left.forget(&self.dir) } else { self.left.write(&self.dir) }
+        match self.left.take_if(|_| has_joined) {
+            Some(_) => LeftDirs::forget(&self.dir),
+            None => self.left.iter().try_for_each(|list| list.write(&self.dir)),
+        }
     }
 }
 

@@ -1,61 +1,193 @@
-//! The directories that a seat has left since it last had a node that joined. They may hold a parked
-//! member's log, which the launch that resumes it must delete. So their list outlasts each launch.
+//! The directories with logs that a seat has left since it last had a node that joined. The launch
+//! that resumes a parked member must delete its log in each, so their list outlasts launches.
+//!
+//! The supervisor owns them, and lends a node one only for an attempt at that deletion. One leaves
+//! the list only between two launches, if it is gone from its path or its disk is unmounted.
 
-use anyhow::Context;
+use rustix::buffer::spare_capacity;
+use rustix::fs::{XattrFlags, fgetxattr, fremovexattr, fsetxattr};
+use rustix::io::Errno;
 use std::ffi::OsStr;
-use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
-use tallyguard_enclave::Dir;
+use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
+use std::{fs, thread};
+use tallyguard_control::data_dir::may_have_log;
+use tallyguard_control::settings::{Instruction, LeftAnswer};
+use tallyguard_enclave::{Dir, FileId, channel};
 
-/// In the data directory. Each path in it ends with a zero byte. It needs no sync, since no baton
-/// outlasts a power cut.
+/// In the data directory. It has each path and its mount, both ended by a zero byte. It needs no
+/// sync, since no baton outlasts a power cut.
 const FILE: &str = "left-directories";
+/// An empty directory has the list here, so that the right one can still be renamed over it.
+const ATTRIBUTE: &str = "user.tallyguard.left-directories";
+const MAX_ATTRIBUTE: usize = 64 << 10;
 
 #[derive(Debug, Default, Clone)]
-pub(crate) struct LeftDirs(Vec<u8>);
+pub(crate) struct LeftDirs(pub Vec<LeftDir>);
+
+#[derive(Debug, Clone)]
+pub(crate) struct LeftDir {
+    path: PathBuf,
+    /// As [`mounts`] names it, or empty if that does not.
+    mount: String,
+}
+
+/// What tells a node of a left directory.
+pub(crate) type Loan = (Instruction, UnixStream);
 
 impl LeftDirs {
-    pub fn read(data_dir: &Path) -> io::Result<Self> {
-        match fs::read(data_dir.join(FILE)) {
-            Err(why) if why.kind() == ErrorKind::NotFound => Ok(Self::default()),
-            read => read.map(Self),
+    pub fn read(data_dir: &Dir) -> io::Result<Self> {
+        let (list, mounts, mut left) = (stored_in(data_dir)?, mounts()?, Vec::new());
+        let mut fields = list.split(|&byte| byte == 0);
+        while let Some((path, mount)) = fields.next().zip(fields.next()) {
+            let path = PathBuf::from(OsStr::from_bytes(path));
+            let mount = String::from_utf8_lossy(mount).into_owned();
+            left.extend(match Dir::at(&path) {
+                Err(why) if why.kind() == ErrorKind::NotFound => None,
+                _ if mounts.iter().any(|(_, it)| *it == mount) => Some(LeftDir { path, mount }),
+                // Its disk may have been mounted anew.
+                Ok(dir) => LeftDir::of(&dir)?,
+                Err(why) if why.kind() == ErrorKind::PermissionDenied => None,
+                Err(_) => Some(LeftDir { path, mount }),
+            });
         }
-    }
-
-    /// A path that leads nowhere is of a disk that has been taken out. One that only fails may come back.
-    pub fn open(&self) -> anyhow::Result<Vec<Dir>> {
-        let open = |path| match Dir::at(path) {
-            Err(why) if why.kind() == ErrorKind::NotFound => None,
-            opened => Some(opened.with_context(|| {
-                format!(
-                    "the node has left a log in {path:?}; mend that disk, or unmount it for good \
-                     and remove its mount point"
-                )
-            })),
-        };
-        self.0.split(|&byte| byte == 0).map(OsStr::from_bytes).filter_map(open).collect()
-    }
-
-    pub fn and(&self, dir: &Dir) -> io::Result<Self> {
-        // It may have been renamed since it was opened.
-        let path = fs::read_link(format!("/proc/self/fd/{}", dir.as_fd().as_raw_fd()))?;
-        Ok(Self([&self.0, path.as_os_str().as_bytes(), &[0]].concat()))
+        Ok(Self(left))
     }
 
     pub fn write(&self, dir: &Dir) -> io::Result<()> {
-        if !self.0.is_empty() && Self::read(dir.path())?.0 != self.0 {
-            fs::write(dir.path().join(FILE), &self.0)?;
+        let fields =
+            self.0.iter().flat_map(|it| [it.path.as_os_str().as_bytes(), it.mount.as_bytes()]);
+        let list = Vec::from_iter(fields.flat_map(|field| [field, &[0]])).concat();
+        let set_attribute = || fsetxattr(dir, ATTRIBUTE, &list, XattrFlags::empty());
+        if list.is_empty()
+            || fs::read(dir.path().join(FILE)).is_ok_and(|stored| stored == list)
+            || dir.list()?.is_empty() && set_attribute().is_ok()
+        {
+            return Ok(());
         }
+        fs::write(dir.path().join(FILE), &list)?;
+        fremovexattr(dir, ATTRIBUTE).ok();
         Ok(())
     }
 
-    pub fn forget(&mut self, dir: &Dir) -> io::Result<()> {
-        match std::mem::take(&mut self.0).is_empty() {
-            true => Ok(()),
-            false => dir.remove_if_present(FILE),
+    pub fn forget(dir: &Dir) -> io::Result<()> {
+        if stored_in(dir)?.is_empty() {
+            return Ok(());
         }
+        fremovexattr(dir, ATTRIBUTE).ok();
+        dir.remove_if_present(FILE)
+    }
+}
+
+fn stored_in(dir: &Dir) -> io::Result<Vec<u8>> {
+    match fs::read(dir.path().join(FILE)) {
+        Err(why) if why.kind() == ErrorKind::NotFound => {
+            let mut list = Vec::with_capacity(MAX_ATTRIBUTE);
+            match fgetxattr(dir, ATTRIBUTE, spare_capacity(&mut list)) {
+                Ok(_) | Err(Errno::NODATA | Errno::NOTSUP) => Ok(list),
+                Err(why) => Err(why.into()),
+            }
+        }
+        read => read,
+    }
+}
+
+impl LeftDir {
+    /// None if it has no log.
+    pub fn of(dir: &Dir) -> io::Result<Option<Self>> {
+        // It may have been renamed since it was opened.
+        let path = fs::read_link(format!("/proc/self/fd/{}", dir.as_fd().as_raw_fd()))?;
+        Ok(may_have_log(dir).then_some(Self { path, mount: mount_of(dir)? }))
+    }
+
+    pub fn open(&self) -> io::Result<Dir> {
+        let dir = Dir::at(&self.path)?;
+        if mount_of(&dir)? == self.mount {
+            return Ok(dir);
+        }
+        Err(io::Error::other(match mounts()?.iter().any(|(_, it)| *it == self.mount) {
+            true => format!(
+                "another mount hides it; stop the node, empty the hidden directory, delete \
+                 `{FILE}` from the new one, and start the node"
+            ),
+            false => "its disk is unmounted; if that is for good, restart the node".into(),
+        }))
+    }
+
+    /// The directory is `held` open until the node first asks for it. After that its disk can be
+    /// unmounted, if its path still leads there.
+    pub fn lend(self, mut held: Option<Dir>) -> io::Result<Loan> {
+        let instruction = Instruction::LeftDirectory(self.path.to_string_lossy().into());
+        let (node, its_end) = UnixStream::pair()?;
+        thread::Builder::new().spawn(move || -> io::Result<()> {
+            loop {
+                channel::receive::<(), 0>(&node)?;
+                let lent = held.clone().map_or_else(|| self.open(), Ok);
+                held.take_if(|it| self.open().and_then(FileId::of).ok() == FileId::of(&*it).ok());
+                let answer: LeftAnswer = lent.as_ref().map(drop).map_err(io::Error::to_string);
+                channel::send(&node, &answer, &[])?;
+                lent.iter().try_for_each(|dir| channel::send(&node, &(), &[dir.as_fd()]))?;
+            }
+        })?;
+        Ok((instruction, its_end))
+    }
+}
+
+/// Each mount's id, and then its device, root and mount point, which a service's restart keeps.
+fn mounts() -> io::Result<Vec<(String, String)>> {
+    let parse = |line: &str| {
+        let fields = Vec::from_iter(line.split(' '));
+        Some((fields[0].into(), fields.get(2..5)?.join(" ")))
+    };
+    Ok(String::from_utf8_lossy(&fs::read("/proc/self/mountinfo")?)
+        .lines()
+        .filter_map(parse)
+        .collect())
+}
+
+/// It asks nothing of the disk, which may be dead.
+fn mount_of(dir: &Dir) -> io::Result<String> {
+    let info = fs::read_to_string(format!("/proc/self/fdinfo/{}", dir.as_fd().as_raw_fd()))?;
+    let id = info.lines().find_map(|line| Some(line.strip_prefix("mnt_id:")?.trim()));
+    Ok(mounts()?.into_iter().find(|(it, _)| Some(&**it) == id).unwrap_or_default().1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
+    use std::os::unix::fs::PermissionsExt;
+
+    fn after_a_restart(path: impl Into<PathBuf>, mount: String) -> Vec<LeftDir> {
+        let scratch = tempfile::tempdir().unwrap();
+        let data = Dir::at(&scratch).unwrap();
+        LeftDirs(vec![LeftDir { path: path.into(), mount }]).write(&data).unwrap();
+        LeftDirs::read(&data).unwrap().0
+    }
+
+    #[test]
+    fn an_unmounted_disk_is_forgotten_though_its_mount_point_is_closed() {
+        let point = tempfile::tempdir().unwrap();
+        let set_mode =
+            |mode| fs::set_permissions(&point, fs::Permissions::from_mode(mode)).unwrap();
+        set_mode(0);
+        let obeying_modes = || {
+            let mut rights = capabilities(None).unwrap();
+            rights.effective = CapabilitySet::empty();
+            set_capabilities(None, rights).unwrap();
+            after_a_restart(point.path(), format!("8:16 / {}", point.path().display()))
+        };
+        let left = thread::scope(|scope| scope.spawn(obeying_modes).join());
+        set_mode(0o700);
+        assert!(left.unwrap().is_empty());
+    }
+
+    #[test]
+    fn a_directory_that_a_mount_hides_is_not_taken_for_that_mount() {
+        let left = after_a_restart("/proc", mount_of(&Dir::at("/").unwrap()).unwrap());
+        assert!(left[0].open().unwrap_err().to_string().contains("another mount hides it"));
     }
 }

@@ -19,7 +19,7 @@ use tallyguard_control::admin_client::ask;
 use tallyguard_control::settings::{
     Addresses, Instruction, JOINED, Listening, Notice, Settings, StartMode, WANTS_SECOND,
 };
-use tallyguard_enclave::{Dir, channel};
+use tallyguard_enclave::channel;
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::files::config::{Address, Name};
 use tallyguard_ops::files::document::Document;
@@ -77,6 +77,8 @@ pub struct NodeProcess {
     pub(crate) keeper: KeeperSockets,
     /// A copy of the link that the node was last given, to see it close. None for release 0.4.
     keeper_link: Option<Mutex<Option<UnixStream>>>,
+    /// As in [`Listening`].
+    awaits_keeper: bool,
 }
 
 /// What a node was launched with, which the files may since have changed from.
@@ -137,7 +139,7 @@ impl NodeJob {
             StartMode::Recover(old) => (None, Some(old.id())),
             StartMode::Found => (None, None),
         };
-        let left = if joins.is_some() { given.left.open()? } else { Vec::new() };
+        let left = given.left.clone().filter(|_| joins.is_some()).unwrap_or_default();
         let given = Mutex::new(given);
         let current = joins.or_else(|| cell.charter().ok().map(|charter| charter.id()));
         let settings = settings.to_json();
@@ -163,10 +165,23 @@ impl NodeJob {
         let launched = Launched { manifest, current, joins };
         let names = learns_addresses.then(|| Mutex::new(names));
         let keeper_link = parks.then(Mutex::default);
-        let process =
-            NodeProcess { enclave, listening, stdin, launched, given, names, keeper, keeper_link };
+        let process = NodeProcess {
+            enclave,
+            listening,
+            stdin,
+            launched,
+            given,
+            names,
+            keeper,
+            keeper_link,
+            awaits_keeper,
+        };
         if awaits_keeper {
-            process.tell_left_dirs(&left)?;
+            process.send(Instruction::LaunchesSecond)?;
+            for dir in left.0 {
+                let (instruction, socket) = dir.clone().lend(dir.open().ok())?;
+                process.hand_over(instruction, socket)?;
+            }
         }
         let linked = process.link_to_keeper();
         if awaits_keeper
@@ -302,26 +317,23 @@ impl NodeProcess {
         let mut link = link.lock().expect("no holder of the lock panics");
         if link.as_ref().is_none_or(channel::has_hung_up) {
             let (socket, _sending) = (link.insert(self.keeper.link()?), self.given());
-            channel::send(&self.stdin, &Instruction::LinkToKeeper, &[])?;
-            channel::send(&self.stdin, &(), &[socket.as_fd()])?;
+            self.hand_over(Instruction::LinkToKeeper, &*socket)?;
         }
         Ok(())
     }
 
-    fn tell_left_dirs(&self, left: &[Dir]) -> io::Result<()> {
-        left.iter().try_for_each(|dir| {
-            channel::send(&self.stdin, &Instruction::LeftDirectory, &[])?;
-            channel::send(&self.stdin, &(), &[dir.as_fd()])
+    fn follow_data_dir(&self) -> io::Result<()> {
+        self.given().follow(|dir, loan| {
+            if let Some((instruction, socket)) = loan.filter(|_| self.awaits_keeper) {
+                self.hand_over(instruction, socket)?;
+            }
+            self.hand_over(Instruction::ChangeDirectory, dir)
         })
     }
 
-    fn follow_data_dir(&self) -> io::Result<()> {
-        let mut given = self.given();
-        let Some((dir, next)) = given.successor()? else { return Ok(()) };
-        channel::send(&self.stdin, &Instruction::ChangeDirectory, &[])?;
-        channel::send(&self.stdin, &(), &[dir.as_fd()])?;
-        *given = next;
-        Ok(())
+    fn hand_over(&self, instruction: Instruction, file: impl AsFd) -> io::Result<()> {
+        channel::send(&self.stdin, &instruction, &[])?;
+        channel::send(&self.stdin, &(), &[file.as_fd()])
     }
 
     fn given(&self) -> MutexGuard<'_, GivenDir> {

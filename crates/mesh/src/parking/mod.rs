@@ -16,6 +16,7 @@ mod keeper;
 mod known_rules;
 mod outbox;
 mod resumer;
+mod seating;
 mod speakers;
 
 pub(crate) use adoption::Adoption;

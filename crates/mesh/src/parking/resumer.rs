@@ -9,8 +9,9 @@
 //! In a change of voters a seat may have two, and the cell may need both. A launch is never two
 //! members, so the one that runs has its host start a *second launch*, which resumes the other.
 
+use super::seating::{is_final, runs, seating};
 use crate::log::ResumableLog;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallyguard_protocol::ids::{Hash, MemberId};
 use tallyguard_protocol::parking::{Baton, Parked, Presence, RollTally};
@@ -67,6 +68,7 @@ pub(crate) struct Resumer {
     phase: ResumerPhase,
     /// Each log that was not its baton's, and when to read it again.
     unreadable: Vec<(Parked, Duration)>,
+    pub host_launches_second: bool,
     ask_host_at: Duration,
 }
 
@@ -102,7 +104,11 @@ impl Resumer {
     }
 
     pub fn start_afresh(&mut self) {
-        *self = Self { roll_number: self.roll_number + 1, ..Self::default() };
+        *self = Self {
+            roll_number: self.roll_number + 1,
+            host_launches_second: self.host_launches_second,
+            ..Self::default()
+        };
     }
 
     fn ask_now(&mut self) {
@@ -203,7 +209,8 @@ impl Resumer {
             tally.filter(|it| !majority_runs(it)).map(|_| self.short_since.unwrap_or(now));
         let tally = tally.filter(|_| matches!(self.phase, ResumerPhase::Calling))?;
         let is_readable = |parked: &Parked| self.unreadable.iter().all(|(it, _)| it != parked);
-        let parked = best_batons(tally).into_iter().rfind(is_readable)?;
+        let seated = (!self.host_launches_second).then(|| seating(tally));
+        let parked = best_batons(tally, seated.as_ref()).into_iter().rfind(is_readable)?;
         let RollTally { rules, answers, .. } = tally;
         let is_needed = rules.votes(parked.member)
             && !rules.has_majority(|voter| answers.get(&voter) != Some(&Presence::Parked));
@@ -212,11 +219,21 @@ impl Resumer {
         match standing {
             _ if !is_needed && !has_waited => None,
             Standing::LacksRoom => None,
+            // It must choose as the other seats do, who may have more answers by now.
+            Standing::Stranger
+                if !has_waited && seated.as_ref().is_some_and(BTreeSet::is_empty) =>
+            {
+                None
+            }
             Standing::Stranger | Standing::Second => {
                 self.phase = ResumerPhase::Reading(parked);
                 Some(ResumerStep::ReadLog(parked))
             }
             Standing::Member(_) if !rules.votes(parked.member) => None,
+            Standing::Member(me) if rules.votes(me) && seated.is_some() => {
+                let is_better = seated?.contains(&parked.member) && !majority_runs(tally);
+                (is_better && (has_waited || is_final(tally))).then_some(ResumerStep::MakeWay)
+            }
             Standing::Member(me) if rules.votes(me) => (now >= self.ask_host_at).then(|| {
                 self.ask_host_at = now + RETRY;
                 ResumerStep::LaunchSecond
@@ -233,8 +250,8 @@ impl Resumer {
     }
 }
 
-fn majority_runs(RollTally { rules, answers, .. }: &RollTally) -> bool {
-    rules.has_majority(|voter| answers.get(&voter).is_some_and(|&it| it != Presence::Parked))
+fn majority_runs(tally: &RollTally) -> bool {
+    tally.rules.has_majority(|voter| runs(tally, voter))
 }
 
 fn majority_works(RollTally { rules, answers, .. }: &RollTally) -> bool {
@@ -243,12 +260,18 @@ fn majority_works(RollTally { rules, answers, .. }: &RollTally) -> bool {
 
 /// The batons worth taking, the best last. One with no vote in the newest rules is a last resort:
 /// the members that resume may have logs that still need it.
-fn best_batons(RollTally { rules, batons, .. }: &RollTally) -> Vec<Parked> {
+fn best_batons(
+    RollTally { rules, batons, .. }: &RollTally,
+    seated: Option<&BTreeSet<MemberId>>,
+) -> Vec<Parked> {
     let has_a_voter = batons.iter().any(|(it, _)| rules.votes(it.member));
     let allowed = batons.iter().filter(|(_, verdict)| verdict.is_ok()).map(|&(parked, _)| parked);
     let mut best = Vec::from_iter(allowed.filter(|it| rules.votes(it.member) || !has_a_voter));
     // The voter that stays gets the seat's ports.
     let staying = || rules.voter_sets.first().into_iter().flatten();
-    best.sort_by_key(|it| staying().any(|voter| voter.member == it.member));
+    best.sort_by_key(|it| match seated {
+        Some(seated) => seated.contains(&it.member),
+        None => staying().any(|voter| voter.member == it.member),
+    });
     best
 }

@@ -2,7 +2,7 @@
 
 use super::room;
 use crate::input::{DiskEvent, Input};
-use crate::log::{LogFileKind, LogFileName, SeatMarker};
+use crate::log::{LogFileName, SeatMarker};
 use crate::mailbox::Mailbox;
 use crate::monitor::Metrics;
 use crate::threads::spawn;
@@ -113,9 +113,7 @@ impl Caretaker {
         self.lock._held = (self.lock.take)(dir)?;
         let old = std::mem::replace(&mut self.dir, dir.clone());
         self.offered = None;
-        let has_no_log = LogFileName::list(&old)
-            .is_ok_and(|files| files.iter().all(|it| it.kind != LogFileKind::Checkpoint));
-        let (to, left) = (self.dir.clone(), (!has_no_log).then_some(old));
+        let (to, left) = (self.dir.clone(), Some(old).filter(data_dir::may_have_log));
         self.core.post(Input::Disk(DiskEvent::Moved { to, left }));
         Ok(())
     }

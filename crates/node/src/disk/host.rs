@@ -1,7 +1,8 @@
 //! The socket on standard input, over which the host has its say in the disk, addresses and the keeper.
 
 use super::caretaker::Chore;
-use crate::input::{DiskEvent, Input};
+use crate::input::{DiskEvent, Input, KeeperEvent};
+use crate::log::OldDir;
 use crate::mailbox::Mailbox;
 use crate::parking::KeeperListener;
 use crate::threads::spawn;
@@ -53,12 +54,14 @@ fn follow(
                 keeper.turn_to(None);
                 continue;
             }
-            (Instruction::LeftDirectory, []) => {
-                let ((), [dir]) = channel::receive(io::stdin())?;
-                match Dir::from_fd(dir) {
-                    Ok(dir) => core.post(Input::Disk(DiskEvent::WasLeft(dir))),
-                    Err(why) => tracing::error!(%why, "cannot open an old data directory"),
-                }
+            (Instruction::LaunchesSecond, []) => {
+                core.post(Input::Keeper(Box::new(KeeperEvent::HostLaunchesSecond)));
+                continue;
+            }
+            (Instruction::LeftDirectory(path), []) => {
+                let ((), [host]) = channel::receive(io::stdin())?;
+                let dir = OldDir::Lent { path: path.into(), host: host.into() };
+                core.post(Input::Disk(DiskEvent::WasLeft(dir)));
                 continue;
             }
             (Instruction::ChangeDirectory | Instruction::ChangeDirectoryOf0_4, []) => {}

@@ -9,7 +9,7 @@ pub use host::tell_host;
 
 use crate::input::{DiskEvent, Input};
 use crate::log::{
-    CellLabel, EndSealer, LogEvent, LogHandle, LogJob, LogKeys, OldLogStays, SeatMarker,
+    CellLabel, EndSealer, LogEvent, LogHandle, LogJob, LogKeys, OldDir, OldLogStays, SeatMarker,
 };
 use crate::mailbox::Mailbox;
 use crate::monitor::Metrics;
@@ -50,7 +50,7 @@ pub struct NodeDisk {
     /// Where a parked member's log was last read, until this launch has a log.
     parked_in: Option<Dir>,
     /// The directories that it has left by then, which may hold that log too.
-    left: Vec<Dir>,
+    left: Vec<OldDir>,
     marker: SeatMarker,
     member: MemberId,
     /// Until the log's thread takes it.
@@ -178,10 +178,9 @@ impl NodeDisk {
         let (note, check) = (log.note().clone(), Arc::new(log.checker()));
         let left = std::mem::take(&mut self.left);
         if let Some((parked, dir)) = inherited {
-            let is_left = |dir: &Dir| FileId::of(dir).ok() != FileId::of(&self.dir).ok();
             note.inherit(parked.log, dir.clone());
-            left.into_iter().filter(is_left).for_each(|dir| log.void_copy_in(dir));
-            if is_left(&dir) {
+            left.into_iter().for_each(|dir| log.void_copy_in(dir));
+            if FileId::of(&dir).ok() != FileId::of(&self.dir).ok() {
                 log.move_to(self.dir.clone());
             }
         }
@@ -278,7 +277,10 @@ impl NodeDisk {
             DiskEvent::Working => self.failure = None,
             DiskEvent::WasLeft(dir) => self.left.extend(self.log.is_none().then_some(dir)),
             DiskEvent::Moved { to: dir, left } => {
-                self.left.extend(left.filter(|_| self.log.is_none()));
+                // A supervisor of release 0.5 lends none.
+                if self.log.is_none() && self.left.iter().all(|it| matches!(it, OldDir::Held(_))) {
+                    self.left.extend(left.map(OldDir::Held));
+                }
                 self.log.iter().for_each(|(log, _)| log.move_to(dir.clone()));
                 (self.dir, self.is_moving) = (dir, true);
             }

@@ -7,42 +7,63 @@
 use super::blocks::sync_names;
 use super::names::{LogFileKind, LogFileName};
 use crate::threads::spawn;
-use std::fmt;
 use std::io::{self, ErrorKind};
-use std::path::PathBuf;
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
-use tallyguard_enclave::Dir;
+use tallyguard_control::settings::LeftAnswer;
+use tallyguard_enclave::{Dir, channel};
 
 /// The old disk may hang, so the log's thread waits for it no longer than this at a time.
 const PATIENCE: Duration = Duration::from_secs(1);
 
-#[derive(Debug)]
+#[derive(Debug, thiserror::Error)]
+#[error("the old log in {dir:?} cannot be deleted ({why}), and a reboot could bring it back")]
 pub struct OldLogStays {
     dir: PathBuf,
     why: io::Error,
 }
 
-impl fmt::Display for OldLogStays {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { dir, why } = self;
-        write!(
-            f,
-            "the old log in {dir:?} cannot be deleted ({why}), and a reboot could bring it back"
-        )
+pub enum OldDir {
+    Held(Dir),
+    /// The host lends it for each attempt, so that a disk which refuses them can be unmounted.
+    Lent {
+        path: PathBuf,
+        host: UnixStream,
+    },
+}
+
+impl OldDir {
+    fn path(&self) -> &Path {
+        match self {
+            Self::Held(dir) => dir.path(),
+            Self::Lent { path, .. } => path,
+        }
+    }
+
+    fn open(&self) -> io::Result<Dir> {
+        let host = match self {
+            Self::Held(dir) => return Ok(dir.clone()),
+            Self::Lent { host, .. } => host,
+        };
+        channel::send(host, &(), &[])?;
+        let (answer, []): (LeftAnswer, _) = channel::receive(host)?;
+        answer.map_err(io::Error::other)?;
+        let ((), [dir]) = channel::receive(host)?;
+        Dir::from_fd(dir)
     }
 }
 
-impl std::error::Error for OldLogStays {}
-
 pub struct LeftLog {
-    dir: Dir,
+    dir: Arc<OldDir>,
     attempt: Option<Receiver<io::Result<()>>>,
 }
 
 impl LeftLog {
-    pub fn new(dir: Dir) -> Self {
-        Self { dir, attempt: None }
+    pub fn new(dir: OldDir) -> Self {
+        Self { dir: Arc::new(dir), attempt: None }
     }
 
     /// Call once the checkpoint `newest` is durable. It fails if the log may not yet go on.
@@ -61,7 +82,7 @@ impl LeftLog {
     fn start(&self, newest: LogFileName) -> io::Result<Receiver<io::Result<()>>> {
         let (dir, (finish, attempt)) = (self.dir.clone(), channel());
         spawn("old log", move || {
-            let outcome = match remove_checkpoints_before(&dir, newest) {
+            let outcome = match dir.open().and_then(|dir| remove_checkpoints_before(&dir, newest)) {
                 // The directory itself has been deleted.
                 Err(why) if why.kind() == ErrorKind::NotFound => Ok(()),
                 outcome => outcome,

@@ -63,7 +63,7 @@ impl LogFileKind {
     fn extension(self) -> &'static str {
         match self {
             Self::Segment => "log",
-            Self::Checkpoint => "checkpoint",
+            Self::Checkpoint => tallyguard_control::data_dir::CHECKPOINT,
             Self::Owner => "owner",
             Self::Records => "records",
             Self::Starting => STARTING,

@@ -6,7 +6,7 @@ use super::Loggable;
 use super::abandoned::remove_abandoned;
 use super::blocks::BLOCK;
 use super::format::{Layout, LogKeys};
-use super::left_behind::LeftLog;
+use super::left_behind::{LeftLog, OldDir};
 use super::markers::SeatMarker;
 use super::names::LogFileName;
 use super::note::LogNote;
@@ -50,7 +50,7 @@ enum LogMessage<R> {
     UseBlocks,
     Jobs(Vec<LogJob<R>>),
     MoveTo(Dir),
-    VoidCopy(Dir),
+    VoidCopy(OldDir),
     /// The sender is dropped once the note has the result.
     Check(Sender<()>),
 }
@@ -131,7 +131,7 @@ impl<R: Loggable> LogHandle<R> {
 
     /// Call before the first job. No vote comes until the log in `dir` is void. The node may park
     /// meanwhile, since the next launch then finds no more than this one found.
-    pub fn void_copy_in(&self, dir: Dir) {
+    pub fn void_copy_in(&self, dir: OldDir) {
         self.send(LogMessage::VoidCopy(dir));
     }
 
@@ -304,7 +304,7 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
     fn move_to(&mut self, dir: Dir) {
         let left = std::mem::replace(&mut self.dir, dir);
         if self.unused.has_begun() {
-            self.left.push(LeftLog::new(left));
+            self.left.push(LeftLog::new(OldDir::Held(left)));
             self.note.set_between_disks(true);
         }
         self.pause = FIRST_PAUSE;

@@ -165,7 +165,6 @@ fn a_waiting_launch_does_not_take_a_new_and_empty_disk_for_the_parked_members() 
     change_to_an_empty_disk(node, &old);
     nodes[1].start().unwrap();
     await_logged(node, "this disk lacks its log");
-    fs::rename(&node.data_dir, mesh.scratch("empty")).unwrap();
     fs::rename(&old, &node.data_dir).unwrap();
     mesh.kv("a", &mesh.scratch("a")).booted().put("key", "value");
 }
@@ -206,7 +205,6 @@ fn copy_in(old: &Path, node: &LocalNode) {
 }
 
 fn restart_on_its_new_disk(node: &LocalNode) {
-    eventually("it has the new disk", || lists_left_disks(node).then_some(()));
     node.stop().unwrap();
     node.start().unwrap();
 }
@@ -237,16 +235,20 @@ fn so_does_a_later_launch_on_that_copy() {
 }
 
 #[test]
-fn no_launch_starts_while_that_disk_gives_errors() {
+fn no_launch_acks_while_that_disk_gives_errors() {
     let mesh = three_that_stay_down();
     let old = give_a_waiting_launch_a_copy(&mesh, restart_on_its_new_disk);
-    let node = &mesh.local.nodes()[0];
-    node.stop().unwrap();
-    fs::remove_dir_all(&old).unwrap();
+    let (nodes, away) = (mesh.local.nodes(), mesh.scratch("away"));
+    nodes[0].stop().unwrap();
+    fs::rename(&old, &away).unwrap();
     symlink(&old, &old).unwrap();
-    assert!(node.start().unwrap_err().to_string().contains("unmount it for good"));
+    nodes[..2].iter().for_each(|node| node.start().unwrap());
+    eventually("its old log stays", || has_fault(&nodes[0], DiskFault::OldLog).then_some(()));
     fs::remove_file(&old).unwrap();
-    node.start().unwrap();
+    assert_eq!(run(&mut mesh.command(&["volume", "inspect", "a", "--timeout=2"])).code, Some(3));
+    fs::rename(&away, &old).unwrap();
+    mesh.kv("a", &mesh.scratch("a")).booted().put("key", "value");
+    assert_eq!(file_in(&old, LogFileKind::Checkpoint), None);
 }
 
 #[test]
@@ -261,6 +263,15 @@ fn one_that_cannot_delete_that_log_acks_nothing_until_it_is_restarted_without_th
         eventually("the way out is named", || {
             run(&mut mesh.command(&["status", "--timeout=2"])).stdout.find("will resume again")
         });
+        eventually("that disk could be unmounted", || {
+            let pids = [nodes[0].pid().unwrap(), std::process::id()].into_iter();
+            let files = pids.flat_map(|pid| fs::read_dir(format!("/proc/{pid}/fd")).unwrap());
+            files
+                .flatten()
+                .flat_map(|it| fs::read_link(it.path()))
+                .all(|it| it != old)
+                .then_some(())
+        });
         nodes[0].stop().unwrap();
     }
     fs::rename(&old, &gone).unwrap();
@@ -268,6 +279,24 @@ fn one_that_cannot_delete_that_log_acks_nothing_until_it_is_restarted_without_th
     load.progress(20);
     fs::set_permissions(&gone, Permissions::from_mode(0o755)).unwrap();
     assert_kept(&mesh, &load.stop_unharmed());
+}
+
+#[test]
+#[should_panic(expected = "it waits for its old log to go")]
+fn known_issue_a_waiting_launch_serves_on_a_copy_though_the_old_disk_stays_read_only() {
+    let mesh = three_that_stay_down();
+    mesh.kv("a", &mesh.scratch("a")).booted().put("key", "value");
+    let (nodes, old) = (mesh.local.nodes(), give_a_waiting_launch_a_copy(&mesh, |_| {}));
+    fs::set_permissions(&old, Permissions::from_mode(0o555)).unwrap();
+    nodes[1].start().unwrap();
+    let serves = eventually("it serves, or says why not", || {
+        let waits = has_fault(&nodes[0], DiskFault::OldLog);
+        let serves =
+            run(&mut mesh.command(&["volume", "inspect", "a", "--timeout=2"])).code == Some(0);
+        (serves || waits).then_some(serves)
+    });
+    fs::set_permissions(&old, Permissions::from_mode(0o755)).unwrap();
+    assert!(serves, "it waits for its old log to go");
 }
 
 #[test]

@@ -127,8 +127,7 @@ fn explain_disk(node: &NodeStatus) -> Option<String> {
     node.disk.map(|fault| match fault {
         DiskFault::OldLog if would_park => {
             "it cannot delete its log from the data directory that it left before it resumed (make \
-             that writable, or stop the node, unmount that disk for good, and start \
-             the node, which will resume again)"
+             that writable, or unmount that disk for good and restart the node, which will resume again)"
                 .into()
         }
         _ => fault.to_string(),
@@ -146,7 +145,7 @@ fn why_still_parked(parking: ParkingStatus, node: &NodeStatus) -> String {
         None if node.view.is_some() => {
             "runs one member, and needs a second launch for the other. If this lasts, see the node's \
              log: either its disk lacks the log of that member (copy the old files in), or \
-             `tallyguard node` cannot start that launch, as before release 0.6"
+             `tallyguard node` cannot start that launch"
                 .into()
         }
         None => "is resuming".into(),
