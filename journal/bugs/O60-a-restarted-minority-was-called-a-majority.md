@@ -18,4 +18,6 @@ it says to start those nodes or check the firewall, and to ask again.
 **Second fix.** Nodes with no state cannot know who votes, so no count of them will do. `status` now names a recovery only when it says `CLOSED`: too few seats are left to serve, even if every one that refuses does.
 The test is `restarted_nodes_call_for_a_recovery_only_if_the_refusing_seats_could_not_serve`, which replaces one that asserted the old answer.
 
-**Cost.** This takes back part of [F81](F81-status-misses-a-restarted-majority.md). Beside two stopped nodes, `status` says to start them and ask again, and only then that a majority has restarted.
+**That took too much.** It undid part of [F81](F81-status-misses-a-restarted-majority.md), against P187. `status` again says that a majority has restarted if no node runs where the connection is refused, but
+names no recovery until it says `CLOSED`. The field `condition` is `majority_restarted` if those seats are too few to be a majority of the defined voters, or a node with state says so. Otherwise a firewall
+could give the very same answers, and it stays `no_majority`.

@@ -122,6 +122,7 @@ impl<'a> Reconciler<'a> {
         let will_do = |&voter: &MemberId| {
             consensus.longest_wait_for_disk(self.now) > WORSE_THAN_SLOW
                 || self.links.sync_time_of(voter) < STALLS_AT_TIMES
+                || Bug::HandoverIgnoresSlowSyncs.is_planted()
                 || Bug::HandoverIgnoresDisks.is_planted()
         };
         let voters = self.state.membership.voters.iter().copied().filter(will_do);

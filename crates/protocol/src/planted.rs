@@ -93,6 +93,7 @@ pub enum Bug {
     TimeoutsIgnoreTheRoundTrip,
     SparesGoBySeat,
     HandoverIgnoresDisks,
+    HandoverIgnoresSlowSyncs,
     OnlyWorkstationsKeepRecords,
     FloorsFollowOpening,
     LocalFileCountsAsRecorded,

@@ -321,20 +321,29 @@ fn known_issue_a_boot_after_the_leaders_death_succeeds_on_very_slow_disks() {
     [100, 2000].into_iter().for_each(|sync| boot_after_the_leaders_death(ms(sync), true));
 }
 
+fn elections_among_slow_disks(sync: Duration, seed: u64) -> u64 {
+    let mut world = slow_cell(sync, seed).unwrap();
+    let term = |world: &World| world.nodes[0].status().expect("it runs").term;
+    let before = term(&world);
+    world.run_for(CALM_TIMEOUT).unwrap();
+    term(&world) - before
+}
+
 #[test]
-fn a_leader_keeps_its_place_among_disks_that_all_stall_at_times() -> Checked {
-    let elections = |seed| -> Checked<u64> {
-        let mut world = slow_cell(ms(450), seed)?;
-        let term = |world: &World| world.nodes[0].status().expect("it runs").term;
-        let before = term(&world);
-        world.run_for(CALM_TIMEOUT)?;
-        Ok(term(&world) - before)
-    };
+fn a_leader_keeps_its_place_among_disks_that_all_stall_at_times() {
     for seed in 0..4 {
-        assert!(elections(seed)? <= 1, "seed {seed}");
-        assert!(Bug::HandoverIgnoresDisks.plant(|| elections(seed))? > 1, "seed {seed}");
+        let elections = || elections_among_slow_disks(ms(450), seed);
+        assert!(elections() <= 1, "seed {seed}");
+        assert!(Bug::HandoverIgnoresDisks.plant(elections) > 1, "seed {seed}");
     }
-    Ok(())
+}
+
+/// A disk that is as slow as the leader's now and then wins a trial.
+#[test]
+fn a_leader_passes_over_voters_whose_syncs_are_slow() {
+    let has_elections = |seed| elections_among_slow_disks(ms(800), seed) > 0;
+    assert!(!(0..8).any(has_elections));
+    assert!(Bug::HandoverIgnoresSlowSyncs.plant(|| (0..24).any(has_elections)));
 }
 
 #[test]

@@ -96,6 +96,7 @@ pub(super) struct SeatReports {
     /// How many nodes of this identity have restarted, or say that most have.
     restarted: usize,
     voters: VoterCount,
+    defined_voters: usize,
     /// How many survivors the parked voters would not count.
     replaced: usize,
     /// Some node says that the running and parked voters are a majority.
@@ -125,6 +126,7 @@ impl SeatReports {
             restarted: probes.iter().filter(has_restarted).count(),
             unlisted: UnlistedSeats::shown_by(cell, id, nodes()),
             voters: VoterCount::of(cell, nodes()),
+            defined_voters: cell.rules().map_or(VOTER_COUNTS[0], |rules| rules.voters).into(),
             is_said_to_resume: nodes().any(|node| node.parking.is_some_and(|it| it.can_resume)),
             is_founded: id.is_some(),
             has_another_identity: nodes().any(|node| node.cell.is_some() && node.cell != id),
@@ -157,6 +159,20 @@ impl SeatReports {
         self.possible_members() + self.count(&[Refuses]) < LEAST_MAJORITY
     }
 
+    /// It holds if no node runs where the connection is refused.
+    fn may_have_restarted(&self) -> bool {
+        let are_most = 2 * self.restarted > self.defined_voters || self.count(&[Survivor]) > 0;
+        self.possible_members() < LEAST_MAJORITY
+            && self.restarted >= LEAST_MAJORITY
+            && (are_most || self.none_can_serve())
+    }
+
+    /// A firewall also refuses, and those that have restarted may be spares.
+    fn may_hide_a_majority(&self) -> bool {
+        let unseen = self.possible_members() + self.count(&[Refuses]);
+        2 * unseen > self.defined_voters && self.count(&[Survivor]) == 0
+    }
+
     pub fn claim_a_majority(&self) -> bool {
         self.count(&[HasAMajority, WaitsForDisks]) > 0
     }
@@ -172,8 +188,7 @@ impl SeatReports {
 
     pub fn condition(&self) -> Condition {
         let is_lost = self.possible_members() < LEAST_MAJORITY;
-        // A firewall also refuses, and those that have restarted may be spares.
-        let has_restarted = self.restarted >= LEAST_MAJORITY && self.none_can_serve();
+        let has_restarted = self.may_have_restarted() && !self.may_hide_a_majority();
         if self.is_opening() {
             Condition::AwaitingActivation
         } else if is_lost && self.count(&[Halted]) > 0 {
@@ -211,6 +226,11 @@ impl SeatReports {
             (_, Condition::AwaitingActivation | Condition::DisksStalled) => condition.to_string(),
             _ if self.count(&[Silent, Refuses]) == listed.len() => "no node answers".into(),
             _ if !self.is_founded => "this mesh directory has no charter for it".into(),
+            _ if self.may_have_restarted() => format!(
+                "{proviso}, and no node runs where the connection is refused, a majority of its \
+                 voters has restarted. Stop no node yet. Where the connection is refused, start the \
+                 node or check the firewall, and ask again"
+            ),
             _ if self.count(&[Refuses]) > 0 => {
                 "no majority has signed an answer. It may serve or resume, so stop no node. Where \
                  the connection is refused, start the node or check the firewall, and ask again"
