@@ -29,8 +29,7 @@ fn open(mesh: &MemoryMesh, dir: &Path, after_first_sync: impl FnOnce() + Send + 
             done.finish(reply);
         }
     });
-    let mut options = Options::default();
-    options.timeout = std::time::Duration::from_secs(300);
+    let options = Options { timeout: std::time::Duration::from_secs(300), ..Options::default() };
     Volume::open(mesh.launch("v"), InterruptedDisk(submit), mesh.link(), options).unwrap()
 }
 
