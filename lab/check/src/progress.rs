@@ -2,19 +2,23 @@
 //! when the recorder says that the run ended with none left.
 
 use crate::report::{Findings, Kind};
-use crate::volume::{Reign, Span, Volume};
+use crate::volume::{Instance, Reign, Span, Volume};
 
 pub fn check(volume: &Volume, reigns: &[Reign], findings: &mut Findings) {
     if let Some(last) = volume.left_down() {
         findings.add(Kind::Unbootable, last.line, "the volume's last boot failed");
     }
-    let mut next_boot = u64::MAX;
+    let (mut next_boot, mut next_write) = (u64::MAX, u64::MAX);
     for reign in reigns.iter().rev() {
         if let Some(fenced) = reign.instance.fenced.filter(|fenced| fenced.end < next_boot) {
             // A boot that failed may have claimed all the same, but not from an owner that came later.
             let overlaps = |boot: &Span| !boot.precedes(&reign.boot.span) && !fenced.precedes(boot);
             let mut rivals =
                 volume.instances.iter().filter(|(_, it)| it.failed_boots.iter().any(overlaps));
+            // A disk that was sound at its claim is refused too, once a later owner has written.
+            let had_no_right = |it: &Instance| {
+                it.had_a_bad_disk && it.failed_boots.iter().all(|boot| boot.end < next_write)
+            };
             let told = format!("instance {:?} was fenced", reign.name);
             match rivals.clone().next() {
                 None => findings.add(
@@ -22,7 +26,7 @@ pub fn check(volume: &Volume, reigns: &[Reign], findings: &mut Findings) {
                     fenced.line,
                     told + " before any rival began",
                 ),
-                Some((name, _)) if rivals.all(|(_, it)| it.had_a_bad_disk) => {
+                Some((name, _)) if rivals.all(|(_, it)| had_no_right(it)) => {
                     let message =
                         format!("{told}, though each rival's disk was refused, as {name:?}'s was");
                     findings.add(Kind::FencedByARefusedBoot, fenced.line, message);
@@ -31,5 +35,7 @@ pub fn check(volume: &Volume, reigns: &[Reign], findings: &mut Findings) {
             }
         }
         next_boot = next_boot.min(reign.boot.span.start);
+        next_write =
+            reign.instance.writes.iter().map(|it| it.span.start).fold(next_write, u64::min);
     }
 }
