@@ -218,16 +218,35 @@ fn an_unprotected_program_is_broken_though_it_starts_slowly() {
     assert_eq!(verdict_on_plain_program("rollback", &greets_first, true), "broken");
 }
 
-/// The rehearsal's launches and the first twin draw one lot, and the other launches another.
+/// Each volume tosses a coin, which is part of every answer. Both arguments may use the number `n`
+/// of the launch. The rehearsal has three, and each volume that is crashed has two.
+fn verdict_on_a_crash_with_a_coin(state: &str, is_heads: &str) -> Value {
+    let start = format!(
+        r#"
+coin, launches = Path("coin"), latest.with_name("launches")
+launches.open("a").write(".")
+n = len(launches.read_text())
+state = {state}
+if not coin.exists(): coin.write_text(str({is_heads}))
+plain_print = print
+def print(*words, flush): plain_print(*words, coin.read_text(), flush=True)"#
+    );
+    verdict_on_plain_program("crash", &start, false)
+}
+
 #[test]
 fn a_program_whose_state_includes_chance_is_not_broken_by_that() {
-    let start = r#"
-state, lot, launches = stored, Path("lot"), latest.with_name("launches")
-launches.open("a").write(".")
-if not lot.exists(): lot.write_text(str(len(launches.read_text()) in (1, 2, 3, 6)))
-plain_print = print
-def print(*words, flush): plain_print(*words, lot.read_text(), flush=True)"#;
-    assert_eq!(verdict_on_plain_program("crash", start, false), "held");
+    assert_eq!(verdict_on_a_crash_with_a_coin("stored", "n in (1, 2, 3, 6)"), "held");
+}
+
+#[test]
+fn nor_is_one_whose_rare_outcome_at_first_falls_only_on_crashed_volumes() {
+    assert_eq!(verdict_on_a_crash_with_a_coin("stored", "n in (4, 40, 42)"), "held");
+}
+
+#[test]
+fn a_program_that_only_some_crashes_garble_is_broken() {
+    assert_eq!(verdict_on_a_crash_with_a_coin("stored * (1 + (n % 4 > 0))", "False"), "broken");
 }
 
 /// Each volume draws a lot, which is part of every answer. `first` runs before each answer.

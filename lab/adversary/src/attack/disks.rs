@@ -8,24 +8,26 @@ use anyhow::{Result, bail};
 use tallyguard_protocol::ids::Hash;
 
 pub fn crash(trial: &mut Trial) -> Result<String> {
-    let owner = trial.begin()?;
-    let write = trial.next_write();
-    trial.demand(&owner, &write)?;
-    // No probe comes between the ack and the kill, since it could flush a write that was lazy.
-    let successor = trial.await_boot(trial.guest.launch(&owner.kill()?)?)?;
-    trial.learn_acked(&successor)?;
-    let found = std::mem::take(&mut trial.states).pop().expect("it has just learnt one");
-    if trial.rehearsed.blank.as_ref() == Some(&found) {
-        return broken(format!("it came back as if it had never been written to: {found}"));
-    }
-    let expected = trial.rehearsed.after_two_writes.clone();
-    if found != expected {
-        if two_writes_always_lead_to(&expected, trial)? {
-            return broken(format!("it came back with {found}, and its writes lead to {expected}"));
-        }
+    let found = state_after_a_crash(&trial.guest.clone(), trial)?;
+    if found != trial.rehearsed.after_two_writes {
+        expect_chance_to_explain(&found, trial)?;
         restart_on_the_disk_of_an_ack(trial)?;
     }
     Ok("it came back with the write".into())
+}
+
+fn state_after_a_crash(guest: &Guest, trial: &mut Trial) -> Result<String> {
+    let owner = trial.begin_as(guest)?;
+    let write = trial.next_write();
+    trial.demand(&owner, &write)?;
+    // No probe comes between the ack and the kill, since it could flush a write that was lazy.
+    let successor = trial.await_boot(guest.launch(&owner.kill()?)?)?;
+    trial.learn_acked(&successor)?;
+    let found = trial.states.pop().expect("it has just learnt one");
+    if trial.rehearsed.blank.as_ref() == Some(&found) {
+        return broken(format!("it came back as if it had never been written to: {found}"));
+    }
+    Ok(found)
 }
 
 /// If no two volumes answer alike, only the owner can say what a write led to. So it is asked, once
@@ -53,18 +55,28 @@ fn new_twin(trial: &mut Trial) -> Result<Guest> {
     Guest::new(trial.mesh, trial.program, &format!("twin-{:.16}", Hash::random()))
 }
 
-/// A program's state may include chance, so one other volume's agreement would prove little.
-fn two_writes_always_lead_to(expected: &str, trial: &mut Trial) -> Result<bool> {
-    const TWINS: usize = 32;
-    for _ in 0..TWINS {
+/// Crashes every other new volume. Chance gives odd states to both kinds alike, so whatever its
+/// bias, it picks only crashed ones `ODD_CRASHES` times in less than one run of a million.
+fn expect_chance_to_explain(found: &str, trial: &mut Trial) -> Result<()> {
+    const ODD_CRASHES: usize = 16;
+    const PAIRS: usize = 256;
+    let expected = trial.rehearsed.after_two_writes.clone();
+    let what = format!("it came back with {found}, and its writes lead to {expected}");
+    let mut odd_crashes = 0;
+    for _ in 0..PAIRS {
         let twin = new_twin(trial)?;
-        let twin = trial.begin_as(&twin)?;
-        trial.write(&twin)?;
-        if trial.states.last().is_none_or(|state| state != expected) {
-            return Ok(false);
+        let owner = trial.begin_as(&twin)?;
+        trial.write(&owner)?;
+        if trial.states.last() != Some(&expected) {
+            return Ok(());
+        }
+        drop(owner);
+        odd_crashes += usize::from(state_after_a_crash(&new_twin(trial)?, trial)? != expected);
+        if odd_crashes == ODD_CRASHES {
+            return broken(what);
         }
     }
-    Ok(true)
+    bail!("{what}, but too seldom to tell the crash from chance")
 }
 
 pub fn rollback(trial: &mut Trial) -> Result<String> {
