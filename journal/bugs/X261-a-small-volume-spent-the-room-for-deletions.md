@@ -12,6 +12,6 @@ Found by: the tester of full disks
 
 **Test.** `only_a_deletion_is_acked_on_a_disk_that_is_nearly_full`, in `crates/sdk/tests/volume/space.rs`.
 
-**Cost.** None. A volume under 512 KiB still needs room for its checkpoint in order to delete.
+**Cost.** None. A volume under 512 KiB needed room for its checkpoint in order to delete, until X403.
 
 **What its tester tried.** The first script, once.

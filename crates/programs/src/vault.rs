@@ -111,9 +111,13 @@ impl SampleService for KeyVault {
             }
             Request::Delete { key: name } => {
                 let deleted = volume.transact(|tx| {
-                    let record = StoredKey { seed: None, ..StoredKey::load(tx, &name)? };
-                    self.daily_limit.iter().try_for_each(|limit| limit.clear(tx, &name))?;
-                    record.save(tx, &name).map(|()| record.describe())
+                    let mut record = StoredKey::load(tx, &name)?;
+                    // A repeat writes nothing, so a full disk cannot fail it.
+                    if record.seed.take().is_some() {
+                        self.daily_limit.iter().try_for_each(|limit| limit.clear(tx, &name))?;
+                        record.save(tx, &name)?;
+                    }
+                    Ok::<_, Error>(record.describe())
                 });
                 PendingAnswer::after(deleted, |deleted| Ok(deleted.value))
             }

@@ -115,3 +115,29 @@ fn launches_on_a_full_disk_boot_leave_nothing_behind_and_go_on_once_there_is_roo
     (0..100).for_each(|_| _ = kv.put("0", &value));
     (0..48).for_each(|key| assert!(kv.get(&key.to_string()).unwrap() == value));
 }
+
+#[test]
+fn a_small_vault_deletes_a_key_and_says_so_again_though_no_checkpoint_fits() {
+    let mesh = Dev::start(&["--nodes", "3"]);
+    let Some(small) = SmallDisk::mount(&mesh.scratch("small"), 32) else { return };
+    let disk = small.path.join("disk");
+    let launch = || Program::start(&mut mesh.run_command("vault", "keys", &disk)).booted();
+    let on_key = |op: &str, key: usize| json!({"op": op, "key": format!("{key:0200}")});
+    // Many launches bring a checkpoint, which each later launch must replace.
+    for first in (0..1600).step_by(80) {
+        let mut vault = launch();
+        (first..first + 80)
+            .for_each(|key| assert_eq!(vault.call(on_key("create", key))["ok"], true));
+        vault.finish();
+    }
+    assert!(lengths(&disk).keys().any(|it| it.extension().unwrap() == "checkpoint"));
+    fs::write(small.path.join("spared"), vec![0; 300 << 10]).unwrap();
+    small.fill();
+    fs::remove_file(small.path.join("spared")).unwrap();
+    for _ in 0..2 {
+        let mut vault = launch();
+        let answer = vault.call(on_key("delete", 0));
+        assert_eq!(answer["ok"], true, "{answer}");
+        vault.finish();
+    }
+}

@@ -20,7 +20,7 @@ use tallyguard_protocol::ids::{Digest, Hash};
 use tallyguard_protocol::planted::Bug;
 
 /// Sealing a piece holds up the volume's calls, and syncing it holds up the log's syncs.
-pub(super) const PIECE_BYTES: usize = 512 << 10;
+const PIECE_BYTES: usize = 512 << 10;
 /// The most that one sync takes while writes wait for the checkpoint.
 const HURRIED_BYTES: usize = 8 * PIECE_BYTES;
 /// No file of one piece is longer than this.

@@ -2,7 +2,7 @@
 
 use super::batch::{Batch, SMALL_BATCH_BYTES};
 use super::budget::DiskBudget;
-use super::checkpoint::{Checkpoint, PIECE_BYTES};
+use super::checkpoint::Checkpoint;
 use super::deletion::DeletingWrite;
 use super::ownership::Ownership;
 use super::replay::Loaded;
@@ -230,7 +230,7 @@ impl Log {
 
     /// It would then end this launch, as it may have ended the last.
     fn checkpoint_may_not_fit(&self, store: &Store) -> bool {
-        self.writer.is_none() && store.encoded_bytes() > PIECE_BYTES || self.is_past_its_room(store)
+        self.writer.is_none() || self.is_past_its_room(store)
     }
 
     fn is_past_its_room(&self, store: &Store) -> bool {
