@@ -9,6 +9,14 @@ X102, X303, X307, X330 and X350 all came from that mechanism.
 The owner has the hash of every byte that it has synced. A file that has changed is compared with that hash before the next ack. fanotify can only spare that read, by
 saying that no other process has written. So the outcome is the same everywhere, and the tests run both with fanotify and under a filter that denies it.
 
+The median time of a small bare append, in three alternating runs of a dev build on a crowded machine:
+
+| The log has | With fanotify | Without |
+|---|---|---|
+| 2 MiB | 1.8 to 8.0 ms | 5.7 to 8.4 ms |
+| 32 MiB | 3.9 to 8.6 ms | 24 to 28 ms |
+| 256 MiB | 5.0 to 5.9 ms | 87 to 110 ms |
+
 A limited key's filter now allows fanotify with no path, so that it watches only files which Landlock has let the program open.
 
 | Option | Why not |

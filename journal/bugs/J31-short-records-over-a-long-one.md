@@ -18,3 +18,6 @@ copied over its log. A length as an argument of `include` would do, but is a new
 
 **Weighed again.** fanotify [now says](X102-damage-during-an-owners-own-write.md) whether another process wrote, so a change by the program itself could be believed. But the SDK would then also ack
 after a program has overwritten its acked records by mistake, or wherever fanotify is silent. That trades a stop for a lost volume, so the stop stays.
+
+**Remembering the long record** fails too. The SDK could note what lies past the log's end when a draft begins, and take the part that the draft leaves unchanged for rubbish. But a program may
+append a body, begin a draft, and then fill in a header with its counter. Its file goes through the same bytes, and its body is data, which would go unchecked.

@@ -23,3 +23,6 @@ Found by: the tester of the services. It is in release 0.5.
 **Rejected.** Having `promote` kill the owner. A plain launch promotes nobody, and the command may be another user's, or in another PID namespace.
 
 **What its tester tried.** Its script passes, and so did three promotions in a row on `0.0.0.0` and on `[::]`, with each hung owner killed before the next. A hung owner still keeps every connection from a successor that listens on a wider address (X136).
+
+**Weighed again, and not built.** A second group of listeners that the kernel prefers: it must differ in its bound device, and only root can clear that. Listening afresh once an older launch
+closes: that resets the connections that wait, and needs a thread that polls for the close.

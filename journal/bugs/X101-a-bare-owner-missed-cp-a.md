@@ -10,7 +10,7 @@ Found by: the tester of the fixes to boots and verifiers. It is in release 0.5.
 
 **Fix.** As in the store, a new change time has the file synced and compared with its hash. An earlier launch's file of over 64 MiB has no hash. It is synced, and a new time of modification ends the instance (X135), but damage that keeps that time goes unseen.
 
-**Test.** `nothing_is_acked_after_damage_to_the_middle_of_a_closed_file` in `crates/sdk/tests/bare/damage.rs`.
+**Test.** `nothing_is_acked_after_damage_to_the_middle_of_a_closed_file` in `crates/sdk/tests/damage/main.rs`.
 
 **Cost.** The first open of an earlier launch's file reads up to 64 MiB.
 

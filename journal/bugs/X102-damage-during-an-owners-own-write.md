@@ -14,7 +14,7 @@ allows fanotify on open files. [Damage under an owner](../damage-under-an-owner.
 **What failed.** The first fix read the log only when fanotify reported a write. Wherever fanotify was absent, the owner acked on for up to two passes of its patrol, and nothing said so.
 
 **Tests.** `damage_that_comes_during_the_owners_own_write_stops_the_next` in `crates/sdk/src/os/directory.rs`, and
-`nothing_is_acked_after_another_process_has_damaged_a_long_log_that_is_still_open` in `crates/sdk/tests/bare/damage.rs`. Each also runs under a filter that denies fanotify.
+`nothing_is_acked_after_another_process_has_damaged_a_long_log_that_is_still_open` in `crates/sdk/tests/damage/main.rs`. Each also runs under a filter that denies fanotify.
 
 **Cost.** One descriptor for each process, and one of its user's fanotify groups. Without one, each write reads its whole log.
 

@@ -11,7 +11,7 @@ Found by: the tester of the fixes to takeovers. It is in release 0.5.
 **Fix.** A file is watched from its creation. A sync fails if one other process has both opened and written one of the instance's open files, while any had bytes that no sync had hashed.
 A child that was given the open file opens nothing, so it may write.
 
-**Test.** `no_bytes_are_acked_that_an_intruder_wrote_before_their_sync_but_a_childs_are` in `crates/sdk/tests/bare/damage.rs`.
+**Test.** `no_bytes_are_acked_that_an_intruder_wrote_before_their_sync_but_a_childs_are` in `crates/sdk/tests/damage/main.rs`.
 
 **Cost.** A copy of the same bytes over an open log ends its owner too, with nothing lost. So does a child that opens a draft's file by its path.
 

@@ -12,7 +12,7 @@ The kernel also reports `touch -m` as an open and a write.
 
 **Fix.** One process must have both opened and written the file, which one event shows. The events are read only when a draft begins and at its sync. An intruder counts only while there are bytes that no sync has hashed.
 
-**Tests.** `an_owner_whose_child_writes_goes_on_during_a_backup_and_after_it` and `an_owner_goes_on_when_just_the_date_of_its_open_log_is_set`, in `crates/sdk/tests/bare/damage.rs`.
+**Tests.** `an_owner_whose_child_writes_goes_on_during_a_backup_and_after_it` and `an_owner_goes_on_when_just_the_date_of_its_open_log_is_set`, in `crates/sdk/tests/damage/main.rs`.
 
 **What failed.** The same rule, while each new file still read the events. That [lost data](X350-a-draft-of-two-files-acked-damage.md).
 

@@ -10,7 +10,7 @@ Found by: a tester of the last fixes. The fix of X330 caused it.
 
 **Fix.** Making a file reads no reports.
 
-**Test.** `nor_are_they_if_the_draft_began_a_second_file_between_the_intruders_open_and_its_write` in `crates/sdk/tests/bare/damage.rs`.
+**Test.** `nor_are_they_if_the_draft_began_a_second_file_between_the_intruders_open_and_its_write` in `crates/sdk/tests/damage/main.rs`.
 
 **Cost.** None.
 

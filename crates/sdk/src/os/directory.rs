@@ -400,9 +400,15 @@ mod tests {
         (0..100).take_while(|count| append(length + 64 * count, 64).is_ok()).count()
     }
 
-    /// The kernel reports it as this process's own, as good as not at all.
+    /// While the file stays open, the kernel's report is like that of an append.
     fn unreported_damage(log: &Path) -> io::Result<()> {
-        File::options().write(true).open(log)?.write_all_at(&[0], 20)
+        std::mem::ManuallyDrop::new(File::options().write(true).open(log)?).write_all_at(&[0], 20)
+    }
+
+    #[test]
+    fn damage_by_the_owners_own_process_stops_the_very_next_write() {
+        let damage = |log: &Path| File::options().write(true).open(log)?.write_all_at(&[0], 20);
+        with_and_without_fanotify(|| assert_eq!(appends_after(64 << 10, damage), 0));
     }
 
     #[test]

@@ -92,7 +92,9 @@ impl ReportQueue {
             for event in events {
                 let (calls, is_foreign) = (event.mask(), event.pid() != std::process::id() as i32);
                 let may_have_written = calls.intersects(WROTE | MaskFlags::FAN_Q_OVERFLOW);
-                self.foreign_writes += u64::from(is_foreign && may_have_written);
+                // This process, too, may open one of the files by its name and write over it.
+                let is_a_visit = calls.contains(OPENED_AND_WROTE | WROTE);
+                self.foreign_writes += u64::from(is_foreign && may_have_written || is_a_visit);
                 if is_foreign && calls.contains(OPENED_AND_WROTE) {
                     self.writers.intruder = true;
                 } else if calls.contains(MaskFlags::FAN_MODIFY) {

@@ -1,7 +1,7 @@
 //! The real disk and link, and how a program in an enclave comes by them.
 
 #[cfg(test)]
-#[path = "../../tests/bare/container.rs"]
+#[path = "../../tests/damage/container.rs"]
 mod container;
 mod dir_disk;
 mod directory;

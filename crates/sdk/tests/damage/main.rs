@@ -1,7 +1,13 @@
 //! Others that write to an owner's files, or that only seem to.
+//!
+//! These tests have a process of their own, since each child holds every thread's locks until its `exec`.
 
-use crate::container::{with_and_without_fanotify, without_fanotify};
-use crate::{Site, bytes_read, files, save};
+mod container;
+#[path = "../bare/site.rs"]
+mod site;
+
+use container::{with_and_without_fanotify, without_fanotify};
+use site::{Site, bytes_read, files, save};
 use std::fs;
 use std::io::{Read, Write};
 use std::os::unix::fs::FileExt;
@@ -188,6 +194,8 @@ fn an_owner_whose_child_writes_goes_on_during_a_backup_and_after_it() {
     let mut end_backup = in_two_steps(&site, r#"exec 3<"$0""#, "cat <&3 >backup; exec 3<&-");
     append();
     end_backup();
+    append();
+    site.copy("disk", "the program's own backup");
     append();
 }
 
