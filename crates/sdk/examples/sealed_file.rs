@@ -101,19 +101,21 @@ impl SealedFile {
     fn read(&self) -> Result<(), Error> {
         self.owner.confirm()?;
         for place in &self.index {
-            let sealed = place.read(&self.owner.open(place.counter, "blocks")?)?;
-            io::stdout().write_all(&self.key.open(&sealed)?)?;
+            io::stdout().write_all(&self.block_at(place)?)?;
         }
         Ok(io::stdout().flush()?)
     }
 
-    /// Replaces the blocks from `first_block` on with standard input, all of them or none.
+    fn block_at(&self, place: &Place) -> Result<Vec<u8>, Error> {
+        Ok(self.key.open(&place.read(&self.owner.open(place.counter, "blocks")?)?)?.to_vec())
+    }
+
+    /// Writes standard input over the file from `first_block` on, all of it or none. What follows stays.
     fn write(mut self, first_block: usize, done: impl Fn(&str)) -> Result<(), Error> {
-        if first_block > self.index.len() {
-            return Err(Error::BadRequest(format!(
-                "the file has only {} blocks",
-                self.index.len()
-            )));
+        let is_whole = |place: &&Place| place.length == BLOCK_BYTES as usize + Key::OVERHEAD;
+        let whole = self.index.iter().take_while(is_whole).count();
+        if first_block > whole {
+            return Err(Error::BadRequest(format!("the file has only {whole} whole blocks")));
         }
         let mut draft = self.owner.draft()?;
         let (mut blocks, mut offset) = (draft.create("blocks")?, 0);
@@ -122,6 +124,11 @@ impl SealedFile {
             let mut block = Vec::with_capacity(BLOCK_BYTES as usize);
             if io::stdin().take(BLOCK_BYTES).read_to_end(&mut block)? == 0 {
                 break;
+            }
+            if let Some(old) = self.index.get(number)
+                && old.length > block.len() + Key::OVERHEAD
+            {
+                block.extend_from_slice(&self.block_at(old)?[block.len()..]);
             }
             let sealed = self.key.seal(&block);
             blocks.write_all(&sealed)?;

@@ -140,6 +140,18 @@ fn a_sealed_file_of_260_mib_is_whole_after_a_crash_at_every_step_of_a_write() {
 }
 
 #[test]
+fn a_short_write_to_a_sealed_file_moves_and_drops_no_other_byte() {
+    let (file, mut content) = (SealedFile::new(), vec![b'x'; BLOCK + 9]);
+    file.write(0, &content, "never");
+    for block in [0, 1] {
+        file.write(block, b"short", "never");
+        content[block * BLOCK..][..5].copy_from_slice(b"short");
+        assert!(file.read() == content, "block {block}");
+    }
+    run(file.command(&file.disk).args(["--", "write", "2"])).fails(1, "only 1 whole blocks");
+}
+
+#[test]
 fn a_sealed_file_hides_its_content_and_refuses_an_old_copy_or_an_old_block() {
     let file = SealedFile::new();
     file.write(0, b"old secret", "never");

@@ -23,6 +23,8 @@ const MOST_HELD: usize = 32;
 /// A removed file keeps its room until a standby's read of it has ended, and its pages are freed.
 const ROOM_PATIENCE: Duration = Duration::from_secs(5);
 const ROOM_INTERVAL: Duration = Duration::from_millis(5);
+/// To empty a removed file fails a backup or a boot of 0.5 that is reading it. So it may keep this part of the free room.
+const SPARE_SHARE: u64 = 1000;
 /// On a small disk it is an eighth.
 const KEPT_FOR_DELETIONS: u64 = 1 << 20;
 
@@ -301,7 +303,9 @@ impl Directory {
             Ok(Some(mut removed))
                 if is_pinned || LockNotice::read(&self.dir, &passing_read_of(&name)).is_some() =>
             {
-                removed.free(u64::MAX)
+                let disk = rustix::fs::fstatvfs(&self.dir)?;
+                let spare = disk.f_bavail.saturating_mul(disk.f_frsize) / SPARE_SHARE;
+                if removed.size() > spare { removed.free(u64::MAX) } else { Ok(()) }
             }
             Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
             _ => Ok(()),
@@ -343,15 +347,31 @@ mod tests {
     use std::path::Path;
     use std::process::Command;
 
+    /// Its room matters on any disk.
+    const LARGE: u64 = 1 << 40;
+
+    fn make(directory: &Directory, file: FileName, length: u64) -> File {
+        directory.perform(DiskOp::Append { file, offset: 0, bytes: vec![1; 64] }).unwrap();
+        let made = directory.dir.open_to_rewrite(&file.to_string()).unwrap();
+        made.set_len(length).map(|()| made).unwrap()
+    }
+
+    #[test]
+    fn a_file_whose_room_does_not_matter_stays_whole_for_its_readers() {
+        let scratch = tempfile::tempdir().unwrap();
+        let [old, owner] = [(); 2].map(|()| Directory::new(Dir::at(scratch.path()).unwrap()));
+        let log = FileName { counter: 2, kind: FileKind::Log };
+        let reader = make(&old, log, 64);
+        owner.perform(DiskOp::Remove(vec![log])).unwrap();
+        assert_eq!(reader.metadata().unwrap().len(), 64);
+    }
+
     #[test]
     fn a_hung_owner_keeps_no_room_of_the_files_that_its_successor_removes() {
         let scratch = tempfile::tempdir().unwrap();
         let [hung, successor] = [(); 2].map(|()| Directory::new(Dir::at(scratch.path()).unwrap()));
         let log = FileName { counter: 2, kind: FileKind::Log };
-        let opened = [log.its_checkpoint(), log].map(|file| {
-            hung.perform(DiskOp::Append { file, offset: 0, bytes: vec![1; 64] }).unwrap();
-            hung.dir.open(&file.to_string()).unwrap()
-        });
+        let opened = [log.its_checkpoint(), log].map(|file| make(&hung, file, LARGE));
         successor.perform(DiskOp::Remove(vec![log.its_checkpoint(), log])).unwrap();
         assert_eq!(opened.map(|file| file.metadata().unwrap().len()), [0, 0]);
     }
@@ -378,12 +398,12 @@ mod tests {
             let [owner, standby] =
                 [(); 2].map(|()| Directory::new(Dir::at(scratch.path()).unwrap()));
             let file = FileName { counter: 1, kind: FileKind::Checkpoint };
-            owner.perform(DiskOp::Append { file, offset: 0, bytes: vec![1; 64] }).unwrap();
+            make(&owner, file, LARGE);
             let [path, link] = [&file.to_string(), "backup"].map(|it| scratch.path().join(it));
             has_link.then(|| std::fs::hard_link(path, link).unwrap());
             let pause = |open: &File| {
                 owner.perform(DiskOp::Remove(vec![file]))?;
-                open.metadata().map(|it| assert_eq!(it.len(), if has_link { 64 } else { 0 }))
+                open.metadata().map(|it| assert_eq!(it.len(), if has_link { LARGE } else { 0 }))
             };
             standby.with_open_file(&file.to_string(), pause).unwrap();
             assert_eq!(owner.dir.list().unwrap().len(), usize::from(has_link));
