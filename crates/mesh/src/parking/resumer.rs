@@ -105,7 +105,7 @@ impl Resumer {
         *self = Self { roll_number: self.roll_number + 1, ..Self::default() };
     }
 
-    fn ask_now(&mut self) {
+    pub fn ask_now(&mut self) {
         self.ask_at = Duration::ZERO;
     }
 

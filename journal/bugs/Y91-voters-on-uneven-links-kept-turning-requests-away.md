@@ -1,0 +1,17 @@
+# Voters on uneven links kept turning requests away
+
+Status: fixed
+
+Found by: `uneven_links_hardly_turn_a_request_away_and_cause_no_election`, after [V42](V42-resumed-members-split-the-vote.md)'s fix had shifted its timing.
+
+**How it showed.** Among five voters whose links took 40 to 80 ms, up to 5 claims of 40 were turned away, for a relay to send elsewhere. The test allows one. It failed for 10 of 16 moments at which the links could turn uneven.
+
+**Cause.** A voter allows for its peers' late heartbeats, but forgot a lateness of 10 ms in 2 s. The latest heartbeats come less often than that. It also left a tick out of each lateness.
+
+**Fix.** The allowance halves in 7 s, and a late heartbeat counts in full.
+
+**What failed.** A margin of three times the lateness still failed 7 of 16 starts. Counting in full, by itself, failed 11 of 64. With the slower decay, no claim was turned away in 64.
+
+**Test.** `so_it_is_whenever_the_links_turn_uneven`, in `crates/mesh/tests/cell/far_links.rs`.
+
+**Cost.** After a short stall, a voter takes up to 20 ms longer to notice a split, as before. That now wears off in about 20 s, where it took 2.
