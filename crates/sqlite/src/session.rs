@@ -35,6 +35,8 @@ struct TransactionState {
     nesting: Nesting,
     /// It takes the write lock at its first statement, and keeps it until it ends or reports a failure.
     is_for_writing: bool,
+    /// The program has not asked for it, and expects `PRAGMA foreign_keys` to work.
+    can_set_keys: bool,
     /// Some staged write's outcome has not been through the gate.
     has_staged: bool,
     /// The first error of those.
@@ -171,6 +173,10 @@ impl SqlSession {
         self.control("BEGIN").map(|()| self.transaction.is_for_writing = true)
     }
 
+    pub fn begin_for_framework(&mut self) -> Result<()> {
+        self.begin_for_writing().map(|()| self.transaction.can_set_keys = true)
+    }
+
     /// Does the work of one statement of this kind, by the rules of the transaction.
     pub fn step<T: Default>(
         &mut self,
@@ -220,6 +226,7 @@ impl SqlSession {
 
     fn review_if_due(&mut self, is_put_off: bool) -> Result<()> {
         let hold = &self.db.context().hold;
+        self.review.is_outdated |= self.db.may_have_renamed();
         if self.is_open() || hold.borrow().is_reviewed() && !self.review.is_outdated && !is_put_off
         {
             return Ok(());
@@ -453,13 +460,18 @@ impl SqlSession {
         output: &mut Output,
     ) -> Result<()> {
         let statement = self.prepare(kind, sql)?;
-        self.note_purpose(kind, sql);
+        self.note_purpose(&statement, sql);
         let (rows, max_size) = (&mut output.values, self.options.max_result_bytes);
         match *kind == StatementKind::Write && self.options.for_untrusted_sql {
             true => {
                 whole_or_not_at_all(&self.db, || statement.run(parameters, rows, max_size, true))?
             }
             false => statement.run(parameters, rows, max_size, false)?,
+        }
+        if self.transaction.can_set_keys
+            && let Some(is_on) = text::foreign_keys_setting(sql)
+        {
+            self.db.configure(is_on, self.options.for_untrusted_sql);
         }
         let counts = self.db.counts();
         if let Some(columns) = statement.columns() {
@@ -471,11 +483,11 @@ impl SqlSession {
     }
 
     /// A transaction that only deletes may take the last of the disk.
-    fn note_purpose(&self, kind: &StatementKind, sql: &str) {
+    fn note_purpose(&self, statement: &RawStatement, sql: &str) {
         let is_first = !self.db.is_in_transaction();
         let only_deletes = &mut self.db.context().hold.borrow_mut().only_deletes;
         only_deletes.take_if(|_| is_first);
-        if kind.may_change() {
+        if statement.writes_main() {
             *only_deletes = Some(*only_deletes != Some(false) && text::deletes(sql));
         }
     }

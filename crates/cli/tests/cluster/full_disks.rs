@@ -58,8 +58,8 @@ fn a_database_that_has_filled_its_disk_still_deletes_rows() {
     assert_eq!(answer["rows"], json!([[4]]));
 }
 
-/// Each deletion has the statement `beside` in its transaction.
-fn delete_narrow_rows_after_updates(beside: &str) -> Option<Value> {
+/// Each deletion has the statements `beside` in its transaction.
+fn delete_narrow_rows_after_updates(beside: &[&str]) -> Option<Value> {
     let change = |step| match step {
         0 => sql("create table t (k integer primary key)"),
         1 => sql("insert into t values (1), (2), (3), (4), (5)"),
@@ -69,7 +69,7 @@ fn delete_narrow_rows_after_updates(beside: &str) -> Option<Value> {
     };
     let delete = |key| {
         let delete = format!("delete from t where k = {key}");
-        ["begin", beside, &delete, "commit"].map(sql).into()
+        [&["begin"], beside, &[&delete, "commit"]].concat().iter().map(sql).collect()
     };
     let read = sql("select min(k) from t");
     delete_from_a_full_disk("sql", change, delete, read)
@@ -77,16 +77,40 @@ fn delete_narrow_rows_after_updates(beside: &str) -> Option<Value> {
 
 #[test]
 fn so_does_one_that_updates_have_filled_and_whose_rows_are_narrow() {
-    let Some(answer) = delete_narrow_rows_after_updates("select 1") else { return };
+    let Some(answer) = delete_narrow_rows_after_updates(&["select 1"]) else { return };
     assert_eq!(answer["rows"], json!([[4]]));
 }
 
-/// Only a transaction that does nothing else counts as a deletion.
 #[test]
-fn known_issue_a_deletion_beside_an_update_is_refused() {
+fn so_it_does_beside_an_update_that_adds_nothing() {
     let update = "update token set v = randomblob(3000)";
-    let Some(answer) = delete_narrow_rows_after_updates(update) else { return };
+    let Some(answer) = delete_narrow_rows_after_updates(&[update]) else { return };
+    assert_eq!(answer["rows"], json!([[4]]));
+}
+
+#[test]
+fn a_transaction_that_adds_more_than_it_deletes_does_not_get_that_room() {
+    let undone = ["savepoint s", "delete from token", "rollback to s"];
+    let beside = [&undone[..], &["update token set v = randomblob(3010)"]].concat();
+    let Some(answer) = delete_narrow_rows_after_updates(&beside) else { return };
     assert_eq!(answer["error"], "io");
+}
+
+#[test]
+fn a_launch_that_deletes_row_after_row_leaves_room_to_drop_the_table() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    let Some(small) = SmallDisk::mount(&mesh.scratch("small"), 4) else { return };
+    let mut command = mesh.run_command("sql", "purged", &small.path.join("disk"));
+    let mut launch = Program::start(command.args(["--timeout", "60"])).booted();
+    let keys = "with n (k) as (select 1 union all select k + 1 from n limit 3000)";
+    let table = sql(format_args!("create table t as {keys} select k, randomblob(1000) from n"));
+    assert_eq!(launch.call(table)["ok"], true);
+    let mut answers =
+        (1..3000).map(|k| launch.call(sql(format_args!("delete from t where k = {k}"))));
+    assert_eq!(answers.find(|it| it["ok"] == false).unwrap()["error"], "io");
+    launch.finish();
+    let mut launch = Program::start(&mut command).booted();
+    assert_eq!(launch.call(sql("drop table t"))["ok"], true);
 }
 
 #[test]

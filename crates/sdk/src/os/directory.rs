@@ -46,7 +46,8 @@ struct Growing {
     /// With the zeros.
     length: u64,
     content: Box<Fingerprinter>,
-    watch: IntrusionWatch,
+    /// Of a log. Nothing rests on a checkpoint until it has been read through.
+    watch: Option<IntrusionWatch>,
     /// Under a log's name. It shows a boot that this directory is no copy.
     _presence: Option<LockNotice>,
 }
@@ -75,8 +76,13 @@ impl Directory {
                     .and_then(|()| self.append(file, offset, &bytes).map_err(about(file)));
                 // A directory that is gone explains a failure best.
                 self.needed().check(&self.dir).and(appended)?;
-                if file.kind == FileKind::Log && self.is_nearly_full(offset + bytes.len() as u64)? {
-                    return Ok(DiskReply::NearlyFull);
+                let lacks = |part| self.lacks_room(offset + bytes.len() as u64, part);
+                if file.kind == FileKind::Log && lacks(1)? {
+                    return Ok(if lacks(4)? {
+                        DiskReply::AllButFull
+                    } else {
+                        DiskReply::NearlyFull
+                    });
                 }
             }
             DiskOp::Sync(files) => return self.sync(files),
@@ -143,7 +149,8 @@ impl Directory {
     }
 
     /// A standby may be paused in here for good. Its notice lets the owner take back the file's room.
-    fn with_open_file(
+    #[doc(hidden)]
+    pub fn with_open_file(
         &self,
         name: &str,
         read: impl FnOnce(&File) -> io::Result<()>,
@@ -159,15 +166,14 @@ impl Directory {
         let mut slot = self.slot(name.kind);
         let directory = (offset == 0).then(|| self.dir.prepare_sync()).transpose()?;
         if offset == 0 {
-            let file = self.create(name)?;
+            let (file, is_log) = (self.create(name)?, name.kind == FileKind::Log);
             *slot = Some(Growing {
                 name,
-                watch: WriteReports::of_the_process().watch(&file),
+                watch: is_log.then(|| WriteReports::of_the_process().watch(&file)),
                 file: file.into(),
                 length: 0,
                 content: Box::default(),
-                _presence: (name.kind == FileKind::Log)
-                    .then(|| LockNotice::post(&self.dir, &name.to_string(), 0)),
+                _presence: is_log.then(|| LockNotice::post(&self.dir, &name.to_string(), 0)),
             });
         }
         let growing = slot.as_mut().filter(|open| open.name == name).ok_or(ErrorKind::NotFound)?;
@@ -181,15 +187,16 @@ impl Directory {
         }
         growing.content.add(bytes);
         self.needed().note_append(name, &growing.file, growing.content.finish())?;
-        self.needed().check_growing(&self.dir, name, &mut growing.watch)
+        growing.watch.as_mut().map_or(Ok(()), |it| self.needed().check_growing(&self.dir, name, it))
     }
 
+    /// Whether less is free than one `part` of the room that is kept for deletions.
     /// The zeros after the log's `end` count as free, since the next launch cuts them off.
-    fn is_nearly_full(&self, end: u64) -> io::Result<bool> {
+    fn lacks_room(&self, end: u64, part: u64) -> io::Result<bool> {
         let Some(log) = &mut *self.slot(FileKind::Log) else { return Ok(false) };
         let disk = rustix::fs::fstatvfs(&log.file)?;
         let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize);
-        let kept = KEPT_FOR_DELETIONS.min(bytes(disk.f_blocks) / 8);
+        let kept = KEPT_FOR_DELETIONS.min(bytes(disk.f_blocks) / 8) / part;
         let missing = (end + kept).saturating_sub(log.length.max(end));
         // That figure leaves out root's blocks and what XFS has set aside, so only a write can tell.
         let mut has_room = bytes(disk.f_bavail) >= missing;
@@ -331,8 +338,8 @@ impl Growing {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::os::container::with_and_without_fanotify;
     use crate::os::inherited::AFTER_SYNC;
-    use std::io::Write;
     use std::path::Path;
     use std::process::Command;
 
@@ -407,14 +414,13 @@ mod tests {
     #[test]
     fn damage_that_comes_during_the_owners_own_write_stops_the_next() {
         let by_another_process = |log: &Path| {
-            let mut shell = Command::new("sh");
-            shell.args(["-c", r#"printf x 1<>"$0""#]).arg(log).status().map(drop)
+            let script = r#"printf x | dd of="$0" bs=1 seek=900000 conv=notrunc status=none"#;
+            Command::new("sh").args(["-c", script]).arg(log).status().map(drop)
         };
-        assert_eq!(appends_after(64, unreported_damage), 0);
-        if !WriteReports::of_the_process().are_available() {
-            return std::io::stderr().write_all(b"SKIPPED a test that needs fanotify\n").unwrap();
-        }
-        assert_eq!(appends_after(1 << 20, by_another_process), 0);
+        with_and_without_fanotify(|| {
+            assert_eq!(appends_after(64, unreported_damage), 0);
+            assert_eq!(appends_after(1 << 20, by_another_process), 0);
+        });
     }
 
     #[test]
@@ -433,13 +439,6 @@ mod tests {
         directory.change(new, || unreported_damage(&scratch.path().join(new.to_string()))).unwrap();
         directory.perform(DiskOp::Remove(vec![old])).unwrap_err();
         assert!(scratch.path().join(old.to_string()).exists());
-    }
-
-    /// Expected to fail: each append would have to read the whole log.
-    #[test]
-    #[should_panic = "it goes on"]
-    fn known_issue_damage_that_is_not_reported_stops_the_very_next_write() {
-        assert_eq!(appends_after(64 << 10, unreported_damage), 0, "it goes on");
     }
 
     #[test]

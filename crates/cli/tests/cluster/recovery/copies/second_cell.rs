@@ -36,6 +36,21 @@ pub(super) fn add_a_cell(operator: &mut Rehearsal) {
 }
 
 #[test]
+fn a_directory_from_before_a_cell_calls_the_mesh_neither_healthy_nor_balanced() {
+    let mut operator = set_up();
+    operator.shell("cp -r mesh old");
+    add_a_cell(&mut operator);
+    operator.shell(&format!("tallyguard status --wait --cell main {OLD}"));
+    assert_says(&operator.shell(&format!("tallyguard status {OLD}")), &["out of date"]);
+    let status = operator.shell(&format!("tallyguard status --json {OLD} 2> /dev/null"));
+    assert_eq!(serde_json::from_str::<serde_json::Value>(&status).unwrap()["healthy"], false);
+    fails(&mut operator, &format!("tallyguard status --wait --timeout 10 {OLD}"), 3, "out of date");
+    for flags in ["", "--dry-run"] {
+        fails(&mut operator, &format!("tallyguard cell rebalance {flags} {OLD}"), 2, "out of date");
+    }
+}
+
+#[test]
 fn a_directory_from_before_a_cell_signs_no_used_name_and_spares_no_machine() {
     let mut operator = set_up();
     operator.shell(&format!("cp -r mesh old; sign_kv 1 {LAPTOP}"));
@@ -89,6 +104,27 @@ fn a_directory_from_before_a_cell_signs_no_used_name_and_spares_no_machine() {
     let status = operator.shell(&format!("tallyguard status --json {OLD}"));
     let status: serde_json::Value = serde_json::from_str(&status).unwrap();
     assert_eq!(status["cells"][1]["view"]["revoked_machines"].as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn nor_does_one_that_has_merged_a_recovery_as_the_manual_says() {
+    let mut operator = set_up();
+    operator.shell("cp -r mesh older");
+    add_a_cell(&mut operator);
+    operator.shell(&format!("cp -r mesh old; create second; {PUT}"));
+    operator.shell("for n in 1 2 3; do stop node-$n node; done; export TALLYGUARD_CELL=main");
+    operator.turn_to("recovery.md", "Read the logs").rest();
+    operator.shell("tallyguard recover plan");
+    operator.sign_and_apply("mesh");
+    operator.shell("unset TALLYGUARD_CELL");
+    for (copy, why) in [("old", "is not new"), ("older", "shows the tag")] {
+        let there = format!("--mesh {copy} --signing-key laptop.key");
+        operator.shell(&format!("tallyguard config merge mesh --mesh {copy}"));
+        fails(&mut operator, &format!("sign {there}"), 2, "");
+        fails(&mut operator, &format!("sign --new {there}"), 2, why);
+    }
+    let revoke = "tallyguard order revoke-machine host-1 --yes --signing-key laptop.key";
+    fails(&mut operator, &format!("{revoke} --mesh older"), 2, "MAY STILL SERVE");
 }
 
 #[test]
