@@ -23,6 +23,8 @@ const MOST_HELD: usize = 32;
 /// A removed file keeps its room until a standby's read of it has ended, and its pages are freed.
 const ROOM_PATIENCE: Duration = Duration::from_secs(5);
 const ROOM_INTERVAL: Duration = Duration::from_millis(5);
+/// To empty a removed file fails a backup or a boot of 0.5 that is reading it. So it may keep this part of the free room.
+const SPARE_SHARE: u64 = 1000;
 /// On a small disk it is an eighth.
 const KEPT_FOR_DELETIONS: u64 = 1 << 20;
 
@@ -46,7 +48,8 @@ struct Growing {
     /// With the zeros.
     length: u64,
     content: Box<Fingerprinter>,
-    watch: IntrusionWatch,
+    /// Of a log. Nothing rests on a checkpoint until it has been read through.
+    watch: Option<IntrusionWatch>,
     /// Under a log's name. It shows a boot that this directory is no copy.
     _presence: Option<LockNotice>,
 }
@@ -148,7 +151,8 @@ impl Directory {
     }
 
     /// A standby may be paused in here for good. Its notice lets the owner take back the file's room.
-    fn with_open_file(
+    #[doc(hidden)]
+    pub fn with_open_file(
         &self,
         name: &str,
         read: impl FnOnce(&File) -> io::Result<()>,
@@ -164,15 +168,14 @@ impl Directory {
         let mut slot = self.slot(name.kind);
         let directory = (offset == 0).then(|| self.dir.prepare_sync()).transpose()?;
         if offset == 0 {
-            let file = self.create(name)?;
+            let (file, is_log) = (self.create(name)?, name.kind == FileKind::Log);
             *slot = Some(Growing {
                 name,
-                watch: WriteReports::of_the_process().watch(&file),
+                watch: is_log.then(|| WriteReports::of_the_process().watch(&file)),
                 file: file.into(),
                 length: 0,
                 content: Box::default(),
-                _presence: (name.kind == FileKind::Log)
-                    .then(|| LockNotice::post(&self.dir, &name.to_string(), 0)),
+                _presence: is_log.then(|| LockNotice::post(&self.dir, &name.to_string(), 0)),
             });
         }
         let growing = slot.as_mut().filter(|open| open.name == name).ok_or(ErrorKind::NotFound)?;
@@ -186,7 +189,7 @@ impl Directory {
         }
         growing.content.add(bytes);
         self.needed().note_append(name, &growing.file, growing.content.finish())?;
-        self.needed().check_growing(&self.dir, name, &mut growing.watch)
+        growing.watch.as_mut().map_or(Ok(()), |it| self.needed().check_growing(&self.dir, name, it))
     }
 
     /// Whether less is free than one `part` of the room that is kept for deletions.
@@ -300,7 +303,9 @@ impl Directory {
             Ok(Some(mut removed))
                 if is_pinned || LockNotice::read(&self.dir, &passing_read_of(&name)).is_some() =>
             {
-                removed.free(u64::MAX)
+                let disk = rustix::fs::fstatvfs(&self.dir)?;
+                let spare = disk.f_bavail.saturating_mul(disk.f_frsize) / SPARE_SHARE;
+                if removed.size() > spare { removed.free(u64::MAX) } else { Ok(()) }
             }
             Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
             _ => Ok(()),
@@ -337,20 +342,36 @@ impl Growing {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::os::container::with_and_without_fanotify;
     use crate::os::inherited::AFTER_SYNC;
-    use std::io::Write;
     use std::path::Path;
     use std::process::Command;
+
+    /// Its room matters on any disk.
+    const LARGE: u64 = 1 << 40;
+
+    fn make(directory: &Directory, file: FileName, length: u64) -> File {
+        directory.perform(DiskOp::Append { file, offset: 0, bytes: vec![1; 64] }).unwrap();
+        let made = directory.dir.open_to_rewrite(&file.to_string()).unwrap();
+        made.set_len(length).map(|()| made).unwrap()
+    }
+
+    #[test]
+    fn a_file_whose_room_does_not_matter_stays_whole_for_its_readers() {
+        let scratch = tempfile::tempdir().unwrap();
+        let [old, owner] = [(); 2].map(|()| Directory::new(Dir::at(scratch.path()).unwrap()));
+        let log = FileName { counter: 2, kind: FileKind::Log };
+        let reader = make(&old, log, 64);
+        owner.perform(DiskOp::Remove(vec![log])).unwrap();
+        assert_eq!(reader.metadata().unwrap().len(), 64);
+    }
 
     #[test]
     fn a_hung_owner_keeps_no_room_of_the_files_that_its_successor_removes() {
         let scratch = tempfile::tempdir().unwrap();
         let [hung, successor] = [(); 2].map(|()| Directory::new(Dir::at(scratch.path()).unwrap()));
         let log = FileName { counter: 2, kind: FileKind::Log };
-        let opened = [log.its_checkpoint(), log].map(|file| {
-            hung.perform(DiskOp::Append { file, offset: 0, bytes: vec![1; 64] }).unwrap();
-            hung.dir.open(&file.to_string()).unwrap()
-        });
+        let opened = [log.its_checkpoint(), log].map(|file| make(&hung, file, LARGE));
         successor.perform(DiskOp::Remove(vec![log.its_checkpoint(), log])).unwrap();
         assert_eq!(opened.map(|file| file.metadata().unwrap().len()), [0, 0]);
     }
@@ -377,12 +398,12 @@ mod tests {
             let [owner, standby] =
                 [(); 2].map(|()| Directory::new(Dir::at(scratch.path()).unwrap()));
             let file = FileName { counter: 1, kind: FileKind::Checkpoint };
-            owner.perform(DiskOp::Append { file, offset: 0, bytes: vec![1; 64] }).unwrap();
+            make(&owner, file, LARGE);
             let [path, link] = [&file.to_string(), "backup"].map(|it| scratch.path().join(it));
             has_link.then(|| std::fs::hard_link(path, link).unwrap());
             let pause = |open: &File| {
                 owner.perform(DiskOp::Remove(vec![file]))?;
-                open.metadata().map(|it| assert_eq!(it.len(), if has_link { 64 } else { 0 }))
+                open.metadata().map(|it| assert_eq!(it.len(), if has_link { LARGE } else { 0 }))
             };
             standby.with_open_file(&file.to_string(), pause).unwrap();
             assert_eq!(owner.dir.list().unwrap().len(), usize::from(has_link));
@@ -405,22 +426,27 @@ mod tests {
         (0..100).take_while(|count| append(length + 64 * count, 64).is_ok()).count()
     }
 
-    /// The kernel reports it as this process's own, as good as not at all.
+    /// While the file stays open, the kernel's report is like that of an append.
     fn unreported_damage(log: &Path) -> io::Result<()> {
-        File::options().write(true).open(log)?.write_all_at(&[0], 20)
+        std::mem::ManuallyDrop::new(File::options().write(true).open(log)?).write_all_at(&[0], 20)
+    }
+
+    #[test]
+    fn damage_by_the_owners_own_process_stops_the_very_next_write() {
+        let damage = |log: &Path| File::options().write(true).open(log)?.write_all_at(&[0], 20);
+        with_and_without_fanotify(|| assert_eq!(appends_after(64 << 10, damage), 0));
     }
 
     #[test]
     fn damage_that_comes_during_the_owners_own_write_stops_the_next() {
         let by_another_process = |log: &Path| {
-            let mut shell = Command::new("sh");
-            shell.args(["-c", r#"printf x 1<>"$0""#]).arg(log).status().map(drop)
+            let script = r#"printf x | dd of="$0" bs=1 seek=900000 conv=notrunc status=none"#;
+            Command::new("sh").args(["-c", script]).arg(log).status().map(drop)
         };
-        assert_eq!(appends_after(64, unreported_damage), 0);
-        if !WriteReports::of_the_process().are_available() {
-            return std::io::stderr().write_all(b"SKIPPED a test that needs fanotify\n").unwrap();
-        }
-        assert_eq!(appends_after(1 << 20, by_another_process), 0);
+        with_and_without_fanotify(|| {
+            assert_eq!(appends_after(64, unreported_damage), 0);
+            assert_eq!(appends_after(1 << 20, by_another_process), 0);
+        });
     }
 
     #[test]
@@ -439,13 +465,6 @@ mod tests {
         directory.change(new, || unreported_damage(&scratch.path().join(new.to_string()))).unwrap();
         directory.perform(DiskOp::Remove(vec![old])).unwrap_err();
         assert!(scratch.path().join(old.to_string()).exists());
-    }
-
-    /// Expected to fail: each append would have to read the whole log.
-    #[test]
-    #[should_panic = "it goes on"]
-    fn known_issue_damage_that_is_not_reported_stops_the_very_next_write() {
-        assert_eq!(appends_after(64 << 10, unreported_damage), 0, "it goes on");
     }
 
     #[test]
