@@ -8,11 +8,10 @@ Found by: a tester of the clients. Release 0.5 has it.
 
 **Cause.** The dialect begins a transaction before any statement, and SQLite ignores that pragma within one. `sqlite3` begins only before a write.
 
-**Fix.** In a transaction that the dialect has begun, the engine applies the pragma itself.
+**Fix.** In a transaction that the dialect has begun, the engine applies the pragma itself, wherever `sqlite3` would have no transaction yet.
 
-**Rejected.** Running it before the `BEGIN`, since a migration tool reads its own table first. Ignoring it after the first write, as `sqlite3` does: the
-migration's closing `ON` would be lost, and the pool would keep a connection without keys.
+**Rejected.** Running it before the `BEGIN`, since a migration tool reads its own table first. Applying it always gave [X440](X440-a-closing-on-made-the-next-rebuild-cascade.md).
 
-**Test.** `test_sqlalchemy_turns_foreign_keys_off_and_on_for_a_rebuild`, in `bindings/tests/sqlite/test_frameworks.py`.
+**Test.** `test_sqlalchemy_turns_foreign_keys_off_for_a_rebuild`, in `bindings/tests/sqlite/test_frameworks.py`.
 
-**Cost.** None.
+**Cost.** As on a plain file, an `ON` after a write is ignored, so that connection stays without keys. In 0.5 the `OFF` was ignored too.

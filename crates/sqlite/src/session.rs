@@ -35,7 +35,7 @@ struct TransactionState {
     nesting: Nesting,
     /// It takes the write lock at its first statement, and keeps it until it ends or reports a failure.
     is_for_writing: bool,
-    /// The program has not asked for it, and expects `PRAGMA foreign_keys` to work.
+    /// Python's `sqlite3` would not have begun it yet, so `PRAGMA foreign_keys` would work.
     can_set_keys: bool,
     /// Some staged write's outcome has not been through the gate.
     has_staged: bool,
@@ -461,17 +461,18 @@ impl SqlSession {
     ) -> Result<()> {
         let statement = self.prepare(kind, sql)?;
         self.note_purpose(&statement, sql);
+        if self.transaction.can_set_keys && !self.nesting().has_savepoints() {
+            if let Some(is_on) = text::foreign_keys_setting(sql) {
+                self.db.configure(is_on, self.options.for_untrusted_sql);
+            }
+            self.transaction.can_set_keys = !text::starts_with_a_write(sql);
+        }
         let (rows, max_size) = (&mut output.values, self.options.max_result_bytes);
         match *kind == StatementKind::Write && self.options.for_untrusted_sql {
             true => {
                 whole_or_not_at_all(&self.db, || statement.run(parameters, rows, max_size, true))?
             }
             false => statement.run(parameters, rows, max_size, false)?,
-        }
-        if self.transaction.can_set_keys
-            && let Some(is_on) = text::foreign_keys_setting(sql)
-        {
-            self.db.configure(is_on, self.options.for_untrusted_sql);
         }
         let counts = self.db.counts();
         if let Some(columns) = statement.columns() {

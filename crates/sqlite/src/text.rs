@@ -86,6 +86,10 @@ impl StatementKind {
     }
 }
 
+pub(crate) fn starts_with_a_write(sql: &str) -> bool {
+    Tokens(sql).next().and_then(StatementKind::of_verb) == Some(StatementKind::Write)
+}
+
 /// What the statement sets `PRAGMA foreign_keys` to, if anything.
 pub(crate) fn foreign_keys_setting(sql: &str) -> Option<bool> {
     let mut tokens = Tokens(sql).filter(|token| *token != ";");

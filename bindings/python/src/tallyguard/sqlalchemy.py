@@ -6,7 +6,7 @@ engine = sqlalchemy.create_engine("sqlite+tallyguard:///site", connect_args={"vo
 from collections.abc import Callable
 from functools import wraps
 from typing import Any, TypeVar, cast
-from weakref import WeakKeyDictionary, WeakSet, ref
+from weakref import WeakKeyDictionary, WeakSet
 
 from sqlalchemy import URL, Connection, Engine, Pool, QueuePool, event
 from sqlalchemy.dialects import registry
@@ -27,10 +27,10 @@ _closures: WeakKeyDictionary[Connection, sql.Connection] = WeakKeyDictionary()
 """The `tx` of each connection that `transact` has made. Nobody else gets such a connection."""
 _autocommits: WeakKeyDictionary[sql.Connection, bool] = WeakKeyDictionary()
 """For each one with `autocommit=False`, whether SQLAlchemy has since put it under AUTOCOMMIT."""
-_owners: WeakKeyDictionary[sql.Connection, ref[SessionTransaction]] = WeakKeyDictionary()
-"""For each one whose latest transaction is a session's, that session's transaction."""
+_sharers: WeakKeyDictionary[sql.Connection, WeakSet[SessionTransaction]] = WeakKeyDictionary()
+"""For each one, the sessions' transactions that take part in its own."""
 _saved: WeakSet[SessionTransaction] = WeakSet()
-"""Those of which a connection has committed."""
+"""Those of which a connection has committed, or commits each statement."""
 
 
 def _unpooled(db: Any) -> Any:
@@ -81,15 +81,14 @@ class Dialect(SQLiteDialect_pysqlite):
         return _autocommits.get(_unpooled(db), db.isolation_level is None)
 
     def do_begin(self, db: Any) -> None:
-        _owners.pop(_unpooled(db), None)
+        _sharers.pop(_unpooled(db), None)
         if not (self.detect_autocommit_setting(db) or db.in_transaction):
             db._begin_for_framework()
 
     def do_commit(self, db: Any) -> None:
         # SQLAlchemy takes a commit for the end even if it fails, as at a deferred constraint.
         db.dbapi_connection.__exit__(None, None, None)
-        if (owner := _owners.get(db.dbapi_connection)) and (whole := owner()):
-            _saved.add(whole)
+        _saved.update(_sharers.get(db.dbapi_connection, ()))
 
     # A closure's session has two phases, which puts `before_commit` and the last flush inside the
     # closure, and `after_commit` after its ack. The closure itself begins and ends the transaction.
@@ -115,10 +114,12 @@ class Dialect(SQLiteDialect_pysqlite):
 
 
 @event.listens_for(Session, "after_begin")
-def _note_the_owner(_: Session, transaction: SessionTransaction, connection: Connection) -> None:
+def _note_a_sharer(_: Session, transaction: SessionTransaction, connection: Connection) -> None:
     if isinstance(connection.dialect, Dialect):
-        # Savepoints come later, and so does a session that only joins this one.
-        _owners.setdefault(_unpooled(connection.connection), ref(transaction))
+        db = _unpooled(connection.connection)
+        _sharers.setdefault(db, WeakSet()).add(transaction)
+        if not (connection in _closures or db.in_transaction):
+            _saved.add(transaction)
 
 
 def _in_doubt_once_saved(commit: Callable[..., None]) -> Callable[..., None]:

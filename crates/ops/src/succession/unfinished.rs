@@ -2,7 +2,7 @@
 //! `--abandon` leads back from that.
 
 use super::offers::present_offers;
-use super::saved_plan::{check_pending_floors, has_only_owed_floors};
+use super::saved_plan::{check_confirmed_order, check_pending_floors, has_only_owed_floors};
 use crate::cell::{ANSWER_TIMEOUT, Cell};
 use crate::records::directory;
 use crate::unavailable;
@@ -43,6 +43,7 @@ pub(super) fn check_successor(
             way_back(id, options)
         );
     }
+    check_confirmed_order(cell, directory, successor, options.accept_damage)?;
     let unasked = unconfirmed.filter(|_| options.go_on_from != Some(id));
     if let Some(plan) = unasked {
         check_pending_floors(cell, plan)?;

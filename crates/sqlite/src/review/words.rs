@@ -2,10 +2,10 @@
 
 use super::index::{integer, quoted, text};
 use crate::raw::Database;
+use crate::text::Tokens;
 use crate::{Result, ValueRef, code};
 
-const ALL: &str =
-    "SELECT name, sql LIKE '%content%=%', name || '_segdir' IN names FROM main.sqlite_schema
+const ALL: &str = "SELECT name, sql, name || '_segdir' IN names FROM main.sqlite_schema
     WHERE type = 'table' AND rootpage = 0 AND sql LIKE '%fts%'
         AND (name || '_idx' IN names OR name || '_segdir' IN names)";
 
@@ -22,7 +22,7 @@ impl WordIndex {
         let all = db.query(&format!("{names} {ALL}"), &[])?;
         let read = |row| Self {
             name: text(&all, row, 0),
-            may_be_external: integer(&all, row, 1) != 0,
+            may_be_external: has_content_option(&text(&all, row, 1)),
             is_before_fts5: integer(&all, row, 2) != 0,
         };
         Ok((0..all.len()).map(read).collect())
@@ -65,4 +65,10 @@ impl WordIndex {
             outcome => outcome.map(|_| true),
         }
     }
+}
+
+/// FTS5 takes any beginning of an option's name for it.
+fn has_content_option(sql: &str) -> bool {
+    let mut pairs = Tokens(sql).zip(Tokens(sql).skip(1));
+    pairs.any(|(name, next)| next == "=" && "content".starts_with(&name.to_ascii_lowercase()))
 }

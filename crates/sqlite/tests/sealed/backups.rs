@@ -126,13 +126,18 @@ fn rows_that_were_rolled_back_to_a_savepoint_are_not_left_on_free_pages() {
 
 #[test]
 fn reals_that_a_sqlite_with_other_digits_put_into_an_fts_table_can_be_deleted() {
-    let tables = ["fts4 (a)", "fts5 (a)", "fts4 (a, content='u')", "fts5 (a, content='u')"];
+    let tables = [
+        "fts4 (a)",
+        "fts5 (a, content, prefix = 2)",
+        "fts4 (a, content='u')",
+        "fts5 (a, content='u')",
+    ];
     for table in tables {
         let launch = Launch::new();
         let file = plain_file(|plain| plain.execute_batch("CREATE TABLE u (a)").unwrap());
         launch.db.restore(&as_written_by(3_040_001, file)).unwrap();
         launch.db.execute_batch(&format!("CREATE VIRTUAL TABLE f USING {table}")).unwrap();
-        if !table.contains("content") {
+        if !table.contains("content=") {
             launch.db.execute_batch("INSERT INTO f (rowid, a) VALUES (9, 0.1 + 0.7)").unwrap();
         }
         let edited = through_plain(&launch.db.serialize("main").unwrap(), |plain| {

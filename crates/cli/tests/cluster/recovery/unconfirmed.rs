@@ -103,8 +103,8 @@ fn the_holders_are_not_asked_to_confirm_one_that_is_to_be_abandoned() {
     mesh.operator(&format!("recover --waiver --abandon {id} --timeout 1")).fails(3, "");
 }
 
-#[test]
-fn no_flag_takes_the_cell_on_to_one_that_lacks_an_order_with_a_receipt() {
+/// The order's receipt comes only then.
+fn half_confirmed_without_an_order() -> (Local, CellId) {
     let mesh = three_nodes();
     let old = copy_all_disks(&mesh);
     mesh.operator("order cancel-permit").ok();
@@ -115,9 +115,26 @@ fn no_flag_takes_the_cell_on_to_one_that_lacks_an_order_with_a_receipt() {
     mesh.plan().ok();
     let id = mesh.install_until(Step::ConfirmedByOne).id();
     fs::rename(aside, receipt).unwrap();
+    (mesh, id)
+}
+
+#[test]
+fn no_flag_takes_the_cell_on_to_one_that_lacks_an_order_with_a_receipt() {
+    let (mesh, id) = half_confirmed_without_an_order();
     mesh.cut_power();
     mesh.read_logs_on(0..3);
     for flags in ["--accept-damage", "--waiver", &format!("--go-on-from {id}")] {
         mesh.operator(&format!("recover {flags}")).fails(1, "lack order 1");
     }
+}
+
+#[test]
+fn once_a_quorum_has_confirmed_such_a_one_the_operator_must_accept_the_loss() {
+    let (mesh, _) = half_confirmed_without_an_order();
+    mesh.confirm(2).ok();
+    mesh.operator("recover").fails(1, "lack order 1");
+    mesh.cut_power();
+    mesh.read_logs_on(0..3);
+    mesh.operator("recover").fails(1, "lack order 1");
+    mesh.operator("recover --accept-damage --timeout 1").fails(3, "has gone on to");
 }
