@@ -7,7 +7,7 @@ X102, X303, X307, X330 and X350 all came from that mechanism.
 ## The rule
 
 The owner has the hash of every byte that it has synced. A file that has changed is compared with that hash before the next ack. fanotify can only spare that read, by
-saying that no other process has written. So the outcome is the same everywhere, and the tests run both with fanotify and under a filter that denies it.
+saying that no other process has written. So its lack loses nothing, and the tests run both with fanotify and under a filter that denies it.
 
 The median time of a small bare append, in three alternating runs of a dev build on a crowded machine:
 
@@ -22,7 +22,7 @@ A limited key's filter now allows fanotify with no path, so that it watches only
 | Option | Why not |
 |---|---|
 | Always read the whole log | A store's log can have 256 MiB, and a bare one any size. |
-| Only read a piece at each write | The owner acks on until the piece comes round. It stays, for what no process is behind. |
+| Only read a piece at each write | The owner acks on until the piece comes round. It stays, for [what fanotify does not see](bugs/X442-unreported-damage-to-an-idle-log.md). |
 | Heal by a checkpoint | The damage must first be found, and a bare owner has no copy of its state. |
 | inotify | It does not say who wrote, so each open backup would count. It has the same limit of 128, which relays and systemd need too. Its watches take a path, which neither Landlock nor a filter governs. |
 | A write lease | A paused owner would block its successor's `open` for 45 s. |

@@ -1,6 +1,6 @@
 # A bare owner acked bytes that another process had damaged before their sync
 
-Status: partly fixed (open without fanotify, and for a process that had the log open before the draft began)
+Status: partly fixed (open without fanotify, and for a process that keeps the file open for longer than the draft)
 
 Found by: the tester of the fixes to takeovers. It is in release 0.5.
 
@@ -8,7 +8,7 @@ Found by: the tester of the fixes to takeovers. It is in release 0.5.
 
 **Cause.** The SDK first sees a program's bytes at the sync, and took them for the truth.
 
-**Fix.** A file is watched from its creation. A sync fails if one other process has both opened and written one of the instance's open files, while any had bytes that no sync had hashed.
+**Fix.** A file is watched from its creation. A sync fails if another process has opened one of the instance's open files for writing, and any other has written, while there were bytes that no sync had hashed.
 A child that was given the open file opens nothing, so it may write.
 
 **Test.** `no_bytes_are_acked_that_an_intruder_wrote_before_their_sync_but_a_childs_are` in `crates/sdk/tests/damage/main.rs`.

@@ -10,7 +10,7 @@ Found by: a tester of the last fixes. The fix of X303 caused it, and no release 
 
 The kernel also reports `touch -m` as an open and a write.
 
-**Fix.** One process must have both opened and written the file, which one event shows. The events are read only when a draft begins and at its sync. An intruder counts only while there are bytes that no sync has hashed.
+**Fix.** Only a process that has opened the file for writing counts, which one event shows. The events are read only when a draft begins and at its sync. An intruder counts only while there are bytes that no sync has hashed.
 
 **Tests.** `an_owner_whose_child_writes_goes_on_during_a_backup_and_after_it` and `an_owner_goes_on_when_just_the_date_of_its_open_log_is_set`, in `crates/sdk/tests/damage/main.rs`.
 

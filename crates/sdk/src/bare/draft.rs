@@ -59,7 +59,7 @@ impl Owner {
         check_process()?;
         self.remove_retired();
         self.files.appendable_files().forget_closed();
-        self.files.note_writers(&[]);
+        self.files.note_rest();
         let mut progress = self.progress();
         let (acked, advanced) = self.files.driver.with_bare(|bare| {
             bare.check_serving()?;

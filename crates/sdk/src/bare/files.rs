@@ -287,7 +287,7 @@ impl StateFiles {
 
     /// Nothing says what a program's new bytes should be until a sync has hashed them, so an intruder is
     /// forgotten only while there are none. `created` are the draft's files.
-    pub fn note_writers(&self, created: &[WatchedFile]) {
+    fn note_writers(&self, created: &[WatchedFile]) {
         let (mut writers, new) = (lock(&self.writers), self.reports.take_writers());
         let goes_past = |file: &File, end| end_of_data(file, end).ok() != Some(end);
         let has_new_bytes = || {
@@ -300,7 +300,21 @@ impl StateFiles {
         writers.intruder |= new.intruder && (writers.program || has_new_bytes());
     }
 
-    /// Call it once they are hashed.
+    /// Call it as a draft begins.
+    pub fn note_rest(&self) {
+        self.note_writers(&[]);
+        if lock(&self.writers).program {
+            return;
+        }
+        let (mut entries, logs) = (self.entries(), self.appendable_files());
+        for (key, log) in logs.iter() {
+            if let Some(StateFile { in_use: Some(in_use), .. }) = entries.get_mut(key) {
+                in_use.note_rest(log);
+            }
+        }
+    }
+
+    /// Call it once the new bytes are hashed.
     pub fn vouch_for_new_bytes(&self, created: &[WatchedFile]) -> io::Result<()> {
         self.note_writers(created);
         if std::mem::take(&mut *lock(&self.writers)).intruder {

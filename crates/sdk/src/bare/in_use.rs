@@ -23,6 +23,8 @@ pub(super) struct InUse {
     times: WriteTimes,
     /// While this instance's program may append more, and so move the times.
     watch: Option<IntrusionWatch>,
+    /// They have moved while it appended nothing.
+    is_doubted: bool,
 }
 
 /// What a state needs of a file.
@@ -75,14 +77,28 @@ impl InUse {
     /// Of a file that this instance has made.
     pub fn own(file: &File, watch: Option<IntrusionWatch>) -> io::Result<Self> {
         let (id, times) = (FileId::of(file)?, times(file, "")?);
-        Ok(Self { id, data: FileData::read(file, Box::default(), u64::MAX)?, times, watch })
+        Ok(Self {
+            id,
+            data: FileData::read(file, Box::default(), u64::MAX)?,
+            times,
+            watch,
+            is_doubted: false,
+        })
     }
 
     /// Of an earlier launch's file, of which the state covers at most `limit` bytes.
     pub fn inherited(file: &File, limit: u64) -> io::Result<Self> {
         let (id, times) = (FileId::of(file)?, times(file, "")?);
         let data = FileData { hasher: None, ..FileData::read(file, Box::default(), limit)? };
-        Ok(Self { id, data, times, watch: None })
+        Ok(Self { id, data, times, watch: None, is_doubted: false })
+    }
+
+    /// Call it while the program has not written to this open log. No report shows a write through a
+    /// mapping, or beneath an overlay, and the next append would hide its time.
+    pub fn note_rest(&mut self, log: &File) {
+        let end = self.data.end();
+        self.is_doubted |= times(log, "").ok() != Some(self.times)
+            && !end_of_data(log, end).is_ok_and(|now| now > end);
     }
 
     pub fn data(&self) -> &FileData {
@@ -132,7 +148,8 @@ impl InUse {
         let (earlier, content) =
             (std::mem::replace(&mut self.times, times(file, "")?), self.data.content);
         let report = self.watch.as_mut().and_then(|it| it.take_report(file));
-        let is_touched = report.unwrap_or(earlier != self.times);
+        let is_touched =
+            std::mem::take(&mut self.is_doubted) || report.unwrap_or(earlier != self.times);
         if is_touched && report.is_none() && self.watch.is_some() {
             // Each append comes here, and a marker that a kill left would cost the next boot a copy.
             file.sync_data()?;

@@ -454,6 +454,17 @@ mod tests {
         assert!(appends_after(64 << 10, unreported_damage) <= 32);
     }
 
+    /// Expected to fail: each append would have to read the whole log, even with fanotify.
+    #[test]
+    #[should_panic = "it goes on"]
+    fn known_issue_damage_that_is_not_reported_stops_the_very_next_write() {
+        // Other processes may have all of the user's groups for a while, and other tests cause reports.
+        for _ in 0..600 {
+            assert_eq!(appends_after(64 << 10, unreported_damage), 0, "it goes on");
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    }
+
     #[test]
     fn no_file_is_removed_for_a_checkpoint_with_damage_that_was_not_reported() {
         let scratch = tempfile::tempdir().unwrap();

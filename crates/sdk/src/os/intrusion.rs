@@ -18,9 +18,9 @@ const PATROL_BYTES: u64 = 4 << 10;
 /// Reading this much takes about as long as a sync.
 const SLOW_BYTES: u64 = 4 << 20;
 
-const OPENED_AND_WROTE: MaskFlags = MaskFlags::FAN_OPEN.union(MaskFlags::FAN_MODIFY);
 /// A write through a mapping shows only when that is closed.
 const WROTE: MaskFlags = MaskFlags::FAN_MODIFY.union(MaskFlags::FAN_CLOSE_WRITE);
+const EVENTS: MaskFlags = WROTE.union(MaskFlags::FAN_OPEN);
 
 /// The kernel's reports on a set of files, which it does not tell apart. Clones share one descriptor.
 #[derive(Debug, Clone, Default)]
@@ -38,7 +38,7 @@ struct ReportQueue {
 pub(crate) struct WrittenBy {
     /// This process, or a child that it has given an open file.
     pub program: bool,
-    /// A process that opened a file itself.
+    /// Any other, while some process had opened a file for writing.
     pub intruder: bool,
 }
 
@@ -83,25 +83,31 @@ impl ReportQueue {
     }
 
     fn mark(&mut self, change: MarkFlags, file: &File) -> nix::Result<()> {
-        self.open()?.mark(change, OPENED_AND_WROTE | WROTE, file, None::<&str>)
+        self.open()?.mark(change, EVENTS, file, None::<&str>)
     }
 
     /// One event has all that one process has done to one file since the last read.
     fn read(&mut self) {
+        let (mut has_foreign_write, mut has_visitor) = (false, false);
         while let Some(Ok(events)) = self.group.as_ref().map(Fanotify::read_events) {
             for event in events {
-                let (calls, is_foreign) = (event.mask(), event.pid() != std::process::id() as i32);
+                let calls = event.mask();
                 let may_have_written = calls.intersects(WROTE | MaskFlags::FAN_Q_OVERFLOW);
-                // This process, too, may open one of the files by its name and write over it.
-                let is_a_visit = calls.contains(OPENED_AND_WROTE | WROTE);
-                self.foreign_writes += u64::from(is_foreign && may_have_written || is_a_visit);
-                if is_foreign && calls.contains(OPENED_AND_WROTE) {
-                    self.writers.intruder = true;
-                } else if calls.contains(MaskFlags::FAN_MODIFY) {
-                    self.writers.program = true;
+                if event.pid() == std::process::id() as i32 {
+                    self.writers.program |= calls.contains(MaskFlags::FAN_MODIFY);
+                    // This process, too, may open one of the files by its name and write over it.
+                    self.foreign_writes += u64::from(calls.contains(EVENTS));
+                } else {
+                    self.foreign_writes += u64::from(may_have_written);
+                    has_foreign_write |= calls.contains(MaskFlags::FAN_MODIFY);
+                    self.writers.program |= calls.contains(MaskFlags::FAN_MODIFY)
+                        && !calls.contains(MaskFlags::FAN_OPEN);
+                    has_visitor |= calls.contains(MaskFlags::FAN_OPEN) && may_have_written;
                 }
             }
         }
+        // A shell opens a file, and its child writes.
+        self.writers.intruder |= has_foreign_write && has_visitor;
     }
 }
 

@@ -124,7 +124,11 @@ fn nothing_is_acked_after_another_process_has_damaged_a_long_log_that_is_still_o
 
 #[test]
 fn no_bytes_are_acked_that_an_intruder_wrote_before_their_sync_but_a_childs_are() {
-    for (script, outcome) in [(r#"printf x >>"$0""#, Some(Code::Io)), ("printf x", None)] {
+    for (script, outcome) in [
+        (r#"printf x >>"$0""#, Some(Code::Io)),
+        (r#"exec 3<>"$0"; env printf x >&3; exec 3>&-"#, Some(Code::Io)),
+        ("printf x", None),
+    ] {
         for is_a_log in [false, true] {
             let site = Site::new();
             let (draft, file) = draft_with_a_file(&owner_with_fanotify(&site), is_a_log);
@@ -132,6 +136,27 @@ fn no_bytes_are_acked_that_an_intruder_wrote_before_their_sync_but_a_childs_are(
             assert_eq!(refusal(draft), outcome);
         }
     }
+}
+
+#[test]
+fn nothing_is_acked_after_damage_to_an_idle_log_through_a_mapping_that_stays() {
+    const MAP: &str = "import mmap, sys
+file = open(sys.argv[1], 'r+b'); view = mmap.mmap(file.fileno(), 0)
+view[900000] = 0; print(flush=True); sys.stdin.read()";
+    with_and_without_fanotify(|| {
+        let site = Site::new();
+        let (owner, _) = site.open("disk").unwrap();
+        let (draft, mut log) = draft_with_a_file(&owner, false);
+        log.write_all(&vec![b'x'; 1 << 20]).unwrap();
+        assert_eq!(refusal(draft), None);
+        let mut damage =
+            in_two_steps(&site, "sleep 0.03", &format!(r#"exec python3 -c "{MAP}" "$0""#));
+        damage();
+        let mut draft = owner.draft().unwrap();
+        log.write_all(b"record").unwrap();
+        draft.include(&log).unwrap();
+        assert_eq!(refusal(draft), Some(Code::Io));
+    });
 }
 
 /// Runs `before`, and then `after` once the result is called. The process stays until the test ends.
