@@ -10,6 +10,6 @@ Found by: the tester of the operator's tools
 **Fix.** None. The cell cannot tell the planned stop from a crash just before it. After such a crash the operator still means to stop that node, and a second permit would then take two voters down. The cell also judges a resumed member by its old
 security version, so an upgrade still owes that restart. The design of parking says so, and the refusal says what to do.
 
-**Test.** `a_resumed_member_keeps_its_permit_and_its_recorded_version`, in `lab/sim/src/tests/parking/scenarios.rs`, demands this.
+**Test.** `a_resumed_member_keeps_its_permit_and_shows_the_version_that_it_runs`, in `lab/sim/src/tests/parking/scenarios.rs`, demands this.
 
 **Cost.** None.

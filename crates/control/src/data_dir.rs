@@ -1,8 +1,9 @@
 //! What both a node and its host do to a data directory.
 
-use rustix::fs::{Access, AtFlags, Mode, accessat, fstat, fstatvfs};
+use rustix::fs::{Access, AtFlags, Mode, accessat, fstat, fstatvfs, linkat};
 use rustix::io::Errno;
 use rustix::process::geteuid;
+use std::fs::File;
 use std::io::{self, ErrorKind, Write};
 use tallyguard_enclave::Dir;
 
@@ -11,6 +12,8 @@ pub const SEGMENT_SIZE: u64 = 8 << 20;
 pub const STARTING: &str = "starting";
 /// The extension of the file without which a log is nothing.
 pub const CHECKPOINT: &str = "checkpoint";
+/// The extension of the marker that shows who wrote a log. It also keeps room for the end file.
+pub const OWNER: &str = "owner";
 /// A log has a segment and its successor before its first vote.
 const FIRST_SEGMENTS: u64 = 2;
 /// Those, a launch's two markers and its checkpoint.
@@ -61,10 +64,20 @@ pub fn free(dir: &Dir) -> io::Result<u64> {
     Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
 }
 
-/// Makes a member's end file durable. It allocates only if it fails.
+/// Makes a member's end file durable. It allocates only if the disk is full, or it fails.
 pub fn store_end(dir: &Dir, name: &str, sealed: &[u8]) -> io::Result<()> {
-    let (names, mut file) = (dir.prepare_sync()?, dir.create(name)?);
-    file.write_all(sealed)?;
-    file.sync_data()?;
+    let names = dir.prepare_sync()?;
+    let fill = |mut file: File| file.write_all(sealed).and_then(|()| file.sync_data());
+    match dir.create(name).and_then(fill) {
+        Err(why) if matches!(why.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+            let member = name.rsplit_once('-').map_or(name, |(member, _)| member);
+            let is_marker = |it: &String| it.starts_with(member) && it.ends_with(OWNER);
+            let marker = dir.list()?.into_iter().find(is_marker).ok_or(why)?;
+            dir.remove_if_present(name)?;
+            fill(dir.open_to_rewrite(&marker)?)?;
+            linkat(dir, marker, dir, name, AtFlags::empty())?;
+        }
+        stored => stored?,
+    }
     names.sync()
 }

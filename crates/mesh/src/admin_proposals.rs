@@ -197,8 +197,10 @@ mod tests {
             ProposalInFlight { index: 5, term: 1, ticket: 0, pending_reply, outcome: Some(Ok(())) };
         let next =
             Entry { term: 2, index: 90, changes_members: false, payload: Default::default() };
-        let (detector, mut out) =
-            (FailureDetector::new(MemberId([0; 8])), Vec::<Output<()>>::new());
+        let (detector, mut out) = (
+            FailureDetector::new(crate::state::Peer::vacant(MemberId([0; 8]))),
+            Vec::<Output<()>>::new(),
+        );
         AdminProposals([frozen].into()).applied(
             &next,
             Ok(()),

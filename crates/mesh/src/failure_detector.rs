@@ -1,6 +1,6 @@
 //! Which peers are linked, and how well they are doing. Only progress depends on health.
 
-use crate::state::{LEVEL, Membership, Peer};
+use crate::state::{Holder, LEVEL, Membership, Peer};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -81,6 +81,11 @@ pub(crate) struct FailureDetector {
     pub clients: ClientTraffic,
     /// Pairs of other members, of which the first has long found its link to the second poor.
     pub cut_links: BTreeSet<(MemberId, MemberId)>,
+    /// This node's syncs are so slow that writes would stall it.
+    pub has_slow_disk: bool,
+    /// The other members that say so of themselves.
+    pub slow_disks: BTreeSet<MemberId>,
+    own_launch: Peer,
     own: Heartbeat,
     now: Duration,
     contacts: BTreeMap<MemberId, Contact>,
@@ -94,13 +99,16 @@ pub(crate) struct FailureDetector {
 }
 
 impl FailureDetector {
-    pub fn new(me: MemberId) -> Self {
+    pub fn new(me: Peer) -> Self {
         let (contacts, unhealthy_since, member_since, unsettled_since) = Default::default();
         Self {
-            me,
+            me: me.member,
+            own_launch: me,
             level: LEVEL,
             clients: ClientTraffic::default(),
             cut_links: BTreeSet::new(),
+            has_slow_disk: false,
+            slow_disks: BTreeSet::new(),
             own: Heartbeat::default(),
             now: Duration::ZERO,
             contacts,
@@ -146,6 +154,14 @@ impl FailureDetector {
 
     pub fn peer(&self, member: MemberId) -> Option<Peer> {
         Some(self.contacts.get(&member)?.peer)
+    }
+
+    /// `holder` with the manifest that it now runs, if it is linked. It may have resumed on a newer
+    /// one than it was admitted with.
+    pub fn as_it_runs(&self, holder: &Holder) -> Holder {
+        let member = holder.peer.member;
+        let own = (member == self.me).then_some(Peer { member, ..self.own_launch });
+        Holder { peer: own.or(self.peer(member)).unwrap_or(holder.peer), ..*holder }
     }
 
     /// The level that a linked peer has said that it reads, or else zero.
@@ -232,7 +248,7 @@ impl FailureDetector {
         // A learner does not vote, so it need not reach the leader.
         let is_well = |member| match membership.votes(member) {
             true => self.is_healthy(member),
-            false => self.keeps_up(member),
+            false => self.keeps_up(member) || self.begins_its_log(member),
         };
         let since = |known: &BTreeMap<_, _>, &member| (member, *known.get(&member).unwrap_or(&now));
         // Without a leader nobody can keep up, so nobody is blamed.
@@ -295,6 +311,11 @@ impl FailureDetector {
         self.heartbeat(member).is_some_and(|it| it.syncing && it.applied >= self.bar.0.max(1))
     }
 
+    /// Whether it waits for the first sync of its log, which takes a dozen of its disk's.
+    pub fn begins_its_log(&self, learner: MemberId) -> bool {
+        self.heartbeat(learner).is_some_and(|it| !it.syncing && it.settled < it.admitted)
+    }
+
     pub fn has_kept_up_within(&self, member: MemberId, time: Duration) -> bool {
         self.last_kept_up.get(&member).is_some_and(|&last| self.now - last <= time)
     }
@@ -344,7 +365,11 @@ impl FailureDetector {
     }
 
     pub fn cell_is_healthy(&self, membership: &Membership) -> bool {
-        let is_well = |&voter| self.is_healthy(voter) && self.has_settled(voter, membership);
+        let is_slow =
+            |it| if it == self.me { self.has_slow_disk } else { self.slow_disks.contains(&it) };
+        let is_well = |&voter| {
+            self.is_healthy(voter) && !is_slow(voter) && self.has_settled(voter, membership)
+        };
         self.voter_change_is_complete(membership) && membership.voters.iter().all(is_well)
     }
 

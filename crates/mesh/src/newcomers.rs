@@ -22,6 +22,9 @@ const TIMEOUT_PER_VOLUME: Duration = Duration::from_micros(30);
 /// leader's probe to that entry's commit, and on a slow disk the probe itself sets it back.
 const STAYS_READY: Duration = Duration::from_secs(3);
 
+/// A member of a lower level cannot read [`Opinion::DiskIsSlow`].
+pub(crate) const SLOW_DISKS_LEVEL: u8 = 6;
+
 pub(crate) fn time_to_catch_up(state: &State) -> Duration {
     LEARNER_TIMEOUT + TIMEOUT_PER_VOLUME * state.volumes() as u32
 }
@@ -43,6 +46,8 @@ pub(crate) enum Opinion {
     Fails(MemberId),
     /// The sender's own syncs are slow, and take this long. Every member is told.
     SyncsIn(Duration),
+    /// They are so slow that the cell cannot spare another voter. See [`SLOW_DISKS_LEVEL`].
+    DiskIsSlow,
 }
 
 pub(crate) struct Newcomers<'a> {
@@ -76,7 +81,7 @@ impl Newcomers<'_> {
         let member = voter.peer.member;
         !self.failure_detector.is_linked(member)
             || self.failure_detector.unhealthy_for(member) >= NEWCOMER_AFTER
-            || !self.state.is_admissible(voter)
+            || !self.state.is_admissible(&self.failure_detector.as_it_runs(voter))
             || self.state.membership.permit == Some(member)
     }
 
@@ -104,8 +109,8 @@ impl Newcomers<'_> {
     fn is_useless(&self, learner: &Holder) -> bool {
         let member = learner.peer.member;
         // An evicted learner loses all that it has fetched, so a pause alone is no reason.
-        let is_in_the_way = self.failure_detector.heartbeat(member).is_none()
-            && self.strangers().any(|(_, seat)| seat == learner.seat);
+        let has_a_rival = self.strangers().any(|(_, seat)| seat == learner.seat);
+        let is_in_the_way = self.failure_detector.heartbeat(member).is_none() && has_a_rival;
         let timeout = if is_in_the_way { NEWCOMER_AFTER } else { time_to_catch_up(self.state) };
         // One link gets a node admitted, so its others may be still to come.
         let is_gone = !self.failure_detector.is_linked(member)
@@ -116,7 +121,12 @@ impl Newcomers<'_> {
                 && self.failure_detector.is_healthy(voter.peer.member)
                 && !self.may_be_displaced(voter)
         };
+        // Its next launch would begin its log anew, on the same disk. Only a rival may have a better one.
+        let is_outdone = has_a_rival
+            && self.failure_detector.begins_its_log(member)
+            && self.failure_detector.member_for(member) >= timeout;
         is_gone
+            || is_outdone
             || self.failure_detector.unhealthy_for(member) >= timeout
             || self.state.membership.voter_of(learner.seat).is_some_and(is_voter_back)
     }

@@ -340,14 +340,13 @@ impl<'a> Reconciler<'a> {
     fn choice(&self, seat: &'a Seat) -> Option<Choice<'a>> {
         let membership = &self.state.membership;
         let joiner = membership.learner_of(seat.id).filter(|learner| self.is_ready(learner));
+        let may_stay = |it| self.state.is_admissible(&self.failure_detector.as_it_runs(it));
         let (holder, cost) = match (membership.voter_of(seat.id), joiner) {
             (None, None) => return None,
             (None, Some(spare)) => (spare, cost::SPARE),
             (Some(_), Some(joiner)) => (joiner, cost::FOLLOWER),
             (Some(voter), None) => match self.failure_detector.unhealthy_for(voter.peer.member) {
-                _ if self.is_lost(voter.peer.member) || !self.state.is_admissible(voter) => {
-                    (voter, cost::LOST)
-                }
+                _ if self.is_lost(voter.peer.member) || !may_stay(voter) => (voter, cost::LOST),
                 unhealthy if !unhealthy.is_zero() => (voter, cost::UNHEALTHY),
                 _ if voter.peer.member == self.me => (voter, 0),
                 _ => (voter, cost::FOLLOWER),
@@ -355,7 +354,7 @@ impl<'a> Reconciler<'a> {
         };
         let member = holder.peer.member;
         let tenure = match self.failure_detector.heartbeat(member) {
-            _ if joiner.is_some() || !self.state.is_admissible(holder) => Tenure::None,
+            _ if joiner.is_some() || !may_stay(holder) => Tenure::None,
             _ if cost < cost::LOST => Tenure::Sound,
             Some(_) => Tenure::Ailing,
             None => Tenure::None,

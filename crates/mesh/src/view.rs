@@ -134,11 +134,12 @@ fn seat_view(seat: &Seat, membership: &Membership, failure_detector: &FailureDet
     let stranger =
         || failure_detector.heard().map(|(peer, _)| peer).find(|peer| peer.machine == seat.machine);
     let (state, peer) = match (holders().find(is_alive), stranger()) {
-        (Some(holder), _) => {
-            (role(holder.peer.member, membership, failure_detector), Some(&holder.peer))
-        }
-        (None, Some(stranger)) => (SeatState::Joining, Some(stranger)),
-        (None, None) => (SeatState::Down, holders().next().map(|holder| &holder.peer)),
+        (Some(holder), _) => (
+            role(holder.peer.member, membership, failure_detector),
+            Some(failure_detector.as_it_runs(holder).peer),
+        ),
+        (None, Some(stranger)) => (SeatState::Joining, Some(*stranger)),
+        (None, None) => (SeatState::Down, holders().next().map(|holder| holder.peer)),
     };
     SeatView {
         seat: seat.clone(),

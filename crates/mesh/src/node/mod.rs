@@ -150,7 +150,7 @@ impl<T> Node<T> {
             took_part_in_founding: matches!(stage, NodeStage::FoundingNode(_)),
             is_second,
             stage,
-            failure_detector: FailureDetector::new(me.member),
+            failure_detector: FailureDetector::new(me),
             retention: Retention::default(),
             cache: None,
             host_time: Duration::ZERO,
@@ -529,7 +529,7 @@ impl<T> Node<T> {
         let (heartbeat, links, mark) = match &self.stage {
             NodeStage::Member(me) => (
                 me.heartbeat(self.now),
-                me.link_report(peer, self.now),
+                me.link_report(peer, &self.failure_detector, self.now),
                 me.consensus.marks.mark_for(peer, me.state()),
             ),
             _ => (Heartbeat::default(), None, None),

@@ -1,13 +1,14 @@
 //! Which logs in a directory were written on this machine. A node deletes no others.
 //!
-//! Before its first file, each launch makes an empty one whose name holds a MAC of the launch and
+//! Before its first file, each launch makes one whose name holds a MAC of the launch and
 //! its machine. A log that was copied in, or left by a node that had the directory before, has
 //! none that fits.
 
+use super::end_file::SealedEnd;
 use super::freeing::remove_gently;
 use super::names::{CellLabel, LogFileKind, LogFileName};
 use std::collections::HashSet;
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Write};
 use tallyguard_enclave::Dir;
 use tallyguard_protocol::ids::{MemberId, PublicKey};
 use tallyguard_protocol::keys::Secret;
@@ -32,7 +33,9 @@ impl SeatMarker {
     pub fn claim(&self, dir: &Dir, cell: CellLabel, member: MemberId) -> io::Result<()> {
         match dir.create(&self.marker(cell, member).to_string()) {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
-            _ => Ok(()),
+            Err(_) => Ok(()),
+            // That keeps room for the end file. The name alone is the mark.
+            Ok(mut marker) => marker.write_all(&[0; size_of::<SealedEnd>()]).or(Ok(())),
         }
     }
 

@@ -3,7 +3,7 @@
 
 use serde::Serialize;
 use std::io;
-use tallyguard_control::data_dir::STARTING;
+use tallyguard_control::data_dir::{CHECKPOINT, OWNER, STARTING};
 use tallyguard_enclave::Dir;
 use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::founding::LaterIdentity;
@@ -63,8 +63,8 @@ impl LogFileKind {
     fn extension(self) -> &'static str {
         match self {
             Self::Segment => "log",
-            Self::Checkpoint => tallyguard_control::data_dir::CHECKPOINT,
-            Self::Owner => "owner",
+            Self::Checkpoint => CHECKPOINT,
+            Self::Owner => OWNER,
             Self::Records => "records",
             Self::Starting => STARTING,
             Self::End => "end",

@@ -338,6 +338,19 @@ fn a_leader_keeps_its_place_among_disks_that_all_stall_at_times() {
     }
 }
 
+#[test]
+fn a_restarted_node_gets_its_seat_back_however_long_its_log_takes_to_begin() -> Checked {
+    let mut world = quiet_world_with_spares(3, 0, 0, ms(1000))?;
+    let old = voting_followers(&world)[0];
+    let (place, begun) = (world.nodes[old].place, world.now + ms(25_000));
+    world.end_node(old, Death::Kill);
+    world.machine(place).stalled_until = begun;
+    let new = world.launch_joiner(place);
+    world.run_for(ms(30_000))?;
+    assert!(world.nodes[new].is_alive() && votes(&world, new));
+    Ok(())
+}
+
 /// A disk that is as slow as the leader's now and then wins a trial.
 #[test]
 fn a_leader_passes_over_voters_whose_syncs_are_slow() {

@@ -8,6 +8,7 @@ mod limits;
 mod logging;
 mod monitoring;
 mod restarts;
+mod slow_disks;
 
 use std::io::{self, Write};
 use std::net::{SocketAddr, TcpStream};

@@ -321,6 +321,24 @@ fn members_that_wait_for_room_are_shown_as_parked_and_are_not_recovered() {
 }
 
 #[test]
+fn a_log_is_sealed_on_a_full_disk_by_its_node_or_its_keeper() {
+    let mesh = three_that_stay_down();
+    let Some(disk) = SmallDisk::mount(&mesh.scratch("small"), 160) else { return };
+    let nodes = &mesh.local.nodes()[..2];
+    nodes.iter().for_each(|node| move_to(&disk, node));
+    all_can_park(&mesh);
+    disk.fill();
+    signal(nodes[0].pid().unwrap(), Signal::INT);
+    eventually("it exits", || nodes[0].pid().is_none().then_some(()));
+    nodes[1].stop().unwrap();
+    nodes[1].take_keeper().unwrap().stop().unwrap();
+    for node in nodes {
+        let end = file_in(&node.data_dir, LogFileKind::End).unwrap().to_string();
+        assert!(fs::read(node.data_dir.join(end)).unwrap().iter().any(|&byte| byte != 0));
+    }
+}
+
+#[test]
 fn a_keeper_that_is_stopped_beside_a_hung_disk_makes_way_for_the_next() {
     let mesh = three_that_stay_down();
     let Some(disk) = SmallDisk::with_a_cache(&mesh.scratch("hung")) else { return };

@@ -43,5 +43,7 @@ fn an_upgrade_of_every_node_at_once_fails_no_call_and_a_downgrade_gets_no_baton(
     roll_out(&mut operator, 3);
     await_keepers(&mut operator);
     assert_eq!(operator.status()["mesh_id"], id);
+    assert_eq!(column(&operator.status(), "security_version"), [3; 3]);
+    operator.shell("tallyguard order node-floor 3 --yes && tallyguard status --wait");
     operator.assert_kept(&written);
 }

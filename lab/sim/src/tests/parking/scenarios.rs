@@ -199,7 +199,7 @@ fn a_joiner_makes_way_for_its_seats_parked_voter() -> Checked {
 }
 
 #[test]
-fn a_resumed_member_keeps_its_permit_and_its_recorded_version() -> Checked {
+fn a_resumed_member_keeps_its_permit_and_shows_the_version_that_it_runs() -> Checked {
     let mut world = kept_world(3, 0, 0, ms(3000))?;
     assert!(world.order(0, Action::Permit(0))?);
     world.release = 2;
@@ -207,7 +207,7 @@ fn a_resumed_member_keeps_its_permit_and_its_recorded_version() -> Checked {
     stop_all(&mut world);
     world.run_for(ms(2000))?;
     let view = world.view(0).unwrap();
-    assert_eq!((view.permit, view.seats[0].security_version), (Some(0), Some(1)));
+    assert_eq!((view.permit, view.seats[0].security_version), (Some(0), Some(2)));
     assert_eq!(view.seats[0].member, Some(world.nodes[0].member()));
     world.finish()
 }
