@@ -15,6 +15,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Failed syncs](failed-syncs.md) | What may a boot rest on, when Linux reports an error only once? |
 | | [The disk as a witness](disk-as-witness.md) | How does a program notice that the mesh has lost writes, with no false alarm? |
 | | [Taking over from a busy owner](busy-takeover.md) | How does a claim win against an owner that never stops writing? |
+| | [Damage under an owner](damage-under-an-owner.md) | How does an owner notice a write to a log that it is writing too? |
 | | [How a failed transaction of savepoints ends](failed-savepoints.md) | Which `RELEASE` is the last, if a program may repeat one? |
 | | [One gate above SQLite](sql-engine.md) | How can no SQL call report an unsaved write, whatever the program does? |
 | | [Databases from another SQLite](other-sqlite-versions.md) | How is an index mended that no transaction could rebuild, and what else differs between versions? |
@@ -105,6 +106,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [A cell's life](a-cells-life.md) | How are cells rebalanced, drained and retired, and what does a command do beside a dead one? |
 | | [Tagged names](tagged-names.md) | How does creating a volume touch one cell, and where does its time go? |
 | | [Floors in many cells](floors-in-many-cells.md) | How do cells and directories stay in step, when neither a cell nor a host is believed? |
+| | [Pending and withdrawn floors](pending-floors.md) | How do copies of a mesh directory agree on what was withdrawn? |
 | | [A cell's standing](a-cells-standing.md) | What may a command conclude from a cell's silence? |
 | | [Modelling many cells](many-cells-model.md) | Do the planned names, retirements and revocations survive old directories, recoveries and a lying cell? |
 | | [A harsh owner for the simulator](harsh-owner.md) | Why did a million clean seeds miss four rollbacks? |

@@ -4,7 +4,7 @@ use crate::activation::{RootConfirmation, SignedActivation};
 use crate::authority::{Authority, Delegated};
 use crate::census::{OpenMoveById, ReleaseCount, Whereabouts};
 use crate::disk::DiskFault;
-use crate::envelope::MAX_ADMIN;
+use crate::envelope::MAX_INSTALL;
 use crate::event::{DetailedEvent, RecordedEvent};
 use crate::floors::FloorLevels;
 use crate::founding::{
@@ -87,8 +87,6 @@ pub enum AdminRequest {
     Keeper,
     /// Any member answers with [`AdminReply::ClosedFloors`]. From level 6.
     ClosedFloors { nonce: Hash },
-    /// Any member answers with [`AdminReply::CreatedBy`]. From level 6.
-    CreatedBy { entry: Hash },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,8 +122,6 @@ pub enum AdminReply {
     Keeper(KeeperStatus),
     /// One item: the floors below which no write can be acked or take effect. A view shows them sooner.
     ClosedFloors(Box<FromCell<Page<FloorLevels>>>),
-    /// For each name in that entry of volumes, whether the entry is remembered to have created it.
-    CreatedBy(Box<FromCell<Page<bool>>>),
 }
 
 /// A volume's state at some moment after the nonce arrived.
@@ -235,12 +231,7 @@ impl Statement for Page<FloorLevels> {
     const KIND: &'static str = "closed floors";
 }
 
-impl Statement for Page<bool> {
-    const KIND: &'static str = "word on an entry of volumes";
-}
-
 pub const CLOSED_FLOORS_FROM_LEVEL: u8 = 6;
-pub const CREATED_BY_FROM_LEVEL: u8 = 6;
 
 impl AdminRequest {
     /// A follower passes these to the leader and returns its reply.
@@ -290,7 +281,7 @@ pub fn check_fits(
     let longest = offers.iter().max_by_key(|offer| wire::ADMIN.encode(offer).len());
     let machine = longest.map(|offer| offer.token.unverified().machine);
     match operator.seats.iter().find(|seat| Some(seat.machine) == machine) {
-        Some(seat) if wire::ADMIN.encode(&request).len() > MAX_ADMIN => {
+        Some(seat) if wire::ADMIN.encode(&request).len() > MAX_INSTALL => {
             Err(DraftError::TooLong(seat.id))
         }
         _ => Ok(()),

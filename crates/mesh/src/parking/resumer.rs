@@ -111,7 +111,7 @@ impl Resumer {
         };
     }
 
-    fn ask_now(&mut self) {
+    pub fn ask_now(&mut self) {
         self.ask_at = Duration::ZERO;
     }
 
