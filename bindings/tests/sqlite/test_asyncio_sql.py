@@ -239,3 +239,13 @@ def test_a_call_that_is_refused_for_lack_of_a_thread_never_runs(
         f"last = {INSERT.format(2)}; go.set(); run(last)",
     )
     assert python(STORED) == python("[*accepted, 2]")
+
+
+def test_nor_does_such_a_connect_leave_its_database_open(launch: Launch) -> None:
+    python = connect(launch()).run(
+        "import threading; opening = Volume.connect",
+        "Volume.connect = lambda *it, **how: threading.stack_size(1 << 60) or opening(*it, **how)",
+        "try: run(aio.Volume(v).connect('new'))",
+        "except RuntimeError as error: kept = error",
+    )
+    assert python("v.delete_database('new')", "type(kept).__name__") == "RuntimeError"

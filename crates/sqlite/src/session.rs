@@ -478,18 +478,23 @@ impl SqlSession {
         if let Some(columns) = statement.columns() {
             (output.columns, output.float_digits) = (columns, self.db.float_digits());
         }
-        output.changes += if *kind == StatementKind::Write { counts.changes } else { 0 };
+        if *kind == StatementKind::Write && counts.changes > 0 {
+            output.changes += counts.changes;
+            self.db.context().hold.borrow_mut().has_deleted_a_row |=
+                text::deletes(sql) && statement.writes_main();
+        }
         output.last_insert_rowid = counts.last_insert_rowid;
         Ok(())
     }
 
     /// A transaction that only deletes may take the last of the disk.
     fn note_purpose(&self, statement: &RawStatement, sql: &str) {
-        let is_first = !self.db.is_in_transaction();
-        let only_deletes = &mut self.db.context().hold.borrow_mut().only_deletes;
-        only_deletes.take_if(|_| is_first);
+        let mut hold = self.db.context().hold.borrow_mut();
+        if !self.db.is_in_transaction() {
+            (hold.only_deletes, hold.has_deleted_a_row) = (None, false);
+        }
         if statement.writes_main() {
-            *only_deletes = Some(*only_deletes != Some(false) && text::deletes(sql));
+            hold.only_deletes = Some(hold.only_deletes != Some(false) && text::deletes(sql));
         }
     }
 

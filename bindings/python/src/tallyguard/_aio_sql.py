@@ -106,7 +106,11 @@ class Connection:
         """Use `tallyguard.aio.Volume.connect`."""
         self.blocking = connection
         """The same connection, for its functions and factories."""
-        self._threads = _CallThreads()
+        try:
+            self._threads = _CallThreads()
+        except RuntimeError:
+            connection.close()
+            raise
         self._closed: Future[None] | None = None
         self._order, self._database = order or CallOrder(), database
 

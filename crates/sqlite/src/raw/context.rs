@@ -1,6 +1,6 @@
 //! What SQLite's callbacks share with the call in progress. It belongs to one connection.
 
-use super::api::{Db, Stmt, tgs_has_shrunk, tgs_interrupt, tgs_writes_main};
+use super::api::{Db, Stmt, tgs_freed_bytes, tgs_interrupt, tgs_writes_main};
 use crate::Error;
 use crate::code;
 use crate::patience::Patience;
@@ -58,10 +58,10 @@ impl Context {
         self.expects_write.get() || unsafe { tgs_writes_main(self.running.get()) } != 0
     }
 
-    /// Whether the transaction has taken more bytes of rows and index entries out than it has put in.
-    pub(super) fn has_shrunk(&self) -> bool {
+    /// The bytes of rows and index entries that the transaction has erased, less those that it has added.
+    pub(super) fn freed_bytes(&self) -> i64 {
         // SAFETY: the connection is open while it commits.
-        unsafe { tgs_has_shrunk(self.db.get()) != 0 }
+        unsafe { tgs_freed_bytes(self.db.get()) }
     }
 
     pub(super) fn has_reason(&self) -> bool {

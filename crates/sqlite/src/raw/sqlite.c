@@ -121,9 +121,9 @@ HIDDEN int tgs_writes_main(Vdbe *statement) {
   return 0;
 }
 
-HIDDEN int tgs_has_shrunk(sqlite3 *db) {
+HIDDEN i64 tgs_freed_bytes(sqlite3 *db) {
   const BtShared *main = db->aDb[0].pBt->pBt;
-  return main->nErased > main->nAdded;
+  return main->nErased - main->nAdded;
 }
 
 HIDDEN int tgs_schema_version(sqlite3 *db) { return db->aDb[0].pSchema->schema_cookie; }

@@ -16,6 +16,9 @@ use tallyguard_sdk::{Error, Pending, Volume};
 /// A call of many commits waits for their acks after this much, so that it cannot fill the backlog.
 const MAX_UNACKED_BYTES: usize = 8 << 20;
 
+/// An update that frees less has only shortened a value, and is no deletion.
+const LEAST_ERASURE: i64 = 1 << 10;
+
 pub struct Hold {
     /// Keeps a second namespace from removing what this connection has sent ahead.
     _namespace: Arc<Namespace>,
@@ -35,6 +38,7 @@ pub struct Hold {
     pub replacement: Option<WriterStamp>,
     /// Whether the transaction's statements only delete. None until one may change something.
     pub only_deletes: Option<bool>,
+    pub has_deleted_a_row: bool,
     /// Whether the mesh has confirmed the snapshot during this call.
     is_confirmed: bool,
     /// The ack of this call's last commit, if nothing has run since.
@@ -66,6 +70,7 @@ impl Hold {
             reviewed_stamp: WriterStamp::of(&[]),
             replacement: None,
             only_deletes: None,
+            has_deleted_a_row: false,
             is_confirmed: false,
             last_ack: None,
             sent_bytes: None,
@@ -179,8 +184,9 @@ impl Hold {
     }
 
     /// Hands the transaction to the volume, and does not wait for its ack.
-    pub fn commit(&mut self, has_shrunk: bool) -> Result<(), Error> {
-        let is_deletion = self.only_deletes.take() == Some(true) || has_shrunk;
+    pub fn commit(&mut self, freed_bytes: i64) -> Result<(), Error> {
+        let least = if std::mem::take(&mut self.has_deleted_a_row) { 1 } else { LEAST_ERASURE };
+        let is_deletion = self.only_deletes.take() == Some(true) || freed_bytes >= least;
         let shared = self.shared.clone();
         let mut known = shared.provenance.known();
         let old = shared.stamp(&mut known)?;
