@@ -35,3 +35,5 @@ in the library would make every build need a C++ compiler. A collation fails thr
 function and context keeps about 80 bytes for good.
 
 **What its tester tried.** Exceptions with an empty, a very long and a non-UTF-8 text each failed their call, and saved nothing.
+
+**What a later tester tried.** A C++ collation threw at random in 433 of 700 writes, `REINDEX`es and `VACUUM`s, in transactions and outside. Each failed and changed nothing, and the index stayed sound.

@@ -21,3 +21,5 @@ refuse every edited backup with a text like `1.5`, which restores rightly today.
 **Tests.** `known_issue_a_text_key_that_an_older_sqlite_made_of_a_real_in_an_image_is_found_by_that_real` in `crates/sqlite/tests/sealed/backups.rs`.
 
 **What its tester tried.** The first script still fails. The manual now warns of it, and a test that is expected to fail shows it.
+
+**What a later tester tried.** Sixteen restores of FTS3, FTS4 and FTS5 tables (external, partly indexed, contentless, broken, with an unknown tokenizer) were rebuilt or left as the manual says. A column named `content` makes a table pass for external (X444).

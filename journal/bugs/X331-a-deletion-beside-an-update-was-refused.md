@@ -18,3 +18,5 @@ grows as it deletes, and a statement that does not write to the sealed database 
 **Tests.** `so_it_does_beside_an_update_that_adds_nothing` and `a_transaction_that_adds_more_than_it_deletes_does_not_get_that_room`, in `crates/cli/tests/cluster/full_disks.rs`.
 
 **Cost.** Six more lines of SQLite's source are changed, for an addition with each row.
+
+**What its tester tried.** X331's script passes. But updates that only shorten a word, in a program that is launched again after each failure, now use up all the room for deletions (X445).

@@ -20,3 +20,5 @@ call, which would put a failed flush in doubt because a `before_commit` hook had
 **Tests.** `test_nor_does_a_sessions_hook_that_calls_the_volume` and the two after it, in `bindings/tests/sqlite/test_frameworks.py`.
 
 **Cost.** Importing the dialect replaces one public method of SQLAlchemy, since no event sees what a commit raises.
+
+**What its tester tried.** A hook's failure is in doubt after savepoints, under `AUTOCOMMIT`, on a bound connection and in `after_transaction_end`. It is no longer so for a session that joined a used connection (X443). X361's script passes.

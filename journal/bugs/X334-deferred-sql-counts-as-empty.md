@@ -16,3 +16,5 @@ empty when Django looks.
 **Test.** `test_a_migration_sees_its_deferred_statements`, in `bindings/tests/sqlite/test_frameworks_after_failures.py`.
 
 **Cost.** Loading the backend replaces one method of Django.
+
+**What its tester tried.** Migrations that rename or drop a model or a field with deferred indexes leave the same schema and records as on Django's own backend. One whose deferred index fails is undone whole, with foreign keys on again.

@@ -13,3 +13,5 @@ Found by: a tester of the clients. Release 0.5 has it.
 **Test.** `test_django_takes_no_uri_for_the_name_of_another_database`, in `bindings/tests/sqlite/test_frameworks.py`.
 
 **Cost.** A database that has such a name must be copied to another with `backup`. `volume.connect` still opens it.
+
+**What its tester tried.** A URI as text or as a path, and one for memory, are refused.

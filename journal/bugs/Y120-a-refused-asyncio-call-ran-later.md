@@ -13,3 +13,5 @@ Found by: the fixer of SQL, from a tester's lead. Release 0.5 has it.
 **Test.** `test_a_call_that_is_refused_for_lack_of_a_thread_never_runs`, in `bindings/tests/sqlite/test_asyncio_sql.py`.
 
 **Cost.** A connection has its first thread from `connect` on.
+
+**What its tester tried.** With threads refused at random, just the accepted calls ran, in order. A refused `connect` now leaves its database open until a collection (X446).

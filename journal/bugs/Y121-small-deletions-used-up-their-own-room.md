@@ -16,3 +16,5 @@ one row use up the rest. Refusing those too would block a deletion for which the
 **Test.** `a_launch_that_deletes_row_after_row_leaves_room_to_drop_the_table`, in `crates/cli/tests/cluster/full_disks.rs`.
 
 **Cost.** Such a run ends its launch a quarter sooner.
+
+**What its tester tried.** X331's script passes. But updates that only shorten a word, in a program that is launched again after each failure, now use up all the room for deletions (X445).

@@ -97,7 +97,10 @@ pub(crate) fn foreign_keys_setting(sql: &str) -> Option<bool> {
     let setting = tokens.map(unquoted).skip_while(|token| !is(token, "foreign_keys"));
     let value = setting.skip(2).find(|token| token != "+")?;
     let is_on = ["on", "yes", "true"].iter().any(|word| is(&value, word));
-    Some(value.parse().map_or(is_on, |number: u8| number != 0))
+    let hex = value.strip_prefix("0x").or(value.strip_prefix("0X"));
+    let number = hex.map_or_else(|| value.parse(), |digits| i32::from_str_radix(digits, 16));
+    // SQLite looks at a number's lowest byte.
+    Some(number.map_or(is_on, |number| number as u8 != 0))
 }
 
 /// Whether some statement of `script` is meant to run with `PRAGMA foreign_keys` turned off.

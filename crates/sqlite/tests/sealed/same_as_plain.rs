@@ -70,12 +70,16 @@ fn assert_same(sealed: &Connection, plain: &rusqlite::Connection, sql: &str) {
         error => panic!("{sql}: {error}"),
     });
     let theirs = plain.execute_batch(sql).map_err(|error| match error {
-        rusqlite::Error::SqliteFailure(error, Some(text)) => (error.extended_code.get(), text),
+        rusqlite::Error::SqliteFailure(error, Some(text))
+        | rusqlite::Error::SqlInputError { error, msg: text, .. } => {
+            (error.extended_code.get(), text)
+        }
         error => panic!("{sql}: {error}"),
     });
     assert_eq!(ours, theirs, "{sql}");
     assert_eq!(sealed.is_autocommit(), plain.is_autocommit(), "{sql}");
-    assert!(rows(sealed) == plain_rows(plain), "{sql}");
+    let (ours, theirs) = (rows(sealed), plain_rows(plain));
+    assert!(ours == theirs, "{sql}: {:?}", ours.iter().zip(&theirs).find(|(a, b)| a != b));
 }
 
 #[test]
@@ -107,6 +111,64 @@ fn so_do_random_statements_on_temporary_and_attached_tables() {
         assert_same(sealed, plain, &format!("ATTACH '' AS side; {schema}"));
         for _ in 0..150 {
             assert_same(sealed, plain, &random_statement(&mut rng));
+        }
+        assert_intact(sealed);
+    }
+}
+
+/// Each may fail, as for a table that is not there. What it does shows in `r`.
+fn random_schema_work(rng: &mut SmallRng) -> String {
+    let key = rng.random_range(0..12).to_string();
+    let statements = [
+        "CREATE TABLE c (up REFERENCES r ON DELETE CASCADE DEFERRABLE INITIALLY DEFERRED, n DEFAULT 0)",
+        "CREATE TABLE c (up PRIMARY KEY REFERENCES r, n, g AS (up * 2) UNIQUE) WITHOUT ROWID",
+        "CREATE TRIGGER t AFTER INSERT ON c BEGIN SELECT raise(FAIL, 'no') WHERE new.up = #;
+             UPDATE r SET v = v || 'c' WHERE k = new.up; END",
+        "CREATE TRIGGER d AFTER DELETE ON c BEGIN UPDATE r SET v = old.up WHERE k = #; END",
+        "CREATE UNIQUE INDEX p ON c (up % 7) WHERE up > #",
+        "CREATE VIRTUAL TABLE f USING fts5 (a)",
+        "INSERT INTO f SELECT v FROM r WHERE k > #",
+        "DELETE FROM f WHERE rowid % 12 = #",
+        "REPLACE INTO r SELECT 20, NULL, count(*) FROM f ('w*')",
+        "REPLACE INTO r SELECT 21, NULL, total(up) FROM c",
+        "REPLACE INTO r VALUES (22, NULL, changes() || ' ' || last_insert_rowid())",
+        "INSERT INTO c (up) VALUES (#)",
+        "INSERT OR FAIL INTO c (up) SELECT k FROM r WHERE k < #",
+        "INSERT INTO r VALUES (#, #, 'w#') ON CONFLICT DO UPDATE SET v = v || 'u'",
+        "INSERT OR IGNORE INTO r VALUES (#, NULL, 'w'), (# + 1, NULL, # / 7.0)",
+        "UPDATE r SET k = k + 1 FROM c WHERE k = c.up AND k > #",
+        "DELETE FROM r WHERE k = #",
+        "ALTER TABLE c RENAME TO old",
+        "ALTER TABLE c DROP COLUMN n",
+        "DROP TABLE old",
+        "DROP TABLE f",
+        "PRAGMA foreign_keys = ON",
+        "PRAGMA foreign_keys = OFF",
+        "PRAGMA defer_foreign_keys = ON",
+        "ANALYZE; REINDEX",
+        "VACUUM",
+        "BEGIN",
+        "COMMIT",
+        "ROLLBACK",
+        "SAVEPOINT s",
+        "RELEASE s",
+        "ROLLBACK TO s",
+    ];
+    statements.choose(rng).unwrap().replace('#', &key)
+}
+
+#[test]
+fn so_do_random_changes_of_a_schema_with_triggers_foreign_keys_and_fts() {
+    for seed in 0..8 {
+        let (mut rng, launch) = (SmallRng::seed_from_u64(seed), Launch::new());
+        let (sealed, plain) = (&launch.db, &rusqlite::Connection::open_in_memory().unwrap());
+        // `VACUUM` leaves the number of the schema's rows in `last_insert_rowid`.
+        plain.execute_batch("CREATE TABLE t (v UNIQUE)").unwrap();
+        assert_same(sealed, plain, &format!("PRAGMA foreign_keys = ON; {SCHEMA}"));
+        for _ in 0..400 {
+            let sql = random_schema_work(&mut rng);
+            println!("seed {seed}: {sql}");
+            assert_same(sealed, plain, &sql);
         }
         assert_intact(sealed);
     }
