@@ -16,6 +16,7 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 
 pub const TAGS_FROM_LEVEL: u8 = 5;
+pub const TICKETS_FROM_LEVEL: u8 = 6;
 
 /// What ends every name that one identity of a restricted cell creates.
 ///

@@ -72,6 +72,8 @@ impl State {
             let holder = |row: &Row| EntryTicket::on(row.binding).filter(|_| self.level >= 6);
             match self.rows.get(volume).map(|row| (row, holder(row))) {
                 None => _ = changed.insert(volume),
+                // The command's own manifest may have booted by now.
+                Some((row, _)) if takes && !is_unused(row) => {}
                 Some((row, holder))
                     if is_unused_and_free_for(row, program) && holder.or(ticket) == ticket =>
                 {
@@ -93,10 +95,13 @@ impl State {
     }
 }
 
+fn is_unused(row: &Row) -> bool {
+    matches!(row.volume_state, VolumeState::Live(record) if record.counter == 0)
+}
+
 /// Whether it may be what an earlier entry for `program` has left.
 fn is_unused_and_free_for(row: &Row, program: Option<ProgramId>) -> bool {
-    matches!(row.volume_state, VolumeState::Live(record) if record.counter == 0)
-        && (row.binding.program.is_none() || row.binding.program == program)
+    is_unused(row) && (row.binding.program.is_none() || row.binding.program == program)
 }
 
 impl StateMachine {

@@ -18,7 +18,10 @@ const BLANKS: [char; 7] =
 /// For Greek and for Cyrillic, the letter that looks like each ASCII one, and has its case.
 static LIKE_LETTERS: LazyLock<[HashMap<char, char>; 2]> = LazyLock::new(|| {
     ['\u{391}'..='\u{3c9}', '\u{400}'..='\u{45f}'].map(|script| {
-        let pair = |letter: char| Some((looks(&letter.to_string()).parse().ok()?, letter));
+        // `I` has the looks of `l`.
+        let pair = |letter: char| {
+            Some((looks(&letter.to_string()).replace('l', "I").parse().ok()?, letter))
+        };
         let is_alike = |&(ascii, letter): &(char, char)| {
             ascii.is_ascii_alphabetic() && ascii.is_uppercase() == letter.is_uppercase()
         };
@@ -56,8 +59,7 @@ pub(crate) fn likely_twins(name: &str) -> Vec<String> {
     let (stem, tag) = stem_and_tag(name);
     let words = Vec::from_iter(stem.split_inclusive(|it: char| !it.is_alphanumeric()));
     for script in &*LIKE_LETTERS {
-        let like =
-            |it: char| if it.is_alphanumeric() { script.get(&it).copied() } else { Some(it) };
+        let like = |it: char| if it.is_alphabetic() { script.get(&it).copied() } else { Some(it) };
         let mut all = String::new();
         for (at, word) in words.iter().enumerate() {
             let other: Option<String> = word.chars().map(like).collect();
@@ -239,6 +241,13 @@ mod tests {
         names.into_iter().for_each(|name| new.check_against(name).unwrap());
         let zones = ["a", "a2", "b", "\u{6771}", "\u{897f}"];
         zones.into_iter().for_each(|zone| check_zone(zone, zones.into_iter()).unwrap());
+    }
+
+    #[test]
+    fn a_cell_is_asked_for_twins_with_digits_and_capitals() {
+        for (name, twin) in [("app1", "\u{430}\u{440}\u{440}1"), ("API", "\u{391}\u{3a1}\u{399}")] {
+            assert!(likely_twins(name).contains(&twin.into()), "{name}");
+        }
     }
 
     #[test]

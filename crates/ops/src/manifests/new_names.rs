@@ -1,11 +1,12 @@
 //! Where the names that the register lacks are created, and whether they are really new. In an old
 //! register a used name looks just the same, and a second birthplace would make it a second volume.
 
+use crate::asking::leader::Leader;
 use crate::asking::{gaps, latest};
 use crate::cell::Cell;
 use crate::files::key_memory;
 use crate::files::spelling::{self, NewNames};
-use crate::manifests::Hints;
+use crate::manifests::{Hints, path_in};
 use crate::records::enrolment;
 use crate::records::entering::{self, EntryNote};
 use crate::records::register::{REGISTER, Register};
@@ -19,7 +20,7 @@ use std::path::Path;
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::ids::Lineage;
-use tallyguard_protocol::naming::{EntryStep, Tag};
+use tallyguard_protocol::naming::{EntryStep, TICKETS_FROM_LEVEL, Tag};
 use tallyguard_protocol::order::MovingVolume;
 use tallyguard_serve::logging::say;
 
@@ -95,9 +96,10 @@ impl Birthplaces {
         mesh: &'a MeshDir,
         signer: &'a Signer,
         (list, program): (&BTreeSet<&String>, Option<&'a str>),
-        timeout: Duration,
+        Hints { timeout, earlier_manifests, .. }: Hints,
     ) -> Result<BegunNames<'a>> {
-        let last = self.tagged.values().flat_map(|(_, _, names)| names).max();
+        let unlisted = BTreeSet::from_iter(self.tagged.values().flat_map(|(_, _, names)| names));
+        let last = unlisted.last().copied();
         let begin = |cell: Cell| {
             let here = self.tagged.values().find(|(it, ..)| it.name == cell.name);
             let new = here.map_or(&[][..], |(_, _, names)| names);
@@ -108,7 +110,13 @@ impl Birthplaces {
         };
         let notes = in_parallel(mesh.cells(), begin).into_iter().collect::<Result<_>>()?;
         let entries = BegunNames { mesh, signer, program, timeout, notes };
-        entries.send(EntryStep::Begin, |_| true).map(|()| entries)
+        // Such a manifest, from a try that was cut off, may have booted since.
+        let is_written = |name: &String| {
+            !unlisted.contains(name)
+                && earlier_manifests.is_some_and(|dir| path_in(dir, name).exists())
+        };
+        let is_due = |note: &EntryNote, name: &String| note.was_refused || !is_written(name);
+        entries.send(EntryStep::Begin, is_due).map(|()| entries)
     }
 
     /// Refuses plain names if the signing key or the cell knows of a further cell, or if the cell
@@ -147,7 +155,7 @@ impl BegunNames<'_> {
     /// Fails if another directory was first. A silent cell may have carried it out, and a retry elsewhere
     /// would then be refused, so silence is no failure.
     pub fn take(self) -> Result<()> {
-        let send = |is_own| self.send(EntryStep::Take, |note| note.is_own == is_own);
+        let send = |is_own| self.send(EntryStep::Take, |note, _| note.is_own == is_own);
         match send(false).and_then(|()| send(true)) {
             Err(why) if why.is::<Unavailable>() => {
                 say(format_args!(
@@ -161,11 +169,31 @@ impl BegunNames<'_> {
         }
     }
 
-    fn send(&self, step: EntryStep, is_due: impl Fn(&EntryNote) -> bool + Sync) -> Result<()> {
+    fn send(
+        &self,
+        step: EntryStep,
+        is_due: impl Fn(&EntryNote, &String) -> bool + Sync,
+    ) -> Result<()> {
         let send = |(notes, cell): &(Vec<EntryNote>, Cell)| {
-            notes.iter().filter(|note| is_due(note)).try_for_each(|note| {
-                let (names, nonce) = ((&note.names[..], self.program), || note.ticket.nonce(step));
-                births::enter(self.mesh, self.signer, cell, names, nonce, self.timeout)
+            notes.iter().try_for_each(|note| {
+                let names =
+                    Vec::from_iter(note.names.iter().filter(|it| is_due(note, it)).cloned());
+                if names.is_empty() {
+                    return Ok(());
+                }
+                let (names, nonce) = ((&names[..], self.program), || note.ticket.nonce(step));
+                let sent = births::enter(self.mesh, self.signer, cell, names, nonce, self.timeout);
+                if sent.as_ref().is_err_and(|why| why.is::<NotNew>()) {
+                    // Such a cell keeps no ticket, so it has only seen a manifest boot.
+                    let review = || Leader::of(cell.clone(), self.timeout)?.review();
+                    if step == EntryStep::Take
+                        && review().is_ok_and(|it| it.view.level < TICKETS_FROM_LEVEL)
+                    {
+                        return Ok(());
+                    }
+                    entering::note_refusal(cell, note.ticket)?;
+                }
+                sent
             })
         };
         let failures = in_parallel(&self.notes, send).into_iter().filter_map(Result::err);

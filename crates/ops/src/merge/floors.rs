@@ -70,12 +70,20 @@ impl Merge {
             }
         }
         let files = lacking(&floor_records::each_with_scope(ours)?, offered);
-        let (mut known, names) = (each_in(&ours.dir)?, Names::read(mesh)?);
-        for (order, _) in &files {
-            if !known.contains(order) && !signed.cover(&floor_of(order)) {
-                self.unsigned_floors.push(floor_advice::command(order, ours, &names));
-            }
-            known.push(order.clone());
+        let (known, names) = (each_in(&ours.dir)?, Names::read(mesh)?);
+        let for_all = floor_records::each_for_every_cell(&mesh.path)?;
+        for (order, scope) in &files {
+            let (is_news, line) = match scope {
+                Scope::OneCell => (
+                    !known.contains(order) && !signed.cover(&floor_of(order)),
+                    floor_advice::command(order, ours, &names),
+                ),
+                Scope::AllCells => (
+                    !for_all.contains(&floor_of(order)),
+                    floor_advice::command(order, ours, &names) + "  # and for every cell besides",
+                ),
+            };
+            self.unsigned_floors.extend(is_news.then_some(line));
             self.floors_of_cells.push(order.clone());
         }
         if !files.is_empty() {

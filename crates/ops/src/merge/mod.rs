@@ -18,7 +18,7 @@ use crate::records::exported::EXPORTED;
 use crate::records::mesh_dir::{AUTHORITY, CELLS, CONFIG, MACHINES, cells_on_file};
 use crate::records::receipts::Receipts;
 use crate::records::register::Register;
-use crate::records::{directory, floor_notes, floor_records, main_key};
+use crate::records::{directory, entering, floor_notes, floor_records, main_key};
 use crate::volumes::redirects;
 use crate::{MeshDir, checkup, invalid};
 use anyhow::Result;
@@ -341,6 +341,12 @@ impl Merge {
         let (name, manifest) = (&ours.name, theirs.node_manifest_path());
         let what = format!("the node manifest of cell {name}");
         self.take_file(what, &manifest, ours.node_manifest_path())?;
+        for (note, path) in
+            if self.is_trusted { entering::left_by(theirs, ours)? } else { Vec::new() }
+        {
+            let what = format!("an unfinished --new of {} names in cell {name}", note.names.len());
+            self.take(what, move || create_dir(parent(&path)).and_then(|()| note.replace(&path)));
+        }
         if let Some(serial) = main_key::recorded(theirs)?
             && main_key::recorded(ours)? < Some(serial)
         {

@@ -23,6 +23,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
 use std::time::Duration;
 use tallyguard_protocol::census::Whereabouts;
+use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::ids::{MachineTag, Route, VolumeId};
 use tallyguard_protocol::manifest::SignedManifest;
 use toml_edit::{DocumentMut, Item, Value};
@@ -206,6 +207,11 @@ pub fn check_may_be_lost(mesh: &MeshDir, cell: &Cell, timeout: Duration) -> Resu
 pub fn give_up(mesh: &MeshDir, cell: &Cell, is_lost: bool) -> Result<()> {
     if is_lost {
         replace_file(&cell.dir.join(LOST), &[], false)?;
+    }
+    for (order, scope) in floor_records::each_with_scope(cell)? {
+        if let (Some(floor), floor_records::Scope::AllCells) = (FloorLevels::of(&order), scope) {
+            floor_records::record_for_every_cell(&mesh.path, &floor)?;
+        }
     }
     replace_file(&gaps::gone_path(mesh, cell.rules()?.lineage()), &[], false)?;
     let kept = [RULES, floor_records::DIR, floor_records::SINGLE_FILE, REDIRECTS, LOST, SET_ASIDE];

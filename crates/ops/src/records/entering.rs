@@ -9,6 +9,7 @@ use crate::records::register::Register;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 use tallyguard_protocol::ids::{CellId, Hash};
 use tallyguard_protocol::naming::EntryTicket;
 
@@ -21,6 +22,8 @@ pub(crate) struct EntryNote {
     pub ticket: EntryTicket,
     /// Whether the ticket is random. Any directory that is given the same list works out the others.
     pub is_own: bool,
+    /// Another directory has taken one of the names, so a boot is no longer the work of this one.
+    pub was_refused: bool,
     pub names: Vec<String>,
 }
 
@@ -57,11 +60,52 @@ pub(crate) fn begin(
     let (own, rest): (Vec<_>, _) = new.into_iter().cloned().partition(|name| Some(name) == last);
     for (is_own, names) in [(false, rest), (true, own)].into_iter().filter(|it| !it.1.is_empty()) {
         let seed = if is_own { Hash::random() } else { Hash::of("tallyguard new names", list) };
-        let note = EntryNote { cell: id, ticket: EntryTicket::new(seed), is_own, names };
-        note.replace(&dir.join(format!("{:.32}.json", Hash::random())))?;
+        let note = EntryNote {
+            cell: id,
+            ticket: EntryTicket::new(seed),
+            is_own,
+            was_refused: false,
+            names,
+        };
+        note.replace(&new_path(cell))?;
         notes.push(note);
     }
     Ok(notes)
+}
+
+pub(crate) fn note_refusal(cell: &Cell, ticket: EntryTicket) -> Result<()> {
+    let dir = cell.dir.join(DIR);
+    let _lock = FileLock::wait_for(&dir)?;
+    for path in list_documents(&dir)? {
+        let note = EntryNote::load(&path)?;
+        if note.ticket == ticket {
+            EntryNote { was_refused: true, ..note }.replace(&path)?;
+        }
+    }
+    Ok(())
+}
+
+/// For a merge: the notes that `ours` needs to finish what `theirs` began, each with its place.
+pub(crate) fn left_by(theirs: &Cell, ours: &Cell) -> Result<Vec<(EntryNote, PathBuf)>> {
+    let mut notes = Vec::new();
+    for path in list_documents(&theirs.dir.join(DIR))? {
+        let mut note = EntryNote::load(&path)?;
+        let [here, there] = [ours, theirs].map(|cell| {
+            anyhow::Ok(BTreeSet::from_iter(
+                Register::read(cell.mesh_path())?.unlisted(&note.names)?,
+            ))
+        });
+        note.names = here?.difference(&there?).map(|&name| name.clone()).collect();
+        if note.is_own {
+            note.ticket = EntryTicket::new(Hash::random());
+        }
+        notes.extend((!note.names.is_empty()).then(|| (note, new_path(ours))));
+    }
+    Ok(notes)
+}
+
+fn new_path(cell: &Cell) -> PathBuf {
+    cell.dir.join(DIR).join(format!("{:.32}.json", Hash::random()))
 }
 
 /// Call once a command has done all its work for the names in `list`.

@@ -72,14 +72,19 @@ impl FloorHistory {
         self.0.values().any(|note| note.cell == *cell && note.event == FloorEvent::Enforced)
     }
 
-    /// The cells in which it was withdrawn, with no later request for that cell or for `wanted_by`.
-    /// A new cell, which is None, takes what was asked of any other.
+    /// The cells in which it was withdrawn, and has not since been asked for or enforced by `wanted_by`.
+    /// If that has an order of its own, the withdrawal's cell will do too. For a new cell, any will.
     pub fn withdrawn_in(&self, wanted_by: Option<&Name>) -> Vec<&Name> {
         let is_answered = |withdrawal: &FloorNote| {
-            let mut answers = self.0.values().filter(|note| note.answers.contains(&withdrawal.id));
-            answers
-                .any(|it| it.cell == withdrawal.cell || wanted_by.is_none_or(|to| it.cell == *to))
-                || [&withdrawal.cell].into_iter().chain(wanted_by).any(|it| self.is_enforced_by(it))
+            let counts = |note: &&FloorNote| {
+                wanted_by.is_none_or(|to| {
+                    note.cell == *to
+                        || note.cell == withdrawal.cell && !self.requests(to).is_empty()
+                })
+            };
+            self.0.values().filter(counts).any(|note| {
+                note.answers.contains(&withdrawal.id) || note.event == FloorEvent::Enforced
+            })
         };
         let withdrawals =
             self.0.values().filter(|note| matches!(note.event, FloorEvent::Withdrawn(_)));

@@ -41,6 +41,9 @@ fn signer_floor(mesh: &MeshDir) -> Result<u32> {
     let lowest =
         cells.iter().map(floor).collect::<Result<Vec<_>>>()?.into_iter().min().unwrap_or(0);
     let floor = Action::SignerFloor(lowest);
-    cells.iter().try_for_each(|cell| withdrawals::check(mesh, Some(cell), &floor))?;
+    // Earlier releases note only that some cell enforces a floor.
+    if cells.len() > 1 || floor_records::for_later_cells(&mesh.path)?.signer < lowest {
+        cells.iter().try_for_each(|cell| withdrawals::check(mesh, Some(cell), &floor))?;
+    }
     Ok(lowest)
 }

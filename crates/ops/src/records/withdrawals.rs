@@ -127,7 +127,7 @@ fn refuse<'a>(
 fn choice<'a>(cells: impl IntoIterator<Item = &'a Cell>, floor: &Action) -> Result<String> {
     let files = Vec::from_iter(files_of(cells, floor)?);
     Ok(format!(
-        "If you still want it, give a new order, even while the cell is down. If not, delete {files:?}, \
+        "If you still want it, give a new order to each cell that is to have it, even while that is down. If not, delete {files:?}, \
          and run `tallyguard status`, which updates the floors for clients"
     ))
 }

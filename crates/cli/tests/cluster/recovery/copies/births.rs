@@ -487,7 +487,7 @@ fn a_name_that_was_used_after_a_command_was_cut_off_is_not_new_to_its_retry() {
     let mut operator = with_two_cells();
     operator.shell("name_in second");
     cut_off(&mut operator, "");
-    operator.shell(&format!("sign {LAPTOP} --cell second; {PUT}"));
+    operator.shell(&format!("sign {LAPTOP} --cell second; {PUT}; rm manifests/$logins.manifest"));
     fails(&mut operator, "sign --new", 2, "is not new");
 }
 
@@ -512,7 +512,9 @@ fn a_directory_that_was_cut_off_has_lost_a_name_that_another_has_finished() {
     for _once_and_again in 0..2 {
         fails(&mut operator, "sign --new", 2, "is not new");
     }
-    operator.shell(&format!("sign; {PUT}; sign --new"));
+    operator.shell(PUT);
+    fails(&mut operator, "sign --new", 2, "is not new");
+    operator.shell("sign; sign --new");
 }
 
 #[test]
@@ -525,4 +527,45 @@ fn a_retry_takes_its_names_as_a_first_try_does() {
         fails(&mut operator, &format!("sign --new {list} {LAPTOP}"), 2, "is not new");
         operator.shell("rm -r old/cells/*/entering");
     }
+}
+
+#[test]
+fn a_volume_may_boot_before_its_name_is_taken() {
+    let mut operator = with_two_cells();
+    operator.shell("name_in second");
+    cut_off(&mut operator, "");
+    // As if the command had got as far as this manifest.
+    operator.shell(&format!("cp -r mesh copy; sign --mesh copy; {PUT}; sign --new"));
+}
+
+#[test]
+fn a_retry_takes_its_names_after_a_merge_too() {
+    let mut operator = with_two_cells();
+    operator.shell("name_in second; cp -r mesh other");
+    cut_off(&mut operator, "");
+    operator
+        .shell("tallyguard config merge mesh --trust --yes --mesh other; sign --new --mesh other");
+    fails(&mut operator, &format!("sign --new {LAPTOP}"), 2, "is not new");
+}
+
+/// Release 0.5 sends just this entry, whether its command succeeds or is cut off.
+#[test]
+#[should_panic = "it passes for new"]
+fn known_issue_a_name_that_was_never_taken_is_not_new() {
+    let mut operator = with_two_cells();
+    let name = operator.shell("name_in second; echo $logins").trim().to_owned();
+    let mesh = MeshDir::open(&operator.path("old")).unwrap();
+    let signer = mesh.signer(Some(operator.path("laptop.key"))).unwrap();
+    let (cell, nonce) =
+        (mesh.cell(Some("second")).unwrap(), tallyguard_protocol::ids::Hash::random);
+    tallyguard_ops::volumes::births::enter(
+        &mesh,
+        &signer,
+        &cell,
+        (&[name], Some("kv")),
+        nonce,
+        TIMEOUT,
+    )
+    .unwrap();
+    assert!(!operator.shell("sign --new || true").contains("signed 1"), "it passes for new");
 }

@@ -377,9 +377,9 @@ fn a_revocation_that_release_0_5_left_pending_reaches_a_cell_that_is_merged_in()
     operator.shell("cp -r mesh colleague");
     for (copy, into) in [("old", "colleague"), ("mesh", "old")] {
         let status = operator.shell(&format!(
-            "tallyguard config merge {copy} --trust --yes --mesh {into}; tallyguard status --mesh {into}"
+            "tallyguard config merge {copy} --trust --yes --mesh {into} 2>&1; tallyguard status --mesh {into}"
         ));
-        assert_says(&status, &["revoke-machine host-2 --cell second"]);
+        assert_says(&status, &["for every cell", "revoke-machine host-2 --cell second"]);
     }
 }
 
@@ -397,4 +397,48 @@ fn nothing_rests_on_an_empty_folder_which_version_control_would_drop() {
     let page = crate::support::rehearsal::blocks(crate::runbooks::CELLS, "Add a cell");
     let start = &page[0][..page[0].find("tallyguard cell propose").unwrap()];
     operator.shell(&format!("{start}tallyguard cell propose --cell second"));
+}
+
+fn with_a_revocation_submitted_to_second() -> Rehearsal {
+    let mut operator = set_up();
+    add_a_cell(&mut operator);
+    operator.shell(
+        "tallyguard order revoke-machine host-1 --cell second --yes --out revocation \
+          --sequence $(tallyguard order next --cell second)",
+    );
+    leave_pending(&mut operator, "submit revocation");
+    operator
+}
+
+#[test]
+fn a_withdrawn_revocation_that_is_given_to_one_cell_stays_in_question_for_the_others() {
+    let mut operator = with_a_revocation_submitted_to_second();
+    operator.shell(
+        "tallyguard order withdraw --cell second; tallyguard order revoke-machine host-1 --cell second --yes
+        for n in 1 2 3; do stop node-$n node; done
+        for n in 1 2 3; do start node-$n node --start recover; done",
+    );
+    fails(&mut operator, "tallyguard recover plan --cell main", 1, "withdrawn or void");
+}
+
+#[test]
+fn a_revocation_for_every_cell_outlives_the_folder_of_a_given_up_one() {
+    let mut operator = with_a_revocation_submitted_to_second();
+    let status = operator.shell(
+        "for verb in retire give-up; do tallyguard cell $verb --cell second --yes; done
+        rm -r mesh/cells/second; tallyguard status",
+    );
+    assert_says(&status, &["revoke-machine host-1 --cell main"]);
+}
+
+#[test]
+fn a_machine_gets_a_withdrawn_floor_that_release_0_5_has_given_again() {
+    let mut operator = set_up();
+    leave_pending(&mut operator, "signer-floor 1");
+    // That release writes no notes.
+    operator.shell(
+        "tallyguard order withdraw; mv mesh/floor-notes notes; tallyguard order signer-floor 1 --yes
+        rm -r mesh/floor-notes; mv notes mesh/floor-notes",
+    );
+    operator.enrol("host-2");
 }

@@ -1,0 +1,14 @@
+# `--new` refused its own name if that booted before the command ended
+
+Status: fixed
+Found by: the tester of the redesign of `--new` and of pending floors
+
+**How it showed.** A program was launched as soon as its manifest was there. The command exited 2, and so did its retry. It came with the last fix of N03, and is in no release.
+
+**Cause.** The last entry refused a used name, as the first does.
+
+**Fix.** It passes over one. A retry does not ask again about a name whose manifest it has written, unless another directory has been seen to take it.
+
+**Test.** `a_volume_may_boot_before_its_name_is_taken`.
+
+**Cost.** If another directory finishes a name and boots it, all between this one's two entries, both succeed.

@@ -1,0 +1,12 @@
+# A name that 0.5 created passes for new in another directory, until it boots
+
+Status: open
+Found by: the tester of the redesign of `--new` and of pending floors
+
+**How it showed.** Both commands exited 0, as they do in 0.5. So it is in a cell below level 6.
+
+**Cause.** That release sends one entry, whether or not its command then finishes.
+
+**Why it stays.** The earlier fix of N03 refused such a name, and with it the retry of a command that was cut off, which is promised. Nothing in the cell tells the two apart.
+
+**Test.** `known_issue_a_name_that_was_never_taken_is_not_new`.
