@@ -19,3 +19,5 @@ allows fanotify on open files. [Damage under an owner](../damage-under-an-owner.
 **Cost.** One descriptor for each process, and one of its user's fanotify groups. Without one, each write reads its whole log.
 
 **What its tester tried.** Owners made about 7,000 writes under `cp -al`, `rsync`, `tar`, `touch` and `chmod`, and none ended. It found X303 and X307.
+
+A later tester damaged busy owners 109 times without fanotify, and 105 times under a limited key, and no later write was acked. It found X442.

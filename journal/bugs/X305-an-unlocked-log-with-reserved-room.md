@@ -15,3 +15,5 @@ Found by: the tester of the fixes to takeovers. It is what H36 leaves, and relea
 **Cost.** A repeated look reads the end of each of those files.
 
 **Rejected.** Excusing any change. A `cp` over the file during the boot looks the same, and a claim would rest on unsynced bytes, as in A01. The manual tells a program to leave the lock alone.
+
+**What its tester tried.** Six successors in a row booted and wrote beside a fenced appender, also under backups.

@@ -13,3 +13,5 @@ Found by: the tester of the fixes to takeovers.
 **Test.** `no_hole_is_read_by_a_sync_a_boot_or_the_write_after_a_backup_by_hard_links` in `crates/sdk/tests/damage/main.rs`.
 
 **Rejected.** Sparing the read if the count of links has changed too. `cp -al` and then `cp -a` from a bad copy, a backup before a restore, would bring back X101.
+
+**What its tester tried.** Its script passes, and a hole that is punched into synced data stops the next write.

@@ -19,3 +19,5 @@ The kernel also reports `touch -m` as an open and a write.
 **Cost.** A process that opened a log before the draft began passes for a child.
 
 **What is left.** The kernel reports `touch -m` exactly as it does a write. Over unhashed bytes, to go on would be to ack damage too. `known_issue_an_owner_goes_on_when_the_date_of_unsynced_bytes_is_set` shows the stop.
+
+**What its tester tried.** Its script passes. The rule first caused X441.
