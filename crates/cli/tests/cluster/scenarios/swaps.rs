@@ -1,16 +1,43 @@
 //! Races and deaths while a seat changes hands.
 
-use super::{Scene, VIGIL, assert_unserved, create, get, get_line, put, status_of};
+use super::{OnDrop, Scene, VIGIL, assert_unserved, create, get, get_line, put, status_of};
 use crate::support::{TIMEOUT, eventually};
 use std::net::TcpStream;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 use tallyguard_adversary::mesh::{NodeClone, NodeDisk};
 use tallyguard_protocol::ids::MemberId;
-use tallyguard_protocol::status::SeatState;
+use tallyguard_protocol::status::{NodeStatus, SeatState};
 
 fn voters(clones: &[NodeClone]) -> Vec<MemberId> {
     let statuses = clones.iter().map(|clone| status_of(&clone.process));
     statuses.filter(|it| it.state == SeatState::Voter).map(|it| it.member).collect()
+}
+
+/// Asks every node again and again until `stop`, and says whether the voter of `seat` was ever
+/// unwell: silent, out of a peer's reach, leaderless, behind, or with a disk that does not sync.
+fn sees_a_hiccup(scene: &Scene, seat: usize, stop: &AtomicBool) -> bool {
+    /// A shorter hiccup admits no clone.
+    const HICCUP: Duration = Duration::from_millis(500);
+    let (mut well_at, mut applied) = (Instant::now(), 0);
+    loop {
+        let (asked_at, is_last) = (Instant::now(), stop.load(Ordering::Relaxed));
+        let all = Vec::from_iter(scene.mesh.nodes().iter().map(|it| it.status(TIMEOUT).unwrap()));
+        let voter = &all[seat];
+        let hears_it = |peer: &NodeStatus| {
+            let mut seats = peer.view.iter().flat_map(|view| &view.seats);
+            seats.any(|it| it.member == Some(voter.member) && it.state == SeatState::Voter)
+        };
+        let has_hiccuped = well_at.elapsed() >= HICCUP;
+        if has_hiccuped || is_last {
+            return has_hiccuped;
+        }
+        let works = voter.leader.is_some() && voter.disk.is_none() && voter.applied >= applied;
+        if works && all.iter().all(hears_it) {
+            (well_at, applied) = (asked_at, all.iter().map(|it| it.applied).max().unwrap());
+        }
+        std::thread::sleep(Duration::from_millis(20));
+    }
 }
 
 #[test]
@@ -19,12 +46,20 @@ fn five_clones_of_a_node_race_for_its_seat_and_share_one_vote() {
     let (mesh, seat) = (&scene.mesh, scene.mesh.leader().unwrap());
     let mut clones = Vec::new();
     scene.under_load(|| {
-        clones = mesh.clone_node(seat, 5).unwrap();
-        std::thread::sleep(VIGIL);
+        let stop = AtomicBool::new(false);
+        let had_a_hiccup = std::thread::scope(|scope| {
+            let watcher = scope.spawn(|| sees_a_hiccup(&scene, seat, &stop));
+            let stopper = OnDrop(|| stop.store(true, Ordering::Relaxed));
+            clones = mesh.clone_node(seat, 5).unwrap();
+            std::thread::sleep(VIGIL);
+            drop(stopper);
+            watcher.join().unwrap()
+        });
         // A clone that is admitted during a hiccup of the voter is dismissed after it.
         let is_gone = |it: &NodeClone| TcpStream::connect(it.process.listening.client).is_err();
         if let Some(gone) = clones.iter().position(is_gone) {
             let log = std::fs::read_to_string(&mesh.nodes()[seat].log).unwrap();
+            assert!(had_a_hiccup, "a clone has exited, though the voter was well: {log}");
             assert_eq!(log.matches("dropped or replaced this member").count(), 1, "{log}");
             clones.splice(gone..=gone, mesh.clone_node(seat, 1).unwrap());
         }
