@@ -19,7 +19,7 @@ So the first stayed behind until an election ended, which the hostile host delay
 
 **Test.** `a_voter_whose_term_has_run_ahead_still_gets_committed_entries_from_its_peers`.
 
-**The model.** `lab/models/tests/committed_entries.rs` searches Raft with this rule, for three voters. With three terms and two entries it has 2.3 million states. None loses a committed entry or has two leaders in a term,
+**The model.** `lab/models/tests/committed_entries.rs` searches Raft with this rule, for three voters. With three terms and two entries it has 2.3 million states, and with three entries 10.3 million. Four terms outgrew 14 GB, with no violation until then. None loses a committed entry or has two leaders in a term,
 and in some the rule overwrites an entry. It catches a voter that forgets its vote, goes back to the entries' term, or cuts a log that has them already. It has no disks and no change of voters.
 
 ## A seat was empty for 2.426 s, against 2.4

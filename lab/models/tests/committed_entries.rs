@@ -8,7 +8,7 @@ use tallyguard_models::{Model, Step, search, step};
 const TWO_LEADERS: &str = "a term has two leaders";
 const LOST_ENTRY: &str = "a committed entry is lost";
 const VOTERS: u8 = 3;
-const MAX_TERMS: usize = 4;
+const MAX_TERMS: usize = 3;
 
 #[derive(Clone, Copy, PartialEq, Hash)]
 enum Flaw {
@@ -205,9 +205,8 @@ fn committed_entries_from_peers_lose_nothing_in_any_term() {
 
 #[test]
 #[ignore = "a larger search"]
-fn nor_do_they_with_more_terms_or_entries() {
+fn nor_do_they_with_more_entries() {
     check(3, 3, None, None);
-    check(4, 2, None, None);
 }
 
 #[test]

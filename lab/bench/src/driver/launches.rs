@@ -84,15 +84,18 @@ impl Driver<'_> {
                 return self.make(slot, Purpose::Handshake(initiator));
             }
             // The operator has yet to activate the successor.
-            Err(HandshakeError::Unreadable) if self.programs[slot].stopped_at.is_some() => {
+            Err(HandshakeError::Unreadable) => {
                 let tag = self.note_call(slot, Purpose::Handshake(initiator));
                 self.shed.push_back((self.now + TICK, tag));
                 return Ok(());
             }
+            // A further recovery came between the welcome and the activation.
+            Err(HandshakeError::OtherActivated) => return self.launch(slot),
             Err(error) => return Err(error.into()),
         }
         let first = Command::Claim { epoch: 0, digest: Digest::EMPTY };
-        self.ask_for_boot(slot, if self.start.is_none() { first } else { Command::Head })
+        let is_first = self.start.is_none() && self.programs[slot].stopped_at.is_none();
+        self.ask_for_boot(slot, if is_first { first } else { Command::Head })
     }
 
     fn ask_for_boot(&mut self, slot: usize, command: Command) -> Result<()> {
@@ -109,14 +112,16 @@ impl Driver<'_> {
                 }
                 head => head.map(drop),
             },
-            _ => program.hear_claim(to, body),
+            _ => program.hear_claim(to, body, self.generations[program.home.cell]),
         };
         self.booting -= 1;
         self.setup.signals.booted.fetch_add(1, Relaxed);
         if let (Err(why), None) = (&checked, self.start) {
             bail!("program {} did not start: {why}", program.number);
         }
-        if let Some(stopped_at) = program.stopped_at.take_if(|_| checked.is_ok()) {
+        if let Some(stopped_at) = program.stopped_at.take_if(|_| checked.is_ok())
+            && self.start.is_some()
+        {
             let (boots, applied) =
                 (&mut self.score.results.boots, *self.setup.signals.recovery_applied());
             boots.ok.record(self.now - stopped_at);

@@ -120,16 +120,22 @@ impl Program {
         }
         match reply.answer {
             Answer::VolumeState(VolumeState::Live(record)) => Ok(record),
+            Answer::VolumeState(VolumeState::Unknown) if self.epoch == 0 => Ok(Record::UNBORN),
             other => Err(format!("{:?} was answered with {other:?}", request.command)),
         }
     }
 
-    /// Checks the reply to a claim, from which its writes then count on.
-    pub fn hear_claim(&mut self, request: Sealed, frame: &[u8]) -> Result<(), String> {
+    /// Checks the reply to a claim, from which its writes then count on. The cell is known to have
+    /// reached `generation`.
+    pub fn hear_claim(
+        &mut self,
+        request: Sealed,
+        frame: &[u8],
+        generation: u16,
+    ) -> Result<(), String> {
         let Command::Claim { digest, .. } = request.command else { unreachable!("it is a claim") };
         let Record { epoch, .. } = self.record_in(request, frame)?;
-        let is_new_generation = generation_of(epoch) > generation_of(self.epoch);
-        if epoch <= self.sent || self.stopped_at.is_some() && !is_new_generation {
+        if epoch <= self.sent || generation_of(epoch) < generation {
             return Err(format!("a claim got counter {epoch}, although it had used {}", self.sent));
         }
         self.count_from(epoch, digest);
@@ -160,7 +166,7 @@ impl Program {
     pub fn hear_later_head(&mut self, request: Sealed, frame: &[u8]) -> Result<Record, String> {
         let record = self.record_in(request, frame)?;
         let is_new_generation = generation_of(record.epoch) > generation_of(self.epoch);
-        if let Some(digest) = self.claim_in_doubt.filter(|_| is_new_generation) {
+        if let Some(digest) = self.claim_in_doubt.filter(|_| is_new_generation || self.epoch == 0) {
             self.count_from(record.epoch, digest);
         }
         self.check(&record, self.acked).map(|()| record)
@@ -227,7 +233,7 @@ mod tests {
         }));
         let claim = Command::Claim { epoch: 0, digest: Digest::EMPTY };
         let (request, frame) = reply(cell, &mut program, claim, CLAIMED);
-        program.hear_claim(request, &frame).unwrap();
+        program.hear_claim(request, &frame, 0).unwrap();
         program
     }
 
@@ -268,6 +274,22 @@ mod tests {
     }
 
     #[test]
+    fn so_may_the_head_of_a_volume_whose_first_claim_it_cut_off() {
+        let cell = SessionRoot::new(&CellSecret::new(Secret::random()));
+        for has_claimed in [true, false] {
+            let Program { session, home, .. } = owner(&cell);
+            let mut program = Program { session, ..Program::new(3, home) };
+            if has_claimed {
+                let claim = Command::Claim { epoch: 0, digest: Digest::EMPTY };
+                program.seal_next(claim, &mut Vec::new());
+            }
+            let kept = Record { owner: None, ..CLAIMED };
+            let (request, frame) = reply(&cell, &mut program, Command::Head, kept);
+            assert_eq!(program.hear_later_head(request, &frame).is_ok(), has_claimed);
+        }
+    }
+
+    #[test]
     fn only_the_right_record_under_the_right_mac_is_an_ack() {
         let cell = SessionRoot::new(&CellSecret::new(Secret::random()));
         let mut program = owner(&cell);
@@ -298,12 +320,13 @@ mod tests {
             let (request, frame) = reply(&cell, &mut program, Command::Head, head);
             assert_eq!(program.hear_later_head(request, &frame).is_ok(), is_right);
         }
-        program.stopped_at = Some(Duration::ZERO);
         let claim = Command::Claim { epoch: written.epoch, digest: written.digest };
-        for (epoch, is_right) in [(101, false), (1 << 20, false), (1 << 60, true)] {
+        // It claims twice from one successor if its agent is late with the news of that.
+        let epochs = [101, 1 << 20, 1 << 60, (1 << 60) + (1 << 20)];
+        for (epoch, is_right) in epochs.into_iter().zip([false, false, true, true]) {
             let claimed = Record { epoch, counter: epoch, ..written };
             let (request, frame) = reply(&cell, &mut program, claim, claimed);
-            assert_eq!(program.hear_claim(request, &frame).is_ok(), is_right, "{epoch}");
+            assert_eq!(program.hear_claim(request, &frame, 1).is_ok(), is_right, "{epoch}");
         }
     }
 }

@@ -1,11 +1,14 @@
 //! Fleets in parts, against a mesh that is running already.
 
 use super::{ARRIVALS, Bench, Report, SMALL, with_faults};
-use crate::support::{Dev, Local, Mesh, Outcome, Process, TIMEOUT, eventually, run, tallyguard};
+use crate::support::{
+    BINARY, Dev, Local, Mesh, Outcome, Process, TIMEOUT, eventually, run, tallyguard,
+};
 use std::fs;
 use std::process::Command;
 use tallyguard_adversary::disk::Snapshot;
-use tallyguard_dev::CellPlan;
+use tallyguard_adversary::mesh::{HostileMesh, Wiring};
+use tallyguard_dev::{CellPlan, LocalOptions};
 use tallyguard_ops::in_parallel;
 use tallyguard_ops::volumes::tagging::tag_local_mesh;
 
@@ -170,4 +173,19 @@ fn a_run_enters_its_volumes_in_tagged_cells_and_resumes_on_the_same() {
     let report = Report(run(against(&mesh, &bench, &JOURNALLED).arg("--resume")).ok().json());
     assert_eq!((report.arrivals(), report.boots()), (ARRIVALS, [24, 0, 0]));
     run(&mut against(&mesh, &bench, &[])).fails(2, "an earlier run used");
+}
+
+#[test]
+fn the_first_boots_of_bare_sessions_wait_for_a_recovery_to_end() {
+    let (place, bench) = (Mesh::empty(), Bench::new(SMALL));
+    let mesh = HostileMesh::found(LocalOptions::new(&place.dir, BINARY), Wiring::Direct).unwrap();
+    mesh.cut_power().unwrap();
+    mesh.start_recovery(&Vec::from_iter(0..mesh.nodes().len()), &mesh.copy_disks().unwrap())
+        .unwrap();
+    mesh.open_and_abandon(mesh.plan(&[]).unwrap()).unwrap();
+    let flags = ["--host-disk", "none", "--log", "info"];
+    let mut fleet = Process::spawn(&mut against(&place, &bench, &flags));
+    fleet.await_error_line("0 programs have booted");
+    mesh.apply().unwrap();
+    assert_eq!(fleet.finish(), Some(0));
 }
