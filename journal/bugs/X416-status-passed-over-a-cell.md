@@ -15,3 +15,9 @@ the cell's signed review decides. A rebalance with no `--among` makes it too.
 **Test.** `a_directory_from_before_a_cell_calls_the_mesh_neither_healthy_nor_balanced`.
 
 **Cost.** The field `incomplete`. A monitor with an old directory must merge, or name its cell.
+
+**What failed.** The first version also counted a cell that only the config leaves out. The tester of nodes saw that this broke the recorded check,
+which watches each cell through a config of its own.
+
+**What its tester tried.** Its script passes. `--cell` still works in an old directory, and after a give-up `status --wait` passes there and
+on a machine.

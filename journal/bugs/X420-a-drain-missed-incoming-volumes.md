@@ -15,3 +15,6 @@ Found by: the third tester of the operator's tools. It is in release 0.5.
 **Cost.** Up to 3 s more for each round of a drain while another cell is down. Nobody can see a dead cell's move that the register lacks.
 
 **What failed.** The first version asked every cell, even those that `--to` leaves out, which P141 forbids. The register now speaks for those too.
+
+**What its tester tried.** A stuck move also stops a drain whose `--to` leaves the sender out. A retired volume and a withdrawn offline move
+stop none.

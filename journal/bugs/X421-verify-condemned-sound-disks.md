@@ -15,3 +15,5 @@ verifier: they are alarms, and keep exit 5.
 **Test.** `a_verifier_that_is_signed_for_another_binary_condemns_no_disk`.
 
 **Cost.** None.
+
+**What its tester tried.** Their scripts pass, and the changes were read. No variation was run.

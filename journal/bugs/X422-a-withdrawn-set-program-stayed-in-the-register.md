@@ -14,3 +14,6 @@ That also covers an order from another directory.
 **Test.** `a_volume_stays_its_programs_if_the_order_that_gives_it_away_is_withdrawn`.
 
 **Cost.** Until an offline order is submitted, the old program can be signed too.
+
+**What its tester tried.** Its script passes. If the old program is signed between an offline order's signing and its submission, the
+register turns back, and the new program is refused for now.

@@ -13,3 +13,5 @@ Found by: the third tester of the operator's tools, in passing. It is in release
 **Test.** `under_json_the_questions_and_errors_on_standard_error_are_json_too`.
 
 **Cost.** None. A prompt at a terminal, the help for bad arguments, and what a hook or a program prints stay plain.
+
+**What its tester tried.** Thirteen commands were run with `--json`, and only the help for bad arguments was plain.

@@ -13,3 +13,6 @@ Found by: the third tester of the operator's tools, in passing. It is in release
 **Test.** `no_cell_is_called_empty_while_a_volume_is_on_its_way_in`.
 
 **Cost.** It exits 3 during a drain.
+
+**What its tester tried.** It exits 3 for a volume that was on its way to a lost cell, and 0 after the `order resend-all` that the give-up
+asks for.

@@ -13,3 +13,5 @@ Found by: the third tester of the operator's tools, in passing. It is in release
 **Test.** `a_machine_may_keep_the_charter_of_a_given_up_cell`.
 
 **Cost.** None.
+
+**What its tester tried.** After a published give-up, `events`, `volume list`, `status --wait` and `config check` pass on a machine.

@@ -15,7 +15,7 @@ use crate::waiting::in_parallel;
 use crate::{MeshDir, invalid};
 use anyhow::Result;
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tallyguard_protocol::admin::Review;
 use tallyguard_protocol::cell::GenesisRules;
@@ -159,9 +159,7 @@ pub(crate) fn is_one_of_several(mesh: &MeshDir, cell: &Cell) -> Result<bool> {
 fn check_config_lacks_no_cell(mesh: &MeshDir) -> Result<()> {
     let listed: Vec<PathBuf> = mesh.cells().into_iter().map(|cell| cell.dir).collect();
     // Publishing deletes no file, so machines keep the charter of a given-up cell.
-    let is_given_up = |dir: &PathBuf| {
-        GenesisRules::load(&dir.join(RULES)).is_ok_and(|it| gone_path(mesh, it.lineage()).exists())
-    };
+    let is_given_up = |dir: &Path| lineage_in(dir).is_some_and(|it| gone_path(mesh, it).exists());
     for dir in list(&mesh.path.join(CELLS))? {
         if !listed.contains(&dir)
             && is_directory(&dir)?
@@ -175,6 +173,16 @@ fn check_config_lacks_no_cell(mesh: &MeshDir) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Those of every cell whose charter the directory has, whether or not the config lists it.
+pub(crate) fn chartered_lineages(mesh: &MeshDir) -> Result<BTreeSet<Lineage>> {
+    let founded = list(&mesh.path.join(CELLS))?.into_iter().filter(|dir| Cell::is_founded_in(dir));
+    Ok(founded.filter_map(|dir| lineage_in(&dir)).collect())
+}
+
+fn lineage_in(cell: &Path) -> Option<Lineage> {
+    GenesisRules::load(&cell.join(RULES)).ok().map(|rules| rules.lineage())
 }
 
 pub(crate) fn founded_lineages(mesh: &MeshDir) -> Result<BTreeSet<Lineage>> {

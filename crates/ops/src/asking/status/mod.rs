@@ -143,18 +143,19 @@ pub fn of_mesh(
     })
 }
 
-/// A host can fake its node's view, so a view only prompts the question to the cell.
+/// A config may leave cells out on purpose, so this fails only for one that the directory does not
+/// know. A host can fake its node's view, which therefore only prompts the question to the cell.
 fn check_are_all(mesh: &MeshDir, cells: &[CellStatus]) -> Result<()> {
-    let (known, mut reviews) = (gaps::founded_lineages(mesh)?, Vec::new());
+    let known = gaps::chartered_lineages(mesh)?;
     for (cell, status) in mesh.cells().into_iter().zip(cells).filter(|(_, it)| it.open) {
         if let Some((id, view)) = status.id.zip(status.view.as_ref())
             && let Err(why) = gaps::check_siblings(mesh, &cell, view, &known)
         {
             let review = survey::signed_review(&cell, id).ok_or(why)?;
-            reviews.push((cell, review));
+            gaps::check_siblings(mesh, &cell, &review.view, &known)?;
         }
     }
-    gaps::check_lacks_none_that_these_know(mesh, &reviews)
+    Ok(())
 }
 
 /// Waits until every cell is healthy, and every node that runs has its place.

@@ -41,6 +41,8 @@ fn a_directory_from_before_a_cell_calls_the_mesh_neither_healthy_nor_balanced() 
     operator.shell("cp -r mesh old");
     add_a_cell(&mut operator);
     operator.shell(&format!("tallyguard status --wait --cell main {OLD}"));
+    operator
+        .shell("cp -r mesh one; cp old/tallyguard.toml one; tallyguard status --wait --mesh one");
     assert_says(&operator.shell(&format!("tallyguard status {OLD}")), &["out of date"]);
     let status = operator.shell(&format!("tallyguard status --json {OLD} 2> /dev/null"));
     assert_eq!(serde_json::from_str::<serde_json::Value>(&status).unwrap()["healthy"], false);
