@@ -19,3 +19,5 @@ has the options. A directory notes the time only once its cells are tagged, so a
 
 **A first move needs no time.** An entry that has never moved is older than one that has, so a merge takes that: `an_untagged_offline_directory_learns_of_a_first_move`.
 Between two that have both moved, either may be the later, since a volume can go round: `known_issue_an_untagged_offline_directory_learns_of_a_second_move`.
+
+**What the tester of the latest fix tried, before any later mending.** Only read.

@@ -58,3 +58,5 @@ That name can then pass for new elsewhere until it boots.
 | A random part in each name from `volume name` | A job that names its cell and asks again would get a second, empty volume, where it is now refused. |
 | The signing key as the name's owner | Two tenants mostly come from one job, with one key. |
 | Entries in a lone cell too | Names that are signed ahead would use up its room, and a limited key would need a right that 0.5 does not ask for. It would still do nothing with no network. |
+
+**What the tester of the latest fix tried, before any later mending.** In six races of two directories just one won. Of 21 commands that were killed at spread moments, 20 were finished in another directory, and a third was then refused. The other had written its manifests and taken its names, so only its own directory could repeat it. A taken name stays so after `set-program` and a move there and back. A volume that boots before the command ends makes it fail (X450). A retry after a merge takes nothing (X451), and a name that 0.5 created passes for new (X455).

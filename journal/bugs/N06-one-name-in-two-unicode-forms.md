@@ -44,3 +44,5 @@ while a lone cell is down. A cell that has twin zones keeps them until a seat is
 **The ASCII name now asks too.** The cell is asked for the name with each word, and with all, in Greek and in Cyrillic, where those have every letter. Most names have no such word, and cost nothing.
 The test is `an_ascii_name_is_refused_if_only_the_cell_has_its_twin_in_another_script`. The other mixtures grow with the power of the number of words, so they stay open:
 `known_issue_so_is_one_whose_twin_has_words_of_several_scripts`.
+
+**What the tester of the latest fix tried, before any later mending.** Five Cyrillic twins were refused from another directory. A word with a digit or a capital I is still missed (X457).

@@ -38,3 +38,5 @@ K08's notes were read in four places and merged, and asked about every order wit
 See [X94](X94-a-withdrawal-dropped-a-wanted-revocation.md).
 
 **Since then.** See [the redesign of these notes](../pending-floors.md).
+
+**What the tester of the latest fix tried, before any later mending.** The scripts of X250, X251, X290, X291 and X352 pass, X291's by stopping at the refusal as its file says, and a recovery stops at a withdrawn revocation. Deleting the files that a withdrawal names leaves nothing pending. A submitted revocation for all cells is lost if its dead cell's folder is deleted (X454).

@@ -19,3 +19,5 @@ a mounted file and a switched link ([X354](X354-a-relay-kept-dropped-seats.md)).
 **What remains.** The kernel tells only the file's owner. Giving the units `CAP_LEASE` was rejected, since a relay could then hold up any writer on its machine for 45 s. That rest has no test, which would need two users.
 
 **Test.** `a_copy_that_stalls_in_a_new_directory_is_at_work`.
+
+**What the tester of the latest fix tried, before any later mending.** Its script passes, and the changes were read. Two users were not tried.

@@ -16,3 +16,5 @@ Found by: the tester of the operator's tools
 **What the tester of that work tried, before any later mending.** `signer-floor --all-cells` still misses the merged cell, and so does a revocation after a merge without `--trust` (X290).
 
 **Since then.** See [the redesign of these notes](../pending-floors.md). It also covers an order of 0.5's tools: `a_revocation_that_release_0_5_left_pending_reaches_a_cell_that_is_merged_in`.
+
+**What the tester of the latest fix tried, before any later mending.** Its script passes, and a revocation that the real 0.5 left pending reaches the second cell in both directions of a merge. In one direction the merge's question names one cell, though it files the order for all (X452).

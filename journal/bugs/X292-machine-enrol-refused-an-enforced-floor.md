@@ -13,3 +13,5 @@ Found by: the tester of the fixes to cells
 
 **With several cells.** Since [the redesign of these notes](../pending-floors.md), a note says which cell enforces a floor, and the exception is gone.
 The test is `no_merge_widens_an_order_or_calls_an_enforced_one_withdrawn`.
+
+**What the tester of the latest fix tried, before any later mending.** Its script passes. If release 0.5's tools or an unmerged directory give the withdrawn floor again, `machine enrol` still refuses it (X456).

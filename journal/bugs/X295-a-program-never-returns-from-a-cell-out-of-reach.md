@@ -15,3 +15,5 @@ That answer acks nothing, and the count of moves still only rises. It gives the 
 **Tests.** `a_program_returns_from_a_cell_that_its_agent_lacks`, and `an_owner_that_cannot_reach_the_new_cell_goes_on_once_its_volume_is_back` with lost messages.
 
 **Cost.** One more request for each repeated hello. An instance that the new cell has welcomed needs that cell's redirect, as after any move ([L71](L71-an-idle-program-is-stranded-by-a-drained-cell.md)).
+
+**What the tester of the latest fix tried, before any later mending.** Four programs wrote and read through twelve moves to a cell that their agent lacked and back, with the leader paused at times: no call failed, and no value was stale. An owner that was replaced meanwhile was fenced on its return. If the volume goes on to a third cell, the program stays unavailable until it is back in the first.

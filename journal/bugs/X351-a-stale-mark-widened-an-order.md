@@ -15,3 +15,5 @@ Found by: the second tester of the fixes to cells
 
 **Through merges.** Since [the redesign of these notes](../pending-floors.md) there is no mark: the scope is in the file's name.
 The test is `no_merge_widens_an_order_or_calls_an_enforced_one_withdrawn`.
+
+**What the tester of the latest fix tried, before any later mending.** Its script passes. A revocation for all cells that is withdrawn in both, and given again to one, stops the other's recovery. One that was submitted to a single cell, withdrawn there and given again there is revived for all (X453).

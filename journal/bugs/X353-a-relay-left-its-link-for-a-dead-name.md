@@ -12,3 +12,5 @@ Found by: the second tester of the fixes to cells
 **Test.** `a_name_whose_last_lookup_failed_is_not_ready_to_replace_a_link` and `nor_is_one_whose_lookup_hangs`.
 
 **What its tester tried.** The first script, which passes.
+
+**What the tester of the latest fix tried, before any later mending.** Its script passes, and the changes were read.

@@ -12,3 +12,5 @@ Found by: the tester of the operator's tools
 **Test.** `a_refused_retirement_leaves_nothing_pending`.
 
 **Cost.** None.
+
+**What the tester of the latest fix tried, before any later mending.** Its script passes, and the changes were read. No variation was run.

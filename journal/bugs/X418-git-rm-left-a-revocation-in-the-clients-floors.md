@@ -12,3 +12,5 @@ Found by: the tester of the operator's tools
 **Test.** `nothing_rests_on_an_empty_folder_which_version_control_would_drop`.
 
 **Cost.** None.
+
+**What the tester of the latest fix tried, before any later mending.** Its script passes, and the changes were read. No variation was run.

@@ -12,3 +12,5 @@ Found by: a reader of the code
 **Test.** `no_plan_changes_a_volumes_rule_of_recovery_unless_the_cell_is_named`.
 
 **Cost.** If the other cells are full or down, the command fails until that cell is named.
+
+**What the tester of the latest fix tried, before any later mending.** The cell that forbids recovery was not chosen, even with the other cordoned or down. `--cell` chooses it.

@@ -137,7 +137,7 @@ impl StateMachine {
         let program = signed.unverified().program.as_deref().map(ProgramId::new);
         let new =
             Vec::from_iter(changed.iter().copied().filter(|&it| self.state.rows.get(it).is_none()));
-        self.within_share(signer, new.iter().copied().collect(), |this| {
+        self.within_share(signer, new.clone(), |this| {
             new.iter().for_each(|&volume| this.create(volume, program));
             Ok(())
         })?;
