@@ -252,6 +252,29 @@ fn known_issue_an_owner_goes_on_when_the_date_of_unsynced_bytes_is_set() {
     assert_eq!(refusal(draft), None, "it ends");
 }
 
+/// Expected to fail: the kernel reports that exactly as it does a plain `touch`.
+#[test]
+#[should_panic = "they are acked"]
+fn known_issue_an_intruders_bytes_are_refused_if_they_came_through_a_mapping() {
+    const MAP: &str = "import mmap, os, sys; mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)[0] = 0";
+    let site = Site::new();
+    let (draft, mut file) = draft_with_a_file(&owner_with_fanotify(&site), false);
+    file.write_all(b"sound").unwrap();
+    run(&mut shell(&site, &format!(r#"python3 -c "{MAP}" "$0""#)));
+    assert_eq!(refusal(draft), Some(Code::Io), "they are acked");
+}
+
+/// Expected to fail: the kernel reports that exactly as it does a shell's redirection.
+#[test]
+#[should_panic = "it ends"]
+fn known_issue_a_child_may_write_beside_a_reader_that_opens_for_writing() {
+    let site = Site::new();
+    let (draft, log) = draft_with_a_file(&owner_with_fanotify(&site), true);
+    run(shell(&site, "printf x").stdout(log.try_clone().unwrap()));
+    run(&mut shell(&site, r#": <>"$0""#));
+    assert_eq!(refusal(draft), None, "it ends");
+}
+
 #[test]
 fn no_hole_is_read_by_a_sync_a_boot_or_the_write_after_a_backup_by_hard_links() {
     let (site, before) = (Site::new(), bytes_read());
