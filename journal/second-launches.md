@@ -35,3 +35,5 @@ outlive the first and park after that. The two now share the lock, and `no_recov
 ## Checks
 
 The simulator used to excuse a cell that needed two members of one seat, and now does not. Its second launches have no links to each other or to relays. All 3,000 seeds of `struck_swaps.rs` pass, and so did 5,000 fresh seeds and 1,000 shrunk ones.
+
+We also killed the leader at 120 moments after the first of two second launches had resumed, beside another lost voter. The cell opened each time, so the missing link has yet to show.

@@ -34,6 +34,7 @@ the files of a power cut before the change. It must accept those, and so loses a
 | Ack once the peers' logs have a later [mark](../marks.md) | The old logs are a majority by themselves, so no witness need be read. |
 | Have the supervisor keep that mark on another disk | It is 0.4's record again, which a recovery on another machine does not see. P106 also promises the deletion. |
 | Let such a node park, and resume on the new disk | The next launch forgets the old one. That was W50. |
+| The same, with the [list of left directories](../left-directories.md) to remember it | A dead disk is usually unmounted lazily, which takes it off that list. A mere crash would then let a majority ack beside logs that a reboot mounts again. |
 | A flag by which the operator vouches that the old disk is gone | It adds an exception to P106. |
 
 An operator who stops the nodes first, and copies their files, needs no key: a node parks on a disk that is read-only.

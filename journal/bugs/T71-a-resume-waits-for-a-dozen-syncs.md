@@ -29,6 +29,10 @@ Two of the nodes also logged that only a recovery opens the cell, between their 
 The rest of the order is what a full disk and a power cut need. A real cut would go on in the old run's files. But a file's name gives its key, and the host may have kept a frame that the last launch
 wrote and never synced. Writing there again would reuse a nonce.
 
+**Tried again.** We made the two segments before the checkpoint, to see whether their four syncs could overlap its four. The model found no bad power cut in that order, and only the test of one planted bug failed, which that
+order hides. But eight syncs in a row would remain, so calls would still time out on a disk half as slow again. The segments would also need their 16 MiB before the old log gives up its room, which a nearly full
+disk lacks. It was undone.
+
 `known_issue_a_resumed_log_starts_with_a_few_syncs` is expected to fail. It counts eleven, with no old run to delete.
 
 **The line is fixed.** A member took the new launches on other seats for restarts. For 10 s after it resumes it now says only that no majority is in reach, and both messages name parked voters.
