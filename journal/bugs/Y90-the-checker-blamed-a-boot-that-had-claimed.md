@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by: the simulator, at seed 31024677 with shrunk limits, at 0984f010.
+Found by: the simulator, at 0984f010: seeds 31050932 and 31136022, and with shrunk limits 31024677, 31054233, 31148061 and 31153558. All pass there with this fix alone.
 
 **How it showed.** The checker reported `fenced_by_a_refused_boot`, though no promise had broken (P88).
 
@@ -13,4 +13,4 @@ Found by: the simulator, at seed 31024677 with shrunk limits, at 0984f010.
 
 **Test.** `a_boot_may_have_claimed_before_a_later_owners_write_made_its_disk_old`, in `lab/check/tests/histories/doctored.rs`.
 
-**Cost.** A wrongful fence goes unseen if a later owner writes before the culprit ends. The two histories are the same.
+**Cost.** A wrongful fence goes unseen if a later owner writes before the culprit ends. [X463](X463-the-checker-excused-too-many-refusals.md) narrows that.

@@ -81,6 +81,8 @@ pub struct Instance {
     pub failed_boots: Vec<Span>,
     /// A boot was refused for what its disk held.
     pub had_a_bad_disk: bool,
+    /// That was nothing.
+    pub had_an_empty_disk: bool,
     pub writes: Vec<Write>,
     pub reads: Vec<Read>,
     /// The first write or read to be answered with `fenced`.
@@ -134,6 +136,7 @@ impl Volume {
                 let error = call.error.as_deref();
                 instance.had_a_bad_disk |=
                     matches!(error, Some("missing" | "stale" | "forked" | "corrupt"));
+                instance.had_an_empty_disk |= error == Some("missing");
                 return instance.failed_boots.push(span);
             }
             Op::Write { seq, key, value, counter } => {

@@ -214,15 +214,18 @@ fn a_boot_that_failed_before_an_owner_began_or_for_its_disk_is_no_rival_of_it() 
 
 #[test]
 fn a_boot_may_have_claimed_before_a_later_owners_write_made_its_disk_old() {
-    let kinds = |error, failed_at| {
+    let kinds = |error, failed_at, later_write| {
         let calls = after_two_writes(&[
             refused(error, boot("b", 40..failed_at, 0, "")),
             refused("fenced", read("a", 60..61, "k")),
             boot("c", 70..80, 300, "k=2"),
-            write("c", 90..95, 301, "k=3"),
+            later_write,
         ]);
         crate::kinds(&calls, Ending::Healed)
     };
-    assert_eq!(kinds("stale", 91), []);
-    assert_eq!(kinds("stale", 89), [FencedByARefusedBoot]);
+    let later = || write("c", 90..95, 301, "k=3");
+    assert_eq!(kinds("stale", 91, later()), []);
+    assert_eq!(kinds("stale", 89, later()), [FencedByARefusedBoot]);
+    assert_eq!(kinds("stale", 91, refused("unavailable", later())), [FencedByARefusedBoot]);
+    assert_eq!(kinds("missing", 91, later()), [FencedByARefusedBoot]);
 }
