@@ -35,7 +35,7 @@ struct TransactionState {
     nesting: Nesting,
     /// It takes the write lock at its first statement, and keeps it until it ends or reports a failure.
     is_for_writing: bool,
-    /// The program has not asked for it, and expects `PRAGMA foreign_keys` to work.
+    /// Python's `sqlite3` would not have begun it yet, so `PRAGMA foreign_keys` would work.
     can_set_keys: bool,
     /// Some staged write's outcome has not been through the gate.
     has_staged: bool,
@@ -461,6 +461,12 @@ impl SqlSession {
     ) -> Result<()> {
         let statement = self.prepare(kind, sql)?;
         self.note_purpose(&statement, sql);
+        if self.transaction.can_set_keys && !self.nesting().has_savepoints() {
+            if let Some(is_on) = text::foreign_keys_setting(sql) {
+                self.db.configure(is_on, self.options.for_untrusted_sql);
+            }
+            self.transaction.can_set_keys = !text::starts_with_a_write(sql);
+        }
         let (rows, max_size) = (&mut output.values, self.options.max_result_bytes);
         match *kind == StatementKind::Write && self.options.for_untrusted_sql {
             true => {
@@ -468,27 +474,27 @@ impl SqlSession {
             }
             false => statement.run(parameters, rows, max_size, false)?,
         }
-        if self.transaction.can_set_keys
-            && let Some(is_on) = text::foreign_keys_setting(sql)
-        {
-            self.db.configure(is_on, self.options.for_untrusted_sql);
-        }
         let counts = self.db.counts();
         if let Some(columns) = statement.columns() {
             (output.columns, output.float_digits) = (columns, self.db.float_digits());
         }
-        output.changes += if *kind == StatementKind::Write { counts.changes } else { 0 };
+        if *kind == StatementKind::Write && counts.changes > 0 {
+            output.changes += counts.changes;
+            self.db.context().hold.borrow_mut().has_deleted_a_row |=
+                text::deletes(sql) && statement.writes_main();
+        }
         output.last_insert_rowid = counts.last_insert_rowid;
         Ok(())
     }
 
     /// A transaction that only deletes may take the last of the disk.
     fn note_purpose(&self, statement: &RawStatement, sql: &str) {
-        let is_first = !self.db.is_in_transaction();
-        let only_deletes = &mut self.db.context().hold.borrow_mut().only_deletes;
-        only_deletes.take_if(|_| is_first);
+        let mut hold = self.db.context().hold.borrow_mut();
+        if !self.db.is_in_transaction() {
+            (hold.only_deletes, hold.has_deleted_a_row) = (None, false);
+        }
         if statement.writes_main() {
-            *only_deletes = Some(*only_deletes != Some(false) && text::deletes(sql));
+            hold.only_deletes = Some(hold.only_deletes != Some(false) && text::deletes(sql));
         }
     }
 
