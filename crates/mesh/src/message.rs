@@ -88,6 +88,8 @@ pub(crate) enum Message {
     RollAnswer(Box<RollAnswer>),
     SpeaksFor(SpeaksFor),
     FounderAnswer(Box<EnclaveSigned<FounderAnswer>>),
+    /// What follows the end of a candidate's log in the sender's. It may not be committed.
+    LogTail(LogTail),
 }
 
 impl Message {
@@ -122,6 +124,7 @@ impl Message {
             | Self::RollAnswer(_)
             | Self::SpeaksFor(_)
             | Self::FounderAnswer(_) => PARKING_LEVEL,
+            Self::LogTail(_) => 6,
         }
     }
 }
@@ -181,6 +184,13 @@ impl PeerMessage {
             _ => false,
         }
     }
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct LogTail {
+    pub after: u64,
+    pub after_term: u64,
+    pub entries: Vec<Entry>,
 }
 
 /// It names no sender: that is whoever the link attested.
