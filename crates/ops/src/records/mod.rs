@@ -8,6 +8,7 @@ pub(crate) mod floor_advice;
 pub(crate) mod floor_notes;
 pub mod floor_records;
 pub(crate) mod gone;
+pub(crate) mod known_cells;
 pub mod machines;
 pub(crate) mod main_key;
 pub mod mesh_dir;

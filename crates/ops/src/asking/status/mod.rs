@@ -13,10 +13,10 @@ pub use node_report::NodeReport;
 pub use survey::DEFAULT_TIMEOUT;
 pub(crate) use survey::why_silent;
 
-use crate::asking::gaps;
 use crate::cell::Cell;
 use crate::files::config::Name;
 use crate::records::floor_advice;
+use crate::records::known_cells;
 use crate::records::unanswered;
 use crate::waiting::{in_parallel, retry};
 use crate::{MeshDir, unavailable};
@@ -146,13 +146,13 @@ pub fn of_mesh(
 /// A config may leave cells out on purpose, so this fails only for one that the directory does not
 /// know. A host can fake its node's view, which therefore only prompts the question to the cell.
 fn check_are_all(mesh: &MeshDir, cells: &[CellStatus]) -> Result<()> {
-    let known = gaps::chartered_lineages(mesh)?;
+    let known = known_cells::chartered_lineages(mesh)?;
     for (cell, status) in mesh.cells().into_iter().zip(cells).filter(|(_, it)| it.open) {
         if let Some((id, view)) = status.id.zip(status.view.as_ref())
-            && let Err(why) = gaps::check_siblings(mesh, &cell, view, &known)
+            && let Err(why) = known_cells::check_siblings(mesh, &cell, view, &known)
         {
             let review = survey::signed_review(&cell, id).ok_or(why)?;
-            gaps::check_siblings(mesh, &cell, &review.view, &known)?;
+            known_cells::check_siblings(mesh, &cell, &review.view, &known)?;
         }
     }
     Ok(())
