@@ -15,3 +15,5 @@ a node of 0.5 on the other seat counts on it. Only progress depends on it.
 **Cost.** `seating.rs` is back until supervisors of 0.5 are no longer supported. Under those, K113 and V40 remain as in 0.5.
 
 **What failed.** At first we only added an upgrade step.
+
+**What its tester tried.** The first script passes. A waiting node under a supervisor of 0.5 deleted its old log after two changes of disk. Neither reading nor the runs beside 0.5 showed two launches as one member, but no run aimed at that alone.

@@ -15,3 +15,5 @@ The node goes on once it has deleted the log, or is restarted without that disk.
 **Cost.** An unmount in the moment of an attempt still finds the disk busy.
 
 **What failed.** The first fix only changed the advice.
+
+**What its tester tried.** A left ext4 disk that had turned read-only could be unmounted beside the running node. The node acked nothing meanwhile, and deleted its log once the disk was back. A paused supervisor only delayed it. Going by the path caused X465 and X466.

@@ -14,3 +14,5 @@ Found by: the tester of the fix of X313, which caused it
 **Cost.** None.
 
 **What failed.** The first fix only changed the advice.
+
+**What its tester tried.** It was only read.

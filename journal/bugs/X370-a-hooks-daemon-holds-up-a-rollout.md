@@ -14,3 +14,5 @@ hook's session is a daemon.
 **Test.** `a_daemon_that_an_interrupted_hook_has_started_holds_up_no_rollout`, in `crates/cli/tests/cluster/placement/rolling.rs`.
 
 **Cost.** A command that takes a session and an input of its own is not waited for, whatever it does.
+
+**What its tester tried.** Their scripts pass, as do those of X71, X314, X340 and X341. Ctrl-C frees the lock if the hook uses `su -c`, which makes a session (X464).

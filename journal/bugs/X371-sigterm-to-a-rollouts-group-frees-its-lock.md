@@ -15,3 +15,5 @@ SIGKILL to the group is covered too.
 **Test.** `no_signal_to_a_rollouts_group_frees_its_lock_beside_a_hooks_command`, in `crates/cli/tests/cluster/placement/rolling.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** Their scripts pass, as do those of X71, X314, X340 and X341. Ctrl-C frees the lock if the hook uses `su -c`, which makes a session (X464).

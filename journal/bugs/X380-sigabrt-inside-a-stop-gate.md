@@ -16,3 +16,5 @@ waits if the node raised the signal itself, and otherwise asks for the stop and 
 **Test.** `a_thread_that_is_sent_sigabrt_goes_on`, in `crates/cli/tests/cluster/parking/mod.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** The first script passes. For 150 s under load, all three nodes were sent SIGABRT again and again: at one thread, at every thread, in storms, and just after SIGTERM. The cell resumed each time, and none of 5,000 writes failed.

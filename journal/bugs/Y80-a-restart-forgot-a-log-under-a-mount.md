@@ -13,3 +13,5 @@ does not outlast a reboot, a recovery takes that log, as in X233.
 **Test.** `a_directory_that_a_mount_hides_is_not_taken_for_that_mount`, in `crates/supervisor/src/left_dirs.rs`.
 
 **Cost.** After such a restart, the operator must empty the hidden directory. With no restart, the node does that.
+
+**What its tester tried.** A mount over the data directory and a restart give `old_log`, though the advice of `status` does not fit. A log in a subdirectory of the mount point is still forgotten (X461).

@@ -109,8 +109,8 @@ pub enum Instruction {
     LaunchesSecond,
 }
 
-/// Why a left directory cannot be opened. If it can, the next message carries it.
-pub type LeftAnswer = Result<(), String>;
+/// Whether a left directory still exists, or why it is out of reach. If it does, the next message carries it.
+pub type LeftAnswer = Result<bool, String>;
 
 /// What a node sends on that socket.
 pub type Notice = [u8; 7];

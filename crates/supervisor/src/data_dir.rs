@@ -94,9 +94,10 @@ impl GivenDir {
         if let Some(list) = &mut self.left
             && let Some(left) = LeftDir::of(&self.dir)?
         {
-            loan = Some(left.clone().lend(Some(self.dir.clone()))?);
-            list.0.push(left);
-            list.write(&dir).ok();
+            // Or a restart would forget it. Meanwhile the node can resume where it is.
+            let longer = LeftDirs(list.0.iter().chain([&left]).cloned().collect());
+            longer.write(&dir)?;
+            (*list, loan) = (longer, Some(left.lend(Some(self.dir.clone()))?));
         }
         give(&dir, loan)?;
         (self.id, self.dir) = (id, dir);

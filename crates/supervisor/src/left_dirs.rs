@@ -4,24 +4,26 @@
 //! The supervisor owns them, and lends a node one only for an attempt at that deletion. One leaves
 //! the list only between two launches, if it is gone from its path or its disk is unmounted.
 
+use crate::lender::{self, OUT_OF_REACH};
 use rustix::buffer::spare_capacity;
 use rustix::fs::{XattrFlags, fgetxattr, fremovexattr, fsetxattr};
 use rustix::io::Errno;
 use std::ffi::OsStr;
+use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
-use std::{fs, thread};
 use tallyguard_control::data_dir::may_have_log;
-use tallyguard_control::settings::{Instruction, LeftAnswer};
-use tallyguard_enclave::{Dir, FileId, channel};
+use tallyguard_control::settings::Instruction;
+use tallyguard_enclave::Dir;
 
 /// In the data directory. It has each path and its mount, both ended by a zero byte. It needs no
 /// sync, since no baton outlasts a power cut.
 const FILE: &str = "left-directories";
-/// An empty directory has the list here, so that the right one can still be renamed over it.
+/// The list is here until the file has it: while the disk is full, or the directory is empty, so
+/// that the right one can still be renamed over it.
 const ATTRIBUTE: &str = "user.tallyguard.left-directories";
 const MAX_ATTRIBUTE: usize = 64 << 10;
 
@@ -45,13 +47,16 @@ impl LeftDirs {
         while let Some((path, mount)) = fields.next().zip(fields.next()) {
             let path = PathBuf::from(OsStr::from_bytes(path));
             let mount = String::from_utf8_lossy(mount).into_owned();
-            left.extend(match Dir::at(&path) {
+            let listed = LeftDir { path, mount };
+            let is_mounted = mounts.iter().any(|(_, it)| *it == listed.mount);
+            left.extend(match Dir::at(&listed.path) {
+                _ if listed.is_hidden()? => Some(listed),
                 Err(why) if why.kind() == ErrorKind::NotFound => None,
-                _ if mounts.iter().any(|(_, it)| *it == mount) => Some(LeftDir { path, mount }),
+                _ if is_mounted => Some(listed),
                 // Its disk may have been mounted anew.
                 Ok(dir) => LeftDir::of(&dir)?,
                 Err(why) if why.kind() == ErrorKind::PermissionDenied => None,
-                Err(_) => Some(LeftDir { path, mount }),
+                Err(_) => Some(listed),
             });
         }
         Ok(Self(left))
@@ -61,15 +66,15 @@ impl LeftDirs {
         let fields =
             self.0.iter().flat_map(|it| [it.path.as_os_str().as_bytes(), it.mount.as_bytes()]);
         let list = Vec::from_iter(fields.flat_map(|field| [field, &[0]])).concat();
-        let set_attribute = || fsetxattr(dir, ATTRIBUTE, &list, XattrFlags::empty());
-        if list.is_empty()
-            || fs::read(dir.path().join(FILE)).is_ok_and(|stored| stored == list)
-            || dir.list()?.is_empty() && set_attribute().is_ok()
-        {
+        let file = dir.path().join(FILE);
+        if list.is_empty() || fs::read(&file).is_ok_and(|stored| stored == list) {
             return Ok(());
         }
-        fs::write(dir.path().join(FILE), &list)?;
-        fremovexattr(dir, ATTRIBUTE).ok();
+        match fsetxattr(dir, ATTRIBUTE, &list, XattrFlags::empty()) {
+            Ok(()) if dir.list()?.is_empty() => {}
+            Ok(()) => _ = fs::write(file, list).map(|()| fremovexattr(dir, ATTRIBUTE)),
+            Err(_) => fs::write(file, list)?,
+        }
         Ok(())
     }
 
@@ -83,15 +88,15 @@ impl LeftDirs {
 }
 
 fn stored_in(dir: &Dir) -> io::Result<Vec<u8>> {
+    let mut list = Vec::with_capacity(MAX_ATTRIBUTE);
+    match fgetxattr(dir, ATTRIBUTE, spare_capacity(&mut list)) {
+        Ok(_) | Err(Errno::NODATA | Errno::NOTSUP) => {}
+        Err(why) => return Err(why.into()),
+    }
     match fs::read(dir.path().join(FILE)) {
-        Err(why) if why.kind() == ErrorKind::NotFound => {
-            let mut list = Vec::with_capacity(MAX_ATTRIBUTE);
-            match fgetxattr(dir, ATTRIBUTE, spare_capacity(&mut list)) {
-                Ok(_) | Err(Errno::NODATA | Errno::NOTSUP) => Ok(list),
-                Err(why) => Err(why.into()),
-            }
-        }
-        read => read,
+        Err(why) if why.kind() == ErrorKind::NotFound => Ok(list),
+        // It only grows.
+        read => Ok(std::cmp::max_by_key(list, read?, Vec::len)),
     }
 }
 
@@ -103,36 +108,33 @@ impl LeftDir {
         Ok(may_have_log(dir).then_some(Self { path, mount: mount_of(dir)? }))
     }
 
-    pub fn open(&self) -> io::Result<Dir> {
-        let dir = Dir::at(&self.path)?;
-        if mount_of(&dir)? == self.mount {
-            return Ok(dir);
-        }
-        Err(io::Error::other(match mounts()?.iter().any(|(_, it)| *it == self.mount) {
-            true => format!(
-                "another mount hides it; stop the node, empty the hidden directory, delete \
-                 `{FILE}` from the new one, and start the node"
-            ),
-            false => "its disk is unmounted; if that is for good, restart the node".into(),
-        }))
+    /// Whether its disk is still mounted, and yet its path leads onto another.
+    fn is_hidden(&self) -> io::Result<bool> {
+        let is_absent = |why: &io::Error| why.kind() == ErrorKind::NotFound;
+        let nearest =
+            self.path.ancestors().map(Dir::at).find(|it| !it.as_ref().is_err_and(is_absent));
+        let Some(Ok(nearest)) = nearest else { return Ok(false) };
+        Ok(mount_of(&nearest)? != self.mount && mounts()?.iter().any(|(_, it)| *it == self.mount))
     }
 
-    /// The directory is `held` open until the node first asks for it. After that its disk can be
-    /// unmounted, if its path still leads there.
-    pub fn lend(self, mut held: Option<Dir>) -> io::Result<Loan> {
+    pub fn open(&self) -> io::Result<Dir> {
+        if self.is_hidden()? {
+            return Err(io::Error::other(format!(
+                "another mount hides it; stop the node, empty the hidden directory, delete \
+                 `{FILE}` from the new one, and start the node"
+            )));
+        }
+        match Dir::at(&self.path) {
+            Ok(dir) if mount_of(&dir)? == self.mount => Ok(dir),
+            Err(why) if why.kind() != ErrorKind::NotFound => Err(why),
+            _ => Err(io::Error::other(OUT_OF_REACH)),
+        }
+    }
+
+    /// `opened` is the directory, unless it cannot be opened yet.
+    pub fn lend(self, opened: Option<Dir>) -> io::Result<Loan> {
         let instruction = Instruction::LeftDirectory(self.path.to_string_lossy().into());
-        let (node, its_end) = UnixStream::pair()?;
-        thread::Builder::new().spawn(move || -> io::Result<()> {
-            loop {
-                channel::receive::<(), 0>(&node)?;
-                let lent = held.clone().map_or_else(|| self.open(), Ok);
-                held.take_if(|it| self.open().and_then(FileId::of).ok() == FileId::of(&*it).ok());
-                let answer: LeftAnswer = lent.as_ref().map(drop).map_err(io::Error::to_string);
-                channel::send(&node, &answer, &[])?;
-                lent.iter().try_for_each(|dir| channel::send(&node, &(), &[dir.as_fd()]))?;
-            }
-        })?;
-        Ok((instruction, its_end))
+        Ok((instruction, lender::start(opened, move || self.open())?))
     }
 }
 
@@ -180,14 +182,28 @@ mod tests {
             set_capabilities(None, rights).unwrap();
             after_a_restart(point.path(), format!("8:16 / {}", point.path().display()))
         };
-        let left = thread::scope(|scope| scope.spawn(obeying_modes).join());
+        let left = std::thread::scope(|scope| scope.spawn(obeying_modes).join());
         set_mode(0o700);
         assert!(left.unwrap().is_empty());
     }
 
     #[test]
     fn a_directory_that_a_mount_hides_is_not_taken_for_that_mount() {
-        let left = after_a_restart("/proc", mount_of(&Dir::at("/").unwrap()).unwrap());
-        assert!(left[0].open().unwrap_err().to_string().contains("another mount hides it"));
+        for path in ["/proc", "/proc/node"] {
+            let left = after_a_restart(path, mount_of(&Dir::at("/").unwrap()).unwrap());
+            assert!(left[0].open().unwrap_err().to_string().contains("another mount hides it"));
+        }
+    }
+
+    #[test]
+    fn the_list_outlasts_a_failure_to_write_its_file() {
+        let scratch = tempfile::tempdir().unwrap();
+        let (data, file) = (Dir::at(&scratch).unwrap(), scratch.path().join(FILE));
+        std::os::unix::fs::symlink("nowhere/file", &file).unwrap();
+        let left = LeftDir { path: "/".into(), mount: mount_of(&Dir::at("/").unwrap()).unwrap() };
+        LeftDirs(vec![left]).write(&data).unwrap();
+        // What a full disk leaves.
+        fs::remove_file(&file).and_then(|()| fs::write(&file, "")).unwrap();
+        assert_eq!(LeftDirs::read(&data).unwrap().0.len(), 1);
     }
 }

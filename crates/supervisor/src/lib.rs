@@ -8,6 +8,7 @@ pub mod keeper;
 pub mod keeper_socket;
 mod left_dirs;
 mod left_under_0_4;
+mod lender;
 mod names;
 pub mod node;
 mod restart;

@@ -1,8 +1,8 @@
 //! Runs a rollout's hook under a watcher.
 //!
-//! A hook is at work until it succeeds, or else until all that it started has ended or has left its
-//! session, as a daemon does. The watcher holds the lock for just that long. The kernel hands it the
-//! hook's orphans, and it has a process group of its own, so no signal to the rollout's ends it.
+//! A hook is at work until it succeeds, or else until all that it started has ended, or has left its
+//! session and its output, as a daemon does. The watcher holds the lock for just that long. The kernel
+//! hands it the hook's orphans, and it has its own process group, so no signal to the rollout's ends it.
 
 use anyhow::{Context, Result, bail, ensure};
 use nix::unistd::{self, getpgrp, getsid};
@@ -14,6 +14,7 @@ use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::path::Path;
 use std::process::{Command, ExitCode, ExitStatus, Stdio};
 use std::time::Duration;
 
@@ -40,6 +41,7 @@ pub fn run(hook: &[OsString], arguments: [&str; 3], lock: &File) -> Result<()> {
 
 /// It prints a line if the hook fails.
 pub(super) fn watch(program: &OsStr, args: &[OsString]) -> ExitCode {
+    let output = fs::read_link("/proc/self/fd/2").ok().filter(|it| it != Path::new("/dev/null"));
     let failure = match run_and_reap(program, args) {
         Ok(status) if status.success() => return ExitCode::SUCCESS,
         Ok(status) => format!("the hook failed ({status})"),
@@ -50,7 +52,7 @@ pub(super) fn watch(program: &OsStr, args: &[OsString]) -> ExitCode {
     while let Ok(reaped) = wait(WaitOptions::NOHANG) {
         match reaped {
             Some(_) => {}
-            None if children_are_daemons().unwrap_or(false) => break,
+            None if children_are_daemons(output.as_deref()).unwrap_or(false) => break,
             None => std::thread::sleep(CHECK_PERIOD),
         }
     }
@@ -78,15 +80,21 @@ fn run_and_reap(program: &OsStr, args: &[OsString]) -> io::Result<ExitStatus> {
 }
 
 /// Not if none is seen, since `/proc` may hide other users' processes.
-fn children_are_daemons() -> io::Result<bool> {
+fn children_are_daemons(output: Option<&Path>) -> io::Result<bool> {
     let session = getsid(None)?;
     let is_in_session =
         |pid: Pid| getsid(Some(unistd::Pid::from_raw(pid.as_raw_pid()))) == Ok(session);
+    // `su -c` gives a plain command a session of its own.
+    let may_have_output = |pid: Pid| {
+        fs::read_link(format!("/proc/{}/fd/1", pid.as_raw_pid()))
+            .map_or(true, |it| Some(&*it) == output)
+    };
     let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
     let children = Vec::from_iter(
         fs::read_dir("/proc")?
             .filter_map(|entry| Pid::from_raw(entry.ok()?.file_name().to_str()?.parse().ok()?))
             .filter(|&pid| waitid(WaitId::Pid(pid), peek).is_ok()),
     );
-    Ok(!children.is_empty() && !children.into_iter().any(is_in_session))
+    Ok(!children.is_empty()
+        && !children.into_iter().any(|it| is_in_session(it) || may_have_output(it)))
 }

@@ -50,7 +50,9 @@ impl OldDir {
         };
         channel::send(host, &(), &[])?;
         let (answer, []): (LeftAnswer, _) = channel::receive(host)?;
-        answer.map_err(io::Error::other)?;
+        if !answer.map_err(io::Error::other)? {
+            return Err(ErrorKind::NotFound.into());
+        }
         let ((), [dir]) = channel::receive(host)?;
         Dir::from_fd(dir)
     }

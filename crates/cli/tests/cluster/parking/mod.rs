@@ -166,6 +166,24 @@ fn a_thread_that_is_sent_sigabrt_goes_on() {
     });
 }
 
+#[test]
+#[should_panic(expected = "two voters of three are parked")]
+fn known_issue_a_cell_that_has_shrunk_is_not_said_to_have_restarted_beside_parked_voters() {
+    let mesh = Local::start(|_| {});
+    all_can_park(&mesh);
+    run(&mut mesh.command(&["order", "voters", "3", "--yes", "--timeout=120"])).ok();
+    let states = column(&all_can_park(&mesh), "state");
+    let mut nodes = Vec::from_iter(mesh.local.nodes().iter().zip(states));
+    nodes.sort_by_key(|(_, state)| state != "voter");
+    nodes[..2].iter().for_each(|(node, _)| node.stop().unwrap());
+    nodes[2..].iter().for_each(|(node, _)| node.kill());
+    nodes[2..].iter().for_each(|(node, _)| node.start().unwrap());
+    let status = mesh.status_when("those three have no state", |it| {
+        column(it, "note").iter().filter(|it| it.to_string().contains("with no state")).count() == 3
+    });
+    assert_eq!(status["cells"][0]["condition"], "no_majority", "two voters of three are parked");
+}
+
 /// The stops catch nodes at every step of joining and of resuming.
 #[test]
 fn restarts_with_no_pacing_at_all_fail_no_call() {

@@ -264,3 +264,16 @@ fn a_daemon_that_an_interrupted_hook_has_started_holds_up_no_rollout() {
     signal_a_rollouts_group(&cells, "setsid", "INT");
     cells.run("rollout next --among main --timeout 30 -- false").fails(1, "the hook failed");
 }
+
+/// `su -c` runs its command in this way.
+#[test]
+fn a_command_with_a_session_of_its_own_does_if_it_keeps_the_hooks_output() {
+    let cells = ThreeCells::start();
+    let hook =
+        format!("setsid sh -c '{HOOK}' & until rm asked 2> /dev/null; do sleep 0.02; done; exit 1");
+    let mut first = cells.command("rollout next --among main -- sh -c");
+    assert_eq!(Process::spawn(first.args([&hook, "hook"])).finish(), Some(1));
+    cells
+        .run("rollout next --among main --timeout 10 -- false")
+        .fails(3, "a hook of one that was stopped");
+}

@@ -127,7 +127,8 @@ fn explain_disk(node: &NodeStatus) -> Option<String> {
     node.disk.map(|fault| match fault {
         DiskFault::OldLog if would_park => {
             "it cannot delete its log from the data directory that it left before it resumed (make \
-             that writable, or unmount that disk for good and restart the node, which will resume again)"
+             that writable, or unmount that disk for good and restart the node, which will resume again; \
+             its log has the steps if a mount hides that directory)"
                 .into()
         }
         _ => fault.to_string(),

@@ -256,7 +256,7 @@ fn restarted_nodes_call_for_a_recovery_only_if_the_refusing_seats_could_not_serv
             (CellVerdict::OutOfReach, Condition::NoMajority)
         );
         assert!(!cell.reason.contains("recover") && cell.reason.contains("start the node"));
-        assert!(cell.reason.contains("no node runs where the connection is refused, a majority"));
+        assert!(cell.reason.contains("or is parked where the connection is refused, most voters"));
     }
     let cell = with_restarted(6);
     assert_eq!((cell.verdict, cell.condition), (CellVerdict::Closed, Condition::MajorityRestarted));
@@ -340,7 +340,7 @@ fn a_restarted_minority_calls_for_no_recovery_though_the_rest_refuse_the_connect
         let cell = with_restarted(count);
         assert_eq!((cell.verdict, cell.condition), (CellVerdict::OutOfReach, condition));
         assert!(!cell.reason.contains("recover") && cell.reason.contains("firewall"), "{cell:?}");
-        assert_eq!(cell.reason.contains("has restarted"), count == 3);
+        assert_eq!(cell.reason.contains("have restarted"), count == 3);
     }
     assert_eq!(with_restarted(4).condition, Condition::MajorityRestarted);
 }

@@ -227,8 +227,8 @@ impl SeatReports {
             _ if self.count(&[Silent, Refuses]) == listed.len() => "no node answers".into(),
             _ if !self.is_founded => "this mesh directory has no charter for it".into(),
             _ if self.may_have_restarted() => format!(
-                "{proviso}, and no node runs where the connection is refused, a majority of its \
-                 voters has restarted. Stop no node yet. Where the connection is refused, start the \
+                "{proviso}, and no voter runs or is parked where the connection is refused, most \
+                 voters have restarted. Stop no node yet. Where the connection is refused, start the \
                  node or check the firewall, and ask again"
             ),
             _ if self.count(&[Refuses]) > 0 => {

@@ -1,0 +1,14 @@
+# A node stayed in `old_log` after the old directory was deleted
+
+Status: fixed
+Found by: the tester of the fixes to nodes
+
+**How it showed.** Only a restart ended it. X343's fix caused it.
+
+**Cause.** A path cannot tell a deletion from a rename.
+
+**Fix.** The supervisor watches the directory with inotify, which reports a deletion and keeps no disk busy.
+
+**Test.** `a_deleted_directory_has_no_log_but_a_replaced_one_is_out_of_reach`, in `crates/supervisor/src/lender.rs`.
+
+**Cost.** None.
