@@ -1,15 +1,13 @@
 # A permit was granted beside a voter whose syncs took 0.7 s
 
-Status: fixed
+Status: open (a fix was undone)
 Found by: the tester who checked the promises
 
 **How it showed.** `status` said healthy in 4 looks of 10, and `order permit` tried until it met such a moment.
 
 **Cause.** A voter was unhealthy only while one write had waited for a second.
 
-**Fix.** A node whose last two syncs each took 500 ms says so to its peers, and the cell is then not healthy. An idle disk's probes count, so that ends by itself. Elections and spares go by the old rule.
-The sync time that peers already hear would not do, since it stands still in an idle cell. The manual's 250 ms dated from when a write took two syncs.
+**Tried.** A node whose last two syncs each took 500 ms told its peers, and the cell was then not healthy. The script passed. But `status` named no seat, no spare took over, and every permit was refused for as long as
+the disk was slow (X483). A passing stall could refuse one too. That was worse, so it was undone. A whole fix needs the node's status, the margin and the choice of spares to agree on one rule.
 
-**Test.** `no_permit_is_granted_until_a_slow_voters_disk_is_quick_again`, in `crates/cli/tests/cluster/node/slow_disks.rs`.
-
-**Cost.** One more opinion in a heartbeat, sent only to nodes of level 6.
+**Expected to fail.** `known_issue_no_permit_is_granted_beside_a_voter_with_a_slow_disk`, in `crates/cli/tests/cluster/node/slow_disks.rs`.

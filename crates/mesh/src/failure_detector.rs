@@ -81,10 +81,6 @@ pub(crate) struct FailureDetector {
     pub clients: ClientTraffic,
     /// Pairs of other members, of which the first has long found its link to the second poor.
     pub cut_links: BTreeSet<(MemberId, MemberId)>,
-    /// This node's syncs are so slow that writes would stall it.
-    pub has_slow_disk: bool,
-    /// The other members that say so of themselves.
-    pub slow_disks: BTreeSet<MemberId>,
     own_launch: Peer,
     own: Heartbeat,
     now: Duration,
@@ -107,8 +103,6 @@ impl FailureDetector {
             level: LEVEL,
             clients: ClientTraffic::default(),
             cut_links: BTreeSet::new(),
-            has_slow_disk: false,
-            slow_disks: BTreeSet::new(),
             own: Heartbeat::default(),
             now: Duration::ZERO,
             contacts,
@@ -365,11 +359,7 @@ impl FailureDetector {
     }
 
     pub fn cell_is_healthy(&self, membership: &Membership) -> bool {
-        let is_slow =
-            |it| if it == self.me { self.has_slow_disk } else { self.slow_disks.contains(&it) };
-        let is_well = |&voter| {
-            self.is_healthy(voter) && !is_slow(voter) && self.has_settled(voter, membership)
-        };
+        let is_well = |&voter| self.is_healthy(voter) && self.has_settled(voter, membership);
         self.voter_change_is_complete(membership) && membership.voters.iter().all(is_well)
     }
 

@@ -178,10 +178,6 @@ impl Links {
         self.opinions_of(peer).iter().find_map(time).unwrap_or_default()
     }
 
-    pub fn slow_disks(&self) -> impl Iterator<Item = MemberId> {
-        self.links.keys().copied().filter(|&it| self.opinions_of(it).contains(&Opinion::DiskIsSlow))
-    }
-
     fn report_of(&self, peer: MemberId) -> Option<&LinkReport> {
         let link = self.links.get(&peer).filter(|link| self.now - link.heard < REPORT_LIFE)?;
         Some(&link.report)

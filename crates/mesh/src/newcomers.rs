@@ -22,9 +22,6 @@ const TIMEOUT_PER_VOLUME: Duration = Duration::from_micros(30);
 /// leader's probe to that entry's commit, and on a slow disk the probe itself sets it back.
 const STAYS_READY: Duration = Duration::from_secs(3);
 
-/// A member of a lower level cannot read [`Opinion::DiskIsSlow`].
-pub(crate) const SLOW_DISKS_LEVEL: u8 = 6;
-
 pub(crate) fn time_to_catch_up(state: &State) -> Duration {
     LEARNER_TIMEOUT + TIMEOUT_PER_VOLUME * state.volumes() as u32
 }
@@ -46,8 +43,6 @@ pub(crate) enum Opinion {
     Fails(MemberId),
     /// The sender's own syncs are slow, and take this long. Every member is told.
     SyncsIn(Duration),
-    /// They are so slow that the cell cannot spare another voter. See [`SLOW_DISKS_LEVEL`].
-    DiskIsSlow,
 }
 
 pub(crate) struct Newcomers<'a> {

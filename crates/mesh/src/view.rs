@@ -24,7 +24,12 @@ pub(crate) fn role(
             true => SeatState::Voter,
             false => SeatState::Joining,
         },
-        Some(holder) if membership.voter_of(holder.seat).is_none() => SeatState::Spare,
+        Some(holder)
+            if membership.voter_of(holder.seat).is_none()
+                && !failure_detector.begins_its_log(member) =>
+        {
+            SeatState::Spare
+        }
         _ => SeatState::Joining,
     }
 }

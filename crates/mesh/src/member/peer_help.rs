@@ -8,7 +8,7 @@ use crate::disk_trial::UNEVEN_END;
 use crate::failure_detector::{FailureDetector, HEARTBEAT};
 use crate::links::LinkReport;
 use crate::message::{CommittedEntries, Message};
-use crate::newcomers::{Opinion, SLOW_DISKS_LEVEL};
+use crate::newcomers::Opinion;
 use crate::output::Output;
 use crate::state::{Holder, Submission};
 use std::sync::Arc;
@@ -17,18 +17,11 @@ use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::planted::Bug;
 
 impl<T> Member<T> {
-    pub fn link_report(
-        &self,
-        to: MemberId,
-        failure_detector: &FailureDetector,
-        now: Duration,
-    ) -> Option<LinkReport> {
+    pub fn link_report(&self, to: MemberId, now: Duration) -> Option<LinkReport> {
         let is_heeded = self.consensus.leader() == Some(to) && self.takes_peer_help();
         let on_others = self.opinions.iter().copied().filter(|_| is_heeded);
         let own = self.consensus.slow_sync_time().map(Opinion::SyncsIn);
-        let is_slow =
-            failure_detector.has_slow_disk && failure_detector.level_of(to) >= SLOW_DISKS_LEVEL;
-        let opinions = on_others.chain(own).chain(is_slow.then_some(Opinion::DiskIsSlow)).collect();
+        let opinions = on_others.chain(own).collect();
         self.links.report_for(to, self.doubted_term, opinions, now).filter(|_| !self.halted)
     }
 
@@ -228,7 +221,7 @@ impl<T> Member<T> {
                 !is_spare(learner) || membership.voters.len() < membership.wanted_voters.into()
             }
             Opinion::Fails(_) => membership.learners().any(is_spare),
-            Opinion::SyncsIn(_) | Opinion::DiskIsSlow => false,
+            Opinion::SyncsIn(_) => false,
         };
         !self.state().is_blank()
             && !Bug::LeaderIsTakenAtItsWord.is_planted()

@@ -15,11 +15,6 @@ impl<T> Node<T> {
         self.disk_fault = fault.map(|fault| (fault, self.now));
     }
 
-    /// While a voter's disk is slow, the cell is not healthy and grants no permit.
-    pub fn set_disk_is_slow(&mut self, is_slow: bool) {
-        self.failure_detector.has_slow_disk = is_slow;
-    }
-
     /// Issues a checkpoint as the next [`Output::Write`], for a log that has lost earlier writes.
     /// Its sequence number stands for all of them.
     pub fn rewrite_log(&mut self) {

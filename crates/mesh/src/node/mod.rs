@@ -541,7 +541,7 @@ impl<T> Node<T> {
         let (heartbeat, links, mark) = match &self.stage {
             NodeStage::Member(me) => (
                 me.heartbeat(self.now),
-                me.link_report(peer, &self.failure_detector, self.now),
+                me.link_report(peer, self.now),
                 me.consensus.marks.mark_for(peer, me.state()),
             ),
             _ => (Heartbeat::default(), None, None),

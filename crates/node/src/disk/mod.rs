@@ -32,8 +32,6 @@ use tallyguard_protocol::token::Credentials;
 const QUICK: Duration = Duration::from_millis(2);
 /// A disk that finishes no write for this long is named as hung.
 const HUNG: Duration = Duration::from_secs(1);
-/// A write may wait for the sync before its own, so under load such syncs would stall the node.
-const SLOW: Duration = Duration::from_millis(500);
 /// A checkpoint gets this much longer for each volume, which allows for 25 MB a second.
 const CHECKPOINT_PER_VOLUME: Duration = Duration::from_micros(5);
 /// A longer gap between turns means that this process was not running, not that its disk wasn't.
@@ -74,8 +72,6 @@ pub struct NodeDisk {
     waited: Duration,
     /// How long its last sync took.
     last_wait: Duration,
-    /// Its last two were both [`SLOW`].
-    is_slow: bool,
     /// When a disk that stays idle is tried. None while that is under way.
     next_probe: Option<Instant>,
     last_turn: Instant,
@@ -131,8 +127,7 @@ impl NodeDisk {
             synced: 0,
             checkpoint: (0, Duration::ZERO),
             waited: Duration::ZERO,
-            last_wait: QUICK,
-            is_slow: false,
+            last_wait: Duration::MAX,
             next_probe: Some(Instant::now()),
             last_turn: Instant::now(),
             next_sizing: Instant::now(),
@@ -273,7 +268,6 @@ impl NodeDisk {
                     );
                 }
                 self.synced = sequence_number;
-                self.show_pace(took.min(self.last_wait) >= SLOW, node);
                 (self.waited, self.last_wait) = (Duration::ZERO, took);
                 self.next_probe = Some(self.last_turn + PROBE_PERIOD);
                 node.synced(sequence_number);
@@ -323,15 +317,6 @@ impl NodeDisk {
         if self.log.as_ref().is_some_and(|(log, _)| log.take_segment_bytes() >= self.segment_budget)
         {
             node.compact_log();
-        }
-    }
-
-    fn show_pace<T>(&mut self, is_slow: bool, node: &mut Node<T>) {
-        node.set_disk_is_slow(is_slow);
-        match (std::mem::replace(&mut self.is_slow, is_slow), is_slow) {
-            (false, true) => tracing::warn!("the disk is slow, so no other voter can be spared"),
-            (true, false) => tracing::info!("the disk is quick enough again"),
-            _ => {}
         }
     }
 

@@ -9,6 +9,7 @@ use crate::world::{Checked, World};
 use std::time::Duration;
 use tallyguard_protocol::order::Action;
 use tallyguard_protocol::planted::Bug;
+use tallyguard_protocol::status::SeatState;
 
 fn voting_followers(world: &World) -> Vec<NodeId> {
     let follows = |&id: &NodeId| id != leader(world) && votes(world, id);
@@ -353,6 +354,21 @@ fn a_restarted_node_gets_its_seat_back_however_long_its_log_takes_to_begin() -> 
     let new = world.launch_joiner(place);
     world.run_for(ms(30_000))?;
     assert!(world.nodes[new].is_alive() && votes(&world, new));
+    Ok(())
+}
+
+#[test]
+fn a_node_is_no_spare_until_its_log_has_begun() -> Checked {
+    let mut world = quiet_world_with_spares(3, 1, 0, ms(1000))?;
+    let old = world.live_ids(0).into_iter().find(|&id| !votes(&world, id)).unwrap();
+    let (place, begun) = (world.nodes[old].place, world.now + ms(15_000));
+    world.end_node(old, Death::Kill);
+    world.machine(place).stalled_until = begun;
+    world.launch_joiner(place);
+    for state in [SeatState::Joining, SeatState::Spare] {
+        world.run_for(ms(12_000))?;
+        assert_eq!(world.view(0).unwrap().seats[place.machine].state, state);
+    }
     Ok(())
 }
 

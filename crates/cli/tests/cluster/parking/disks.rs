@@ -244,8 +244,10 @@ fn no_launch_acks_while_that_disk_gives_errors() {
     symlink(&old, &old).unwrap();
     nodes[..2].iter().for_each(|node| node.start().unwrap());
     eventually("its old log stays", || has_fault(&nodes[0], DiskFault::OldLog).then_some(()));
+    let read = || run(&mut mesh.command(&["volume", "inspect", "a", "--timeout=2"])).code;
+    assert_eq!(read(), Some(3));
     fs::remove_file(&old).unwrap();
-    assert_eq!(run(&mut mesh.command(&["volume", "inspect", "a", "--timeout=2"])).code, Some(3));
+    assert_eq!(read(), Some(3));
     fs::rename(&away, &old).unwrap();
     mesh.kv("a", &mesh.scratch("a")).booted().put("key", "value");
     assert_eq!(file_in(&old, LogFileKind::Checkpoint), None);
