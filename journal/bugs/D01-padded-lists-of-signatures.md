@@ -44,3 +44,5 @@ offer's list of later identities short: it could hide the one that served.
 **Since 0.5.** [No node or tool runs with a cell below level 4](../oldest-release.md), so the open part and its test are gone. It is a hazard of the upgrade to 0.4.
 
 `the_fullest_plan_fits_with_the_most_logs_on_each_disk`, in `crates/protocol/tests/protocol/sizes.rs`, is the test of the fullest plan.
+
+**What its tester tried.** A cell of 16 seats with the longest zone names and 16 logs on every disk was recovered with its last write. The build before the fix refuses that plan as too long. Full floors were not added.

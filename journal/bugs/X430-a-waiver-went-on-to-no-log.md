@@ -15,3 +15,5 @@ check that it would have without the detour.
 **Test.** `a_waiver_does_not_go_on_to_one_that_has_made_only_its_markers` and the next, in `crates/cli/tests/cluster/recovery/unconfirmed.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** Its script passes, also with `full` and `named`. With a vacant seat and an empty checkpoint, `--go-on-from` and `--abandon` each advise the other (X472).

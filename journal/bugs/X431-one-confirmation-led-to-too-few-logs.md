@@ -14,3 +14,5 @@ Under a waiver or after a refusal it asks the operator. With no node running it 
 **Test.** `one_confirmation_does_not_take_the_cell_on_to_too_few_logs`, in `crates/cli/tests/cluster/recovery/unconfirmed.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** Its script passes. A directory without the sent plan still reaches that dead end after a holder's refusal, and cannot go back (X473).

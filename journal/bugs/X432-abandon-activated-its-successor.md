@@ -13,3 +13,5 @@ Found by: a tester of recovery. The flag is new since 0.5.
 **Test.** `the_holders_are_not_asked_to_confirm_one_that_is_to_be_abandoned`, in `crates/cli/tests/cluster/recovery/unconfirmed.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** Its script passes. The new way back also leaves a successor that has served, and the cell then cannot go on again (X474).

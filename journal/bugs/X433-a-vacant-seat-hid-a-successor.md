@@ -13,3 +13,5 @@ Found by: a tester of recovery. It is the rest of X280.
 **Test.** `one_log_is_enough_to_go_on_from_one_with_a_vacant_seat`, in `crates/cli/tests/cluster/recovery/unconfirmed.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** Its script passes. The fix caused X472.

@@ -13,3 +13,5 @@ Found by: a tester of recovery. The fix of X43 caused it.
 **Test.** `no_flag_takes_the_cell_on_to_one_that_lacks_an_order_with_a_receipt`, in `crates/cli/tests/cluster/recovery/unconfirmed.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** Its script passes in all four forms. The receipt is still overridden in a directory without the sent plan (X470), or if it is merged after the cell has gone on (X471). The new check also refuses a successor that every holder has reported as confirmed (X474).

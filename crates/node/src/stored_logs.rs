@@ -139,8 +139,12 @@ pub fn claim_own(
 pub fn later_identities(dir: &Dir, cell: &CellCertificate) -> io::Result<Vec<LaterIdentity>> {
     let old = CellLabel::new(cell);
     let mut files = LogFileName::list(dir)?;
-    // These are empty. They come before any log, and fit on a full disk.
-    files.retain(|file| !matches!(file.kind, LogFileKind::Owner | LogFileKind::Starting));
+    // Markers, records and empty files come before the first checkpoint, and are no log without it.
+    let length = |file: &LogFileName| dir.open(&file.to_string())?.metadata().map(|it| it.len());
+    files.retain(|file| {
+        !matches!(file.kind, LogFileKind::Owner | LogFileKind::Records)
+            && !matches!(length(file), Ok(0))
+    });
     let later: BTreeSet<_> = files.iter().filter_map(|file| file.cell.after(old)).collect();
     Ok(later.into_iter().rev().take(MAX_LATER_IDENTITIES).collect())
 }

@@ -80,10 +80,28 @@ impl CellDirectory {
         self.confirmation.iter().any(|it| it.charter.id() == successor && it.is_complete())
     }
 
-    /// The plan of a successor that was sent from here, unless a quorum is known to have confirmed it.
+    /// Whether most holders' records show that they have confirmed it, or one that follows from it.
+    pub fn is_reported(&self, id: CellId) -> bool {
+        let confirmed = self.refusals.iter().filter_map(|record| record.confirmed.as_ref());
+        let its = confirmed.filter(|it| it.id() == id || it.predecessors().contains(&id));
+        2 * its.count() > self.rules.authority.roots.len()
+    }
+
+    /// Whether anything here shows that the holders have chosen it for good.
+    pub fn is_settled(&self, id: CellId) -> bool {
+        self.is_confirmed(id) || self.is_reported(id) || self.chosen.iter().any(|it| it.cell == id)
+    }
+
+    /// The plan of a successor that was sent from here, unless that is settled.
     pub fn unconfirmed_plan(&self, id: CellId) -> Option<&Proposal> {
-        let is_settled = self.is_confirmed(id) || self.chosen.iter().any(|it| it.cell == id);
-        self.sent_plan(id).filter(|_| !is_settled)
+        self.sent_plan(id).filter(|_| !self.is_settled(id))
+    }
+
+    /// The identity that the cell could still go back to from the `current` one.
+    pub fn source_before(&self, current: CellId) -> Option<&Charter> {
+        let is_built_on = self.sent.iter().any(|it| it.predecessors().contains(&current));
+        let source = self.unconfirmed_plan(current)?.succeeds.as_ref()?;
+        (!is_built_on && self.check_is_latest(source).is_ok()).then_some(source)
     }
 
     /// Weighs `successor` against `offers` of the current identity's logs. The caller keeps the

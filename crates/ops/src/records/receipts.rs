@@ -32,6 +32,10 @@ impl Document for OrderReceipt {
 }
 
 impl OrderReceipt {
+    pub fn signer(&self) -> tallyguard_protocol::ids::CellId {
+        self.receipt.certificate.unverified().id()
+    }
+
     pub fn order(&self) -> LastOrder {
         let hash = self.receipt.statement.unverified().subject;
         LastOrder { sequence: self.sequence, hash, is_carried_out: true }
@@ -45,7 +49,7 @@ impl OrderReceipt {
     /// Whether `charter` succeeds the identity that carried out the order, and started from logs that lack it.
     pub fn is_lost_by(&self, charter: &Charter) -> bool {
         let mut plan = charter.body.recovery.iter().flat_map(|plan| &plan.detail);
-        charter.predecessors().contains(&self.receipt.certificate.unverified().id())
+        charter.predecessors().contains(&self.signer())
             && plan.any(|plan| self.order().check_reached_by(plan.last_order).is_err())
     }
 }
@@ -94,7 +98,11 @@ impl<'a> Receipts<'a> {
 
     /// The verified receipt for that order.
     pub fn last(&self) -> Result<Option<OrderReceipt>> {
-        let current = Charter::load_if_there(&self.cell.charter_path())?;
+        self.last_kept_by(Charter::load_if_there(&self.cell.charter_path())?)
+    }
+
+    /// With no `current` identity, no order counts as lost.
+    pub(crate) fn last_kept_by(&self, current: Option<Charter>) -> Result<Option<OrderReceipt>> {
         for (number, path) in self.orders()?.into_iter().rev() {
             let kept @ OrderReceipt { sequence, .. } = OrderReceipt::load(&path)?;
             self.verify(&kept.receipt, &path)?;

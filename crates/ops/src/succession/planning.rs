@@ -9,9 +9,7 @@ use crate::succession::offers::{fetch_logs, offers_of, present_offers};
 use crate::succession::saved_plan::{
     SavedPlan, check_pending_floors, has_only_owed_floors, objectors, with_restriction,
 };
-use crate::succession::unfinished::{
-    check_successor, go_back, is_dead_end, source_before, started_successor,
-};
+use crate::succession::unfinished::{check_successor, go_back, is_dead_end, started_successor};
 use crate::waiting::{in_parallel, retry};
 use crate::{MeshDir, unavailable};
 use anyhow::{Result, bail};
@@ -269,12 +267,12 @@ pub fn survey(
     let warnings = drafted.later.iter().map(warning).collect();
     let (plan, opened) = (drafted.plan, drafted.opened);
     let advice = match plan {
-        Err(DraftError::NoLogs | DraftError::TooFewLogs(_))
-            if source_before(directory, old.id()).is_some() =>
+        Err(DraftError::NoLogs | DraftError::TooFewLogs(_) | DraftError::LacksOrder(_))
+            if directory.source_before(old.id()).is_some() =>
         {
             Some(format!(
                 "If no quorum of the holders has confirmed this identity, `--abandon {}` goes back to the \
-             logs that it was planned from.",
+             logs that it was planned from. If one has, have every holder run `root report`.",
                 old.id()
             ))
         }

@@ -102,7 +102,11 @@ pub(super) fn check_confirmed_order(
     accepts_loss: bool,
 ) -> Result<()> {
     let lack = directory.check_has_last_order(successor).err();
-    let Some(why) = lack.filter(|_| directory.is_confirmed(successor.id())) else { return Ok(()) };
+    let Some(why) = lack.filter(|_| {
+        directory.is_confirmed(successor.id()) || directory.is_reported(successor.id())
+    }) else {
+        return Ok(());
+    };
     let finding =
         format!("the holders have confirmed a successor of cell {}, but {why}", cell.name);
     let duty = "give the lost orders again, and verify every volume";

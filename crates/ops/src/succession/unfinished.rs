@@ -5,6 +5,7 @@ use super::offers::present_offers;
 use super::saved_plan::{check_confirmed_order, check_pending_floors, has_only_owed_floors};
 use crate::cell::{ANSWER_TIMEOUT, Cell};
 use crate::records::directory;
+use crate::records::receipts::Receipts;
 use crate::unavailable;
 use crate::waiting::{in_parallel, retry};
 use anyhow::{Result, anyhow, bail};
@@ -32,20 +33,19 @@ pub(super) fn check_successor(
     if options.abandon.contains(&id) {
         bail!("this directory would go on from {id:.16}. {}", choices(directory, id, options));
     }
-    let unconfirmed = directory.unconfirmed_plan(id);
-    if unconfirmed.is_some()
+    if !directory.is_settled(id)
         && let Err(why) = directory.check_has_last_order(successor)
         && !is_shown_activated(cell, id)
     {
         bail!(
             "the cell cannot go on from its successor {id:.16}: {why}. If a quorum has confirmed it, \
-             merge the directory that shows so. Otherwise {}",
+             have every holder run `root report`. Otherwise {}",
             way_back(id, options)
         );
     }
     check_confirmed_order(cell, directory, successor, options.accept_damage)?;
-    let unasked = unconfirmed.filter(|_| options.go_on_from != Some(id));
-    if let Some(plan) = unasked {
+    let is_unasked = !directory.is_settled(id) && options.go_on_from != Some(id);
+    if let Some(plan) = directory.sent_plan(id).filter(|_| is_unasked) {
         check_pending_floors(cell, plan)?;
         if !has_only_owed_floors(directory, plan)? {
             bail!(
@@ -65,7 +65,7 @@ pub(super) fn check_successor(
             SuccessorVerdict::Unheard(seats) if !is_shown_activated(cell, id) => {
                 Err(ask_for_old_logs(cell, id, &seats))
             }
-            _ => match unasked.and_then(|_| lack_of_logs(successor, options, &offers)) {
+            _ => match lack_of_logs(successor, options, &offers).filter(|_| is_unasked) {
                 Some(silent) if !offers.is_empty() && !is_shown_activated(cell, id) => {
                     Err(match silent.is_empty() {
                         true => anyhow!(
@@ -112,13 +112,6 @@ pub(super) fn is_dead_end(
     Ok(lack_of_logs(successor, options, &offers).is_some_and(|silent| silent.is_empty()))
 }
 
-/// The identity that `--abandon` of the `current` one would lead back to.
-pub(super) fn source_before(directory: &CellDirectory, current: CellId) -> Option<&Charter> {
-    let is_built_on = directory.sent.iter().any(|it| it.predecessors().contains(&current));
-    let source = directory.unconfirmed_plan(current)?.succeeds.as_ref()?;
-    (!is_built_on && directory.check_is_latest(source).is_ok()).then_some(source)
-}
-
 /// Goes back from the current identity, if it is to be abandoned. Only a node that was started with
 /// its charter could tell that its logs are of no use.
 pub(super) fn go_back(cell: &Cell, options: &PlanOptions, dry_run: bool) -> Result<()> {
@@ -127,7 +120,9 @@ pub(super) fn go_back(cell: &Cell, options: &PlanOptions, dry_run: bool) -> Resu
         return Ok(());
     }
     let directory = directory::read_for_drafting(cell)?;
-    let Some(source) = source_before(&directory, id).filter(|_| !is_shown_activated(cell, id))
+    let has_obeyed = Receipts::of(cell).last()?.is_some_and(|it| it.signer() == id);
+    let Some(source) =
+        directory.source_before(id).filter(|_| !has_obeyed && !is_shown_activated(cell, id))
     else {
         bail!("{id:.16} cannot be abandoned, since the cell has gone on to it for good");
     };

@@ -16,7 +16,7 @@ use tallyguard_succession::Proposal;
 const NO_RECORD: &str = "has no record of the cell";
 
 impl Local {
-    fn root_file(&self, name: &str) -> PathBuf {
+    pub(super) fn root_file(&self, name: &str) -> PathBuf {
         self.local.keys().dir.join(name)
     }
 

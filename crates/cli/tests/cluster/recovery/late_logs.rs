@@ -26,7 +26,7 @@ pub(super) fn copy_all_disks(mesh: &Local) -> [PathBuf; 3] {
 }
 
 /// The power is off, and seats 0 and 1 have old disks. Also returns an old disk of seat 2.
-fn with_two_old_disks() -> (Local, Vec<Written>, PathBuf) {
+pub(super) fn with_two_old_disks() -> (Local, Vec<Written>, PathBuf) {
     let mesh = three_nodes();
     let load = load(&mesh);
     mesh.status_when("it has marks", |it| {
