@@ -46,7 +46,7 @@ fn a_directory_from_before_a_cell_calls_the_mesh_neither_healthy_nor_balanced() 
     assert_says(&operator.shell(&format!("tallyguard status {OLD}")), &["out of date"]);
     let status = operator.shell(&format!("tallyguard status --json {OLD} 2> /dev/null"));
     assert_eq!(serde_json::from_str::<serde_json::Value>(&status).unwrap()["healthy"], false);
-    fails(&mut operator, &format!("tallyguard status --wait --timeout 10 {OLD}"), 3, "out of date");
+    fails(&mut operator, &format!("tallyguard status --wait {OLD}"), 3, "out of date");
     for flags in ["", "--dry-run"] {
         fails(&mut operator, &format!("tallyguard cell rebalance {flags} {OLD}"), 2, "out of date");
     }
