@@ -7,8 +7,8 @@ Found by: the tester of the redesign of `--new` and of pending floors
 
 **Cause.** The last entry refused a used name, as the first does.
 
-**Fix.** It passes over one. A retry does not ask again about a name whose manifest it has written, unless another directory has been seen to take it.
+**Fix.** It passes over one. Excusing a retry too brought X492, and was undone.
 
 **Test.** `a_volume_may_boot_before_its_name_is_taken`.
 
-**Cost.** If another directory finishes a name and boots it, all between this one's two entries, both succeed.
+**Cost.** If another directory finishes a name and boots it, all between the two entries of one run, both succeed.

@@ -7,8 +7,8 @@ Found by: the tester of the redesign of `--new` and of pending floors
 
 **Cause.** A merge took the register, and not the notes of unfinished names.
 
-**Fix.** It takes those of the names that it adds, with a new ticket.
+**Fix.** It takes those of the names that it adds.
 
 **Test.** `a_retry_takes_its_names_after_a_merge_too`.
 
-**Cost.** None. A plain copy of the failed directory has its ticket, and so counts as the same command.
+**Cost.** None. A copy of the failed directory, or one that has merged it, has its ticket, and so counts as the same command.

@@ -204,7 +204,8 @@ pub fn sign_programs(
         first_program::assign(mesh, signer, (&unassigned, &release.program), hints.timeout)?;
     }
     let list = BTreeSet::from_iter(volumes);
-    let enter = || birthplaces.enter(mesh, signer, (&list, claimant(release, hints)), hints);
+    let enter =
+        || birthplaces.enter(mesh, signer, (&list, claimant(release, hints)), hints.timeout);
     let entries = hints.new.then(enter).transpose()?;
     let homes = enter_in_register(mesh, signer, release, volumes, &birthplaces, hints)?;
     let pins = pins.of(&homes)?;

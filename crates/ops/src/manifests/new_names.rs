@@ -6,7 +6,7 @@ use crate::asking::{gaps, latest};
 use crate::cell::Cell;
 use crate::files::key_memory;
 use crate::files::spelling::{self, NewNames};
-use crate::manifests::{Hints, path_in};
+use crate::manifests::Hints;
 use crate::records::enrolment;
 use crate::records::entering::{self, EntryNote};
 use crate::records::register::{REGISTER, Register};
@@ -96,7 +96,7 @@ impl Birthplaces {
         mesh: &'a MeshDir,
         signer: &'a Signer,
         (list, program): (&BTreeSet<&String>, Option<&'a str>),
-        Hints { timeout, earlier_manifests, .. }: Hints,
+        timeout: Duration,
     ) -> Result<BegunNames<'a>> {
         let unlisted = BTreeSet::from_iter(self.tagged.values().flat_map(|(_, _, names)| names));
         let last = unlisted.last().copied();
@@ -110,13 +110,7 @@ impl Birthplaces {
         };
         let notes = in_parallel(mesh.cells(), begin).into_iter().collect::<Result<_>>()?;
         let entries = BegunNames { mesh, signer, program, timeout, notes };
-        // Such a manifest, from a try that was cut off, may have booted since.
-        let is_written = |name: &String| {
-            !unlisted.contains(name)
-                && earlier_manifests.is_some_and(|dir| path_in(dir, name).exists())
-        };
-        let is_due = |note: &EntryNote, name: &String| note.was_refused || !is_written(name);
-        entries.send(EntryStep::Begin, is_due).map(|()| entries)
+        entries.send(EntryStep::Begin, |_| true).map(|()| entries)
     }
 
     /// Refuses plain names if the signing key or the cell knows of a further cell, or if the cell
@@ -155,7 +149,7 @@ impl BegunNames<'_> {
     /// Fails if another directory was first. A silent cell may have carried it out, and a retry elsewhere
     /// would then be refused, so silence is no failure.
     pub fn take(self) -> Result<()> {
-        let send = |is_own| self.send(EntryStep::Take, |note, _| note.is_own == is_own);
+        let send = |is_own| self.send(EntryStep::Take, |note| note.is_own == is_own);
         match send(false).and_then(|()| send(true)) {
             Err(why) if why.is::<Unavailable>() => {
                 say(format_args!(
@@ -169,31 +163,24 @@ impl BegunNames<'_> {
         }
     }
 
-    fn send(
-        &self,
-        step: EntryStep,
-        is_due: impl Fn(&EntryNote, &String) -> bool + Sync,
-    ) -> Result<()> {
+    fn send(&self, step: EntryStep, is_due: impl Fn(&EntryNote) -> bool + Sync) -> Result<()> {
         let send = |(notes, cell): &(Vec<EntryNote>, Cell)| {
-            notes.iter().try_for_each(|note| {
-                let names =
-                    Vec::from_iter(note.names.iter().filter(|it| is_due(note, it)).cloned());
-                if names.is_empty() {
-                    return Ok(());
-                }
-                let (names, nonce) = ((&names[..], self.program), || note.ticket.nonce(step));
-                let sent = births::enter(self.mesh, self.signer, cell, names, nonce, self.timeout);
-                if sent.as_ref().is_err_and(|why| why.is::<NotNew>()) {
-                    // Such a cell keeps no ticket, so it has only seen a manifest boot.
-                    let review = || Leader::of(cell.clone(), self.timeout)?.review();
-                    if step == EntryStep::Take
-                        && review().is_ok_and(|it| it.view.level < TICKETS_FROM_LEVEL)
+            notes.iter().filter(|note| is_due(note)).try_for_each(|note| {
+                let (names, nonce) = ((&note.names[..], self.program), || note.ticket.nonce(step));
+                // Such a cell has only seen one of the manifests boot.
+                let keeps_no_ticket = || {
+                    let review =
+                        Leader::of(cell.clone(), self.timeout).and_then(|mut it| it.review());
+                    review.is_ok_and(|it| it.view.level < TICKETS_FROM_LEVEL)
+                };
+                match births::enter(self.mesh, self.signer, cell, names, nonce, self.timeout) {
+                    Err(why)
+                        if why.is::<NotNew>() && step == EntryStep::Take && keeps_no_ticket() =>
                     {
-                        return Ok(());
+                        Ok(())
                     }
-                    entering::note_refusal(cell, note.ticket)?;
+                    sent => sent,
                 }
-                sent
             })
         };
         let failures = in_parallel(&self.notes, send).into_iter().filter_map(Result::err);

@@ -74,16 +74,16 @@ impl Merge {
         let for_all = floor_records::each_for_every_cell(&mesh.path)?;
         for (order, scope) in &files {
             let (is_news, line) = match scope {
-                Scope::OneCell => (
-                    !known.contains(order) && !signed.cover(&floor_of(order)),
-                    floor_advice::command(order, ours, &names),
-                ),
+                Scope::OneCell => {
+                    (!known.contains(order), floor_advice::command(order, ours, &names))
+                }
                 Scope::AllCells => (
                     !for_all.contains(&floor_of(order)),
                     floor_advice::command(order, ours, &names) + "  # and for every cell besides",
                 ),
             };
-            self.unsigned_floors.extend(is_news.then_some(line));
+            self.unsigned_floors
+                .extend((is_news && !signed.cover(&floor_of(order))).then_some(line));
             self.floors_of_cells.push(order.clone());
         }
         if !files.is_empty() {

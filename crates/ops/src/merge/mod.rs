@@ -341,17 +341,27 @@ impl Merge {
         let (name, manifest) = (&ours.name, theirs.node_manifest_path());
         let what = format!("the node manifest of cell {name}");
         self.take_file(what, &manifest, ours.node_manifest_path())?;
-        for (note, path) in
-            if self.is_trusted { entering::left_by(theirs, ours)? } else { Vec::new() }
-        {
-            let what = format!("an unfinished --new of {} names in cell {name}", note.names.len());
-            self.take(what, move || create_dir(parent(&path)).and_then(|()| note.replace(&path)));
+        if self.is_trusted {
+            self.unfinished_names(ours, theirs)?;
         }
         if let Some(serial) = main_key::recorded(theirs)?
             && main_key::recorded(ours)? < Some(serial)
         {
             let (cell, what) = (ours.clone(), format!("the main key's serial in cell {name}"));
             self.take_if_trusted(what, move || main_key::raise(&cell, serial));
+        }
+        Ok(())
+    }
+
+    fn unfinished_names(&mut self, ours: &Cell, theirs: &Cell) -> Result<()> {
+        for (note, path) in entering::left_by(theirs, ours)? {
+            let what = format!("an unfinished --new of {} names", note.names.len());
+            self.take(what, move || create_dir(parent(&path)).and_then(|()| note.replace(&path)));
+        }
+        let (cell, ended) = (ours.clone(), entering::ended_by(theirs, ours)?);
+        if !ended.is_empty() {
+            let what = format!("the end of a --new of {} names", ended.len());
+            self.take(what, move || entering::end(&cell, &ended.iter().collect()));
         }
         Ok(())
     }

@@ -53,7 +53,9 @@ pub(crate) fn around_signed<T>(
                  want its effect, give a new order",
             )
         }
-        _ => around(cell, (&order.action, scope), FloorEvent::Submitted(order.clone()), give),
+        _ => {
+            around(cell, (&order.action, scope), FloorEvent::Submitted(order.clone(), scope), give)
+        }
     }
 }
 

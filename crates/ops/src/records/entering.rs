@@ -22,8 +22,6 @@ pub(crate) struct EntryNote {
     pub ticket: EntryTicket,
     /// Whether the ticket is random. Any directory that is given the same list works out the others.
     pub is_own: bool,
-    /// Another directory has taken one of the names, so a boot is no longer the work of this one.
-    pub was_refused: bool,
     pub names: Vec<String>,
 }
 
@@ -60,29 +58,11 @@ pub(crate) fn begin(
     let (own, rest): (Vec<_>, _) = new.into_iter().cloned().partition(|name| Some(name) == last);
     for (is_own, names) in [(false, rest), (true, own)].into_iter().filter(|it| !it.1.is_empty()) {
         let seed = if is_own { Hash::random() } else { Hash::of("tallyguard new names", list) };
-        let note = EntryNote {
-            cell: id,
-            ticket: EntryTicket::new(seed),
-            is_own,
-            was_refused: false,
-            names,
-        };
+        let note = EntryNote { cell: id, ticket: EntryTicket::new(seed), is_own, names };
         note.replace(&new_path(cell))?;
         notes.push(note);
     }
     Ok(notes)
-}
-
-pub(crate) fn note_refusal(cell: &Cell, ticket: EntryTicket) -> Result<()> {
-    let dir = cell.dir.join(DIR);
-    let _lock = FileLock::wait_for(&dir)?;
-    for path in list_documents(&dir)? {
-        let note = EntryNote::load(&path)?;
-        if note.ticket == ticket {
-            EntryNote { was_refused: true, ..note }.replace(&path)?;
-        }
-    }
-    Ok(())
 }
 
 /// For a merge: the notes that `ours` needs to finish what `theirs` began, each with its place.
@@ -96,12 +76,23 @@ pub(crate) fn left_by(theirs: &Cell, ours: &Cell) -> Result<Vec<(EntryNote, Path
             ))
         });
         note.names = here?.difference(&there?).map(|&name| name.clone()).collect();
-        if note.is_own {
-            note.ticket = EntryTicket::new(Hash::random());
-        }
         notes.extend((!note.names.is_empty()).then(|| (note, new_path(ours))));
     }
     Ok(notes)
+}
+
+/// For a merge: the names that `ours` has begun, and `theirs` has finished.
+pub(crate) fn ended_by(theirs: &Cell, ours: &Cell) -> Result<Vec<String>> {
+    let begun = |cell: &Cell| {
+        let mut names = BTreeSet::new();
+        for path in list_documents(&cell.dir.join(DIR))? {
+            names.extend(EntryNote::load(&path)?.names);
+        }
+        anyhow::Ok(names)
+    };
+    let names = Vec::from_iter(&begun(ours)? - &begun(theirs)?);
+    let unlisted = BTreeSet::from_iter(Register::read(theirs.mesh_path())?.unlisted(&names)?);
+    Ok(names.iter().filter(|name| !unlisted.contains(name)).cloned().collect())
 }
 
 fn new_path(cell: &Cell) -> PathBuf {

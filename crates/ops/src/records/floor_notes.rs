@@ -16,13 +16,21 @@ use tallyguard_protocol::order::{Action, Order};
 
 pub(crate) const DIR: &str = "floor-notes";
 
+/// Whom an order was meant for. The name of its file says so, and so that lasts just as long as the file.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Scope {
+    OneCell,
+    AllCells,
+}
+
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum FloorEvent {
     /// A command asks for it, and will sign a new order.
     Given,
     /// A command asks for it with this order, whose number may be used already.
-    Submitted(Order),
+    Submitted(Order, Scope),
     /// This order is sent while its number is free.
     Sent(Order),
     /// This withdrawal comes while it is pending.
@@ -79,6 +87,7 @@ impl FloorHistory {
             let counts = |note: &&FloorNote| {
                 wanted_by.is_none_or(|to| {
                     note.cell == *to
+                        || matches!(note.event, FloorEvent::Submitted(_, Scope::AllCells))
                         || note.cell == withdrawal.cell && !self.requests(to).is_empty()
                 })
             };
@@ -105,7 +114,7 @@ impl FloorHistory {
     fn next(&self, cell: &Name, event: FloorEvent, is_on_file: bool) -> FloorNote {
         let comes_after = |note: &&FloorNote| match (&note.event, &event) {
             (FloorEvent::Withdrawn(_), FloorEvent::Given) => true,
-            (FloorEvent::Withdrawn(withdrawal), FloorEvent::Submitted(order)) => {
+            (FloorEvent::Withdrawn(withdrawal), FloorEvent::Submitted(order, _)) => {
                 order.cell != withdrawal.cell || order.sequence > withdrawal.sequence
             }
             _ => false,

@@ -13,6 +13,7 @@ use crate::files::file_lock::FileLock;
 use crate::invalid;
 use crate::records::exported::check_is_whole;
 use crate::records::floor_notes;
+pub use crate::records::floor_notes::Scope;
 use anyhow::Result;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -33,13 +34,6 @@ pub(crate) const SINGLE_FILE: &str = "floors.json";
 
 impl Document for FloorLevels {
     const FORMAT: &'static str = "floors";
-}
-
-/// Whom an order was meant for. The name of its file says so, and so that lasts just as long as the file.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Scope {
-    OneCell,
-    AllCells,
 }
 
 impl Scope {

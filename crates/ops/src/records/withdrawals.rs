@@ -5,7 +5,7 @@
 
 use crate::MeshDir;
 use crate::cell::Cell;
-use crate::files::config::Name;
+use crate::files::config::{CellConfig, Name};
 use crate::records::floor_notes::{self, FloorEvent, FloorHistory};
 use crate::records::mesh_dir::cells_on_file;
 use crate::records::{floor_advice, floor_records};
@@ -79,9 +79,12 @@ pub(crate) fn check_history(
     wanted_by: Option<&Cell>,
     floor: &Action,
 ) -> Result<()> {
-    let withdrawn_in = history.withdrawn_in(wanted_by.map(|it| &it.name));
     let sources = wanted_by.map_or(cells, std::slice::from_ref);
-    for cell in cells.iter().filter(|cell| withdrawn_in.contains(&&cell.name)) {
+    let Some(any) = sources.first() else { return Ok(()) };
+    for name in history.withdrawn_in(wanted_by.map(|it| &it.name)) {
+        // Its folder may be gone.
+        let config = CellConfig { name: name.clone(), seats: Vec::new() };
+        let cell = &Cell::new(any.mesh_path(), &any.authority, &config);
         let files = files_of(sources, floor)?;
         // A floor may be each cell's own matter, but a machine is stolen for all or for none.
         let is_same_matter = match floor {
@@ -97,7 +100,7 @@ pub(crate) fn check_history(
 
 /// For a withdrawal from another directory. An order that another has merely overtaken is still wanted.
 fn is_void_in_logs(plan: &Charter, request: &FloorEvent) -> bool {
-    let (Some(recovery), FloorEvent::Sent(order) | FloorEvent::Submitted(order)) =
+    let (Some(recovery), FloorEvent::Sent(order) | FloorEvent::Submitted(order, _)) =
         (&plan.body.recovery, request)
     else {
         return false;
@@ -107,7 +110,7 @@ fn is_void_in_logs(plan: &Charter, request: &FloorEvent) -> bool {
             && order.sequence <= last.sequence
             && order.hash() != last.hash
             && (Order { action: Action::Skip, ..*order }.hash() == last.hash
-                || matches!(request, FloorEvent::Submitted(_)))
+                || matches!(request, FloorEvent::Submitted(..)))
     })
 }
 

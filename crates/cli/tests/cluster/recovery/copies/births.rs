@@ -14,8 +14,11 @@ use tallyguard_mesh::LEVEL;
 use tallyguard_ops::MeshDir;
 use tallyguard_ops::asking::leader::Leader;
 use tallyguard_ops::records::register::{Home, Register, RegisterEntry};
+use tallyguard_ops::volumes::births::enter;
 use tallyguard_protocol::admin::AdminRequest;
 use tallyguard_protocol::envelope::Envelope;
+use tallyguard_protocol::ids::Hash;
+use tallyguard_protocol::naming::{EntryStep, EntryTicket};
 use tallyguard_protocol::wire;
 
 /// Makes `old` a directory from which no cell can be reached.
@@ -487,7 +490,7 @@ fn a_name_that_was_used_after_a_command_was_cut_off_is_not_new_to_its_retry() {
     let mut operator = with_two_cells();
     operator.shell("name_in second");
     cut_off(&mut operator, "");
-    operator.shell(&format!("sign {LAPTOP} --cell second; {PUT}; rm manifests/$logins.manifest"));
+    operator.shell(&format!("sign {LAPTOP} --cell second; {PUT}"));
     fails(&mut operator, "sign --new", 2, "is not new");
 }
 
@@ -534,8 +537,26 @@ fn a_volume_may_boot_before_its_name_is_taken() {
     let mut operator = with_two_cells();
     operator.shell("name_in second");
     cut_off(&mut operator, "");
-    // As if the command had got as far as this manifest.
-    operator.shell(&format!("cp -r mesh copy; sign --mesh copy; {PUT}; sign --new"));
+    // As if the command had got as far as this manifest, and now went on.
+    operator.shell(&format!("sign; {PUT}"));
+    enter_logins(&mut operator, || EntryTicket::new(Hash::random()).nonce(EntryStep::Take));
+}
+
+fn enter_logins(operator: &mut Rehearsal, nonce: impl Fn() -> Hash) {
+    let names = [operator.shell("echo $logins").trim().to_owned()];
+    let mesh = MeshDir::open(&operator.path("old")).unwrap();
+    let signer = mesh.signer(Some(operator.path("laptop.key"))).unwrap();
+    let cell = mesh.cell(Some("second")).unwrap();
+    enter(&mesh, &signer, &cell, (&names, Some("kv")), nonce, TIMEOUT).unwrap();
+}
+
+#[test]
+fn a_merge_ends_what_the_other_directory_has_finished() {
+    let mut operator = with_two_cells();
+    operator.shell("name_in second");
+    cut_off(&mut operator, "");
+    let merge = "tallyguard config merge mesh --trust --yes --mesh old";
+    operator.shell(&format!("{merge}; sign --new; {PUT}; {merge}; sign --new {LAPTOP}"));
 }
 
 #[test]
@@ -553,19 +574,7 @@ fn a_retry_takes_its_names_after_a_merge_too() {
 #[should_panic = "it passes for new"]
 fn known_issue_a_name_that_was_never_taken_is_not_new() {
     let mut operator = with_two_cells();
-    let name = operator.shell("name_in second; echo $logins").trim().to_owned();
-    let mesh = MeshDir::open(&operator.path("old")).unwrap();
-    let signer = mesh.signer(Some(operator.path("laptop.key"))).unwrap();
-    let (cell, nonce) =
-        (mesh.cell(Some("second")).unwrap(), tallyguard_protocol::ids::Hash::random);
-    tallyguard_ops::volumes::births::enter(
-        &mesh,
-        &signer,
-        &cell,
-        (&[name], Some("kv")),
-        nonce,
-        TIMEOUT,
-    )
-    .unwrap();
+    operator.shell("name_in second");
+    enter_logins(&mut operator, Hash::random);
     assert!(!operator.shell("sign --new || true").contains("signed 1"), "it passes for new");
 }

@@ -442,3 +442,41 @@ fn a_machine_gets_a_withdrawn_floor_that_release_0_5_has_given_again() {
     );
     operator.enrol("host-2");
 }
+
+const READ_MAINS_LOGS: &str = "for n in 1 2 3; do stop node-$n node; done
+for n in 1 2 3; do start node-$n node --start recover; done";
+
+#[test]
+fn a_withdrawal_outlives_the_folder_of_a_given_up_cell() {
+    let mut operator = with_a_revocation_submitted_to_second();
+    operator.shell(&format!(
+        "tallyguard order withdraw --cell second
+        for verb in retire give-up; do tallyguard cell $verb --cell second --yes; done
+        rm -r mesh/cells/second; {READ_MAINS_LOGS}"
+    ));
+    fails(&mut operator, "tallyguard recover plan --cell main", 1, "withdrawn or void");
+}
+
+#[test]
+fn a_revocation_that_is_submitted_anew_is_wanted_in_every_cell() {
+    let mut operator = with_a_revocation_submitted_to_second();
+    operator.shell(
+        "tallyguard order withdraw --cell second
+        tallyguard order revoke-machine host-1 --cell second --yes --out anew \
+          --sequence $(tallyguard order next --cell second)",
+    );
+    fails(&mut operator, "tallyguard order submit anew", 2, "STILL SERVE");
+    operator.shell(&format!("{READ_MAINS_LOGS}; tallyguard recover plan --cell main"));
+}
+
+#[test]
+fn a_merge_asks_about_no_revocation_that_the_charter_proves() {
+    let mut operator = set_up();
+    operator.enrol("host-2");
+    operator.shell(&format!(
+        "cp -r mesh old; tallyguard order revoke-machine host-2 --yes
+        {READ_MAINS_LOGS}; tallyguard recover plan"
+    ));
+    operator.sign_and_apply("mesh");
+    operator.shell(&format!("tallyguard config merge mesh --trust {OLD}"));
+}
