@@ -578,3 +578,22 @@ fn known_issue_a_name_that_was_never_taken_is_not_new() {
     enter_logins(&mut operator, Hash::random);
     assert!(!operator.shell("sign --new || true").contains("signed 1"), "it passes for new");
 }
+
+#[test]
+fn a_command_that_is_killed_before_its_register_is_finished_in_either_directory() {
+    let mut operator = with_two_cells();
+    for (entered, first, second) in [(1, "", LAPTOP), (2, LAPTOP, "")] {
+        operator.shell(&format!("logins=$(tallyguard volume name user-{entered} --cell second)"));
+        let register = std::fs::File::open(operator.path("mesh")).unwrap();
+        register.lock().unwrap();
+        operator.shell(
+            r#"tallyguard manifest program --name kv --image "$(command -v tallyguard)" \
+              --security-version 1 --new --volume $logins --out manifests -- enclave kv &"#,
+        );
+        eventually("it is entered", || (records(&mut operator)[1] == entered).then_some(()));
+        operator.shell("kill -KILL $!; wait $! || true");
+        register.unlock().unwrap();
+        operator.shell(&format!("sign --new {first}"));
+        fails(&mut operator, &format!("sign --new {second}"), 2, "is not new");
+    }
+}
