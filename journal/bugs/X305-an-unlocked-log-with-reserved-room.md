@@ -1,6 +1,6 @@
 # No successor boots beside an unlocked log with reserved room
 
-Status: fixed
+Status: partly fixed (open for an appender that posts no notice)
 
 Found by: the tester of the fixes to takeovers. It is what H36 leaves, and release 0.5 has it.
 
@@ -17,3 +17,6 @@ Found by: the tester of the fixes to takeovers. It is what H36 leaves, and relea
 **Rejected.** Excusing any change. A `cp` over the file during the boot looks the same, and a claim would rest on unsynced bytes, as in A01. The manual tells a program to leave the lock alone.
 
 **What its tester tried.** Six successors in a row booted and wrote beside a fenced appender, also under backups.
+
+**What is left.** An instance of 0.5 has no notice, nor has one that has closed its `Owner`, or that was fenced after an advance without the lock.
+`known_issue_an_unlocked_log_whose_owner_has_closed_keeps_no_successor_out` shows it.

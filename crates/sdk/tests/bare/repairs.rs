@@ -260,6 +260,17 @@ fn a_predecessor_may_take_back_an_append_though_other_launches_have_written_sinc
     }
 }
 
+/// Expected to fail: with no notice, the log is like a copy that is still being made.
+#[test]
+#[should_panic = "no successor boots: Unavailable(Contested)"]
+fn known_issue_an_unlocked_log_whose_owner_has_closed_keeps_no_successor_out() {
+    let site = Site::new();
+    let (old, mut log) = owner_with_an_unlocked_log(&site);
+    old.close().unwrap();
+    let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
+    boot.open(|head| log.write_all(b"more").map(|()| load_log(head))?).expect("no successor boots");
+}
+
 /// Expected to fail: with no notice, a successor must take all of a log for part of its state.
 #[test]
 #[should_panic = "has been cut short"]
