@@ -39,7 +39,7 @@ A gateway also gets no second copy while the answer to its first is nearly due.
 
 - A quiet gateway spent its budget on boots that waited for an election, and a write then took 153 ms. Three tenths are now kept for requests that are 25 ms late.
 - One such boot, copied to every sound node, made them all look late, and a write took 101 ms. An idle node is now forgiven after one timeout.
-- One long case of 1,124 gave 211 ms before that last fix. It had gone when we came to trace it, so its cause is not known. Reading found that a copy went unwatched if its first link redirected the request, and that is mended too. The worst of them now takes 25 ms.
+- One long case of 1,124 gave 211 ms before that last fix. A copy went unwatched if its first link redirected the request, as [a later replay](bugs/K125-two-failures-went-away-untraced.md) showed. That is mended too. The worst of them now takes 25 ms.
 
 ## Results
 

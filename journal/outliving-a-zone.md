@@ -53,4 +53,4 @@ With only the core's gate opened, the node still answered nothing, probably beca
 ## The simulator
 
 Of seeds 4,000,000 to 4,040,000 at c6d2ae5c, one failed. In 4009915 two seats made way for each other again and again, which has the signs of T10. It passes
-with that fix, though other changes came with it. The 200,000 seeds on the final rules are still to run.
+with [that fix alone](bugs/K125-two-failures-went-away-untraced.md). The 200,000 seeds on the final rules are still to run.

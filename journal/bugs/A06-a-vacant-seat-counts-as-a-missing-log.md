@@ -40,3 +40,6 @@ expected failure became `a_founder_that_never_wrote_is_no_missing_log_once_its_s
 
 A leader of 0.4, or one whose host skips the wait, still leaves that founder its vote. The proof above then applies, and
 `known_issue_a_founder_that_never_wrote_and_kept_its_vote_counts_as_a_lost_disk` shows the refusal.
+
+**A further attempt, on paper.** The activation could be refused as it is applied, unless every real founder has an entry of its own in the log. No leader's host could skip that. But it changes what an entry does, so it needs a new level,
+and a dead founder keeps its cell at level 4. The operator's tool could wait in the leader's place, but a hostile leader could then hold up every recovery beside one dead founder. Today it costs a refusal only after a further lost disk.

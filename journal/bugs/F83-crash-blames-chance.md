@@ -16,3 +16,5 @@ Chance treats both of a pair alike, so whatever its bias, it does that in less t
 **Tests.** `nor_is_one_whose_rare_outcome_at_first_falls_only_on_crashed_volumes` and its two neighbours, in `crates/cli/tests/cluster/adversary.rs`.
 
 **Cost.** A broken program takes 48 launches or more, where it took 32. After 256 pairs the verdict is `inconclusive`. The worst coin gets that in about one run of 700, and so may a program that fewer than one crash in 16 garbles.
+
+**What its tester tried.** Correct programs with a fair or a biased coin held in 18 runs of 18. Those that lose or garble every write were broken in 27 of 27. One that does so only at times can still hold, since one sound crash ends the attack.

@@ -28,3 +28,6 @@ the last sign of life from the new voters, and they can stop in between. Two of 
 
 **Looked at again with [second launches](../second-launches.md).** Those help where each set's majority still exists, running or parked. So does plain parking here, if the voter or the spare gets SIGTERM or panics beside
 a keeper. What is left takes two kills. The survivors cannot tell them from a cut, behind which the two are a majority of the new voters and may have left the change. So the stop stays.
+
+**Other steps, on paper.** Say that S replaces C beside A and B, and that B and S are killed. To add S first makes four voters, of which A and C are no majority. To drop C first leaves A and B, and B's death alone closes the cell.
+A step in which A and C still suffice cannot also let B and S suffice, since the two pairs share nobody. The last step must let them. So each path has a step that those two kills close, as they would the finished cell.

@@ -47,3 +47,5 @@ Restarting the turns with no yielding at all was worse: its p99 with quick reads
 The new tests are `a_roll_call_asks_each_peer_as_soon_as_it_is_heard` in the simulator, and `a_voters_return_starts_the_turns_again_and_clears_a_failed_candidate_but_only_once` in `election.rs`.
 
 The shift showed that two other tests had passed by luck. One was [Y91](Y91-voters-on-uneven-links-kept-turning-requests-away.md). The other plants `EveryCandidateIsHeard`, which only 2 plots of 320 had caught. Its new plot catches it in 9 seeds of 10.
+
+**What its tester tried.** Whole cells resumed on mixes of 0.5 and 0.6, and three decks of faults ran under recorded load. Every promise held. No run aimed at flapping links in an election.

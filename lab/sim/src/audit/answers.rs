@@ -151,6 +151,8 @@ impl World {
         }
         if is_news {
             self.check_durability(id, volume, rank)?;
+            let home = self.volumes[volume].home;
+            self.shown(volume).earlier_homes.insert(home);
             self.volumes[volume].home = match volume_state {
                 VolumeState::Moved { to, .. } => self.cell_at(to.route),
                 _ => cell,

@@ -47,7 +47,12 @@ impl World {
 
     /// The cells that a volume has been in, or has left for.
     pub fn homes_of(&self, volume: usize) -> impl Iterator<Item = usize> {
-        let shown = self.audit.volumes.get(&volume).into_iter().flat_map(|it| it.homes.values());
+        let shown = self
+            .audit
+            .volumes
+            .get(&volume)
+            .into_iter()
+            .flat_map(|it| it.homes.values().chain(&it.earlier_homes));
         shown.copied().chain([self.volumes[volume].born_in, self.volumes[volume].home])
     }
 

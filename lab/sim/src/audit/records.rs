@@ -1,7 +1,7 @@
 //! All that cells have shown of one volume must fit one history, in whatever order it came.
 
 use crate::world::Checked;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 use tallyguard_protocol::ids::{Digest, OwnerId};
 use tallyguard_protocol::record::{Record, VolumeState};
@@ -62,6 +62,8 @@ pub struct Shown {
     pub known: Known,
     /// By number of moves: the one cell that may answer.
     pub homes: BTreeMap<u32, usize>,
+    /// The cells that it was known to be in, or on its way to, before its present home.
+    pub earlier_homes: BTreeSet<usize>,
     labels: BTreeMap<u64, Digest>,
     /// The counter of each advance that has reached a node before a floor retired its sender.
     writes: BTreeMap<Digest, u64>,

@@ -2,6 +2,7 @@
 
 use super::SEEDS;
 use super::planted::is_caught_when_run;
+use crate::calm::CALM_TIMEOUT;
 use crate::plan::Plan;
 use crate::rng::{SeededRng, ms};
 use crate::story::run_with;
@@ -76,4 +77,27 @@ fn a_voters_dropped_baton_is_caught_in_a_run_that_may_lose_its_majority() {
     let careless =
         |seed| run_with(seed, |rng| Plan { careful: false, ..Plan::draw(rng) }.with_keepers(rng));
     is_caught_when_run(careless, SEEDS, Bug::ForgetSparesNobody, "dropped the baton of the voter");
+}
+
+#[test]
+fn a_cell_that_a_volume_has_passed_through_is_a_home_though_it_never_answered() -> Checked {
+    let mut world = after_a_recovery()?;
+    world.plan.hosts_meddle = false;
+    world.calm_at = world.now;
+    let id = world.launch_on_true_disk(1);
+    assert!(world.run_until(CALM_TIMEOUT, |world| world.programs[id].has_booted)?);
+    for from in [1, 0] {
+        world.cells[0].machines.iter_mut().for_each(|it| it.is_hidden_from_relays = true);
+        (0..world.relays.len()).for_each(|relay| world.restart_relay(relay));
+        for _ in 0..50 {
+            if world.volumes[1].home == from {
+                world.move_volumes(from)?;
+                world.write_a_key(id);
+                world.run_for(ms(500))?;
+            }
+        }
+        assert_ne!(world.volumes[1].home, from);
+    }
+    assert!(world.homes_of(1).any(|cell| cell == 0));
+    Ok(())
 }
