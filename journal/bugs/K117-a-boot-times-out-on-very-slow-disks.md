@@ -24,24 +24,20 @@ With a dead owner, the fix is the last column. Beside a busy one it gains less, 
 
 **Cost.** If the mesh answers late and then falls silent, a boot takes up to twice its timeout to fail.
 
+**What is open.** With syncs of 2 s, the claim alone takes over 10 s. Several submissions under way at once would save about a third, by estimate, and would change how the log orders them.
+`known_issue_a_boot_after_the_leaders_death_succeeds_on_very_slow_disks` is expected to fail. The slow rejoin has no such test.
+
 **What its tester tried.** With a timeout of 3 s, a boot whose replies were each 2.2 s late succeeded. It failed after 5.4 s if only the first came, and after 3.1 s if none did.
 
-## The second fix
+## A second attempt, which was undone
 
-The timeout now bounds only the mesh's silence, and the number of attempts bounds the rounds. So the boot's second clock and its guess at whom to blame are deleted. A claim takes two commits where a head takes one,
-so each request also gets twice the longest wait for an answer so far, which counts up to the timeout. These are the boots of 12 that now succeed:
+f3828ca4 let the timeout bound only the mesh's silence, and the number of attempts bound the rounds. A claim takes two commits, so each request also got twice the longest wait for an answer so far. These boots of 12 then succeeded:
 
 | Syncs | Dead owner | Busy owner |
 |---|---|---|
 | 0.5 s | 12 | 12, in 24 to 48 s |
-| 1 s | 12 | 9 |
-| 2 s | 7 | 7 |
+| 1 s | 12 | 9, most of them once the owner had stopped writing |
+| 2 s | 7 | 7, likewise |
 
-The busy owner stops writing after a minute, and most of the last two rows' boots beside it ended only after that.
-
-**Tests.** `so_does_one_that_takes_many_slow_rounds_to_fence_a_busy_owner` in the simulator, and `a_boot_waits_longer_for_its_claim_only_after_a_slow_head` in `crates/sdk/tests/volume/handshakes.rs`.
-
-**Cost.** A contested boot on such a mesh can run for over a minute. After a slow answer, silence ends a boot only after up to three timeouts. After quick answers, it still takes one.
-
-**What is open.** Every boot that still failed had had no answer at all in 10 s. Its head waits for an election and then for a commit. It cannot tell that from a dead mesh, where it must end at its timeout (P178).
-A node's word that it is working would be a new message that programs cannot trust. `known_issue_a_boot_after_the_leaders_death_succeeds_on_very_slow_disks` is expected to fail. The slow rejoin has no such test.
+Its second reader refused it. A boot could outlast three timeouts of silence, and a contested one could run for over a minute. Both weaken P178. Each boot that still failed had had no answer at all in 10 s.
+Such boots need more than their timeout, so only fewer commits can mend this.

@@ -56,14 +56,16 @@ pub(crate) struct Claimant {
     /// That was much, but less than the time before. So a later fence stops the volume for less long.
     is_gaining: bool,
     attempts: u32,
-    /// Ticks since the mesh last answered in which the storage did nothing. A large volume on a slow
-    /// disk must still boot, and so must any on a slow mesh. The attempts bound a boot's rounds.
+    /// Ticks in which the storage did nothing. A large volume on a slow disk must still boot.
+    idle_ticks: u64,
+    has_heard: bool,
+    /// How many of those have passed since the mesh last answered.
     silent_ticks: u64,
     /// How many have passed since the storage last answered a check. Its next answer excuses them.
     storage_ticks: u64,
     timeout_ticks: u64,
-    /// The longest that an answer has taken, up to the timeout.
-    answer_ticks: u64,
+    /// It has lost a claim, or found its storage past the head.
+    has_lost: bool,
     storage_worked: bool,
     has_listed: bool,
     /// The listing was the same before the head was asked for as after.
@@ -87,10 +89,12 @@ impl Claimant {
             new_bytes: usize::MAX,
             is_gaining: false,
             attempts: 1,
+            idle_ticks: 0,
+            has_heard: false,
             silent_ticks: 0,
             storage_ticks: 0,
             timeout_ticks,
-            answer_ticks: 0,
+            has_lost: false,
             storage_worked: false,
             has_listed: false,
             files_steady: false,
@@ -138,6 +142,7 @@ impl Claimant {
     pub fn note_progress(&mut self) {
         self.storage_worked = true;
         let excused = std::mem::take(&mut self.storage_ticks);
+        self.idle_ticks = self.idle_ticks.saturating_sub(excused);
         self.silent_ticks = self.silent_ticks.saturating_sub(excused);
     }
 
@@ -214,6 +219,7 @@ impl Claimant {
         }
         // Another history says nothing about what this mesh has acked.
         let ahead = self.witness.check(&self.head).err().filter(|_| refused != Some(Code::Forked));
+        self.has_lost |= ahead.is_some();
         if checked.is_ok() && self.purpose == Purpose::Verify {
             self.provisional = Some(self.head);
         }
@@ -265,10 +271,16 @@ impl Claimant {
         if self.is_checking() {
             self.storage_ticks += idle;
         }
+        self.idle_ticks += idle;
         self.silent_ticks += idle;
-        // A claim takes two commits, where a head takes one.
-        let patience = self.timeout_ticks.max(1).saturating_add(2 * self.answer_ticks);
-        if self.silent_ticks < patience { Ok(()) } else { Err(Error::Unavailable(stall)) }
+        if self.idle_ticks < self.timeout_ticks.max(1) {
+            return Ok(());
+        }
+        // The time went on rounds that the mesh answered.
+        let is_contested = (self.has_lost || self.takeover.head_has_moved)
+            && stall == Stall::Timeout
+            && self.silent_ticks <= self.idle_ticks / 2;
+        Err(Error::Unavailable(if is_contested { Stall::Contested } else { stall }))
     }
 
     /// Returns the record once it shows that this launch has won its claim.
@@ -282,14 +294,18 @@ impl Claimant {
             _ => return Ok(None),
         };
         let record = heard.record?;
-        let waited = std::mem::take(&mut self.silent_ticks);
-        self.answer_ticks = waited.clamp(self.answer_ticks, self.timeout_ticks);
+        // The claim takes commits of its own, so it gets a whole timeout too.
+        if !std::mem::replace(&mut self.has_heard, true) {
+            self.idle_ticks = 0;
+        }
+        self.silent_ticks = 0;
         if matches!(command, Command::Fence { .. }) && record.owner.is_some() {
             // A rival has claimed first. Its acked writes need not be in the answer to a fence.
             self.ask(Command::Head);
         } else if !matches!(command, Command::Claim { .. }) {
             self.take_head(record, channel)?;
         } else if !channel.owns(&record) {
+            self.has_lost = true;
             self.start_again(None)?;
         } else if (record.digest, record.counter) == (self.head.digest, record.epoch) {
             return Ok(Some(record));
@@ -338,6 +354,7 @@ impl Claimant {
         if seeks && !self.is_gaining && self.takeover.decide_to_fence() {
             // Having stopped the owner, this boot must not give up for what that has cost it.
             self.attempts = self.attempts.min(MAX_ATTEMPTS / 2);
+            self.idle_ticks = 0;
             self.standby.iter_mut().for_each(StandbyRole::note_own_fence);
             self.ask(Command::Fence { epoch: self.head.epoch });
             return Ok(());

@@ -21,7 +21,7 @@ pub(super) struct Takeover {
     head: Option<Record>,
     /// How many answers in a row have had a new write.
     moves: u32,
-    head_has_moved: bool,
+    pub head_has_moved: bool,
     /// The epoch of the owner that was seen to write in this very directory.
     neighbour: Option<u64>,
     /// The last write that the disk held at the previous look.

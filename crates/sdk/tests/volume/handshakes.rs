@@ -222,22 +222,3 @@ fn a_boot_that_keeps_losing_in_a_far_cell_blames_its_rival() {
 fn a_boot_that_has_lost_to_a_rival_still_blames_a_majority_that_goes_silent() {
     assert_eq!(stall_in_a_far_cell(4, 7), Some(Error::Unavailable(Stall::Timeout)));
 }
-
-#[test]
-fn a_boot_waits_longer_for_its_claim_only_after_a_slow_head() {
-    let boots = |head_ticks, claim_ticks| {
-        let mut rig = Rig::new(0);
-        rig.options.timeout = 10 * tallyguard_sdk::TICK;
-        let id = rig.launch(0, Purpose::Serve);
-        (0..head_ticks).for_each(|_| rig.instance(id).tick());
-        while !rig.step_where(Event::is_disk) {
-            assert!(rig.step());
-        }
-        while rig.step_where(Event::is_disk) {}
-        (0..claim_ticks).for_each(|_| rig.instance(id).tick());
-        rig.settle();
-        rig.instance(id).booted().unwrap().is_ok()
-    };
-    assert_eq!([boots(0, 9), boots(0, 12)], [true, false]);
-    assert_eq!([boots(8, 24), boots(8, 28)], [true, false]);
-}

@@ -303,7 +303,7 @@ fn boot_after_the_leaders_death(sync: Duration, owner_runs: bool) {
         world.end_node(leader(&world), Death::Kill);
         let id = world.launch_on_true_disk(0);
         let is_over = |world: &World| world.programs[id].booting.is_none();
-        assert!(world.run_until(4 * CALM_TIMEOUT, is_over).unwrap());
+        assert!(world.run_until(CALM_TIMEOUT, is_over).unwrap());
         let program = &world.programs[id];
         assert!(program.has_booted, "with syncs of {sync:?}, the boot ended {:?}", program.ended);
     }
@@ -314,12 +314,7 @@ fn a_boot_whose_read_and_claim_are_each_answered_in_time_succeeds() {
     boot_after_the_leaders_death(ms(1000), false);
 }
 
-#[test]
-fn so_does_one_that_takes_many_slow_rounds_to_fence_a_busy_owner() {
-    boot_after_the_leaders_death(ms(500), true);
-}
-
-/// Expected to fail: the boot's first answer can take longer than its timeout.
+/// Expected to fail: an election and a boot take several commits in a row.
 #[test]
 #[should_panic = "with syncs of 2s, the boot ended Some(Unavailable"]
 fn known_issue_a_boot_after_the_leaders_death_succeeds_on_very_slow_disks() {
