@@ -88,8 +88,6 @@ pub(crate) enum Message {
     RollAnswer(Box<RollAnswer>),
     SpeaksFor(SpeaksFor),
     FounderAnswer(Box<EnclaveSigned<FounderAnswer>>),
-    /// What follows the end of a candidate's log in the sender's. It may not be committed.
-    LogTail(LogTail),
 }
 
 impl Message {
@@ -124,7 +122,6 @@ impl Message {
             | Self::RollAnswer(_)
             | Self::SpeaksFor(_)
             | Self::FounderAnswer(_) => PARKING_LEVEL,
-            Self::LogTail(_) => 6,
         }
     }
 }
@@ -184,13 +181,6 @@ impl PeerMessage {
             _ => false,
         }
     }
-}
-
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct LogTail {
-    pub after: u64,
-    pub after_term: u64,
-    pub entries: Vec<Entry>,
 }
 
 /// It names no sender: that is whoever the link attested.

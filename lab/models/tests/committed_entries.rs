@@ -1,5 +1,4 @@
-//! Raft among three voters that also take committed entries from their peers, in any term. They
-//! also take what follows the end of their own log in any other.
+//! Raft among three voters that also take committed entries from their peers, in any term.
 //!
 //! A message can arrive at any time, again and again. An append brings any part of its leader's
 //! log, so an entry of an old term can be committed by a later leader, or be overwritten.
@@ -146,22 +145,6 @@ impl Group {
         }
     }
 
-    /// Every log that a peer ever had is a start of some leader's.
-    fn take_a_tail(&self, me: u8, out: &mut Vec<(Step, Self)>) {
-        let before = self.voters[me as usize];
-        let logs = self.sent.iter().filter_map(|it| it.leaders_log);
-        for log in logs.flat_map(|it| (before.log.len() + 1..=it.len()).map(move |n| it.first(n))) {
-            if before.office != Office::Leader && log.starts_with(before.log) {
-                step(out, self, (me, "takes a peer's tail up to", log.len()), |it| {
-                    let term = log.last_term().max(before.term);
-                    let has_voted = before.has_voted && term == before.term;
-                    it.voters[me as usize] =
-                        Voter { term, has_voted, office: Office::Follower, log };
-                });
-            }
-        }
-    }
-
     /// A peer has applied any part of what is committed, and sends any part of that.
     fn hear_a_peer(&self, me: u8, out: &mut Vec<(Step, Self)>) {
         let (at, before) = (me as usize, self.voters[me as usize]);
@@ -197,7 +180,6 @@ impl Model for Group {
         for (me, voter) in (0..).zip(now.voters) {
             (voter.term.max(1)..=now.terms).for_each(|term| now.in_term(me, term, out));
             now.hear_a_peer(me, out);
-            now.take_a_tail(me, out);
         }
     }
 

@@ -25,19 +25,14 @@ impl Consensus {
     pub fn committed_after(&self, index: u64, state: &State) -> Option<CommittedEntries> {
         let store = self.node.store();
         let after_term = store.term(index).ok().filter(|_| index <= state.index)?;
-        let entries = self.batch_between(index, state.index);
-        Some(CommittedEntries { term: state.term, after: index, after_term, entries })
-    }
-
-    /// As many of the entries after one index, and up to another, as fit in a message.
-    pub(super) fn batch_between(&self, after: u64, last: u64) -> Vec<Entry> {
         let mut size = 0;
         let fits = |entry: &&Entry| {
             let has_room = size < BATCH_WEIGHT.get();
             size += entry.weight();
-            has_room && entry.index <= last
+            has_room && entry.index <= state.index
         };
-        self.node.store().from(after + 1).take_while(fits).cloned().collect()
+        let entries = store.from(index + 1).take_while(fits).cloned().collect();
+        Some(CommittedEntries { term: state.term, after: index, after_term, entries })
     }
 
     /// Returns whether more of the log is now known to be committed.

@@ -154,10 +154,6 @@ impl Election {
         yields
     }
 
-    pub fn keeps_failing(&self) -> bool {
-        self.leaderless.attempts >= MAX_DOUBLINGS
-    }
-
     pub fn has_no_leader(&mut self, now: Duration) {
         self.leaderless.since.get_or_insert(now);
     }

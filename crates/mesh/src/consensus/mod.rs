@@ -4,7 +4,6 @@ mod cached_snapshot;
 mod committed;
 mod election;
 mod leadership;
-mod log_tails;
 mod ready;
 mod snapshot_messages;
 mod snapshot_source;

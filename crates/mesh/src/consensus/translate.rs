@@ -46,10 +46,6 @@ impl RaftMessage {
         })
     }
 
-    pub(super) fn asks_for_a_pre_vote(&self) -> bool {
-        KINDS.get(usize::from(self.kind)) == Some(&MessageType::MsgRequestPreVote)
-    }
-
     pub(super) fn into_raft(self) -> Option<eraftpb::Message> {
         Some(eraftpb::Message {
             msg_type: *KINDS.get(usize::from(self.kind))?,

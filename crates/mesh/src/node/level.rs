@@ -2,7 +2,7 @@
 //! does the same when it meets a cell that is older than [`OLDEST_LEVEL`].
 
 use super::{Node, NodeStage};
-use crate::message::{CommittedEntries, LogTail, Message, RaftMessage};
+use crate::message::{CommittedEntries, Message, RaftMessage};
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::status::{Condition, OLDEST_LEVEL};
 
@@ -24,7 +24,6 @@ impl<T> Node<T> {
         let is_readable = match message {
             _ if message.level() > level => false,
             Message::Raft(RaftMessage { entries, .. })
-            | Message::LogTail(LogTail { entries, .. })
             | Message::Committed(CommittedEntries { entries, .. }) => {
                 entries.iter().all(|entry| entry.is_readable_at(level))
             }

@@ -293,13 +293,7 @@ impl<T> Node<T> {
             }
             _ if !self.failure_detector.is_insider(from) => {}
             Message::Raft(_) if Bug::CatchesUpBeforeRaft.is_planted() && me.is_catching_up() => {}
-            Message::Raft(message) => {
-                let tail = me.consensus.tail_for_candidate(&message).map(Message::LogTail);
-                let level = me.state().level.min(self.failure_detector.level_of(from));
-                self.out.extend(tail.filter(|it| it.level() <= level).map(|it| it.to(from)));
-                me.consensus.receive(from, message, self.now)
-            }
-            Message::LogTail(tail) => me.consensus.receive_tail(tail),
+            Message::Raft(message) => me.consensus.receive(from, message, self.now),
             Message::Snapshot(part) => me.consensus.receive_snapshot(from, part, &mut self.out),
             Message::WantOutline(name) => {
                 self.out.extend(me.consensus.outline_snapshot(from, name))
