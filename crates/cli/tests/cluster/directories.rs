@@ -112,7 +112,11 @@ fn launches_on_a_full_disk_boot_leave_nothing_behind_and_go_on_once_there_is_roo
     }
     small.make_room();
     let mut kv = mesh.kv("large", &disk).booted();
-    (0..100).for_each(|_| _ = kv.put("0", &value));
+    for _ in 0..100 {
+        let before = lengths(&disk);
+        let answer = kv.call(json!({"op": "put", "key": "0", "value": value}));
+        assert_eq!(answer["ok"], true, "{answer}, from {before:?} to {:?}", lengths(&disk));
+    }
     (0..48).for_each(|key| assert!(kv.get(&key.to_string()).unwrap() == value));
 }
 
