@@ -20,3 +20,5 @@ grows as it deletes, and a statement that does not write to the sealed database 
 **Cost.** Six more lines of SQLite's source are changed, for an addition with each row.
 
 **What its tester tried.** X331's script passes. But updates that only shorten a word, in a program that is launched again after each failure, now use up all the room for deletions (X445).
+
+Since X493 the transaction must also delete a row. So the script's last case, a lone `UPDATE` that frees no page, is refused.

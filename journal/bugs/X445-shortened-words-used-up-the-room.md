@@ -8,7 +8,7 @@ Found by: the tester of SQL's fixes. The fix of X331 brought it back, and releas
 
 **Cause.** Three freed bytes made a transaction a deletion.
 
-**Fix.** One that shrinks the data counts only if a `DELETE` of it has removed a row, or if it frees 1 KiB.
+**Fix.** One that shrinks the data counts only if a `DELETE` of it has removed a row. Counting those that freed 1 KiB too gave X493.
 
 **Test.** `nor_does_one_that_only_shortens_a_value`, in `crates/cli/tests/cluster/full_disks.rs`.
 

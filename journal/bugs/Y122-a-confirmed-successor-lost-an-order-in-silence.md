@@ -1,6 +1,6 @@
 # A confirmed successor that lacked a receipted order was activated in silence
 
-Status: fixed
+Status: partly fixed. The loss is named, but a quorum's confirmation cannot be undone
 
 Found by: a tester of recovery, as a lead.
 

@@ -139,11 +139,12 @@ pub fn claim_own(
 pub fn later_identities(dir: &Dir, cell: &CellCertificate) -> io::Result<Vec<LaterIdentity>> {
     let old = CellLabel::new(cell);
     let mut files = LogFileName::list(dir)?;
-    // Markers, records and empty files come before the first checkpoint, and are no log without it.
+    // Markers and records come before the first checkpoint, and are no log without it.
     let length = |file: &LogFileName| dir.open(&file.to_string())?.metadata().map(|it| it.len());
-    files.retain(|file| {
-        !matches!(file.kind, LogFileKind::Owner | LogFileKind::Records)
-            && !matches!(length(file), Ok(0))
+    files.retain(|file| match file.kind {
+        LogFileKind::Owner | LogFileKind::Starting | LogFileKind::Records => false,
+        LogFileKind::Checkpoint => !matches!(length(file), Ok(0)),
+        _ => true,
     });
     let later: BTreeSet<_> = files.iter().filter_map(|file| file.cell.after(old)).collect();
     Ok(later.into_iter().rev().take(MAX_LATER_IDENTITIES).collect())

@@ -37,6 +37,8 @@ struct TransactionState {
     is_for_writing: bool,
     /// Python's `sqlite3` would not have begun it yet, so `PRAGMA foreign_keys` would work.
     can_set_keys: bool,
+    /// It may then turn them on again at any time.
+    has_turned_keys_off: bool,
     /// Some staged write's outcome has not been through the gate.
     has_staged: bool,
     /// The first error of those.
@@ -463,9 +465,14 @@ impl SqlSession {
         self.note_purpose(&statement, sql);
         if self.transaction.can_set_keys && !self.nesting().has_savepoints() {
             if let Some(is_on) = text::foreign_keys_setting(sql) {
+                self.transaction.has_turned_keys_off |= !is_on && self.db.has_foreign_keys();
                 self.db.configure(is_on, self.options.for_untrusted_sql);
             }
             self.transaction.can_set_keys = !text::starts_with_a_write(sql);
+        } else if self.transaction.has_turned_keys_off
+            && text::foreign_keys_setting(sql) == Some(true)
+        {
+            self.db.configure(true, self.options.for_untrusted_sql);
         }
         let (rows, max_size) = (&mut output.values, self.options.max_result_bytes);
         match *kind == StatementKind::Write && self.options.for_untrusted_sql {

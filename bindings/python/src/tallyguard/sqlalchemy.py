@@ -82,8 +82,19 @@ class Dialect(SQLiteDialect_pysqlite):
 
     def do_begin(self, db: Any) -> None:
         _sharers.pop(_unpooled(db), None)
-        if not (self.detect_autocommit_setting(db) or db.in_transaction):
+        if self.detect_autocommit_setting(db) or db.in_transaction:
+            return
+        # With `autocommit=False`, `sqlite3` always has a transaction too.
+        if _unpooled(db) in _autocommits:
+            db.begin()
+        else:
             db._begin_for_framework()
+
+    def do_release_savepoint(self, connection: Connection, name: str) -> None:
+        super().do_release_savepoint(connection, name)  # type: ignore[no-untyped-call]
+        db = _unpooled(connection.connection)
+        if not (connection in _closures or db.in_transaction):
+            _saved.update(_sharers.get(db, ()))
 
     def do_commit(self, db: Any) -> None:
         # SQLAlchemy takes a commit for the end even if it fails, as at a deferred constraint.

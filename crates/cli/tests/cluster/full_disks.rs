@@ -99,11 +99,11 @@ fn a_transaction_that_adds_more_than_it_deletes_does_not_get_that_room() {
 #[test]
 fn nor_does_one_that_only_shortens_a_value() {
     let add = |step| match step {
-        0 => sql("create table jobs as select 'pending' as state, 0 as v"),
+        0 => sql("create table jobs as select 'pending' as state, randomblob(2000) as v"),
         _ => sql("insert into jobs values ('pending', randomblob(2000))"),
     };
     let finish = |job| {
-        let update = format!("update jobs set state = 'done' where rowid = {job}");
+        let update = format!("update jobs set state = 'done', v = null where rowid = {job}");
         ["begin", "delete from jobs where 0", &update, "commit"].map(sql).into()
     };
     let Some(answer) = delete_from_a_full_disk("sql", add, finish, sql("select 1")) else { return };

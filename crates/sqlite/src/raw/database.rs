@@ -129,6 +129,12 @@ impl Database {
         self.context().patience.set_timeout(Duration::from_millis(ms.unsigned_abs().into()));
     }
 
+    pub fn has_foreign_keys(&self) -> bool {
+        let mut is_on: c_int = 0;
+        unsafe { api::tgs_db_config(self.raw(), CONFIG_FOREIGN_KEYS, -1, &raw mut is_on) };
+        is_on != 0
+    }
+
     pub fn configure(&self, foreign_keys: bool, is_defensive: bool) {
         for (op, is_on) in [(CONFIG_FOREIGN_KEYS, foreign_keys), (CONFIG_DEFENSIVE, is_defensive)] {
             unsafe { api::tgs_db_config(self.raw(), op, c_int::from(is_on), null_mut::<c_int>()) };

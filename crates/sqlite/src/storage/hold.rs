@@ -16,9 +16,6 @@ use tallyguard_sdk::{Error, Pending, Volume};
 /// A call of many commits waits for their acks after this much, so that it cannot fill the backlog.
 const MAX_UNACKED_BYTES: usize = 8 << 20;
 
-/// An update that frees less has only shortened a value, and is no deletion.
-const LEAST_ERASURE: i64 = 1 << 10;
-
 pub struct Hold {
     /// Keeps a second namespace from removing what this connection has sent ahead.
     _namespace: Arc<Namespace>,
@@ -185,8 +182,8 @@ impl Hold {
 
     /// Hands the transaction to the volume, and does not wait for its ack.
     pub fn commit(&mut self, freed_bytes: i64) -> Result<(), Error> {
-        let least = if std::mem::take(&mut self.has_deleted_a_row) { 1 } else { LEAST_ERASURE };
-        let is_deletion = self.only_deletes.take() == Some(true) || freed_bytes >= least;
+        let has_shrunk = std::mem::take(&mut self.has_deleted_a_row) && freed_bytes > 0;
+        let is_deletion = self.only_deletes.take() == Some(true) || has_shrunk;
         let shared = self.shared.clone();
         let mut known = shared.provenance.known();
         let old = shared.stamp(&mut known)?;

@@ -41,7 +41,10 @@ fn remove_logs(mesh: &Local, seat: usize, identity: CellId) {
 #[test]
 fn a_waiver_does_not_go_on_to_one_that_has_made_only_its_markers() {
     let (mesh, written, id) = cut_off_twice("--waiver", Step::Opened);
-    (0..3).flat_map(|seat| files_of(&mesh, seat, id)).for_each(|file| fs::write(file, "").unwrap());
+    for file in (0..3).flat_map(|seat| files_of(&mesh, seat, id)) {
+        let is_checkpoint = file.extension().unwrap() == "checkpoint";
+        if is_checkpoint { fs::write(file, "") } else { fs::remove_file(file) }.unwrap();
+    }
     mesh.read_logs_on(0..3);
     mesh.operator("recover plan --waiver").ok();
     mesh.sign_and_apply();
