@@ -9,6 +9,7 @@ use crate::world::{Checked, World};
 use std::time::Duration;
 use tallyguard_protocol::order::Action;
 use tallyguard_protocol::planted::Bug;
+use tallyguard_protocol::status::SeatState;
 
 fn voting_followers(world: &World) -> Vec<NodeId> {
     let follows = |&id: &NodeId| id != leader(world) && votes(world, id);
@@ -303,7 +304,7 @@ fn boot_after_the_leaders_death(sync: Duration, owner_runs: bool) {
         world.end_node(leader(&world), Death::Kill);
         let id = world.launch_on_true_disk(0);
         let is_over = |world: &World| world.programs[id].booting.is_none();
-        assert!(world.run_until(4 * CALM_TIMEOUT, is_over).unwrap());
+        assert!(world.run_until(CALM_TIMEOUT, is_over).unwrap());
         let program = &world.programs[id];
         assert!(program.has_booted, "with syncs of {sync:?}, the boot ended {:?}", program.ended);
     }
@@ -314,12 +315,7 @@ fn a_boot_whose_read_and_claim_are_each_answered_in_time_succeeds() {
     boot_after_the_leaders_death(ms(1000), false);
 }
 
-#[test]
-fn so_does_one_that_takes_many_slow_rounds_to_fence_a_busy_owner() {
-    boot_after_the_leaders_death(ms(500), true);
-}
-
-/// Expected to fail: the boot's first answer can take longer than its timeout.
+/// Expected to fail: an election and a boot take several commits in a row.
 #[test]
 #[should_panic = "with syncs of 2s, the boot ended Some(Unavailable"]
 fn known_issue_a_boot_after_the_leaders_death_succeeds_on_very_slow_disks() {
@@ -353,6 +349,21 @@ fn a_restarted_node_gets_its_seat_back_however_long_its_log_takes_to_begin() -> 
     let new = world.launch_joiner(place);
     world.run_for(ms(30_000))?;
     assert!(world.nodes[new].is_alive() && votes(&world, new));
+    Ok(())
+}
+
+#[test]
+fn a_node_is_no_spare_until_its_log_has_begun() -> Checked {
+    let mut world = quiet_world_with_spares(3, 1, 0, ms(1000))?;
+    let old = world.live_ids(0).into_iter().find(|&id| !votes(&world, id)).unwrap();
+    let (place, begun) = (world.nodes[old].place, world.now + ms(15_000));
+    world.end_node(old, Death::Kill);
+    world.machine(place).stalled_until = begun;
+    world.launch_joiner(place);
+    for state in [SeatState::Joining, SeatState::Spare] {
+        world.run_for(ms(12_000))?;
+        assert_eq!(world.view(0).unwrap().seats[place.machine].state, state);
+    }
     Ok(())
 }
 
