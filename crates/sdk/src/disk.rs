@@ -5,6 +5,9 @@
 use crate::Fingerprint;
 use std::{fmt, io};
 
+/// The last bytes of a disk. On a small disk it is an eighth.
+pub(crate) const KEPT_FOR_DELETIONS: u64 = 1 << 20;
+
 /// One operation on a volume's directory. Unless it says otherwise, it is answered with [`DiskReply::Done`].
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum DiskOp {

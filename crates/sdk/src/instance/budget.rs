@@ -3,6 +3,7 @@
 //! The files peak just before a checkpoint ends: all that it replaces, and itself. Keeping the
 //! first under twice the live data keeps the directory under three times.
 
+use crate::disk::KEPT_FOR_DELETIONS;
 use crate::store::Store;
 
 /// A checkpoint costs a few syncs, so a busy volume waits for one record for each this many
@@ -74,7 +75,8 @@ impl DiskBudget {
     pub fn limit(&self, store: &Store) -> usize {
         let live = store.encoded_bytes();
         let least_log = self.checkpoint_after.saturating_mul(FAR_PAST).max(HEADROOM);
-        live.saturating_add(live.saturating_sub(MARGIN).max(least_log.saturating_add(HEADROOM)))
+        let logs = live.saturating_sub(MARGIN).max(least_log.saturating_add(HEADROOM));
+        live.saturating_add(logs - KEPT_FOR_DELETIONS as usize)
     }
 
     /// Writes that keep up with a checkpoint get more room beside the next, which so starts earlier.

@@ -5,6 +5,7 @@ use super::inherited::{CHANGED, InheritedFiles, STORE, about};
 use super::intrusion::{IntrusionWatch, WriteReports};
 use super::needed::NeededFiles;
 use super::notice::LockNotice;
+use crate::disk::KEPT_FOR_DELETIONS;
 use crate::fingerprint::Fingerprinter;
 use crate::{BootFiles, DiskOp, DiskReply, DiskResult, FileKind, FileName, Fingerprint};
 use std::fs::File;
@@ -25,8 +26,6 @@ const ROOM_PATIENCE: Duration = Duration::from_secs(5);
 const ROOM_INTERVAL: Duration = Duration::from_millis(5);
 /// To empty a removed file fails a backup or a boot of 0.5 that is reading it. So it may keep this part of the free room.
 const SPARE_SHARE: u64 = 1000;
-/// On a small disk it is an eighth.
-const KEPT_FOR_DELETIONS: u64 = 1 << 20;
 
 /// Carries out one volume's disk operations, blocking, for a [`crate::Disk`] with threads of its own.
 pub struct Directory {
