@@ -35,9 +35,11 @@ struct TransactionState {
     nesting: Nesting,
     /// It takes the write lock at its first statement, and keeps it until it ends or reports a failure.
     is_for_writing: bool,
+    /// A framework has begun it, and not the program.
+    is_a_frameworks: bool,
     /// Python's `sqlite3` would not have begun it yet, so `PRAGMA foreign_keys` would work.
     can_set_keys: bool,
-    /// It may then turn them on again at any time.
+    /// It may then turn them on and off at any time.
     has_turned_keys_off: bool,
     /// Some staged write's outcome has not been through the gate.
     has_staged: bool,
@@ -176,7 +178,9 @@ impl SqlSession {
     }
 
     pub fn begin_for_framework(&mut self) -> Result<()> {
-        self.begin_for_writing().map(|()| self.transaction.can_set_keys = true)
+        self.begin_for_writing()?;
+        (self.transaction.is_a_frameworks, self.transaction.can_set_keys) = (true, true);
+        Ok(())
     }
 
     /// Does the work of one statement of this kind, by the rules of the transaction.
@@ -463,16 +467,17 @@ impl SqlSession {
     ) -> Result<()> {
         let statement = self.prepare(kind, sql)?;
         self.note_purpose(&statement, sql);
-        if self.transaction.can_set_keys && !self.nesting().has_savepoints() {
-            if let Some(is_on) = text::foreign_keys_setting(sql) {
-                self.transaction.has_turned_keys_off |= !is_on && self.db.has_foreign_keys();
-                self.db.configure(is_on, self.options.for_untrusted_sql);
-            }
-            self.transaction.can_set_keys = !text::starts_with_a_write(sql);
-        } else if self.transaction.has_turned_keys_off
-            && text::foreign_keys_setting(sql) == Some(true)
+        let is_early = self.transaction.can_set_keys && !self.nesting().has_savepoints();
+        // An `OFF` that was ignored would let the next `DROP TABLE` delete other tables' rows.
+        if self.transaction.is_a_frameworks
+            && let Some(is_on) = text::foreign_keys_setting(sql)
+            && (is_early || !is_on || self.transaction.has_turned_keys_off)
         {
-            self.db.configure(true, self.options.for_untrusted_sql);
+            self.transaction.has_turned_keys_off |= !is_on && self.db.has_foreign_keys();
+            self.db.configure(is_on, self.options.for_untrusted_sql);
+        }
+        if is_early {
+            self.transaction.can_set_keys = !text::starts_with_a_write(sql);
         }
         let (rows, max_size) = (&mut output.values, self.options.max_result_bytes);
         match *kind == StatementKind::Write && self.options.for_untrusted_sql {

@@ -80,11 +80,11 @@ impl CellDirectory {
         self.confirmation.iter().any(|it| it.charter.id() == successor && it.is_complete())
     }
 
-    /// Whether most holders' records show that they have confirmed it, or one that follows from it.
+    /// Whether the records of a quorum of holders show that they have confirmed it, or one that follows from it.
     pub fn is_reported(&self, id: CellId) -> bool {
         let confirmed = self.refusals.iter().filter_map(|record| record.confirmed.as_ref());
         let its = confirmed.filter(|it| it.id() == id || it.predecessors().contains(&id));
-        2 * its.count() > self.rules.authority.roots.len()
+        its.count() >= self.rules.authority.quorum()
     }
 
     /// Whether anything here shows that the holders have chosen it for good.

@@ -14,10 +14,10 @@ use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::UnixStream;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use tallyguard_control::data_dir::may_have_log;
 use tallyguard_control::settings::Instruction;
-use tallyguard_enclave::Dir;
+use tallyguard_enclave::{Dir, FileId};
 
 /// In the data directory. It has each path and its mount, both ended by a zero byte. It needs no
 /// sync, since no baton outlasts a power cut.
@@ -52,6 +52,7 @@ impl LeftDirs {
             left.extend(match Dir::at(&listed.path) {
                 _ if listed.is_hidden()? => Some(listed),
                 Err(why) if why.kind() == ErrorKind::NotFound => None,
+                Ok(dir) if FileId::of(&dir).ok() == Some(FileId::of(data_dir)?) => None,
                 _ if is_mounted => Some(listed),
                 // Its disk may have been mounted anew.
                 Ok(dir) => LeftDir::of(&dir)?,
@@ -111,8 +112,9 @@ impl LeftDir {
     /// Whether its disk is still mounted, and yet its path leads onto another.
     fn is_hidden(&self) -> io::Result<bool> {
         let is_absent = |why: &io::Error| why.kind() == ErrorKind::NotFound;
-        let nearest =
-            self.path.ancestors().map(Dir::at).find(|it| !it.as_ref().is_err_and(is_absent));
+        // The listed path had no links, so one that is there now has taken a directory's place.
+        let unlinked = self.path.ancestors().filter(|it| !it.ancestors().any(Path::is_symlink));
+        let nearest = unlinked.map(Dir::at).find(|it| !it.as_ref().is_err_and(is_absent));
         let Some(Ok(nearest)) = nearest else { return Ok(false) };
         Ok(mount_of(&nearest)? != self.mount && mounts()?.iter().any(|(_, it)| *it == self.mount))
     }
@@ -193,6 +195,18 @@ mod tests {
             let left = after_a_restart(path, mount_of(&Dir::at("/").unwrap()).unwrap());
             assert!(left[0].open().unwrap_err().to_string().contains("another mount hides it"));
         }
+    }
+
+    #[test]
+    fn a_link_onto_another_disk_hides_no_directory() {
+        let scratch = tempfile::tempdir().unwrap();
+        let (data, path) = (Dir::at(&scratch).unwrap(), scratch.path().join("old"));
+        std::os::unix::fs::symlink("/proc", &path).unwrap();
+        let left = LeftDir { path: path.clone(), mount: mount_of(&data).unwrap() };
+        assert!(!left.is_hidden().unwrap());
+        fs::remove_file(&path).and_then(|()| std::os::unix::fs::symlink(".", &path)).unwrap();
+        LeftDirs(vec![left]).write(&data).unwrap();
+        assert!(LeftDirs::read(&data).unwrap().0.is_empty());
     }
 
     #[test]

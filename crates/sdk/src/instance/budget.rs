@@ -17,8 +17,8 @@ const MAX_FILES: usize = 2 * LOOSE_FILES;
 /// The least that can be written during a checkpoint before writes wait for it.
 const HEADROOM: usize = 8 << 20;
 const PACED_SHARE: f64 = 0.875;
-/// Kept free for the zeros ahead of two logs, and the batch that ends a checkpoint.
-const MARGIN: usize = 4 << 20;
+/// Kept free for the zeros ahead of two logs, the batch that ends a checkpoint, and deletions.
+const MARGIN: usize = (4 << 20) + KEPT_FOR_DELETIONS as usize;
 
 pub(super) struct DiskBudget {
     checkpoint_after: usize,
@@ -75,8 +75,7 @@ impl DiskBudget {
     pub fn limit(&self, store: &Store) -> usize {
         let live = store.encoded_bytes();
         let least_log = self.checkpoint_after.saturating_mul(FAR_PAST).max(HEADROOM);
-        let logs = live.saturating_sub(MARGIN).max(least_log.saturating_add(HEADROOM));
-        live.saturating_add(logs - KEPT_FOR_DELETIONS as usize)
+        live.saturating_add(live.saturating_sub(MARGIN).max(least_log.saturating_add(HEADROOM)))
     }
 
     /// Writes that keep up with a checkpoint get more room beside the next, which so starts earlier.

@@ -1,0 +1,16 @@
+# The reports of a majority that was no quorum settled a successor
+
+Status: fixed
+
+Found by: the tester of the rule for settled successors.
+
+**How it showed.** With a threshold of three of three, two confirmations let `recover` pass over a receipt, and a retired vault signed
+again. Release 0.5 refuses.
+
+**Cause.** `is_reported` counted a majority of the roots.
+
+**Fix.** It counts the authority's quorum. No tester has tried this fix.
+
+**Test.** None in the project. The finder's script passes.
+
+**Cost.** None.

@@ -1,0 +1,16 @@
+# A link at a deleted directory's path kept a cell down
+
+Status: fixed
+
+Found by: the tester of the mends to left directories and hooks.
+
+**How it showed.** After `rm -rf old; ln -s new old` the node stayed in `old_log`, and its advice would have deleted the live log. Y80's fix
+caused it.
+
+**Cause.** The check for a hiding mount followed links.
+
+**Fix.** It stops at a link, and the data directory itself never counts as left. No tester has tried this fix.
+
+**Test.** `a_link_onto_another_disk_hides_no_directory`.
+
+**Cost.** None.

@@ -1,0 +1,15 @@
+# A second migration's `OFF` was ignored, and its rebuild deleted rows
+
+Status: fixed
+
+Found by: the tester of the mends to SQL.
+
+**How it showed.** Two migrations in one transaction left none of three child rows. X490's fix caused it.
+
+**Cause.** After a write, only `ON` was applied.
+
+**Fix.** In a framework's transaction, `OFF` always holds. No tester has tried this fix.
+
+**Test.** `test_sqlalchemy_turns_foreign_keys_off_for_a_rebuild`.
+
+**Cost.** An `OFF` after a write holds, where `sqlite3` ignores it.
