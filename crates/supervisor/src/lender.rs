@@ -14,7 +14,7 @@ use tallyguard_enclave::{Dir, FileId, channel};
 pub(crate) const OUT_OF_REACH: &str =
     "it has been moved or unmounted; put it back, or restart the node if it is gone for good";
 
-enum Hold {
+enum DirGrip {
     Unopened,
     Open(Dir),
     Watched(FileId, OwnedFd),
@@ -27,7 +27,7 @@ pub(crate) fn start(
     open: impl Fn() -> io::Result<Dir> + Send + 'static,
 ) -> io::Result<UnixStream> {
     let ((node, its_end), mut hold) =
-        (UnixStream::pair()?, opened.map_or(Hold::Unopened, Hold::Open));
+        (UnixStream::pair()?, opened.map_or(DirGrip::Unopened, DirGrip::Open));
     std::thread::Builder::new().spawn(move || -> io::Result<()> {
         loop {
             channel::receive::<(), 0>(&node)?;
@@ -41,7 +41,7 @@ pub(crate) fn start(
     Ok(its_end)
 }
 
-impl Hold {
+impl DirGrip {
     /// None once the directory has been deleted.
     fn lend(&mut self, open: impl Fn() -> io::Result<Dir>) -> io::Result<Option<Dir>> {
         let reopen = |id| match open()? {
@@ -84,7 +84,7 @@ mod tests {
     fn a_deleted_directory_has_no_log_but_a_replaced_one_is_out_of_reach() {
         let scratch = tempfile::tempdir().unwrap();
         let [old, moved] = ["old", "moved"].map(|name| scratch.path().join(name));
-        let mut hold = Hold::Open(Dir::create_at(&old).unwrap());
+        let mut hold = DirGrip::Open(Dir::create_at(&old).unwrap());
         let mut lend = || hold.lend(|| Dir::at(&old)).map(|it| it.is_some());
         assert!(lend().unwrap());
         fs::rename(&old, &moved).and_then(|()| fs::create_dir(&old)).unwrap();
