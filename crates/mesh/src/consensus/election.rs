@@ -43,8 +43,6 @@ struct Leaderless {
     others_know: bool,
     attempts: u32,
     last_attempt: Duration,
-    /// The voters that have come back.
-    met: BTreeSet<MemberId>,
     /// The candidates that have had our pre-vote.
     backed: BTreeSet<MemberId>,
     /// How often each has had our vote, and when it may next be heard.
@@ -68,17 +66,6 @@ impl Election {
         if self.leaderless.attempts > 1 {
             self.leaderless.attempts = 0;
             self.leaderless.due = None;
-        }
-    }
-
-    /// Earlier campaigns may have failed only for want of `voter`. All meet it at about the same
-    /// moment, so the turns start again from here. Only once for each, or a host could put them off.
-    pub fn met_voter(&mut self, voter: MemberId) {
-        let Leaderless { since, ref mut met, vote_stands_until, .. } = self.leaderless;
-        if met.insert(voter) && since.is_some() {
-            let met = std::mem::take(met);
-            self.leaderless = Leaderless { since, met, vote_stands_until, ..Leaderless::default() };
-            self.others_know();
         }
     }
 
@@ -132,7 +119,7 @@ impl Election {
     /// Whether to campaign now, given that there is no leader and `rank` voters go before us.
     pub fn is_due(&mut self, now: Duration, rank: u32) -> bool {
         let wait = if self.leaderless.others_know { AFTER_RESET } else { AFTER_SILENCE };
-        let our_turn = (now + wait).max(self.leaderless.vote_stands_until) + self.turn() * rank;
+        let our_turn = now + wait + self.turn() * rank;
         if now < *self.leaderless.due.get_or_insert(our_turn) {
             return false;
         }
@@ -142,16 +129,9 @@ impl Election {
         true
     }
 
-    /// Whether to give up our campaign for a better `rival`'s. It must have crossed ours, and come
-    /// out of the time that each candidate gets once.
-    pub fn yields_to(&mut self, rival: MemberId, now: Duration) -> bool {
-        let has_crossed = now < self.leaderless.last_attempt + self.turn();
-        let yields = has_crossed && !self.leaderless.backed.contains(&rival);
-        if yields {
-            self.leaderless.due = None;
-            self.backed(rival, now);
-        }
-        yields
+    /// Whether the answers to our last campaign may still be on their way.
+    pub fn has_just_campaigned(&self, now: Duration) -> bool {
+        now < self.leaderless.last_attempt + self.turn()
     }
 
     pub fn has_no_leader(&mut self, now: Duration) {
@@ -180,25 +160,5 @@ impl Election {
         let further = (1 << self.leaderless.attempts.min(MAX_DOUBLINGS)) - 1;
         let round = self.first_round() + ROUND.at(RoundTrip::default()) * further;
         round + round * u32::from(self.jitter as u8) / 512
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_voters_return_starts_the_turns_again_and_clears_a_failed_candidate_but_only_once() {
-        let [me, candidate, returner] = [1, 2, 3].map(|number| MemberId([number; 8]));
-        let (mut election, mut now) = (Election::new(me), Duration::ZERO);
-        election.has_no_leader(now);
-        for is_first_return in [true, false] {
-            election.voted_for(candidate, now);
-            election.met_voter(returner);
-            assert!(!election.is_due(now, 0) && !election.hears(returner, now), "the vote stands");
-            now += election.first_round();
-            assert_eq!(election.is_due(now, 0), is_first_return);
-            assert_eq!(election.hears(candidate, now), is_first_return);
-        }
     }
 }

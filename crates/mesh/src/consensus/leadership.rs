@@ -105,9 +105,7 @@ impl Consensus {
 
     /// A member that was out of reach can now be asked for its vote.
     pub fn met_member(&mut self, member: MemberId) {
-        if self.node.raft.prs().conf().voters().contains(raft_id(member)) {
-            self.election.met_voter(member);
-        }
+        self.may_yield |= self.unmet.remove(&member);
         self.election.try_afresh();
     }
 
@@ -130,14 +128,19 @@ impl Consensus {
         }
     }
 
-    /// Voters that have come back rank each other differently, so two campaigns can cross. One then
-    /// gives up rather than split the vote.
+    /// Members resume at different times, so their ranks do not keep their campaigns apart. If two
+    /// cross, one gives up rather than split the vote. Only once for each member that comes back, or a
+    /// host could keep it from winning.
     fn yield_to_a_better_candidate(&mut self, rival: MemberId, request: &Message, now: Duration) {
         let (raft, log) = (&self.node.raft, &self.node.raft.raft_log);
         let is_better = (request.log_term, request.index, raft_id(rival))
             > (log.last_term(), log.last_index(), raft.id);
         let have_crossed = raft.state == StateRole::PreCandidate && request.term == raft.term + 1;
-        if is_better && have_crossed && self.election.yields_to(rival, now) {
+        if is_better
+            && have_crossed
+            && self.election.has_just_campaigned(now)
+            && std::mem::take(&mut self.may_yield)
+        {
             self.step_down();
         }
     }
@@ -213,13 +216,12 @@ mod tests {
     use crate::state::{Peer, State};
 
     #[test]
-    fn a_voter_yields_once_to_a_better_candidate_whose_campaign_crosses_its_own() {
+    fn a_resumed_member_yields_once_to_a_better_candidate_whose_campaign_crosses_its_own() {
         let id = |number: u8| MemberId([number + 1; 8]);
         let founders = (0..3).map(|seat| (seat.into(), Peer::vacant(id(seat))));
         let state = State::blank_at(5).found(0, founders);
         let (mut me, mut now) = (Consensus::resume(id(1), &state, &[], 3, None), Duration::ZERO);
         let yields_to = |(has_met, rival)| {
-            me.note_leader(now);
             me.met_member(id(has_met));
             me.campaign_if_due(now, |_| 0);
             now += Duration::from_secs(5);

@@ -26,7 +26,7 @@ use raft::{RawNode, SnapshotStatus, StateRole};
 use snapshot_source::SnapshotSource;
 use snapshots::{Helped, Incoming, OutgoingSnapshot};
 use stall::NetworkStall;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Weak;
 use std::time::Duration;
 use store::RaftStorage;
@@ -77,6 +77,10 @@ pub(crate) struct Consensus {
     /// The ticks since the leader was heard in which it had no excuse.
     silent_ticks: usize,
     elections: u64,
+    /// See [`Self::yield_to_a_better_candidate`].
+    may_yield: bool,
+    /// The members that it has not met since it resumed.
+    unmet: BTreeSet<MemberId>,
 }
 
 impl Consensus {
@@ -94,7 +98,8 @@ impl Consensus {
     ) -> Self {
         let storage =
             RaftStorage::resumed(state, tail, term, vote.map_or(raft::INVALID_ID, raft_id));
-        Self { settled: state.index, ..Self::with_storage(me, storage) }
+        let unmet = state.membership.members.keys().copied().collect();
+        Self { settled: state.index, may_yield: true, unmet, ..Self::with_storage(me, storage) }
     }
 
     fn with_storage(me: MemberId, storage: RaftStorage) -> Self {
@@ -132,6 +137,8 @@ impl Consensus {
             is_overruled: false,
             silent_ticks: 0,
             elections: 0,
+            may_yield: false,
+            unmet: BTreeSet::new(),
         }
     }
 

@@ -253,12 +253,6 @@ impl<T> Node<T> {
             }
             _ => {}
         }
-        // A peer can be asked only once it has said what it reads.
-        if matches!(message, Message::Heartbeat(_))
-            && self.failure_detector.heartbeat(from).is_none()
-        {
-            self.parking.resumer.ask_now();
-        }
         if matches!(&message, Message::Heartbeat(heartbeat) if self.failure_detector.is_roll_call(from, heartbeat))
         {
             self.heartbeat_soon();

@@ -111,7 +111,7 @@ impl Resumer {
         };
     }
 
-    pub fn ask_now(&mut self) {
+    fn ask_now(&mut self) {
         self.ask_at = Duration::ZERO;
     }
 

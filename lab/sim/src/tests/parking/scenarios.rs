@@ -136,36 +136,24 @@ fn no_call_fails_and_no_program_restarts_when_every_node_stops_with_any_pacing()
     Ok(())
 }
 
-/// The longest wait of a call when every node stops at once, and each log takes `read` to read.
-fn wait_after_an_unpaced_stop(read: Duration, seed: u64) -> Duration {
-    let mut world = kept_world(5, 1, seed, ms(2500)).unwrap();
-    world.plan.hosts_meddle = false;
-    // The timeout that the seed drew could cut the wait short.
-    world.plan.options.timeout = ms(10_000);
-    let id = world.launch_on_true_disk(0);
-    assert!(world.run_until(CALM_TIMEOUT, |world| world.programs[id].has_booted).unwrap());
-    world.cells[0].machines.iter_mut().for_each(|machine| machine.log_read = Some(read));
-    let calls = world.history.len();
-    stop_all(&mut world);
-    world.run_for(ms(2000)).unwrap();
-    assert!(world.reached.contains(&Hard::Resumed) && world.leader(0).is_some());
-    let waits = world.history[calls..].iter().filter_map(|it| Some(it.end_ns? - it.start_ns));
-    Duration::from_nanos(waits.max().unwrap())
-}
-
-#[test]
-fn a_roll_call_asks_each_peer_as_soon_as_it_is_heard() {
-    let mut waits = Vec::from_iter((0..9).map(|seed| wait_after_an_unpaced_stop(ms(1), seed)));
-    waits.sort();
-    assert!(waits[4] < ms(65), "{waits:?}");
-}
-
 /// Expected to fail: nothing is served until a majority has read its logs again.
 #[test]
 #[should_panic = "with reads of 400ms, a call waited"]
 fn known_issue_slow_reads_of_the_logs_hold_up_no_call_after_an_unpaced_stop() {
     for read in [1, 400].map(ms) {
-        let longest = wait_after_an_unpaced_stop(read, 0);
+        let mut world = kept_world(5, 1, 0, ms(2500)).unwrap();
+        world.plan.hosts_meddle = false;
+        // The timeout that the seed drew could cut the wait short.
+        world.plan.options.timeout = ms(10_000);
+        let id = world.launch_on_true_disk(0);
+        assert!(world.run_until(CALM_TIMEOUT, |world| world.programs[id].has_booted).unwrap());
+        world.cells[0].machines.iter_mut().for_each(|machine| machine.log_read = Some(read));
+        let calls = world.history.len();
+        stop_all(&mut world);
+        world.run_for(ms(2000)).unwrap();
+        assert!(world.reached.contains(&Hard::Resumed) && world.leader(0).is_some());
+        let waits = world.history[calls..].iter().filter_map(|it| Some(it.end_ns? - it.start_ns));
+        let longest = Duration::from_nanos(waits.max().unwrap());
         assert!(longest < ms(300), "with reads of {read:?}, a call waited {longest:?}");
     }
 }
