@@ -49,3 +49,6 @@ The new tests are `a_roll_call_asks_each_peer_as_soon_as_it_is_heard` in the sim
 The shift showed that two other tests had passed by luck. One was [Y91](Y91-voters-on-uneven-links-kept-turning-requests-away.md). The other plants `EveryCandidateIsHeard`, which only 2 plots of 320 had caught. Its new plot catches it in 9 seeds of 10.
 
 **What its tester tried.** Whole cells resumed on mixes of 0.5 and 0.6, and three decks of faults ran under recorded load. Every promise held. No run aimed at flapping links in an election.
+
+**Undone.** With that change, the simulator's long search for harmful delays found boots of 270 and 320 ms in 2 of 60 plots, which is over its limit.
+The cause was not traced, and the whole change was taken out, with its tests.

@@ -1,6 +1,6 @@
 # Voters on uneven links kept turning requests away
 
-Status: fixed
+Status: open
 
 Found by: `uneven_links_hardly_turn_a_request_away_and_cause_no_election`, after [V42](V42-resumed-members-split-the-vote.md)'s fix had shifted its timing.
 
@@ -15,3 +15,5 @@ Found by: `uneven_links_hardly_turn_a_request_away_and_cause_no_election`, after
 **Test.** `so_it_is_whenever_the_links_turn_uneven`, in `crates/mesh/tests/cell/far_links.rs`.
 
 **Cost.** After a short stall, a voter takes up to 20 ms longer to notice a split, as before. That now wears off in about 20 s, where it took 2.
+
+**Undone.** The fix and its test were part of V42's change, and went with it. They are in b6434fff, and have not been tried alone.
