@@ -65,7 +65,7 @@ recovery may rely on it.
 | `unsynced`, `unsynced_log`, `restored`, `incoming_snapshot` | No ack rests on a write that is not synced. |
 | `outgoing_snapshots`, `helped`, `snapshot_source`, `cache` | The joiner asks again. |
 | `logged`, `records_being_stored` | The log starts anew from a checkpoint. |
-| `election`, `stall`, `last_leader`, `is_overruled`, `silent_ticks`, `elections` | When to campaign, and a count. Only progress depends on them. |
+| `election`, `stall`, `last_leader`, `is_overruled`, `silent_ticks`, `elections`, `may_yield`, `unmet` | When to campaign, and a count. Only progress depends on them. |
 
 ## [`WritePath`](../crates/mesh/src/write_path/mod.rs)
 

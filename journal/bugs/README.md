@@ -71,7 +71,7 @@ Those that are not wholly fixed come first.
 | [W22](W22-a-hung-owner-kept-half-the-connections.md), the rest | An owner that hangs through two takeovers gets connections again. | tried without success (fillers, undone) | `known_issue_a_listener_that_hangs_through_two_takeovers` |
 | [W29](W29-three-long-tests-of-the-simulator-failed.md) | A hostile leader could stop a well voter from serving, and one stalled disk could keep a seat empty for seconds. | fixed (three causes; limits unchanged) | `a_voter_whose_term_has_run_ahead_still_gets_committed_entries_from_its_peers`, `a_stalled_disk_that_its_node_does_not_report_keeps_no_seat_empty` |
 | [W44](W44-an-agent-loaded-a-half-copied-config.md), the rest | A copy that is killed at a cell's end drops the next cell. | no fix exists beside P117 (same system calls as an edit) | `known_issue_a_copy_that_is_killed_at_a_cells_end_drops_no_cell` |
-| [X50](X50-a-permit-outlives-a-resume.md) | A permit stays open after its node has resumed. | not a bug, by my reading (ending it could take two voters down; see its journal file) | `a_resumed_member_keeps_its_permit_and_its_recorded_version` |
+| [X50](X50-a-permit-outlives-a-resume.md) | A permit stays open after its node has resumed. | not a bug, by my reading (ending it could take two voters down; see its journal file) | `a_resumed_member_keeps_its_permit_and_shows_the_version_that_it_runs` |
 | [X65](X65-a-rollback-discards-an-objects-change.md) | A repeated SQLAlchemy closure drops a change that was made outside it. | no bug: SQLAlchemy's own backend does the same | `test_sqlalchemy` |
 | [X73](X73-a-keeper-of-0.5-still-loses-its-baton.md) | A stalled keeper of 0.5 still loses its baton if its node is stopped. | fixed once the keepers are restarted (no node can mend it) | as W20 |
 | [X113](X113-an-older-sqlite-added-other-digits-to-an-image.md) | Reals that an older SQLite stores as text keys in a backup are not found after restore. | FTS part fixed; key part tried without success (its file shows that no fix exists), so its script still exits 1 | known_issue_a_text_key_that_an_older_sqlite_made..., and reals_that_a_sqlite_with_other_digits_put_into_an_fts_table_can_be_deleted, crates/sqlite/tests/sealed/backups.rs |
@@ -84,7 +84,7 @@ Those that are not wholly fixed come first.
 | [X249](X249-restore-took-a-cut-image.md) | `restore` takes a cut image, and ignores query_only. | fixed (serializing an empty database still takes the lock, as SQLite's own routine does) | an_image_that_lacks_a_few_bytes_is_refused, crates/sqlite/tests/sealed/backups.rs |
 | [X253](X253-a-lone-cells-revocation-missed-a-merged-cell.md), the rest | A revocation that 0.5 left pending missed a merged cell. | fixed (0.5's pending `--all-cells` floor stays one cell's: nothing on file tells it from a plain one) | `a_revocation_that_release_0_5_left_pending` |
 | [X291](X291-a-second-workstation-forgot-a-withdrawal.md) | A second workstation forgot a withdrawal at a give-up. | fixed (its script now stops, exit 2, at `cell propose`'s refusal) | `a_new_cell_waits_at_a_revocation_that_was_withdrawn_in_a_given_up_one` |
-| [X296](X296-a-merge-undid-a-move.md) | A merge of an older copy undid a move in the register. | fixed (by undoing L26's fix) | `known_issue_an_untagged_offline_directory_learns_of_its_move` |
+| [X296](X296-a-merge-undid-a-move.md) | A merge of an older copy undid a move in the register. | fixed (by undoing L26's fix) | `known_issue_an_untagged_offline_directory_learns_of_a_second_move` |
 | [X300](X300-a-filler-got-every-connection.md), X304 | Filler sockets got every connection, and doubled with each launch. | fixed by undoing | none: the code is gone |
 | [X301](X301-a-wide-service-took-an-unrelated-servers-connections.md) | An HTTPS service on a wide address took an unrelated server's connections. | fixed (only an address that this volume has reserved) | `a_service_on_a_wider_address_leaves_an_unrelated_server_its_connections` |
 | [X303](X303-damage-before-the-sync-was-acked.md) | A bare owner acks bytes that another process damaged before their sync. | fixed under limited keys too; tried without success without fanotify, or if that process keeps the file open for longer than the draft (proof: journal/damage-under-an-owner.md) | `no_bytes_are_acked_that_an_intruder_wrote`, `known_issue_an_intruders_bytes` |
@@ -95,7 +95,7 @@ Those that are not wholly fixed come first.
 | [X330](X330-a-backup-ended-an-owner-whose-child-writes.md) | A backup beside a child that writes, or `touch -m`, ended a bare owner. | fixed, but for `touch -m` between a write and its sync (same report as X303's damage) | `an_owner_whose_child_writes_goes_on`, `an_owner_goes_on_when_just_the_date`, `known_issue_an_owner_goes_on_when_the_date_of_unsynced_bytes_is_set` |
 | [X331](X331-a-deletion-beside-an-update-was-refused.md) | In a disk's last MiB, a DELETE beside an UPDATE is refused. | fixed (a lone shrinking UPDATE stays refused, by the ruling on X493, so its script exits 1) | so_it_does_beside_an_update_that_adds_nothing, crates/cli/tests/cluster/full_disks.rs |
 | [X333](X333-a-hooks-mark-outlived-it.md) | SQLAlchemy's mark of a running hook outlived it. | partly fixed (X361 is left) | `test_a_session_whose_hook_has_raised_is_not_kept_alive` |
-| [X360](X360-a-purge-and-an-update-filled-the-disk.md) | Updates beside a `DELETE` of no row used up the room for deletions. | fixed by undoing | `known_issue_a_deletion_beside_an_update_is_refused` |
+| [X360](X360-a-purge-and-an-update-filled-the-disk.md) | Updates beside a `DELETE` of no row used up the room for deletions. | fixed by undoing | `nor_does_one_that_only_shortens_a_value` |
 | [X361](X361-a-hook-that-raised-puts-others-in-doubt.md) | After a hook has raised, other sessions' failures are in doubt. | fixed (and so is all of X333) | test_nor_does_it_put_other_sessions_in_doubt, same file |
 | [X391](X391-a-permit-was-granted-beside-a-slow-voter.md) | A permit can be granted beside a voter whose syncs take up to a second. | tried without success (fix UNDONE; needs a README line) | known_issue_no_permit_is_granted_beside_a_voter_with_a_slow_disk, crates/cli/tests/cluster/node/slow_disks.rs |
 | [X394](X394-an-emptied-file-failed-an-older-boot.md) | A boot of 0.5 beside an owner of 0.6 now and then ended `io`. | fixed, unless the file takes over a thousandth of the free room (a recorded cost) | `a_file_whose_room_does_not_matter_stays_whole_for_its_readers` |
