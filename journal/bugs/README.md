@@ -93,24 +93,24 @@ Those that are not wholly fixed come first.
 | [X308](X308-holes-are-hashed.md) | A bare launch hashed holes. | fixed for holes; data is still reread after `cp -al` (a recorded cost) | `no_hole_is_read_by_a_sync_a_boot_or` |
 | [X322](X322-one-network-stall-in-thirty-caused-an-election.md) | One short stall of the network in thirty still caused an election. | fixed (0 of 168 with its script) | `nor_does_one_after_which_the_links_at_first_work_only_one_way` |
 | [X330](X330-a-backup-ended-an-owner-whose-child-writes.md) | A backup beside a child that writes, or `touch -m`, ended a bare owner. | fixed, but for `touch -m` between a write and its sync (same report as X303's damage) | `an_owner_whose_child_writes_goes_on`, `an_owner_goes_on_when_just_the_date`, `known_issue_an_owner_goes_on_when_the_date_of_unsynced_bytes_is_set` |
-| [X331](X331-a-deletion-beside-an-update-was-refused.md) | In a disk's last MiB, a DELETE beside an UPDATE is refused. | fixed (a lone shrinking UPDATE stays refused, by the ruling on X493, so its script exits 1) | so_it_does_beside_an_update_that_adds_nothing, crates/cli/tests/cluster/full_disks.rs |
+| [X331](X331-a-deletion-beside-an-update-was-refused.md) | In a disk's last MiB, a DELETE beside an UPDATE is refused. | fixed (a lone shrinking UPDATE stays refused, so its script exits 1) | so_it_does_beside_an_update_that_adds_nothing, crates/cli/tests/cluster/full_disks.rs |
 | [X333](X333-a-hooks-mark-outlived-it.md) | SQLAlchemy's mark of a running hook outlived it. | partly fixed (X361 is left) | `test_a_session_whose_hook_has_raised_is_not_kept_alive` |
 | [X360](X360-a-purge-and-an-update-filled-the-disk.md) | Updates beside a `DELETE` of no row used up the room for deletions. | fixed by undoing | `nor_does_one_that_only_shortens_a_value` |
 | [X361](X361-a-hook-that-raised-puts-others-in-doubt.md) | After a hook has raised, other sessions' failures are in doubt. | fixed (and so is all of X333) | test_nor_does_it_put_other_sessions_in_doubt, same file |
-| [X391](X391-a-permit-was-granted-beside-a-slow-voter.md) | A permit can be granted beside a voter whose syncs take up to a second. | tried without success (fix UNDONE; needs a README line) | known_issue_no_permit_is_granted_beside_a_voter_with_a_slow_disk, crates/cli/tests/cluster/node/slow_disks.rs |
+| [X391](X391-a-permit-was-granted-beside-a-slow-voter.md) | A permit can be granted beside a voter whose syncs take up to a second. | tried without success (the fix was undone) | known_issue_no_permit_is_granted_beside_a_voter_with_a_slow_disk, crates/cli/tests/cluster/node/slow_disks.rs |
 | [X394](X394-an-emptied-file-failed-an-older-boot.md) | A boot of 0.5 beside an owner of 0.6 now and then ended `io`. | fixed, unless the file takes over a thousandth of the free room (a recorded cost) | `a_file_whose_room_does_not_matter_stays_whole_for_its_readers` |
 | [X442](X442-unreported-damage-to-an-idle-log.md) | With fanotify, a bare owner acked on after damage through a mapping or beneath an overlay. | fixed for an idle log; open if the owner's own append hides it (both APIs) | `nothing_is_acked_after_damage_to_an_idle_log_through_a_mapping_that_stays`, `known_issue_damage_that_is_not_reported_stops_the_very_next_write` |
 | [X455](X455-a-name-of-0.5-passes-for-new.md) | A name that 0.5 created passes for new in another directory, until it boots. | open | `known_issue_a_name_that_was_never_taken_is_not_new` |
 | [X460](X460-a-full-new-disk-lost-the-list.md) | A full new disk and a restart forgot the disk that was left. | partly fixed | `the_list_outlasts_a_failure_to_write_its_file` |
 | [X462](X462-status-blamed-restarts-beside-parked-voters.md) | `status` said that a majority had restarted, beside parked voters. | partly fixed | `known_issue_a_cell_that_has_shrunk_is_not_said_to_have_restarted_beside_parked_voters` |
 | [X471](X471-a-receipt-after-going-on.md) | A receipt that is merged after going on is passed over. | fixed where the cell can go back | a_receipt_that_comes_after_the_cell_has_gone_on_still_stops_the_plan, same file |
-| [X471](X471-a-receipt-after-going-on.md), the rest | FOR THE README (lost data): a receipt that is merged after the cell has gone on to an unconfirmed successor gets only the merge's warning, if another directory sent that successor or a plan from it has been sent. | tried without success | known_issue_a_late_receipt_stops_the_plan_in_a_directory_that_lacks_the_sent_one, same file |
-| [X472](X472-each-flag-advised-the-other.md) | FOR THE README (stop): if a successor's only checkpoint is torn and the old logs are damaged, `--go-on-from` and `--abandon` each advise the other. Move its files off the disk. | fixed for an empty checkpoint; the rest tried without success | known_issue_damage_can_be_accepted_in_place_of_a_successor_whose_files_are_torn, same file |
+| [X471](X471-a-receipt-after-going-on.md), the rest | A receipt that is merged after the cell has gone on to an unconfirmed successor gets only the merge's warning, if another directory sent that successor or a plan from it has been sent. | tried without success | known_issue_a_late_receipt_stops_the_plan_in_a_directory_that_lacks_the_sent_one, same file |
+| [X472](X472-each-flag-advised-the-other.md) | If a successor's only checkpoint is torn and the old logs are damaged, `--go-on-from` and `--abandon` each advise the other. Move its files off the disk. | fixed for an empty checkpoint; the rest tried without success | known_issue_damage_can_be_accepted_in_place_of_a_successor_whose_files_are_torn, same file |
 | [X473](X473-a-refusal-led-to-a-dead-end.md) | A holder's refusal leads a second directory to a dead end. | fixed (its script still exits 1, as it tries a waiver in place of the error's advice) | and_does_not_go_on_to_too_few_logs, same file |
 | [X481](X481-unsynced-bytes-damaged-through-a-mapping.md) | Damage to unsynced bare bytes through a mapping or `truncate(2)` is acked (a rest of X303; in 0.5). | open; nothing built (same reports as `touch`, or a child) | `known_issue_an_intruders_bytes_are_refused_if_they_came_through_a_mapping` |
 | [X482](X482-a-reader-that-opens-for-writing.md) | A reader that opens for writing, between a child's write and its sync, ends a bare owner (not in 0.5). | open; a cost of X303's and X441's fix | `known_issue_a_child_may_write_beside_a_reader_that_opens_for_writing` |
 | [X483](X483-a-slow-voter-degraded-the-cell-unnamed.md) | X391's fix degraded the cell and named no seat. | fixed by that undoing | the same |
-| [X484](X484-no-seal-if-the-directory-must-grow.md) | No log is sealed on a full disk if the directory must grow. | not reached (needs a README line) | none |
+| [X484](X484-no-seal-if-the-directory-must-grow.md) | No log is sealed on a full disk if the directory must grow. | not reached | none |
 | [X500](X500-a-logs-tail-let-an-evicted-voter-lead.md) | An evicted voter could lead and fork the log. The fix of Y92 caused it. | fixed, by undoing that | None |
 | [X501](X501-a-contested-boot-ran-for-ten-timeouts.md) | A contested boot ran for ten timeouts. The second fix of K117 caused it. | fixed, by undoing that | None |
 | [X511](X511-a-lost-receipt-stops-a-served-successor.md) | A lost order's receipt stops the recovery of a successor that has served. | not reached | None in the project. The finder's script shows it |
@@ -119,12 +119,14 @@ Those that are not wholly fixed come first.
 | [X522](X522-no-output-frees-the-lock.md) | Under `rollout 2> /dev/null`, Ctrl-C frees the lock beside `su -c`. | not reached | None in the project. The finder's script shows it |
 | [X523](X523-a-deleted-directory-that-is-in-use.md) | A node stays in `old_log` while a process is in the deleted directory. | not reached | None in the project. The finder's script shows it |
 | [X531](X531-a-triggers-deletion-does-not-count.md) | In a disk's last MiB, a row that a trigger deletes does not count. | not reached | None in the project. The finder's script shows it |
+| [X540](X540-a-late-off-outlasts-its-transaction.md) | A failed migration leaves a pooled connection's foreign keys off. | not reached | None in the project. The finder's script shows it |
+| [X541](X541-a-link-to-another-directory.md) | A link from a left path to another directory keeps a node in `old_log`. | not reached | None in the project. The finder's script shows it |
 | [Y60](Y60-give-up-called-a-parked-cell-lost.md), the rest | `--lost` takes a parked cell whose nodes are all stopped. | open; nothing built (a keeper has no port) | `known_issue_a_parked_cell_whose_nodes_are_all_stopped_is_not_lost` |
 | [Y91](Y91-voters-on-uneven-links-kept-turning-requests-away.md) | Voters on uneven links keep turning requests away. | open (its fix was undone with V42's) | None |
 | [Y92](Y92-two-second-launches-held-the-longest-logs.md) | Two second launches hold the longest logs, so the cell never has a leader (seed 31189418). | tried without success (the fix caused X500 and was undone) | `known_issue_a_voter_with_a_short_log_comes_to_lead_if_it_alone_reaches_a_majority` |
 | [Y93](Y93-the-simulator-forgot-a-cell-that-a-volume-passed-through.md) | The simulator forgot a cell that a volume had passed through (seed 31217665). | fixed, in the simulator | `a_cell_that_a_volume_has_passed_through_is_a_home_though_it_never_answered` |
 | [Y121](Y121-small-deletions-used-up-their-own-room.md) | A run of one-row DELETEs leaves no room to drop the table. | fixed (about 20 more launches of one DELETE each still use up the rest; no fixed room can avoid that) | a_launch_that_deletes_row_after_row_leaves_room_to_drop_the_table, crates/cli/tests/cluster/full_disks.rs |
-| [Y122](Y122-a-confirmed-successor-lost-an-order-in-silence.md) | A confirmed successor that lacks a receipted order is activated in silence. FOR THE README: it now stops and names the order, but `--accept-damage` goes on without it. | partly fixed | once_a_quorum_has_confirmed_such_a_one_the_operator_must_accept_the_loss, crates/cli/tests/cluster/recovery/unconfirmed.rs |
+| [Y122](Y122-a-confirmed-successor-lost-an-order-in-silence.md) | A confirmed successor that lacks a receipted order is activated in silence. It now stops and names the order, but `--accept-damage` goes on without it. | partly fixed | once_a_quorum_has_confirmed_such_a_one_the_operator_must_accept_the_loss, crates/cli/tests/cluster/recovery/unconfirmed.rs |
 | [Y133](Y133-the-budget-omitted-the-room-for-deletions.md) | A write could fail on a disk of three times the data. | partly fixed | `launches_on_a_full_disk_boot_leave_nothing_behind_and_go_on_once_there_is_room` |
 | [A38](A38-a-weak-key-takes-every-order-number.md) | A leaked key took every order number, under a fast clock or from an offline key. | fixed | `a_leader_with_a_fast_clock_lets_no_weaker_key_take_every_number` |
 | [A40](A40-a-leaked-key-uses-up-every-revocation.md) | A new cell could be born with no room for a revocation. | fixed | `a_new_key_can_revoke_machines_in_a_cell_that_inherited_from_two_filled_ones` |

@@ -9,8 +9,10 @@ again. Release 0.5 refuses.
 
 **Cause.** `is_reported` counted a majority of the roots.
 
-**Fix.** It counts the authority's quorum. No tester has tried this fix.
+**Fix.** It counts the authority's quorum.
 
 **Test.** None in the project. The finder's script passes.
 
 **Cost.** None.
+
+**What its tester tried.** The first script, and no variation.

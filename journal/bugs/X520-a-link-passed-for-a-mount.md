@@ -9,8 +9,11 @@ caused it.
 
 **Cause.** The check for a hiding mount followed links.
 
-**Fix.** It stops at a link, and the data directory itself never counts as left. No tester has tried this fix.
+**Fix.** It stops at a link, and the data directory itself never counts as left.
 
 **Test.** `a_link_onto_another_disk_hides_no_directory`.
 
 **Cost.** None.
+
+**What its tester tried.** The first script, a link with no restart, and a link in place of the parent all serve. A link to another
+directory does not (X541).

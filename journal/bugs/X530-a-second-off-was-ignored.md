@@ -8,8 +8,10 @@ Found by: the tester of the mends to SQL.
 
 **Cause.** After a write, only `ON` was applied.
 
-**Fix.** In a framework's transaction, `OFF` always holds. No tester has tried this fix.
+**Fix.** In a framework's transaction, `OFF` always holds.
 
 **Test.** `test_sqlalchemy_turns_foreign_keys_off_for_a_rebuild`.
 
 **Cost.** An `OFF` after a write holds, where `sqlite3` ignores it.
+
+**What its tester tried.** Fourteen sequences, beside `sqlite3` and 0.5. `OFF` held in each, but now outlasts its transaction (X540).

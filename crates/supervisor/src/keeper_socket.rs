@@ -156,6 +156,7 @@ mod tests {
 
     #[test]
     fn another_users_call_is_refused_though_it_carries_a_socket_that_never_closes() {
+        let _spawning = crate::SPAWNING.lock();
         if !geteuid().is_root() {
             return io::stderr()
                 .write_all(b"SKIPPED a test of two users: it needs root\n")

@@ -82,6 +82,7 @@ mod tests {
 
     #[test]
     fn a_deleted_directory_has_no_log_but_a_replaced_one_is_out_of_reach() {
+        let _no_child = crate::SPAWNING.lock();
         let scratch = tempfile::tempdir().unwrap();
         let [old, moved] = ["old", "moved"].map(|name| scratch.path().join(name));
         let mut hold = DirGrip::Open(Dir::create_at(&old).unwrap());

@@ -13,3 +13,7 @@ mod names;
 pub mod node;
 mod restart;
 pub mod supervisor;
+
+/// Until its `exec`, one test's child has every other test's files open too.
+#[cfg(test)]
+static SPAWNING: std::sync::Mutex<()> = std::sync::Mutex::new(());
