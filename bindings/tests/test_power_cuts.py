@@ -192,7 +192,7 @@ def test_no_write_rests_on_a_copy_whose_sync_failed(mesh: Mesh, program: Path, v
 def test_a_boot_that_is_paused_after_its_failed_sync_still_casts_doubt(
     mesh: Mesh, program: Path, volume: str
 ) -> None:
-    for sync in range(3):
+    for sync in range(3 if program.name == "failing-kv" else 4):
         site = Site(mesh, program, f"{volume}{sync}")
         copied = site.start_from_a_copy()
         paused = site.start(fail=sync, stop=sync)
@@ -207,8 +207,8 @@ def test_a_launch_that_is_fenced_while_it_copies_replaces_nothing_under_its_succ
     mesh: Mesh, program: Path, volume: str
 ) -> None:
     # The first step after the claim. A boot on the bare API syncs before it loads, and after.
-    first, fenced = 4 if program.name == "failing-kv" else 10, 0
-    for step, wakes_first in itertools.product(range(first, first + 7), [False, True]):
+    steps, fenced = range(4, 11) if program.name == "failing-kv" else range(10, 20), 0
+    for step, wakes_first in itertools.product(steps, [False, True]):
         site = Site(mesh, program, f"{volume}{step}{wakes_first}")
         copied = site.start_from_a_copy()
         site.launch(puts=1, fail=0)
@@ -227,7 +227,7 @@ def test_a_launch_that_is_fenced_while_it_copies_replaces_nothing_under_its_succ
         assert json.loads(site.put(new))["ok"]
         new.finish()
         site.cut_power_and_check(copied)
-    assert fenced == 14
+    assert fenced == 2 * len(steps)
 
 
 def test_a_boot_that_makes_no_marker_leaves_the_error_for_a_later_sync(

@@ -9,7 +9,8 @@ Found by: the tester of the core
 
 **Fix.** Refused connections go through the platform's `discard`, in both directions.
 
-**Test.** `another_users_call_is_refused_though_it_carries_a_socket_that_never_closes`, in `crates/supervisor/src/keeper_socket.rs`. It needs root.
+**Test.** `another_users_call_is_refused_though_it_carries_a_socket_that_never_closes`, in `crates/cli/tests/cluster/parking/strangers.rs`. It needs root.
+As a unit test it hung once in about 100 runs: its shim was the test binary, which exits at once, so the last close could be the parent's.
 
 **Cost.** A short-lived process for each refused call that has sent anything.
 

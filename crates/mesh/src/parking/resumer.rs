@@ -275,3 +275,46 @@ fn best_batons(
     });
     best
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tallyguard_protocol::cell::Seated;
+    use tallyguard_protocol::disk::{LogLink, SyncedLog};
+    use tallyguard_protocol::ids::{CellId, MachineTag, PublicKey, SeatId};
+    use tallyguard_protocol::parking::CellRules;
+
+    /// Seats 1 and 2 are passing to members 11 and 12, and seat 3 is lost. So one must run its old
+    /// member, and the other its new one.
+    #[test]
+    fn a_member_makes_way_only_if_no_majority_can_run_with_it() {
+        let (id, nonce) = (|number| MemberId([number; 8]), Hash([0; 32]));
+        let seated = |number| Seated { seat: SeatId::from(number % 10), member: id(number) };
+        let sets = [[0, 11, 12, 3, 4], [0, 1, 2, 3, 4]].map(|set| set.map(seated).into());
+        let (start, end) = (LogLink::FIRST, LogLink::FIRST);
+        let log = SyncedLog { checkpoint: 0, contents: nonce, start, end };
+        let baton = Parked { cell: CellId([0; 32]), member: id(11), hop: 1, log };
+        let makes_way = |parked: &[u8]| {
+            let answers = [0, 1, 4].map(|it| (id(it), Presence::Waiting)).into_iter();
+            let mut resumer = Resumer::default();
+            let tally = RollTally {
+                number: 0,
+                nonce,
+                rules: CellRules {
+                    voter_sets: sets.to_vec(),
+                    seats: (0..5).map(|seat| (seat, MachineTag::new(PublicKey([0; 32])))).collect(),
+                    ..CellRules::default()
+                },
+                answers: answers
+                    .chain(parked.iter().map(|&it| (id(it), Presence::Parked)))
+                    .collect(),
+                batons: vec![(baton, Ok(()))],
+            };
+            resumer.hear_tally(Some(Box::new(tally)), Duration::ZERO);
+            let mut choose = |now| resumer.choose(Standing::Member(id(1)), now);
+            choose(Duration::ZERO).or(choose(TIME_TO_WORK)).is_some()
+        };
+        assert!(!makes_way(&[11, 2, 12]));
+        assert!(makes_way(&[11, 2]));
+    }
+}

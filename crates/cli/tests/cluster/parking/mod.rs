@@ -6,6 +6,7 @@ mod recoveries;
 mod rollouts;
 mod second_launches;
 mod stalls;
+mod strangers;
 
 use crate::support::{
     BINARY, Dev, Load, Local, Mesh, Signal, Written, eventually, freeze, run, signal,

@@ -67,7 +67,8 @@ fn hosts_that_search_for_the_most_harmful_delays_find_none() {
 
 #[test]
 fn hostile_candidates_neither_hold_up_an_election_nor_keep_winning() {
-    assert_harmless((0..24).map(Plot::against_elections), |plot| plot.play().map(|it| (plot, it)));
+    let plots = (0..24).map(Plot::against_elections).chain((0..8).map(Plot::deaf_candidates));
+    assert_harmless(plots, |plot| plot.play().map(|it| (plot, it)));
 }
 
 #[test]
@@ -199,7 +200,7 @@ mod planted {
 
     #[test]
     fn an_election_that_hears_every_candidate_every_time_is_caught() {
-        is_caught(Bug::EveryCandidateIsHeard, |seed| Plot::against_elections(seed).play());
+        is_caught(Bug::EveryCandidateIsHeard, |seed| Plot::deaf_candidates(seed).play());
     }
 
     #[test]
