@@ -23,3 +23,16 @@ Lists give each run in order.
 **Result.** With modelled disks no cost shows: each release's slowest p50 is in the run from which the host withheld most. The stall in 0.5's third run was not traced.
 With real disks a program spends about 30 µs more on a write, which is a sixth, and the p50 is about 0.2 ms longer. The likely cause is that an append now checks the log
 for damage and the disk for room. Those were not timed apart.
+
+## Takeovers
+
+`cargo bench --bench takeover -- 1,1,2 255,16,2 255,1000,2` ran on 0.5 and on 6c0911b5 in turn, three times each, on the same kind of machine. The host withheld at most 1.4 s
+from a run. [The manual](../docs/understand/performance.md#services) has the figures of 0.6. These are those of 0.5, in ms without an ack.
+
+| Volume | A cold boot | A launch beside the owner | A standby is promoted | A standby's primary is killed |
+|---|---|---|---|---|
+| 1 MiB | 39 to 50 | 9 to 14 | 9 to 15 | 14 to 17 |
+| 255 MiB, with 8,000 writes a second | 618 to 1,061 | 8 to 13 | 8 to 18 | 10 to 18 |
+| 255 MiB, with 75,000 | 712 to 1,986 | 16 to 116 | 23 to 50 | 22 to 42 |
+
+So a takeover of the largest volume now stops it for about ten times as long. A lone caller's writes back to back fell from 732 to 964 a second to 635 to 817.

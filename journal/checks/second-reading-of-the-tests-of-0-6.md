@@ -2,6 +2,7 @@
 
 A model that wrote none of the changes read the tests and checkers that lost lines between 7edf27ec (release 0.5) and 6c0911b5. It built and ran nothing.
 **It found five that cover less than they did.** It found no limit, timing or seed that was loosened without a reason.
+All five have since been restored as the reader proposed, and pass. The fenced copy of a bare boot is now stopped at ten steps.
 
 | Test or checker | Verdict | Why |
 |---|---|---|
