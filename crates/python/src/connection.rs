@@ -110,8 +110,8 @@ impl PyConnection {
         self.begin_by(py, Connection::begin)
     }
 
-    fn _begin_for_framework(&self, py: Python<'_>) -> PyResult<()> {
-        self.begin_by(py, Connection::begin_for_framework)
+    fn _begin_for_framework(&self, py: Python<'_>, is_lazy: bool) -> PyResult<()> {
+        self.begin_by(py, |db| db.begin_for_framework(is_lazy))
     }
 
     /// Commits the open transaction, if there is one, and returns once that is acked.
@@ -388,7 +388,7 @@ impl PyConnection {
     fn begin_by(
         &self,
         py: Python<'_>,
-        begin: fn(&Connection) -> tallyguard_sqlite::Result<()>,
+        begin: impl FnOnce(&Connection) -> tallyguard_sqlite::Result<()> + Send,
     ) -> PyResult<()> {
         if self.settings().autocommit == Some(true) {
             let why =

@@ -30,6 +30,7 @@ mod closure;
 mod code;
 mod connection;
 mod error;
+mod foreign_keys;
 mod functions;
 mod gate;
 mod mutex;

@@ -3,6 +3,7 @@
 //! What this returns is not confirmed. It notes in a [`Trace`] what the gate has to know.
 
 use crate::code;
+use crate::foreign_keys::KeySuspension;
 use crate::nesting::{Nesting, Outlook};
 use crate::queue::GrantedTurn;
 use crate::raw::{Database, KeptStatement, RawStatement};
@@ -21,6 +22,7 @@ pub struct SqlSession {
     prepared: foldhash::HashMap<Box<str>, KeptStatement>,
     transaction: TransactionState,
     review: ReviewState,
+    keys: KeySuspension,
     /// The closure in progress, by its number, which has the connection's turn.
     pub closure: Option<(u64, GrantedTurn)>,
     pub trace: Trace,
@@ -35,12 +37,6 @@ struct TransactionState {
     nesting: Nesting,
     /// It takes the write lock at its first statement, and keeps it until it ends or reports a failure.
     is_for_writing: bool,
-    /// A framework has begun it, and not the program.
-    is_a_frameworks: bool,
-    /// Python's `sqlite3` would not have begun it yet, so `PRAGMA foreign_keys` would work.
-    can_set_keys: bool,
-    /// It may then turn them on and off at any time.
-    has_turned_keys_off: bool,
     /// Some staged write's outcome has not been through the gate.
     has_staged: bool,
     /// The first error of those.
@@ -79,13 +75,14 @@ pub struct Trace {
 impl SqlSession {
     pub fn new(db: Database, options: ConnectionOptions) -> Self {
         db.configure(options.foreign_keys, options.for_untrusted_sql);
-        let (prepared, transaction, review, trace) = Default::default();
+        let (prepared, transaction, review, keys, trace) = Default::default();
         Self {
             db,
             options,
             prepared,
             transaction,
             review,
+            keys,
             closure: None,
             trace,
             failed_commit: None,
@@ -177,10 +174,8 @@ impl SqlSession {
         self.control("BEGIN").map(|()| self.transaction.is_for_writing = true)
     }
 
-    pub fn begin_for_framework(&mut self) -> Result<()> {
-        self.begin_for_writing()?;
-        (self.transaction.is_a_frameworks, self.transaction.can_set_keys) = (true, true);
-        Ok(())
+    pub fn begin_for_framework(&mut self, is_lazy: bool) -> Result<()> {
+        self.begin_for_writing().map(|()| self.keys.begin(&self.db, is_lazy))
     }
 
     /// Does the work of one statement of this kind, by the rules of the transaction.
@@ -298,6 +293,7 @@ impl SqlSession {
         let outcome = work(self);
         let context = self.db.context();
         context.expects_write.set(false);
+        context.refuses_key_actions.set(false);
         match (context.take_failure(), context.take_reason(), outcome) {
             (Some(failure), ..) => Err((failure, true)),
             // SQLite has dropped the error, or it has reached the commit.
@@ -311,6 +307,7 @@ impl SqlSession {
         match (self.is_open(), self.db.is_in_transaction()) {
             (true, true) => Ok(()),
             (false, false) => {
+                self.keys.end(&self.db, true);
                 self.transaction = TransactionState::default();
                 Ok(())
             }
@@ -431,6 +428,7 @@ impl SqlSession {
     /// Rolls back whatever is open, and frees the lock.
     pub fn end(&mut self) {
         self.db.roll_back();
+        self.keys.end(&self.db, false);
         let context = self.db.context();
         let _of_the_rollback = (context.take_failure(), context.take_reason());
         context.hold.borrow_mut().release();
@@ -467,18 +465,7 @@ impl SqlSession {
     ) -> Result<()> {
         let statement = self.prepare(kind, sql)?;
         self.note_purpose(&statement, sql);
-        let is_early = self.transaction.can_set_keys && !self.nesting().has_savepoints();
-        // An `OFF` that was ignored would let the next `DROP TABLE` delete other tables' rows.
-        if self.transaction.is_a_frameworks
-            && let Some(is_on) = text::foreign_keys_setting(sql)
-            && (is_early || !is_on || self.transaction.has_turned_keys_off)
-        {
-            self.transaction.has_turned_keys_off |= !is_on && self.db.has_foreign_keys();
-            self.db.configure(is_on, self.options.for_untrusted_sql);
-        }
-        if is_early {
-            self.transaction.can_set_keys = !text::starts_with_a_write(sql);
-        }
+        self.keys.follow(&self.db, sql, self.transaction.nesting.has_savepoints());
         let (rows, max_size) = (&mut output.values, self.options.max_result_bytes);
         match *kind == StatementKind::Write && self.options.for_untrusted_sql {
             true => {
@@ -511,6 +498,7 @@ impl SqlSession {
     }
 
     fn prepare(&mut self, kind: &StatementKind, sql: &str) -> Result<Rc<RawStatement>> {
+        self.db.context().refuses_key_actions.set(self.keys.refuses_actions(kind));
         if let Some(statement) = self.prepared.get(sql) {
             return Ok(statement.0.clone());
         }

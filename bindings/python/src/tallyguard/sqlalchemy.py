@@ -85,10 +85,7 @@ class Dialect(SQLiteDialect_pysqlite):
         if self.detect_autocommit_setting(db) or db.in_transaction:
             return
         # With `autocommit=False`, `sqlite3` always has a transaction too.
-        if _unpooled(db) in _autocommits:
-            db.begin()
-        else:
-            db._begin_for_framework()
+        db._begin_for_framework(is_lazy=_unpooled(db) not in _autocommits)
 
     def do_release_savepoint(self, connection: Connection, name: str) -> None:
         super().do_release_savepoint(connection, name)  # type: ignore[no-untyped-call]

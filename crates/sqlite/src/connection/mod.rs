@@ -148,11 +148,11 @@ impl Connection {
         self.call(Plan::One(&StatementKind::Begin), SqlSession::begin_for_writing)
     }
 
-    /// As [`Self::begin`], for a framework that would have begun none yet on a plain file. So
-    /// `PRAGMA foreign_keys` works within it.
+    /// As [`Self::begin`], but `PRAGMA foreign_keys` works within it. If it `is_lazy`, the framework
+    /// would begin it on a plain file only at its first write.
     #[doc(hidden)]
-    pub fn begin_for_framework(&self) -> Result<()> {
-        self.call(Plan::One(&StatementKind::Begin), SqlSession::begin_for_framework)
+    pub fn begin_for_framework(&self, is_lazy: bool) -> Result<()> {
+        self.call(Plan::One(&StatementKind::Begin), |session| session.begin_for_framework(is_lazy))
     }
 
     /// Runs `BEGIN` unless a transaction is open, for a driver that always has one. A commit that

@@ -16,6 +16,8 @@ pub struct Context {
     pub is_withheld: Cell<bool>,
     /// The call is to write to the sealed database without a statement.
     pub expects_write: Cell<bool>,
+    /// The statement must fail if a foreign key's action could change rows.
+    pub refuses_key_actions: Cell<bool>,
     pub(super) db: Cell<*mut Db>,
     /// Null between statements.
     pub(super) running: Cell<*mut Stmt>,
@@ -34,6 +36,7 @@ impl Context {
             patience,
             is_withheld: false.into(),
             expects_write: false.into(),
+            refuses_key_actions: false.into(),
             db: Cell::default(),
             running: Cell::default(),
             reviewed_schema: Cell::default(),

@@ -18,7 +18,9 @@ use std::time::Duration;
 pub(super) const OPEN_FLAGS: c_int = 0x2 | 0x4 | 0x0200_0000;
 const CONFIG_FOREIGN_KEYS: c_int = 1002;
 const CONFIG_DEFENSIVE: c_int = 1010;
+const ACTION_DELETE: c_int = 9;
 const ACTION_PRAGMA: c_int = 19;
+const ACTION_UPDATE: c_int = 23;
 const ACTION_ATTACH: c_int = 24;
 const DENY: c_int = 1;
 /// How many of SQLite's instructions run between two looks for an interrupt.
@@ -135,6 +137,12 @@ impl Database {
         is_on != 0
     }
 
+    /// Unlike the pragma, this works within a transaction.
+    pub fn set_foreign_keys(&self, is_on: bool) {
+        let is_on = c_int::from(is_on);
+        unsafe { api::tgs_db_config(self.raw(), CONFIG_FOREIGN_KEYS, is_on, null_mut::<c_int>()) };
+    }
+
     pub fn configure(&self, foreign_keys: bool, is_defensive: bool) {
         for (op, is_on) in [(CONFIG_FOREIGN_KEYS, foreign_keys), (CONFIG_DEFENSIVE, is_defensive)] {
             unsafe { api::tgs_db_config(self.raw(), op, c_int::from(is_on), null_mut::<c_int>()) };
@@ -159,6 +167,17 @@ unsafe extern "C" fn authorize(
 ) -> c_int {
     let context = unsafe { &*data.cast::<Context>() };
     let refusal = match action {
+        ACTION_DELETE | ACTION_UPDATE
+            if context.refuses_key_actions.get()
+                && unsafe { api::tgs_prepares_key_action(context.db.get()) } != 0 =>
+        {
+            context.explain(SqlErrorKind::Transaction.because(
+                "foreign keys are on again after PRAGMA foreign_keys = OFF, so this statement could \
+                 cascade to rows that it means to keep; set that pragma to ON or OFF at the start \
+                 of a transaction",
+            ));
+            return DENY;
+        }
         ACTION_ATTACH => policy::refused_attachment(unsafe { bytes_of(name) }),
         ACTION_PRAGMA
             if let Some((name, value)) = unsafe { bytes_of(name).zip(bytes_of(value)) } =>

@@ -121,6 +121,11 @@ HIDDEN int tgs_writes_main(Vdbe *statement) {
   return 0;
 }
 
+/* SQLite compiles a foreign key's action as a trigger without a name. */
+HIDDEN int tgs_prepares_key_action(sqlite3 *db) {
+  return db->pParse && db->pParse->pTrigCoded && !db->pParse->pTrigCoded->zName;
+}
+
 HIDDEN i64 tgs_freed_bytes(sqlite3 *db) {
   const BtShared *main = db->aDb[0].pBt->pBt;
   return main->nErased - main->nAdded;
