@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 /// Changes to SQLite's source: a text, how often it occurs, and what takes its place.
-const CHANGES: [(&str, usize, &str); 17] = [
+const CHANGES: [(&str, usize, &str); 20] = [
     // A copy of a value forgets its connection, and so how many digits that gives a real number.
     // FTS5 would then delete other words than it had inserted, in a database that keeps 15 digits.
     (
@@ -61,7 +61,7 @@ const CHANGES: [(&str, usize, &str); 17] = [
         "noContent = !(pBt->btsFlags & BTS_SECURE_DELETE) && !btreeGetHasContent(pBt, *pPgno)",
     ),
     // Counts the bytes of the rows and index entries that a transaction adds and erases.
-    ("  int nPreformatSize;", 1, "  i64 nAdded, nErased; int nPreformatSize;"),
+    ("  int nPreformatSize;", 1, "  i64 nAdded, nErased, nDeleted; int nPreformatSize;"),
     ("  /* Fill in the payload */", 1, "  pPage->pBt->nAdded += nPayload;"),
     ("  nRem = pSrc->info.nPayload;", 1, "  nRem = pSrc->info.nPayload; pBt->nAdded += nRem;"),
     (
@@ -69,7 +69,27 @@ const CHANGES: [(&str, usize, &str); 17] = [
         1,
         "  pPage->xParseCell(pPage, pCell, &sInfo); pPage->pBt->nErased += sInfo.nPayload;",
     ),
-    ("  pBt->bDoTruncate = 0;", 1, "  pBt->bDoTruncate = 0; pBt->nAdded = pBt->nErased = 0;"),
+    (
+        "  pBt->bDoTruncate = 0;",
+        1,
+        "  pBt->bDoTruncate = 0; pBt->nAdded = pBt->nErased = pBt->nDeleted = 0;",
+    ),
+    // The three ways in which a `DELETE` removes rows: singly, all at once, and from a virtual table.
+    (
+        "  if( opflags & OPFLAG_NCHANGE ){",
+        1,
+        "  if( opflags & OPFLAG_NCHANGE ){ COUNT_DELETED(db, pC->iDb, 1);",
+    ),
+    (
+        "    p->nChange += nChange;",
+        1,
+        "    p->nChange += nChange; COUNT_DELETED(db, pOp->p2, nChange);",
+    ),
+    (
+        "    db->vtabOnConflict = vtabOnConflict;",
+        1,
+        "    db->vtabOnConflict = vtabOnConflict; COUNT_DELETED(db, 0, nArg==1);",
+    ),
     // A rollback to a savepoint may bring back any of those that were erased.
     (
         "      rc = sqlite3PagerSavepoint(pBt->pPager, op, iSavepoint);",

@@ -479,8 +479,6 @@ impl SqlSession {
         }
         if *kind == StatementKind::Write && counts.changes > 0 {
             output.changes += counts.changes;
-            self.db.context().hold.borrow_mut().has_deleted_a_row |=
-                text::deletes(sql) && statement.writes_main();
         }
         output.last_insert_rowid = counts.last_insert_rowid;
         Ok(())
@@ -490,7 +488,7 @@ impl SqlSession {
     fn note_purpose(&self, statement: &RawStatement, sql: &str) {
         let mut hold = self.db.context().hold.borrow_mut();
         if !self.db.is_in_transaction() {
-            (hold.only_deletes, hold.has_deleted_a_row) = (None, false);
+            hold.only_deletes = None;
         }
         if statement.writes_main() {
             hold.only_deletes = Some(hold.only_deletes != Some(false) && text::deletes(sql));

@@ -110,6 +110,39 @@ fn nor_does_one_that_only_shortens_a_value() {
     assert_eq!(answer["error"], "io");
 }
 
+/// Each transaction shortens a value, and deletes from a view whose trigger runs `body`.
+fn delete_through_a_view(body: &str) -> Option<Value> {
+    let change = |step| match step {
+        0 => {
+            sql("create table t as select column1 as k, 'pending' as v from (values (1), (2), (3))")
+        }
+        1 => sql("create view shown as select k from t"),
+        2 => sql(format_args!("create trigger hide instead of delete on shown begin {body}; end")),
+        3 => sql("create table token as select randomblob(3000) as v"),
+        4 => sql("create table ballast as select randomblob(1200000)"),
+        _ => sql("update token set v = randomblob(3000)"),
+    };
+    let delete = |key| {
+        let delete = format!("delete from shown where k = {key}");
+        ["begin", "update token set v = randomblob(length(v) - 1)", &delete, "commit"]
+            .map(sql)
+            .into()
+    };
+    delete_from_a_full_disk("sql", change, delete, sql("select count(*) from t"))
+}
+
+#[test]
+fn a_row_that_a_trigger_deletes_gets_that_room() {
+    let Some(answer) = delete_through_a_view("delete from t where k = old.k") else { return };
+    assert_eq!(answer["rows"], json!([[0]]), "{answer}");
+}
+
+#[test]
+fn a_row_that_a_trigger_only_marks_does_not() {
+    let Some(answer) = delete_through_a_view("update t set v = 0 where k = old.k") else { return };
+    assert_eq!(answer["error"], "io");
+}
+
 #[test]
 fn a_launch_that_deletes_row_after_row_leaves_room_to_drop_the_table() {
     let mesh = Dev::start(&["--nodes=3"]);

@@ -29,7 +29,7 @@ unsafe extern "C" {
     pub fn tgs_shown_busy_timeout(db: *mut Db) -> c_int;
     pub fn tgs_writes_main(statement: *mut Stmt) -> c_int;
     pub fn tgs_prepares_key_action(db: *mut Db) -> c_int;
-    pub fn tgs_freed_bytes(db: *mut Db) -> i64;
+    pub fn tgs_has_deleted_and_shrunk(db: *mut Db) -> c_int;
     pub fn tgs_schema_version(db: *mut Db) -> c_int;
     pub fn tgs_may_have_renamed(db: *mut Db) -> c_int;
     pub fn tgs_avoid_index(db: *mut Db, name: Text, version: *mut c_int) -> c_int;

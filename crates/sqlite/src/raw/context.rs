@@ -1,6 +1,6 @@
 //! What SQLite's callbacks share with the call in progress. It belongs to one connection.
 
-use super::api::{Db, Stmt, tgs_freed_bytes, tgs_interrupt, tgs_writes_main};
+use super::api::{Db, Stmt, tgs_has_deleted_and_shrunk, tgs_interrupt, tgs_writes_main};
 use crate::Error;
 use crate::code;
 use crate::patience::Patience;
@@ -61,10 +61,10 @@ impl Context {
         self.expects_write.get() || unsafe { tgs_writes_main(self.running.get()) } != 0
     }
 
-    /// The bytes of rows and index entries that the transaction has erased, less those that it has added.
-    pub(super) fn freed_bytes(&self) -> i64 {
+    /// Whether the transaction has deleted a row, and erased more bytes than it has added.
+    pub(super) fn has_deleted_and_shrunk(&self) -> bool {
         // SAFETY: the connection is open while it commits.
-        unsafe { tgs_freed_bytes(self.db.get()) }
+        unsafe { tgs_has_deleted_and_shrunk(self.db.get()) != 0 }
     }
 
     pub(super) fn has_reason(&self) -> bool {

@@ -187,7 +187,7 @@ extern "C" fn file_control(file: &mut File, op: c_int, _: Data) -> c_int {
         // `VACUUM` and a backup commit without the hook.
         (FCNTL_COMMIT_PHASETWO, (context, None)) if context.refuses_commit() => code::IOERR,
         (FCNTL_COMMIT_PHASETWO, (context, None)) => {
-            context.code_of(context.hold.borrow_mut().commit(context.freed_bytes()))
+            context.code_of(context.hold.borrow_mut().commit(context.has_deleted_and_shrunk()))
         }
         _ => code::NOTFOUND,
     }

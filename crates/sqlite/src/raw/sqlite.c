@@ -32,6 +32,10 @@ struct Index;
 static int is_avoided(struct sqlite3 *db, const struct Index *index);
 #define IS_AVOIDED(parse, index) (parse->db->pDbData && is_avoided(parse->db, index))
 
+/* It leaves out the statements that a virtual table runs within the program's, as for an UPDATE. */
+#define COUNT_DELETED(db, schema, rows) \
+  if (schema == 0 && db->nVdbeExec == 1) db->aDb[0].pBt->pBt->nDeleted += (rows)
+
 #include "sqlite3.c"
 #include <pthread.h>
 
@@ -126,9 +130,9 @@ HIDDEN int tgs_prepares_key_action(sqlite3 *db) {
   return db->pParse && db->pParse->pTrigCoded && !db->pParse->pTrigCoded->zName;
 }
 
-HIDDEN i64 tgs_freed_bytes(sqlite3 *db) {
+HIDDEN int tgs_has_deleted_and_shrunk(sqlite3 *db) {
   const BtShared *main = db->aDb[0].pBt->pBt;
-  return main->nErased - main->nAdded;
+  return main->nDeleted && main->nErased > main->nAdded;
 }
 
 HIDDEN int tgs_schema_version(sqlite3 *db) { return db->aDb[0].pSchema->schema_cookie; }

@@ -35,7 +35,6 @@ pub struct Hold {
     pub replacement: Option<WriterStamp>,
     /// Whether the transaction's statements only delete. None until one may change something.
     pub only_deletes: Option<bool>,
-    pub has_deleted_a_row: bool,
     /// Whether the mesh has confirmed the snapshot during this call.
     is_confirmed: bool,
     /// The ack of this call's last commit, if nothing has run since.
@@ -67,7 +66,6 @@ impl Hold {
             reviewed_stamp: WriterStamp::of(&[]),
             replacement: None,
             only_deletes: None,
-            has_deleted_a_row: false,
             is_confirmed: false,
             last_ack: None,
             sent_bytes: None,
@@ -181,9 +179,8 @@ impl Hold {
     }
 
     /// Hands the transaction to the volume, and does not wait for its ack.
-    pub fn commit(&mut self, freed_bytes: i64) -> Result<(), Error> {
-        let has_shrunk = std::mem::take(&mut self.has_deleted_a_row) && freed_bytes > 0;
-        let is_deletion = self.only_deletes.take() == Some(true) || has_shrunk;
+    pub fn commit(&mut self, has_deleted_and_shrunk: bool) -> Result<(), Error> {
+        let is_deletion = self.only_deletes.take() == Some(true) || has_deleted_and_shrunk;
         let shared = self.shared.clone();
         let mut known = shared.provenance.known();
         let old = shared.stamp(&mut known)?;
