@@ -14,6 +14,6 @@ Found by: a tester of the clients. Release 0.5 has it.
 
 **Test.** `test_sqlalchemy_turns_foreign_keys_off_for_a_rebuild`, in `bindings/tests/sqlite/test_frameworks.py`.
 
-**Cost.** If the `OFF` is in an earlier transaction, an `ON` after a write is ignored, as on a plain file. In 0.5 the `OFF` was ignored too.
+**Cost.** If the `OFF` was in an earlier transaction, an `ON` after a write was ignored, as on a plain file. [One rule](../foreign-keys-in-sqlalchemy.md) has since replaced this fix.
 
 **What its tester tried.** Nineteen spellings of the pragma agree with `sqlite3`, but for `0x1` and `300`, which turn the keys off. A migration's closing `ON`, which `sqlite3` ignores, now makes the next rebuild delete rows (X440). The two spellings are now read as SQLite reads them.

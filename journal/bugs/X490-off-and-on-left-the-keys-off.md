@@ -6,6 +6,6 @@ Found by: the second tester of SQL's fixes. The fix of X440 caused it.
 
 **How it showed.** The pooled connection acked orphans, where 0.5 kept its keys.
 
-**Cause and fix.** The `ON` was ignored after a write, as by `sqlite3`. It now undoes its own transaction's `OFF`. With `autocommit=False` both are ignored.
+**Cause and fix.** The `ON` was ignored after a write, as by `sqlite3`. It now undoes its own transaction's `OFF`. [One rule](../foreign-keys-in-sqlalchemy.md) has since replaced this fix.
 
 **Test.** `test_sqlalchemy_turns_foreign_keys_off_for_a_rebuild`, in `bindings/tests/sqlite/test_frameworks.py`.

@@ -8,7 +8,7 @@ Found by: the tester of the mends to SQL.
 
 **Cause.** After a write, only `ON` was applied.
 
-**Fix.** In a framework's transaction, `OFF` always holds.
+**Fix.** In a framework's transaction, `OFF` always holds. [One rule](../foreign-keys-in-sqlalchemy.md) has since replaced this fix.
 
 **Test.** `test_sqlalchemy_turns_foreign_keys_off_for_a_rebuild`.
 

@@ -1,6 +1,6 @@
 # A failed migration leaves a pooled connection's foreign keys off
 
-Status: open
+Status: fixed
 
 Found by: the tester of the last three fixes.
 
@@ -9,6 +9,10 @@ it, and 0.5 does not have it.
 
 **Cause.** The end of a transaction does not restore the keys.
 
-**Fix.** None yet. To try: undo a late `OFF` at a rollback, and remember it until the next `ON`.
+**Fix.** [One rule](../foreign-keys-in-sqlalchemy.md) replaces the fixes of X400, X440, X490 and X530. The keys come back when the transaction
+ends, unless it commits and `sqlite3` would have them off. Where the program may count on their being off, a cascade is refused.
+The rule also covers `autocommit=False`, under which an `OFF` was ignored.
 
-**Test.** None in the project. The finder's script shows it.
+**Test.** `test_a_migration_leaves_no_pooled_connection_without_its_keys` and the rest of `bindings/tests/sqlite/test_foreign_keys.py`.
+
+**Cost.** If a transaction that began with `OFF` is rolled back, its connection refuses cascades until the pragma is sent again.

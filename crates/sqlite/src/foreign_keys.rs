@@ -41,7 +41,7 @@ impl KeySuspension {
             }
             return;
         };
-        transaction.is_begun_in_sqlite3 |= text::starts_with_a_write(sql);
+        transaction.is_begun_in_sqlite3 |= !has_savepoints && text::starts_with_a_write(sql);
         let sqlite3_obeys = !transaction.is_begun_in_sqlite3 && !has_savepoints;
         let Some(is_on) = text::foreign_keys_setting(sql) else { return };
         if self.is_asked_for || db.has_foreign_keys() || is_on && sqlite3_obeys {
