@@ -13,10 +13,10 @@ WRITE, COMMIT, ROLLBACK = "UPDATE keys SET user = 1", "commit", "rollback"
 PLAYER = (
     "from sqlalchemy.exc import ProgrammingError",
     "plain = create_engine('sqlite://')",
-    "for it in engine, plain: it.raw_connection().executescript('''",
+    "for it in engine, plain: it.raw_connection().executescript('''BEGIN;",
     "    CREATE TABLE users (id PRIMARY KEY); INSERT INTO users VALUES (1);",
     "    CREATE TABLE keys (user REFERENCES users ON DELETE CASCADE);",
-    "    INSERT INTO keys VALUES (1)''')",
+    "    INSERT INTO keys VALUES (1); COMMIT''')",
     "def outcome(db, sql):",
     "    with db.begin_nested() as trial:",
     "        try: db.exec_driver_sql(sql)",

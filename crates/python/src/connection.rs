@@ -114,6 +114,10 @@ impl PyConnection {
         self.begin_by(py, |db| db.begin_for_framework(is_lazy))
     }
 
+    fn _hold_changes(&self, holds: bool) {
+        self.settings().holds_changes = holds;
+    }
+
     /// Commits the open transaction, if there is one, and returns once that is acked.
     fn commit(&self, py: Python<'_>) -> PyResult<()> {
         self.end(py, commit)

@@ -90,6 +90,15 @@ pub(crate) fn starts_with_a_write(sql: &str) -> bool {
     Tokens(sql).next().and_then(StatementKind::of_verb) == Some(StatementKind::Write)
 }
 
+/// Whether `script` could save a change before it begins or ends a transaction, other than by a pragma.
+pub(crate) fn needs_a_transaction(script: &str) -> bool {
+    use StatementKind::{Begin, Commit, Explain, Query, Rollback};
+    let is_pragma = |sql: &&str| Tokens(sql).next().is_some_and(|first| is(first, "PRAGMA"));
+    let mut kinds = statements(script).filter(|sql| !is_pragma(sql)).map(StatementKind::of);
+    let first = kinds.find(|kind| !matches!(kind, Query | Explain));
+    !matches!(first, None | Some(Begin | Commit | Rollback))
+}
+
 /// What the statement sets `PRAGMA foreign_keys` to, if anything.
 pub(crate) fn foreign_keys_setting(sql: &str) -> Option<bool> {
     let mut tokens = Tokens(sql).filter(|token| *token != ";");

@@ -27,8 +27,10 @@ _closures: WeakKeyDictionary[Connection, sql.Connection] = WeakKeyDictionary()
 """The `tx` of each connection that `transact` has made. Nobody else gets such a connection."""
 _autocommits: WeakKeyDictionary[sql.Connection, bool] = WeakKeyDictionary()
 """For each one with `autocommit=False`, whether SQLAlchemy has since put it under AUTOCOMMIT."""
+_handed_out: WeakSet[sql.Connection] = WeakSet()
+"""Those of them whose `connect` listeners have run. What a listener does needs no commit."""
 _sharers: WeakKeyDictionary[sql.Connection, WeakSet[SessionTransaction]] = WeakKeyDictionary()
-"""For each one, the sessions' transactions that take part in its own."""
+"""For each connection, the sessions' transactions that take part in its own."""
 _saved: WeakSet[SessionTransaction] = WeakSet()
 """Those of which a connection has committed, or commits each statement."""
 
@@ -76,6 +78,8 @@ class Dialect(SQLiteDialect_pysqlite):
         _unpooled(db).isolation_level = None if level == "AUTOCOMMIT" else ""
         if _unpooled(db) in _autocommits:
             _autocommits[_unpooled(db)] = level == "AUTOCOMMIT"
+        if _unpooled(db) in _handed_out:
+            db._hold_changes(level != "AUTOCOMMIT")
 
     def detect_autocommit_setting(self, db: Any) -> bool:
         return _autocommits.get(_unpooled(db), db.isolation_level is None)
@@ -119,6 +123,13 @@ class Dialect(SQLiteDialect_pysqlite):
     def do_commit_twophase(self, connection: Connection, *_: Any, **__: Any) -> None:
         if _closures[connection]._is_running:
             raise InvalidRequestError("a closure is one transaction, which its body cannot commit")
+
+
+@event.listens_for(Pool, "checkout")
+def _hand_out(db: Any, *_: Any) -> None:
+    if isinstance(db, sql.Connection) and db in _autocommits:
+        _handed_out.add(db)
+        db._hold_changes(not _autocommits[db])
 
 
 @event.listens_for(Session, "after_begin")

@@ -155,6 +155,13 @@ impl Connection {
         self.call(Plan::One(&StatementKind::Begin), |session| session.begin_for_framework(is_lazy))
     }
 
+    /// Begins such a transaction if `script` would otherwise commit a change by itself.
+    #[doc(hidden)]
+    pub fn begin_for_framework_before(&self, script: &str) -> Result<()> {
+        let is_needed = !self.in_transaction() && crate::text::needs_a_transaction(script);
+        if is_needed { self.begin_for_framework(true) } else { Ok(()) }
+    }
+
     /// Runs `BEGIN` unless a transaction is open, for a driver that always has one. A commit that
     /// follows a failed one with only this between still gives the same error.
     pub fn keep_transaction_open(&self) -> Result<()> {
