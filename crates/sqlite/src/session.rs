@@ -307,6 +307,8 @@ impl SqlSession {
         match (self.is_open(), self.db.is_in_transaction()) {
             (true, true) => Ok(()),
             (false, false) => {
+                // No snapshot may be left for the next statement.
+                self.db.roll_back();
                 self.keys.end(&self.db, true);
                 self.transaction = TransactionState::default();
                 Ok(())

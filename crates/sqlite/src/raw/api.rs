@@ -33,6 +33,7 @@ unsafe extern "C" {
     pub fn tgs_schema_version(db: *mut Db) -> c_int;
     pub fn tgs_may_have_renamed(db: *mut Db) -> c_int;
     pub fn tgs_avoid_index(db: *mut Db, name: Text, version: *mut c_int) -> c_int;
+    pub fn tgs_avoid_computed(db: *mut Db) -> c_int;
     pub fn tgs_avoid_no_index(db: *mut Db);
     pub fn tgs_real_to_text(real: f64, digits: c_int, into: *mut u8, room: c_int) -> Text;
     pub fn tgs_float_digits(db: *mut Db) -> c_int;
@@ -43,6 +44,7 @@ unsafe extern "C" {
 
     pub fn tgs_libversion() -> Text;
     pub fn tgs_test_control(op: c_int, ...) -> c_int;
+    pub fn tgs_txn_state(db: *mut Db, schema: Text) -> c_int;
     pub fn tgs_complete(sql: Text) -> c_int;
     pub fn tgs_errstr(code: c_int) -> Text;
     pub fn tgs_free(memory: Data);

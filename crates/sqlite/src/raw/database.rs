@@ -9,7 +9,7 @@ use crate::patience::Patience;
 use crate::storage::Hold;
 use crate::{ChangeCounts, Error, Result, SqlErrorKind, policy};
 use std::ffi::c_int;
-use std::ptr::null_mut;
+use std::ptr::{null, null_mut};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -92,8 +92,10 @@ impl Database {
         unsafe { api::tgs_get_autocommit(self.raw()) == 0 }
     }
 
+    /// It also ends the snapshot that SQLite keeps if a virtual table's blob was open as a
+    /// transaction ended.
     pub fn roll_back(&self) {
-        if self.is_in_transaction() {
+        if self.is_in_transaction() || unsafe { api::tgs_txn_state(self.raw(), null()) } != 0 {
             unsafe { api::tgs_roll_back(self.raw()) }
         }
     }

@@ -6,6 +6,7 @@ use std::ffi::c_int;
 use std::ptr::null_mut;
 
 const TESTCTRL_IMPOSTER: c_int = 25;
+const LIMIT_LENGTH: c_int = 0;
 
 // SAFETY, for each call: the connection is open, and none of its statements runs.
 impl Database {
@@ -41,6 +42,17 @@ impl Database {
         outcome
     }
 
+    /// Runs `body` without the program's limits, but for that on a value's length, which bounds memory.
+    pub fn without_limits<T>(&self, body: impl FnOnce() -> T) -> T {
+        let lifted = (LIMIT_LENGTH + 1..).map(|id| (id, self.limit(id, c_int::MAX)));
+        let earlier = Vec::from_iter(lifted.take_while(|(_, limit)| *limit >= 0));
+        let outcome = body();
+        for (id, limit) in earlier {
+            self.limit(id, limit);
+        }
+        outcome
+    }
+
     /// Sets `PRAGMA defer_foreign_keys`, and gives its earlier value.
     pub fn defer_foreign_keys(&self, is_on: bool) -> bool {
         unsafe { api::tgs_defer_keys(self.raw(), is_on.into()) != 0 }
@@ -71,6 +83,10 @@ impl Database {
     pub fn avoid_index(&self, name: &str) -> Result<()> {
         let version = self.context().reviewed_schema.as_ptr();
         self.check(unsafe { api::tgs_avoid_index(self.raw(), c_string(name)?.as_ptr(), version) })
+    }
+
+    pub fn avoid_every_computed_index(&self) -> Result<()> {
+        self.check(unsafe { api::tgs_avoid_computed(self.raw()) })
     }
 
     pub fn avoid_no_index(&self) {

@@ -146,7 +146,11 @@ HIDDEN int tgs_may_have_renamed(sqlite3 *db) {
   return version && *version != tgs_schema_version(db);
 }
 
+#define EVERY_COMPUTED "sqlite_every_computed"
+
 static int is_avoided(sqlite3 *db, const Index *index) {
+  int is_computed = index->bHasExpr || index->bHasVCol || index->pPartIdxWhere;
+  if (is_computed && sqlite3_get_clientdata(db, EVERY_COMPUTED)) return 1;
   int is_of_a_constraint = index->idxType == SQLITE_IDXTYPE_UNIQUE && index->bHasVCol;
   return (index->zName && sqlite3_get_clientdata(db, index->zName)) ||
          (is_of_a_constraint && tgs_may_have_renamed(db));
@@ -159,6 +163,8 @@ HIDDEN int tgs_avoid_index(sqlite3 *db, const char *name, int *version) {
   if (result || strncmp(name, OF_A_CONSTRAINT, strlen(OF_A_CONSTRAINT))) return result;
   return sqlite3_set_clientdata(db, OF_A_CONSTRAINT, version, NULL);
 }
+
+HIDDEN int tgs_avoid_computed(sqlite3 *db) { return tgs_avoid_index(db, EVERY_COMPUTED, NULL); }
 
 HIDDEN void tgs_avoid_no_index(sqlite3 *db) {
   if (db->pDbData) sqlite3ExpirePreparedStatements(db, 0);
@@ -195,5 +201,6 @@ EXPORT(open_v2) EXPORT(prepare_v3) EXPORT(progress_handler) EXPORT(reset) EXPORT
 EXPORT(result_double) EXPORT(result_error) EXPORT(result_int64) EXPORT(result_null)
 EXPORT(result_text64) EXPORT(serialize) EXPORT(set_authorizer) EXPORT(set_last_insert_rowid)
 EXPORT(step) EXPORT(stmt_readonly) EXPORT(stmt_status) EXPORT(test_control) EXPORT(total_changes64)
+EXPORT(txn_state)
 EXPORT(user_data) EXPORT(value_blob) EXPORT(value_bytes) EXPORT(value_double) EXPORT(value_int64)
 EXPORT(value_text) EXPORT(value_type) EXPORT(vfs_register) EXPORT(vfs_unregister)

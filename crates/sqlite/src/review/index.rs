@@ -4,7 +4,8 @@ use crate::raw::{Database, RawStatement};
 use crate::text::{Tokens, is, unquoted};
 use crate::{Result, ValueRef, Values};
 
-const ALL: &str = "SELECT list.name, own.tbl_name, own.rootpage, ifnull(own.sql, ''), tables.sql,
+// These call no function, since the program may have replaced or removed any.
+const ALL: &str = "SELECT list.name, own.tbl_name, own.rootpage, own.sql, tables.sql,
         list.[unique]
     FROM main.sqlite_schema AS tables, pragma_index_list(tables.name, 'main') AS list
     JOIN main.sqlite_schema AS own ON own.type = 'index' AND own.name = list.name
@@ -13,16 +14,17 @@ const ALL: &str = "SELECT list.name, own.tbl_name, own.rootpage, ifnull(own.sql,
             SELECT cid FROM pragma_table_xinfo(tables.name, 'main') WHERE hidden = 2)))";
 
 /// A column may have taken some of the rowid's names, or be the rowid.
-const COLUMNS: &str = "SELECT part.cid, part.desc, part.coll, ifnull(part.name, ifnull((
+const COLUMNS: &str = "SELECT part.cid, part.desc, part.coll,
+    CASE WHEN part.name NOTNULL THEN part.name ELSE (
         SELECT column1 FROM (VALUES ('rowid'), ('_rowid_'), ('oid'))
-        WHERE column1 NOT IN (SELECT lower(name) FROM pragma_table_xinfo(?2, 'main'))), '')),
+        WHERE column1 COLLATE NOCASE NOT IN (SELECT name FROM pragma_table_xinfo(?2, 'main'))) END,
     part.cid = -1 OR part.cid IN (SELECT cid FROM pragma_table_xinfo(?2, 'main') WHERE pk),
     part.key
     FROM pragma_index_xinfo(?1, 'main') AS part ORDER BY part.seqno";
 
 /// The program's functions that have the name of a built-in one.
-const STAND_INS: &str =
-    "SELECT name FROM pragma_function_list GROUP BY name HAVING min(builtin) < max(builtin)";
+const STAND_INS: &str = "SELECT name FROM pragma_function_list WHERE builtin
+    INTERSECT SELECT name FROM pragma_function_list WHERE NOT builtin";
 
 pub struct ComputedIndex {
     pub name: String,

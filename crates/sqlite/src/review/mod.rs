@@ -33,10 +33,14 @@ pub fn review(db: &Database) -> Result<bool> {
     }
     // The end of each of the check's own transactions would switch that off.
     let (counts, defers) = (db.counts(), db.defer_foreign_keys(false));
-    let outcome = check_all(db, &provenance);
+    let outcome = db.without_limits(|| check_all(db, &provenance));
+    db.roll_back();
     db.set_counts(counts);
     db.defer_foreign_keys(defers);
-    Ok(unless_impossible(db, outcome)?.unwrap_or(true))
+    match unless_impossible(db, outcome)? {
+        Some(has_others) => Ok(has_others),
+        None => db.avoid_every_computed_index().map(|()| true),
+    }
 }
 
 fn check_all(db: &Database, provenance: &Provenance) -> Result<bool> {

@@ -6,7 +6,7 @@ use crate::text::Tokens;
 use crate::{Result, ValueRef, code};
 
 const ALL: &str = "SELECT name, sql, name || '_segdir' IN names FROM main.sqlite_schema
-    WHERE type = 'table' AND rootpage = 0 AND sql LIKE '%fts%'
+    WHERE type = 'table' AND rootpage = 0
         AND (name || '_idx' IN names OR name || '_segdir' IN names)";
 
 pub struct WordIndex {
@@ -25,7 +25,8 @@ impl WordIndex {
             may_be_external: has_content_option(&text(&all, row, 1)),
             is_before_fts5: integer(&all, row, 2) != 0,
         };
-        Ok((0..all.len()).map(read).collect())
+        let is_fts = |row: &usize| text(&all, *row, 1).to_ascii_lowercase().contains("fts");
+        Ok((0..all.len()).filter(is_fts).map(read).collect())
     }
 
     pub fn depends_on_digits(&self, db: &Database) -> Result<bool> {

@@ -128,6 +128,7 @@ fn rows_that_were_rolled_back_to_a_savepoint_are_not_left_on_free_pages() {
 fn reals_that_a_sqlite_with_other_digits_put_into_an_fts_table_can_be_deleted() {
     let tables = [
         "fts4 (a)",
+        "FTS5 (a)",
         "fts5 (a, content, prefix = 2)",
         "fts4 (a, content='u')",
         "fts5 (a, content='u')",
@@ -147,6 +148,7 @@ fn reals_that_a_sqlite_with_other_digits_put_into_an_fts_table_can_be_deleted() 
         });
         launch.db.restore(&edited).unwrap();
         let db = launch.take_over();
+        db.execute_batch("PRAGMA case_sensitive_like = ON").unwrap();
         assert_eq!(one::<i64>(&db, "SELECT count(*) FROM f WHERE f MATCH '3'"), 1, "{table}");
         db.execute_batch("DELETE FROM f WHERE rowid = 1").unwrap();
         assert_eq!(one::<i64>(&db, "SELECT count(*) FROM f WHERE f MATCH '3*'"), 0, "{table}");

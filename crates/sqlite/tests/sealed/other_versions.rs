@@ -362,6 +362,33 @@ fn a_reader_waits_for_no_writer_beside_an_index_whose_function_keeps_failing() {
     assert_eq!(one::<i64>(&reader, "SELECT count(*) FROM t"), 3);
 }
 
+#[test]
+fn no_limit_or_removed_function_keeps_an_index_from_being_mended() {
+    const EXPR_DEPTH: i32 = 3;
+    let remove = |db: &Connection| {
+        for (name, arity) in [("max", 1), ("min", 1), ("lower", 1), ("ifnull", 2), ("like", 2)] {
+            db.define_function(name, arity, false, None).unwrap();
+        }
+    };
+    for restrict in [|db: &Connection| _ = db.limit(EXPR_DEPTH, 10), remove] {
+        let launch = Launch::new();
+        launch.db.restore(&with_wrong_index("", 3, 20, 3_040_001)).unwrap();
+        let db = launch.connect();
+        restrict(&db);
+        assert_eq!(db.execute("INSERT OR IGNORE INTO t SELECT v FROM t", []).unwrap(), 0);
+        assert_eq!(one::<i64>(&db, FOUND), 3);
+    }
+}
+
+#[test]
+fn queries_do_without_computed_indexes_that_cannot_be_listed() {
+    let launch = Launch::new();
+    let in_the_way = "CREATE TABLE pragma_index_list (v)";
+    launch.db.restore(&with_wrong_index(in_the_way, 3, 20, 3_040_001)).unwrap();
+    let find = "SELECT count(*) FROM t WHERE upper(v) = printf('%07d%.*c', 1, 20, 'X')";
+    assert_eq!(one::<i64>(&launch.db, find), 1);
+}
+
 /// Fails once this many bytes have been appended.
 struct SmallDisk(MemoryDisk, Arc<AtomicI64>);
 
