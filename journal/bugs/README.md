@@ -30,108 +30,69 @@ Those that are not wholly fixed come first.
 | [A17](A17-an-abandoned-founding-is-finished.md), A18 | A quorum of holders who have lost their records can put an abandoned founding to use beside the true cell. | tried without success (proof in the journal) | `known_issue_holders_who_have_lost_their_records_can_put_a_second_founding_to_use` |
 | [A29](A29-limiter-spent-attempts.md) | Each outage can cost a limiter's account an attempt. | no bug: P168 allows it, and a refund would give a host a guess | Those in crates/programs/src/limiter/tests.rs |
 | [A40](A40-a-leaked-key-uses-up-every-revocation.md), the rest | No volume moves between two cells that a leaked key has filled. | open; reasoned on paper, nothing built (six new keys get round it) | `known_issue_a_filled_cell_can_take_on_the_revocations_of_another` |
-| [D05](D05-replays-were-charged-to-their-victim.md) | Replays of a machine's old launches held up its boots. | fixed (for programs of 0.6, with clocks within 30 s) | `a_recording_of_many_launches_does_not_hold_up_their_machines_boots` |
 | [D08](D08-local-user-hangs-the-platform.md), the rest | A user shuts out its own launches. | open; nothing built | `known_issue_a_user_shuts_out_none_of_its_own_launches` |
 | [F22](F22-resend-made-a-false-fence.md), the rest | Exit 3, not 4, after a move and `set-program`. | open; nothing built (the same record in both cases) | `known_issue_an_owner_that_sleeps_through_a_move_and_a_new_program_is_fenced` |
 | [F62](F62-a-withdrawn-revocation-blocks-a-recovery.md) | Holders who wrongly agree to `--revocation-withdrawn` let a thief's log in. | tried without success (proof in the journal) | `known_issue_signers_who_wrongly_call_a_revocation_withdrawn_let_a_forged_log_in` |
 | [H16](H16-a-confined-thread-cannot-pin-itself.md), V81 | Older, lesser faults. | not reached | See the known issues. |
 | [H17](H17-a-move-into-a-closed-cell.md) | If the new cell closes as a move begins, neither cell serves the volume until its recovery. | no fix without a fork (proof in the journal) | `known_issue_a_volume_is_served_though_its_new_cell_closes_as_the_move_begins` |
-| [J20](J20-a-copy-that-stalled-after-the-fence.md) | A copy that stalled after the fence left no owner. | fixed for a stall; tried without success for a copy as quick as a synchronous replica that stops for good at the fence | `a_claimant_that_has_fenced_waits_for_a_copy_that_stalls`, `known_issue_a_copy_that_stops_for_good_at_the_fence` |
 | [J43](J43-verify-does-not-judge-a-bare-volume.md) | `volume verify` gives no verdict on a bare volume. | partly fixed: the new `run --verify` gives one | `a_program_that_keeps_its_own_files_judges_its_disk_and_claims_nothing`, `known_issue_verify_does_not_judge` |
 | [J64](J64-a-halt-beside-an-old-log-never-ended.md) | A majority stays closed while its old disks are read-only. | tried without success (on paper) | known_issue_a_majority_goes_on_with_new_disks_though_the_old_ones_stay_read_only |
 | [J65](J65-a-platform-restart-killed-a-launch.md), the rest | A launch killed at its handover exits 1, not 3. | open; nothing built (the one idea is wrong for 0.4's programs) | `known_issue_so_does_one_that_is_killed_at_its_handover` |
 | [J84](J84-spares-closed-a-cell-with-slow-disks.md) | A cell of three closes if a voter and the incoming spare are both killed during a change. | tried without success (survivors cannot tell it from a cut) | known_issue_a_voter_and_a_spare_that_stop_during_a_change_of_voters_close_the_cell, lab/sim/src/tests/bad_disks.rs |
 | [K03](K03-verdicts-counted-only-the-configs-seats.md), K31 | `status` says CLOSED, and a halt exits 0, while seats that neither the config nor any node in reach knows of still serve. | tried without success (proof in the journal) | `known_issue_seats_that_no_node_in_reach_has_heard_of_are_overlooked` |
 | [K101](K101-a-recovery-from-old-logs.md) | A recovery from disks that are all equally old, or forged, loses acked writes, and forks the cell if old nodes still run. | tried without success (proof in the journal) | `known_issue_a_recovery_from_equally_old_disks_loses_acked_writes` |
-| [K102](K102-a-log-below-level-5-can-lose-an-acked-frame.md) | Below level 5, a power cut and one spoilt block can lose an acked frame in silence. | fixed for new cells; no fix is possible for a cell of 0.4 until its upgrade ends | `a_new_cell_has_them_from_its_first_checkpoint` |
 | [K104](K104-a-revocation-missed-a-cell-that-old-tools-moved-to.md), the rest | A revocation can still be missed if earlier tools also gave the unfinished install, if a cell is recovered from old logs in an unmerged directory, or if the only known tagged cell is compromised. | open; reasoned on paper, nothing built | `limits_that_remain` |
 | [K105](K105-a-given-up-cell-gave-a-name-a-second-volume.md), the rest | With 0.4's tools, a compromised cell can give a name a second volume, or capture one after a retirement. | open; no code of this release takes part | `limits_that_remain` |
-| [K108](K108-damage-in-the-middle-went-unseen.md), X102 | An owner acked on after damage to a log that it was writing, if it had no fanotify. | fixed with and without fanotify (X442 is what is left) | `damage_that_comes_during_the_owners_own_write_stops_the_next`, `nothing_is_acked_after_another_process_has_damaged_a_long_log_that_is_still_open` |
 | [K117](K117-a-boot-times-out-on-very-slow-disks.md) | A boot times out on very slow disks. | partly fixed, as before; a second attempt weakened P178 and was undone | `known_issue_a_boot_after_the_leaders_death_succeeds_on_very_slow_disks` |
 | [K119](K119-late-founders-runs-that-never-opened.md) | Two runs with late founders never opened their cell. | explained by a repeat; no fault of the product | `a_parked_founder_resumes_beside_one_that_has_yet_to_get_the_secret` |
 | [K120](K120-the-benchmark-failed-in-a-handshake.md) | The benchmark failed in a handshake beside a recovery; two boots ended `unavailable`; one try hung. | handshake fixed; the boots and the hang did not recur, cause unknown | `the_first_boots_of_bare_sessions_wait_for_a_recovery_to_end` |
 | [K121](K121-only-two-of-the-benchmarks-reports-were-kept.md) | Only two of a failed run's reports were kept. | explained by a repeat: all are T72 | `a_later_head_may_show_a_claim_whose_answer_a_recovery_cut_off` |
-| [K125](K125-two-failures-went-away-untraced.md) | Seed 4009915 and a wait of 211 ms had gone away untraced. | fixed earlier; both replayed and traced | `a_copy_is_still_hedged_once_its_first_link_has_given_the_request_up` |
 | [K126](K126-three-seeds-were-put-down-to-the-simulator.md) | Three seeds were put down to the simulator. | replayed; they were its own faults | None new |
-| [K132](K132-bench-passed-when-a-node-crashed.md) | The history checker took any failed boot for a rival, and `bench` overlooked crashes of clones and relays. | fixed (the checker still knows only keys and values) | `a_boot_that_failed_before_an_owner_began_or_for_its_disk_is_no_rival_of_it`, `a_clone_a_gateway_or_an_agent_that_crashes_by_itself_fails_the_run` |
 | [K134](K134-the-largest-model-was-not-finished.md) | The largest model was stopped unfinished. | all large models ended clean at 0984f010; the planted ack of *Near majority* was not repeated | `swap_in_freeze` |
-| [L26](L26-an-offline-directory-never-learns-of-its-move.md), the rest | An untagged offline directory never learns of a move. | fixed for a first move; later ones cannot be ordered | `known_issue_an_untagged_offline_directory_learns_of_a_second_move` |
-| [L71](L71-an-idle-program-is-stranded-by-a-drained-cell.md) | An idle program was stranded by a drained cell. | fixed for drains and retirements; open if the old cell dies after a move by name, or the program is cut off | `an_idle_program_follows_its_volume_out_of_a_drained_cell`, `known_issue_an_idle_program_follows_its_volume_though_the_old_cell_has_stopped` |
 | [N03](N03-new-signed-a-name-in-use.md), one cell | In a mesh of one cell, two directories can both sign an unbooted name as new. | open; no fix while a lone cell's manifests are signed offline | `known_issue_a_lone_cell_knows_of_a_name_that_another_directory_has_signed` |
-| [N03](N03-new-signed-a-name-in-use.md), the retry | A cut-off `--new` could be retried only in its own directory. | fixed (if the cell falls silent at the very last step: exit 0 with a warning, and N03 stays open for that name) | `a_directory_that_was_cut_off_has_lost` |
-| [N06](N06-one-name-in-two-unicode-forms.md), the rest | An ASCII name passed beside another directory's twin. | fixed for Greek and Cyrillic; open for mixtures and other scripts | `known_issue_so_is_one_whose_twin_has_words_of_several_scripts` |
 | [N21](N21-a-confined-program-lost-name-lookups.md), D08 | Name lookups without the right to mount; a user shuts out its own launches. | open; each known fix would open a hole, nothing built | `known_issue_name_lookups_outlast` |
-| [R83](R83-a-revoked-writer-stopped-with-no-refusal.md) | The test of a revocation could miss one ack after the receipt. | fixed, in the test | `a_host_is_revoked_under_load_and_stays_so_in_a_new_cell_and_after_a_move` |
 | [S40](S40-a-drain-signed-for-any-id-that-its-cell-listed.md), the rest | A drain can move a forged record while the true cell is down. | partly fixed: open only if the new cell never had the volume (P141 forbids more) | `a_drain_replaces_no_redirect_that_leads_to_a_silent_cell`, `no_volume_is_moved_by_name_onto_another_record_of_it`, `known_issue_a_drain_doubts_the_register_though_the_cell_that_knows_better_is_down` |
-| [T70](T70-reconcile-took-a-view-for-a-receipt.md) | `status` and `order submit` called a revocation enforced before it held. | fixed (`status`: from level 6) | `a_view_alone_does_not_show_that_a_revocation_holds` |
 | [T71](T71-a-resume-waits-for-a-dozen-syncs.md) | A resume needs twelve syncs in a row. | tried without success (overlap would leave eight; undone) | known_issue_a_resumed_log_starts_with_a_few_syncs |
-| [U02](U02-the-attack-with-cloned-nodes-races-for-no-baton.md) | `park-clones` seldom raced two launches for one baton. | fixed (it caught a patched keeper 3 of 3 times) | `a_careful_program_holds_against_every_attack` |
 | [V42](V42-resumed-members-split-the-vote.md) | After an unpaced stop, calls can wait over 300 ms. | tried without success (quicker elections failed the search for harmful delays, and were undone) | `known_issue_slow_reads_of_the_logs` |
-| [V82](V82-a-nodes-memory-does-not-level-off.md) | A node's memory did not level off under steady boots. | fixed (heap holes, no leak; capped stores still fill slowly, and no run reached all caps) | `entries_of_every_size_are_kept_whole_in_a_few_blocks_that_go_with_them` |
 | [W22](W22-a-hung-owner-kept-half-the-connections.md), the rest | An owner that hangs through two takeovers gets connections again. | tried without success (fillers, undone) | `known_issue_a_listener_that_hangs_through_two_takeovers` |
-| [W29](W29-three-long-tests-of-the-simulator-failed.md) | A hostile leader could stop a well voter from serving, and one stalled disk could keep a seat empty for seconds. | fixed (three causes; limits unchanged) | `a_voter_whose_term_has_run_ahead_still_gets_committed_entries_from_its_peers`, `a_stalled_disk_that_its_node_does_not_report_keeps_no_seat_empty` |
 | [W44](W44-an-agent-loaded-a-half-copied-config.md), the rest | A copy that is killed at a cell's end drops the next cell. | no fix exists beside P117 (same system calls as an edit) | `known_issue_a_copy_that_is_killed_at_a_cells_end_drops_no_cell` |
 | [X50](X50-a-permit-outlives-a-resume.md) | A permit stays open after its node has resumed. | not a bug, by my reading (ending it could take two voters down; see its journal file) | `a_resumed_member_keeps_its_permit_and_shows_the_version_that_it_runs` |
 | [X65](X65-a-rollback-discards-an-objects-change.md) | A repeated SQLAlchemy closure drops a change that was made outside it. | no bug: SQLAlchemy's own backend does the same | `test_sqlalchemy` |
-| [X73](X73-a-keeper-of-0.5-still-loses-its-baton.md) | A stalled keeper of 0.5 still loses its baton if its node is stopped. | fixed once the keepers are restarted (no node can mend it) | as W20 |
 | [X113](X113-an-older-sqlite-added-other-digits-to-an-image.md) | Reals that an older SQLite stores as text keys in a backup are not found after restore. | FTS part fixed; key part tried without success (its file shows that no fix exists), so its script still exits 1 | known_issue_a_text_key_that_an_older_sqlite_made..., and reals_that_a_sqlite_with_other_digits_put_into_an_fts_table_can_be_deleted, crates/sqlite/tests/sealed/backups.rs |
-| [X136](X136-a-hung-owner-on-a-narrower-address.md) | A hung owner kept every connection from a successor on a wider address. | fixed for HTTPS and `listen_all`; tried without success for a program with one socket | `a_hung_owner_gets_no_connection_from_a_standby_on_a_wider_address`, `known_issue_a_newer_listener_on_a_wider_address` |
-| [X173](X173-a-recopied-directory-loads-half-a-config.md) | A relay loads half a config from a new directory. | fixed if the relay owns the file or is root; open (no test: it needs two users) under the shipped units if root owns it | `a_copy_that_stalls_in_a_new_directory_is_at_work` |
-| [X174](X174-a-second-panic-excuses-a-crash.md) | In bench, a panic that killed nothing excuses a real crash. | fixed (209b19ae) | a_node_that_is_told_twice_to_panic_excuses_only_one_crash, lab/bench/src/mesh/usage.rs |
-| [X211](X211-two-releases-leave-a-pipe-failed.md) | A failed transaction with balanced savepoints of one name needs a ROLLBACK. | tried without success (proof in journal/failed-savepoints.md) | known_issue_balanced_releases_of_one_name_end_a_failed_transaction, crates/sqlite/tests/sealed/transactions.rs |
+| [X211](X211-two-releases-leave-a-pipe-failed.md) | A failed transaction that ends in two `RELEASE`s of one name stays failed | tried without success (earlier; journal/failed-savepoints.md shows that no safe rule exists) | `known_issue_balanced_releases_of_one_name_end_a_failed_transaction` |
 | [X220](X220-a-left-read-only-disk-keeps-a-cell-down.md) | A waiting node that left a read-only disk acks nothing until that is unmounted and the node restarted. | tried without success (acking is X152's loss) | known_issue_a_waiting_launch_serves_on_a_copy_though_the_old_disk_stays_read_only, crates/cli/tests/cluster/parking/disks.rs |
-| [X248](X248-a-closures-script-kept-foreign-keys-on.md) | A closure's script cannot turn foreign keys off, and deletes rows. | fixed (asyncio's page_size too) | a_script_that_counts_on_turning_foreign_keys_off_is_refused_in_a_closure, crates/sqlite/tests/sealed/closures.rs |
-| [X249](X249-restore-took-a-cut-image.md) | `restore` takes a cut image, and ignores query_only. | fixed (serializing an empty database still takes the lock, as SQLite's own routine does) | an_image_that_lacks_a_few_bytes_is_refused, crates/sqlite/tests/sealed/backups.rs |
-| [X253](X253-a-lone-cells-revocation-missed-a-merged-cell.md), the rest | A revocation that 0.5 left pending missed a merged cell. | fixed (0.5's pending `--all-cells` floor stays one cell's: nothing on file tells it from a plain one) | `a_revocation_that_release_0_5_left_pending` |
-| [X291](X291-a-second-workstation-forgot-a-withdrawal.md) | A second workstation forgot a withdrawal at a give-up. | fixed (its script now stops, exit 2, at `cell propose`'s refusal) | `a_new_cell_waits_at_a_revocation_that_was_withdrawn_in_a_given_up_one` |
-| [X296](X296-a-merge-undid-a-move.md) | A merge of an older copy undid a move in the register. | fixed (by undoing L26's fix) | `known_issue_an_untagged_offline_directory_learns_of_a_second_move` |
-| [X300](X300-a-filler-got-every-connection.md), X304 | Filler sockets got every connection, and doubled with each launch. | fixed by undoing | none: the code is gone |
-| [X301](X301-a-wide-service-took-an-unrelated-servers-connections.md) | An HTTPS service on a wide address took an unrelated server's connections. | fixed (only an address that this volume has reserved) | `a_service_on_a_wider_address_leaves_an_unrelated_server_its_connections` |
-| [X303](X303-damage-before-the-sync-was-acked.md) | A bare owner acks bytes that another process damaged before their sync. | fixed under limited keys too; tried without success without fanotify, or if that process keeps the file open for longer than the draft (proof: journal/damage-under-an-owner.md) | `no_bytes_are_acked_that_an_intruder_wrote`, `known_issue_an_intruders_bytes` |
 | [X305](X305-an-unlocked-log-with-reserved-room.md) | No successor booted beside an unlocked log with reserved room, or a fenced appender. | partly fixed: open for an appender with no notice (0.5, a closed `Owner`) | `known_issue_an_unlocked_log_whose_owner_has_closed`, `nor_do_they_if_the_log_has_reserved_room_or_its_maker_is_fenced_already` |
 | [X306](X306-a-taken-back-append-with-no-notice.md) | A taken-back append ends a successor that has no notice. | partly fixed (after later launches); the rest reasoned on paper, nothing built | `a_predecessor_may_take_back_an_append_though_other_launches`, `known_issue_a_predecessor_that_has_closed` |
-| [X308](X308-holes-are-hashed.md) | A bare launch hashed holes. | fixed for holes; data is still reread after `cp -al` (a recorded cost) | `no_hole_is_read_by_a_sync_a_boot_or` |
-| [X322](X322-one-network-stall-in-thirty-caused-an-election.md) | One short stall of the network in thirty still caused an election. | fixed (0 of 168 with its script) | `nor_does_one_after_which_the_links_at_first_work_only_one_way` |
 | [X330](X330-a-backup-ended-an-owner-whose-child-writes.md) | A backup beside a child that writes, or `touch -m`, ended a bare owner. | fixed, but for `touch -m` between a write and its sync (same report as X303's damage) | `an_owner_whose_child_writes_goes_on`, `an_owner_goes_on_when_just_the_date`, `known_issue_an_owner_goes_on_when_the_date_of_unsynced_bytes_is_set` |
-| [X331](X331-a-deletion-beside-an-update-was-refused.md) | In a disk's last MiB, a DELETE beside an UPDATE is refused. | fixed (a lone shrinking UPDATE stays refused, so its script exits 1) | so_it_does_beside_an_update_that_adds_nothing, crates/cli/tests/cluster/full_disks.rs |
 | [X333](X333-a-hooks-mark-outlived-it.md) | SQLAlchemy's mark of a running hook outlived it. | partly fixed (X361 is left) | `test_a_session_whose_hook_has_raised_is_not_kept_alive` |
-| [X360](X360-a-purge-and-an-update-filled-the-disk.md) | Updates beside a `DELETE` of no row used up the room for deletions. | fixed by undoing | `nor_does_one_that_only_shortens_a_value` |
-| [X361](X361-a-hook-that-raised-puts-others-in-doubt.md) | After a hook has raised, other sessions' failures are in doubt. | fixed (and so is all of X333) | test_nor_does_it_put_other_sessions_in_doubt, same file |
 | [X391](X391-a-permit-was-granted-beside-a-slow-voter.md) | A permit can be granted beside a voter whose syncs take up to a second. | tried without success (the fix was undone) | known_issue_no_permit_is_granted_beside_a_voter_with_a_slow_disk, crates/cli/tests/cluster/node/slow_disks.rs |
-| [X394](X394-an-emptied-file-failed-an-older-boot.md) | A boot of 0.5 beside an owner of 0.6 now and then ended `io`. | fixed, unless the file takes over a thousandth of the free room (a recorded cost) | `a_file_whose_room_does_not_matter_stays_whole_for_its_readers` |
-| [X442](X442-unreported-damage-to-an-idle-log.md) | With fanotify, a bare owner acked on after damage through a mapping or beneath an overlay. | fixed for an idle log; open if the owner's own append hides it (both APIs) | `nothing_is_acked_after_damage_to_an_idle_log_through_a_mapping_that_stays`, `known_issue_damage_that_is_not_reported_stops_the_very_next_write` |
 | [X455](X455-a-name-of-0.5-passes-for-new.md) | A name that 0.5 created passes for new in another directory, until it boots. | open | `known_issue_a_name_that_was_never_taken_is_not_new` |
 | [X460](X460-a-full-new-disk-lost-the-list.md) | A full new disk and a restart forgot the disk that was left. | partly fixed | `the_list_outlasts_a_failure_to_write_its_file` |
 | [X462](X462-status-blamed-restarts-beside-parked-voters.md) | `status` said that a majority had restarted, beside parked voters. | partly fixed | `known_issue_a_cell_that_has_shrunk_is_not_said_to_have_restarted_beside_parked_voters` |
-| [X471](X471-a-receipt-after-going-on.md) | A receipt that is merged after going on is passed over. | fixed where the cell can go back | a_receipt_that_comes_after_the_cell_has_gone_on_still_stops_the_plan, same file |
 | [X471](X471-a-receipt-after-going-on.md), the rest | A receipt that is merged after the cell has gone on to an unconfirmed successor gets only the merge's warning, if another directory sent that successor or a plan from it has been sent. | tried without success | known_issue_a_late_receipt_stops_the_plan_in_a_directory_that_lacks_the_sent_one, same file |
-| [X472](X472-each-flag-advised-the-other.md) | If a successor's only checkpoint is torn and the old logs are damaged, `--go-on-from` and `--abandon` each advise the other. Move its files off the disk. | fixed for an empty checkpoint; the rest tried without success | known_issue_damage_can_be_accepted_in_place_of_a_successor_whose_files_are_torn, same file |
-| [X473](X473-a-refusal-led-to-a-dead-end.md) | A holder's refusal leads a second directory to a dead end. | fixed (its script still exits 1, as it tries a waiver in place of the error's advice) | and_does_not_go_on_to_too_few_logs, same file |
 | [X481](X481-unsynced-bytes-damaged-through-a-mapping.md) | Damage to unsynced bare bytes through a mapping or `truncate(2)` is acked (a rest of X303; in 0.5). | open; nothing built (same reports as `touch`, or a child) | `known_issue_an_intruders_bytes_are_refused_if_they_came_through_a_mapping` |
 | [X482](X482-a-reader-that-opens-for-writing.md) | A reader that opens for writing, between a child's write and its sync, ends a bare owner (not in 0.5). | open; a cost of X303's and X441's fix | `known_issue_a_child_may_write_beside_a_reader_that_opens_for_writing` |
-| [X483](X483-a-slow-voter-degraded-the-cell-unnamed.md) | X391's fix degraded the cell and named no seat. | fixed by that undoing | the same |
 | [X484](X484-no-seal-if-the-directory-must-grow.md) | No log is sealed on a full disk if the directory must grow. | not reached | none |
-| [X500](X500-a-logs-tail-let-an-evicted-voter-lead.md) | An evicted voter could lead and fork the log. The fix of Y92 caused it. | fixed, by undoing that | None |
-| [X501](X501-a-contested-boot-ran-for-ten-timeouts.md) | A contested boot ran for ten timeouts. The second fix of K117 caused it. | fixed, by undoing that | None |
 | [X511](X511-a-lost-receipt-stops-a-served-successor.md) | A lost order's receipt stops the recovery of a successor that has served. | not reached | None in the project. The finder's script shows it |
 | [X512](X512-replaced-founders-count-as-too-few-logs.md) | A successor whose founders were replaced is said to have too few logs. | not reached | None in the project. The finder's script shows it |
 | [X521](X521-a-hooks-daemon-holds-up-a-rollout.md) | A failed hook's `ssh-agent` holds up the next rollout. | not reached | None in the project. The finder's script shows it |
 | [X522](X522-no-output-frees-the-lock.md) | Under `rollout 2> /dev/null`, Ctrl-C frees the lock beside `su -c`. | not reached | None in the project. The finder's script shows it |
 | [X523](X523-a-deleted-directory-that-is-in-use.md) | A node stays in `old_log` while a process is in the deleted directory. | not reached | None in the project. The finder's script shows it |
-| [X531](X531-a-triggers-deletion-does-not-count.md) | In a disk's last MiB, a row that a trigger deletes does not count. | not reached | None in the project. The finder's script shows it |
-| [X540](X540-a-late-off-outlasts-its-transaction.md) | A failed migration leaves a pooled connection's foreign keys off. | not reached | None in the project. The finder's script shows it |
 | [X541](X541-a-link-to-another-directory.md) | A link from a left path to another directory keeps a node in `old_log`. | not reached | None in the project. The finder's script shows it |
+| [X590](X590-a-raw-off-and-on-leave-the-keys-off.md) | A raw `OFF` and `ON` can leave a pooled connection's foreign keys off. | not reached | None |
+| [X591](X591-a-script-between-off-and-on-cascades.md) | A script between a late `OFF` and its `ON` cascades. | not reached | None |
+| [X592](X592-a-raw-user-version-outlasts-its-rollback.md) | A raw `PRAGMA user_version` outlasts its rollback. | not reached | None |
+| [X593](X593-the-check-of-fts-calls-the-programs-format.md) | The check of a restored FTS table calls the program's `format()`. | not reached | None |
 | [Y60](Y60-give-up-called-a-parked-cell-lost.md), the rest | `--lost` takes a parked cell whose nodes are all stopped. | open; nothing built (a keeper has no port) | `known_issue_a_parked_cell_whose_nodes_are_all_stopped_is_not_lost` |
 | [Y91](Y91-voters-on-uneven-links-kept-turning-requests-away.md) | Voters on uneven links keep turning requests away. | open (its fix was undone with V42's) | None |
 | [Y92](Y92-two-second-launches-held-the-longest-logs.md) | Two second launches hold the longest logs, so the cell never has a leader (seed 31189418). | tried without success (the fix caused X500 and was undone) | `known_issue_a_voter_with_a_short_log_comes_to_lead_if_it_alone_reaches_a_majority` |
-| [Y93](Y93-the-simulator-forgot-a-cell-that-a-volume-passed-through.md) | The simulator forgot a cell that a volume had passed through (seed 31217665). | fixed, in the simulator | `a_cell_that_a_volume_has_passed_through_is_a_home_though_it_never_answered` |
-| [Y121](Y121-small-deletions-used-up-their-own-room.md) | A run of one-row DELETEs leaves no room to drop the table. | fixed (about 20 more launches of one DELETE each still use up the rest; no fixed room can avoid that) | a_launch_that_deletes_row_after_row_leaves_room_to_drop_the_table, crates/cli/tests/cluster/full_disks.rs |
 | [Y122](Y122-a-confirmed-successor-lost-an-order-in-silence.md) | A confirmed successor that lacks a receipted order is activated in silence. It now stops and names the order, but `--accept-damage` goes on without it. | partly fixed | once_a_quorum_has_confirmed_such_a_one_the_operator_must_accept_the_loss, crates/cli/tests/cluster/recovery/unconfirmed.rs |
 | [Y133](Y133-the-budget-omitted-the-room-for-deletions.md) | A write could fail on a disk of three times the data. | partly fixed | `launches_on_a_full_disk_boot_leave_nothing_behind_and_go_on_once_there_is_room` |
 | [A38](A38-a-weak-key-takes-every-order-number.md) | A leaked key took every order number, under a fast clock or from an offline key. | fixed | `a_leader_with_a_fast_clock_lets_no_weaker_key_take_every_number` |
 | [A40](A40-a-leaked-key-uses-up-every-revocation.md) | A new cell could be born with no room for a revocation. | fixed | `a_new_key_can_revoke_machines_in_a_cell_that_inherited_from_two_filled_ones` |
 | [C08](C08-python-aborted-at-exit.md), the rest | A C++ collation that throws aborts the program. | fixed | test_a_program_outlives_an_exception_in_a_callback, bindings/tests/test_c.py |
 | [D01](D01-padded-lists-of-signatures.md), the rest | With 16 seats and full floors, a plan may not fit a message. | fixed | the_fullest_plan_fits_with_the_most_logs_on_each_disk, crates/protocol/tests/protocol/sizes.rs |
+| [D05](D05-replays-were-charged-to-their-victim.md) | Replays of a machine's old launches held up its boots. | fixed (for programs of 0.6, with clocks within 30 s) | `a_recording_of_many_launches_does_not_hold_up_their_machines_boots` |
 | [F15](F15-stalled-cell-muted-a-host.md) | A stalled cell muted a host of over a thousand programs. | fixed | `an_agent_of_very_many_programs_sends_a_stalled_cell_too_little_to_be_muted` |
 | [F83](F83-crash-blames-chance.md) | The attack `crash` called a correct program with a biased coin broken. | fixed | `nor_is_one_whose_rare_outcome_at_first_falls_only_on_crashed_volumes` |
 | [G23](G23-a-move-slept-after-an-outage.md) | A move resumed up to a minute after an outage. | fixed | `a_batch_is_sent_again_within_seconds_of_an_outages_end` |
@@ -140,33 +101,46 @@ Those that are not wholly fixed come first.
 | [H38](H38-a-full-disk-kept-its-retired-files.md) | On a full disk, the removal of a retired file ended a successor. | fixed | `the_removal_of_a_file_that_could_not_be_listed_stops_no_successor` |
 | [H46](H46-a-lagging-copy-fenced-a-bare-owner.md), J32 | A boot on a sound mirror that lags was refused as `stale` at once. | fixed | `a_claimant_waits_for_a_sound_copy_that_lags`, `a_copy_that_always_lags_is_unavailable_and_fences_nobody` |
 | [H96](H96-a-copy-that-takes-each-file-once-fences.md) | A boot on a mirror that had two heads by luck fenced a busy owner, and was refused. | fixed | `a_copy_that_is_updated_in_passes_of_any_pace_boots_or_fences_nobody`, `a_copy_that_takes_each_file_once_boots_or_fences_nobody` |
+| [J20](J20-a-copy-that-stalled-after-the-fence.md) | A copy that stalled after the fence left no owner. | fixed for a stall; tried without success for a copy as quick as a synchronous replica that stops for good at the fence | `a_claimant_that_has_fenced_waits_for_a_copy_that_stalls`, `known_issue_a_copy_that_stops_for_good_at_the_fence` |
 | [J21](J21-a-log-is-copied-again-under-a-boot.md) | A key-value boot ended `io` if a mirror rewrote a log under its sync. | fixed | `a_boot_looks_again_if_its_copy_starts_a_log_afresh_before_the_sync` |
 | [J26](J26-an-old-instances-cut-ended-its-successor.md) | An old bare instance that took back an append ended its successor. | fixed | `a_predecessor_may_take_back_what_the_head_lacks` |
 | [J80](J80-a-change-of-voters-waited-out-an-outage.md) | A change of voters gave votes to dead spares, and then no recovery could be planned. | fixed | `spares_that_have_just_died_get_no_votes`, `most_of_the_new_voters_lose_their_disks_as_the_change_begins` |
+| [K102](K102-a-log-below-level-5-can-lose-an-acked-frame.md) | Below level 5, a power cut and one spoilt block can lose an acked frame in silence. | fixed for new cells; no fix is possible for a cell of 0.4 until its upgrade ends | `a_new_cell_has_them_from_its_first_checkpoint` |
 | [K104](K104-a-revocation-missed-a-cell-that-old-tools-moved-to.md) | A revocation missed a half-installed cell to which 0.4's tools had moved a volume. | fixed | `a_cell_itself_sends_nothing_to_one_whose_install_has_not_finished` |
 | [K105](K105-a-given-up-cell-gave-a-name-a-second-volume.md) | A given-up cell that ran on gave a tagged name a second volume. | fixed | `a_lone_cell_creates_no_name_that_ends_like_a_tag` |
 | [K106](K106-queries-used-an-index-that-was-not-mended.md) | Queries used an old index that could not be made right. | fixed | `no_query_uses_an_index_that_could_not_be_checked`, `nor_a_unique_one_in_which_two_rows_now_have_the_same_key` |
 | [K107](K107-an-image-lacked-fts-words.md) | An image from inside a transaction had a malformed FTS index. | fixed | `an_image_from_inside_a_transaction_has_the_words_that_fts_has_yet_to_write`, `a_check_of_an_fts5_table_sees_another_connections_write` |
+| [K108](K108-damage-in-the-middle-went-unseen.md), X102 | An owner acked on after damage to a log that it was writing, if it had no fanotify. | fixed with and without fanotify (X442 is what is left) | `damage_that_comes_during_the_owners_own_write_stops_the_next`, `nothing_is_acked_after_another_process_has_damaged_a_long_log_that_is_still_open` |
 | [K113](K113-a-lost-voter-during-a-change-of-voters-closes-the-cell.md) | A cell stayed closed if it lost a voter while another seat's vote was passing on. | fixed | a_cell_of_three_outlives_a_lost_voter_while_another_seats_vote_passes_on, lab/sim/src/tests/parking/struck_swaps.rs; crates/cli/tests/cluster/parking/second_launches.rs |
 | [K118](K118-status-lines-were-untrue.md) | The journal's `Status` lines disagreed with the known issues. | fixed | None |
+| [K125](K125-two-failures-went-away-untraced.md) | Seed 4009915 and a wait of 211 ms had gone away untraced. | fixed earlier; both replayed and traced | `a_copy_is_still_hedged_once_its_first_link_has_given_the_request_up` |
 | [K129](K129-a-liar-excused-any-failed-recovery.md) | In the simulator, a lying disk excused any failure of a recovery. | fixed | `a_lost_cell_leaves_the_other_cells_volumes_to_be_checked` |
 | [K130](K130-one-recovery-excused-every-fence.md) | In the simulator, one recovery excused every wrongful fence and unbootable volume. | fixed | `a_recovery_excuses_only_the_fencing_of_its_own_cells_earlier_owners`, `only_its_own_destruction_excuses_a_volume_that_does_not_boot` |
 | [K131](K131-a-dropped-baton-passed-in-most-seeds.md) | In over half of the simulator's seeds, a keeper could drop a voter's baton unseen. | fixed | `a_voters_dropped_baton_is_caught_in_a_run_that_may_lose_its_majority` |
+| [K132](K132-bench-passed-when-a-node-crashed.md) | The history checker took any failed boot for a rival, and `bench` overlooked crashes of clones and relays. | fixed (the checker still knows only keys and values) | `a_boot_that_failed_before_an_owner_began_or_for_its_disk_is_no_rival_of_it`, `a_clone_a_gateway_or_an_agent_that_crashes_by_itself_fails_the_run` |
 | [K139](K139-tests-had-become-weaker.md), K140 | Tests had become weaker, and CI skipped checks. | fixed | `a_heavy_cell_sends_no_late_copies`, `a_rebuilt_program_takes_over_its_volumes_in_a_cell_of_0_5` |
 | [L20](L20-a-restore-forked-a-volume-that-had-moved-on.md) | `resend --delivered` passed over given-up cells, and could wind a volume back. | fixed | `no_restore_passes_over_a_cell_that_was_given_up` |
+| [L26](L26-an-offline-directory-never-learns-of-its-move.md), the rest | An untagged offline directory never learns of a move. | fixed for a first move; later ones cannot be ordered | `known_issue_an_untagged_offline_directory_learns_of_a_second_move` |
+| [L71](L71-an-idle-program-is-stranded-by-a-drained-cell.md) | An idle program was stranded by a drained cell. | fixed for drains and retirements; open if the old cell dies after a move by name, or the program is cut off | `an_idle_program_follows_its_volume_out_of_a_drained_cell`, `known_issue_an_idle_program_follows_its_volume_though_the_old_cell_has_stopped` |
 | [L80](L80-a-large-transaction-wedges-a-full-volume.md) | After one large write or a backlog, a disk of three times the data had no room for a checkpoint. A volume that had filled its disk took no deletion. | fixed | `large_transactions_and_long_backlogs_stay_within_the_room`, `a_volume_that_has_filled_its_disk_still_deletes_keys`, `a_database_that_has_filled_its_disk_still_deletes_rows` |
 | [L81](L81-kept-files-are-not-counted.md) | A small volume needed up to 18 MiB more than its room after a crash. | fixed | `a_small_volume_stays_within_its_room_after_a_crash_before_a_removal` |
 | [M50](M50-a-review-never-got-over-four-seconds.md) | Two lying hosts delay `recover` by minutes, whatever --timeout says. | fixed | seats_that_claim_a_majority_and_give_no_proof_get_only_the_timeout, crates/cli/tests/cluster/recovery/one_host.rs |
+| [N03](N03-new-signed-a-name-in-use.md), the retry | A cut-off `--new` could be retried only in its own directory. | fixed (if the cell falls silent at the very last step: exit 0 with a warning, and N03 stays open for that name) | `a_directory_that_was_cut_off_has_lost` |
 | [N03](N03-new-signed-a-name-in-use.md) | `--new` took for new an unbooted name that another directory had entered. | fixed | `a_name_that_another_directory_entered_is_not_new_before_its_first_boot` |
 | [N03](N03-new-signed-a-name-in-use.md), a race | Two directories that had both sent an entry both got the name. | fixed | `of_two_directories_that_both_sent_an_entry_only_one_succeeds` |
+| [N06](N06-one-name-in-two-unicode-forms.md), the rest | An ASCII name passed beside another directory's twin. | fixed for Greek and Cyrillic; open for mixtures and other scripts | `known_issue_so_is_one_whose_twin_has_words_of_several_scripts` |
 | [N07](N07-a-claim-outranked-a-tombstone.md) | One cell's claim to a lost cell's volume was believed. | fixed | `one_cells_claim_to_a_lost_cells_volume_needs_the_operators_word` |
 | [N09](N09-a-dns-outage-stopped-a-cell.md), the rest | A relay or node that started during an outage of DNS found no peer. | fixed | `nodes_and_relays_start_during_an_outage_of_the_name_server` |
 | [N19](N19-a-second-launch-left-nobody-serving.md) | Two volumes of one user that were given one port both got it. | fixed | `another_volume_is_refused_the_port_before_it_claims`, `confined_services_share_a_port_only_on_one_volume`, `test_only_launches_on_one_volume_share_a_port` |
 | [O60](O60-a-restarted-minority-was-called-a-majority.md) | `status` named a recovery for restarted spares, while a firewall hid the voters. | fixed | `restarted_nodes_call_for_a_recovery_only_if_the_refusing_seats_could_not_serve` |
 | [Q02](Q02-a-late-pending-floor-was-raised-in-silence.md), N04, K08, K33 | A recovery carried out a withdrawn revocation, even one that its holders never saw. | fixed | `but_it_is_not_carried_out_if_it_had_been_withdrawn`, `after_any_withdrawal_a_recovery_waits_for_the_operators_choice` |
+| [R83](R83-a-revoked-writer-stopped-with-no-refusal.md) | The test of a revocation could miss one ack after the receipt. | fixed, in the test | `a_host_is_revoked_under_load_and_stays_so_in_a_new_cell_and_after_a_move` |
 | [S20](S20-a-resumed-node-on-a-full-disk-lost-its-baton.md) | SIGTERM to nodes with full disks halted them, and closed the cell. | fixed | `nodes_whose_disks_are_full_park_and_resume_once_there_is_room` |
 | [S41](S41-a-client-missed-the-floors-of-a-mesh-directory.md) | A client with only the `floors` folder believed a machine whose revocation was pending. | fixed | `the_folder_that_clients_get_has_a_revocation_that_is_only_pending` |
+| [T70](T70-reconcile-took-a-view-for-a-receipt.md) | `status` and `order submit` called a revocation enforced before it held. | fixed (`status`: from level 6) | `a_view_alone_does_not_show_that_a_revocation_holds` |
+| [U02](U02-the-attack-with-cloned-nodes-races-for-no-baton.md) | `park-clones` seldom raced two launches for one baton. | fixed (it caught a patched keeper 3 of 3 times) | `a_careful_program_holds_against_every_attack` |
 | [V40](V40-a-seat-counted-on-a-member-that-was-gone.md) | A cell that parked while two seats were changing stayed closed if one old log was unreadable. | fixed | either_of_two_changing_seats_can_do_without_its_old_members_log, lab/sim/src/tests/parking/struck_swaps.rs |
+| [V82](V82-a-nodes-memory-does-not-level-off.md) | A node's memory did not level off under steady boots. | fixed (heap holes, no leak; capped stores still fill slowly, and no run reached all caps) | `entries_of_every_size_are_kept_whole_in_a_few_blocks_that_go_with_them` |
 | [V83](V83-a-parked-majority-is-lost.md) | A late `Forget` erased a voter's baton. | fixed | `a_late_order_to_forget_spares_the_baton_of_a_later_launch` |
 | [V84](V84-a-test-lost-a-clone.md) | A test of clones allowed a dismissal without seeing its cause. | fixed | `five_clones_of_a_node_race_for_its_seat_and_share_one_vote` |
 | [W1](W1-an-inner-release-ended-a-failed-transaction.md) | An inner `RELEASE` ended a failed transaction, and its rest was saved. | fixed | `the_release_of_a_refused_savepoint_does_not_end_a_failed_transaction`, `nor_does_that_of_the_savepoint_which_has_failed_it` |
@@ -198,6 +172,7 @@ Those that are not wholly fixed come first.
 | [W26](W26-a-move-to-a-lost-cell-blocked-its-source.md), the rest | A move to a lost cell kept its alert firing. | fixed | `a_move_to_a_lost_cell_can_be_ended_and_its_volume_stays_out_of_service` |
 | [W27](W27-a-stuck-move-waited-for-an-unrelated-cell.md) | A stuck move waited for an unrelated cell. | fixed | `a_stuck_move_is_finished_while_an_unrelated_cell_is_down` |
 | [W28](W28-a-half-installed-cell-took-volumes.md) | A half-installed cell took volumes. | fixed | `holders_may_enrol_in_copies_of_their_own` |
+| [W29](W29-three-long-tests-of-the-simulator-failed.md) | A hostile leader could stop a well voter from serving, and one stalled disk could keep a seat empty for seconds. | fixed (three causes; limits unchanged) | `a_voter_whose_term_has_run_ahead_still_gets_committed_entries_from_its_peers`, `a_stalled_disk_that_its_node_does_not_report_keeps_no_seat_empty` |
 | [W30](W30-a-lockout-never-ended-in-a-full-volume.md) | In a full volume, `limiter`'s lockout never ended. | fixed | `a_volume_with_no_room_for_a_timer_still_judges_the_last_attempt_and_ends_each_lockout_in_time` |
 | [W31](W31-a-burst-of-callers-was-reset.md) | In a burst of 400 connections from a named caller, a third were cut. | fixed | `a_crowd_of_strangers_keeps_no_caller_out` |
 | [W32](W32-a-temporary-table-locked-out-writers.md) | A write to a temporary table locked out every other writer. | fixed | `only_a_write_to_the_sealed_database_takes_its_lock` |
@@ -270,6 +245,7 @@ Those that are not wholly fixed come first.
 | [X70](X70-a-node-resumed-on-an-empty-disk.md) | A waiting node resumed on a new, empty disk, and acked beside its old log. | fixed | `a_waiting_launch_does_not_take_a_new_and_empty_disk_for_the_parked_members` |
 | [X71](X71-a-killed-hooks-command-ran-beside-the-next-rollout.md) | A killed hook's command ran on beside the next rollout. | fixed | nor_if_that_command_has_an_input_of_its_own, crates/cli/tests/cluster/placement/rolling.rs |
 | [X72](X72-a-node-parked-with-a-deleted-log.md) | A node parked with a log that had just been deleted (caused by the fix of S20). | fixed | `a_check_finds_deleted_segments_whether_or_not_the_disk_has_failed` |
+| [X73](X73-a-keeper-of-0.5-still-loses-its-baton.md) | A stalled keeper of 0.5 still loses its baton if its node is stopped. | fixed once the keepers are restarted (no node can mend it) | as W20 |
 | [X80](X80-one-lost-floor-locked-other-keys-out.md) | One offline floor that lost its number locked every weaker key out. | fixed | `an_offline_key_that_loses_twice_holds_back_only_the_taker_until_it_gives_an_order` |
 | [X81](X81-a-refused-twin-took-every-number.md) | A leaked key took every number by giving the same order first. | fixed | `a_key_cannot_put_off_its_retirement_by_giving_that_order_first` |
 | [X82](X82-an-old-redirect-bore-out-a-claim.md) | An old redirect bore out a claim to a lost cell's volume. | fixed | `one_cells_claim_to_a_lost_cells_volume_needs_the_operators_word` |
@@ -311,6 +287,7 @@ Those that are not wholly fixed come first.
 | [X133](X133-a-mixed-deletion-waited-for-a-checkpoint.md) | While no checkpoint fitted, a deletion still failed if it named an absent key or left a tombstone. | fixed | `keys_can_be_deleted_while_no_checkpoint_fits` |
 | [X134](X134-a-repair-in-place-filled-holes.md) | A file in doubt that had a hole could not be repaired on a disk with little room. | fixed | `a_file_in_doubt_needs_no_room_for_its_holes` |
 | [X135](X135-touch-ends-an-owner-of-a-huge-file.md) | `touch` on an earlier launch's huge or open file ended a bare owner, and damage that kept its date went unseen. | fixed | `an_owner_goes_on_when_an_earlier_launchs_huge_file_is_touched` |
+| [X136](X136-a-hung-owner-on-a-narrower-address.md) | A hung owner kept every connection from a successor on a wider address. | fixed for HTTPS and `listen_all`; tried without success for a program with one socket | `a_hung_owner_gets_no_connection_from_a_standby_on_a_wider_address`, `known_issue_a_newer_listener_on_a_wider_address` |
 | [X140](X140-a-waiver-gave-up-a-successor-that-served.md) | `recover --waiver` gave up a successor that had served. | fixed | `a_waiver_does_not_give_up_a_successor_that_has_served` |
 | [X141](X141-an-older-log-stopped-a-lossless-successor.md) | A returned seat's older log was said to hold more than a lossless successor. | fixed | `an_older_log_that_returns_does_not_stop_a_successor_that_lacks_nothing` |
 | [X142](X142-a-refused-successor-was-adopted.md) | A first `recover` with nodes down goes on from a successor that lacks writes. | fixed | a_first_run_with_the_nodes_down_does_not_go_on_from_a_confirmed_successor, crates/cli/tests/cluster/recovery/late_logs.rs |
@@ -333,6 +310,8 @@ Those that are not wholly fixed come first.
 | [X170](X170-queries-of-the-time-kept-each-other-open.md) | While two names failed to resolve, queries of the time kept each other open. | fixed | `a_query_of_the_time_waits_for_no_other_lookup` |
 | [X171](X171-a-lockout-waited-for-a-needless-lookup.md) | After a lost datagram, a lockout waited for a lookup that the quorum did not need. | fixed | `a_query_of_the_time_waits_for_no_other_lookup` |
 | [X172](X172-orders-round-a-lost-number-locked-a-key-out.md) | A key with an order on each side of a lost number was locked out. | fixed | `a_key_with_orders_on_both_sides_of_a_lost_number_is_not_held_back` |
+| [X173](X173-a-recopied-directory-loads-half-a-config.md) | A relay loads half a config from a new directory. | fixed if the relay owns the file or is root; open (no test: it needs two users) under the shipped units if root owns it | `a_copy_that_stalls_in_a_new_directory_is_at_work` |
+| [X174](X174-a-second-panic-excuses-a-crash.md) | In bench, a panic that killed nothing excuses a real crash. | fixed (209b19ae) | a_node_that_is_told_twice_to_panic_excuses_only_one_crash, lab/bench/src/mesh/usage.rs |
 | [X190](X190-the-order-of-constraints-hid-a-generated-column.md) | With `UNIQUE` before `NOT NULL` or `AS`, deleting a duplicate still corrupted a mended index. | fixed | `an_index_with_duplicates_outlasts_a_rename_and_the_deletion_of_either_row` |
 | [X191](X191-a-reused-savepoint-needs-a-rollback.md) | A failed outermost RELEASE needs a ROLLBACK after an inner savepoint of that name has finished. | fixed | an_inner_savepoint_that_was_released_in_time_lets_the_outermost_end_a_failed_transaction, same file |
 | [X192](X192-advice-that-could-not-be-followed.md) | The manual said to correct rows that cannot be changed. | fixed | None, since only the manual changed |
@@ -359,9 +338,12 @@ Those that are not wholly fixed come first.
 | [X245](X245-a-stall-in-a-migration-left-foreign-keys-off.md) | A stall during Django's `migrate` left foreign keys off, or the connection stuck. | fixed | `test_django_is_as_before_once_an_outage_has_failed_a_migration` |
 | [X246](X246-after-a-busy-migration-nothing-was-saved.md) | After `migrate` had met a busy lock, that thread's writes succeeded and none was saved. | fixed | `test_so_it_is_once_a_lock_has_failed_one` |
 | [X247](X247-a-stall-turned-djangos-json-off.md) | A stall or a busy lock turned Django's JSON support off. | fixed | `test_django_takes_no_lock_for_a_lack_of_json` |
+| [X248](X248-a-closures-script-kept-foreign-keys-on.md) | A closure's script cannot turn foreign keys off, and deletes rows. | fixed (asyncio's page_size too) | a_script_that_counts_on_turning_foreign_keys_off_is_refused_in_a_closure, crates/sqlite/tests/sealed/closures.rs |
+| [X249](X249-restore-took-a-cut-image.md) | `restore` takes a cut image, and ignores query_only. | fixed (serializing an empty database still takes the lock, as SQLite's own routine does) | an_image_that_lacks_a_few_bytes_is_refused, crates/sqlite/tests/sealed/backups.rs |
 | [X250](X250-an-install-carried-out-a-withdrawn-revocation.md) | The second `cell install`, and `machine enrol`, carried out a withdrawn order. | fixed | `no_later_install_or_enrolment_carries_out_a_withdrawn_order` |
 | [X251](X251-give-up-forgot-a-withdrawal.md) | `cell give-up` forgot a withdrawal, and the next cell inherited the revocation. | fixed | `a_new_cell_waits_at_a_revocation_that_was_withdrawn_in_a_given_up_one` |
 | [X252](X252-a-rollout-passed-over-a-cell.md) | rollout exited 0 from a directory that lacked a cell. | fixed | all_cells_are_not_called_recovered_from_a_directory_that_lacks_one, crates/cli/tests/cluster/recovery/bundles.rs |
+| [X253](X253-a-lone-cells-revocation-missed-a-merged-cell.md), the rest | A revocation that 0.5 left pending missed a merged cell. | fixed (0.5's pending `--all-cells` floor stays one cell's: nothing on file tells it from a plain one) | `a_revocation_that_release_0_5_left_pending` |
 | [X253](X253-a-lone-cells-revocation-missed-a-merged-cell.md) | A lone cell's pending revocation never reached a cell that was merged in. | fixed | `a_lone_cells_revocation_reaches_a_cell_that_is_merged_in_later` |
 | [X260](X260-a-narrow-rows-deletion-was-refused.md) | On a nearly full disk, the deletion of a narrow row was refused. | fixed | `so_does_one_that_updates_have_filled_and_whose_rows_are_narrow` |
 | [X261](X261-a-small-volume-spent-the-room-for-deletions.md) | A small volume spent the room for deletions on puts. | fixed | `only_a_deletion_is_acked_on_a_disk_that_is_nearly_full` |
@@ -380,12 +362,18 @@ Those that are not wholly fixed come first.
 | [X285](X285-a-pipes-inner-release-did-not-count.md) | In a pipe, a released inner savepoint still needs a ROLLBACK. | fixed | an_inner_release_in_a_pipe_counts_unless_the_gate_fails_it, crates/sqlite/tests/sealed/transactions.rs |
 | [X286](X286-a-panic-that-a-kill-overtook.md) | In `bench`, a panic that a kill overtook excused a real crash. | fixed | `a_panic_that_a_kill_overtakes_excuses_no_crash` |
 | [X290](X290-a-lone-cells-floor-missed-a-merged-cell.md) | A lone cell's pending floor for all cells missed a merged cell. | fixed | `a_lone_cells_revocation_reaches_a_cell_that_is_merged_in_later` |
+| [X291](X291-a-second-workstation-forgot-a-withdrawal.md) | A second workstation forgot a withdrawal at a give-up. | fixed (its script now stops, exit 2, at `cell propose`'s refusal) | `a_new_cell_waits_at_a_revocation_that_was_withdrawn_in_a_given_up_one` |
 | [X292](X292-machine-enrol-refused-an-enforced-floor.md), the rest | With several cells, a merge made `machine enrol` refuse an enforced floor. | fixed | `no_merge_widens_an_order_or_calls_an_enforced_one_withdrawn` |
 | [X293](X293-a-cached-address-displaced-a-link.md) | A cached address displaced a relay's working link. | fixed | `an_address_on_file_displaces_no_link` |
 | [X294](X294-clients-of-0-5-missed-what-status-added.md) | Clients of 0.5 missed the revocation that `status` added. | fixed | `clients_get_a_revocation_that_every_cell_has_and_the_directory_lacks` |
 | [X295](X295-a-program-never-returns-from-a-cell-out-of-reach.md) | A program never returned from a cell that its agent lacks. | fixed | `a_program_returns_from_a_cell_that_its_agent_lacks` |
+| [X296](X296-a-merge-undid-a-move.md) | A merge of an older copy undid a move in the register. | fixed (by undoing L26's fix) | `known_issue_an_untagged_offline_directory_learns_of_a_second_move` |
+| [X300](X300-a-filler-got-every-connection.md), X304 | Filler sockets got every connection, and doubled with each launch. | fixed by undoing | none: the code is gone |
+| [X301](X301-a-wide-service-took-an-unrelated-servers-connections.md) | An HTTPS service on a wide address took an unrelated server's connections. | fixed (only an address that this volume has reserved) | `a_service_on_a_wider_address_leaves_an_unrelated_server_its_connections` |
 | [X302](X302-an-owner-listed-files-that-it-had-retired.md) | Another's boot made a bare owner list files that it had retired. | fixed | `an_owner_keeps_just_the_files` |
+| [X303](X303-damage-before-the-sync-was-acked.md) | A bare owner acks bytes that another process damaged before their sync. | fixed under limited keys too; tried without success without fanotify, or if that process keeps the file open for longer than the draft (proof: journal/damage-under-an-owner.md) | `no_bytes_are_acked_that_an_intruder_wrote`, `known_issue_an_intruders_bytes` |
 | [X307](X307-a-damaged-checkpoint-replaced-sound-files.md) | Without fanotify, an owner removed its sound files for a damaged checkpoint. | fixed | `no_file_is_removed_for_a_checkpoint_with_damage_that_was_not_reported` |
+| [X308](X308-holes-are-hashed.md) | A bare launch hashed holes. | fixed for holes; data is still reread after `cp -al` (a recorded cost) | `no_hole_is_read_by_a_sync_a_boot_or` |
 | [X310](X310-an-empty-disk-got-no-list-of-left-disks.md) | A waiting node that got an empty disk, and was restarted before the copy, forgot the old disk. | fixed | so_does_a_later_launch_on_that_copy, crates/cli/tests/cluster/parking/disks.rs |
 | [X311](X311-go-on-from-never-finished.md) | `recover` never finishes while it has --go-on-from. | fixed | an_unconfirmed_successor_that_alone_has_a_write_is_not_passed_over, crates/cli/tests/cluster/recovery/late_logs.rs |
 | [X312](X312-a-stale-count-made-a-lost-cell-look-resumable.md) | A survivor that missed `order voters 5` makes a lost cell look resumable. | fixed | nor_does_one_that_has_missed_the_growth_of_its_cell, crates/cli/tests/cluster/parking/recoveries.rs |
@@ -394,6 +382,8 @@ Those that are not wholly fixed come first.
 | [X315](X315-a-node-of-0-5-was-not-started-again-on-a-full-disk.md) | With an image of 0.5, the new supervisor exited on a full disk (caused by X232's fix). | fixed | a_node_that_exits_on_a_full_disk_is_launched_again_once_there_is_room, crates/cli/tests/cluster/node/disks.rs |
 | [X320](X320-an-asyncio-scripts-page-size-was-still-ignored.md) | An asyncio script's page_size is ignored. | fixed | test_a_script_sets_the_layout_of_a_new_database, bindings/tests/sqlite/test_asyncio_sql.py |
 | [X321](X321-a-busy-threw-away-acks.md) | After one "busy", a program threw away the acks under way. D05's fix caused it. | fixed | `an_ack_that_is_under_way_still_counts_after_a_resend_has_been_dated` |
+| [X322](X322-one-network-stall-in-thirty-caused-an-election.md) | One short stall of the network in thirty still caused an election. | fixed (0 of 168 with its script) | `nor_does_one_after_which_the_links_at_first_work_only_one_way` |
+| [X331](X331-a-deletion-beside-an-update-was-refused.md) | In a disk's last MiB, a DELETE beside an UPDATE is refused. | fixed (a lone shrinking UPDATE stays refused, so its script exits 1) | so_it_does_beside_an_update_that_adds_nothing, crates/cli/tests/cluster/full_disks.rs |
 | [X332](X332-a-hooks-own-call-to-the-volume.md) | A SQLAlchemy hook's own call to the volume fails with no doubt after the commit. | fixed | test_nor_does_a_sessions_hook_that_calls_the_volume, bindings/tests/sqlite/test_frameworks.py |
 | [X334](X334-deferred-sql-counts-as-empty.md) | A Django migration finds `deferred_sql` false. | fixed | test_a_migration_sees_its_deferred_statements, bindings/tests/sqlite/test_frameworks_after_failures.py |
 | [X340](X340-ctrl-c-ends-the-watcher.md) | Ctrl-C at `rollout` frees its lock beside a hook's background command. | fixed | a_watcher_outlasts_ctrl_c_and_holds_no_pipe_of_the_rollout, crates/cli/tests/cluster/placement/rolling.rs |
@@ -408,12 +398,15 @@ Those that are not wholly fixed come first.
 | [X352](X352-machine-enrol-took-a-floor-that-one-cell-withdrew.md) | `machine enrol` took a signer floor that one of two cells had withdrawn. | fixed | `no_later_install_or_enrolment_carries_out_a_withdrawn_order` |
 | [X353](X353-a-relay-left-its-link-for-a-dead-name.md) | A relay left its link for a name whose lookup hangs. | fixed | `nor_is_one_whose_lookup_hangs` |
 | [X354](X354-a-relay-kept-dropped-seats.md) | (had no test) | fixed | `a_relay_drops_a_cell_though_it_never_saw_its_config_being_written` |
+| [X360](X360-a-purge-and-an-update-filled-the-disk.md) | Updates beside a `DELETE` of no row used up the room for deletions. | fixed by undoing | `nor_does_one_that_only_shortens_a_value` |
+| [X361](X361-a-hook-that-raised-puts-others-in-doubt.md) | After a hook has raised, other sessions' failures are in doubt. | fixed (and so is all of X333) | test_nor_does_it_put_other_sessions_in_doubt, same file |
 | [X370](X370-a-hooks-daemon-holds-up-a-rollout.md) | After Ctrl-C, a hook's daemon held up the next rollout. | fixed | a_daemon_that_an_interrupted_hook_has_started_holds_up_no_rollout, crates/cli/tests/cluster/placement/rolling.rs |
 | [X371](X371-sigterm-to-a-rollouts-group-frees-its-lock.md) | SIGTERM to a rollout's process group freed its lock beside a hook's command. | fixed | no_signal_to_a_rollouts_group_frees_its_lock_beside_a_hooks_command, same file (also X340's test now) |
 | [X380](X380-sigabrt-inside-a-stop-gate.md) | SIGABRT to a thread that held a lock kept its node from parking. | fixed | a_thread_that_is_sent_sigabrt_goes_on, crates/cli/tests/cluster/parking/mod.rs |
 | [X390](X390-a-node-on-a-slow-disk-never-rejoined.md) | A restarted node on a slow disk never got its seat back. | fixed | `a_restarted_node_gets_its_seat_back_however_long_its_log_takes_to_begin` |
 | [X392](X392-a-resumed-node-was-said-to-run-its-old-version.md) | A node that resumed on a new version was said to run its old one. | fixed | `an_upgrade_of_every_node_at_once_fails_no_call_and_a_downgrade_gets_no_baton` |
 | [X393](X393-no-log-was-sealed-on-a-full-disk.md) | No log was sealed on a full disk. | fixed | `a_log_is_sealed_on_a_full_disk_by_its_node_or_its_keeper` |
+| [X394](X394-an-emptied-file-failed-an-older-boot.md) | A boot of 0.5 beside an owner of 0.6 now and then ended `io`. | fixed, unless the file takes over a thousandth of the free room (a recorded cost) | `a_file_whose_room_does_not_matter_stays_whole_for_its_readers` |
 | [X400](X400-sqlalchemy-ignored-foreign-keys-off.md) | SQLAlchemy ignores `PRAGMA foreign_keys = OFF`, and a rebuild deletes rows. | fixed | test_sqlalchemy_turns_foreign_keys_off_for_a_rebuild, bindings/tests/sqlite/test_frameworks.py |
 | [X401](X401-django-took-a-uri-for-a-name.md) | Django takes a URI for the name of another database. | fixed | test_django_takes_no_uri_for_the_name_of_another_database, same file |
 | [X402](X402-the-example-dropped-bytes.md) | The example `sealed_file` dropped bytes at a short write. | fixed | `a_short_write_to_a_sealed_file_moves_and_drops_no_other_byte` |
@@ -433,6 +426,7 @@ Those that are not wholly fixed come first.
 | [X434](X434-going-on-overrode-a-receipt.md) | Going on from a successor overrides a receipt. | fixed | no_flag_takes_the_cell_on_to_one_that_lacks_an_order_with_a_receipt, same file |
 | [X440](X440-a-closing-on-made-the-next-rebuild-cascade.md) | A migration's closing `foreign_keys = ON` makes the next rebuild delete rows. | fixed | test_that_pragma_works_just_where_it_does_on_sqlalchemys_own_driver, bindings/tests/sqlite/test_frameworks.py |
 | [X441](X441-damage-through-a-redirection.md) | Damage to unsynced bytes through a shell's redirection was acked (my X330 fix caused it). | fixed | `no_bytes_are_acked_that_an_intruder_wrote` |
+| [X442](X442-unreported-damage-to-an-idle-log.md) | With fanotify, a bare owner acked on after damage through a mapping or beneath an overlay. | fixed for an idle log; open if the owner's own append hides it (both APIs) | `nothing_is_acked_after_damage_to_an_idle_log_through_a_mapping_that_stays`, `known_issue_damage_that_is_not_reported_stops_the_very_next_write` |
 | [X443](X443-a-joined-sessions-hook-had-no-doubt.md) | A joined session's hook fails with no doubt. | fixed | test_nor_does_that_of_a_session_which_has_joined_a_used_connection, same file |
 | [X444](X444-a-column-named-content.md) | An FTS table with a column named `content` is not rebuilt. | fixed | reals_that_a_sqlite_with_other_digits_put_into_an_fts_table_can_be_deleted, crates/sqlite/tests/sealed/backups.rs |
 | [X445](X445-shortened-words-used-up-the-room.md) | Updates that shorten a word use up the room for deletions. | fixed | nor_does_one_that_only_shortens_a_value, crates/cli/tests/cluster/full_disks.rs |
@@ -450,8 +444,12 @@ Those that are not wholly fixed come first.
 | [X465](X465-a-new-directory-passed-for-the-deletion.md) | A new directory at the left path passed for the old log's deletion. | fixed | `a_deleted_directory_has_no_log_but_a_replaced_one_is_out_of_reach` |
 | [X466](X466-old-log-outlasted-the-directory.md) | A node stayed in `old_log` after the old directory was deleted. | fixed | `a_deleted_directory_has_no_log_but_a_replaced_one_is_out_of_reach` |
 | [X470](X470-no-sent-plan-and-no-check-of-the-receipt.md) | A directory without the sent plan goes on past its own receipt. | fixed | a_directory_that_lacks_the_plan_heeds_its_receipt_too, crates/cli/tests/cluster/recovery/unconfirmed.rs |
+| [X471](X471-a-receipt-after-going-on.md) | A receipt that is merged after going on is passed over. | fixed where the cell can go back | a_receipt_that_comes_after_the_cell_has_gone_on_still_stops_the_plan, same file |
+| [X472](X472-each-flag-advised-the-other.md) | If a successor's only checkpoint is torn and the old logs are damaged, `--go-on-from` and `--abandon` each advise the other. Move its files off the disk. | fixed for an empty checkpoint; the rest tried without success | known_issue_damage_can_be_accepted_in_place_of_a_successor_whose_files_are_torn, same file |
+| [X473](X473-a-refusal-led-to-a-dead-end.md) | A holder's refusal leads a second directory to a dead end. | fixed (its script still exits 1, as it tries a waiver in place of the error's advice) | and_does_not_go_on_to_too_few_logs, same file |
 | [X474](X474-the-receipt-check-refused-a-served-successor.md) | The receipt check refuses a successor that has served. | fixed | the_reports_of_most_holders_count_as_their_confirmation, same file |
 | [X480](X480-a-node-on-a-hung-disk-counted-as-a-spare.md) | A node whose disk hung as it joined counted as a spare. | fixed | a_node_is_no_spare_until_its_log_has_begun, lab/sim/src/tests/bad_disks.rs |
+| [X483](X483-a-slow-voter-degraded-the-cell-unnamed.md) | X391's fix degraded the cell and named no seat. | fixed by that undoing | the same |
 | [X490](X490-off-and-on-left-the-keys-off.md) | A migration's OFF and ON leave foreign keys off. | fixed | test_sqlalchemy_turns_foreign_keys_off_for_a_rebuild, bindings/tests/sqlite/test_frameworks.py |
 | [X491](X491-a-merged-note-failed-later-commands.md) | A merged note of an unfinished `--new` failed later ones. | fixed | `a_merge_ends_what_the_other_directory_has_finished` |
 | [X492](X492-a-retry-called-anothers-volume-new.md) | A retried `--new` took another directory's used volume for its own. | fixed | `a_name_that_was_used_after_a_command_was_cut_off_is_not_new_to_its_retry` |
@@ -460,9 +458,17 @@ Those that are not wholly fixed come first.
 | [X495](X495-a-new-submission-answered-for-one-cell.md) | A revocation that was submitted anew still stopped another cell's recovery. | fixed | `a_revocation_that_is_submitted_anew_is_wanted_in_every_cell` |
 | [X496](X496-a-withdrawal-went-with-a-folder.md) | A withdrawn revocation was carried out once its cell's folder was gone. | fixed | `a_withdrawal_outlives_the_folder_of_a_given_up_cell` |
 | [X497](X497-a-release-saved-with-no-doubt.md) | A session that saves by a RELEASE is not in doubt. | fixed | test_nor_does_that_of_a_session_which_has_joined_a_used_connection, same file |
+| [X500](X500-a-logs-tail-let-an-evicted-voter-lead.md) | An evicted voter could lead and fork the log. The fix of Y92 caused it. | fixed, by undoing that | None |
+| [X501](X501-a-contested-boot-ran-for-ten-timeouts.md) | A contested boot ran for ten timeouts. The second fix of K117 caused it. | fixed, by undoing that | None |
 | [X510](X510-a-majority-of-reports-settled-a-successor.md) | The reports of a majority that was no quorum settled a successor. | fixed | None in the project. The finder's script passes |
 | [X520](X520-a-link-passed-for-a-mount.md) | A link at a deleted directory's path kept a cell down. | fixed | `a_link_onto_another_disk_hides_no_directory` |
 | [X530](X530-a-second-off-was-ignored.md) | A second migration's `OFF` was ignored, and its rebuild deleted rows. | fixed | `test_sqlalchemy_turns_foreign_keys_off_for_a_rebuild` |
+| [X531](X531-a-triggers-deletion-does-not-count.md) | In a disk's last MiB, a row that a trigger deleted did not count | fixed | `a_row_that_a_trigger_deletes_gets_that_room` |
+| [X540](X540-a-late-off-outlasts-its-transaction.md) | A failed migration left a pooled connection's foreign keys off | fixed | `test_a_migration_leaves_no_pooled_connection_without_its_keys` |
+| [X560](X560-a-script-committed-half-a-block.md) | Under `autocommit=False`, SQLAlchemy saved half of a block that was rolled back | fixed | `test_a_rollback_under_autocommit_false_undoes_the_drivers_own_calls` |
+| [X561](X561-a-low-limit-skipped-the-check-of-old-indexes.md) | Under a low limit, an older SQLite's indexes were used unchecked | fixed | `no_limit_or_removed_function_keeps_an_index_from_being_mended` |
+| [X562](X562-a-failed-rtree-write-left-an-old-snapshot.md) | After a failed write to an R*Tree, the next call answered from an old state | fixed | `no_snapshot_outlasts_a_statement_that_a_virtual_table_has_failed` |
+| [X563](X563-case-sensitive-like-skipped-an-fts-table.md) | Under `case_sensitive_like`, another SQLite's FTS table was not rebuilt | fixed | `reals_that_a_sqlite_with_other_digits_put_into_an_fts_table_can_be_deleted` |
 | [Y01](Y01-an-asyncio-script-ignored-foreign-keys.md) | An `asyncio` script's `PRAGMA foreign_keys` was ignored, so a migration deleted rows. | fixed | `test_a_script_sets_foreign_keys_at_its_ends_or_is_refused` |
 | [Y02](Y02-a-packed-file-passed-for-missing.md) | Under a limit on file sizes, a packed file passed for a missing one. | fixed | `test_a_packed_file_never_passes_for_a_missing_one` |
 | [Y10](Y10-a-killed-recovery-left-its-cell-untagged.md) | A `recover` that was killed just before it tagged the successor then said that nothing was left. | fixed | `a_successor_is_asked_about_its_tag_before_its_plan_is_removed` |
@@ -474,8 +480,10 @@ Those that are not wholly fixed come first.
 | [Y72](Y72-sigabrt-reached-the-thread-that-parks.md) | A node did not park if SIGABRT reached its stopping thread. | fixed | `so_does_one_whose_sigabrt_reaches_the_thread_that_parks` |
 | [Y80](Y80-a-restart-forgot-a-log-under-a-mount.md) | A restarted node forgot an old log that its new disk was mounted over, and acked beside it. | fixed | a_directory_that_a_mount_hides_is_not_taken_for_that_mount, crates/supervisor/src/left_dirs.rs |
 | [Y90](Y90-the-checker-blamed-a-boot-that-had-claimed.md) | The history checker blamed a boot that had rightly claimed (seeds 31024677, 31050932, 31054233). | fixed | `a_boot_may_have_claimed_before_a_later_owners_write_made_its_disk_old` |
+| [Y93](Y93-the-simulator-forgot-a-cell-that-a-volume-passed-through.md) | The simulator forgot a cell that a volume had passed through (seed 31217665). | fixed, in the simulator | `a_cell_that_a_volume_has_passed_through_is_a_home_though_it_never_answered` |
 | [Y110](Y110-volume-name-chose-a-cell-that-forbids-recovery.md) | `volume name` chose a cell that forbids recovery. | fixed | `no_plan_changes_a_volumes_rule_of_recovery` |
 | [Y120](Y120-a-refused-asyncio-call-ran-later.md) | An asyncio SQL call that is refused for lack of a thread runs later. | fixed | test_a_call_that_is_refused_for_lack_of_a_thread_never_runs, bindings/tests/sqlite/test_asyncio_sql.py |
+| [Y121](Y121-small-deletions-used-up-their-own-room.md) | A run of one-row DELETEs leaves no room to drop the table. | fixed (about 20 more launches of one DELETE each still use up the rest; no fixed room can avoid that) | a_launch_that_deletes_row_after_row_leaves_room_to_drop_the_table, crates/cli/tests/cluster/full_disks.rs |
 | [Y130](Y130-json-left-errors-plain.md) | With `--json`, errors and warnings on standard error were plain text. | fixed | `under_json_the_questions_and_errors_on_standard_error_are_json_too` |
 | [Y131](Y131-versions-omitted-volumes-in-transit.md) | `volume versions` left out volumes in transit, and exited 0. | fixed | `no_cell_is_called_empty_while_a_volume_is_on_its_way_in` |
 | [Y132](Y132-a-published-give-up-broke-commands-on-machines.md) | After a give-up was published, `events` and `volume list` exited 2 on the machines. | fixed | `a_machine_may_keep_the_charter_of_a_given_up_cell` |

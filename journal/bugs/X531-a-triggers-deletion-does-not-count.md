@@ -15,3 +15,5 @@ Found by: the tester of the mends to SQL.
 **Test.** `a_row_that_a_trigger_deletes_gets_that_room` and `a_row_that_a_trigger_only_marks_does_not`, in `crates/cli/tests/cluster/full_disks.rs`.
 
 **Cost.** Three more changes to SQLite's source.
+
+**What its tester tried.** Its first case, on real processes, which now passes. Probes of the six fixes to SQL found X590 to X593.

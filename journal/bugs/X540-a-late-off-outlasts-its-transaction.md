@@ -16,3 +16,5 @@ The rule also covers `autocommit=False`, under which an `OFF` was ignored.
 **Test.** `test_a_migration_leaves_no_pooled_connection_without_its_keys` and the rest of `bindings/tests/sqlite/test_foreign_keys.py`.
 
 **Cost.** If a transaction that began with `OFF` is rolled back, its connection refuses cascades until the pragma is sent again.
+
+**What its tester tried.** Its first case, on real processes, which now passes. Probes of the six fixes to SQL found X590 to X593.

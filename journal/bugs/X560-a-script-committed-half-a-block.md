@@ -15,3 +15,5 @@ Found by: a tester of the clients. By its code, release 0.5 has it.
 **Test.** `test_a_rollback_under_autocommit_false_undoes_the_drivers_own_calls`, in `bindings/tests/sqlite/test_frameworks.py`.
 
 **Cost.** Under that option a raw connection's script now needs a `commit`, as on `sqlite3`.
+
+**What its tester tried.** Its first case, on real processes, which now passes. Probes of the six fixes to SQL found X590 to X593.

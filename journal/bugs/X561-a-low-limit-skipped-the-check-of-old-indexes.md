@@ -15,3 +15,5 @@ That also finds `USING FTS5` under `PRAGMA case_sensitive_like`.
 
 **Cost.** The schema of a database that is to be checked is read without those limits. The limit on a value's length stays, and fails the statement.
 Where a table's name hides one of SQLite's `pragma_` tables, the indexes stay unmended, so a `UNIQUE` one can still take a duplicate.
+
+**What its tester tried.** Its first case, on real processes, which now passes. Probes of the six fixes to SQL found X590 to X593.

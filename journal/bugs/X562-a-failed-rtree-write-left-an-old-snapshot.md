@@ -13,3 +13,5 @@ Found by: a tester of the clients. By its code, release 0.5 has it.
 **Test.** `no_snapshot_outlasts_a_statement_that_a_virtual_table_has_failed`, in `crates/sqlite/tests/sealed/connections.rs`.
 
 **Cost.** One look at SQLite's state for each lone statement.
+
+**What its tester tried.** Its first case, on real processes, which now passes. Probes of the six fixes to SQL found X590 to X593.

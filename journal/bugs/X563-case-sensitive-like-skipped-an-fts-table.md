@@ -13,3 +13,5 @@ Found by: a tester of the clients.
 **Test.** `reals_that_a_sqlite_with_other_digits_put_into_an_fts_table_can_be_deleted`, in `crates/sqlite/tests/sealed/backups.rs`.
 
 **Cost.** None.
+
+**What its tester tried.** Its first case, on real processes, which now passes. Probes of the six fixes to SQL found X590 to X593.
