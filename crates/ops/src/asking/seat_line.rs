@@ -22,20 +22,20 @@ impl SeatLine {
         !self.0.is_awaited()
     }
 
-    /// Adds what a node says of parking to its status. One of release 0.4 says nothing.
+    /// Adds what a node says of parking to its status. One of release 0.4 refuses both questions.
     pub fn ask_about_parking(&self, status: &mut NodeStatus, timeout: Duration) {
         // In this order, a keeper that has answered did so before the node said what is parked.
         let keeper = self.ask(&AdminRequest::Keeper, timeout);
         if let Ok(AdminReply::Keeper(it)) = keeper.believe_because("it is part of a status") {
             status.keeper = Some(it.clone());
         }
-        let parking = match keeper.timed_out() {
+        let parking = match keeper.is_missing() {
             true => keeper,
             false => self.ask(&AdminRequest::Parking, timeout),
         };
         if let Ok(AdminReply::Parking(it)) = parking.believe_because("it is part of a status") {
             status.parking = Some(*it);
-        } else if parking.timed_out() || status.keeper.is_some() {
+        } else if parking.is_missing() || status.keeper.is_some() {
             status.keeper.get_or_insert_default().is_silent = true;
         }
     }

@@ -1,11 +1,14 @@
 //! Halts and recoveries beside keepers that are slow, or that go by another path.
 
-use super::{all_can_park, assert_kept, column, load, pids, signal_together};
+use super::{all_can_park, assert_kept, await_logged, column, load, pids, signal_together};
+use crate::middleman::Middleman;
 use crate::support::{
     Local, Signal, TIMEOUT, Written, copy_files, eventually, freeze, run, signal,
 };
 use std::path::PathBuf;
+use tallyguard_control::admin_client::ask;
 use tallyguard_dev::{CellPlan, LocalNode};
+use tallyguard_protocol::admin::AdminRequest;
 use tallyguard_supervisor::node::NodeJob;
 use tallyguard_supervisor::supervisor::{FirstLaunch, Policy, Supervisor};
 
@@ -54,6 +57,50 @@ fn a_halt_that_is_forced_on_it_is_not_called_done() {
     });
     run(&mut mesh.command(&["recover", "halt", "--cannot-resume"]))
         .fails(3, "seats [0, 1] may be parked");
+}
+
+/// Of two parked voters, seat 0's has a node that waits for its disk. Also returns that keeper's pid.
+fn one_parked_voter_waits() -> (Local, u32) {
+    let (mesh, _, keepers) = two_of_three_parked();
+    let node = &mesh.local.nodes()[0];
+    std::fs::rename(&node.data_dir, mesh.scratch("away")).unwrap();
+    node.start().unwrap();
+    await_logged(node, "this disk lacks its log");
+    (mesh, keepers[0])
+}
+
+#[test]
+fn a_waiting_node_that_halts_does_not_show_that_its_parked_voter_has_ended() {
+    let (mesh, keeper) = one_parked_voter_waits();
+    run(&mut mesh.command(&["recover", "draft-halt", "halt.json"])).ok();
+    mesh.local.keys().sign_file(&mesh.scratch("halt.json")).unwrap();
+    let _middleman = Middleman::intercepting(&mesh, move |seat, node, request| {
+        if seat == 0 && matches!(request, AdminRequest::RootHalt(_)) {
+            freeze(keeper);
+        }
+        ask(node, request, TIMEOUT).ok()
+    });
+    let halt = run(&mut mesh.command(&["recover", "halt", "halt.json"]));
+    signal(keeper, Signal::CONT);
+    halt.fails(3, "seats [0, 1] may be parked");
+}
+
+#[test]
+fn a_node_that_hangs_up_before_it_says_what_is_parked_is_not_called_empty() {
+    let (mesh, _) = one_parked_voter_waits();
+    let node = &mesh.local.nodes()[1];
+    std::fs::rename(&node.data_dir, mesh.scratch("also-away")).unwrap();
+    node.start().unwrap();
+    await_logged(node, "this disk lacks its log");
+    let _middleman = Middleman::intercepting(&mesh, |_, node, request| match request {
+        AdminRequest::Keeper | AdminRequest::Parking => None,
+        _ => ask(node, request, TIMEOUT).ok(),
+    });
+    let status = mesh.status_when("it has heard of both nodes", |it| {
+        it["cells"][0]["reason"].to_string().contains("[0, 1] started anew")
+    });
+    assert_ne!(status["cells"][0]["verdict"], "closed");
+    run(&mut mesh.command(&["recover", "--yes", "--timeout=2"])).fails(3, "may yet resume");
 }
 
 #[test]

@@ -73,8 +73,8 @@ pub struct Halted {
     pub seats: Vec<(SeatId, Halting)>,
     voters: usize,
     may_park: bool,
-    /// A node can halt before its keeper has given up a parked member.
-    silent_keepers: Vec<SeatId>,
+    /// The seats whose keepers may hold a voter. A node halts before its keeper gives that up.
+    kept: Vec<SeatId>,
     unlisted: UnlistedSeats,
     witnesses: Witnesses,
 }
@@ -118,8 +118,11 @@ impl Halted {
         let seats = in_parallel(replies, outcome).into_iter().chain(unasked).collect();
         let witnesses =
             Witnesses { answered: before.answered(), with_state: before.members_of(charter.id()) };
-        let (may_park, silent_keepers) = (before.may_park(), before.awaiting_their_keepers());
-        Self { seats, voters, may_park, silent_keepers, unlisted, witnesses }
+        let may_park = before.may_park();
+        let mut kept = before.without_state();
+        kept.retain(|seat| may_park && !before.sure_of_their_keepers().contains(seat));
+        kept.extend([before.parked(), before.awaiting_their_keepers()].concat());
+        Self { seats, voters, may_park, kept, unlisted, witnesses }
     }
 
     fn those(&self, test: impl Fn(&Halting) -> bool) -> Vec<SeatId> {
@@ -174,7 +177,7 @@ impl Halted {
             Halting::NoNode => self.may_park,
             other => matches!(other, Halting::Silent(_) | Halting::Parked | Halting::MayBeParked),
         });
-        resumable.extend(&self.silent_keepers);
+        resumable.extend(&self.kept);
         let resumable = Vec::from_iter(BTreeSet::from_iter(resumable));
         if unreached.len() == self.seats.len() {
             Err(unavailable!("no node answered. Unless they are all dead, check the network"))
