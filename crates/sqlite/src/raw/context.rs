@@ -1,6 +1,6 @@
 //! What SQLite's callbacks share with the call in progress. It belongs to one connection.
 
-use super::api::{Db, Stmt, tgs_freed_bytes, tgs_interrupt, tgs_writes_main};
+use super::api::{Db, Stmt, tgs_has_deleted_and_shrunk, tgs_interrupt, tgs_writes_main};
 use crate::Error;
 use crate::code;
 use crate::patience::Patience;
@@ -16,6 +16,8 @@ pub struct Context {
     pub is_withheld: Cell<bool>,
     /// The call is to write to the sealed database without a statement.
     pub expects_write: Cell<bool>,
+    /// The statement must fail if a foreign key's action could change rows.
+    pub refuses_key_actions: Cell<bool>,
     pub(super) db: Cell<*mut Db>,
     /// Null between statements.
     pub(super) running: Cell<*mut Stmt>,
@@ -34,6 +36,7 @@ impl Context {
             patience,
             is_withheld: false.into(),
             expects_write: false.into(),
+            refuses_key_actions: false.into(),
             db: Cell::default(),
             running: Cell::default(),
             reviewed_schema: Cell::default(),
@@ -58,10 +61,10 @@ impl Context {
         self.expects_write.get() || unsafe { tgs_writes_main(self.running.get()) } != 0
     }
 
-    /// The bytes of rows and index entries that the transaction has erased, less those that it has added.
-    pub(super) fn freed_bytes(&self) -> i64 {
+    /// Whether the transaction has deleted a row, and erased more bytes than it has added.
+    pub(super) fn has_deleted_and_shrunk(&self) -> bool {
         // SAFETY: the connection is open while it commits.
-        unsafe { tgs_freed_bytes(self.db.get()) }
+        unsafe { tgs_has_deleted_and_shrunk(self.db.get()) != 0 }
     }
 
     pub(super) fn has_reason(&self) -> bool {
