@@ -44,6 +44,8 @@ fn old_clones_of_every_voters_disk_are_shown_up_by_the_spare() {
     mesh.status_when("it has marks", |it| {
         it["cells"][0]["view"]["level"] == tallyguard_mesh::LEVEL
     });
+    // Or it could take the vote of a node that is frozen, or between disks.
+    mesh.nodes()[3].kill();
     let clones = [0, 1, 2].map(|seat| clone_disk(&mesh, seat));
     // One node is given another disk, and then its own again.
     let other = mesh.scratch("other");
@@ -55,6 +57,8 @@ fn old_clones_of_every_voters_disk_are_shown_up_by_the_spare() {
             (!fs::read_dir(&other).unwrap().flatten().any(is_checkpoint)).then_some(())
         });
     }
+    mesh.nodes()[3].start().unwrap();
+    mesh.healthy();
     await_marks(&mesh, &load, 3);
     let written = mesh.cut_power_under(load);
 
