@@ -60,3 +60,7 @@ That name can then pass for new elsewhere until it boots.
 | Entries in a lone cell too | Names that are signed ahead would use up its room, and a limited key would need a right that 0.5 does not ask for. It would still do nothing with no network. |
 
 **What the tester of the latest fix tried, before any later mending.** In six races of two directories just one won. Of 21 commands that were killed at spread moments, 20 were finished in another directory, and a third was then refused. The other had written its manifests and taken its names, so only its own directory could repeat it. A taken name stays so after `set-program` and a move there and back. A volume that boots before the command ends makes it fail (X450). A retry after a merge takes nothing (X451), and a name that 0.5 created passes for new (X455).
+
+**Open: a retry elsewhere after the last entry.** A command that is killed between its last entry and its exit has done all its work, and the cell cannot tell it from one that exited 0.
+To accept its retry from another directory would accept a second tenant too. A third entry would only move that moment. Its own directory can repeat it, and any other can take the name up with `--cell` and no `--new`.
+The test is `known_issue_a_command_that_is_killed_after_its_last_entry_is_retried_elsewhere`.

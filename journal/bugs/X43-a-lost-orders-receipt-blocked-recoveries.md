@@ -7,7 +7,8 @@ Found by: a tester of recovery
 
 **Cause.** The last order was the highest receipt of any identity of the cell.
 
-**Fix.** A predecessor's receipt is passed over if the current identity's plan began without that order. The file stays, as evidence.
+**Fix.** A predecessor's receipt is passed over if the current identity's plan began without that order, and
+[a successor has served](X471-a-receipt-after-going-on.md). The file stays, as evidence.
 
 **Test.** `the_receipt_for_an_order_that_a_recovery_lost_blocks_no_later_recovery`, in `crates/cli/tests/cluster/recovery/copies/merges.rs`.
 

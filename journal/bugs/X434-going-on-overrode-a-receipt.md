@@ -10,7 +10,7 @@ Found by: a tester of recovery. The fix of X43 caused it.
 
 **Fix.** It cannot if it lacks that order, whatever the flags.
 
-**Test.** `no_flag_takes_the_cell_on_to_one_that_lacks_an_order_with_a_receipt`, in `crates/cli/tests/cluster/recovery/unconfirmed.rs`.
+**Test.** `no_flag_takes_the_cell_on_to_one_that_lacks_an_order_with_a_receipt`, in `crates/cli/tests/cluster/recovery/lost_orders.rs`.
 
 **Cost.** None.
 

@@ -10,4 +10,4 @@ Found by: the tester of the fixes to `recover`. The fix of X43 caused it, and th
 
 **Fix.** One rule says what is settled: a whole confirmation, a note that it was chosen, or the reports of most holders.
 
-**Test.** `a_directory_that_lacks_the_plan_heeds_its_receipt_too`, in `crates/cli/tests/cluster/recovery/unconfirmed.rs`.
+**Test.** `a_directory_that_lacks_the_plan_heeds_its_receipt_too`, in `crates/cli/tests/cluster/recovery/lost_orders.rs`.

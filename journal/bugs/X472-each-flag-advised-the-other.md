@@ -1,6 +1,6 @@
 # `--go-on-from` and `--abandon` each advised the other
 
-Status: partly fixed
+Status: fixed
 
 Found by: the tester of the fixes to `recover`. The fix of X433 caused it.
 
@@ -8,10 +8,13 @@ Found by: the tester of the fixes to `recover`. The fix of X433 caused it.
 
 **Cause.** One unfinished file passed for the successor's log, which alone could hold a write.
 
-**Fix.** Markers, files of records and empty files do not count.
+**Fix.** Markers, files of records, and an empty checkpoint with the empty files beside it do not count. Only a node with the successor's charter can judge a torn one.
+So after `--go-on-from`, the directory notes each seat that then offers no log. `--abandon` with `--accept-damage` disregards those seats' files.
 
-**What remains.** A checkpoint that is torn and not empty still does. Move that successor's files off the disk.
+**Rejected.** Letting the two flags pass with no such note, which would also drop a sound successor's only copy of a write.
 
-**Rejected.** Letting `--abandon` pass with `--accept-damage`, which would also drop a sound successor's only copy of a write.
+**What failed.** A later change counted every empty segment again, so that a lone one still warns of a later identity, and took the segments out of the test. Both cases now have a test.
 
-**Test.** `a_waiver_does_not_go_on_to_one_that_has_made_only_its_markers`, and `known_issue_damage_can_be_accepted_in_place_of_a_successor_whose_files_are_torn`, in `crates/cli/tests/cluster/recovery/unconfirmed.rs`.
+**Test.** `damage_is_accepted_in_place_of_a_successor_only_once_its_files_are_shown_to_be_torn` and `a_waiver_does_not_go_on_to_one_whose_files_are_all_empty`, in `crates/cli/tests/cluster/recovery/unconfirmed.rs`.
+
+**Cost.** Two more starts of the recovery nodes in that case.

@@ -11,7 +11,7 @@ again. Release 0.5 refuses.
 
 **Fix.** It counts the authority's quorum.
 
-**Test.** None in the project. The finder's script passes.
+**Test.** `the_reports_of_a_majority_that_is_no_quorum_settle_nothing`, in `crates/succession/tests/planning.rs`.
 
 **Cost.** None.
 

@@ -1,6 +1,6 @@
 # A successor whose founders were replaced is said to have too few logs
 
-Status: open
+Status: fixed
 
 Found by: the tester of the rule for settled successors.
 
@@ -8,6 +8,10 @@ Found by: the tester of the rule for settled successors.
 
 **Cause.** `lack_of_logs` counts only founders.
 
-**Fix.** None yet. To try: count every seat's logs.
+**Fix.** An activation deletes the old logs. So founders are not counted if more seats have only the successor's logs than still have old ones.
 
-**Test.** None in the project. The finder's script shows it.
+**Rejected.** Counting every seat's logs. A spare of a successor that never served has one too, and X473 would return.
+
+**Test.** `an_old_directory_goes_on_to_one_whose_founders_have_been_replaced`, in `crates/cli/tests/cluster/recovery/unconfirmed.rs`.
+
+**Cost.** None.

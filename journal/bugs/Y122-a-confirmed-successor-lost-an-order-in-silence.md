@@ -1,6 +1,6 @@
 # A confirmed successor that lacked a receipted order was activated in silence
 
-Status: partly fixed. The loss is named, but a quorum's confirmation cannot be undone
+Status: fixed
 
 Found by: a tester of recovery, as a lead.
 
@@ -8,8 +8,12 @@ Found by: a tester of recovery, as a lead.
 
 **Cause.** Receipts were checked only while there was a way back.
 
-**Fix.** It is treated as a log that turns up late is. `recover` names the order and stops, and goes on with `--accept-damage`.
+**Fix.** `recover` and `recover apply` name the order and stop, at every step up to the activation, and whatever the flags. A quorum's confirmation cannot be undone without risking a fork.
+So the cell stays closed until the operator takes the receipt out of the directory, and then gives the order again.
 
-**Test.** `once_a_quorum_has_confirmed_such_a_one_the_operator_must_accept_the_loss`, in `crates/cli/tests/cluster/recovery/unconfirmed.rs`.
+**What failed.** The first fix went on with `--accept-damage`. That broke the promise that no flag overrides a receipt, and old disks often need that flag anyway.
+It also missed an installation that was cut off once the successor was current.
 
-**Cost.** None.
+**Test.** `no_flag_activates_or_recovers_such_a_one_though_a_quorum_has_confirmed_it`, in `crates/cli/tests/cluster/recovery/lost_orders.rs`.
+
+**Cost.** One step by hand.

@@ -7,7 +7,7 @@ use crate::log::{
 };
 use serde::de::DeserializeOwned;
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io;
 use std::time::Instant;
 use tallyguard_enclave::Dir;
@@ -138,15 +138,17 @@ pub fn claim_own(
 /// The identities after `cell` that have log files in `dir`, the newest first.
 pub fn later_identities(dir: &Dir, cell: &CellCertificate) -> io::Result<Vec<LaterIdentity>> {
     let old = CellLabel::new(cell);
-    let mut files = LogFileName::list(dir)?;
-    // Markers and records come before the first checkpoint, and are no log without it.
+    let files = LogFileName::list(dir)?;
     let length = |file: &LogFileName| dir.open(&file.to_string())?.metadata().map(|it| it.len());
-    files.retain(|file| match file.kind {
+    let is_empty = |file: &LogFileName| matches!(length(file), Ok(0));
+    let unwritten = files.iter().filter(|it| it.kind == LogFileKind::Checkpoint && is_empty(it));
+    let unwritten: HashSet<_> = unwritten.map(|it| (it.cell, it.member)).collect();
+    // Markers and records come before the first checkpoint, and are no log without it.
+    let logs = files.iter().filter(|file| match file.kind {
         LogFileKind::Owner | LogFileKind::Starting | LogFileKind::Records => false,
-        LogFileKind::Checkpoint => !matches!(length(file), Ok(0)),
-        _ => true,
+        _ => !(unwritten.contains(&(file.cell, file.member)) && is_empty(file)),
     });
-    let later: BTreeSet<_> = files.iter().filter_map(|file| file.cell.after(old)).collect();
+    let later: BTreeSet<_> = logs.filter_map(|file| file.cell.after(old)).collect();
     Ok(later.into_iter().rev().take(MAX_LATER_IDENTITIES).collect())
 }
 

@@ -37,7 +37,8 @@ pub enum Setback {
     HoldsLess(CellId),
     #[error(
         "the successor {0:.16} began with logs that are not on offer now, and that may hold acked writes \
-         which these lack. Bring them back, or go on from its own logs with `--go-on-from {0}`"
+         which these lack. Bring them back, or go on from its own logs with `--go-on-from {0}`. If \
+         that has found too few, give both `--abandon {0}` and --accept-damage"
     )]
     HoldsLessThanSuccessor(CellId),
     #[error(
@@ -54,6 +55,12 @@ pub fn lack_of_logs(
     options: &PlanOptions,
     offers: &[SeatOffer],
 ) -> Option<Vec<SeatId>> {
+    // Its activation has deleted the old logs, and its founders may have lost their votes since.
+    let (emptied, with_old): (Vec<_>, Vec<_>) =
+        offers.iter().partition(|it| it.offer().logs.is_empty());
+    if emptied.iter().filter(|it| it.shows_logs_of(successor)).count() > with_old.len() {
+        return None;
+    }
     let is_silent =
         |seat: &SeatId| !options.without.contains(seat) && offers.iter().all(|it| it.seat != *seat);
     let silent = Vec::from_iter(successor.real_founders().map(|it| it.seat).filter(is_silent));

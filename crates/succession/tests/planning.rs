@@ -11,7 +11,8 @@ use tallyguard_protocol::keys::SigningKey;
 use tallyguard_protocol::testbed::Testbed;
 use tallyguard_protocol::token::Credentials;
 use tallyguard_succession::{
-    Assumption, CellDirectory, PlanOptions, Proposal, SeatOffer, SuccessionError, assumptions,
+    Assumption, CellDirectory, HolderRecord, PlanOptions, Proposal, SeatOffer, SuccessionError,
+    assumptions,
 };
 
 const NONCE: Hash = Hash([0; 32]);
@@ -334,4 +335,19 @@ fn a_founder_that_never_wrote_is_no_missing_log_once_its_seat_is_vacated() {
 #[should_panic(expected = "TooFewLogs([1, 2])")]
 fn known_issue_a_founder_that_never_wrote_and_kept_its_vote_counts_as_a_lost_disk() {
     plan_beside_an_unwritten_founder(None).unwrap();
+}
+
+#[test]
+fn the_reports_of_a_majority_that_is_no_quorum_settle_nothing() {
+    let Ruin { old, mut directory, .. } = Ruin::new();
+    let mut report = HolderRecord::default();
+    report.confirmed = Some((*old).clone());
+    assert_eq!(directory.rules.authority.roots.len(), 3);
+    for (threshold, reports, is_settled) in
+        [(1, 1, false), (2, 2, true), (3, 2, false), (3, 3, true)]
+    {
+        directory.rules.authority.threshold = threshold;
+        directory.refusals = vec![report.clone(); reports];
+        assert_eq!(directory.is_settled(old.id()), is_settled, "{reports} of {threshold}");
+    }
 }

@@ -8,7 +8,7 @@ use crate::unavailable;
 use anyhow::{Result, bail};
 use std::time::Duration;
 use tallyguard_protocol::founding::Charter;
-use tallyguard_protocol::ids::{CellId, MemberId, SeatId};
+use tallyguard_protocol::ids::{MemberId, SeatId};
 use tallyguard_serve::logging::say;
 use tallyguard_succession::{CellDirectory, Proposal, SuccessionError};
 
@@ -21,7 +21,7 @@ const SMALLEST_MAJORITY: usize = 2;
 
 pub enum NextStep {
     /// This identity serves.
-    Nothing(CellId),
+    Nothing(Box<Charter>),
     /// These seats say that they still run the identity to be recovered.
     Halt(Vec<SeatId>),
     Plan,
@@ -63,12 +63,12 @@ pub fn next_step(
     }
     let mut leader = Leader::of(cell.clone(), ANSWER_TIMEOUT)?;
     if leader.challenge(&current).is_ok() {
-        return nothing_to_do(cell, &directory, current.id());
+        return nothing_to_do(cell, &directory, &current);
     } else if leader.has_a_majority() {
         let serves = nodes.awaiting_activation(current.id()).is_empty()
             && Leader::of(cell.clone(), patience())?.challenge(&current).is_ok();
         return if serves {
-            nothing_to_do(cell, &directory, current.id())
+            nothing_to_do(cell, &directory, &current)
         } else {
             Ok(NextStep::Apply)
         };
@@ -90,8 +90,9 @@ pub fn next_step(
     Ok(if members.is_empty() { NextStep::Plan } else { NextStep::Halt(members) })
 }
 
-/// All is not well if the identity that `serves` has a confirmed successor.
-fn nothing_to_do(cell: &Cell, directory: &CellDirectory, serves: CellId) -> Result<NextStep> {
+/// All is not well if the `serving` identity has a confirmed successor.
+fn nothing_to_do(cell: &Cell, directory: &CellDirectory, serving: &Charter) -> Result<NextStep> {
+    let serves = serving.id();
     if let Some(successor) = directory.source().ok().filter(|it| it.id() != serves) {
         bail!(
             "cell {} serves as {serves:.16}, but a holder has confirmed its successor {:.16}, which \
@@ -102,7 +103,7 @@ fn nothing_to_do(cell: &Cell, directory: &CellDirectory, serves: CellId) -> Resu
             successor.id()
         );
     }
-    Ok(NextStep::Nothing(serves))
+    Ok(NextStep::Nothing(Box::new(serving.clone())))
 }
 
 /// The step for the plan on file, if that will do in place of `fresh`. Its nodes may have given no

@@ -152,6 +152,11 @@ impl Merge {
         let own = ours.is_founded().then(|| ours.verified_charter()).transpose()?;
         let shared =
             own.as_ref().filter(|own| charter.as_ref().is_some_and(|it| it.id() == own.id()));
+        if let Some(((own, charter), receipt)) =
+            own.as_ref().zip(charter.clone()).zip(receipt.clone())
+        {
+            self.activation(ours, own, charter, receipt)?;
+        }
         let successor = match charter {
             Some(charter) => self.successor(ours, own.as_ref(), charter, receipt.is_some())?,
             None => None,
@@ -190,6 +195,27 @@ impl Merge {
         }
         self.last_receipt(ours, theirs, current.as_ref())?;
         self.unsigned_files(ours, theirs)
+    }
+
+    /// This directory may have gone on to a successor that another one activated.
+    fn activation(
+        &mut self,
+        ours: &Cell,
+        own: &Charter,
+        charter: VerifiedCharter,
+        receipt: FromCell<Receipt>,
+    ) -> Result<()> {
+        let (cell, id) = (ours.clone(), charter.id());
+        if charter.body.recovery.is_some()
+            && (own.id() == id || own.predecessors().contains(&id))
+            && !Receipts::of(ours).has_activation(&charter)?
+        {
+            self.take(format!("the activation of cell {} as {id:.16}", ours.name), move || {
+                directory::write(&cell, DirectoryChange::Chosen(&charter))?;
+                directory::write(&cell, DirectoryChange::Activated(&charter, &receipt))
+            });
+        }
+        Ok(())
     }
 
     fn unfinished_recovery(&mut self, ours: &Cell, theirs: &Cell) -> Result<()> {

@@ -2,8 +2,8 @@
 
 use crate::cell::Cell;
 use crate::files::document::{Document, create_dir, exists, list_documents};
-use crate::records::floor_records;
 use crate::records::receipts::Receipts;
+use crate::records::{floor_records, unreadable};
 use anyhow::{Context, Result};
 use std::path::{Path, PathBuf};
 use tallyguard_protocol::activation::Activation;
@@ -85,7 +85,7 @@ fn read_records(cell: &Cell) -> Result<CellDirectory> {
     for charter in identities.current.iter().chain(&sent) {
         activated.extend(receipts.has_activation(charter)?.then(|| charter.id()));
     }
-    let mut directory = CellDirectory {
+    Ok(CellDirectory {
         sent,
         sent_plans: load_all(cell.documents(SENT_PLAN)?)?,
         objections: objections(cell)?,
@@ -95,12 +95,7 @@ fn read_records(cell: &Cell) -> Result<CellDirectory> {
         refusals: load_all(cell.documents(REFUSAL)?)?,
         confirmation: load_if_there(&cell.confirmation_path())?,
         ..identities
-    };
-    // No order is lost while the cell can still go back.
-    if directory.current.iter().any(|it| directory.source_before(it.id()).is_some()) {
-        directory.last_order = receipts.last_kept_by(None)?.map(|kept| kept.order());
-    }
-    Ok(directory)
+    })
 }
 
 pub fn write(cell: &Cell, change: DirectoryChange) -> Result<()> {
@@ -129,7 +124,7 @@ pub fn write(cell: &Cell, change: DirectoryChange) -> Result<()> {
                         .with_context(|| format!("cannot remove {path:?}"))?;
                 }
             }
-            Ok(())
+            unreadable::forget(cell)
         }
     }
 }

@@ -17,4 +17,5 @@ pub(crate) mod receipts;
 pub mod register;
 pub mod tags;
 pub mod unanswered;
+pub(crate) mod unreadable;
 pub(crate) mod withdrawals;

@@ -4,7 +4,7 @@
 //! laid over this one can hide a later receipt.
 
 use crate::cell::Cell;
-use crate::files::document::{Document, create_dir, list_documents};
+use crate::files::document::{Document, create_dir, exists, list_documents, replace_file};
 use crate::invalid;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use tallyguard_protocol::activation::Activation;
 use tallyguard_protocol::founding::{Charter, LastOrder};
+use tallyguard_protocol::ids::CellId;
 use tallyguard_protocol::order::{Order, Receipt};
 use tallyguard_protocol::signed::Statement;
 use tallyguard_protocol::transfer::FromCell;
@@ -32,7 +33,7 @@ impl Document for OrderReceipt {
 }
 
 impl OrderReceipt {
-    pub fn signer(&self) -> tallyguard_protocol::ids::CellId {
+    pub fn signer(&self) -> CellId {
         self.receipt.certificate.unverified().id()
     }
 
@@ -91,29 +92,59 @@ impl<'a> Receipts<'a> {
         kept.replace(&self.order_path(kept.sequence))
     }
 
-    /// Leaves out an order that a recovery has lost, since no later log can have it.
+    /// Leaves out an order only if a successor has served without it, since no later log can have it.
     pub fn last_order(&self) -> Result<Option<LastOrder>> {
         Ok(self.last()?.map(|kept| kept.order()))
     }
 
     /// The verified receipt for that order.
     pub fn last(&self) -> Result<Option<OrderReceipt>> {
-        self.last_kept_by(Charter::load_if_there(&self.cell.charter_path())?)
-    }
-
-    /// With no `current` identity, no order counts as lost.
-    pub(crate) fn last_kept_by(&self, current: Option<Charter>) -> Result<Option<OrderReceipt>> {
+        let current = Charter::load_if_there(&self.cell.charter_path())?;
         for (number, path) in self.orders()?.into_iter().rev() {
             let kept @ OrderReceipt { sequence, .. } = OrderReceipt::load(&path)?;
             self.verify(&kept.receipt, &path)?;
             if sequence != number {
                 return Err(invalid!("{path:?} has been altered, and now names order {sequence}"));
             }
-            if !current.as_ref().is_some_and(|charter| kept.is_lost_by(charter)) {
-                return Ok(Some(kept));
+            match &current {
+                Some(current) if self.is_lost_for_good(&kept, current)? => {}
+                _ => return Ok(Some(kept)),
             }
         }
         Ok(None)
+    }
+
+    fn is_lost_for_good(&self, kept: &OrderReceipt, current: &Charter) -> Result<bool> {
+        let line = [vec![current.id()], current.predecessors()].concat();
+        let since = Vec::from_iter(line.into_iter().take_while(|&id| id != kept.signer()));
+        Ok(kept.is_lost_by(current) && self.any_has_served(&since)?)
+    }
+
+    /// Whether one of these successors has signed what only an activated identity signs: a receipt
+    /// that is kept here, or an answer that was noted. A file that is damaged shows nothing.
+    pub fn any_has_served(&self, successors: &[CellId]) -> Result<bool> {
+        for &id in successors {
+            if exists(&self.served_path(id))? {
+                return Ok(true);
+            }
+        }
+        Ok(list_documents(&self.dir)?.iter().any(|path| {
+            let signed = OrderReceipt::load(path).map(|it| it.receipt);
+            signed.or_else(|_| FromCell::load(path)).is_ok_and(|signed| {
+                successors.contains(&signed.certificate.unverified().id())
+                    && self.verify(&signed, path).is_ok_and(|it| it.outcome.is_ok())
+            })
+        }))
+    }
+
+    /// Notes that `successor` has answered a challenge.
+    pub fn note_as_served(&self, successor: CellId) -> Result<()> {
+        create_dir(&self.dir)?;
+        replace_file(&self.served_path(successor), &[], false)
+    }
+
+    fn served_path(&self, successor: CellId) -> PathBuf {
+        self.dir.join(format!("served-{successor}"))
     }
 
     /// Whether `order`'s own identity has given a receipt for its number, or for a later one. A file
@@ -128,7 +159,7 @@ impl<'a> Receipts<'a> {
         }))
     }
 
-    fn order_path(&self, sequence: u64) -> PathBuf {
+    pub fn order_path(&self, sequence: u64) -> PathBuf {
         self.dir.join(format!("order-{sequence}.json"))
     }
 

@@ -16,7 +16,7 @@ use crate::records::enrolment::{self, HoldersWord};
 use crate::records::receipts::Receipts;
 use crate::records::withdrawals;
 use crate::records::{directory, floor_advice, floor_records};
-use crate::succession::{local_holders, saved_plan};
+use crate::succession::{local_holders, lost_orders, saved_plan};
 use crate::volumes::tagging;
 use crate::waiting::{in_parallel, retry};
 use crate::{MeshDir, unavailable};
@@ -90,6 +90,7 @@ pub fn install_with(
             proposal.map_or(Ok(()), |it| it.replace(&cell.founding_path()))?;
         }
     }
+    check_last_order(cell)?;
     saved_plan::check(mesh, cell, accepts_loss)?;
     let mut workstation = CellWorkstation { cell, signer, signing_key, timeout };
     let installed = tallyguard_succession::install(&mut workstation)
@@ -98,6 +99,24 @@ pub fn install_with(
         local_holders::enrol(mesh, cell, timeout)?;
     }
     Ok(installed)
+}
+
+/// A receipt may be merged in after the holders have confirmed a successor. Until then, the
+/// installation itself looks for it.
+fn check_last_order(cell: &Cell) -> Result<()> {
+    let directory = directory::read(cell)?;
+    let Some(current) = directory.current.as_deref() else { return Ok(()) };
+    let successor = directory.proposal.as_ref().map_or(current, |it| &it.charter);
+    let (id, is_current) = (successor.id(), successor.id() == current.id());
+    if !(is_current || directory.is_confirmed(id)) || directory.check_is_latest(successor).is_err()
+    {
+        return Ok(());
+    }
+    let Err(refusal) = lost_orders::check(cell, &directory, successor) else { return Ok(()) };
+    match latest::answers(cell).iter().any(|it| it.signer.id() == id) {
+        true => lost_orders::note_as_served(cell, successor),
+        false => Err(refusal),
+    }
 }
 
 /// A merge can make a later identity current, and leaves this directory's own plan where it is.

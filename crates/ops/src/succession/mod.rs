@@ -4,6 +4,7 @@ pub mod founding;
 pub mod holder;
 pub mod install;
 pub(crate) mod local_holders;
+pub mod lost_orders;
 mod offers;
 pub mod planning;
 mod saved_plan;

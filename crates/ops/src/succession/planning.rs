@@ -3,8 +3,9 @@
 use crate::asking::latest;
 use crate::cell::Cell;
 use crate::files::document::Document;
-use crate::records::{directory, floor_records};
+use crate::records::{directory, floor_records, unreadable};
 use crate::succession::founding::enrolled_seat;
+use crate::succession::lost_orders;
 use crate::succession::offers::{fetch_logs, offers_of, present_offers};
 use crate::succession::saved_plan::{
     SavedPlan, check_pending_floors, has_only_owed_floors, objectors, with_restriction,
@@ -36,11 +37,16 @@ pub struct Survey {
     /// The earlier successors whose own logs are there.
     started: Vec<CellId>,
     objections: Vec<Objection>,
+    /// If the cell could go back from the identity that was surveyed, each seat that made an offer.
+    heard: Vec<(CellId, SeatId)>,
 }
 
 impl Survey {
     /// Notes what the logs have shown against earlier plans, since they may go off offer.
     pub fn keep_objections(&self, cell: &Cell) -> Result<()> {
+        for &(successor, seat) in &self.heard {
+            unreadable::note(cell, successor, seat, self.logs.iter().any(|it| it.on_seat == seat))?;
+        }
         directory::keep_objections(cell, &self.objections)
     }
 }
@@ -84,7 +90,9 @@ pub fn take_up_source(
         source = started_successor(cell, &directory, named, options)?;
     }
     if source.id() == current || is_dead_end(cell, &directory, &source, options)? {
-        return Ok((directory, cell.verified_charter()?));
+        let current = cell.verified_charter()?;
+        lost_orders::check(cell, &directory, &current)?;
+        return Ok((directory, current));
     }
     check_successor(cell, &directory, &source, options, dry_run, timeout)?;
     if !dry_run {
@@ -267,7 +275,7 @@ pub fn survey(
     let warnings = drafted.later.iter().map(warning).collect();
     let (plan, opened) = (drafted.plan, drafted.opened);
     let advice = match plan {
-        Err(DraftError::NoLogs | DraftError::TooFewLogs(_) | DraftError::LacksOrder(_))
+        Err(DraftError::NoLogs | DraftError::TooFewLogs(_))
             if directory.source_before(old.id()).is_some() =>
         {
             Some(format!(
@@ -278,9 +286,31 @@ pub fn survey(
         }
         _ => drafted.doubted.map(advise_on_a_doubted_revocation),
     };
-    let started = directory.started(old, &Vec::from_iter(&offers)).map(|it| it.id()).collect();
+    let is_readable = |&id: &CellId| {
+        let is_torn = |it: &SeatOffer| {
+            !it.offer().logs.is_empty() && unreadable::is_noted(cell, id, it.seat())
+        };
+        let sound = Vec::from_iter(offers.iter().filter(|it| !is_torn(it)));
+        directory.started(old, &sound).any(|it| it.id() == id)
+    };
+    let mut started =
+        Vec::from_iter(directory.started(old, &Vec::from_iter(&offers)).map(|it| it.id()));
+    started
+        .retain(|id| !(options.accept_damage && options.abandon.contains(id)) || is_readable(id));
+    let can_go_back = directory.source_before(old.id()).is_some();
+    let heard = offers.iter().filter(|_| can_go_back).map(|it| (old.id(), it.seat())).collect();
     let objections = directory.objections_from(old, &offers);
-    Survey { logs: logs.collect(), absent, warnings, plan, advice, opened, started, objections }
+    Survey {
+        logs: logs.collect(),
+        absent,
+        warnings,
+        plan,
+        advice,
+        opened,
+        started,
+        objections,
+        heard,
+    }
 }
 
 /// Only the operator knows if the order was meant: whatever says that it is void, a thief can forge.

@@ -9,7 +9,7 @@ use crate::records::withdrawals;
 use crate::records::{directory, exported};
 use anyhow::{Result, bail};
 use std::collections::BTreeMap;
-use tallyguard_protocol::founding::{Charter, OperatorRecords, VerifiedCharter};
+use tallyguard_protocol::founding::{OperatorRecords, VerifiedCharter};
 use tallyguard_protocol::ids::SeatId;
 use tallyguard_serve::logging::say;
 use tallyguard_succession::{CellDirectory, LateLog, Proposal};
@@ -78,7 +78,6 @@ pub(super) fn check(mesh: &MeshDir, cell: &Cell, accepts_loss: bool) -> Result<(
             );
         }
     }
-    check_confirmed_order(cell, &directory, &saved.proposal.charter, accepts_loss)?;
     let seats = Vec::from_iter(cell.seats.iter().flat_map(|seat| enrolled_seat(mesh, seat)));
     let offers = present_offers(cell, saved.old, &seats, &saved.records.without);
     let late = directory.late_logs(saved.proposal, &offers, &saved.records.without);
@@ -92,31 +91,6 @@ pub(super) fn check(mesh: &MeshDir, cell: &Cell, accepts_loss: bool) -> Result<(
         return Ok(());
     }
     bail!("{finding}. {remedy}")
-}
-
-/// A receipt may be merged in after a quorum has confirmed a `successor` that lacks its order.
-pub(super) fn check_confirmed_order(
-    cell: &Cell,
-    directory: &CellDirectory,
-    successor: &Charter,
-    accepts_loss: bool,
-) -> Result<()> {
-    let lack = directory.check_has_last_order(successor).err();
-    let Some(why) = lack.filter(|_| {
-        directory.is_confirmed(successor.id()) || directory.is_reported(successor.id())
-    }) else {
-        return Ok(());
-    };
-    let finding =
-        format!("the holders have confirmed a successor of cell {}, but {why}", cell.name);
-    let duty = "give the lost orders again, and verify every volume";
-    if !accepts_loss {
-        bail!(
-            "{finding}. The cell cannot go back. Go on with `tallyguard recover --accept-damage`, {duty}"
-        );
-    }
-    say(format_args!("WARNING: {finding}. Once it serves, {duty}"));
-    Ok(())
 }
 
 /// The logs may have lost any order, such as the one that restricted the cell.

@@ -1,8 +1,9 @@
 //! Whether the cell goes on from a successor that is not known to have been activated. Only
 //! `--abandon` leads back from that.
 
+use super::lost_orders;
 use super::offers::present_offers;
-use super::saved_plan::{check_confirmed_order, check_pending_floors, has_only_owed_floors};
+use super::saved_plan::{check_pending_floors, has_only_owed_floors};
 use crate::cell::{ANSWER_TIMEOUT, Cell};
 use crate::records::directory;
 use crate::records::receipts::Receipts;
@@ -33,17 +34,11 @@ pub(super) fn check_successor(
     if options.abandon.contains(&id) {
         bail!("this directory would go on from {id:.16}. {}", choices(directory, id, options));
     }
-    if !directory.is_settled(id)
-        && let Err(why) = directory.check_has_last_order(successor)
+    if let Some(order) = lost_orders::lacked_by(cell, directory, successor)?
         && !is_shown_activated(cell, id)
     {
-        bail!(
-            "the cell cannot go on from its successor {id:.16}: {why}. If a quorum has confirmed it, \
-             have every holder run `root report`. Otherwise {}",
-            way_back(id, options)
-        );
+        return Err(lost_orders::refusal(cell, directory, id, order, &way_back(id, options)));
     }
-    check_confirmed_order(cell, directory, successor, options.accept_damage)?;
     let is_unasked = !directory.is_settled(id) && options.go_on_from != Some(id);
     if let Some(plan) = directory.sent_plan(id).filter(|_| is_unasked) {
         check_pending_floors(cell, plan)?;
@@ -120,9 +115,9 @@ pub(super) fn go_back(cell: &Cell, options: &PlanOptions, dry_run: bool) -> Resu
         return Ok(());
     }
     let directory = directory::read_for_drafting(cell)?;
-    let has_obeyed = Receipts::of(cell).last()?.is_some_and(|it| it.signer() == id);
+    let has_served = Receipts::of(cell).any_has_served(&[id])?;
     let Some(source) =
-        directory.source_before(id).filter(|_| !has_obeyed && !is_shown_activated(cell, id))
+        directory.source_before(id).filter(|_| !has_served && !is_shown_activated(cell, id))
     else {
         bail!("{id:.16} cannot be abandoned, since the cell has gone on to it for good");
     };

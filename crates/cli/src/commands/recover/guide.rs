@@ -9,9 +9,9 @@ use serde_json::json;
 use tallyguard_ops::asking::progress::{self, NextStep};
 use tallyguard_ops::asking::recovery;
 use tallyguard_ops::cell::Cell;
-use tallyguard_ops::succession::install;
 use tallyguard_ops::succession::planning::{self, Survey};
 use tallyguard_ops::succession::signing::{self, bundle};
+use tallyguard_ops::succession::{install, lost_orders};
 use tallyguard_ops::{MeshDir, unavailable};
 use tallyguard_protocol::founding::{Charter, DraftError};
 use tallyguard_protocol::ids::{CellId, SeatId};
@@ -77,7 +77,10 @@ fn take(step: NextStep, args: &Args, mesh: &MeshDir, cell: &Cell) -> Result<Stag
         return drafted(cell, on_file, survey);
     }
     match step {
-        NextStep::Nothing(id) => Ok(Stage::Serves(id)),
+        NextStep::Nothing(serving) => {
+            lost_orders::note_as_served(cell, &serving)?;
+            Ok(Stage::Serves(serving.id()))
+        }
         NextStep::Halt(seats) => Ok(Stage::Halt(seats)),
         NextStep::Plan => {
             // The nodes of a later identity may be running, and then the next step is another.

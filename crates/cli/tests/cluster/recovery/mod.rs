@@ -16,6 +16,7 @@ mod kept_plans;
 mod late_logs;
 mod links;
 mod logs;
+mod lost_orders;
 mod marks;
 mod moves;
 mod one_host;

@@ -1,13 +1,14 @@
-//! A successor that no quorum has confirmed takes the cell to no dead end, and past no receipt.
+//! A successor that no quorum has confirmed takes the cell to no dead end.
 
 use super::cut_off::Step;
-use super::late_logs::{copy_all_disks, with_two_old_disks};
-use super::marks::exchange;
+use super::late_logs::with_two_old_disks;
 use super::{assert_kept, load, three_nodes};
 use crate::support::{Local, TIMEOUT, Written, eventually};
 use std::fs;
 use std::path::PathBuf;
+use tallyguard_dev::CellPlan;
 use tallyguard_protocol::ids::CellId;
+use tallyguard_protocol::status::SeatState;
 
 /// The power fails, and again once a recovery with these `flags` has got so far.
 fn cut_off_twice(flags: &str, last: Step) -> (Local, Vec<Written>, CellId) {
@@ -38,17 +39,28 @@ fn remove_logs(mesh: &Local, seat: usize, identity: CellId) {
     files_of(mesh, seat, identity).iter().try_for_each(fs::remove_file).unwrap();
 }
 
-#[test]
-fn a_waiver_does_not_go_on_to_one_that_has_made_only_its_markers() {
+/// Of the successor's files, only those with these extensions are left, and they are empty.
+fn a_waiver_passes_over_empty(extensions: &[&str]) {
     let (mesh, written, id) = cut_off_twice("--waiver", Step::Opened);
     for file in (0..3).flat_map(|seat| files_of(&mesh, seat, id)) {
-        let is_checkpoint = file.extension().unwrap() == "checkpoint";
-        if is_checkpoint { fs::write(file, "") } else { fs::remove_file(file) }.unwrap();
+        fs::remove_file(&file).unwrap();
+        extensions.iter().for_each(|it| fs::write(file.with_extension(it), "").unwrap());
     }
     mesh.read_logs_on(0..3);
     mesh.operator("recover plan --waiver").ok();
     mesh.sign_and_apply();
     assert_kept(&mesh, &written);
+}
+
+#[test]
+fn a_waiver_does_not_go_on_to_one_that_has_made_only_its_markers() {
+    a_waiver_passes_over_empty(&["starting"]);
+    a_waiver_passes_over_empty(&["checkpoint"]);
+}
+
+#[test]
+fn a_waiver_does_not_go_on_to_one_whose_files_are_all_empty() {
+    a_waiver_passes_over_empty(&["starting", "checkpoint", "records", "log", "end"]);
 }
 
 #[test]
@@ -106,68 +118,15 @@ fn the_holders_are_not_asked_to_confirm_one_that_is_to_be_abandoned() {
     mesh.operator(&format!("recover --waiver --abandon {id} --timeout 1")).fails(3, "");
 }
 
-/// The order's receipt comes only then.
-fn half_confirmed_without_an_order() -> (Local, CellId) {
-    let mesh = three_nodes();
-    let old = copy_all_disks(&mesh);
-    mesh.operator("order cancel-permit").ok();
-    let (receipt, aside) = (mesh.cell().dir.join("receipts/order-1.json"), mesh.scratch("aside"));
-    fs::rename(&receipt, &aside).unwrap();
-    mesh.cut_power();
-    (0..3).for_each(|seat| exchange(&mesh.disk(seat), &old[seat]));
-    mesh.plan().ok();
-    let id = mesh.install_until(Step::ConfirmedByOne).id();
-    fs::rename(aside, receipt).unwrap();
-    (mesh, id)
-}
-
-#[test]
-fn no_flag_takes_the_cell_on_to_one_that_lacks_an_order_with_a_receipt() {
-    let (mesh, id) = half_confirmed_without_an_order();
-    mesh.cut_power();
-    mesh.read_logs_on(0..3);
-    for flags in ["--accept-damage", "--waiver", &format!("--go-on-from {id}")] {
-        mesh.operator(&format!("recover {flags}")).fails(1, "lack order 1");
-    }
-}
-
-#[test]
-fn once_a_quorum_has_confirmed_such_a_one_the_operator_must_accept_the_loss() {
-    let (mesh, _) = half_confirmed_without_an_order();
-    mesh.confirm(2).ok();
-    mesh.operator("recover").fails(1, "lack order 1");
-    mesh.cut_power();
-    mesh.read_logs_on(0..3);
-    mesh.operator("recover").fails(1, "lack order 1");
-    mesh.operator("recover --accept-damage --timeout 1").fails(3, "has gone on to");
-}
-
-fn gone_on_before_the_receipt() -> (Local, CellId) {
-    let (mesh, id) = half_confirmed_without_an_order();
-    let (receipt, aside) = (mesh.cell().dir.join("receipts/order-1.json"), mesh.scratch("aside"));
-    fs::rename(&receipt, &aside).unwrap();
-    mesh.cut_power();
-    mesh.operator("recover plan --timeout 1").fails(1, "has gone on to");
-    fs::rename(aside, receipt).unwrap();
-    mesh.read_logs_on(0..3);
-    (mesh, id)
-}
-
-#[test]
-fn a_receipt_that_comes_after_the_cell_has_gone_on_still_stops_the_plan() {
-    let (mesh, id) = gone_on_before_the_receipt();
-    mesh.operator("recover").fails(1, &format!("--abandon {id}"));
-}
-
 impl Local {
-    fn report_record(&self, root: u8) {
+    pub(super) fn report_record(&self, root: u8) {
         let key = self.root_file(&format!("root-{root}.key.pub"));
         crate::support::run(self.command(&["root", "report"]).arg("--key").arg(key)).ok();
     }
 }
 
 /// As if the plan had been sent from another directory.
-fn forget_the_plan(mesh: &Local) {
+pub(super) fn forget_the_plan(mesh: &Local) {
     for entry in fs::read_dir(&mesh.cell().dir).unwrap().map(Result::unwrap) {
         let name = entry.file_name().into_string().unwrap();
         if name.starts_with("sent-plan") || name == "proposal.json" {
@@ -177,17 +136,7 @@ fn forget_the_plan(mesh: &Local) {
 }
 
 #[test]
-fn a_directory_that_lacks_the_plan_heeds_its_receipt_too() {
-    let (mesh, _) = half_confirmed_without_an_order();
-    mesh.cut_power();
-    mesh.report_record(1);
-    forget_the_plan(&mesh);
-    mesh.read_logs_on(0..3);
-    mesh.operator("recover --accept-damage").fails(1, "lack order 1");
-}
-
-#[test]
-fn and_does_not_go_on_to_too_few_logs() {
+fn a_directory_that_lacks_the_plan_does_not_go_on_to_too_few_logs() {
     let (mesh, _, id) = cut_off_twice("", Step::ConfirmedByOne);
     mesh.report_record(1);
     forget_the_plan(&mesh);
@@ -197,37 +146,60 @@ fn and_does_not_go_on_to_too_few_logs() {
 }
 
 #[test]
-fn the_reports_of_most_holders_count_as_their_confirmation() {
-    let (mesh, id) = half_confirmed_without_an_order();
-    mesh.confirm(2).ok();
-    fs::remove_file(mesh.cell().confirmation_path()).unwrap();
+fn an_old_directory_goes_on_to_one_whose_founders_have_been_replaced() {
+    let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 2)]);
+    mesh.copy_directory();
+    let old = mesh.cell().charter().unwrap();
+    mesh.cut_power_under(load(&mesh));
+    mesh.plan().ok();
+    mesh.sign_and_apply();
+    let successor = mesh.cell().charter().unwrap();
+    let has_old_logs = |seat| !files_of(&mesh, seat, old.id()).is_empty();
+    eventually("the old logs are gone", || (!(0..5).any(has_old_logs)).then_some(()));
+    let gone = [0, 1].map(|founder| successor.body.founders[founder].seat);
+    let stays = &mesh.nodes()[usize::from(successor.body.founders[2].seat)];
+    // The other is lost with the power.
+    mesh.nodes()[usize::from(gone[0])].kill();
+    eventually("a spare has its vote", || {
+        let view = stays.status(TIMEOUT).ok()?.view?;
+        let mut voters = view.seats.iter().filter(|it| it.state == SeatState::Voter);
+        (voters.clone().count() == 3 && voters.all(|it| it.seat.id != gone[0])).then_some(())
+    });
     mesh.cut_power();
-    [1, 2].into_iter().for_each(|root| mesh.report_record(root));
-    mesh.read_logs_on(0..3);
-    mesh.operator("recover --accept-damage --timeout 1").fails(3, "has gone on to");
-    mesh.operator(&format!("recover --abandon {id}")).fails(1, "for good");
+    mesh.read_logs_of(&old);
+    gone.into_iter().for_each(|seat| mesh.nodes()[usize::from(seat)].kill());
+    let key = mesh.root_file("root-1.key.pub");
+    mesh.in_copy(&format!("root report --key {}", key.display())).ok();
+    let recover = format!("recover --without {} --without {} --timeout 1", gone[0], gone[1]);
+    mesh.in_copy(&recover).fails(3, "has gone on to");
 }
 
 /// Only a node that has the successor's charter can tell that a file which is not empty holds no log.
 #[test]
-#[should_panic = "each flag advises the other"]
-fn known_issue_damage_can_be_accepted_in_place_of_a_successor_whose_files_are_torn() {
-    let (mesh, ..) = with_two_old_disks();
-    mesh.read_logs_on(0..3);
-    mesh.operator("recover plan --accept-damage --without 1").ok();
-    let id = mesh.open_inactive().id();
-    mesh.cut_power();
-    files_of(&mesh, 0, id).iter().for_each(|file| fs::write(file, "torn").unwrap());
-    mesh.read_logs_on(0..2);
-    let plan = mesh.operator(&format!("recover plan --without 2 --accept-damage --abandon {id}"));
-    assert!(!plan.stderr.contains("--go-on-from"), "each flag advises the other");
-}
-
-/// A directory that did not send the successor cannot tell it from one that has served.
-#[test]
-#[should_panic = "the receipt is passed over"]
-fn known_issue_a_late_receipt_stops_the_plan_in_a_directory_that_lacks_the_sent_one() {
-    let (mesh, _) = gone_on_before_the_receipt();
-    forget_the_plan(&mesh);
-    assert_ne!(mesh.operator("recover plan").code, Some(0), "the receipt is passed over");
+fn damage_is_accepted_in_place_of_a_successor_only_once_its_files_are_shown_to_be_torn() {
+    for is_torn in [true, false] {
+        let (mesh, ..) = with_two_old_disks();
+        mesh.read_logs_on(0..3);
+        mesh.operator("recover plan --accept-damage --without 1").ok();
+        let id = mesh.open_inactive().id();
+        mesh.cut_power();
+        if is_torn {
+            files_of(&mesh, 0, id).iter().for_each(|file| fs::write(file, "torn").unwrap());
+        }
+        let round = |flags: &str| {
+            mesh.read_logs_on(0..2);
+            mesh.operator(&format!("recover plan --without 2 {flags}"))
+        };
+        let abandon = format!("--accept-damage --abandon {id}");
+        round(&abandon).fails(1, "--go-on-from");
+        round(&format!("--go-on-from {id} --timeout 1")).fails(1, "has gone on to");
+        assert_eq!(round("--accept-damage").stderr.contains("--abandon"), is_torn);
+        round(&format!("{abandon} --timeout 1")).fails(1, "has gone back to");
+        if is_torn {
+            round(&abandon).ok();
+            mesh.sign_and_apply();
+        } else {
+            round(&abandon).fails(1, "--go-on-from");
+        }
+    }
 }

@@ -579,6 +579,18 @@ fn known_issue_a_name_that_was_never_taken_is_not_new() {
     assert!(!operator.shell("sign --new || true").contains("signed 1"), "it passes for new");
 }
 
+/// The cell cannot tell this from a command that has ended, whose name is in use.
+#[test]
+#[should_panic = "the retry is refused"]
+fn known_issue_a_command_that_is_killed_after_its_last_entry_is_retried_elsewhere() {
+    let mut operator = with_two_cells();
+    operator.shell("name_in second");
+    let ticket = EntryTicket::new(Hash::random());
+    enter_logins(&mut operator, || ticket.nonce(EntryStep::Take));
+    let retry = operator.shell("sign --new 2>&1 || true");
+    assert!(!retry.contains("is not new"), "the retry is refused");
+}
+
 #[test]
 fn a_command_that_is_killed_before_its_register_is_finished_in_either_directory() {
     let mut operator = with_two_cells();
