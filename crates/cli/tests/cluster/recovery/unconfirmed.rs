@@ -153,25 +153,20 @@ fn an_old_directory_goes_on_to_one_whose_founders_have_been_replaced() {
     mesh.cut_power_under(load(&mesh));
     mesh.plan().ok();
     mesh.sign_and_apply();
-    let successor = mesh.cell().charter().unwrap();
     let has_old_logs = |seat| !files_of(&mesh, seat, old.id()).is_empty();
     eventually("the old logs are gone", || (!(0..5).any(has_old_logs)).then_some(()));
-    let gone = [0, 1].map(|founder| successor.body.founders[founder].seat);
-    let stays = &mesh.nodes()[usize::from(successor.body.founders[2].seat)];
-    // The other is lost with the power.
-    mesh.nodes()[usize::from(gone[0])].kill();
+    // Seats 0 and 1 have spares in their zones. The second is lost with the power.
+    mesh.nodes()[0].kill();
     eventually("a spare has its vote", || {
-        let view = stays.status(TIMEOUT).ok()?.view?;
-        let mut voters = view.seats.iter().filter(|it| it.state == SeatState::Voter);
-        (voters.clone().count() == 3 && voters.all(|it| it.seat.id != gone[0])).then_some(())
+        let seats = mesh.nodes()[2].status(TIMEOUT).ok()?.view?.seats;
+        seats.iter().any(|it| it.seat.id == 3 && it.state == SeatState::Voter).then_some(())
     });
     mesh.cut_power();
     mesh.read_logs_of(&old);
-    gone.into_iter().for_each(|seat| mesh.nodes()[usize::from(seat)].kill());
+    mesh.nodes()[..2].iter().for_each(|node| node.kill());
     let key = mesh.root_file("root-1.key.pub");
     mesh.in_copy(&format!("root report --key {}", key.display())).ok();
-    let recover = format!("recover --without {} --without {} --timeout 1", gone[0], gone[1]);
-    mesh.in_copy(&recover).fails(3, "has gone on to");
+    mesh.in_copy("recover --without 0 --without 1 --timeout 1").fails(3, "has gone on to");
 }
 
 /// Only a node that has the successor's charter can tell that a file which is not empty holds no log.

@@ -588,6 +588,7 @@ fn known_issue_a_command_that_is_killed_after_its_last_entry_is_retried_elsewher
     let ticket = EntryTicket::new(Hash::random());
     enter_logins(&mut operator, || ticket.nonce(EntryStep::Take));
     let retry = operator.shell("sign --new 2>&1 || true");
+    operator.shell("sign --cell second");
     assert!(!retry.contains("is not new"), "the retry is refused");
 }
 
