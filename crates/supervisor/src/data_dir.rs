@@ -73,8 +73,8 @@ pub(crate) struct GivenDir {
 }
 
 impl GivenDir {
-    pub fn new(path: &Path, dir: &Dir) -> io::Result<Self> {
-        let left = Some(LeftDirs::read(dir)?);
+    pub fn new(path: &Path, dir: &Dir, refuge: PathBuf) -> io::Result<Self> {
+        let left = Some(LeftDirs::read(dir, refuge)?);
         Ok(Self { path: path.into(), id: FileId::of(dir)?, dir: dir.clone(), left })
     }
 
@@ -95,7 +95,7 @@ impl GivenDir {
             && let Some(left) = LeftDir::of(&self.dir)?
         {
             // Or a restart would forget it. Meanwhile the node can resume where it is.
-            let longer = LeftDirs(list.0.iter().chain([&left]).cloned().collect());
+            let longer = list.with(left.clone());
             longer.write(&dir)?;
             (*list, loan) = (longer, Some(left.lend(Some(self.dir.clone()))?));
         }
@@ -106,7 +106,7 @@ impl GivenDir {
 
     pub fn record_left(&mut self, has_joined: bool) -> io::Result<()> {
         match self.left.take_if(|_| has_joined) {
-            Some(_) => LeftDirs::forget(&self.dir),
+            Some(list) => list.forget(&self.dir),
             None => self.left.iter().try_for_each(|list| list.write(&self.dir)),
         }
     }

@@ -13,6 +13,7 @@ use tallyguard_dev::LocalNode;
 use tallyguard_enclave::Dir;
 use tallyguard_node::log::{LogFileKind, LogFileName};
 use tallyguard_protocol::disk::DiskFault;
+use tallyguard_supervisor::keeper::store_end_file;
 use tallyguard_supervisor::node::NodeJob;
 use tallyguard_supervisor::supervisor::{FirstLaunch, Policy, Supervisor};
 
@@ -235,6 +236,42 @@ fn so_does_a_later_launch_on_that_copy() {
 }
 
 #[test]
+fn so_does_one_that_starts_while_the_new_disk_has_no_room_for_the_list() {
+    let mesh = three_that_stay_down();
+    let Some(disk) = SmallDisk::with_few_files(&mesh.scratch("small")) else { return };
+    let (nodes, old, new) = (mesh.local.nodes(), mesh.scratch("old"), disk.path.join("node"));
+    fs::create_dir(&new).unwrap();
+    let fillers = (0..).map(|number| disk.path.join(number.to_string()));
+    let fillers = Vec::from_iter(fillers.take_while(|it| fs::write(it, []).is_ok()));
+    nodes[2].kill();
+    nodes[..2].iter().for_each(|node| node.stop().unwrap());
+    nodes[0].start().unwrap();
+    let used = || metric(nodes[0].addresses.metrics, "disk_used_bytes");
+    eventually("it has measured the old disk", || (used() > 0).then_some(()));
+    fs::rename(&nodes[0].data_dir, &old).unwrap();
+    symlink(&new, &nodes[0].data_dir).unwrap();
+    eventually("it has the new disk", || (used() == 0).then_some(()));
+    restart_on_its_new_disk(&nodes[0]);
+
+    fillers.iter().try_for_each(fs::remove_file).unwrap();
+    copy_in(&old, &nodes[0]);
+    nodes[1].start().unwrap();
+    mesh.kv("a", &mesh.scratch("a")).booted().put("key", "value");
+    assert_eq!(file_in(&old, LogFileKind::Checkpoint), None);
+}
+
+#[test]
+fn a_link_in_place_of_the_deleted_directory_holds_up_no_launch() {
+    let mesh = three_that_stay_down();
+    let old = give_a_waiting_launch_a_copy(&mesh, |_| {});
+    let (nodes, on_another_disk) = (mesh.local.nodes(), tempfile::tempdir_in("/dev/shm").unwrap());
+    nodes[0].stop().unwrap();
+    fs::remove_dir_all(&old).and_then(|()| symlink(&on_another_disk, &old)).unwrap();
+    nodes[..2].iter().for_each(|node| node.start().unwrap());
+    mesh.kv("a", &mesh.scratch("a")).booted().put("key", "value");
+}
+
+#[test]
 fn no_launch_acks_while_that_disk_gives_errors() {
     let mesh = three_that_stay_down();
     let old = give_a_waiting_launch_a_copy(&mesh, restart_on_its_new_disk);
@@ -338,6 +375,25 @@ fn a_log_is_sealed_on_a_full_disk_by_its_node_or_its_keeper() {
         let end = file_in(&node.data_dir, LogFileKind::End).unwrap().to_string();
         assert!(fs::read(node.data_dir.join(end)).unwrap().iter().any(|&byte| byte != 0));
     }
+}
+
+#[test]
+fn a_log_is_sealed_though_its_directory_cannot_grow() {
+    let scratch = tempfile::tempdir().unwrap();
+    let Some(disk) = SmallDisk::with_a_cache(&scratch.path().join("small")) else { return };
+    let marker = disk.path.join("member-1.owner");
+    fs::write(&marker, [0; 8]).unwrap();
+    // These names are as long as the end file's. A sync may free blocks that were only reserved.
+    let mut names = (10_000..).map(|it| disk.path.join(format!("filler-{it}")));
+    eventually("the directory is full", || {
+        disk.fill();
+        rustix::fs::syncfs(fs::File::open(&marker).unwrap()).unwrap();
+        let made = names.by_ref().take(1000).flat_map(|it| fs::hard_link(&marker, it)).count();
+        (made == 0).then_some(())
+    });
+    store_end_file(&disk.path, "member-0.end", b"its end,").unwrap();
+    assert!(!disk.path.join("member-0.end").exists());
+    assert_eq!(fs::read(marker).unwrap(), b"its end,member-0.end");
 }
 
 #[test]
