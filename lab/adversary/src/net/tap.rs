@@ -7,6 +7,10 @@ use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use tallyguard_protocol::envelope::{Envelope, Kind};
+use tallyguard_protocol::frame::{Answer, Reply, unverified_command};
+use tallyguard_protocol::ids::Mac;
+use tallyguard_protocol::record::{Command, VolumeState};
+use tallyguard_protocol::wire;
 
 type Link = Arc<TcpStream>;
 
@@ -31,6 +35,9 @@ struct Shared {
 struct State {
     /// Indexed by [`Toward`].
     meddlers: [Meddler<Link>; 2],
+    /// The highest counter that any frame has named, and what that was at the last hold.
+    latest_counter: u64,
+    counter_at_hold: u64,
     impersonating: bool,
     closed: bool,
 }
@@ -38,7 +45,13 @@ struct State {
 impl Tap {
     pub fn open(agent: SocketAddr, seed: u64) -> io::Result<Self> {
         let meddlers = [seed, !seed].map(|seed| Meddler::new(seed, Mischief::default()));
-        let state = Mutex::new(State { meddlers, impersonating: false, closed: false });
+        let state = Mutex::new(State {
+            meddlers,
+            latest_counter: 0,
+            counter_at_hold: 0,
+            impersonating: false,
+            closed: false,
+        });
         let shared = Arc::new(Shared { started: Instant::now(), state, changed: Condvar::new() });
         let relay = shared.clone();
         let acceptor = Acceptor::open(move |program| relay.serve(program, agent))?;
@@ -58,7 +71,10 @@ impl Tap {
     }
 
     pub fn hold(&self, toward: Toward) {
-        self.shared.change(|state| state.meddlers[toward as usize].hold(true));
+        self.shared.change(|state| {
+            state.meddlers[toward as usize].hold(true);
+            state.counter_at_hold = state.latest_counter;
+        });
     }
 
     /// Delivers all that was held.
@@ -71,11 +87,13 @@ impl Tap {
         self.shared.change(|state| state.impersonating = true);
     }
 
-    /// Waits until a request or a reply is being held, and says whether one is.
+    /// Waits until it holds the advance or the ack of a write that came after the last [`Self::hold`],
+    /// and says whether it does. Reads and repeats of earlier writes can come at any time.
     pub fn catch(&self, toward: Toward, timeout: Duration) -> bool {
-        let is_frame = |envelope: &Captured| matches!(envelope.kind, Kind::Request | Kind::Reply);
-        let empty_handed =
-            |state: &mut State| !state.meddlers[toward as usize].waiting().any(is_frame);
+        let empty_handed = |state: &mut State| {
+            let mut held = state.meddlers[toward as usize].waiting();
+            held.all(|it| counter_in(it.envelope()) <= Some(state.counter_at_hold))
+        };
         let waited =
             self.shared.changed.wait_timeout_while(self.shared.lock(), timeout, empty_handed);
         !waited.unwrap().1.timed_out()
@@ -121,7 +139,11 @@ impl Shared {
                 let now = self.started.elapsed();
                 self.change(|state| match toward {
                     Toward::Mesh if state.impersonating => state.play_back(now, from, envelope),
-                    _ => state.meddlers[toward as usize].offer(now, to.clone(), envelope),
+                    _ => {
+                        state.latest_counter =
+                            state.latest_counter.max(counter_in(envelope).unwrap_or(0));
+                        state.meddlers[toward as usize].offer(now, to.clone(), envelope);
+                    }
                 });
             }
             arrived.drain(..arrived.len() - unread.len());
@@ -155,5 +177,23 @@ impl State {
         for old in replies.recorded().to_vec() {
             replies.inject(now, program.clone(), Captured { tag: request.tag, ..old });
         }
+    }
+}
+
+/// The counter that a request advances to, or that a reply shows as recorded.
+fn counter_in(Envelope { kind, body, .. }: Envelope) -> Option<u64> {
+    match kind {
+        Kind::Request => match unverified_command(body)? {
+            Command::Advance { counter, .. } => Some(counter),
+            _ => None,
+        },
+        Kind::Reply => {
+            let (reply, _) = body.split_last_chunk::<{ size_of::<Mac>() }>()?;
+            match wire::FRAME.decode::<Reply>(reply).ok()?.answer {
+                Answer::VolumeState(VolumeState::Live(record)) => Some(record.counter),
+                _ => None,
+            }
+        }
+        _ => None,
     }
 }

@@ -1,11 +1,14 @@
 //! Instances that have been superseded.
 
 use super::{Scene, boot, create, get, get_line, put, put_line, refusal};
-use crate::support::TIMEOUT;
+use crate::support::{TIMEOUT, eventually};
 use serde_json::Value;
+use std::io::Write;
+use std::net::TcpStream;
 use std::time::{Duration, Instant};
 use tallyguard_adversary::guest::Guest;
 use tallyguard_adversary::net::{Tap, Toward};
+use tallyguard_protocol::envelope::Kind;
 
 #[test]
 fn an_owner_paused_for_30_seconds_with_writes_in_flight_wakes_fenced() {
@@ -67,4 +70,28 @@ fn an_old_version_cannot_claim_after_a_newer_one_has() {
     let disk = upgraded.kill().unwrap();
     assert_eq!(refusal(&old, &disk), "version_too_low");
     assert_eq!(get(&boot(&new, &disk), "key"), "from the old version");
+}
+
+/// A slow mesh makes a program repeat its requests, and an idle one asks whether it still is the owner.
+#[test]
+fn a_tap_takes_no_other_frame_for_a_write_or_its_ack() {
+    let scene = Scene::new();
+    for (volume, toward) in [("advances", Toward::Mesh), ("acks", Toward::Program)] {
+        let tap = Tap::open(scene.mesh.agent(), 1).unwrap();
+        let owner = create(&scene.guest(volume).via(tap.address()));
+        put(&owner, "key", "earlier");
+        tap.hold(toward);
+        let (passed, mut repeats) = (tap.recorded(toward).len(), Vec::new());
+        let mut requests = tap.recorded(Toward::Mesh);
+        requests.retain(|it| it.kind == Kind::Request);
+        requests.iter().for_each(|request| request.envelope().write(&mut repeats));
+        let mut link = TcpStream::connect(tap.address()).unwrap();
+        eventually("the repeats are held", || {
+            link.write_all(&repeats).unwrap();
+            (tap.recorded(toward).len() >= passed + requests.len()).then_some(())
+        });
+        assert!(!tap.catch(toward, Duration::ZERO), "{toward:?}");
+        owner.send(put_line("key", "new"));
+        assert!(tap.catch(toward, TIMEOUT), "{toward:?}");
+    }
 }
