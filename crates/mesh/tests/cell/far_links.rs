@@ -353,26 +353,45 @@ fn far_voters_take_no_submission_for_late() {
     }
 }
 
+fn assert_hardly_felt(mut cell: Cell, delay: u64, jitter: u64, case: &str) {
+    let case = format!("{case}, {delay} ms and up to {jitter} more");
+    let mut links = UnevenLinks::new(&mut cell, delay, jitter);
+    links.run(&mut cell, 3000);
+    let (before, members) = (term(&cell), cell.members());
+    for (number, &member) in members.iter().cycle().take(40).enumerate() {
+        let (caller, command) = (cell.caller(&format!("v{number}")), claim(Record::UNBORN));
+        let request = authenticated(Request { caller, serial: 0, command });
+        cell.node(member).node.request(request, ());
+        links.run(&mut cell, 250);
+    }
+    links.run(&mut cell, 3000);
+    // A rare heartbeat is later than any before it, and a relay then asks again.
+    assert!(
+        cell.answers.len() >= 39,
+        "{case}: {} requests were turned away",
+        40 - cell.answers.len()
+    );
+    assert_eq!(term(&cell), before, "{case}");
+}
+
 #[test]
 fn uneven_links_hardly_turn_a_request_away_and_cause_no_election() {
     for (voters, down) in [(5, 2), (5, 1), (5, 0), (3, 1), (3, 0)] {
         for (delay, jitter) in [(40, 40), (5, 50), (0, 25), (20, 80), (100, 100)] {
-            let case = format!("{down} of {voters} down, {delay} ms and up to {jitter} more");
-            let mut cell = with_followers_down(voters, down);
-            let mut links = UnevenLinks::new(&mut cell, delay, jitter);
-            links.run(&mut cell, 3000);
-            let (before, members) = (term(&cell), cell.members());
-            for (number, &member) in members.iter().cycle().take(40).enumerate() {
-                let (caller, command) = (cell.caller(&format!("v{number}")), claim(Record::UNBORN));
-                let request = authenticated(Request { caller, serial: 0, command });
-                cell.node(member).node.request(request, ());
-                links.run(&mut cell, 250);
-            }
-            links.run(&mut cell, 3000);
-            // A rare heartbeat is later than any before it, and a relay then asks again.
-            assert!(cell.answers.len() >= 39, "{case}: {} answers", cell.answers.len());
-            assert_eq!(term(&cell), before, "{case}");
+            let case = format!("{down} of {voters} down");
+            assert_hardly_felt(with_followers_down(voters, down), delay, jitter, &case);
         }
+    }
+}
+
+/// A voter forgets how late a heartbeat can be, before the next one is that late.
+#[test]
+#[should_panic = "requests were turned away"]
+fn known_issue_so_it_is_whenever_the_links_turn_uneven() {
+    for (start, (delay, jitter)) in (1..9).zip([(40, 40), (5, 50)].into_iter().cycle()) {
+        let mut cell = Cell::found(5, 0);
+        cell.run(start * 3007);
+        assert_hardly_felt(cell, delay, jitter, &format!("start {start}"));
     }
 }
 

@@ -81,6 +81,41 @@ fn a_takeover_ends_though_the_owner_writes_before_every_claim() {
     assert_eq!(owner.confirm(), Err(Error::Fenced));
 }
 
+/// A link moves a file's change time, just as a copy over it does.
+#[test]
+#[should_panic = "Unavailable(Contested)"]
+fn known_issue_a_takeover_ends_though_a_file_is_linked_during_every_load() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    save(&owner, "note").unwrap();
+    let (note, link) = (files(&site.dir("disk")).remove(0), site.dir("backup").join("note"));
+    let opened = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap().open(|head| {
+        fs::hard_link(&note, &link).and_then(|()| fs::remove_file(&link))?;
+        load(head)
+    });
+    assert_eq!(owner.confirm().is_err(), opened.is_ok());
+    assert!(site.open("disk").is_ok_and(|(_, note)| note == "note"));
+    opened.unwrap();
+}
+
+#[test]
+#[should_panic = "no instance is left"]
+fn known_issue_a_boot_whose_file_is_linked_during_every_load_fences_nobody_in_vain() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    save(&owner, "note").unwrap();
+    let link = site.dir("backup").join("note");
+    let opened = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap().open(|head| {
+        let loaded = load(head);
+        save(&owner, "note").ok();
+        for file in files(&site.dir("disk")) {
+            fs::hard_link(file, &link).and_then(|()| fs::remove_file(&link))?;
+        }
+        loaded
+    });
+    assert!(opened.is_ok() || owner.confirm().is_ok(), "no instance is left");
+}
+
 #[test]
 fn a_takeover_ends_though_the_owner_replaces_the_heads_file_before_every_load() {
     let site = Site::new();
