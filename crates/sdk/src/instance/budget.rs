@@ -14,8 +14,12 @@ const FAR_PAST: usize = 256;
 const LOOSE_FILES: usize = 8;
 /// Only launches that keep dying before their checkpoints end can leave this many.
 const MAX_FILES: usize = 2 * LOOSE_FILES;
+/// What a small volume may take beside two copies of its data.
+const SMALL_ALLOWANCE: usize = 20 << 20;
+/// A shorter log starts no checkpoint for lack of room.
+const LEAST_LOG: usize = 8 << 20;
 /// The least that can be written during a checkpoint before writes wait for it.
-const HEADROOM: usize = 8 << 20;
+const HEADROOM: usize = SMALL_ALLOWANCE - LEAST_LOG - MARGIN;
 const PACED_SHARE: f64 = 0.875;
 /// Kept free for the zeros ahead of two logs, the batch that ends a checkpoint, and deletions.
 const MARGIN: usize = (4 << 20) + KEPT_FOR_DELETIONS as usize;
@@ -72,9 +76,18 @@ impl DiskBudget {
             && !self.has_uncounted_files
     }
 
+    /// What may be logged before the files that a whole checkpoint replaces have gone.
+    pub fn room_left(&self, store: &Store) -> usize {
+        if self.has_uncounted_files {
+            0
+        } else {
+            self.limit(store).saturating_sub(self.stored_bytes)
+        }
+    }
+
     pub fn limit(&self, store: &Store) -> usize {
         let live = store.encoded_bytes();
-        let least_log = self.checkpoint_after.saturating_mul(FAR_PAST).max(HEADROOM);
+        let least_log = self.checkpoint_after.saturating_mul(FAR_PAST).max(LEAST_LOG);
         live.saturating_add(live.saturating_sub(MARGIN).max(least_log.saturating_add(HEADROOM)))
     }
 

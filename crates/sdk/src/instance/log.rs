@@ -35,6 +35,10 @@ enum Task {
     Listing,
     Surveying(Box<FileSurvey>),
     Tidying,
+    /// Removing what a checkpoint has replaced. Until then, the other files may grow to this size.
+    Freeing {
+        limit: usize,
+    },
     Repairing,
 }
 
@@ -266,6 +270,12 @@ impl Log {
     fn next_batch(&mut self, window_end: u64, store: &Store) -> Option<Batch> {
         let fits = !self.is_overflowing(store);
         let batch = self.backlog.front_mut().filter(|batch| fits && batch.last <= window_end)?;
+        let bytes = batch.block.plaintext().len();
+        if let Some(Task::Freeing { limit }) = self.background
+            && self.budget.stored_bytes + bytes > limit
+        {
+            return None;
+        }
         if let Some(pages) = batch.snapshot.take() {
             let file = FileName { counter: batch.first, kind: FileKind::Log }.its_checkpoint();
             let checkpoint =
@@ -275,10 +285,9 @@ impl Log {
             self.writer = None;
         }
         let may_go = self.checkpoint.as_ref().is_none_or(|checkpoint| {
-            let (files, bytes) = (self.files.len(), batch.block.plaintext().len());
             checkpoint.awaits_record()
                 || batch.unlogged.is_none()
-                    && self.budget.has_room(store, files, bytes, checkpoint.share_left())
+                    && self.budget.has_room(store, self.files.len(), bytes, checkpoint.share_left())
         });
         self.checkpoint.iter_mut().filter(|_| !may_go).for_each(|checkpoint| checkpoint.hurry());
         self.backlog.pop_front_if(|_| may_go)
@@ -338,11 +347,13 @@ impl Log {
         let done = self.checkpoint.take_if(|it| it.is_acked(acked))?;
         self.checkpointing = false;
         let logged = self.writer.as_ref().map_or(0, Writer::flushed_bytes);
+        let room = self.budget.room_left(store);
         self.budget.logged_beside_checkpoint = logged;
         self.budget.stored_bytes = done.flushed_bytes + logged;
         (self.budget.inherited_bytes, self.budget.has_uncounted_files) = (0, false);
         let replaced = self.files.extract_if(.., |old| *old < done.file).collect();
-        Some((Task::Tidying, DiskOp::Remove(replaced)))
+        let limit = self.budget.stored_bytes.saturating_add(room);
+        Some((Task::Freeing { limit }, DiskOp::Remove(replaced)))
     }
 
     /// Tidies the open log, if there is one. The log must be idle.
@@ -444,7 +455,7 @@ impl Log {
                 self.continue_survey(survey, out)
             }
             (Some(Task::Listing | Task::Surveying(_)), _) => Err(Error::wrong_disk_reply()),
-            (Some(Task::Tidying | Task::Repairing) | None, _) => Ok(false),
+            (Some(Task::Tidying | Task::Freeing { .. } | Task::Repairing) | None, _) => Ok(false),
         }
     }
 

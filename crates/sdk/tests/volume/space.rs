@@ -291,6 +291,77 @@ fn a_small_volume_stays_within_its_room_after_a_crash_before_a_removal() {
     assert!(peak_bytes(&mut rig, program, &[1; 64], 1) <= room, "the files are past their room");
 }
 
+/// A real disk also needs whole blocks, the zeros ahead of an old log, and the room for deletions.
+fn needed_bytes(rig: &Rig) -> usize {
+    let files = rig.disks[0].visible.0.values();
+    files.map(|bytes| bytes.len().next_multiple_of(4096)).sum::<usize>() + (2 << 20)
+}
+
+#[test]
+fn writes_stay_within_the_room_however_slowly_old_files_are_removed() {
+    for keys in [1, KEYS / 8, KEYS] {
+        let mut rig = Rig::new(0);
+        rig.options = Options::default();
+        let (program, value) = (rig.boot(0).unwrap(), "x".repeat(VALUE_BYTES));
+        let room = 2 * keys * VALUE_BYTES + (keys * VALUE_BYTES).max(20 << 20);
+        for write in 0..4 * KEYS {
+            let ticket = rig.start_put(program, &(write % keys).to_string(), &value);
+            while rig.instance(program).outcome(&ticket).transpose().unwrap().is_none() {
+                assert!(rig.step_where(|event| !is_removal(event)) || rig.step());
+                assert!(needed_bytes(&rig) <= room, "{keys} keys, at write {write}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_write_that_has_room_waits_for_no_removal() {
+    let (mut rig, program) = filled();
+    let value = "y".repeat(VALUE_BYTES);
+    let mut writes_beside_it = 0;
+    while writes_beside_it < 8 {
+        writes_beside_it += usize::from(rig.programs[program].events.iter().any(is_removal));
+        let ticket = rig.start_put(program, "0", &value);
+        while rig.step_where(|event| !is_removal(event)) {}
+        rig.instance(program).outcome(&ticket).expect("it waits").unwrap();
+    }
+}
+
+#[test]
+fn a_small_volume_has_room_for_full_logs_and_the_largest_batch_that_ends_a_checkpoint() {
+    let mut rig = Rig::new(0);
+    rig.options = Options::default();
+    let (program, large) = (rig.boot(0).unwrap(), "x".repeat((1 << 20) - 32));
+    ["a", "b"].iter().for_each(|key| _ = rig.put(program, key, &large).unwrap());
+    let room = 4 * (large.len() + 7) + (20 << 20);
+    // It logs about this many bytes, and leaves the live data as it is.
+    let log = |rig: &mut Rig, bytes: usize| {
+        let delete_absent_keys = |tx: &mut Transaction| {
+            (0..bytes / 256).try_for_each(|key| tx.delete(format!("{key:0250}")))
+        };
+        rig.instance(program).transact(delete_absent_keys).unwrap().1
+    };
+    let is_last_sync = |event: &Event| {
+        matches!(event, Event::Sync(Lane::Background, DiskOp::Append { offset, bytes, .. }, _)
+            if *offset as usize + bytes.len() > 2 * large.len())
+    };
+    let waiting = loop {
+        let bytes =
+            ((room - (2 << 20)).saturating_sub(needed_bytes(&rig)) / 2).clamp(256, VALUE_BYTES);
+        let ticket = log(&mut rig, bytes);
+        while rig.step_where(|event| !is_last_sync(event)) {}
+        if rig.instance(program).outcome(&ticket).is_none() {
+            break bytes;
+        }
+    };
+    log(&mut rig, (1 << 20) - 256 - waiting);
+    let ticket = rig.start_put(program, "a", &large);
+    while rig.step() {
+        assert!(needed_bytes(&rig) <= room, "{} bytes short", needed_bytes(&rig) - room);
+    }
+    rig.wait(program, ticket).unwrap();
+}
+
 #[test]
 fn keys_can_be_deleted_while_no_checkpoint_fits() {
     let (mut rig, _) = filled();
