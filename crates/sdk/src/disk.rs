@@ -3,10 +3,13 @@
 //! Nothing that a disk says is believed. An honest one is needed only to boot again.
 
 use crate::Fingerprint;
+use std::time::Duration;
 use std::{fmt, io};
 
 /// The last bytes of a disk. On a small disk it is an eighth.
 pub(crate) const KEPT_FOR_DELETIONS: u64 = 1 << 20;
+/// A removed file keeps its room until a standby's read of it has ended, and its pages are freed.
+pub(crate) const ROOM_PATIENCE: Duration = Duration::from_secs(5);
 
 /// One operation on a volume's directory. Unless it says otherwise, it is answered with [`DiskReply::Done`].
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -5,7 +5,7 @@ use super::inherited::{CHANGED, InheritedFiles, STORE, about};
 use super::intrusion::{IntrusionWatch, WriteReports};
 use super::needed::NeededFiles;
 use super::notice::LockNotice;
-use crate::disk::KEPT_FOR_DELETIONS;
+use crate::disk::{KEPT_FOR_DELETIONS, ROOM_PATIENCE};
 use crate::fingerprint::Fingerprinter;
 use crate::{BootFiles, DiskOp, DiskReply, DiskResult, FileKind, FileName, Fingerprint};
 use std::fs::File;
@@ -21,8 +21,6 @@ const LEAST_AHEAD: u64 = 48 << 10;
 const MOST_AHEAD: u64 = 1 << 20;
 /// A busy owner has a few checkpoints and logs at a time, and earlier launches may have left some logs.
 const MOST_HELD: usize = 32;
-/// A removed file keeps its room until a standby's read of it has ended, and its pages are freed.
-const ROOM_PATIENCE: Duration = Duration::from_secs(5);
 const ROOM_INTERVAL: Duration = Duration::from_millis(5);
 /// To empty a removed file fails a backup or a boot of 0.5 that is reading it. So it may keep this part of the free room.
 const SPARE_SHARE: u64 = 1000;

@@ -4,7 +4,7 @@ use crate::rig::{Event, Rig};
 use rand::Rng;
 use std::collections::VecDeque;
 use std::io::ErrorKind;
-use tallyguard_sdk::{Code, DiskOp, DiskReply, FileKind, Lane, Options, Transaction};
+use tallyguard_sdk::{Code, DiskOp, DiskReply, FileKind, Lane, Options, TICK, Transaction};
 
 const VALUE_BYTES: usize = 256 << 10;
 /// Enough that the allowance for small volumes plays no part.
@@ -155,6 +155,27 @@ fn a_checkpoint_that_finds_the_disk_full_is_removed() {
     assert!(failures >= 20, "{failures}");
     assert_eq!(rig.content(program).unwrap().len(), KEYS);
     rig.put(program, "0", "once there is room").unwrap();
+}
+
+#[test]
+fn so_is_one_that_still_waits_for_room_when_a_write_is_refused() {
+    let (mut rig, program) = filled();
+    let value = "y".repeat(VALUE_BYTES);
+    let checkpoints = |rig: &Rig| {
+        rig.disks[0].visible.0.keys().filter(|it| it.kind == FileKind::Checkpoint).count()
+    };
+    while checkpoints(&rig) < 2 {
+        rig.start_put(program, "0", &value);
+        while rig.step_where(|event| checkpoint_length(event) < Some(LIVE_BYTES / 2)) {}
+    }
+    rig.start_put(program, "0", &value);
+    rig.programs[program].events.retain(|event| !event.is_disk());
+    rig.instance(program).disk_done(Lane::Main, Ok(DiskReply::NearlyFull));
+    (0..5000 / TICK.as_millis()).for_each(|_| rig.instance(program).tick());
+    rig.instance(program).disk_done(Lane::Background, Err(ErrorKind::StorageFull.into()));
+    rig.settle();
+    assert_eq!(rig.instance(program).ended().unwrap().code(), Code::Io);
+    assert_eq!(checkpoints(&rig), 1);
 }
 
 #[test]
