@@ -167,8 +167,7 @@ fn a_thread_that_is_sent_sigabrt_goes_on() {
 }
 
 #[test]
-#[should_panic(expected = "two voters of three are parked")]
-fn known_issue_a_cell_that_has_shrunk_is_not_said_to_have_restarted_beside_parked_voters() {
+fn a_cell_that_has_shrunk_is_not_said_to_have_restarted_beside_parked_voters() {
     let mesh = Local::start(|_| {});
     all_can_park(&mesh);
     run(&mut mesh.command(&["order", "voters", "3", "--yes", "--timeout=120"])).ok();
