@@ -86,6 +86,10 @@ pub fn print_beside(
 pub fn exit_on_bad_arguments(error: clap::Error) -> ! {
     if error.use_stderr() && std::env::args_os().any(|argument| argument == "--json") {
         print_json(&Failure::usage(&error).into());
+        // The log has not been started.
+        let line = format!("{}\n", json!({"message": error.to_string().trim_end()}));
+        io::Write::write_all(&mut io::stderr(), line.as_bytes()).ok();
+        std::process::exit(error.exit_code());
     }
     error.exit()
 }

@@ -275,3 +275,12 @@ fn under_json_the_questions_and_errors_on_standard_error_are_json_too() {
     assert!(question["message"].is_string());
     assert!(error["message"].as_str().unwrap().starts_with("error: nothing was done"));
 }
+
+#[test]
+fn under_json_bad_arguments_are_logged_as_json() {
+    let mut command = crate::support::tallyguard();
+    let refused = run(command.args(["--json", "status", "--timeout", "soon"])).fails(2, "soon");
+    let logged: serde_json::Value = serde_json::from_str(&refused.stderr).expect(&refused.stderr);
+    assert!(logged["message"].as_str().unwrap().starts_with("error: invalid value"));
+    assert_eq!(refused.json()["ok"], false);
+}
