@@ -84,14 +84,9 @@ pub fn print_beside(
 }
 
 pub fn exit_on_bad_arguments(error: clap::Error) -> ! {
-    if error.use_stderr() && std::env::args_os().any(|argument| argument == "--json") {
-        print_json(&Failure::usage(&error).into());
-        // The log has not been started.
-        let line = format!("{}\n", json!({"message": error.to_string().trim_end()}));
-        io::Write::write_all(&mut io::stderr(), line.as_bytes()).ok();
-        std::process::exit(error.exit_code());
-    }
-    error.exit()
+    tallyguard_service::output::exit_on_bad_arguments(&error, || {
+        print_json(&Failure::usage(&error).into())
+    })
 }
 
 /// The exit code, and the `error` value if one says more than that the command failed.

@@ -3,7 +3,7 @@
 use clap::Parser;
 use std::process::ExitCode;
 use tallyguard_platform::shim;
-use tallyguard_service::output::OutputFlags;
+use tallyguard_service::output::{OutputFlags, exit_on_bad_arguments};
 use tallyguard_service::platform;
 
 /// Run this machine's platform, which stands in for enclave hardware.
@@ -20,7 +20,7 @@ fn main() -> ExitCode {
     if std::env::args_os().skip(1).eq([shim::ARGUMENT]) {
         return shim::main();
     }
-    let cli = PlatformCli::parse();
+    let cli = PlatformCli::try_parse().unwrap_or_else(|error| exit_on_bad_arguments(&error, || ()));
     cli.output.run(|output| match platform::run(cli.platform, output) {
         Ok(()) => 0,
         Err(error) => {

@@ -79,3 +79,14 @@ impl OutputMode {
         Ok(())
     }
 }
+
+/// Ends the process before its log has started. Under `--json` it first calls `print_json`.
+pub fn exit_on_bad_arguments(error: &clap::Error, print_json: impl FnOnce()) -> ! {
+    if !error.use_stderr() || std::env::args_os().all(|argument| argument != "--json") {
+        error.exit()
+    }
+    print_json();
+    let line = format!("{}\n", serde_json::json!({"message": error.to_string().trim_end()}));
+    io::stderr().write_all(line.as_bytes()).ok();
+    std::process::exit(error.exit_code())
+}

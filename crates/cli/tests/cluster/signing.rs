@@ -283,4 +283,7 @@ fn under_json_bad_arguments_are_logged_as_json() {
     let logged: serde_json::Value = serde_json::from_str(&refused.stderr).expect(&refused.stderr);
     assert!(logged["message"].as_str().unwrap().starts_with("error: invalid value"));
     assert_eq!(refused.json()["ok"], false);
+    let mut platform = std::process::Command::new(env!("CARGO_BIN_EXE_tallyguard-platform"));
+    let logged = run(platform.args(["--json", "--soon"])).fails(2, "soon").stderr;
+    serde_json::from_str::<serde_json::Value>(&logged).expect(&logged);
 }
