@@ -84,10 +84,9 @@ pub fn print_beside(
 }
 
 pub fn exit_on_bad_arguments(error: clap::Error) -> ! {
-    if error.use_stderr() && std::env::args_os().any(|argument| argument == "--json") {
-        print_json(&Failure::usage(&error).into());
-    }
-    error.exit()
+    tallyguard_service::output::exit_on_bad_arguments(&error, || {
+        print_json(&Failure::usage(&error).into())
+    })
 }
 
 /// The exit code, and the `error` value if one says more than that the command failed.
