@@ -6,7 +6,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use tallyguard_control::data_dir::lack_of_room;
-use tallyguard_enclave::{Dir, FileId};
+use tallyguard_enclave::Dir;
 use tallyguard_ops::files::document::parent;
 
 /// Makes the directory if it is missing. Its parent must exist, so that a disk that is not mounted
@@ -65,7 +65,6 @@ fn links_on(path: &Path) -> io::Result<Vec<PathBuf>> {
 #[derive(Debug)]
 pub(crate) struct GivenDir {
     path: PathBuf,
-    id: FileId,
     /// While it is open, no other directory can get its id.
     dir: Dir,
     /// None once the node has joined. It then deletes each old log by itself, or else does not park.
@@ -75,23 +74,23 @@ pub(crate) struct GivenDir {
 impl GivenDir {
     pub fn new(path: &Path, dir: &Dir, refuge: PathBuf) -> io::Result<Self> {
         let left = Some(LeftDirs::read(dir, refuge)?);
-        Ok(Self { path: path.into(), id: FileId::of(dir)?, dir: dir.clone(), left })
+        Ok(Self { path: path.into(), dir: dir.clone(), left })
     }
 
     /// If another directory has taken this one's path, `give` gets that, and any loan of
-    /// this one. The path then leads there durably.
+    /// this one. It also gets this one under a new name. The path then leads there durably.
     pub fn follow(
         &mut self,
         give: impl FnOnce(&Dir, Option<Loan>) -> io::Result<()>,
     ) -> io::Result<()> {
         let dir = Dir::at(&self.path)?;
-        let id = FileId::of(&dir)?;
-        if id == self.id {
+        if dir.is(&self.dir) && dir.path() == self.dir.path() {
             return Ok(());
         }
         sync_path(&self.path)?;
         let mut loan = None;
         if let Some(list) = &mut self.left
+            && !dir.is(&self.dir)
             && let Some(left) = LeftDir::of(&self.dir)?
         {
             // Or a restart would forget it. Meanwhile the node can resume where it is.
@@ -100,7 +99,7 @@ impl GivenDir {
             (*list, loan) = (longer, Some(left.lend(Some(self.dir.clone()))?));
         }
         give(&dir, loan)?;
-        (self.id, self.dir) = (id, dir);
+        self.dir = dir;
         Ok(())
     }
 

@@ -89,6 +89,42 @@ fn a_launch_that_gets_a_new_disk_just_before_its_baton_deletes_the_log_on_the_ol
     assert_kept(&mesh, &load.stop_unharmed());
 }
 
+fn rename_behind_a_link(node: &LocalNode) {
+    let renamed = node.data_dir.with_extension("renamed");
+    fs::rename(&node.data_dir, &renamed).and_then(|()| symlink(&renamed, &node.data_dir)).unwrap();
+}
+
+#[test]
+fn nodes_go_on_in_their_directories_once_a_link_leads_to_the_new_names() {
+    let mesh = three_that_stay_down();
+    let (load, nodes) = (load(&mesh), mesh.local.nodes());
+    nodes.iter().for_each(rename_behind_a_link);
+    load.progress(20);
+    for node in nodes {
+        await_logged(node, "may ack");
+        eventually("it can park", || {
+            (metric(node.addresses.metrics, "can_park") == 1).then_some(())
+        });
+    }
+    nodes.iter().for_each(|node| node.stop().unwrap());
+    nodes.iter().for_each(|node| node.start().unwrap());
+    load.progress(20);
+    assert_kept(&mesh, &load.stop_unharmed());
+}
+
+#[test]
+fn so_does_a_launch_that_waits_to_resume() {
+    let mesh = three_that_stay_down();
+    let (load, nodes) = (load(&mesh), mesh.local.nodes());
+    nodes[2].kill();
+    nodes[..2].iter().for_each(|node| node.stop().unwrap());
+    nodes[0].start().unwrap();
+    rename_behind_a_link(&nodes[0]);
+    nodes[1].start().unwrap();
+    load.progress(20);
+    assert_kept(&mesh, &load.stop_unharmed());
+}
+
 fn run_out_of_room(mesh: &Local, disk: &SmallDisk) {
     let nodes = mesh.local.nodes();
     nodes.iter().for_each(|node| move_to(disk, node));
