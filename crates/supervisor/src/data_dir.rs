@@ -22,6 +22,24 @@ pub(crate) fn open(path: &Path) -> Result<Dir> {
     Dir::at(path).with_context(|| format!("cannot open the data directory {path:?}"))
 }
 
+/// Fails if [`open`] would find no directory, and no place to make one.
+pub(crate) fn check_path(path: &Path) -> Result<()> {
+    // A slash at the end would have a link followed.
+    let name = PathBuf::from_iter(path.components());
+    match Dir::at(path) {
+        Err(why)
+            if why.kind() == ErrorKind::NotFound
+                && !name.is_symlink()
+                && parent(&name).is_dir() =>
+        {
+            Ok(())
+        }
+        opened => {
+            opened.map(drop).with_context(|| format!("cannot open the data directory {path:?}"))
+        }
+    }
+}
+
 /// Any other trouble is for a launch to report.
 pub fn is_full(path: &Path) -> bool {
     open(path).is_ok_and(|dir| matches!(lack_of_room(&dir), Ok(Some(_))))

@@ -282,6 +282,18 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the left disk is forgotten")]
+    fn known_issue_the_list_outlasts_a_restart_though_no_disk_takes_it() {
+        let (data, refuge) = (Dir::at("/proc").unwrap(), PathBuf::from("/proc/refuge"));
+        let left = LeftDir { path: "/".into(), mount: mount_of(&Dir::at("/").unwrap()).unwrap() };
+        LeftDirs { dirs: vec![left], refuge: refuge.clone() }.write(&data).ok();
+        assert!(
+            !LeftDirs::read(&data, refuge).unwrap().dirs.is_empty(),
+            "the left disk is forgotten"
+        );
+    }
+
+    #[test]
     fn the_list_outlasts_a_failure_to_write_its_file() {
         let scratch = tempfile::tempdir().unwrap();
         let (data, file) = (Dir::at(&scratch).unwrap(), scratch.path().join(FILE));

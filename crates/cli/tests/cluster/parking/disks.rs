@@ -125,6 +125,19 @@ fn so_does_a_launch_that_waits_to_resume() {
     assert_kept(&mesh, &load.stop_unharmed());
 }
 
+#[test]
+fn a_data_path_that_leads_nowhere_is_an_obstacle_to_a_restart() {
+    let mesh = three_that_stay_down();
+    let (node, new) = (&mesh.local.nodes()[0], mesh.scratch("new"));
+    let can_restart = || metric(node.addresses.metrics, "can_restart") == 1;
+    eventually("it can restart", || can_restart().then_some(()));
+    fs::rename(&node.data_dir, mesh.scratch("old")).unwrap();
+    symlink(&new, &node.data_dir).unwrap();
+    eventually("it cannot", || (!can_restart()).then_some(()));
+    fs::create_dir(new).unwrap();
+    eventually("it can again", || can_restart().then_some(()));
+}
+
 fn run_out_of_room(mesh: &Local, disk: &SmallDisk) {
     let nodes = mesh.local.nodes();
     nodes.iter().for_each(|node| move_to(disk, node));
