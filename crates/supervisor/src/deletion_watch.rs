@@ -1,11 +1,10 @@
 //! Learns that a directory has lost all its files, wherever it is by then, without holding it open.
 
-use crate::left_dirs::link_to;
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use std::collections::BTreeSet;
 use std::io;
 use std::mem::MaybeUninit;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use tallyguard_enclave::Dir;
 
 pub(crate) struct DeletionWatch {
@@ -18,8 +17,9 @@ pub(crate) struct DeletionWatch {
 impl DeletionWatch {
     pub fn of(dir: &Dir) -> io::Result<Self> {
         let events = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?;
+        let link = format!("/proc/self/fd/{}", dir.as_fd().as_raw_fd());
         let changes = WatchFlags::CREATE | WatchFlags::DELETE | WatchFlags::MOVE;
-        inotify::add_watch(&events, link_to(dir), changes | WatchFlags::DELETE_SELF)?;
+        inotify::add_watch(&events, link, changes | WatchFlags::DELETE_SELF)?;
         // A failing disk may list nothing.
         let names = dir.list().ok().filter(|it| !it.is_empty()).map(BTreeSet::from_iter);
         Ok(Self { events, names })

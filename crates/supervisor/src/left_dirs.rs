@@ -141,7 +141,7 @@ fn parse(list: &[u8]) -> impl Iterator<Item = LeftDir> {
 }
 
 /// It leads to `dir` itself, whatever has become of that one's path.
-pub(crate) fn link_to(dir: &Dir) -> PathBuf {
+fn link_to(dir: &Dir) -> PathBuf {
     format!("/proc/self/fd/{}", dir.as_fd().as_raw_fd()).into()
 }
 
