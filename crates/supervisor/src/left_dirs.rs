@@ -141,7 +141,7 @@ fn parse(list: &[u8]) -> impl Iterator<Item = LeftDir> {
 }
 
 /// It leads to `dir` itself, whatever has become of that one's path.
-pub(crate) fn link_to(dir: &Dir) -> PathBuf {
+fn link_to(dir: &Dir) -> PathBuf {
     format!("/proc/self/fd/{}", dir.as_fd().as_raw_fd()).into()
 }
 
@@ -279,6 +279,18 @@ mod tests {
         assert!(left().is_empty());
         fs::write(target.join("1.checkpoint"), "").unwrap();
         assert_eq!(left()[0].open().unwrap().list().unwrap(), ["1.checkpoint"]);
+    }
+
+    #[test]
+    #[should_panic(expected = "the left disk is forgotten")]
+    fn known_issue_the_list_outlasts_a_restart_though_no_disk_takes_it() {
+        let (data, refuge) = (Dir::at("/proc").unwrap(), PathBuf::from("/proc/refuge"));
+        let left = LeftDir { path: "/".into(), mount: mount_of(&Dir::at("/").unwrap()).unwrap() };
+        LeftDirs { dirs: vec![left], refuge: refuge.clone() }.write(&data).ok();
+        assert!(
+            !LeftDirs::read(&data, refuge).unwrap().dirs.is_empty(),
+            "the left disk is forgotten"
+        );
     }
 
     #[test]
