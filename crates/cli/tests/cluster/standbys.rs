@@ -29,10 +29,7 @@ fn promote(mesh: &Mesh, disk: &str, flags: &[&str]) -> Command {
 #[test]
 fn a_standby_takes_over_from_a_killed_primary_with_every_acked_write() {
     let mesh = Dev::start(&["--nodes=3"]);
-    let promotions = || {
-        let files = mesh.scratch("disk").read_dir().unwrap().flatten();
-        files.filter(|file| file.path().extension() == Some("promotion".as_ref())).count()
-    };
+    let promotions = || promotions_in(mesh.scratch("disk"));
     for _ in 0..3 {
         // From the second round on, this one finds that the last owner has ended.
         let primary = Load::start([command(&mesh, "disk")]);
@@ -60,6 +57,47 @@ fn a_standby_does_not_wait_for_the_lock_of_a_killed_primary() {
     kept.lock().unwrap();
     let mut successor = Program::start(&mut command(&mesh, "disk")).booted();
     assert_eq!(successor.get("key").unwrap(), "last");
+}
+
+fn promotions_in(dir: impl AsRef<Path>) -> usize {
+    let files = std::fs::read_dir(dir).unwrap().flatten();
+    files.filter(|file| file.path().extension() == Some("promotion".as_ref())).count()
+}
+
+#[test]
+fn a_standby_takes_over_from_a_launch_that_began_on_a_full_disk() {
+    for gets_room in [false, true] {
+        let mesh = Dev::start(&["--nodes=3"]);
+        let Some(small) = SmallDisk::mount(&mesh.scratch("small"), 16) else { return };
+        let dir = &format!("{}/hot", small.path.display());
+        let mut first = Program::start(&mut command(&mesh, dir)).booted();
+        first.put("key", "value");
+        small.fill();
+        let second = standby(&mesh, dir);
+        if gets_room {
+            small.make_room();
+            eventually("each has its file", || (promotions_in(dir) == 2).then_some(()));
+        }
+        first.finish();
+        let second = Program::of(second).booted();
+        assert_eq!(promotions_in(dir), 1, "its first write may end it");
+        let third = standby(&mesh, dir);
+        signal(second.pid(), Signal::KILL);
+        assert_eq!(Program::of(third).booted().get("key").unwrap(), "value");
+    }
+}
+
+/// So no standby takes over from it, until `volume promote`.
+#[test]
+#[should_panic = "it left no promotion"]
+fn known_issue_an_owner_that_never_had_room_promotes_a_standby() {
+    let mesh = Dev::start(&["--nodes=3"]);
+    let small = SmallDisk::mount(&mesh.scratch("small"), 16).unwrap();
+    let dir = &format!("{}/hot", small.path.display());
+    std::fs::create_dir(dir).unwrap();
+    small.fill();
+    Program::start(&mut command(&mesh, dir)).booted().finish();
+    assert_eq!(promotions_in(dir), 1, "it left no promotion");
 }
 
 #[test]

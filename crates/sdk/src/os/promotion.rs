@@ -11,6 +11,7 @@ use std::fs::{File, Permissions};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::sync::mpsc::{self, Sender};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, UNIX_EPOCH};
 use tallyguard_enclave::{Dir, Enclave};
 use tallyguard_protocol::ids::{Hash, OwnerId};
@@ -18,6 +19,7 @@ use tallyguard_protocol::ids::{Hash, OwnerId};
 const SUFFIX: &str = ".promotion";
 /// It adds to each takeover. A notification would not come from another machine's file system.
 const INTERVAL: Duration = Duration::from_millis(5);
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_LENGTH: u64 = 64;
 
 /// A file that promotes the standbys in a directory, from when this is dropped or its process ends.
@@ -62,6 +64,43 @@ impl Promotion {
     }
 }
 
+/// A launch's own file, which it keeps trying to make for as long as this lives.
+struct OwnPromotion {
+    dir: Dir,
+    me: OwnerId,
+    mark: Mutex<Option<DeathMark>>,
+}
+
+impl OwnPromotion {
+    /// Fails only for lack of a thread, since a launch on a full disk can still serve reads.
+    fn start(dir: Dir, me: OwnerId) -> io::Result<Arc<Self>> {
+        let own = Arc::new(Self { dir, me, mark: Mutex::default() });
+        let Err(error) = own.make() else { return Ok(own) };
+        tell_host(format_args!(
+            "standby: until this launch can write a file, none will take over from it unless promoted: {error}"
+        ));
+        let weak = Arc::downgrade(&own);
+        let retry = move || {
+            while weak.upgrade().is_some_and(|own| own.make().is_err()) {
+                std::thread::sleep(RETRY_INTERVAL);
+            }
+        };
+        let thread = std::thread::Builder::new().name("volume-promote".into());
+        with_signals_blocked(|| thread.spawn(retry)).map(|_| own)
+    }
+
+    fn make(&self) -> io::Result<()> {
+        let mut mark = self.mark.lock().expect("no attempt panics");
+        if mark.is_none() {
+            let arm = |it: Promotion| with_signals_blocked(|| DeathMark::arm(it.locked));
+            let armed = Promotion::prepare(&self.dir, self.me).and_then(arm);
+            // Without its lock, the file would depose this launch.
+            *mark = Some(armed.inspect_err(|_| drop(self.dir.remove(&name(self.me))))?);
+        }
+        Ok(())
+    }
+}
+
 /// Reads up to the identity. An empty file may be about to be locked.
 fn is_released(mut file: &File) -> bool {
     let mut word = DeathWord::default();
@@ -86,12 +125,7 @@ pub(super) async fn stand_by(
     options: Options,
 ) -> Result<Volume, Error> {
     let me = credentials.identity().key.owner_id();
-    let arm = |it: Promotion| with_signals_blocked(|| DeathMark::arm(it.locked));
-    let next = Promotion::prepare(&dir, me).and_then(arm).inspect_err(|error| {
-        tell_host(format_args!(
-            "standby: none will take over from this launch unless promoted: {error}"
-        ));
-    });
+    let next = OwnPromotion::start(dir.clone(), me).map_err(no_threads)?;
     let standby = Standby::start(credentials, disk, link, options)?;
     let (control, driver, watched) = (standby.control(), standby.0.clone(), dir.clone());
     let (to_remove, spent) = mpsc::channel();
@@ -102,6 +136,10 @@ pub(super) async fn stand_by(
     let spent = if opened.is_ok() { spent.try_iter().last() } else { Some(vec![name(me)]) };
     // One that is left promotes nobody.
     spent.iter().flatten().for_each(|name| drop(dir.remove(name)));
+    if opened.is_ok() {
+        // Those files may have left the only room.
+        let _ = next.make();
+    }
     driver.tell(|state| state.instance.keep_until_the_end(next));
     opened
 }
