@@ -19,4 +19,4 @@ what may be written beside a checkpoint.
 **Tests.** `writes_stay_within_the_room_however_slowly_old_files_are_removed` and `a_small_volume_has_room_for_full_logs_and_the_largest_batch_that_ends_a_checkpoint`,
 in `crates/sdk/tests/volume/space.rs`. `a_write_that_has_room_waits_for_no_removal` bounds the cost.
 
-**Cost.** Writes that outrun a checkpoint also wait for its removals. Below 28 MiB of data, they wait after 7 MiB and not 8. Checkpoints of large volumes begin 1 MiB sooner.
+**Cost.** Writes that outrun a checkpoint also wait for its removals, which has not been timed. Below 28 MiB of data, they wait after 7 MiB and not 8. Checkpoints of large volumes begin 1 MiB sooner.

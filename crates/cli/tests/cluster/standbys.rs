@@ -4,7 +4,7 @@ use crate::support::{
     BINARY, Dev, Load, Mesh, Process, Program, Signal, SmallDisk, copy_files, descendants,
     eventually, freeze, full_pipe, is_alive, run, signal,
 };
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
@@ -92,12 +92,10 @@ fn a_standby_takes_over_from_a_launch_that_began_on_a_full_disk() {
 #[should_panic = "it left no promotion"]
 fn known_issue_an_owner_that_never_had_room_promotes_a_standby() {
     let mesh = Dev::start(&["--nodes=3"]);
-    let small = SmallDisk::mount(&mesh.scratch("small"), 16).unwrap();
-    let dir = &format!("{}/hot", small.path.display());
-    std::fs::create_dir(dir).unwrap();
-    small.fill();
-    Program::start(&mut command(&mesh, dir)).booted().finish();
-    assert_eq!(promotions_in(dir), 1, "it left no promotion");
+    // It fails as a full disk does, and needs no mount, so this test is never skipped.
+    std::fs::DirBuilder::new().mode(0o555).create(mesh.scratch("disk")).unwrap();
+    Program::start(&mut command(&mesh, "disk")).booted().finish();
+    assert_eq!(promotions_in(mesh.scratch("disk")), 1, "it left no promotion");
 }
 
 #[test]
