@@ -50,6 +50,7 @@ Those that are not wholly fixed come first.
 | [K126](K126-three-seeds-were-put-down-to-the-simulator.md) | Three seeds were put down to the simulator. | replayed; they were its own faults | None new |
 | [K134](K134-the-largest-model-was-not-finished.md) | The largest model was stopped unfinished. | all large models ended clean at 0984f010; the planted ack of *Near majority* was not repeated | `swap_in_freeze` |
 | [N03](N03-new-signed-a-name-in-use.md), one cell | In a mesh of one cell, two directories can both sign an unbooted name as new. | open; no fix while a lone cell's manifests are signed offline | `known_issue_a_lone_cell_knows_of_a_name_that_another_directory_has_signed` |
+| [N03](N03-new-signed-a-name-in-use.md), the retry | A `--new` that is killed after its last entry can be repeated only in its own directory. | tried without success (on paper: the cell cannot tell it from one that ended) | `known_issue_a_command_that_is_killed_after_its_last_entry_is_retried_elsewhere` |
 | [N21](N21-a-confined-program-lost-name-lookups.md), D08 | Name lookups without the right to mount; a user shuts out its own launches. | open; each known fix would open a hole, nothing built | `known_issue_name_lookups_outlast` |
 | [S40](S40-a-drain-signed-for-any-id-that-its-cell-listed.md), the rest | A drain can move a forged record while the true cell is down. | partly fixed: open only if the new cell never had the volume (P141 forbids more) | `a_drain_replaces_no_redirect_that_leads_to_a_silent_cell`, `no_volume_is_moved_by_name_onto_another_record_of_it`, `known_issue_a_drain_doubts_the_register_though_the_cell_that_knows_better_is_down` |
 | [T71](T71-a-resume-waits-for-a-dozen-syncs.md) | A resume needs twelve syncs in a row. | tried without success (overlap would leave eight; undone) | known_issue_a_resumed_log_starts_with_a_few_syncs |
@@ -67,27 +68,19 @@ Those that are not wholly fixed come first.
 | [X333](X333-a-hooks-mark-outlived-it.md) | SQLAlchemy's mark of a running hook outlived it. | partly fixed (X361 is left) | `test_a_session_whose_hook_has_raised_is_not_kept_alive` |
 | [X391](X391-a-permit-was-granted-beside-a-slow-voter.md) | A permit can be granted beside a voter whose syncs take up to a second. | tried without success (the fix was undone) | known_issue_no_permit_is_granted_beside_a_voter_with_a_slow_disk, crates/cli/tests/cluster/node/slow_disks.rs |
 | [X455](X455-a-name-of-0.5-passes-for-new.md) | A name that 0.5 created passes for new in another directory, until it boots. | open | `known_issue_a_name_that_was_never_taken_is_not_new` |
-| [X460](X460-a-full-new-disk-lost-the-list.md) | A full new disk and a restart forgot the disk that was left. | partly fixed | `the_list_outlasts_a_failure_to_write_its_file` |
-| [X462](X462-status-blamed-restarts-beside-parked-voters.md) | `status` said that a majority had restarted, beside parked voters. | partly fixed | `known_issue_a_cell_that_has_shrunk_is_not_said_to_have_restarted_beside_parked_voters` |
-| [X471](X471-a-receipt-after-going-on.md), the rest | A receipt that is merged after the cell has gone on to an unconfirmed successor gets only the merge's warning, if another directory sent that successor or a plan from it has been sent. | tried without success | known_issue_a_late_receipt_stops_the_plan_in_a_directory_that_lacks_the_sent_one, same file |
+| [X460](X460-a-full-new-disk-lost-the-list.md) | A full new disk and a restart forgot the disk that was left | partly fixed: only if the cache (or mesh) directory cannot be written either | `has_no_room_for_the_list`; open: `though_no_disk_takes_it` |
+| [X462](X462-status-blamed-restarts-beside-parked-voters.md) | `status` blamed restarts after a cell had shrunk | partly fixed: not in a mesh directory that missed the order | `a_cell_that_has_shrunk`; open: `missed_the_shrinking` |
 | [X481](X481-unsynced-bytes-damaged-through-a-mapping.md) | Damage to unsynced bare bytes through a mapping or `truncate(2)` is acked (a rest of X303; in 0.5). | open; nothing built (same reports as `touch`, or a child) | `known_issue_an_intruders_bytes_are_refused_if_they_came_through_a_mapping` |
 | [X482](X482-a-reader-that-opens-for-writing.md) | A reader that opens for writing, between a child's write and its sync, ends a bare owner (not in 0.5). | open; a cost of X303's and X441's fix | `known_issue_a_child_may_write_beside_a_reader_that_opens_for_writing` |
-| [X484](X484-no-seal-if-the-directory-must-grow.md) | No log is sealed on a full disk if the directory must grow. | not reached | none |
-| [X511](X511-a-lost-receipt-stops-a-served-successor.md) | A lost order's receipt stops the recovery of a successor that has served. | not reached | None in the project. The finder's script shows it |
-| [X512](X512-replaced-founders-count-as-too-few-logs.md) | A successor whose founders were replaced is said to have too few logs. | not reached | None in the project. The finder's script shows it |
-| [X521](X521-a-hooks-daemon-holds-up-a-rollout.md) | A failed hook's `ssh-agent` holds up the next rollout. | not reached | None in the project. The finder's script shows it |
-| [X522](X522-no-output-frees-the-lock.md) | Under `rollout 2> /dev/null`, Ctrl-C frees the lock beside `su -c`. | not reached | None in the project. The finder's script shows it |
-| [X523](X523-a-deleted-directory-that-is-in-use.md) | A node stays in `old_log` while a process is in the deleted directory. | not reached | None in the project. The finder's script shows it |
-| [X541](X541-a-link-to-another-directory.md) | A link from a left path to another directory keeps a node in `old_log`. | not reached | None in the project. The finder's script shows it |
+| [X551](X551-a-launch-on-a-full-disk-promoted-nobody.md) | No standby took over from a launch that had begun on a full disk. | partly fixed (not if the owner never has room) | `a_standby_takes_over_from_a_launch_that_began_on_a_full_disk`, `known_issue_an_owner_that_never_had_room` |
 | [X590](X590-a-raw-off-and-on-leave-the-keys-off.md) | A raw `OFF` and `ON` can leave a pooled connection's foreign keys off. | not reached | None |
 | [X591](X591-a-script-between-off-and-on-cascades.md) | A script between a late `OFF` and its `ON` cascades. | not reached | None |
 | [X592](X592-a-raw-user-version-outlasts-its-rollback.md) | A raw `PRAGMA user_version` outlasts its rollback. | not reached | None |
 | [X593](X593-the-check-of-fts-calls-the-programs-format.md) | The check of a restored FTS table calls the program's `format()`. | not reached | None |
 | [Y60](Y60-give-up-called-a-parked-cell-lost.md), the rest | `--lost` takes a parked cell whose nodes are all stopped. | open; nothing built (a keeper has no port) | `known_issue_a_parked_cell_whose_nodes_are_all_stopped_is_not_lost` |
-| [Y91](Y91-voters-on-uneven-links-kept-turning-requests-away.md) | Voters on uneven links keep turning requests away. | open (its fix was undone with V42's) | None |
+| [Y91](Y91-voters-on-uneven-links-kept-turning-requests-away.md) | Voters on uneven links keep turning requests away. | tried without success (its fix was undone with V42's, and not tried alone) | `known_issue_so_it_is_whenever_the_links_turn_uneven` |
 | [Y92](Y92-two-second-launches-held-the-longest-logs.md) | Two second launches hold the longest logs, so the cell never has a leader (seed 31189418). | tried without success (the fix caused X500 and was undone) | `known_issue_a_voter_with_a_short_log_comes_to_lead_if_it_alone_reaches_a_majority` |
-| [Y122](Y122-a-confirmed-successor-lost-an-order-in-silence.md) | A confirmed successor that lacks a receipted order is activated in silence. It now stops and names the order, but `--accept-damage` goes on without it. | partly fixed | once_a_quorum_has_confirmed_such_a_one_the_operator_must_accept_the_loss, crates/cli/tests/cluster/recovery/unconfirmed.rs |
-| [Y133](Y133-the-budget-omitted-the-room-for-deletions.md) | A write could fail on a disk of three times the data. | partly fixed | `launches_on_a_full_disk_boot_leave_nothing_behind_and_go_on_once_there_is_room` |
+| [Y157](Y157-links-in-a-loop-stop-a-bare-boot.md) | A bare boot ends `unavailable` while its files are linked in a tight loop, and may have fenced a busy owner. | tried without success (on paper: each way could ack on bytes that are not durable) | `known_issue_a_takeover_ends_though_a_file_is_linked`, `known_issue_a_boot_whose_file_is_linked` |
 | [A38](A38-a-weak-key-takes-every-order-number.md) | A leaked key took every order number, under a fast clock or from an offline key. | fixed | `a_leader_with_a_fast_clock_lets_no_weaker_key_take_every_number` |
 | [A40](A40-a-leaked-key-uses-up-every-revocation.md) | A new cell could be born with no room for a revocation. | fixed | `a_new_key_can_revoke_machines_in_a_cell_that_inherited_from_two_filled_ones` |
 | [C08](C08-python-aborted-at-exit.md), the rest | A C++ collation that throws aborts the program. | fixed | test_a_program_outlives_an_exception_in_a_callback, bindings/tests/test_c.py |
@@ -444,12 +437,13 @@ Those that are not wholly fixed come first.
 | [X465](X465-a-new-directory-passed-for-the-deletion.md) | A new directory at the left path passed for the old log's deletion. | fixed | `a_deleted_directory_has_no_log_but_a_replaced_one_is_out_of_reach` |
 | [X466](X466-old-log-outlasted-the-directory.md) | A node stayed in `old_log` after the old directory was deleted. | fixed | `a_deleted_directory_has_no_log_but_a_replaced_one_is_out_of_reach` |
 | [X470](X470-no-sent-plan-and-no-check-of-the-receipt.md) | A directory without the sent plan goes on past its own receipt. | fixed | a_directory_that_lacks_the_plan_heeds_its_receipt_too, crates/cli/tests/cluster/recovery/unconfirmed.rs |
-| [X471](X471-a-receipt-after-going-on.md) | A receipt that is merged after going on is passed over. | fixed where the cell can go back | a_receipt_that_comes_after_the_cell_has_gone_on_still_stops_the_plan, same file |
-| [X472](X472-each-flag-advised-the-other.md) | If a successor's only checkpoint is torn and the old logs are damaged, `--go-on-from` and `--abandon` each advise the other. Move its files off the disk. | fixed for an empty checkpoint; the rest tried without success | known_issue_damage_can_be_accepted_in_place_of_a_successor_whose_files_are_torn, same file |
+| [X471](X471-a-receipt-after-going-on.md) | A receipt that is merged in after the cell has gone on to a successor is passed over. | fixed | `a_late_receipt_stops_the_plan_in_a_directory_that_lacks_the_sent_one` |
+| [X472](X472-each-flag-advised-the-other.md) | If a successor's only checkpoint is torn, `--go-on-from` and `--abandon` each advise the other. | fixed | `damage_is_accepted_in_place_of_a_successor_only_once_its_files_are_shown_to_be_torn` |
 | [X473](X473-a-refusal-led-to-a-dead-end.md) | A holder's refusal leads a second directory to a dead end. | fixed (its script still exits 1, as it tries a waiver in place of the error's advice) | and_does_not_go_on_to_too_few_logs, same file |
 | [X474](X474-the-receipt-check-refused-a-served-successor.md) | The receipt check refuses a successor that has served. | fixed | the_reports_of_most_holders_count_as_their_confirmation, same file |
 | [X480](X480-a-node-on-a-hung-disk-counted-as-a-spare.md) | A node whose disk hung as it joined counted as a spare. | fixed | a_node_is_no_spare_until_its_log_has_begun, lab/sim/src/tests/bad_disks.rs |
 | [X483](X483-a-slow-voter-degraded-the-cell-unnamed.md) | X391's fix degraded the cell and named no seat. | fixed by that undoing | the same |
+| [X484](X484-no-seal-if-the-directory-must-grow.md) | No log was sealed if its directory had to grow | fixed | `its_directory_cannot_grow` |
 | [X490](X490-off-and-on-left-the-keys-off.md) | A migration's OFF and ON leave foreign keys off. | fixed | test_sqlalchemy_turns_foreign_keys_off_for_a_rebuild, bindings/tests/sqlite/test_frameworks.py |
 | [X491](X491-a-merged-note-failed-later-commands.md) | A merged note of an unfinished `--new` failed later ones. | fixed | `a_merge_ends_what_the_other_directory_has_finished` |
 | [X492](X492-a-retry-called-anothers-volume-new.md) | A retried `--new` took another directory's used volume for its own. | fixed | `a_name_that_was_used_after_a_command_was_cut_off_is_not_new_to_its_retry` |
@@ -460,15 +454,26 @@ Those that are not wholly fixed come first.
 | [X497](X497-a-release-saved-with-no-doubt.md) | A session that saves by a RELEASE is not in doubt. | fixed | test_nor_does_that_of_a_session_which_has_joined_a_used_connection, same file |
 | [X500](X500-a-logs-tail-let-an-evicted-voter-lead.md) | An evicted voter could lead and fork the log. The fix of Y92 caused it. | fixed, by undoing that | None |
 | [X501](X501-a-contested-boot-ran-for-ten-timeouts.md) | A contested boot ran for ten timeouts. The second fix of K117 caused it. | fixed, by undoing that | None |
-| [X510](X510-a-majority-of-reports-settled-a-successor.md) | The reports of a majority that was no quorum settled a successor. | fixed | None in the project. The finder's script passes |
+| [X510](X510-a-majority-of-reports-settled-a-successor.md) | The reports of a majority that is no quorum settle a successor. | fixed | `the_reports_of_a_majority_that_is_no_quorum_settle_nothing` |
+| [X511](X511-a-lost-receipt-stops-a-served-successor.md) | A lost order's receipt stops the recovery of a successor that has served. | fixed | `a_successor_that_is_known_to_have_served_is_recovered_without_the_order` |
+| [X512](X512-replaced-founders-count-as-too-few-logs.md) | A successor whose founders were replaced is said to have too few logs. | fixed | `an_old_directory_goes_on_to_one_whose_founders_have_been_replaced` |
 | [X520](X520-a-link-passed-for-a-mount.md) | A link at a deleted directory's path kept a cell down. | fixed | `a_link_onto_another_disk_hides_no_directory` |
+| [X521](X521-a-hooks-daemon-holds-up-a-rollout.md) | A failed hook's `ssh-agent` held up the next rollout | fixed | `has_closed_its_output` |
+| [X522](X522-no-output-frees-the-lock.md) | Under `rollout 2> /dev/null`, Ctrl-C freed the lock beside `su -c` | fixed | `own_output_is_discarded` |
+| [X523](X523-a-deleted-directory-that-is-in-use.md) | A process in the deleted directory kept a node in `old_log` | fixed | `though_a_process_is_in_it` |
 | [X530](X530-a-second-off-was-ignored.md) | A second migration's `OFF` was ignored, and its rebuild deleted rows. | fixed | `test_sqlalchemy_turns_foreign_keys_off_for_a_rebuild` |
 | [X531](X531-a-triggers-deletion-does-not-count.md) | In a disk's last MiB, a row that a trigger deleted did not count | fixed | `a_row_that_a_trigger_deletes_gets_that_room` |
 | [X540](X540-a-late-off-outlasts-its-transaction.md) | A failed migration left a pooled connection's foreign keys off | fixed | `test_a_migration_leaves_no_pooled_connection_without_its_keys` |
+| [X541](X541-a-link-to-another-directory.md) | A link from a left path kept a node in `old_log` | fixed | `a_link_in_place_of_the_deleted_directory` |
+| [X550](X550-a-renamed-directory-stayed-lost.md) | A node stayed `lost` though a link led to its renamed directory | fixed | `a_link_leads_to_the_new_names` |
+| [X552](X552-a-node-that-hung-up-passed-for-empty.md) | `status` said `CLOSED` of a parked cell whose nodes stopped between two questions. | fixed | `a_node_that_hangs_up_before_it_says_what_is_parked_is_not_called_empty` |
+| [X553](X553-a-waiting-node-confirmed-its-parked-voters-halt.md) | `recover halt` exited 0 while a halted node's keeper still had its baton. | fixed | `a_waiting_node_that_halts_does_not_show_that_its_parked_voter_has_ended` |
+| [X554](X554-a-data-path-that-leads-nowhere.md) | Nothing warned of a data path that led nowhere | fixed | `a_data_path_that_leads_nowhere` |
 | [X560](X560-a-script-committed-half-a-block.md) | Under `autocommit=False`, SQLAlchemy saved half of a block that was rolled back | fixed | `test_a_rollback_under_autocommit_false_undoes_the_drivers_own_calls` |
 | [X561](X561-a-low-limit-skipped-the-check-of-old-indexes.md) | Under a low limit, an older SQLite's indexes were used unchecked | fixed | `no_limit_or_removed_function_keeps_an_index_from_being_mended` |
 | [X562](X562-a-failed-rtree-write-left-an-old-snapshot.md) | After a failed write to an R*Tree, the next call answered from an old state | fixed | `no_snapshot_outlasts_a_statement_that_a_virtual_table_has_failed` |
 | [X563](X563-case-sensitive-like-skipped-an-fts-table.md) | Under `case_sensitive_like`, another SQLite's FTS table was not rebuilt | fixed | `reals_that_a_sqlite_with_other_digits_put_into_an_fts_table_can_be_deleted` |
+| [X580](X580-bad-arguments-under-json-logged-plain-text.md) | With `--json`, bad arguments put plain text on standard error. | fixed | `under_json_bad_arguments_are_logged_as_json` |
 | [Y01](Y01-an-asyncio-script-ignored-foreign-keys.md) | An `asyncio` script's `PRAGMA foreign_keys` was ignored, so a migration deleted rows. | fixed | `test_a_script_sets_foreign_keys_at_its_ends_or_is_refused` |
 | [Y02](Y02-a-packed-file-passed-for-missing.md) | Under a limit on file sizes, a packed file passed for a missing one. | fixed | `test_a_packed_file_never_passes_for_a_missing_one` |
 | [Y10](Y10-a-killed-recovery-left-its-cell-untagged.md) | A `recover` that was killed just before it tagged the successor then said that nothing was left. | fixed | `a_successor_is_asked_about_its_tag_before_its_plan_is_removed` |
@@ -484,6 +489,10 @@ Those that are not wholly fixed come first.
 | [Y110](Y110-volume-name-chose-a-cell-that-forbids-recovery.md) | `volume name` chose a cell that forbids recovery. | fixed | `no_plan_changes_a_volumes_rule_of_recovery` |
 | [Y120](Y120-a-refused-asyncio-call-ran-later.md) | An asyncio SQL call that is refused for lack of a thread runs later. | fixed | test_a_call_that_is_refused_for_lack_of_a_thread_never_runs, bindings/tests/sqlite/test_asyncio_sql.py |
 | [Y121](Y121-small-deletions-used-up-their-own-room.md) | A run of one-row DELETEs leaves no room to drop the table. | fixed (about 20 more launches of one DELETE each still use up the rest; no fixed room can avoid that) | a_launch_that_deletes_row_after_row_leaves_room_to_drop_the_table, crates/cli/tests/cluster/full_disks.rs |
+| [Y122](Y122-a-confirmed-successor-lost-an-order-in-silence.md) | A confirmed successor that lacks a receipted order is activated in silence, and then by `--accept-damage`, against P50. | fixed | `no_flag_activates_or_recovers_such_a_one_though_a_quorum_has_confirmed_it` |
 | [Y130](Y130-json-left-errors-plain.md) | With `--json`, errors and warnings on standard error were plain text. | fixed | `under_json_the_questions_and_errors_on_standard_error_are_json_too` |
 | [Y131](Y131-versions-omitted-volumes-in-transit.md) | `volume versions` left out volumes in transit, and exited 0. | fixed | `no_cell_is_called_empty_while_a_volume_is_on_its_way_in` |
 | [Y132](Y132-a-published-give-up-broke-commands-on-machines.md) | After a give-up was published, `events` and `volume list` exited 2 on the machines. | fixed | `a_machine_may_keep_the_charter_of_a_given_up_cell` |
+| [Y133](Y133-the-budget-omitted-the-room-for-deletions.md) | A write could fail on a disk of three times the data. | fixed (the main cause was writes beside a slow removal) | `writes_stay_within_the_room_however_slowly_old_files_are_removed`, `a_small_volume_has_room_for_full_logs` |
+| [Y155](Y155-a-tap-took-any-frame-for-a-write.md) | A test took the reply to a repeated request for the next write's ack. | fixed (the test's own race; no write was lost) | `a_tap_takes_no_other_frame_for_a_write_or_its_ack` |
+| [Y156](Y156-a-failed-owner-left-its-checkpoint.md) | An owner on a full disk left a checkpoint that had taken all the room. | fixed | `so_is_one_that_still_waits_for_room_when_a_write_is_refused` |
