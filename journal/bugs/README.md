@@ -73,10 +73,10 @@ Those that are not wholly fixed come first.
 | [X481](X481-unsynced-bytes-damaged-through-a-mapping.md) | Damage to unsynced bare bytes through a mapping or `truncate(2)` is acked (a rest of X303; in 0.5). | open; nothing built (same reports as `touch`, or a child) | `known_issue_an_intruders_bytes_are_refused_if_they_came_through_a_mapping` |
 | [X482](X482-a-reader-that-opens-for-writing.md) | A reader that opens for writing, between a child's write and its sync, ends a bare owner (not in 0.5). | open; a cost of X303's and X441's fix | `known_issue_a_child_may_write_beside_a_reader_that_opens_for_writing` |
 | [X551](X551-a-launch-on-a-full-disk-promoted-nobody.md) | No standby took over from a launch that had begun on a full disk. | partly fixed (not if the owner never has room) | `a_standby_takes_over_from_a_launch_that_began_on_a_full_disk`, `known_issue_an_owner_that_never_had_room` |
-| [X590](X590-a-raw-off-and-on-leave-the-keys-off.md) | A raw `OFF` and `ON` can leave a pooled connection's foreign keys off. | not reached | None |
-| [X591](X591-a-script-between-off-and-on-cascades.md) | A script between a late `OFF` and its `ON` cascades. | not reached | None |
-| [X592](X592-a-raw-user-version-outlasts-its-rollback.md) | A raw `PRAGMA user_version` outlasts its rollback. | not reached | None |
-| [X593](X593-the-check-of-fts-calls-the-programs-format.md) | The check of a restored FTS table calls the program's `format()`. | not reached | None |
+| [X590](X590-a-raw-off-and-on-leave-the-keys-off.md) | A raw `OFF` and `ON` can leave a pooled connection's foreign keys off. | not reached | `test_known_issue_pragmas_hold_on_the_drivers_own_connection` |
+| [X591](X591-a-script-between-off-and-on-cascades.md) | A script between a late `OFF` and its `ON` cascades. | not reached | `test_known_issue_pragmas_hold_on_the_drivers_own_connection` |
+| [X592](X592-a-raw-user-version-outlasts-its-rollback.md) | A raw `PRAGMA user_version` outlasts its rollback. | not reached | `test_known_issue_pragmas_hold_on_the_drivers_own_connection` |
+| [X593](X593-the-check-of-fts-calls-the-programs-format.md) | The check of a restored FTS table calls the program's `format()`. | not reached | `test_known_issue_an_fts_table_is_rebuilt_without_a_function` |
 | [Y60](Y60-give-up-called-a-parked-cell-lost.md), the rest | `--lost` takes a parked cell whose nodes are all stopped. | open; nothing built (a keeper has no port) | `known_issue_a_parked_cell_whose_nodes_are_all_stopped_is_not_lost` |
 | [Y91](Y91-voters-on-uneven-links-kept-turning-requests-away.md) | Voters on uneven links keep turning requests away. | tried without success (its fix was undone with V42's, and not tried alone) | `known_issue_so_it_is_whenever_the_links_turn_uneven` |
 | [Y92](Y92-two-second-launches-held-the-longest-logs.md) | Two second launches hold the longest logs, so the cell never has a leader (seed 31189418). | tried without success (the fix caused X500 and was undone) | `known_issue_a_voter_with_a_short_log_comes_to_lead_if_it_alone_reaches_a_majority` |
