@@ -36,3 +36,12 @@ from a run. [The manual](../docs/understand/performance.md#services) has the fig
 | 255 MiB, with 75,000 | 712 to 1,986 | 16 to 116 | 23 to 50 | 22 to 42 |
 
 So a takeover of the largest volume now stops it for about ten times as long. A lone caller's writes back to back fell from 732 to 964 a second to 635 to 817.
+
+## After the last fixes
+
+The first command ran again, on 0.5 and 16fc85ca in turn. No write failed. The host starved five of the six runs, and the waits follow that, so they show no cost either way.
+
+| Release | p50, ms | p99, ms | The mesh's CPU-µs a write | The fleet's | `fleet_late_p99_ms` | The host withheld, s |
+|---|---|---|---|---|---|---|
+| 0.5 | 7.6, 7.7, 6.0 | 28, 32, 26 | 21.1, 20.7, 21.4 | 34, 34, 35 | 2.1, 2.1, 1.7 | 97, 84, 61 |
+| 0.6 | 9.2, 9.2, 3.1 | 69, 48, 8.0 | 20.8, 20.9, 20.4 | 35, 35, 34 | 4.8, 3.1, 0.4 | 106, 113, 1.5 |

@@ -92,3 +92,16 @@ A third model tried most of these once, on real processes. "Held" covers only th
 - P140 says that an altered file exits 2. A `--trust` merge exits 0 with one hex digit changed in `volumes/*.json`, floor notes, `machines/*.pub` or `enrolled-*.json`, and with an empty tallyguard.toml; `config check` passes. Probably the wording is too strong. Effects not followed up.
 - `connect("a/b")` is accepted, though sqlite.md says of a name "no path".
 - Under asyncio, `BEGIN` is refused with an obscure message ("can be left in flight").
+
+## After the last fixes
+
+These ran on a development build of 0ae388fc, unless they say otherwise.
+
+| Check | Result |
+|---|---|
+| The recorded check, with new seeds | No rule broke in ten runs, with about 3 million calls. One ended early: SIGTERM reached a node before it had opened its ports, its supervisor exited, and the driver did not start it again. |
+| Three cells from 0.4, by way of 0.5, under load | 42,575 calls on 35 volumes. None was lost or wrong, and every volume opened whole. |
+| The scripts of all known bugs | 189 of 190 pass. One of D11's did not set up. W47 to W49 were changed to accept level 6. |
+| The simulator | No seed failed, of 232,500 on 6c0911b5 and 267,500 on 78248123, which has the SDK's new budget. |
+| The large models, on 6c0911b5 | All ended clean, `swap_in_freeze` too. Two tests that plant bugs cannot run in a release build. |
+| The README's commands, as an ordinary user | Not repeated |
