@@ -20,10 +20,7 @@ further cell, and of every cell before the exit.
 | What becomes of a stopped rollout's hook? | Kill it | Not built. Its `ssh` dies, and the command at the far end goes on unseen. A group of its own would also lose the terminal that asks for passwords. |
 | | It holds a lock until it ends, and so do its commands if it fails | Chosen. The lock is its standard input. Commands often replace that, so a watcher holds it too, and adopts the hook's orphans. |
 | Which of a failed hook's processes count? | Those in its process group, or all if its exit looks like a signal's | Deleted. `timeout` has a group of its own, and a trap hides the signal. It caused X314 and X370. |
-| | Those in its session | Too few. `su -c` makes a session (X464). |
-| | Also those whose output in `/proc` looks like the rollout's | Deleted, after X521 and X522. |
-| | All of them | Not built. Every `ssh-agent` or shared `ssh` connection would hold up the next rollout, as in X370. |
-| | Those in its session, those of another user, and any that has its output, which is the watcher's pipe | Chosen. The kernel says when the last has let go. |
+| | Those in its session | Chosen. Leaving the session is what makes a daemon. |
 | How does the watcher outlive the rollout? | It ignores a list of signals | Deleted, after X340 and X371. |
 | | It has a process group of its own | Chosen. A plain `kill` still ends it. |
 

@@ -8,14 +8,13 @@ checkpoint, and it may be restarted before then (X233). A list of bare paths had
 ## The rule
 
 The supervisor owns each left directory that has a checkpoint, by its path and its mount. It lends one to the node for each attempt at the deletion. Within a launch, only that deletion lets the node ack.
-Between launches a directory also leaves the list if it is gone from its path, or its disk is unmounted. A link at that path counts only if it leads to a log.
+Between launches a directory also leaves the list if it is gone from its path, or its disk is unmounted.
 
 | Option | Outcome |
 |---|---|
 | Have each log name its own directory, so that a copy shows its source | Not built. A stop, a copy from a read-only disk and a start must keep working. |
 | Move the files for the operator | Not built. It would race the operator's own copy. |
 | Keep the list with the keeper, which lasts as long as the baton | Not built. Keepers of 0.5 would have none. |
-| Keep the list only in the new directory | A full disk may take neither a file nor an attribute (X460). It then goes to the cache directory. |
 | Keep the directory open until its log is deleted | Its disk could not be unmounted. It is still held until the first attempt, which follows a rename or a mount over it. |
 | Go on as soon as the disk is unmounted | Not built. An unmount for `fsck` is no promise that the disk is gone. |
 | Refuse a launch beside a left disk that fails | Deleted. It kept down a node that only had to join. |

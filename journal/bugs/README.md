@@ -68,11 +68,18 @@ Those that are not wholly fixed come first.
 | [X333](X333-a-hooks-mark-outlived-it.md) | SQLAlchemy's mark of a running hook outlived it. | partly fixed (X361 is left) | `test_a_session_whose_hook_has_raised_is_not_kept_alive` |
 | [X391](X391-a-permit-was-granted-beside-a-slow-voter.md) | A permit can be granted beside a voter whose syncs take up to a second. | tried without success (the fix was undone) | known_issue_no_permit_is_granted_beside_a_voter_with_a_slow_disk, crates/cli/tests/cluster/node/slow_disks.rs |
 | [X455](X455-a-name-of-0.5-passes-for-new.md) | A name that 0.5 created passes for new in another directory, until it boots. | open | `known_issue_a_name_that_was_never_taken_is_not_new` |
-| [X460](X460-a-full-new-disk-lost-the-list.md) | A full new disk and a restart forgot the disk that was left | partly fixed: only if the cache (or mesh) directory cannot be written either | `has_no_room_for_the_list`; open: `though_no_disk_takes_it` |
-| [X462](X462-status-blamed-restarts-beside-parked-voters.md) | `status` blamed restarts after a cell had shrunk | partly fixed: not in a mesh directory that missed the order | `a_cell_that_has_shrunk`; open: `missed_the_shrinking` |
+| [X460](X460-a-full-new-disk-lost-the-list.md) | A full new disk and a restart forgot the disk that was left. | partly fixed; the fix in 14f66bbc had no tester, and was undone | `the_list_outlasts_a_failure_to_write_its_file` |
+| [X462](X462-status-blamed-restarts-beside-parked-voters.md) | `status` said that a majority had restarted, beside parked voters. | partly fixed; the fix in 009c38f8 had no tester, and was undone | `known_issue_a_cell_that_has_shrunk_is_not_said_to_have_restarted_beside_parked_voters` |
 | [X481](X481-unsynced-bytes-damaged-through-a-mapping.md) | Damage to unsynced bare bytes through a mapping or `truncate(2)` is acked (a rest of X303; in 0.5). | open; nothing built (same reports as `touch`, or a child) | `known_issue_an_intruders_bytes_are_refused_if_they_came_through_a_mapping` |
 | [X482](X482-a-reader-that-opens-for-writing.md) | A reader that opens for writing, between a child's write and its sync, ends a bare owner (not in 0.5). | open; a cost of X303's and X441's fix | `known_issue_a_child_may_write_beside_a_reader_that_opens_for_writing` |
+| [X484](X484-no-seal-if-the-directory-must-grow.md) | No log is sealed on a full disk if the directory must grow. | open; the fix in 14f66bbc had no tester, and was undone | none |
+| [X521](X521-a-hooks-daemon-holds-up-a-rollout.md) | A failed hook's `ssh-agent` holds up the next rollout. | open; the fix in 6dcba8b6 had no tester, and was undone | None in the project. The finder's script shows it |
+| [X522](X522-no-output-frees-the-lock.md) | Under `rollout 2> /dev/null`, Ctrl-C frees the lock beside `su -c`. | open; the fix in 6dcba8b6 had no tester, and was undone | None in the project. The finder's script shows it |
+| [X523](X523-a-deleted-directory-that-is-in-use.md) | A node stays in `old_log` while a process is in the deleted directory. | open; the fix in 14f66bbc had no tester, and was undone | None in the project. The finder's script shows it |
+| [X541](X541-a-link-to-another-directory.md) | A link from a left path to another directory keeps a node in `old_log`. | open; the fix in 14f66bbc had no tester, and was undone | None in the project. The finder's script shows it |
+| [X550](X550-a-renamed-directory-stays-lost.md) | A node stayed `lost` though a link led to its renamed directory | open; the fix in 50daee0b had no tester, and was undone | None |
 | [X551](X551-a-launch-on-a-full-disk-promoted-nobody.md) | No standby took over from a launch that had begun on a full disk. | partly fixed (not if the owner never has room) | `a_standby_takes_over_from_a_launch_that_began_on_a_full_disk`, `known_issue_an_owner_that_never_had_room` |
+| [X554](X554-a-data-path-that-leads-nowhere.md) | Nothing warned of a data path that led nowhere | open; the fix in e70bbecd had no tester, and was undone | None |
 | [X590](X590-a-raw-off-and-on-leave-the-keys-off.md) | A raw `OFF` and `ON` can leave a pooled connection's foreign keys off. | not reached | `test_known_issue_pragmas_hold_on_the_drivers_own_connection` |
 | [X591](X591-a-script-between-off-and-on-cascades.md) | A script between a late `OFF` and its `ON` cascades. | not reached | `test_known_issue_pragmas_hold_on_the_drivers_own_connection` |
 | [X592](X592-a-raw-user-version-outlasts-its-rollback.md) | A raw `PRAGMA user_version` outlasts its rollback. | not reached | `test_known_issue_pragmas_hold_on_the_drivers_own_connection` |
@@ -443,7 +450,6 @@ Those that are not wholly fixed come first.
 | [X474](X474-the-receipt-check-refused-a-served-successor.md) | The receipt check refuses a successor that has served. | fixed | the_reports_of_most_holders_count_as_their_confirmation, same file |
 | [X480](X480-a-node-on-a-hung-disk-counted-as-a-spare.md) | A node whose disk hung as it joined counted as a spare. | fixed | a_node_is_no_spare_until_its_log_has_begun, lab/sim/src/tests/bad_disks.rs |
 | [X483](X483-a-slow-voter-degraded-the-cell-unnamed.md) | X391's fix degraded the cell and named no seat. | fixed by that undoing | the same |
-| [X484](X484-no-seal-if-the-directory-must-grow.md) | No log was sealed if its directory had to grow | fixed | `its_directory_cannot_grow` |
 | [X490](X490-off-and-on-left-the-keys-off.md) | A migration's OFF and ON leave foreign keys off. | fixed | test_sqlalchemy_turns_foreign_keys_off_for_a_rebuild, bindings/tests/sqlite/test_frameworks.py |
 | [X491](X491-a-merged-note-failed-later-commands.md) | A merged note of an unfinished `--new` failed later ones. | fixed | `a_merge_ends_what_the_other_directory_has_finished` |
 | [X492](X492-a-retry-called-anothers-volume-new.md) | A retried `--new` took another directory's used volume for its own. | fixed | `a_name_that_was_used_after_a_command_was_cut_off_is_not_new_to_its_retry` |
@@ -458,17 +464,11 @@ Those that are not wholly fixed come first.
 | [X511](X511-a-lost-receipt-stops-a-served-successor.md) | A lost order's receipt stops the recovery of a successor that has served. | fixed | `a_successor_that_is_known_to_have_served_is_recovered_without_the_order` |
 | [X512](X512-replaced-founders-count-as-too-few-logs.md) | A successor whose founders were replaced is said to have too few logs. | fixed | `an_old_directory_goes_on_to_one_whose_founders_have_been_replaced` |
 | [X520](X520-a-link-passed-for-a-mount.md) | A link at a deleted directory's path kept a cell down. | fixed | `a_link_onto_another_disk_hides_no_directory` |
-| [X521](X521-a-hooks-daemon-holds-up-a-rollout.md) | A failed hook's `ssh-agent` held up the next rollout | fixed | `has_closed_its_output` |
-| [X522](X522-no-output-frees-the-lock.md) | Under `rollout 2> /dev/null`, Ctrl-C freed the lock beside `su -c` | fixed | `own_output_is_discarded` |
-| [X523](X523-a-deleted-directory-that-is-in-use.md) | A process in the deleted directory kept a node in `old_log` | fixed | `though_a_process_is_in_it` |
 | [X530](X530-a-second-off-was-ignored.md) | A second migration's `OFF` was ignored, and its rebuild deleted rows. | fixed | `test_sqlalchemy_turns_foreign_keys_off_for_a_rebuild` |
 | [X531](X531-a-triggers-deletion-does-not-count.md) | In a disk's last MiB, a row that a trigger deleted did not count | fixed | `a_row_that_a_trigger_deletes_gets_that_room` |
 | [X540](X540-a-late-off-outlasts-its-transaction.md) | A failed migration left a pooled connection's foreign keys off | fixed | `test_a_migration_leaves_no_pooled_connection_without_its_keys` |
-| [X541](X541-a-link-to-another-directory.md) | A link from a left path kept a node in `old_log` | fixed | `a_link_in_place_of_the_deleted_directory` |
-| [X550](X550-a-renamed-directory-stayed-lost.md) | A node stayed `lost` though a link led to its renamed directory | fixed | `a_link_leads_to_the_new_names` |
 | [X552](X552-a-node-that-hung-up-passed-for-empty.md) | `status` said `CLOSED` of a parked cell whose nodes stopped between two questions. | fixed | `a_node_that_hangs_up_before_it_says_what_is_parked_is_not_called_empty` |
 | [X553](X553-a-waiting-node-confirmed-its-parked-voters-halt.md) | `recover halt` exited 0 while a halted node's keeper still had its baton. | fixed | `a_waiting_node_that_halts_does_not_show_that_its_parked_voter_has_ended` |
-| [X554](X554-a-data-path-that-leads-nowhere.md) | Nothing warned of a data path that led nowhere | fixed | `a_data_path_that_leads_nowhere` |
 | [X560](X560-a-script-committed-half-a-block.md) | Under `autocommit=False`, SQLAlchemy saved half of a block that was rolled back | fixed | `test_a_rollback_under_autocommit_false_undoes_the_drivers_own_calls` |
 | [X561](X561-a-low-limit-skipped-the-check-of-old-indexes.md) | Under a low limit, an older SQLite's indexes were used unchecked | fixed | `no_limit_or_removed_function_keeps_an_index_from_being_mended` |
 | [X562](X562-a-failed-rtree-write-left-an-old-snapshot.md) | After a failed write to an R*Tree, the next call answered from an old state | fixed | `no_snapshot_outlasts_a_statement_that_a_virtual_table_has_failed` |

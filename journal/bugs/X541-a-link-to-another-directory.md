@@ -1,15 +1,15 @@
 # A link from a left path to another directory keeps a node in `old_log`
 
-Status: fixed
+Status: open
 
 Found by: the tester of the last three fixes.
 
 **How it showed.** The cell stayed down through restarts. This is the rest of X520.
 
-**Cause.** A linked path leaves the list only if it leads to the data directory itself.
+**Cause.** By reading, a linked path leaves the list only if it leads to the data directory itself.
 
-**Fix.** At a launch, a link at a left path counts only if it leads to a log, which is then deleted there. A plain file at that path counts as no directory.
+**Fix.** None yet. To try: drop it if its target has no log.
 
-**Tests.** `a_link_in_place_of_the_deleted_directory_holds_up_no_launch`, in `crates/cli/tests/cluster/parking/disks.rs`, and `what_has_taken_a_left_path_counts_only_if_it_has_a_log`, in `crates/supervisor/src/left_dirs.rs`.
+**Test.** None in the project. The finder's script shows it.
 
-**Cost.** None. A link to a directory that cannot be read still counts, since the log may be there.
+**Undone.** 14f66bbc has a fix and its test. It was taken out of release 0.6, since no tester had tried it.

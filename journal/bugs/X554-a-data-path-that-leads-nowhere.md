@@ -1,14 +1,13 @@
-# Nothing warned of a data path that led nowhere
+# Nothing warns of a data path that leads nowhere
 
-Status: fixed
-Found by: the tester of the core. Release 0.5 has it.
+Status: open
 
-**How it showed.** The data directory's link was pointed at a missing directory. The node went on acking on its old disk, said that it could restart, and could not.
+Found by: the tester of the core.
 
-**Cause.** The check of the next launch left out the data directory.
+**How it showed.** The path was linked to a missing directory, and the node could not restart. Release 0.5 has it too.
 
-**Fix.** It fails if the path does not open, unless a launch would make the directory.
+**Cause.** The check for obstacles to a restart does not open that path.
 
-**Test.** `a_data_path_that_leads_nowhere_is_an_obstacle_to_a_restart`, in `crates/cli/tests/cluster/parking/disks.rs`.
+**Test.** None in the project.
 
-**Cost.** The obstacle's code is `mesh_directory`, since nodes and tools of 0.5 could not read a new one. Its words name both causes, and the supervisor's log says which it is.
+**Undone.** e70bbecd has a fix and its test. It was taken out of release 0.6, since no tester had tried it.

@@ -18,8 +18,6 @@ use std::path::{Path, PathBuf};
 use tallyguard_control::data_dir::may_have_log;
 use tallyguard_control::settings::Instruction;
 use tallyguard_enclave::{Dir, FileId};
-use tallyguard_ops::files::document::replace_file;
-use tallyguard_protocol::ids::SeatId;
 
 /// In the data directory. It has each path and its mount, both ended by a zero byte. It needs no
 /// sync, since no baton outlasts a power cut.
@@ -29,14 +27,10 @@ const FILE: &str = "left-directories";
 const ATTRIBUTE: &str = "user.tallyguard.left-directories";
 const MAX_ATTRIBUTE: usize = 64 << 10;
 
-#[derive(Debug)]
-pub(crate) struct LeftDirs {
-    pub dirs: Vec<LeftDir>,
-    /// A file on another disk. It has the list while the data directory takes it in neither form.
-    refuge: PathBuf,
-}
+#[derive(Debug, Default, Clone)]
+pub(crate) struct LeftDirs(pub Vec<LeftDir>);
 
-#[derive(Debug, Clone, PartialEq)]
+#[derive(Debug, Clone)]
 pub(crate) struct LeftDir {
     path: PathBuf,
     /// As [`mounts`] names it, or empty if that does not.
@@ -47,51 +41,46 @@ pub(crate) struct LeftDir {
 pub(crate) type Loan = (Instruction, UnixStream);
 
 impl LeftDirs {
-    /// In the cache directory that systemd names, or else in the `mesh` directory.
-    pub fn refuge(mesh: &Path, cell: &str, seat: SeatId) -> PathBuf {
-        let home = std::env::var_os("CACHE_DIRECTORY").map_or_else(|| mesh.into(), PathBuf::from);
-        home.join(format!(".{FILE}-{cell}-{seat}"))
-    }
-
-    pub fn read(data_dir: &Dir, refuge: PathBuf) -> io::Result<Self> {
-        let (mounts, mut dirs) = (mounts()?, Vec::new());
-        for listed in stored(data_dir, &refuge)?.iter().flat_map(|list| parse(list)) {
+    pub fn read(data_dir: &Dir) -> io::Result<Self> {
+        let (list, mounts, mut left) = (stored_in(data_dir)?, mounts()?, Vec::new());
+        let mut fields = list.split(|&byte| byte == 0);
+        while let Some((path, mount)) = fields.next().zip(fields.next()) {
+            let path = PathBuf::from(OsStr::from_bytes(path));
+            let mount = String::from_utf8_lossy(mount).into_owned();
+            let listed = LeftDir { path, mount };
             let is_mounted = mounts.iter().any(|(_, it)| *it == listed.mount);
-            let left = match Dir::at(&listed.path) {
+            left.extend(match Dir::at(&listed.path) {
                 _ if listed.is_hidden()? => Some(listed),
-                Err(why) if is_absent(&why) => None,
+                Err(why) if why.kind() == ErrorKind::NotFound => None,
                 Ok(dir) if FileId::of(&dir).ok() == Some(FileId::of(data_dir)?) => None,
-                _ if is_mounted && !has_link(&listed.path) => Some(listed),
-                // It may have been moved behind that link, or its disk mounted anew.
+                _ if is_mounted => Some(listed),
+                // Its disk may have been mounted anew.
                 Ok(dir) => LeftDir::of(&dir)?,
-                Err(why) if why.kind() == ErrorKind::PermissionDenied && !is_mounted => None,
+                Err(why) if why.kind() == ErrorKind::PermissionDenied => None,
                 Err(_) => Some(listed),
-            };
-            let left = left.filter(|it| !dirs.contains(it));
-            dirs.extend(left);
+            });
         }
-        Ok(Self { dirs, refuge })
-    }
-
-    pub fn with(&self, left: LeftDir) -> Self {
-        Self { dirs: [&self.dirs[..], &[left]].concat(), refuge: self.refuge.clone() }
+        Ok(Self(left))
     }
 
     pub fn write(&self, dir: &Dir) -> io::Result<()> {
         let fields =
-            self.dirs.iter().flat_map(|it| [it.path.as_os_str().as_bytes(), it.mount.as_bytes()]);
+            self.0.iter().flat_map(|it| [it.path.as_os_str().as_bytes(), it.mount.as_bytes()]);
         let list = Vec::from_iter(fields.flat_map(|field| [field, &[0]])).concat();
-        match write_in(dir, &list) {
-            Ok(()) => _ = fs::remove_file(&self.refuge),
-            Err(_) if holds(&self.refuge, &list) => {}
-            Err(_) => replace_file(&self.refuge, &list, false).map_err(io::Error::other)?,
+        let file = dir.path().join(FILE);
+        if list.is_empty() || fs::read(&file).is_ok_and(|stored| stored == list) {
+            return Ok(());
+        }
+        match fsetxattr(dir, ATTRIBUTE, &list, XattrFlags::empty()) {
+            Ok(()) if dir.list()?.is_empty() => {}
+            Ok(()) => _ = fs::write(file, list).map(|()| fremovexattr(dir, ATTRIBUTE)),
+            Err(_) => fs::write(file, list)?,
         }
         Ok(())
     }
 
-    pub fn forget(self, dir: &Dir) -> io::Result<()> {
-        fs::remove_file(&self.refuge).ok();
-        if stored(dir, &self.refuge)?.iter().all(Vec::is_empty) {
+    pub fn forget(dir: &Dir) -> io::Result<()> {
+        if stored_in(dir)?.is_empty() {
             return Ok(());
         }
         fremovexattr(dir, ATTRIBUTE).ok();
@@ -99,72 +88,32 @@ impl LeftDirs {
     }
 }
 
-fn write_in(dir: &Dir, list: &[u8]) -> io::Result<()> {
-    let file = link_to(dir).join(FILE);
-    if list.is_empty() || holds(&file, list) {
-        return Ok(());
-    }
-    match fsetxattr(dir, ATTRIBUTE, list, XattrFlags::empty()) {
-        Ok(()) if dir.list()?.is_empty() => {}
-        Ok(()) => _ = fs::write(file, list).map(|()| fremovexattr(dir, ATTRIBUTE)),
-        Err(_) => fs::write(file, list)?,
-    }
-    Ok(())
-}
-
-fn holds(file: &Path, list: &[u8]) -> bool {
-    fs::read(file).is_ok_and(|stored| stored == list)
-}
-
-/// The list in each of its places. All count, since a full disk may have cut any one short.
-fn stored(dir: &Dir, refuge: &Path) -> io::Result<[Vec<u8>; 3]> {
-    let mut attribute = Vec::with_capacity(MAX_ATTRIBUTE);
-    match fgetxattr(dir, ATTRIBUTE, spare_capacity(&mut attribute)) {
+fn stored_in(dir: &Dir) -> io::Result<Vec<u8>> {
+    let mut list = Vec::with_capacity(MAX_ATTRIBUTE);
+    match fgetxattr(dir, ATTRIBUTE, spare_capacity(&mut list)) {
         Ok(_) | Err(Errno::NODATA | Errno::NOTSUP) => {}
         Err(why) => return Err(why.into()),
     }
-    let read = |file: &Path| match fs::read(file) {
-        Err(why) if is_absent(&why) => Ok(Vec::new()),
-        read => read,
-    };
-    // A cache directory that is out of reach must keep no node from starting.
-    let in_refuge = if refuge.exists() { read(refuge)? } else { Vec::new() };
-    Ok([attribute, read(&link_to(dir).join(FILE))?, in_refuge])
-}
-
-fn parse(list: &[u8]) -> impl Iterator<Item = LeftDir> {
-    let mut fields = list.split_inclusive(|&byte| byte == 0).flat_map(|it| it.strip_suffix(&[0]));
-    std::iter::from_fn(move || {
-        let path = OsStr::from_bytes(fields.next()?).into();
-        Some(LeftDir { path, mount: String::from_utf8_lossy(fields.next()?).into() })
-    })
-}
-
-/// It leads to `dir` itself, whatever has become of that one's path.
-fn link_to(dir: &Dir) -> PathBuf {
-    format!("/proc/self/fd/{}", dir.as_fd().as_raw_fd()).into()
-}
-
-fn is_absent(why: &io::Error) -> bool {
-    matches!(why.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
-}
-
-/// A listed path had no links, so one that is there now has taken a directory's place.
-fn has_link(path: &Path) -> bool {
-    path.ancestors().any(Path::is_symlink)
+    match fs::read(dir.path().join(FILE)) {
+        Err(why) if why.kind() == ErrorKind::NotFound => Ok(list),
+        // It only grows.
+        read => Ok(std::cmp::max_by_key(list, read?, Vec::len)),
+    }
 }
 
 impl LeftDir {
     /// None if it has no log.
     pub fn of(dir: &Dir) -> io::Result<Option<Self>> {
         // It may have been renamed since it was opened.
-        let path = fs::read_link(link_to(dir))?;
+        let path = fs::read_link(format!("/proc/self/fd/{}", dir.as_fd().as_raw_fd()))?;
         Ok(may_have_log(dir).then_some(Self { path, mount: mount_of(dir)? }))
     }
 
     /// Whether its disk is still mounted, and yet its path leads onto another.
     fn is_hidden(&self) -> io::Result<bool> {
-        let unlinked = self.path.ancestors().filter(|it| !has_link(it));
+        let is_absent = |why: &io::Error| why.kind() == ErrorKind::NotFound;
+        // The listed path had no links, so one that is there now has taken a directory's place.
+        let unlinked = self.path.ancestors().filter(|it| !it.ancestors().any(Path::is_symlink));
         let nearest = unlinked.map(Dir::at).find(|it| !it.as_ref().is_err_and(is_absent));
         let Some(Ok(nearest)) = nearest else { return Ok(false) };
         Ok(mount_of(&nearest)? != self.mount && mounts()?.iter().any(|(_, it)| *it == self.mount))
@@ -216,19 +165,11 @@ mod tests {
     use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
     use std::os::unix::fs::PermissionsExt;
 
-    fn write(left: LeftDir, data: &Dir) {
-        LeftDirs { dirs: vec![left], refuge: data.path().join("refuge") }.write(data).unwrap();
-    }
-
-    fn read(data: &Dir) -> Vec<LeftDir> {
-        LeftDirs::read(data, data.path().join("refuge")).unwrap().dirs
-    }
-
     fn after_a_restart(path: impl Into<PathBuf>, mount: String) -> Vec<LeftDir> {
         let scratch = tempfile::tempdir().unwrap();
         let data = Dir::at(&scratch).unwrap();
-        write(LeftDir { path: path.into(), mount }, &data);
-        read(&data)
+        LeftDirs(vec![LeftDir { path: path.into(), mount }]).write(&data).unwrap();
+        LeftDirs::read(&data).unwrap().0
     }
 
     #[test]
@@ -264,33 +205,8 @@ mod tests {
         let left = LeftDir { path: path.clone(), mount: mount_of(&data).unwrap() };
         assert!(!left.is_hidden().unwrap());
         fs::remove_file(&path).and_then(|()| std::os::unix::fs::symlink(".", &path)).unwrap();
-        write(left, &data);
-        assert!(read(&data).is_empty());
-    }
-
-    #[test]
-    fn what_has_taken_a_left_path_counts_only_if_it_has_a_log() {
-        let (scratch, elsewhere) = (tempfile::tempdir().unwrap(), tempfile::tempdir_in("/dev/shm"));
-        let (path, target) = (scratch.path().join("old"), elsewhere.as_ref().unwrap().path());
-        let left = || after_a_restart(&path, mount_of(&Dir::at(&scratch).unwrap()).unwrap());
-        fs::write(&path, "").unwrap();
-        assert!(left().is_empty());
-        fs::remove_file(&path).and_then(|()| std::os::unix::fs::symlink(target, &path)).unwrap();
-        assert!(left().is_empty());
-        fs::write(target.join("1.checkpoint"), "").unwrap();
-        assert_eq!(left()[0].open().unwrap().list().unwrap(), ["1.checkpoint"]);
-    }
-
-    #[test]
-    #[should_panic(expected = "the left disk is forgotten")]
-    fn known_issue_the_list_outlasts_a_restart_though_no_disk_takes_it() {
-        let (data, refuge) = (Dir::at("/proc").unwrap(), PathBuf::from("/proc/refuge"));
-        let left = LeftDir { path: "/".into(), mount: mount_of(&Dir::at("/").unwrap()).unwrap() };
-        LeftDirs { dirs: vec![left], refuge: refuge.clone() }.write(&data).ok();
-        assert!(
-            !LeftDirs::read(&data, refuge).unwrap().dirs.is_empty(),
-            "the left disk is forgotten"
-        );
+        LeftDirs(vec![left]).write(&data).unwrap();
+        assert!(LeftDirs::read(&data).unwrap().0.is_empty());
     }
 
     #[test]
@@ -299,9 +215,9 @@ mod tests {
         let (data, file) = (Dir::at(&scratch).unwrap(), scratch.path().join(FILE));
         std::os::unix::fs::symlink("nowhere/file", &file).unwrap();
         let left = LeftDir { path: "/".into(), mount: mount_of(&Dir::at("/").unwrap()).unwrap() };
-        write(left, &data);
+        LeftDirs(vec![left]).write(&data).unwrap();
         // What a full disk leaves.
         fs::remove_file(&file).and_then(|()| fs::write(&file, "")).unwrap();
-        assert_eq!(read(&data).len(), 1);
+        assert_eq!(LeftDirs::read(&data).unwrap().0.len(), 1);
     }
 }

@@ -3,9 +3,10 @@
 //! The directory stays open until the first attempt. After that it is only watched, if its path
 //! still leads there, so that its disk can be unmounted.
 
-use crate::deletion_watch::DeletionWatch;
+use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use std::io;
-use std::os::fd::AsFd;
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use tallyguard_control::settings::LeftAnswer;
 use tallyguard_enclave::{Dir, FileId, channel};
@@ -16,7 +17,7 @@ pub(crate) const OUT_OF_REACH: &str =
 enum DirGrip {
     Unopened,
     Open(Dir),
-    Watched(FileId, DeletionWatch),
+    Watched(FileId, OwnedFd),
     Deleted,
 }
 
@@ -41,7 +42,7 @@ pub(crate) fn start(
 }
 
 impl DirGrip {
-    /// None once the directory is gone from its path, and all its files are deleted.
+    /// None once the directory has been deleted.
     fn lend(&mut self, open: impl Fn() -> io::Result<Dir>) -> io::Result<Option<Dir>> {
         let reopen = |id| match open()? {
             dir if FileId::of(&dir)? == id => Ok(dir),
@@ -50,23 +51,28 @@ impl DirGrip {
         let dir = match self {
             Self::Unopened => open()?,
             Self::Open(dir) => dir.clone(),
-            Self::Watched(id, watch) => match reopen(*id) {
-                Err(_) if watch.is_emptied() => {
-                    *self = Self::Deleted;
-                    return Ok(None);
-                }
-                // It is watched anew, since an unmount ends a watch.
-                reopened => reopened?,
-            },
-            Self::Deleted => return Ok(None),
+            Self::Watched(id, watch) if !reports_deletion(watch) => return reopen(*id).map(Some),
+            Self::Watched(..) | Self::Deleted => {
+                *self = Self::Deleted;
+                return Ok(None);
+            }
         };
         let let_go = || -> io::Result<Self> {
-            let (id, watch) = (FileId::of(&dir)?, DeletionWatch::of(&dir)?);
+            let (id, watch) =
+                (FileId::of(&dir)?, inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?);
+            let link = format!("/proc/self/fd/{}", dir.as_fd().as_raw_fd());
+            inotify::add_watch(&watch, link, WatchFlags::DELETE_SELF)?;
             reopen(id).map(|_| Self::Watched(id, watch))
         };
         *self = let_go().unwrap_or_else(|_| Self::Open(dir.clone()));
         Ok(Some(dir))
     }
+}
+
+fn reports_deletion(watch: &OwnedFd) -> bool {
+    let mut room = [MaybeUninit::uninit(); 256];
+    let mut events = inotify::Reader::new(watch, &mut room);
+    events.next().is_ok_and(|event| event.events().contains(ReadFlags::DELETE_SELF))
 }
 
 #[cfg(test)]
@@ -85,37 +91,6 @@ mod tests {
         fs::rename(&old, &moved).and_then(|()| fs::create_dir(&old)).unwrap();
         assert_eq!(lend().unwrap_err().to_string(), OUT_OF_REACH);
         fs::remove_dir(moved).unwrap();
-        assert!(!lend().unwrap());
-    }
-
-    #[test]
-    fn a_deleted_directory_has_no_log_though_a_process_is_in_it() {
-        for last_name in ["old", "moved"] {
-            let scratch = tempfile::tempdir().unwrap();
-            let [old, moved] = ["old", last_name].map(|name| scratch.path().join(name));
-            let in_use = Dir::create_at(&old).unwrap();
-            in_use.create("1.log").unwrap();
-            let mut hold = DirGrip::Unopened;
-            let mut lend = || hold.lend(|| Dir::at(&old)).map(|it| it.is_some());
-            assert!(lend().unwrap());
-            fs::rename(&old, &moved).and_then(|()| fs::remove_dir_all(&moved)).unwrap();
-            assert!(!lend().unwrap());
-        }
-    }
-
-    #[test]
-    fn a_directory_out_of_reach_may_have_a_log_while_it_has_any_file() {
-        let scratch = tempfile::tempdir().unwrap();
-        let old = scratch.path().join("old");
-        let dir = Dir::create_at(&old).unwrap();
-        dir.create("1.checkpoint").unwrap();
-        let mut hold = DirGrip::Unopened;
-        let mut lend = || hold.lend(|| Dir::at(&old)).map(|it| it.is_some());
-        assert!(lend().unwrap());
-        fs::rename(&old, scratch.path().join("moved")).unwrap();
-        dir.create("2.checkpoint").and_then(|_| dir.remove("1.checkpoint")).unwrap();
-        lend().unwrap_err();
-        dir.remove("2.checkpoint").unwrap();
         assert!(!lend().unwrap());
     }
 }

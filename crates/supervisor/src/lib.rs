@@ -4,7 +4,6 @@
 #![forbid(unsafe_code)]
 
 pub mod data_dir;
-mod deletion_watch;
 pub mod keeper;
 pub mod keeper_socket;
 mod left_dirs;

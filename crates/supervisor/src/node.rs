@@ -2,7 +2,6 @@
 
 use crate::data_dir::GivenDir;
 use crate::keeper_socket::KeeperSockets;
-use crate::left_dirs::LeftDirs;
 use crate::names::SeatNames;
 use crate::{data_dir, left_under_0_4};
 use anyhow::{Context, Result, anyhow};
@@ -134,14 +133,13 @@ impl NodeJob {
                 .with_context(|| format!("cannot sync the path {:?}", self.data_dir))?;
             tallyguard_control::data_dir::lack_of_room(&opened)?;
         }
-        let refuge = LeftDirs::refuge(&self.mesh, &self.cell, self.seat);
-        let given = GivenDir::new(&self.data_dir, &opened, refuge)?;
+        let given = GivenDir::new(&self.data_dir, &opened)?;
         let (joins, recovers) = match &settings.start {
             StartMode::Join(charter) | StartMode::Second(charter) => (Some(charter.id()), None),
             StartMode::Recover(old) => (None, Some(old.id())),
             StartMode::Found => (None, None),
         };
-        let left = given.left.as_ref().filter(|_| joins.is_some()).map(|it| it.dirs.clone());
+        let left = given.left.clone().filter(|_| joins.is_some()).unwrap_or_default();
         let given = Mutex::new(given);
         let current = joins.or_else(|| cell.charter().ok().map(|charter| charter.id()));
         let settings = settings.to_json();
@@ -180,7 +178,7 @@ impl NodeJob {
         };
         if awaits_keeper {
             process.send(Instruction::LaunchesSecond)?;
-            for dir in left.unwrap_or_default() {
+            for dir in left.0 {
                 let (instruction, socket) = dir.clone().lend(dir.open().ok())?;
                 process.hand_over(instruction, socket)?;
             }

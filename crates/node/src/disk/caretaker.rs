@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::{Duration, Instant};
 use tallyguard_control::data_dir;
-use tallyguard_enclave::{Dir, DirLock};
+use tallyguard_enclave::{Dir, DirLock, FileId};
 
 const PERIOD: Duration = Duration::from_secs(1);
 /// A predecessor that was just killed may hold the lock for a moment.
@@ -77,8 +77,7 @@ impl Caretaker {
             match chores.recv_timeout(PERIOD) {
                 Ok(Chore::Delete(needless)) => self.delete(needless),
                 Ok(Chore::MoveTo(dir)) => {
-                    // The log checks its directory by name, so a new name is a move too.
-                    let is_ours = dir.is(&self.dir) && dir.path() == self.dir.path();
+                    let is_ours = FileId::of(&dir).ok() == FileId::of(&self.dir).ok();
                     self.offered = (!is_ours).then_some(dir);
                     if let Err(why) = self.try_move() {
                         tracing::error!(%why, "cannot move to the new data directory; still trying");
@@ -111,13 +110,10 @@ impl Caretaker {
 
     fn try_move(&mut self) -> io::Result<()> {
         let Some(dir) = &self.offered else { return Ok(()) };
-        if !dir.is(&self.dir) {
-            self.lock._held = (self.lock.take)(dir)?;
-        }
+        self.lock._held = (self.lock.take)(dir)?;
         let old = std::mem::replace(&mut self.dir, dir.clone());
         self.offered = None;
-        let to = self.dir.clone();
-        let left = Some(old).filter(|old| !old.is(&to) && data_dir::may_have_log(old));
+        let (to, left) = (self.dir.clone(), Some(old).filter(data_dir::may_have_log));
         self.core.post(Input::Disk(DiskEvent::Moved { to, left }));
         Ok(())
     }

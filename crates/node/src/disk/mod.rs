@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 use tallyguard_control::settings::JOINED;
-use tallyguard_enclave::Dir;
+use tallyguard_enclave::{Dir, FileId};
 use tallyguard_mesh::{LogRecord, Node, RecordUpdate, Retention};
 use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::disk::DiskFault;
@@ -172,8 +172,7 @@ impl NodeDisk {
         let keys = LogKeys::new(&credentials.sealing_key, cell, self.member)
             .at_hop(resumed.map_or(0, |parked| parked.hop));
         let end = EndSealer::new(&keys);
-        let under_its_last_name = |dir: Dir| if dir.is(&self.dir) { self.dir.clone() } else { dir };
-        let inherited = resumed.zip(self.parked_in.take().map(under_its_last_name));
+        let inherited = resumed.zip(self.parked_in.take());
         let first = inherited.as_ref().map_or(&self.dir, |(_, dir)| dir).clone();
         let log = LogHandle::start(first, keys, self.marker.clone(), tell)?;
         let (note, check) = (log.note().clone(), Arc::new(log.checker()));
@@ -181,7 +180,7 @@ impl NodeDisk {
         if let Some((parked, dir)) = inherited {
             note.inherit(parked.log, dir.clone());
             left.into_iter().for_each(|dir| log.void_copy_in(dir));
-            if !dir.is(&self.dir) {
+            if FileId::of(&dir).ok() != FileId::of(&self.dir).ok() {
                 log.move_to(self.dir.clone());
             }
         }

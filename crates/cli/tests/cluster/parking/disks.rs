@@ -13,7 +13,6 @@ use tallyguard_dev::LocalNode;
 use tallyguard_enclave::Dir;
 use tallyguard_node::log::{LogFileKind, LogFileName};
 use tallyguard_protocol::disk::DiskFault;
-use tallyguard_supervisor::keeper::store_end_file;
 use tallyguard_supervisor::node::NodeJob;
 use tallyguard_supervisor::supervisor::{FirstLaunch, Policy, Supervisor};
 
@@ -87,55 +86,6 @@ fn a_launch_that_gets_a_new_disk_just_before_its_baton_deletes_the_log_on_the_ol
         file_in(&old, LogFileKind::Checkpoint).is_none().then_some(())
     });
     assert_kept(&mesh, &load.stop_unharmed());
-}
-
-fn rename_behind_a_link(node: &LocalNode) {
-    let renamed = node.data_dir.with_extension("renamed");
-    fs::rename(&node.data_dir, &renamed).and_then(|()| symlink(&renamed, &node.data_dir)).unwrap();
-}
-
-#[test]
-fn nodes_go_on_in_their_directories_once_a_link_leads_to_the_new_names() {
-    let mesh = three_that_stay_down();
-    let (load, nodes) = (load(&mesh), mesh.local.nodes());
-    nodes.iter().for_each(rename_behind_a_link);
-    load.progress(20);
-    for node in nodes {
-        await_logged(node, "may ack");
-        eventually("it can park", || {
-            (metric(node.addresses.metrics, "can_park") == 1).then_some(())
-        });
-    }
-    nodes.iter().for_each(|node| node.stop().unwrap());
-    nodes.iter().for_each(|node| node.start().unwrap());
-    load.progress(20);
-    assert_kept(&mesh, &load.stop_unharmed());
-}
-
-#[test]
-fn so_does_a_launch_that_waits_to_resume() {
-    let mesh = three_that_stay_down();
-    let (load, nodes) = (load(&mesh), mesh.local.nodes());
-    nodes[2].kill();
-    nodes[..2].iter().for_each(|node| node.stop().unwrap());
-    nodes[0].start().unwrap();
-    rename_behind_a_link(&nodes[0]);
-    nodes[1].start().unwrap();
-    load.progress(20);
-    assert_kept(&mesh, &load.stop_unharmed());
-}
-
-#[test]
-fn a_data_path_that_leads_nowhere_is_an_obstacle_to_a_restart() {
-    let mesh = three_that_stay_down();
-    let (node, new) = (&mesh.local.nodes()[0], mesh.scratch("new"));
-    let can_restart = || metric(node.addresses.metrics, "can_restart") == 1;
-    eventually("it can restart", || can_restart().then_some(()));
-    fs::rename(&node.data_dir, mesh.scratch("old")).unwrap();
-    symlink(&new, &node.data_dir).unwrap();
-    eventually("it cannot", || (!can_restart()).then_some(()));
-    fs::create_dir(new).unwrap();
-    eventually("it can again", || can_restart().then_some(()));
 }
 
 fn run_out_of_room(mesh: &Local, disk: &SmallDisk) {
@@ -285,42 +235,6 @@ fn so_does_a_later_launch_on_that_copy() {
 }
 
 #[test]
-fn so_does_one_that_starts_while_the_new_disk_has_no_room_for_the_list() {
-    let mesh = three_that_stay_down();
-    let Some(disk) = SmallDisk::with_few_files(&mesh.scratch("small")) else { return };
-    let (nodes, old, new) = (mesh.local.nodes(), mesh.scratch("old"), disk.path.join("node"));
-    fs::create_dir(&new).unwrap();
-    let fillers = (0..).map(|number| disk.path.join(number.to_string()));
-    let fillers = Vec::from_iter(fillers.take_while(|it| fs::write(it, []).is_ok()));
-    nodes[2].kill();
-    nodes[..2].iter().for_each(|node| node.stop().unwrap());
-    nodes[0].start().unwrap();
-    let used = || metric(nodes[0].addresses.metrics, "disk_used_bytes");
-    eventually("it has measured the old disk", || (used() > 0).then_some(()));
-    fs::rename(&nodes[0].data_dir, &old).unwrap();
-    symlink(&new, &nodes[0].data_dir).unwrap();
-    eventually("it has the new disk", || (used() == 0).then_some(()));
-    restart_on_its_new_disk(&nodes[0]);
-
-    fillers.iter().try_for_each(fs::remove_file).unwrap();
-    copy_in(&old, &nodes[0]);
-    nodes[1].start().unwrap();
-    mesh.kv("a", &mesh.scratch("a")).booted().put("key", "value");
-    assert_eq!(file_in(&old, LogFileKind::Checkpoint), None);
-}
-
-#[test]
-fn a_link_in_place_of_the_deleted_directory_holds_up_no_launch() {
-    let mesh = three_that_stay_down();
-    let old = give_a_waiting_launch_a_copy(&mesh, |_| {});
-    let (nodes, on_another_disk) = (mesh.local.nodes(), tempfile::tempdir_in("/dev/shm").unwrap());
-    nodes[0].stop().unwrap();
-    fs::remove_dir_all(&old).and_then(|()| symlink(&on_another_disk, &old)).unwrap();
-    nodes[..2].iter().for_each(|node| node.start().unwrap());
-    mesh.kv("a", &mesh.scratch("a")).booted().put("key", "value");
-}
-
-#[test]
 fn no_launch_acks_while_that_disk_gives_errors() {
     let mesh = three_that_stay_down();
     let old = give_a_waiting_launch_a_copy(&mesh, restart_on_its_new_disk);
@@ -424,25 +338,6 @@ fn a_log_is_sealed_on_a_full_disk_by_its_node_or_its_keeper() {
         let end = file_in(&node.data_dir, LogFileKind::End).unwrap().to_string();
         assert!(fs::read(node.data_dir.join(end)).unwrap().iter().any(|&byte| byte != 0));
     }
-}
-
-#[test]
-fn a_log_is_sealed_though_its_directory_cannot_grow() {
-    let scratch = tempfile::tempdir().unwrap();
-    let Some(disk) = SmallDisk::with_a_cache(&scratch.path().join("small")) else { return };
-    let marker = disk.path.join("member-1.owner");
-    fs::write(&marker, [0; 8]).unwrap();
-    // These names are as long as the end file's. A sync may free blocks that were only reserved.
-    let mut names = (10_000..).map(|it| disk.path.join(format!("filler-{it}")));
-    eventually("the directory is full", || {
-        disk.fill();
-        rustix::fs::syncfs(fs::File::open(&marker).unwrap()).unwrap();
-        let made = names.by_ref().take(1000).flat_map(|it| fs::hard_link(&marker, it)).count();
-        (made == 0).then_some(())
-    });
-    store_end_file(&disk.path, "member-0.end", b"its end,").unwrap();
-    assert!(!disk.path.join("member-0.end").exists());
-    assert_eq!(fs::read(marker).unwrap(), b"its end,member-0.end");
 }
 
 #[test]

@@ -21,12 +21,6 @@ impl SmallDisk {
         Self::hold(at, "-Urm", &script, "of a full disk: `unshare -Urm` cannot mount a tmpfs here")
     }
 
-    /// Once its files are used up, it takes no extended attribute either.
-    pub fn with_few_files(at: &Path) -> Option<Self> {
-        let script = r#"mount -t tmpfs -o size=160m,nr_inodes=64 none "$0""#;
-        Self::hold(at, "-Urm", script, "of a full disk: `unshare -Urm` cannot mount a tmpfs here")
-    }
-
     /// An XFS on which direct I/O needs 16 KiB. Its loop device goes with the mount.
     pub fn with_large_sectors(at: &Path) -> Option<Self> {
         let script = r#"truncate -s 512M "$0.image"
