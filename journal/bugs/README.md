@@ -84,6 +84,7 @@ Those that are not wholly fixed come first.
 | [X591](X591-a-script-between-off-and-on-cascades.md) | A script between a late `OFF` and its `ON` cascades. | not reached | `test_known_issue_pragmas_hold_on_the_drivers_own_connection` |
 | [X592](X592-a-raw-user-version-outlasts-its-rollback.md) | A raw `PRAGMA user_version` outlasts its rollback. | not reached | `test_known_issue_pragmas_hold_on_the_drivers_own_connection` |
 | [X593](X593-the-check-of-fts-calls-the-programs-format.md) | The check of a restored FTS table calls the program's `format()`. | not reached | `test_known_issue_an_fts_table_is_rebuilt_without_a_function` |
+| [X600](X600-an-unmounted-disk-marks-a-successor-as-torn.md) | An unmounted disk marks a sound successor as torn, so it can be abandoned with an acked write. | not reached | None |
 | [Y60](Y60-give-up-called-a-parked-cell-lost.md), the rest | `--lost` takes a parked cell whose nodes are all stopped. | open; nothing built (a keeper has no port) | `known_issue_a_parked_cell_whose_nodes_are_all_stopped_is_not_lost` |
 | [Y91](Y91-voters-on-uneven-links-kept-turning-requests-away.md) | Voters on uneven links keep turning requests away. | tried without success (its fix was undone with V42's, and not tried alone) | `known_issue_so_it_is_whenever_the_links_turn_uneven` |
 | [Y92](Y92-two-second-launches-held-the-longest-logs.md) | Two second launches hold the longest logs, so the cell never has a leader (seed 31189418). | tried without success (the fix caused X500 and was undone) | `known_issue_a_voter_with_a_short_log_comes_to_lead_if_it_alone_reaches_a_majority` |
