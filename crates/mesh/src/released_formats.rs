@@ -20,6 +20,7 @@ use tallyguard_protocol::authority::Delegation;
 use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::census::{OpenMoveById, ReleaseCount, Whereabouts};
 use tallyguard_protocol::event::{DetailedEvent, RecordedEvent};
+use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::founding::{LogPart, LogReport, LoggedFloors, Offer};
 use tallyguard_protocol::ids::{Hash, MemberId, VolumeId};
 use tallyguard_protocol::manifest::Manifest;
@@ -31,7 +32,7 @@ use tallyguard_protocol::token::{Enrolment, Token};
 use tallyguard_protocol::transfer::MigrationBatch;
 use tallyguard_protocol::wire::{self, Format};
 
-const RELEASES: [&str; 4] = ["0.2", "0.3", "0.4", "0.5"];
+const RELEASES: [&str; 5] = ["0.2", "0.3", "0.4", "0.5", "0.6"];
 
 /// Each leaf of a JSON value by its path, and the length of each list.
 type Leaves = BTreeMap<String, Value>;
@@ -164,6 +165,7 @@ fn every_signed_statement_has_its_released_hash() {
         hasher::<VolumeEntry>(),
         hasher::<NamingReport>(),
         hasher::<FounderAnswer>(),
+        hasher::<Page<FloorLevels>>(),
     ];
     let statements = RELEASES.iter().flat_map(|release| lines(release, "statements"));
     for (place, Hashed { kind, hash, value }) in statements {
@@ -192,6 +194,7 @@ fn replayed(records: &[LogRecord]) -> Leaves {
         value["level_3"] = serde_json::json!(level_3);
         value["level_4"] = serde_json::json!(state.level_4);
         value["level_5"] = serde_json::json!(state.level_5);
+        value["level_6"] = serde_json::json!(state.level_6);
     }
     value["rows"] = serde_json::json!(BTreeMap::from_iter(state.rows.iter()));
     value["tips"] = serde_json::json!(BTreeMap::from_iter(log.tips.iter()));

@@ -15,7 +15,7 @@ use tallyguard_protocol::order::{RootHalt, SignedOrder};
 fn a_mesh_that_lost_power_under_release_0_2_is_recovered_with_everything_in_it() {
     let (stored, _machines) = (Stored::unpack("0.2"), take_machines("0.2"));
     let _dev = stored.recover();
-    assert_mesh_is_whole(&stored, 11, 1, 1);
+    assert_mesh_is_whole(&stored, 11, 1, 1, "last");
 }
 
 #[test]
@@ -23,7 +23,7 @@ fn a_mesh_that_lost_power_under_release_0_3_is_recovered_with_everything_in_it()
     let (stored, _machines) = (Stored::unpack("0.3"), take_machines("0.3"));
     let _dev = stored.recover();
     // A limited key retired one more name, and one more revocation was pending.
-    assert_mesh_is_whole(&stored, 12, 2, 1);
+    assert_mesh_is_whole(&stored, 12, 2, 1, "last");
 }
 
 #[test]
@@ -31,16 +31,26 @@ fn a_mesh_that_lost_power_under_release_0_4_is_recovered_with_everything_in_it()
     let (stored, _machines) = (Stored::unpack("0.4"), take_machines("0.4"));
     let _dev = stored.recover();
     // A limited key's program created one more volume.
-    assert_mesh_is_whole(&stored, 13, 2, 1);
+    assert_mesh_is_whole(&stored, 13, 2, 1, "last");
     assert_eq!(stored.launch("kv", "trial-2", "disks").booted().get("a").unwrap(), "limited");
 }
 
 #[test]
 fn a_mesh_that_lost_power_under_release_0_5_is_recovered_with_everything_in_it() {
-    let (stored, _machines) = (Stored::unpack("0.5"), take_machines("0.5"));
+    assert_tagged_mesh_is_recovered("0.5", "last");
+}
+
+#[test]
+fn a_mesh_that_lost_power_under_release_0_6_is_recovered_with_everything_in_it() {
+    // That release's example wrote "last" over "first", and kept the rest of the block.
+    assert_tagged_mesh_is_recovered("0.6", "lastt");
+}
+
+fn assert_tagged_mesh_is_recovered(release: &str, file: &str) {
+    let (stored, _machines) = (Stored::unpack(release), take_machines(release));
     let _dev = stored.recover();
     // The cells were tagged, which left two floors as notes, and one more volume was created.
-    assert_mesh_is_whole(&stored, 14, 2, 3);
+    assert_mesh_is_whole(&stored, 14, 2, 3, file);
     let tagged = std::fs::read_to_string(stored.0.scratch("tagged-name")).unwrap();
     assert_eq!(stored.boot("kv", tagged.trim_end()).get("a").unwrap(), "last");
 }
@@ -49,6 +59,27 @@ fn a_mesh_that_lost_power_under_release_0_5_is_recovered_with_everything_in_it()
 fn a_cell_that_resumed_and_ended_under_release_0_5_is_recovered_with_its_lockouts() {
     let (stored, _machines) = (Stored::unpack("0.5-ended"), take_machines("0.5-ended"));
     let _dev = stored.recover();
+    assert_ended_cell_is_whole(&stored);
+}
+
+#[test]
+fn a_cell_that_ended_under_release_0_6_is_recovered_with_its_checkpoints_and_gaps() {
+    let (stored, _machines) = (Stored::unpack("0.6-ended"), take_machines("0.6-ended"));
+    let _dev = stored.recover();
+    assert_ended_cell_is_whole(&stored);
+    // The second launch finds the files that the first has added to the release's.
+    for _ in 0..2 {
+        let mut large = stored.boot("kv", "large");
+        for write in 1901..=2000 {
+            let kept = (write != 1907).then(|| format!("{write:0100}"));
+            assert_eq!(large.get(&(write % 100).to_string()), kept);
+        }
+        large.put("new", "1");
+    }
+    assert_bare_files_are_whole(&stored, "last");
+}
+
+fn assert_ended_cell_is_whole(stored: &Stored) {
     for volume in ["early", "notes"] {
         assert_eq!(stored.boot("kv", volume).get("a").unwrap(), "last");
     }
@@ -83,7 +114,7 @@ fn a_cell_of_release_0_3_is_recovered_from_its_files_of_records() {
     }
 }
 
-fn assert_mesh_is_whole(stored: &Stored, volumes: u64, revoked: usize, floors: usize) {
+fn assert_mesh_is_whole(stored: &Stored, volumes: u64, revoked: usize, floors: usize, file: &str) {
     let view = &stored.0.healthy()["cells"][0]["view"];
     let kept = ["generation", "volumes", "volume_limit", "node_floor", "signer_floor"];
     assert_eq!(json!(kept.map(|field| &view[field])), json!([2, volumes, 5000, 1, 1]));
@@ -98,7 +129,7 @@ fn assert_mesh_is_whole(stored: &Stored, volumes: u64, revoked: usize, floors: u
     let given = run(&mut stored.operator("volume inspect given --json")).ok().json();
     assert_eq!(given["program"], "limiter");
     assert_database_is_whole(stored);
-    assert_bare_files_are_whole(stored);
+    assert_bare_files_are_whole(stored, file);
 }
 
 fn assert_events_are_kept(stored: &Stored) {
@@ -123,19 +154,21 @@ fn assert_database_is_whole(stored: &Stored) {
     assert_eq!(rows("pragma integrity_check"), json!([["ok"]]));
 }
 
-fn assert_bare_files_are_whole(stored: &Stored) {
+fn assert_bare_files_are_whole(stored: &Stored, content: &str) {
     let image = example("sealed_file");
     let read = |shelf: &str| {
         let disk = stored.0.scratch(shelf).join("file");
         run(stored.0.run_command(&image, "file", &disk).args(["--timeout", "60", "--", "read"]))
     };
     read("old").fails(5, "stale");
-    assert_eq!(read("disks").ok().stdout, "last");
+    assert_eq!(read("disks").ok().stdout, content);
 }
 
 #[test]
 fn the_signed_files_of_each_release_still_verify() {
-    ["0.2", "0.3", "0.4", "0.5"].map(Stored::unpack).iter().for_each(assert_signed_files_verify);
+    for release in ["0.2", "0.3", "0.4", "0.5", "0.6"] {
+        assert_signed_files_verify(&Stored::unpack(release));
+    }
 }
 
 fn assert_signed_files_verify(stored: &Stored) {
