@@ -52,6 +52,10 @@ pub(crate) struct Level6 {
     pub(super) owed_numbers: OwedNumbers,
 }
 
+/// What level 7 adds to the state.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Level7 {}
+
 impl State {
     /// The only way in which the level changes. A field that starts from the older state gets its
     /// value here.
@@ -72,6 +76,9 @@ impl State {
         if self.level >= 6 && self.level_6.is_none() {
             self.level_6.get_or_insert_default().owed_numbers =
                 OwedNumbers::from_number(self.next_order());
+        }
+        if self.level >= 7 {
+            self.level_7.get_or_insert_default();
         }
     }
 }
@@ -100,6 +107,7 @@ impl Serialize for State {
         additions.extend(self.level_4.as_ref().map(|level_4| ADDITIONS.encode(level_4)));
         additions.extend(self.level_5.as_ref().map(|level_5| ADDITIONS.encode(level_5)));
         additions.extend(self.level_6.as_ref().map(|level_6| ADDITIONS.encode(level_6)));
+        additions.extend(self.level_7.as_ref().map(|level_7| ADDITIONS.encode(level_7)));
         parts.serialize_element(&additions)?;
         parts.end()
     }
@@ -129,6 +137,7 @@ impl<'de> Visitor<'de> for StateVisitor {
             state.level_4 = reached.next().map(decode).transpose()?;
             state.level_5 = reached.next().map(decode).transpose()?;
             state.level_6 = reached.next().map(decode).transpose()?;
+            state.level_7 = reached.next().map(decode).transpose()?;
         }
         Ok(state)
     }
@@ -166,6 +175,7 @@ mod tests {
             assert_eq!(state.level_4.is_some(), level >= 4);
             assert_eq!(state.level_5.is_some(), level >= 5);
             assert_eq!(state.level_6.is_some(), level >= 6);
+            assert_eq!(state.level_7.is_some(), level >= 7);
         }
     }
 

@@ -10,7 +10,7 @@ use tallyguard_protocol::admin::AdminRequest;
 use tallyguard_protocol::order::Action;
 
 /// The highest level that this release reads.
-pub const LEVEL: u8 = 6;
+pub const LEVEL: u8 = 7;
 
 impl Body {
     /// The level that a node must read to understand it. A new kind takes one above the last release's.

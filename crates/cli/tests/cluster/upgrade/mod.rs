@@ -1,4 +1,4 @@
-//! What earlier releases stored, and the meshes and programs that still run release 0.4 or 0.5.
+//! What earlier releases stored, and the meshes and programs that still run release 0.4, 0.5 or 0.6.
 
 mod beside_keepers;
 mod left_disks;

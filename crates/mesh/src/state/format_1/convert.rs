@@ -46,6 +46,7 @@ pub fn state_machine(old: stored::State) -> StateMachine {
         level_4: None,
         level_5: None,
         level_6: None,
+        level_7: None,
     });
     for (volume, old) in old.rows {
         let exported = match old {
