@@ -47,10 +47,18 @@ def set_up(program: Program, keys: int = 1, size: int = 0) -> Program:
 
 @contextmanager
 def framework_packages() -> Iterator[str]:
-    """A copy of Django and SQLAlchemy that an enclave may read."""
+    """A copy of Django, SQLAlchemy and Alembic that an enclave may read."""
     with tempfile.TemporaryDirectory() as folder:
         Path(folder).chmod(0o755)
-        for name in ("asgiref", "django", "sqlalchemy", "sqlparse"):
+        for name in (
+            "alembic",
+            "asgiref",
+            "django",
+            "mako",
+            "markupsafe",
+            "sqlalchemy",
+            "sqlparse",
+        ):
             (source,) = importlib.import_module(name).__path__
             shutil.copytree(source, Path(folder, name), ignore=shutil.ignore_patterns("*.po"))
         shutil.copy(importlib.import_module("typing_extensions").__file__ or "", folder)

@@ -11,5 +11,7 @@ With `False`, the lone writes of Django and of SQLAlchemy's `AUTOCOMMIT` joined 
 
 **Fix.** `begin()` is refused under `autocommit=True`. Django refuses the option. SQLAlchemy refuses `True`, and drops `False`, since its transactions are whole already.
 
-**Tests.** `test_sqlalchemy_loses_no_write_to_the_drivers_autocommit`, `test_django_refuses_the_option_under_which_its_commits_would_not_be_made` and
+**Tests.** `test_sqlalchemy_refuses_the_drivers_autocommit`, `test_django_refuses_the_option_under_which_its_commits_would_not_be_made` and
 `test_begin_is_refused_where_commit_would_not_end_its_transaction`, in `bindings/tests/sqlite`.
+
+**Since then.** SQLAlchemy refuses `False` too.

@@ -1,6 +1,6 @@
 # Under `autocommit=False` with no isolation level, SQLAlchemy saved what was rolled back
 
-Status: fixed
+Status: fixed. The fix below and its test went with [the dialect's emulation](../foreign-keys-in-sqlalchemy.md#what-replaced-it).
 
 Found by: the tester of the drivers, on release 0.5
 

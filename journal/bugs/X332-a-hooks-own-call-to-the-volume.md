@@ -1,6 +1,6 @@
 # A hook of SQLAlchemy's plain `commit` that calls the volume itself fails with no doubt
 
-Status: fixed
+Status: fixed in `transact`, and a stated limit outside it. The wrapper below went with [the dialect's emulation](../foreign-keys-in-sqlalchemy.md#what-replaced-it). `test_a_hooks_own_call_to_the_volume_is_put_in_doubt_only_by_a_closure` shows both.
 
 Found by: the second tester of volumes. Release 0.5 has it.
 

@@ -1,6 +1,6 @@
 # SQLAlchemy's mark of a running hook outlived it
 
-Status: fixed
+Status: fixed. The fix below and its test went with [the dialect's emulation](../foreign-keys-in-sqlalchemy.md#what-replaced-it).
 
 Found by: the second tester of volumes. The fix of X266 caused it.
 

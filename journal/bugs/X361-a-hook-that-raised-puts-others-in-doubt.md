@@ -1,6 +1,6 @@
 # After a SQLAlchemy hook has raised, other sessions' failures are in doubt
 
-Status: fixed
+Status: fixed. The fix below and its test went with [the dialect's emulation](../foreign-keys-in-sqlalchemy.md#what-replaced-it).
 
 Found by: the tester of joiners. The fix of X266 caused it, and it is the rest of X333.
 

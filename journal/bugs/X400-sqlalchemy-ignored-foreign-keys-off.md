@@ -1,6 +1,6 @@
 # SQLAlchemy ignored `PRAGMA foreign_keys = OFF`, and a table's rebuild deleted its children's rows
 
-Status: fixed
+Status: fixed. The fix below and its test went with [the dialect's emulation](../foreign-keys-in-sqlalchemy.md#what-replaced-it).
 
 Found by: a tester of the clients. Release 0.5 has it.
 

@@ -1,6 +1,6 @@
 # A migration's closing `PRAGMA foreign_keys = ON` made the next rebuild delete rows
 
-Status: fixed
+Status: fixed. The fix below and its test went with [the dialect's emulation](../foreign-keys-in-sqlalchemy.md#what-replaced-it).
 
 Found by: the tester of SQL's fixes. The fix of X400 caused it.
 

@@ -1,6 +1,6 @@
 # A migration's `OFF` and `ON` left foreign keys off
 
-Status: fixed
+Status: fixed. The fix below and its test went with [the dialect's emulation](../foreign-keys-in-sqlalchemy.md#what-replaced-it).
 
 Found by: the second tester of SQL's fixes. The fix of X440 caused it.
 

@@ -1,6 +1,6 @@
 # A second migration's `OFF` was ignored, and its rebuild deleted rows
 
-Status: fixed
+Status: fixed. The fix below and its test went with [the dialect's emulation](../foreign-keys-in-sqlalchemy.md#what-replaced-it).
 
 Found by: the tester of the mends to SQL.
 

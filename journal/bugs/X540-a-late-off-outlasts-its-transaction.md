@@ -1,6 +1,6 @@
 # A failed migration leaves a pooled connection's foreign keys off
 
-Status: fixed
+Status: fixed. The fix below and its test went with [the dialect's emulation](../foreign-keys-in-sqlalchemy.md#what-replaced-it).
 
 Found by: the tester of the last three fixes.
 

@@ -1,6 +1,6 @@
 # Under `autocommit=False`, SQLAlchemy saved half of a block that was rolled back
 
-Status: fixed
+Status: fixed. The fix below and its test went with [the dialect's emulation](../foreign-keys-in-sqlalchemy.md#what-replaced-it).
 
 Found by: a tester of the clients. By its code, release 0.5 has it.
 

@@ -1,6 +1,6 @@
 # A raw `OFF` and `ON` can leave a pooled connection's foreign keys off
 
-Status: open
+Status: fixed
 
 Found by: the tester of the last fixes to SQL.
 
@@ -8,6 +8,6 @@ Found by: the tester of the last fixes to SQL.
 
 **Cause.** An `OFF` outside a transaction is not noted, and the script leaves one open, in which the `ON` is ignored.
 
-**Fix.** None was tried. The fix of X560 stays, since that bug saved half a transaction.
+**Fix.** [The emulation is gone](../foreign-keys-in-sqlalchemy.md#what-replaced-it). The option is refused, a setting cannot change inside a transaction, and the pool replaces a connection whose settings have changed.
 
-**Test.** `test_known_issue_pragmas_hold_on_the_drivers_own_connection`, in `bindings/tests/sqlite/test_frameworks.py`.
+**Test.** `test_the_drivers_own_connection_loses_no_rows_and_no_keys` and `test_each_step_is_as_on_sqlite3_or_is_refused`, in `bindings/tests/sqlite/test_pragmas.py`.

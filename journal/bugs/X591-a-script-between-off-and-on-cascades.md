@@ -1,6 +1,6 @@
 # A script between a late `OFF` and its `ON` cascades
 
-Status: open
+Status: fixed
 
 Found by: the tester of the last fixes to SQL.
 
@@ -8,6 +8,6 @@ Found by: the tester of the last fixes to SQL.
 
 **Cause.** The script's hidden commit ends the suspension, and a transaction that the driver begins has none.
 
-**Fix.** None was tried. The fix of X540 stays, since `sqlite3` deletes these rows too, and lacks that bug.
+**Fix.** [The emulation is gone](../foreign-keys-in-sqlalchemy.md#what-replaced-it). The late `OFF` raises.
 
-**Test.** `test_known_issue_pragmas_hold_on_the_drivers_own_connection`, in `bindings/tests/sqlite/test_frameworks.py`.
+**Test.** `test_the_drivers_own_connection_loses_no_rows_and_no_keys`, in `bindings/tests/sqlite/test_pragmas.py`.

@@ -1,6 +1,6 @@
 # A raw `PRAGMA user_version` outlasts its rollback
 
-Status: open
+Status: fixed
 
 Found by: the tester of the last fixes to SQL.
 
@@ -8,6 +8,6 @@ Found by: the tester of the last fixes to SQL.
 
 **Cause.** No pragma begins a transaction, even one that writes the file.
 
-**Fix.** None was tried. It is older than X560's fix.
+**Fix.** [The emulation is gone](../foreign-keys-in-sqlalchemy.md#what-replaced-it). The option is refused. Without it, the pragma is undone by a rollback just where it is on `sqlite3` with whole transactions.
 
-**Test.** `test_known_issue_pragmas_hold_on_the_drivers_own_connection`, in `bindings/tests/sqlite/test_frameworks.py`.
+**Test.** `test_sqlalchemy_refuses_the_drivers_autocommit`, in `bindings/tests/sqlite/test_frameworks.py`, and `test_each_step_is_as_on_sqlite3_or_is_refused`, in `test_pragmas.py` beside it.

@@ -173,6 +173,10 @@ def test_a_script_sets_foreign_keys_at_its_ends_or_is_refused(launch: Launch, of
     assert python.failure(script(f"{off}; {REBUILD} FAIL; {on}"))["error"] == "OperationalError"
     assert python(f"{CHILDREN}.fetchone()") == (1, 1)
     assert "syntax error" in python.failure(script("SELECT 1; PRAGMA foreign_keys=1 x"))["message"]
+    unfinished = python.failure(script("DELETE FROM child; PRAGMA foreign_keys ="))
+    assert unfinished["message"] == "incomplete input"
+    for call in (f"transact(lambda tx: tx.execute({off!r}))", f"executemany({off!r}, [()])"):
+        assert "before the closure" in python.failure(f"run(db.{call})")["message"]
     midway = python.failure(script(f"INSERT INTO t VALUES (1); {off}; {REBUILD} {on}"))
     assert (midway["error"], "foreign_keys" in midway["message"]) == ("ProgrammingError", True)
     assert python(f"{CHILDREN}.fetchone(), {STORED}") == ((1, 1), [])

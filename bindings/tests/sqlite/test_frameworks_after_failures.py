@@ -87,4 +87,4 @@ def test_sqlalchemy_changes_a_connections_isolation_without_the_mesh(
     )
     flags = fail_after_pause(mesh, python, "pause(); look()")
     python.run("with lone.connect() as db: db.execute(text('INSERT INTO t VALUES (1)'))")
-    assert (python("run('SELECT count(*) FROM t')"), flags) == (1, (False, True))
+    assert (python("run('SELECT count(*) FROM t')"), flags) == (1, (True, False))

@@ -14,7 +14,7 @@ use pyo3::{IntoPyObjectExt, PyTraverseError, PyVisit};
 use std::mem::{replace, take};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use tallyguard_sqlite::{BlobPlace, Connection, Function, StatementKind};
+use tallyguard_sqlite::{BlobPlace, Connection, Function, SettingsRule, StatementKind};
 
 const LEGACY_TRANSACTION_CONTROL: i64 = -1;
 
@@ -107,15 +107,22 @@ impl PyConnection {
 
     /// Begins a transaction that takes the write lock at its first statement.
     fn begin(&self, py: Python<'_>) -> PyResult<()> {
-        self.begin_by(py, Connection::begin)
+        if self.settings().autocommit == Some(true) {
+            let why =
+                "under autocommit=True, commit() would not end this; execute BEGIN and COMMIT";
+            return Err(misuse(py, why));
+        }
+        self.run(py, Connection::begin)
     }
 
-    fn _begin_for_framework(&self, py: Python<'_>, is_lazy: bool) -> PyResult<()> {
-        self.begin_by(py, |db| db.begin_for_framework(is_lazy))
+    #[pyo3(signature = (*, everywhere))]
+    fn _restrict_settings(&self, py: Python<'_>, everywhere: bool) -> PyResult<()> {
+        let rule = if everywhere { SettingsRule::Never } else { SettingsRule::OutsideTransactions };
+        self.run(py, |db| db.restrict_settings(rule))
     }
 
-    fn _hold_changes(&self, holds: bool) {
-        self.settings().holds_changes = holds;
+    fn _take_settings_change(&self, py: Python<'_>) -> PyResult<bool> {
+        self.run(py, Connection::take_settings_change)
     }
 
     /// Commits the open transaction, if there is one, and returns once that is acked.
@@ -389,19 +396,6 @@ impl PyConnection {
 }
 
 impl PyConnection {
-    fn begin_by(
-        &self,
-        py: Python<'_>,
-        begin: impl FnOnce(&Connection) -> tallyguard_sqlite::Result<()> + Send,
-    ) -> PyResult<()> {
-        if self.settings().autocommit == Some(true) {
-            let why =
-                "under autocommit=True, commit() would not end this; execute BEGIN and COMMIT";
-            return Err(misuse(py, why));
-        }
-        self.run(py, begin)
-    }
-
     /// Under `autocommit=True` only SQL ends a transaction. A `tx` refuses either way.
     fn end(
         &self,

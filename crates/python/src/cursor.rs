@@ -91,9 +91,7 @@ impl PyCursor {
     pub fn executescript<'py>(this: Bound<'py, Self>, script: &str) -> PyResult<Bound<'py, Self>> {
         let (py, connection) = (this.py(), this.get().connection.get());
         this.get().start(py)?;
-        let is_held = connection.hold_changes_of(py, script)?;
-        let commits =
-            connection.settings().autocommit.is_none() && !connection.db.is_tx() && !is_held;
+        let commits = connection.settings().autocommit.is_none() && !connection.db.is_tx();
         let ran = connection.run_begun(py, |db| match commits && db.in_transaction() {
             true => db.execute_batch(&format!("COMMIT;{script}")),
             false => db.execute_batch(script),
@@ -246,7 +244,6 @@ impl PyCursor {
     fn run(&self, py: Python<'_>, sql: &str, bound: PyResult<Values>) -> PyResult<Output> {
         self.start(py)?;
         let connection = self.connection.get();
-        connection.hold_changes_of(py, sql)?;
         let begin = connection.begin_before_writes().filter(|_| starts_with_write(sql));
         // `sqlite3` has begun by the time that it binds, so its rollback undoes what follows.
         if let (Err(error), Some(begin)) = (&bound, begin)

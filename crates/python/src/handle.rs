@@ -34,8 +34,6 @@ pub struct DriverSettings {
     pub isolation_level: Option<&'static str>,
     /// None leaves it to `isolation_level`.
     pub autocommit: Option<bool>,
-    /// SQLAlchemy's `autocommit=False`: only a commit saves a change, but a query or a pragma begins nothing.
-    pub holds_changes: bool,
     pub row_factory: Option<Py<PyAny>>,
     /// None for `str`.
     pub text_factory: Option<Py<PyAny>>,
@@ -131,18 +129,6 @@ impl PyConnection {
         work: impl FnOnce(&Connection) -> tallyguard_sqlite::Result<T> + Send,
     ) -> PyResult<T> {
         self.engine(py, work)?.map_err(|error| driver_error(py, error))
-    }
-
-    /// Whether only a commit may save what `sql` changes. If so, it begins any transaction needed.
-    pub fn hold_changes_of(&self, py: Python<'_>, sql: &str) -> PyResult<bool> {
-        let holds = {
-            let settings = self.settings();
-            settings.holds_changes && settings.autocommit.is_none()
-        };
-        if holds && !self.db.in_transaction() {
-            self.run(py, |db| db.begin_for_framework_before(sql))?;
-        }
-        Ok(holds)
     }
 
     /// Like [`Self::run`]. Under `autocommit=False`, a transaction is begun first if none is open.

@@ -30,7 +30,6 @@ mod closure;
 mod code;
 mod connection;
 mod error;
-mod foreign_keys;
 mod functions;
 mod gate;
 mod mutex;
@@ -43,6 +42,7 @@ mod queue;
 mod raw;
 mod review;
 mod session;
+mod settings;
 mod storage;
 mod text;
 mod typed;
@@ -56,6 +56,8 @@ pub use functions::{Aggregate, CallbackResult, Collation, Function, NewAggregate
 pub use gate::Withheld;
 pub use options::ConnectionOptions;
 pub use raw::{is_complete, real_to_text, sqlite_version};
+#[doc(hidden)]
+pub use settings::SettingsRule;
 pub use text::{StatementKind, parameter_names};
 pub use typed::*;
 pub use value::{BlobPlace, Column, Output, Value, ValueRef, Values};

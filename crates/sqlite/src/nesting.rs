@@ -21,10 +21,6 @@ impl Nesting {
         self.is_begun || self.is_held_open || !self.savepoints.is_empty()
     }
 
-    pub fn has_savepoints(&self) -> bool {
-        !self.savepoints.is_empty()
-    }
-
     /// Whether the program is outside the failed transaction, unless it has repeated a `RELEASE`.
     pub fn is_over_by_count(&self) -> bool {
         self.is_held_open && self.savepoints.is_empty()

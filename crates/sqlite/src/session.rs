@@ -3,7 +3,6 @@
 //! What this returns is not confirmed. It notes in a [`Trace`] what the gate has to know.
 
 use crate::code;
-use crate::foreign_keys::KeySuspension;
 use crate::nesting::{Nesting, Outlook};
 use crate::queue::GrantedTurn;
 use crate::raw::{Database, KeptStatement, RawStatement};
@@ -22,7 +21,6 @@ pub struct SqlSession {
     prepared: foldhash::HashMap<Box<str>, KeptStatement>,
     transaction: TransactionState,
     review: ReviewState,
-    keys: KeySuspension,
     /// The closure in progress, by its number, which has the connection's turn.
     pub closure: Option<(u64, GrantedTurn)>,
     pub trace: Trace,
@@ -75,14 +73,13 @@ pub struct Trace {
 impl SqlSession {
     pub fn new(db: Database, options: ConnectionOptions) -> Self {
         db.configure(options.foreign_keys, options.for_untrusted_sql);
-        let (prepared, transaction, review, keys, trace) = Default::default();
+        let (prepared, transaction, review, trace) = Default::default();
         Self {
             db,
             options,
             prepared,
             transaction,
             review,
-            keys,
             closure: None,
             trace,
             failed_commit: None,
@@ -145,16 +142,6 @@ impl SqlSession {
 
     /// Runs the statements of a script until one fails.
     pub fn run_script(&mut self, script: &str) -> Result<()> {
-        if self.closure.is_some() && text::needs_foreign_keys_off(script) {
-            let mut keys = Output::default();
-            self.execute(&StatementKind::Other, "PRAGMA foreign_keys", &[], &mut keys)?;
-            if keys.values.get(0, 0) == Some(ValueRef::Integer(1)) {
-                return Err(SqlErrorKind::Transaction.because(
-                    "SQLite ignores PRAGMA foreign_keys in a transaction, so this script could delete \
-                     rows that it means to keep; turn them off before the closure",
-                ));
-            }
-        }
         let mut statements = text::statements(script);
         let outcome = statements.try_for_each(|sql| self.control(sql));
         statements.for_each(|skipped| self.follow_refused(&StatementKind::of(skipped)));
@@ -172,10 +159,6 @@ impl SqlSession {
     /// Begins a transaction that takes the write lock at its first statement.
     pub fn begin_for_writing(&mut self) -> Result<()> {
         self.control("BEGIN").map(|()| self.transaction.is_for_writing = true)
-    }
-
-    pub fn begin_for_framework(&mut self, is_lazy: bool) -> Result<()> {
-        self.begin_for_writing().map(|()| self.keys.begin(&self.db, is_lazy))
     }
 
     /// Does the work of one statement of this kind, by the rules of the transaction.
@@ -293,7 +276,6 @@ impl SqlSession {
         let outcome = work(self);
         let context = self.db.context();
         context.expects_write.set(false);
-        context.refuses_key_actions.set(false);
         match (context.take_failure(), context.take_reason(), outcome) {
             (Some(failure), ..) => Err((failure, true)),
             // SQLite has dropped the error, or it has reached the commit.
@@ -309,7 +291,6 @@ impl SqlSession {
             (false, false) => {
                 // No snapshot may be left for the next statement.
                 self.db.roll_back();
-                self.keys.end(&self.db, true);
                 self.transaction = TransactionState::default();
                 Ok(())
             }
@@ -430,7 +411,6 @@ impl SqlSession {
     /// Rolls back whatever is open, and frees the lock.
     pub fn end(&mut self) {
         self.db.roll_back();
-        self.keys.end(&self.db, false);
         let context = self.db.context();
         let _of_the_rollback = (context.take_failure(), context.take_reason());
         context.hold.borrow_mut().release();
@@ -467,7 +447,6 @@ impl SqlSession {
     ) -> Result<()> {
         let statement = self.prepare(kind, sql)?;
         self.note_purpose(&statement, sql);
-        self.keys.follow(&self.db, sql, self.transaction.nesting.has_savepoints());
         let (rows, max_size) = (&mut output.values, self.options.max_result_bytes);
         match *kind == StatementKind::Write && self.options.for_untrusted_sql {
             true => {
@@ -498,7 +477,6 @@ impl SqlSession {
     }
 
     fn prepare(&mut self, kind: &StatementKind, sql: &str) -> Result<Rc<RawStatement>> {
-        self.db.context().refuses_key_actions.set(self.keys.refuses_actions(kind));
         if let Some(statement) = self.prepared.get(sql) {
             return Ok(statement.0.clone());
         }
@@ -515,7 +493,7 @@ impl SqlSession {
                 "EXPLAIN shows addresses in the enclave; use EXPLAIN QUERY PLAN",
             ));
         }
-        let statement = Rc::new(RawStatement::prepare(&self.db, first)?);
+        let statement = Rc::new(RawStatement::prepare_for_program(&self.db, first)?);
         // A pragma may act as it is prepared, and `EXPLAIN` does not follow the schema.
         if !matches!(kind, StatementKind::Other | StatementKind::Explain) {
             if self.prepared.len() >= MAX_PREPARED {

@@ -86,41 +86,6 @@ impl StatementKind {
     }
 }
 
-pub(crate) fn starts_with_a_write(sql: &str) -> bool {
-    Tokens(sql).next().and_then(StatementKind::of_verb) == Some(StatementKind::Write)
-}
-
-/// Whether `script` could save a change before it begins or ends a transaction, other than by a pragma.
-pub(crate) fn needs_a_transaction(script: &str) -> bool {
-    use StatementKind::{Begin, Commit, Explain, Query, Rollback};
-    let is_pragma = |sql: &&str| Tokens(sql).next().is_some_and(|first| is(first, "PRAGMA"));
-    let mut kinds = statements(script).filter(|sql| !is_pragma(sql)).map(StatementKind::of);
-    let first = kinds.find(|kind| !matches!(kind, Query | Explain));
-    !matches!(first, None | Some(Begin | Commit | Rollback))
-}
-
-/// What the statement sets `PRAGMA foreign_keys` to, if anything.
-pub(crate) fn foreign_keys_setting(sql: &str) -> Option<bool> {
-    let mut tokens = Tokens(sql).filter(|token| *token != ";");
-    tokens.next().filter(|first| is(first, "PRAGMA"))?;
-    let setting = tokens.map(unquoted).skip_while(|token| !is(token, "foreign_keys"));
-    let value = setting.skip(2).find(|token| token != "+")?;
-    let is_on = ["on", "yes", "true"].iter().any(|word| is(&value, word));
-    let hex = value.strip_prefix("0x").or(value.strip_prefix("0X"));
-    let number = hex.map_or_else(|| value.parse(), |digits| i32::from_str_radix(digits, 16));
-    // SQLite looks at a number's lowest byte.
-    Some(number.map_or(is_on, |number| number as u8 != 0))
-}
-
-/// Whether some statement of `script` is meant to run with `PRAGMA foreign_keys` turned off.
-pub(crate) fn needs_foreign_keys_off(script: &str) -> bool {
-    let mut is_on = true;
-    statements(script).any(|sql| {
-        is_on = foreign_keys_setting(sql).unwrap_or(is_on);
-        !is_on && Tokens(sql).find(|token| *token != ";").is_some_and(|first| !is(first, "PRAGMA"))
-    })
-}
-
 /// The engine rolls back without asking SQLite, so it must leave every mistyped text to SQLite.
 fn is_whole_rollback(sql: &str) -> bool {
     let is_name = |it: &str| it.starts_with(|c: char| c.is_alphabetic() || "_'\"`[".contains(c));

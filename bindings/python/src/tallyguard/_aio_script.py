@@ -3,6 +3,7 @@
 import re
 import sqlite3
 from collections.abc import Iterator
+from contextlib import closing
 
 _TOKEN = re.compile(
     r"""--[^\n]*|/\*.*?(?:\*/|\Z)|[\s\ufeff]+|('[^']*'|"[^"]*"|`[^`]*`|\[[^]]*]|\w+|.)""", re.DOTALL
@@ -25,15 +26,20 @@ def _statements(script: str) -> Iterator[tuple[str, str]]:
     yield script[start:], " ".join(tokens[:5])
 
 
-def outer_settings(script: str) -> tuple[list[str], list[str]]:
-    """Those to run before the transaction, and those to run after it."""
-    before, after, has_work = list[str](), list[str](), False
+def split_settings(script: str) -> tuple[list[str], str, list[str]]:
+    """Those to run before the transaction, the script for it, and those to run after it."""
+    before, within, after, has_work = list[str](), list[str](), list[str](), False
     if "pragma" not in script.lower():
-        return before, after
+        return before, script, after
     for text, start in _statements(script):
         if _SETTING.match(start):
+            # A mistake in it must show before the transaction commits.
+            with closing(sqlite3.connect(":memory:")) as trial:
+                trial.execute(text)
             (after if has_work else before).append(text)
-        elif _LAYOUT.match(start) and not has_work:
+            continue
+        within.append(text)
+        if _LAYOUT.match(start) and not has_work:
             before.append(text)
         elif start and not start.lower().startswith("pragma "):
             if after:
@@ -42,4 +48,4 @@ def outer_settings(script: str) -> tuple[list[str], list[str]]:
                     " and its end. Split it there"
                 )
             has_work = True
-    return before, after
+    return before, ";".join(within), after

@@ -133,17 +133,17 @@ class Connection:
 
         It may set `PRAGMA foreign_keys` at its start and its end. Both hold even if the rest fails.
         """
-        from ._aio_script import outer_settings
+        from ._aio_script import split_settings
 
         def start() -> Callable[[], "sql.Cursor"]:
-            before, after = outer_settings(script)
+            before, within, after = split_settings(script)
             try:
                 for setting in before:
                     self.blocking._start_execute(setting, ()).wait()
-                return self._together(lambda tx: tx.executescript(script))
+                return self._together(lambda tx: tx.executescript(within))
             finally:
                 for setting in after:
-                    # The script holds it too, and so has any error of its own.
+                    # It acts as it is prepared, and the script reports any failure of the volume.
                     with suppress(self.blocking.Error):
                         self.blocking._start_execute(setting, ()).wait()
 

@@ -4,16 +4,17 @@ engine = sqlalchemy.create_engine("sqlite+tallyguard:///site", connect_args={"vo
 """
 
 from collections.abc import Callable
-from functools import wraps
 from typing import Any, TypeVar, cast
-from weakref import WeakKeyDictionary, WeakSet
+from weakref import WeakKeyDictionary
 
 from sqlalchemy import URL, Connection, Engine, Pool, QueuePool, event
 from sqlalchemy.dialects import registry
 from sqlalchemy.dialects.sqlite.base import SQLiteExecutionContext
 from sqlalchemy.dialects.sqlite.pysqlite import SQLiteDialect_pysqlite
-from sqlalchemy.exc import ArgumentError, DBAPIError, InvalidRequestError
+from sqlalchemy.engine import ExceptionContext
+from sqlalchemy.exc import ArgumentError, DBAPIError, DisconnectionError, InvalidRequestError
 from sqlalchemy.orm import Session, SessionTransaction, sessionmaker
+from sqlalchemy.pool import ConnectionPoolEntry
 
 from . import sql
 from ._errors import after_a_write, put_in_doubt
@@ -25,19 +26,22 @@ Result = TypeVar("Result")
 
 _closures: WeakKeyDictionary[Connection, sql.Connection] = WeakKeyDictionary()
 """The `tx` of each connection that `transact` has made. Nobody else gets such a connection."""
-_autocommits: WeakKeyDictionary[sql.Connection, bool] = WeakKeyDictionary()
-"""For each one with `autocommit=False`, whether SQLAlchemy has since put it under AUTOCOMMIT."""
-_handed_out: WeakSet[sql.Connection] = WeakSet()
-"""Those of them whose `connect` listeners have run. What a listener does needs no commit."""
-_sharers: WeakKeyDictionary[sql.Connection, WeakSet[SessionTransaction]] = WeakKeyDictionary()
-"""For each connection, the sessions' transactions that take part in its own."""
-_saved: WeakSet[SessionTransaction] = WeakSet()
-"""Those of which a connection has committed, or commits each statement."""
+_WAS_HANDED_OUT = "tallyguard.was_handed_out"
+"""A key of the pool's `info`, which it clears for each new connection."""
 
 
 def _unpooled(db: Any) -> Any:
     """SQLAlchemy passes a dialect the driver's connection at times, and the pool's at others."""
     return getattr(db, "dbapi_connection", db)
+
+
+def _refuse_autocommit(autocommit: object) -> None:
+    if autocommit != sql.LEGACY_TRANSACTION_CONTROL:
+        raise ArgumentError(
+            "the dialect begins its own transactions, so leave out the driver's autocommit. In"
+            ' place of True, use isolation_level="AUTOCOMMIT". With False, also leave out any'
+            " isolation_level=None, under which each statement would commit"
+        )
 
 
 class _Context(SQLiteExecutionContext):
@@ -65,42 +69,27 @@ class Dialect(SQLiteDialect_pysqlite):
         return [url.database], {"check_same_thread": False}
 
     def connect(self, *arguments: Any, **options: Any) -> Any:
-        # The dialect begins whole transactions, which is what a program asks for with False.
-        if (autocommit := options.pop("autocommit", None)) is True:
-            raise ArgumentError('in place of autocommit=True, use isolation_level="AUTOCOMMIT"')
-        db = cast(sql.Connection, super().connect(*arguments, **options))
-        if autocommit is False:
-            _autocommits[db] = False
+        _refuse_autocommit(options.get("autocommit", sql.LEGACY_TRANSACTION_CONTROL))
+        with after_a_write():
+            db = cast(sql.Connection, super().connect(*arguments, **options))
+        db._restrict_settings(everywhere=False)
         return db
 
     def set_isolation_level(self, db: Any, level: Any) -> None:
         # SQLAlchemy's would set `read_uncommitted` too, which does nothing here, and can fail.
         _unpooled(db).isolation_level = None if level == "AUTOCOMMIT" else ""
-        if _unpooled(db) in _autocommits:
-            _autocommits[_unpooled(db)] = level == "AUTOCOMMIT"
-        if _unpooled(db) in _handed_out:
-            db._hold_changes(level != "AUTOCOMMIT")
 
     def detect_autocommit_setting(self, db: Any) -> bool:
-        return _autocommits.get(_unpooled(db), db.isolation_level is None)
+        return db.isolation_level is None
 
     def do_begin(self, db: Any) -> None:
-        _sharers.pop(_unpooled(db), None)
-        if self.detect_autocommit_setting(db) or db.in_transaction:
-            return
-        # With `autocommit=False`, `sqlite3` always has a transaction too.
-        db._begin_for_framework(is_lazy=_unpooled(db) not in _autocommits)
-
-    def do_release_savepoint(self, connection: Connection, name: str) -> None:
-        super().do_release_savepoint(connection, name)  # type: ignore[no-untyped-call]
-        db = _unpooled(connection.connection)
-        if not (connection in _closures or db.in_transaction):
-            _saved.update(_sharers.get(db, ()))
+        _refuse_autocommit(db.autocommit)
+        if not (self.detect_autocommit_setting(db) or db.in_transaction):
+            db.begin()
 
     def do_commit(self, db: Any) -> None:
         # SQLAlchemy takes a commit for the end even if it fails, as at a deferred constraint.
         db.dbapi_connection.__exit__(None, None, None)
-        _saved.update(_sharers.get(db.dbapi_connection, ()))
 
     # A closure's session has two phases, which puts `before_commit` and the last flush inside the
     # closure, and `after_commit` after its ack. The closure itself begins and ends the transaction.
@@ -125,38 +114,34 @@ class Dialect(SQLiteDialect_pysqlite):
             raise InvalidRequestError("a closure is one transaction, which its body cannot commit")
 
 
+@event.listens_for(Dialect, "handle_error")
+def _put_in_doubt(context: ExceptionContext) -> None:
+    """The statement may be a hook's, or a second database's, within a `commit` that has saved."""
+    put_in_doubt(context.original_exception)
+
+
 @event.listens_for(Pool, "checkout")
-def _hand_out(db: Any, *_: Any) -> None:
-    if isinstance(db, sql.Connection) and db in _autocommits:
-        _handed_out.add(db)
-        db._hold_changes(not _autocommits[db])
+def _hand_out(db: Any, entry: ConnectionPoolEntry, _: object) -> None:
+    """Each user starts with the settings that the `connect` listeners have made."""
+    if isinstance(db, sql.Connection):
+        if db._take_settings_change() and _WAS_HANDED_OUT in entry.info:
+            raise DisconnectionError("its last user changed a setting")
+        entry.info[_WAS_HANDED_OUT] = True
+        db._restrict_settings(everywhere=False)
 
 
 @event.listens_for(Session, "after_begin")
-def _note_a_sharer(_: Session, transaction: SessionTransaction, connection: Connection) -> None:
-    if isinstance(connection.dialect, Dialect):
-        db = _unpooled(connection.connection)
-        _sharers.setdefault(db, WeakSet()).add(transaction)
-        if not (connection in _closures or db.in_transaction):
-            _saved.add(transaction)
+def _lend_to_session(session: Session, _: SessionTransaction, connection: Connection) -> None:
+    """A session takes a connection for each transaction, so a setting would end at its commit."""
+    if isinstance(connection.dialect, Dialect) and connection is not session.bind:
+        _unpooled(connection.connection)._restrict_settings(everywhere=True)
 
 
-def _in_doubt_once_saved(commit: Callable[..., None]) -> Callable[..., None]:
-    """A commit can fail in a hook, or at a second database. No event sees what it then raises."""
-
-    @wraps(commit)
-    def whole(transaction: SessionTransaction, *arguments: Any, **options: Any) -> None:
-        try:
-            commit(transaction, *arguments, **options)
-        except Exception as error:
-            if transaction in _saved:
-                put_in_doubt(error)
-            raise
-
-    return whole
-
-
-SessionTransaction.commit = _in_doubt_once_saved(SessionTransaction.commit)  # type: ignore[method-assign]
+@event.listens_for(Pool, "reset")
+def _take_back(db: Any, _entry: object, _state: object) -> None:
+    """The pool's other listeners are no part of a session."""
+    if isinstance(db, sql.Connection):
+        db._restrict_settings(everywhere=False)
 
 
 def transact(source: Engine | sessionmaker[Any], body: Callable[[Session], Result]) -> Result:

@@ -9,6 +9,7 @@ use crate::gate::Withheld;
 use crate::patience::Patience;
 use crate::raw::Database;
 use crate::session::SqlSession;
+use crate::settings::SettingsRule;
 use crate::storage::Hold;
 use crate::text::StatementKind;
 use crate::whole::flush_words;
@@ -148,18 +149,16 @@ impl Connection {
         self.call(Plan::One(&StatementKind::Begin), SqlSession::begin_for_writing)
     }
 
-    /// As [`Self::begin`], but `PRAGMA foreign_keys` works within it. If it `is_lazy`, the framework
-    /// would begin it on a plain file only at its first write.
+    /// For a pool: from now on, a pragma that would change a setting against `rule` is refused.
     #[doc(hidden)]
-    pub fn begin_for_framework(&self, is_lazy: bool) -> Result<()> {
-        self.call(Plan::One(&StatementKind::Begin), |session| session.begin_for_framework(is_lazy))
+    pub fn restrict_settings(&self, rule: SettingsRule) -> Result<()> {
+        self.enter().map(|session| session.db.context().settings.rule.set(rule))
     }
 
-    /// Begins such a transaction if `script` would otherwise commit a change by itself.
+    /// For a pool: whether a pragma may have changed a setting since this was last asked.
     #[doc(hidden)]
-    pub fn begin_for_framework_before(&self, script: &str) -> Result<()> {
-        let is_needed = !self.in_transaction() && crate::text::needs_a_transaction(script);
-        if is_needed { self.begin_for_framework(true) } else { Ok(()) }
+    pub fn take_settings_change(&self) -> Result<bool> {
+        Ok(self.enter()?.db.context().settings.has_changed.take())
     }
 
     /// Runs `BEGIN` unless a transaction is open, for a driver that always has one. A commit that

@@ -28,7 +28,7 @@ unsafe extern "C" {
     pub fn tgs_show_busy_timeout(db: *mut Db, ms: c_int);
     pub fn tgs_shown_busy_timeout(db: *mut Db) -> c_int;
     pub fn tgs_writes_main(statement: *mut Stmt) -> c_int;
-    pub fn tgs_prepares_key_action(db: *mut Db) -> c_int;
+    pub fn tgs_changes_setting(db: *mut Db, pragma: Text, value: Text) -> c_int;
     pub fn tgs_has_deleted_and_shrunk(db: *mut Db) -> c_int;
     pub fn tgs_schema_version(db: *mut Db) -> c_int;
     pub fn tgs_may_have_renamed(db: *mut Db) -> c_int;

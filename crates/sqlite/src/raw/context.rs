@@ -4,6 +4,7 @@ use super::api::{Db, Stmt, tgs_has_deleted_and_shrunk, tgs_interrupt, tgs_writes
 use crate::Error;
 use crate::code;
 use crate::patience::Patience;
+use crate::settings::SettingsGuard;
 use crate::storage::Hold;
 use std::cell::{Cell, RefCell};
 use std::ffi::c_int;
@@ -16,8 +17,7 @@ pub struct Context {
     pub is_withheld: Cell<bool>,
     /// The call is to write to the sealed database without a statement.
     pub expects_write: Cell<bool>,
-    /// The statement must fail if a foreign key's action could change rows.
-    pub refuses_key_actions: Cell<bool>,
+    pub settings: SettingsGuard,
     pub(super) db: Cell<*mut Db>,
     /// Null between statements.
     pub(super) running: Cell<*mut Stmt>,
@@ -36,7 +36,7 @@ impl Context {
             patience,
             is_withheld: false.into(),
             expects_write: false.into(),
-            refuses_key_actions: false.into(),
+            settings: SettingsGuard::default(),
             db: Cell::default(),
             running: Cell::default(),
             reviewed_schema: Cell::default(),

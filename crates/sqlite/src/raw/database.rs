@@ -18,9 +18,7 @@ use std::time::Duration;
 pub(super) const OPEN_FLAGS: c_int = 0x2 | 0x4 | 0x0200_0000;
 const CONFIG_FOREIGN_KEYS: c_int = 1002;
 const CONFIG_DEFENSIVE: c_int = 1010;
-const ACTION_DELETE: c_int = 9;
 const ACTION_PRAGMA: c_int = 19;
-const ACTION_UPDATE: c_int = 23;
 const ACTION_ATTACH: c_int = 24;
 const DENY: c_int = 1;
 /// How many of SQLite's instructions run between two looks for an interrupt.
@@ -133,18 +131,6 @@ impl Database {
         self.context().patience.set_timeout(Duration::from_millis(ms.unsigned_abs().into()));
     }
 
-    pub fn has_foreign_keys(&self) -> bool {
-        let mut is_on: c_int = 0;
-        unsafe { api::tgs_db_config(self.raw(), CONFIG_FOREIGN_KEYS, -1, &raw mut is_on) };
-        is_on != 0
-    }
-
-    /// Unlike the pragma, this works within a transaction.
-    pub fn set_foreign_keys(&self, is_on: bool) {
-        let is_on = c_int::from(is_on);
-        unsafe { api::tgs_db_config(self.raw(), CONFIG_FOREIGN_KEYS, is_on, null_mut::<c_int>()) };
-    }
-
     pub fn configure(&self, foreign_keys: bool, is_defensive: bool) {
         for (op, is_on) in [(CONFIG_FOREIGN_KEYS, foreign_keys), (CONFIG_DEFENSIVE, is_defensive)] {
             unsafe { api::tgs_db_config(self.raw(), op, c_int::from(is_on), null_mut::<c_int>()) };
@@ -169,17 +155,6 @@ unsafe extern "C" fn authorize(
 ) -> c_int {
     let context = unsafe { &*data.cast::<Context>() };
     let refusal = match action {
-        ACTION_DELETE | ACTION_UPDATE
-            if context.refuses_key_actions.get()
-                && unsafe { api::tgs_prepares_key_action(context.db.get()) } != 0 =>
-        {
-            context.explain(SqlErrorKind::Transaction.because(
-                "foreign keys are on again after PRAGMA foreign_keys = OFF, so this statement could \
-                 cascade to rows that it means to keep; set that pragma to ON or OFF at the start \
-                 of a transaction",
-            ));
-            return DENY;
-        }
         ACTION_ATTACH => policy::refused_attachment(unsafe { bytes_of(name) }),
         ACTION_PRAGMA
             if let Some((name, value)) = unsafe { bytes_of(name).zip(bytes_of(value)) } =>
@@ -188,10 +163,25 @@ unsafe extern "C" fn authorize(
         }
         _ => None,
     };
-    refusal.map_or(code::OK, |why| {
-        context.explain(Error::refusal(why));
-        DENY
-    })
+    let verdict = match refusal {
+        Some(why) => Err(Error::refusal(why)),
+        None if action == ACTION_PRAGMA => unsafe { admit_setting(context, name, value) },
+        None => Ok(()),
+    };
+    verdict.map_err(|error| context.explain(error)).map_or(DENY, |()| code::OK)
+}
+
+/// # Safety
+/// SQLite must be preparing the pragma `name` on the context's connection. `value` may be null.
+unsafe fn admit_setting(context: &Context, name: Text, value: Text) -> Result<()> {
+    let db = context.db.get();
+    if value.is_null() || unsafe { api::tgs_changes_setting(db, name, value) } == 0 {
+        return Ok(());
+    }
+    let (name, in_transaction) =
+        unsafe { (bytes_of(name).unwrap_or_default(), api::tgs_get_autocommit(db) == 0) };
+    let verdict = context.settings.admit(name, in_transaction, context.is_withheld.get());
+    verdict.map_err(|why| SqlErrorKind::Transaction.because(why))
 }
 
 unsafe extern "C" fn on_commit(data: Data) -> c_int {

@@ -125,9 +125,23 @@ HIDDEN int tgs_writes_main(Vdbe *statement) {
   return 0;
 }
 
-/* SQLite compiles a foreign key's action as a trigger without a name. */
-HIDDEN int tgs_prepares_key_action(sqlite3 *db) {
-  return db->pParse && db->pParse->pTrigCoded && !db->pParse->pTrigCoded->zName;
+/* Whether giving a pragma this value may change a setting that outlasts the transaction. */
+HIDDEN int tgs_changes_setting(sqlite3 *db, const char *name, const char *value) {
+  const PragmaName *pragma = pragmaLocate(name);
+  if (!pragma) return 0;
+  switch (pragma->ePragTyp) {
+    case PragTyp_FLAG:
+      if (pragma->iArg == SQLITE_DeferFKs && !db->autoCommit) return 0;
+      return sqlite3GetBoolean(value, 0) != ((db->flags & pragma->iArg) != 0);
+    /* These read the database, or write it as any statement does. */
+    case PragTyp_FOREIGN_KEY_CHECK: case PragTyp_FOREIGN_KEY_LIST: case PragTyp_HEADER_VALUE:
+    case PragTyp_INCREMENTAL_VACUUM: case PragTyp_INDEX_INFO: case PragTyp_INDEX_LIST:
+    case PragTyp_INTEGRITY_CHECK: case PragTyp_OPTIMIZE: case PragTyp_TABLE_INFO:
+    case PragTyp_TABLE_LIST:
+      return 0;
+    default:
+      return 1;
+  }
 }
 
 HIDDEN int tgs_has_deleted_and_shrunk(sqlite3 *db) {

@@ -46,6 +46,14 @@ impl RawStatement {
         Ok(statement)
     }
 
+    /// The same for a statement of the program's, whose pragmas must keep to the rule of settings.
+    pub fn prepare_for_program(db: &Database, sql: &str) -> Result<Self> {
+        db.context().settings.is_watching.set(true);
+        let prepared = Self::prepare(db, sql);
+        db.context().settings.is_watching.set(false);
+        prepared
+    }
+
     fn may_write(&self) -> bool {
         // SAFETY: the statement lives.
         unsafe { api::tgs_stmt_readonly(self.raw) == 0 }

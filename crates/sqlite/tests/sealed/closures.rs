@@ -271,7 +271,7 @@ fn a_body_that_repeats_another_connections_statement_outlives_an_outage() {
 }
 
 #[test]
-fn a_script_that_counts_on_turning_foreign_keys_off_is_refused_in_a_closure() {
+fn a_change_of_foreign_keys_is_refused_in_a_closure() {
     let launch = Launch::new();
     let db = &launch.db;
     db.execute_batch(
@@ -285,9 +285,15 @@ fn a_script_that_counts_on_turning_foreign_keys_off_is_refused_in_a_closure() {
     for off in ["foreign_keys = OFF", "main.FOREIGN_KEYS(0)", "[foreign_keys] = 'no'"] {
         assert!(run(off).unwrap_err().to_string().contains("before the closure"), "{off}");
     }
-    let harmless = "PRAGMA foreign_keys = 1; SELECT 1; PRAGMA foreign_keys = 0";
+    let harmless = "PRAGMA foreign_keys = 1; SELECT 1; PRAGMA recursive_triggers = 1";
     transact(db, |tx| tx.execute_batch(harmless)).wait().unwrap();
+    let is_refused = |sql| {
+        let error = transact(db, |tx| tx.execute(sql, [])).wait().unwrap_err();
+        error.to_string().contains("before the closure")
+    };
+    assert!(is_refused("PRAGMA foreign_keys = OFF"));
     db.execute_batch("PRAGMA foreign_keys = OFF").unwrap();
+    assert!(is_refused("PRAGMA foreign_keys = ON"));
     run("foreign_keys = OFF").unwrap();
     assert_eq!(one::<i64>(db, "SELECT count(*) FROM c"), 1);
 }

@@ -134,6 +134,10 @@ class DatabaseWrapper(base.DatabaseWrapper):
         return False
 
     def disable_constraint_checking(self) -> bool:
+        # Django counts on SQLite to ignore the pragma in a transaction, and a closure refuses it.
+        if tx := self._tx():
+            with self.wrap_database_errors:
+                return not tx.execute("PRAGMA foreign_keys").fetchone()[0]
         try:
             return bool(super().disable_constraint_checking())
         except BaseException:
@@ -141,6 +145,8 @@ class DatabaseWrapper(base.DatabaseWrapper):
             raise
 
     def enable_constraint_checking(self) -> None:
+        if self._tx():
+            return
         try:
             super().enable_constraint_checking()
         except DatabaseError:
